@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.25)
+project(Canopy VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+option(CANOPY_TESTS "Build the tests and benchmarks" ON)
+
+include(cmake/Dependencies.cmake)
+include(cmake/Modules.cmake)
+
+if(CANOPY_TESTS)
+  enable_testing()
+  canopy_add_folders(src tests bench)
+else()
+  canopy_add_folders(src)
+endif()

@@ -1,0 +1,38 @@
+# Every folder under src/, tests/ and bench/ is one target, made of the .cpp files in it.
+
+add_compile_options(-Wall -Wextra -Wshadow -fno-math-errno)
+
+function(canopy_add_folders)
+  foreach(root ${ARGN})
+    file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/*/CMakeLists.txt)
+    foreach(list ${lists})
+      get_filename_component(folder ${list} DIRECTORY)
+      add_subdirectory(${folder})
+    endforeach()
+  endforeach()
+endfunction()
+
+# canopy_library(NAME [LIBRARIES...]) makes canopy_NAME from every .cpp here but main.cpp.
+function(canopy_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  if(sources)
+    add_library(canopy_${name} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(canopy_${name} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(canopy_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(canopy_${name} ${scope} ${ARGN})
+endfunction()
+
+# canopy_test(NAME [LIBRARIES...]) makes NAME_test from every .cpp here.
+function(canopy_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main GTest::gmock ${ARGN})
+  target_compile_definitions(${name}_test PRIVATE CANOPY_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                                                  CANOPY_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST TEST_PREFIX ${name}.)
+endfunction()

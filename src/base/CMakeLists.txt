@@ -1,0 +1,1 @@
+canopy_library(base Eigen3::Eigen fmt::fmt)

@@ -1,0 +1,29 @@
+// Recomputes a fix from its grids and the alignment that the device kept.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "hal/output.h"
+
+namespace canopy::device {
+
+// Gives the payload of a logged grid, or throws InputError.
+using GridLookup = std::function<Bytes(const hal::GridId&)>;
+
+// Sums exactly `grids`. Throws InputError if the alignment is malformed or is for other grids.
+std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::GridId> grids,
+                                      const GridLookup& lookup);
+
+// One satellite's correlation power over code delay, in standard deviations of its noise.
+struct ImagePair {
+  int prn = 0;
+  std::vector<double> delay_m;
+  std::vector<double> solo;  // empty if the device's own grid was not in the sum
+  std::vector<double> joint;
+};
+
+std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal::GridId> grids,
+                                        const GridLookup& lookup);
+
+}  // namespace canopy::device

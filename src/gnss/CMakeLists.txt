@@ -1,0 +1,1 @@
+canopy_library(gnss canopy_base PkgConfig::geographic)

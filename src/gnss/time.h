@@ -1,0 +1,35 @@
+// GPS time, exact to far below a nanosecond.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+
+namespace canopy::gnss {
+
+inline constexpr std::int64_t kSecondsPerWeek = 604800;
+// The start of GPS time, 1980-01-06, in Unix seconds.
+inline constexpr std::int64_t kGpsOriginUnix = 315964800;
+
+struct GpsTime {
+  std::int64_t seconds = 0;  // since 1980-01-06
+  double fraction = 0;       // in [0, 1)
+
+  friend GpsTime operator+(GpsTime time, double add_s) {
+    const double sum = time.fraction + add_s;
+    const double whole = std::floor(sum);
+    const GpsTime result{time.seconds + static_cast<std::int64_t>(whole), sum - whole};
+    return result.fraction < 1 ? result : GpsTime{result.seconds + 1, 0};
+  }
+  friend GpsTime operator-(GpsTime time, double subtract_s) { return time + -subtract_s; }
+  friend double operator-(GpsTime a, GpsTime b) {
+    return static_cast<double>(a.seconds - b.seconds) + (a.fraction - b.fraction);
+  }
+  friend auto operator<=>(const GpsTime&, const GpsTime&) = default;
+};
+
+// GPS time minus UTC, from the table of leap seconds.
+int leap_seconds_at(GpsTime time);
+GpsTime gps_from_unix(double unix_s);
+double unix_from_gps(GpsTime time);
+
+}  // namespace canopy::gnss

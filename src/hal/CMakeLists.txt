@@ -1,0 +1,1 @@
+canopy_library(hal canopy_gnss)

@@ -1,0 +1,70 @@
+// The satellite signal as the device core sees it: correlations with replicas that it chooses.
+#pragma once
+
+#include <array>
+#include <complex>
+
+#include "base/types.h"
+#include "gnss/signal.h"
+
+namespace canopy::hal {
+
+// The core's sample rate, on the device's oscillator. Sample k is taken at k / kSampleRateHz local seconds.
+inline constexpr int kSamplesPerMs = 2048;
+inline constexpr double kSampleRateHz = kSamplesPerMs * 1000.0;
+inline constexpr int kMsPerQuarter = 5;
+inline constexpr int kQuarters = 4;
+inline constexpr int kSamplesPerBlock = kSamplesPerMs * kMsPerQuarter * kQuarters;
+inline constexpr int kTaps = 9;
+inline constexpr int kPromptTap = kTaps / 2;
+inline constexpr double kLagChips = static_cast<double>(gnss::kCodeChips) / kSamplesPerMs;
+inline constexpr double kTapChips = kLagChips / 2;
+
+// A sample lasts 15625/32 ns.
+constexpr std::int64_t sample_at_or_before(LocalNs time) {
+  return time / 15625 * 32 + time % 15625 * 32 / 15625;
+}
+// Rounded down: the exact instant is (sample * 15625 % 32) / 32 ns later.
+constexpr LocalNs time_of_sample(std::int64_t sample) {
+  return sample / 32 * 15625 + sample % 32 * 15625 / 32;
+}
+
+// The signal expected in one block of 20 ms. At t local seconds after the first sample it is
+// code(code_phase_chips + t * chip rate * (1 + doppler_hz / carrier)) * exp(2 pi i (carrier_cycles + t *
+// doppler_hz)).
+struct Replica {
+  int prn = 0;
+  std::int64_t first_sample = 0;
+  double code_phase_chips = 0;  // in [0, 1023)
+  double doppler_hz = 0;        // the oscillator's offset included
+  double carrier_cycles = 0;
+};
+
+// cells[q][k] correlates quarter q with the replica's code advanced by (k - kPromptTap) * kTapChips.
+// The noise in it has variance fill[q]: the share of the quarter's samples that the front end delivered.
+// A matched signal in a full quarter has power C/N0 * 5 ms, less the front end's losses.
+struct BlockGrid {
+  std::array<std::array<std::complex<float>, kTaps>, kQuarters> cells{};
+  std::array<float, kQuarters> fill{};
+};
+
+// Element k is for the replica's code advanced by k * kLagChips.
+using LagProfile = std::array<float, kSamplesPerMs>;
+
+class Correlator {
+ public:
+  virtual ~Correlator() = default;
+
+  // Samples before this one have been delivered or lost. At least the last 300 ms are held; older ones may
+  // count as lost.
+  virtual std::int64_t end_sample() = 0;
+
+  // One grid for each replica. Every block ends at or before end_sample().
+  virtual void correlate(std::span<const Replica> replicas, std::span<BlockGrid> grids) = 0;
+
+  // For each replica, adds the power of the whole block's coherent correlation at every lag to `sum`. Power
+  // is in units of a full block's mean noise power, and the noise's mean is taken out.
+  virtual void scan(std::span<const Replica> replicas, LagProfile& sum) = 0;
+};
+
+}  // namespace canopy::hal

@@ -1,0 +1,33 @@
+// The durable log that every grid enters before it is published.
+#pragma once
+
+#include "base/types.h"
+
+namespace canopy::hal {
+
+// The grid `<device>/<epoch>/<part>`.
+struct GridRecord {
+  Epoch epoch = 0;
+  char part = 'a';
+  std::uint32_t satellites = 0;  // bit prn - 1
+  std::uint16_t from_ms = 0;     // the span of signal within the window
+  std::uint16_t to_ms = 0;
+  Bytes payload;  // exactly what peers receive
+};
+
+enum class Durability { kPending, kDurable, kFailed };
+
+// No call waits for the disk.
+class GridLog {
+ public:
+  using Ticket = std::uint64_t;
+
+  virtual ~GridLog() = default;
+  virtual Ticket append(const GridRecord& record) = 0;
+  // The host steps the device as soon as a ticket stops being pending. Very old tickets count as failed.
+  virtual Durability durability(Ticket ticket) = 0;
+  // Whether the log had a grid of this epoch when it was opened.
+  virtual bool held_at_open(Epoch epoch) const = 0;
+};
+
+}  // namespace canopy::hal

@@ -1,0 +1,66 @@
+// What a device's hardware gives it besides the satellite signal.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/types.h"
+#include "gnss/geodesy.h"
+#include "gnss/navigation.h"
+
+namespace canopy::hal {
+
+// Coarse knowledge from the phone's network, renewed about once a second. Its errors persist.
+struct Assistance {
+  LocalNs at = 0;
+  gnss::GpsTime time;  // GPS time when the oscillator read `at`
+  double time_limit_s = 0;
+  gnss::Geodetic position;
+  double position_limit_m = 0;
+  double frequency_ppm = 0;  // positive if the oscillator runs fast
+  double frequency_limit_ppm = 0;
+  double link_kbit_s = 0;
+};
+
+// A two-way exchange that this device asked for. Only the asker gets the result.
+struct RangingResult {
+  DeviceId peer = 0;
+  LocalNs sent = 0;           // on this device's oscillator
+  LocalNs peer_received = 0;  // on the peer's
+  LocalNs peer_replied = 0;   // on the peer's, under a millisecond later
+  LocalNs received = 0;       // on this device's
+};
+
+// Dead-reckoned velocity over the 100 ms that end at `at`. Height changes show in the barometer.
+struct MotionSample {
+  LocalNs at = 0;
+  double east_m_s = 0;
+  double north_m_s = 0;
+};
+
+struct BarometerSample {
+  LocalNs at = 0;
+  double height_m = 0;  // above the ellipsoid
+};
+
+// Everything new since the last poll.
+struct Readings {
+  std::shared_ptr<const gnss::NavigationData> navigation;  // null if unchanged
+  std::optional<Assistance> assistance;
+  std::optional<std::vector<DeviceId>> neighbours;  // the whole list
+  std::vector<RangingResult> ranging;
+  std::vector<MotionSample> motion;
+  std::vector<BarometerSample> barometer;
+};
+
+class Hardware {
+ public:
+  virtual ~Hardware() = default;
+  // The oscillator's present reading, good to about a millisecond. It runs on while the process is down.
+  virtual LocalNs now() = 0;
+  virtual Readings poll() = 0;
+  // Requests past 8 in a second are dropped.
+  virtual void request_ranging(DeviceId peer) = 0;
+};
+
+}  // namespace canopy::hal

@@ -1,0 +1,61 @@
+// What a device tells its clients.
+#pragma once
+
+#include <string>
+
+#include "base/types.h"
+#include "gnss/geodesy.h"
+
+namespace canopy::hal {
+
+enum class Status { kFix, kNoFix, kMissed };
+
+struct GridId {
+  DeviceId device = 0;
+  Epoch epoch = 0;
+  char part = 'a';
+  friend auto operator<=>(const GridId&, const GridId&) = default;
+};
+
+struct SatelliteReading {
+  int prn = 0;
+  double code_phase_chips = 0;
+  double doppler_hz = 0;
+  double cn0_dbhz = 0;
+  double pseudorange_m = 0;  // the code phase with its whole milliseconds
+  double elevation_deg = 0;
+  double azimuth_deg = 0;
+};
+
+struct Fix {
+  int peers = 0;          // other devices whose grids were used; none is solo mode
+  bool coherent = false;  // data bits from the pooled coherent sum let most grids integrate past 20 ms
+  std::vector<GridId> grids;
+  gnss::Geodetic position;
+  double bound_h_m = 0;
+  double bound_v_m = 0;
+  double confidence = 0;
+  Vec3 sigma_enu_m = Vec3::Zero();  // expected error, not a bound
+  Vec3 velocity_enu_m_s = Vec3::Zero();
+  int excluded_prn = 0;  // a satellite that was left out as wrong, or 0
+  std::vector<SatelliteReading> satellites;
+};
+
+struct Output {
+  DeviceId device = 0;
+  Epoch epoch = 0;
+  Status status = Status::kNoFix;
+  std::string reason;  // unless it is a fix
+  Fix fix;             // only if it is one
+};
+
+class OutputSink {
+ public:
+  virtual ~OutputSink() = default;
+  // Must not block. `due` is the latest local time at which a client may still be handed this as a fix.
+  virtual void emit(const Output& output, LocalNs due) = 0;
+  // Only in audit mode, just after each fix: what device::recompute_fix needs besides the grids.
+  virtual void keep_alignment(Epoch epoch, ByteView alignment) = 0;
+};
+
+}  // namespace canopy::hal

@@ -1,0 +1,29 @@
+// The stream from a radio front end.
+#pragma once
+
+#include "base/types.h"
+
+namespace canopy::hal {
+
+// Complex baseband, I + jQ. Gain control holds the total power steady; see kSampleRms.
+struct Sample {
+  std::int8_t i = 0;
+  std::int8_t q = 0;
+};
+
+// The RMS of each of I and Q that gain control aims at.
+inline constexpr double kSampleRms = 16;
+
+// Samples come in frames of one local millisecond: frame m starts at m ms on the device's oscillator.
+class SampleSource {
+ public:
+  virtual ~SampleSource() = default;
+  virtual int samples_per_frame() const = 0;
+  // Frames before this one have been delivered or lost.
+  virtual std::int64_t end_frame() = 0;
+  // Empty if the frame was dropped or is no longer held. At least the last 400 are held. The view lasts until
+  // the next call of end_frame().
+  virtual std::span<const Sample> frame(std::int64_t index) = 0;
+};
+
+}  // namespace canopy::hal

@@ -1,0 +1,1 @@
+canopy_library(link canopy_hal PkgConfig::sodium)

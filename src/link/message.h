@@ -1,0 +1,35 @@
+// What one peer tells another, inside the seal.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/types.h"
+
+namespace canopy::link {
+
+using NetworkKey = std::array<std::uint8_t, 32>;
+
+struct SharedGrid {
+  Epoch epoch = 0;
+  char part = 'a';
+  Bytes payload;
+};
+
+// The link carries these without reading them. Each is at most 255 bytes, and may be absent.
+struct Message {
+  std::optional<SharedGrid> grid;
+  Bytes report;  // raw ranging and sensor measurements
+  Bytes votes;   // cold-start candidates
+};
+
+struct Received {
+  DeviceId from = 0;
+  Message message;
+};
+
+// For an auditor that holds the key: the content of a datagram addressed to `to`, or nothing if it is not
+// authentic. It applies no test of freshness.
+std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram);
+
+}  // namespace canopy::link

@@ -1,0 +1,58 @@
+// Chooses peers within the byte budget, and exchanges sealed messages with them.
+#pragma once
+
+#include <memory>
+
+#include "gnss/time.h"
+#include "hal/network.h"
+#include "link/message.h"
+
+namespace canopy::link {
+
+struct LinkCounters {
+  std::uint64_t sent = 0;
+  std::uint64_t accepted = 0;
+  std::uint64_t unauthentic = 0;
+  std::uint64_t repeated = 0;
+  std::uint64_t stale = 0;
+  std::uint64_t over_limit = 0;
+};
+
+// The present, as well as the device knows it.
+struct LinkTime {
+  LocalNs local = 0;
+  gnss::GpsTime gps;  // from assistance, so it does not jump when the signal is found
+  double limit_s = 0;
+};
+
+class PeerLink {
+ public:
+  // `nonce_seed` is fresh randomness for each start of the process.
+  PeerLink(DeviceId self, const NetworkKey& key, std::uint64_t nonce_seed, hal::Network& network);
+  ~PeerLink();
+
+  void set_neighbours(std::span<const DeviceId> neighbours);
+  // For bytes sent plus bytes received, with headers and ranging.
+  void set_budget(double kbit_s);
+
+  // Call at every step. Returns the authentic, fresh messages that have not been seen before, and sends any
+  // upkeep of its own, such as a newcomer's first greeting.
+  std::vector<Received> poll(const LinkTime& now);
+
+  // Sends to every chosen peer. Called once a second, or twice if a grid goes out in two parts.
+  void publish(const Message& message, const LinkTime& now);
+
+  // The neighbours that this device exchanges with: at most kMaxPeers, sorted by id. Ranging goes to these.
+  std::span<const DeviceId> peers() const;
+  // The number of ranging exchanges a second that the budget has room for.
+  int rangings_per_second() const;
+  const LinkCounters& counters() const;
+
+  static constexpr std::size_t kMaxPeers = 63;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy::link

@@ -1,0 +1,1 @@
+canopy_library(neighbourhood canopy_hal)

@@ -1,0 +1,91 @@
+// Solves where each peer is and what its clock reads, relative to this device, from raw measurements alone.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "hal/hardware.h"
+
+namespace canopy::neighbourhood {
+
+// A peer at the solved instant. Vectors are east, north, up.
+struct Relative {
+  // The peer's oscillator reading minus this device's, and how much faster it runs (1e-6 is 1 ppm).
+  std::int64_t clock_offset_ns = 0;
+  double clock_rate = 0;
+  double clock_sigma_m = 0;
+  double clock_rate_sigma = 0;
+  // The peer's position minus this device's. Where the geometry is open, this is the best guess, even zero,
+  // and the horizontal sigma is as large as the doubt.
+  Vec3 offset_m = Vec3::Zero();
+  double offset_sigma_m = 0;
+  Vec2 velocity_m_s = Vec2::Zero();  // the peer's over the ground, as far as sensors and ranges show it
+};
+
+// This device's own motion.
+struct OwnMotion {
+  Vec2 velocity_m_s = Vec2::Zero();  // at the solved instant, in the same sense as Relative::velocity_m_s
+  Vec3 travel_m = Vec3::Zero();      // from the solved instant to the fix's
+  // Barometric height at the solved instant, with the devices' own biases averaged out but not the venue's.
+  std::optional<double> height_m;
+};
+
+// Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch
+// share an unknown translation, so they tell only of relative geometry: above all its rotation and mirror
+// image. Up to a fifth may be wrong by any amount, and a standing device's error persists between epochs.
+struct SkyPosition {
+  DeviceId device = 0;
+  Vec2 position_m = Vec2::Zero();
+  double sigma_m = 0;  // on each axis
+};
+
+struct Share {
+  DeviceId device = 0;  // this device may be among them
+  double weight = 0;    // the weights add up to 1
+};
+
+// The error that relative geometry adds to a fix pooled with given shares: that of
+// travel_m - sum(weight * offset_m).
+struct GeometryError {
+  Mat2 expected_m2 = Mat2::Zero();   // its honest horizontal covariance
+  Mat2 overbound_m2 = Mat2::Zero();  // a Gaussian whose tails cover it to 1e-7, with ambiguity_m added
+  double ambiguity_m = 0;            // what mirror images, flexing and undetected faults could add
+  double vertical_sigma_m = 0;       // covers its tails to 1e-7
+};
+
+class Neighbourhood {
+ public:
+  static constexpr std::size_t kMaxReportBytes = 100;
+
+  explicit Neighbourhood(DeviceId self);
+  ~Neighbourhood();
+
+  // Takes this device's ranging, motion, barometer and assistance.
+  void add_readings(const hal::Readings& readings);
+  // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly.
+  DeviceId next_ranging_target(std::span<const DeviceId> peers, LocalNs now);
+
+  // This device's raw measurements since its last report. Called about once a second.
+  Bytes make_report(LocalNs now);
+  // False if the report is malformed. Reports can be lost, late and out of order.
+  bool add_report(DeviceId from, ByteView report, LocalNs now);
+
+  // Work that need not wait for the deadline. Called once a second, between two calls of solve().
+  void prepare(LocalNs now);
+
+  // Called once a second, when the peers' reports are in. `instant` is the middle of the shared signal, about
+  // 750 ms ago, and `fix_instant` is 570 ms after it. Both can jump by seconds when the device finds the
+  // time.
+  void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky);
+
+  // The results of the last solve(). A peer whose clock is unknown has none.
+  std::optional<Relative> relative(DeviceId peer) const;
+  OwnMotion own_motion() const;
+  GeometryError geometry_error(std::span<const Share> shares) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy::neighbourhood
