@@ -1,0 +1,8 @@
+// The subcommands of `canopy`. Each throws InputError for bad input, or CLI::RuntimeError for an exit code.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace canopy::cli {
+
+}  // namespace canopy::cli

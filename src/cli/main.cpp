@@ -1,0 +1,45 @@
+#include <cstdio>
+#include <exception>
+
+#include "base/types.h"
+#include "cli/commands.h"
+
+namespace canopy::cli {
+namespace {
+
+constexpr int kBadInput = 2;
+constexpr int kFailure = 3;
+
+void add_commands([[maybe_unused]] CLI::App& app) {
+  // In the order of the help text.
+}
+
+int run(int argc, char** argv) {
+  CLI::App app{"Satellite positions deep indoors, from signal pooled between peers", "canopy"};
+  app.set_version_flag("--version", CANOPY_VERSION);
+  app.require_subcommand(1);
+  add_commands(app);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace canopy::cli
+
+int main(int argc, char** argv) {
+  try {
+    return canopy::cli::run(argc, argv);
+  } catch (const canopy::InputError& error) {
+    std::fprintf(stderr, "canopy: %s\n", error.what());
+    return canopy::cli::kBadInput;
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "canopy: failed: %s\n", error.what());
+    return canopy::cli::kFailure;
+  }
+}
