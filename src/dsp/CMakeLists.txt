@@ -1,0 +1,1 @@
+canopy_library(dsp canopy_hal hwy::hwy)
