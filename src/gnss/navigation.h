@@ -35,7 +35,10 @@ struct NavigationData {
 // Without records that are unhealthy, not a GPS orbit, or contradicted by their satellite's other records.
 NavigationData vetted(const NavigationData& data);
 
-// The record whose toe is nearest to `time`, or null if the satellite has none that is valid then.
+// A record fits the orbit for two hours each side of its toe. The extra minutes let a run cross that edge.
+inline constexpr double kEphemerisValidS = 7200 + 600;
+
+// The healthy record whose toe is nearest to `time`, or null if none is valid then.
 const Ephemeris* select_ephemeris(const NavigationData& data, int prn, GpsTime time);
 
 }  // namespace canopy::gnss
