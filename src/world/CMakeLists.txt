@@ -1,0 +1,1 @@
+canopy_library(world canopy_hal nlohmann_json::nlohmann_json PkgConfig::toml)

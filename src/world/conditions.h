@@ -1,0 +1,42 @@
+// What the events that drew a device do to it at one instant.
+#pragma once
+
+#include <array>
+
+#include "gnss/signal.h"
+#include "world/scenario.h"
+
+namespace canopy::world {
+
+inline constexpr double kLiarGainDb = 20;
+
+struct Jammer {
+  int event = 0;  // in Scenario::events
+  double jn_db = 0;
+  double offset_hz = 0;  // from L1, in true frequency
+};
+
+struct SignalConditions {
+  // By PRN: the mean total power, after strong_satellite, fade and liar, before shadowing and dropouts.
+  std::array<double, gnss::kMaxPrn + 1> cn0_dbhz{};
+  // By PRN: every path of the satellite is this much longer.
+  std::array<double, gnss::kMaxPrn + 1> reflection_m{};
+  std::uint32_t strong = 0;     // bit prn - 1: it comes through a window
+  std::uint32_t reflected = 0;  // bit prn - 1
+  double fade_db = 0;
+  bool liar = false;
+  bool sample_gaps = false;  // if so, ask Device::sample_dropped
+  std::vector<Jammer> jammers;
+  // All of this holds in [from_s, until_s).
+  double from_s = 0;
+  double until_s = 0;
+};
+
+struct ProcessConditions {
+  bool dead = false;
+  bool paused = false;
+  double sync_ms = 0;  // 0 unless an event slows the disk
+  bool disk_full = false;
+};
+
+}  // namespace canopy::world

@@ -1,0 +1,60 @@
+// The truth about one device. Times are true seconds since the start of the run.
+#pragma once
+
+#include "world/conditions.h"
+#include "world/oscillator.h"
+#include "world/population.h"
+#include "world/sky.h"
+#include "world/trajectory.h"
+
+namespace canopy::world {
+
+class World;
+
+// Immutable, so any thread may ask anything.
+class Device {
+ public:
+  Device(const World& world, const Member& member);
+
+  DeviceId id() const { return member_.id; }
+  const Member& member() const { return member_; }
+  const Site& site() const { return site_; }
+  const Venue& venue() const { return venue_; }
+  const Sky& sky() const;
+  const Oscillator& oscillator() const { return oscillator_; }
+
+  // On foot alone: what motion sensors feel.
+  Motion walk(double time_s) const { return trajectory_.at(time_s); }
+  // Where it really is: `walk` and `carry`.
+  Motion motion(double time_s) const;
+  Vec3 ecef(double time_s) const { return site_.to_ecef(motion(time_s).position); }
+  // The point whose signals it receives: `motion` and `liar`.
+  Motion antenna(double time_s) const;
+
+  // The draw from the venue's cn0_dbhz, before any event.
+  double drawn_cn0_dbhz(int prn) const;
+  SignalConditions signal_conditions(double time_s) const;
+  // Whether a sample_gap event drops the samples of this instant.
+  bool sample_dropped(double time_s) const;
+
+  ProcessConditions process_conditions(double time_s) const;
+  // Whether no event has its process dead or paused at any time in [from_s, to_s).
+  bool runs_throughout(double from_s, double to_s) const;
+
+  // The sum over its bad_ranging events.
+  double ranging_excess_m(double time_s) const;
+  // The index of the latest event of this kind that is in force for it.
+  std::optional<int> latest_event(EventKind kind, double time_s) const;
+  bool drawn_by(int event) const;
+
+ private:
+  const World& world_;
+  const Member& member_;
+  const Site& site_;
+  const Venue& venue_;
+  Key key_;
+  Trajectory trajectory_;
+  Oscillator oscillator_;
+};
+
+}  // namespace canopy::world

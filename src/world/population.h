@@ -1,0 +1,48 @@
+// Who is where, and when. Times are true seconds since the start of the run.
+#pragma once
+
+#include "world/scenario.h"
+
+namespace canopy::world {
+
+inline constexpr double kFloorM = 5;
+
+// One copy of a venue. Places in it are east, north and up from the centre of its lowest floor.
+struct Site {
+  int index = 0;
+  int venue = 0;     // in Scenario::venues
+  std::string name;  // "central", or "central.3" if the venue has copies
+  gnss::Geodetic centre;
+  Vec3 centre_ecef = Vec3::Zero();
+  Mat3 enu_from_ecef = Mat3::Identity();
+  DeviceId first_device = 0;  // its devices, over the whole run, are [first_device, end_device)
+  DeviceId end_device = 0;
+  std::vector<int> nearby;  // the sites whose devices can ever be in link range of its own, itself included
+  int group = 0;            // in Population::groups
+
+  Vec3 to_ecef(const Vec3& enu) const { return centre_ecef + enu_from_ecef.transpose() * enu; }
+};
+
+struct Member {
+  DeviceId id = 0;
+  int site = 0;
+  double enter_s = 0;  // 0 for those present at the start
+  double leave_s = 0;  // infinite for those who stay to the end
+  // The events that drew it, as indices in Scenario::events, by start time and then by index.
+  std::vector<std::uint16_t> events;
+
+  bool present(double time_s) const { return time_s >= enter_s && time_s < leave_s; }
+};
+
+struct Population {
+  std::vector<Site> sites;
+  std::vector<Member> members;  // member k has id k + 1
+  // Sets of sites such that no device ever hears a device of another set.
+  std::vector<std::vector<int>> groups;
+  // For each event, the devices that it drew, in order. For a crowd, those that it brings.
+  std::vector<std::vector<DeviceId>> drawn;
+};
+
+Population populate(const Scenario& scenario);
+
+}  // namespace canopy::world

@@ -1,0 +1,160 @@
+// A scenario file, with its defaults. Names and meanings are in docs/scenarios.md.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "gnss/geodesy.h"
+#include "world/random.h"
+
+namespace canopy::world {
+
+inline constexpr std::size_t kMaxScenarioBytes = 1 << 20;
+inline constexpr double kMaxDurationS = 86400;
+inline constexpr int kMaxDevicesInVenue = 2000;
+inline constexpr int kMaxVenueCopies = 10000;       // over all venues
+inline constexpr int kMaxDevicesAtOnce = 200000;    // crowds included
+inline constexpr int kMaxDevicesOverRun = 1000000;  // as expected from churn
+inline constexpr int kMaxEvents = 200;
+
+struct LinkSettings {
+  double kbit_s = 300;
+  double range_m = 300;
+  Interval delay_ms{50, 300};
+  double loss = 0.02;
+  double duplicate = 0.005;
+};
+
+// The keys that a `link` event sets.
+struct LinkChange {
+  std::optional<double> kbit_s;
+  std::optional<double> range_m;
+  std::optional<Interval> delay_ms;
+  std::optional<double> loss;
+  std::optional<double> duplicate;
+};
+
+struct ClockSettings {
+  Interval offset_ppm{-2, 2};
+  Interval ramp_ppb_s{-2, 2};
+};
+
+struct RangingSettings {
+  double sigma_m = 1;
+  double blocked = 0.3;
+  double blocked_excess_m = 4;
+};
+
+struct AssistSettings {
+  double position_m = 300;
+  double time_ms = 20;
+  double frequency_ppm = 0.1;
+};
+
+struct Venue {
+  std::string name = "central";
+  double east_m = 0;
+  double north_m = 0;
+  double radius_m = 120;
+  int floors = 2;
+  Interval devices{40, 40};  // whole numbers, both included
+  int copies = 1;
+  double spacing_m = 1000;
+  Interval cn0_dbhz{15, 20};
+  double rician_k_db = 3;
+  double echo_delay_m = 15;
+  double shared_excess_m = 3;
+  Interval sky_blocked_deg{0, 0};  // clockwise from `low` to `high`, which may be the smaller
+  double walking = 0.6;
+  double churn_per_min = 0.1;
+};
+
+enum class EventKind {
+  kKill,
+  kPause,
+  kPartition,
+  kIsolate,
+  kLink,
+  kDisk,
+  kClockJump,
+  kFade,
+  kSampleGap,
+  kStrongSatellite,
+  kReflection,
+  kJammer,
+  kBadRanging,
+  kBadAssist,
+  kLiar,
+  kCarry,
+  kCrowd,
+};
+inline constexpr int kEventKinds = static_cast<int>(EventKind::kCrowd) + 1;
+
+// What a `kill` does to the device's folder.
+enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
+
+// As scenario files spell them.
+std::string_view name_of(EventKind kind);
+std::string_view name_of(DiskDamage damage);
+
+struct Event {
+  double at_s = 60;
+  double for_s = 10;
+  EventKind kind = EventKind::kKill;
+  std::string venue;  // empty for every venue
+  double share = 1;
+
+  DiskDamage disk = DiskDamage::kKeep;  // kill
+  double clock_step_s = 0;              // kill
+  bool one_way = false;                 // partition
+  LinkChange link;                      // link
+  double sync_ms = 0;                   // disk
+  bool full = false;                    // disk
+  double jump_us = 0;                   // clock_jump
+  double jump_ppm = 0;                  // clock_jump
+  double db = 0;                        // fade
+  double gap_ms = 0;                    // sample_gap
+  int satellites = 1;                   // strong_satellite, reflection
+  double cn0_dbhz = 45;                 // strong_satellite
+  double excess_m = 0;                  // reflection, bad_ranging
+  double jn_db = 0;                     // jammer
+  double offset_hz = 0;                 // jammer
+  double position_m = 0;                // bad_assist
+  double offset_m = 0;                  // liar
+  double speed_m_s = 0;                 // carry
+  int devices = 0;                      // crowd
+
+  double end_s() const { return at_s + for_s; }
+  bool active(double time_s) const { return time_s >= at_s && time_s < end_s(); }
+};
+
+struct Scenario {
+  std::uint64_t seed = 1;
+  double duration_s = 120;
+  std::int64_t start_unix_s = 1709280000;  // 2024-03-01T08:00:00Z
+  gnss::Geodetic origin{47.60, -122.34, 20};
+  std::filesystem::path navigation;  // empty for the built-in constellation
+  double elevation_mask_deg = 7;
+  int sample_rate_hz = 2048000;  // a multiple of 1000
+  LinkSettings link;
+  ClockSettings clock;
+  RangingSettings ranging;
+  AssistSettings assist;
+  std::vector<Venue> venues;
+  std::vector<Event> events;
+};
+
+// Both throw InputError with the file, line and key. `path` names the text in errors, and `navigation` is
+// relative to its folder.
+Scenario load_scenario(const std::filesystem::path& path);
+Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path = "scenario");
+
+// Every key with its value, defaults included, in the shape of the file.
+nlohmann::json to_json(const Scenario& scenario);
+// parse_scenario gives the same scenario back, to the last bit.
+std::string to_toml(const Scenario& scenario);
+
+}  // namespace canopy::world

@@ -1,0 +1,43 @@
+// The satellites over one site, and the true direct path from each.
+#pragma once
+
+#include "gnss/navigation.h"
+#include "world/population.h"
+#include "world/trajectory.h"
+
+namespace canopy::world {
+
+struct DirectPath {
+  // The code that arrives at GPS time t left when the satellite's clock read t - pseudorange_m / c. It holds
+  // the satellite's clock, the atmosphere and the orbit error, but no receiver clock, echo or excess path.
+  double pseudorange_m = 0;
+  double rate_m_s = 0;
+  double ionosphere_m = 0;         // the carrier's path is pseudorange_m - 2 * ionosphere_m
+  Vec3 direction = Vec3::UnitZ();  // to the satellite from the site's centre: east, north, up
+};
+
+class Sky {
+ public:
+  // `flown` has only right records. `start` is the GPS time of true time 0.
+  Sky(const Scenario& scenario, const gnss::NavigationData& flown, gnss::GpsTime start, const Site& site);
+
+  // The satellites that are visible at some time of the run, in order.
+  const std::vector<int>& prns() const { return prns_; }
+  // Above the mask and outside the blocked sector. Otherwise there is no signal at all.
+  bool visible(int prn, double time_s) const;
+  // Smooth in time, and about 30 ns a call. `prn` must be one of prns().
+  DirectPath path(int prn, double time_s, const Motion& antenna) const;
+
+ private:
+  // At the site's centre: pseudorange, ionosphere, distance, and the direction's three parts.
+  using Knot = Eigen::Matrix<double, 6, 1>;
+  struct Track {
+    std::vector<Knot> knots;
+    std::vector<Interval> visible_s;
+  };
+
+  std::vector<int> prns_;
+  std::vector<Track> tracks_;  // by PRN
+};
+
+}  // namespace canopy::world

@@ -1,0 +1,76 @@
+// The simulated world: a pure function of scenario, seed, device and time.
+// Every time here is in true seconds since the start of the run.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "gnss/navigation.h"
+#include "world/device.h"
+#include "world/scenario.h"
+
+namespace canopy::world {
+
+// Any thread may call any method. Only the roster is built at once; a device or a sky is built when it is
+// first asked for, and lasts as long as the world.
+class World {
+ public:
+  // Throws InputError if the navigation file is unreadable or does not cover the run.
+  explicit World(Scenario scenario);
+  World(const World&) = delete;
+  World& operator=(const World&) = delete;
+
+  const Scenario& scenario() const { return scenario_; }
+  // The root of the randomness for one purpose.
+  Key key(std::string_view purpose) const { return Key(scenario_.seed).with(purpose); }
+
+  // The epoch whose window starts at true time 0.
+  Epoch first_epoch() const { return first_epoch_; }
+  gnss::GpsTime gps_time(double time_s) const { return gnss::GpsTime{first_epoch_, 0} + time_s; }
+  // The orbits that the satellites fly and transmit.
+  const gnss::NavigationData& flown_navigation() const { return flown_; }
+  // What devices are handed: the same, with any wrong records still in.
+  const std::shared_ptr<const gnss::NavigationData>& broadcast_navigation() const { return broadcast_; }
+
+  const Population& population() const { return population_; }
+  // Ids run from 1 to this.
+  DeviceId device_count() const { return static_cast<DeviceId>(population_.members.size()); }
+  bool has_device(DeviceId id) const { return id >= 1 && id <= device_count(); }
+  const Member& member(DeviceId id) const { return population_.members.at(id - 1); }
+  const Device& device(DeviceId id) const;
+  const Sky& sky(int site) const;
+
+  // The satellites that a strong_satellite or reflection event picks at a site: bit prn - 1.
+  std::uint32_t event_satellites(int event, int site) const;
+  // The horizontal unit vector along which a liar or bad_assist event moves all its devices.
+  Vec3 event_direction(int event) const;
+
+  // The link between two devices, with the `link` events of both. With a == b, that device's own values.
+  LinkSettings link_settings(DeviceId a, DeviceId b, double time_s) const;
+  // The others that are present and within link range, in order, whether or not they run or can be reached.
+  std::vector<DeviceId> neighbours(DeviceId id, double time_s) const;
+  // Whether both are present and in range, and no partition or isolation stops what `from` sends.
+  bool reaches(DeviceId from, DeviceId to, double time_s) const;
+
+ private:
+  template <typename T>
+  struct Lazy {
+    std::once_flag once;
+    std::unique_ptr<const T> value;
+  };
+
+  bool in_range(const Device& a, const Vec3& a_ecef, DeviceId b, double time_s) const;
+
+  Scenario scenario_;
+  Epoch first_epoch_ = 0;
+  std::shared_ptr<const gnss::NavigationData> broadcast_;
+  gnss::NavigationData flown_;
+  Population population_;
+  mutable std::vector<Lazy<Device>> devices_;
+  mutable std::vector<Lazy<Sky>> skies_;
+};
+
+// For run.json: the scenario's events, each with `drawn`, its devices' ids as decimal strings.
+nlohmann::json drawn_events_json(const World& world);
+
+}  // namespace canopy::world
