@@ -1,0 +1,2 @@
+canopy_library(check canopy_hal fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
+               PkgConfig::geographic ZLIB::ZLIB)

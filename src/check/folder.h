@@ -1,0 +1,32 @@
+// Reads a run's folder. Errors are InputError, and name the file and line.
+#pragma once
+
+#include <filesystem>
+
+#include "check/checker.h"
+
+namespace canopy::check {
+
+class RunFolder {
+ public:
+  explicit RunFolder(std::filesystem::path path);
+
+  const std::filesystem::path& path() const { return path_; }
+  const RunInfo& run() const { return run_; }
+  // Every device that has a file or folder here, in increasing order.
+  std::vector<DeviceId> devices() const;
+
+  std::vector<TruthLine> truth(DeviceId device) const;
+  std::vector<OutputLine> outputs(DeviceId device) const;
+  std::vector<AuditRecord> audit(DeviceId device) const;
+  // The device's archives, then its own folder.
+  std::vector<std::vector<hal::GridRecord>> logs(DeviceId device) const;
+
+ private:
+  std::filesystem::path path_;
+  RunInfo run_;
+};
+
+Summary check_folder(const std::filesystem::path& path, double warm_up_s = kWarmUpS);
+
+}  // namespace canopy::check

@@ -1,0 +1,106 @@
+// The counts behind the figures. They add up across devices, machines and runs.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "check/histogram.h"
+#include "check/records.h"
+
+namespace canopy::check {
+
+// A ratio, or not-a-number if nothing was counted.
+inline double share(double part, double whole) {
+  return whole > 0 ? part / whole : std::numeric_limits<double>::quiet_NaN();
+}
+
+struct Rate {
+  std::uint64_t hits = 0;
+  std::uint64_t of = 0;
+
+  void add(bool hit) { merge({hit ? 1U : 0U, 1}); }
+  void merge(const Rate& other) {
+    hits += other.hits;
+    of += other.of;
+  }
+  double value() const { return share(static_cast<double>(hits), static_cast<double>(of)); }
+};
+
+// The largest value seen, and where.
+struct Worst {
+  double value = 0;
+  DeviceId device = 0;
+  Epoch epoch = 0;
+
+  void merge(const Worst& other) {
+    if (other.value > value) *this = other;
+  }
+};
+
+// Every breach of one promise, and the first few in words.
+struct Breaches {
+  static constexpr std::size_t kMaxExamples = 5;
+  std::uint64_t count = 0;
+  std::vector<std::string> examples;
+};
+
+struct ConfidenceTenth {
+  Rate within_15_m;
+  double confidence_sum = 0;
+};
+
+// Confidence just before and just after devices lost all their peers.
+struct CutOffs {
+  std::uint64_t count = 0;
+  double before_sum = 0;
+  double after_sum = 0;
+};
+
+// Cells of the plot of error against bound: cell k holds [10^(k/n), 10^((k+1)/n)) metres.
+inline constexpr int kPlotCellsPerDecade = 16;
+
+struct Tally {
+  // Over eligible device-seconds.
+  Rate good;
+  Rate available;
+  Rate missed;
+  Rate coherent;  // of fixes
+  Rate pooled;    // of fixes
+  std::uint64_t peers_sum = 0;
+  Histogram error_h_m;  // infinite where there was no fix
+  Histogram error_v_m;
+  Histogram bound_h_m;
+  Histogram bound_v_m;
+  Histogram code_phase_m;
+  Histogram doppler_hz;
+  Histogram latency_ms;  // of lines that are not `missed`
+  std::array<ConfidenceTenth, 10> calibration{};
+  std::map<int, Rate> good_by_cluster;           // by the smallest size of each class
+  std::map<std::string, std::uint64_t> reasons;  // "missed: why" or "no_fix: why"
+  Worst outage_s;                                // with the epoch at which it began
+
+  // Over the whole run.
+  std::uint64_t device_seconds = 0;
+  std::uint64_t fixes = 0;
+  std::uint64_t violations = 0;
+  std::uint64_t uncovered_fixes = 0;
+  std::uint64_t uncovered_violations = 0;
+  std::uint64_t tunnel_fixes = 0;
+  std::uint64_t cluster_epochs = 0;  // known once the machines are merged
+  std::uint64_t grids_verified = 0;  // likewise
+  std::uint64_t grids_unverifiable = 0;
+  Worst error_over_bound;  // of covered fixes, horizontal or vertical
+  Worst link_kbit_s;
+  Histogram first_fix_s;
+  Histogram restart_fix_s;
+  CutOffs cut_offs;
+  std::map<std::pair<int, int>, std::uint64_t> plot;  // covered fixes by cell of (bound_h_m, error)
+  std::map<std::string, Breaches> broken;             // by the promise's name
+
+  void merge(const Tally& other);
+  void breach(std::string_view promise, std::string example);
+  void count_reason(const std::string& reason, std::uint64_t count);
+  std::uint64_t breaches() const;
+};
+
+}  // namespace canopy::check
