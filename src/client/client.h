@@ -1,0 +1,31 @@
+// Reads the outputs of any number of devices on this machine, on one thread, across their restarts.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/sequencer.h"
+
+namespace canopy::client {
+
+// Not thread-safe. A handler must not call back into its Client.
+class Client {
+ public:
+  Client();
+  ~Client();
+
+  // `endpoint` is canopyd's --listen. It need not be up yet. `handler` gets exactly one output an epoch.
+  void add(DeviceId device, const std::string& endpoint, Handler handler);
+  // See Sequencer::expect. The time is CLOCK_MONOTONIC.
+  void expect(DeviceId device, Epoch epoch, std::int64_t due_monotonic_ns);
+  void remove(DeviceId device);
+
+  // Waits at most `timeout_ms` for something to do, and does it. Handlers run inside this call.
+  void poll(int timeout_ms);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy::client

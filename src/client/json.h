@@ -1,0 +1,32 @@
+// Outputs as lines of JSON.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "hal/output.h"
+
+namespace canopy::client {
+
+struct Line {
+  hal::Output output;
+  // Added by a recording client: arrival minus the true end of the window.
+  std::optional<double> latency_ms;
+  // Only from canopyd to its clients: the last instant at which a fix may be handed on (os::monotonic_ns).
+  std::optional<std::int64_t> due_monotonic_ns;
+};
+
+// Appends one line with its newline. Numbers are rounded far below their errors, and bounds upwards.
+void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms = {},
+                 std::optional<std::int64_t> due_monotonic_ns = {});
+
+// Ignores members that it does not know. Throws InputError. Safe to call from many threads.
+Line parse_json(std::string_view text);
+
+// "17/1393315248/a".
+std::string grid_name(const hal::GridId& id);
+// "fix", "no_fix" or "missed".
+std::string_view status_name(hal::Status status);
+
+}  // namespace canopy::client

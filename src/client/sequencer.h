@@ -1,0 +1,44 @@
+// Turns what a device sends into exactly one output an epoch, in order, with no late fix. It is pure: times
+// are passed in, in nanoseconds on any one clock.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "hal/output.h"
+
+namespace canopy::client {
+
+using Handler = std::function<void(const hal::Output&)>;
+
+class Sequencer {
+ public:
+  Sequencer(DeviceId device, Handler handler);
+
+  // Optional, before any output: the first epoch that must have a line, and roughly when it is due. Without
+  // it, lines start with the device's first output. The device's own deadlines replace this one.
+  void expect(Epoch epoch, std::int64_t due_ns);
+
+  // An output has arrived, with the deadline that the device gave it.
+  void receive(const hal::Output& output, std::int64_t due_ns, std::int64_t now_ns);
+  // Writes `missed` for each epoch whose deadline has passed.
+  void advance(std::int64_t now_ns);
+  // The first instant at which advance() has something to do.
+  std::optional<std::int64_t> next_deadline_ns() const;
+
+  // Decides the reason of a `missed`. True at first.
+  void set_connected(bool connected) { connected_ = connected; }
+
+ private:
+  void miss(const char* reason);
+  std::int64_t due_ns(Epoch epoch) const;
+
+  DeviceId device_;
+  Handler handler_;
+  bool connected_ = true;
+  std::optional<Epoch> next_;
+  Epoch anchor_epoch_ = 0;
+  std::int64_t anchor_due_ns_ = 0;
+};
+
+}  // namespace canopy::client

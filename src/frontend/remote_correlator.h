@@ -1,0 +1,45 @@
+// A correlator outside canopyd, reached over a Unix datagram socket, in place of samples.
+#pragma once
+
+#include "hal/correlator.h"
+#include "hal/hardware.h"
+#include "os/socket.h"
+
+namespace canopy::frontend {
+
+// The hardware's end. One for each device, kept across its restarts.
+class CorrelatorServer {
+ public:
+  CorrelatorServer();
+
+  // For canopyd's --correlator.
+  const std::string& endpoint() const { return endpoint_; }
+  // Readable when a call waits. canopyd blocks on each call, so answer promptly.
+  int fd() const { return socket_.get(); }
+  // Answers the calls that wait, without blocking.
+  void serve(hal::Correlator& correlator);
+
+ private:
+  os::Descriptor socket_;
+  std::string endpoint_;
+};
+
+// canopyd's end. Signal is available up to the oscillator's reading. An unanswered call counts as lost
+// signal.
+class RemoteCorrelator final : public hal::Correlator {
+ public:
+  RemoteCorrelator(const os::Endpoint& server, hal::Hardware& clock);
+
+  std::int64_t end_sample() override;
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
+  void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
+
+ private:
+  bool call(std::uint32_t kind, std::span<const hal::Replica> replicas, std::span<std::byte> answer);
+
+  os::Descriptor socket_;
+  hal::Hardware& clock_;
+  std::uint32_t sequence_ = 0;
+};
+
+}  // namespace canopy::frontend

@@ -1,0 +1,20 @@
+// The audit file of a device's alignments, from which `canopy replay` recomputes fixes.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/types.h"
+
+namespace canopy::store {
+
+// audit/<device>.alignments: outside the device's folder, which events may erase.
+std::filesystem::path alignment_path(const std::filesystem::path& run, DeviceId device);
+
+// Appends to the file, creating it and its folder if need be. Waits for the disk, but does not sync.
+bool append_alignment(const std::filesystem::path& file, Epoch epoch, ByteView alignment);
+
+// The first one kept for `epoch`. Throws InputError if the file cannot be read.
+std::optional<Bytes> find_alignment(const std::filesystem::path& file, Epoch epoch);
+
+}  // namespace canopy::store

@@ -1,0 +1,23 @@
+// The folder of files that a log lives in.
+#pragma once
+
+#include <string>
+
+#include "base/types.h"
+
+namespace canopy::store {
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual std::vector<std::string> list() const = 0;
+  // Empty if the file is gone.
+  virtual Bytes read(const std::string& name) const = 0;
+  // Makes a new file, with a durable name, the one that write() and sync() act on.
+  virtual bool create(const std::string& name) = 0;
+  virtual bool write(std::size_t offset, ByteView bytes) = 0;
+  virtual bool sync() = 0;
+  virtual void remove(const std::string& name) = 0;
+};
+
+}  // namespace canopy::store

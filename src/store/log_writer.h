@@ -1,0 +1,47 @@
+// Appends records to a folder of segments, and removes old ones. Every call may wait for the disk.
+#pragma once
+
+#include <deque>
+
+#include "hal/grid_log.h"
+#include "store/disk.h"
+
+namespace canopy::store {
+
+class LogWriter {
+ public:
+  // Counted in epochs written rather than by their numbers, so that a wrong clock erases nothing.
+  static constexpr std::size_t kKeptEpochs = 1800;
+
+  // Throws InputError if the folder is another device's, or a later release's.
+  LogWriter(Disk& disk, DeviceId device);
+
+  // Records are durable only if write() and the sync() after it both succeed.
+  bool write(std::span<const hal::GridRecord> records);
+  bool sync();
+
+  // Safe to call from any thread.
+  bool held_at_open(Epoch epoch) const;
+
+ private:
+  struct Segment {
+    std::uint64_t number = 0;
+    std::size_t epochs = 0;
+  };
+
+  bool start_segment();
+  bool give_up_segment();
+  void remove_old_segments();
+
+  Disk& disk_;
+  DeviceId device_;
+  std::vector<Epoch> held_at_open_;  // sorted
+  std::deque<Segment> segments_;
+  std::uint64_t next_number_ = 1;
+  bool writable_ = false;  // whether the last segment is this writer's and has never failed
+  std::size_t offset_ = 0;
+  std::size_t unsynced_epochs_ = 0;
+  Epoch last_epoch_ = -1;
+};
+
+}  // namespace canopy::store

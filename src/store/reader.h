@@ -1,0 +1,28 @@
+// Reads a device's log, also while the device writes it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "hal/grid_log.h"
+#include "store/disk.h"
+
+namespace canopy::store {
+
+struct LogContent {
+  DeviceId device = 0;                 // 0 if no segment names one
+  std::vector<hal::GridRecord> grids;  // every intact record, in the order written
+  std::size_t damaged_bytes = 0;
+};
+
+// Throws InputError if there is no such folder, or it holds a later release's format.
+LogContent read_log(const std::filesystem::path& folder);
+LogContent read_log(const Disk& disk);
+
+// BLAKE2b-128 of a grid's payload, in hex: the `hash` of `canopy log` and of the audit.
+std::string payload_hash(ByteView payload);
+
+// The folders of a run that may hold a device's grids: devices/<device> and each archive/<device>/<k>.
+std::vector<std::filesystem::path> log_folders(const std::filesystem::path& run, DeviceId device);
+
+}  // namespace canopy::store
