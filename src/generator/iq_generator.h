@@ -1,0 +1,39 @@
+// One device's front end: band-limited IQ samples with thermal noise, gain control and quantisation.
+#pragma once
+
+#include <memory>
+
+#include "generator/channel.h"
+#include "hal/samples.h"
+#include "world/world.h"
+
+namespace canopy::generator {
+
+inline constexpr int kMinSampleRateHz = 2'000'000;
+inline constexpr int kMaxSampleRateHz = 25'000'000;
+
+// A frame depends only on the seed, the device and its index, so frames can be skipped or made again. They
+// are cheapest in order, and many at a time for one device. For one thread at a time.
+class IqGenerator {
+ public:
+  // The world must outlive it. Throws InputError unless the rate is a multiple of 1 kHz within the limits.
+  IqGenerator(const world::World& world, DeviceId device);
+  IqGenerator(std::unique_ptr<Channel> channel, world::Key noise);
+
+  int samples_per_frame() const { return samples_per_frame_; }
+
+  // Writes the frame that starts at `index` ms on the device's oscillator to `out`, which holds
+  // samples_per_frame(). False, with nothing written, if the front end drops that frame.
+  bool fill(std::int64_t index, std::span<hal::Sample> out);
+
+ private:
+  std::unique_ptr<Channel> channel_;
+  world::Key noise_;
+  int samples_per_frame_;
+  std::int64_t slot_index_ = -1;
+  Slot slot_;
+  std::int64_t burst_index_ = -1;
+  std::vector<hal::Sample> burst_;
+};
+
+}  // namespace canopy::generator

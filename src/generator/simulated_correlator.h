@@ -1,0 +1,44 @@
+// Correlator outputs drawn directly, with the statistics that they have when computed from samples.
+#pragma once
+
+#include <memory>
+
+#include "generator/response.h"
+#include "hal/correlator.h"
+#include "world/world.h"
+
+namespace canopy::generator {
+
+// The same replica always gives the same result. For one thread at a time.
+class SimulatedCorrelator final : public hal::Correlator {
+ public:
+  // The world must outlive it.
+  SimulatedCorrelator(const world::World& world, DeviceId device);
+  SimulatedCorrelator(std::unique_ptr<Channel> channel, world::Key noise);
+
+  // The host calls this before each step of the device, with the reading of the device's oscillator.
+  void set_now(LocalNs now) { end_sample_ = now / kNsPerMs * hal::kSamplesPerMs; }
+
+  std::int64_t end_sample() override { return end_sample_; }
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
+  void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
+
+ private:
+  struct HeldSlot {
+    std::int64_t index = -1;
+    Slot slot;
+    Gains gains;
+  };
+
+  const HeldSlot& slot(std::int64_t index);
+  Block block_at(std::int64_t first_sample);
+  world::Key noise_key(const hal::Replica& replica) const;
+
+  std::unique_ptr<Channel> channel_;
+  world::Key noise_;
+  std::int64_t end_sample_ = 0;
+  std::array<HeldSlot, 12> slots_;
+  std::vector<Term> terms_;
+};
+
+}  // namespace canopy::generator
