@@ -45,6 +45,8 @@ class Oscillator {
   };
 
   std::size_t piece_at(double time_s) const;
+  // The inverse of t + bias, without the noise.
+  double solve(double reading_s) const;
 
   Key noise_;
   LocalNs origin_ns_ = 0;

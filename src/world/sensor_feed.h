@@ -30,17 +30,20 @@ class SensorFeed {
     hal::RangingResult result;
   };
 
+  void read_sensors(double time_s, hal::Readings& readings);
+
   const World& world_;
   const Device& device_;
   LinkEnd& link_;
   bool solo_;
   Random random_;
   double tick_phase_s_;         // sensors tick ten times a second, at this offset
-  std::int64_t next_tick_ = 0;  // of motion and barometer
-  double next_renewal_s_ = 0;   // of assistance and neighbours
+  std::int64_t next_tick_ = 0;  // the barometer is read at every tenth
+  std::int64_t first_tick_ = 0;
+  double next_renewal_s_ = 0;  // of assistance and neighbours
   bool navigation_sent_ = false;
-  std::deque<double> requests_s_;  // the last eight
-  std::vector<PendingRanging> pending_;
+  std::deque<double> requests_s_;        // the last eight
+  std::vector<PendingRanging> pending_;  // in the order of arrival
 };
 
 }  // namespace canopy::world

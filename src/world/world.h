@@ -2,6 +2,7 @@
 // Every time here is in true seconds since the start of the run.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -54,9 +55,22 @@ class World {
 
  private:
   template <typename T>
-  struct Lazy {
-    std::once_flag once;
-    std::unique_ptr<const T> value;
+  class Lazy {
+   public:
+    template <typename Make>
+    const T& get(const Make& make) {
+      // The flag spares the usual case call_once's own cost, which is most of a lookup.
+      if (!ready_.load(std::memory_order_acquire)) {
+        std::call_once(once_, [&] { value_ = make(); });
+        ready_.store(true, std::memory_order_release);
+      }
+      return *value_;
+    }
+
+   private:
+    std::atomic<bool> ready_ = false;
+    std::once_flag once_;
+    std::unique_ptr<const T> value_;
   };
 
   bool in_range(const Device& a, const Vec3& a_ecef, DeviceId b, double time_s) const;
@@ -66,6 +80,7 @@ class World {
   std::shared_ptr<const gnss::NavigationData> broadcast_;
   gnss::NavigationData flown_;
   Population population_;
+  bool link_events_ = false;
   mutable std::vector<Lazy<Device>> devices_;
   mutable std::vector<Lazy<Sky>> skies_;
 };

@@ -1,0 +1,19 @@
+// Single readings of a device's sensors, with their errors.
+#pragma once
+
+#include "hal/hardware.h"
+#include "world/world.h"
+
+namespace canopy::world {
+
+inline constexpr double kMotionPeriodS = 0.1;
+
+hal::Assistance read_assistance(const World& world, const Device& device, double time_s);
+
+// `noise` must be a new key for each reading.
+hal::MotionSample read_motion(const World& world, const Device& device, double time_s, Key noise);
+hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise);
+hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Device& peer,
+                                    double time_s, Key noise);
+
+}  // namespace canopy::world

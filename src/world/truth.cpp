@@ -1,0 +1,88 @@
+#include "world/truth.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "world/envelope.h"
+
+namespace canopy::world {
+namespace {
+
+constexpr double kDeadlineS = 1.25;
+constexpr double kTunnelDb = 60;
+
+bool has_signal(const Device& device, double from_s) {
+  for (double time_s = from_s; time_s < from_s + 1;) {
+    const SignalConditions conditions = device.signal_conditions(time_s);
+    if (conditions.fade_db < kTunnelDb) return true;
+    time_s = conditions.until_s;
+  }
+  return false;
+}
+
+// At the device's true place, even while a repeater gives it another's signals.
+std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) {
+  const Sky& sky = device.sky();
+  const Motion first = device.motion(from_s);
+  const Motion last = device.motion(from_s + 1);
+  const SignalConditions conditions = device.signal_conditions(from_s + 0.5);
+  std::vector<TrueSatellite> satellites;
+  satellites.reserve(sky.prns().size());
+  for (const int prn : sky.prns()) {
+    if (!sky.visible(prn, from_s)) continue;
+    const double pseudorange_m = sky.path(prn, from_s + 1, last).pseudorange_m;
+    const double change_m = pseudorange_m - sky.path(prn, from_s, first).pseudorange_m;
+    const double periods = -pseudorange_m / (gnss::kChipM * gnss::kCodeChips);
+    satellites.push_back({prn, (periods - std::floor(periods)) * gnss::kCodeChips,
+                          -change_m / gnss::kWavelengthM, conditions.cn0_dbhz[prn]});
+  }
+  return satellites;
+}
+
+}  // namespace
+
+SecondSpan truth_seconds(const World& world, DeviceId id) {
+  const Member& member = world.member(id);
+  const auto first = static_cast<std::int64_t>(std::ceil(member.enter_s));
+  const auto end = static_cast<std::int64_t>(std::min(member.leave_s, world.scenario().duration_s));
+  return {first, std::max(first, end)};
+}
+
+Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_t link_bytes) {
+  const Device& device = world.device(id);
+  const auto from_s = static_cast<double>(second);
+  Truth truth;
+  truth.epoch = world.first_epoch() + second;
+  truth.venue = device.site().name;
+  truth.age_s = from_s - device.member().enter_s;
+  truth.running = device.runs_throughout(from_s, from_s + kDeadlineS);
+  truth.covered = covered(world, id, second);
+  truth.signal = has_signal(device, from_s);
+  truth.position = gnss::to_geodetic(device.ecef(from_s + 1));
+  truth.satellites = true_satellites(device, from_s);
+  truth.link_bytes = link_bytes;
+  return truth;
+}
+
+// Formatted directly, to give each number only the digits that mean something.
+std::string to_json_line(const Truth& truth) {
+  std::string line = fmt::format(
+      R"({{"epoch":{},"venue":{},"age_s":{:.3f},"running":{},"covered":{},"signal":{},"lat_deg":{:.9f},)"
+      R"("lon_deg":{:.9f},"height_m":{:.3f},"link_bytes":{},"satellites":[)",
+      truth.epoch, nlohmann::json(truth.venue).dump(), truth.age_s, truth.running, truth.covered,
+      truth.signal, truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m,
+      truth.link_bytes);
+  for (const TrueSatellite& satellite : truth.satellites) {
+    if (&satellite != truth.satellites.data()) line += ',';
+    // Rounding must not reach 1023.
+    const double chips = std::min(satellite.code_phase_chips, gnss::kCodeChips - 1e-5);
+    fmt::format_to(std::back_inserter(line),
+                   R"({{"id":"{}","code_phase_chips":{:.5f},"doppler_hz":{:.3f},"cn0_dbhz":{:.2f}}})",
+                   gnss::satellite_id(satellite.prn), chips, satellite.doppler_hz, satellite.cn0_dbhz);
+  }
+  return line + "]}";
+}
+
+}  // namespace canopy::world

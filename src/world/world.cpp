@@ -1,0 +1,145 @@
+#include "world/world.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "gnss/rinex.h"
+#include "world/constellation.h"
+
+namespace canopy::world {
+namespace {
+
+constexpr double kCoverageStepS = 1800;
+
+void apply(const LinkChange& change, LinkSettings& link) {
+  link.kbit_s = change.kbit_s.value_or(link.kbit_s);
+  link.range_m = change.range_m.value_or(link.range_m);
+  link.delay_ms = change.delay_ms.value_or(link.delay_ms);
+  link.loss = change.loss.value_or(link.loss);
+  link.duplicate = change.duplicate.value_or(link.duplicate);
+}
+
+bool drew(const Member& member, int event) {
+  return std::ranges::find(member.events, event) != member.events.end();
+}
+
+}  // namespace
+
+World::World(Scenario scenario)
+    : scenario_(std::move(scenario)),
+      first_epoch_(gnss::gps_from_unix(static_cast<double>(scenario_.start_unix_s)).seconds) {
+  const gnss::GpsTime from = gps_time(0);
+  const gnss::GpsTime to = gps_time(scenario_.duration_s);
+  if (scenario_.navigation.empty()) {
+    flown_ = built_in_constellation(from, to);
+    broadcast_ = std::make_shared<const gnss::NavigationData>(flown_);
+  } else {
+    gnss::NavigationData raw = gnss::read_navigation(scenario_.navigation);
+    const gnss::NavigationData right = gnss::vetted(raw);
+    const int steps = static_cast<int>(std::ceil(scenario_.duration_s / kCoverageStepS));
+    for (int step = 0; step <= steps; ++step) {
+      gnss::require_coverage(right, gps_time(scenario_.duration_s * step / steps), scenario_.navigation);
+    }
+    flown_ = trimmed(right, from, to);
+    broadcast_ = std::make_shared<const gnss::NavigationData>(trimmed(std::move(raw), from, to));
+  }
+  population_ = populate(scenario_);
+  devices_ = std::vector<Lazy<Device>>(population_.members.size());
+  skies_ = std::vector<Lazy<Sky>>(population_.sites.size());
+  link_events_ = std::ranges::any_of(scenario_.events,
+                                     [](const Event& event) { return event.kind == EventKind::kLink; });
+}
+
+const Device& World::device(DeviceId id) const {
+  return devices_.at(id - 1).get([&] { return std::make_unique<const Device>(*this, member(id)); });
+}
+
+const Sky& World::sky(int site) const {
+  return skies_.at(site).get(
+      [&] { return std::make_unique<const Sky>(scenario_, flown_, gps_time(0), population_.sites[site]); });
+}
+
+// Every site ranks the satellites alike, so neighbouring sites pick the same ones if they see them.
+std::uint32_t World::event_satellites(int event, int site) const {
+  const Event& source = scenario_.events.at(event);
+  const Sky& above = sky(site);
+  const Key lots = key("event satellites").with(event);
+  std::vector<int> prns = above.prns();
+  std::erase_if(prns, [&](int prn) { return !above.visible(prn, source.at_s); });
+  std::ranges::sort(prns, {}, [&](int prn) { return lots.with(prn).bits(); });
+  prns.resize(std::min<std::size_t>(prns.size(), source.satellites));
+  std::uint32_t mask = 0;
+  for (const int prn : prns) mask |= 1U << (prn - 1);
+  return mask;
+}
+
+Vec3 World::event_direction(int event) const {
+  const double angle = key("event direction").with(event).angle_rad();
+  return {std::cos(angle), std::sin(angle), 0};
+}
+
+LinkSettings World::link_settings(DeviceId a, DeviceId b, double time_s) const {
+  LinkSettings link = scenario_.link;
+  if (!link_events_) return link;
+  // Both lists are in the order of their start, so merging them lets the later event win.
+  const std::vector<std::uint16_t>& of_a = member(a).events;
+  const std::vector<std::uint16_t>& of_b = member(b).events;
+  const auto order = [&](int index) { return std::pair(scenario_.events[index].at_s, index); };
+  for (auto i = of_a.begin(), j = of_b.begin(); i != of_a.end() || j != of_b.end();) {
+    const bool take_a = j == of_b.end() || (i != of_a.end() && order(*i) < order(*j));
+    const Event& event = scenario_.events[take_a ? *i++ : *j++];
+    if (event.kind == EventKind::kLink && event.active(time_s)) apply(event.link, link);
+  }
+  return link;
+}
+
+bool World::in_range(const Device& a, const Vec3& a_ecef, DeviceId b, double time_s) const {
+  const double range_m = link_settings(a.id(), b, time_s).range_m;
+  return (device(b).ecef(time_s) - a_ecef).squaredNorm() <= square(range_m);
+}
+
+std::vector<DeviceId> World::neighbours(DeviceId id, double time_s) const {
+  const Device& self = device(id);
+  const Vec3 here = self.ecef(time_s);
+  std::vector<DeviceId> found;
+  for (const int index : self.site().nearby) {
+    const Site& site = population_.sites[index];
+    for (DeviceId other = site.first_device; other < site.end_device; ++other) {
+      if (other != id && member(other).present(time_s) && in_range(self, here, other, time_s))
+        found.push_back(other);
+    }
+  }
+  return found;
+}
+
+bool World::reaches(DeviceId from, DeviceId to, double time_s) const {
+  if (from == to || !has_device(from) || !has_device(to)) return false;
+  const Member& sender = member(from);
+  const Member& receiver = member(to);
+  if (!sender.present(time_s) || !receiver.present(time_s)) return false;
+  for (const int index : sender.events) {
+    const Event& event = scenario_.events[index];
+    if (!event.active(time_s)) continue;
+    if (event.kind == EventKind::kIsolate) return false;
+    if (event.kind == EventKind::kPartition && !drew(receiver, index)) return false;
+  }
+  for (const int index : receiver.events) {
+    const Event& event = scenario_.events[index];
+    if (!event.active(time_s)) continue;
+    if (event.kind == EventKind::kIsolate) return false;
+    if (event.kind == EventKind::kPartition && !event.one_way && !drew(sender, index)) return false;
+  }
+  const Device& source = device(from);
+  return in_range(source, source.ecef(time_s), to, time_s);
+}
+
+nlohmann::json drawn_events_json(const World& world) {
+  nlohmann::json events = to_json(world.scenario())["event"];
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    nlohmann::json& drawn = events[index]["drawn"] = nlohmann::json::array();
+    for (const DeviceId id : world.population().drawn[index]) drawn.push_back(std::to_string(id));
+  }
+  return events;
+}
+
+}  // namespace canopy::world
