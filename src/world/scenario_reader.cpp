@@ -98,8 +98,12 @@ class TableReader final : public Table {
     if (!node->is_date_time() && !node->is_date()) {
       fail(key, "must be a date and time without quotes, such as 2024-03-01T08:00:00Z");
     }
-    const toml::date_time given =
-        node->is_date() ? toml::date_time(node->as_date()->get()) : node->as_date_time()->get();
+    toml::date_time given{toml::date{}, toml::time{}, toml::time_offset{}};
+    if (node->is_date()) {
+      given.date = node->as_date()->get();
+    } else {
+      given = node->as_date_time()->get();
+    }
     if (given.time.nanosecond != 0) fail(key, "must be a whole second");
     if (given.date.year < kFirstYear || given.date.year > kLastYear) {
       fail(key, fmt::format("must be in the years {} to {}", kFirstYear, kLastYear));

@@ -63,6 +63,7 @@ Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_
   truth.position = gnss::to_geodetic(device.ecef(from_s + 1));
   truth.satellites = true_satellites(device, from_s);
   truth.link_bytes = link_bytes;
+  truth.cluster = 1 + static_cast<int>(world.neighbours(id, from_s).size());
   return truth;
 }
 
@@ -70,10 +71,10 @@ Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_
 std::string to_json_line(const Truth& truth) {
   std::string line = fmt::format(
       R"({{"epoch":{},"venue":{},"age_s":{:.3f},"running":{},"covered":{},"signal":{},"lat_deg":{:.9f},)"
-      R"("lon_deg":{:.9f},"height_m":{:.3f},"link_bytes":{},"satellites":[)",
+      R"("lon_deg":{:.9f},"height_m":{:.3f},"link_bytes":{},"cluster":{},"satellites":[)",
       truth.epoch, nlohmann::json(truth.venue).dump(), truth.age_s, truth.running, truth.covered,
-      truth.signal, truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m,
-      truth.link_bytes);
+      truth.signal, truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m, truth.link_bytes,
+      truth.cluster);
   for (const TrueSatellite& satellite : truth.satellites) {
     if (&satellite != truth.satellites.data()) line += ',';
     // Rounding must not reach 1023.
