@@ -13,7 +13,7 @@ constexpr int kNoiseLevels = 8;
 constexpr double kFinestKnotS = 0.1;
 constexpr double kLevelRatio = 3;
 // The Allan deviation at 1 s of that sum, when each knot's deviation is its level's spacing.
-constexpr double kUnitAllanDeviation = 1.0;
+constexpr double kUnitAllanDeviation = 1.12;
 
 // The sum of four 16-bit fields: near enough to normal, at unit variance, with no logarithm.
 double knot_value(Key level, std::int64_t index) {

@@ -1,0 +1,1 @@
+canopy_test(world canopy_world)
