@@ -1,0 +1,22 @@
+// One millisecond of complex signal, with real and imaginary parts apart so that vectors need no shuffles.
+#pragma once
+
+#include <array>
+
+#include "hal/correlator.h"
+
+namespace canopy::dsp {
+
+inline constexpr int kFrame = hal::kSamplesPerMs;
+// The kernels work on multiples of this many values: the widest vector of 16-bit lanes that they use.
+inline constexpr int kChunk = 32;
+
+template <typename T, int Size = kFrame>
+struct Planes {
+  alignas(64) std::array<T, Size> re{};
+  alignas(64) std::array<T, Size> im{};
+};
+
+using FloatFrame = Planes<float>;
+
+}  // namespace canopy::dsp

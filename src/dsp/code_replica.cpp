@@ -1,0 +1,82 @@
+#include "dsp/code_replica.h"
+
+#include <unsupported/Eigen/FFT>
+
+#include "dsp/fft.h"
+#include "dsp/float_kernels.h"
+
+namespace canopy::dsp {
+namespace {
+
+constexpr int kTopHarmonic = kFrame / 2 - 1;
+
+int bin_of(int harmonic) { return (harmonic + kFrame) % kFrame; }
+
+FloatFrame conjugate_series(int prn) {
+  const auto& code = gnss::ca_code(prn);
+  const std::vector<std::complex<double>> chips(code.begin(), code.end());
+  std::vector<std::complex<double>> lines;
+  Eigen::FFT<double>().fwd(lines, chips);
+
+  std::vector<std::complex<double>> series(kFrame);
+  double power = 0;
+  for (int harmonic = -kTopHarmonic; harmonic <= kTopHarmonic; ++harmonic) {
+    // Chip k lasts from k to k + 1, so its centre is half a chip late.
+    series[bin_of(harmonic)] = lines[(harmonic + gnss::kCodeChips) % gnss::kCodeChips] *
+                               chip_spectrum(harmonic) * phasor(-0.5 * harmonic / gnss::kCodeChips);
+    power += std::norm(series[bin_of(harmonic)]);
+  }
+  FloatFrame conjugate;
+  const double scale = kReplicaScale / std::sqrt(power);
+  for (int bin = 0; bin < kFrame; ++bin) {
+    conjugate.re[bin] = static_cast<float>(scale * series[bin].real());
+    conjugate.im[bin] = static_cast<float>(-scale * series[bin].imag());
+  }
+  return conjugate;
+}
+
+}  // namespace
+
+double chip_spectrum(int harmonic) {
+  const double angle = kPi * harmonic / gnss::kCodeChips;
+  return harmonic == 0 ? 1 : std::sin(angle) / angle;
+}
+
+CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
+  FloatFrame work;
+  FloatFrame wave;
+  for (int half = 0; half < 2; ++half) {
+    fill_advance(0.5 * half, work);
+    multiply(work, conjugate_spectrum_);
+    fft(work, wave);
+    for (std::size_t n = 0; n < samples_[half].size(); ++n) {
+      samples_[half][n] = static_cast<std::int16_t>(std::lround(wave.re[n % kFrame]));
+    }
+  }
+  for (int lag = 0; lag < kNoiseLags; ++lag) {
+    double sum = 0;
+    for (int n = 0; n < kFrame; ++n) sum += samples_[0][n] * samples_[0][n + lag];
+    lag_weights_[lag] = static_cast<float>((lag == 0 ? 1 : 2) * sum / kFrame);
+  }
+  std::array<float, kNoiseLags> own_lags{};
+  for (int lag = 0; lag < kNoiseLags; ++lag) own_lags[lag] = lag_weights_[lag] * kFrame / (lag == 0 ? 1 : 2);
+  peak_share_ = static_cast<float>(noise_power(own_lags) / square(own_lags[0]));
+}
+
+const std::int16_t* CodeReplica::from_half_sample(std::int64_t half_samples) const {
+  const std::int64_t wrapped = half_samples & (2 * kFrame - 1);
+  return &samples_[wrapped % 2][wrapped / 2];
+}
+
+float CodeReplica::noise_power(const std::array<float, kNoiseLags>& lags) const {
+  float power = 0;
+  for (int lag = 0; lag < kNoiseLags; ++lag) power += lag_weights_[lag] * lags[lag];
+  return power;
+}
+
+void fill_advance(double samples, FloatFrame& out) {
+  fill_phasors(0, -samples / kFrame, out, 0, kFrame / 2);
+  fill_phasors(samples / 2, -samples / kFrame, out, kFrame / 2, kFrame);
+}
+
+}  // namespace canopy::dsp

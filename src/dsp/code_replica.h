@@ -1,0 +1,38 @@
+// A satellite's code as it looks through an ideal filter of the sampled band.
+#pragma once
+
+#include "dsp/integer_kernels.h"
+
+namespace canopy::dsp {
+
+// Its mean power is kReplicaScale squared.
+class CodeReplica {
+ public:
+  explicit CodeReplica(int prn);
+
+  // kFrame + kTapsPerPass samples, a whole sample apart, from this many half samples into the code.
+  const std::int16_t* from_half_sample(std::int64_t half_samples) const;
+
+  // The conjugate of the Fourier series, in the transform's order.
+  const FloatFrame& conjugate_spectrum() const { return conjugate_spectrum_; }
+
+  // The mean noise power in a correlation with a signal that has this autocorrelation.
+  float noise_power(const std::array<float, kNoiseLags>& lags) const;
+
+  // The share of a peak's power that shows in the mean over all lags, and so in noise_power().
+  float peak_share() const { return peak_share_; }
+
+ private:
+  FloatFrame conjugate_spectrum_;
+  std::array<std::array<std::int16_t, 2 * kFrame + kTapsPerPass>, 2> samples_{};
+  std::array<float, kNoiseLags> lag_weights_{};
+  float peak_share_ = 0;
+};
+
+// The amplitude of one chip's spectrum at a harmonic of the code's period.
+double chip_spectrum(int harmonic);
+
+// The factors by which a conjugate spectrum changes when its code is advanced by this many samples.
+void fill_advance(double samples, FloatFrame& out);
+
+}  // namespace canopy::dsp

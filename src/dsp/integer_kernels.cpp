@@ -1,0 +1,188 @@
+#include "dsp/integer_kernels.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "dsp/integer_kernels.cpp"
+#include <hwy/foreach_target.h>
+// Must follow foreach_target.h.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Shorts = hn::CappedTag<std::int16_t, kChunk>;
+using Words = hn::RebindToUnsigned<Shorts>;
+using Ints = hn::Repartition<std::int32_t, Shorts>;
+using Floats = hn::Repartition<float, Shorts>;
+using HalfShorts = hn::Rebind<std::int16_t, Ints>;
+
+// For each pair of bytes, the dot product of the unsigned `a` with the signed `b`. Highway 1.0 lacks it.
+HWY_INLINE hn::Vec<Shorts> dot_bytes(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return {_mm512_maddubs_epi16(a.raw, b.raw)};
+#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
+  return {_mm256_maddubs_epi16(a.raw, b.raw)};
+#else
+  const Shorts d;
+  const auto low = hn::And(a, hn::Set(d, 255));
+  const auto high = hn::BitCast(d, hn::ShiftRight<8>(hn::BitCast(Words(), a)));
+  return hn::Add(hn::Mul(low, hn::ShiftRight<8>(hn::ShiftLeft<8>(b))), hn::Mul(high, hn::ShiftRight<8>(b)));
+#endif
+}
+
+HWY_INLINE hn::Vec<Shorts> byte_pairs(int low, int high) {
+  return hn::Set(Shorts(), static_cast<std::int16_t>(high * 256 + (low & 255)));
+}
+
+// Adds a * b, lane by lane, to some lane of `sum`.
+HWY_INLINE void add_products(hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Ints>& sum) {
+  auto rest = hn::Zero(Ints());
+  sum = hn::ReorderWidenMulAccumulate(Ints(), a, b, sum, rest);
+  sum = hn::Add(sum, rest);
+}
+
+HWY_INLINE float total(hn::Vec<Ints> sum) {
+  return hn::GetLane(hn::SumOfLanes(Floats(), hn::ConvertTo(Floats(), sum)));
+}
+
+void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
+  const Shorts d;
+  const hn::Repartition<std::int8_t, Shorts> bytes;
+  hn::Vec<Shorts> to_re[hal::kMsPerQuarter];
+  hn::Vec<Shorts> to_im[hal::kMsPerQuarter];
+  const std::int8_t* frames[hal::kMsPerQuarter];
+  // The samples are made unsigned by adding 128. The sums start at minus what that adds, and may wrap.
+  int re_bias = 0;
+  int im_bias = 0;
+  for (int m = 0; m < hal::kMsPerQuarter; ++m) {
+    frames[m] = reinterpret_cast<const std::int8_t*>(terms[m].frame);
+    to_re[m] = byte_pairs(terms[m].cos, terms[m].sin);
+    to_im[m] = byte_pairs(-terms[m].sin, terms[m].cos);
+    re_bias -= 128 * (terms[m].cos + terms[m].sin);
+    im_bias -= 128 * (terms[m].cos - terms[m].sin);
+  }
+  const auto sign_bits = byte_pairs(-128, -128);
+  for (int j = from; j < to; j += hn::Lanes(d)) {
+    auto sum_re = hn::Set(d, static_cast<std::int16_t>(re_bias));
+    auto sum_im = hn::Set(d, static_cast<std::int16_t>(im_bias));
+#pragma GCC unroll 8
+    for (int m = 0; m < hal::kMsPerQuarter; ++m) {
+      const auto samples = hn::Xor(hn::BitCast(d, hn::LoadU(bytes, frames[m] + 2 * j)), sign_bits);
+      sum_re = hn::Add(sum_re, dot_bytes(samples, to_re[m]));
+      sum_im = hn::Add(sum_im, dot_bytes(samples, to_im[m]));
+    }
+    hn::Store(sum_re, d, re + j);
+    hn::Store(sum_im, d, im + j);
+  }
+}
+
+void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier, Folded& out) {
+  const Shorts d;
+  for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
+    const auto x = hn::LoadU(d, re + n);
+    const auto y = hn::LoadU(d, im + n);
+    const auto cos = hn::Load(d, &carrier.re[n]);
+    const auto sin = hn::Load(d, &carrier.im[n]);
+    hn::Store(hn::Add(hn::MulFixedPoint15(x, cos), hn::MulFixedPoint15(y, sin)), d, &out.re[n]);
+    hn::Store(hn::Sub(hn::MulFixedPoint15(y, cos), hn::MulFixedPoint15(x, sin)), d, &out.im[n]);
+  }
+}
+
+void correlate_taps(const Folded& signal, const std::int16_t* replica, std::complex<float>* taps) {
+  const Shorts d;
+  hn::Vec<Ints> re[kTapsPerPass];
+  hn::Vec<Ints> im[kTapsPerPass];
+  for (int k = 0; k < kTapsPerPass; ++k) re[k] = im[k] = hn::Zero(Ints());
+  for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
+    const auto x = hn::Load(d, &signal.re[n]);
+    const auto y = hn::Load(d, &signal.im[n]);
+#pragma GCC unroll 8
+    for (int k = 0; k < kTapsPerPass; ++k) {
+      const auto code = hn::LoadU(d, replica + n + k);
+      add_products(x, code, re[k]);
+      add_products(y, code, im[k]);
+    }
+  }
+#pragma GCC unroll 8
+  for (int k = 0; k < kTapsPerPass; ++k) taps[k] = {total(re[k]), total(im[k])};
+}
+
+void autocorrelate(const Folded& signal, float* lags) {
+  const Shorts d;
+  hn::Vec<Ints> sums[kNoiseLags];
+  for (auto& sum : sums) sum = hn::Zero(Ints());
+  for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
+    const auto x = hn::Load(d, &signal.re[n]);
+    const auto y = hn::Load(d, &signal.im[n]);
+#pragma GCC unroll 8
+    for (int k = 0; k < kNoiseLags; ++k) {
+      add_products(x, hn::LoadU(d, &signal.re[n + k]), sums[k]);
+      add_products(y, hn::LoadU(d, &signal.im[n + k]), sums[k]);
+    }
+  }
+#pragma GCC unroll 8
+  for (int k = 0; k < kNoiseLags; ++k) lags[k] = total(sums[k]);
+}
+
+void accumulate_plane(const std::int16_t* plane, float* sum) {
+  const Floats d;
+  for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
+    const auto value = hn::ConvertTo(d, hn::PromoteTo(Ints(), hn::Load(HalfShorts(), plane + n)));
+    hn::Store(hn::Add(hn::Load(d, sum + n), value), d, sum + n);
+  }
+}
+
+void round_plane(const float* plane, std::int16_t* out) {
+  const Floats d;
+  for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
+    const auto value = hn::NearestInt(hn::Mul(hn::Load(d, plane + n), hn::Set(d, kCarrierScale)));
+    hn::Store(hn::DemoteTo(HalfShorts(), value), HalfShorts(), out + n);
+  }
+}
+
+}  // namespace canopy::dsp::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace canopy::dsp {
+
+HWY_EXPORT(fold);
+HWY_EXPORT(wipe);
+HWY_EXPORT(correlate_taps);
+HWY_EXPORT(autocorrelate);
+HWY_EXPORT(accumulate_plane);
+HWY_EXPORT(round_plane);
+
+void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16_t* im) {
+  HWY_DYNAMIC_DISPATCH(fold)(terms, from, to, re, im);
+}
+
+void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier, Folded& out) {
+  HWY_DYNAMIC_DISPATCH(wipe)(re, im, carrier, out);
+}
+
+std::array<std::complex<float>, kTapsPerPass> correlate_taps(const Folded& signal,
+                                                             const std::int16_t* replica) {
+  std::array<std::complex<float>, kTapsPerPass> taps;
+  HWY_DYNAMIC_DISPATCH(correlate_taps)(signal, replica, taps.data());
+  return taps;
+}
+
+std::array<float, kNoiseLags> autocorrelate(const Folded& signal) {
+  std::array<float, kNoiseLags> lags{};
+  HWY_DYNAMIC_DISPATCH(autocorrelate)(signal, lags.data());
+  return lags;
+}
+
+void accumulate(const Folded& signal, FloatFrame& sum) {
+  HWY_DYNAMIC_DISPATCH(accumulate_plane)(signal.re.data(), sum.re.data());
+  HWY_DYNAMIC_DISPATCH(accumulate_plane)(signal.im.data(), sum.im.data());
+}
+
+void to_carrier(const FloatFrame& phasors, Carrier& out) {
+  HWY_DYNAMIC_DISPATCH(round_plane)(phasors.re.data(), out.re.data());
+  HWY_DYNAMIC_DISPATCH(round_plane)(phasors.im.data(), out.im.data());
+}
+
+}  // namespace canopy::dsp
+#endif

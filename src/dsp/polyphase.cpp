@@ -1,0 +1,65 @@
+#include "dsp/polyphase.h"
+
+#include <fmt/format.h>
+
+#include "dsp/float_kernels.h"
+
+namespace canopy::dsp {
+namespace {
+
+constexpr double kLeastRateHz = 1e6;
+constexpr double kMostRateHz = 100e6;
+// Zero crossings of the sinc on each side. The code has a null at the band's edge, so the edge may be soft.
+constexpr int kZeroCrossings = 8;
+// Positions are rounded to this share of an output sample: at most 7 cm.
+constexpr int kPositionsPerOutput = 1024;
+
+double checked_step(double input_rate_hz) {
+  if (!(input_rate_hz >= kLeastRateHz && input_rate_hz <= kMostRateHz)) {
+    throw InputError(
+        fmt::format("a sample rate of {} Hz is outside the range of 1 to 100 MHz", input_rate_hz));
+  }
+  return input_rate_hz / hal::kSampleRateHz;
+}
+
+// A sinc under a Blackman window.
+double kernel(double crossings) {
+  if (std::abs(crossings) >= kZeroCrossings) return 0;
+  const double angle = kPi * crossings;
+  const double window =
+      0.42 + 0.5 * std::cos(angle / kZeroCrossings) + 0.08 * std::cos(2 * angle / kZeroCrossings);
+  return angle == 0 ? 1 : window * std::sin(angle) / angle;
+}
+
+}  // namespace
+
+Polyphase::Polyphase(double input_rate_hz)
+    : step_(checked_step(input_rate_hz)),
+      // A multiple of four, so that a phase's taps fill whole vectors.
+      reach_(4 * static_cast<int>(std::ceil(kZeroCrossings * std::max(step_, 1.0) / 4))),
+      phases_(static_cast<int>(std::ceil(kPositionsPerOutput / step_))) {
+  const double width = std::max(step_, 1.0);
+  for (int phase = 0; phase <= phases_; ++phase) {
+    for (int tap = 1 - reach_; tap <= reach_; ++tap) {
+      const double distance = tap - static_cast<double>(phase) / phases_;
+      taps_.insert(taps_.end(), 2, static_cast<float>(kernel(distance / width) / width));
+    }
+  }
+}
+
+void Polyphase::resample(std::span<const std::complex<float>> in, double first,
+                         std::span<std::complex<float>> out) const {
+  if (out.empty()) return;
+  const double last = first + static_cast<double>(out.size() - 1) * step_;
+  if (!(first >= reach_ - 1 && std::floor(last) + reach_ < static_cast<double>(in.size()))) {
+    throw std::out_of_range("the resampler's input does not cover its output");
+  }
+  for (std::size_t k = 0; k < out.size(); ++k) {
+    const double position = first + static_cast<double>(k) * step_;
+    const auto whole = static_cast<std::int64_t>(position);
+    const int half_phases = static_cast<int>((position - static_cast<double>(whole)) * 2 * phases_);
+    out[k] = filter_at(&in[whole - reach_ + 1], &taps_[(half_phases + 1) / 2 * 4 * reach_], 2 * reach_);
+  }
+}
+
+}  // namespace canopy::dsp
