@@ -29,7 +29,7 @@ struct Received {
 };
 
 // For an auditor that holds the key: the content of a datagram addressed to `to`, or nothing if it is not
-// authentic. It applies no test of freshness.
+// authentic. A greeting has an empty message. It applies no test of freshness.
 std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram);
 
 }  // namespace canopy::link

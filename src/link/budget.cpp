@@ -1,0 +1,40 @@
+#include "link/budget.h"
+
+#include <cmath>
+
+#include "hal/network.h"
+
+namespace canopy::link {
+namespace {
+
+// The figures below are for a budget of 300 kbit/s.
+constexpr double kReferenceBytesS = 37500;
+// For what this device cannot see coming: others' ranging requests and greetings. They vary like a Poisson
+// count, so this scales with the root of the budget.
+constexpr double kMarginBytesS = 1120;
+constexpr double kUpkeepBytesS = 300;
+constexpr double kProbesPerSecond = 4;
+
+constexpr double kMaxKbitS = 1e5;
+constexpr double kRangingShare = 0.12;
+
+}  // namespace
+
+void Budget::set(double kbit_s) {
+  const double bytes_s = kbit_s > 0 ? std::min(kbit_s, kMaxKbitS) * 125 : 0;
+  const double scale = bytes_s / kReferenceBytesS;
+  // A device answers about as many exchanges as it asks for.
+  constexpr double kRangingCost = 2.0 * hal::kRangingBytes;
+  rangings_ =
+      std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, hal::kRangingsPerSecond);
+  probes_per_second_ = kProbesPerSecond * std::min(scale, 1.0);
+  const double usable = bytes_s - kMarginBytesS * std::sqrt(scale) - rangings_ * kRangingCost;
+  window_bytes_ = static_cast<int>(std::max(usable, 0.0) * kWindowSeconds);
+  capacity_ = static_cast<int>(std::max(usable - kUpkeepBytesS * scale, 0.0));
+}
+
+int Budget::room(LocalNs now, LocalNs window_ns) {
+  return window_bytes_ - granted_.sum(now) - charged_.since(now - window_ns);
+}
+
+}  // namespace canopy::link

@@ -1,0 +1,36 @@
+// Divides a device's byte budget, and keeps the account that every send must pass.
+#pragma once
+
+#include "link/meters.h"
+
+namespace canopy::link {
+
+// The budget holds for every five whole seconds.
+inline constexpr int kWindowSeconds = 5;
+
+class Budget {
+ public:
+  void set(double kbit_s);
+
+  // Bytes a second for messages, both directions together.
+  int capacity() const { return capacity_; }
+  int rangings_per_second() const { return rangings_; }
+  double probes_per_second() const { return probes_per_second_; }
+
+  // The sum of the grants that peers may still hold, in bytes a second.
+  void note_granted(LocalNs now, int bytes_s) { granted_.note(now, bytes_s); }
+  // Bytes sent, and bytes received that no grant covers.
+  void charge(LocalNs now, int bytes) { charged_.add(now, bytes); }
+  // What may still be sent now, if every peer uses its whole grant.
+  int room(LocalNs now, LocalNs window_ns);
+
+ private:
+  int capacity_ = 0;
+  int rangings_ = 0;
+  double probes_per_second_ = 0;
+  int window_bytes_ = 0;
+  RecentPeaks<kWindowSeconds> granted_;
+  ByteMeter<96> charged_;
+};
+
+}  // namespace canopy::link

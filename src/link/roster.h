@@ -1,0 +1,82 @@
+// What a device knows of each neighbour, and which of them it takes as peers.
+#pragma once
+
+#include <unordered_map>
+
+#include "link/meters.h"
+#include "link/replay_guard.h"
+
+namespace canopy::link {
+
+// A full grid and report, sealed. No device asks for less, so that small changes in size change no link.
+inline constexpr int kTypicalDemand = 292;
+// Terms hold this long after they arrive: two lost messages in a row break nothing.
+inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
+inline constexpr double kSenderBurst = 12;
+
+struct Contact {
+  DeviceId id = 0;
+  bool listed = false;  // it is in the neighbour list
+  int rank = kMaxRank;  // by ring distance, among the listed
+
+  ReplayGuard guard;
+  TokenBucket allowance{kSenderBurst};  // of datagrams from it
+  LocalNs heard_at = kLongAgo;
+  Terms terms;  // its latest
+  std::uint32_t terms_counter = 0;
+  LocalNs terms_until = kLongAgo;
+
+  bool chosen = false;
+  bool owed_answer = false;  // it should be told of a change now, not with the next message
+  LocalNs sent_at = kLongAgo;
+  bool sent_message = false;  // the last datagram to it was more than a greeting
+  RecentPeaks<5> granted;     // a grant is reserved for the lease and the time that it takes to arrive
+  ByteMeter<12> used;         // of its grant
+  int unanswered = 0;
+  LocalNs next_probe = kLongAgo;
+
+  bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }
+  int demand() const { return std::max(terms.demand, kTypicalDemand); }
+  // Lower is better, and both ends of a link work out the same value. Taking the better of the two ranks
+  // lets a device with few neighbours into the peer sets of devices with many.
+  int priority() const { return terms.rank < kMaxRank ? std::min(rank, terms.rank) : rank; }
+};
+
+class Roster {
+ public:
+  static constexpr std::size_t kMaxListed = 2048;  // the nearest on the ring are kept
+  static constexpr std::size_t kMaxContacts = 2 * kMaxListed;
+
+  explicit Roster(DeviceId self) : self_(self) {}
+
+  void set_neighbours(std::span<const DeviceId> neighbours);
+  // Null if the table is full of others that cannot be forgotten yet.
+  Contact* find_or_add(DeviceId id);
+  // Drops those that are not listed, hold no grant and were last heard before `heard_before`.
+  void forget(LocalNs now, LocalNs heard_before);
+
+  // Takes the best of the willing that fit in `capacity` bytes a second. Those that lose their place are owed
+  // an answer.
+  void choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers);
+  // Best first.
+  std::span<Contact* const> chosen() const { return chosen_; }
+  // Nearest on the ring first.
+  std::span<Contact* const> listed() const { return listed_; }
+  int free_places() const { return free_places_; }
+  // Whether it would be chosen if it heard this device and were willing.
+  bool is_welcome(const Contact& contact) const;
+  // The best `count` of the neighbours that are due a probe.
+  std::vector<Contact*> probe_targets(LocalNs now, std::size_t count) const;
+  int granted_total(LocalNs now);
+
+ private:
+  DeviceId self_;
+  std::unordered_map<DeviceId, Contact> contacts_;
+  std::vector<DeviceId> neighbours_;  // as last given
+  std::vector<Contact*> listed_;
+  std::vector<Contact*> chosen_;
+  int free_places_ = 0;
+  int cut_ = 0;  // the standing to beat when no place is free
+};
+
+}  // namespace canopy::link
