@@ -8,7 +8,7 @@
 
 namespace canopy::client {
 
-// Not thread-safe. A handler must not call back into its Client.
+// Not thread-safe. Of its Client, a handler may call arrival_ns() alone.
 class Client {
  public:
   Client();
@@ -22,6 +22,8 @@ class Client {
 
   // Waits at most `timeout_ms` for something to do, and does it. Handlers run inside this call.
   void poll(int timeout_ms);
+  // Inside a handler: the instant that was held against the deadline (CLOCK_MONOTONIC).
+  std::int64_t arrival_ns() const;
 
  private:
   class State;

@@ -37,6 +37,7 @@ class Sequencer {
   Handler handler_;
   bool connected_ = true;
   std::optional<Epoch> next_;
+  bool guessing_ = false;  // next_ is from expect(), and no line has been written
   Epoch anchor_epoch_ = 0;
   std::int64_t anchor_due_ns_ = 0;
 };

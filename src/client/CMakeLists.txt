@@ -1,0 +1,1 @@
+canopy_library(client canopy_hal canopy_os simdjson::simdjson)

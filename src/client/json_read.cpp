@@ -1,0 +1,146 @@
+#include <fmt/core.h>
+#include <simdjson.h>
+
+#include <charconv>
+
+#include "client/json.h"
+#include "gnss/signal.h"
+
+namespace canopy::client {
+namespace {
+
+using Array = simdjson::dom::array;
+using Object = simdjson::dom::object;
+
+// The year 2265. It keeps arithmetic on epochs in nanoseconds from overflowing.
+constexpr Epoch kMaxEpoch = 9'000'000'000;
+constexpr std::int64_t kMaxMonotonicNs = std::int64_t{1} << 61;
+
+[[noreturn]] void refuse(std::string_view name) {
+  throw InputError(fmt::format("an output's `{}` is missing or malformed", name));
+}
+
+template <typename T>
+std::optional<T> optional_member(Object object, std::string_view name) {
+  simdjson::dom::element element;
+  if (object.at_key(name).get(element) != simdjson::SUCCESS) return {};
+  T value{};
+  if (element.get(value) != simdjson::SUCCESS) refuse(name);
+  return value;
+}
+
+template <typename T>
+T member(Object object, std::string_view name) {
+  const std::optional<T> value = optional_member<T>(object, name);
+  if (!value) refuse(name);
+  return *value;
+}
+
+std::int64_t in_range(std::int64_t value, std::int64_t low, std::int64_t high, std::string_view name) {
+  if (value < low || value > high) refuse(name);
+  return value;
+}
+
+template <typename T>
+T decimal(std::string_view text, std::string_view name) {
+  T value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) refuse(name);
+  return value;
+}
+
+int parse_prn(std::string_view id) {
+  if (!id.starts_with('G')) refuse("id");
+  return static_cast<int>(in_range(decimal<int>(id.substr(1), "id"), 1, gnss::kMaxPrn, "id"));
+}
+
+hal::GridId parse_grid(std::string_view name) {
+  const std::size_t first = name.find('/');
+  const std::size_t last = name.rfind('/');
+  if (first == last || last + 2 != name.size()) refuse("grids");
+  return {decimal<DeviceId>(name.substr(0, first), "grids"),
+          decimal<Epoch>(name.substr(first + 1, last - first - 1), "grids"), name.back()};
+}
+
+// What Canopy adds to the contract's members may be absent. It is zero then.
+double extra(Object object, std::string_view name) {
+  return optional_member<double>(object, name).value_or(0);
+}
+
+Vec3 extra_vector(Object object, std::string_view name) {
+  const std::optional<Array> array = optional_member<Array>(object, name);
+  if (!array) return Vec3::Zero();
+  return {double(array->at(0)), double(array->at(1)), double(array->at(2))};
+}
+
+hal::SatelliteReading parse_satellite(Object object) {
+  return {.prn = parse_prn(member<std::string_view>(object, "id")),
+          .code_phase_chips = member<double>(object, "code_phase_chips"),
+          .doppler_hz = member<double>(object, "doppler_hz"),
+          .cn0_dbhz = member<double>(object, "cn0_dbhz"),
+          .pseudorange_m = extra(object, "pseudorange_m"),
+          .elevation_deg = extra(object, "elevation_deg"),
+          .azimuth_deg = extra(object, "azimuth_deg")};
+}
+
+hal::Fix parse_fix(Object object) {
+  hal::Fix fix;
+  fix.peers = static_cast<int>(in_range(member<std::int64_t>(object, "peers"), 0, 1'000'000, "peers"));
+  fix.coherent = optional_member<std::string_view>(object, "fusion") == "coherent";
+  fix.position = {member<double>(object, "lat_deg"), member<double>(object, "lon_deg"),
+                  member<double>(object, "height_m")};
+  if (std::abs(fix.position.lat_deg) > 90) refuse("lat_deg");
+  if (std::abs(fix.position.lon_deg) > 180) refuse("lon_deg");
+  fix.bound_h_m = member<double>(object, "bound_h_m");
+  fix.bound_v_m = member<double>(object, "bound_v_m");
+  fix.confidence = member<double>(object, "confidence");
+  fix.sigma_enu_m = extra_vector(object, "sigma_enu_m");
+  fix.velocity_enu_m_s = extra_vector(object, "velocity_enu_m_s");
+  if (const auto id = optional_member<std::string_view>(object, "excluded"))
+    fix.excluded_prn = parse_prn(*id);
+  for (const auto satellite : member<Array>(object, "satellites")) {
+    fix.satellites.push_back(parse_satellite(Object(satellite)));
+  }
+  for (const auto name : member<Array>(object, "grids"))
+    fix.grids.push_back(parse_grid(std::string_view(name)));
+  return fix;
+}
+
+hal::Status parse_status(std::string_view name) {
+  for (const hal::Status status : {hal::Status::kFix, hal::Status::kNoFix, hal::Status::kMissed}) {
+    if (name == status_name(status)) return status;
+  }
+  refuse("status");
+}
+
+Line parse_line(Object object) {
+  Line line;
+  hal::Output& output = line.output;
+  output.device = decimal<DeviceId>(member<std::string_view>(object, "device"), "device");
+  output.epoch = in_range(member<std::int64_t>(object, "epoch"), 0, kMaxEpoch, "epoch");
+  output.status = parse_status(member<std::string_view>(object, "status"));
+  if (output.status == hal::Status::kFix) {
+    output.fix = parse_fix(object);
+  } else {
+    output.reason = member<std::string_view>(object, "reason");
+  }
+  line.latency_ms = optional_member<double>(object, "latency_ms");
+  if (const auto due_ns = optional_member<std::int64_t>(object, "due_monotonic_ns")) {
+    line.due_monotonic_ns = in_range(*due_ns, -kMaxMonotonicNs, kMaxMonotonicNs, "due_monotonic_ns");
+  }
+  return line;
+}
+
+}  // namespace
+
+Line parse_json(std::string_view text) {
+  thread_local simdjson::dom::parser parser;
+  if (text.empty()) throw InputError("not an output line: it is empty");
+  try {
+    return parse_line(Object(parser.parse(text.data(), text.size())));
+  } catch (const simdjson::simdjson_error& error) {
+    throw InputError(fmt::format("not an output line: {}", error.what()));
+  }
+}
+
+}  // namespace canopy::client

@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "client/json.h"
+#include "gnss/signal.h"
+
+namespace canopy::client {
+namespace {
+
+void put_integer(std::string& out, std::int64_t value) {
+  const fmt::format_int digits(value);
+  out.append(digits.data(), digits.size());
+}
+
+// By way of an integer, which is several times faster than formatting a double to a precision.
+template <int Decimals>
+void put_fixed(std::string& out, double value) {
+  std::int64_t unit = 1;
+  for (int i = 0; i < Decimals; ++i) unit *= 10;
+  const double scaled = std::round(value * static_cast<double>(unit));
+  if (!(std::abs(scaled) < 1e18)) {
+    out += "null";
+    return;
+  }
+  if (scaled < 0) out += '-';
+  const auto magnitude = static_cast<std::int64_t>(std::abs(scaled));
+  put_integer(out, magnitude / unit);
+  const std::size_t point = out.size();
+  put_integer(out, unit + magnitude % unit);
+  out[point] = '.';
+}
+
+template <int Decimals>
+void put_member(std::string& out, std::string_view lead, double value) {
+  out += lead;
+  put_fixed<Decimals>(out, value);
+}
+
+void put_vector(std::string& out, std::string_view lead, const Vec3& vector) {
+  out += lead;
+  put_member<3>(out, "[", vector.x());
+  put_member<3>(out, ",", vector.y());
+  put_member<3>(out, ",", vector.z());
+  out += ']';
+}
+
+void put_text(std::string& out, std::string_view text) {
+  for (const char c : text) {
+    if (c == '"' || c == '\\') out += '\\';
+    if (static_cast<unsigned char>(c) < ' ') {
+      out += fmt::format("\\u{:04x}", static_cast<int>(c));
+    } else {
+      out += c;
+    }
+  }
+}
+
+void put_grid(std::string& out, const hal::GridId& id) {
+  put_integer(out, id.device);
+  out += '/';
+  put_integer(out, id.epoch);
+  out += '/';
+  put_text(out, {&id.part, 1});
+}
+
+// Up to the next centimetre, and unchanged if it is on one.
+double rounded_bound_m(double bound_m) { return std::ceil(bound_m * 100 - 1e-6) / 100; }
+
+void put_satellite(std::string& out, const hal::SatelliteReading& satellite) {
+  out += R"({"id":")";
+  out += gnss::satellite_id(satellite.prn);
+  // Rounding must not reach the end of the code, which is its start.
+  const bool wraps = satellite.code_phase_chips >= gnss::kCodeChips - 0.6e-5;
+  put_member<5>(out, R"(","code_phase_chips":)", wraps ? 0 : satellite.code_phase_chips);
+  put_member<2>(out, R"(,"doppler_hz":)", satellite.doppler_hz);
+  put_member<1>(out, R"(,"cn0_dbhz":)", satellite.cn0_dbhz);
+  put_member<3>(out, R"(,"pseudorange_m":)", satellite.pseudorange_m);
+  put_member<1>(out, R"(,"elevation_deg":)", satellite.elevation_deg);
+  put_member<1>(out, R"(,"azimuth_deg":)", satellite.azimuth_deg);
+  out += '}';
+}
+
+void put_fix(std::string& out, const hal::Fix& fix) {
+  out += fix.peers > 0 ? R"(,"mode":"pooled","peers":)" : R"(,"mode":"solo","peers":)";
+  put_integer(out, fix.peers);
+  out += fix.coherent ? R"(,"fusion":"coherent")" : R"(,"fusion":"noncoherent")";
+  put_member<9>(out, R"(,"lat_deg":)", fix.position.lat_deg);
+  put_member<9>(out, R"(,"lon_deg":)", fix.position.lon_deg);
+  put_member<3>(out, R"(,"height_m":)", fix.position.height_m);
+  put_member<2>(out, R"(,"bound_h_m":)", rounded_bound_m(fix.bound_h_m));
+  put_member<2>(out, R"(,"bound_v_m":)", rounded_bound_m(fix.bound_v_m));
+  put_member<6>(out, R"(,"confidence":)", fix.confidence);
+  put_vector(out, R"(,"sigma_enu_m":)", fix.sigma_enu_m);
+  put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
+  if (fix.excluded_prn != 0) out += fmt::format(R"(,"excluded":"{}")", gnss::satellite_id(fix.excluded_prn));
+  out += R"(,"satellites":[)";
+  for (const hal::SatelliteReading& satellite : fix.satellites) {
+    if (out.back() != '[') out += ',';
+    put_satellite(out, satellite);
+  }
+  out += R"(],"grids":[)";
+  for (const hal::GridId& id : fix.grids) {
+    out += out.back() == '[' ? "\"" : ",\"";
+    put_grid(out, id);
+    out += '"';
+  }
+  out += ']';
+}
+
+}  // namespace
+
+std::string grid_name(const hal::GridId& id) { return fmt::format("{}/{}/{}", id.device, id.epoch, id.part); }
+
+std::string_view status_name(hal::Status status) {
+  if (status == hal::Status::kFix) return "fix";
+  return status == hal::Status::kNoFix ? "no_fix" : "missed";
+}
+
+void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms,
+                 std::optional<std::int64_t> due_monotonic_ns) {
+  out += R"({"device":")";
+  put_integer(out, output.device);
+  out += R"(","epoch":)";
+  put_integer(out, output.epoch);
+  out += R"(,"status":")";
+  out += status_name(output.status);
+  out += '"';
+  if (latency_ms) put_member<3>(out, R"(,"latency_ms":)", *latency_ms);
+  if (due_monotonic_ns) {
+    out += R"(,"due_monotonic_ns":)";
+    put_integer(out, *due_monotonic_ns);
+  }
+  if (output.status == hal::Status::kFix) {
+    put_fix(out, output.fix);
+  } else {
+    out += R"(,"reason":")";
+    put_text(out, output.reason);
+    out += '"';
+  }
+  out += "}\n";
+}
+
+}  // namespace canopy::client

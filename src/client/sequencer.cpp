@@ -1,0 +1,74 @@
+#include "client/sequencer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace canopy::client {
+namespace {
+
+// A longer gap, as after a wrong date, gets lines for its last hour alone.
+constexpr Epoch kMaxGapEpochs = 3600;
+constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
+
+constexpr const char* kDown = "the device is down";
+constexpr const char* kSilent = "no output by the deadline: the device is paused or overloaded";
+constexpr const char* kLate = "the fix came after its deadline";
+constexpr const char* kSkipped = "the device skipped this epoch";
+
+}  // namespace
+
+Sequencer::Sequencer(DeviceId device, Handler handler) : device_(device), handler_(std::move(handler)) {}
+
+void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
+  if (next_) return;
+  next_ = epoch;
+  anchor_epoch_ = epoch;
+  anchor_due_ns_ = due_ns;
+  guessing_ = true;
+}
+
+void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int64_t now_ns) {
+  if (output.device != device_) return;
+  // Even an output that comes too late to be used says when the next is due.
+  anchor_epoch_ = output.epoch;
+  anchor_due_ns_ = due_ns;
+  if (std::exchange(guessing_, false) || !next_) next_ = std::min(next_.value_or(output.epoch), output.epoch);
+  if (output.epoch < *next_) return;
+
+  next_ = std::max(*next_, output.epoch - kMaxGapEpochs);
+  while (*next_ < output.epoch) miss(kSkipped);
+  if (output.status == hal::Status::kFix && now_ns > due_ns) {
+    miss(kLate);
+  } else {
+    ++*next_;
+    handler_(output);
+  }
+}
+
+void Sequencer::advance(std::int64_t now_ns) {
+  for (Epoch count = 0; count < kMaxGapEpochs && next_ && now_ns > due_ns(*next_); ++count) {
+    miss(connected_ ? kSilent : kDown);
+  }
+}
+
+std::optional<std::int64_t> Sequencer::next_deadline_ns() const {
+  if (!next_) return {};
+  return due_ns(*next_) + 1;
+}
+
+void Sequencer::miss(const char* reason) {
+  hal::Output output;
+  output.device = device_;
+  output.epoch = (*next_)++;
+  output.status = hal::Status::kMissed;
+  output.reason = reason;
+  guessing_ = false;
+  handler_(output);
+}
+
+std::int64_t Sequencer::due_ns(Epoch epoch) const {
+  return anchor_due_ns_ +
+         std::clamp(epoch - anchor_epoch_, -kMaxEpochsFromAnchor, kMaxEpochsFromAnchor) * kNsPerSecond;
+}
+
+}  // namespace canopy::client

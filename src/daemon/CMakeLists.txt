@@ -1,0 +1,1 @@
+canopy_library(daemon canopy_hal canopy_os PkgConfig::sodium)

@@ -1,0 +1,1 @@
+canopy_library(frontend canopy_hal canopy_os)

@@ -1,0 +1,152 @@
+#include "frontend/receiver.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <chrono>
+#include <cmath>
+#include <thread>
+
+namespace canopy::frontend {
+namespace {
+
+os::Descriptor open_block(const std::string& path) {
+  os::Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file) os::fail("cannot open the front end " + path);
+  return file;
+}
+
+int checked_samples_per_frame(const os::Descriptor& file, const std::string& path) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) != 0) os::fail("cannot open the front end " + path);
+  const auto size = static_cast<std::size_t>(status.st_size);
+  if (size >= sizeof(Layout)) {
+    const os::SharedMapping head(file, sizeof(Layout));
+    const auto& layout = *static_cast<const Layout*>(head.data());
+    const bool ours = layout.magic == kLayoutMagic && layout.layout_bytes == sizeof(Layout);
+    const std::uint32_t samples = layout.samples_per_frame;
+    if (ours && samples > 0 && samples <= kMaxSamplesPerFrame && size >= Layout::total_bytes(samples)) {
+      return static_cast<int>(samples);
+    }
+  }
+  throw InputError(path + " is not a front end of this release. For a file of samples, use --samples");
+}
+
+}  // namespace
+
+Receiver::Receiver(const std::string& path, HostClock host_clock)
+    : file_(open_block(path)),
+      samples_per_frame_(checked_samples_per_frame(file_, path)),
+      mapping_(file_, Layout::total_bytes(samples_per_frame_)),
+      layout_(*static_cast<Layout*>(mapping_.data())),
+      host_clock_(std::move(host_clock)) {
+  if (closed()) throw InputError("the front end " + path + " has closed");
+  // The feeder may have been descheduled in the middle of setting the clock.
+  for (int waited_ms = 0; waited_ms < 2000; ++waited_ms) {
+    started_ = now();
+    if (clock_seen_ != 0) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  throw InputError("the front end " + path + " has not set its clock");
+}
+
+LocalNs Receiver::now() {
+  ClockReading fresh{};
+  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; })) clock_ = fresh;
+  if (clock_seen_ == 0) return 0;
+  const std::int64_t elapsed_ns = host_clock_() - clock_.monotonic_ns;
+  const LocalNs gained_ns = std::llround(static_cast<double>(elapsed_ns) * clock_.rate_ppm * 1e-6);
+  latest_ = std::max(latest_, clock_.local + elapsed_ns + gained_ns);
+  return latest_;
+}
+
+std::int64_t Receiver::host_time_ns(LocalNs local) const {
+  return clock_.monotonic_ns +
+         std::llround(static_cast<double>(local - clock_.local) / (1 + clock_.rate_ppm * 1e-6));
+}
+
+template <typename T, std::uint64_t N>
+std::vector<T> Receiver::take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time) {
+  ring.take(early.cursor, early.waiting);
+  std::vector<T> due;
+  for (const T& item : early.waiting) {
+    if (item.at >= started_ && item.at <= time) due.push_back(item);
+  }
+  std::erase_if(early.waiting, [&](const T& item) { return item.at <= time; });
+  if (early.waiting.size() > N) early.waiting.erase(early.waiting.begin(), early.waiting.end() - N);
+  return due;
+}
+
+hal::Readings Receiver::poll() {
+  const LocalNs time = now();
+  hal::Readings readings;
+  poll_navigation(readings);
+  poll_neighbours(readings);
+  hal::Assistance assistance;
+  if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& value) { assistance = value; })) {
+    readings.assistance = assistance;
+  }
+  readings.motion = take_due(layout_.motion, motion_, time);
+  readings.barometer = take_due(layout_.barometer, barometer_, time);
+  for (const ArrivingRanging& ranging : take_due(layout_.ranging, ranging_, time)) {
+    readings.ranging.push_back(ranging.result);
+  }
+  return readings;
+}
+
+void Receiver::poll_navigation(hal::Readings& readings) {
+  gnss::NavigationData data;
+  const bool fresh = layout_.navigation.read(navigation_seen_, [&](const NavigationBlock& block) {
+    data.ionosphere = block.ionosphere;
+    data.leap_seconds = block.leap_seconds;
+    const std::size_t count = std::min<std::size_t>(block.count, kMaxEphemerides);
+    data.ephemerides.assign(block.ephemerides.begin(), block.ephemerides.begin() + count);
+  });
+  if (fresh) readings.navigation = std::make_shared<const gnss::NavigationData>(std::move(data));
+}
+
+void Receiver::poll_neighbours(hal::Readings& readings) {
+  std::vector<Neighbour> list;
+  const bool fresh = layout_.neighbours.read(neighbours_seen_, [&](const NeighbourBlock& block) {
+    const std::size_t count = std::min<std::size_t>(block.count, kMaxNeighbours);
+    list.assign(block.neighbours.begin(), block.neighbours.begin() + count);
+  });
+  if (!fresh) return;
+  std::vector<DeviceId>& ids = readings.neighbours.emplace();
+  for (const Neighbour& neighbour : list) ids.push_back(neighbour.id);
+  std::sort(list.begin(), list.end(), [](const Neighbour& a, const Neighbour& b) { return a.id < b.id; });
+  neighbours_ = std::move(list);
+}
+
+std::optional<os::UdpAddress> Receiver::address_of(DeviceId neighbour) const {
+  const auto found = std::partition_point(neighbours_.begin(), neighbours_.end(),
+                                          [&](const Neighbour& other) { return other.id < neighbour; });
+  if (found == neighbours_.end() || found->id != neighbour) return {};
+  return found->address;
+}
+
+void Receiver::request_ranging(DeviceId peer) { layout_.ranging_requests.push({peer, now()}); }
+
+void Receiver::announce(const os::UdpAddress& address) {
+  layout_.daemon_address = std::uint64_t{address.ip} << 16 | address.port;
+}
+
+std::int64_t Receiver::end_frame() {
+  end_frame_ = std::min(layout_.end_frame.load(std::memory_order_acquire), now() / kNsPerMs);
+  return end_frame_;
+}
+
+std::span<const hal::Sample> Receiver::frame(std::int64_t index) {
+  if (index < 0 || index >= end_frame_ || index < end_frame_ - kHeldFrames) return {};
+  if (layout_.tags[index % kRingFrames].load(std::memory_order_acquire) != index + 1) return {};
+  oldest_handed_out_ = std::min(oldest_handed_out_, index);
+  return layout_.frame_place(index, samples_per_frame_);
+}
+
+bool Receiver::take_overrun() {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const std::int64_t oldest = std::exchange(oldest_handed_out_, std::numeric_limits<std::int64_t>::max());
+  return oldest <= layout_.newest_begun.load(std::memory_order_relaxed) - kRingFrames;
+}
+
+}  // namespace canopy::frontend

@@ -1,0 +1,143 @@
+#include "frontend/remote_correlator.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/uio.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace canopy::frontend {
+namespace {
+
+constexpr std::uint32_t kCorrelate = 1;
+constexpr std::uint32_t kScan = 2;
+constexpr std::size_t kMaxReplicas = 256;
+constexpr std::int64_t kPatienceNs = 200 * kNsPerMs;
+constexpr int kMaxCallsServed = 16;
+
+// A call is this and its replicas. An answer is the same again and its grids, or one lag profile.
+struct Header {
+  std::uint32_t kind = 0;
+  std::uint32_t sequence = 0;
+};
+
+// Bound to an abstract name that the kernel picks.
+os::Descriptor named_socket() {
+  os::Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  sockaddr address{};
+  address.sa_family = AF_UNIX;
+  if (!socket || ::bind(socket.get(), &address, sizeof address.sa_family) != 0) {
+    os::fail("cannot open a correlator socket");
+  }
+  return socket;
+}
+
+// A datagram in two pieces, and its other end.
+struct Datagram {
+  Header header;
+  sockaddr_un peer{};
+  socklen_t peer_size = 0;
+
+  bool send(const os::Descriptor& socket, std::span<const std::byte> body) {
+    std::array<iovec, 2> pieces{
+        {{&header, sizeof header}, {const_cast<std::byte*>(body.data()), body.size()}}};
+    const msghdr message{
+        peer_size > 0 ? &peer : nullptr, peer_size, pieces.data(), pieces.size(), nullptr, 0, 0};
+    return ::sendmsg(socket.get(), &message, MSG_NOSIGNAL) >= 0;
+  }
+
+  // The size of the body, or negative.
+  ssize_t receive(const os::Descriptor& socket, std::span<std::byte> body) {
+    std::array<iovec, 2> pieces{{{&header, sizeof header}, {body.data(), body.size()}}};
+    msghdr message{&peer, sizeof peer, pieces.data(), pieces.size(), nullptr, 0, 0};
+    const ssize_t size = ::recvmsg(socket.get(), &message, 0);
+    peer_size = message.msg_namelen;
+    return size - static_cast<ssize_t>(sizeof header);
+  }
+};
+
+// Any local process can call, so a replica is checked before a correlator indexes tables with it.
+bool is_sound(const hal::Replica& replica) {
+  return replica.prn >= 1 && replica.prn <= gnss::kMaxPrn && replica.first_sample >= 0 &&
+         replica.first_sample < std::int64_t{1} << 54 && replica.code_phase_chips >= 0 &&
+         replica.code_phase_chips <= gnss::kCodeChips && std::abs(replica.doppler_hz) < hal::kSampleRateHz &&
+         std::isfinite(replica.carrier_cycles);
+}
+
+}  // namespace
+
+CorrelatorServer::CorrelatorServer() : socket_(named_socket()) {
+  sockaddr_un address{};
+  socklen_t size = sizeof address;
+  if (::getsockname(fd(), reinterpret_cast<sockaddr*>(&address), &size) != 0) os::fail("getsockname");
+  address.sun_path[0] = '@';
+  endpoint_.assign(address.sun_path, size - offsetof(sockaddr_un, sun_path));
+}
+
+void CorrelatorServer::serve(hal::Correlator& correlator) {
+  std::array<hal::Replica, kMaxReplicas> buffer;
+  for (int served = 0; served < kMaxCallsServed; ++served) {
+    Datagram call;
+    const ssize_t size = call.receive(socket_, std::as_writable_bytes(std::span(buffer)));
+    if (size < 0) return;
+    const auto replicas = std::span(buffer).first(size / sizeof(hal::Replica));
+    if (!std::all_of(replicas.begin(), replicas.end(), is_sound)) continue;
+    if (call.header.kind == kCorrelate) {
+      std::vector<hal::BlockGrid> grids(replicas.size());
+      correlator.correlate(replicas, grids);
+      call.send(socket_, std::as_bytes(std::span(grids)));
+    } else if (call.header.kind == kScan) {
+      hal::LagProfile sum{};
+      correlator.scan(replicas, sum);
+      call.send(socket_, std::as_bytes(std::span(sum)));
+    }
+  }
+}
+
+RemoteCorrelator::RemoteCorrelator(const os::Endpoint& server, hal::Hardware& clock)
+    : socket_(named_socket()), clock_(clock) {
+  if (::connect(socket_.get(), server.address(), server.size()) != 0) {
+    os::fail("cannot reach the correlator " + server.text());
+  }
+}
+
+std::int64_t RemoteCorrelator::end_sample() { return clock_.now() / kNsPerMs * hal::kSamplesPerMs; }
+
+void RemoteCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+  for (std::size_t at = 0; at < replicas.size(); at += kMaxReplicas) {
+    const std::size_t count = std::min(kMaxReplicas, replicas.size() - at);
+    if (!call(kCorrelate, replicas.subspan(at, count), std::as_writable_bytes(grids.subspan(at, count)))) {
+      std::fill(grids.begin() + static_cast<std::ptrdiff_t>(at), grids.end(), hal::BlockGrid{});
+      return;
+    }
+  }
+}
+
+void RemoteCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
+  for (std::size_t at = 0; at < replicas.size(); at += kMaxReplicas) {
+    hal::LagProfile part;
+    const std::size_t count = std::min(kMaxReplicas, replicas.size() - at);
+    if (!call(kScan, replicas.subspan(at, count), std::as_writable_bytes(std::span(part)))) return;
+    for (std::size_t lag = 0; lag < sum.size(); ++lag) sum[lag] += part[lag];
+  }
+}
+
+bool RemoteCorrelator::call(std::uint32_t kind, std::span<const hal::Replica> replicas,
+                            std::span<std::byte> answer) {
+  Datagram request{{kind, ++sequence_}};
+  if (!request.send(socket_, std::as_bytes(replicas))) return false;
+  const std::int64_t deadline_ns = os::monotonic_ns() + kPatienceNs;
+  for (std::int64_t left_ns = kPatienceNs; left_ns > 0; left_ns = deadline_ns - os::monotonic_ns()) {
+    pollfd readable{socket_.get(), POLLIN, 0};
+    ::poll(&readable, 1, static_cast<int>(left_ns / kNsPerMs) + 1);
+    Datagram reply;
+    // An answer to a call that was given up on may come first.
+    if (reply.receive(socket_, answer) == std::ssize(answer) && reply.header.sequence == sequence_)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace canopy::frontend

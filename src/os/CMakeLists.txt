@@ -1,0 +1,1 @@
+canopy_library(os canopy_base)

@@ -1,0 +1,44 @@
+#include "os/descriptor.h"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <system_error>
+
+#include "base/types.h"
+
+namespace canopy::os {
+
+Descriptor::~Descriptor() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+SharedMapping::SharedMapping(const Descriptor& file, std::size_t size)
+    : data_(::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)), size_(size) {
+  if (data_ == MAP_FAILED) fail("cannot map shared memory");
+}
+
+SharedMapping::~SharedMapping() { ::munmap(data_, size_); }
+
+Descriptor memory_file(const std::string& label, std::size_t size) {
+  Descriptor file(::memfd_create(label.c_str(), MFD_CLOEXEC));
+  if (!file || ::ftruncate(file.get(), static_cast<off_t>(size)) != 0) fail("cannot create shared memory");
+  return file;
+}
+
+std::string shared_path(const Descriptor& file) {
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
+}
+
+void fail(const std::string& what) {
+  const int error = errno;
+  throw InputError(what + ": " + std::generic_category().message(error));
+}
+
+std::int64_t monotonic_ns() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+}  // namespace canopy::os

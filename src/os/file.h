@@ -1,0 +1,16 @@
+// Whole files.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/types.h"
+
+namespace canopy::os {
+
+// Throws InputError if the file cannot be read, or is longer than `max_bytes`.
+std::string read_file(const std::filesystem::path& file, std::size_t max_bytes);
+// Replaces the file. Throws InputError.
+void write_file(const std::filesystem::path& file, ByteView bytes);
+
+}  // namespace canopy::os

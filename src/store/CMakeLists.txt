@@ -1,0 +1,1 @@
+canopy_library(store canopy_hal canopy_os ZLIB::ZLIB PkgConfig::sodium Threads::Threads)

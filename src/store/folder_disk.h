@@ -1,0 +1,32 @@
+// A real folder.
+#pragma once
+
+#include <filesystem>
+
+#include "os/descriptor.h"
+#include "store/disk.h"
+
+namespace canopy::store {
+
+class FolderDisk final : public Disk {
+ public:
+  enum class Access { kRead, kWrite };
+
+  // To write, it creates the folder and locks it until the process ends. Throws InputError.
+  FolderDisk(std::filesystem::path folder, Access access);
+
+  std::vector<std::string> list() const override;
+  Bytes read(const std::string& name) const override;
+  bool create(const std::string& name) override;
+  bool write(std::size_t offset, ByteView bytes) override;
+  bool sync() override;
+  void remove(const std::string& name) override;
+
+ private:
+  std::filesystem::path path_;
+  os::Descriptor folder_;
+  os::Descriptor file_;
+  std::vector<std::filesystem::path> unsynced_parents_;
+};
+
+}  // namespace canopy::store

@@ -1,0 +1,134 @@
+#include "store/format.h"
+
+#include <fmt/core.h>
+#include <zlib.h>
+
+#include <charconv>
+
+#include "base/bytes.h"
+
+namespace canopy::store {
+namespace {
+
+constexpr std::size_t kFrameOverhead = 12;
+constexpr std::size_t kMaxBodyBytes = 1 << 20;
+constexpr std::string_view kPrefix = "grids-";
+
+std::uint32_t checksum(ByteView bytes) { return ::crc32_z(0, bytes.data(), bytes.size()); }
+
+struct Frame {
+  Tag tag;
+  ByteView body;
+};
+
+std::optional<Frame> frame_at(ByteView bytes) {
+  ByteReader in(bytes);
+  const auto tag = static_cast<Tag>(in.get<std::uint32_t>());
+  if (tag != Tag::kHeader && tag != Tag::kGrid && tag != Tag::kAlignment) return {};
+  const ByteView body = in.get_bytes(in.get<std::uint32_t>());
+  const std::size_t covered = bytes.size() - in.remaining();
+  const auto stored = in.get<std::uint32_t>();
+  if (!in.ok() || body.size() > kMaxBodyBytes || stored != checksum(bytes.first(covered))) return {};
+  return Frame{tag, body};
+}
+
+DeviceId decode_header(ByteView body) {
+  ByteReader in(body);
+  const auto version = in.get<std::uint32_t>();
+  if (version > kFormatVersion) {
+    throw InputError(fmt::format("the log has format {}, and this release reads up to format {}", version,
+                                 kFormatVersion));
+  }
+  return in.get<DeviceId>();
+}
+
+std::optional<hal::GridRecord> decode_record(ByteView body) {
+  ByteReader in(body);
+  hal::GridRecord record;
+  record.epoch = in.get<Epoch>();
+  record.part = in.get<char>();
+  record.satellites = in.get<std::uint32_t>();
+  record.from_ms = in.get<std::uint16_t>();
+  record.to_ms = in.get<std::uint16_t>();
+  const ByteView payload = in.get_bytes(in.remaining());
+  record.payload.assign(payload.begin(), payload.end());
+  if (!in.ok()) return {};
+  return record;
+}
+
+}  // namespace
+
+Bytes encode_frame(Tag tag, ByteView body) {
+  Bytes frame;
+  frame.reserve(body.size() + kFrameOverhead);
+  ByteWriter out(frame);
+  out.put(static_cast<std::uint32_t>(tag));
+  out.put(static_cast<std::uint32_t>(body.size()));
+  out.put_bytes(body);
+  out.put(checksum(frame));
+  return frame;
+}
+
+std::size_t scan_frames(ByteView bytes, const std::function<void(Tag, ByteView)>& visit) {
+  std::size_t damaged = 0;
+  while (!bytes.empty()) {
+    std::size_t step = 1;
+    if (bytes.front() != 0) {
+      if (const std::optional<Frame> frame = frame_at(bytes)) {
+        visit(frame->tag, frame->body);
+        step = frame->body.size() + kFrameOverhead;
+      } else {
+        ++damaged;
+      }
+    }
+    bytes = bytes.subspan(step);
+  }
+  return damaged;
+}
+
+Bytes encode_header(DeviceId device) {
+  Bytes body;
+  ByteWriter out(body);
+  out.put(kFormatVersion);
+  out.put(device);
+  return encode_frame(Tag::kHeader, body);
+}
+
+Bytes encode_record(const hal::GridRecord& record) {
+  Bytes body;
+  ByteWriter out(body);
+  out.put(record.epoch);
+  out.put(record.part);
+  out.put(record.satellites);
+  out.put(record.from_ms);
+  out.put(record.to_ms);
+  out.put_bytes(record.payload);
+  return encode_frame(Tag::kGrid, body);
+}
+
+LogContent decode_segment(ByteView bytes) {
+  LogContent content;
+  content.damaged_bytes = scan_frames(bytes, [&](Tag tag, ByteView body) {
+    if (tag == Tag::kHeader) content.device = decode_header(body);
+    if (tag != Tag::kGrid) return;
+    if (std::optional<hal::GridRecord> record = decode_record(body))
+      content.grids.push_back(std::move(*record));
+  });
+  return content;
+}
+
+std::string segment_name(std::uint64_t number) { return fmt::format("{}{:010}.log", kPrefix, number); }
+
+std::vector<std::uint64_t> segment_numbers(const Disk& disk) {
+  std::vector<std::uint64_t> numbers;
+  for (const std::string& name : disk.list()) {
+    if (!name.starts_with(kPrefix)) continue;
+    std::uint64_t number = 0;
+    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), number);
+    if (name == segment_name(number)) numbers.push_back(number);
+  }
+  std::sort(numbers.begin(), numbers.end());
+  return numbers;
+}
+
+}  // namespace canopy::store

@@ -1,0 +1,32 @@
+// The bytes of a log, as docs/log-format.md describes them.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "store/reader.h"
+
+namespace canopy::store {
+
+inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::size_t kSegmentBytes = 32768;
+inline constexpr std::size_t kMaxPayloadBytes = 1200;
+
+// A frame is a tag, a length, a body and a checksum.
+enum class Tag : std::uint32_t { kHeader = 0x59504E43, kGrid = 0x44495247, kAlignment = 0x4E474C41 };
+
+Bytes encode_frame(Tag tag, ByteView body);
+// Visits each intact frame, searching on past any damage. Returns the count of other bytes that are not zero.
+std::size_t scan_frames(ByteView bytes, const std::function<void(Tag, ByteView body)>& visit);
+
+Bytes encode_header(DeviceId device);
+Bytes encode_record(const hal::GridRecord& record);
+// Takes a segment or any piece of one. Throws InputError if its header is of a later format.
+LogContent decode_segment(ByteView bytes);
+
+std::string segment_name(std::uint64_t number);
+// The numbers of the segments on the disk, oldest first.
+std::vector<std::uint64_t> segment_numbers(const Disk& disk);
+
+}  // namespace canopy::store

@@ -1,0 +1,95 @@
+#include "store/log_writer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "store/format.h"
+
+namespace canopy::store {
+
+LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device) {
+  for (const std::uint64_t number : segment_numbers(disk)) {
+    const LogContent content = decode_segment(disk.read(segment_name(number)));
+    if (content.device != 0 && content.device != device) {
+      throw InputError(
+          fmt::format("the data folder holds the log of device {}, not {}", content.device, device));
+    }
+    Segment segment{number, 0};
+    for (const hal::GridRecord& grid : content.grids) {
+      if (!held_at_open_.empty() && held_at_open_.back() == grid.epoch) continue;
+      held_at_open_.push_back(grid.epoch);
+      ++segment.epochs;
+    }
+    segments_.push_back(segment);
+    next_number_ = number + 1;
+  }
+  std::sort(held_at_open_.begin(), held_at_open_.end());
+}
+
+bool LogWriter::held_at_open(Epoch epoch) const {
+  return std::binary_search(held_at_open_.begin(), held_at_open_.end(), epoch);
+}
+
+bool LogWriter::write(std::span<const hal::GridRecord> records) {
+  std::vector<Bytes> frames;
+  std::size_t size = 0;
+  for (const hal::GridRecord& record : records) {
+    if (record.payload.size() > kMaxPayloadBytes) return false;
+    size += frames.emplace_back(encode_record(record)).size();
+  }
+  if ((!writable_ || offset_ + size > kSegmentBytes) && !start_segment()) return false;
+  for (std::size_t i = 0; i < frames.size(); ++i) {
+    if (!disk_.write(offset_, frames[i])) return give_up_segment();
+    offset_ += frames[i].size();
+    if (std::exchange(last_epoch_, records[i].epoch) != records[i].epoch) ++unsynced_epochs_;
+  }
+  return true;
+}
+
+bool LogWriter::sync() {
+  if (!writable_) return false;
+  if (!disk_.sync()) return give_up_segment();
+  segments_.back().epochs += std::exchange(unsynced_epochs_, 0);
+  return true;
+}
+
+// A segment is filled with zeros first, so that later syncs change no file size and need no journal commit.
+bool LogWriter::start_segment() {
+  remove_old_segments();
+  Bytes content = encode_header(device_);
+  offset_ = content.size();
+  content.resize(kSegmentBytes);
+  segments_.push_back({next_number_++, 0});
+  writable_ = disk_.create(segment_name(segments_.back().number)) && disk_.write(0, content);
+  return writable_ || give_up_segment();
+}
+
+// After a failure the kernel may have dropped dirty pages and will not say so again, so a later sync of the
+// same file proves nothing.
+bool LogWriter::give_up_segment() {
+  writable_ = false;
+  unsynced_epochs_ = 0;
+  if (segments_.back().epochs == 0) {
+    disk_.remove(segment_name(segments_.back().number));
+    segments_.pop_back();
+  }
+  return false;
+}
+
+void LogWriter::remove_old_segments() {
+  std::deque<Segment> kept;
+  std::size_t epochs = 0;
+  for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {
+    if (epochs < kKeptEpochs && segment->epochs > 0) {
+      epochs += segment->epochs;
+      kept.push_front(*segment);
+    } else {
+      disk_.remove(segment_name(segment->number));
+    }
+  }
+  segments_ = std::move(kept);
+}
+
+}  // namespace canopy::store

@@ -1,0 +1,50 @@
+#include "store/reader.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <array>
+
+#include "store/folder_disk.h"
+#include "store/format.h"
+
+namespace canopy::store {
+
+namespace fs = std::filesystem;
+
+LogContent read_log(const fs::path& folder) {
+  return read_log(FolderDisk(folder, FolderDisk::Access::kRead));
+}
+
+LogContent read_log(const Disk& disk) {
+  LogContent log;
+  for (const std::uint64_t number : segment_numbers(disk)) {
+    LogContent segment = decode_segment(disk.read(segment_name(number)));
+    if (segment.device != 0) log.device = segment.device;
+    log.damaged_bytes += segment.damaged_bytes;
+    std::move(segment.grids.begin(), segment.grids.end(), std::back_inserter(log.grids));
+  }
+  return log;
+}
+
+std::string payload_hash(ByteView payload) {
+  [[maybe_unused]] static const int initialised = ::sodium_init();
+  std::array<std::uint8_t, 16> hash{};
+  ::crypto_generichash(hash.data(), hash.size(), payload.data(), payload.size(), nullptr, 0);
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
+std::vector<fs::path> log_folders(const fs::path& run, DeviceId device) {
+  const std::string name = std::to_string(device);
+  std::vector<fs::path> folders;
+  std::error_code absent;
+  for (const fs::directory_entry& copy : fs::directory_iterator(run / "archive" / name, absent)) {
+    if (copy.is_directory()) folders.push_back(copy.path());
+  }
+  std::sort(folders.begin(), folders.end());
+  if (fs::is_directory(run / "devices" / name, absent)) folders.push_back(run / "devices" / name);
+  return folders;
+}
+
+}  // namespace canopy::store

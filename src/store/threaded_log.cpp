@@ -1,0 +1,60 @@
+#include "store/threaded_log.h"
+
+namespace canopy::store {
+
+ThreadedLog::ThreadedLog(Disk& disk, DeviceId device, std::function<void()> on_settled)
+    : writer_(disk, device), on_settled_(std::move(on_settled)), thread_([this] { work(); }) {}
+
+ThreadedLog::~ThreadedLog() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  wake_.notify_one();
+  thread_.join();
+}
+
+ThreadedLog::Ticket ThreadedLog::append(const hal::GridRecord& record) {
+  std::unique_lock lock(mutex_);
+  const Ticket ticket = queue_.push(record);
+  lock.unlock();
+  wake_.notify_one();
+  return ticket;
+}
+
+hal::Durability ThreadedLog::durability(Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  return queue_.durability(ticket);
+}
+
+bool ThreadedLog::busy() {
+  const std::lock_guard lock(mutex_);
+  return syncing_ || !queue_.empty();
+}
+
+bool ThreadedLog::failing() {
+  const std::lock_guard lock(mutex_);
+  return failing_;
+}
+
+void ThreadedLog::work() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    wake_.wait(lock, [&] { return stopping_ || !queue_.empty(); });
+    if (stopping_) return;
+    const RecordQueue::Batch batch = queue_.take();
+    syncing_ = true;
+    lock.unlock();
+
+    const bool durable = writer_.write(batch.records) && writer_.sync();
+
+    lock.lock();
+    queue_.settle(batch, durable);
+    syncing_ = false;
+    failing_ = !durable;
+    lock.unlock();
+    on_settled_();
+  }
+}
+
+}  // namespace canopy::store
