@@ -1,21 +1,19 @@
 // The noise-free part of a correlation: what each signal in the channel leaves in a replica's block.
 #pragma once
 
-#include <complex>
-#include <memory>
-
 #include "generator/channel.h"
+#include "generator/code_tables.h"
 #include "hal/correlator.h"
 
 namespace canopy::generator {
-
-using Complex = std::complex<float>;
 
 // What the front end and the correlator's normalisation multiply amplitudes by.
 struct Gains {
   float signal = 1;
   float noise = 1;
 };
+
+inline constexpr double kQuarterS = hal::kMsPerQuarter * 1e-3;
 
 struct Quarter {
   const Slot* slot = nullptr;  // the one that holds its middle
@@ -26,9 +24,6 @@ struct Quarter {
   Gains gains;
 };
 using Block = std::array<Quarter, hal::kQuarters>;
-
-// The correlation of two codes at whole chips of lag.
-using CodeCorrelation = std::array<Complex, gnss::kCodeChips>;
 
 // One signal's part: in quarter q, with the replica advanced by x chips, gain[q] * profile(lag_chips + x).
 struct Term {

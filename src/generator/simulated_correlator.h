@@ -37,7 +37,7 @@ class SimulatedCorrelator final : public hal::Correlator {
   std::unique_ptr<Channel> channel_;
   world::Key noise_;
   std::int64_t end_sample_ = 0;
-  std::array<HeldSlot, 12> slots_;
+  std::array<HeldSlot, 16> slots_;
   std::vector<Term> terms_;
 };
 

@@ -1,0 +1,162 @@
+#include "generator/simulated_correlator.h"
+
+#include <bit>
+#include <utility>
+
+#include "generator/correlator_noise.h"
+#include "generator/world_channel.h"
+#include "hal/samples.h"
+
+namespace canopy::generator {
+namespace {
+
+constexpr int kSamplesPerQuarter = hal::kSamplesPerMs * hal::kMsPerQuarter;
+constexpr int kSamplesPerSlot = hal::kSamplesPerMs * kMsPerSlot;
+constexpr int kHeldMs = 400;
+// The noise that other codes leave in a correlation, for each hertz of their C/N0, over the thermal noise.
+constexpr double kCodeOverlapS = 0.72 / gnss::kChipRateHz;
+// Rounding to whole numbers, over the power that gain control holds.
+constexpr double kQuantisationShare = 1 / (12 * square(hal::kSampleRms));
+// Replicas nearer than this see the same noise: asking twice must not average it down.
+constexpr double kSameNoiseHz = 25;
+
+// The correlator divides by the noise that it measures, of which other satellites and rounding are parts.
+Gains gains_of(const Slot& slot, int sample_rate_hz) {
+  double satellites_hz = 0;
+  for (const Arrival& arrival : slot.arrivals) satellites_hz += arrival.power_hz;
+  const double noise = 1 + kQuantisationShare * power_over_noise(slot, sample_rate_hz);
+  const double measured = noise + satellites_hz * kCodeOverlapS;
+  return {static_cast<float>(std::sqrt(1 / measured)), static_cast<float>(std::sqrt(noise / measured))};
+}
+
+float fill_of(const Quarter& quarter) {
+  if (quarter.lost == 0) return 1;
+  const std::uint32_t first = quarter.lost & 1;
+  const std::uint32_t last = quarter.lost >> hal::kMsPerQuarter;
+  const double lost_ms =
+      std::popcount(quarter.lost) - first * quarter.first_ms - last * (1 - quarter.first_ms);
+  return static_cast<float>(1 - lost_ms / hal::kMsPerQuarter);
+}
+
+void validate(const hal::Replica& replica) {
+  if (replica.prn < 1 || replica.prn > gnss::kMaxPrn || !std::isfinite(replica.code_phase_chips) ||
+      !std::isfinite(replica.carrier_cycles) || !(std::abs(replica.doppler_hz) <= hal::kSampleRateHz / 2)) {
+    throw std::invalid_argument("a replica has no such satellite, phase or Doppler");
+  }
+}
+
+// Sums the noise-free power of blocks at every lag, and touches only the lags that signals reach.
+class EnergySum {
+ public:
+  void add(std::span<const Term> terms) {
+    for (const Term& term : terms) add_to_lags(term, lags_);
+    for (const Term& term : terms) {
+      const LagRange range = lags_reached(term);
+      for (int step = 0; step < range.count; ++step) {
+        const int lag = (range.first + step) % hal::kSamplesPerMs;
+        energy_[lag] += std::norm(std::exchange(lags_[lag], 0));
+      }
+      if (range.count == hal::kSamplesPerMs) break;
+    }
+  }
+  const hal::LagProfile& energy() const { return energy_; }
+
+ private:
+  std::array<Complex, hal::kSamplesPerMs> lags_{};
+  hal::LagProfile energy_{};
+};
+
+}  // namespace
+
+SimulatedCorrelator::SimulatedCorrelator(const world::World& world, DeviceId device)
+    : SimulatedCorrelator(std::make_unique<WorldChannel>(world, device),
+                          world.key("correlator noise").with(device)) {}
+
+SimulatedCorrelator::SimulatedCorrelator(std::unique_ptr<Channel> channel, world::Key noise)
+    : channel_(std::move(channel)), noise_(noise) {}
+
+const SimulatedCorrelator::HeldSlot& SimulatedCorrelator::slot(std::int64_t index) {
+  HeldSlot& held = slots_[static_cast<std::size_t>(index) % slots_.size()];
+  if (held.index != index) {
+    channel_->describe(index, held.slot);
+    held.gains = gains_of(held.slot, channel_->sample_rate_hz());
+    held.index = index;
+  }
+  return held;
+}
+
+Block SimulatedCorrelator::block_at(std::int64_t first_sample) {
+  // A block that starts before the oscillator did counts as lost.
+  const std::int64_t start = std::max<std::int64_t>(first_sample, 0);
+  const std::int64_t first_slot = start / kSamplesPerSlot;
+  const std::array<const HeldSlot*, 2> held{&slot(first_slot), &slot(first_slot + 1)};
+
+  // Bit k is for the kth millisecond from the start of the first slot.
+  const auto frames_before = [&](std::int64_t frame) {
+    return (std::uint64_t{1} << std::clamp<std::int64_t>(frame - first_slot * kMsPerSlot, 0,
+                                                         2 * kMsPerSlot)) -
+           1;
+  };
+  const std::int64_t end_frame = first_sample < 0 ? 0 : end_sample_ / hal::kSamplesPerMs;
+  const std::uint64_t lost = held[0]->slot.dropped_ms |
+                             std::uint64_t{held[1]->slot.dropped_ms} << kMsPerSlot |
+                             frames_before(end_frame - kHeldMs) | ~frames_before(end_frame);
+
+  Block block;
+  auto at = static_cast<int>(start % kSamplesPerSlot);
+  for (Quarter& quarter : block) {
+    const int which = (at + kSamplesPerQuarter / 2) / kSamplesPerSlot;
+    const int frames = hal::kMsPerQuarter + (at % hal::kSamplesPerMs != 0 ? 1 : 0);
+    quarter.slot = &held[which]->slot;
+    quarter.gains = held[which]->gains;
+    quarter.start_s = (at - which * kSamplesPerSlot) * (1 / hal::kSampleRateHz);
+    quarter.first_ms = static_cast<double>(at % hal::kSamplesPerMs) / hal::kSamplesPerMs;
+    quarter.lost = static_cast<std::uint32_t>(lost >> (at / hal::kSamplesPerMs)) & ((1U << frames) - 1);
+    quarter.fill = fill_of(quarter);
+    at += kSamplesPerQuarter;
+  }
+  return block;
+}
+
+world::Key SimulatedCorrelator::noise_key(const hal::Replica& replica) const {
+  return noise_.with(replica.first_sample / hal::kSamplesPerMs * 64 + replica.prn)
+      .with(static_cast<std::int64_t>(replica.doppler_hz * (1 / kSameNoiseHz)));
+}
+
+void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+  if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");
+  for (std::size_t k = 0; k < replicas.size(); ++k) {
+    validate(replicas[k]);
+    const Block block = block_at(replicas[k].first_sample);
+    draw_grid_noise(noise_key(replicas[k]), block, grids[k]);
+    find_terms(replicas[k], block, terms_);
+    for (const Term& term : terms_) add_to_grid(term, grids[k]);
+  }
+}
+
+void SimulatedCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
+  EnergySum signal;
+  world::Key key = noise_.with("scan");
+  int blocks = 0;
+  float fill = 0;
+  float noise = 0;
+  for (const hal::Replica& replica : replicas) {
+    validate(replica);
+    const Block block = block_at(replica.first_sample);
+    const float fill_before = fill;
+    for (const Quarter& quarter : block) {
+      fill += quarter.fill / hal::kQuarters;
+      noise += quarter.fill / hal::kQuarters * quarter.gains.noise * quarter.gains.noise;
+    }
+    if (fill == fill_before) continue;
+    ++blocks;
+    key = key.with(noise_key(replica).bits());
+    find_terms(replica, block, terms_);
+    signal.add(terms_);
+  }
+  if (blocks == 0) return;
+  add_noisy_power(key, signal.energy(), blocks, noise / blocks, sum);
+  for (float& power : sum) power -= fill;
+}
+
+}  // namespace canopy::generator
