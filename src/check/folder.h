@@ -19,7 +19,7 @@ class RunFolder {
   std::vector<TruthLine> truth(DeviceId device) const;
   std::vector<OutputLine> outputs(DeviceId device) const;
   std::vector<AuditRecord> audit(DeviceId device) const;
-  // The device's archives, then its own folder.
+  // The grids in the device's own folder and in each of its archives.
   std::vector<std::vector<hal::GridRecord>> logs(DeviceId device) const;
 
  private:

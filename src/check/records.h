@@ -121,6 +121,7 @@ struct RunInfo {
   CpuUse cpu;
 };
 
+// The first half of the BLAKE2b-128 that `canopy log` prints.
 std::uint64_t payload_hash(ByteView payload);
 GridName parse_grid_name(std::string_view text);
 std::string to_string(const GridName& name);

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
 
+#include "check/epoch_set.h"
 #include "check/tally.h"
 
 namespace canopy::check {
@@ -16,17 +16,23 @@ struct Timeline {
 
 struct VenueTally {
   Rate good;
-  std::set<Epoch> fixed_epochs;
+  EpochSet fixed_epochs;
 };
 
-// One device's grids of one part. The digest adds up the fingerprints of the contents that were delivered.
+// One device's grids of one part that were used. The digest adds up the fingerprints of what was delivered.
 struct UsedGrids {
-  std::set<Epoch> epochs;
+  EpochSet epochs;
+  bool has_digest = true;
   std::uint32_t digest = 0;
 };
 
+struct LoggedGrids {
+  EpochSet epochs;
+  std::vector<std::uint16_t> fingerprints;  // one for each epoch, with --audit
+};
+
 struct SenderLog {
-  std::map<std::string, std::map<Epoch, std::uint16_t>> fingerprints;  // by part; all 0 without --audit
+  std::map<std::string, LoggedGrids> parts;
   Epoch kept_from = 0;  // older grids may have aged out of the log
 };
 

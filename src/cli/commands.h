@@ -5,4 +5,6 @@
 
 namespace canopy::cli {
 
+void add_check_command(CLI::App& app);
+
 }  // namespace canopy::cli

@@ -10,8 +10,9 @@ namespace {
 constexpr int kBadInput = 2;
 constexpr int kFailure = 3;
 
-void add_commands([[maybe_unused]] CLI::App& app) {
+void add_commands(CLI::App& app) {
   // In the order of the help text.
+  add_check_command(app);
 }
 
 int run(int argc, char** argv) {

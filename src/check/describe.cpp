@@ -1,0 +1,195 @@
+// The figures, as text for a terminal.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "check/verdict.h"
+
+namespace canopy::check {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxListed = 20;
+
+// Names and reasons come from files, and must not steer the terminal.
+std::string text(const json& value) {
+  std::string shown = value.is_string() ? value.get<std::string>() : value.dump();
+  std::ranges::replace_if(
+      shown, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  return shown;
+}
+
+std::string decimal(const json& value, int digits = 1) {
+  if (value.is_null()) return "-";
+  return value.is_number() ? fmt::format("{:.{}f}", value.get<double>(), digits) : text(value);
+}
+
+std::string percent(const json& value) {
+  return value.is_null() ? "-" : fmt::format("{:.2f}%", 100 * value.get<double>());
+}
+
+std::string rate(const json& counts) {
+  return fmt::format("{} of {}", percent(counts["rate"]), text(counts["of"]));
+}
+
+std::string where(const json& worst) {
+  if (worst["value"] == 0) return "";
+  return fmt::format(" (device {}, epoch {})", text(worst["device"]), text(worst["epoch"]));
+}
+
+std::string row(std::string_view name, std::string_view value) {
+  return fmt::format("  {:<24}{}\n", name, value);
+}
+
+std::string headline(const json& all) {
+  const json& ratio = all["worst_error_over_bound"];
+  const json& load = all["link_kbit_s"];
+  const json& outage = all["longest_outage_s"];
+  const json& cut = all["cut_offs"];
+  std::string out =
+      row("good-fix rate", fmt::format("{} of {} eligible device-seconds", percent(all["good_fix_rate"]),
+                                       text(all["eligible_seconds"])));
+  out += row("availability", percent(all["availability"]));
+  out += row("missed", percent(all["missed_share"]));
+  out +=
+      row("violations", fmt::format("{} in {} fixes, {} independent cluster-epochs", text(all["violations"]),
+                                    text(all["fixes"]), text(all["cluster_epochs"])));
+  if (all["uncovered_fixes"] != 0) {
+    out += row("outside the envelope",
+               fmt::format("{} of {} fixes broke a bound", text(all["uncovered_violations"]),
+                           text(all["uncovered_fixes"])));
+  }
+  out += row("worst error / bound", decimal(ratio["value"], 2) + where(ratio));
+  out += row("fixes in a tunnel", text(all["tunnel_fixes"]));
+  out += row("link load", decimal(load["value"]) + " kbit/s" + where(load));
+  out += row("longest outage", decimal(outage["value"], 0) + " s" + where(outage));
+  out +=
+      row("fusion", fmt::format("{} pooled, {} coherent, {} peers on average", percent(all["pooled_share"]),
+                                percent(all["coherent_share"]), decimal(all["mean_peers"])));
+  if (cut["count"] != 0) {
+    out += row("confidence when cut off",
+               fmt::format("{} to {} ({} times)", decimal(cut["confidence_before"], 3),
+                           decimal(cut["confidence_after"], 3), text(cut["count"])));
+  }
+  return out + row("grids traced to a log", fmt::format("{} ({} more cannot be)", text(all["grids_verified"]),
+                                                        text(all["grids_unverifiable"])));
+}
+
+std::string percentiles(const json& all) {
+  constexpr std::array<std::pair<const char*, const char*>, 9> kRows = {
+      {{"error_h_m", "horizontal error, m"},
+       {"error_v_m", "vertical error, m"},
+       {"bound_h_m", "horizontal bound, m"},
+       {"bound_v_m", "vertical bound, m"},
+       {"code_phase_m", "code phase error, m"},
+       {"doppler_hz", "Doppler error, Hz"},
+       {"latency_ms", "latency, ms"},
+       {"first_fix_s", "first fix, s"},
+       {"restart_fix_s", "restart to fix, s"}}};
+  constexpr std::array kColumns = {"p50", "p95", "p99", "p99.9", "max"};
+  std::string out = "\n" + row("", fmt::format("{:>8}{:>11}", fmt::join(kColumns, ""), "count"));
+  for (const auto& [key, name] : kRows) {
+    if (all[key]["count"] == 0) continue;
+    std::string cells;
+    for (const char* column : kColumns) cells += fmt::format("{:>8}", decimal(all[key][column]));
+    out += row(name, fmt::format("{}{:>11}", cells, text(all[key]["count"])));
+  }
+  return out;
+}
+
+std::string breakdowns(const json& all) {
+  std::string out = "\nConfidence against the share of fixes within 15 m\n";
+  for (const json& tenth : all["calibration"]) {
+    if (tenth["fixes"] == 0) continue;
+    out += row(fmt::format("from {}", decimal(tenth["from"])),
+               fmt::format("said {}, was {}, of {}", percent(tenth["mean_confidence"]),
+                           percent(tenth["within_15_m"]), text(tenth["fixes"])));
+  }
+  out += "\nGood-fix rate by devices in reach\n";
+  for (const json& size : all["good_by_cluster_size"]) {
+    out += row(size["from"] == 0 ? "unknown" : "from " + text(size["from"]), rate(size));
+  }
+  if (!all["reasons"].empty()) out += "\nEligible seconds without a fix\n";
+  for (const auto& [reason, count] : all["reasons"].items()) {
+    out += fmt::format("  {:>8}  {}\n", text(count), text(reason));
+  }
+  return out;
+}
+
+std::string venues(const json& all) {
+  if (all["worst_venues"].size() < 2) return "";
+  std::string out = "\nGood-fix rate by venue\n";
+  for (const auto& [venue, good] : all["good_by_venue"].items()) out += row(text(venue), rate(good));
+  if (all["worst_venues"].size() == all["good_by_venue"].size()) return out;
+  out += "\nWorst venues\n";
+  for (const json& venue : all["worst_venues"]) out += row(text(venue["venue"]), rate(venue));
+  return out;
+}
+
+std::string events(const json& all) {
+  if (all["events"].empty()) return "";
+  const auto line = [](std::string_view name, const auto&... cells) {
+    return row(name, fmt::format("{:>8}{:>8}{:>12}{:>12}{:>13}", cells...));
+  };
+  std::string out = "\nEvents, and the good-fix rate during each\n";
+  out += line("", "at, s", "for, s", "its venue", "its devices", "recovery, s");
+  for (const json& event : all["events"]) {
+    out += line(text(event["kind"]) + " " + text(event["venue"]), decimal(event["at_s"]),
+                decimal(event["for_s"]), percent(event["good_during"]["rate"]),
+                percent(event["good_of_drawn"]["rate"]), decimal(event["recovery_s"]));
+  }
+  return out + row("during events", rate(all["good_during_events"])) +
+         row("outside events", rate(all["good_outside_events"]));
+}
+
+std::string machines(const json& names, std::string_view what, std::size_t most) {
+  if (names.empty()) return "";
+  std::vector<std::string> shown;
+  for (const json& name : names) {
+    if (shown.size() < most) shown.push_back(text(name));
+  }
+  return fmt::format("{} ({}): {}{}\n", what, names.size(), fmt::join(shown, ", "),
+                     names.size() > most ? ", ..." : "");
+}
+
+std::string promises(const json& all) {
+  if (all["broken"].empty()) return "No promise was broken.\n";
+  std::string out;
+  for (const auto& [promise, found] : all["broken"].items()) {
+    out += fmt::format("BROKEN {}: {}\n", text(promise), text(found["count"]));
+    for (const json& example : found["examples"]) out += fmt::format("    {}\n", text(example));
+  }
+  return out;
+}
+
+}  // namespace
+
+std::string describe(const Tally& tally) {
+  const json all = figures(tally);
+  return headline(all) + percentiles(all) + breakdowns(all) + "\n" + promises(all);
+}
+
+std::string describe(const Verdict& verdict) {
+  const json all = figures(verdict);
+  const RunInfo& run = verdict.run;
+  const json& cores = all["devices_per_core"];
+  std::string out =
+      fmt::format("{}, seed {}, {} s: {}, {} time{}{}{}\n", text(run.name), run.seed, run.duration_s,
+                  text(run.signal), text(all["time"]), run.solo ? ", solo" : "", run.audit ? ", audited" : "",
+                  run.hosts.size() > 1 ? fmt::format(", {} machines", run.hosts.size()) : "");
+  out += headline(all);
+  out += row("half had a fix after", decimal(all["cluster_start_s"], 0) + " s");
+  out += row("devices per core", fmt::format("{} in all; canopyd {}, world {}", decimal(cores["together"]),
+                                             decimal(cores["canopyd"]), decimal(cores["world"])));
+  out += percentiles(all) + breakdowns(all) + venues(all) + events(all) + "\n";
+  out += machines(all["rejoined_machines"], "Machines that lost power and rejoined", kMaxListed);
+  out += machines(all["unfinished_machines"], "Machines whose records stop early", kMaxListed);
+  out += machines(all["missing_machines"], "MISSING machines, whose promises cannot be checked",
+                  run.hosts.size());
+  return out + promises(all);
+}
+
+}  // namespace canopy::check

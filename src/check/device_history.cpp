@@ -1,0 +1,185 @@
+#include "check/device_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "check/fix_error.h"
+#include "check/line_rules.h"
+#include "check/promises.h"
+
+namespace canopy::check {
+namespace {
+
+int plot_cell(double metres) {
+  const double shown_m = metres < 1e5 ? std::max(metres, 0.1) : 1e5;
+  return static_cast<int>(std::floor(kPlotCellsPerDecade * std::log10(shown_m)));
+}
+
+// Over the whole run, warm-up included. Returns whether the truth is inside the bounds.
+bool check_bounds(const TruthLine& truth, const OutputLine& fix, const FixError& error, Tally& tally) {
+  const bool inside = error.horizontal_m <= fix.bound_h_m && error.vertical_m <= fix.bound_v_m;
+  ++tally.fixes;
+  if (!truth.covered) {
+    ++tally.uncovered_fixes;
+    if (!inside) ++tally.uncovered_violations;
+    return inside;
+  }
+  ++tally.plot[{plot_cell(fix.bound_h_m), plot_cell(error.horizontal_m)}];
+  const double ratio = std::max(error.horizontal_m / fix.bound_h_m, error.vertical_m / fix.bound_v_m);
+  if (std::isfinite(ratio)) tally.error_over_bound.merge({ratio, fix.device, fix.epoch});
+  if (!inside) {
+    ++tally.violations;
+    breach_at(tally, promise::kBounds, fix.device, fix.epoch,
+              fmt::format("error {:.1f} m horizontal, {:.1f} m vertical; bounds {:.1f} m, {:.1f} m",
+                          error.horizontal_m, error.vertical_m, fix.bound_h_m, fix.bound_v_m));
+  }
+  return inside;
+}
+
+}  // namespace
+
+bool excused(const RunInfo& run, Epoch epoch) {
+  return std::ranges::any_of(
+      run.down, [&](const Downtime& down) { return epoch >= down.from && epoch < down.to + kLineMarginS; });
+}
+
+void DeviceHistory::add_truth(TruthLine truth) {
+  const auto since_start_s = static_cast<double>(truth.epoch - run_.start_epoch);
+  if (since_start_s < 0 || since_start_s > run_.duration_s + kLineMarginS) {
+    throw InputError(
+        fmt::format("device {} has a truth for epoch {}, outside the run", device_, truth.epoch));
+  }
+  if (first_truth_ && truth.epoch <= last_truth_) {
+    throw InputError(fmt::format("the truth of device {} is out of order at epoch {}", device_, truth.epoch));
+  }
+  if (first_truth_ && truth.epoch != last_truth_ + 1 && !excused(run_, last_truth_ + 1)) {
+    throw InputError(fmt::format("the truth of device {} lacks epoch {}", device_, last_truth_ + 1));
+  }
+  if (!first_truth_) first_truth_ = truth.epoch;
+  last_truth_ = truth.epoch;
+  venue_ = truth.venue;
+
+  Second& second = seconds_[truth.epoch];
+  second.has_truth = true;
+  second.running = truth.running;
+  second.eligible = truth.running && truth.age_s >= kEligibleAgeS && since_start_s >= warm_up_s_;
+  second.cluster = truth.cluster;
+  second.age_s = truth.age_s;
+  second.link_bytes = truth.link_bytes;
+  if (const auto output = waiting_outputs_.extract(truth.epoch)) {
+    compare(truth, output.mapped());
+  } else {
+    waiting_truth_.emplace(last_truth_, std::move(truth));
+  }
+}
+
+void DeviceHistory::add_output(OutputLine output) {
+  const Epoch epoch = output.epoch;
+  if (epoch <= last_output_) {
+    breach_at(tally_, promise::kOrder, device_, epoch, fmt::format("arrived after epoch {}", last_output_));
+  }
+  last_output_ = std::max(last_output_, epoch);
+  if (std::exchange(seconds_[epoch].has_line, true)) {
+    breach_at(tally_, promise::kOneLine, device_, epoch, "a second line");
+  } else if (const auto truth = waiting_truth_.extract(epoch)) {
+    compare(truth.mapped(), output);
+  } else {
+    output.grids = std::vector<GridName>();  // the bulk of a line, and not compared with the truth
+    waiting_outputs_.emplace(epoch, std::move(output));
+  }
+}
+
+void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
+  Second& second = seconds_[truth.epoch];
+  if (second.eligible) {
+    const bool missed = output.status == hal::Status::kMissed;
+    tally_.missed.add(missed);
+    if (!missed) tally_.latency_ms.add(output.latency_ms);
+    if (output.status != hal::Status::kFix) {
+      tally_.count_reason((missed ? "missed: " : "no_fix: ") + output.reason, 1);
+    }
+  }
+  if (output.status != hal::Status::kFix || !output.place) {
+    if (second.eligible) tally_.error_h_m.add(kInfinity);
+    return;
+  }
+
+  const FixError error = fix_error(truth.place, *output.place);
+  const bool inside = check_bounds(truth, output, error, tally_);
+  if (!truth.signal) {
+    ++tally_.tunnel_fixes;
+    // With peers outside the tunnel, a fix can be honest.
+    if (output.peers == 0)
+      breach_at(tally_, promise::kNoCoasting, device_, truth.epoch, "a solo fix without signal");
+  }
+  const bool on_time = output.latency_ms <= kDeadlineMs;
+  second.fix = true;
+  second.good = on_time && inside && error.horizontal_m <= kGoodErrorM && output.bound_h_m <= kGoodBoundM;
+  second.available = on_time && output.bound_h_m <= kAvailableBoundM;
+  second.peers = output.peers;
+  second.confidence = output.confidence;
+  second.bound_h_m = output.bound_h_m;
+  if (second.eligible) {
+    tally_.error_h_m.add(error.horizontal_m);
+    tally_.error_v_m.add(error.vertical_m);
+    count_eligible_fix(truth, output, error.horizontal_m);
+  }
+}
+
+void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m) {
+  tally_.bound_h_m.add(fix.bound_h_m);
+  tally_.bound_v_m.add(fix.bound_v_m);
+  tally_.coherent.add(fix.coherent);
+  tally_.pooled.add(fix.pooled);
+  tally_.peers_sum += std::max(fix.peers, 0);
+  if (fix.confidence >= 0 && fix.confidence <= 1) {
+    ConfidenceTenth& tenth = tally_.calibration.at(std::min(static_cast<int>(fix.confidence * 10), 9));
+    tenth.within_15_m.add(error_h_m <= kGoodErrorM);
+    tenth.confidence_sum += fix.confidence;
+  }
+  for (const SatelliteLine& read : fix.satellites) {
+    const auto real = std::ranges::find(truth.satellites, read.prn, &SatelliteLine::prn);
+    const bool absent = real == truth.satellites.end();
+    tally_.code_phase_m.add(absent ? kInfinity
+                                   : code_phase_error_m(real->code_phase_chips, read.code_phase_chips));
+    tally_.doppler_hz.add(absent ? kInfinity : std::abs(read.doppler_hz - real->doppler_hz));
+  }
+}
+
+void DeviceHistory::check_lines_are_complete() {
+  for (const auto& [epoch, truth] : waiting_truth_) {
+    Second& second = seconds_[epoch];
+    if (excused(run_, epoch) || (!run_.complete && epoch > last_output_)) {
+      second.running = second.eligible = false;
+      continue;
+    }
+    if (epoch >= first_truth_.value_or(0) + kLineMarginS && epoch <= last_truth_ - kLineMarginS) {
+      breach_at(tally_, promise::kOneLine, device_, epoch, "no line");
+    }
+    if (second.eligible) {
+      tally_.missed.add(false);
+      tally_.error_h_m.add(kInfinity);
+      tally_.count_reason("no line", 1);
+    }
+  }
+  // The epochs in which a device enters and leaves have no truth.
+  for (const auto& [epoch, output] : waiting_outputs_) {
+    const bool at_edge = first_truth_ && epoch >= *first_truth_ - 1 && epoch <= last_truth_ + 1;
+    const bool truth_lost = excused(run_, epoch) || excused(run_, epoch + 1) || !run_.complete;
+    if (output.status == hal::Status::kFix && !at_edge && !truth_lost) {
+      breach_at(tally_, promise::kOneLine, device_, epoch,
+                "a fix for an epoch in which the device has no truth");
+    }
+  }
+}
+
+void DeviceHistory::finish() {
+  check_lines_are_complete();
+  std::erase_if(seconds_, [](const auto& entry) { return !entry.second.has_truth; });
+  waiting_truth_.clear();
+  waiting_outputs_.clear();
+}
+
+}  // namespace canopy::check

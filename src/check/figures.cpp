@@ -1,0 +1,173 @@
+// The figures, as JSON. The printed form is made from this, so each figure is defined once.
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "check/verdict.h"
+
+namespace canopy::check {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kWorstVenues = 10;
+
+// JSON has neither infinity nor not-a-number.
+json number(double value) {
+  if (std::isnan(value)) return nullptr;
+  return std::isinf(value) ? json("inf") : json(value);
+}
+
+json rate(const Rate& counts) { return {{"rate", number(counts.value())}, {"of", counts.of}}; }
+
+json rates(const std::map<std::string, Rate>& by_name) {
+  json object = json::object();
+  for (const auto& [name, counts] : by_name) object[name] = rate(counts);
+  return object;
+}
+
+json percentiles(const Histogram& histogram) {
+  return {{"count", histogram.count()},
+          {"p50", number(histogram.percentile(50))},
+          {"p95", number(histogram.percentile(95))},
+          {"p99", number(histogram.percentile(99))},
+          {"p99.9", number(histogram.percentile(99.9))},
+          {"max", number(histogram.percentile(100))}};
+}
+
+json worst(const Worst& found) {
+  return {{"value", found.value}, {"device", std::to_string(found.device)}, {"epoch", found.epoch}};
+}
+
+json mean(double sum, std::uint64_t count) { return number(share(sum, static_cast<double>(count))); }
+
+json calibration(const Tally& tally) {
+  json tenths = json::array();
+  for (std::size_t k = 0; k < tally.calibration.size(); ++k) {
+    const ConfidenceTenth& tenth = tally.calibration[k];
+    tenths.push_back({{"from", static_cast<double>(k) / 10},
+                      {"fixes", tenth.within_15_m.of},
+                      {"mean_confidence", mean(tenth.confidence_sum, tenth.within_15_m.of)},
+                      {"within_15_m", number(tenth.within_15_m.value())}});
+  }
+  return tenths;
+}
+
+json by_cluster_size(const Tally& tally) {
+  json classes = json::array();
+  for (const auto& [size, good] : tally.good_by_cluster) {
+    classes.push_back(rate(good));
+    classes.back()["from"] = size;
+  }
+  return classes;
+}
+
+json broken_promises(const Tally& tally) {
+  json object = json::object();
+  for (const auto& [promise, found] : tally.broken) {
+    object[promise] = {{"count", found.count}, {"examples", found.examples}};
+  }
+  return object;
+}
+
+json worst_venues(const Verdict& verdict) {
+  std::vector<std::pair<std::string, Rate>> copies(verdict.good_by_copy.begin(), verdict.good_by_copy.end());
+  std::erase_if(copies, [](const auto& copy) { return copy.second.of == 0; });
+  std::ranges::stable_sort(copies, {}, [](const auto& copy) { return copy.second.value(); });
+  copies.resize(std::min(copies.size(), kWorstVenues));
+  json venues = json::array();
+  for (const auto& [venue, good] : copies) {
+    venues.push_back(rate(good));
+    venues.back()["venue"] = venue;
+  }
+  return venues;
+}
+
+json events(const Verdict& verdict) {
+  json list = json::array();
+  for (const EventFigures& figures : verdict.events) {
+    list.push_back({{"kind", figures.event.kind},
+                    {"at_s", figures.event.at_s},
+                    {"for_s", figures.event.for_s},
+                    {"venue", figures.event.venue},
+                    {"good_during", rate(figures.good_during)},
+                    {"good_of_drawn", rate(figures.good_of_drawn)},
+                    {"good_by_venue", rates(figures.good_by_venue)},
+                    {"recovery_s", number(figures.recovery_s)}});
+  }
+  return list;
+}
+
+}  // namespace
+
+json figures(const Tally& tally) {
+  return {{"good_fix_rate", number(tally.good.value())},
+          {"availability", number(tally.available.value())},
+          {"missed_share", number(tally.missed.value())},
+          {"pooled_share", number(tally.pooled.value())},
+          {"coherent_share", number(tally.coherent.value())},
+          {"mean_peers", mean(static_cast<double>(tally.peers_sum), tally.pooled.of)},
+          {"eligible_seconds", tally.good.of},
+          {"device_seconds", tally.device_seconds},
+          {"error_h_m", percentiles(tally.error_h_m)},
+          {"error_v_m", percentiles(tally.error_v_m)},
+          {"bound_h_m", percentiles(tally.bound_h_m)},
+          {"bound_v_m", percentiles(tally.bound_v_m)},
+          {"code_phase_m", percentiles(tally.code_phase_m)},
+          {"doppler_hz", percentiles(tally.doppler_hz)},
+          {"latency_ms", percentiles(tally.latency_ms)},
+          {"first_fix_s", percentiles(tally.first_fix_s)},
+          {"restart_fix_s", percentiles(tally.restart_fix_s)},
+          {"fixes", tally.fixes},
+          {"cluster_epochs", tally.cluster_epochs},
+          {"violations", tally.violations},
+          {"uncovered_fixes", tally.uncovered_fixes},
+          {"uncovered_violations", tally.uncovered_violations},
+          {"tunnel_fixes", tally.tunnel_fixes},
+          {"worst_error_over_bound", worst(tally.error_over_bound)},
+          {"link_kbit_s", worst(tally.link_kbit_s)},
+          {"longest_outage_s", worst(tally.outage_s)},
+          {"grids_verified", tally.grids_verified},
+          {"grids_unverifiable", tally.grids_unverifiable},
+          {"cut_offs",
+           {{"count", tally.cut_offs.count},
+            {"confidence_before", mean(tally.cut_offs.before_sum, tally.cut_offs.count)},
+            {"confidence_after", mean(tally.cut_offs.after_sum, tally.cut_offs.count)}}},
+          {"calibration", calibration(tally)},
+          {"good_by_cluster_size", by_cluster_size(tally)},
+          {"reasons", tally.reasons},
+          {"breaches", tally.breaches()},
+          {"broken", broken_promises(tally)}};
+}
+
+json figures(const Verdict& verdict) {
+  const RunInfo& run = verdict.run;
+  json object = figures(verdict.tally);
+  object.update(
+      {{"passed", verdict.passed()},
+       {"scenario", run.name},
+       {"seed", run.seed},
+       {"signal", run.signal},
+       {"time", run.virtual_time ? "virtual" : "real"},
+       {"solo", run.solo},
+       {"audit", run.audit},
+       {"duration_s", run.duration_s},
+       {"budget_kbit_s", run.kbit_s},
+       {"machines", std::max<std::size_t>(run.hosts.size(), 1)},
+       {"missing_machines", verdict.missing_machines},
+       {"unfinished_machines", verdict.unfinished_machines},
+       {"rejoined_machines", verdict.rejoined_machines},
+       {"cluster_start_s", number(verdict.cluster_start_s)},
+       {"good_by_venue", rates(verdict.good_by_venue)},
+       {"worst_venues", worst_venues(verdict)},
+       {"good_during_events", rate(verdict.good_during_events)},
+       {"good_outside_events", rate(verdict.good_outside_events)},
+       {"events", events(verdict)},
+       {"devices_per_core",
+        {{"canopyd", number(share(run.cpu.device_seconds, run.cpu.canopyd_s))},
+         {"world", number(share(run.cpu.device_seconds, run.cpu.world_s))},
+         {"together", number(share(run.cpu.device_seconds, run.cpu.canopyd_s + run.cpu.world_s))}}}});
+  return object;
+}
+
+}  // namespace canopy::check

@@ -1,0 +1,21 @@
+// How far a fix is from the truth.
+#pragma once
+
+#include "check/records.h"
+
+namespace canopy::check {
+
+// East, north and up of `place` from `origin`, in metres.
+Vec3 offset_enu_m(const Place& origin, const Place& place);
+
+struct FixError {
+  double horizontal_m = 0;
+  double vertical_m = 0;
+};
+
+FixError fix_error(const Place& truth, const Place& fix);
+
+// The shorter way round the code.
+double code_phase_error_m(double true_chips, double chips);
+
+}  // namespace canopy::check

@@ -1,0 +1,124 @@
+#include "check/folder.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "check/formats.h"
+#include "check/text.h"
+#include "store/reader.h"
+
+namespace canopy::check {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxLineBytes = 1U << 20U;
+
+// A file that is absent has no lines. The last line of a run that did not end in order may be torn.
+template <typename Parse>
+auto read_lines(const fs::path& file, bool complete, Parse parse) {
+  std::vector<decltype(parse(std::string_view()))> records;
+  if (!fs::exists(file)) return records;
+  std::ifstream in(file, std::ios::binary);
+  std::vector<char> buffer(kMaxLineBytes);
+  std::size_t number = 1;
+  for (; in.getline(buffer.data(), kMaxLineBytes); ++number) {
+    std::string_view line(buffer.data(), in.gcount() - (in.eof() ? 0 : 1));
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    try {
+      if (!line.empty()) records.push_back(parse(line));
+    } catch (const InputError& error) {
+      if (!complete && in.eof()) break;
+      throw InputError(fmt::format("{}:{}: {}", file.string(), number, error.what()));
+    }
+  }
+  if (!in.eof())
+    throw InputError(fmt::format("{}:{}: unreadable, or longer than 1 MiB", file.string(), number));
+  return records;
+}
+
+RunInfo read_run(const fs::path& folder) {
+  const fs::path file = folder / "run.json";
+  std::ifstream in(file);
+  if (!in || !fs::is_regular_file(file)) {
+    throw InputError(fmt::format("{} is not a run's folder: it has no readable run.json", folder.string()));
+  }
+  try {
+    return run_from_json(nlohmann::json::parse(in));
+  } catch (const std::exception& error) {
+    throw InputError(fmt::format("{}: {}", file.string(), error.what()));
+  }
+}
+
+}  // namespace
+
+RunFolder::RunFolder(fs::path path) : path_(std::move(path)), run_(read_run(path_)) {}
+
+std::vector<DeviceId> RunFolder::devices() const {
+  std::set<DeviceId> devices;
+  for (const char* part : {"truth", "outputs", "devices", "archive"}) {
+    if (!fs::is_directory(path_ / part)) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(path_ / part)) {
+      if (const auto device = parse_number<DeviceId>(entry.path().stem().string())) devices.insert(*device);
+    }
+  }
+  return {devices.begin(), devices.end()};
+}
+
+std::vector<TruthLine> RunFolder::truth(DeviceId device) const {
+  return read_lines(path_ / "truth" / fmt::format("{}.jsonl", device), run_.complete,
+                    [&](std::string_view line) { return parse_truth(device, line); });
+}
+
+std::vector<OutputLine> RunFolder::outputs(DeviceId device) const {
+  return read_lines(path_ / "outputs" / fmt::format("{}.jsonl", device), run_.complete,
+                    [&](std::string_view line) {
+                      OutputLine output = parse_output(line);
+                      if (output.device != device)
+                        throw InputError(fmt::format("the line is of device {}", output.device));
+                      return output;
+                    });
+}
+
+std::vector<AuditRecord> RunFolder::audit(DeviceId device) const {
+  return read_lines(path_ / "audit" / fmt::format("{}.csv", device), run_.complete,
+                    [&](std::string_view line) { return parse_audit(device, line); });
+}
+
+std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const {
+  std::vector<std::vector<hal::GridRecord>> copies;
+  for (const fs::path& folder : store::log_folders(path_, device)) {
+    store::LogContent log = store::read_log(folder);
+    if (log.device != 0 && log.device != device) {
+      throw InputError(fmt::format("{} holds the log of device {}", folder.string(), log.device));
+    }
+    copies.push_back(std::move(log.grids));
+  }
+  return copies;
+}
+
+Summary check_folder(const fs::path& path, double warm_up_s) {
+  const RunFolder folder(path);
+  Checker checker(folder.run(), warm_up_s);
+  for (const DeviceId device : folder.devices()) {
+    int copy = 0;
+    for (const std::vector<hal::GridRecord>& log : folder.logs(device)) {
+      for (const hal::GridRecord& record : log) checker.add_logged(logged_grid(device, record), copy);
+      ++copy;
+    }
+    for (const AuditRecord& record : folder.audit(device)) checker.add_audit(record);
+    for (TruthLine& truth : folder.truth(device)) checker.add_truth(std::move(truth));
+    for (OutputLine& output : folder.outputs(device)) checker.add_output(std::move(output));
+  }
+  Summary summary = checker.finish();
+  // A folder that has lost its files must not pass for a faultless run. One machine of many may be idle.
+  if (summary.tally.device_seconds == 0 && summary.run.complete && summary.run.hosts.size() <= 1) {
+    throw InputError(fmt::format("{} holds no truth lines, so there is nothing to check", path.string()));
+  }
+  return summary;
+}
+
+}  // namespace canopy::check

@@ -1,0 +1,41 @@
+// The names under which breaches are counted, and the limits that the figures are defined by.
+#pragma once
+
+#include <string_view>
+
+namespace canopy::check {
+
+namespace promise {
+inline constexpr std::string_view kOrder = "order";
+inline constexpr std::string_view kOneLine = "one_line_an_epoch";
+inline constexpr std::string_view kDeadline = "deadline";
+inline constexpr std::string_view kWholeFix = "whole_fix";
+inline constexpr std::string_view kNoPosition = "no_position_without_fix";
+inline constexpr std::string_view kBounds = "bounds";
+inline constexpr std::string_view kNoCoasting = "no_coasting";
+inline constexpr std::string_view kConfidence = "confidence_falls";
+inline constexpr std::string_view kLinkBudget = "link_budget";
+inline constexpr std::string_view kGridsNamed = "grids_named";
+inline constexpr std::string_view kGridOnce = "grid_counted_once";
+inline constexpr std::string_view kGridEpoch = "grid_of_that_epoch";
+inline constexpr std::string_view kDisjoint = "grids_disjoint";
+inline constexpr std::string_view kLogged = "grid_logged";
+inline constexpr std::string_view kEpochReuse = "no_epoch_reuse";
+inline constexpr std::string_view kSyncedFirst = "synced_before_sent";
+inline constexpr std::string_view kDeliveredFirst = "delivered_before_used";
+inline constexpr std::string_view kSameContent = "sent_is_logged";
+}  // namespace promise
+
+inline constexpr double kDeadlineMs = 250;
+inline constexpr double kGoodErrorM = 15;
+inline constexpr double kGoodBoundM = 75;
+inline constexpr double kAvailableBoundM = 250;
+inline constexpr double kEligibleAgeS = 10;
+inline constexpr int kLineMarginS = 3;
+inline constexpr int kRateWindowS = 5;
+inline constexpr double kRecoveredWithin = 0.03;
+inline constexpr int kLogKeepsS = 600;
+// Longer runs are refused, so that no file can make the checker allocate without limit.
+inline constexpr double kMaxDurationS = 1e6;
+
+}  // namespace canopy::check

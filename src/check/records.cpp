@@ -1,0 +1,65 @@
+#include "check/records.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <array>
+
+#include "check/text.h"
+
+namespace canopy::check {
+
+std::uint64_t payload_hash(ByteView payload) {
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> digest{};
+  crypto_generichash(digest.data(), digest.size(), payload.data(), payload.size(), nullptr, 0);
+  std::uint64_t hash = 0;
+  for (std::size_t k = 0; k < sizeof hash; ++k) hash = hash << 8U | digest[k];
+  return hash;
+}
+
+GridName parse_grid_name(std::string_view text) {
+  if (const auto fields = split<3>(text, '/')) {
+    const auto device = parse_number<DeviceId>((*fields)[0]);
+    const auto epoch = parse_number<Epoch>((*fields)[1]);
+    if (device && *device != 0 && epoch) return {*device, *epoch, std::string((*fields)[2])};
+  }
+  return {0, 0, std::string(text)};
+}
+
+std::string to_string(const GridName& name) {
+  return name.device == 0 ? name.part : fmt::format("{}/{}/{}", name.device, name.epoch, name.part);
+}
+
+OutputLine output_line(const hal::Output& output, double latency_ms) {
+  OutputLine line;
+  line.device = output.device;
+  line.epoch = output.epoch;
+  line.status = output.status;
+  line.reason = output.reason;
+  line.latency_ms = latency_ms;
+  if (output.status != hal::Status::kFix) return line;
+
+  const hal::Fix& fix = output.fix;
+  line.pooled = fix.peers > 0;
+  line.peers = fix.peers;
+  line.coherent = fix.coherent;
+  line.place = Place{fix.position.lat_deg, fix.position.lon_deg, fix.position.height_m};
+  line.bound_h_m = fix.bound_h_m;
+  line.bound_v_m = fix.bound_v_m;
+  line.confidence = fix.confidence;
+  for (const hal::GridId& grid : fix.grids) line.grids.push_back({grid.device, grid.epoch, {grid.part}});
+  for (const hal::SatelliteReading& reading : fix.satellites) {
+    line.satellites.push_back({reading.prn, reading.code_phase_chips, reading.doppler_hz, reading.cn0_dbhz});
+  }
+  return line;
+}
+
+LoggedGrid logged_grid(DeviceId device, const hal::GridRecord& record) {
+  return {{device, record.epoch, {record.part}},
+          record.satellites,
+          record.from_ms,
+          record.to_ms,
+          payload_hash(record.payload)};
+}
+
+}  // namespace canopy::check

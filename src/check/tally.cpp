@@ -1,0 +1,76 @@
+#include "check/tally.h"
+
+namespace canopy::check {
+namespace {
+
+// Reasons are free text, and a summary must stay small.
+constexpr std::size_t kMaxReasons = 40;
+constexpr std::size_t kMaxTextBytes = 200;
+
+void merge_eligible(Tally& sum, const Tally& other) {
+  for (auto rate : {&Tally::good, &Tally::available, &Tally::missed, &Tally::coherent, &Tally::pooled}) {
+    (sum.*rate).merge(other.*rate);
+  }
+  for (auto histogram : {&Tally::error_h_m, &Tally::error_v_m, &Tally::bound_h_m, &Tally::bound_v_m,
+                         &Tally::code_phase_m, &Tally::doppler_hz, &Tally::latency_ms}) {
+    (sum.*histogram).merge(other.*histogram);
+  }
+  sum.peers_sum += other.peers_sum;
+  for (std::size_t k = 0; k < sum.calibration.size(); ++k) {
+    sum.calibration[k].within_15_m.merge(other.calibration[k].within_15_m);
+    sum.calibration[k].confidence_sum += other.calibration[k].confidence_sum;
+  }
+  for (const auto& [size, rate] : other.good_by_cluster) sum.good_by_cluster[size].merge(rate);
+  for (const auto& [reason, count] : other.reasons) sum.count_reason(reason, count);
+  sum.outage_s.merge(other.outage_s);
+}
+
+void merge_whole_run(Tally& sum, const Tally& other) {
+  for (auto count : {&Tally::device_seconds, &Tally::fixes, &Tally::violations, &Tally::uncovered_fixes,
+                     &Tally::uncovered_violations, &Tally::tunnel_fixes, &Tally::cluster_epochs,
+                     &Tally::grids_verified, &Tally::grids_unverifiable}) {
+    sum.*count += other.*count;
+  }
+  sum.error_over_bound.merge(other.error_over_bound);
+  sum.link_kbit_s.merge(other.link_kbit_s);
+  sum.first_fix_s.merge(other.first_fix_s);
+  sum.restart_fix_s.merge(other.restart_fix_s);
+  sum.cut_offs.count += other.cut_offs.count;
+  sum.cut_offs.before_sum += other.cut_offs.before_sum;
+  sum.cut_offs.after_sum += other.cut_offs.after_sum;
+  for (const auto& [cell, count] : other.plot) sum.plot[cell] += count;
+}
+
+}  // namespace
+
+void Tally::merge(const Tally& other) {
+  merge_eligible(*this, other);
+  merge_whole_run(*this, other);
+  for (const auto& [promise, found] : other.broken) {
+    Breaches& sum = broken[promise];
+    sum.count += found.count;
+    for (const std::string& example : found.examples) {
+      if (sum.examples.size() < Breaches::kMaxExamples) sum.examples.push_back(example);
+    }
+  }
+}
+
+void Tally::breach(std::string_view promise, std::string example) {
+  Breaches& found = broken[std::string(promise)];
+  ++found.count;
+  if (example.size() > kMaxTextBytes) example.resize(kMaxTextBytes);
+  if (found.examples.size() < Breaches::kMaxExamples) found.examples.push_back(std::move(example));
+}
+
+void Tally::count_reason(const std::string& reason, std::uint64_t count) {
+  const std::string key = reason.substr(0, kMaxTextBytes);
+  reasons[reasons.size() < kMaxReasons || reasons.contains(key) ? key : "other"] += count;
+}
+
+std::uint64_t Tally::breaches() const {
+  std::uint64_t total = 0;
+  for (const auto& [promise, found] : broken) total += found.count;
+  return total;
+}
+
+}  // namespace canopy::check

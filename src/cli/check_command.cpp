@@ -1,0 +1,73 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "check/folder.h"
+#include "check/verdict.h"
+#include "cli/commands.h"
+
+namespace canopy::cli {
+namespace {
+
+struct CheckOptions {
+  std::vector<std::filesystem::path> paths;
+  bool json = false;
+  std::filesystem::path summary;
+  double warm_up_s = check::kWarmUpS;
+  std::vector<std::pair<double, double>> faults;
+};
+
+check::Summary read_machine(const std::filesystem::path& path, const CheckOptions& options) {
+  if (std::filesystem::is_directory(path)) return check::check_folder(path, options.warm_up_s);
+  if (options.warm_up_s != check::kWarmUpS) {
+    throw InputError(fmt::format("--from needs folders, and {} is not one", path.string()));
+  }
+  return check::read_summary(path);
+}
+
+// Returns whether every promise held.
+bool run_check(const CheckOptions& options) {
+  if (!options.summary.empty() && options.paths.size() != 1) {
+    throw InputError("--summary is for one machine's folder at a time");
+  }
+  std::vector<check::Summary> machines;
+  for (const std::filesystem::path& path : options.paths) machines.push_back(read_machine(path, options));
+  std::vector<check::EventInfo> faults;
+  for (const auto& [at_s, for_s] : options.faults) faults.push_back({"fault", at_s, for_s, "", {}, 0});
+
+  check::Verdict verdict = check::conclude(machines, faults);
+  if (!options.summary.empty()) {
+    check::write_summary(machines.front(), options.summary);
+    verdict.missing_machines.clear();  // they are called when the summaries are merged
+  }
+  if (options.json) {
+    fmt::print("{}\n", check::figures(verdict).dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  } else {
+    fmt::print("{}", check::describe(verdict));
+  }
+  return verdict.passed();
+}
+
+}  // namespace
+
+void add_check_command(CLI::App& app) {
+  const auto options = std::make_shared<CheckOptions>();
+  CLI::App* command = app.add_subcommand("check", "Hold a run against the promises and print its figures");
+  command->add_option("DIR", options->paths, "A run's folder, or the folders or summaries of its machines")
+      ->required();
+  command->add_flag("--json", options->json, "Print the figures as JSON");
+  command->add_option("--summary", options->summary,
+                      "Judge this machine's share alone, and write its summary");
+  command->add_option("--from", options->warm_up_s, "Count the figures from this second of the run")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  command->add_option("--fault", options->faults, "A fault from outside the scenario, to give figures for")
+      ->delimiter(':')
+      ->allow_extra_args(false)
+      ->type_name("AT_S:FOR_S");
+  command->callback([options] {
+    if (!run_check(*options)) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace canopy::cli
