@@ -13,6 +13,8 @@ option(CANOPY_TESTS "Build the tests and benchmarks" ON)
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
+include(cmake/Instrument.cmake)
+include(cmake/Isolation.cmake)
 
 if(CANOPY_TESTS)
   enable_testing()
@@ -20,3 +22,12 @@ if(CANOPY_TESTS)
 else()
   canopy_add_folders(src)
 endif()
+canopy_enforce_isolation()
+
+# What `canopy run` needs, without the tests.
+add_custom_target(programs)
+foreach(program canopy canopyd canopy_diskshim_preload)
+  if(TARGET ${program})
+    add_dependencies(programs ${program})
+  endif()
+endforeach()

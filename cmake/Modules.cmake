@@ -1,6 +1,8 @@
 # Every folder under src/, tests/ and bench/ is one target, made of the .cpp files in it.
 
 add_compile_options(-Wall -Wextra -Wshadow -fno-math-errno)
+# GCC 12 sees an overlap in every "text" + std::string.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
 function(canopy_add_folders)
   foreach(root ${ARGN})
