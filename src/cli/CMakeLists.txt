@@ -1,7 +1,18 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(canopy ${sources})
+# The run command needs the whole device.
+if(NOT (EXISTS ${PROJECT_SOURCE_DIR}/src/device/device.cpp AND EXISTS ${PROJECT_SOURCE_DIR}/src/check/verdict.cpp
+        AND EXISTS ${PROJECT_SOURCE_DIR}/src/generator/iq_generator.cpp))
+  list(FILTER sources EXCLUDE REGEX "/run_command\\.cpp$")
+  add_compile_definitions(CANOPY_NO_DEVICE)
+endif()
+set(commit_file ${CMAKE_CURRENT_BINARY_DIR}/commit.cpp)
+add_custom_target(canopy_commit BYPRODUCTS ${commit_file}
+                  COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DOUTPUT=${commit_file}
+                          -P ${CMAKE_CURRENT_SOURCE_DIR}/commit.cmake)
+add_executable(canopy ${sources} ${commit_file})
 target_compile_definitions(canopy PRIVATE CANOPY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(canopy PRIVATE CLI11::CLI11 canopy_base)
 
 # What the commands need, one line for each.
 target_link_libraries(canopy PRIVATE canopy_check)
+target_link_libraries(canopy PRIVATE canopy_simulation)

@@ -7,4 +7,8 @@ namespace canopy::cli {
 
 void add_check_command(CLI::App& app);
 
+// The commit that this program was built from.
+const char* built_commit();
+
+void add_run_command(CLI::App& app);
 }  // namespace canopy::cli

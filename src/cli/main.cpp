@@ -13,6 +13,9 @@ constexpr int kFailure = 3;
 void add_commands(CLI::App& app) {
   // In the order of the help text.
   add_check_command(app);
+#ifndef CANOPY_NO_DEVICE
+  add_run_command(app);
+#endif
 }
 
 int run(int argc, char** argv) {

@@ -1,0 +1,108 @@
+#include "run/folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "check/formats.h"
+
+namespace canopy::run {
+namespace {
+
+namespace fs = std::filesystem;
+
+void make_folder(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (error) throw InputError(fmt::format("cannot create the folder {}: {}", path.string(), error.message()));
+}
+
+os::Descriptor write_file(const fs::path& file, int flags, std::string_view text) {
+  const auto open_file = [&] { return open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0644); };
+  os::Descriptor out(open_file());
+  if (!out && errno == ENOENT) {
+    make_folder(file.parent_path());
+    out = os::Descriptor(open_file());
+  }
+  if (!out) os::fail("cannot write " + file.string());
+  while (!text.empty()) {
+    const ssize_t written = write(out.get(), text.data(), text.size());
+    if (written <= 0) os::fail("cannot write " + file.string());
+    text.remove_prefix(written);
+  }
+  return out;
+}
+
+std::optional<nlohmann::json> read_run(const fs::path& file) {
+  std::ifstream in(file);
+  const nlohmann::json run = nlohmann::json::parse(in, nullptr, false);
+  try {
+    check::run_from_json(run);
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+  if (!run.contains("scenario")) return std::nullopt;
+  return std::optional<nlohmann::json>(std::in_place, run);
+}
+
+}  // namespace
+
+Folder::Folder(const fs::path& path) : path_(fs::absolute(path)) {
+  make_folder(path_);
+  lock_ = os::Descriptor(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock_) os::fail("cannot open " + path.string());
+  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw InputError(fmt::format("another run is writing to {}", path.string()));
+  }
+  if (fs::is_empty(path_)) return;
+  earlier_run_ = read_run(path_ / "run.json");
+  if (!earlier_run_) {
+    throw InputError(fmt::format(
+        "{} is not empty, and is not the folder of an earlier run: choose another --out", path.string()));
+  }
+}
+
+void Folder::clear() {
+  // run.json stays until it is replaced, so that a run stopped just now leaves a folder that can be reused.
+  for (const char* name :
+       {"outputs", "truth", "audit", "devices", "archive", "runner", "summary.json.gz", "report.html"}) {
+    fs::remove_all(path_ / name);
+  }
+  earlier_run_.reset();
+}
+
+void Folder::write_run(const nlohmann::json& run) const {
+  replace_file(path_ / "run.json", run.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  if (fsync(lock_.get()) != 0) os::fail("cannot sync " + path_.string());
+}
+
+void Folder::sync() const {
+  if (syncfs(lock_.get()) != 0) os::fail("cannot sync " + path_.string());
+}
+
+fs::path Folder::outputs(DeviceId id) const { return path_ / fmt::format("outputs/{}.jsonl", id); }
+fs::path Folder::truth(DeviceId id) const { return path_ / fmt::format("truth/{}.jsonl", id); }
+fs::path Folder::audit(DeviceId id) const { return path_ / fmt::format("audit/{}.csv", id); }
+fs::path Folder::device(DeviceId id) const { return path_ / fmt::format("devices/{}", id); }
+
+fs::path Folder::next_archive(DeviceId id) const {
+  const auto archive = [&](int k) { return path_ / fmt::format("archive/{}/{}", id, k); };
+  int k = 0;
+  while (fs::exists(archive(k))) ++k;
+  return archive(k);
+}
+
+void append_to_file(const fs::path& file, std::string_view text) { write_file(file, O_APPEND, text); }
+
+void replace_file(const fs::path& file, std::string_view text) {
+  const fs::path draft = file.string() + ".new";
+  const os::Descriptor out = write_file(draft, O_TRUNC, text);
+  if (fdatasync(out.get()) != 0 || rename(draft.c_str(), file.c_str()) != 0) {
+    os::fail("cannot write " + file.string());
+  }
+}
+
+}  // namespace canopy::run

@@ -1,0 +1,65 @@
+#include "run/radio.h"
+
+#include <algorithm>
+
+namespace canopy::run {
+namespace {
+
+constexpr std::size_t kMaxInFlight = 1 << 16;
+
+bool later(const Arrival& a, const Arrival& b) { return a.at_s > b.at_s; }
+
+}  // namespace
+
+Radio::Radio(const world::World& world, DeviceId id, bool solo)
+    : id_(id), link_(world, id), sensors_(world, id, link_, solo) {}
+
+Transmission Radio::send(DeviceId to, ByteView datagram, double time_s) {
+  const world::Transit transit = link_.send(to, datagram.size(), time_s);
+  return {.from = id_,
+          .to = to,
+          .sent_s = time_s,
+          .transit = transit,
+          .size = datagram.size(),
+          .datagram = transit.copies > 0 ? Bytes(datagram.begin(), datagram.end()) : Bytes()};
+}
+
+std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s) {
+  if (!sensors_.request_ranging(peer, time_s)) return std::nullopt;
+  return Transmission{
+      .from = id_, .to = peer, .ranging = true, .sent_s = time_s, .transit = {}, .datagram = {}};
+}
+
+void Radio::accept(Transmission transmission) {
+  if (transmission.ranging) {
+    expect({transmission.sent_s, transmission.from, {}});
+    return;
+  }
+  link_.count_addressed(transmission.size, transmission.sent_s);
+  if (transmission.datagram.empty()) return;
+  const world::Transit& transit = transmission.transit;
+  if (transit.copies > 1) expect({transit.arrival_s[1], transmission.from, transmission.datagram});
+  expect({transit.arrival_s[0], transmission.from, std::move(transmission.datagram)});
+}
+
+void Radio::expect(Arrival arrival) {
+  if (in_flight_.size() >= kMaxInFlight) return;
+  in_flight_.push_back(std::move(arrival));
+  std::ranges::push_heap(in_flight_, later);
+}
+
+std::optional<Arrival> Radio::take_arrival(double time_s) {
+  while (!in_flight_.empty() && in_flight_.front().at_s <= time_s) {
+    std::ranges::pop_heap(in_flight_, later);
+    Arrival arrival = std::move(in_flight_.back());
+    in_flight_.pop_back();
+    if (arrival.datagram.empty()) {
+      link_.charge_ranging(arrival.at_s);
+    } else if (link_.admit(arrival.datagram.size(), arrival.at_s)) {
+      return arrival;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace canopy::run

@@ -1,0 +1,51 @@
+// One device's radio and sensors, outside its process: what it puts on the air, and what is on its way to it.
+#pragma once
+
+#include "world/sensor_feed.h"
+
+namespace canopy::run {
+
+// All that the far end needs to know of one transmission, on this machine or another.
+struct Transmission {
+  DeviceId from = 0;
+  DeviceId to = 0;
+  bool ranging = false;
+  double sent_s = 0;
+  world::Transit transit;
+  std::size_t size = 0;  // of the datagram
+  Bytes datagram;        // empty if no copy arrives
+};
+
+struct Arrival {
+  double at_s = 0;
+  DeviceId from = 0;
+  Bytes datagram;  // empty for a ranging exchange
+};
+
+// For one thread at a time.
+class Radio {
+ public:
+  Radio(const world::World& world, DeviceId id, bool solo);
+
+  Transmission send(DeviceId to, ByteView datagram, double time_s);
+  // Nothing if the request did not go on the air.
+  std::optional<Transmission> request_ranging(DeviceId peer, double time_s);
+
+  // Takes what another radio's send() or request_ranging() returned.
+  void accept(Transmission transmission);
+  // The next datagram that has arrived by `time_s` and fits the budget.
+  std::optional<Arrival> take_arrival(double time_s);
+
+  world::SensorFeed& sensors() { return sensors_; }
+  std::int64_t link_bytes(std::int64_t second) const { return link_.link_bytes(second); }
+
+ private:
+  void expect(Arrival arrival);
+
+  DeviceId id_;
+  world::LinkEnd link_;
+  world::SensorFeed sensors_;
+  std::vector<Arrival> in_flight_;  // a heap, earliest first
+};
+
+}  // namespace canopy::run

@@ -1,0 +1,92 @@
+#include "run/records.h"
+
+#include <cmath>
+
+#include "world/truth.h"
+
+namespace canopy::run {
+
+check::RunInfo run_info(const world::World& world, const Options& options) {
+  const world::Scenario& scenario = world.scenario();
+  check::RunInfo info;
+  info.seed = scenario.seed;
+  info.signal = options.signal == Signal::kSamples ? "samples" : "correlator";
+  info.solo = options.solo;
+  info.audit = options.audit;
+  info.start_epoch = world.first_epoch();
+  info.duration_s = scenario.duration_s;
+  info.kbit_s = scenario.link.kbit_s;
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const world::Event& event = scenario.events[index];
+    info.events.push_back({.kind = std::string(world::name_of(event.kind)),
+                           .at_s = event.at_s,
+                           .for_s = event.for_s,
+                           .venue = event.venue,
+                           .devices = world.population().drawn[index],
+                           .kbit_s = event.link.kbit_s.value_or(0)});
+  }
+  return info;
+}
+
+check::TruthLine truth_line(const world::World& world, DeviceId id, std::int64_t second,
+                            std::int64_t link_bytes) {
+  world::Truth truth = world::truth_at(world, id, second, link_bytes);
+  check::TruthLine line{
+      .device = id,
+      .epoch = truth.epoch,
+      .venue = std::move(truth.venue),
+      .age_s = truth.age_s,
+      .running = truth.running,
+      .covered = truth.covered,
+      .signal = truth.signal,
+      .place = {truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m},
+      .satellites = {},
+      .link_bytes = static_cast<double>(link_bytes),
+      .cluster = truth.cluster};
+  for (const world::TrueSatellite& satellite : truth.satellites) {
+    line.satellites.push_back(
+        {satellite.prn, satellite.code_phase_chips, satellite.doppler_hz, satellite.cn0_dbhz});
+  }
+  return line;
+}
+
+double latency_ms(const world::World& world, Epoch epoch, double arrival_s) {
+  return 1000 * (arrival_s - static_cast<double>(epoch + 1 - world.first_epoch()));
+}
+
+FirstOutput first_output(const world::World& world, double from_s) {
+  const double second = std::ceil(from_s);
+  return {world.first_epoch() + static_cast<Epoch>(second), second + 1.25};
+}
+
+link::NetworkKey network_key(const world::World& world) {
+  link::NetworkKey key{};
+  world::Random random(world.key("network key"));
+  for (std::uint8_t& byte : key) byte = static_cast<std::uint8_t>(random.next().bits());
+  return key;
+}
+
+check::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s) {
+  return {.device = id,
+          .kind = check::AuditRecord::Kind::kSynced,
+          .time_s = time_s,
+          .grid = {id, grid.epoch, std::string(1, grid.part)},
+          .hash = check::payload_hash(grid.payload)};
+}
+
+std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, const link::NetworkKey& key,
+                                                  DeviceId from, DeviceId to, ByteView datagram,
+                                                  double time_s) {
+  const std::optional<link::Received> opened = link::open_datagram(key, to, datagram);
+  if (!opened || !opened->message.grid) return std::nullopt;
+  const link::SharedGrid& grid = *opened->message.grid;
+  const bool sent = kind == check::AuditRecord::Kind::kSent;
+  return check::AuditRecord{.device = sent ? from : to,
+                            .kind = kind,
+                            .time_s = time_s,
+                            .peer = sent ? to : from,
+                            .grid = {opened->from, grid.epoch, std::string(1, grid.part)},
+                            .hash = check::payload_hash(grid.payload)};
+}
+
+}  // namespace canopy::run

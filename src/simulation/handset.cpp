@@ -1,0 +1,209 @@
+#include "simulation/handset.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+namespace canopy::simulation {
+namespace {
+
+using AuditKind = check::AuditRecord::Kind;
+
+constexpr double kNever = std::numeric_limits<double>::infinity();
+// About what a UDP socket's default buffer holds.
+constexpr std::size_t kSocketDatagrams = 256;
+constexpr double kUsualSyncMs = 2;
+// No real process wakes at the very instant that it asked for.
+constexpr double kWakeUpS = 50e-6;
+// By then every datagram that was sent in a window has been counted at both ends.
+constexpr double kTruthDelayS = 1.5;
+
+std::int64_t to_ns(double time_s) { return std::llround(time_s * 1e9); }
+double just_after(std::int64_t time_ns) { return static_cast<double>(time_ns) * 1e-9 + kWakeUpS; }
+
+}  // namespace
+
+Handset::Process::Process(Handset& handset, const device::Settings& settings)
+    : signal(make_signal(handset.world_, settings.id, handset.options_.signal)),
+      log(handset.disk_, settings.id),
+      core(settings, {handset, signal->correlator(), handset, log, handset}),
+      step_s(handset.now_s_) {}
+
+Handset::Handset(const world::World& world, DeviceId id, const run::Options& options,
+                 std::unique_ptr<Keeper> keeper)
+    : world_(world),
+      truth_(world.device(id)),
+      id_(id),
+      options_(options),
+      key_(run::network_key(world)),
+      keeper_(std::move(keeper)),
+      plan_(run::plan_actions(world, id)),
+      truth_due_(world::truth_seconds(world, id)),
+      radio_(world, id, options.solo),
+      client_(id, [this](const hal::Output& output) {
+        keeper_->records().add_output(output, run::latency_ms(world_, output.epoch, now_s_));
+      }) {
+  next_s_ = find_next_s();
+}
+
+double Handset::find_next_s() const {
+  if (next_action_ == plan_.size()) return kNever;
+  double next_s = plan_[next_action_].at_s;
+  if (const auto deadline_ns = client_.next_deadline_ns()) next_s = std::min(next_s, just_after(*deadline_ns));
+  if (process_ && !process_->paused) next_s = std::min(next_s, process_->step_s);
+  return std::max(next_s, now_s_);
+}
+
+void Handset::advance(double until_s) {
+  while (next_s_ < until_s) {
+    now_s_ = next_s_;
+    local_ = truth_.oscillator().local_ns(now_s_);
+    deliver_arrivals();
+    while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
+    if (next_action_ < plan_.size()) {
+      if (process_ && !process_->paused && process_->step_s <= now_s_) step(*process_);
+      client_.advance(to_ns(now_s_));
+      write_truth(now_s_ - kTruthDelayS);
+    }
+    next_s_ = find_next_s();
+  }
+  keeper_->tidy();
+}
+
+void Handset::deliver_arrivals() {
+  while (std::optional<run::Arrival> arrival = radio_.take_arrival(now_s_)) {
+    if (!process_ || process_->socket.size() >= kSocketDatagrams) continue;
+    // A datagram that was quicker than one round of the simulation is handed over late.
+    audited_s_ = std::max(audited_s_, arrival->at_s);
+    audit(AuditKind::kDelivered, arrival->from, id_, arrival->datagram, audited_s_);
+    process_->socket.push_back(std::move(arrival->datagram));
+  }
+  audited_s_ = now_s_;
+}
+
+void Handset::act(const run::Action& action) {
+  using Kind = run::Action::Kind;
+  switch (action.kind) {
+    case Kind::kEnter: {
+      const run::FirstOutput first = run::first_output(world_, now_s_);
+      client_.expect(first.epoch, to_ns(first.due_s));
+      break;
+    }
+    case Kind::kSnapshot:
+      snapshots_[action.event] = disk_;
+      break;
+    case Kind::kKill:
+      process_.reset();
+      client_.set_connected(false);
+      break;
+    case Kind::kDamage:
+      damage(action.event);
+      break;
+    case Kind::kSetDisk:
+      set_disk();
+      break;
+    case Kind::kStart:
+      start();
+      break;
+    case Kind::kPause:
+    case Kind::kResume:
+      process_->paused = action.kind == Kind::kPause;
+      break;
+    case Kind::kLeave:
+      process_.reset();
+      write_truth(kNever);
+      close();
+      break;
+  }
+}
+
+void Handset::start() {
+  radio_.sensors().restart(now_s_);
+  const device::Settings settings{.id = id_,
+                                  .key = key_,
+                                  .entropy = world_.key("entropy").with(id_).with(starts_++).bits(),
+                                  .solo = options_.solo,
+                                  .audit = options_.audit,
+                                  .coherent = options_.coherent};
+  process_ = std::make_unique<Process>(*this, settings);
+  client_.set_connected(true);
+  set_disk();
+}
+
+void Handset::damage(int event) {
+  keeper_->archive(disk_);
+  switch (world_.scenario().events[event].disk) {
+    case world::DiskDamage::kTorn:
+      disk_.tear(world_.key("tear").with(id_).with(event).bits());
+      break;
+    case world::DiskDamage::kOld:
+      disk_.restore(snapshots_.at(event));
+      snapshots_.erase(event);
+      break;
+    case world::DiskDamage::kEmpty:
+      disk_.erase();
+      break;
+    case world::DiskDamage::kKeep:
+      break;
+  }
+}
+
+void Handset::set_disk() {
+  const world::ProcessConditions conditions = truth_.process_conditions(now_s_);
+  disk_.set_full(conditions.disk_full);
+  if (process_) process_->log.set_sync_ns(to_ns((kUsualSyncMs + conditions.sync_ms) / 1000));
+}
+
+void Handset::step(Process& process) {
+  process.signal->set_now(local_);
+  advance_log(process);
+  const LocalNs wanted = process.core.step();
+  advance_log(process);
+  process.step_s = std::max(now_s_, truth_.oscillator().true_s(wanted)) + kWakeUpS;
+  if (const auto settled_ns = process.log.next_event_ns()) {
+    process.step_s = std::min(process.step_s, just_after(*settled_ns));
+  }
+}
+
+void Handset::advance_log(Process& process) {
+  for (const hal::GridRecord& grid : process.log.advance(to_ns(now_s_))) {
+    keeper_->became_durable(grid);
+    if (options_.audit) keeper_->records().add_audit(run::synced_record(id_, grid, now_s_));
+  }
+}
+
+void Handset::write_truth(double until_s) {
+  std::int64_t& second = truth_due_.first;
+  for (; second < truth_due_.end && static_cast<double>(second) <= until_s; ++second) {
+    keeper_->records().add_truth(run::truth_line(world_, id_, second, radio_.link_bytes(second)));
+  }
+}
+
+void Handset::audit(AuditKind kind, DeviceId from, DeviceId to, ByteView datagram, double time_s) {
+  if (!options_.audit) return;
+  if (const auto record = run::datagram_record(kind, key_, from, to, datagram, time_s)) {
+    keeper_->records().add_audit(*record);
+  }
+}
+
+void Handset::request_ranging(DeviceId peer) {
+  if (auto exchange = radio_.request_ranging(peer, now_s_)) outbox_.push_back(std::move(*exchange));
+}
+
+void Handset::send(DeviceId to, ByteView datagram) {
+  audit(AuditKind::kSent, id_, to, datagram, now_s_);
+  outbox_.push_back(radio_.send(to, datagram, now_s_));
+}
+
+ByteView Handset::receive() {
+  if (process_->socket.empty()) return {};
+  received_ = std::move(process_->socket.front());
+  process_->socket.pop_front();
+  return received_;
+}
+
+void Handset::emit(const hal::Output& output, LocalNs due) {
+  client_.receive(output, to_ns(now_s_) + (due - local_), to_ns(now_s_));
+}
+
+}  // namespace canopy::simulation

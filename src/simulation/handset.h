@@ -1,0 +1,92 @@
+// One simulated device: the real core, with its process, disk, radio and client on simulated time.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "client/sequencer.h"
+#include "device/device.h"
+#include "run/plan.h"
+#include "run/radio.h"
+#include "simulation/keeper.h"
+#include "simulation/signal.h"
+#include "store/simulated_log.h"
+#include "world/truth.h"
+
+namespace canopy::simulation {
+
+// It touches no other handset, so each may advance on a thread of its own.
+class Handset final : private hal::Hardware, private hal::Network, private hal::OutputSink {
+ public:
+  Handset(const world::World& world, DeviceId id, const run::Options& options,
+          std::unique_ptr<Keeper> keeper);
+
+  DeviceId id() const { return id_; }
+  // When it next has something to do. Infinite once it has left.
+  double next_s() const { return next_s_; }
+  // Does all that falls before `until_s`. It must have been handed every datagram that arrives before then.
+  void advance(double until_s);
+  // For a run that stops early.
+  void close() { keeper_->close(disk_); }
+
+  // What it has sent since the caller last emptied this.
+  std::vector<run::Transmission>& outbox() { return outbox_; }
+  void accept(run::Transmission transmission) { radio_.accept(std::move(transmission)); }
+
+ private:
+  struct Process {
+    Process(Handset& handset, const device::Settings& settings);
+
+    std::unique_ptr<Signal> signal;
+    store::SimulatedLog log;
+    device::Device core;
+    std::deque<Bytes> socket;
+    bool paused = false;
+    double step_s = 0;
+  };
+
+  LocalNs now() override { return local_; }
+  hal::Readings poll() override { return radio_.sensors().poll(now_s_); }
+  void request_ranging(DeviceId peer) override;
+  void send(DeviceId to, ByteView datagram) override;
+  void flush() override {}
+  ByteView receive() override;
+  void emit(const hal::Output& output, LocalNs due) override;
+  void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
+
+  double find_next_s() const;
+  void deliver_arrivals();
+  void act(const run::Action& action);
+  void start();
+  void damage(int event);
+  void set_disk();
+  void step(Process& process);
+  void advance_log(Process& process);
+  void write_truth(double until_s);
+  void audit(check::AuditRecord::Kind kind, DeviceId from, DeviceId to, ByteView datagram, double time_s);
+
+  const world::World& world_;
+  const world::Device& truth_;
+  const DeviceId id_;
+  const run::Options options_;
+  const link::NetworkKey key_;
+  std::unique_ptr<Keeper> keeper_;
+  const std::vector<run::Action> plan_;
+  std::size_t next_action_ = 0;
+  world::SecondSpan truth_due_;
+
+  double now_s_ = 0;
+  double next_s_ = 0;
+  double audited_s_ = 0;  // audit records must not go back in time
+  LocalNs local_ = 0;
+  run::Radio radio_;
+  std::vector<run::Transmission> outbox_;
+  Bytes received_;
+  store::SimulatedDisk disk_;
+  std::map<int, store::SimulatedDisk> snapshots_;  // by event
+  client::Sequencer client_;
+  int starts_ = 0;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace canopy::simulation

@@ -1,0 +1,64 @@
+#include "simulation/keeper.h"
+
+#include "run/file_records.h"
+#include "store/alignments.h"
+
+namespace canopy::simulation {
+namespace {
+
+class FolderKeeper final : public Keeper {
+ public:
+  FolderKeeper(const run::Folder& folder, DeviceId id, run::Progress& progress)
+      : folder_(folder), id_(id), records_(folder, id, progress) {}
+
+  run::Records& records() override { return records_; }
+  void keep_alignment(Epoch epoch, ByteView alignment) override {
+    const std::filesystem::path file = store::alignment_path(folder_.path(), id_);
+    if (!store::append_alignment(file, epoch, alignment)) os::fail("cannot write " + file.string());
+  }
+  void archive(const store::SimulatedDisk& disk) override { disk.dump(folder_.next_archive(id_)); }
+  void tidy() override { records_.flush(kFlushBytes); }
+  void close(const store::SimulatedDisk& disk) override {
+    records_.flush();
+    disk.dump(folder_.device(id_));
+  }
+
+ private:
+  static constexpr std::size_t kFlushBytes = 64 << 10;
+
+  const run::Folder& folder_;
+  DeviceId id_;
+  run::FileRecords records_;
+};
+
+class CheckerKeeper final : public Keeper, private run::Records {
+ public:
+  CheckerKeeper(check::Checker& checker, DeviceId id) : checker_(checker), id_(id) {}
+
+  run::Records& records() override { return *this; }
+  void became_durable(const hal::GridRecord& grid) override {
+    checker_.add_logged(check::logged_grid(id_, grid));
+  }
+
+ private:
+  void add_output(const hal::Output& output, double latency_ms) override {
+    checker_.add_output(check::output_line(output, latency_ms));
+  }
+  void add_truth(const check::TruthLine& truth) override { checker_.add_truth(truth); }
+  void add_audit(const check::AuditRecord& record) override { checker_.add_audit(record); }
+
+  check::Checker& checker_;
+  DeviceId id_;
+};
+
+}  // namespace
+
+std::unique_ptr<Keeper> keep_in_folder(const run::Folder& folder, DeviceId id, run::Progress& progress) {
+  return std::make_unique<FolderKeeper>(folder, id, progress);
+}
+
+std::unique_ptr<Keeper> keep_in_checker(check::Checker& checker, DeviceId id) {
+  return std::make_unique<CheckerKeeper>(checker, id);
+}
+
+}  // namespace canopy::simulation

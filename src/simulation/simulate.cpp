@@ -1,0 +1,118 @@
+#include "simulation/simulate.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+#include "simulation/handset.h"
+#include "simulation/workers.h"
+
+namespace canopy::simulation {
+namespace {
+
+constexpr double kNever = std::numeric_limits<double>::infinity();
+constexpr double kShortestRoundS = 0.001;
+constexpr double kLongestRoundS = 0.1;
+
+using KeeperFactory = std::function<std::unique_ptr<Keeper>(DeviceId)>;
+
+// Time moves in rounds no longer than the least link delay. Nothing sent in a round can arrive in it, so its
+// devices are independent, and their datagrams change hands between rounds, in a fixed order.
+class Simulation {
+ public:
+  Simulation(const world::World& world, const run::Options& options, int threads, KeeperFactory make_keeper)
+      : world_(world),
+        options_(options),
+        make_keeper_(std::move(make_keeper)),
+        round_s_(std::clamp(run::least_delay_s(world.scenario()), kShortestRoundS, kLongestRoundS)),
+        waiting_(world.device_count()),
+        handsets_(world.device_count() + 1),
+        workers_(threads) {
+    std::iota(waiting_.rbegin(), waiting_.rend(), 1);
+    std::ranges::stable_sort(waiting_, std::greater(), [&](DeviceId id) { return world.member(id).enter_s; });
+  }
+
+  double now_s() const { return now_s_; }
+  std::size_t devices() const { return present_.size(); }
+
+  // False when there is nothing left to do.
+  bool run_round() {
+    double start_s = waiting_.empty() ? kNever : world_.member(waiting_.back()).enter_s;
+    for (const Handset* handset : present_) start_s = std::min(start_s, handset->next_s());
+    if (start_s == kNever) return false;
+    now_s_ = start_s + round_s_;
+    admit_newcomers();
+
+    busy_.clear();
+    std::ranges::copy_if(present_, std::back_inserter(busy_), [&](auto* h) { return h->next_s() < now_s_; });
+    workers_.for_each(busy_.size(), [&](std::size_t k) { busy_[k]->advance(now_s_); });
+    for (Handset* handset : busy_) route(handset->outbox());
+
+    std::erase_if(present_, [&](const Handset* handset) {
+      if (handset->next_s() != kNever) return false;
+      handsets_[handset->id()].reset();
+      return true;
+    });
+    return true;
+  }
+
+  void stop() {
+    for (Handset* handset : present_) handset->close();
+  }
+
+ private:
+  void admit_newcomers() {
+    for (; !waiting_.empty() && world_.member(waiting_.back()).enter_s < now_s_; waiting_.pop_back()) {
+      const DeviceId id = waiting_.back();
+      handsets_[id] = std::make_unique<Handset>(world_, id, options_, make_keeper_(id));
+      present_.push_back(handsets_[id].get());
+    }
+  }
+
+  void route(std::vector<run::Transmission>& outbox) {
+    for (run::Transmission& transmission : outbox) {
+      const DeviceId to = transmission.to;
+      if (to < handsets_.size() && handsets_[to]) handsets_[to]->accept(std::move(transmission));
+    }
+    outbox.clear();
+  }
+
+  const world::World& world_;
+  const run::Options options_;
+  const KeeperFactory make_keeper_;
+  const double round_s_;
+  double now_s_ = 0;
+  std::vector<DeviceId> waiting_;                   // the next to enter is last
+  std::vector<std::unique_ptr<Handset>> handsets_;  // by id
+  std::vector<Handset*> present_;
+  std::vector<Handset*> busy_;
+  Workers workers_;
+};
+
+}  // namespace
+
+bool simulate(const world::World& world, const run::Options& options, int threads, const run::Folder& folder,
+              run::Progress& progress) {
+  Simulation simulation(world, options, threads,
+                        [&](DeviceId id) { return keep_in_folder(folder, id, progress); });
+  while (simulation.run_round()) {
+    if (simulation.devices() > 0) progress.show(simulation.now_s(), simulation.devices());
+    if (run::stop_requested()) {
+      simulation.stop();
+      return false;
+    }
+  }
+  return true;
+}
+
+check::Summary simulate_and_check(const world::World& world, const run::Options& options) {
+  check::RunInfo info = run::run_info(world, options);
+  info.virtual_time = true;
+  check::Checker checker(std::move(info));
+  Simulation simulation(world, options, 1, [&](DeviceId id) { return keep_in_checker(checker, id); });
+  while (simulation.run_round()) {
+  }
+  return checker.finish();
+}
+
+}  // namespace canopy::simulation
