@@ -1,1 +1,1 @@
-canopy_library(gnss canopy_base PkgConfig::geographic)
+canopy_library(gnss canopy_base PkgConfig::geographic ZLIB::ZLIB)

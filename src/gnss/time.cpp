@@ -1,7 +1,13 @@
 #include "gnss/time.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <regex>
+
+#include "base/types.h"
 
 namespace canopy::gnss {
 namespace {
@@ -29,6 +35,32 @@ GpsTime gps_from_unix(double unix_s) {
 
 double unix_from_gps(GpsTime time) {
   return static_cast<double>(time.seconds + kGpsOriginUnix - leap_seconds_at(time)) + time.fraction;
+}
+
+std::string utc_text(GpsTime time) {
+  const GpsTime rounded = time + 0.0005;
+  const std::time_t unix_s = rounded.seconds + kGpsOriginUnix - leap_seconds_at(rounded);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_s), static_cast<int>(rounded.fraction * 1000));
+}
+
+GpsTime parse_utc(const std::string& text) {
+  constexpr std::size_t kMaxLength = 64;
+  static const std::regex pattern(
+      R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(\.\d+)?(?:[Zz]|([+-])(\d\d):?(\d\d)))");
+  std::smatch parts;
+  if (text.size() <= kMaxLength && std::regex_match(text, parts, pattern)) {
+    const auto part = [&](int index) { return parts[index].matched ? std::stoi(parts[index]) : 0; };
+    const std::chrono::year_month_day date = std::chrono::year(part(1)) / part(2) / part(3);
+    if (date.ok() && part(1) >= 1980) {
+      const int zone_s = (parts[8] == "-" ? -60 : 60) * (60 * part(9) + part(10));
+      const auto midnight = std::chrono::sys_seconds(std::chrono::sys_days(date)).time_since_epoch().count();
+      const std::int64_t minute_unix = midnight + 3600 * part(4) + 60 * part(5) - zone_s;
+      return gps_from_unix(static_cast<double>(minute_unix)) + part(6) +
+             (parts[7].matched ? std::stod(parts[7]) : 0);
+    }
+  }
+  throw InputError(fmt::format("\"{}\" is not a time with a zone, such as 2021-11-22T12:40:00Z",
+                               text.substr(0, kMaxLength)));
 }
 
 }  // namespace canopy::gnss

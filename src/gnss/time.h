@@ -3,6 +3,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <string>
 
 namespace canopy::gnss {
 
@@ -31,5 +32,10 @@ struct GpsTime {
 int leap_seconds_at(GpsTime time);
 GpsTime gps_from_unix(double unix_s);
 double unix_from_gps(GpsTime time);
+
+// "2021-11-22T12:40:00.000Z".
+std::string utc_text(GpsTime time);
+// Reads an RFC 3339 time, such as that. Throws InputError.
+GpsTime parse_utc(const std::string& text);
 
 }  // namespace canopy::gnss

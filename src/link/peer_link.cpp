@@ -23,6 +23,7 @@ constexpr LocalNs kWindowNs = 4930 * kNsPerMs;
 constexpr LocalNs kUnsureWindowNs = 5010 * kNsPerMs;
 constexpr double kUnsureLimitS = 0.1;
 
+constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
 constexpr LocalNs kLateMessageNs = 1250 * kNsPerMs;
 constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
@@ -74,7 +75,7 @@ struct PeerLink::State {
   bool plan_is_old = true;
   LocalNs planned_at = kLongAgo;
   TokenBucket probes;
-  bool has_started = false;
+  std::optional<LocalNs> started_at;
   LocalNs healed_at = kLongAgo;
 
   State(DeviceId id, const NetworkKey& network_key, std::uint64_t nonce_seed, hal::Network& port)
@@ -114,7 +115,8 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTim
   if (verdict == ReplayGuard::Verdict::kNewSession) {
     contact->terms_counter = 0;
     contact->unanswered = 0;
-    contact->owed_answer = true;
+    contact->terms = {};
+    contact->told = {};
   }
   contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
   if (!contact->allowance.take()) return reject(counters.over_limit);
@@ -135,9 +137,12 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTim
 
 void PeerLink::State::take_terms(Contact& contact, const Envelope& envelope, LocalNs until, LocalNs now) {
   const Terms& terms = envelope.terms;
-  const bool was_silent = contact.unanswered > 1 && terms.hearing;
+  const bool was_silent =
+      terms.hearing &&
+      (contact.unanswered > 1 || (contact.terms.wanted && now > contact.terms_until + kNsPerSecond));
+  const bool answer_is_on_its_way = contact.told.hearing && now - contact.sent_at < kRoundTripNs;
   if (contact.chosen != terms.wanted || contact.terms.hearing != terms.hearing) plan_is_old = true;
-  if (terms.wanted && (!contact.chosen || !terms.hearing)) contact.owed_answer = true;
+  if (!contact.chosen || (!terms.hearing && !answer_is_on_its_way)) contact.owed_answer = true;
   if (!terms.wanted) contact.owed_answer = false;
   contact.terms = terms;
   contact.terms_counter = envelope.counter;
@@ -152,9 +157,9 @@ void PeerLink::State::probe_afresh(LocalNs now) {
   healed_at = now;
   probes.set(std::max(probes.available(), roster.free_places()));
   for (Contact* contact : roster.listed()) {
-    if (contact->unanswered == 0) continue;
-    contact->unanswered = 0;
-    contact->next_probe = now;
+    if (contact->willing(now) || !contact->silent()) continue;
+    contact->unanswered = std::min(contact->unanswered, 1);
+    contact->next_probe = kLongAgo;
   }
 }
 
@@ -212,6 +217,7 @@ bool PeerLink::State::send(Contact& contact, bool wanted, ByteView body, const L
   granted_total += std::max(terms.grant - contact.granted.highest(now.local), 0);
   budget.note_granted(now.local, granted_total);
   contact.granted.note(now.local, terms.grant);
+  contact.told = terms;
   contact.sent_at = now.local;
   contact.sent_message = !body.empty();
   contact.owed_answer = false;
@@ -233,7 +239,13 @@ void PeerLink::State::greet(const LinkTime& now) {
       contact->owed_answer = false;
     } else if (contact->owed_answer) {
       const bool wanted = contact->chosen || (!contact->terms.hearing && roster.is_welcome(*contact));
-      send(*contact, wanted, {}, now);
+      const bool knows =
+          contact->chosen && contact->terms.hearing && contact->told.hearing && contact->told.grant > 0;
+      if (knows && now.local - contact->sent_at < kRoundTripNs) {
+        contact->owed_answer = false;
+      } else {
+        send(*contact, wanted, {}, now);
+      }
     } else if (contact->terms.hearing || contact->terms.grant > 0) {
       const LocalNs period = contact->sent_message ? kLateMessageNs : kGreetingPeriodNs;
       if (now.local - contact->sent_at >= period) send(*contact, true, {}, now);
@@ -243,8 +255,8 @@ void PeerLink::State::greet(const LinkTime& now) {
 
 // Greets neighbours that have not asked. They cannot allow for it, so it is rationed.
 void PeerLink::State::probe(const LinkTime& now) {
-  if (!has_started && !roster.listed().empty() && roster.free_places() > 0) {
-    has_started = true;
+  if (!started_at && !roster.listed().empty() && roster.free_places() > 0) {
+    started_at = now.local;
     probes.set(roster.free_places());
   }
   probes.refill(now.local, budget.probes_per_second(), std::max(budget.probes_per_second(), 1.0));
@@ -303,6 +315,12 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   const int demand = (peak + kRateStepBytes - 1) / kRateStepBytes * kRateStepBytes;
   if (std::exchange(state.demand, demand) != demand) state.plan_is_old = true;
   state.plan(now);
+
+  // A process knows nothing of the bytes that the one before it used. Where the budget is tight, a second
+  // without a message pays for the greetings.
+  const bool tight =
+      3 * state.demand * static_cast<int>(state.roster.listed().size()) > state.budget.capacity();
+  if (tight && now.local - state.started_at.value_or(now.local) < kNsPerSecond) return;
 
   const bool unsure = !message.grid && now.limit_s > kUnsureLimitS;
   const LocalNs window_ns = unsure ? kUnsureWindowNs : kWindowNs;

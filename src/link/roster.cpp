@@ -1,6 +1,6 @@
 #include "link/roster.h"
 
-#include <tuple>
+#include <utility>
 
 namespace canopy::link {
 namespace {
@@ -9,7 +9,9 @@ namespace {
 constexpr int kIncumbentBonus = 6;
 // A neighbour that cannot hear this device never displaces one that can.
 constexpr int kDeafPenalty = 10'000;
-constexpr int kMaxUnansweredOrder = 2;
+// A new peer is of no use until its clock and place are known, so a crowd replaces the old ones gradually.
+constexpr double kEvictionsPerSecond = 2;
+constexpr double kEvictionBurst = 4;
 
 // The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
 std::uint32_t ring_position(DeviceId id) {
@@ -23,9 +25,9 @@ std::uint32_t ring_distance(DeviceId a, DeviceId b) {
   return std::min(forward, 0U - forward);
 }
 
-int standing(const Contact& contact) {
-  if (!contact.terms.hearing) return contact.priority() + kDeafPenalty;
-  return contact.priority() - (contact.chosen ? kIncumbentBonus : 0);
+int standing(const Contact* contact) {
+  if (!contact->terms.hearing) return contact->priority() + kDeafPenalty;
+  return contact->priority() - (contact->chosen ? kIncumbentBonus : 0);
 }
 
 }  // namespace
@@ -70,28 +72,52 @@ void Roster::forget(LocalNs now, LocalNs heard_before) {
   }
 }
 
-void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers) {
-  std::vector<std::pair<int, Contact*>> willing;
-  for (Contact* contact : listed_) {
-    if (contact->willing(now)) willing.emplace_back(standing(*contact), contact);
-  }
-  std::ranges::stable_sort(willing, {}, &std::pair<int, Contact*>::first);
+void Roster::take(Contact& contact, int own_demand) {
+  spare_bytes_s_ -= own_demand + contact.demand();
+  contact.chosen = true;
+  chosen_.insert(std::ranges::upper_bound(chosen_, standing(&contact), {}, standing), &contact);
+}
 
+void Roster::drop_worst(int own_demand) {
+  Contact& worst = *chosen_.back();
+  spare_bytes_s_ += own_demand + worst.demand();
+  worst.chosen = false;
+  worst.owed_answer = true;
+  chosen_.pop_back();
+}
+
+void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers) {
   for (Contact* contact : chosen_) contact->chosen = contact->willing(now);
   chosen_.clear();
-  cut_ = std::numeric_limits<int>::min();
-  for (const auto& [place, contact] : willing) {
-    const int cost = own_demand + contact->demand();
-    const bool fits = cost <= capacity && chosen_.size() < max_peers;
-    if (fits != contact->chosen) contact->owed_answer = true;
-    contact->chosen = fits;
-    if (!fits) continue;
-    capacity -= cost;
-    cut_ = place;
-    chosen_.push_back(contact);
+  spare_bytes_s_ = capacity;
+  std::vector<Contact*> challengers;
+  for (Contact* contact : listed_) {
+    if (contact->chosen) {
+      take(*contact, own_demand);
+    } else if (contact->willing(now)) {
+      challengers.push_back(contact);
+    }
   }
+  while (spare_bytes_s_ < 0) drop_worst(own_demand);
+
+  evictions_.refill(now, kEvictionsPerSecond, kEvictionBurst);
+  std::ranges::stable_sort(challengers, {}, standing);
+  for (Contact* contact : challengers) {
+    const auto fits = [&] {
+      return own_demand + contact->demand() <= spare_bytes_s_ && chosen_.size() < max_peers;
+    };
+    while (!fits() && !chosen_.empty() && standing(contact) < standing(chosen_.back()) &&
+           (!chosen_.back()->terms.hearing || evictions_.take())) {
+      drop_worst(own_demand);
+    }
+    if (fits()) take(*contact, own_demand);
+    if (contact->chosen && contact->told.grant == 0) contact->owed_answer = true;
+  }
+
   free_places_ =
-      std::min(capacity / (own_demand + kTypicalDemand), static_cast<int>(max_peers - chosen_.size()));
+      std::min(spare_bytes_s_ / (own_demand + kTypicalDemand), static_cast<int>(max_peers - chosen_.size()));
+  const bool can_evict = !chosen_.empty() && (evictions_.available() > 0 || !chosen_.back()->terms.hearing);
+  cut_ = can_evict ? standing(chosen_.back()) : 0;
 }
 
 bool Roster::is_welcome(const Contact& contact) const {
@@ -105,8 +131,7 @@ std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) cons
   }
   // The untried come first, so that the dead cannot use up the probes. The silent then take turns.
   const auto order = [](const Contact* contact) {
-    const LocalNs turn = contact->unanswered > 0 ? contact->next_probe : kLongAgo;
-    return std::tuple(std::min(contact->unanswered, kMaxUnansweredOrder), turn, contact->rank);
+    return std::pair(contact->silent() ? contact->next_probe : kLongAgo, contact->rank);
   };
   count = std::min(count, due.size());
   std::ranges::partial_sort(due, due.begin() + static_cast<std::ptrdiff_t>(count), {}, order);

@@ -29,13 +29,16 @@ struct Contact {
   bool chosen = false;
   bool owed_answer = false;  // it should be told of a change now, not with the next message
   LocalNs sent_at = kLongAgo;
+  Terms told;                 // the terms last sent to it
   bool sent_message = false;  // the last datagram to it was more than a greeting
   RecentPeaks<5> granted;     // a grant is reserved for the lease and the time that it takes to arrive
   ByteMeter<12> used;         // of its grant
-  int unanswered = 0;
+  int unanswered = 0;         // probes
   LocalNs next_probe = kLongAgo;
 
   bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }
+  // Of one that is not willing: it has not refused, but neither does it answer.
+  bool silent() const { return unanswered > 0 || terms.wanted; }
   int demand() const { return std::max(terms.demand, kTypicalDemand); }
   // Lower is better, and both ends of a link work out the same value. Taking the better of the two ranks
   // lets a device with few neighbours into the peer sets of devices with many.
@@ -55,8 +58,7 @@ class Roster {
   // Drops those that are not listed, hold no grant and were last heard before `heard_before`.
   void forget(LocalNs now, LocalNs heard_before);
 
-  // Takes the best of the willing that fit in `capacity` bytes a second. Those that lose their place are owed
-  // an answer.
+  // Moves towards the best of the willing that fit in `capacity` bytes a second.
   void choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers);
   // Best first.
   std::span<Contact* const> chosen() const { return chosen_; }
@@ -70,11 +72,16 @@ class Roster {
   int granted_total(LocalNs now);
 
  private:
+  void take(Contact& contact, int own_demand);
+  void drop_worst(int own_demand);
+
   DeviceId self_;
   std::unordered_map<DeviceId, Contact> contacts_;
   std::vector<DeviceId> neighbours_;  // as last given
   std::vector<Contact*> listed_;
   std::vector<Contact*> chosen_;
+  TokenBucket evictions_;
+  int spare_bytes_s_ = 0;
   int free_places_ = 0;
   int cut_ = 0;  // the standing to beat when no place is free
 };

@@ -1,0 +1,1 @@
+canopy_test(link canopy_link)

@@ -1,0 +1,196 @@
+// Who exchanges with whom, and at what load.
+#include <gtest/gtest.h>
+
+#include "mock_cluster.h"
+
+namespace canopy::link::testing {
+namespace {
+
+using Node = MockCluster::Node;
+
+class LinkBudget : public ::testing::Test {
+ protected:
+  void TearDown() override {
+    EXPECT_LE(cluster.peak_load(held_from_second), 1.0);
+    for (const Node* node : cluster.running()) EXPECT_EQ(node->repeated_grids, 0);
+    RecordProperty("peak_load", std::to_string(cluster.peak_load(held_from_second)));
+    RecordProperty("fewest_grids", fewest());
+    RecordProperty("median_grids", median());
+  }
+  int fewest() { return cluster.grid_counts().front(); }
+  int median() { return cluster.grid_counts()[cluster.running().size() / 2]; }
+
+  // --gtest_random_seed=N --gtest_shuffle tries other draws.
+  MockCluster cluster{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))};
+  std::int64_t held_from_second = 0;
+};
+
+TEST_F(LinkBudget, SixtyDevicesAllExchangeFromTheirSecondSecond) {
+  cluster.loss = 0;
+  cluster.add(60);
+  cluster.run(2.2);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_EQ(fewest(), 59) << second;
+    cluster.run(1);
+  }
+  EXPECT_EQ(cluster.node(1).link->peers().size(), 59);
+  EXPECT_EQ(cluster.node(1).link->rangings_per_second(), 8);
+}
+
+TEST_F(LinkBudget, RestartedDevicesHearEveryoneWithinASecond) {
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(60);
+  for (const double down_s : {0.0, 1.0, 8.0}) {
+    cluster.run(7.2);
+    for (int i = 0; i < 18; ++i) nodes[i]->link.reset();
+    cluster.run(down_s);
+    for (int i = 0; i < 18; ++i) cluster.start(*nodes[i]);
+    cluster.run(1);
+    for (int i = 0; i < 18; ++i) EXPECT_GE(nodes[i]->grids[cluster.second() - 1].size(), 42) << down_s;
+    cluster.run(1.8);
+    EXPECT_EQ(fewest(), 59) << down_s;
+  }
+}
+
+TEST_F(LinkBudget, NewcomersReplaceLeaversInAFullCluster) {
+  const std::vector<Node*> nodes = cluster.add(60);
+  cluster.run(5.2);
+  for (int i = 0; i < 8; ++i) {
+    nodes[i]->link.reset();
+    nodes[i]->present = false;
+    Node* newcomer = cluster.add(1).front();
+    cluster.run(3);  // up to two seconds pass before it is in others' lists
+    EXPECT_GE(newcomer->grids[cluster.second() - 1].size(), 45);
+    EXPECT_GE(median(), 53);
+  }
+}
+
+TEST_F(LinkBudget, SixHundredNeighbours) {
+  cluster.add(600);
+  cluster.run(9.2);
+  EXPECT_GE(fewest(), 25);
+  EXPECT_GE(median(), 50);
+}
+
+TEST_F(LinkBudget, PeerSetsInACrowdOverlapAndAreStable) {
+  cluster.add(200);
+  cluster.run(15);
+  const std::span<const DeviceId> view = cluster.node(7).link->peers();
+  const std::set<DeviceId> mine(view.begin(), view.end());
+  cluster.run(10);
+  double shared = 0;
+  for (const DeviceId peer : mine) {
+    for (const DeviceId other : cluster.node(peer).link->peers()) shared += mine.count(other);
+  }
+  EXPECT_GE(shared / square(mine.size()), 0.65);
+  const auto kept =
+      std::ranges::count_if(cluster.node(7).link->peers(), [&](DeviceId id) { return mine.contains(id); });
+  EXPECT_GE(kept + 3, mine.size());
+}
+
+TEST_F(LinkBudget, OverlappingVenuesWhileATrainUnloads) {
+  cluster.add(200);
+  cluster.add(45, 280);
+  cluster.add(25, 520, 40);
+  cluster.run(10.2);
+  for (int i = 0; i < 50; ++i) {
+    cluster.add(2);
+    cluster.run(0.1);
+  }
+  cluster.run(3);
+  EXPECT_GE(fewest(), 15);
+  cluster.run(6);
+  EXPECT_GE(fewest(), 25);
+  EXPECT_GE(median(), 50);
+}
+
+TEST_F(LinkBudget, ACrowdJoinsAFullCluster) {
+  cluster.add(60);
+  cluster.run(7.2);
+  for (int i = 0; i < 50; ++i) {
+    cluster.add(4);
+    cluster.run(0.1);
+    EXPECT_GE(cluster.node(1).grids[cluster.second() - 2].size(), 12);
+  }
+  cluster.run(10);
+  EXPECT_GE(fewest(), 25);
+}
+
+TEST_F(LinkBudget, ADeviceAtTheEdgeOfACrowdIsNotStarved) {
+  cluster.add(280, 0, 10);
+  cluster.add(15, 200, 10);
+  Node* outlier = cluster.add(1, 450, 1).front();
+  cluster.run(8.2);
+  EXPECT_GE(outlier->grids[cluster.second() - 1].size(), 13);
+}
+
+class LinkPartition : public LinkBudget, public ::testing::WithParamInterface<std::tuple<int, int, bool>> {};
+
+TEST_P(LinkPartition, HoldsTheBudgetAndHealsQuickly) {
+  const auto [devices, cut_off, one_way] = GetParam();
+  const std::vector<Node*> nodes = cluster.add(devices);
+  cluster.run(6.2);
+  cluster.one_way = one_way;
+  for (int i = 0; i < cut_off; ++i) nodes[i]->side = 1;
+  cluster.run(15);
+  EXPECT_GE(fewest(), (std::min(cut_off, devices - cut_off) - 1) * 2 / 3);
+  for (Node* node : nodes) node->side = 0;
+  cluster.run(3);
+  EXPECT_GE(fewest(), std::min(devices - 1, 59) * (devices <= 60 ? 0.75 : 0.4));
+  cluster.run(5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, LinkPartition,
+                         ::testing::Values(std::tuple(60, 30, false), std::tuple(60, 30, true),
+                                           std::tuple(60, 1, false), std::tuple(100, 40, false),
+                                           std::tuple(100, 40, true), std::tuple(100, 60, true)));
+
+TEST_F(LinkBudget, HeavyLossKeepsLinksUp) {
+  cluster.loss = 0.25;
+  cluster.add(80);
+  cluster.run(20.2);
+  EXPECT_GE(median(), 39);
+}
+
+TEST_F(LinkBudget, ADeviceThatCannotPublishStillListens) {
+  cluster.loss = 0;
+  for (Node* node : cluster.add(12)) node->publishing = false;
+  cluster.add(48);
+  cluster.run(12.2);
+  EXPECT_EQ(fewest(), 47);
+}
+
+TEST_F(LinkBudget, MessagesGrowAndVary) {
+  cluster.add(70);
+  cluster.run(6.2);
+  cluster.report_spread = 30;
+  cluster.run(8);
+  EXPECT_GE(median(), 46);
+  cluster.second_part_bytes = 70;
+  cluster.run(12);
+  EXPECT_GE(median(), 32);
+}
+
+TEST_F(LinkBudget, SmallAndUnequalBudgets) {
+  for (Node* node : cluster.add(60)) node->kbit_s = std::array{30, 100, 300}[node->id % 3];
+  cluster.run(40.2);
+  EXPECT_GE(fewest(), 2);
+}
+
+TEST_F(LinkBudget, AllOnASmallBudget) {
+  for (Node* node : cluster.add(60)) node->kbit_s = 30;
+  cluster.run(40.2);
+  EXPECT_GE(median(), 3);
+}
+
+TEST_F(LinkBudget, ABudgetThatShrinksHoldsTwoSecondsLater) {
+  const std::vector<Node*> nodes = cluster.add(60);
+  cluster.run(7);
+  for (int i = 0; i < 20; ++i) nodes[i]->kbit_s = 100;
+  held_from_second = cluster.second() + 2;
+  cluster.run(15.2);
+  EXPECT_GE(fewest(), 12);
+}
+
+}  // namespace
+}  // namespace canopy::link::testing

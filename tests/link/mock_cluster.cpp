@@ -1,0 +1,131 @@
+#include "mock_cluster.h"
+
+#include <algorithm>
+
+namespace canopy::link::testing {
+namespace {
+
+constexpr double kRangeM = 300;
+constexpr int kListPeriodTicks = 20;
+constexpr int kPublishTick = 8;
+constexpr int kSecondPartTick = 4;
+
+}  // namespace
+
+ByteView MockCluster::Node::receive() {
+  if (arriving.empty() || arriving.begin()->first > cluster->tick_) return {};
+  current = std::move(arriving.extract(arriving.begin()).mapped());
+  return current;
+}
+
+std::vector<MockCluster::Node*> MockCluster::add(int count, double east_m, double radius_m) {
+  std::vector<Node*> added;
+  for (int i = 0; i < count; ++i) {
+    Node& node = *nodes_.emplace_back(std::make_unique<Node>());
+    node.cluster = this;
+    node.id = static_cast<DeviceId>(nodes_.size());
+    const double angle = 2 * kPi * uniform();
+    node.place = Vec2(east_m, 0) + radius_m * std::sqrt(uniform()) * Vec2(std::cos(angle), std::sin(angle));
+    start(node);
+    added.push_back(&node);
+  }
+  return added;
+}
+
+void MockCluster::start(Node& node) {
+  node.link = std::make_unique<PeerLink>(node.id, kKey, random_(), node);
+  node.arriving.clear();
+  node.list_tick = -1;
+}
+
+void MockCluster::carry(Node& from, DeviceId to, ByteView datagram) {
+  Node& target = node(to);
+  for (Node* end : {&from, &target}) {
+    end->load_bytes[second()] += static_cast<int>(datagram.size() + hal::kIpUdpHeaderBytes);
+  }
+  const bool reaches = from.side == target.side || (one_way && from.side == 0);
+  if (!reaches || !target.link || uniform() < loss) return;
+  for (int copies = uniform() < 0.02 ? 2 : 1; copies > 0; --copies) {
+    target.arriving.emplace(tick_ + 1 + random_() % 3, Bytes(datagram.begin(), datagram.end()));
+  }
+}
+
+void MockCluster::range(Node& asker) {
+  asker.ranging_due += static_cast<double>(asker.link->rangings_per_second()) / kTicksPerSecond;
+  const std::span<const DeviceId> peers = asker.link->peers();
+  if (asker.ranging_due < 1 || peers.empty()) return;
+  asker.ranging_due -= 1;
+  for (Node* end : {&asker, &node(peers[random_() % peers.size()])}) {
+    end->load_bytes[second()] += hal::kRangingBytes;
+  }
+}
+
+void MockCluster::step(Node& node) {
+  if (node.list_tick < 0 || tick_ % kListPeriodTicks == node.list_tick) {
+    if (node.list_tick < 0) node.list_tick = static_cast<int>(random_() % kListPeriodTicks);
+    std::vector<DeviceId> neighbours;
+    for (const auto& other : nodes_) {
+      if (other->present && other->id != node.id && (other->place - node.place).norm() <= kRangeM) {
+        neighbours.push_back(other->id);
+      }
+    }
+    node.link->set_neighbours(neighbours);
+  }
+  node.link->set_budget(node.kbit_s);
+
+  const LinkTime now{(tick_ + node.id) * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0.07} + 0.1 * tick_,
+                     0.02};
+  for (const Received& received : node.link->poll(now)) {
+    const std::optional<SharedGrid>& grid = received.message.grid;
+    if (!grid || grid->part != 'a') continue;
+    if (!node.grids[grid->epoch - kStartSecond].insert(received.from).second) ++node.repeated_grids;
+  }
+  range(node);
+  if (!node.publishing) return;
+  if (tick_ % kTicksPerSecond == kPublishTick) {
+    const std::size_t report_bytes = 95 - report_spread + random_() % (2 * report_spread + 1);
+    node.link->publish({SharedGrid{now.gps.seconds, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
+  } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
+    node.link->publish({SharedGrid{now.gps.seconds, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
+  }
+}
+
+void MockCluster::run(double seconds) {
+  for (const std::int64_t end = tick_ + std::lround(seconds * kTicksPerSecond); tick_ < end; ++tick_) {
+    for (Node* node : running()) step(*node);
+  }
+}
+
+std::vector<MockCluster::Node*> MockCluster::running() {
+  std::vector<Node*> nodes;
+  for (const auto& node : nodes_) {
+    if (node->link) nodes.push_back(node.get());
+  }
+  return nodes;
+}
+
+double MockCluster::peak_load(std::int64_t from_second) const {
+  double peak = 0;
+  for (const auto& node : nodes_) {
+    for (std::int64_t first = from_second; first <= second(); ++first) {
+      double bytes = 0;
+      for (auto it = node->load_bytes.lower_bound(first); it != node->load_bytes.lower_bound(first + 5);
+           ++it) {
+        bytes += it->second;
+      }
+      peak = std::max(peak, bytes / 5 / (node->kbit_s * 125));
+    }
+  }
+  return peak;
+}
+
+std::vector<int> MockCluster::grid_counts() {
+  // A second's grids are all in by 0.2 s after its end.
+  const std::int64_t whole = (tick_ - 2) / kTicksPerSecond - 1;
+  std::vector<int> counts;
+  for (Node* node : running()) counts.push_back(static_cast<int>(node->grids[whole].size()));
+  std::ranges::sort(counts);
+  return counts;
+}
+
+}  // namespace canopy::link::testing
