@@ -1,1 +1,9 @@
-canopy_library(daemon canopy_hal canopy_os PkgConfig::sodium)
+canopy_library(daemon canopy_client canopy_device canopy_dsp canopy_frontend canopy_store CLI11::CLI11
+               PkgConfig::sodium)
+target_compile_definitions(canopy_daemon PRIVATE CANOPY_VERSION="${PROJECT_VERSION}")
+
+file(GLOB device_core CONFIGURE_DEPENDS ../device/device.cpp)
+if(device_core)
+  add_executable(canopyd main.cpp)
+  target_link_libraries(canopyd PRIVATE canopy_daemon)
+endif()

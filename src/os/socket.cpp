@@ -53,6 +53,20 @@ sockaddr_in to_sockaddr(const UdpAddress& address) {
   return result;
 }
 
+std::string to_text(const UdpAddress& address) {
+  const std::uint32_t ip = address.ip;
+  return fmt::format("{}.{}.{}.{}:{}", ip >> 24, ip >> 16 & 255, ip >> 8 & 255, ip & 255, address.port);
+}
+
+Descriptor bind_udp(const UdpAddress& address) {
+  Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_in local = to_sockaddr(address);
+  if (!socket || ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) {
+    fail("cannot receive datagrams on " + to_text(address));
+  }
+  return socket;
+}
+
 UdpAddress bound_address(const Descriptor& socket) {
   sockaddr_in address{};
   socklen_t size = sizeof address;
@@ -89,6 +103,10 @@ Descriptor listen_stream(const Endpoint& endpoint) {
     fail("cannot listen on " + endpoint.text());
   }
   return socket;
+}
+
+Descriptor accept_stream(const Descriptor& listener) {
+  return Descriptor(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
 Descriptor connect_stream(const Endpoint& endpoint) {

@@ -21,6 +21,9 @@ struct UdpAddress {
 // From "192.0.2.1:4710", or a bare port on loopback. Throws InputError.
 UdpAddress parse_udp_address(const std::string& text);
 sockaddr_in to_sockaddr(const UdpAddress& address);
+std::string to_text(const UdpAddress& address);
+// Throws InputError.
+Descriptor bind_udp(const UdpAddress& address);
 UdpAddress bound_address(const Descriptor& socket);
 
 // "192.0.2.1:4710", a bare port on loopback, a Unix socket's path (with a slash), or "@name" for an abstract
@@ -43,6 +46,8 @@ class Endpoint {
 
 // Takes over a Unix socket's path that a dead process left behind. Throws InputError.
 Descriptor listen_stream(const Endpoint& endpoint);
+// Empty if nobody is waiting.
+Descriptor accept_stream(const Descriptor& listener);
 // Empty if refused at once. A TCP connection may still be on its way.
 Descriptor connect_stream(const Endpoint& endpoint);
 

@@ -1,0 +1,45 @@
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "client/json.h"
+#include "gnss/signal.h"
+#include "store/reader.h"
+
+namespace canopy::cli {
+namespace {
+
+std::string json_line(DeviceId device, const hal::GridRecord& grid) {
+  std::vector<std::string> satellites;
+  for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) {
+    if ((grid.satellites >> (prn - 1) & 1) != 0) satellites.push_back(gnss::satellite_id(prn));
+  }
+  const nlohmann::ordered_json line{{"grid", client::grid_name({device, grid.epoch, grid.part})},
+                                    {"epoch", grid.epoch},
+                                    {"satellites", satellites},
+                                    {"span_ms", {grid.from_ms, grid.to_ms}},
+                                    {"hash", store::payload_hash(grid.payload)},
+                                    {"bytes", grid.payload.size()}};
+  return line.dump();
+}
+
+void print_log(const std::filesystem::path& folder) {
+  const store::LogContent log = store::read_log(folder);
+  for (const hal::GridRecord& grid : log.grids) fmt::print("{}\n", json_line(log.device, grid));
+  if (log.damaged_bytes > 0) fmt::print(stderr, "canopy: passed over {} damaged bytes\n", log.damaged_bytes);
+  if (log.grids.empty()) {
+    fmt::print(stderr, "canopy: {} holds no grids. A run keeps its logs in devices/<device>\n", folder.string());
+  }
+}
+
+}  // namespace
+
+void add_log_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("log", "Print a device's durable log as JSON Lines");
+  const auto folder = std::make_shared<std::filesystem::path>();
+  command->add_option("PATH", *folder, "The device's data folder")->required();
+  command->callback([folder] { print_log(*folder); });
+}
+
+}  // namespace canopy::cli

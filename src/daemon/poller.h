@@ -1,0 +1,41 @@
+// The one place where the device's thread sleeps.
+#pragma once
+
+#include <poll.h>
+
+#include <functional>
+#include <vector>
+
+#include "os/descriptor.h"
+
+namespace canopy::daemon {
+
+class Poller {
+ public:
+  // `on_readable` runs inside wait_until(), and may watch and forget descriptors.
+  void watch(int fd, std::function<void()> on_readable);
+  void forget(int fd);
+  // Returns at that time (os::monotonic_ns), or after serving what became readable before it.
+  void wait_until(std::int64_t monotonic_ns);
+
+ private:
+  std::vector<pollfd> watched_;
+  std::vector<std::function<void()>> handlers_;
+};
+
+// Wakes a Poller from another thread.
+class Bell {
+ public:
+  Bell();
+  int fd() const { return event_.get(); }
+  void ring() const;
+  void silence() const;
+
+ private:
+  os::Descriptor event_;
+};
+
+// Readable after SIGINT or SIGTERM. Call it before any thread starts.
+os::Descriptor stop_signals();
+
+}  // namespace canopy::daemon

@@ -1,0 +1,32 @@
+// Hands the device's outputs to its clients.
+#pragma once
+
+#include "daemon/audit_writer.h"
+#include "daemon/broadcaster.h"
+#include "daemon/options.h"
+#include "daemon/poller.h"
+#include "frontend/receiver.h"
+#include "hal/output.h"
+
+namespace canopy::daemon {
+
+class Publisher final : public hal::OutputSink {
+ public:
+  // Throws InputError.
+  Publisher(const Options& options, frontend::Receiver& clock, Poller& poller);
+
+  void emit(const hal::Output& output, LocalNs due) override;
+  void keep_alignment(Epoch epoch, ByteView alignment) override;
+  // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
+  void flush();
+
+ private:
+  void publish(const hal::Output& output, LocalNs due);
+
+  frontend::Receiver& clock_;
+  Broadcaster json_port_;
+  std::string json_;
+  std::optional<AuditWriter> audit_;
+};
+
+}  // namespace canopy::daemon

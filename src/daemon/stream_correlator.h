@@ -1,0 +1,23 @@
+// Correlates a front end's samples where they lie, in memory that the feeder keeps writing.
+#pragma once
+
+#include "dsp/sample_correlator.h"
+#include "frontend/receiver.h"
+
+namespace canopy::daemon {
+
+// If this process stalls and the feeder writes over samples that are being read, they count as lost.
+class StreamCorrelator final : public hal::Correlator {
+ public:
+  explicit StreamCorrelator(frontend::Receiver& source) : source_(source), correlator_(source) {}
+
+  std::int64_t end_sample() override { return correlator_.end_sample(); }
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
+  void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
+
+ private:
+  frontend::Receiver& source_;
+  dsp::SampleCorrelator correlator_;
+};
+
+}  // namespace canopy::daemon
