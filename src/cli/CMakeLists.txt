@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 # The run command needs the whole device.
 if(NOT (EXISTS ${PROJECT_SOURCE_DIR}/src/device/device.cpp AND EXISTS ${PROJECT_SOURCE_DIR}/src/check/verdict.cpp
         AND EXISTS ${PROJECT_SOURCE_DIR}/src/generator/iq_generator.cpp))
-  list(FILTER sources EXCLUDE REGEX "/run_command\\.cpp$")
+  list(FILTER sources EXCLUDE REGEX "/(run|replay)_command\\.cpp$")
   add_compile_definitions(CANOPY_NO_DEVICE)
 endif()
 set(commit_file ${CMAKE_CURRENT_BINARY_DIR}/commit.cpp)
@@ -16,3 +16,4 @@ target_link_libraries(canopy PRIVATE CLI11::CLI11 canopy_base)
 # What the commands need, one line for each.
 target_link_libraries(canopy PRIVATE canopy_check)
 target_link_libraries(canopy PRIVATE canopy_simulation)
+target_link_libraries(canopy PRIVATE canopy_daemon nlohmann_json::nlohmann_json)

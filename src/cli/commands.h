@@ -6,6 +6,9 @@
 namespace canopy::cli {
 
 void add_check_command(CLI::App& app);
+void add_log_command(CLI::App& app);
+void add_replay_command(CLI::App& app);
+void add_keygen_command(CLI::App& app);
 
 // The commit that this program was built from.
 const char* built_commit();

@@ -29,7 +29,8 @@ void print_log(const std::filesystem::path& folder) {
   for (const hal::GridRecord& grid : log.grids) fmt::print("{}\n", json_line(log.device, grid));
   if (log.damaged_bytes > 0) fmt::print(stderr, "canopy: passed over {} damaged bytes\n", log.damaged_bytes);
   if (log.grids.empty()) {
-    fmt::print(stderr, "canopy: {} holds no grids. A run keeps its logs in devices/<device>\n", folder.string());
+    fmt::print(stderr, "canopy: {} holds no grids. A run keeps its logs in devices/<device>\n",
+               folder.string());
   }
 }
 

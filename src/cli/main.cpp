@@ -15,7 +15,10 @@ void add_commands(CLI::App& app) {
   add_check_command(app);
 #ifndef CANOPY_NO_DEVICE
   add_run_command(app);
+  add_replay_command(app);
 #endif
+  add_log_command(app);
+  add_keygen_command(app);
 }
 
 int run(int argc, char** argv) {

@@ -13,7 +13,6 @@ namespace canopy::client {
 namespace {
 
 constexpr std::int64_t kRetryNs = 200 * kNsPerMs;
-constexpr std::size_t kMaxLineBytes = 1 << 20;
 constexpr int kMaxReadsInATurn = 16;
 
 struct Connection {

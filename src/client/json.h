@@ -9,6 +9,8 @@
 
 namespace canopy::client {
 
+inline constexpr std::size_t kMaxLineBytes = 1 << 20;
+
 struct Line {
   hal::Output output;
   // Added by a recording client: arrival minus the true end of the window.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "store/alignments.h"
 
 namespace canopy::daemon {

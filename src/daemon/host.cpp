@@ -77,7 +77,8 @@ void Host::run() {
     const LocalNs next = device_.step();
     network_.flush();
     publisher_.flush();
-    const std::int64_t wake_ns = std::min(front_end_.host_time_ns(next) + 1, os::monotonic_ns() + kMaxSleepNs);
+    const std::int64_t wake_ns =
+        std::min(front_end_.host_time_ns(next) + 1, os::monotonic_ns() + kMaxSleepNs);
     do {
       poller_.wait_until(wake_ns);
     } while (!stopping_ && !std::exchange(step_now_, false) && os::monotonic_ns() < wake_ns);

@@ -27,7 +27,8 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   } catch (const CLI::ParseError& error) {
     throw InputError(error.what());
   }
-  if (!o.solo && o.key.empty()) throw InputError("--key is required unless --solo. `canopy keygen` makes one");
+  if (!o.solo && o.key.empty())
+    throw InputError("--key is required unless --solo. `canopy keygen` makes one");
   return o;
 }
 

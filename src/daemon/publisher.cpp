@@ -13,7 +13,8 @@ Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& 
 // Not every reader is the client library, so a fix that is late already stops here.
 void Publisher::emit(const hal::Output& output, LocalNs due) {
   if (output.status == hal::Status::kFix && clock_.now() > due) {
-    publish({output.device, output.epoch, hal::Status::kMissed, "overloaded: the fix was ready too late", {}}, due);
+    publish({output.device, output.epoch, hal::Status::kMissed, "overloaded: the fix was ready too late", {}},
+            due);
   } else {
     publish(output, due);
   }

@@ -47,4 +47,20 @@ std::vector<fs::path> log_folders(const fs::path& run, DeviceId device) {
   return folders;
 }
 
+Bytes find_payload(std::span<const fs::path> runs, const hal::GridId& id) {
+  const std::string name = fmt::format("{}/{}/{}", id.device, id.epoch, id.part);
+  std::optional<Bytes> found;
+  for (const fs::path& run : runs) {
+    for (const fs::path& folder : log_folders(run, id.device)) {
+      for (hal::GridRecord& grid : read_log(folder).grids) {
+        if (grid.epoch != id.epoch || grid.part != id.part) continue;
+        if (found && *found != grid.payload) throw InputError("two different grids were logged as " + name);
+        found = std::move(grid.payload);
+      }
+    }
+  }
+  if (!found) throw InputError("grid " + name + " is not in its sender's log");
+  return *found;
+}
+
 }  // namespace canopy::store

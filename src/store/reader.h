@@ -5,6 +5,7 @@
 #include <string>
 
 #include "hal/grid_log.h"
+#include "hal/output.h"
 #include "store/disk.h"
 
 namespace canopy::store {
@@ -24,5 +25,9 @@ std::string payload_hash(ByteView payload);
 
 // The folders of a run that may hold a device's grids: devices/<device> and each archive/<device>/<k>.
 std::vector<std::filesystem::path> log_folders(const std::filesystem::path& run, DeviceId device);
+
+// A grid as its sender logged it, from the folders of a run's machines. Throws InputError if no log holds it,
+// or if two hold different grids of that id.
+Bytes find_payload(std::span<const std::filesystem::path> runs, const hal::GridId& id);
 
 }  // namespace canopy::store
