@@ -132,15 +132,6 @@ bool Device::runs_throughout(double from_s, double to_s) const {
   });
 }
 
-double Device::ranging_excess_m(double time_s) const {
-  double excess_m = 0;
-  for (const int index : member_.events) {
-    const Event& event = world_.scenario().events[index];
-    if (event.kind == EventKind::kBadRanging && event.active(time_s)) excess_m += event.excess_m;
-  }
-  return excess_m;
-}
-
 std::optional<int> Device::latest_event(EventKind kind, double time_s) const {
   std::optional<int> latest;
   for (const int index : member_.events) {

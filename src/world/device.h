@@ -41,8 +41,6 @@ class Device {
   // Whether no event has its process dead or paused at any time in [from_s, to_s).
   bool runs_throughout(double from_s, double to_s) const;
 
-  // The sum over its bad_ranging events.
-  double ranging_excess_m(double time_s) const;
   // The index of the latest event of this kind that is in force for it.
   std::optional<int> latest_event(EventKind kind, double time_s) const;
   bool drawn_by(int event) const;

@@ -84,6 +84,9 @@ Oscillator::Oscillator(Key key, const ClockSettings& settings, double from_s, do
       piece.frequency += jump->frequency;
     }
   }
+  for (std::size_t k = 1; k < pieces_.size(); ++k) {
+    most_ahead_s_ = std::max(most_ahead_s_, pieces_[k - 1].bias_at(pieces_[k].from_s));
+  }
 }
 
 std::size_t Oscillator::piece_at(double time_s) const {
@@ -111,7 +114,8 @@ double Oscillator::true_s(LocalNs local, double extra_ns) const {
 }
 
 double Oscillator::solve(double reading_s) const {
-  std::size_t index = 0;
+  // No piece that ends this long before the reading can hold it.
+  std::size_t index = piece_at(reading_s - most_ahead_s_);
   for (; index + 1 < pieces_.size(); ++index) {
     const double end_s = pieces_[index + 1].from_s;
     if (reading_s < end_s + pieces_[index].bias_at(end_s)) break;

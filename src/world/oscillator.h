@@ -51,6 +51,7 @@ class Oscillator {
   Key noise_;
   LocalNs origin_ns_ = 0;
   std::vector<Piece> pieces_;
+  double most_ahead_s_ = 0;  // the largest bias at the end of a piece
 };
 
 }  // namespace canopy::world

@@ -30,8 +30,9 @@ class AssistError {
 
   double scalar() const { return mix(venue_.uniform({-1, 1}), own_.uniform({-1, 1}), wobble(0)); }
 
-  Vec3 vector() const {
-    return mix<Vec3>(in_ball(venue_), in_ball(own_),
+  Vec3 venue_vector() const { return in_ball(venue_) / 2; }
+  Vec3 own_vector() const {
+    return mix<Vec3>(Vec3::Zero(), in_ball(own_),
                      Vec3(wobble(0), wobble(1), wobble(2)) / std::numbers::sqrt3);
   }
 
@@ -55,14 +56,15 @@ class AssistError {
   double time_s_;
 };
 
+// A bad_assist event takes the place of the venue's half of the error. The device's half stays, or peers
+// could read their true relative positions from their assistance.
 gnss::Geodetic assisted_position(const World& world, const Device& device, double time_s) {
   const Site& site = device.site();
-  const Vec3 here = device.motion(time_s).position;
+  const AssistError error(world.key("assisted position"), device, time_s);
+  const double limit_m = world.scenario().assist.position_m;
+  const Vec3 here = device.motion(time_s).position + limit_m * error.own_vector();
   const std::optional<int> bad = device.latest_event(EventKind::kBadAssist, time_s);
-  if (!bad) {
-    const Vec3 error = AssistError(world.key("assisted position"), device, time_s).vector();
-    return gnss::to_geodetic(site.to_ecef(here + world.scenario().assist.position_m * error));
-  }
+  if (!bad) return gnss::to_geodetic(site.to_ecef(here + limit_m * error.venue_vector()));
   // Along the ground, so that it stays a believable place however far off it is.
   const double angle = world.scenario().events[*bad].position_m / kEarthRadiusM;
   const Vec3 step = std::sin(angle) * world.event_direction(*bad) + (std::cos(angle) - 1) * Vec3::UnitZ();
@@ -78,6 +80,18 @@ double blocked_excess_m(const World& world, DeviceId a, DeviceId b, double time_
   if (!pair.chance(settings.blocked)) return 0;
   const auto period = static_cast<std::int64_t>(time_s / kBlockedExcessS + pair.with("phase").uniform());
   return pair.with(period).exponential(settings.blocked_excess_m);
+}
+
+// An event that drew both ends counts once.
+double bad_ranging_m(const World& world, const Device& a, const Device& b, double time_s) {
+  const auto excess_m = [&](int index) {
+    const Event& event = world.scenario().events[index];
+    return event.kind == EventKind::kBadRanging && event.active(time_s) ? event.excess_m : 0;
+  };
+  double sum_m = 0;
+  for (const int index : a.member().events) sum_m += excess_m(index);
+  for (const int index : b.member().events) sum_m += a.drawn_by(index) ? 0 : excess_m(index);
+  return sum_m;
 }
 
 // What the oscillator reads at `time_s`, with an error of `late_s` in the stamp.
@@ -134,7 +148,7 @@ hal::RangingResult exchange_ranging(const World& world, const Device& asker, con
   // Half the sum of the two legs' errors is the range's, and half their difference is the clock offset's.
   const double range_error_m = sigma_m * random.normal() +
                                blocked_excess_m(world, asker.id(), peer.id(), time_s) +
-                               asker.ranging_excess_m(time_s) + peer.ranging_excess_m(time_s);
+                               bad_ranging_m(world, asker, peer, time_s);
   const double clock_error_m = sigma_m * random.normal();
   const double flight_s = distance_m / kLightSpeed;
   const double replied_s = time_s + flight_s + random.next().uniform(kTurnaroundS);

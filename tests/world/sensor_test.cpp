@@ -48,8 +48,9 @@ TEST(Assistance, BadAssistIsFarOffInOneDirectionAndClaimsTheUsualLimit) {
   const auto error = [&](DeviceId id) -> Vec3 {
     return gnss::to_ecef(read_assistance(world, world.device(id), 61).position) - world.device(id).ecef(61);
   };
-  EXPECT_NEAR(error(1).norm(), 8000, 1);
-  EXPECT_LT((error(1) - error(2)).norm(), 1);
+  EXPECT_NEAR(error(1).norm(), 8000, 150);
+  EXPECT_LT((error(1) - error(2)).norm(), 300);
+  EXPECT_GT((error(1) - error(2)).norm(), 10) << "assistance gives away the relative position";
   EXPECT_EQ(read_assistance(world, world.device(1), 61).position_limit_m, 300);
 }
 
@@ -113,6 +114,15 @@ TEST(Ranging, BlockedPairsAndBadDevicesReadLong) {
   EXPECT_GT(
       ranging_errors(world, first_not_drawn(world, 0), world.population().drawn[0][0], 61, Key(1)).range_m,
       24.5);
+}
+
+TEST(Ranging, AnEventThatDrewBothEndsCountsOnceAndEventsAddUp) {
+  const World world(steady(2, "radius_m = 1\nfloors = 1\n[ranging]\nsigma_m = 0\nblocked = 0" +
+                                  event("bad_ranging", "excess_m = 25") +
+                                  event("bad_ranging", "at_s = 65\nexcess_m = 10\nshare = 0.5")));
+  EXPECT_NEAR(ranging_errors(world, 1, 2, 61, Key(1)).range_m, 25, 0.5);
+  EXPECT_NEAR(ranging_errors(world, 1, 2, 66, Key(1)).range_m, 35, 0.5);
+  EXPECT_NEAR(ranging_errors(world, 2, 1, 66, Key(1)).range_m, 35, 0.5);
 }
 
 TEST(SensorFeed, DeliversEachInputAtItsRate) {
