@@ -1,9 +1,6 @@
 #include "world/truth.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "world/envelope.h"
 
@@ -65,25 +62,6 @@ Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_
   truth.link_bytes = link_bytes;
   truth.cluster = 1 + static_cast<int>(world.neighbours(id, from_s).size());
   return truth;
-}
-
-// Formatted directly, to give each number only the digits that mean something.
-std::string to_json_line(const Truth& truth) {
-  std::string line = fmt::format(
-      R"({{"epoch":{},"venue":{},"age_s":{:.3f},"running":{},"covered":{},"signal":{},"lat_deg":{:.9f},)"
-      R"("lon_deg":{:.9f},"height_m":{:.3f},"link_bytes":{},"cluster":{},"satellites":[)",
-      truth.epoch, nlohmann::json(truth.venue).dump(), truth.age_s, truth.running, truth.covered,
-      truth.signal, truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m, truth.link_bytes,
-      truth.cluster);
-  for (const TrueSatellite& satellite : truth.satellites) {
-    if (&satellite != truth.satellites.data()) line += ',';
-    // Rounding must not reach 1023.
-    const double chips = std::min(satellite.code_phase_chips, gnss::kCodeChips - 1e-5);
-    fmt::format_to(std::back_inserter(line),
-                   R"({{"id":"{}","code_phase_chips":{:.5f},"doppler_hz":{:.3f},"cn0_dbhz":{:.2f}}})",
-                   gnss::satellite_id(satellite.prn), chips, satellite.doppler_hz, satellite.cn0_dbhz);
-  }
-  return line + "]}";
 }
 
 }  // namespace canopy::world

@@ -36,7 +36,4 @@ SecondSpan truth_seconds(const World& world, DeviceId id);
 
 Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_t link_bytes);
 
-// One JSON object, without a newline.
-std::string to_json_line(const Truth& truth);
-
 }  // namespace canopy::world

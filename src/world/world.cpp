@@ -1,7 +1,6 @@
 #include "world/world.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "gnss/rinex.h"
 #include "world/constellation.h"
@@ -131,15 +130,6 @@ bool World::reaches(DeviceId from, DeviceId to, double time_s) const {
   }
   const Device& source = device(from);
   return in_range(source, source.ecef(time_s), to, time_s);
-}
-
-nlohmann::json drawn_events_json(const World& world) {
-  nlohmann::json events = to_json(world.scenario())["event"];
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    nlohmann::json& drawn = events[index]["drawn"] = nlohmann::json::array();
-    for (const DeviceId id : world.population().drawn[index]) drawn.push_back(std::to_string(id));
-  }
-  return events;
 }
 
 }  // namespace canopy::world

@@ -85,7 +85,4 @@ class World {
   mutable std::vector<Lazy<Sky>> skies_;
 };
 
-// For run.json: the scenario's events, each with `drawn`, its devices' ids as decimal strings.
-nlohmann::json drawn_events_json(const World& world);
-
 }  // namespace canopy::world

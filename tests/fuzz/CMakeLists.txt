@@ -1,1 +1,2 @@
 # One line for each parser of outside input.
+canopy_fuzzer(scenario canopy_world)

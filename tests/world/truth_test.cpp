@@ -1,25 +1,22 @@
 #include "world/truth.h"
 
-#include <nlohmann/json.hpp>
-
 #include "support.h"
 #include "world/envelope.h"
 
 namespace canopy::world {
 namespace {
 
-TEST(Truth, ALineHasTheContractsFields) {
-  const World world(steady(3, "name = 'a\"b'"));
-  const auto line = nlohmann::json::parse(to_json_line(truth_at(world, 1, 30, 1234)));
-  EXPECT_EQ(line["epoch"], 1393315218 + 30);
-  EXPECT_EQ(line["venue"], "a\"b");
-  EXPECT_EQ(line["age_s"], 30);
-  EXPECT_EQ(line["link_bytes"], 1234);
-  EXPECT_EQ(line["cluster"], 3);
-  EXPECT_TRUE(line["running"] && line["covered"] && line["signal"]);
-  const Vec3 place = gnss::to_ecef({line["lat_deg"], line["lon_deg"], line["height_m"]});
-  EXPECT_LT((place - world.device(1).ecef(31)).norm(), 0.002);
-  EXPECT_GE(line["satellites"].size(), 8);
+TEST(Truth, ALineIsForTheEndOfItsWindow) {
+  const World world(steady(3, "name = 'hall'\nwalking = 1"));
+  const Truth truth = truth_at(world, 1, 30, 1234);
+  EXPECT_EQ(truth.epoch, 1393315218 + 30);
+  EXPECT_EQ(truth.venue, "hall");
+  EXPECT_EQ(truth.age_s, 30);
+  EXPECT_EQ(truth.link_bytes, 1234);
+  EXPECT_EQ(truth.cluster, 3);
+  EXPECT_TRUE(truth.running && truth.covered && truth.signal);
+  EXPECT_LT((gnss::to_ecef(truth.position) - world.device(1).ecef(31)).norm(), 0.002);
+  EXPECT_GE(truth.satellites.size(), 8);
 }
 
 TEST(Truth, CodePhaseAdvancesWithDoppler) {
