@@ -1,0 +1,2 @@
+canopy_library(recording canopy_dsp canopy_gnss canopy_os CLI11::CLI11 nlohmann_json::nlohmann_json
+               PkgConfig::sodium)

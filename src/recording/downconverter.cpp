@@ -1,0 +1,105 @@
+#include "recording/downconverter.h"
+
+#include <algorithm>
+
+#include "dsp/float_kernels.h"
+#include "dsp/frame_ring.h"
+
+namespace canopy::recording {
+namespace {
+
+constexpr std::size_t kRun = 512;
+// The gain drops at once, against pulses, and rises by this much power a frame, so a gap's edge stays quiet.
+constexpr float kRelease = 0.9F;
+
+// Without the library's care for infinities, which would keep the compiler from using vectors.
+std::complex<float> times(std::complex<float> a, std::complex<float> b) {
+  return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
+}
+
+// Exact for values that are all alike, so that a dead front end comes out as zeros.
+void remove_mean(std::span<std::complex<float>> samples) {
+  if (samples.empty()) return;
+  std::complex<double> sum;
+  for (const std::complex<float>& sample : samples) sum += std::complex<double>(sample);
+  const std::complex<float> mean(sum / static_cast<double>(samples.size()));
+  for (std::complex<float>& sample : samples) sample -= mean;
+}
+
+}  // namespace
+
+Downconverter::Downconverter(const Format& format, double lead_samples)
+    : format_(format),
+      filter_(format.rate_hz),
+      cycles_per_sample_(std::remainder(format.if_hz / format.rate_hz, 1.0) *
+                         (format.invert_q && !format.type.complex ? 1 : -1)),
+      in_(filter_.reach()),
+      position_(filter_.reach() + lead_samples),
+      out_(hal::kSamplesPerMs) {
+  for (std::size_t n = 0; n < kRun; ++n) {
+    turns_.emplace_back(dsp::phasor(static_cast<double>(n) * cycles_per_sample_));
+  }
+}
+
+std::size_t Downconverter::missing(double end) const {
+  return std::max(static_cast<std::size_t>(end), in_.size()) - in_.size();
+}
+
+std::size_t Downconverter::needed() const {
+  return missing(position_ + (hal::kSamplesPerMs - 1) * filter_.step() + 1);
+}
+
+std::size_t Downconverter::wanted() const {
+  return missing(position_ + hal::kSamplesPerMs * filter_.step() + 1 + filter_.reach());
+}
+
+void Downconverter::push(std::span<const float> values) {
+  const std::size_t count = format_.type.complex ? values.size() / 2 : values.size();
+  in_.resize(in_.size() + count);
+  const std::span<Complex> samples = std::span(in_).last(count);
+  if (format_.type.complex) {
+    const float sense = format_.invert_q ? -1 : 1;
+    for (std::size_t n = 0; n < count; ++n) samples[n] = {values[2 * n], sense * values[2 * n + 1]};
+  } else {
+    std::ranges::copy(values, samples.begin());
+  }
+  remove_mean(samples);
+  if (cycles_per_sample_ != 0) mix(samples);
+}
+
+void Downconverter::mix(std::span<Complex> samples) {
+  while (!samples.empty()) {
+    const std::size_t count = std::min(samples.size(), kRun);
+    const Complex start(dsp::phasor(cycles_));
+    for (std::size_t n = 0; n < count; ++n) samples[n] = times(samples[n], times(start, turns_[n]));
+    cycles_ = std::remainder(cycles_ + static_cast<double>(count) * cycles_per_sample_, 1.0);
+    samples = samples.subspan(count);
+  }
+}
+
+bool Downconverter::pull(FrameView frame) {
+  in_.resize(in_.size() + wanted());
+  // The end of the last push belongs to the next frame, and its start to this one.
+  const auto own = std::span(in_).subspan(2 * filter_.reach() + 16).first(kRun);
+  const bool alive = std::ranges::any_of(own, [](Complex sample) { return sample != Complex(); });
+  if (filter_.step() == 1) {
+    std::copy_n(&in_[static_cast<std::size_t>(position_)], out_.size(), out_.begin());
+  } else {
+    filter_.resample(in_, position_, out_);
+  }
+  position_ += hal::kSamplesPerMs * filter_.step();
+  const auto used = static_cast<std::ptrdiff_t>(position_) - filter_.reach();
+  in_.erase(in_.begin(), in_.begin() + used);
+  position_ -= static_cast<double>(used);
+
+  dsp::FloatFrame planes;
+  for (std::size_t n = 0; n < out_.size(); ++n) {
+    planes.re[n] = out_[n].real();
+    planes.im[n] = out_[n].imag();
+  }
+  if (alive) power_ = std::max(dsp::summarise_power(planes).mean, kRelease * power_);
+  dsp::to_samples(planes, alive && std::isnormal(power_) ? dsp::gain_for(power_) : 0, frame);
+  return alive;
+}
+
+}  // namespace canopy::recording

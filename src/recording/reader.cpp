@@ -1,0 +1,121 @@
+#include "recording/reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "os/descriptor.h"
+#include "recording/diagnosis.h"
+
+namespace canopy::recording {
+namespace {
+
+// Longer than any gap in a working front end's stream.
+constexpr std::int64_t kSilentFrames = 1000;
+
+std::FILE* open_file(const std::filesystem::path& path) {
+  return std::fopen(path == "-" ? "/dev/stdin" : path.c_str(), "rbe");
+}
+
+}  // namespace
+
+Reader::Reader(const Description& description, Warn warn)
+    : Reader(description, open_file(description.data), std::move(warn)) {}
+
+Reader::Reader(const Description& description, ByteView bytes, Warn warn)
+    : Reader(description, fmemopen(const_cast<std::uint8_t*>(bytes.data()), bytes.size(), "rb"),
+             std::move(warn)) {}
+
+Reader::Reader(const Description& description, std::FILE* file, Warn warn)
+    : description_(description),
+      warn_(std::move(warn)),
+      file_(file, std::fclose),
+      downconverter_(description.format) {
+  if (!file_) os::fail(description.data.string());
+  skip_bytes(description.first_byte);
+}
+
+std::string Reader::named(std::string_view cause) const {
+  return fmt::format("{}: {}", description_.data.string(), cause);
+}
+
+void Reader::read_bytes(std::size_t count) {
+  bytes_.resize(count);
+  bytes_.resize(std::fread(bytes_.data(), 1, count, file_.get()));
+  if (std::ferror(file_.get()) != 0) os::fail(description_.data.string());
+}
+
+void Reader::skip_bytes(std::uint64_t count) {
+  constexpr std::uint64_t kChunkBytes = 1 << 16;
+  if (count <= std::numeric_limits<off_t>::max() &&
+      fseeko(file_.get(), static_cast<off_t>(count), SEEK_CUR) == 0)
+    return;
+  for (; count > 0 && std::feof(file_.get()) == 0; count -= bytes_.size())
+    read_bytes(std::min(count, kChunkBytes));
+}
+
+void Reader::skip_to(std::int64_t frame) {
+  const Format& format = description_.format;
+  const double sample = static_cast<double>(frame) * format.rate_hz / 1000;
+  // Eight samples always make whole bytes.
+  const std::uint64_t byte = static_cast<std::uint64_t>(sample / 8) * format.type.bits_per_sample();
+  if (byte > bytes_read_) {
+    skip_bytes(byte - std::exchange(bytes_read_, byte));
+    downconverter_ = Downconverter(format, std::fmod(sample, 8));
+    next_frame_ = frame;
+  }
+  std::array<hal::Sample, hal::kSamplesPerMs> unused;
+  while (next_frame_ < frame && read_frame(unused)) {
+  }
+}
+
+void Reader::check_format() {
+  const SampleType& type = description_.format.type;
+  const bool are_numbers =
+      type.coding != SampleType::Coding::kFloat ||
+      std::ranges::all_of(values_, [](float value) { return std::abs(value) < kLargestValue; });
+  if (are_numbers && format_checked_) return;
+  format_checked_ = std::ranges::any_of(bytes_, [](std::uint8_t byte) { return byte != 0; });
+  const std::optional<SampleType> likelier = likelier_type(type, bytes_);
+  const std::string hint = likelier ? fmt::format(". They look like {}", type_name(*likelier)) : "";
+  if (!are_numbers) {
+    throw InputError(
+        named(fmt::format("wrong sample format: read as {}, the samples at {} ms are not numbers{}",
+                          type_name(type), next_frame_, hint)));
+  }
+  if (likelier) {
+    warn_(
+        named(fmt::format("wrong sample format? The samples are being read as {}{}", type_name(type), hint)));
+  }
+}
+
+void Reader::take_samples(std::size_t count) {
+  const SampleType& type = description_.format.type;
+  const std::uint64_t left = description_.most_bytes - std::min(bytes_read_, description_.most_bytes);
+  read_bytes(std::min<std::uint64_t>((count * type.bits_per_sample() + 7) / 8, left));
+  bytes_read_ += bytes_.size();
+  if (bytes_.size() * 8 % type.bits_per_sample() != 0) {
+    warn_(named(fmt::format("cut off inside a sample, after {} bytes, or not of format {}", bytes_read_,
+                            type_name(type))));
+  }
+  decode(type, bytes_, values_);
+  check_format();
+  downconverter_.push(values_);
+}
+
+bool Reader::read_frame(FrameView frame) {
+  take_samples(downconverter_.wanted());
+  if (downconverter_.needed() > 0) return false;
+  silent_frames_ = downconverter_.pull(frame) ? 0 : silent_frames_ + 1;
+  ++next_frame_;
+  if (silent_frames_ == kSilentFrames) {
+    warn_(named(fmt::format("the front end is silent: every sample since {} ms has had the same value",
+                            next_frame_ - kSilentFrames)));
+  }
+  return true;
+}
+
+bool Reader::is_silent() const { return silent_frames_ >= kSilentFrames; }
+
+}  // namespace canopy::recording

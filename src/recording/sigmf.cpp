@@ -1,0 +1,127 @@
+#include "recording/sigmf.h"
+
+#include "gnss/signal.h"
+#include "recording/json_fields.h"
+
+namespace canopy::recording {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A later capture whose time is further off than this follows a break in the stream.
+constexpr double kBreakS = 0.5e-3;
+
+std::uint64_t count_at(const Json& object, const char* key, double otherwise = 0) {
+  const double count = number_at(object, key).value_or(otherwise);
+  if (!(count >= 0 && count <= 1e15) || count != std::floor(count)) {
+    throw InputError(fmt::format("{} is {}, which is no count", key, count));
+  }
+  return static_cast<std::uint64_t>(count);
+}
+
+std::optional<gnss::GpsTime> time_of(const Json& capture) {
+  const std::optional<std::string> text = text_at(capture, "core:datetime");
+  return text ? std::optional(gnss::parse_utc(*text)) : std::nullopt;
+}
+
+// A GeoJSON point: longitude, latitude and perhaps height.
+std::optional<gnss::Geodetic> place_of(const Json& object) {
+  const std::span<const Json> point = list_at(member(object, "core:geolocation"), "coordinates");
+  if (point.empty()) return std::nullopt;
+  if (point.size() < 2 || !std::ranges::all_of(point, &Json::is_number) ||
+      std::abs(point[1].get<double>()) > 90) {
+    throw InputError("core:geolocation must hold a longitude, a latitude and perhaps a height");
+  }
+  return gnss::Geodetic{point[1], point[0], point.size() > 2 ? point[2].get<double>() : 0};
+}
+
+bool continues(const Json& first, const Json& capture, double rate_hz) {
+  const auto start = [](const Json& of) { return static_cast<double>(count_at(of, "core:sample_start")); };
+  const auto dropped = [&](const Json& of) {
+    return number_at(of, "core:global_index").value_or(start(of)) - start(of);
+  };
+  const std::optional<double> frequency_hz = number_at(capture, "core:frequency");
+  const std::optional<gnss::GpsTime> began = time_of(first);
+  const std::optional<gnss::GpsTime> resumed = time_of(capture);
+  return count_at(capture, "core:header_bytes") == 0 && dropped(capture) == dropped(first) &&
+         (!frequency_hz || frequency_hz == number_at(first, "core:frequency")) &&
+         (!began || !resumed ||
+          std::abs(*resumed - *began - (start(capture) - start(first)) / rate_hz) < kBreakS);
+}
+
+std::uint64_t bytes_of(std::uint64_t samples, const Description& description) {
+  return samples * description.format.type.bits_per_sample() / 8;
+}
+
+void read_captures(std::span<const Json> captures, Description& description, const Warn& warn) {
+  if (captures.empty()) return;
+  const Json& first = captures.front();
+  const std::uint64_t first_sample = count_at(first, "core:sample_start");
+  description.first_byte = count_at(first, "core:header_bytes") + bytes_of(first_sample, description);
+  description.format.if_hz = gnss::kCarrierHz - number_at(first, "core:frequency").value_or(gnss::kCarrierHz);
+  description.start = time_of(first);
+  if (const std::optional<gnss::Geodetic> place = place_of(first)) description.position = place;
+  for (const Json& capture : captures.subspan(1)) {
+    if (continues(first, capture, description.format.rate_hz)) continue;
+    const std::uint64_t end_sample = std::max(count_at(capture, "core:sample_start"), first_sample);
+    description.most_bytes = bytes_of(end_sample - first_sample, description);
+    warn(fmt::format("the stream breaks or is retuned at sample {}: only what comes before is read",
+                     end_sample));
+    return;
+  }
+}
+
+// The captures and annotations tell how many samples there should be at least.
+void check_length(const Json& root, Description& description, const Warn& warn) {
+  std::error_code error;
+  const std::uint64_t size = fs::file_size(description.data, error);
+  if (error) return;
+  const std::uint64_t trailer = count_at(member(root, "global"), "core:trailing_bytes");
+  const std::uint64_t held = size - std::min(size, description.first_byte + trailer);
+  if (trailer > 0) description.most_bytes = std::min(description.most_bytes, held);
+
+  std::uint64_t described = 0;
+  for (const char* key : {"captures", "annotations"}) {
+    for (const Json& part : list_at(root, key)) {
+      described =
+          std::max(described, count_at(part, "core:sample_start") + count_at(part, "core:sample_count"));
+    }
+  }
+  described -= std::min(described, count_at(member(root, "global"), "core:offset"));
+  if (bytes_of(described, description) > size) {
+    warn(fmt::format("it describes {} samples, but {} is cut off after {} bytes", described,
+                     description.data.filename().string(), size));
+  }
+}
+
+Description read_root(const Json& root, const fs::path& path, const Warn& warn) {
+  const Json& global = member(root, "global");
+  const std::optional<std::string> type = text_at(global, "core:datatype");
+  if (!type) throw InputError("not SigMF metadata: it has no \"global\" object with a core:datatype");
+  if (const std::uint64_t channels = count_at(global, "core:num_channels", 1); channels != 1) {
+    throw InputError(fmt::format("holds {} channels, and only one can be read", channels));
+  }
+  Description description;
+  const std::optional<std::string> dataset = text_at(global, "core:dataset");
+  description.data = dataset ? path.parent_path() / fs::path(*dataset).filename()
+                             : fs::path(path).replace_extension(".sigmf-data");
+  description.format.type = parse_sample_type(*type);
+  description.format.rate_hz = number_at(global, "core:sample_rate").value_or(0);
+  description.position = place_of(global);
+  read_captures(list_at(root, "captures"), description, warn);
+  check_length(root, description, warn);
+  return description;
+}
+
+}  // namespace
+
+Description parse_sigmf(std::string_view text, const fs::path& path, const Warn& warn) {
+  const auto named = [&](std::string_view cause) { return fmt::format("{}: {}", path.string(), cause); };
+  try {
+    return read_root(parse_json(text), path, [&](const std::string& cause) { warn(named(cause)); });
+  } catch (const InputError& error) {
+    throw InputError(named(error.what()));
+  }
+}
+
+}  // namespace canopy::recording

@@ -1,0 +1,13 @@
+// The metadata of a SigMF recording.
+#pragma once
+
+#include "recording/description.h"
+
+namespace canopy::recording {
+
+inline constexpr std::size_t kMaxSigmfBytes = 16 << 20;
+
+// `text` is the content of the file `path`. The rate is zero if the file gives none. Throws InputError.
+Description parse_sigmf(std::string_view text, const std::filesystem::path& path, const Warn& warn);
+
+}  // namespace canopy::recording
