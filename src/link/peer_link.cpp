@@ -1,5 +1,5 @@
 // A device sends messages only under a grant from their receiver, and grants no more than it can afford.
-// docs/protocol.md describes the exchange.
+// docs/link.md describes the exchange.
 #include "link/peer_link.h"
 
 #include <utility>
@@ -26,8 +26,10 @@ constexpr double kUnsureLimitS = 0.1;
 constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
 constexpr LocalNs kLateMessageNs = 1250 * kNsPerMs;
 constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
+constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+constexpr int kRationedTurns = 2;
 constexpr int kMaxExtraGrant = 160;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
@@ -35,6 +37,11 @@ constexpr double kUnaskedWeight = 1.5;
 LocalNs to_ns(double seconds) { return static_cast<LocalNs>(seconds * kNsPerSecond); }
 double doubt_s(const LinkTime& now) { return 2 * std::clamp(now.limit_s, 0.0, kMaxTimeLimitS); }
 std::uint32_t stamp(const LinkTime& now) { return static_cast<std::uint32_t>(now.gps.seconds); }
+
+// Two epochs of every five, and never one in which the peer has its turn.
+bool has_turn(DeviceId self, DeviceId peer, Epoch epoch) {
+  return (epoch + self + peer + (self < peer ? 0 : kRationedTurns)) % kWindowSeconds < kRationedTurns;
+}
 
 // The message whole, and then ever less of it for a peer whose grant is used up.
 std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
@@ -67,6 +74,7 @@ struct PeerLink::State {
 
   ByteMeter<8> offered;
   RecentPeaks<20> offered_peaks;
+  RecentPeaks<3> rationed_peaks;  // the mean cost on a link of what publish_to_some sends
   int demand = kTypicalDemand;
   int granted_total = 0;
   int extra_grant = 0;
@@ -89,6 +97,9 @@ struct PeerLink::State {
   void take_terms(Contact& contact, const Envelope& envelope, LocalNs until, LocalNs now);
   void probe_afresh(LocalNs now);
   void plan(const LinkTime& now);
+  void update_demand(LocalNs now);
+  bool is_paying_for_greetings(LocalNs now) const;
+  bool send_granted(Contact& contact, ByteView body, const LinkTime& now, LocalNs window_ns);
   int grant_for(Contact& contact, LocalNs now) const;
   bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);
   void greet(const LinkTime& now);
@@ -191,6 +202,20 @@ void PeerLink::State::plan(const LinkTime& now) {
   budget.note_granted(now.local, granted_total);
 }
 
+void PeerLink::State::update_demand(LocalNs now) {
+  const int peak = std::max(offered_peaks.highest(now), kTypicalDemand) + rationed_peaks.highest(now);
+  const int steps = (std::min(peak, kMaxRateBytes) + kRateStepBytes - 1) / kRateStepBytes;
+  if (demand != steps * kRateStepBytes) plan_is_old = true;
+  demand = steps * kRateStepBytes;
+}
+
+// A process knows nothing of the bytes that the one before it used. Where the budget is tight, a second
+// without a message pays for the greetings.
+bool PeerLink::State::is_paying_for_greetings(LocalNs now) const {
+  const bool tight = 3 * demand * static_cast<int>(roster.listed().size()) > budget.capacity();
+  return tight && now - started_at.value_or(now) < kNsPerSecond;
+}
+
 int PeerLink::State::grant_for(Contact& contact, LocalNs now) const {
   const int held = contact.granted.highest(now);
   const int sending = static_cast<int>(roster.chosen().size()) * demand;
@@ -231,8 +256,18 @@ bool PeerLink::State::send(Contact& contact, bool wanted, ByteView body, const L
   return true;
 }
 
+bool PeerLink::State::send_granted(Contact& contact, ByteView body, const LinkTime& now, LocalNs window_ns) {
+  const int bytes = wire_bytes(self, body.size());
+  const int allowed = kWindowSeconds * contact.terms.grant - contact.used.since(now.local - window_ns);
+  if (!contact.willing(now.local) || bytes > allowed || !send(contact, true, body, now)) return false;
+  contact.used.add(now.local, bytes);
+  return true;
+}
+
 // Answers and refusals, and the renewal of terms while there is no message to carry them.
 void PeerLink::State::greet(const LinkTime& now) {
+  // The first terms outlast the wait for the first message.
+  const bool renewing = now.local - started_at.value_or(kLongAgo) > kFirstRenewalNs;
   for (Contact* contact : roster.listed()) {
     if (!contact->chosen && !contact->owed_answer) continue;
     if (!contact->willing(now.local)) {
@@ -246,7 +281,7 @@ void PeerLink::State::greet(const LinkTime& now) {
       } else {
         send(*contact, wanted, {}, now);
       }
-    } else if (contact->terms.hearing || contact->terms.grant > 0) {
+    } else if (renewing && (contact->terms.hearing || contact->terms.grant > 0)) {
       const LocalNs period = contact->sent_message ? kLateMessageNs : kGreetingPeriodNs;
       if (now.local - contact->sent_at >= period) send(*contact, true, {}, now);
     }
@@ -311,29 +346,34 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
   state.offered.add(now.local, wire_bytes(state.self, bodies.front().size()));
   state.offered_peaks.note(now.local, state.offered.since(now.local - kNsPerSecond * 3 / 4));
-  const int peak = std::clamp(state.offered_peaks.highest(now.local), kTypicalDemand, kMaxRateBytes);
-  const int demand = (peak + kRateStepBytes - 1) / kRateStepBytes * kRateStepBytes;
-  if (std::exchange(state.demand, demand) != demand) state.plan_is_old = true;
+  state.update_demand(now.local);
   state.plan(now);
-
-  // A process knows nothing of the bytes that the one before it used. Where the budget is tight, a second
-  // without a message pays for the greetings.
-  const bool tight =
-      3 * state.demand * static_cast<int>(state.roster.listed().size()) > state.budget.capacity();
-  if (tight && now.local - state.started_at.value_or(now.local) < kNsPerSecond) return;
+  if (state.is_paying_for_greetings(now.local)) return;
 
   const bool unsure = !message.grid && now.limit_s > kUnsureLimitS;
   const LocalNs window_ns = unsure ? kUnsureWindowNs : kWindowNs;
   state.room = state.budget.room(now.local, window_ns);
   for (Contact* contact : state.roster.chosen()) {
-    if (!contact->willing(now.local)) continue;
-    const int allowed = kWindowSeconds * contact->terms.grant - contact->used.since(now.local - window_ns);
     for (const Bytes& body : bodies) {
-      const int bytes = wire_bytes(state.self, body.size());
-      if (bytes > allowed || !state.send(*contact, true, body, now)) continue;
-      contact->used.add(now.local, bytes);
-      break;
+      if (state.send_granted(*contact, body, now, window_ns)) break;
     }
+  }
+  state.network.flush();
+}
+
+void PeerLink::publish_to_some(const SharedGrid& grid, const LinkTime& now) {
+  State& state = *state_;
+  const Bytes body = encode_message({grid, {}, {}}, stamp(now));
+  const int window_bytes = kRationedTurns * wire_bytes(state.self, body.size());
+  state.rationed_peaks.note(now.local, (window_bytes + kWindowSeconds - 1) / kWindowSeconds);
+  state.update_demand(now.local);
+  state.plan(now);
+  if (state.is_paying_for_greetings(now.local)) return;
+
+  state.room = state.budget.room(now.local, kWindowNs);
+  for (Contact* contact : state.roster.chosen()) {
+    if (contact->terms.grant < state.demand || !has_turn(state.self, contact->id, grid.epoch)) continue;
+    state.send_granted(*contact, body, now, kWindowNs);
   }
   state.network.flush();
 }

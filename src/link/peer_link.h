@@ -42,6 +42,10 @@ class PeerLink {
   // Sends to every chosen peer. Called once a second, or twice if a grid goes out in two parts.
   void publish(const Message& message, const LinkTime& now);
 
+  // Sends a further grid to each chosen peer in two epochs of every five, and never in an epoch in which that
+  // peer would send its own. A peer gets it only under a grant that covers the messages of publish() too.
+  void publish_to_some(const SharedGrid& grid, const LinkTime& now);
+
   // The neighbours that this device exchanges with: at most kMaxPeers, sorted by id. Ranging goes to these.
   std::span<const DeviceId> peers() const;
   // The number of ranging exchanges a second that the budget has room for.

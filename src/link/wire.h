@@ -1,4 +1,4 @@
-// The datagram format. docs/protocol.md lists its fields.
+// The datagram format. docs/link.md lists its fields.
 #pragma once
 
 #include "link/message.h"

@@ -8,6 +8,7 @@ namespace {
 constexpr double kRangeM = 300;
 constexpr int kListPeriodTicks = 20;
 constexpr int kPublishTick = 8;
+constexpr int kRationedTick = 5;
 constexpr int kSecondPartTick = 4;
 
 }  // namespace
@@ -77,6 +78,7 @@ void MockCluster::step(Node& node) {
                      0.02};
   for (const Received& received : node.link->poll(now)) {
     const std::optional<SharedGrid>& grid = received.message.grid;
+    if (grid && grid->part == 'p') node.rationed[grid->epoch - kStartSecond].insert(received.from);
     if (!grid || grid->part != 'a') continue;
     if (!node.grids[grid->epoch - kStartSecond].insert(received.from).second) ++node.repeated_grids;
   }
@@ -87,6 +89,8 @@ void MockCluster::step(Node& node) {
     node.link->publish({SharedGrid{now.gps.seconds, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
   } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
     node.link->publish({SharedGrid{now.gps.seconds, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
+  } else if (tick_ % kTicksPerSecond == kRationedTick && rationed_bytes > 0) {
+    node.link->publish_to_some({now.gps.seconds, 'p', Bytes(rationed_bytes)}, now);
   }
 }
 
