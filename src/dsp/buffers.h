@@ -14,6 +14,8 @@ inline constexpr int kChunk = 32;
 template <typename T, int Size = kFrame>
 struct Planes {
   alignas(64) std::array<T, Size> re{};
+  // Addresses a multiple of 4 KiB apart make loads wait for unrelated stores.
+  std::array<char, 576> stagger{};
   alignas(64) std::array<T, Size> im{};
 };
 

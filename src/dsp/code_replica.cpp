@@ -60,7 +60,11 @@ CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
   }
   std::array<float, kNoiseLags> own_lags{};
   for (int lag = 0; lag < kNoiseLags; ++lag) own_lags[lag] = lag_weights_[lag] * kFrame / (lag == 0 ? 1 : 2);
-  peak_share_ = static_cast<float>(noise_power(own_lags) / square(own_lags[0]));
+  peak_share_of_noise_ = static_cast<float>(noise_power(own_lags) / square(own_lags[0]));
+  for (int bin = 0; bin < kFrame; ++bin) {
+    const double line_power = square(conjugate_spectrum_.re[bin]) + square(conjugate_spectrum_.im[bin]);
+    peak_share_of_lags_ += static_cast<float>(square(line_power / square(kReplicaScale)));
+  }
 }
 
 const std::int16_t* CodeReplica::from_half_sample(std::int64_t half_samples) const {

@@ -19,14 +19,17 @@ class CodeReplica {
   // The mean noise power in a correlation with a signal that has this autocorrelation.
   float noise_power(const std::array<float, kNoiseLags>& lags) const;
 
-  // The share of a peak's power that shows in the mean over all lags, and so in noise_power().
-  float peak_share() const { return peak_share_; }
+  // The share of a peak's power that shows in noise_power().
+  float peak_share_of_noise() const { return peak_share_of_noise_; }
+  // The share that shows in the mean power over all lags, which has the code's side lobes too.
+  float peak_share_of_lags() const { return peak_share_of_lags_; }
 
  private:
   FloatFrame conjugate_spectrum_;
   std::array<std::array<std::int16_t, 2 * kFrame + kTapsPerPass>, 2> samples_{};
   std::array<float, kNoiseLags> lag_weights_{};
-  float peak_share_ = 0;
+  float peak_share_of_noise_ = 0;
+  float peak_share_of_lags_ = 0;
 };
 
 // The amplitude of one chip's spectrum at a harmonic of the code's period.

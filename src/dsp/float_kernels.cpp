@@ -86,35 +86,66 @@ void to_samples(const FloatFrame& frame, float gain, hal::Sample* out) {
   }
 }
 
-void remove_envelope(const FloatFrame& carrier, FloatFrame& frame, Envelope& envelope) {
+void remove_envelope(const FloatFrame& carrier, FloatFrame& frame, float shaping, Envelope& envelope) {
   const Floats d;
   const auto first_time = hn::Mul(hn::Iota(d, 0.5F - kFrame / 2.0F), hn::Set(d, 2.0F / kFrame));
   const auto time_step = hn::Set(d, 2.0F * kLanes / kFrame);
   Complex level = broadcast(0);
   Complex slope = broadcast(0);
+  Complex bend = broadcast(0);
+  const auto bow = [&](auto t) { return hn::MulSub(t, t, hn::Set(d, 1.0F / 3)); };
   auto time = first_time;
   for (int n = 0; n < kFrame; n += kLanes, time = hn::Add(time, time_step)) {
     const Complex still = times_conjugate(load(frame, n), load(carrier, n));
     level = plus(level, still);
     slope = scale_add(still, time, slope);
+    bend = scale_add(still, bow(time), bend);
   }
-  // The mean of time squared is a third.
+  // The three shapes are orthogonal, with mean squares of 1, 1/3 and 4/45.
   envelope.level = std::complex(total(level.re), total(level.im)) * (1.0F / kFrame);
-  envelope.slope = std::complex(total(slope.re), total(slope.im)) * (3.0F / kFrame);
+  envelope.slope = std::complex(total(slope.re), total(slope.im)) * (shaping * 3 / kFrame);
+  bend = broadcast(std::complex(total(bend.re), total(bend.im)) * (shaping * 11.25F / kFrame));
   level = broadcast(envelope.level);
   slope = broadcast(envelope.slope);
   time = first_time;
   for (int n = 0; n < kFrame; n += kLanes, time = hn::Add(time, time_step)) {
-    store(minus(load(frame, n), times(scale_add(slope, time, level), load(carrier, n))), frame, n);
+    const Complex fit = scale_add(bend, bow(time), scale_add(slope, time, level));
+    store(minus(load(frame, n), times(fit, load(carrier, n))), frame, n);
   }
 }
 
-void filter_at(const float* in, const float* taps, int count, std::complex<float>& out) {
+// Adds the halves of a vector together until four lanes are left.
+template <typename Tag>
+HWY_INLINE hn::Vec<hn::FixedTag<float, 4>> fold_to_four(Tag /*lanes*/, hn::Vec<Tag> values) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    return values;
+  } else {
+    const hn::Half<Tag> half;
+    return fold_to_four(half, hn::Add(hn::LowerHalf(half, values), hn::UpperHalf(half, values)));
+  }
+}
+
+void filter(const FilterBank& bank, const float* in, double first, double step, float* out, int count) {
+  constexpr double kOne = 0x1p40;
   const Floats d;
-  auto sum = hn::Zero(d);
-  for (int j = 0; j < 2 * count; j += kLanes)
-    sum = hn::MulAdd(hn::LoadU(d, in + j), hn::LoadU(d, taps + j), sum);
-  out = {total(hn::OddEven(hn::Zero(d), sum)), total(hn::OddEven(sum, hn::Zero(d)))};
+  const int width = bank.width;
+  const int phases = bank.phases;
+  const float* const all_taps = bank.taps;
+  const auto stride = static_cast<std::uint64_t>(step * kOne);
+  auto position = static_cast<std::uint64_t>((first - std::floor(first)) * kOne);
+  in += 2 * static_cast<std::int64_t>(first);
+  for (int k = 0; k < count; ++k, position += stride) {
+    const float* samples = in + 2 * (position >> 40);
+    const std::uint64_t half_phases = (position & ((1ULL << 40) - 1)) * phases >> 39;
+    const float* taps = all_taps + (half_phases + 1) / 2 * 2 * width;
+    auto sum = hn::Zero(d);
+    for (int j = 0; j < 2 * width; j += kLanes) {
+      sum = hn::MulAdd(hn::LoadU(d, samples + j), hn::LoadU(d, taps + j), sum);
+    }
+    const auto four = fold_to_four(d, sum);
+    const hn::FixedTag<float, 2> two;
+    hn::StoreU(hn::LowerHalf(two, hn::Add(four, hn::Shuffle1032(four))), two, out + 2 * k);
+  }
 }
 
 }  // namespace canopy::dsp::HWY_NAMESPACE
@@ -130,7 +161,7 @@ HWY_EXPORT(add_power);
 HWY_EXPORT(to_floats);
 HWY_EXPORT(to_samples);
 HWY_EXPORT(remove_envelope);
-HWY_EXPORT(filter_at);
+HWY_EXPORT(filter);
 
 void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int from, int to) {
   HWY_DYNAMIC_DISPATCH(fill_phasors)(first_cycles, step_cycles, out, from, to);
@@ -156,16 +187,17 @@ void to_samples(const FloatFrame& frame, float gain, std::span<hal::Sample, kFra
   HWY_DYNAMIC_DISPATCH(to_samples)(frame, gain, out.data());
 }
 
-Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame) {
+Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat) {
   Envelope envelope;
-  HWY_DYNAMIC_DISPATCH(remove_envelope)(carrier, frame, envelope);
+  HWY_DYNAMIC_DISPATCH(remove_envelope)(carrier, frame, flat ? 0.0F : 1.0F, envelope);
   return envelope;
 }
 
-std::complex<float> filter_at(const std::complex<float>* in, const float* taps, int count) {
-  std::complex<float> out;
-  HWY_DYNAMIC_DISPATCH(filter_at)(reinterpret_cast<const float*>(in), taps, count, out);
-  return out;
+void filter(const FilterBank& bank, const std::complex<float>* in, double first, double step,
+            std::span<std::complex<float>> out) {
+  HWY_DYNAMIC_DISPATCH(filter)
+  (bank, reinterpret_cast<const float*>(in), first, step, reinterpret_cast<float*>(out.data()),
+   static_cast<int>(out.size()));
 }
 
 }  // namespace canopy::dsp

@@ -36,10 +36,19 @@ struct Envelope {
   std::complex<float> level;
   std::complex<float> slope;
 };
-// Subtracts the envelope that fits best, and returns it.
-Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame);
+// Subtracts the parabolic envelope that fits best, and returns its straight part. The bend takes up the beat
+// of two carriers that are too close to be told apart. A flat envelope has only a level.
+Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat);
 
-// The sum of in[j] * taps[2 j], for `count` values, a multiple of 8. Every tap is stored twice.
-std::complex<float> filter_at(const std::complex<float>* in, const float* taps, int count);
+// For each of phases + 1 fractions from 0 to 1, `width` taps: a multiple of 8, each stored twice.
+struct FilterBank {
+  const float* taps = nullptr;
+  int width = 0;
+  int phases = 0;
+};
+// out[k] is the sum of in[floor(p) + j] * tap j of the phase nearest to the rest of p = first + k * step.
+// Positions are at least 0, and span less than 2^24.
+void filter(const FilterBank& bank, const std::complex<float>* in, double first, double step,
+            std::span<std::complex<float>> out);
 
 }  // namespace canopy::dsp

@@ -41,6 +41,15 @@ HWY_INLINE void add_products(hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Ints>
   sum = hn::Add(sum, rest);
 }
 
+// Left alone, the compiler repeats an unaligned load for each use, and each straddles two cache lines.
+HWY_INLINE hn::Vec<Shorts> load_once(const std::int16_t* from) {
+  auto value = hn::LoadU(Shorts(), from);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  asm("" : "+v"(value.raw));
+#endif
+  return value;
+}
+
 HWY_INLINE float total(hn::Vec<Ints> sum) {
   return hn::GetLane(hn::SumOfLanes(Floats(), hn::ConvertTo(Floats(), sum)));
 }
@@ -79,8 +88,8 @@ void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16
 void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier, Folded& out) {
   const Shorts d;
   for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
-    const auto x = hn::LoadU(d, re + n);
-    const auto y = hn::LoadU(d, im + n);
+    const auto x = load_once(re + n);
+    const auto y = load_once(im + n);
     const auto cos = hn::Load(d, &carrier.re[n]);
     const auto sin = hn::Load(d, &carrier.im[n]);
     hn::Store(hn::Add(hn::MulFixedPoint15(x, cos), hn::MulFixedPoint15(y, sin)), d, &out.re[n]);
@@ -98,7 +107,7 @@ void correlate_taps(const Folded& signal, const std::int16_t* replica, std::comp
     const auto y = hn::Load(d, &signal.im[n]);
 #pragma GCC unroll 8
     for (int k = 0; k < kTapsPerPass; ++k) {
-      const auto code = hn::LoadU(d, replica + n + k);
+      const auto code = load_once(replica + n + k);
       add_products(x, code, re[k]);
       add_products(y, code, im[k]);
     }
@@ -109,19 +118,20 @@ void correlate_taps(const Folded& signal, const std::int16_t* replica, std::comp
 
 void autocorrelate(const Folded& signal, float* lags) {
   const Shorts d;
-  hn::Vec<Ints> sums[kNoiseLags];
-  for (auto& sum : sums) sum = hn::Zero(Ints());
+  hn::Vec<Ints> re[kNoiseLags];
+  hn::Vec<Ints> im[kNoiseLags];
+  for (int k = 0; k < kNoiseLags; ++k) re[k] = im[k] = hn::Zero(Ints());
   for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
     const auto x = hn::Load(d, &signal.re[n]);
     const auto y = hn::Load(d, &signal.im[n]);
 #pragma GCC unroll 8
     for (int k = 0; k < kNoiseLags; ++k) {
-      add_products(x, hn::LoadU(d, &signal.re[n + k]), sums[k]);
-      add_products(y, hn::LoadU(d, &signal.im[n + k]), sums[k]);
+      add_products(x, hn::LoadU(d, &signal.re[n + k]), re[k]);
+      add_products(y, hn::LoadU(d, &signal.im[n + k]), im[k]);
     }
   }
 #pragma GCC unroll 8
-  for (int k = 0; k < kNoiseLags; ++k) lags[k] = total(sums[k]);
+  for (int k = 0; k < kNoiseLags; ++k) lags[k] = total(hn::Add(re[k], im[k]));
 }
 
 void accumulate_plane(const std::int16_t* plane, float* sum) {

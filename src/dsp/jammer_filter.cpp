@@ -9,7 +9,10 @@ constexpr int kFramesPerProbe = 16;
 // A new tone's frequency is up to half a kilohertz off, and each round squares that error.
 constexpr int kTuningRounds = 4;
 // Tones leak into each other's fits, so each is fitted again once the others are out.
-constexpr int kSweeps = 3;
+// Only the last sweep shapes the envelopes: between close tones, shaped fits converge too slowly.
+constexpr int kSweeps = 2;
+constexpr int kCrowdedSweeps = 12;
+constexpr double kCrowdedHz = 10e3;
 // The fit of a tone this near takes up nearly all of the other.
 constexpr double kSameToneHz = 400;
 constexpr double kMostRetuneHz = 400;
@@ -65,15 +68,24 @@ void JammerFilter::process(std::int64_t index) {
   drop_faded();
 }
 
+int JammerFilter::sweeps_needed() const {
+  for (std::size_t a = 0; a < tones_.size(); ++a) {
+    for (std::size_t b = 0; b < a; ++b) {
+      if (std::abs(tones_[a].frequency_hz - tones_[b].frequency_hz) < kCrowdedHz) return kCrowdedSweeps;
+    }
+  }
+  return tones_.size() > 1 ? kSweeps : 1;
+}
+
 void JammerFilter::cancel(std::span<const hal::Sample, kFrame> samples) {
   to_floats(samples, residual_);
   for (Tone& tone : tones_) {
     fill_phasors(0, tone.frequency_hz / hal::kSampleRateHz, *tone.carrier);
     tone.fit = {};
   }
-  for (int sweep = 0; sweep < (tones_.size() > 1 ? kSweeps : 1); ++sweep) {
+  for (int sweep = sweeps_needed(); sweep > 0; --sweep) {
     for (Tone& tone : tones_) {
-      const Envelope more = remove_envelope(*tone.carrier, residual_);
+      const Envelope more = remove_envelope(*tone.carrier, residual_, sweep > 1);
       tone.fit.level += more.level;
       tone.fit.slope += more.slope;
     }

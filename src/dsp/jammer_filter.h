@@ -33,6 +33,7 @@ class JammerFilter final : public hal::SampleSource {
   };
 
   void process(std::int64_t index);
+  int sweeps_needed() const;
   void cancel(std::span<const hal::Sample, kFrame> samples);
   void retune();
   bool adopt(double frequency_hz, std::span<const hal::Sample, kFrame> samples);

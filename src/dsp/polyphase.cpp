@@ -54,11 +54,10 @@ void Polyphase::resample(std::span<const std::complex<float>> in, double first,
   if (!(first >= reach_ - 1 && std::floor(last) + reach_ < static_cast<double>(in.size()))) {
     throw std::out_of_range("the resampler's input does not cover its output");
   }
-  for (std::size_t k = 0; k < out.size(); ++k) {
-    const double position = first + static_cast<double>(k) * step_;
-    const auto whole = static_cast<std::int64_t>(position);
-    const int half_phases = static_cast<int>((position - static_cast<double>(whole)) * 2 * phases_);
-    out[k] = filter_at(&in[whole - reach_ + 1], &taps_[(half_phases + 1) / 2 * 4 * reach_], 2 * reach_);
+  for (std::size_t k = 0; k < out.size(); k += kFrame) {
+    filter({taps_.data(), 2 * reach_, phases_}, in.data(),
+           first + static_cast<double>(k) * step_ - (reach_ - 1), step_,
+           out.subspan(k, std::min<std::size_t>(kFrame, out.size() - k)));
   }
 }
 

@@ -18,12 +18,11 @@ constexpr double kMaxDopplerHz = hal::kSampleRateHz / 2;
 
 // The noise is measured in the very signal that is correlated, which follows gain, gaps, colour and other
 // satellites. A strong peak adds to that measure, and is taken out again as far as it exceeds any noise peak.
-float noise_without_peak(float measured, float peak, const CodeReplica& code) {
+float noise_without_peak(float measured, float peak, float peak_share) {
   constexpr float kNoisePeak = 16;
   constexpr float kLeastShare = 0.05F;
   const float excess = std::max(0.0F, peak - kNoisePeak * measured);
-  const float share = code.peak_share() / (1 - kNoisePeak * code.peak_share());
-  return std::max(measured - share * excess, kLeastShare * measured);
+  return std::max(measured - peak_share * excess, kLeastShare * measured);
 }
 
 // How far the code is into its period at the block's first sample, in samples, if it then ran at the nominal
@@ -98,7 +97,8 @@ hal::BlockGrid SampleCorrelator::State::correlate(const hal::Replica& replica) {
     float peak = 0;
     for (const std::complex<float>& tap : taps) peak = std::max(peak, std::norm(tap));
     grid.fill[quarter] = static_cast<float>(coverage.samples) / kSamplesPerQuarter;
-    const float scale = std::sqrt(grid.fill[quarter] / noise_without_peak(measured, peak, code));
+    const float scale =
+        std::sqrt(grid.fill[quarter] / noise_without_peak(measured, peak, code.peak_share_of_noise()));
     for (int tap = 0; tap < hal::kTaps; ++tap) grid.cells[quarter][tap] = scale * taps[tap];
   }
   return grid;
@@ -126,7 +126,7 @@ void SampleCorrelator::State::scan(const hal::Replica& replica, hal::LagProfile&
   const PowerSummary power = summarise_power(lags_);
   if (power.mean <= 0) return;
   const float fill = static_cast<float>(block.samples) / hal::kSamplesPerBlock;
-  add_power(lags_, fill / noise_without_peak(power.mean, power.peak, code), -fill, sum);
+  add_power(lags_, fill / noise_without_peak(power.mean, power.peak, code.peak_share_of_lags()), -fill, sum);
 }
 
 SampleCorrelator::SampleCorrelator(hal::SampleSource& source) : state_(std::make_unique<State>(source)) {}

@@ -1,0 +1,1 @@
+canopy_test(dsp canopy_dsp)
