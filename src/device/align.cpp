@@ -1,0 +1,118 @@
+#include "device/align.h"
+
+#include "device/statistics.h"
+
+namespace canopy::device {
+namespace {
+
+// Past these, too little of the peak is left in the slice.
+constexpr double kMostShiftM = 2.6 * kTapM;
+constexpr double kMostShiftHz = 32;
+
+// C/A codes leak into each other about 27 dB down, in lines 1 kHz apart.
+constexpr double kCrossCorrelation = 0.002;
+constexpr double kLeastLeakingPower = 8;
+constexpr double kMostLeakShare = 0.1;
+
+// This device's oscillator reading when the peer's read `peer_local`.
+LocalNs own_local(LocalNs peer_local, const neighbourhood::Relative& relative, LocalNs instant) {
+  const double since_ns = static_cast<double>(peer_local - relative.clock_offset_ns - instant);
+  return instant + std::llround(since_ns / (1 + relative.clock_rate));
+}
+
+struct Leaker {
+  int prn;
+  double power;
+  double doppler_hz;
+};
+
+double leaked_power(std::span<const Leaker> leakers, int prn, double doppler_hz) {
+  double sum = 0;
+  for (const Leaker& leaker : leakers) {
+    if (leaker.prn == prn) continue;
+    const double from_line_hz = std::remainder(leaker.doppler_hz - doppler_hz, 1 / gnss::kCodePeriodS);
+    sum += leaker.power * kCrossCorrelation / std::max(1.0, square(kPi * from_line_hz * gnss::kBitS) / 2);
+  }
+  return sum;
+}
+
+// A carrier correlates equally at every code phase, where a satellite leaves at least one end of the slice
+// empty.
+bool has_raised_floor(const Slice& slice, double noise_sigma) {
+  return slice.taps.minCoeff() > 3 * noise_sigma + slice.step;
+}
+
+}  // namespace
+
+Alignment align(const Reference& own, const Reference& peer, const neighbourhood::Relative& relative,
+                LocalNs instant, const Vec2& carried_m_s) {
+  thread_local std::pair<Vec3, Mat3> frame{Vec3::Zero(), Mat3::Zero()};
+  if (frame.first != own.ecef) frame = {own.ecef, gnss::enu_from_ecef(gnss::to_geodetic(own.ecef))};
+  Alignment alignment;
+  alignment.position_m = frame.second * (own.ecef - peer.ecef) + relative.offset_m;
+  alignment.late_s = own.since_middle_s(own_local(peer.middle, relative, instant));
+  alignment.clock_m = split_time(alignment.late_s).rest_m;
+  alignment.velocity_m_s = relative.velocity_m_s + carried_m_s - peer.velocity_m_s;
+  alignment.clock_rate = (1 + own.clock_rate) * (1 + relative.clock_rate) - 1 - peer.clock_rate;
+  alignment.sigma_m = std::hypot(0.7 * relative.offset_sigma_m, relative.clock_sigma_m);
+  return alignment;
+}
+
+Reference inherit(const Reference& peer, const neighbourhood::Relative& relative, LocalNs instant,
+                  Epoch epoch) {
+  Reference own = peer.moved(-relative.offset_m);
+  own.middle = own_local(peer.middle, relative, instant);
+  own.clock_rate = (1 + peer.clock_rate) / (1 + relative.clock_rate) - 1;
+  return own.for_epoch(epoch);
+}
+
+double loudness(const Grid& grid) {
+  std::array<float, kMaxSatellites> peaks{};
+  for (std::size_t i = 0; i < grid.slices.size(); ++i) peaks[i] = grid.slices[i].taps.maxCoeff();
+  return median(std::span(peaks).first(grid.slices.size()));
+}
+
+Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky) {
+  Contribution result{id, alignment, grid.looks, loudness(grid), {}};
+  const double noise_sigma = 1 / std::sqrt(grid.looks);
+
+  std::array<const Slice*, kMaxSatellites> slices{};
+  std::vector<Leaker> leakers;
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    const auto found = std::ranges::find(grid.slices, sky[s].prn, &Slice::prn);
+    if (found == grid.slices.end()) continue;
+    slices[s] = &*found;
+    if (const double power = found->taps.maxCoeff(); power > kLeastLeakingPower) {
+      leakers.push_back({sky[s].prn, power, expected_doppler_hz(sky[s], grid.reference)});
+    }
+  }
+
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    if (slices[s] == nullptr) continue;
+    const Slice& slice = *slices[s];
+    const Satellite& satellite = sky[s];
+    const double shift_m = alignment.clock_m + satellite.direction.dot(alignment.position_m) -
+                           satellite.rate_m_s * alignment.late_s;
+    const double shift_hz =
+        (satellite.direction.head<2>().dot(alignment.velocity_m_s) - kLightSpeed * alignment.clock_rate) /
+        gnss::kWavelengthM;
+    if (!(std::abs(shift_m) <= kMostShiftM && std::abs(shift_hz) <= kMostShiftHz)) continue;
+    if (has_raised_floor(slice, noise_sigma)) continue;
+
+    // A signal far above its history is no accident of the noise, and must not swamp the sum.
+    const double peak = slice.taps.maxCoeff();
+    const double level = peak > 2.5 * slice.level + 5 * noise_sigma ? peak : slice.level;
+    if (!leakers.empty() &&
+        leaked_power(leakers, satellite.prn, expected_doppler_hz(satellite, grid.reference)) >
+            kMostLeakShare * std::min(level, std::max(peak, noise_sigma))) {
+      continue;
+    }
+    const auto unturn = std::polar(1.0F, static_cast<float>(-2 * kPi * shift_hz * kHalfBlockS));
+    result.slices[s] = {
+        true,       shifted(slice.taps, shift_m), slice.turn * unturn, static_cast<float>(level),
+        slice.step, static_cast<float>(shift_m)};
+  }
+  return result;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,71 @@
+#include "device/fix.h"
+
+namespace canopy::device {
+namespace {
+
+// What band-limiting and quantisation cost.
+constexpr double kFrontEndLossDb = 0.1;
+
+// Being picked up or set down by a vehicle within the window moves the signal out of the Doppler cells, so
+// the grids show only where the device was before. It looks like a sudden loss of power, by this share of the
+// window.
+double unseen_travel_m(const Joint& joint) {
+  constexpr double kSpeedStepMS = 30;
+  constexpr double kOrdinaryLoss = 0.25;
+  double power = 0;
+  double expected = 0;
+  for (const JointImage& image : joint.images) {
+    if (image.noise_sigma == 0) continue;
+    power += std::min(image.power, 2 * image.expected_power);
+    expected += image.expected_power;
+  }
+  return kSpeedStepMS * std::clamp(1 - power / expected - kOrdinaryLoss, 0.0, 1.0);
+}
+
+hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImage& image, double advance_m,
+                                     double doppler_hz) {
+  hal::SatelliteReading reading;
+  reading.prn = satellite.prn;
+  reading.pseudorange_m = satellite.pseudorange_m + satellite.rate_m_s * kMiddleToFixS - advance_m;
+  const double periods = -reading.pseudorange_m / kLightSpeed / gnss::kCodePeriodS;
+  reading.code_phase_chips = std::fmod((periods - std::floor(periods)) * gnss::kCodeChips, gnss::kCodeChips);
+  reading.doppler_hz = doppler_hz - satellite.rate_m_s / gnss::kWavelengthM;
+  reading.cn0_dbhz = 10 * std::log10(image.power / gnss::kBitS) + kFrontEndLossDb;
+  reading.elevation_deg = std::asin(satellite.direction.z()) / kRadPerDeg;
+  reading.azimuth_deg =
+      std::fmod(std::atan2(satellite.direction.x(), satellite.direction.y()) / kRadPerDeg + 360, 360);
+  return reading;
+}
+
+}  // namespace
+
+hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joint& joint,
+                  const Solution& solution) {
+  const Vec3 carried_m_s(solution.velocity_m_s.x(), solution.velocity_m_s.y(), 0);
+  const Vec3 offset_m = solution.position_m + setting.travel_m + carried_m_s * kMiddleToFixS;
+  const Bounds bounds = bound_error(solution, setting.geometry, unseen_travel_m(joint));
+
+  hal::Fix fix;
+  for (const Contribution* contribution : contributions) {
+    fix.grids.push_back(contribution->id);
+    if (contribution->id.device != setting.self) ++fix.peers;
+  }
+  fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
+  fix.bound_h_m = bounds.horizontal_m;
+  fix.bound_v_m = bounds.vertical_m;
+  fix.confidence = bounds.confidence;
+  fix.sigma_enu_m = bounds.sigma_m;
+  fix.excluded_prn = solution.excluded_prn;
+  fix.velocity_enu_m_s = carried_m_s;
+  fix.velocity_enu_m_s.head<2>() += (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
+  for (std::size_t i = 0; i < solution.used.size(); ++i) {
+    const Satellite& satellite = setting.sky[solution.used[i]];
+    fix.satellites.push_back(read_satellite(
+        satellite, joint.images[solution.used[i]],
+        satellite.direction.dot(offset_m) + solution.residuals_m[i],
+        satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + solution.residuals_hz[i]));
+  }
+  return fix;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,54 @@
+// A grid: one device's correlation slices for one epoch, as it is logged and shared.
+#pragma once
+
+#include <optional>
+
+#include "device/reference.h"
+#include "device/shape.h"
+
+namespace canopy::device {
+
+// The time between the halves of a block, whose phase difference measures Doppler.
+inline constexpr double kHalfBlockS = gnss::kBitS / 2;
+
+// One satellite's power around the expected peak.
+struct Slice {
+  int prn = 0;
+  Taps taps = Taps::Zero();
+  // The Doppler axis at the middle tap: twice the mean of conj(first half) * second half. Its real and
+  // imaginary parts are the contrasts between cells 50 Hz apart, and its phase turns with the frequency
+  // offset.
+  std::complex<float> turn;
+  float level = 0;  // the power expected from earlier epochs, so a weight that this epoch's noise cannot bias
+  float step = 0;   // of the quantiser; set by decoding
+};
+
+// How far the sender trusts its reference.
+enum class Standing : std::uint8_t {
+  kFollowing,  // coasted, or taken from a peer and not yet confirmed
+  kFound,      // its own search or signal says so
+  kConfirmed,  // the last epoch's signal was there, from enough devices
+};
+
+// The sender's own evidence of how far GPS time is from its reference, in whole code periods.
+struct TimeVote {
+  // Its phase is the error within a data bit, a whole turn for 20 ms; its length is the inverse variance.
+  std::complex<double> edge;
+  int frame_bits = 0;       // the likeliest error in whole bits
+  double frame_margin = 0;  // its log-likelihood over the next best
+};
+
+struct Grid {
+  Reference reference;
+  Standing standing = Standing::kFollowing;
+  TimeVote time;
+  double looks = 0;           // the number of independent noise samples in each cell
+  std::vector<Slice> slices;  // in order of PRN
+};
+
+Bytes encode_grid(const Grid& grid);
+std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);
+
+std::uint32_t satellite_mask(const Grid& grid);
+
+}  // namespace canopy::device

@@ -1,0 +1,193 @@
+#include "device/joint.h"
+
+#include "device/statistics.h"
+
+namespace canopy::device {
+namespace {
+
+// No device counts for more than this many typical ones.
+constexpr double kMostInformationRatio = 4;
+// Scatter at the edge of the envelope: echoes as strong as the direct path and 30 m behind it, at rest.
+constexpr double kWorstScatterM2 = 22 * 22;
+constexpr double kSearchReachM = 3 * kTapM;
+constexpr double kReadableReachM = 2.6 * kTapM;
+constexpr double kLeastDeflection = 2.5;
+// Echoes turn at up to 7 Hz for a walker, and dead reckoning is off by about 1 Hz.
+constexpr double kDopplerScatterHz2 = 3 * 3;
+
+void weigh(Contributions contributions, std::size_t s, Joint& joint) {
+  std::vector<double> informations;
+  for (std::size_t i = 0; i < contributions.size(); ++i) {
+    const Contribution& c = *contributions[i];
+    if (!c.slices[s].usable) continue;
+    informations.push_back(
+        information(c.slices[s].level, c.looks, kTypicalScatterM2 + square(c.alignment.sigma_m)));
+    joint.weights[i][s] = static_cast<float>(informations.back());
+  }
+  if (informations.empty()) return;
+  const double most = kMostInformationRatio * ranked(informations, informations.size() / 2);
+  double total = 0;
+  for (std::size_t i = 0; i < contributions.size(); ++i) {
+    float& weight = joint.weights[i][s];
+    if (weight == 0) continue;
+    weight = static_cast<float>(std::min<double>(weight, most) / contributions[i]->slices[s].level);
+    total += weight;
+  }
+  for (auto& weights : joint.weights) weights[s] = static_cast<float>(weights[s] / total);
+}
+
+JointImage sum_image(Contributions contributions, std::size_t s, const Joint& joint) {
+  JointImage image;
+  std::complex<float> turn;
+  double noise = 0;
+  double turn_noise = 0;
+  double squared_shares = 0;
+  for (std::size_t i = 0; i < contributions.size(); ++i) {
+    const float weight = joint.weights[i][s];
+    if (weight == 0) continue;
+    const ShiftedSlice& slice = contributions[i]->slices[s];
+    image.taps += weight * slice.taps;
+    image.expected_power += weight * slice.level;
+    turn += weight * slice.turn;
+    noise += square(weight) / contributions[i]->looks;
+    turn_noise +=
+        square(weight) * (0.5 * (1 + slice.level) / contributions[i]->looks + square(slice.step) / 12);
+    squared_shares += square(weight * slice.level);
+  }
+  if (noise == 0) return image;
+  image.noise_sigma = std::sqrt(noise);
+  image.advance_m = find_peak_m(image.taps, kSearchReachM);
+  // Whatever all devices have in common at every tap, such as a weak jammer line, is no signal.
+  const double floor = std::max(0.0, image.taps.minCoeff() - image.noise_sigma);
+  image.power = value_weights(image.advance_m).dot(image.taps) - floor;
+  image.deflection = image.power / (image.noise_sigma * (1 + floor));
+  image.readable = image.deflection >= kLeastDeflection && std::abs(image.advance_m) <= kReadableReachM;
+  const double rad_per_hz = 2 * kPi * kHalfBlockS;
+  image.doppler_hz = std::arg(turn) / rad_per_hz;
+  image.doppler_hz2 = turn_noise / square(rad_per_hz * std::max(image.power / 2, 1e-6)) +
+                      kDopplerScatterHz2 * squared_shares / square(image.expected_power);
+  return image;
+}
+
+// The variance of a joint image's slope at its peak, in its parts.
+struct SlopeVariance {
+  double noise = 0;
+  double scatter_gain = 0;
+  double alignment = 0;
+};
+
+// The scatter between devices, from how much more their slopes differ than noise explains.
+class ScatterMeter {
+ public:
+  // `leverage` is the slice's share of its image: the peak was fitted to that much of its own error.
+  void add(const Probe& probe, double level, double leverage) {
+    const double kept = 1 - leverage;
+    const double typical_gain = square(2 * sharpness() * level);
+    const double weight =
+        kept * typical_gain / square(probe.noise_variance + typical_gain * 2 * kTypicalScatterM2);
+    excess_ += weight * (square(probe.slope) - kept * probe.noise_variance);
+    gain_ += weight * kept * probe.scatter_gain;
+    // Squares of heavy-tailed errors vary more than a Gaussian's, whose factor would be 2.
+    excess_variance_ +=
+        3 * square(weight * kept * (probe.noise_variance + probe.scatter_gain * 2 * kTypicalScatterM2));
+  }
+
+  Variance result() const {
+    if (!(gain_ > 0)) return {kTypicalScatterM2, kWorstScatterM2};
+    const double measured = excess_ / gain_;
+    const double variance = excess_variance_ / square(gain_);
+    const double trust = square(kTypicalScatterM2) / (square(kTypicalScatterM2) + variance);
+    const double expected = std::max(kTypicalScatterM2 + trust * (measured - kTypicalScatterM2), 4.0);
+    const double sigma = std::sqrt(variance) * std::max(1.0, measured / (2 * kTypicalScatterM2));
+    return {expected, std::max(expected, std::min(std::max(measured, 0.0) + 3 * sigma,
+                                                  std::max(kWorstScatterM2, 1.3 * expected)))};
+  }
+
+ private:
+  double excess_ = 0;
+  double gain_ = 0;
+  double excess_variance_ = 0;
+};
+
+// A peak that is wider than one signal's, because the slices disagree, moves further for the same slope.
+double curvature(const JointImage& image) {
+  const auto at = [&](double offset_m) { return value_weights(image.advance_m + offset_m).dot(image.taps); };
+  static const double ideal_drop = 1 - power_shape(kTapM);
+  const double power_from_drop = (at(0) - (at(kTapM) + at(-kTapM)) / 2) / ideal_drop;
+  return 2 * sharpness() * std::clamp(power_from_drop + image.noise_sigma, 0.2 * image.power, image.power);
+}
+
+Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2) {
+  const double bend2 = square(curvature(image));
+  // Noise that lifts a peak also makes it look more precise than it is, and may be all there is to it.
+  const double weakness = 1 + 1.2 / image.deflection + 4 / square(image.deflection);
+  // Interpolation is less exact towards the ends of the image.
+  const double off_centre_m2 = square(0.02 * image.advance_m * image.advance_m / kTapM);
+  return {
+      (slope.noise * (1 + 3 / square(image.deflection)) + slope.scatter_gain * scatter_m2.expected) / bend2 +
+          off_centre_m2,
+      (slope.noise * square(weakness) + slope.scatter_gain * scatter_m2.overbound + slope.alignment) / bend2 +
+          off_centre_m2};
+}
+
+}  // namespace
+
+double information(double level, double looks, double scatter_m2) {
+  return 1 / ((1 + level) / (2 * looks * square(level) * sharpness()) + scatter_m2);
+}
+
+Prober::Prober(double advance_m) : value_(value_weights(advance_m)), slope_(slope_weights(advance_m)) {}
+
+Probe Prober::operator()(const Contribution& contribution, std::size_t satellite) const {
+  const ShiftedSlice& slice = contribution.slices[satellite];
+  Probe probe;
+  probe.power = value_.dot(slice.taps);
+  probe.slope = slope_.dot(slice.taps);
+  probe.noise_variance = 2 * sharpness() * std::max(1 + probe.power, 0.5) / contribution.looks +
+                         square(slice.step) / 12 * slope_.squaredNorm();
+  // Where echoes cancel the direct path, the power falls but their pull on the peak does not.
+  const double power = std::max<double>(probe.power, 0);
+  const double unfaded = std::max(power, std::min(contribution.loudness, 4 * power));
+  probe.scatter_gain = square(2 * sharpness()) * power * unfaded;
+  return probe;
+}
+
+Joint join(Contributions contributions, std::size_t satellites) {
+  Joint joint;
+  joint.weights.resize(contributions.size());
+  joint.shares.resize(contributions.size());
+  std::vector<SlopeVariance> slopes(satellites);
+  ScatterMeter meter;
+  double total_share = 0;
+  for (std::size_t s = 0; s < satellites; ++s) {
+    weigh(contributions, s, joint);
+    const JointImage& image = joint.images.emplace_back(sum_image(contributions, s, joint));
+    if (!image.readable) continue;
+    const Prober prober(image.advance_m);
+    for (std::size_t i = 0; i < contributions.size(); ++i) {
+      const double weight = joint.weights[i][s];
+      if (weight == 0) continue;
+      const Contribution& contribution = *contributions[i];
+      const double level = contribution.slices[s].level;
+      const Probe probe = prober(contribution, s);
+      slopes[s].noise += square(weight) * probe.noise_variance;
+      slopes[s].scatter_gain += square(weight) * probe.scatter_gain;
+      slopes[s].alignment += square(weight * contribution.alignment.sigma_m) * probe.scatter_gain;
+      meter.add(probe, level, weight * level / image.expected_power);
+      const double share =
+          std::max(0.0, weight * (probe.power + level) / (image.power + image.expected_power));
+      joint.shares[i] += share;
+      total_share += share;
+    }
+  }
+  const Variance scatter_m2 = meter.result();
+  joint.scatter_m2 = scatter_m2.expected;
+  for (std::size_t s = 0; s < satellites; ++s) {
+    JointImage& image = joint.images[s];
+    if (image.readable) image.advance_m2 = advance_variance(image, slopes[s], scatter_m2);
+  }
+  for (double& share : joint.shares) share = total_share > 0 ? share / total_share : 0;
+  return joint;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,22 @@
+// Order statistics on short lists.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+namespace canopy::device {
+
+// The value with `rank` smaller ones before it. Reorders the list, which must be longer than that.
+template <typename List>
+double ranked(List&& values, std::size_t rank) {
+  std::ranges::nth_element(values, std::ranges::begin(values) + static_cast<std::ptrdiff_t>(rank));
+  return values[rank];
+}
+
+// The lower of the two middle values where there are two, and zero for an empty list.
+template <typename List>
+double median(List&& values) {
+  return std::ranges::empty(values) ? 0 : ranked(values, (std::ranges::size(values) - 1) / 2);
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,118 @@
+#include "device/window.h"
+
+#include "device/statistics.h"
+
+namespace canopy::device {
+namespace {
+
+// Four quarters of unit noise add up to a block of unit noise.
+constexpr float kQuarterScale = 0.5F;
+// The number of epochs that a level remembers.
+constexpr double kLevelMemory = 6;
+// How much a satellite's power at one device differs from the device's typical power, as a share of that.
+constexpr double kLevelSpread = 0.7;
+constexpr double kLeastLevel = 0.04;
+
+Block integrate(int bit, const hal::BlockGrid& grid) {
+  Block block;
+  block.bit = bit;
+  for (int q = 0; q < hal::kQuarters; ++q) {
+    block.fill += grid.fill[q] / hal::kQuarters;
+    block.quarters[q] = grid.cells[q][hal::kPromptTap] * kQuarterScale;
+    for (int k = 0; k < hal::kTaps; ++k) block.taps[k] += grid.cells[q][k] * kQuarterScale;
+  }
+  return block;
+}
+
+}  // namespace
+
+Window::Window(const Reference& reference, const Sky& sky, double to_s) : reference_(reference) {
+  for (const Satellite& satellite : sky) {
+    const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, 0, to_s);
+    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
+    tracks_.push_back({satellite.prn, {}});
+    tracks_.back().blocks.reserve(blocks.size());
+  }
+  std::ranges::sort(pending_, {}, [](const Pending& p) { return p.block.replica.first_sample; });
+}
+
+void Window::advance(hal::Correlator& correlator) {
+  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  std::vector<hal::Replica> replicas;
+  for (std::size_t i = done_; i < pending_.size() && pending_[i].block.replica.first_sample <= last_start;
+       ++i) {
+    replicas.push_back(pending_[i].block.replica);
+  }
+  if (replicas.empty()) return;
+  std::vector<hal::BlockGrid> grids(replicas.size());
+  correlator.correlate(replicas, grids);
+  for (const hal::BlockGrid& grid : grids) {
+    const Pending& pending = pending_[done_++];
+    tracks_[pending.track].blocks.push_back(integrate(pending.block.bit, grid));
+  }
+}
+
+Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
+  Grid grid;
+  grid.reference = reference;
+  for (const Track& track : tracks) {
+    Slice slice;
+    slice.prn = track.prn;
+    float looks = 0;
+    for (const Block& block : track.blocks) {
+      for (int k = 0; k < hal::kTaps; ++k) slice.taps[k] += std::norm(block.taps[k]) - block.fill;
+      slice.turn +=
+          2.0F * std::conj(block.quarters[0] + block.quarters[1]) * (block.quarters[2] + block.quarters[3]);
+      looks += block.fill * block.fill;
+    }
+    if (looks < 1) continue;
+    slice.taps /= looks;
+    slice.turn /= looks;
+    grid.looks += looks;
+    grid.slices.push_back(slice);
+  }
+  if (!grid.slices.empty()) grid.looks /= static_cast<double>(grid.slices.size());
+  return grid;
+}
+
+std::optional<double> common_offset_hz(std::span<const Track> tracks) {
+  constexpr double kLeastSigmas = 4.5;
+  std::complex<double> sum;
+  double variance = 0;
+  for (const Track& track : tracks) {
+    for (const Block& block : track.blocks) {
+      for (int q = 1; q < hal::kQuarters; ++q) {
+        const std::complex<double> product = std::conj(block.quarters[q - 1]) * block.quarters[q];
+        sum += product;
+        variance += std::norm(product) / 2;
+      }
+    }
+  }
+  if (!(std::norm(sum) > square(kLeastSigmas) * variance)) return std::nullopt;
+  return std::arg(sum) / (2 * kPi * hal::kMsPerQuarter * 1e-3);
+}
+
+void Levels::learn(const Grid& grid) {
+  for (const Slice& slice : grid.slices) {
+    History& history = history_[slice.prn];
+    history.count = std::min(history.count + 1, kLevelMemory);
+    history.power += (slice.taps[hal::kPromptTap] - history.power) / history.count;
+  }
+}
+
+void Levels::apply(Grid& grid) const {
+  std::vector<double> powers;
+  for (const Slice& slice : grid.slices) {
+    const History& history = history_[slice.prn];
+    powers.push_back(history.count > 0 ? history.power : slice.taps[hal::kPromptTap]);
+  }
+  const double typical = std::max(median(powers), 2 * kLeastLevel);
+  for (Slice& slice : grid.slices) {
+    const History& history = history_[slice.prn];
+    const double spread = square(kLevelSpread * typical) * history.count;
+    const double trust = spread / (spread + (1 + 2 * typical) / grid.looks);
+    slice.level = static_cast<float>(std::max(typical + trust * (history.power - typical), 0.3 * typical));
+  }
+}
+
+}  // namespace canopy::device

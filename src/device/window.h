@@ -1,0 +1,67 @@
+// Correlates one epoch's samples against a reference, open loop, and reduces them to slices.
+#pragma once
+
+#include "device/grid.h"
+#include "device/sky.h"
+
+namespace canopy::device {
+
+// One data bit, integrated coherently. Noise in a full block has variance 1 at each tap.
+struct Block {
+  int bit = 0;
+  float fill = 0;
+  std::array<std::complex<float>, hal::kTaps> taps{};
+  std::array<std::complex<float>, hal::kQuarters> quarters{};  // of the middle tap, which is their sum
+};
+
+// One satellite's blocks, in order and without holes.
+struct Track {
+  int prn = 0;
+  std::vector<Block> blocks;
+};
+
+class Window {
+ public:
+  Window(const Reference& reference, const Sky& sky, double to_s);
+
+  // Correlates the blocks whose samples have arrived.
+  void advance(hal::Correlator& correlator);
+  bool complete() const { return done_ == pending_.size(); }
+
+  const Reference& reference() const { return reference_; }
+  const std::vector<Track>& tracks() const { return tracks_; }
+
+ private:
+  struct Pending {
+    std::size_t track;
+    BitBlock block;
+  };
+
+  Reference reference_;
+  std::vector<Pending> pending_;  // in order of time
+  std::size_t done_ = 0;
+  std::vector<Track> tracks_;
+};
+
+// The mean power of each track's blocks. Levels, standing and time are left for the caller.
+Grid slice_tracks(const Reference& reference, std::span<const Track> tracks);
+
+// The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.
+std::optional<double> common_offset_hz(std::span<const Track> tracks);
+
+// The power that each satellite has had at this device lately.
+class Levels {
+ public:
+  void learn(const Grid& grid);
+  // Sets each slice's level, from earlier grids where there are any.
+  void apply(Grid& grid) const;
+
+ private:
+  struct History {
+    double power = 0;
+    double count = 0;
+  };
+  std::array<History, gnss::kMaxPrn + 1> history_{};
+};
+
+}  // namespace canopy::device
