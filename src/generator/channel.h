@@ -41,9 +41,9 @@ struct Arrival {
 };
 
 struct Slot {
-  std::vector<Arrival> arrivals;  // the same satellites in the same order in every slot
-  std::vector<Wave> jammers;      // only those inside the sampled band
-  std::uint32_t dropped_ms = 0;   // bit k: the front end loses the slot's millisecond k
+  std::vector<Arrival> arrivals{};  // the same satellites in the same order in every slot
+  std::vector<Wave> jammers{};      // only those inside the sampled band
+  std::uint32_t dropped_ms = 0;     // bit k: the front end loses the slot's millisecond k
 };
 
 class Channel {

@@ -82,7 +82,7 @@ void draw_grid_noise(world::Key key, const Block& block, hal::BlockGrid& grid) {
   fill_normal(key, {white.data(), kParts * kComponents});
   const Eigen::Matrix<float, kParts, hal::kTaps> parts = white.lazyProduct(tap_mixing());
   for (int q = 0; q < hal::kQuarters; ++q) {
-    const float sigma = block[q].gains.noise * std::sqrt(block[q].fill);
+    const float sigma = std::sqrt(block[q].fill);
     grid.fill[q] = block[q].fill;
     for (int tap = 0; tap < hal::kTaps; ++tap) {
       grid.cells[q][tap] = sigma * Complex(parts(2 * q, tap), parts(2 * q + 1, tap));

@@ -90,8 +90,8 @@ HWY_INLINE Vector two_uniforms(const std::int16_t* random) {
 void add_noise(std::span<const std::uint64_t> random, std::int16_t signal_gain, float sigma,
                std::span<Chunk> chunks) {
   constexpr int kSumMean = -65;
-  constexpr float kCubic = 0.0145F;
-  constexpr float kBentSigma = 0.28824F;  // of full scale
+  constexpr float kCubic = 0.0185F;
+  constexpr float kBentSigma = 0.28725F;  // of full scale
   const Vector linear = splat(static_cast<int>(std::lround(sigma / kBentSigma * (1 - 3 * kCubic))));
   const Vector cubic = splat(static_cast<int>(std::lround(sigma / kBentSigma * 12 * kCubic)));
   const Vector gain = splat(signal_gain);

@@ -11,6 +11,8 @@ using Taps = Eigen::Array<float, hal::kTaps, 1>;
 
 // Beyond this the peak is below 1e-3, and counts as zero.
 inline constexpr double kPeakReachChips = 4;
+// Beyond this its tails are under 1% of a leak.
+inline constexpr int kLeakReachChips = 2;
 
 // The correlator's output for a unit signal, with the replica `lag_chips` ahead of it. The replica is
 // band-limited too, and has unit power.

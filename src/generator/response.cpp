@@ -11,11 +11,10 @@ namespace {
 constexpr double kLineHz = 1 / gnss::kCodePeriodS;
 // A satellite below 26 dB-Hz leaks at most 2 dB-Hz into another code, and typically -4 dB-Hz.
 constexpr double kLeakFloorHz = 400;
-// The correlator cancels a carrier in the samples once it can see it. A stronger one leaves no more than the
-// strongest that it overlooks.
-constexpr double kUncancelledToneHz = 2000;
-// Lines of the code on each side of a jammer. The rest hold under 1% of what it leaks.
-constexpr int kToneReachLines = 2;
+// The correlator cancels a carrier in the samples once it can see it, which is from about this C/N0.
+constexpr double kCancelledToneHz = 1200;
+// The mean power that a code of unit power leaves in another's correlation, through the sampled band.
+constexpr float kMeanLeak = 0.72F / gnss::kCodeChips;
 // A bit edge this near a quarter's end changes it by under 0.4%.
 constexpr double kEdgeSlackS = 1e-5;
 
@@ -79,7 +78,7 @@ double replica_chips(const hal::Replica& replica, double time_s) {
 
 // A wave of quarter q's slot as the replica sees it, scaled so that its integral is in the grid's units.
 Wave relative(const Wave& wave, const hal::Replica& replica, const Block& block, int q) {
-  return {wave.amplitude * block[q].gains.signal * (1 / std::sqrt(kQuarterS)),
+  return {wave.amplitude * block[q].gain * (1 / std::sqrt(kQuarterS)),
           wave.cycles + wave.frequency_hz * block[q].start_s - replica.carrier_cycles -
               replica.doppler_hz * q * kQuarterS,
           wave.frequency_hz - replica.doppler_hz};
@@ -90,12 +89,6 @@ Wave without_line(Wave wave, int line, double chips, double chip_rate_hz) {
   wave.cycles -= line * chips / gnss::kCodeChips;
   wave.frequency_hz -= line * chip_rate_hz / gnss::kCodeChips;
   return wave;
-}
-
-double wrap_lag(double chips) {
-  const double periods = chips * (1.0 / gnss::kCodeChips);
-  return chips - gnss::kCodeChips *
-                     static_cast<double>(static_cast<std::int64_t>(periods + std::copysign(0.5, periods)));
 }
 
 // A quarter near the block's middle in which the satellite arrives.
@@ -158,38 +151,45 @@ void add_tones(const hal::Replica& replica, const Block& block, int q, std::vect
   const double chips = replica_chips(replica, q * kQuarterS);
   const double chip_rate_hz = replica_chips(replica, 1) - replica.code_phase_chips;
   for (const Wave& jammer : block[q].slot->jammers) {
-    const Wave left{std::min(jammer.amplitude, std::sqrt(kUncancelledToneHz)), jammer.cycles,
-                    jammer.frequency_hz};
-    const Wave wave = relative(left, replica, block, q);
-    const auto nearest = static_cast<int>(std::lround(wave.frequency_hz / kLineHz));
-    for (int line = nearest - kToneReachLines; line <= nearest + kToneReachLines; ++line) {
-      auto term = std::ranges::find_if(
-          terms, [&](const Term& each) { return each.kind == Term::Kind::kTone && each.line == -line; });
-      if (term == terms.end()) {
-        term = terms.emplace(term);
-        term->kind = Term::Kind::kTone;
-        term->line = -line;
-      }
-      term->gain[q] +=
-          code_line(replica.prn, -line) * stretches.integrate(without_line(wave, line, chips, chip_rate_hz));
+    if (square(jammer.amplitude) > kCancelledToneHz) continue;
+    const Wave wave = relative(jammer, replica, block, q);
+    // The other lines of the code are at least 500 Hz away, where a quarter lets under 2% through.
+    const auto line = static_cast<int>(std::lround(wave.frequency_hz / kLineHz));
+    auto term = std::ranges::find_if(
+        terms, [&](const Term& each) { return each.kind == Term::Kind::kTone && each.line == -line; });
+    if (term == terms.end()) {
+      term = terms.emplace(term);
+      term->kind = Term::Kind::kTone;
+      term->line = -line;
+      term->line_value = code_line(replica.prn, -line);
     }
+    term->gain[q] += stretches.integrate(without_line(wave, line, chips, chip_rate_hz));
   }
 }
 
-// Calls `use(value, lag)` for each whole-chip value of a leak within `reach_chips` of `lag_chips`.
-template <typename Use>
-void for_leak_near(const CodeCorrelation& leak, double lag_chips, double reach_chips, Use use) {
-  const double positive = lag_chips + 2 * gnss::kCodeChips;
-  for (auto chip = static_cast<int>(positive - reach_chips) + 1; chip < positive + reach_chips; ++chip) {
-    use(leak[chip % gnss::kCodeChips], positive - chip);
+std::array<Complex, hal::kTaps> leak_taps(const Term& term) {
+  constexpr double kReachChips = kLeakReachChips + hal::kPromptTap * hal::kTapChips;
+  const double positive = term.lag_chips + 2 * gnss::kCodeChips;
+  Taps re = Taps::Zero();
+  Taps im = Taps::Zero();
+  for (auto chip = static_cast<int>(positive - kReachChips) + 1; chip < positive + kReachChips; ++chip) {
+    const Complex value = (*term.leak)[chip % gnss::kCodeChips];
+    const Taps shape = peak_taps(positive - chip);
+    re += value.real() * shape;
+    im += value.imag() * shape;
   }
+  std::array<Complex, hal::kTaps> taps;
+  for (int tap = 0; tap < hal::kTaps; ++tap) taps[tap] = {re[tap], im[tap]};
+  return taps;
 }
 
-// The peak's own tails beyond this are under 1% of a leak.
-constexpr double kLeakReachChips = 2;
-
-Complex tone_at(const Term& term, double advance_chips) {
-  return phasor(term.line * advance_chips * (1.0 / gnss::kCodeChips));
+std::array<Complex, hal::kTaps> tone_taps(const Term& term) {
+  std::array<Complex, hal::kTaps> taps;
+  for (int tap = 0; tap < hal::kTaps; ++tap) {
+    taps[tap] =
+        term.line_value * phasor(term.line * (tap - hal::kPromptTap) * (hal::kTapChips / gnss::kCodeChips));
+  }
+  return taps;
 }
 
 }  // namespace
@@ -217,45 +217,22 @@ void add_to_grid(const Term& term, hal::BlockGrid& grid) {
     }
     return;
   }
-  std::array<Complex, hal::kTaps> profile{};
-  if (term.kind == Term::Kind::kLeak) {
-    for_leak_near(*term.leak, term.lag_chips, kLeakReachChips + 1, [&](Complex value, double lag_chips) {
-      const Taps shape = peak_taps(lag_chips);
-      for (int tap = 0; tap < hal::kTaps; ++tap) profile[tap] += value * shape[tap];
-    });
-  } else {
-    for (int tap = 0; tap < hal::kTaps; ++tap)
-      profile[tap] = tone_at(term, (tap - hal::kPromptTap) * hal::kTapChips);
-  }
+  const auto profile = term.kind == Term::Kind::kLeak ? leak_taps(term) : tone_taps(term);
   for (int q = 0; q < hal::kQuarters; ++q) {
     for (int tap = 0; tap < hal::kTaps; ++tap) grid.cells[q][tap] += multiply(term.gain[q], profile[tap]);
   }
 }
 
-LagRange lags_reached(const Term& term) {
-  if (term.kind != Term::Kind::kPeak) return {};
-  constexpr auto kReachLags = static_cast<int>(kPeakReachChips / hal::kLagChips);
-  const auto peak = static_cast<int>(std::lround(-term.lag_chips / hal::kLagChips));
-  return {(peak - kReachLags) & (hal::kSamplesPerMs - 1), 2 * kReachLags + 1};
+float floor_share(const Term& term) {
+  if (term.kind == Term::Kind::kPeak) return 0;
+  if (term.kind == Term::Kind::kLeak) return kMeanLeak;
+  return square(sinc(term.line * (1.0 / gnss::kCodeChips))) / gnss::kCodeChips;
 }
 
-void add_to_lags(const Term& term, std::span<Complex, hal::kSamplesPerMs> lags) {
-  const Complex gain = (term.gain[0] + term.gain[1] + term.gain[2] + term.gain[3]) / 2.0F;
-  const LagRange range = lags_reached(term);
-  for (int step = 0; step < range.count; ++step) {
-    const int lag = (range.first + step) % hal::kSamplesPerMs;
-    const double chips = term.lag_chips + lag * hal::kLagChips;
-    Complex profile = 0;
-    if (term.kind == Term::Kind::kPeak) {
-      profile = peak_at(wrap_lag(chips));
-    } else if (term.kind == Term::Kind::kTone) {
-      profile = tone_at(term, chips);
-    } else {
-      for_leak_near(*term.leak, wrap_lag(chips), kLeakReachChips,
-                    [&](Complex value, double lag_chips) { profile += value * peak_at(lag_chips); });
-    }
-    lags[lag] += multiply(gain, profile);
-  }
+double wrap_lag(double chips) {
+  const double periods = chips * (1.0 / gnss::kCodeChips);
+  return chips - gnss::kCodeChips *
+                     static_cast<double>(static_cast<std::int64_t>(periods + std::copysign(0.5, periods)));
 }
 
 }  // namespace canopy::generator

@@ -7,12 +7,6 @@
 
 namespace canopy::generator {
 
-// What the front end and the correlator's normalisation multiply amplitudes by.
-struct Gains {
-  float signal = 1;
-  float noise = 1;
-};
-
 inline constexpr double kQuarterS = hal::kMsPerQuarter * 1e-3;
 
 struct Quarter {
@@ -21,7 +15,7 @@ struct Quarter {
   double first_ms = 0;         // where in its first frame it starts, in [0, 1)
   std::uint32_t lost = 0;      // bit k: the kth frame that it touches is lost
   float fill = 1;
-  Gains gains;
+  float gain = 1;  // of amplitudes, for the noise that rounding adds
 };
 using Block = std::array<Quarter, hal::kQuarters>;
 
@@ -37,6 +31,7 @@ struct Term {
   double lag_chips = 0;  // within half a code period of zero
   std::shared_ptr<const CodeCorrelation> leak;
   int line = 0;
+  Complex line_value;
 };
 
 // Replaces `terms` with those that matter for this replica.
@@ -44,14 +39,10 @@ void find_terms(const hal::Replica& replica, const Block& block, std::vector<Ter
 
 void add_to_grid(const Term& term, hal::BlockGrid& grid);
 
-// Adds the whole block's correlation at every lag, in units of a full block's noise amplitude.
-void add_to_lags(const Term& term, std::span<Complex, hal::kSamplesPerMs> lags);
+// The power that a term with a gain of 1 adds to the noise that the correlator measures and divides by.
+float floor_share(const Term& term);
 
-// The lags at which add_to_lags changes anything: `count` from `first`, around the circle.
-struct LagRange {
-  int first = 0;
-  int count = hal::kSamplesPerMs;
-};
-LagRange lags_reached(const Term& term);
+// The shortest way around the code's period.
+double wrap_lag(double chips);
 
 }  // namespace canopy::generator

@@ -1,9 +1,9 @@
 #include "generator/simulated_correlator.h"
 
 #include <bit>
-#include <utility>
 
 #include "generator/correlator_noise.h"
+#include "generator/scan_energy.h"
 #include "generator/world_channel.h"
 #include "hal/samples.h"
 
@@ -13,20 +13,13 @@ namespace {
 constexpr int kSamplesPerQuarter = hal::kSamplesPerMs * hal::kMsPerQuarter;
 constexpr int kSamplesPerSlot = hal::kSamplesPerMs * kMsPerSlot;
 constexpr int kHeldMs = 400;
-// The noise that other codes leave in a correlation, for each hertz of their C/N0, over the thermal noise.
-constexpr double kCodeOverlapS = 0.72 / gnss::kChipRateHz;
 // Rounding to whole numbers, over the power that gain control holds.
 constexpr double kQuantisationShare = 1 / (12 * square(hal::kSampleRms));
 // Replicas nearer than this see the same noise: asking twice must not average it down.
 constexpr double kSameNoiseHz = 25;
 
-// The correlator divides by the noise that it measures, of which other satellites and rounding are parts.
-Gains gains_of(const Slot& slot, int sample_rate_hz) {
-  double satellites_hz = 0;
-  for (const Arrival& arrival : slot.arrivals) satellites_hz += arrival.power_hz;
-  const double noise = 1 + kQuantisationShare * power_over_noise(slot, sample_rate_hz);
-  const double measured = noise + satellites_hz * kCodeOverlapS;
-  return {static_cast<float>(std::sqrt(1 / measured)), static_cast<float>(std::sqrt(noise / measured))};
+float gain_of(const Slot& slot, int sample_rate_hz) {
+  return static_cast<float>(1 / std::sqrt(1 + kQuantisationShare * power_over_noise(slot, sample_rate_hz)));
 }
 
 float fill_of(const Quarter& quarter) {
@@ -45,26 +38,19 @@ void validate(const hal::Replica& replica) {
   }
 }
 
-// Sums the noise-free power of blocks at every lag, and touches only the lags that signals reach.
-class EnergySum {
- public:
-  void add(std::span<const Term> terms) {
-    for (const Term& term : terms) add_to_lags(term, lags_);
-    for (const Term& term : terms) {
-      const LagRange range = lags_reached(term);
-      for (int step = 0; step < range.count; ++step) {
-        const int lag = (range.first + step) % hal::kSamplesPerMs;
-        energy_[lag] += std::norm(std::exchange(lags_[lag], 0));
-      }
-      if (range.count == hal::kSamplesPerMs) break;
-    }
+// The correlator divides by the noise that it measures, of which strong satellites and jammers are parts.
+void normalise(std::span<const Term> terms, hal::BlockGrid& grid) {
+  std::array<float, hal::kQuarters> excess{};
+  for (const Term& term : terms) {
+    const float share = floor_share(term);
+    for (int q = 0; q < hal::kQuarters; ++q) excess[q] += share * std::norm(term.gain[q]);
   }
-  const hal::LagProfile& energy() const { return energy_; }
-
- private:
-  std::array<Complex, hal::kSamplesPerMs> lags_{};
-  hal::LagProfile energy_{};
-};
+  for (int q = 0; q < hal::kQuarters; ++q) {
+    if (excess[q] == 0) continue;
+    const float scale = std::sqrt(grid.fill[q] / (grid.fill[q] + excess[q]));
+    for (Complex& cell : grid.cells[q]) cell *= scale;
+  }
+}
 
 }  // namespace
 
@@ -79,7 +65,7 @@ const SimulatedCorrelator::HeldSlot& SimulatedCorrelator::slot(std::int64_t inde
   HeldSlot& held = slots_[static_cast<std::size_t>(index) % slots_.size()];
   if (held.index != index) {
     channel_->describe(index, held.slot);
-    held.gains = gains_of(held.slot, channel_->sample_rate_hz());
+    held.gain = gain_of(held.slot, channel_->sample_rate_hz());
     held.index = index;
   }
   return held;
@@ -108,7 +94,7 @@ Block SimulatedCorrelator::block_at(std::int64_t first_sample) {
     const int which = (at + kSamplesPerQuarter / 2) / kSamplesPerSlot;
     const int frames = hal::kMsPerQuarter + (at % hal::kSamplesPerMs != 0 ? 1 : 0);
     quarter.slot = &held[which]->slot;
-    quarter.gains = held[which]->gains;
+    quarter.gain = held[which]->gain;
     quarter.start_s = (at - which * kSamplesPerSlot) * (1 / hal::kSampleRateHz);
     quarter.first_ms = static_cast<double>(at % hal::kSamplesPerMs) / hal::kSamplesPerMs;
     quarter.lost = static_cast<std::uint32_t>(lost >> (at / hal::kSamplesPerMs)) & ((1U << frames) - 1);
@@ -131,32 +117,31 @@ void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std:
     draw_grid_noise(noise_key(replicas[k]), block, grids[k]);
     find_terms(replicas[k], block, terms_);
     for (const Term& term : terms_) add_to_grid(term, grids[k]);
+    normalise(terms_, grids[k]);
   }
 }
 
 void SimulatedCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
-  EnergySum signal;
+  ScanEnergy signal;
   world::Key key = noise_.with("scan");
   int blocks = 0;
-  float fill = 0;
+  float total_fill = 0;
   float noise = 0;
   for (const hal::Replica& replica : replicas) {
     validate(replica);
     const Block block = block_at(replica.first_sample);
-    const float fill_before = fill;
-    for (const Quarter& quarter : block) {
-      fill += quarter.fill / hal::kQuarters;
-      noise += quarter.fill / hal::kQuarters * quarter.gains.noise * quarter.gains.noise;
-    }
-    if (fill == fill_before) continue;
+    float fill = 0;
+    for (const Quarter& quarter : block) fill += quarter.fill / hal::kQuarters;
+    if (fill == 0) continue;
     ++blocks;
+    total_fill += fill;
     key = key.with(noise_key(replica).bits());
     find_terms(replica, block, terms_);
-    signal.add(terms_);
+    noise += signal.add(terms_, fill);
   }
   if (blocks == 0) return;
-  add_noisy_power(key, signal.energy(), blocks, noise / blocks, sum);
-  for (float& power : sum) power -= fill;
+  add_noisy_power(key, signal.finish(), blocks, noise / static_cast<float>(blocks), sum);
+  for (float& power : sum) power -= total_fill;
 }
 
 }  // namespace canopy::generator

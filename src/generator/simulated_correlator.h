@@ -27,7 +27,7 @@ class SimulatedCorrelator final : public hal::Correlator {
   struct HeldSlot {
     std::int64_t index = -1;
     Slot slot;
-    Gains gains;
+    float gain = 1;
   };
 
   const HeldSlot& slot(std::int64_t index);

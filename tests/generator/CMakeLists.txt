@@ -1,0 +1,1 @@
+canopy_test(generator canopy_generator canopy_dsp)
