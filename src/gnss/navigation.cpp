@@ -15,6 +15,7 @@ constexpr double kOverlapToleranceM = 30;
 // Records farther apart are extrapolated, so they only reveal another satellite's orbit or clock.
 constexpr double kDistantS = 24 * 3600;
 constexpr double kDistantToleranceM = 20e3;
+constexpr std::ptrdiff_t kMostWitnesses = 16;  // on each side
 
 // The ranges that the broadcast message can carry, narrowed to orbits that GPS uses. False for not-a-number.
 bool is_gps_orbit(const Ephemeris& eph) {
@@ -52,6 +53,9 @@ struct Votes {
 Votes poll_records(const Ephemeris& eph, std::span<const Ephemeris> records, double span_s,
                    double tolerance_m) {
   Votes votes;
+  const std::ptrdiff_t at = &eph - records.data();
+  records = records.first(std::min(at + kMostWitnesses + 1, std::ssize(records)))
+                .subspan(std::max<std::ptrdiff_t>(at - kMostWitnesses, 0));
   const auto first = std::ranges::lower_bound(records, eph.toe - span_s, {}, &Ephemeris::toe);
   const auto last = std::ranges::upper_bound(records, eph.toe + span_s, {}, &Ephemeris::toe);
   for (const Ephemeris& other : std::span(first, last)) {

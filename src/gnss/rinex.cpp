@@ -30,13 +30,16 @@ std::string_view trimmed(std::string_view text) {
 std::string read_text(const std::filesystem::path& path) {
   const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(path.c_str(), "rb"), gzclose);
   if (!file) throw InputError(fmt::format("{}: {}", path.string(), std::strerror(errno)));
+  const auto check_size = [&](std::uintmax_t bytes) {
+    if (bytes <= kMaxRinexBytes) return;
+    throw InputError(fmt::format("{}: over the limit of {} MiB", path.string(), kMaxRinexBytes >> 20));
+  };
+  if (std::filesystem::is_regular_file(path)) check_size(std::filesystem::file_size(path));
   std::string text;
   std::vector<char> chunk(1 << 16);
   for (int count = 0; (count = gzread(file.get(), chunk.data(), chunk.size())) > 0;) {
     text.append(chunk.data(), count);
-    if (text.size() > kMaxRinexBytes) {
-      throw InputError(fmt::format("{}: over the limit of {} MiB", path.string(), kMaxRinexBytes >> 20));
-    }
+    check_size(text.size());
   }
   int status = Z_OK;
   const char* message = gzerror(file.get(), &status);
@@ -72,6 +75,7 @@ class Parser {
   bool next_line() {
     while (!rest_.empty()) {
       line_ = rest_.substr(0, rest_.find('\n'));
+      line_is_whole_ = line_.size() < rest_.size();
       rest_.remove_prefix(std::min(line_.size() + 1, rest_.size()));
       ++line_number_;
       if (line_.ends_with('\r')) line_.remove_suffix(1);
@@ -113,7 +117,9 @@ class Parser {
   // The four fields of a record's line. Numbers are right-justified, so a short line has lost digits.
   std::array<double, 4> fields(std::size_t required, std::size_t skipped = 0) const {
     const std::size_t indent = version_ == 2 ? 3 : 4;
-    if (line_.size() < indent + required * kFieldWidth) fail("the line is cut off");
+    const bool ends_in_a_field =
+        !line_is_whole_ && !line_.ends_with(' ') && (line_.size() - indent) % kFieldWidth != 0;
+    if (line_.size() < indent + required * kFieldWidth || ends_in_a_field) fail("the line is cut off");
     std::array<double, 4> values{};
     for (std::size_t i = skipped; i < values.size(); ++i)
       values[i] = number(indent + i * kFieldWidth, kFieldWidth);
@@ -238,6 +244,7 @@ class Parser {
   std::string_view rest_;
   std::string_view name_;
   std::string_view line_;
+  bool line_is_whole_ = false;  // a newline ends it
   int line_number_ = 0;
   int version_ = 0;
   std::optional<int> leap_seconds_;

@@ -47,8 +47,10 @@ void Roster::set_neighbours(std::span<const DeviceId> neighbours) {
   for (Contact* contact : listed_) contact->listed = false;
   listed_.clear();
   for (const auto& [distance, id] : by_distance) {
-    Contact* contact = find_or_add(id);
-    if (contact == nullptr || contact->listed) continue;
+    // However full the table is, so that made-up senders cannot keep a neighbour out.
+    Contact* contact = &contacts_[id];
+    if (contact->listed) continue;
+    contact->id = id;
     contact->listed = true;
     contact->rank = static_cast<int>(listed_.size());
     listed_.push_back(contact);

@@ -1,2 +1,4 @@
 # One line for each parser of outside input.
 canopy_fuzzer(scenario canopy_world)
+canopy_fuzzer(rinex canopy_gnss)
+canopy_fuzzer(link canopy_link)

@@ -1,0 +1,79 @@
+// Members that hold the key send anything at all. The device never sends more than its budget.
+#include <cstdlib>
+#include <map>
+#include <utility>
+
+#include "base/bytes.h"
+#include "link/peer_link.h"
+#include "link/wire.h"
+
+namespace canopy::link {
+namespace {
+
+constexpr NetworkKey kKey = {1};
+constexpr std::uint32_t kStartSecond = 1'400'000'000;
+constexpr DeviceId kSelf = 1;
+constexpr int kBudgetKbitS = 30;
+
+struct Port : hal::Network {
+  Bytes arriving;
+  Bytes current;
+  int second = 0;
+  std::map<int, std::size_t> window_bytes;  // by the window's last second
+
+  void send(DeviceId to, ByteView datagram) override {
+    if (!unseal(kKey, to, datagram)) std::abort();
+    for (int last = second; last < second + 4; ++last) {
+      window_bytes[last] += datagram.size() + hal::kIpUdpHeaderBytes;
+      if (window_bytes[last] > 5 * kBudgetKbitS * 125) std::abort();
+    }
+  }
+  void flush() override {}
+  ByteView receive() override {
+    current = std::exchange(arriving, {});
+    return current;
+  }
+};
+
+Bytes member_datagram(ByteReader& in, int second) {
+  const auto byte = [&] { return in.get<std::uint8_t>(); };
+  const Envelope envelope{byte() % 32U, byte(),
+                          byte(),       kStartSecond + second + in.get<std::int8_t>() / 8,
+                          byte() % 2U,  {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte()}};
+  return seal(kKey, kSelf, envelope, in.get_bytes(byte()));
+}
+
+void drive(ByteView input) {
+  Port port;
+  PeerLink link(kSelf, kKey, 0, port);
+  link.set_budget(kBudgetKbitS);
+  ByteReader in(input);
+  for (int ms = 0; in.remaining() > 0; ms += 4 * in.get<std::uint8_t>()) {
+    port.second = ms / 1000;
+    const LinkTime now{ms * kNsPerMs, gnss::GpsTime{kStartSecond, 0} + ms * 1e-3, 0.02};
+    const auto action = in.get<std::uint8_t>();
+    const SharedGrid grid{now.gps.seconds, 'a', Bytes(action)};
+    if (action % 8 == 0) {
+      std::vector<DeviceId> neighbours;
+      for (const std::uint8_t id : in.get_bytes(action / 8)) neighbours.push_back(id % 32);
+      link.set_neighbours(neighbours);
+    } else if (action % 8 == 1) {
+      link.publish({grid, Bytes(action), {}}, now);
+    } else if (action % 8 == 2) {
+      link.publish_to_some(grid, now);
+    } else {
+      port.arriving = member_datagram(in, port.second);
+    }
+    link.poll(now);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::link
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace canopy::link;
+  if (unseal(kKey, kSelf, {data, size})) std::abort();
+  drive({data, size});
+  return 0;
+}

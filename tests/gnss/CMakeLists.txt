@@ -1,0 +1,1 @@
+canopy_test(gnss canopy_gnss)

@@ -1,0 +1,154 @@
+#include "gnss/rinex.h"
+
+#include <gmock/gmock.h>
+#include <zlib.h>
+
+#include <regex>
+
+#include "support/data.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+
+namespace canopy::gnss {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using testing::refusal;
+
+constexpr GpsTime kToe{2303 * kSecondsPerWeek + 460800, 0};
+
+// One made-up record, the same in each version.
+std::string sample(int version) {
+  return testing::read_text(CANOPY_SOURCE_DIR "/tests/fuzz/seeds/rinex/v" + std::to_string(version) + ".txt");
+}
+
+std::string replaced(const std::string& text, const char* pattern, const char* by) {
+  return std::regex_replace(text, std::regex(pattern), by);
+}
+
+std::string parse_error(const std::string& text) {
+  return refusal([&] { parse_navigation(text, "nav"); });
+}
+
+void write_gzip(const std::filesystem::path& path, const std::string& text, int copies = 1) {
+  gzFile file = gzopen(path.c_str(), "wb1");
+  for (int i = 0; i < copies; ++i) gzwrite(file, text.data(), text.size());
+  gzclose(file);
+}
+
+void expect_the_sample(const NavigationData& data) {
+  ASSERT_EQ(data.ephemerides.size(), 1);
+  const Ephemeris& eph = data.ephemerides[0];
+  EXPECT_THAT((std::array{eph.prn, eph.iode, eph.iodc, eph.health}), ElementsAre(7, 42, 298, 0));
+  EXPECT_EQ(eph.toe, kToe);
+  EXPECT_EQ(eph.toc, kToe);
+  EXPECT_THAT((std::array{eph.af0, eph.af1, eph.af2, eph.tgd}), ElementsAre(1.25e-4, -2.5e-12, 0, -1.125e-8));
+  EXPECT_THAT((std::array{eph.sqrt_a, eph.e, eph.i0, eph.omega0, eph.omega, eph.m0}),
+              ElementsAre(5153.625, 0.0125, 0.96875, -2.25, 0.75, 1.5));
+  EXPECT_THAT((std::array{eph.delta_n, eph.omega_dot, eph.idot}), ElementsAre(4.5e-9, -8.25e-9, 1.25e-10));
+  EXPECT_THAT((std::array{eph.cuc, eph.cus, eph.crc, eph.crs, eph.cic, eph.cis}),
+              ElementsAre(-1.5e-6, 7.5e-6, 225.5, -12.5, 2.5e-8, -3.5e-8));
+  EXPECT_THAT(data.ionosphere.alpha, ElementsAre(1.25e-8, 1.5e-8, -6e-8, -1.25e-7));
+  EXPECT_THAT(data.ionosphere.beta, ElementsAre(9e4, 1.6e4, -2e5, -6.5e4));
+  EXPECT_EQ(data.leap_seconds, 18);
+}
+
+class RinexVersion : public ::testing::TestWithParam<int> {
+ protected:
+  std::string text = sample(GetParam());
+};
+
+TEST_P(RinexVersion, ReadsEveryField) { expect_the_sample(parse_navigation(text, "nav")); }
+
+TEST_P(RinexVersion, ReadsFilesAsPeopleSaveThem) {
+  for (const std::string& variant :
+       {replaced(text, "\n", "\r\n"), "\xEF\xBB\xBF" + text, text + "\n\n", text.substr(0, text.size() - 1),
+        replaced(text, "\n", "  \n"), replaced(text, R"((\d)[DE]([-+]\d))", "$1d$2"),
+        replaced(text, R"( 4\.200000000000[DE]\+01)", "                 42")}) {
+    expect_the_sample(parse_navigation(variant, "nav"));
+  }
+}
+
+TEST_P(RinexVersion, ACutAnywhereGivesAnErrorOrTheRightRecord) {
+  int refused = 0;
+  for (std::size_t size = 0; size < text.size(); ++size) {
+    try {
+      expect_the_sample(parse_navigation(text.substr(0, size), "nav"));
+    } catch (const InputError& error) {
+      EXPECT_THAT(error.what(), ::testing::ContainsRegex("cut off|empty|not RINEX|no GPS ephemeris")) << size;
+      ++refused;
+    }
+  }
+  EXPECT_GE(refused, text.size() - 25);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, RinexVersion, ::testing::Values(2, 3, 4));
+
+TEST(Rinex, NamesTheLineAndTheCause) {
+  EXPECT_THAT(parse_error(replaced(sample(2), "5.153625", "5,153625")),
+              AllOf(HasSubstr("nav:8:"), HasSubstr("columns 61 to 79"), HasSubstr("5,153625")));
+  EXPECT_THAT(parse_error(replaced(sample(3), "G07 2024 03 01", "G07 2024 02 30")),
+              HasSubstr("no such date"));
+  EXPECT_THAT(parse_error(replaced(sample(3), "N: GNSS NAV DATA", "OBSERVATION DATA")),
+              HasSubstr("OBSERVATION"));
+  EXPECT_THAT(parse_error(replaced(sample(3), "3\\.04", "5.00")), HasSubstr("version is 5"));
+  EXPECT_THAT(parse_error("<html>Please log in</html>"), HasSubstr("not RINEX"));
+}
+
+TEST(Rinex, AToeJustAcrossTheWeekStaysBesideItsToc) {
+  const std::string text =
+      replaced(replaced(sample(3), "G07 2024 03 01 08 00 00", "G07 2024 03 02 23 59 44"), "4\\.608", "0.000");
+  const Ephemeris eph = parse_navigation(text, "nav").ephemerides.at(0);
+  EXPECT_EQ(eph.toe - eph.toc, 16);
+}
+
+TEST(Rinex, ReadsGzipAndNamesACutOffOne) {
+  const testing::Scratch scratch;
+  write_gzip(scratch / "nav.gz", sample(3));
+  expect_the_sample(read_navigation(scratch / "nav.gz"));
+  std::filesystem::resize_file(scratch / "nav.gz", std::filesystem::file_size(scratch / "nav.gz") - 20);
+  EXPECT_THAT(refusal([&] { read_navigation(scratch / "nav.gz"); }),
+              HasSubstr("nav.gz: the gzip file is cut off"));
+  EXPECT_THAT(refusal([&] { read_navigation(scratch / "none"); }), HasSubstr("none: No such file"));
+  EXPECT_THAT(refusal([&] { read_navigation(scratch.path()); }), HasSubstr("Is a directory"));
+}
+
+TEST(Rinex, RefusesFilesPastItsLimits) {
+  const testing::Scratch scratch;
+  std::filesystem::resize_file(scratch.write("big", sample(3)), kMaxRinexBytes + 1);
+  EXPECT_THAT(refusal([&] { read_navigation(scratch / "big"); }), HasSubstr("limit of 256 MiB"));
+
+  std::string text = sample(3);
+  const std::string record = text.substr(text.find("G07"));
+  for (std::size_t i = 0; i < kMaxRinexRecords; ++i) text += record;
+  EXPECT_THAT(parse_error(text), HasSubstr("limit of 20000 GPS records"));
+}
+
+using RealRinex = testing::NeedsOutsideData;
+
+TEST_F(RealRinex, ReadsEveryGpsRecordOfEachVersion) {
+  for (const auto& [name, records, leap_seconds] :
+       {std::tuple("nav/brdc1820.10n", 421, 15),
+        std::tuple("nav/HERT00GBR_R_20240920000_01D_GN.rnx", 231, 18),
+        std::tuple("nav/KMS300DNK_R_20221591000_01H_MN.rnx", 30, 18),
+        std::tuple("iq/snapper_w00_nav.rnx", 10, 18)}) {
+    const NavigationData data = read_navigation(testing::outside_data(name));
+    EXPECT_EQ(data.ephemerides.size(), records) << name;
+    EXPECT_EQ(data.leap_seconds, leap_seconds) << name;
+    const auto healthy = std::ranges::count(data.ephemerides, 0, &Ephemeris::health);
+    EXPECT_GE(std::ssize(vetted(data).ephemerides), healthy - 1) << name;
+  }
+}
+
+TEST_F(RealRinex, AStaleFileNamesTheTimesThatItCovers) {
+  const NavigationData data = vetted(read_navigation(testing::outside_data("nav/brdc1820.10n")));
+  EXPECT_NO_THROW(require_coverage(data, parse_utc("2010-07-01T12:00:00Z"), "brdc"));
+  EXPECT_THAT(refusal([&] { require_coverage(data, parse_utc("2010-07-02T12:00:00Z"), "brdc"); }),
+              AllOf(HasSubstr("brdc: stale ephemeris"), HasSubstr("2010-07-02T12:00"),
+                    HasSubstr("2010-07-01T23:59")));
+}
+
+}  // namespace
+}  // namespace canopy::gnss
