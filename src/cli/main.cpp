@@ -17,6 +17,7 @@ void add_commands(CLI::App& app) {
   add_run_command(app);
   add_replay_command(app);
 #endif
+  add_generate_command(app);
   add_log_command(app);
   add_keygen_command(app);
 }

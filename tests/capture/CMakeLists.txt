@@ -1,0 +1,2 @@
+canopy_test(capture canopy_capture canopy_recording canopy_dsp)
+add_dependencies(capture_test canopy)

@@ -1,0 +1,125 @@
+// `canopy generate`, read back with the product's own readers.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "dsp/sample_correlator.h"
+#include "gnss/orbit.h"
+#include "gnss/rinex.h"
+#include "recording/reader.h"
+#include "support/program.h"
+#include "world/world.h"
+
+namespace canopy::capture {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::Outcome;
+using testing::read_text;
+using testing::Scratch;
+
+constexpr const char* kOpenSky = CANOPY_SOURCE_DIR "/scenarios/open-sky.toml";
+
+Outcome generate(const std::filesystem::path& stem, std::vector<std::string> words) {
+  words.insert(words.begin(), {"generate", kOpenSky, "--out", stem});
+  return testing::run_canopy(words);
+}
+
+void no_warning(const std::string& warning) { ADD_FAILURE() << warning; }
+
+class WholeRecording final : public hal::SampleSource {
+ public:
+  explicit WholeRecording(const recording::Description& description) {
+    recording::Reader reader(description, no_warning);
+    while (reader.read_frame(frames_.emplace_back())) {
+    }
+    frames_.pop_back();
+  }
+  int samples_per_frame() const override { return hal::kSamplesPerMs; }
+  std::int64_t end_frame() override { return std::ssize(frames_); }
+  std::span<const hal::Sample> frame(std::int64_t index) override { return frames_.at(index); }
+
+ private:
+  std::vector<std::array<hal::Sample, hal::kSamplesPerMs>> frames_;
+};
+
+TEST(Generate, SatellitesAreWhereTheTruthFileSays) {
+  const Scratch scratch;
+  ASSERT_EQ(generate(scratch / "sky", {"--from", "9.98", "--seconds", "0.05", "--rate", "4e6"}).status, 0);
+  EXPECT_EQ(std::filesystem::file_size(scratch / "sky.sigmf-data"), 400'000);
+  const recording::Description description = recording::describe(scratch / "sky", {}, no_warning);
+  const auto meta = nlohmann::json::parse(read_text(scratch / "sky.sigmf-meta"))["global"];
+  const gnss::GpsTime start{meta["canopy:true_start_epoch"], meta["canopy:true_start_fraction_s"]};
+  EXPECT_NEAR(description.start.value_or(gnss::GpsTime{}) - start, 0, 0.021);
+  const std::string lines = read_text(scratch / "sky.truth.jsonl");
+  const auto truth = nlohmann::json::parse(lines.substr(0, lines.find('\n')));
+
+  const world::World world(world::load_scenario(kOpenSky));
+  const double oscillator_hz = world.device(1).oscillator().frequency_error(10) * gnss::kCarrierHz;
+  WholeRecording samples(description);
+  dsp::SampleCorrelator correlator(samples);
+  correlator.end_sample();
+  int found = 0;
+  for (const auto& satellite : truth["satellites"]) {
+    const double doppler_hz = satellite["doppler_hz"];
+    const double until_truth_s = gnss::GpsTime{truth["epoch"].get<Epoch>() + 1, 0} - start;
+    const double chips = satellite["code_phase_chips"].get<double>() -
+                         until_truth_s * gnss::kChipRateHz * (1 + doppler_hz / gnss::kCarrierHz);
+    const hal::Replica replica{std::stoi(satellite["id"].get<std::string>().substr(1)), 0,
+                               chips - gnss::kCodeChips * std::floor(chips / gnss::kCodeChips),
+                               doppler_hz - oscillator_hz};
+    hal::BlockGrid grid;
+    correlator.correlate({&replica, 1}, {&grid, 1});
+    std::array<float, hal::kTaps> power{};
+    for (const auto& quarter : grid.cells) {
+      for (int tap = 0; tap < hal::kTaps; ++tap) power[tap] += std::norm(quarter[tap]);
+    }
+    if (power[hal::kPromptTap] > 100 && std::ranges::max(power) == power[hal::kPromptTap]) ++found;
+  }
+  // One may be in a dropout.
+  EXPECT_GE(found, std::max<int>(8, truth["satellites"].size() - 1));
+}
+
+TEST(Generate, NavigationFileGivesTheWorldsOrbits) {
+  const Scratch scratch;
+  ASSERT_EQ(generate(scratch / "sky.sigmf-meta", {"--seconds", "0.001"}).status, 0);
+  const world::World world(world::load_scenario(kOpenSky));
+  const gnss::NavigationData& sent = *world.broadcast_navigation();
+  const gnss::NavigationData read = gnss::read_navigation(scratch / "sky.rnx");
+  ASSERT_EQ(read.ephemerides.size(), sent.ephemerides.size());
+  for (const gnss::Ephemeris& record : sent.ephemerides) {
+    const gnss::GpsTime time = record.toe + 1000;
+    const gnss::SatelliteState state =
+        gnss::satellite_state(*gnss::select_ephemeris(read, record.prn, time), time);
+    EXPECT_LT((state.position - gnss::satellite_state(record, time).position).norm(), 1e-3);
+    EXPECT_NEAR(state.clock_s, gnss::satellite_state(record, time).clock_s, 1e-13);
+  }
+  for (int k = 0; k < 4; ++k) {
+    EXPECT_NEAR(read.ionosphere.alpha[k] / sent.ionosphere.alpha[k], 1, 1e-4);
+    EXPECT_NEAR(read.ionosphere.beta[k] / sent.ionosphere.beta[k], 1, 1e-4);
+  }
+}
+
+TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
+  const Scratch scratch;
+  ASSERT_EQ(generate(scratch / "sky", {"--seconds", "0.01"}).status, 0);
+  const std::string before = read_text(scratch / "sky.sigmf-data");
+  const std::vector<std::pair<std::vector<std::string>, std::string>> requests{
+      {{"--device", "2"}, "no device 2"},
+      {{"--from", "100", "--seconds", "30"}, "not from 100 s to 130 s"},
+      {{"--seconds", "-1"}, "at least a millisecond"},
+      {{"--seconds", "nan"}, "is in the scenario from"},
+      {{"--rate", "2048001"}, "multiple of 1000"},
+      {{"--rate", "1e12"}, "--rate"}};
+  for (const auto& [words, cause] : requests) {
+    const Outcome outcome = generate(scratch / "sky", words);
+    EXPECT_EQ(outcome.status, 2);
+    EXPECT_THAT(outcome.err, HasSubstr(cause));
+  }
+  EXPECT_THAT(generate(scratch / "absent/sky", {}).err, HasSubstr("absent/sky.sigmf-data: No such file"));
+  EXPECT_TRUE(read_text(scratch / "sky.sigmf-data") == before);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), 4);
+}
+
+}  // namespace
+}  // namespace canopy::capture

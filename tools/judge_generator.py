@@ -1,0 +1,122 @@
+#!/usr/bin/env python3
+"""Has GNSS-SDR track `canopy generate`'s samples, and holds its fixes against the truth.
+
+Exits 1 unless the median error in three dimensions is at most 5 m.
+"""
+
+import argparse
+import json
+import math
+import re
+import resource
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+RATE_HZ = 2_600_000
+LIMIT_M = 5
+METRES_PER_DEGREE = 111_200
+FIX = re.compile(r"Lat = (\S+) \[deg\], Long = (\S+) \[deg\], Height = (\S+) \[m\]")
+
+# An ordinary open-sky receiver, started cold: it gets nothing but the samples.
+SETTINGS: dict[str, dict[str, object]] = {
+    "GNSS-SDR": {"internal_fs_sps": RATE_HZ},
+    "SignalSource": {"implementation": "File_Signal_Source", "item_type": "ibyte", "sampling_frequency": RATE_HZ},
+    "SignalConditioner": {"implementation": "Signal_Conditioner"},
+    "DataTypeAdapter": {"implementation": "Ibyte_To_Complex"},
+    "Channels_1C": {"count": 12},
+    "Channels": {"in_acquisition": 12},
+    "Acquisition_1C": {
+        "implementation": "GPS_L1_CA_PCPS_Acquisition",
+        "pfa": 0.001,
+        "doppler_max": 8000,
+        "doppler_step": 125,
+        "coherent_integration_time_ms": 2,
+    },
+    "Tracking_1C": {"implementation": "GPS_L1_CA_DLL_PLL_Tracking", "pll_bw_hz": 30, "dll_bw_hz": 0.5},
+    "TelemetryDecoder_1C": {"implementation": "GPS_L1_CA_Telemetry_Decoder"},
+    "Observables": {"implementation": "Hybrid_Observables"},
+    "PVT": {
+        "implementation": "RTKLIB_PVT",
+        "positioning_mode": "Single",
+        "iono_model": "Broadcast",
+        "trop_model": "Saastamoinen",
+        "elevation_mask": 5,
+        "output_rate_ms": 1000,
+        "display_rate_ms": 1000,
+        "output_enabled": "false",
+        "flag_rtcm_server": "false",
+    },
+}
+
+
+def write_settings(folder: Path) -> Path:
+    lines = ["[GNSS-SDR]"]
+    for block, values in SETTINGS.items():
+        lines += [f"{block}.{key}={value}" for key, value in values.items()]
+    path = folder / "receiver.conf"
+    path.write_text("\n".join(lines) + "\n")
+    return path
+
+
+def children_cpu_s() -> float:
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def errors_m(output: str, truth: dict[str, float]) -> list[tuple[float, float]]:
+    """The horizontal and the vertical error of each fix."""
+    east_scale = math.cos(math.radians(truth["lat_deg"]))
+    return [
+        (
+            METRES_PER_DEGREE * math.hypot(float(lat) - truth["lat_deg"], east_scale * (float(lon) - truth["lon_deg"])),
+            float(height) - truth["height_m"],
+        )
+        for lat, lon, height in FIX.findall(output)
+    ]
+
+
+def judge(canopy: Path, config: Path | None, seed: int, folder: Path) -> list[tuple[float, float]]:
+    scenario = ROOT / "scenarios" / "open-sky.toml"
+    generate = [str(canopy), "generate", str(scenario), "--out", "sky", "--rate", str(RATE_HZ), "--seed", str(seed)]
+    subprocess.run(generate, cwd=folder, check=True, stdout=subprocess.DEVNULL)
+    truth = (folder / "sky.truth.jsonl").read_text().splitlines()
+    before_s = children_cpu_s()
+    receiver = ["gnss-sdr", "-c", str(config or write_settings(folder)), "-s", "sky.sigmf-data", "--log_dir=."]
+    done = subprocess.run(receiver, cwd=folder, check=True, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    cpu_ms = 1000 * (children_cpu_s() - before_s) / len(truth)
+    errors = errors_m(done.stdout, json.loads(truth[0]))
+    print(f"seed {seed}: {describe(errors)}; GNSS-SDR used {cpu_ms:.0f} ms of CPU a second", flush=True)
+    return errors
+
+
+def median_3d_m(errors: list[tuple[float, float]]) -> float:
+    return statistics.median(math.hypot(*error) for error in errors) if errors else math.inf
+
+
+def describe(errors: list[tuple[float, float]]) -> str:
+    if not errors:
+        return "no fixes"
+    horizontal_m = statistics.median(error[0] for error in errors)
+    return f"{len(errors)} fixes, median error {horizontal_m:.1f} m horizontally, {median_3d_m(errors):.1f} m in 3D"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--canopy", type=Path, default=ROOT / "build" / "bin" / "canopy")
+    parser.add_argument("--config", type=Path, help=f"another GNSS-SDR configuration, for ibyte at {RATE_HZ} Hz")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    args = parser.parse_args()
+    errors: list[tuple[float, float]] = []
+    for seed in args.seeds:
+        with tempfile.TemporaryDirectory() as folder:
+            errors += judge(args.canopy.resolve(), args.config and args.config.resolve(), seed, Path(folder))
+    print(f"all: {describe(errors)}")
+    return 0 if median_3d_m(errors) <= LIMIT_M else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
