@@ -46,10 +46,8 @@ bool has_raised_floor(const Slice& slice, double noise_sigma) {
 
 Alignment align(const Reference& own, const Reference& peer, const neighbourhood::Relative& relative,
                 LocalNs instant, const Vec2& carried_m_s) {
-  thread_local std::pair<Vec3, Mat3> frame{Vec3::Zero(), Mat3::Zero()};
-  if (frame.first != own.ecef) frame = {own.ecef, gnss::enu_from_ecef(gnss::to_geodetic(own.ecef))};
   Alignment alignment;
-  alignment.position_m = frame.second * (own.ecef - peer.ecef) + relative.offset_m;
+  alignment.position_m = relative.offset_m - own.offset_to(peer);
   alignment.late_s = own.since_middle_s(own_local(peer.middle, relative, instant));
   alignment.clock_m = split_time(alignment.late_s).rest_m;
   alignment.velocity_m_s = relative.velocity_m_s + carried_m_s - peer.velocity_m_s;

@@ -13,6 +13,13 @@ constexpr double kMostRadiusM = 6.45e6;
 // Keeps differences between oscillator readings far from overflow.
 constexpr LocalNs kLatestLocal = LocalNs{1} << 61;
 
+// Most calls in an epoch are for the same place.
+const Mat3& local_frame(const Vec3& ecef) {
+  thread_local std::pair<Vec3, Mat3> last{Vec3::Zero(), Mat3::Zero()};
+  if (last.first != ecef) last = {ecef, gnss::enu_from_ecef(gnss::to_geodetic(ecef))};
+  return last.second;
+}
+
 }  // namespace
 
 Reference Reference::for_epoch(Epoch other) const {
@@ -24,9 +31,11 @@ Reference Reference::for_epoch(Epoch other) const {
 
 Reference Reference::moved(const Vec3& enu_m) const {
   Reference result = *this;
-  result.ecef += gnss::enu_from_ecef(gnss::to_geodetic(ecef)).transpose() * enu_m;
+  result.ecef += local_frame(ecef).transpose() * enu_m;
   return result;
 }
+
+Vec3 Reference::offset_to(const Reference& other) const { return local_frame(ecef) * (other.ecef - ecef); }
 
 SplitTime split_time(double seconds) {
   const std::int64_t whole_ms = std::llround(seconds * 1e3);

@@ -31,6 +31,10 @@ struct Reference {
   Reference for_epoch(Epoch other) const;
   // Moved east, north and up.
   Reference moved(const Vec3& enu_m) const;
+  // The other's place minus this one: east, north and up.
+  Vec3 offset_to(const Reference& other) const;
+  // Takes GPS time to be this much later than the reference had it.
+  void advance_clock(double seconds) { middle -= std::llround(seconds * (1 + clock_rate) * 1e9); }
 };
 
 // Splits a time difference into whole code periods and a rest of at most half a period.

@@ -1,0 +1,67 @@
+#include "device/finder.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr int kPatienceEpochs = 5;
+constexpr int kQuickEvery = 4;
+// At ordinary signal levels a few searchers are enough for a whole cluster. Their number doubles each second.
+constexpr double kFirstSearchers = 6;
+// A last known place is searched around, by turns, unless the assistance claims to be further off than this.
+constexpr double kNearM = 300;
+
+}  // namespace
+
+void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation,
+                   std::size_t neighbours, bool led, double to_s) {
+  round_.reset();
+  result_.reset();
+  if (resting_ || (led && lost_epochs_ < kPatienceEpochs)) return;
+  const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
+  if (std::uniform_real_distribution<>(0, static_cast<double>(neighbours))(random_) > searchers) return;
+
+  Reference centre = aim.assisted(epoch);
+  if (aim.proven() && (rounds_ % 2 == 0 || aim.assistance().position_limit_m > kNearM)) {
+    const double clock_rate = centre.clock_rate;
+    centre = aim.clock(epoch);
+    centre.clock_rate = clock_rate;
+  }
+  centre = rounded(centre);
+  round_.emplace(centre, sky_at(navigation, centre),
+                 planner_.next(aim.assistance().frequency_limit_ppm, rounds_ % kQuickEvery == 0), to_s);
+  ++rounds_;
+}
+
+void Finder::advance(hal::Correlator& correlator) {
+  if (round_) round_->advance(correlator);
+}
+
+Bytes Finder::finish(const hal::Assistance& assistance) {
+  if (!round_) return {};
+  result_ = round_->finish({assistance.position_limit_m, assistance.time_limit_s});
+  round_.reset();
+  return result_->ballot.lists.empty() ? Bytes{} : encode_ballot(result_->ballot);
+}
+
+std::optional<Reference> Finder::conclude(const Aim& aim, Epoch epoch, const Pool& pool,
+                                          const std::map<DeviceId, Ballot>& ballots) {
+  resting_ = false;
+  lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
+  poll_.begin(aim.assisted(epoch));
+  if (result_) poll_.add(result_->ballot, {}, pool.instant);
+  for (const auto& [sender, ballot] : ballots) {
+    if (const auto relative = relative_to(pool, sender)) poll_.add(ballot, *relative, pool.instant);
+  }
+  if (result_ && result_->found) return result_->found;
+  // A trial under way is not broken off for a weaker hint.
+  return aim.reference() && !aim.proven() ? std::nullopt : poll_.winner();
+}
+
+void Finder::rest() {
+  resting_ = true;
+  lost_epochs_ = 0;
+  rounds_ = 0;
+  poll_.clear();
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,103 @@
+#include "device/fuse.h"
+
+namespace canopy::device {
+namespace {
+
+// A grid whose window lies further than this from the device's own is of another stretch of time.
+constexpr double kMostWindowMismatchS = 0.045;
+constexpr double kMostAlignmentSigmaM = 60;
+// With a wider bound than this, the device's own grid alone may do better.
+constexpr double kTrySoloAboveM = 60;
+
+std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
+  std::vector<Contribution> contributions;
+  contributions.reserve(pool.grids.size());
+  for (const NamedGrid* named : pool.grids) {
+    const auto relative = relative_to(pool, named->id.device);
+    if (!relative) continue;
+    const Alignment alignment =
+        align(reference, named->grid.reference, *relative, pool.instant, pool.carried_m_s);
+    if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
+      continue;
+    contributions.push_back(shift_grid(named->id, named->grid, alignment, sky));
+    if (std::ranges::none_of(contributions.back().slices, &ShiftedSlice::usable)) contributions.pop_back();
+  }
+  return contributions;
+}
+
+Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
+  const neighbourhood::OwnMotion own = pool.neighbourhood.own_motion();
+  Setting setting{
+      pool.suspects.self, reference, sky, {std::nullopt, time_limit_s}, own.velocity_m_s + pool.carried_m_s,
+      own.travel_m,       {}};
+  setting.travel_m.head<2>() += pool.carried_m_s * kMiddleToFixS;
+  if (own.height_m) setting.priors.up_m = *own.height_m - gnss::to_geodetic(reference.ecef).height_m;
+  return setting;
+}
+
+// `heard` counts the devices that the candidates were picked from, or is zero if none of them is surely
+// sound.
+Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidates, std::size_t heard) {
+  Fusion fusion;
+  const Gated gated = gate(candidates, setting.sky);
+  fusion.gated = candidates.size() - gated.kept.size();
+  if (!has_signal(gated.joint)) {
+    fusion.reason = "too little signal";
+    return fusion;
+  }
+  fusion.solution = solve_position(setting.sky, gated.joint.images, setting.priors);
+  if (!fusion.solution) {
+    fusion.reason = "too few satellites agree";
+    return fusion;
+  }
+  if (heard == 0 || !is_corroborated(gated, pool.suspects, heard)) {
+    fusion.reason = "too few peers confirm the signal";
+    return fusion;
+  }
+  std::vector<neighbourhood::Share> shares;
+  for (std::size_t i = 0; i < gated.kept.size(); ++i) {
+    shares.push_back({gated.kept[i]->id.device, gated.joint.shares[i]});
+    if (shares.back().device == setting.self) fusion.own_grid_agrees = true;
+  }
+  setting.geometry = pool.neighbourhood.geometry_error(shares);
+  fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
+  if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
+  return fusion;
+}
+
+}  // namespace
+
+std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId device) {
+  if (device != pool.suspects.self) return pool.neighbourhood.relative(device);
+  neighbourhood::Relative own;
+  own.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s;
+  return own;
+}
+
+Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
+  const std::vector<Contribution> contributions = shift_all(pool, reference, sky);
+  if (contributions.empty()) return no_fusion("no usable grid");
+  std::vector<const Contribution*> candidates;
+  const Contribution* own = nullptr;
+  for (const Contribution& contribution : contributions) {
+    candidates.push_back(&contribution);
+    if (contribution.id.device == pool.suspects.self) own = &contribution;
+  }
+  const std::optional<double> limit = loudness_limit(candidates, pool.suspects);
+  if (limit) std::erase_if(candidates, [&](const Contribution* c) { return c->loudness > *limit; });
+
+  const Setting setting = make_setting(pool, reference, sky, time_limit_s);
+  Fusion pooled = fuse_candidates(pool, setting, candidates, limit ? contributions.size() : 0);
+  pooled.gated += contributions.size() - candidates.size();
+  const auto bound_m = [](const Fusion& fusion) {
+    return fusion.fix && fusion.fix->bound_h_m <= kWidestBoundM ? fusion.fix->bound_h_m : 2 * kWidestBoundM;
+  };
+  if (own == nullptr || contributions.size() == 1 || !pool.suspects.self_is_sound ||
+      bound_m(pooled) <= kTrySoloAboveM) {
+    return pooled;
+  }
+  Fusion solo = fuse_candidates(pool, setting, {&own, 1}, 1);
+  return bound_m(solo) < bound_m(pooled) || (solo.solution && !pooled.solution) ? solo : pooled;
+}
+
+}  // namespace canopy::device

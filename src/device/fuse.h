@@ -1,0 +1,37 @@
+// One epoch's fusion: from the grids at hand to a fix, or to the reason why there is none.
+#pragma once
+
+#include "device/fix.h"
+#include "device/gate.h"
+#include "device/inbox.h"
+
+namespace canopy::device {
+
+// The grids at hand, and what is known of their senders.
+struct Pool {
+  const neighbourhood::Neighbourhood& neighbourhood;
+  LocalNs instant = 0;  // for which the neighbourhood was solved
+  std::span<const NamedGrid* const> grids;
+  Suspects suspects;
+  Vec2 carried_m_s = Vec2::Zero();
+  bool audit = false;
+};
+
+// A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
+std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId device);
+
+struct Fusion {
+  std::optional<Solution> solution;  // if there was signal: enough to say where to look next
+  std::optional<hal::Fix> fix;       // if enough sound devices saw that signal
+  const char* reason = "";           // if they did not
+  Bytes alignment;                   // of the fix, for an audit
+  bool own_grid_agrees = false;      // with peers that outnumber any liars
+  std::size_t gated = 0;
+};
+
+inline Fusion no_fusion(const char* reason) { return {std::nullopt, std::nullopt, reason, {}}; }
+
+// `time_limit_s` is the doubt in the whole milliseconds of the reference's time.
+Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s);
+
+}  // namespace canopy::device

@@ -1,0 +1,165 @@
+#include "device/navigator.h"
+
+#include "device/sky_position.h"
+
+namespace canopy::device {
+namespace {
+
+// Peers' slices still cover this device's axis when their references differ by less.
+constexpr double kFollowBeyondM = 100;
+// With more doubt in the time than this, a device cannot name its epoch's edges.
+constexpr double kMostFixDoubtS = 0.05;
+// Five satellites leave too little over to tell a new lock from a false one.
+constexpr std::size_t kSatellitesToProve = 6;
+constexpr double kRetuneBeyondHz = 25;
+
+bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
+
+}  // namespace
+
+Navigator::Navigator(const Settings& settings, neighbourhood::Neighbourhood& neighbourhood)
+    : settings_(settings), neighbourhood_(neighbourhood), finder_(settings.entropy) {}
+
+void Navigator::add_readings(const hal::Readings& readings) {
+  if (readings.navigation) navigation_ = gnss::vetted(*readings.navigation);
+  if (readings.neighbours && !settings_.solo) neighbours_ = readings.neighbours->size();
+  if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
+  if (readings.assistance) {
+    hal::Assistance assistance = *readings.assistance;
+    assistance.position.height_m = height_m_.value_or(assistance.position.height_m);
+    aim_.assist(assistance);
+    assisted_ = true;
+  }
+}
+
+const Sky& Navigator::sky(const Reference& reference) {
+  if (!sky_ || !same_view(sky_->first, reference)) sky_ = {reference, sky_at(navigation_, reference)};
+  return sky_->second;
+}
+
+void Navigator::begin(Epoch epoch, double to_s) {
+  epoch_ = epoch;
+  to_s_ = to_s;
+  window_.reset();
+  own_.reset();
+  aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
+  if (const auto& reference = aim_.reference(); reference && to_s > 0)
+    window_.emplace(*reference, sky(*reference), to_s);
+  finder_.begin(epoch, aim_, navigation_, neighbours_, led_, to_s);
+}
+
+void Navigator::advance(hal::Correlator& correlator) {
+  if (window_) window_->advance(correlator);
+  finder_.advance(correlator);
+}
+
+Navigator::Slices Navigator::slice() {
+  Slices slices{std::nullopt, finder_.finish(aim_.assistance())};
+  if (!window_) return slices;
+  Grid grid = slice_tracks(window_->reference(), window_->tracks());
+  if (grid.slices.empty()) return slices;
+  levels_.apply(grid);
+  grid.standing = aim_.standing();
+  grid.time = aim_.time_vote();
+  slices.grid = {epoch_,           'a', satellite_mask(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),
+                 encode_grid(grid)};
+  // The device sums its own grid as peers will decode it, so that a replay from the logs gives the same fix.
+  own_ = open_grid(settings_.id, {epoch_, slices.grid->part, slices.grid->payload});
+  if (!own_) slices.grid.reset();
+  return slices;
+}
+
+Pool Navigator::pool() const {
+  return {neighbourhood_,     instant_,       grids_, {settings_.id, neighbours_, self_is_sound_},
+          aim_.carried_m_s(), settings_.audit};
+}
+
+Fusion Navigator::fuse_at_aim() {
+  if (!aim_.reference()) return no_fusion("searching for the signal");
+  aim_.settle_time(time_votes(pool(), aim_.clock(epoch_)));
+  const Reference reference = aim_.clock(epoch_);
+  if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS) return no_fusion("finding the time");
+  return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s());
+}
+
+Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
+  const std::optional<Lead> lead = find_lead(pool(), inbox.all_grids(), epoch_, aim_.distrusted());
+  led_ = lead && lead->standing == Standing::kConfirmed;
+  const bool differs =
+      lead && (!aim_.reference() || distance_m(aim_.clock(epoch_), lead->reference) > kFollowBeyondM);
+  if (!differs || !(led_ || aim_.standing() == Standing::kFollowing)) return fuse_at_aim();
+
+  const Aim before = aim_;
+  aim_.follow(*lead);
+  Fusion followed = fuse_at_aim();
+  if (followed.fix || before.standing() == Standing::kFollowing) return followed;
+  aim_ = before;
+  return fuse_at_aim();
+}
+
+// Why a fix may not go out, or null.
+const char* Navigator::doubt(const Fusion& fusion) const {
+  if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
+  if (!fusion.fix) return fusion.reason;
+  if (!aim_.proven() && fusion.fix->satellites.size() < kSatellitesToProve) return "too few satellites agree";
+  if (aim_.time_range().limit_s() > kMostFixDoubtS) return "finding the time";
+  if (!(fusion.fix->bound_h_m <= kWidestBoundM)) return "the error bound is too wide";
+  return nullptr;
+}
+
+Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std::size_t heard) {
+  const Reference clock = aim_.clock(epoch_);
+  instant_ = clock.middle;
+  grids_ = inbox.grids_of(epoch_);
+  if (own_ && own_is_durable) grids_.push_back(&*own_);
+  const Sky& seen = sky(clock);
+  neighbourhood_.solve(
+      instant_, clock.local_at(1),
+      aim_.proven() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
+  self_is_sound_ =
+      self_trust_.assess(own_ ? std::optional(own_->loudness) : std::nullopt, neighbours_, heard);
+
+  fusion_ = fuse_with_lead(inbox);
+  grids_gated_ += fusion_.gated;
+  Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
+  if (const char* reason = doubt(fusion_)) {
+    answer.output.reason = own_ && !own_is_durable && grids_.empty()
+                               ? "the log is slow or failing, and no peer's grid came"
+                               : reason;
+    return answer;
+  }
+  answer.output.status = hal::Status::kFix;
+  answer.output.fix = *fusion_.fix;
+  answer.alignment = std::move(fusion_.alignment);
+  return answer;
+}
+
+void Navigator::close(const Inbox& inbox) {
+  // A grid that is not durable may still show where to look.
+  if (!fusion_.solution && own_ && aim_.reference() && std::ranges::find(grids_, &*own_) == grids_.end()) {
+    grids_.push_back(&*own_);
+    fusion_ = fuse_at_aim();
+  }
+  const bool own_is_aimed = own_ && distance_m(own_->grid.reference, aim_.clock(epoch_)) <= kFollowBeyondM;
+  if (fusion_.solution) {
+    if (own_is_aimed) {
+      aim_.observe_time(window_->tracks(), own_->grid);
+      levels_.learn(own_->grid);
+    }
+    const bool confirmed =
+        fusion_.fix && (aim_.proven() || fusion_.fix->satellites.size() >= kSatellitesToProve);
+    if (confirmed && fusion_.own_grid_agrees) self_trust_.vouch(own_->loudness);
+    aim_.steer(*fusion_.solution, confirmed);
+    finder_.rest();
+  } else {
+    if (const auto offset_hz = own_is_aimed ? common_offset_hz(window_->tracks()) : std::nullopt;
+        offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz) {
+      aim_.retune(own_->grid.reference.clock_rate - *offset_hz / gnss::kCarrierHz);
+    }
+    aim_.coast();
+    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) aim_.try_found(*found);
+  }
+  grids_.clear();
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,73 @@
+// What a device does in one epoch, without the clock that says when: look, slice, fuse, and aim again.
+#pragma once
+
+#include "device/device.h"
+#include "device/finder.h"
+#include "device/self_trust.h"
+
+namespace canopy::device {
+
+class Navigator {
+ public:
+  Navigator(const Settings& settings, neighbourhood::Neighbourhood& neighbourhood);
+
+  void add_readings(const hal::Readings& readings);
+  bool assisted() const { return assisted_; }
+  const Aim& aim() const { return aim_; }
+  std::size_t neighbours() const { return neighbours_; }
+  std::uint64_t grids_gated() const { return grids_gated_; }
+
+  // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'
+  // grids.
+  void begin(Epoch epoch, double to_s);
+  void advance(hal::Correlator& correlator);
+
+  struct Slices {
+    std::optional<hal::GridRecord> grid;
+    Bytes ballot;
+  };
+  Slices slice();
+
+  struct Answer {
+    hal::Output output;
+    Bytes alignment;
+  };
+  // `own_is_durable` says whether a fix may name the device's own grid. `heard` counts the peers that sent
+  // anything.
+  Answer answer(const Inbox& inbox, bool own_is_durable, std::size_t heard);
+  // The work after the answer, which has no deadline.
+  void close(const Inbox& inbox);
+
+ private:
+  Pool pool() const;
+  Fusion fuse_at_aim();
+  Fusion fuse_with_lead(const Inbox& inbox);
+  const char* doubt(const Fusion& fusion) const;
+  const Sky& sky(const Reference& reference);
+
+  Settings settings_;
+  neighbourhood::Neighbourhood& neighbourhood_;
+  gnss::NavigationData navigation_;
+  bool assisted_ = false;
+  std::optional<double> height_m_;
+  std::size_t neighbours_ = 0;
+  std::uint64_t grids_gated_ = 0;
+  Aim aim_;
+  Finder finder_;
+  Levels levels_;
+  SelfTrust self_trust_;
+  bool led_ = false;
+  std::optional<std::pair<Reference, Sky>> sky_;
+
+  // Of the open epoch.
+  Epoch epoch_ = 0;
+  double to_s_ = 0;
+  LocalNs instant_ = 0;
+  std::optional<Window> window_;
+  std::optional<NamedGrid> own_;
+  std::vector<const NamedGrid*> grids_;
+  bool self_is_sound_ = false;
+  Fusion fusion_;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,53 @@
+#include "device/outlet.h"
+
+#include <fmt/format.h>
+
+namespace canopy::device {
+namespace {
+
+// A client has long reported older ones itself.
+constexpr Epoch kMostMissed = 64;
+
+}  // namespace
+
+bool Outlet::emit(hal::Output output, LocalNs now, LocalNs due) {
+  if (last_ && output.epoch <= *last_) return false;
+  for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
+       epoch < output.epoch; ++epoch) {
+    send({self_, epoch, hal::Status::kMissed, "the device did not run in time", {}}, due);
+  }
+  output.device = self_;
+  const bool late = now > due;
+  if (late) {
+    output = {
+        self_,
+        output.epoch,
+        hal::Status::kMissed,
+        fmt::format("the device ran {} ms late: it was paused or short of CPU", (now - due) / kNsPerMs + 1),
+        {}};
+  }
+  send(output, due);
+  return !late;
+}
+
+void Outlet::send(const hal::Output& output, LocalNs due) {
+  last_ = output.epoch;
+  ++(output.status == hal::Status::kFix     ? counts_.fixes
+     : output.status == hal::Status::kNoFix ? counts_.no_fixes
+                                            : counts_.missed);
+  counts_.reason = output.reason;
+  counts_.peers = output.fix.peers;
+  counts_.satellites = static_cast<int>(output.fix.satellites.size());
+  sink_.emit(output, due);
+}
+
+void Outlet::count_into(Health& health) const {
+  health.reason = counts_.reason;
+  health.peers = counts_.peers;
+  health.satellites = counts_.satellites;
+  health.fixes = counts_.fixes;
+  health.no_fixes = counts_.no_fixes;
+  health.missed = counts_.missed;
+}
+
+}  // namespace canopy::device

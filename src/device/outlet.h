@@ -1,0 +1,27 @@
+// Hands on one output for each epoch, in order, and never a late one.
+#pragma once
+
+#include "device/device.h"
+
+namespace canopy::device {
+
+class Outlet {
+ public:
+  Outlet(DeviceId self, hal::OutputSink& sink) : self_(self), sink_(sink) {}
+
+  // Drops an epoch that has had its output, and reports skipped and late ones as missed. True if `output`
+  // went out as it is.
+  bool emit(hal::Output output, LocalNs now, LocalNs due);
+
+  void count_into(Health& health) const;
+
+ private:
+  void send(const hal::Output& output, LocalNs due);
+
+  DeviceId self_;
+  hal::OutputSink& sink_;
+  std::optional<Epoch> last_;
+  Health counts_;
+};
+
+}  // namespace canopy::device

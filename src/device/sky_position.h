@@ -1,0 +1,14 @@
+// Where each grid alone puts its sender. The relative geometry takes its orientation from these.
+#pragma once
+
+#include "device/inbox.h"
+#include "device/sky.h"
+#include "neighbourhood/neighbourhood.h"
+
+namespace canopy::device {
+
+// East and north of `origin`. Only confirmed grids of ordinary power give a position.
+std::vector<neighbourhood::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
+                                                      const Reference& origin, const Sky& sky);
+
+}  // namespace canopy::device
