@@ -3,10 +3,9 @@
 #include <thread>
 
 #include "check/folder.h"
-#include "check/formats.h"
 #include "check/verdict.h"
 #include "cli/commands.h"
-#include "run/records.h"
+#include "realtime/session.h"
 #include "simulation/simulate.h"
 
 namespace canopy::cli {
@@ -20,45 +19,75 @@ struct Arguments {
   std::optional<std::uint64_t> seed;
   std::string signal = "samples";
   run::Options options;
+  realtime::Share share;
   bool noncoherent = false;
   bool virtual_time = false;
   bool quiet = false;
   int jobs = static_cast<int>(std::max(1U, std::thread::hardware_concurrency()));
 };
 
-nlohmann::json describe_run(const check::RunInfo& info, const world::World& world, const Arguments& arguments) {
-  nlohmann::json json = check::run_to_json(info);
-  json["scenario"] = world::to_json(world.scenario());
-  json["commit"] = built_commit();
-  json["options"]["coherent"] = arguments.options.coherent;
-  return json;
+void run_virtually(const world::World& world, const Arguments& arguments, run::Manifest& manifest,
+                   run::Folder& folder, run::Progress& progress) {
+  manifest.info.virtual_time = true;
+  folder.clear();
+  folder.write_run(manifest.to_json());
+  manifest.info.complete = simulation::simulate(world, arguments.options, arguments.jobs, folder, progress);
+  folder.write_run(manifest.to_json());
+}
+
+// Returns whether every promise held, as far as this machine can tell.
+bool show_figures(const run::Folder& folder, const Arguments& arguments) {
+  const check::Summary summary = check::check_folder(folder.path());
+  check::Verdict verdict = check::conclude(summary);
+  verdict.missing_machines.clear();  // they are called when the summaries are merged
+  if (!arguments.share.hosts.empty()) check::write_summary(summary, folder.summary());
+  fmt::print("{}", check::describe(verdict));
+  if (!arguments.share.hosts.empty()) {
+    fmt::print("\nThis machine's summary, for canopy check: {}\n", folder.summary().string());
+  }
+  return verdict.passed();
 }
 
 void run_scenario(Arguments& arguments) {
   arguments.options.signal = arguments.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
   arguments.options.coherent = !arguments.noncoherent;
+  realtime::validate(arguments.share);
   world::Scenario scenario = world::load_scenario(arguments.scenario);
   scenario.seed = arguments.seed.value_or(scenario.seed);
   const world::World world(std::move(scenario));
-
-  check::RunInfo info = run::run_info(world, arguments.options);
-  info.name = arguments.scenario.stem().string();
-  info.virtual_time = arguments.virtual_time;
-  info.complete = false;
+  run::Manifest manifest(world, arguments.options, arguments.scenario.stem(), built_commit());
   run::Folder folder(arguments.out);
-  folder.clear();
-  folder.write_run(describe_run(info, world, arguments));
 
-  run::catch_stop_signals();
-  run::Progress progress(info.duration_s, arguments.quiet);
-  info.complete = simulation::simulate(world, arguments.options, arguments.jobs, folder, progress);
-  progress.finish();
-  folder.write_run(describe_run(info, world, arguments));
-  if (!info.complete) throw CLI::RuntimeError(kInterrupted);
+  int crashes = 0;
+  {
+    const run::StopSignals signals;
+    run::Progress progress(manifest.info.duration_s, arguments.quiet);
+    if (arguments.virtual_time) {
+      run_virtually(world, arguments, manifest, folder, progress);
+    } else {
+      crashes = realtime::run_share(world, arguments.options, arguments.share, arguments.jobs, manifest,
+                                    folder, progress);
+    }
+  }
+  if (!manifest.info.complete) throw CLI::RuntimeError(kInterrupted);
+  if (!show_figures(folder, arguments)) throw CLI::RuntimeError(1);
+  if (crashes > 0) throw std::runtime_error(fmt::format("canopyd ended by itself {} times", crashes));
+}
 
-  const check::Verdict verdict = check::conclude(check::check_folder(folder.path()));
-  fmt::print("{}", check::describe(verdict));
-  if (!verdict.passed()) throw CLI::RuntimeError(1);
+void add_share_options(CLI::App& command, realtime::Share& share, CLI::Option* virtual_time) {
+  CLI::Option* hosts =
+      command.add_option("--hosts", share.hosts, "All machines of the run, in the same order on each")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->type_name("NAME[:PORT],...");
+  CLI::Option* index =
+      command.add_option("--host-index", share.host_index, "This machine's place in --hosts, from 0");
+  CLI::Option* start =
+      command.add_option("--start-at", share.start_unix_s, "When the run starts on every machine")
+          ->type_name("UNIX_S");
+  hosts->needs(index, start)->excludes(virtual_time);
+  index->needs(hosts);
+  start->needs(hosts);
 }
 
 }  // namespace
@@ -67,16 +96,20 @@ void add_run_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App* command = app.add_subcommand("run", "Run a scenario, record every output, and check the result");
   command->add_option("scenario", arguments->scenario, "The scenario's TOML file")->required();
-  command->add_option("--out", arguments->out, "The run's folder: new, empty, or an earlier run's")->required();
-  command->add_option("--seed", arguments->seed, "Replaces the scenario's seed");
+  command->add_option("--out", arguments->out, "The run's folder: new, empty, or an earlier run's")
+      ->required();
+  command->add_option("--seed", arguments->seed, "Replaces the scenario's seed")
+      ->check(CLI::NonNegativeNumber);
   command->add_flag("--solo", arguments->options.solo, "No peer links: the baseline");
   command->add_flag("--audit", arguments->options.audit, "Record each grid's way, and what replay needs");
   command->add_flag("--noncoherent", arguments->noncoherent, "Devices never choose coherent fusion");
   command->add_option("--signal", arguments->signal, "IQ samples, or correlator outputs drawn directly")
       ->check(CLI::IsMember({"samples", "correlator"}))
       ->capture_default_str();
-  command->add_flag("--virtual", arguments->virtual_time, "One process on simulated time, as fast as it can");
-  command->add_option("-j,--jobs", arguments->jobs, "Threads to use; default: one for each core")
+  CLI::Option* virtual_time = command->add_flag("--virtual", arguments->virtual_time,
+                                                "One process on simulated time, as fast as it can");
+  add_share_options(*command, arguments->share, virtual_time);
+  command->add_option("-j,--jobs", arguments->jobs, "Threads for the world; default: one for each core")
       ->check(CLI::Range(1, 1024));
   command->add_flag("-q,--quiet", arguments->quiet, "Show no progress");
   command->callback([arguments] { run_scenario(*arguments); });

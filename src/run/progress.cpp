@@ -68,20 +68,23 @@ void Progress::say(const std::string& text) {
   std::fprintf(stderr, "%s%s\n", terminal_ ? kEraseLine : "", text.c_str());
 }
 
-void Progress::finish() {
+Progress::~Progress() {
   if (terminal_) std::fputs(kEraseLine, stderr);
 }
 
-void catch_stop_signals() {
+StopSignals::StopSignals() {
   struct sigaction action {};
   action.sa_handler = [](int) { stop_flag = true; };
   action.sa_flags = SA_RESTART | SA_RESETHAND;
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    struct sigaction before {};
-    sigaction(signal, nullptr, &before);
-    const bool under_nohup = signal == SIGHUP && before.sa_handler == SIG_IGN;
-    if (!under_nohup) sigaction(signal, &action, nullptr);
+  for (std::size_t k = 0; k < kSignals.size(); ++k) {
+    sigaction(kSignals[k], nullptr, &before_[k]);
+    const bool under_nohup = kSignals[k] == SIGHUP && before_[k].sa_handler == SIG_IGN;
+    if (!under_nohup) sigaction(kSignals[k], &action, nullptr);
   }
+}
+
+StopSignals::~StopSignals() {
+  for (std::size_t k = 0; k < kSignals.size(); ++k) sigaction(kSignals[k], &before_[k], nullptr);
 }
 
 bool stop_requested() { return stop_flag; }

@@ -1,6 +1,8 @@
 // What a run shows on standard error while it lasts, and the user's wish to stop it.
 #pragma once
 
+#include <array>
+#include <csignal>
 #include <map>
 #include <mutex>
 #include <string>
@@ -13,13 +15,13 @@ namespace canopy::run {
 class Progress {
  public:
   Progress(double duration_s, bool quiet);
+  ~Progress();
 
   void count(const hal::Output& output);
   // Call often. A terminal gets one line that is rewritten each second; a file gets a line every 10 s.
   void show(double time_s, std::size_t devices);
   // A line that stays, also when quiet.
   void say(const std::string& text);
-  void finish();
 
  private:
   struct Counts {
@@ -41,8 +43,17 @@ class Progress {
   double next_s_ = 0;
 };
 
-// From now on SIGINT, SIGTERM and SIGHUP ask the run to stop in order. A second one ends the process.
-void catch_stop_signals();
+// While this lives, SIGINT, SIGTERM and SIGHUP ask the run to stop in order. A second one ends the process.
+class StopSignals {
+ public:
+  StopSignals();
+  ~StopSignals();
+
+ private:
+  static constexpr std::array kSignals = {SIGINT, SIGTERM, SIGHUP};
+  std::array<struct sigaction, kSignals.size()> before_{};
+};
+
 bool stop_requested();
 
 }  // namespace canopy::run

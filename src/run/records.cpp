@@ -31,18 +31,17 @@ check::RunInfo run_info(const world::World& world, const Options& options) {
 check::TruthLine truth_line(const world::World& world, DeviceId id, std::int64_t second,
                             std::int64_t link_bytes) {
   world::Truth truth = world::truth_at(world, id, second, link_bytes);
-  check::TruthLine line{
-      .device = id,
-      .epoch = truth.epoch,
-      .venue = std::move(truth.venue),
-      .age_s = truth.age_s,
-      .running = truth.running,
-      .covered = truth.covered,
-      .signal = truth.signal,
-      .place = {truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m},
-      .satellites = {},
-      .link_bytes = static_cast<double>(link_bytes),
-      .cluster = truth.cluster};
+  check::TruthLine line{.device = id,
+                        .epoch = truth.epoch,
+                        .venue = std::move(truth.venue),
+                        .age_s = truth.age_s,
+                        .running = truth.running,
+                        .covered = truth.covered,
+                        .signal = truth.signal,
+                        .place = {truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m},
+                        .satellites = {},
+                        .link_bytes = static_cast<double>(link_bytes),
+                        .cluster = truth.cluster};
   for (const world::TrueSatellite& satellite : truth.satellites) {
     line.satellites.push_back(
         {satellite.prn, satellite.code_phase_chips, satellite.doppler_hz, satellite.cn0_dbhz});

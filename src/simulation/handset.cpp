@@ -49,7 +49,8 @@ Handset::Handset(const world::World& world, DeviceId id, const run::Options& opt
 double Handset::find_next_s() const {
   if (next_action_ == plan_.size()) return kNever;
   double next_s = plan_[next_action_].at_s;
-  if (const auto deadline_ns = client_.next_deadline_ns()) next_s = std::min(next_s, just_after(*deadline_ns));
+  if (const auto deadline_ns = client_.next_deadline_ns())
+    next_s = std::min(next_s, just_after(*deadline_ns));
   if (process_ && !process_->paused) next_s = std::min(next_s, process_->step_s);
   return std::max(next_s, now_s_);
 }

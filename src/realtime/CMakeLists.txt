@@ -1,0 +1,1 @@
+canopy_library(realtime canopy_run canopy_generator canopy_frontend canopy_diskshim canopy_daemon Threads::Threads)

@@ -1,0 +1,94 @@
+#include "realtime/placement.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace canopy::realtime {
+namespace {
+
+std::span<const world::Member> members_of(const world::Population& population, int site) {
+  const world::Site& place = population.sites[site];
+  return std::span(population.members).subspan(place.first_device - 1, place.end_device - place.first_device);
+}
+
+double first_devices(const world::Population& population, int site) {
+  const auto count = std::ranges::count(members_of(population, site), 0.0, &world::Member::enter_s);
+  return std::max(1.0, static_cast<double>(count));
+}
+
+void sort_by_entry(const world::Population& population, std::vector<DeviceId>& devices) {
+  std::ranges::stable_sort(devices, {}, [&](DeviceId id) { return population.members[id - 1].enter_s; });
+}
+
+}  // namespace
+
+Placement::Placement(const world::Population& population, int machines)
+    : population_(population), machines_(population.members.size()) {
+  const int teams = std::clamp<int>(std::ssize(population.sites), 1, (machines + kMaxTeam - 1) / kMaxTeam);
+  const auto first_machine = [&](int team) { return team * machines / teams; };
+  double total = 0;
+  for (const world::Site& site : population.sites) total += first_devices(population, site.index);
+
+  std::vector<std::vector<DeviceId>> devices(teams);
+  double before = 0;
+  int team = 0;
+  for (const std::vector<int>& group : population.groups) {
+    for (const int site : group) {
+      const double size = first_devices(population, site);
+      while (team + 1 < teams && (before + size / 2) / total * machines >= first_machine(team + 1)) ++team;
+      for (const world::Member& member : members_of(population, site)) devices[team].push_back(member.id);
+      before += size;
+    }
+  }
+  for (team = 0; team < teams; ++team) {
+    deal(std::move(devices[team]), first_machine(team), first_machine(team + 1) - first_machine(team));
+  }
+}
+
+// Each goes to the machine that has fewest just then, and ties go round in turn.
+void Placement::deal(std::vector<DeviceId> devices, int first_machine, int count) {
+  sort_by_entry(population_, devices);
+  std::vector<int> load(count);
+  std::multimap<double, int> departures;
+  int last = count - 1;
+  for (const DeviceId id : devices) {
+    const world::Member& member = population_.members[id - 1];
+    for (; !departures.empty() && departures.begin()->first <= member.enter_s;
+         departures.erase(departures.begin())) {
+      --load[departures.begin()->second];
+    }
+    const int least = std::ranges::min(load);
+    do {
+      last = (last + 1) % count;
+    } while (load[last] != least);
+    ++load[last];
+    departures.emplace(member.leave_s, last);
+    machines_[id - 1] = first_machine + last;
+  }
+}
+
+std::vector<DeviceId> Placement::devices_on(int machine) const {
+  std::vector<DeviceId> devices;
+  for (const world::Member& member : population_.members) {
+    if (machine_of(member.id) == machine) devices.push_back(member.id);
+  }
+  sort_by_entry(population_, devices);
+  return devices;
+}
+
+std::vector<int> Placement::partners_of(int machine) const {
+  std::set<int> sites;
+  for (const DeviceId id : devices_on(machine)) {
+    const std::vector<int>& nearby = population_.sites[population_.members[id - 1].site].nearby;
+    sites.insert(nearby.begin(), nearby.end());
+  }
+  std::set<int> partners;
+  for (const int site : sites) {
+    for (const world::Member& member : members_of(population_, site)) partners.insert(machine_of(member.id));
+  }
+  partners.erase(machine);
+  return {partners.begin(), partners.end()};
+}
+
+}  // namespace canopy::realtime

@@ -1,0 +1,29 @@
+// Which machine runs which device. Every machine works it out alone, and gets the same answer.
+#pragma once
+
+#include "world/population.h"
+
+namespace canopy::realtime {
+
+// Machines form teams, and each venue's devices are dealt out over one team. So neighbours are on different
+// machines, yet a machine talks to its team alone, however large the metro.
+class Placement {
+ public:
+  static constexpr int kMaxTeam = 32;
+
+  Placement(const world::Population& population, int machines);
+
+  int machine_of(DeviceId id) const { return machines_.at(id - 1); }
+  // In the order in which they enter.
+  std::vector<DeviceId> devices_on(int machine) const;
+  // The other machines that have a possible neighbour of one of this machine's devices, in order.
+  std::vector<int> partners_of(int machine) const;
+
+ private:
+  void deal(std::vector<DeviceId> devices, int first_machine, int count);
+
+  const world::Population& population_;
+  std::vector<int> machines_;
+};
+
+}  // namespace canopy::realtime

@@ -1,0 +1,170 @@
+#include "realtime/relay.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+
+namespace canopy::realtime {
+namespace {
+
+using AuditKind = check::AuditRecord::Kind;
+
+// A datagram is handed over at most this much after its time.
+constexpr double kTurnS = 0.004;
+constexpr double kSensorTurnS = 0.02;
+// By then every datagram that was sent in a window has been counted at both ends.
+constexpr double kTruthDelayS = 1.5;
+constexpr double kLingerS = 0.1;
+// Device k's address is this plus k: 127.64.0.0 and up.
+constexpr std::uint32_t kNeighbourIp = 0x7F400000;
+constexpr int kSenderBufferBytes = 1 << 20;
+
+void feed(frontend::Feeder& feeder, const hal::Readings& readings, std::uint32_t port, LocalNs now) {
+  if (readings.navigation) feeder.set_navigation(*readings.navigation);
+  if (readings.assistance) feeder.set_assistance(*readings.assistance);
+  if (readings.neighbours) {
+    std::vector<frontend::Neighbour> neighbours;
+    neighbours.reserve(readings.neighbours->size());
+    for (const DeviceId id : *readings.neighbours) neighbours.push_back({id, {kNeighbourIp + id, port}});
+    feeder.set_neighbours(neighbours);
+  }
+  for (const hal::MotionSample& sample : readings.motion) feeder.push(sample);
+  for (const hal::BarometerSample& sample : readings.barometer) feeder.push(sample);
+  for (const hal::RangingResult& result : readings.ranging) feeder.push(result, now);
+}
+
+}  // namespace
+
+Relay::Station::Station(const Stage& stage, std::shared_ptr<Rig> shared)
+    : rig(std::move(shared)),
+      radio(stage.world, rig->id, stage.options.solo),
+      socket(open_loopback_catcher()),
+      port(os::bound_address(socket).port),
+      truth_due(world::truth_seconds(stage.world, rig->id)),
+      sensors_due_s(rig->enter_s) {
+  truth_due.first = std::max(truth_due.first, static_cast<std::int64_t>(std::ceil(rig->enter_s)));
+}
+
+Relay::Relay(const Stage& stage, Router& router, int lane)
+    : stage_(stage),
+      router_(router),
+      inbox_(router.inbox(lane)),
+      key_(run::network_key(stage.world)),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      sender_(open_udp({INADDR_LOOPBACK, 0}, kSenderBufferBytes)) {
+  if (!epoll_) os::fail("epoll_create1");
+}
+
+bool Relay::turn() {
+  for (std::shared_ptr<Rig>& rig : newcomers_.take()) admit(std::move(rig));
+  collect_sent();
+  for (run::Transmission& transmission : inbox_.take()) {
+    const auto station = stations_.find(transmission.to);
+    if (station != stations_.end()) station->second.radio.accept(std::move(transmission));
+  }
+  const double now_s = stage_.clock.now_s();
+  for (auto& [id, station] : stations_) deliver(station, now_s);
+  send_all(sender_, arrived_);
+
+  for (auto entry = stations_.begin(); entry != stations_.end();) {
+    Station& station = entry->second;
+    const bool gone = now_s > station.rig->leave_s + kLingerS;
+    if (now_s >= station.sensors_due_s && now_s < station.rig->leave_s) serve_sensors(station, now_s);
+    write_truth(station, gone ? now_s : now_s - kTruthDelayS);
+    // Closing is not enough while a child that is being started still shares the socket.
+    if (gone) epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, station.socket.get(), nullptr);
+    entry = gone ? stations_.erase(entry) : std::next(entry);
+  }
+  reached_s_ = now_s;
+  stage_.clock.sleep_until(now_s + kTurnS);
+  return true;
+}
+
+void Relay::finish() {
+  for (std::shared_ptr<Rig>& rig : newcomers_.take()) admit(std::move(rig));
+  for (auto& [id, station] : stations_) write_truth(station, stage_.clock.now_s() - 1);
+}
+
+void Relay::admit(std::shared_ptr<Rig> rig) {
+  const DeviceId id = rig->id;
+  const Station& station = stations_.try_emplace(id, stage_, std::move(rig)).first->second;
+  epoll_event event{EPOLLIN, {.u32 = id}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, station.socket.get(), &event) != 0) os::fail("epoll_ctl");
+}
+
+void Relay::collect_sent() {
+  std::array<epoll_event, 256> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  if (count <= 0) return;
+  const std::int64_t difference_ns = wall_minus_monotonic_ns();
+  for (int k = 0; k < count; ++k) collect_sent(stations_.at(events[k].data.u32), difference_ns);
+}
+
+// The time of sending is the kernel's, so the audit is as strict, and the delay as long, as if the relay had
+// been watching.
+void Relay::collect_sent(Station& station, std::int64_t wall_minus_monotonic_ns) {
+  const std::span<const Incoming> datagrams = receiver_.receive(station.socket);
+  const double now_s = stage_.clock.now_s();
+  audit_syncs(station);
+  for (const Incoming& datagram : datagrams) {
+    if (datagram.from.ip >> 24 != IN_LOOPBACKNET) continue;
+    const double stamp_s = stage_.clock.time_s(datagram.wall_ns - wall_minus_monotonic_ns);
+    station.sent_s = std::min(now_s, std::max(station.sent_s, stamp_s));
+    const DeviceId to = datagram.to_ip - kNeighbourIp;
+    audit(*station.rig, AuditKind::kSent, to, datagram.bytes, station.sent_s);
+    router_.route(station.radio.send(to, datagram.bytes, station.sent_s));
+  }
+}
+
+void Relay::deliver(Station& station, double now_s) {
+  while (std::optional<run::Arrival> arrival = station.radio.take_arrival(now_s)) {
+    const os::UdpAddress daemon = station.rig->feeder.daemon_address();
+    if (daemon.port == 0 || daemon.ip != station.rig->daemon_ip) continue;
+    audit(*station.rig, AuditKind::kDelivered, arrival->from, arrival->datagram, now_s);
+    arrived_.push_back({os::to_sockaddr(daemon), std::move(arrival->datagram)});
+  }
+}
+
+void Relay::serve_sensors(Station& station, double now_s) {
+  Rig& rig = *station.rig;
+  const world::Oscillator& oscillator = rig.truth.oscillator();
+  station.sensors_due_s = now_s + kSensorTurnS;
+  rig.set_clock(stage_.clock, now_s);
+  for (const frontend::RangingRequest& request : rig.feeder.take_ranging_requests()) {
+    const double asked_s = std::clamp(oscillator.true_s(request.at), rig.enter_s, now_s);
+    if (auto exchange = station.radio.request_ranging(request.peer, asked_s)) {
+      router_.route(std::move(*exchange));
+    }
+  }
+  hal::Readings readings = station.radio.sensors().poll(now_s);
+  // The world does not know of real power cuts and partitions.
+  std::erase_if(readings.ranging, [&](const auto& result) { return !router_.hears(result.peer, now_s); });
+  feed(rig.feeder, readings, station.port, oscillator.local_ns(now_s));
+}
+
+void Relay::write_truth(Station& station, double until_s) {
+  std::int64_t& second = station.truth_due.first;
+  for (; second < station.truth_due.end && static_cast<double>(second) <= until_s; ++second) {
+    audit_syncs(station);
+    station.rig->records->add_truth(
+        run::truth_line(stage_.world, station.rig->id, second, station.radio.link_bytes(second)));
+  }
+}
+
+void Relay::audit_syncs(Station& station) {
+  if (!stage_.options.audit) return;
+  Rig& rig = *station.rig;
+  for (const diskshim::SyncedGrid& grid : rig.disk.take_synced()) {
+    rig.records->add_audit(run::synced_record(rig.id, grid.record, stage_.clock.time_s(grid.monotonic_ns)));
+  }
+}
+
+void Relay::audit(Rig& rig, AuditKind kind, DeviceId peer, ByteView datagram, double time_s) {
+  if (!stage_.options.audit) return;
+  const auto [from, to] = kind == AuditKind::kSent ? std::pair(rig.id, peer) : std::pair(peer, rig.id);
+  if (const auto record = run::datagram_record(kind, key_, from, to, datagram, time_s)) {
+    rig.records->add_audit(*record);
+  }
+}
+
+}  // namespace canopy::realtime

@@ -1,0 +1,41 @@
+#include "realtime/rig.h"
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "run/plan.h"
+
+namespace canopy::realtime {
+namespace {
+
+std::string endpoint_of(DeviceId id) {
+  static const std::uint64_t run = [] {
+    std::random_device random;
+    return std::uint64_t{random()} << 32 | random();
+  }();
+  return fmt::format("@canopy-{:016x}-{}", run, id);
+}
+
+}  // namespace
+
+Rig::Rig(const Stage& stage, DeviceId device)
+    : id(device),
+      truth(stage.world.device(id)),
+      enter_s(std::max(stage.from_s, truth.member().enter_s)),
+      leave_s(run::departure_s(stage.world, id)),
+      endpoint(endpoint_of(id)),
+      records(std::make_shared<run::FileRecords>(stage.folder, id, stage.progress)),
+      feeder(stage.world.scenario().sample_rate_hz / 1000) {
+  if (stage.options.signal == run::Signal::kCorrelator)
+    correlator = std::make_unique<frontend::CorrelatorServer>();
+  set_clock(stage.clock, enter_s);
+}
+
+void Rig::set_clock(const Clock& clock, double time_s) {
+  const world::Oscillator& oscillator = truth.oscillator();
+  feeder.set_clock(clock.monotonic_ns(time_s), oscillator.local_ns(time_s),
+                   oscillator.frequency_error(time_s) * 1e6);
+}
+
+}  // namespace canopy::realtime

@@ -1,0 +1,26 @@
+#include "run/manifest.h"
+
+#include "check/formats.h"
+
+namespace canopy::run {
+
+Manifest::Manifest(const world::World& world, const Options& options, std::string name,
+                   std::string built_commit)
+    : info(run_info(world, options)),
+      scenario(world::to_json(world.scenario())),
+      coherent(options.coherent),
+      commit(std::move(built_commit)) {
+  info.name = std::move(name);
+  info.complete = false;
+}
+
+nlohmann::json Manifest::to_json() const {
+  nlohmann::json json = check::run_to_json(info);
+  json["scenario"] = scenario;
+  json["commit"] = commit;
+  json["options"]["coherent"] = coherent;
+  if (!machine.is_null()) json["machine"] = machine;
+  return json;
+}
+
+}  // namespace canopy::run

@@ -1,0 +1,21 @@
+// The content of run.json.
+#pragma once
+
+#include "run/folder.h"
+#include "run/records.h"
+
+namespace canopy::run {
+
+struct Manifest {
+  Manifest(const world::World& world, const Options& options, std::string name, std::string built_commit);
+
+  nlohmann::json to_json() const;
+
+  check::RunInfo info;
+  nlohmann::json scenario;
+  bool coherent;
+  std::string commit;
+  nlohmann::json machine;  // in real time: how this machine fared
+};
+
+}  // namespace canopy::run
