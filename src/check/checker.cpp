@@ -4,6 +4,7 @@
 #include <set>
 
 #include "check/line_rules.h"
+#include "check/promises.h"
 #include "check/provenance.h"
 #include "check/sequence_rules.h"
 #include "check/text.h"
@@ -49,6 +50,7 @@ class Checker::State {
     for (auto& [device, history] : devices_) {
       history.finish();
       check_sequence(device, history.seconds(), summary_.run, summary_.tally);
+      check_no_coasting(device, history);
       if (history.seconds().empty()) continue;
       count_in_venue(history);
       count_in_events(device, history.seconds());
@@ -66,6 +68,20 @@ class Checker::State {
  private:
   DeviceHistory& history_of(DeviceId device) {
     return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
+  }
+
+  // With one peer outside the tunnel, a fix can be honest. A peer on another machine may be that one.
+  void check_no_coasting(DeviceId device, const DeviceHistory& history) {
+    for (const auto& fix : history.tunnel_fixes()) {
+      const bool all_dark = std::ranges::all_of(fix.second, [&](DeviceId sender) {
+        const auto peer = devices_.find(sender);
+        if (peer == devices_.end()) return false;
+        const auto second = peer->second.seconds().find(fix.first);
+        return second != peer->second.seconds().end() && !second->second.signal;
+      });
+      if (all_dark)
+        breach_at(summary_.tally, promise::kNoCoasting, device, fix.first, "a fix from grids without signal");
+    }
   }
 
   void count_in_venue(const DeviceHistory& history) {

@@ -64,6 +64,7 @@ void DeviceHistory::add_truth(TruthLine truth) {
   Second& second = seconds_[truth.epoch];
   second.has_truth = true;
   second.running = truth.running;
+  second.signal = truth.signal;
   second.eligible = truth.running && truth.age_s >= kEligibleAgeS && since_start_s >= warm_up_s_;
   second.cluster = truth.cluster;
   second.age_s = truth.age_s;
@@ -86,7 +87,6 @@ void DeviceHistory::add_output(OutputLine output) {
   } else if (const auto truth = waiting_truth_.extract(epoch)) {
     compare(truth.mapped(), output);
   } else {
-    output.grids = std::vector<GridName>();  // the bulk of a line, and not compared with the truth
     waiting_outputs_.emplace(epoch, std::move(output));
   }
 }
@@ -110,9 +110,8 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   const bool inside = check_bounds(truth, output, error, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
-    // With peers outside the tunnel, a fix can be honest.
-    if (output.peers == 0)
-      breach_at(tally_, promise::kNoCoasting, device_, truth.epoch, "a solo fix without signal");
+    std::vector<DeviceId>& senders = tunnel_fixes_[truth.epoch];
+    for (const GridName& grid : output.grids) senders.push_back(grid.device);
   }
   const bool on_time = output.latency_ms <= kDeadlineMs;
   second.fix = true;

@@ -9,6 +9,7 @@ namespace canopy::check {
 struct Second {
   bool has_truth = false;
   bool running = false;
+  bool signal = true;
   bool eligible = false;
   bool has_line = false;
   bool fix = false;
@@ -39,6 +40,8 @@ class DeviceHistory {
 
   const std::string& venue() const { return venue_; }
   const Seconds& seconds() const { return seconds_; }
+  // For each fix that it made without signal of its own, whose grids it used.
+  const std::map<Epoch, std::vector<DeviceId>>& tunnel_fixes() const { return tunnel_fixes_; }
 
  private:
   void compare(const TruthLine& truth, const OutputLine& output);
@@ -51,6 +54,7 @@ class DeviceHistory {
   Tally& tally_;
   std::string venue_;
   Seconds seconds_;
+  std::map<Epoch, std::vector<DeviceId>> tunnel_fixes_;
   std::map<Epoch, TruthLine> waiting_truth_;
   std::map<Epoch, OutputLine> waiting_outputs_;
   std::optional<Epoch> first_truth_;

@@ -30,6 +30,12 @@ struct EpochSet {
     return std::nullopt;
   }
 
+  std::size_t size() const {
+    std::size_t members = 0;
+    for (const Run& run : runs) members += run.count;
+    return members;
+  }
+
   template <typename Visit>
   void for_each(Visit visit) const {
     for (const Run& run : runs) {

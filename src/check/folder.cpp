@@ -7,6 +7,7 @@
 #include <set>
 
 #include "check/formats.h"
+#include "check/read_ahead.h"
 #include "check/text.h"
 #include "store/reader.h"
 
@@ -23,9 +24,9 @@ auto read_lines(const fs::path& file, bool complete, Parse parse) {
   std::vector<decltype(parse(std::string_view()))> records;
   if (!fs::exists(file)) return records;
   std::ifstream in(file, std::ios::binary);
-  std::vector<char> buffer(kMaxLineBytes);
+  std::vector<char> buffer(std::min<std::size_t>(kMaxLineBytes, fs::file_size(file) + 2));
   std::size_t number = 1;
-  for (; in.getline(buffer.data(), kMaxLineBytes); ++number) {
+  for (; in.getline(buffer.data(), std::ssize(buffer)); ++number) {
     std::string_view line(buffer.data(), in.gcount() - (in.eof() ? 0 : 1));
     if (line.ends_with('\r')) line.remove_suffix(1);
     try {
@@ -51,6 +52,23 @@ RunInfo read_run(const fs::path& folder) {
   } catch (const std::exception& error) {
     throw InputError(fmt::format("{}: {}", file.string(), error.what()));
   }
+}
+
+struct DeviceRecords {
+  std::vector<AuditRecord> audit;
+  std::vector<TruthLine> truth;
+  std::vector<OutputLine> outputs;
+  std::vector<std::pair<LoggedGrid, int>> logged;  // with the number of the log's copy
+};
+
+DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
+  DeviceRecords records{folder.audit(device), folder.truth(device), folder.outputs(device), {}};
+  int copy = 0;
+  for (const std::vector<hal::GridRecord>& log : folder.logs(device)) {
+    for (const hal::GridRecord& record : log) records.logged.emplace_back(logged_grid(device, record), copy);
+    ++copy;
+  }
+  return records;
 }
 
 }  // namespace
@@ -103,16 +121,14 @@ std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const
 Summary check_folder(const fs::path& path, double warm_up_s) {
   const RunFolder folder(path);
   Checker checker(folder.run(), warm_up_s);
-  for (const DeviceId device : folder.devices()) {
-    int copy = 0;
-    for (const std::vector<hal::GridRecord>& log : folder.logs(device)) {
-      for (const hal::GridRecord& record : log) checker.add_logged(logged_grid(device, record), copy);
-      ++copy;
-    }
-    for (const AuditRecord& record : folder.audit(device)) checker.add_audit(record);
-    for (TruthLine& truth : folder.truth(device)) checker.add_truth(std::move(truth));
-    for (OutputLine& output : folder.outputs(device)) checker.add_output(std::move(output));
-  }
+  read_ahead(
+      folder.devices(), [&](DeviceId device) { return read_device(folder, device); },
+      [&](DeviceRecords records) {
+        for (const auto& [grid, copy] : records.logged) checker.add_logged(grid, copy);
+        for (const AuditRecord& record : records.audit) checker.add_audit(record);
+        for (TruthLine& truth : records.truth) checker.add_truth(std::move(truth));
+        for (OutputLine& output : records.outputs) checker.add_output(std::move(output));
+      });
   Summary summary = checker.finish();
   // A folder that has lost its files must not pass for a faultless run. One machine of many may be idle.
   if (summary.tally.device_seconds == 0 && summary.run.complete && summary.run.hosts.size() <= 1) {

@@ -68,14 +68,16 @@ void check_line(const OutputLine& line, const RunInfo& run, Tally& tally) {
   const auto breach = [&](std::string_view promise, std::string_view what) {
     breach_at(tally, promise, line.device, line.epoch, what);
   };
+  if (line.status != hal::Status::kMissed && !(line.latency_ms <= kDeadlineMs)) {
+    breach(promise::kDeadline,
+           fmt::format("arrived {:.1f} ms after its window, and not as `missed`", line.latency_ms));
+  }
   if (line.status != hal::Status::kFix) {
     if (line.place) breach(promise::kNoPosition, "a line without a fix carries a position");
     if (line.reason.empty()) breach(promise::kNoPosition, "a line without a fix gives no reason");
     return;
   }
-  if (!(line.latency_ms <= kDeadlineMs)) {
-    breach(promise::kDeadline, fmt::format("the fix arrived {:.1f} ms after its window", line.latency_ms));
-  }
+  if (line.latency_ms < -1000) breach(promise::kDeadline, "the fix arrived before its window began");
   if (const std::string_view lack = missing_from(line); !lack.empty()) {
     breach(promise::kWholeFix, fmt::format("the fix lacks {}", lack));
   }

@@ -1,6 +1,7 @@
 // The names under which breaches are counted, and the limits that the figures are defined by.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 namespace canopy::check {
@@ -37,5 +38,6 @@ inline constexpr double kRecoveredWithin = 0.03;
 inline constexpr int kLogKeepsS = 600;
 // Longer runs are refused, so that no file can make the checker allocate without limit.
 inline constexpr double kMaxDurationS = 1e6;
+inline constexpr std::int64_t kMaxEpoch = 100'000'000'000;
 
 }  // namespace canopy::check

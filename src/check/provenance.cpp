@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kWindowMs = 1000;
 
-std::uint16_t fingerprint(std::uint64_t hash) { return static_cast<std::uint16_t>(hash); }
+Fingerprint fingerprint(std::uint64_t hash) { return static_cast<Fingerprint>(hash); }
 
 bool overlap(const LoggedGrid& a, const LoggedGrid& b) {
   return (a.satellites & b.satellites) != 0 && a.from_ms < b.to_ms && b.from_ms < a.to_ms;
@@ -25,7 +25,7 @@ void verify_part(DeviceId sender, const std::string& part, const UsedGrids& used
   const auto found = log.parts.find(part);
   const LoggedGrids& logged = found == log.parts.end() ? none : found->second;
   bool comparable = used.has_digest;
-  std::uint32_t digest = 0;
+  Fingerprint digest = 0;
   used.epochs.for_each([&](Epoch epoch) {
     const auto rank = logged.epochs.rank(epoch);
     if (rank && *rank < logged.fingerprints.size()) {
@@ -196,6 +196,9 @@ void Provenance::finish(Summary& summary) {
     for (const auto& [name, use] : sender.used) {
       verify(sender, name, use.hash, fmt::format("used by device {}", use.by));
       if (sender.logged.contains(name.epoch)) ++tally_.grids_verified;
+      if (use.hash && !sender.sent.contains(name) && run_.complete && !excused(run_, name.epoch)) {
+        tally_.breach(promise::kSyncedFirst, to_string(name) + " was delivered, but never seen to be sent");
+      }
     }
     if (shared) summary.logged[device] = evidence(sender);
   }

@@ -17,6 +17,12 @@ std::uint64_t payload_hash(ByteView payload) {
   return hash;
 }
 
+DeviceId parse_device(std::string_view text) {
+  const auto id = parse_number<DeviceId>(text);
+  if (!id) throw InputError(fmt::format("\"{}\" is not a device's number", text));
+  return *id;
+}
+
 GridName parse_grid_name(std::string_view text) {
   if (const auto fields = split<3>(text, '/')) {
     const auto device = parse_number<DeviceId>((*fields)[0]);

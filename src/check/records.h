@@ -123,6 +123,8 @@ struct RunInfo {
 
 // The first half of the BLAKE2b-128 that `canopy log` prints.
 std::uint64_t payload_hash(ByteView payload);
+// Throws InputError.
+DeviceId parse_device(std::string_view text);
 GridName parse_grid_name(std::string_view text);
 std::string to_string(const GridName& name);
 

@@ -14,17 +14,45 @@ namespace canopy::check {
 
 using nlohmann::json;
 
-// The two most numerous records are bare pairs.
+// The numerous records are bare lists of small numbers, which compress best.
 void to_json(json& pair, const Rate& rate) { pair = {rate.hits, rate.of}; }
 void from_json(const json& pair, Rate& rate) { rate = {pair.at(0), pair.at(1)}; }
-void to_json(json& pair, const EpochSet::Run& run) { pair = {run.first, run.count}; }
-void from_json(const json& pair, EpochSet::Run& run) {
-  run = {pair.at(0), pair.at(1)};
-  if (run.count < 1 || static_cast<double>(run.count) > kMaxDurationS ||
-      run.first > std::numeric_limits<Epoch>::max() - run.count) {
-    throw InputError("a run of epochs is out of range");
+
+// The lengths of the gaps and of the runs, in turn.
+void to_json(json& lengths, const EpochSet& set) {
+  lengths = json::array();
+  Epoch end = 0;
+  for (const EpochSet::Run& run : set.runs) {
+    lengths.push_back(run.first - end);
+    lengths.push_back(run.count);
+    end = run.first + run.count;
   }
 }
+void from_json(const json& lengths, EpochSet& set) {
+  Epoch end = 0;
+  Epoch members = 0;
+  for (std::size_t k = 0; k < lengths.size(); k += 2) {
+    const Epoch gap = lengths.at(k);
+    const Epoch count = lengths.at(k + 1);
+    if (gap < 0 || gap > kMaxEpoch - end || count < 1 ||
+        count > 2 * static_cast<Epoch>(kMaxDurationS) - members) {
+      throw InputError("a set of epochs is out of range");
+    }
+    set.runs.push_back({end + gap, count});
+    end += gap + count;
+    members += count;
+  }
+}
+
+void to_json(json& pair, const UsedGrids& used) {
+  pair = {used.epochs, used.has_digest ? json(used.digest) : json()};
+}
+void from_json(const json& pair, UsedGrids& used) {
+  pair.at(0).get_to(used.epochs);
+  used.has_digest = !pair.at(1).is_null();
+  if (used.has_digest) pair.at(1).get_to(used.digest);
+}
+
 void to_json(json& object, const RunInfo& run) { object = run_to_json(run); }
 void from_json(const json& object, RunInfo& run) { run = run_from_json(object); }
 
@@ -38,10 +66,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, good, available, missed, coherent, poo
                                    violations, uncovered_fixes, uncovered_violations, tunnel_fixes,
                                    cluster_epochs, grids_verified, grids_unverifiable, error_over_bound,
                                    link_kbit_s, first_fix_s, restart_fix_s, cut_offs, plot, broken)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochSet, runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, good, fixing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VenueTally, good, fixed_epochs)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UsedGrids, epochs, has_digest, digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoggedGrids, epochs, fingerprints)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SenderLog, parts, kept_from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, run, tally, timelines, venues, good_of_drawn, logged, used)
@@ -49,7 +75,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, run, tally, timelines, venues, good_
 namespace {
 
 constexpr int kFormatVersion = 1;
-constexpr std::size_t kMaxSummaryBytes = 256U << 20U;
+constexpr std::size_t kMaxTextBytes = 256U << 20U;
 
 std::string read_gzipped(const std::filesystem::path& file) {
   const std::unique_ptr<gzFile_s, decltype(&gzclose)> in(gzopen(file.c_str(), "rb"), gzclose);
@@ -58,7 +84,7 @@ std::string read_gzipped(const std::filesystem::path& file) {
   std::array<char, 1U << 16U> block{};
   for (int size = 0; (size = gzread(in.get(), block.data(), block.size())) > 0;) {
     text.append(block.data(), size);
-    if (text.size() > kMaxSummaryBytes) throw InputError("it is larger than 256 MiB");
+    if (text.size() > kMaxTextBytes) throw InputError("it is larger than 256 MiB");
   }
   int error = Z_OK;
   gzerror(in.get(), &error);
@@ -66,16 +92,46 @@ std::string read_gzipped(const std::filesystem::path& file) {
   return text;
 }
 
-}  // namespace
-
-void write_summary(const Summary& summary, const std::filesystem::path& file) {
+void write_gzipped(const Summary& summary, const std::filesystem::path& file) {
   json object = summary;
   object["canopy_summary"] = kFormatVersion;
   const std::string text = object.dump(-1, ' ', false, json::error_handler_t::replace);
-  gzFile out = gzopen(file.c_str(), "wb9");
+  gzFile out = gzopen(file.c_str(), "wb9f");
   const bool written = out != nullptr && gzfwrite(text.data(), text.size(), 1, out) == 1;
   if (gzclose(out) != Z_OK || !written) {
     throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
+  }
+}
+
+// Every machine ranks the senders alike, so the samples that they keep overlap as far as they can.
+void keep_evidence_of(double share_of_senders, Summary& summary) {
+  const auto dropped = [&](DeviceId sender) {
+    return std::fmod(sender * std::numbers::phi, 1) >= share_of_senders;
+  };
+  for (auto& [sender, log] : summary.logged) {
+    if (!dropped(sender)) continue;
+    for (auto& [part, grids] : log.parts) grids.fingerprints.clear();
+  }
+  for (const auto& [sender, parts] : summary.used) {
+    if (!dropped(sender)) continue;
+    for (const auto& [part, grids] : parts) summary.tally.grids_unverifiable += grids.epochs.size();
+  }
+  std::erase_if(summary.used, [&](const auto& entry) { return dropped(entry.first); });
+}
+
+}  // namespace
+
+json tally_to_json(const Tally& tally) { return tally; }
+Tally tally_from_json(const json& object) { return object.get<Tally>(); }
+
+void write_summary(const Summary& summary, const std::filesystem::path& file) {
+  write_gzipped(summary, file);
+  Summary sample = summary;
+  for (const double share_of_senders : {0.8, 0.6, 0.4, 0.2, 0.1, 0.03, 0.0}) {
+    if (!std::filesystem::is_regular_file(file) || std::filesystem::file_size(file) <= kMaxSummaryBytes)
+      return;
+    keep_evidence_of(share_of_senders, sample);
+    write_gzipped(sample, file);
   }
 }
 

@@ -19,16 +19,19 @@ struct VenueTally {
   EpochSet fixed_epochs;
 };
 
+// The low bits of a grid's hash. One changed grid in 256 escapes, but no fault that changes many.
+using Fingerprint = std::uint8_t;
+
 // One device's grids of one part that were used. The digest adds up the fingerprints of what was delivered.
 struct UsedGrids {
   EpochSet epochs;
   bool has_digest = true;
-  std::uint32_t digest = 0;
+  Fingerprint digest = 0;
 };
 
 struct LoggedGrids {
   EpochSet epochs;
-  std::vector<std::uint16_t> fingerprints;  // one for each epoch, with --audit
+  std::vector<Fingerprint> fingerprints;  // one for each epoch, with --audit
 };
 
 struct SenderLog {
@@ -46,7 +49,14 @@ struct Summary {
   std::map<DeviceId, std::map<std::string, UsedGrids>> used;  // of senders on other machines, by part
 };
 
-// Gzipped JSON, by convention summary.json.gz. Both throw InputError.
+nlohmann::json tally_to_json(const Tally& tally);
+// May throw nlohmann::json::exception.
+Tally tally_from_json(const nlohmann::json& object);
+
+inline constexpr std::size_t kMaxSummaryBytes = 50'000;
+
+// Gzipped JSON, by convention summary.json.gz. If the evidence does not fit, it keeps that of a sample of the
+// senders, and the other grids count as unverifiable. Both throw InputError.
 void write_summary(const Summary& summary, const std::filesystem::path& file);
 Summary read_summary(const std::filesystem::path& file);
 

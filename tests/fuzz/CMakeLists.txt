@@ -2,3 +2,4 @@
 canopy_fuzzer(scenario canopy_world)
 canopy_fuzzer(rinex canopy_gnss)
 canopy_fuzzer(link canopy_link)
+canopy_fuzzer(records canopy_check)

@@ -1,0 +1,102 @@
+// run.json, as far as the checker reads it.
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "check/formats.h"
+#include "check/promises.h"
+
+namespace canopy::check {
+namespace {
+
+using nlohmann::json;
+
+template <typename T>
+T within(const json& object, const char* key, T low, T high) {
+  const auto value = object.at(key).get<double>();
+  if (!(value >= low && value <= high))
+    throw InputError(fmt::format("\"{}\" is outside {} to {}", key, low, high));
+  return static_cast<T>(value);
+}
+
+json event_to_json(const EventInfo& event) {
+  json devices = json::array();
+  for (const DeviceId device : event.devices) devices.push_back(std::to_string(device));
+  json object = {{"kind", event.kind},
+                 {"at_s", event.at_s},
+                 {"for_s", event.for_s},
+                 {"venue", event.venue},
+                 {"devices", devices}};
+  if (event.kbit_s > 0) object["kbit_s"] = event.kbit_s;
+  return object;
+}
+
+EventInfo event_from_json(const json& object) {
+  EventInfo event{
+      object.at("kind"),          object.at("at_s"), object.at("for_s"), object.value("venue", ""), {},
+      object.value("kbit_s", 0.0)};
+  for (const json& device : object.at("devices"))
+    event.devices.push_back(parse_device(device.get<std::string>()));
+  return event;
+}
+
+RunInfo read_run(const json& object) {
+  const auto epoch = [](const json& owner, const char* key) {
+    return within<Epoch>(owner, key, 0, kMaxEpoch);
+  };
+  RunInfo run;
+  object.at("name").get_to(run.name);
+  object.at("seed").get_to(run.seed);
+  const json& options = object.at("options");
+  options.at("signal").get_to(run.signal);
+  options.at("virtual").get_to(run.virtual_time);
+  options.at("solo").get_to(run.solo);
+  options.at("audit").get_to(run.audit);
+  run.start_epoch = epoch(object, "start_epoch");
+  run.duration_s = within(object, "duration_s", 0.0, kMaxDurationS);
+  object.at("kbit_s").get_to(run.kbit_s);
+  object.at("hosts").get_to(run.hosts);
+  run.host_index = within(object, "host_index", 0, std::max(0, static_cast<int>(run.hosts.size()) - 1));
+  for (const json& event : object.at("events")) run.events.push_back(event_from_json(event));
+  for (const json& time : object.at("down")) run.down.push_back({epoch(time, "from"), epoch(time, "to")});
+  object.at("complete").get_to(run.complete);
+  const json& cpu = object.at("cpu");
+  run.cpu = {cpu.at("device_seconds"), cpu.at("canopyd_s"), cpu.at("world_s")};
+  return run;
+}
+
+}  // namespace
+
+json run_to_json(const RunInfo& run) {
+  json events = json::array();
+  for (const EventInfo& event : run.events) events.push_back(event_to_json(event));
+  json down = json::array();
+  for (const Downtime& time : run.down) down.push_back({{"from", time.from}, {"to", time.to}});
+  return {{"name", run.name},
+          {"seed", run.seed},
+          {"options",
+           {{"signal", run.signal}, {"virtual", run.virtual_time}, {"solo", run.solo}, {"audit", run.audit}}},
+          {"start_epoch", run.start_epoch},
+          {"duration_s", run.duration_s},
+          {"kbit_s", run.kbit_s},
+          {"hosts", run.hosts},
+          {"host_index", run.host_index},
+          {"events", events},
+          {"down", down},
+          {"complete", run.complete},
+          {"cpu",
+           {{"device_seconds", run.cpu.device_seconds},
+            {"canopyd_s", run.cpu.canopyd_s},
+            {"world_s", run.cpu.world_s}}}};
+}
+
+RunInfo run_from_json(const json& object) {
+  try {
+    return read_run(object);
+  } catch (const json::exception& error) {
+    throw InputError(error.what());
+  }
+}
+
+}  // namespace canopy::check

@@ -1,0 +1,2 @@
+canopy_test(check canopy_check canopy_client)
+add_dependencies(check_test canopy)

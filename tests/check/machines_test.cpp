@@ -1,0 +1,139 @@
+// A run over many machines, checked from their summaries.
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "check/promises.h"
+#include "check/verdict.h"
+#include "support/made_run.h"
+#include "support/scratch.h"
+
+namespace canopy::check {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Key;
+using testing::kStart;
+using testing::MadeRun;
+
+class Machines : public ::testing::Test {
+ protected:
+  Machines() { run.add_venue("hall", 1, 9); }
+
+  Summary through_file(const MadeRun& share) const {
+    write_summary(share.summary(), file);
+    return read_summary(file);
+  }
+  std::vector<Summary> summaries() const {
+    return {through_file(run.share(0, 3)), through_file(run.share(1, 3)), through_file(run.share(2, 3))};
+  }
+
+  // One machine of a thousand. Each of its devices is in another cluster, and loses `loss` of the grids.
+  static MadeRun metro_machine(int seconds, double loss) {
+    MadeRun machine = MadeRun(seconds).share(0, 1000);
+    std::mt19937 random(5);
+    for (DeviceId k = 0; k < 50; ++k) {
+      const DeviceId first = 1 + 1000 * k;
+      machine.add_device(first, fmt::format("station.{}", k), MadeRun::ids(first, 45),
+                         [&](DeviceId, int) { return !std::bernoulli_distribution(loss)(random); });
+    }
+    return machine;
+  }
+
+  MadeRun run;
+  testing::Scratch scratch;
+  std::filesystem::path file = scratch / "summary.json.gz";
+};
+
+TEST_F(Machines, GiveTheFiguresOfTheWholeRun) {
+  run.info.events = {{"pause", 40, 3, "", {2, 3}}};
+  for (int second = 40; second < 45; ++second) run.devices[2].withhold(second);
+  run.devices[4].set_error(50, 20);
+  nlohmann::json merged = figures(conclude(summaries()));
+  nlohmann::json whole = figures(conclude(run.summary()));
+  EXPECT_EQ(merged["grids_verified"], 3 * whole["grids_verified"].get<int>());
+  EXPECT_NEAR(merged["calibration"][9]["mean_confidence"], 0.95, 1e-9);
+  for (nlohmann::json* found : {&merged, &whole}) {
+    for (const char* key : {"machines", "grids_verified", "link_kbit_s"}) found->erase(key);
+    (*found)["calibration"][9].erase("mean_confidence");
+  }
+  EXPECT_EQ(nlohmann::json::diff(merged, whole), nlohmann::json::array());
+}
+
+TEST_F(Machines, AMissingOneIsNamedAndFailsTheCheck) {
+  std::vector<Summary> two = summaries();
+  two.erase(two.begin() + 1);
+  const Verdict verdict = conclude(two);
+  EXPECT_FALSE(verdict.passed());
+  EXPECT_THAT(verdict.missing_machines, ElementsAre("1 (node1)"));
+  EXPECT_THAT(describe(verdict), ::testing::HasSubstr("node1"));
+  EXPECT_EQ(verdict.tally.breaches(), 0);
+  EXPECT_EQ(verdict.tally.grids_unverifiable, 2 * 3 * 60);
+}
+
+TEST_F(Machines, AGridUsedOnOneAndLostFromTheLogOnAnother) {
+  run.info.audit = false;
+  run.devices[1].log.erase(run.devices[1].log.begin() + 40);
+  for (const DeviceId neighbour : {1, 4, 7}) run.devices[neighbour].withhold(40);
+  for (auto& [id, device] : run.devices) device.audit.clear();
+  for (const Summary& machine : summaries()) EXPECT_EQ(machine.tally.breaches(), 0);
+  EXPECT_THAT(conclude(summaries()).tally.broken, ElementsAre(Key(promise::kLogged)));
+}
+
+TEST_F(Machines, AGridThatArrivedOtherThanLogged) {
+  for (const DeviceId receiver : {2, 5, 8}) {
+    for (AuditRecord& record : run.devices[receiver].audit) {
+      if (record.grid == GridName{1, kStart + 40, "a"}) ++record.hash;
+    }
+  }
+  EXPECT_THAT(conclude(summaries()).tally.broken, ElementsAre(Key(promise::kSameContent)));
+}
+
+TEST_F(Machines, OneThatLostPowerOwesNoLinesButStillOwesItsLog) {
+  MadeRun cut = run.share(1, 3);
+  cut.info.down = {{kStart + 40, kStart + 50}};
+  for (auto& [id, device] : cut.devices) {
+    device.truth.erase(device.truth.begin() + 40, device.truth.begin() + 50);
+    device.outputs.erase(device.outputs.begin() + 40, device.outputs.begin() + 52);
+  }
+  std::vector<Summary> all = summaries();
+  all[1] = through_file(cut);
+  const Verdict verdict = conclude(all);
+  EXPECT_TRUE(verdict.passed()) << describe(verdict);
+  EXPECT_THAT(verdict.rejoined_machines, ElementsAre("1 (node1)"));
+  EXPECT_EQ(verdict.events.at(0).event.kind, "power_loss");
+
+  cut.devices[1].log.erase(cut.devices[1].log.begin() + 40);
+  all[1] = through_file(cut);
+  EXPECT_THAT(conclude(all).tally.broken, ElementsAre(Key(promise::kLogged)));
+}
+
+TEST_F(Machines, OfOtherRunsOrGivenTwiceAreRefused) {
+  std::vector<Summary> all = summaries();
+  all[2].run.seed = 2;
+  EXPECT_THROW(conclude(all), InputError);
+  all[2] = all[1];
+  EXPECT_THROW(conclude(all), InputError);
+}
+
+TEST_F(Machines, AMetroMachinesSummaryHoldsAllItsEvidence) {
+  const Summary summary = through_file(metro_machine(150, 0.03));
+  std::cout << std::filesystem::file_size(file) << " bytes\n";
+  EXPECT_LE(std::filesystem::file_size(file), 50'000);
+  EXPECT_EQ(summary.used.size(), 50 * 44);
+  EXPECT_EQ(summary.tally.grids_unverifiable, 0);
+}
+
+TEST_F(Machines, TooMuchEvidenceIsSampledAndTheRestCounted) {
+  const MadeRun machine = metro_machine(150, 0.5);
+  const Summary full = machine.summary();
+  const Summary summary = through_file(machine);
+  EXPECT_LE(std::filesystem::file_size(file), 50'000);
+  EXPECT_GT(summary.used.size(), 0);
+  EXPECT_GT(summary.tally.grids_unverifiable, 0);
+  EXPECT_EQ(conclude(summary).tally.grids_unverifiable, conclude(full).tally.grids_unverifiable);
+}
+
+}  // namespace
+}  // namespace canopy::check

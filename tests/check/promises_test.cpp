@@ -1,0 +1,254 @@
+// Each way of breaking a promise fails the check under that promise's name, and under no other.
+
+#include "check/promises.h"
+
+#include <gmock/gmock.h>
+
+#include "check/verdict.h"
+#include "support/made_run.h"
+
+namespace canopy::check {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using testing::kStart;
+using testing::MadeDevice;
+using testing::MadeRun;
+using Kind = AuditRecord::Kind;
+
+constexpr int kAt = 40;
+
+std::vector<std::string> broken(const Tally& tally) {
+  std::vector<std::string> names;
+  for (const auto& [name, found] : tally.broken) names.push_back(name);
+  return names;
+}
+
+class Promises : public ::testing::Test {
+ protected:
+  Promises() { run.add_venue("hall", 1, 8); }
+
+  std::vector<std::string> check() const {
+    const Verdict verdict = conclude(run.summary());
+    EXPECT_EQ(verdict.passed(), verdict.tally.broken.empty());
+    return broken(verdict.tally);
+  }
+  MadeDevice& device() { return run.devices.at(1); }
+  hal::Fix& fix() { return device().outputs.at(kAt).fix; }
+  auto audit(Kind kind) {
+    return std::ranges::find_if(device().audit, [&](const AuditRecord& record) {
+      return record.kind == kind && record.grid.epoch == kStart + kAt;
+    });
+  }
+
+  MadeRun run;
+};
+
+TEST_F(Promises, HoldInAnHonestRun) { EXPECT_THAT(check(), IsEmpty()); }
+
+TEST_F(Promises, LinesOutOfOrder) {
+  run.info.audit = false;
+  std::swap(device().outputs[kAt], device().outputs[kAt + 1]);
+  EXPECT_THAT(check(), ElementsAre(promise::kOrder));
+}
+
+TEST_F(Promises, AnEpochWithoutALine) {
+  device().outputs.erase(device().outputs.begin() + kAt);
+  EXPECT_THAT(check(), ElementsAre(promise::kOneLine));
+}
+
+TEST_F(Promises, AnEpochWithTwoLines) {
+  device().outputs.insert(device().outputs.begin() + kAt, hal::Output(device().outputs[kAt]));
+  EXPECT_THAT(check(), ElementsAre(promise::kOneLine, promise::kOrder));
+}
+
+TEST_F(Promises, TheFirstAndLastThreeSecondsNeedNoLine) {
+  device().outputs.resize(57);
+  device().outputs.erase(device().outputs.begin(), device().outputs.begin() + 3);
+  EXPECT_THAT(check(), IsEmpty());
+  device().outputs.pop_back();
+  EXPECT_THAT(check(), ElementsAre(promise::kOneLine));
+}
+
+TEST_F(Promises, ALateFix) {
+  device().latency_ms[kStart + kAt] = 250;
+  EXPECT_THAT(check(), IsEmpty());
+  device().latency_ms[kStart + kAt] = 250.1;
+  EXPECT_THAT(check(), ElementsAre(promise::kDeadline));
+}
+
+TEST_F(Promises, OnlyMissedMayBeLate) {
+  device().latency_ms[kStart + kAt] = 900;
+  device().withhold(kAt, hal::Status::kMissed);
+  EXPECT_THAT(check(), IsEmpty());
+  device().withhold(kAt, hal::Status::kNoFix);
+  EXPECT_THAT(check(), ElementsAre(promise::kDeadline));
+}
+
+TEST_F(Promises, AFixForAnEpochStillToCome) {
+  run.info.audit = false;
+  device().latency_ms[kStart + kAt] = -1770;
+  EXPECT_THAT(check(), ElementsAre(promise::kDeadline));
+}
+
+TEST_F(Promises, OutsideTheHorizontalBoundEvenInTheWarmUp) {
+  device().set_error(2, 34.9);
+  EXPECT_THAT(check(), IsEmpty());
+  device().set_error(2, 35.1);
+  EXPECT_THAT(check(), ElementsAre(promise::kBounds));
+}
+
+TEST_F(Promises, OutsideTheVerticalBound) {
+  fix().position.height_m = -40.1;
+  EXPECT_THAT(check(), ElementsAre(promise::kBounds));
+}
+
+TEST_F(Promises, AtTheAntipode) {
+  fix().position = {-fix().position.lat_deg, fix().position.lon_deg + 180, 20};
+  EXPECT_THAT(check(), ElementsAre(promise::kBounds));
+}
+
+TEST_F(Promises, AnUncoveredViolationIsCountedApart) {
+  device().set_error(kAt, 500);
+  device().truth[kAt].covered = false;
+  EXPECT_THAT(check(), IsEmpty());
+  EXPECT_EQ(run.summary().tally.uncovered_violations, 1);
+}
+
+TEST_F(Promises, ThreeSatellites) {
+  fix().satellites.pop_back();
+  EXPECT_THAT(check(), ElementsAre(promise::kWholeFix));
+}
+
+TEST_F(Promises, AnInfiniteBound) {
+  fix().bound_v_m = kInfinity;
+  EXPECT_THAT(check(), ElementsAre(promise::kWholeFix));
+}
+
+TEST_F(Promises, NoFixWithoutAReason) {
+  device().outputs[kAt].status = hal::Status::kNoFix;
+  EXPECT_THAT(check(), ElementsAre(promise::kNoPosition));
+}
+
+TEST_F(Promises, APositionWithoutAFix) {
+  Checker checker(run.info);
+  checker.add_output(parse_output(
+      R"({"device":"1","epoch":1393315220,"status":"missed","reason":"down","lat_deg":47.6,"lon_deg":-122.3})"));
+  EXPECT_THAT(broken(checker.finish().tally), ElementsAre(promise::kNoPosition));
+}
+
+TEST_F(Promises, AFixFromGridsThatAllHadNoSignal) {
+  for (DeviceId id = 1; id < 8; ++id) run.devices[id].truth[kAt].signal = false;
+  EXPECT_THAT(check(), IsEmpty());
+  run.devices[8].truth[kAt].signal = false;
+  EXPECT_THAT(check(), ElementsAre(promise::kNoCoasting));
+}
+
+TEST_F(Promises, ConfidenceThatSurvivesTheLossOfAllPeers) {
+  for (auto& [id, made] : run.devices) {
+    made.outputs[kAt].fix.grids = {{id, kStart + kAt, 'a'}};
+    made.outputs[kAt].fix.peers = 0;
+  }
+  EXPECT_THAT(check(), ElementsAre(promise::kConfidence));
+  for (auto& [id, made] : run.devices) made.outputs[kAt].fix.confidence = 0.5;
+  EXPECT_THAT(check(), IsEmpty());
+}
+
+TEST_F(Promises, OverTheLinkBudgetForFiveSeconds) {
+  device().truth[kAt].link_bytes = 87'500;
+  EXPECT_THAT(check(), IsEmpty());
+  device().truth[kAt].link_bytes += 1;
+  EXPECT_THAT(check(), ElementsAre(promise::kLinkBudget));
+}
+
+TEST_F(Promises, AFixThatNamesNoGrid) {
+  fix().grids.clear();
+  fix().peers = 0;
+  EXPECT_THAT(check(), ElementsAre(promise::kGridsNamed));
+}
+
+TEST_F(Promises, MorePeersThanGridsNamed) {
+  fix().grids.pop_back();
+  EXPECT_THAT(check(), ElementsAre(promise::kGridsNamed));
+}
+
+TEST_F(Promises, PeersInASoloRun) {
+  run.info.solo = true;
+  EXPECT_THAT(check(), ElementsAre(promise::kGridsNamed));
+}
+
+TEST_F(Promises, AGridCountedTwice) {
+  fix().grids.push_back(fix().grids[3]);
+  EXPECT_THAT(check(), ElementsAre(promise::kGridOnce));
+}
+
+TEST_F(Promises, AGridOfTheEpochBefore) {
+  --fix().grids[3].epoch;
+  EXPECT_THAT(check(), ElementsAre(promise::kGridEpoch));
+}
+
+TEST_F(Promises, AGridThatSpansPastItsWindow) {
+  device().log[kAt].to_ms = 1001;
+  EXPECT_THAT(check(), ElementsAre(promise::kGridEpoch));
+}
+
+TEST_F(Promises, PartsThatShareSignal) {
+  device().log.push_back({kStart + kAt, 'b', 0xf, 920, 1000, {1}});
+  device().log.push_back({kStart + kAt, 'c', 0xf0, 0, 1000, {2}});
+  EXPECT_THAT(check(), IsEmpty());
+  device().log.push_back({kStart + kAt, 'd', 0x100 | 0x1, 900, 910, {3}});
+  EXPECT_THAT(check(), ElementsAre(promise::kDisjoint));
+}
+
+TEST_F(Promises, AGridThatIsNotInItsSendersLog) {
+  device().log.erase(device().log.begin() + kAt);
+  EXPECT_THAT(check(), ElementsAre(promise::kLogged));
+  run.info.audit = false;
+  EXPECT_THAT(check(), ElementsAre(promise::kLogged));
+}
+
+TEST_F(Promises, AnEpochLoggedAgainAfterARestart) {
+  device().log.push_back({kStart + kAt, 'a', 0xf, 0, 920, {9}});
+  EXPECT_THAT(check(), ElementsAre(promise::kEpochReuse));
+}
+
+TEST_F(Promises, AnEpochSentAgainFromAnErasedDisk) {
+  AuditRecord again = *audit(Kind::kSent);
+  ++again.hash;
+  device().audit.push_back(again);
+  EXPECT_THAT(check(), ElementsAre(promise::kEpochReuse));
+}
+
+TEST_F(Promises, SentBeforeItsSyncReturned) {
+  audit(Kind::kSynced)->time_s += 0.02;
+  EXPECT_THAT(check(), ElementsAre(promise::kSyncedFirst));
+}
+
+TEST_F(Promises, SentAndNeverSynced) {
+  device().audit.erase(audit(Kind::kSynced));
+  EXPECT_THAT(check(), ElementsAre(promise::kSyncedFirst));
+}
+
+TEST_F(Promises, AnAuditThatSawNothingSentProvesNothing) {
+  device().audit.erase(audit(Kind::kSent));
+  EXPECT_THAT(check(), ElementsAre(promise::kSyncedFirst));
+}
+
+TEST_F(Promises, UsedBeforeItWasDelivered) {
+  audit(Kind::kDelivered)->time_s = kAt + 1.231;
+  EXPECT_THAT(check(), ElementsAre(promise::kDeliveredFirst));
+}
+
+TEST_F(Promises, UsedAndNeverDelivered) {
+  device().audit.erase(audit(Kind::kDelivered));
+  EXPECT_THAT(check(), ElementsAre(promise::kDeliveredFirst));
+}
+
+TEST_F(Promises, SentOtherThanLogged) {
+  device().log[kAt].payload.push_back(0);
+  EXPECT_THAT(check(), ElementsAre(promise::kSameContent));
+}
+
+}  // namespace
+}  // namespace canopy::check
