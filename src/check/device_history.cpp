@@ -17,25 +17,23 @@ int plot_cell(double metres) {
   return static_cast<int>(std::floor(kPlotCellsPerDecade * std::log10(shown_m)));
 }
 
-// Over the whole run, warm-up included. Returns whether the truth is inside the bounds.
-bool check_bounds(const TruthLine& truth, const OutputLine& fix, const FixError& error, Tally& tally) {
-  const bool inside = error.horizontal_m <= fix.bound_h_m && error.vertical_m <= fix.bound_v_m;
+// Over the whole run, warm-up included.
+void check_bounds(const TruthLine& truth, const OutputLine& fix, const FixError& error, Tally& tally) {
   ++tally.fixes;
   if (!truth.covered) {
     ++tally.uncovered_fixes;
-    if (!inside) ++tally.uncovered_violations;
-    return inside;
+    if (!error.inside_bounds) ++tally.uncovered_violations;
+    return;
   }
   ++tally.plot[{plot_cell(fix.bound_h_m), plot_cell(error.horizontal_m)}];
   const double ratio = std::max(error.horizontal_m / fix.bound_h_m, error.vertical_m / fix.bound_v_m);
   if (std::isfinite(ratio)) tally.error_over_bound.merge({ratio, fix.device, fix.epoch});
-  if (!inside) {
+  if (!error.inside_bounds) {
     ++tally.violations;
     breach_at(tally, promise::kBounds, fix.device, fix.epoch,
               fmt::format("error {:.1f} m horizontal, {:.1f} m vertical; bounds {:.1f} m, {:.1f} m",
                           error.horizontal_m, error.vertical_m, fix.bound_h_m, fix.bound_v_m));
   }
-  return inside;
 }
 
 }  // namespace
@@ -101,29 +99,28 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
       tally_.count_reason((missed ? "missed: " : "no_fix: ") + output.reason, 1);
     }
   }
-  if (output.status != hal::Status::kFix || !output.place) {
+  const std::optional<FixError> error = fix_error(truth.place, output);
+  if (!error) {
     if (second.eligible) tally_.error_h_m.add(kInfinity);
     return;
   }
 
-  const FixError error = fix_error(truth.place, *output.place);
-  const bool inside = check_bounds(truth, output, error, tally_);
+  check_bounds(truth, output, *error, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
     std::vector<DeviceId>& senders = tunnel_fixes_[truth.epoch];
     for (const GridName& grid : output.grids) senders.push_back(grid.device);
   }
-  const bool on_time = output.latency_ms <= kDeadlineMs;
   second.fix = true;
-  second.good = on_time && inside && error.horizontal_m <= kGoodErrorM && output.bound_h_m <= kGoodBoundM;
-  second.available = on_time && output.bound_h_m <= kAvailableBoundM;
+  second.good = error->good;
+  second.available = error->available;
   second.peers = output.peers;
   second.confidence = output.confidence;
   second.bound_h_m = output.bound_h_m;
   if (second.eligible) {
-    tally_.error_h_m.add(error.horizontal_m);
-    tally_.error_v_m.add(error.vertical_m);
-    count_eligible_fix(truth, output, error.horizontal_m);
+    tally_.error_h_m.add(error->horizontal_m);
+    tally_.error_v_m.add(error->vertical_m);
+    count_eligible_fix(truth, output, error->horizontal_m);
   }
 }
 

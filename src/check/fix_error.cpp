@@ -2,6 +2,8 @@
 
 #include <GeographicLib/LocalCartesian.hpp>
 
+#include "check/promises.h"
+
 namespace canopy::check {
 
 Vec3 offset_enu_m(const Place& origin, const Place& place) {
@@ -11,10 +13,17 @@ Vec3 offset_enu_m(const Place& origin, const Place& place) {
   return offset;
 }
 
-FixError fix_error(const Place& truth, const Place& fix) {
+std::optional<FixError> fix_error(const Place& truth, const OutputLine& line) {
+  if (line.status != hal::Status::kFix || !line.place) return std::nullopt;
   // The chord at the truth's height, since the tangent plane alone would put the antipode at zero.
-  return {offset_enu_m(truth, {fix.lat_deg, fix.lon_deg, truth.height_m}).norm(),
-          std::abs(fix.height_m - truth.height_m)};
+  FixError error{offset_enu_m(truth, {line.place->lat_deg, line.place->lon_deg, truth.height_m}).norm(),
+                 std::abs(line.place->height_m - truth.height_m)};
+  const bool on_time = line.latency_ms <= kDeadlineMs;
+  error.inside_bounds = error.horizontal_m <= line.bound_h_m && error.vertical_m <= line.bound_v_m;
+  error.good =
+      on_time && error.inside_bounds && error.horizontal_m <= kGoodErrorM && line.bound_h_m <= kGoodBoundM;
+  error.available = on_time && line.bound_h_m <= kAvailableBoundM;
+  return error;
 }
 
 double code_phase_error_m(double true_chips, double chips) {

@@ -11,9 +11,13 @@ Vec3 offset_enu_m(const Place& origin, const Place& place);
 struct FixError {
   double horizontal_m = 0;
   double vertical_m = 0;
+  bool inside_bounds = false;
+  bool good = false;  // as the figures define these two
+  bool available = false;
 };
 
-FixError fix_error(const Place& truth, const Place& fix);
+// Nothing unless the line is a fix with a position.
+std::optional<FixError> fix_error(const Place& truth, const OutputLine& line);
 
 // The shorter way round the code.
 double code_phase_error_m(double true_chips, double chips);

@@ -54,13 +54,6 @@ RunInfo read_run(const fs::path& folder) {
   }
 }
 
-struct DeviceRecords {
-  std::vector<AuditRecord> audit;
-  std::vector<TruthLine> truth;
-  std::vector<OutputLine> outputs;
-  std::vector<std::pair<LoggedGrid, int>> logged;  // with the number of the log's copy
-};
-
 DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
   DeviceRecords records{folder.audit(device), folder.truth(device), folder.outputs(device), {}};
   int copy = 0;
@@ -118,12 +111,13 @@ std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const
   return copies;
 }
 
-Summary check_folder(const fs::path& path, double warm_up_s) {
-  const RunFolder folder(path);
+Summary check_folder(const RunFolder& folder, double warm_up_s,
+                     const std::function<void(const DeviceRecords&)>& observe) {
   Checker checker(folder.run(), warm_up_s);
   read_ahead(
       folder.devices(), [&](DeviceId device) { return read_device(folder, device); },
       [&](DeviceRecords records) {
+        if (observe) observe(records);
         for (const auto& [grid, copy] : records.logged) checker.add_logged(grid, copy);
         for (const AuditRecord& record : records.audit) checker.add_audit(record);
         for (TruthLine& truth : records.truth) checker.add_truth(std::move(truth));
@@ -132,7 +126,8 @@ Summary check_folder(const fs::path& path, double warm_up_s) {
   Summary summary = checker.finish();
   // A folder that has lost its files must not pass for a faultless run. One machine of many may be idle.
   if (summary.tally.device_seconds == 0 && summary.run.complete && summary.run.hosts.size() <= 1) {
-    throw InputError(fmt::format("{} holds no truth lines, so there is nothing to check", path.string()));
+    throw InputError(
+        fmt::format("{} holds no truth lines, so there is nothing to check", folder.path().string()));
   }
   return summary;
 }

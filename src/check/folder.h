@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "check/checker.h"
 
@@ -27,6 +28,18 @@ class RunFolder {
   RunInfo run_;
 };
 
-Summary check_folder(const std::filesystem::path& path, double warm_up_s = kWarmUpS);
+struct DeviceRecords {
+  std::vector<AuditRecord> audit;
+  std::vector<TruthLine> truth;
+  std::vector<OutputLine> outputs;
+  std::vector<std::pair<LoggedGrid, int>> logged;  // with the number of the log's copy
+};
+
+// `observe` is shown each device's records in turn.
+Summary check_folder(const RunFolder& folder, double warm_up_s = kWarmUpS,
+                     const std::function<void(const DeviceRecords&)>& observe = {});
+inline Summary check_folder(const std::filesystem::path& path, double warm_up_s = kWarmUpS) {
+  return check_folder(RunFolder(path), warm_up_s);
+}
 
 }  // namespace canopy::check

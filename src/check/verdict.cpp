@@ -70,8 +70,10 @@ Timelines add_machines(std::span<const Summary> machines, Verdict& verdict) {
     verdict.run.cpu.canopyd_s += machine.run.cpu.canopyd_s;
     verdict.run.cpu.world_s += machine.run.cpu.world_s;
     for (const auto& [venue, timeline] : machine.timelines) {
-      add_series(timelines[venue].good, timeline.good);
-      add_series(timelines[venue].fixing, timeline.fixing);
+      for (Timeline* sum : {&timelines[venue], &verdict.timeline}) {
+        add_series(sum->good, timeline.good);
+        add_series(sum->fixing, timeline.fixing);
+      }
     }
     for (const auto& [venue, tally] : machine.venues) {
       verdict.good_by_copy[venue].merge(tally.good);
@@ -158,9 +160,7 @@ void judge_events(const Timelines& timelines, Verdict& verdict) {
   }
 }
 
-double cluster_start_s(const Timelines& timelines) {
-  std::vector<Rate> fixing;
-  for (const auto& [venue, timeline] : timelines) add_series(fixing, timeline.fixing);
+double cluster_start_s(const std::vector<Rate>& fixing) {
   const auto started = std::ranges::find_if(fixing, [](const Rate& rate) { return rate.value() >= 0.5; });
   return started == fixing.end() ? kInfinity : static_cast<double>(started - fixing.begin() + 1);
 }
@@ -188,7 +188,7 @@ Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> f
   for (const EventInfo& event : power_losses(machines)) verdict.events.push_back({event, {}, {}, {}, 0});
   for (const EventInfo& event : faults) verdict.events.push_back({event, {}, {}, {}, 0});
   judge_events(timelines, verdict);
-  verdict.cluster_start_s = cluster_start_s(timelines);
+  verdict.cluster_start_s = cluster_start_s(verdict.timeline.fixing);
   return verdict;
 }
 

@@ -19,6 +19,7 @@ struct Verdict {
   std::map<std::string, Rate> good_by_venue;  // a venue with all its copies
   std::map<std::string, Rate> good_by_copy;
   std::vector<EventFigures> events;
+  Timeline timeline;  // of all venues
   Rate good_during_events;
   Rate good_outside_events;
   double cluster_start_s = 0;  // when half of the running devices first had a fix at once

@@ -1,0 +1,41 @@
+#include <fmt/format.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "cli/commands.h"
+#include "report/report.h"
+
+namespace canopy::cli {
+namespace {
+
+struct ReportOptions {
+  std::vector<std::filesystem::path> folders;
+  std::filesystem::path out;
+  std::optional<DeviceId> device;
+};
+
+void run_report(const ReportOptions& options) {
+  const std::string page = report::make_page(options.folders, options.device);
+  const std::filesystem::path file =
+      options.out.empty() ? options.folders.front() / "report.html" : options.out;
+  std::ofstream out(file, std::ios::binary);
+  if (!(out << page << std::flush)) {
+    throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
+  }
+  fmt::print("Open the report in a browser: {}\n", std::filesystem::absolute(file).string());
+}
+
+}  // namespace
+
+void add_report_command(CLI::App& app) {
+  const auto options = std::make_shared<ReportOptions>();
+  CLI::App* command = app.add_subcommand("report", "Write a run as one self-contained HTML page");
+  command->add_option("DIR", options->folders, "A run's folder, or the folders of its machines")->required();
+  command->add_option("--out", options->out, "The page to write. Default: DIR/report.html");
+  command->add_option("--device", options->device,
+                      "Whose correlation images to show. Default: the one with most fixes");
+  command->callback([options] { run_report(*options); });
+}
+
+}  // namespace canopy::cli

@@ -1,0 +1,15 @@
+canopy_library(report canopy_check canopy_client canopy_device)
+
+# The page's files are compiled in, so that the program needs none beside it.
+set(script "")
+foreach(name chart.js map.js images.js plots.js page.js)
+  file(READ page/${name} text)
+  string(APPEND script "${text}\n")
+endforeach()
+file(READ page/page.css style)
+file(READ page/page.html page)
+string(CONFIGURE "${page}" page @ONLY)
+file(CONFIGURE OUTPUT generated/report/page_text.inc CONTENT "R\"canopy(@page@)canopy\"\n" @ONLY)
+file(GLOB page_files page/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_files})
+target_include_directories(canopy_report PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

@@ -1,0 +1,16 @@
+// A run as one HTML page that needs no other file and no network.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+
+namespace canopy::report {
+
+// `folders` are the machines of one run. The correlation images are those of `device`, by default the one
+// with the most fixes. Throws InputError.
+std::string make_page(std::span<const std::filesystem::path> folders, std::optional<DeviceId> device);
+
+}  // namespace canopy::report
