@@ -9,6 +9,8 @@ void add_check_command(CLI::App& app);
 void add_report_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_log_command(CLI::App& app);
+void add_acquire_command(CLI::App& app);
+void add_solve_command(CLI::App& app);
 void add_replay_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 

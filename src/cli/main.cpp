@@ -20,6 +20,8 @@ void add_commands(CLI::App& app) {
 #endif
   add_generate_command(app);
   add_log_command(app);
+  add_acquire_command(app);
+  add_solve_command(app);
   add_keygen_command(app);
 }
 

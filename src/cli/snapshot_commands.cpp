@@ -1,0 +1,200 @@
+// canopy acquire and canopy solve.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "gnss/rinex.h"
+#include "recording/options.h"
+#include "snapshot/search.h"
+#include "snapshot/series.h"
+#include "snapshot/solver.h"
+
+namespace canopy::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr double kMostSeconds = 1e8;
+
+struct Options {
+  snapshot::SeriesOptions series;
+  snapshot::Assistance assistance;
+  bool json = false;
+  std::filesystem::path navigation;
+  std::vector<double> near;
+  std::string time;
+};
+
+void warn(const std::string& message) { fmt::print(stderr, "canopy: {}\n", message); }
+
+// Unlike CLI::Range, it refuses not-a-number.
+CLI::Validator within(double least, double most) {
+  const auto check = [=](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= least && value <= most ? "" : fmt::format("{} is outside {} to {}", text, least, most);
+  };
+  return {check, ""};
+}
+
+double rounded(double value, int decimals) {
+  return std::round(value * std::pow(10, decimals)) / std::pow(10, decimals);
+}
+
+Json satellite_json(int prn, double code_phase_chips, double doppler_hz, double cn0_dbhz) {
+  return {{"id", gnss::satellite_id(prn)},
+          {"code_phase_chips", rounded(code_phase_chips, 4)},
+          {"code_start_ms", rounded(1 - code_phase_chips / gnss::kCodeChips, 7)},
+          {"doppler_hz", rounded(doppler_hz, 1)},
+          {"cn0_dbhz", rounded(cn0_dbhz, 1)}};
+}
+
+void add_shared_options(CLI::App& command, Options& options) {
+  command
+      .add_option("RECORDING", options.series.path,
+                  "A SigMF, raw or SnapperGPS file, a pipe, or - for standard input")
+      ->required();
+  command
+      .add_option("--ms", options.series.ms, "Milliseconds of signal to use: more finds weaker satellites")
+      ->check(CLI::Range(snapshot::kLeastMs, snapshot::kMostMs))
+      ->capture_default_str();
+  command.add_option("--skip", options.series.skip_s, "Seconds to pass over first")
+      ->check(within(0, kMostSeconds));
+  command.add_option("--ppm", options.assistance.frequency_limit_ppm, "How far the oscillator may be off")
+      ->check(within(0, 100))
+      ->capture_default_str();
+  command.add_flag("--json", options.json, "Print JSON Lines");
+  recording::add_format_options(command, options.series.format);
+}
+
+void acquire(const Options& options) {
+  snapshot::Series series(options.series, warn);
+  const std::unique_ptr<snapshot::Snapshot> signal = series.next().snapshot;
+  const std::string name = series.description().data.string();
+  if (signal->is_silent())
+    throw InputError(name + ": the front end is silent: every sample has the same value");
+  const std::vector<snapshot::Measurement> found =
+      snapshot::acquire(*signal, options.assistance.frequency_limit_ppm);
+  if (found.empty()) {
+    warn(
+        fmt::format("{}: no satellite in {} ms. Check --format (real or IQ?), --rate, --if and --invert-q, "
+                    "or raise --ppm or --ms",
+                    name, signal->ms()));
+    throw CLI::RuntimeError(1);
+  }
+  const bool mirrored = series.description().format.is_mirrored();
+  if (mirrored)
+    warn("these samples are real, with L1 on its own image, so Doppler is given without its sign");
+  if (!options.json) fmt::print("satellite  code phase, chips  code starts, ms  Doppler, Hz  C/N0, dB-Hz\n");
+  for (const snapshot::Measurement& measurement : found) {
+    const auto [prn, chips, signed_hz] = measurement.signal;
+    const double doppler_hz = mirrored ? std::abs(signed_hz) : signed_hz;
+    if (options.json) {
+      fmt::print("{}\n", satellite_json(prn, chips, doppler_hz, measurement.cn0_dbhz).dump());
+    } else {
+      fmt::print("{:9}  {:17.3f}  {:15.6f}  {:11.0f}  {:11.1f}\n", gnss::satellite_id(prn), chips,
+                 1 - chips / gnss::kCodeChips, doppler_hz, measurement.cn0_dbhz);
+    }
+  }
+}
+
+Json result_json(const std::string& time, const snapshot::Result& result) {
+  if (!result.fix) return {{"time", time}, {"status", "no_fix"}, {"reason", result.reason}};
+  const hal::Fix& fix = *result.fix;
+  Json satellites = Json::array();
+  for (const hal::SatelliteReading& s : fix.satellites) {
+    satellites.push_back(satellite_json(s.prn, s.code_phase_chips, s.doppler_hz, s.cn0_dbhz));
+  }
+  return {{"time", time},
+          {"status", "fix"},
+          {"lat_deg", rounded(fix.position.lat_deg, 7)},
+          {"lon_deg", rounded(fix.position.lon_deg, 7)},
+          {"height_m", rounded(fix.position.height_m, 2)},
+          {"bound_h_m", std::ceil(fix.bound_h_m)},
+          {"bound_v_m", std::ceil(fix.bound_v_m)},
+          {"confidence", rounded(fix.confidence, 3)},
+          {"satellites", satellites}};
+}
+
+std::string result_row(const std::string& time, const snapshot::Result& result) {
+  if (!result.fix) return fmt::format("{}  no fix: {}", time, result.reason);
+  const hal::Fix& fix = *result.fix;
+  return fmt::format("{}  {:10.6f}  {:11.6f}  {:9.1f}  {:10.0f}  {:10.0f}  {:10}", time, fix.position.lat_deg,
+                     fix.position.lon_deg, fix.position.height_m, std::ceil(fix.bound_h_m),
+                     std::ceil(fix.bound_v_m), fix.satellites.size());
+}
+
+gnss::Geodetic rough_position(const Options& options, const recording::Description& description) {
+  if (options.near.empty()) {
+    if (!description.position)
+      throw InputError("the recording names no position: give --near LAT,LON, within 50 km");
+    return *description.position;
+  }
+  if (!(std::abs(options.near[0]) <= 90 && std::abs(options.near[1]) <= 360)) {
+    throw InputError("--near takes a latitude and a longitude in degrees, in that order");
+  }
+  return {options.near[0], options.near[1], options.assistance.height_m.value_or(0)};
+}
+
+void solve(Options options) {
+  if (!options.time.empty()) options.series.start = gnss::parse_utc(options.time);
+  snapshot::Series series(options.series, warn);
+  const recording::Description& description = series.description();
+  if (!description.start)
+    throw InputError("the recording names no time: give --time, as in 2021-11-22T12:40:00Z");
+  options.assistance.position = rough_position(options, description);
+  options.assistance.mirrored = description.format.is_mirrored();
+  options.assistance.navigation = gnss::vetted(gnss::read_navigation(options.navigation));
+  snapshot::Solver solver(options.assistance);
+
+  int count = 0;
+  int fixes = 0;
+  for (snapshot::Series::Item item = series.next(); item.snapshot; item = series.next()) {
+    const gnss::GpsTime start = *description.start + item.offset_s;
+    gnss::require_coverage(options.assistance.navigation, start, options.navigation);
+    const snapshot::Result result = solver.solve(*item.snapshot, start);
+    if (count++ == 0 && !options.json) {
+      fmt::print("{:24}    latitude    longitude  height, m  bound h, m  bound v, m  satellites\n", "time");
+    }
+    const std::string time = gnss::utc_text(start);
+    fmt::print("{}\n", options.json ? result_json(time, result).dump() : result_row(time, result));
+    std::fflush(stdout);
+    fixes += result.fix ? 1 : 0;
+  }
+  warn(fmt::format("{} of {} snapshots fixed", fixes, count));
+  if (fixes == 0) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_acquire_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("acquire", "List the satellites in a recording");
+  const auto options = std::make_shared<Options>();
+  add_shared_options(*command, *options);
+  command->callback([options] { acquire(*options); });
+}
+
+void add_solve_command(CLI::App& app) {
+  CLI::App* command = app.add_subcommand("solve", "Give a position for each snapshot of a recording");
+  const auto options = std::make_shared<Options>();
+  command->add_option("--nav", options->navigation, "A RINEX navigation file")->required();
+  command->add_option("--near", options->near, "LAT,LON within 50 km (default: the recording's)")
+      ->delimiter(',')
+      ->expected(2)
+      ->allow_extra_args(false);
+  command->add_option("--time", options->time, "UTC at the first sample (default: the recording's)");
+  command->add_option("--time-limit", options->assistance.time_limit_s, "Seconds that the time may be off")
+      ->check(within(1e-3, snapshot::kMostTimeErrorS))
+      ->capture_default_str();
+  command
+      ->add_option("--height", options->assistance.height_m,
+                   "Metres above the ellipsoid, if known to about 8 m")
+      ->check(within(-1e3, 5e4));
+  command->add_option("--every", options->series.every_s, "Seconds between snapshots cut from a stream")
+      ->check(within(1e-3, kMostSeconds))
+      ->capture_default_str();
+  add_shared_options(*command, *options);
+  command->callback([options] { solve(*options); });
+}
+
+}  // namespace canopy::cli

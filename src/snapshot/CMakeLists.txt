@@ -1,0 +1,1 @@
+canopy_library(snapshot canopy_device canopy_dsp canopy_recording)
