@@ -13,20 +13,6 @@ constexpr double kStepM = kTapM / kStepsPerTap;
 // Stands for the quantisation of the taps, and keeps the interpolation from amplifying it.
 constexpr double kRidge = 0.004;
 
-// The code's spectrum, cut off at the sample rate, turned back into a correlation.
-double amplitude_shape(double advance_m) {
-  constexpr int kPoints = 32;
-  double sum = 0;
-  double norm = 0;
-  for (int i = 0; i < kPoints; ++i) {
-    const double cycles_per_chip = (i + 0.5) / kPoints * hal::kSampleRateHz / 2 / gnss::kChipRateHz;
-    const double density = square(std::sin(kPi * cycles_per_chip) / (kPi * cycles_per_chip));
-    sum += density * std::cos(2 * kPi * cycles_per_chip * advance_m / gnss::kChipM);
-    norm += density;
-  }
-  return sum / norm;
-}
-
 // Noise power is correlated between taps by the same shape as a signal's peak has. Interpolating with that
 // shape as the kernel is therefore both the best linear estimate and the matched filter.
 std::vector<Taps> make_weights() {
@@ -56,6 +42,20 @@ const Taps& weights_at(long step) {
 long step_of(double advance_m) { return std::lrint(std::clamp(advance_m / kStepM, -1e6, 1e6)); }
 
 }  // namespace
+
+// The code's spectrum, cut off at the sample rate, turned back into a correlation.
+double amplitude_shape(double advance_m) {
+  constexpr int kPoints = 32;
+  double sum = 0;
+  double norm = 0;
+  for (int i = 0; i < kPoints; ++i) {
+    const double cycles_per_chip = (i + 0.5) / kPoints * hal::kSampleRateHz / 2 / gnss::kChipRateHz;
+    const double density = square(std::sin(kPi * cycles_per_chip) / (kPi * cycles_per_chip));
+    sum += density * std::cos(2 * kPi * cycles_per_chip * advance_m / gnss::kChipM);
+    norm += density;
+  }
+  return sum / norm;
+}
 
 double power_shape(double advance_m) { return square(amplitude_shape(advance_m)); }
 

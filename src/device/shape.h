@@ -11,7 +11,8 @@ using Taps = Eigen::Matrix<float, hal::kTaps, 1>;
 // The code axis is the advance on the replica in metres: positive for a signal that comes early.
 inline constexpr double kTapM = hal::kTapChips * gnss::kChipM;
 
-// The power of a signal of power 1, `advance_m` from its peak.
+// The amplitude and the power of a signal of power 1, `advance_m` from its peak.
+double amplitude_shape(double advance_m);
 double power_shape(double advance_m);
 
 // Minus half the second derivative of power_shape at the peak, in 1/m^2: the squared RMS bandwidth.

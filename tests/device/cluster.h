@@ -1,0 +1,115 @@
+// Made-up grids of a cluster whose truth is known.
+#pragma once
+
+#include <Eigen/Eigenvalues>
+#include <random>
+
+#include "device/fix.h"
+#include "device/window.h"
+
+namespace canopy::device {
+
+inline constexpr Epoch kEpoch = 1'393'315'300;
+
+inline Reference some_reference() {
+  return rounded({kEpoch, 7'000'000'000'000, 1.2e-6, gnss::to_ecef({47.6, -122.3, 20}), Vec2::Zero()});
+}
+
+inline Sky some_sky(int count = 10) {
+  Sky sky;
+  for (int i = 0; i < count; ++i) {
+    const double azimuth = 2.4 * i;
+    const double elevation = (12 + 70.0 * i / count) * kRadPerDeg;
+    sky.push_back({2 + 2 * i,
+                   {std::sin(azimuth) * std::cos(elevation), std::cos(azimuth) * std::cos(elevation), std::sin(elevation)},
+                   2.2e7 + 1e5 * i,
+                   600 * std::sin(1.7 * i),
+                   3});
+  }
+  return sky;
+}
+
+class Cluster {
+ public:
+  explicit Cluster(unsigned seed, Sky seen = some_sky()) : sky(std::move(seen)), excess_m(sky.size()), random_(seed) {
+    Eigen::Matrix<double, hal::kTaps, hal::kTaps> kernel;
+    for (int a = 0; a < hal::kTaps; ++a) {
+      for (int b = 0; b < hal::kTaps; ++b) kernel(a, b) = amplitude_shape((a - b) * kTapM);
+    }
+    const Eigen::SelfAdjointEigenSolver<decltype(kernel)> solver(kernel);
+    colour_ = solver.eigenvectors() * solver.eigenvalues().cwiseMax(0).cwiseSqrt().asDiagonal();
+  }
+
+  // A device that is `offset_m` from this one and looks at the reference, but whose signal is that of a point
+  // `wrong_m` further. `level` is the power of a 20 ms block over its noise.
+  void add(double level, const Vec3& offset_m = Vec3::Zero(), const Vec3& wrong_m = Vec3::Zero()) {
+    std::vector<Track> tracks;
+    for (std::size_t s = 0; s < sky.size(); ++s) {
+      tracks.push_back(track(sky[s].prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
+    }
+    Grid grid = slice_tracks(some_reference(), tracks);
+    for (Slice& slice : grid.slices) slice.level = static_cast<float>(std::max(level, 0.05));
+    payloads.push_back(encode_grid(grid));
+    Alignment alignment;
+    alignment.position_m = offset_m;
+    contributions_.push_back(shift_grid({static_cast<DeviceId>(payloads.size()), kEpoch, 'a'},
+                                        decode_grid(payloads.back(), kEpoch).value_or(Grid{}), alignment, sky));
+  }
+
+  void add_scattered(int count, double level) {
+    std::uniform_real_distribution<> place(-80, 80);
+    for (int i = 0; i < count; ++i) add(level, {place(random_), place(random_), 0});
+  }
+
+  std::vector<const Contribution*> all() const {
+    std::vector<const Contribution*> pointers;
+    pointers.reserve(contributions_.size());
+    for (const Contribution& contribution : contributions_) pointers.push_back(&contribution);
+    return pointers;
+  }
+
+  Setting setting() const { return {1, some_reference(), sky, {truth_m.z(), 0}, Vec2::Zero(), Vec3::Zero(), {}}; }
+
+  std::optional<hal::Fix> fix(Contributions contributions) const {
+    const Joint joint = join(contributions, sky.size());
+    const auto solution = solve_position(sky, joint.images, setting().priors);
+    if (!solution) return std::nullopt;
+    return make_fix(setting(), contributions, joint, *solution);
+  }
+
+  double error_m(const hal::Fix& found) const {
+    Reference at = some_reference();
+    at.ecef = gnss::to_ecef(found.position);
+    return (some_reference().offset_to(at) - truth_m).head<2>().norm();
+  }
+
+  Sky sky;
+  Vec3 truth_m = Vec3::Zero();  // from the reference
+  std::vector<double> excess_m;
+  std::vector<Bytes> payloads;
+
+ private:
+  Track track(int prn, double level, double advance_m) {
+    std::normal_distribution<> normal(0, std::sqrt(0.5));
+    const auto noise = [&] { return std::complex<double>(normal(random_), normal(random_)); };
+    Eigen::Matrix<double, hal::kTaps, 1> signal;
+    for (int k = 0; k < hal::kTaps; ++k) signal[k] = std::sqrt(level) * amplitude_shape((k - hal::kPromptTap) * kTapM - advance_m);
+    Track result{prn, std::vector<Block>(42)};
+    for (Block& block : result.blocks) {
+      Eigen::Matrix<std::complex<double>, hal::kTaps, 1> white;
+      for (auto& value : white) value = noise();
+      const Eigen::Matrix<std::complex<double>, hal::kTaps, 1> taps = colour_ * white + signal;
+      for (int k = 0; k < hal::kTaps; ++k) block.taps[k] = taps[k];
+      const std::complex<double> split = noise() / 2.0;
+      block.quarters = {std::complex<float>(taps[hal::kPromptTap] / 2.0 + split), 0, std::complex<float>(taps[hal::kPromptTap] / 2.0 - split), 0};
+      block.fill = 1;
+    }
+    return result;
+  }
+
+  std::mt19937_64 random_;
+  Eigen::Matrix<double, hal::kTaps, hal::kTaps> colour_;
+  std::vector<Contribution> contributions_;
+};
+
+}  // namespace canopy::device

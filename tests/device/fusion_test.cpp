@@ -1,0 +1,108 @@
+#include <gtest/gtest.h>
+
+#include "cluster.h"
+#include "device/gate.h"
+#include "device/replay.h"
+#include "device/self_trust.h"
+
+namespace canopy::device {
+namespace {
+
+hal::Fix fix_of(const Cluster& cluster, Contributions contributions) {
+  const std::optional<hal::Fix> fix = cluster.fix(contributions);
+  EXPECT_TRUE(fix);
+  return fix.value_or(hal::Fix{});
+}
+
+TEST(Fusion, FindsThisDeviceAndNotTheClusterCentreOrTheReference) {
+  Cluster cluster(2);
+  cluster.truth_m = {55, -35, 0};
+  for (int i = 0; i < 40; ++i) cluster.add(1, {-70.0 + i, 60, 0});
+  EXPECT_LT(cluster.error_m(fix_of(cluster, cluster.all())), 6);
+}
+
+TEST(Fusion, FewerPeersWidenTheBoundAndLowerTheConfidence) {
+  Cluster cluster(3);
+  cluster.add_scattered(40, 1);
+  const auto all = cluster.all();
+  hal::Fix before = fix_of(cluster, all);
+  for (const std::size_t count : {10, 3, 1}) {
+    const hal::Fix fix = fix_of(cluster, std::span(all).first(count));
+    EXPECT_GT(fix.bound_h_m, before.bound_h_m);
+    EXPECT_LT(fix.confidence, before.confidence);
+    before = fix;
+  }
+}
+
+TEST(Fusion, TheBoundCoversOneWrongSatelliteOfAnySize) {
+  unsigned seed = 0;
+  for (const double excess_m : {10, 20, 35, 60, 100, 160}) {
+    for (std::size_t wrong = 0; wrong < 10; wrong += 3) {
+      Cluster cluster(++seed);
+      cluster.excess_m[wrong] = excess_m;
+      cluster.add_scattered(12, 2);
+      const hal::Fix fix = fix_of(cluster, cluster.all());
+      EXPECT_LT(cluster.error_m(fix), fix.bound_h_m / 2) << excess_m;
+      EXPECT_TRUE(excess_m < 100 || fix.excluded_prn == cluster.sky[wrong].prn);
+    }
+  }
+}
+
+TEST(Fusion, NoiseAloneIsNoSignal) {
+  for (unsigned seed = 0; seed < 30; ++seed) {
+    Cluster cluster(seed);
+    cluster.add_scattered(1 + static_cast<int>(seed % 6), 0);
+    EXPECT_FALSE(has_signal(join(cluster.all(), cluster.sky.size())));
+  }
+}
+
+TEST(Gate, LeavesOutMisalignedPeersAndKeepsTheRest) {
+  Cluster cluster(4);
+  cluster.add_scattered(32, 1);
+  for (int i = 0; i < 8; ++i) cluster.add(1, Vec3::Zero(), {120, 0, 0});
+  const Gated gated = gate(cluster.all(), cluster.sky);
+  EXPECT_GE(gated.kept.size(), 31U);
+  for (const Contribution* kept : gated.kept) EXPECT_LE(kept->id.device, 32U);
+  EXPECT_LT(cluster.error_m(fix_of(cluster, gated.kept)), 5);
+  EXPECT_GT(cluster.error_m(fix_of(cluster, cluster.all())), 10);
+}
+
+TEST(Gate, RepeatersAreTooLoud) {
+  Cluster cluster(5);
+  cluster.add_scattered(8, 1);
+  cluster.add_scattered(2, 100);
+  const double limit = loudness_limit(cluster.all(), {1, 10, false}).value_or(0);
+  for (const Contribution* c : cluster.all()) EXPECT_EQ(c->loudness > limit, c->id.device > 8);
+}
+
+TEST(Gate, PeersWhoCouldAllBeLiarsProveNothing) {
+  Cluster cluster(6);
+  cluster.add_scattered(8, 100);
+  const Suspects suspects{99, 40, false};
+  EXPECT_FALSE(loudness_limit(cluster.all(), suspects));
+  EXPECT_FALSE(is_corroborated(gate(cluster.all(), cluster.sky), suspects, 8));
+}
+
+TEST(SelfTrust, EndsWhenTheSignalJumpsAndReturnsWhenItFalls) {
+  SelfTrust trust;
+  EXPECT_FALSE(trust.assess(1, 40, 39));
+  trust.vouch(1);
+  EXPECT_TRUE(trust.assess(1.5, 40, 0));
+  for (int i = 0; i < 20; ++i) EXPECT_FALSE(trust.assess(100, 40, 0));
+  EXPECT_TRUE(trust.assess(1, 40, 0));
+}
+
+TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
+  Cluster cluster(7);
+  cluster.add_scattered(10, 1);
+  const hal::Fix fix = fix_of(cluster, cluster.all());
+  const Bytes alignment = record_alignment(cluster.setting(), cluster.all());
+  const auto lookup = [&](const hal::GridId& id) { return cluster.payloads.at(id.device - 1); };
+  const hal::Fix again = recompute_fix(alignment, fix.grids, lookup).value_or(hal::Fix{});
+  EXPECT_EQ(again.position.lat_deg, fix.position.lat_deg);
+  EXPECT_EQ(again.bound_h_m, fix.bound_h_m);
+  EXPECT_THROW(recompute_fix(alignment, std::span(fix.grids).first(9), lookup), InputError);
+}
+
+}  // namespace
+}  // namespace canopy::device

@@ -1,0 +1,27 @@
+// A member's grid and ballot, from the bytes to the sum and the poll.
+#include "../device/cluster.h"
+#include "device/gate.h"
+#include "device/inbox.h"
+#include "device/poll.h"
+#include "device/sky_position.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace canopy::device;
+  const Reference own = some_reference();
+  if (const auto named = open_grid(2, {kEpoch, 'a', {data, data + size}})) {
+    const Sky sky = some_sky();
+    const NamedGrid* const pointer = &*named;
+    sky_positions({&pointer, 1}, own, sky);
+    align(own, named->grid.reference, {}, own.middle, canopy::Vec2::Zero());
+    const Contribution contribution = shift_grid(named->id, named->grid, {}, sky);
+    const std::array<const Contribution*, 3> contributions{&contribution, &contribution, &contribution};
+    solve_position(sky, gate(contributions, sky).joint.images, {});
+  }
+  if (const auto ballot = decode_ballot({data, size})) {
+    Poll poll;
+    poll.begin(own.for_epoch(ballot->centre.epoch));
+    poll.add(*ballot, {}, own.middle);
+    poll.winner();
+  }
+  return 0;
+}
