@@ -21,7 +21,8 @@ inline Sky some_sky(int count = 10) {
     const double azimuth = 2.4 * i;
     const double elevation = (12 + 70.0 * i / count) * kRadPerDeg;
     sky.push_back({2 + 2 * i,
-                   {std::sin(azimuth) * std::cos(elevation), std::cos(azimuth) * std::cos(elevation), std::sin(elevation)},
+                   {std::sin(azimuth) * std::cos(elevation), std::cos(azimuth) * std::cos(elevation),
+                    std::sin(elevation)},
                    2.2e7 + 1e5 * i,
                    600 * std::sin(1.7 * i),
                    3});
@@ -31,7 +32,8 @@ inline Sky some_sky(int count = 10) {
 
 class Cluster {
  public:
-  explicit Cluster(unsigned seed, Sky seen = some_sky()) : sky(std::move(seen)), excess_m(sky.size()), random_(seed) {
+  explicit Cluster(unsigned seed, Sky seen = some_sky())
+      : sky(std::move(seen)), excess_m(sky.size()), random_(seed) {
     Eigen::Matrix<double, hal::kTaps, hal::kTaps> kernel;
     for (int a = 0; a < hal::kTaps; ++a) {
       for (int b = 0; b < hal::kTaps; ++b) kernel(a, b) = amplitude_shape((a - b) * kTapM);
@@ -45,7 +47,8 @@ class Cluster {
   void add(double level, const Vec3& offset_m = Vec3::Zero(), const Vec3& wrong_m = Vec3::Zero()) {
     std::vector<Track> tracks;
     for (std::size_t s = 0; s < sky.size(); ++s) {
-      tracks.push_back(track(sky[s].prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
+      tracks.push_back(
+          track(sky[s].prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
     for (Slice& slice : grid.slices) slice.level = static_cast<float>(std::max(level, 0.05));
@@ -53,7 +56,8 @@ class Cluster {
     Alignment alignment;
     alignment.position_m = offset_m;
     contributions_.push_back(shift_grid({static_cast<DeviceId>(payloads.size()), kEpoch, 'a'},
-                                        decode_grid(payloads.back(), kEpoch).value_or(Grid{}), alignment, sky));
+                                        decode_grid(payloads.back(), kEpoch).value_or(Grid{}), alignment,
+                                        sky));
   }
 
   void add_scattered(int count, double level) {
@@ -68,7 +72,9 @@ class Cluster {
     return pointers;
   }
 
-  Setting setting() const { return {1, some_reference(), sky, {truth_m.z(), 0}, Vec2::Zero(), Vec3::Zero(), {}}; }
+  Setting setting() const {
+    return {1, some_reference(), sky, {truth_m.z(), 0}, Vec2::Zero(), Vec3::Zero(), {}};
+  }
 
   std::optional<hal::Fix> fix(Contributions contributions) const {
     const Joint joint = join(contributions, sky.size());
@@ -93,7 +99,8 @@ class Cluster {
     std::normal_distribution<> normal(0, std::sqrt(0.5));
     const auto noise = [&] { return std::complex<double>(normal(random_), normal(random_)); };
     Eigen::Matrix<double, hal::kTaps, 1> signal;
-    for (int k = 0; k < hal::kTaps; ++k) signal[k] = std::sqrt(level) * amplitude_shape((k - hal::kPromptTap) * kTapM - advance_m);
+    for (int k = 0; k < hal::kTaps; ++k)
+      signal[k] = std::sqrt(level) * amplitude_shape((k - hal::kPromptTap) * kTapM - advance_m);
     Track result{prn, std::vector<Block>(42)};
     for (Block& block : result.blocks) {
       Eigen::Matrix<std::complex<double>, hal::kTaps, 1> white;
@@ -101,7 +108,8 @@ class Cluster {
       const Eigen::Matrix<std::complex<double>, hal::kTaps, 1> taps = colour_ * white + signal;
       for (int k = 0; k < hal::kTaps; ++k) block.taps[k] = taps[k];
       const std::complex<double> split = noise() / 2.0;
-      block.quarters = {std::complex<float>(taps[hal::kPromptTap] / 2.0 + split), 0, std::complex<float>(taps[hal::kPromptTap] / 2.0 - split), 0};
+      block.quarters = {std::complex<float>(taps[hal::kPromptTap] / 2.0 + split), 0,
+                        std::complex<float>(taps[hal::kPromptTap] / 2.0 - split), 0};
       block.fill = 1;
     }
     return result;

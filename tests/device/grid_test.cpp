@@ -7,7 +7,8 @@ namespace {
 
 Taps peak_at(double advance_m, double power) {
   Taps taps;
-  for (int k = 0; k < hal::kTaps; ++k) taps[k] = static_cast<float>(power * power_shape((k - hal::kPromptTap) * kTapM - advance_m));
+  for (int k = 0; k < hal::kTaps; ++k)
+    taps[k] = static_cast<float>(power * power_shape((k - hal::kPromptTap) * kTapM - advance_m));
   return taps;
 }
 
@@ -25,7 +26,8 @@ TEST(Shape, ShiftingMovesThePeakByTheShift) {
 
 TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   Grid grid{some_reference(), Standing::kConfirmed, {{3, -4}, -2, 12}, 42, {}};
-  for (int prn = 1; prn <= 12; ++prn) grid.slices.push_back({prn, peak_at(9.0 * prn, 0.05 * (1 << prn)), {}, 1, 0});
+  for (int prn = 1; prn <= 12; ++prn)
+    grid.slices.push_back({prn, peak_at(9.0 * prn, 0.05 * (1 << prn)), {}, 1, 0});
   const Bytes payload = encode_grid(grid);
   EXPECT_LE(payload.size(), 122U);
 
@@ -44,7 +46,8 @@ TEST(Grid, RefusesAnyOtherLength) {
   Cluster cluster(1);
   cluster.add(1);
   Bytes payload = cluster.payloads[0];
-  for (std::size_t size = 0; size < payload.size(); ++size) EXPECT_FALSE(decode_grid(ByteView(payload).first(size), kEpoch));
+  for (std::size_t size = 0; size < payload.size(); ++size)
+    EXPECT_FALSE(decode_grid(ByteView(payload).first(size), kEpoch));
   payload.push_back(0);
   EXPECT_FALSE(decode_grid(payload, kEpoch));
 }

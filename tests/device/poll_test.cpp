@@ -23,8 +23,10 @@ std::optional<Reference> run_poll(unsigned seed, double chance) {
       Ballot ballot{centre, std::vector<Ballot::List>(Ballot::kMostLists)};
       for (Ballot::List& list : ballot.lists) {
         list.guess = {35 * (below(9) - 4), 0};
-        while (list.candidates.size() < Ballot::kCandidates) list.candidates.push_back({below(kClockCells), below(kLatticePoints)});
-        if (list.guess.oscillator_hz == 0 && below(1000) < 1000 * chance) list.candidates[0] = {kTrueCell, kTruePoint};
+        while (list.candidates.size() < Ballot::kCandidates)
+          list.candidates.push_back({below(kClockCells), below(kLatticePoints)});
+        if (list.guess.oscillator_hz == 0 && below(1000) < 1000 * chance)
+          list.candidates[0] = {kTrueCell, kTruePoint};
       }
       poll.add(decode_ballot(encode_ballot(ballot)).value_or(Ballot{}), {}, centre.middle);
     }
@@ -34,7 +36,8 @@ std::optional<Reference> run_poll(unsigned seed, double chance) {
 }
 
 TEST(Poll, FindsACellThatOneListInTenHolds) {
-  const Reference truth = corrected(some_reference(), {}, {lattice_point(kTruePoint), clock_of_cell_m(kTrueCell)});
+  const Reference truth =
+      corrected(some_reference(), {}, {lattice_point(kTruePoint), clock_of_cell_m(kTrueCell)});
   EXPECT_LT(distance_m(run_poll(1, 0.1).value_or(some_reference()), truth), 60);
 }
 
@@ -46,7 +49,8 @@ TEST(Search, DealsEveryGuessBeforeAnyAgain) {
   SearchPlanner planner(1);
   std::set<std::pair<int, int>> seen;
   for (int round = 0; round < 6; ++round) {
-    for (const Guess& guess : planner.next(0.1, false).guesses) seen.emplace(guess.oscillator_hz, guess.edge_ms);
+    for (const Guess& guess : planner.next(0.1, false).guesses)
+      seen.emplace(guess.oscillator_hz, guess.edge_ms);
   }
   EXPECT_EQ(seen.size(), 18U);
   EXPECT_LE(seen.begin()->first, -140);

@@ -71,7 +71,9 @@ TEST(Ledger, NeverUsesAnEpochAgain) {
 }
 
 struct FakeSink : hal::OutputSink {
-  void emit(const hal::Output& output, LocalNs /*due*/) override { seen.emplace_back(output.epoch, output.status); }
+  void emit(const hal::Output& output, LocalNs /*due*/) override {
+    seen.emplace_back(output.epoch, output.status);
+  }
   void keep_alignment(Epoch /*epoch*/, ByteView /*alignment*/) override {}
   std::vector<std::pair<Epoch, hal::Status>> seen;
 };
