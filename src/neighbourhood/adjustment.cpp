@@ -1,0 +1,165 @@
+#include "neighbourhood/adjustment.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+// Damps the directions that no range sees.
+constexpr double kFreeMoveM = 60;
+constexpr int kDrift = 2;
+constexpr int kBias = 4;
+
+}  // namespace
+
+Adjustment::Columns Adjustment::assign_columns(const Layout& layout) {
+  Columns columns;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    columns.first[slot] = place.placed ? columns.excess : -1;
+    columns.suspects[slot] = place.placed && place.suspect;
+    if (place.placed) columns.excess += place.suspect ? kBias + 1 : 2;
+  }
+  return columns;
+}
+
+Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const SlotSet& anchors)
+    : columns_(assign_columns(layout)), normals_(columns_.excess + 1), rows_(graph.ranges().size()) {
+  for (std::size_t i = 0; i < rows_.size(); ++i) {
+    const Range& range = graph.ranges()[i];
+    if (!layout.holds(range)) continue;
+    const Misfit misfit = layout.misfit(range);
+    rows_[i] = {misfit.gradient, misfit.weight()};
+    add_range(range, rows_[i], misfit.residual_m);
+  }
+  add_priors(layout);
+  hold_still(layout, anchors);
+  ok_ = normals_.factor();
+}
+
+// The derivatives of one range, in the order of their columns.
+int Adjustment::terms_of(const Range& range, const Vec2& gradient, Terms& terms) const {
+  int count = 0;
+  for (const int slot : {std::min(range.from, range.to), std::max(range.from, range.to)}) {
+    const int first = columns_.first[slot];
+    const Vec2 towards = slot == range.to ? gradient : Vec2(-gradient);
+    terms[count++] = {first, towards.x()};
+    terms[count++] = {first + 1, towards.y()};
+    if (!columns_.suspects[slot]) continue;
+    terms[count++] = {first + kDrift, towards.x() * range.dt_s};
+    terms[count++] = {first + kDrift + 1, towards.y() * range.dt_s};
+    terms[count++] = {first + kBias, 1};
+  }
+  terms[count++] = {columns_.excess, 1};
+  return count;
+}
+
+void Adjustment::add_range(const Range& range, const Row& row, double residual_m) {
+  Terms terms;
+  const int count = terms_of(range, row.gradient, terms);
+  for (int a = 0; a < count; ++a) {
+    const double weighted = row.weight * terms[a].value;
+    normals_.right(terms[a].column) += weighted * residual_m;
+    for (int b = a; b < count; ++b)
+      normals_.at(terms[b].column, terms[a].column) += weighted * terms[b].value;
+  }
+}
+
+void Adjustment::add_priors(const Layout& layout) {
+  const auto pull_to_zero = [&](int column, double value, double sigma) {
+    normals_.at(column, column) += 1 / square(sigma);
+    normals_.right(column) -= value / square(sigma);
+  };
+  pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    const int first = columns_.first[slot];
+    if (!place.placed) continue;
+    for (const int axis : {0, 1}) pull_to_zero(first + axis, 0, kFreeMoveM);
+    if (!place.suspect) continue;
+    for (const int axis : {0, 1}) pull_to_zero(first + kDrift + axis, place.drift_m_s[axis], kSuspectDriftMS);
+    pull_to_zero(first + kBias, place.bias_m, kSuspectBiasM);
+  }
+}
+
+void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
+  constexpr double kStiffness = 30;
+  Vec2 centre_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (anchors[slot]) centre_m += layout.places[slot].position_m / static_cast<double>(anchors.count());
+  }
+  Eigen::MatrixX3d modes = Eigen::MatrixX3d::Zero(columns_.excess + 1, 3);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!anchors[slot]) continue;
+    const Vec2 arm_m = layout.places[slot].position_m - centre_m;
+    modes.middleRows<2>(columns_.first[slot]) << 1, 0, -arm_m.y(), 0, 1, arm_m.x();
+  }
+  for (int mode = 0; mode < 3; ++mode) normals_.add_constraint(modes.col(mode).normalized(), kStiffness);
+}
+
+Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) const {
+  Layout result = layout;
+  result.excess_m += step[columns_.excess];
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Place& place = result.places[slot];
+    const int first = columns_.first[slot];
+    if (first >= 0) place.position_m += step.segment<2>(first);
+    if (!columns_.suspects[slot]) continue;
+    place.drift_m_s += step.segment<2>(first + kDrift);
+    place.bias_m += step[first + kBias];
+  }
+  return result;
+}
+
+double Adjustment::improve(const RangeGraph& graph, Layout& layout) const {
+  constexpr int kMostHalvings = 5;
+  // Over so short a step the ranges are straight enough that the loss need not be checked.
+  constexpr double kSafeStep = 3;
+  if (!ok_) return 0;
+  Eigen::VectorXd step = normals_.solve();
+  std::optional<double> loss;
+  for (int halving = 0; halving < kMostHalvings; ++halving, step /= 2) {
+    const Layout trial = moved(layout, step);
+    if (step.lpNorm<Eigen::Infinity>() > kSafeStep) {
+      if (!loss) loss = layout.loss(graph.ranges());
+      if (!(trial.loss(graph.ranges()) < *loss)) continue;
+    }
+    layout = trial;
+    return std::sqrt(2 * step.squaredNorm() / static_cast<double>(step.size()));
+  }
+  return 0;
+}
+
+Adjustment::Variances Adjustment::variances() const {
+  const Eigen::VectorXd diagonal = normals_.variances();
+  Variances result;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const int first = columns_.first[slot];
+    if (first >= 0) result.position_m2[slot] = diagonal.segment<2>(first).sum();
+    if (columns_.suspects[slot]) result.drift_m2_s2[slot] = diagonal.segment<2>(first + kDrift).sum();
+  }
+  return result;
+}
+
+std::vector<Vec2> Adjustment::gains(const RangeGraph& graph, const BySlot<double>& coefficients,
+                                    double own_drift_s) const {
+  Eigen::MatrixX2d response(columns_.excess + 1, 2);
+  for (const int axis : {0, 1}) {
+    Eigen::VectorXd sum = Eigen::VectorXd::Zero(response.rows());
+    for (int slot = 0; slot < kSlots; ++slot) {
+      if (columns_.first[slot] >= 0) sum[columns_.first[slot] + axis] = coefficients[slot];
+    }
+    if (columns_.suspects[kSelf]) sum[columns_.first[kSelf] + kDrift + axis] = own_drift_s;
+    response.col(axis) = normals_.solve(sum);
+  }
+  std::vector<Vec2> result(rows_.size(), Vec2::Zero());
+  for (std::size_t i = 0; i < rows_.size(); ++i) {
+    if (!uses(i)) continue;
+    Terms terms;
+    const int count = terms_of(graph.ranges()[i], rows_[i].gradient, terms);
+    for (const Term& term : std::span(terms).first(count))
+      result[i] += term.value * response.row(term.column);
+    result[i] *= rows_[i].weight;
+  }
+  return result;
+}
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,146 @@
+#include "neighbourhood/error_budget.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+constexpr double kSigmas = 5.6;
+// No radio link is longer. It stands in for the distance of a device that no range reaches.
+constexpr double kUnknownReachM = 1e5;
+
+// Heights are barometric. Each device has a bias of 1 m, and each venue one of 8 m, and nothing tells which
+// devices share a venue.
+constexpr double kHeightM2 = 2 * (8.0 * 8.0 + 1.1 * 1.1);
+constexpr double kClimbM = 0.3;
+
+constexpr double kStepError = 0.14;
+constexpr double kStandingErrorM = 0.1;
+// A vehicle may have picked this device up too lately for ranges to show it.
+constexpr double kLateCarryM = 1.6;
+
+constexpr double kNoiseFactor = 2;
+// The tail of a blocked pair's excess is cut only by the other ranges that contradict it. These variances are
+// shared out over the redundancy of the whole layout, and of the weaker end of a range.
+constexpr double kLayoutTailM2 = 2000;
+constexpr double kDeviceTailM2 = 3000;
+// A bias is missed up to the threshold of its test, on top of the test's own noise.
+constexpr double kMissedBiasFactor = 2.5;
+
+struct Spread {
+  Mat2 expected_m2 = Mat2::Zero();
+  Mat2 overbound_m2 = Mat2::Zero();
+};
+
+// In the layout's frame.
+Spread range_errors(const BySlot<double>& coefficients, double travel_s, const Shape& shape) {
+  const RangeGraph& graph = shape.graph();
+  const Adjustment& adjustment = *shape.adjustment();
+  const std::vector<Vec2> gains = adjustment.gains(graph, coefficients, travel_s);
+  BySlot<double> tail_m2{};
+  BySlot<Vec2> bias_gains;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    tail_m2[slot] = kLayoutTailM2 / (shape.redundancy() + 4) +
+                    kDeviceTailM2 / std::pow(std::max(1, graph.degree(slot) - 1), 2.5);
+    bias_gains[slot].setZero();
+  }
+  Spread spread;
+  for (std::size_t i = 0; i < gains.size(); ++i) {
+    if (!adjustment.uses(i)) continue;
+    const Range& range = graph.ranges()[i];
+    const Mat2 outer = gains[i] * gains[i].transpose();
+    spread.expected_m2 += outer * adjustment.variance_m2(i);
+    spread.overbound_m2 += outer * (kNoiseFactor * adjustment.variance_m2(i) +
+                                    range.repeats * std::max(tail_m2[range.from], tail_m2[range.to]));
+    bias_gains[range.from] += gains[i];
+    bias_gains[range.to] += gains[i];
+  }
+  for (int slot = 0; slot < kSlots; ++slot) {
+    spread.overbound_m2 += kMissedBiasFactor * shape.standing(slot).suspicion.bias_variance_m2 *
+                           bias_gains[slot] * bias_gains[slot].transpose();
+  }
+  return spread;
+}
+
+// The farthest that `lever_m` can be from `estimate_m` when it is turned by up to `angle_rad` either way.
+double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m) {
+  const double apart_rad =
+      std::atan2(std::abs(quarter_turn(lever_m).dot(estimate_m)), lever_m.dot(estimate_m));
+  const double cosine = std::cos(std::min(kPi, apart_rad + angle_rad));
+  return std::sqrt(std::max(0.0, lever_m.squaredNorm() + estimate_m.squaredNorm() -
+                                     2 * lever_m.norm() * estimate_m.norm() * cosine));
+}
+
+void add_turn_errors(const Vec2& lever_m, const Bearing& bearing, GeometryError& error) {
+  constexpr double kStraightRad = 0.8;
+  const Vec2 estimate_m = bearing.mean * lever_m;
+  const Vec2 best_m = bearing.best * lever_m;
+  error.expected_m2 += bearing.covariance_m2(lever_m);
+  const double angle_rad = kSigmas * std::sqrt(bearing.overbound_rad2);
+  if (!bearing.mirror_ruled_out || angle_rad > kStraightRad) {
+    const double mirror_rad = kSigmas * std::sqrt(bearing.mirror_overbound_rad2);
+    error.ambiguity_m +=
+        std::max(farthest_m(best_m, angle_rad, estimate_m),
+                 bearing.mirror_ruled_out ? 0 : farthest_m(bearing.mirror * lever_m, mirror_rad, estimate_m));
+    return;
+  }
+  // The arc bends away from its tangent by half the angle's square, which is a variance along the lever.
+  const Vec2 across_m = quarter_turn(best_m);
+  error.overbound_m2 += bearing.overbound_rad2 * (across_m * across_m.transpose() +
+                                                  square(angle_rad / 2) * best_m * best_m.transpose());
+  error.ambiguity_m += (best_m - estimate_m).norm();
+}
+
+}  // namespace
+
+GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& bearing) {
+  const Layout& layout = shape.layout();
+  const Place& self = layout.places[kSelf];
+  BySlot<double> coefficients{};
+  Vec2 lever_m = self.drift_m_s * pool.travel_s;
+  double placed_reach_m = 0;
+  double unplaced_reach_m = pool.stranger_weight * kUnknownReachM;
+  double rivals_m = 0;
+  double peer_weight = pool.stranger_weight;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    const double weight = pool.weights[slot];
+    const Standing& standing = shape.standing(slot);
+    peer_weight += weight;
+    const bool placed = layout.places[slot].placed && shape.adjustment() != nullptr;
+    (placed ? placed_reach_m : unplaced_reach_m) += weight * std::min(standing.reach_m, kUnknownReachM);
+    if (!placed) continue;
+    coefficients[slot] = -weight;
+    coefficients[kSelf] += weight;
+    lever_m += weight * (self.position_m - layout.places[slot].position_m);
+    rivals_m += weight * (standing.rival_m + shape.standing(kSelf).rival_m);
+  }
+
+  GeometryError error;
+  if (shape.adjustment() != nullptr) {
+    const Spread spread = range_errors(coefficients, pool.travel_s, shape);
+    // Where the turn is in doubt, so is the direction of the major axis.
+    const bool turned = bearing.mirror_ruled_out;
+    const auto to_ground = [&](const Mat2& m2) -> Mat2 {
+      return turned ? Mat2(bearing.best * m2 * bearing.best.transpose())
+                    : major_variance(m2) * Mat2::Identity();
+    };
+    error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m, 0};
+    error.expected_m2 += square(rivals_m) / 16 * Mat2::Identity();
+    add_turn_errors(lever_m, bearing, error);
+  }
+  // Whatever the layout says, no peer is farther than its range.
+  const double hard_m = placed_reach_m + (bearing.mean * lever_m).norm();
+  if (!(kSigmas * std::sqrt(major_variance(error.overbound_m2)) + error.ambiguity_m < hard_m)) {
+    if (!(error.expected_m2.trace() < square(hard_m)))
+      error.expected_m2 = square(hard_m) / 2 * Mat2::Identity();
+    error.overbound_m2.setZero();
+    error.ambiguity_m = hard_m;
+  }
+  error.ambiguity_m += unplaced_reach_m;
+
+  const double travel_m2 = square(kStepError * pool.walked_m) + square(kStandingErrorM);
+  error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();
+  error.overbound_m2 += (2 * travel_m2 + square(kLateCarryM * peer_weight)) * Mat2::Identity();
+  error.vertical_sigma_m = std::sqrt(kHeightM2 * square(peer_weight) + square(kClimbM));
+  return error;
+}
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,94 @@
+// Positions in a plane of arbitrary rotation and handedness, and how well ranges fit them.
+#pragma once
+
+#include "neighbourhood/survey.h"
+
+namespace canopy::neighbourhood {
+
+// At the solved instant.
+struct Place {
+  bool placed = false;
+  // Its ranges may all be too long, and it may move unnoticed by its sensors. Otherwise both terms are zero.
+  bool suspect = false;
+  Vec2 position_m = Vec2::Zero();
+  Vec2 drift_m_s = Vec2::Zero();
+  double bias_m = 0;
+};
+
+// One ranging, made ready for the plane.
+struct Range {
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+  std::uint8_t repeats = 1;  // rangings of this pair, which share one excess
+  bool fresh = false;
+  double dt_s = 0;  // since the solved instant
+  double range_m = 0;
+  double height_m2 = 0;  // the square of the difference in height
+  double noise_m2 = 0;
+  Vec2 step_m;  // what walking adds to the pair's offset between the instant and the ranging
+
+  int other(int slot) const { return slot == from ? to : from; }
+};
+
+struct Misfit {
+  double residual_m;  // measured less modelled
+  double variance_m2;
+  Vec2 gradient;  // of the modelled range, by the position of `to`
+
+  double sigmas2() const { return residual_m * residual_m / variance_m2; }
+  // The loss is Cauchy's, and is tighter on the long side, where blocked paths lie.
+  double scale2() const { return residual_m > 0 ? 4 : 16; }
+  double weight() const { return 1 / (variance_m2 + residual_m * residual_m / scale2()); }
+  double loss() const { return scale2() / 2 * std::log(static_cast<float>(1 + sigmas2() / scale2())); }
+};
+
+struct Layout {
+  BySlot<Place> places;
+  double excess_m = 0.5;  // the part of the blocked pairs' excess that the loss does not reject, on average
+  double spread_m2 = 2;   // the variance of that part between pairs
+
+  bool holds(const Range& range) const { return places[range.from].placed && places[range.to].placed; }
+
+  Misfit misfit(const Range& range) const {
+    const Place& from = places[range.from];
+    const Place& to = places[range.to];
+    const Vec2 offset_m =
+        to.position_m - from.position_m + range.step_m + (to.drift_m_s - from.drift_m_s) * range.dt_s;
+    const double distance_m = std::sqrt(offset_m.squaredNorm() + range.height_m2 + 1e-6);
+    return {range.range_m - distance_m - from.bias_m - to.bias_m - excess_m,
+            range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m)};
+  }
+
+  // The negative log-likelihood, priors included.
+  double loss(std::span<const Range> ranges) const;
+};
+
+// What is assumed of the unknowns that ranges may leave open.
+inline constexpr double kSuspectBiasM = 40;
+inline constexpr double kSuspectDriftMS = 12;
+inline constexpr double kExcessM = 2;
+
+// The ranges, and for each device the ones that it is part of.
+class RangeGraph {
+ public:
+  RangeGraph() = default;
+  explicit RangeGraph(std::vector<Range> ranges);
+
+  std::span<const Range> ranges() const { return ranges_; }
+  std::span<const std::uint16_t> at(int slot) const {
+    return std::span(index_).subspan(starts_[slot], starts_[slot + 1] - starts_[slot]);
+  }
+  // The number of different devices that it has a range to.
+  int degree(int slot) const { return degrees_[slot]; }
+  // This device, and all that some chain of ranges joins to it.
+  const SlotSet& connected() const { return connected_; }
+
+ private:
+  std::vector<Range> ranges_;
+  std::vector<std::uint16_t> index_;
+  std::array<int, kSlots + 1> starts_{};
+  BySlot<int> degrees_{};
+  SlotSet connected_;
+};
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,34 @@
+// Dense normal equations of a weighted least-squares problem.
+#pragma once
+
+#include "base/types.h"
+
+namespace canopy::neighbourhood {
+
+class Normals {
+ public:
+  explicit Normals(int size);
+
+  // Only the lower triangle is read.
+  double& at(int row, int column) { return matrix_(row, column); }
+  double& right(int row) { return right_[row]; }
+
+  // A measurement of gradient . (x[to..] - x[from..]), over two unknowns at each end. A negative index is an
+  // end that is held fixed.
+  void add_difference(int from, int to, const Vec2& gradient, double residual, double weight);
+  // A measurement of direction . x that says that it is zero.
+  void add_constraint(const Eigen::VectorXd& direction, double weight);
+
+  // False if the matrix is not positive definite. What follows needs this to have succeeded.
+  bool factor();
+  Eigen::VectorXd solve() const { return solve(right_); }
+  Eigen::VectorXd solve(const Eigen::VectorXd& right) const;
+  // The diagonal of the inverse.
+  Eigen::VectorXd variances() const;
+
+ private:
+  Eigen::MatrixXd matrix_;
+  Eigen::VectorXd right_;
+};
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,189 @@
+#include "neighbourhood/orientation.h"
+
+#include <Eigen/LU>
+#include <numeric>
+
+namespace canopy::neighbourhood {
+namespace {
+
+constexpr double kLongestMemoryS = 30;
+constexpr double kStepMemoryS = 12;
+// The part of a sky position's error that averaging does not remove: mostly the echoes of one place.
+constexpr double kPersistentSkyM = 5;
+constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
+constexpr double kOdometerNoiseM2 = 0.02;
+
+constexpr double kOverboundFactor = 3;
+constexpr double kDecisiveLoss = 16;
+
+// The mean cosine of `harmonic` times a von Mises angle, to within 0.03.
+double mean_cosine(double concentration, int harmonic) {
+  const double first = concentration / (0.5 + std::sqrt(2.25 + square(concentration)));
+  return harmonic == 1 ? first : std::max(0.0, 1 - 2 / (0.5 + std::sqrt(2.25 + square(concentration))));
+}
+
+// The second moment of the vector when it is turned by a von Mises angle.
+Mat2 second_moment_m2(const Vec2& vector_m, double variance_rad2) {
+  const double along = (1 + mean_cosine(1 / variance_rad2, 2)) / 2;
+  const Vec2 across_m = quarter_turn(vector_m);
+  return along * vector_m * vector_m.transpose() + (1 - along) * across_m * across_m.transpose();
+}
+
+// The lead of `best` over `other` without the fifth of the matches that favour it most, which may all be
+// wrong.
+double safe_lead(const TurnFit& best, const TurnFit& other) {
+  std::vector<double> leads(best.losses.size());
+  std::ranges::transform(other.losses, best.losses, leads.begin(), std::minus());
+  std::ranges::sort(leads, std::greater());
+  const auto telling = std::ranges::count_if(leads, [](double lead) { return std::abs(lead) > 1; });
+  return std::reduce(leads.begin() + (telling + 2) / 5, leads.end());
+}
+
+double place_variance_m2(const Standing& standing) {
+  return standing.variance_m2 / 2 + square(standing.rival_m) / 8;
+}
+
+}  // namespace
+
+Mat2 Bearing::covariance_m2(const Vec2& vector_m) const {
+  const Vec2 mean_m = mean * vector_m;
+  return (1 - mirror_probability) * second_moment_m2(best * vector_m, variance_rad2) +
+         mirror_probability * second_moment_m2(mirror * vector_m, variance_rad2) -
+         mean_m * mean_m.transpose();
+}
+
+void Orientation::Trail::add(const Match& match, double match_weight) {
+  weight += match_weight;
+  const double share = match_weight / weight;
+  frame_m += share * (match.source_m - frame_m);
+  seen_m += share * (match.target_m - seen_m);
+  age_s -= share * age_s;
+  squared_weights_m2 += square(match_weight) * match.variance_m2;
+}
+
+void Orientation::Trail::fade(double factor) {
+  weight *= factor;
+  squared_weights_m2 *= square(factor);
+  age_s += 1;
+}
+
+void Orientation::solve(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky,
+                        LocalNs instant) {
+  // Evidence is kept about as long as the frame takes to slip by the angle's error.
+  const double memory_s =
+      std::clamp(std::sqrt(bearing_.variance_rad2) / shape.slip_rad() / 2, 2.0, kLongestMemoryS);
+  double age_s = 0;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!shape.standing(slot).continuous) sky_trails_[slot] = step_trails_[slot] = {};
+    sky_trails_[slot].fade(1 - 1 / memory_s);
+    step_trails_[slot].fade(1 - 1 / std::min(memory_s, kStepMemoryS));
+    for (const Trail* trail : {&sky_trails_[slot], &step_trails_[slot]}) {
+      if (trail->weight > 0) age_s = std::max(age_s, std::min(trail->age_s, 2 * kLongestMemoryS));
+    }
+  }
+  take_sky(survey, shape, sky);
+  const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
+  decide(groups, age_s * shape.slip_rad());
+}
+
+// Each epoch's positions are first rid of their shared translation.
+MatchGroup Orientation::take_sky(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky) {
+  constexpr double kMostM = 1e6;
+  MatchGroup fresh;
+  MatchGroup changes;
+  std::vector<int> slots;
+  SlotSet seen;
+  for (const SkyPosition& position : sky) {
+    const std::optional<int> slot = survey.slot_of(position.device);
+    if (!slot || seen[*slot] || !shape.layout().places[*slot].placed) continue;
+    if (!(position.sigma_m > 0 && position.sigma_m < kMostM && position.position_m.norm() < kMostM)) continue;
+    seen.set(*slot);
+    slots.push_back(*slot);
+    fresh.push_back(
+        {shape.layout().places[*slot].position_m, position.position_m, square(position.sigma_m) + 1});
+    if (const Trail& trail = sky_trails_[*slot]; trail.weight > 0) {
+      changes.push_back({fresh.back().source_m - trail.frame_m, position.position_m - trail.seen_m, 0});
+    }
+  }
+  if (fresh.size() < 2) return {};
+  if (changes.empty()) sky_trails_ = {};
+  const Vec2 shift_m = median_shift_m(changes.empty() ? fresh : changes, bearing_.mean);
+  for (std::size_t i = 0; i < fresh.size(); ++i) {
+    Trail& trail = sky_trails_[slots[i]];
+    Match match = fresh[i];
+    match.target_m -= shift_m;
+    if (trail.weight > 0) {
+      // One that disagrees with its own past counts for little, until that has faded.
+      const Vec2 surprise_m =
+          match.target_m - trail.seen_m - bearing_.mean * (match.source_m - trail.frame_m);
+      const double unknown_m2 = bearing_.covariance_m2(match.source_m - trail.frame_m).trace();
+      match.variance_m2 *=
+          1 + square(surprise_m.squaredNorm() / (16 * (match.variance_m2 + unknown_m2 + 1 / trail.weight)));
+    }
+    trail.add(match, 1 / match.variance_m2);
+  }
+  return fresh;
+}
+
+MatchGroup Orientation::sky_matches(const Shape& shape) const {
+  constexpr double kLeastWeight = 1e-7;
+  MatchGroup group;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Trail& trail = sky_trails_[slot];
+    if (trail.weight < kLeastWeight) continue;
+    const double noise_m2 = (trail.squared_weights_m2 / trail.weight + 1) / 2 / trail.weight;
+    group.push_back({trail.frame_m, trail.seen_m,
+                     noise_m2 + square(kPersistentSkyM) + place_variance_m2(shape.standing(slot))});
+  }
+  return group;
+}
+
+// Each device's way from where it has lately been to where it is, by ranges and by its sensors.
+MatchGroup Orientation::take_steps(const Survey& survey, const Shape& shape, LocalNs instant) {
+  MatchGroup group;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = shape.layout().places[slot];
+    Trail& trail = step_trails_[slot];
+    if (!place.placed || place.suspect) {
+      trail = {};
+      continue;
+    }
+    const Match now{place.position_m, survey.node(slot).walked_m(instant),
+                    place_variance_m2(shape.standing(slot))};
+    if (trail.weight > 0) {
+      const Vec2 walked_m = now.target_m - trail.seen_m;
+      const double variance_m2 = now.variance_m2 + 2 * trail.squared_weights_m2 / square(trail.weight) +
+                                 square(kHeadingSigmaRad) * walked_m.squaredNorm() + kOdometerNoiseM2;
+      group.push_back({now.source_m - trail.frame_m, walked_m, variance_m2});
+    }
+    trail.add(now, 1 / (now.variance_m2 + 0.1));
+  }
+  return group;
+}
+
+void Orientation::decide(std::span<const MatchGroup> groups, double slip_rad) {
+  const auto fit = [&](bool mirrored) {
+    return fit_turn(groups, mirrored,
+                    (bearing_.best.determinant() < 0) == mirrored ? bearing_.best : bearing_.mirror);
+  };
+  TurnFit best = fit(false);
+  TurnFit mirror = fit(true);
+  if (mirror.loss < best.loss) std::swap(best, mirror);
+  const double misfit = std::max(1.0, best.misfit);
+  const auto variance_rad2 = [&](const TurnFit& turn) {
+    return misfit / (turn.concentration + 1e-4) + square(slip_rad);
+  };
+
+  bearing_.best = best.matrix;
+  bearing_.mirror = mirror.matrix;
+  bearing_.mirror_probability = 1 / (1 + std::exp(std::min((mirror.loss - best.loss) / misfit, 50.0)));
+  bearing_.mirror_ruled_out = safe_lead(best, mirror) / misfit > kDecisiveLoss;
+  bearing_.variance_rad2 = variance_rad2(best);
+  bearing_.overbound_rad2 = kOverboundFactor * variance_rad2(best);
+  bearing_.mirror_overbound_rad2 = kOverboundFactor * variance_rad2(mirror);
+  bearing_.mean =
+      mean_cosine(1 / bearing_.variance_rad2, 1) *
+      ((1 - bearing_.mirror_probability) * best.matrix + bearing_.mirror_probability * mirror.matrix);
+}
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,55 @@
+// Settles how the layout's frame lies on the ground, from sky positions and from dead reckoning.
+#pragma once
+
+#include "neighbourhood/neighbourhood.h"
+#include "neighbourhood/shape.h"
+#include "neighbourhood/turn_fit.h"
+
+namespace canopy::neighbourhood {
+
+// Matrices take a vector of the frame to east and north.
+struct Bearing {
+  Mat2 best = Mat2::Identity();
+  Mat2 mirror = Mat2::Identity();  // the best of the other handedness
+  Mat2 mean = Mat2::Zero();        // over all turns, by their probability: it shrinks towards zero in doubt
+  double mirror_probability = 0.5;
+  bool mirror_ruled_out = false;
+  // Of the angle of `best`, and of `mirror`.
+  double variance_rad2 = 1e4;
+  double overbound_rad2 = 1e4;
+  double mirror_overbound_rad2 = 1e4;
+
+  // Of the true turn times `vector_m`, about the mean.
+  Mat2 covariance_m2(const Vec2& vector_m) const;
+};
+
+class Orientation {
+ public:
+  void solve(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky, LocalNs instant);
+  const Bearing& bearing() const { return bearing_; }
+
+ private:
+  // Running means of one device's position in the frame and as another source sees it. The turn is linear, so
+  // it takes one mean to the other however the device has moved.
+  struct Trail {
+    Vec2 frame_m = Vec2::Zero();
+    Vec2 seen_m = Vec2::Zero();
+    double weight = 0;
+    double squared_weights_m2 = 0;  // the sum of weight^2 * variance
+    double age_s = 0;
+
+    void add(const Match& match, double match_weight);
+    void fade(double factor);
+  };
+
+  MatchGroup take_sky(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky);
+  MatchGroup sky_matches(const Shape& shape) const;
+  MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
+  void decide(std::span<const MatchGroup> groups, double slip_rad);
+
+  BySlot<Trail> sky_trails_;
+  BySlot<Trail> step_trails_;
+  Bearing bearing_;
+};
+
+}  // namespace canopy::neighbourhood

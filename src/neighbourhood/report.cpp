@@ -1,0 +1,106 @@
+#include "neighbourhood/report.h"
+
+#include "base/bytes.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+// Header: time in ms (5 bytes), velocity (2 + 2), height (2).
+// Each ranging: tag (2), clock offset (4), age in ms (11 bits) and range (13 bits).
+constexpr std::size_t kHeaderBytes = 11;
+constexpr std::size_t kRangingBytes = 9;
+constexpr int kAgeBits = 11;
+constexpr double kMostRangeCode = (1 << 13) - 1;
+
+constexpr double kVelocityStepMS = 0.01;
+constexpr double kHeightStepM = 0.2;
+constexpr double kLowestM = -1000;
+constexpr std::uint16_t kNoHeight = 0;
+
+// Ranges are coded by their logarithm, so that the step stays under a tenth of the noise, from 0.1 m at no
+// distance to 30 m at 60 km.
+constexpr double kRangeKneeM = 128;
+constexpr double kRangeStep = 1.0 / 1300;
+constexpr double kShortestM = -24;  // noise can make a range negative
+
+double range_code(double range_m) { return std::log1p((range_m - kShortestM) / kRangeKneeM) / kRangeStep; }
+double range_of(std::uint32_t code) { return kShortestM + kRangeKneeM * (std::exp(code * kRangeStep) - 1); }
+
+void put_low_bytes(ByteWriter& writer, std::uint64_t value, int count) {
+  for (int i = 0; i < count; ++i) writer.put(static_cast<std::uint8_t>(value >> 8 * i));
+}
+
+std::uint64_t get_low_bytes(ByteReader& reader, int count) {
+  std::uint64_t value = 0;
+  for (int i = 0; i < count; ++i) value |= std::uint64_t{reader.get<std::uint8_t>()} << 8 * i;
+  return value;
+}
+
+}  // namespace
+
+std::int64_t clock_offset_ns(const hal::RangingResult& result) {
+  const std::int64_t out_ns = result.peer_received - result.sent;
+  const std::int64_t twice_ns = out_ns + (result.peer_replied - result.received);
+  // Halves go to the even side, so that rounding adds no bias.
+  return (twice_ns + (twice_ns >> 1 & 1)) >> 1;
+}
+
+std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
+  constexpr LocalNs kLatest = (LocalNs{1} << 40) * kNsPerMs;
+  for (const LocalNs stamp : {result.sent, result.peer_received, result.peer_replied, result.received}) {
+    if (stamp < 0 || stamp >= kLatest) return std::nullopt;
+  }
+  const LocalNs round_ns = result.received - result.sent;
+  const LocalNs flight_ns = round_ns - (result.peer_replied - result.peer_received);
+  const double range_m = static_cast<double>(flight_ns) * 1e-9 * kLightSpeed / 2;
+  if (result.peer == 0 || range_m < kShortestM || range_code(range_m) > kMostRangeCode) return std::nullopt;
+  return Ranging{tag_of(result.peer), result.sent + round_ns / 2,
+                 static_cast<std::uint32_t>(clock_offset_ns(result)), range_m};
+}
+
+Bytes pack(const Report& report) {
+  Bytes bytes;
+  bytes.reserve(kHeaderBytes + kMaxReportRangings * kRangingBytes);
+  ByteWriter writer(bytes);
+  const std::int64_t at_ms = report.at / kNsPerMs;
+  put_low_bytes(writer, at_ms, 5);
+  writer.put(saturate<std::int16_t>(report.velocity_m_s.x() / kVelocityStepMS));
+  writer.put(saturate<std::int16_t>(report.velocity_m_s.y() / kVelocityStepMS));
+  writer.put(report.height_m ? saturate<std::uint16_t>((*report.height_m - kLowestM) / kHeightStepM)
+                             : kNoHeight);
+  for (const Ranging& ranging :
+       std::span(report.rangings).last(std::min(report.rangings.size(), kMaxReportRangings))) {
+    const std::int64_t age_ms = at_ms - (ranging.at + kNsPerMs / 2) / kNsPerMs;
+    if (age_ms < 0 || age_ms * kNsPerMs > kMaxReportedAgeNs) continue;
+    writer.put(ranging.peer);
+    writer.put(ranging.offset_ns);
+    put_low_bytes(writer, std::llround(range_code(ranging.range_m)) << kAgeBits | age_ms, 3);
+  }
+  return bytes;
+}
+
+std::optional<Report> unpack(ByteView bytes) {
+  if (bytes.size() < kHeaderBytes || (bytes.size() - kHeaderBytes) % kRangingBytes != 0) return std::nullopt;
+  const std::size_t count = (bytes.size() - kHeaderBytes) / kRangingBytes;
+  if (count > kMaxReportRangings) return std::nullopt;
+
+  ByteReader reader(bytes);
+  Report report;
+  report.at = static_cast<LocalNs>(get_low_bytes(reader, 5)) * kNsPerMs;
+  report.velocity_m_s.x() = reader.get<std::int16_t>() * kVelocityStepMS;
+  report.velocity_m_s.y() = reader.get<std::int16_t>() * kVelocityStepMS;
+  if (const auto height = reader.get<std::uint16_t>(); height != kNoHeight) {
+    report.height_m = kLowestM + height * kHeightStepM;
+  }
+  report.rangings.resize(count);
+  for (Ranging& ranging : report.rangings) {
+    ranging.peer = reader.get<Tag>();
+    ranging.offset_ns = reader.get<std::uint32_t>();
+    const auto packed = static_cast<std::uint32_t>(get_low_bytes(reader, 3));
+    ranging.at = report.at - (packed & ((1 << kAgeBits) - 1)) * kNsPerMs;
+    ranging.range_m = range_of(packed >> kAgeBits);
+  }
+  return report;
+}
+
+}  // namespace canopy::neighbourhood

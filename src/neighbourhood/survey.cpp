@@ -1,0 +1,176 @@
+#include "neighbourhood/survey.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace canopy::neighbourhood {
+namespace {
+
+// Edges are kept from this long before the solved instant until this long after it.
+constexpr LocalNs kWindowNs = 3500 * kNsPerMs;
+constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
+constexpr LocalNs kSilenceNs = 4 * kNsPerSecond;
+constexpr std::size_t kMostWaiting = 3 * kSlots * kMaxReportRangings;
+constexpr std::size_t kMostEdges = 6 * kSlots * kMaxReportRangings;
+// A report can seem to arrive this long before it was made, through the errors of `now`.
+constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
+constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
+constexpr double kMotionSpanS = 0.1;
+constexpr Tag kNoTag = 0xffff;
+
+// The one base that equals `wrapped_ns` modulo 2^32 and means a delay of 0 to 4.2 s for the node's reports.
+void unwrap_base(Node& node, std::uint32_t wrapped_ns) {
+  if (node.base_ns || !node.least_base_ns) return;
+  const std::int64_t least_ns = *node.least_base_ns - kEarliestNs;
+  node.base_ns = least_ns + static_cast<std::uint32_t>(wrapped_ns - static_cast<std::uint32_t>(least_ns));
+}
+
+}  // namespace
+
+Survey::Survey(DeviceId self) {
+  tags_.fill(kNoTag);
+  tags_[kSelf] = tag_of(self);
+  nodes_[kSelf].id = self;
+  nodes_[kSelf].base_ns = 0;
+}
+
+void Survey::add_readings(const hal::Readings& readings) {
+  Node& self = nodes_[kSelf];
+  for (const hal::MotionSample& sample : readings.motion) {
+    self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
+  }
+  for (const hal::BarometerSample& sample : readings.barometer) {
+    if (std::isfinite(sample.height_m)) self.height_m = sample.height_m;
+  }
+  for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result);
+}
+
+void Survey::add_own_ranging(const hal::RangingResult& result) {
+  const std::optional<Ranging> ranging = to_ranging(result);
+  if (!ranging || result.peer == nodes_[kSelf].id) return;
+  if (unreported_.size() == kMaxReportRangings) unreported_.erase(unreported_.begin());
+  unreported_.push_back(*ranging);
+
+  const std::int64_t offset_ns = clock_offset_ns(result);
+  if (const std::optional<int> slot = slot_of(result.peer)) {
+    if (std::abs(nodes_[*slot].base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget(*slot);
+  }
+  Node& node = nodes_[claim_slot(result.peer, ranging->at)];
+  if (!node.base_ns) node.base_ns = offset_ns;
+  add_waiting(kSelf, *ranging);
+}
+
+void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
+  const std::int64_t least_ns = report.at - now;
+  if (const std::optional<int> known = slot_of(from)) {
+    const std::int64_t delay_ns = nodes_[*known].base_ns.value_or(least_ns) - least_ns;
+    if (delay_ns > kSilenceNs) return;
+    if (delay_ns < -kEarliestNs) forget(*known);
+  }
+  const int slot = claim_slot(from, now);
+  Node& node = nodes_[slot];
+  if (std::ranges::find(node.last_reports, report.at) != node.last_reports.end()) return;
+  if (report.at < node.last_reports.back()) return;
+  if (report.at > node.last_reports.front()) {
+    node.track.add(report.at, report.velocity_m_s, 1);
+    node.height_m = report.height_m;
+  }
+  node.last_reports.back() = report.at;
+  std::ranges::sort(node.last_reports, std::greater());
+  node.least_base_ns = std::max(node.least_base_ns.value_or(least_ns), least_ns);
+  for (const Ranging& ranging : report.rangings) add_waiting(slot, ranging);
+}
+
+Report Survey::take_report(LocalNs now) {
+  const Node& self = nodes_[kSelf];
+  return {now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m,
+          std::exchange(unreported_, {})};
+}
+
+SlotSet Survey::advance(LocalNs instant) {
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (nodes_[slot].id != 0 && std::abs(instant - nodes_[slot].heard_at) > kSilenceNs) forget(slot);
+  }
+  std::erase_if(edges_, [&](const Edge& edge) {
+    return renewed_[edge.from] || renewed_[edge.to] || edge.at < instant - kWindowNs ||
+           edge.at > instant + kLeadNs;
+  });
+  for (Edge& edge : edges_) edge.fresh = false;
+  // Each pass gives a base to the neighbours of those that have one.
+  constexpr int kMostPasses = 4;
+  for (int pass = 0; pass < kMostPasses; ++pass) {
+    const auto known = [](const Node& node) { return node.base_ns.has_value() == (node.id != 0); };
+    const bool last = std::ranges::all_of(nodes_, known);
+    std::erase_if(waiting_, [&](const Waiting& waiting) { return admit(waiting, instant); });
+    if (last) break;
+  }
+  std::erase_if(waiting_, [&](const Waiting& waiting) {
+    return waiting.delayed || !slot_of_tag(waiting.ranging.peer);
+  });
+  for (Waiting& waiting : waiting_) waiting.delayed = true;
+  return std::exchange(renewed_, {});
+}
+
+// True once nothing more can be done with it.
+bool Survey::admit(const Waiting& waiting, LocalNs instant) {
+  const Ranging& ranging = waiting.ranging;
+  const std::optional<int> slot = slot_of_tag(ranging.peer);
+  if (!slot || *slot == waiting.from) return true;
+  Node& from = nodes_[waiting.from];
+  Node& to = nodes_[*slot];
+  if (from.base_ns) unwrap_base(to, static_cast<std::uint32_t>(*from.base_ns) + ranging.offset_ns);
+  if (to.base_ns) unwrap_base(from, static_cast<std::uint32_t>(*to.base_ns) - ranging.offset_ns);
+  if (!from.base_ns || !to.base_ns) return false;
+
+  const LocalNs at = ranging.at - *from.base_ns;
+  const auto unexplained_ns =
+      static_cast<std::int32_t>(ranging.offset_ns - static_cast<std::uint32_t>(*to.base_ns - *from.base_ns));
+  // A larger difference means another device with the same tag, or a jump that ends in a new slot.
+  if (std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs) return true;
+  if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return true;
+  edges_.push_back({at, to.walked_m(at) - from.walked_m(at), ranging.offset_ns,
+                    static_cast<float>(ranging.range_m), waiting.from, static_cast<std::uint8_t>(*slot)});
+  return true;
+}
+
+void Survey::move_base(int slot, std::int64_t by_ns) {
+  if (std::optional<std::int64_t>& base_ns = nodes_[slot].base_ns) *base_ns += by_ns;
+}
+
+void Survey::forget(int slot) {
+  nodes_[slot] = {};
+  tags_[slot] = kNoTag;
+  renewed_.set(slot);
+  std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.from == slot; });
+}
+
+std::optional<int> Survey::slot_of(DeviceId id) const {
+  const auto found = std::ranges::find(nodes_, id, &Node::id);
+  if (id == 0 || found == nodes_.end()) return std::nullopt;
+  return static_cast<int>(found - nodes_.begin());
+}
+
+std::optional<int> Survey::slot_of_tag(Tag tag) const {
+  const auto found = std::ranges::find(tags_, tag);
+  if (tag == kNoTag || found == tags_.end()) return std::nullopt;
+  return static_cast<int>(found - tags_.begin());
+}
+
+// A free slot has never been heard from, so it goes first.
+int Survey::claim_slot(DeviceId id, LocalNs now) {
+  std::optional<int> slot = slot_of(id);
+  if (!slot) {
+    slot = std::ranges::min_element(nodes_.begin() + 1, nodes_.end(), {}, &Node::heard_at) - nodes_.begin();
+    forget(*slot);
+    nodes_[*slot].id = id;
+    tags_[*slot] = tag_of(id);
+  }
+  nodes_[*slot].heard_at = std::max(nodes_[*slot].heard_at, now);
+  return *slot;
+}
+
+void Survey::add_waiting(int from, const Ranging& ranging) {
+  if (waiting_.size() < kMostWaiting) waiting_.push_back({ranging, static_cast<std::uint8_t>(from)});
+}
+
+}  // namespace canopy::neighbourhood

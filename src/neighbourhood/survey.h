@@ -1,0 +1,87 @@
+// The raw evidence of the last few seconds: who is there, and every ranging among them, on one time scale.
+#pragma once
+
+#include <array>
+#include <bitset>
+
+#include "neighbourhood/report.h"
+#include "neighbourhood/track.h"
+
+namespace canopy::neighbourhood {
+
+// Each device holds a slot while it is heard from. There are a few more than peers, for those that just left.
+inline constexpr int kSlots = 68;
+inline constexpr int kSelf = 0;
+template <typename T>
+using BySlot = std::array<T, kSlots>;
+using SlotSet = std::bitset<kSlots>;
+
+inline constexpr LocalNs kLongAgo = -(LocalNs{1} << 61);
+
+struct Node {
+  DeviceId id = 0;  // 0 if the slot is free
+  LocalNs heard_at = kLongAgo;
+  // Its oscillator's reading minus this device's, to well under a millisecond.
+  std::optional<std::int64_t> base_ns;
+  // The same from the arrival of its reports: too low by the least of their delays.
+  std::optional<std::int64_t> least_base_ns;
+  std::array<LocalNs, 4> last_reports{};  // the newest first
+  Track track;                            // on its own oscillator
+  std::optional<double> height_m;
+
+  Vec2 walked_m(LocalNs own_time) const { return track.position_m(own_time + base_ns.value_or(0)); }
+};
+
+struct Edge {
+  LocalNs at = 0;  // on this device's oscillator
+  Vec2 walked_m;   // by `to`, less that by `from`, each from its track's origin
+  std::uint32_t offset_ns = 0;
+  float range_m = 0;
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+  bool fresh = true;  // admitted by the last advance()
+};
+
+class Survey {
+ public:
+  explicit Survey(DeviceId self);
+
+  void add_readings(const hal::Readings& readings);
+  void add_report(DeviceId from, const Report& report, LocalNs now);
+  // This device's measurements since the last call.
+  Report take_report(LocalNs now);
+
+  // Drops what is too old for `instant` and admits what has arrived. Returns the slots whose holders have
+  // changed since the last call.
+  SlotSet advance(LocalNs instant);
+  // Follows a peer's oscillator as it drifts.
+  void move_base(int slot, std::int64_t by_ns);
+  // Frees a peer's slot. It takes a new one when it is next heard.
+  void forget(int slot);
+
+  std::optional<int> slot_of(DeviceId id) const;
+  const Node& node(int slot) const { return nodes_[slot]; }
+  std::span<const Edge> edges() const { return edges_; }
+
+ private:
+  struct Waiting {
+    Ranging ranging;
+    std::uint8_t from = 0;
+    bool delayed = false;  // one advance() could not place it
+  };
+
+  int claim_slot(DeviceId id, LocalNs now);
+  void add_own_ranging(const hal::RangingResult& result);
+  void add_waiting(int from, const Ranging& ranging);
+  std::optional<int> slot_of_tag(Tag tag) const;
+  bool admit(const Waiting& waiting, LocalNs instant);
+
+  BySlot<Node> nodes_;
+  BySlot<Tag> tags_{};
+  SlotSet renewed_;
+  std::vector<Waiting> waiting_;
+  std::vector<Edge> edges_;
+  std::vector<Ranging> unreported_;
+};
+
+}  // namespace canopy::neighbourhood

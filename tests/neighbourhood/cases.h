@@ -1,0 +1,86 @@
+// The clusters and faults that the geometry must survive.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "neighbourhood/trial.h"
+
+namespace canopy::neighbourhood {
+
+struct Case {
+  std::string name;
+  std::string scenario;  // without its duration. Events begin at 15 s and last 12
+  double sky_sigma_m = 11;
+};
+
+inline std::string venue(int devices, const std::string& keys = "") {
+  return fmt::format("[[venue]]\ndevices = {}\n{}\n", devices, keys);
+}
+
+inline std::string event(const std::string& kind, double share, const std::string& keys = "") {
+  return fmt::format("[[event]]\nat_s = 15.3\nfor_s = 12\nkind = '{}'\nshare = {}\n{}\n", kind, share, keys);
+}
+
+inline std::string line(int venues, int devices, double spacing_m, double radius_m) {
+  std::string text;
+  for (int i = 0; i < venues; ++i) {
+    text +=
+        venue(devices, fmt::format("name = 'v{}'\neast_m = {}\nradius_m = {}", i, i * spacing_m, radius_m));
+  }
+  return text;
+}
+
+inline std::vector<Case> cases() {
+  const std::string harsh = "[ranging]\nsigma_m = 2\nblocked = 0.7\nblocked_excess_m = 8\n";
+  return {
+      {"station", venue(40)},
+      {"station_20", venue(20)},
+      {"station_60", venue(60)},
+      {"deep", venue(60), 35},
+      {"abyss", venue(60, "walking = 0.3"), 100},
+      {"abyss_still", venue(60, "walking = 0"), 100},
+      {"no_sky", venue(40), 0},
+      {"crowd", venue(200, "floors = 3") + venue(45, "name = 'mall'\neast_m = 280")},
+      {"two", venue(2)},
+      {"three", venue(3)},
+      {"five", venue(5)},
+      {"five_harsh", harsh + venue(5)},
+      {"eight", venue(8)},
+      {"twelve_harsh", harsh + venue(12)},
+      {"harsh", harsh + venue(40)},
+      {"room", venue(20, "radius_m = 8")},
+      {"room_harsh", harsh + venue(20, "radius_m = 15")},
+      {"tower", venue(25, "radius_m = 40\nfloors = 20")},
+      {"spire", venue(20, "radius_m = 8\nfloors = 30")},
+      {"line", line(6, 5, 50, 5)},
+      {"line_harsh", harsh + line(8, 4, 90, 12), 35},
+      {"two_halls", line(2, 15, 200, 12)},
+      {"short_range", "[link]\nrange_m = 50\n" + venue(60)},
+      {"lossy", "[link]\nloss = 0.4\ndelay_ms = [50, 1500]\n" + venue(40)},
+      {"churn", venue(40, "churn_per_min = 2")},
+      {"bad_ranging_5", venue(40) + event("bad_ranging", 0.18, "excess_m = 5")},
+      {"bad_ranging_25", venue(40) + event("bad_ranging", 0.18, "excess_m = 25")},
+      {"bad_ranging_200", venue(20) + event("bad_ranging", 0.15, "excess_m = 200")},
+      {"liars", venue(20) + event("liar", 0.15, "offset_m = 60")},
+      {"clock_small", venue(40) + event("clock_jump", 0.3, "jump_us = 0.04\njump_ppm = 0.01")},
+      {"clock_jump", venue(40) + event("clock_jump", 0.15, "jump_us = 0.4\njump_ppm = 0.05")},
+      {"clock_leap", venue(40) + event("clock_jump", 0.5, "jump_us = -30000\njump_ppm = 1")},
+      {"carry_few", venue(40) + event("carry", 0.15, "speed_m_s = 15")},
+      {"carry_half", venue(40) + event("carry", 0.5, "speed_m_s = 15")},
+      {"carry_slow", venue(40) + event("carry", 0.4, "speed_m_s = 2")},
+      {"carry_small", venue(6) + event("carry", 0.5, "speed_m_s = 15")},
+      {"carry_hall", venue(15, "name = 'a'\nradius_m = 12") +
+                         venue(15, "name = 'b'\nradius_m = 12\nnorth_m = 200") +
+                         event("carry", 1, "venue = 'b'\nspeed_m_s = 15")},
+      {"restart", venue(40) + event("kill", 0.4)},
+      {"pause", venue(40) + event("pause", 0.4)},
+      {"partition", venue(40) + event("partition", 0.5)},
+      {"one_way", venue(40) + event("partition", 0.3, "one_way = true")},
+  };
+}
+
+inline Trial trial_of(const Case& example, std::uint64_t seed, int duration_s) {
+  return {fmt::format("duration_s = {}\n{}", duration_s, example.scenario), seed, example.sky_sigma_m};
+}
+
+}  // namespace canopy::neighbourhood

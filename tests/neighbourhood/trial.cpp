@@ -1,0 +1,246 @@
+#include "neighbourhood/trial.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "neighbourhood/neighbourhood.h"
+#include "neighbourhood/planar.h"
+#include "world/envelope.h"
+#include "world/sensor_feed.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+// The device's own timetable, in seconds after the start of an epoch's window.
+constexpr int kTicks = 8;
+constexpr double kMiddleS = 0.43;
+constexpr double kReportS = 0.88;
+constexpr double kSolveS = 1.2;
+
+constexpr std::size_t kMostPeers = 63;
+// A peer that is known worse than this is of no use to a pool.
+constexpr double kMostSigmaM = 40;
+constexpr double kMostRateSigma = 12e-9;
+constexpr double kBoundSigmas = 5.6;
+constexpr double kPersistentSkyM = 6;
+
+double cpu_now_s() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+struct Letter {
+  DeviceId from;
+  double arrival_s;
+  Bytes report;
+};
+
+struct Phone {
+  Phone(const world::World& world, DeviceId id)
+      : device(world.device(id)), link(world, id), feed(world, id, link) {}
+
+  const world::Device& device;
+  world::LinkEnd link;
+  world::SensorFeed feed;
+  std::unique_ptr<Neighbourhood> process;
+  double started_s = 0;
+  std::vector<DeviceId> peers;
+  std::vector<Letter> letters;
+};
+
+class Run {
+ public:
+  Run(const Trial& trial, world::Scenario scenario) : trial_(trial), world_(std::move(scenario)) {
+    for (DeviceId id = 1; id <= world_.device_count(); ++id)
+      phones_.push_back(std::make_unique<Phone>(world_, id));
+  }
+
+  std::vector<Outcome> run() {
+    const std::size_t stride = std::max<std::size_t>(1, phones_.size() / trial_.observers);
+    for (int second = 0; second + 1 < world_.scenario().duration_s; ++second) {
+      for (int tick = 0; tick < kTicks; ++tick) {
+        const double time_s = second + (tick + 0.04) / kTicks;
+        for (std::size_t i = 0; i < phones_.size(); ++i) {
+          Phone& phone = *phones_[i];
+          if (tick == 2 && second > 0 && wake(phone, second - 1 + kSolveS)) {
+            if (i % stride == 0) solve(phone, second - 1);
+            std::erase_if(phone.letters,
+                          [&](const Letter& letter) { return letter.arrival_s < time_s - 0.055; });
+          }
+          if (wake(phone, time_s)) range(phone, time_s);
+          if (tick == kTicks - 1 && wake(phone, second + kReportS)) report(phone, second + kReportS);
+        }
+      }
+    }
+    return std::move(outcomes_);
+  }
+
+ private:
+  // Brings a process up to date, or says that it is not running.
+  bool wake(Phone& phone, double time_s) {
+    const world::ProcessConditions conditions = phone.device.process_conditions(time_s);
+    if (conditions.dead || !phone.device.member().present(time_s)) {
+      phone.process.reset();
+      phone.letters.clear();
+      return false;
+    }
+    if (conditions.paused) return false;
+    if (!phone.process) {
+      phone.process = std::make_unique<Neighbourhood>(phone.device.id());
+      phone.started_s = time_s;
+      phone.feed.restart(time_s);
+    }
+    const hal::Readings readings = phone.feed.poll(time_s);
+    if (readings.neighbours) choose_peers(phone, *readings.neighbours);
+    phone.process->add_readings(readings);
+    return true;
+  }
+
+  // The nearest on the ring of ids, as the link chooses them.
+  static void choose_peers(Phone& phone, std::vector<DeviceId> neighbours) {
+    std::ranges::rotate(neighbours, std::ranges::upper_bound(neighbours, phone.device.id()));
+    if (neighbours.size() > kMostPeers) {
+      neighbours.erase(neighbours.begin() + kMostPeers / 2, neighbours.end() - kMostPeers / 2);
+    }
+    std::ranges::sort(neighbours);
+    phone.peers = std::move(neighbours);
+  }
+
+  static void range(Phone& phone, double time_s) {
+    const DeviceId target =
+        phone.process->next_ranging_target(phone.peers, phone.device.oscillator().local_ns(time_s));
+    if (target != 0) phone.feed.request_ranging(target, time_s);
+  }
+
+  void report(Phone& phone, double time_s) {
+    const Bytes report = phone.process->make_report(phone.device.oscillator().local_ns(time_s));
+    for (const DeviceId peer : phone.peers) {
+      const world::Transit transit = phone.link.send(peer, report.size(), time_s);
+      for (const double arrival_s : std::span(transit.arrival_s).first(transit.copies)) {
+        phones_[peer - 1]->letters.push_back({phone.device.id(), arrival_s, report});
+      }
+    }
+  }
+
+  Vec3 enu_m(const Phone& observer, const Vec3& ecef, double from_s) const {
+    return observer.device.site().enu_from_ecef * (ecef - observer.device.ecef(from_s));
+  }
+
+  std::vector<SkyPosition> see_sky(const Phone& observer, std::span<const DeviceId> heard, int second) const {
+    std::vector<SkyPosition> sky;
+    if (trial_.sky_sigma_m == 0) return sky;
+    const double time_s = second + kMiddleS;
+    const auto noise = [](world::Key key) { return Vec2(key.with(1).normal(), key.with(2).normal()); };
+    const Vec2 shared_m = 30 * noise(world_.key("shared").with(second));
+    const double lasting_m = std::min(kPersistentSkyM, 0.6 * trial_.sky_sigma_m);
+    for (const DeviceId id : heard) {
+      const world::Device& device = world_.device(id);
+      if (device.signal_conditions(time_s).fade_db > 30) continue;
+      const world::Key key = world_.key("sky").with(id);
+      const bool walks = !device.walk(time_s).velocity.isZero();
+      const Vec2 error_m =
+          lasting_m * noise(key.with(walks ? second : -1)) +
+          std::sqrt(square(trial_.sky_sigma_m) - square(lasting_m)) * noise(key.with("noise").with(second));
+      const Vec3 true_m = enu_m(observer, device.site().to_ecef(device.antenna(time_s).position), time_s);
+      sky.push_back({id, true_m.head<2>() + shared_m + error_m, trial_.sky_sigma_m});
+    }
+    return sky;
+  }
+
+  PeerError compare(const Phone& phone, const world::Device& peer, const Relative& relative,
+                    double time_s) const {
+    const world::Oscillator& own = phone.device.oscillator();
+    const world::Oscillator& other = peer.oscillator();
+    const auto clock_ns =
+        static_cast<double>(relative.clock_offset_ns - other.local_ns(time_s) + own.local_ns(time_s));
+    const auto way_m = [&](const world::Device& device) -> Vec2 {
+      return (device.motion(time_s + 0.45).position - device.motion(time_s - 0.45).position).head<2>();
+    };
+    const Vec2 velocity_m_s = relative.velocity_m_s - phone.process->own_motion().velocity_m_s;
+    return {clock_ns * 1e-9 * kLightSpeed,
+            relative.clock_sigma_m,
+            1e9 * (relative.clock_rate - other.frequency_error(time_s) + own.frequency_error(time_s)),
+            1e9 * relative.clock_rate_sigma,
+            (relative.offset_m - enu_m(phone, peer.ecef(time_s), time_s)).head<2>().norm(),
+            relative.offset_sigma_m,
+            (velocity_m_s - (way_m(peer) - way_m(phone.device)) / 0.9).norm()};
+  }
+
+  void solve(Phone& phone, int second) {
+    const world::Oscillator& oscillator = phone.device.oscillator();
+    const double middle_s = second + kMiddleS;
+    std::ranges::stable_sort(phone.letters, {}, &Letter::arrival_s);
+    std::vector<DeviceId> heard{phone.device.id()};
+    const double before_s = cpu_now_s();
+    for (const Letter& letter : phone.letters) {
+      if (letter.arrival_s >= second + kSolveS) break;
+      phone.process->add_report(letter.from, letter.report, oscillator.local_ns(letter.arrival_s));
+      if (letter.arrival_s > second + kReportS && std::ranges::count(heard, letter.from) == 0)
+        heard.push_back(letter.from);
+    }
+    Outcome outcome{
+        .device = phone.device.id(), .second = second, .age_s = second + 1 - phone.started_s, .pooled = {}};
+    outcome.cpu_s = cpu_now_s() - before_s;
+    const std::vector<SkyPosition> sky = see_sky(phone, heard, second);
+    outcome.cpu_s -= cpu_now_s();
+    phone.process->solve(oscillator.local_ns(middle_s), oscillator.local_ns(second + 1), sky);
+    outcome.cpu_s += cpu_now_s();
+    outcome.heard = static_cast<int>(heard.size()) - 1;
+    pool(phone, heard, outcome);
+    outcome.cpu_s -= cpu_now_s();
+    phone.process->prepare(oscillator.local_ns(second + kSolveS));
+    outcome.cpu_s += cpu_now_s();
+    outcome.covered = world::covered(world_, phone.device.id(), second);
+    if (outcome.age_s >= 1) outcomes_.push_back(std::move(outcome));
+  }
+
+  void pool(const Phone& phone, std::span<const DeviceId> heard, Outcome& outcome) const {
+    const double middle_s = outcome.second + kMiddleS;
+    std::vector<Share> shares{{phone.device.id(), 0}};
+    Vec3 sum_m = Vec3::Zero();
+    for (const DeviceId id : heard.subspan(1)) {
+      const std::optional<Relative> relative = phone.process->relative(id);
+      if (!relative || std::hypot(relative->offset_sigma_m, relative->clock_sigma_m) > kMostSigmaM ||
+          relative->clock_rate_sigma > kMostRateSigma) {
+        continue;
+      }
+      shares.push_back({id, 0});
+      sum_m += relative->offset_m - enu_m(phone, world_.device(id).ecef(middle_s), middle_s);
+      outcome.pooled.push_back(compare(phone, world_.device(id), *relative, middle_s));
+    }
+    for (Share& share : shares) share.weight = 1.0 / static_cast<double>(shares.size());
+    outcome.cpu_s -= cpu_now_s();
+    const GeometryError stated = phone.process->geometry_error(shares);
+    outcome.cpu_s += cpu_now_s();
+    outcome.error_m = phone.process->own_motion().travel_m -
+                      enu_m(phone, phone.device.ecef(outcome.second + 1), middle_s) -
+                      sum_m * shares[0].weight;
+    outcome.expected_m = std::sqrt(stated.expected_m2.trace());
+    outcome.ambiguity_m = stated.ambiguity_m;
+    outcome.bound_m = kBoundSigmas * std::sqrt(major_variance(stated.overbound_m2)) + stated.ambiguity_m;
+    outcome.vertical_bound_m = kBoundSigmas * stated.vertical_sigma_m;
+  }
+
+  const Trial& trial_;
+  world::World world_;
+  std::vector<std::unique_ptr<Phone>> phones_;
+  std::vector<Outcome> outcomes_;
+};
+
+}  // namespace
+
+std::vector<Outcome> run_trial(const Trial& trial) {
+  world::Scenario scenario = world::parse_scenario(trial.scenario);
+  scenario.seed = trial.seed;
+  return Run(trial, std::move(scenario)).run();
+}
+
+double quantile(std::vector<double> values, double share) {
+  if (values.empty()) return 0;
+  const auto rank = values.begin() + std::lround(share * static_cast<double>(values.size() - 1));
+  std::nth_element(values.begin(), rank, values.end());
+  return *rank;
+}
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,52 @@
+// Runs the neighbourhoods of a scenario's devices on the world's sensors and links, and holds them to the
+// truth.
+#pragma once
+
+#include <string>
+
+#include "base/types.h"
+
+namespace canopy::neighbourhood {
+
+struct Trial {
+  std::string scenario;  // TOML
+  std::uint64_t seed = 1;
+  double sky_sigma_m = 11;  // of each sky position, on each axis. 0 for none
+  int observers = 8;        // about this many devices solve; all range and report
+};
+
+// One peer as one device saw it in one epoch.
+struct PeerError {
+  double clock_m = 0;
+  double clock_sigma_m = 0;
+  double rate_ppb = 0;
+  double rate_sigma_ppb = 0;
+  double offset_m = 0;
+  double offset_sigma_m = 0;
+  double velocity_m_s = 0;
+};
+
+// One device in one epoch, pooling itself and every well aligned peer with equal weights.
+struct Outcome {
+  DeviceId device = 0;
+  int second = 0;
+  double age_s = 0;  // of its process
+  bool covered = false;
+  int heard = 0;
+  std::vector<PeerError> pooled;
+  Vec3 error_m = Vec3::Zero();
+  double expected_m = 0;  // the root of the stated covariance's trace
+  double bound_m = 0;     // at a risk of 1e-7
+  double ambiguity_m = 0;
+  double vertical_bound_m = 0;
+  double cpu_s = 0;
+
+  double horizontal_m() const { return error_m.head<2>().norm(); }
+};
+
+std::vector<Outcome> run_trial(const Trial& trial);
+
+// The value that `share` of the values do not exceed. Zero if there are none.
+double quantile(std::vector<double> values, double share);
+
+}  // namespace canopy::neighbourhood
