@@ -9,7 +9,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
-option(CANOPY_TESTS "Build the tests and benchmarks" ON)
+option(CANOPY_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 
 include(cmake/Dependencies.cmake)
 include(cmake/Modules.cmake)
@@ -22,7 +22,11 @@ if(CANOPY_TESTS)
 else()
   canopy_add_folders(src)
 endif()
-canopy_enforce_isolation()
+if(TARGET canopyd)
+include(cmake/Install.cmake)
+endif()
+# Last of all, so that no later line can add a link.
+cmake_language(DEFER CALL canopy_enforce_isolation)
 
 # What `canopy run` needs, without the tests.
 add_custom_target(programs)

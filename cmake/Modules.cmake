@@ -25,7 +25,10 @@ function(canopy_library name)
     add_library(canopy_${name} INTERFACE)
     set(scope INTERFACE)
   endif()
-  target_include_directories(canopy_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_include_directories(canopy_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
+                                                     $<INSTALL_INTERFACE:include/canopy>)
+  target_compile_features(canopy_${name} ${scope} cxx_std_20)
+  add_library(Canopy::${name} ALIAS canopy_${name})
   target_link_libraries(canopy_${name} ${scope} ${ARGN})
 endfunction()
 

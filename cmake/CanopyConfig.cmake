@@ -1,0 +1,3 @@
+# find_package(Canopy) gives Canopy::client and Canopy::device, and Canopy::dsp and Canopy::store for a port.
+include(${CMAKE_CURRENT_LIST_DIR}/CoreDependencies.cmake)
+include(${CMAKE_CURRENT_LIST_DIR}/CanopyTargets.cmake)

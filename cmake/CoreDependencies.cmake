@@ -1,0 +1,10 @@
+# What the installed libraries link. The package's CanopyConfig.cmake includes this file too.
+find_package(Eigen3 REQUIRED NO_MODULE)
+find_package(fmt REQUIRED)
+find_package(hwy REQUIRED)
+find_package(simdjson REQUIRED)
+find_package(Threads REQUIRED)
+find_package(ZLIB REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET GLOBAL libsodium)
+pkg_check_modules(geographic REQUIRED IMPORTED_TARGET GLOBAL geographiclib)

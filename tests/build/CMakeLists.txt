@@ -1,0 +1,11 @@
+# Each test configures the project with one forbidden link added, which must stop it.
+foreach(case "canopyd;world;world" "canopy_neighbourhood;generator;world" "canopy_store;device;device")
+  list(POP_FRONT case target library named)
+  set(name ${target}_cannot_link_${library})
+  file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/${name}.cmake
+       "cmake_language(DEFER CALL target_link_libraries ${target} PRIVATE canopy_${library})")
+  add_test(NAME build.${name}
+           COMMAND ${CMAKE_COMMAND} -S ${PROJECT_SOURCE_DIR} -B ${name} --fresh -G ${CMAKE_GENERATOR} -DCANOPY_TESTS=OFF
+                   -DCMAKE_PROJECT_Canopy_INCLUDE=${CMAKE_CURRENT_BINARY_DIR}/${name}.cmake)
+  set_tests_properties(build.${name} PROPERTIES PASS_REGULAR_EXPRESSION "must not link canopy_${named}")
+endforeach()

@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Installs the last commit twice, from a git URL and from its Debian packages, in a scratch folder. With the
+# sources gone, each installation must run the station scenario and build the example.
+set -euo pipefail
+root=$(dirname "$(dirname "$(realpath "$0")")")
+source "$root/tools/prepare.sh"
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cd "$scratch"
+
+git clone --quiet "file://$root" source
+root=$scratch/source configure build -DCANOPY_TESTS=OFF
+cmake --build source/build --parallel "$jobs" >build.log || { cat build.log; exit 1; }
+cmake --install source/build --prefix "$scratch/from-git" >/dev/null
+cpack --config source/build/CPackConfig.cmake -B packages >/dev/null
+for package in packages/*.deb; do
+  dpkg-deb --field "$package" Package Depends
+  dpkg-deb --extract "$package" from-deb
+done
+rm -rf source
+
+grep -q "^ExecStart=$scratch/from-git/bin/canopyd" from-git/lib/systemd/system/canopyd.service
+grep -q '^ExecStart=/usr/bin/canopyd' from-deb/usr/lib/systemd/system/canopyd.service
+
+try_installation() {
+  local prefix=$scratch/$1 work=$scratch/${1%%/*}-work
+  cmake -S "$prefix/share/doc/canopy/examples/client" -B "$work/example" -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
+  cmake --build "$work/example"
+  "$prefix/bin/canopy" run "$prefix/share/canopy/scenarios/station.toml" --out "$work/run"
+  "$prefix/bin/canopy" report "$work/run"
+  # A run without a single fix breaks no promise, so passing the check is not enough.
+  "$prefix/bin/canopy" check --json "$work/run" |
+    python3 -c 'import json, sys; rate = json.load(sys.stdin)["good_fix_rate"]; print("good-fix rate", rate); sys.exit(rate < 0.5)'
+}
+
+installations=(from-git from-deb/usr)
+pids=()
+for k in "${!installations[@]}"; do
+  try_installation "${installations[k]}" >"$k.log" 2>&1 &
+  pids+=($!)
+  # Two stations at once need about four cores.
+  ((jobs >= 8)) || wait $! || true
+done
+status=0
+for k in "${!installations[@]}"; do
+  if wait "${pids[k]}"; then echo "${installations[k]}: $(tail -n 1 "$k.log")"; else cat "$k.log"; status=1; fi
+done
+exit "$status"
