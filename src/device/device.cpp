@@ -1,0 +1,246 @@
+// The device's timetable. Times are in seconds from the start of an epoch's window.
+#include "device/device.h"
+
+#include <random>
+
+#include "device/ledger.h"
+#include "device/navigator.h"
+#include "device/outlet.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr double kDeadlineS = 1.25;
+// A grid sent by then crosses the slowest link before peers fuse.
+constexpr double kSendByS = 0.88;
+constexpr double kLatestSendS = 0.95;
+constexpr double kLongestWindowS = 0.86;
+constexpr double kShortestWindowS = 0.70;
+constexpr double kFrontEndDelayS = 0.002;
+constexpr double kMostSampleWaitS = 0.06;
+// The correlator holds 0.3 s, so a window that is opened later has lost its start.
+constexpr double kLatestOpenS = 0.4;
+constexpr double kLeastMarginS = 0.07;
+constexpr double kMostMarginS = 0.2;
+constexpr double kLatenessMemory = 0.95;
+// An epoch that is overdue by more than this is not worth fusing even to keep the aim.
+constexpr double kGiveUpS = 0.5;
+// Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
+constexpr double kMostNamingDoubtS = 0.6;
+
+constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
+constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
+constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
+
+enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
+
+}  // namespace
+
+class Device::Core {
+ public:
+  Core(const Settings& settings, const Ports& ports)
+      : settings_(settings),
+        ports_(ports),
+        started_(ports.hardware.now()),
+        stagger_(static_cast<LocalNs>(std::mt19937_64(settings.entropy)() % kMostStaggerNs)),
+        link_(settings.id, settings.key, settings.entropy, ports.network),
+        neighbourhood_(settings.id),
+        navigator_(settings, neighbourhood_),
+        inbox_(settings.id),
+        ledger_(ports.log),
+        outlet_(settings.id, ports.outputs) {}
+
+  LocalNs step() {
+    take_readings();
+    if (!navigator_.assisted()) return now() + kIdleStepNs;
+    if (!settings_.solo) listen();
+    if (phase_ == Phase::kWaiting) open_epoch();
+    if (phase_ == Phase::kCorrelating && now() >= work_from_) correlate();
+    if (phase_ == Phase::kLogging) publish();
+    if (phase_ == Phase::kListening && now() >= fuse_at_) finish_epoch();
+    if (!settings_.solo) range();
+    ports_.network.flush();
+    return next_step();
+  }
+
+  Health health() const {
+    Health health = health_;
+    outlet_.count_into(health);
+    const bool locked = navigator_.aim().standing() == Standing::kConfirmed;
+    health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";
+    if (phase_ == Phase::kWaiting) health.reason = "no assistance has come";
+    health.neighbours = static_cast<int>(navigator_.neighbours());
+    health.grids_gated = navigator_.grids_gated();
+    health.link = link_.counters();
+    return health;
+  }
+
+ private:
+  LocalNs now() const { return ports_.hardware.now(); }
+
+  // By the assistance, which does not jump when the signal is found.
+  gnss::GpsTime assisted_time(LocalNs local) const {
+    const hal::Assistance& assistance = navigator_.aim().assistance();
+    return assistance.time + static_cast<double>(local - assistance.at) * 1e-9;
+  }
+  link::LinkTime link_time() const {
+    return {now(), assisted_time(now()), navigator_.aim().assistance().time_limit_s};
+  }
+
+  void take_readings() {
+    const hal::Readings readings = ports_.hardware.poll();
+    navigator_.add_readings(readings);
+    neighbourhood_.add_readings(readings);
+    if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
+    if (readings.assistance) link_.set_budget(readings.assistance->link_kbit_s);
+  }
+
+  void listen() {
+    const link::LinkTime time = link_time();
+    for (const link::Received& received : link_.poll(time)) {
+      if (!received.message.report.empty())
+        neighbourhood_.add_report(received.from, received.message.report, time.local);
+      if (received.message.grid && received.message.grid->epoch < clock_.epoch) ++health_.grids_late;
+      inbox_.add(received);
+      ++heard_;
+    }
+  }
+
+  void range() {
+    const int rate = link_.rangings_per_second();
+    if (now() < range_at_ || rate == 0) return;
+    if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), now()))
+      ports_.hardware.request_ranging(peer);
+    range_at_ = now() + kIdleStepNs * hal::kRangingsPerSecond / rate;
+  }
+
+  void open_epoch() {
+    const Aim& aim = navigator_.aim();
+    const Epoch near = aim.assistance().time.seconds;
+    const double since_s = aim.clock(near).since_middle_s(now()) + kMiddleS;
+    const Epoch epoch = near + static_cast<Epoch>(std::floor(since_s - 0.02));
+    clock_ = aim.clock(epoch);
+    const double fitting_s = std::floor((kSendByS - ledger_.lag_s()) / gnss::kBitS + 0.25) * gnss::kBitS;
+    to_s_ = std::clamp(fitting_s, kShortestWindowS, kLongestWindowS);
+    navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0);
+    // Leaves the CPU to other devices on the machine until their deadline has passed.
+    work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
+    const double doubt_s = std::max(aim.time_range().most_s, 0.0);
+    fuse_at_ = clock_.local_at(kDeadlineS -
+                               std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS));
+    prepared_ = false;
+    phase_ = Phase::kCorrelating;
+  }
+
+  void correlate() {
+    const bool arrived =
+        ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s_)) + 1;
+    navigator_.advance(ports_.correlator);
+    if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
+      neighbourhood_.prepare(now());
+      prepared_ = true;
+    }
+    if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
+    Navigator::Slices slices = navigator_.slice();
+    ballot_ = std::move(slices.ballot);
+    has_grid_ = slices.grid.has_value();
+    if (has_grid_ && navigator_.aim().time_range().limit_s() <= kMostNamingDoubtS) {
+      ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
+    }
+    phase_ = Phase::kLogging;
+  }
+
+  // An earlier run logged its last grid before this one started. Its idea of the time was then at most twice
+  // the assistance's limit ahead of the truth, and this one's assistance is at most once that behind.
+  Epoch oldest_unused_epoch() const {
+    const double limit_s = navigator_.aim().assistance().time_limit_s;
+    return (assisted_time(started_) + std::max(3 * limit_s - kShortestWindowS, -kLatestOpenS)).seconds + 1;
+  }
+
+  void publish() {
+    const bool in_time = now() < clock_.local_at(kLatestSendS);
+    link::Message message{ledger_.durable(clock_.epoch, now()), {}, {}};
+    if (!message.grid && in_time && ledger_.pending(clock_.epoch)) return;
+    phase_ = Phase::kListening;
+    if (settings_.solo || now() > fuse_at_) return;
+    if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
+    if (!message.grid) message.votes = std::move(ballot_);
+    message.report = neighbourhood_.make_report(now());
+    link_.publish(message, link_time());
+  }
+
+  void finish_epoch() {
+    const LocalNs deadline = clock_.local_at(kDeadlineS);
+    if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
+      outlet_.emit({settings_.id, clock_.epoch, hal::Status::kMissed, "", {}}, now(), deadline);
+    } else {
+      deliver(navigator_.answer(inbox_, ledger_.durable(clock_.epoch, now()).has_value(), heard_));
+      const double late_s = std::min(static_cast<double>(now() - fuse_at_) * 1e-9, kMostMarginS);
+      lateness_s_ = std::max(lateness_s_ * kLatenessMemory, late_s);
+      navigator_.close(inbox_);
+    }
+    inbox_.clear();
+    heard_ = 0;
+    open_epoch();
+  }
+
+  void deliver(Navigator::Answer answer) {
+    const Aim& aim = navigator_.aim();
+    const Reference clock = aim.clock(clock_.epoch);
+    const TimeRange range = aim.time_range();
+    // No output goes out before its window has surely ended. The client reports such an epoch as missed.
+    if (now() < clock.local_at(1 - range.least_s)) return;
+    const bool is_fix = answer.output.status == hal::Status::kFix;
+    const LocalNs due = clock.local_at(kDeadlineS - (is_fix ? range.most_s : range.least_s));
+    if (outlet_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
+      ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);
+    }
+  }
+
+  LocalNs next_step() const {
+    const LocalNs present = now();
+    LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
+    if (phase_ == Phase::kCorrelating) {
+      const LocalNs cutoff = clock_.local_at(to_s_ + kFrontEndDelayS);
+      next = std::min(next, present < work_from_ ? work_from_
+                            : present < cutoff   ? cutoff
+                                                 : present + kSampleWaitStepNs);
+    } else {
+      next = std::min(next, phase_ == Phase::kLogging ? clock_.local_at(kLatestSendS) : fuse_at_);
+    }
+    return std::max(next, present + 1);
+  }
+
+  Settings settings_;
+  Ports ports_;
+  LocalNs started_;
+  LocalNs stagger_;
+  link::PeerLink link_;
+  neighbourhood::Neighbourhood neighbourhood_;
+  Navigator navigator_;
+  Inbox inbox_;
+  Ledger ledger_;
+  Outlet outlet_;
+  Health health_;
+  LocalNs range_at_ = 0;
+  double lateness_s_ = 0;  // from the time set for fusing to the output, at its recent worst
+
+  // Of the open epoch.
+  Phase phase_ = Phase::kWaiting;
+  Reference clock_;
+  double to_s_ = 0;
+  LocalNs work_from_ = 0;
+  LocalNs fuse_at_ = 0;
+  bool prepared_ = false;
+  bool has_grid_ = false;
+  Bytes ballot_;
+  std::size_t heard_ = 0;
+};
+
+Device::Device(const Settings& settings, const Ports& ports)
+    : core_(std::make_unique<Core>(settings, ports)) {}
+Device::~Device() = default;
+LocalNs Device::step() { return core_->step(); }
+Health Device::health() const { return core_->health(); }
+
+}  // namespace canopy::device
