@@ -14,7 +14,7 @@ target_compile_definitions(canopy PRIVATE CANOPY_VERSION="${PROJECT_VERSION}")
 target_link_libraries(canopy PRIVATE CLI11::CLI11 canopy_base)
 
 # What the commands need, one line for each.
-target_link_libraries(canopy PRIVATE canopy_check)
+target_link_libraries(canopy PRIVATE canopy_check canopy_sweep)
 target_link_libraries(canopy PRIVATE canopy_capture)
 target_link_libraries(canopy PRIVATE canopy_simulation canopy_realtime)
 target_link_libraries(canopy PRIVATE canopy_daemon nlohmann_json::nlohmann_json)

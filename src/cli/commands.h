@@ -6,6 +6,7 @@
 namespace canopy::cli {
 
 void add_check_command(CLI::App& app);
+void add_sweep_command(CLI::App& app);
 void add_report_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_log_command(CLI::App& app);

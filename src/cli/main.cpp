@@ -13,6 +13,7 @@ constexpr int kFailure = 3;
 void add_commands(CLI::App& app) {
   // In the order of the help text.
   add_check_command(app);
+  add_sweep_command(app);
   add_report_command(app);
 #ifndef CANOPY_NO_DEVICE
   add_run_command(app);

@@ -1,0 +1,1 @@
+canopy_library(sweep canopy_world canopy_check canopy_simulation)

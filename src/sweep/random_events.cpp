@@ -1,0 +1,120 @@
+#include "sweep/random_events.h"
+
+#include <algorithm>
+
+namespace canopy::sweep {
+namespace {
+
+using world::Event;
+using world::EventKind;
+
+void draw_kill(Dice& dice, Event& event) {
+  event.for_s = dice.scale(0.1, 15);
+  event.disk = static_cast<world::DiskDamage>(dice.integer(0, 3));
+  if (dice.chance(0.5)) event.clock_step_s = dice.signed_scale(0.5, 4000);
+}
+
+void draw_link(Dice& dice, Event& event) {
+  if (dice.chance(0.6)) event.link.loss = dice.uniform(0.05, 0.9);
+  if (dice.chance(0.3)) event.link.duplicate = dice.uniform(0.05, 1);
+  if (dice.chance(0.3)) event.link.range_m = dice.scale(10, 600);
+  if (dice.chance(0.2)) event.link.kbit_s = dice.scale(20, 300);
+  if (dice.chance(0.4)) event.link.delay_ms = {0, dice.scale(20, 5000)};
+}
+
+// Mostly within the fifth of the neighbours that the envelope allows, and often right at it.
+double wrong_share(Dice& dice) {
+  const int choice = dice.pick({5, 4, 1});
+  if (choice == 0) return dice.uniform(0.01, 0.15);
+  return choice == 1 ? dice.uniform(0.15, 0.19) : dice.uniform(0.2, 1);
+}
+
+void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
+  switch (event.kind) {
+    case EventKind::kKill:
+      draw_kill(dice, event);
+      break;
+    case EventKind::kPause:
+      event.for_s = dice.scale(0.05, 15);
+      break;
+    case EventKind::kPartition:
+      event.share = dice.uniform(0.05, 0.95);
+      event.one_way = dice.chance(0.4);
+      break;
+    case EventKind::kIsolate:
+      break;
+    case EventKind::kLink:
+      draw_link(dice, event);
+      break;
+    case EventKind::kDisk:
+      event.full = dice.chance(0.4);
+      if (!event.full) event.sync_ms = dice.scale(10, 5000);
+      break;
+    case EventKind::kClockJump:
+      if (dice.chance(0.8)) event.jump_us = dice.signed_scale(0.02, dice.chance(0.7) ? 5 : 30000);
+      if (event.jump_us == 0 || dice.chance(0.4)) event.jump_ppm = dice.signed_scale(0.003, 2);
+      break;
+    case EventKind::kFade:
+      event.db = dice.chance(0.3) ? 99 : dice.uniform(2, 25);
+      event.for_s = dice.scale(0.5, 20);
+      break;
+    case EventKind::kSampleGap:
+      event.gap_ms = dice.scale(1, 900);
+      break;
+    case EventKind::kStrongSatellite:
+      event.satellites = 1 + dice.pick({5, 3, 1, 1});
+      event.cn0_dbhz = dice.uniform(32, 50);
+      break;
+    case EventKind::kReflection:
+      event.excess_m = dice.scale(8, dice.chance(0.8) ? 400 : 5000);
+      break;
+    case EventKind::kJammer:
+      event.jn_db = dice.uniform(-20, 30);
+      event.offset_hz = dice.signed_scale(100, 9e5);
+      break;
+    case EventKind::kBadRanging:
+      event.share = wrong_share(dice);
+      event.excess_m = dice.scale(3, 500);
+      break;
+    case EventKind::kBadAssist:
+      event.position_m = dice.chance(0.3) ? 10000 : dice.scale(300, 10000);
+      break;
+    case EventKind::kLiar:
+      event.share = wrong_share(dice);
+      event.offset_m = dice.scale(10, dice.chance(0.8) ? 400 : 5000);
+      break;
+    case EventKind::kCarry:
+      event.speed_m_s = dice.scale(0.5, 30);
+      break;
+    case EventKind::kCrowd:
+      event.devices = dice.integer(1, most_devices);
+      event.share = 1;
+      break;
+  }
+}
+
+}  // namespace
+
+std::vector<Event> random_events(Dice& dice, const world::Scenario& scenario) {
+  // Faults gather around a few instants, so that they overlap. One of these may be the cold start.
+  std::vector<double> storms_s(dice.integer(1, 3));
+  for (double& storm_s : storms_s)
+    storm_s = dice.chance(0.1) ? 0 : dice.uniform(10, scenario.duration_s - 10);
+
+  std::vector<Event> events(dice.chance(0.04) ? 0 : dice.integer(2, 12));
+  for (Event& event : events) {
+    event.kind = static_cast<EventKind>(dice.integer(0, world::kEventKinds - 1));
+    const double storm_s = storms_s[dice.integer(0, static_cast<int>(storms_s.size()) - 1)];
+    event.at_s = std::max(0.0, std::round((storm_s + dice.uniform(-10, 10)) * 100) / 100);
+    event.for_s = dice.scale(2, 50);
+    event.share = dice.chance(0.35) ? 1 : dice.uniform(0.03, 0.95);
+    const world::Venue& venue =
+        scenario.venues[dice.integer(0, static_cast<int>(scenario.venues.size()) - 1)];
+    if (event.kind == EventKind::kCrowd || dice.chance(0.2)) event.venue = venue.name;
+    draw_extra_keys(dice, static_cast<int>(venue.devices.high), event);
+  }
+  std::ranges::stable_sort(events, {}, &Event::at_s);
+  return events;
+}
+
+}  // namespace canopy::sweep

@@ -1,0 +1,190 @@
+#include "sweep/random_scenario.h"
+
+#include <algorithm>
+
+#include "gnss/time.h"
+#include "sweep/random_events.h"
+
+namespace canopy::sweep {
+namespace {
+
+using world::Interval;
+using world::Scenario;
+using world::Venue;
+
+constexpr double kShortestS = 40;
+constexpr int kFirstWeek = 1043;  // 2000
+constexpr int kLastWeek = 3650;   // 2049
+
+enum Shape { kHall, kGroups, kLine, kTower, kLattice, kHuddle, kInterchange };
+
+void draw_place_and_time(Dice& dice, Scenario& scenario) {
+  const double sine = dice.uniform(-1, 1);
+  const double polar_deg = std::copysign(dice.uniform(70, 90), sine);
+  scenario.origin.lat_deg = dice.chance(0.08) ? polar_deg : Dice::rounded(std::asin(sine) / kRadPerDeg);
+  scenario.origin.lon_deg = dice.chance(0.03) ? 180 : dice.uniform(-180, 180);
+  scenario.origin.height_m = dice.uniform(-100, dice.chance(0.2) ? 4000 : 300);
+  if (dice.chance(0.3)) scenario.elevation_mask_deg = dice.uniform(3, 22);
+
+  // Some runs cross the end of a week, and some the odd hour at which the ephemeris changes.
+  const std::int64_t week_s = dice.integer(kFirstWeek, kLastWeek) * gnss::kSecondsPerWeek;
+  const int lead_s = dice.integer(0, static_cast<int>(scenario.duration_s));
+  const int odd_hour_s = 3600 + 7200 * dice.integer(0, 83);
+  const int any_s = dice.integer(0, gnss::kSecondsPerWeek - 1);
+  const std::array<int, 3> into_week_s{-lead_s, odd_hour_s - lead_s, any_s};
+  const gnss::GpsTime start{week_s + into_week_s[dice.pick({1, 2, 17})], 0};
+  scenario.start_unix_s = std::llround(gnss::unix_from_gps(start));
+}
+
+void draw_hardware(Dice& dice, Scenario& scenario) {
+  if (dice.chance(0.35)) scenario.link.range_m = dice.scale(25, 400);
+  if (dice.chance(0.15)) scenario.link.kbit_s = dice.scale(40, 1000);
+  if (dice.chance(0.25)) scenario.link.loss = dice.uniform(0, 0.3);
+  if (dice.chance(0.15)) scenario.link.duplicate = dice.uniform(0, 0.2);
+  if (dice.chance(0.15)) scenario.link.delay_ms = {5, dice.scale(20, 700)};
+  if (dice.chance(0.15)) scenario.clock = {{-10, 10}, {-5, 5}};
+  if (dice.chance(0.1)) scenario.sample_rate_hz = std::array{2046000, 2600000, 4000000}[dice.integer(0, 2)];
+  scenario.ranging.sigma_m = dice.up_to_limit(1, 0.1, 2);
+  scenario.ranging.blocked_excess_m = dice.up_to_limit(4, 0, 8);
+  if (dice.chance(0.5)) scenario.ranging.blocked = dice.uniform(0, 1);
+  if (dice.chance(0.15)) scenario.assist.position_m = dice.scale(30, 3000);
+  if (dice.chance(0.15)) scenario.assist.time_ms = dice.scale(1, 2000);
+  if (dice.chance(0.1)) scenario.assist.frequency_ppm = dice.scale(0.02, 0.3);
+}
+
+Interval draw_cn0(Dice& dice) {
+  constexpr std::array<Interval, 5> kLowest{{{15, 15}, {9, 15}, {15, 30}, {30, 45}, {2, 9}}};
+  const Interval lowest = kLowest[dice.pick({40, 20, 28, 8, 4})];
+  const double low = dice.uniform(lowest.low, lowest.high);
+  return {low, Dice::rounded(std::min(50.0, low + (dice.chance(0.7) ? 5 : dice.uniform(0, 20))))};
+}
+
+// Everything but the venue's place and shape.
+Venue draw_conditions(Dice& dice) {
+  Venue venue;
+  venue.cn0_dbhz = draw_cn0(dice);
+  venue.rician_k_db = dice.up_to_limit(3, 12, 0);
+  venue.echo_delay_m = dice.up_to_limit(15, 2, 30);
+  venue.shared_excess_m = dice.up_to_limit(3, 0, 4);
+  if (dice.chance(0.3)) {
+    const int from_deg = dice.integer(0, 359);
+    venue.sky_blocked_deg = {static_cast<double>(from_deg), std::fmod(from_deg + dice.integer(30, 190), 360)};
+  }
+  const std::array<double, 4> walking{0.6, 0, 1, dice.uniform(0, 1)};
+  venue.walking = walking[dice.pick({3, 2, 1, 4})];
+  venue.churn_per_min = dice.chance(0.7) ? 0.1 : dice.uniform(0, 1);
+  return venue;
+}
+
+// A corridor or platform: small venues in a row, where ranges hardly tell a place from its mirror image.
+std::vector<Venue> line_of(Dice& dice, Venue venue, int devices) {
+  const int count = std::clamp(dice.integer(4, 12), 1, devices);
+  const double step_m = dice.scale(10, 130);
+  const double bearing = dice.uniform(0, kPi);
+  venue.radius_m = dice.scale(1, 12);
+  venue.floors = 1;
+  venue.devices.low = venue.devices.high = std::round(static_cast<double>(devices) / count);
+  std::vector<Venue> venues(count, venue);
+  for (int k = 0; k < count; ++k) {
+    venues[k].name = fmt::format("line{}", k);
+    venues[k].east_m = std::round(k * step_m * std::sin(bearing));
+    venues[k].north_m = std::round(k * step_m * std::cos(bearing));
+  }
+  return venues;
+}
+
+std::vector<Venue> draw_venues(Dice& dice, Shape shape, int devices) {
+  Venue venue = draw_conditions(dice);
+  venue.devices.low = venue.devices.high = devices;
+  venue.radius_m = dice.uniform(20, 200);
+  venue.floors = dice.integer(1, 4);
+  switch (shape) {
+    case kHall:
+      venue.name = "hall";
+      break;
+    case kInterchange:
+      venue.name = "interchange";
+      break;
+    case kGroups:
+      venue.name = "group";
+      venue.devices = {1, 5};
+      venue.copies = std::max(1, devices / 3);
+      venue.radius_m = dice.scale(3, 140);
+      break;
+    case kLine:
+      return line_of(dice, venue, devices);
+    case kTower:
+      venue.name = "tower";
+      venue.radius_m = dice.scale(3, 40);
+      venue.floors = dice.integer(8, 60);
+      break;
+    case kLattice:
+      venue.name = "lattice";
+      venue.copies = dice.integer(2, 9);
+      venue.devices = {1, std::max(1.0, std::round(2.0 * devices / venue.copies) - 1)};
+      venue.spacing_m = dice.uniform(100, 450);
+      break;
+    case kHuddle:
+      venue.name = "huddle";
+      venue.radius_m = dice.scale(1, 15);
+      venue.floors = 1;
+      break;
+  }
+  return {venue};
+}
+
+// Independent draws would reach all five limits together in one scenario of 400.
+void go_to_corner(Scenario& scenario) {
+  scenario.ranging.sigma_m = 2;
+  scenario.ranging.blocked_excess_m = 8;
+  for (Venue& venue : scenario.venues) {
+    venue.rician_k_db = 0;
+    venue.echo_delay_m = 30;
+    venue.shared_excess_m = 4;
+  }
+}
+
+std::string signal_class(const Venue& venue) {
+  constexpr std::array kEdgesDbhz{-20, 10, 15, 20, 30, 70};
+  const double middle = (venue.cn0_dbhz.low + venue.cn0_dbhz.high) / 2;
+  const auto* above = std::upper_bound(kEdgesDbhz.begin() + 1, kEdgesDbhz.end() - 1, middle);
+  return fmt::format("signal {:02} to {} dB-Hz", std::max(0, above[-1]), above[0]);
+}
+
+}  // namespace
+
+std::vector<std::string> kinds_of(const Scenario& scenario) {
+  const Venue& venue = scenario.venues.front();
+  std::vector<std::string> kinds{"shape " + venue.name.substr(0, venue.name.find_first_of("0123456789")),
+                                 signal_class(venue)};
+  if (venue.sky_blocked_deg.low != venue.sky_blocked_deg.high) kinds.emplace_back("with a blocked sky");
+  if (venue.walking == 0) kinds.emplace_back("with nobody walking");
+  if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
+  if (venue.rician_k_db == 0 && venue.echo_delay_m == 30 && venue.shared_excess_m == 4) {
+    kinds.emplace_back("with the worst echoes");
+  }
+  return kinds;
+}
+
+Scenario random_scenario(std::uint64_t seed, int size) {
+  Dice dice(world::Key(seed).with("sweep"));
+  Scenario scenario;
+  scenario.seed = seed;
+
+  const auto shape = static_cast<Shape>(dice.pick({34, 15, 17, 10, 13, 8, 3}));
+  const double usual_devices = shape == kInterchange ? dice.uniform(90, 200) : dice.uniform(8, 70);
+  const double shrink = std::min(1.0, std::sqrt(static_cast<double>(size) / kDefaultSize));
+  const int devices = std::max(1, static_cast<int>(usual_devices * shrink));
+  // Small clusters run longer, but not so long that they alone make the totals.
+  const double typical_devices = std::sqrt(devices * 42 * shrink);
+  scenario.duration_s = std::clamp(std::round(size / typical_devices), kShortestS, 3600.0);
+
+  scenario.venues = draw_venues(dice, shape, devices);
+  draw_place_and_time(dice, scenario);
+  draw_hardware(dice, scenario);
+  if (dice.chance(0.12)) go_to_corner(scenario);
+  scenario.events = random_events(dice, scenario);
+  return scenario;
+}
+
+}  // namespace canopy::sweep

@@ -1,0 +1,52 @@
+#include "sweep/sweep.h"
+
+#include <chrono>
+
+#include "check/verdict.h"
+#include "simulation/simulate.h"
+#include "sweep/workers.h"
+
+namespace canopy::sweep {
+namespace {
+
+// Ten times what the dearest scenarios take on samples: past it, a scenario counts as hung.
+constexpr double kCpuLimitPerDeviceSecondS = 1;
+constexpr int kLeastCpuLimitS = 1000;
+
+Totals run_scenario(const Setup& setup, std::uint64_t seed) {
+  run::Options options;
+  options.signal = setup.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
+  options.audit = setup.audit;
+  const world::World world(random_scenario(seed, setup.size));
+  return totals_of(setup, seed, check::conclude(simulation::simulate_and_check(world, options)).tally);
+}
+
+}  // namespace
+
+Totals run_sweep(const Plan& plan, const Observer& observer) {
+  const auto start = std::chrono::steady_clock::now();
+  std::uint64_t started = 0;
+  const auto may_start = [&] {
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
+    return started < plan.count && elapsed.count() < plan.time_limit_s;
+  };
+
+  Totals totals;
+  totals.setup = plan.setup;
+  Workers workers(kLeastCpuLimitS + static_cast<int>(kCpuLimitPerDeviceSecondS * plan.setup.size));
+  while (true) {
+    for (; static_cast<int>(workers.running()) < plan.jobs && may_start(); ++started) {
+      const std::uint64_t seed = plan.first_seed + started;
+      workers.start(seed, [&] { return format_totals(run_scenario(plan.setup, seed)); });
+    }
+    if (workers.running() == 0) return totals;
+    const JobResult result = workers.next();
+    Totals scenario =
+        result.finished ? parse_totals(result.text) : totals_of_crash(plan.setup, result.job, result.text);
+    scenario.cpu_s = result.cpu_s;
+    totals.merge(scenario);
+    observer(scenario, totals);
+  }
+}
+
+}  // namespace canopy::sweep

@@ -1,0 +1,225 @@
+#include "sweep/totals.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "check/summary.h"
+#include "check/verdict.h"
+#include "sweep/circumstances.h"
+#include "sweep/random_scenario.h"
+
+namespace canopy::sweep {
+
+using nlohmann::json;
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, signal, size, audit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, seed, what)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CloseCall, seed, error_over_bound, circumstances)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindTotals, scenarios, violations, eligible, good, available, fixes,
+                                   within_15_m, confidence_sum)
+
+namespace {
+
+constexpr int kFormatVersion = 1;
+constexpr std::uintmax_t kMaxFileBytes = 64U << 20U;
+constexpr std::size_t kFailuresShown = 10;
+
+template <typename T, typename Order>
+void keep_first(std::vector<T>& kept, const std::vector<T>& more, std::size_t limit, Order order) {
+  kept.insert(kept.end(), more.begin(), more.end());
+  std::ranges::sort(kept, {}, order);
+  kept.resize(std::min(kept.size(), limit));
+}
+
+std::string size_option(const Setup& setup) {
+  return setup.size == kDefaultSize ? "" : fmt::format(" --size {}", setup.size);
+}
+
+KindTotals kind_totals(const check::Tally& tally) {
+  KindTotals kind{1, tally.violations, tally.good.of, tally.good.hits, tally.available.hits};
+  for (const check::ConfidenceTenth& tenth : tally.calibration) {
+    kind.fixes += tenth.within_15_m.of;
+    kind.within_15_m += tenth.within_15_m.hits;
+    kind.confidence_sum += tenth.confidence_sum;
+  }
+  return kind;
+}
+
+std::string describe_kinds(const std::map<std::string, KindTotals>& by_kind) {
+  const auto row = [](const auto&... cells) {
+    return fmt::format("  {:<24}{:>10}{:>11}{:>8}{:>11}{:>12}{:>13}\n", cells...);
+  };
+  const auto percent = [](auto part, std::uint64_t whole) {
+    if (whole == 0) return std::string("-");
+    return fmt::format("{:.1f}%", 100 * static_cast<double>(part) / static_cast<double>(whole));
+  };
+  std::string out = "\nBy kind of scenario\n";
+  out += row("", "scenarios", "violations", "good", "available", "confidence", "within 15 m");
+  for (const auto& [name, kind] : by_kind) {
+    out += row(name, kind.scenarios, kind.violations, percent(kind.good, kind.eligible),
+               percent(kind.available, kind.eligible), percent(kind.confidence_sum, kind.fixes),
+               percent(kind.within_15_m, kind.fixes));
+  }
+  return out;
+}
+
+}  // namespace
+
+void KindTotals::merge(const KindTotals& other) {
+  scenarios += other.scenarios;
+  violations += other.violations;
+  eligible += other.eligible;
+  good += other.good;
+  available += other.available;
+  fixes += other.fixes;
+  within_15_m += other.within_15_m;
+  confidence_sum += other.confidence_sum;
+}
+
+void Totals::merge(const Totals& other) {
+  if (setup != other.setup) throw InputError("these sweeps differ in their signal, size or audit");
+  for (const std::uint64_t seed : other.seeds) {
+    if (seeds.contains(seed)) throw InputError(fmt::format("seed {} would count twice", seed));
+  }
+  seeds.insert(other.seeds.begin(), other.seeds.end());
+  tally.merge(other.tally);
+  for (const auto& [name, kind] : other.by_kind) by_kind[name].merge(kind);
+  failed += other.failed;
+  cpu_s += other.cpu_s;
+  keep_first(failures, other.failures, kMaxFailures, &Failure::seed);
+  keep_first(close_calls, other.close_calls, kMaxCloseCalls,
+             [](const CloseCall& call) { return std::pair(-call.error_over_bound, call.seed); });
+}
+
+Totals totals_of(const Setup& setup, std::uint64_t seed, const check::Tally& tally) {
+  Totals totals;
+  totals.setup = setup;
+  totals.seeds = {seed};
+  totals.tally = tally;
+  const world::World world(random_scenario(seed, setup.size));
+  for (const std::string& name : kinds_of(world.scenario())) totals.by_kind[name] = kind_totals(tally);
+  const check::Worst& worst = tally.error_over_bound;
+  if (worst.value > 0) {
+    totals.close_calls = {{seed, worst.value, circumstances(world, worst.device, worst.epoch)}};
+  }
+  if (tally.breaches() == 0) return totals;
+  std::vector<std::string> lines;
+  for (const auto& [promise, found] : tally.broken) {
+    const std::string example = found.examples.empty() ? "" : found.examples.front();
+    lines.push_back(fmt::format("{} ({} times): {}", promise, found.count, example));
+  }
+  if (tally.violations > 0 && !totals.close_calls.empty()) {
+    lines.push_back(fmt::format("the worst is {:.2f} times its bound: {}", worst.value,
+                                totals.close_calls.front().circumstances));
+  }
+  totals.failed = 1;
+  totals.failures = {{seed, fmt::format("{}", fmt::join(lines, "\n    "))}};
+  return totals;
+}
+
+Totals totals_of_crash(const Setup& setup, std::uint64_t seed, std::string what) {
+  Totals totals = totals_of(setup, seed, {});
+  totals.failed = 1;
+  totals.failures = {{seed, std::move(what)}};
+  return totals;
+}
+
+std::string repeat_command(const Setup& setup, std::uint64_t seed) {
+  return fmt::format("canopy sweep --first-seed {} --count 1 --signal {}{}{}", seed, setup.signal,
+                     size_option(setup), setup.audit ? "" : " --no-audit");
+}
+
+std::string describe(const Setup& setup, const Failure& failure) {
+  return fmt::format(
+      "FAILED seed {0}: {1}\n    repeat: {2}\n    its scenario file: canopy sweep --print {0}{3}\n",
+      failure.seed, failure.what, repeat_command(setup, failure.seed), size_option(setup));
+}
+
+std::string describe(const Totals& totals) {
+  const check::Tally& tally = totals.tally;
+  std::string out = fmt::format(
+      "{} scenarios, {} signal, {:.0f} CPU-seconds: {} fixes ({} covered) in {} independent cluster-epochs, "
+      "{} violations\n\n",
+      totals.seeds.size(), totals.setup.signal, totals.cpu_s, tally.fixes,
+      tally.fixes - tally.uncovered_fixes, tally.cluster_epochs, tally.violations);
+  out += check::describe(tally) + describe_kinds(totals.by_kind);
+  if (!totals.close_calls.empty()) out += "\nLargest error over bound\n";
+  for (const CloseCall& call : totals.close_calls) {
+    out += fmt::format("  {:.2f}  seed {}, {}\n", call.error_over_bound, call.seed, call.circumstances);
+  }
+  out += fmt::format("\n{} of {} scenarios failed\n", totals.failed, totals.seeds.size());
+  for (std::size_t k = 0; k < std::min(totals.failures.size(), kFailuresShown); ++k) {
+    out += describe(totals.setup, totals.failures[k]);
+  }
+  return out;
+}
+
+// `figures` and `plot_cells_per_decade` are for readers of the file; merging needs only the rest.
+std::string format_totals(const Totals& totals) {
+  const json object = {{"sweep_format", kFormatVersion},
+                       {"setup", totals.setup},
+                       {"seeds", totals.seeds},
+                       {"tally", check::tally_to_json(totals.tally)},
+                       {"by_kind", totals.by_kind},
+                       {"failed", totals.failed},
+                       {"failures", totals.failures},
+                       {"close_calls", totals.close_calls},
+                       {"cpu_s", totals.cpu_s},
+                       {"figures", check::figures(totals.tally)},
+                       {"plot_cells_per_decade", check::kPlotCellsPerDecade}};
+  return object.dump(-1, ' ', false, json::error_handler_t::replace) + "\n";
+}
+
+Totals parse_totals(std::string_view text) {
+  try {
+    const json object = json::parse(text);
+    if (object.at("sweep_format") != kFormatVersion) throw InputError("it has another format version");
+    Totals totals;
+    object.at("setup").get_to(totals.setup);
+    object.at("seeds").get_to(totals.seeds);
+    totals.tally = check::tally_from_json(object.at("tally"));
+    object.at("by_kind").get_to(totals.by_kind);
+    object.at("failed").get_to(totals.failed);
+    object.at("failures").get_to(totals.failures);
+    object.at("close_calls").get_to(totals.close_calls);
+    object.at("cpu_s").get_to(totals.cpu_s);
+    return totals;
+  } catch (const json::exception& error) {
+    throw InputError(fmt::format("it is not a sweep's totals ({})", error.what()));
+  }
+}
+
+void write_totals(const Totals& totals, const std::filesystem::path& file) {
+  const std::filesystem::path draft = file.string() + ".part";
+  std::ofstream out(draft);
+  out << format_totals(totals);
+  out.close();
+  if (!out || std::rename(draft.c_str(), file.c_str()) != 0) {
+    const std::string cause = std::strerror(errno);
+    std::remove(draft.c_str());
+    throw InputError(fmt::format("cannot write {}: {}", file.string(), cause));
+  }
+}
+
+Totals read_totals(const std::filesystem::path& file) {
+  try {
+    std::error_code error;
+    const std::uintmax_t bytes = std::filesystem::file_size(file, error);
+    if (error) throw InputError(error.message());
+    if (bytes > kMaxFileBytes) throw InputError(fmt::format("it has more than {} bytes", kMaxFileBytes));
+    const std::ifstream in(file);
+    if (!in) throw InputError(std::strerror(errno));
+    std::ostringstream text;
+    text << in.rdbuf();
+    return parse_totals(text.str());
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("cannot read {}: {}", file.string(), error.what()));
+  }
+}
+
+}  // namespace canopy::sweep

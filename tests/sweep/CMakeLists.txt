@@ -1,0 +1,1 @@
+canopy_test(sweep canopy_sweep)

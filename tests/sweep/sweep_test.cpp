@@ -1,0 +1,129 @@
+#include "sweep/sweep.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "sweep/circumstances.h"
+#include "sweep/workers.h"
+#include "world/envelope.h"
+#include "world/truth.h"
+
+namespace canopy::sweep {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(RandomScenario, ItsPrintedFormIsTheSameScenario) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    const world::Scenario scenario = random_scenario(seed);
+    ASSERT_EQ(to_json(world::parse_scenario(to_toml(scenario))), to_json(scenario)) << seed;
+  }
+}
+
+TEST(RandomScenario, EveryPairOfFaultsOverlapsSomewhere) {
+  std::set<std::pair<world::EventKind, world::EventKind>> pairs;
+  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+    const std::vector<world::Event> events = random_scenario(seed).events;
+    for (std::size_t later = 0; later < events.size(); ++later) {
+      for (std::size_t earlier = 0; earlier < later; ++earlier) {
+        if (events[earlier].active(events[later].at_s))
+          pairs.emplace(events[earlier].kind, events[later].kind);
+      }
+    }
+  }
+  EXPECT_EQ(pairs.size(), world::kEventKinds * world::kEventKinds);
+}
+
+TEST(RandomScenario, HasItsSizeAndStaysMostlyInsideTheEnvelope) {
+  constexpr int kScenarios = 100;
+  double device_seconds = 0;
+  check::Rate inside;
+  for (std::uint64_t seed = 0; seed < kScenarios; ++seed) {
+    const world::World world(random_scenario(seed));
+    for (DeviceId id = 1; id <= world.device_count(); ++id) {
+      const world::SecondSpan span = world::truth_seconds(world, id);
+      device_seconds += static_cast<double>(span.end - span.first);
+      for (auto second = span.first; second < span.end; second += 17) inside.add(covered(world, id, second));
+    }
+  }
+  EXPECT_NEAR(device_seconds / kScenarios, kDefaultSize, 0.15 * kDefaultSize);
+  EXPECT_GT(inside.value(), 0.9);
+  EXPECT_LT(inside.value(), 1);
+}
+
+TEST(Circumstances, NameTheFaultsOfTheDeviceAndOfItsNeighbours) {
+  const world::World world(world::parse_scenario(R"(
+    venue = [{ name = "hall", devices = 4, churn_per_min = 0 }]
+    event = [{ kind = "pause", at_s = 5, for_s = 1 }, { kind = "isolate", at_s = 50, for_s = 8 },
+             { kind = "liar", at_s = 60.5, share = 0.25, offset_m = 50 }])"));
+  const DeviceId sound = world.population().drawn[2][0] == 1 ? 2 : 1;
+  EXPECT_THAT(
+      circumstances(world, sound, world.first_epoch() + 60),
+      testing::EndsWith("at 60 s in hall, 3 neighbours; isolate (own, ended); liar (1 others, starts)"));
+}
+
+Totals example(std::uint64_t seed, double ratio) {
+  check::Tally tally;
+  tally.fixes = 10;
+  tally.error_over_bound = {ratio, 1, world::World(random_scenario(seed)).first_epoch() + 2};
+  if (ratio > 1) tally.breach("bounds", "too far");
+  return totals_of(Plan{}.setup, seed, tally);
+}
+
+TEST(Totals, AddUpThroughTheirFilesAndNameTheFailingSeed) {
+  Totals totals = parse_totals(format_totals(example(4, 0.5)));
+  totals.merge(parse_totals(format_totals(example(9, 1.5))));
+  EXPECT_EQ(totals.tally.fixes, 20);
+  EXPECT_EQ(totals.failed, 1);
+  std::uint64_t shapes = 0;
+  for (const auto& [name, kind] : totals.by_kind) shapes += name.starts_with("shape") ? kind.scenarios : 0;
+  EXPECT_EQ(shapes, 2);
+  EXPECT_THAT(describe(totals), HasSubstr("1.50  seed 9, device 1 at 2 s"));
+  EXPECT_THAT(describe(totals),
+              HasSubstr("repeat: canopy sweep --first-seed 9 --count 1 --signal correlator\n"));
+}
+
+TEST(Totals, RefuseASeedTwiceAnotherSignalAndOtherFiles) {
+  Totals totals = example(4, 0.5);
+  EXPECT_THROW(totals.merge(example(4, 0.5)), InputError);
+  Totals on_samples = example(5, 0.5);
+  on_samples.setup.signal = "samples";
+  EXPECT_THROW(totals.merge(on_samples), InputError);
+  EXPECT_EQ(totals.tally.fixes, 10);
+  EXPECT_THROW(parse_totals("{}"), InputError);
+  EXPECT_THROW(parse_totals(format_totals(totals).substr(0, 100)), InputError);
+}
+
+TEST(Workers, ACrashOrAnExceptionCostsOnlyItsOwnJob) {
+  Workers workers(100);
+  workers.start(1, [] { return std::string(200000, 'x'); });
+  workers.start(2, []() -> std::string { throw std::runtime_error("no luck"); });
+  workers.start(3, [] { return std::to_string(std::raise(SIGKILL)); });
+  std::map<std::uint64_t, JobResult> results;
+  while (workers.running() > 0) {
+    const JobResult result = workers.next();
+    results[result.job] = result;
+  }
+  EXPECT_TRUE(results[1].finished);
+  EXPECT_EQ(results[1].text.size(), 200000);
+  EXPECT_FALSE(results[2].finished);
+  EXPECT_EQ(results[2].text, "no luck");
+  EXPECT_FALSE(results[3].finished);
+  EXPECT_THAT(results[3].text, HasSubstr("Killed"));
+}
+
+TEST(Sweep, AQuickSliceBreaksNoPromise) {
+  Plan plan;
+  plan.setup.size = 400;
+  plan.count = 8;
+  plan.jobs = 2;
+  const Totals totals = run_sweep(plan, [](const Totals&, const Totals&) {});
+  EXPECT_EQ(totals.seeds.size(), 8);
+  EXPECT_EQ(totals.failed, 0) << describe(totals);
+  EXPECT_GT(totals.tally.fixes, 500);
+}
+
+}  // namespace
+}  // namespace canopy::sweep
