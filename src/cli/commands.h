@@ -13,6 +13,9 @@ void add_log_command(CLI::App& app);
 void add_acquire_command(CLI::App& app);
 void add_solve_command(CLI::App& app);
 void add_replay_command(CLI::App& app);
+void add_export_command(CLI::App& app);
+void add_watch_command(CLI::App& app);
+void add_status_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 
 // The commit that this program was built from.

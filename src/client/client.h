@@ -8,6 +8,8 @@
 
 namespace canopy::client {
 
+inline constexpr const char* kDefaultEndpoint = "127.0.0.1:4710";
+
 // Not thread-safe. Of its Client, a handler may call arrival_ns() alone.
 class Client {
  public:

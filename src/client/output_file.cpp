@@ -6,6 +6,7 @@
 
 #include "client/json.h"
 #include "os/descriptor.h"
+#include "os/file.h"
 
 namespace canopy::client {
 
@@ -19,7 +20,7 @@ void read_outputs(const std::filesystem::path& file, const std::function<void(co
     if (text.empty() || text == "\r") continue;
     Line line;
     try {
-      line = parse_json(text);
+      line = parse_json(os::without_byte_order_mark(text));
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: {}{}", file.string(), number,
                                    in.eof() ? "the file is cut off: " : "", error.what()));

@@ -12,7 +12,7 @@ constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
 
 constexpr const char* kDown = "the device is down";
 constexpr const char* kSilent = "no output by the deadline: the device is paused or overloaded";
-constexpr const char* kLate = "the fix came after its deadline";
+constexpr const char* kLate = "the output came after its deadline";
 constexpr const char* kSkipped = "the device skipped this epoch";
 
 }  // namespace
@@ -28,6 +28,7 @@ void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
 }
 
 void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int64_t now_ns) {
+  if (device_ == kAnyDevice) device_ = output.device;
   if (output.device != device_) return;
   // Even an output that comes too late to be used says when the next is due.
   anchor_epoch_ = output.epoch;
@@ -37,7 +38,7 @@ void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int
 
   next_ = std::max(*next_, output.epoch - kMaxGapEpochs);
   while (*next_ < output.epoch) miss(kSkipped);
-  if (output.status == hal::Status::kFix && now_ns > due_ns) {
+  if (output.status != hal::Status::kMissed && now_ns > due_ns) {
     miss(kLate);
   } else {
     ++*next_;

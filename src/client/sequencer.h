@@ -11,6 +11,9 @@ namespace canopy::client {
 
 using Handler = std::function<void(const hal::Output&)>;
 
+// Stands for whichever device is heard first.
+inline constexpr DeviceId kAnyDevice = 0;
+
 class Sequencer {
  public:
   Sequencer(DeviceId device, Handler handler);

@@ -1,5 +1,5 @@
-canopy_library(daemon canopy_client canopy_device canopy_dsp canopy_frontend canopy_store CLI11::CLI11
-               PkgConfig::sodium)
+canopy_library(daemon canopy_client canopy_device canopy_dsp canopy_formats canopy_standalone
+               canopy_store CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::sodium PkgConfig::toml)
 target_compile_definitions(canopy_daemon PRIVATE CANOPY_VERSION="${PROJECT_VERSION}")
 
 file(GLOB device_core CONFIGURE_DEPENDS ../device/device.cpp)

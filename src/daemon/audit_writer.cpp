@@ -1,9 +1,8 @@
 #include "daemon/audit_writer.h"
 
-#include <fmt/core.h>
-
 #include <utility>
 
+#include "daemon/note.h"
 #include "store/alignments.h"
 
 namespace canopy::daemon {
@@ -29,7 +28,7 @@ void AuditWriter::work(const std::stop_token& stop) {
     lock.unlock();
     const bool written = store::append_alignment(file_, epoch, alignment);
     if (std::exchange(was_written, written) && !written) {
-      fmt::print(stderr, "canopyd: cannot write alignments to {}\n", file_.string());
+      note("cannot write alignments to " + file_.string());
     }
     lock.lock();
   }

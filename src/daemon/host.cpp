@@ -3,11 +3,14 @@
 #include <sodium.h>
 
 #include "daemon/key_file.h"
+#include "daemon/note.h"
 #include "daemon/publisher.h"
+#include "daemon/status_port.h"
 #include "daemon/stream_correlator.h"
 #include "daemon/udp_network.h"
 #include "device/device.h"
 #include "frontend/remote_correlator.h"
+#include "standalone/front_end.h"
 #include "store/folder_disk.h"
 #include "store/threaded_log.h"
 
@@ -16,6 +19,9 @@ namespace {
 
 // The longest sleep, so that a jump of the oscillator or a closed front end is noticed.
 constexpr std::int64_t kMaxSleepNs = 250 * kNsPerMs;
+constexpr std::int64_t kReportPeriodNs = 2 * kNsPerSecond;
+// A solo device opens nothing to the network.
+constexpr const char* kUnusedPort = "127.0.0.1:0";
 
 device::Settings settings_of(const Options& options) {
   device::Settings settings;
@@ -34,36 +40,72 @@ std::unique_ptr<hal::Correlator> open_correlator(const Options& options, fronten
   return std::make_unique<frontend::RemoteCorrelator>(os::Endpoint(options.correlator), front_end);
 }
 
+// Playing a recording again would reuse its epochs, which the device refuses one by one.
+std::unique_ptr<standalone::FrontEnd> open_standalone(const Options& options, const hal::GridLog& log) {
+  constexpr Epoch kFirstChecked = 3;
+  constexpr Epoch kLastChecked = 60;
+  if (!options.standalone) return nullptr;
+  auto front_end = std::make_unique<standalone::FrontEnd>(*options.standalone, note);
+  for (Epoch ahead = kFirstChecked; !options.standalone->live() && ahead <= kLastChecked; ++ahead) {
+    if (!log.held_at_open(front_end->first_epoch() + ahead)) continue;
+    throw InputError("the log in " + options.data.string() +
+                     " already holds this recording's epochs, and no epoch is used twice. Give a new --data");
+  }
+  return front_end;
+}
+
 class Host {
  public:
   explicit Host(const Options& options);
   void run();
 
  private:
+  bool is_over() const;
+  void sleep_until(LocalNs next);
+  void watch_front_end();
+  void report_changes();
+  Status status();
+
+  const Options& options_;
   os::Descriptor stop_signals_ = stop_signals();
   Poller poller_;
   Bell log_settled_;
   device::Settings settings_;
   store::FolderDisk disk_;  // its lock comes before anything that another daemon could notice
   store::ThreadedLog log_;
+  std::unique_ptr<standalone::FrontEnd> standalone_;
   frontend::Receiver front_end_;
   std::unique_ptr<hal::Correlator> correlator_;
   UdpNetwork network_;
   Publisher publisher_;
+  StatusPort status_port_;
+  std::optional<StatusPort> metrics_port_;
   device::Device device_;
+
   bool stopping_ = false;
   bool step_now_ = false;
+  std::int64_t end_frame_ = 0;
+  std::int64_t frame_seen_ns_ = os::monotonic_ns();
+  std::int64_t reported_ns_ = os::monotonic_ns();
+  std::string reported_;
 };
 
 Host::Host(const Options& options)
-    : settings_(settings_of(options)),
+    : options_(options),
+      settings_(settings_of(options)),
       disk_(options.data, store::FolderDisk::Access::kWrite),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
-      front_end_(options.frontend),
+      standalone_(open_standalone(options, log_)),
+      front_end_(standalone_ ? standalone_->path() : options.frontend),
       correlator_(open_correlator(options, front_end_)),
-      network_(os::parse_udp_address(options.udp), [this](DeviceId id) { return front_end_.address_of(id); }),
+      network_(os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
+               [this](DeviceId id) { return front_end_.address_of(id); }),
       publisher_(options, front_end_, poller_),
+      status_port_(status_endpoint(options.data), poller_, [this] { return status(); }),
       device_(settings_, {front_end_, *correlator_, network_, log_, publisher_}) {
+  if (!options.metrics.empty()) {
+    metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
+  }
   front_end_.announce(network_.address());
   poller_.watch(stop_signals_.get(), [this] { stopping_ = true; });
   poller_.watch(log_settled_.fd(), [this] {
@@ -73,16 +115,50 @@ Host::Host(const Options& options)
 }
 
 void Host::run() {
-  while (!stopping_ && !front_end_.closed()) {
+  while (!is_over()) {
     const LocalNs next = device_.step();
     network_.flush();
     publisher_.flush();
-    const std::int64_t wake_ns =
-        std::min(front_end_.host_time_ns(next) + 1, os::monotonic_ns() + kMaxSleepNs);
-    do {
-      poller_.wait_until(wake_ns);
-    } while (!stopping_ && !std::exchange(step_now_, false) && os::monotonic_ns() < wake_ns);
+    watch_front_end();
+    if (!options_.quiet) report_changes();
+    sleep_until(next);
   }
+}
+
+bool Host::is_over() const {
+  return stopping_ || front_end_.closed() || (standalone_ && standalone_->finished());
+}
+
+void Host::sleep_until(LocalNs next) {
+  const std::int64_t wake_ns = std::min(front_end_.host_time_ns(next) + 1, os::monotonic_ns() + kMaxSleepNs);
+  do {
+    poller_.wait_until(wake_ns);
+  } while (!stopping_ && !std::exchange(step_now_, false) && os::monotonic_ns() < wake_ns);
+}
+
+void Host::watch_front_end() {
+  const std::int64_t end = front_end_.end_frame();
+  if (std::exchange(end_frame_, end) != end || !options_.correlator.empty())
+    frame_seen_ns_ = os::monotonic_ns();
+}
+
+void Host::report_changes() {
+  if (os::monotonic_ns() - reported_ns_ < kReportPeriodNs) return;
+  reported_ns_ = os::monotonic_ns();
+  std::string summary = status_summary(status());
+  if (summary != reported_) note(summary);
+  reported_ = std::move(summary);
+}
+
+Status Host::status() {
+  Status status;
+  status.device = options_.id;
+  status.health = device_.health();
+  status.sample_age_s = static_cast<double>(os::monotonic_ns() - frame_seen_ns_) / kNsPerSecond;
+  status.log_failing = log_.failing();
+  status.send_errors = network_.send_errors();
+  publisher_.describe(status);
+  return status;
 }
 
 }  // namespace

@@ -1,24 +1,134 @@
 #include "daemon/options.h"
 
+#include <fmt/core.h>
+
 #include <CLI/CLI.hpp>
 
+#include "daemon/config_file.h"
+#include "daemon/note.h"
+#include "recording/options.h"
+#include "standalone/sensor_line.h"
+
 namespace canopy::daemon {
+namespace {
+
+// The options of a device that reads its own samples, as they were typed.
+struct Typed {
+  std::filesystem::path samples;
+  recording::FormatOptions format;
+  std::string time;
+  std::vector<double> position;
+  std::vector<std::string> peers;
+  standalone::Settings settings;
+};
+
+template <typename T>
+CLI::Option* add_path(CLI::App& app, const char* name, T& path, const char* help) {
+  return app.add_option(name, path, help)->type_name(kPathType);
+}
+
+// CLI::Range lets not-a-number through.
+void add_number(CLI::App& app, const char* name, double& value, double least, double most, const char* help) {
+  app.add_option(name, value, help)->capture_default_str()->check([least, most](const std::string& text) {
+    const double number = std::strtod(text.c_str(), nullptr);
+    return number >= least && number <= most ? "" : fmt::format("{} is not from {} to {}", text, least, most);
+  });
+}
+
+void add_device_options(CLI::App& app, Options& o) {
+  app.option_defaults()->group("Device");
+  app.add_option("--id", o.id, "This device's id, unique in its network")
+      ->required()
+      ->check(CLI::Range(DeviceId{1}, std::numeric_limits<DeviceId>::max()));
+  add_path(app, "--data", o.data, "The folder of its log")->required();
+  add_path(app, "--key", o.key, "The network's key, from `canopy keygen`");
+  app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
+  app.add_flag("--coherent,!--no-coherent", o.coherent, "Allow coherent fusion (the default)");
+  add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
+  app.add_flag("--quiet", o.quiet, "Do not report changes of state");
+
+  app.option_defaults()->group("Ports (a port on loopback, ADDRESS:PORT, a socket's path, or @name)");
+  app.add_option("--udp", o.udp, "Where peers' datagrams arrive")->capture_default_str();
+  app.add_option("--listen", o.listen, "Outputs as JSON Lines")->capture_default_str();
+  app.add_option("--nmea", o.nmea, "Outputs as NMEA 0183");
+  app.add_option("--metrics", o.metrics, "Prometheus metrics over HTTP");
+
+  app.option_defaults()->group("A front end in another process");
+  add_path(app, "--frontend", o.frontend, "Its shared memory");
+  app.add_option("--correlator", o.correlator, "Its correlator, in place of samples");
+}
+
+void add_standalone_options(CLI::App& app, Typed& typed) {
+  standalone::Settings& s = typed.settings;
+  app.option_defaults()->group("Or a front end of files and pipes");
+  add_path(app, "--samples", typed.samples, "SigMF, a raw file, a named pipe, or - for standard input");
+  add_path(app, "--navigation", s.navigation, "A RINEX navigation file. It is read again when it changes");
+  app.add_option("--position", typed.position, "Rough latitude, longitude and height: 47.6,-122.3,20")
+      ->delimiter(',')
+      ->expected(3);
+  add_number(app, "--position-limit-m", s.position_limit_m, 1, 30'000, "How far off that may be");
+  app.add_option("--time", typed.time, "UTC of a recording's first sample. Without one, samples are live");
+  add_number(app, "--time-limit-s", s.time_limit_s, 0.001, 10, "How far off that, or the wall clock, may be");
+  add_number(app, "--frequency-ppm", s.frequency_ppm, -200, 200, "The oscillator's error, positive if fast");
+  add_number(app, "--frequency-limit-ppm", s.frequency_limit_ppm, 0.001, 10, "How far off that may be");
+  app.add_option("--start-at", s.play_at_unix_s, "Play a recording's first sample at this Unix time");
+  app.add_option("--peers", typed.peers, "Neighbours, each like 7=192.0.2.7:4710")->delimiter(',');
+  add_number(app, "--link-kbit-s", s.link_kbit_s, 1, 100'000, "The budget for bytes sent plus received");
+  add_path(app, "--sensors", s.sensors, "Ranging, neighbours, motion and height: a file or a named pipe");
+  add_path(app, "--ranging-requests", s.ranging_requests, "Where requests for ranging are written");
+  recording::add_format_options(app, typed.format);
+}
+
+gnss::Geodetic rough_position(const Typed& typed, const recording::Description& samples) {
+  const std::vector<double>& p = typed.position;
+  if (p.empty() && samples.position) return *samples.position;
+  if (p.empty()) throw InputError("--position is required: a rough latitude, longitude and height");
+  if (!(std::abs(p[0]) <= 90 && std::abs(p[1]) <= 180 && std::abs(p[2]) <= 100'000)) {
+    throw InputError("--position must be latitude, longitude and height, in degrees and metres");
+  }
+  return {p[0], p[1], p[2]};
+}
+
+std::vector<frontend::Neighbour> other_peers(const Typed& typed, DeviceId self) {
+  if (typed.peers.size() > frontend::kMaxNeighbours) {
+    throw InputError(fmt::format("--peers takes at most {}", frontend::kMaxNeighbours));
+  }
+  std::vector<frontend::Neighbour> peers;
+  for (const std::string& text : typed.peers) {
+    const frontend::Neighbour peer = standalone::parse_neighbour(text);
+    if (std::ranges::count(peers, peer.id, &frontend::Neighbour::id) > 0) {
+      throw InputError(fmt::format("--peers names device {} twice", peer.id));
+    }
+    if (peer.id != self) peers.push_back(peer);
+  }
+  return peers;
+}
+
+standalone::Settings resolve(const Typed& typed, const Options& options) {
+  standalone::Settings s = typed.settings;
+  s.samples = recording::describe(typed.samples, typed.format, note);
+  if (!typed.time.empty()) s.samples.start = gnss::parse_utc(typed.time);
+  if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
+    throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
+  }
+  if (s.navigation.empty()) throw InputError("--navigation is required: a RINEX file of GPS ephemerides");
+  s.position = rough_position(typed, s.samples);
+  s.peers = other_peers(typed, options.id);
+  if (!options.solo && s.sensors.empty())
+    note("without ranging from --sensors, no peer's signal can be pooled");
+  return s;
+}
+
+}  // namespace
 
 std::optional<Options> parse_options(int argc, const char* const* argv) {
-  Options o;
+  Options options;
+  Typed typed;
   CLI::App app{"One Canopy device", "canopyd"};
   app.set_version_flag("--version", CANOPY_VERSION);
-  app.add_option("--id", o.id)->required()->check(CLI::PositiveNumber);
-  app.add_option("--data", o.data)->required();
-  app.add_option("--key", o.key);
-  app.add_option("--audit", o.audit);
-  app.add_option("--frontend", o.frontend)->required();
-  app.add_option("--correlator", o.correlator);
-  app.add_option("--udp", o.udp);
-  app.add_option("--listen", o.listen);
-  app.add_flag("--solo", o.solo);
-  app.add_flag("--coherent,!--no-coherent", o.coherent);
-  app.add_flag("--quiet", o.quiet);
+  add_config_option(app);
+  add_device_options(app, options);
+  add_standalone_options(app, typed);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& request) {
@@ -27,9 +137,13 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   } catch (const CLI::ParseError& error) {
     throw InputError(error.what());
   }
-  if (!o.solo && o.key.empty())
-    throw InputError("--key is required unless --solo. `canopy keygen` makes one");
-  return o;
+  if (!options.solo && options.key.empty()) {
+    throw InputError("--key is required, unless --solo. `canopy keygen` makes one");
+  }
+  if (typed.samples.empty() == options.frontend.empty())
+    throw InputError("give either --samples or --frontend");
+  if (!typed.samples.empty()) options.standalone = resolve(typed, options);
+  return options;
 }
 
 }  // namespace canopy::daemon

@@ -1,11 +1,8 @@
 // What canopyd is told on its command line and in its config file.
 #pragma once
 
-#include <filesystem>
-#include <optional>
-#include <string>
-
-#include "base/types.h"
+#include "client/client.h"
+#include "standalone/settings.h"
 
 namespace canopy::daemon {
 
@@ -16,8 +13,11 @@ struct Options {
   std::filesystem::path audit;
   std::string frontend;
   std::string correlator;
+  std::optional<standalone::Settings> standalone;  // in place of `frontend`
   std::string udp = "0.0.0.0:4710";
-  std::string listen = "127.0.0.1:4710";
+  std::string listen = client::kDefaultEndpoint;
+  std::string nmea;
+  std::string metrics;
   bool solo = false;
   bool coherent = true;
   bool quiet = false;

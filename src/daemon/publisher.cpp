@@ -1,20 +1,26 @@
 #include "daemon/publisher.h"
 
 #include "client/json.h"
+#include "formats/nmea.h"
 
 namespace canopy::daemon {
 
 Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& poller)
     : clock_(clock), json_port_(os::Endpoint(options.listen)) {
   poller.watch(json_port_.fd(), [this] { json_port_.accept(); });
+  if (!options.nmea.empty()) {
+    Broadcaster& port = nmea_port_.emplace(os::Endpoint(options.nmea));
+    poller.watch(port.fd(), [&port] { port.accept(); });
+  }
   if (!options.audit.empty()) audit_.emplace(options.audit);
 }
 
-// Not every reader is the client library, so a fix that is late already stops here.
+// Not every reader is the client library, so an output that is late already stops here.
 void Publisher::emit(const hal::Output& output, LocalNs due) {
-  if (output.status == hal::Status::kFix && clock_.now() > due) {
-    publish({output.device, output.epoch, hal::Status::kMissed, "overloaded: the fix was ready too late", {}},
-            due);
+  if (output.status != hal::Status::kMissed && clock_.now() > due) {
+    publish(
+        {output.device, output.epoch, hal::Status::kMissed, "overloaded: the output was ready too late", {}},
+        due);
   } else {
     publish(output, due);
   }
@@ -22,7 +28,10 @@ void Publisher::emit(const hal::Output& output, LocalNs due) {
 
 void Publisher::publish(const hal::Output& output, LocalNs due) {
   client::append_json(json_, output, {}, clock_.host_time_ns(due));
+  if (nmea_port_) formats::append_nmea(nmea_, output);
   if (output.status != hal::Status::kMissed) flush();
+  last_ = {output.epoch, output.status, output.reason, output.fix.bound_h_m, output.fix.confidence};
+  last_at_ns_ = os::monotonic_ns();
 }
 
 void Publisher::keep_alignment(Epoch epoch, ByteView alignment) {
@@ -32,7 +41,15 @@ void Publisher::keep_alignment(Epoch epoch, ByteView alignment) {
 void Publisher::flush() {
   if (json_.empty()) return;
   json_port_.send(json_);
+  if (nmea_port_) nmea_port_->send(nmea_);
   json_.clear();
+  nmea_.clear();
+}
+
+void Publisher::describe(Status& status) const {
+  status.last = last_;
+  status.output_age_s = static_cast<double>(os::monotonic_ns() - last_at_ns_) / kNsPerSecond;
+  status.clients = json_port_.clients() + (nmea_port_ ? nmea_port_->clients() : 0);
 }
 
 }  // namespace canopy::daemon

@@ -5,6 +5,7 @@
 #include "daemon/broadcaster.h"
 #include "daemon/options.h"
 #include "daemon/poller.h"
+#include "daemon/status.h"
 #include "frontend/receiver.h"
 #include "hal/output.h"
 
@@ -20,12 +21,19 @@ class Publisher final : public hal::OutputSink {
   // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
   void flush();
 
+  // Fills in the latest output and the count of clients.
+  void describe(Status& status) const;
+
  private:
   void publish(const hal::Output& output, LocalNs due);
 
   frontend::Receiver& clock_;
   Broadcaster json_port_;
   std::string json_;
+  std::optional<Broadcaster> nmea_port_;
+  std::string nmea_;
+  std::optional<LastOutput> last_;
+  std::int64_t last_at_ns_ = 0;
   std::optional<AuditWriter> audit_;
 };
 

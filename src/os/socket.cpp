@@ -61,7 +61,10 @@ std::string to_text(const UdpAddress& address) {
 Descriptor bind_udp(const UdpAddress& address) {
   Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in local = to_sockaddr(address);
-  if (!socket || ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) {
+  // Room for a crowd's greetings between two steps. The kernel may grant less.
+  const int buffer_bytes = 512 << 10;
+  if (!socket || ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes) != 0 ||
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) {
     fail("cannot receive datagrams on " + to_text(address));
   }
   return socket;

@@ -1,0 +1,70 @@
+#include "daemon/config_file.h"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include <CLI/CLI.hpp>
+
+#include "os/file.h"
+
+namespace canopy::daemon {
+namespace {
+
+constexpr std::size_t kMaxConfigBytes = 1 << 20;
+
+std::string text_of(const toml::node& value) {
+  if (const auto* text = value.as_string()) return text->get();
+  if (const auto* real = value.as_floating_point()) return fmt::format("{}", real->get());
+  if (const auto* integer = value.as_integer()) return std::to_string(integer->get());
+  std::ostringstream text;
+  value.visit([&](const auto& other) { text << other; });
+  return text.str();
+}
+
+class TomlConfig final : public CLI::ConfigBase {
+ public:
+  explicit TomlConfig(const CLI::App& app) : app_(app) {}
+
+  std::vector<CLI::ConfigItem> from_config(std::istream& /*unbounded*/) const override {
+    const std::filesystem::path file = app_.get_config_ptr()->as<std::string>();
+    std::vector<CLI::ConfigItem> entries;
+    try {
+      const toml::table table = toml::parse(os::read_file(file, kMaxConfigBytes));
+      for (const auto& [key, value] : table) entries.push_back(item(file, std::string(key.str()), value));
+    } catch (const toml::parse_error& error) {
+      throw InputError(
+          fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
+    }
+    return entries;
+  }
+
+ private:
+  CLI::ConfigItem item(const std::filesystem::path& file, const std::string& key,
+                       const toml::node& value) const {
+    CLI::ConfigItem item{{}, key, {}};
+    std::ranges::replace(item.name, '_', '-');
+    const CLI::Option* option = app_.get_option_no_throw("--" + item.name);
+    if (option == nullptr || !option->get_configurable() || value.is_table()) {
+      throw InputError(fmt::format("{}:{}: unknown key `{}`", file.string(), value.source().begin.line, key));
+    }
+    if (const toml::array* list = value.as_array()) {
+      for (const toml::node& element : *list) item.inputs.push_back(text_of(element));
+    } else if (option->get_type_name() == kPathType && text_of(value) != "-") {
+      item.inputs.push_back(file.parent_path() / text_of(value));
+    } else {
+      item.inputs.push_back(text_of(value));
+    }
+    return item;
+  }
+
+  const CLI::App& app_;
+};
+
+}  // namespace
+
+void add_config_option(CLI::App& app) {
+  app.config_formatter(std::make_shared<TomlConfig>(app));
+  app.set_config("--config", "", "A TOML file with any of these options as keys")->type_name("FILE");
+}
+
+}  // namespace canopy::daemon

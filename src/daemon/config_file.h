@@ -1,0 +1,14 @@
+// A TOML file whose keys are a program's long options.
+#pragma once
+
+#include <CLI/App.hpp>
+
+namespace canopy::daemon {
+
+// The type name of an option whose value, in the file, is relative to the file.
+inline constexpr const char* kPathType = "PATH";
+
+// Adds --config. The command line overrides the file. Parsing then throws InputError for a fault in the file.
+void add_config_option(CLI::App& app);
+
+}  // namespace canopy::daemon

@@ -1,0 +1,1 @@
+canopy_library(formats canopy_hal)

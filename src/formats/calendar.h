@@ -1,0 +1,14 @@
+// The instant of an epoch's fix, as a date.
+#pragma once
+
+#include <ctime>
+
+#include "base/types.h"
+
+namespace canopy::formats {
+
+std::tm utc_of_fix(Epoch epoch);
+// On the GPS time scale, which has no leap seconds.
+std::tm gps_date_of_fix(Epoch epoch);
+
+}  // namespace canopy::formats

@@ -1,0 +1,60 @@
+#include "formats/geojson.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "formats/calendar.h"
+
+namespace canopy::formats {
+namespace {
+constexpr std::string_view kOpening = R"({"type":"FeatureCollection","features":[)";
+}  // namespace
+
+void GeoJsonWriter::append(std::string& out, const hal::Output& output) {
+  if (output.status != hal::Status::kFix) return;
+  const hal::Fix& fix = output.fix;
+  if (output.device != device_) end_track(out);
+  // A line across a gap would claim positions that nobody measured, and none may cross the antimeridian.
+  if (output.epoch != last_epoch_ + 1 || std::abs(fix.position.lon_deg - last_lon_deg_) > 180) end_stretch();
+  device_ = output.device;
+  last_epoch_ = output.epoch;
+  last_lon_deg_ = fix.position.lon_deg;
+  stretch_.push_back(fmt::format("[{:.8f},{:.8f},{:.2f}]", fix.position.lon_deg, fix.position.lat_deg,
+                                 fix.position.height_m));
+
+  begin_feature(out);
+  out += fmt::format(
+      R"({{"type":"Point","coordinates":{}}},"properties":{{"device":"{}","epoch":{},)"
+      R"("time":"{:%Y-%m-%dT%H:%M:%S}Z","peers":{},"bound_h_m":{},"bound_v_m":{},"confidence":{}}}}})",
+      stretch_.back(), output.device, output.epoch, utc_of_fix(output.epoch), fix.peers, fix.bound_h_m,
+      fix.bound_v_m, fix.confidence);
+}
+
+void GeoJsonWriter::finish(std::string& out) {
+  end_track(out);
+  if (!started_) out += kOpening;
+  out += "\n]}\n";
+}
+
+void GeoJsonWriter::begin_feature(std::string& out) {
+  out += std::exchange(started_, true) ? "," : kOpening;
+  out += "\n{\"type\":\"Feature\",\"geometry\":";
+}
+
+void GeoJsonWriter::end_stretch() {
+  if (stretch_.size() > 1) stretches_.push_back(fmt::format("[{}]", fmt::join(stretch_, ",")));
+  stretch_.clear();
+}
+
+void GeoJsonWriter::end_track(std::string& out) {
+  end_stretch();
+  if (stretches_.empty()) return;
+  begin_feature(out);
+  out += fmt::format(R"({{"type":"MultiLineString","coordinates":[{}]}},"properties":{{"device":"{}"}}}})",
+                     fmt::join(stretches_, ","), device_);
+  stretches_.clear();
+}
+
+}  // namespace canopy::formats

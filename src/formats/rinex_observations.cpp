@@ -1,0 +1,50 @@
+#include "formats/rinex_observations.h"
+
+#include <fmt/chrono.h>
+
+#include "formats/calendar.h"
+#include "gnss/signal.h"
+
+namespace canopy::formats {
+
+void append_rinex_header(std::string& out, const hal::Output& first_fix) {
+  const auto line = [&](std::string_view content, std::string_view label) {
+    out += fmt::format("{:<60}{:<20}\n", content, label);
+  };
+  const auto three = [](const Vec3& v) {
+    return fmt::format("{:14.4f}{:14.4f}{:14.4f}", v.x(), v.y(), v.z());
+  };
+  const std::tm first = gps_date_of_fix(first_fix.epoch);
+  line("     3.04           OBSERVATION DATA    G: GPS", "RINEX VERSION / TYPE");
+  line(fmt::format("{:<40}{:%Y%m%d %H%M%S} UTC", "Canopy", fmt::gmtime(std::time(nullptr))),
+       "PGM / RUN BY / DATE");
+  line("Read from signal pooled between peers, for this antenna", "COMMENT");
+  line(fmt::format("{}", first_fix.device), "MARKER NAME");
+  line("NON_GEODETIC", "MARKER TYPE");
+  line("", "OBSERVER / AGENCY");
+  line(fmt::format("{:<20}Canopy", first_fix.device), "REC # / TYPE / VERS");
+  line("", "ANT # / TYPE");
+  line(three(gnss::to_ecef(first_fix.fix.position)), "APPROX POSITION XYZ");
+  line(three(Vec3::Zero()), "ANTENNA: DELTA H/E/N");
+  line("G    3 C1C D1C S1C", "SYS / # / OBS TYPES");
+  line("DBHZ", "SIGNAL STRENGTH UNIT");
+  line("     1.000", "INTERVAL");
+  line(fmt::format("{:6}{:6}{:6}{:6}{:6}{:5}.0000000     GPS", first.tm_year + 1900, first.tm_mon + 1,
+                   first.tm_mday, first.tm_hour, first.tm_min, first.tm_sec),
+       "TIME OF FIRST OBS");
+  line("     1", "RCV CLOCK OFFS APPL");
+  line("G", "SYS / PHASE SHIFT");
+  line("", "END OF HEADER");
+}
+
+void append_rinex_epoch(std::string& out, const hal::Output& fix) {
+  const std::tm date = gps_date_of_fix(fix.epoch);
+  out +=
+      fmt::format("> {:%Y %m %d %H %M}{:3}.0000000  0{:3}\n", date, date.tm_sec, fix.fix.satellites.size());
+  for (const hal::SatelliteReading& satellite : fix.fix.satellites) {
+    out += fmt::format("{}{:14.3f}  {:14.3f}  {:14.3f}\n", gnss::satellite_id(satellite.prn),
+                       satellite.pseudorange_m, satellite.doppler_hz, satellite.cn0_dbhz);
+  }
+}
+
+}  // namespace canopy::formats

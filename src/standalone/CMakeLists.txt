@@ -1,0 +1,1 @@
+canopy_library(standalone canopy_frontend canopy_recording simdjson::simdjson Threads::Threads)

@@ -1,0 +1,51 @@
+#include "standalone/arrival_clock.h"
+
+#include <algorithm>
+
+namespace canopy::standalone {
+namespace {
+
+// Less than this over a whole window is jitter or drift.
+constexpr std::int64_t kLeastLossNs = 20 * kNsPerMs;
+// More than any radio's driver buffers.
+constexpr std::int64_t kMostBacklogNs = 5 * kNsPerSecond;
+constexpr std::int64_t kMostGainInWindowNs = ArrivalClock::kWindowNs / 50;
+constexpr int kMostFastWindows = 2;
+
+}  // namespace
+
+std::int64_t ArrivalClock::arrive(std::int64_t host_ns) {
+  if (next_ == 0) origin_ns_ = host_ns - kNsPerMs;
+  // After a stall, what waited in buffers gets a whole window to catch up before it counts as lost.
+  const bool restarts = next_ == 0 || host_ns - last_ns_ > kWindowNs / 4;
+  last_ns_ = host_ns;
+  const std::int64_t delay_ns = host_ns - origin_ns_ - (next_ + 1) * kNsPerMs;
+  if (restarts) window_start_ns_ = host_ns;
+  least_delay_ns_ = std::max<std::int64_t>(restarts ? delay_ns : std::min(least_delay_ns_, delay_ns), 0);
+  if (delay_ns < 0) {
+    origin_ns_ += delay_ns;
+    gained_ns_ -= delay_ns;
+  }
+  if (host_ns - window_start_ns_ >= kWindowNs) end_window(host_ns);
+  if (gained_ns_ > kMostBacklogNs || fast_windows_ > kMostFastWindows) {
+    throw InputError(
+        "samples arrive faster than real time: --rate or --format is wrong, or this is a recording, which "
+        "needs "
+        "--time");
+  }
+  return next_++;
+}
+
+void ArrivalClock::end_window(std::int64_t host_ns) {
+  if (least_delay_ns_ >= kLeastLossNs) {
+    next_ += least_delay_ns_ / kNsPerMs;
+  } else {
+    origin_ns_ += least_delay_ns_;
+  }
+  fast_windows_ = gained_ns_ > kMostGainInWindowNs ? fast_windows_ + 1 : 0;
+  gained_ns_ = 0;
+  window_start_ns_ = host_ns;
+  least_delay_ns_ = std::numeric_limits<std::int64_t>::max();
+}
+
+}  // namespace canopy::standalone

@@ -1,0 +1,31 @@
+// Places a live stream of frames on the host's clock. A frame may be delayed but is never early, so the
+// earliest arrivals tell the truth.
+#pragma once
+
+#include "base/types.h"
+
+namespace canopy::standalone {
+
+class ArrivalClock {
+ public:
+  static constexpr std::int64_t kWindowNs = 2 * kNsPerSecond;
+
+  // The next frame has arrived whole. Returns its index, which jumps over samples that were lost on the way.
+  // Throws InputError if frames keep coming faster than real time.
+  std::int64_t arrive(std::int64_t host_ns);
+  // When frame 0 began.
+  std::int64_t origin_ns() const { return origin_ns_; }
+
+ private:
+  void end_window(std::int64_t host_ns);
+
+  std::int64_t next_ = 0;
+  std::int64_t origin_ns_ = 0;
+  std::int64_t last_ns_ = 0;
+  std::int64_t window_start_ns_ = 0;
+  std::int64_t least_delay_ns_ = 0;
+  std::int64_t gained_ns_ = 0;
+  int fast_windows_ = 0;
+};
+
+}  // namespace canopy::standalone

@@ -1,0 +1,82 @@
+#include "standalone/assistant.h"
+
+#include "gnss/rinex.h"
+#include "standalone/worker.h"
+
+namespace canopy::standalone {
+namespace {
+
+constexpr LocalNs kFileCheckNs = 10 * kNsPerSecond;
+constexpr double kChoiceLastsS = 600;
+// Each side of the present. It takes in the neighbouring records, by which the device vets each one.
+constexpr double kRecordSpanS = 6 * 3600;
+
+gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTime time) {
+  gnss::NavigationData near = data;
+  const auto distance_s = [&](const gnss::Ephemeris& record) { return std::abs(record.toe - time); };
+  std::erase_if(near.ephemerides, [&](const auto& record) { return distance_s(record) > kRecordSpanS; });
+  std::ranges::stable_sort(near.ephemerides, {}, distance_s);
+  near.ephemerides.resize(std::min(near.ephemerides.size(), frontend::kMaxEphemerides));
+  return near;
+}
+
+}  // namespace
+
+double wall_clock_unix_s() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+Assistant::Assistant(const Settings& settings, const Warn& warn, frontend::Feeder& feeder, LocalNs first)
+    : settings_(settings), warn_(warn), feeder_(feeder) {
+  renew_navigation(time_at(first));
+}
+
+gnss::GpsTime Assistant::time_at(LocalNs now) const {
+  if (const auto& start = settings_.samples.start) {
+    return *start + static_cast<double>(now) / kNsPerSecond / (1 + settings_.frequency_ppm * 1e-6);
+  }
+  return gnss::gps_from_unix(wall_clock_unix_s());
+}
+
+// A file that cannot be read leaves the records that were read before in force.
+void Assistant::renew_navigation(gnss::GpsTime time) {
+  std::error_code shown_by_the_read;
+  const auto file_time = std::filesystem::last_write_time(settings_.navigation, shown_by_the_read);
+  if (std::exchange(file_time_, file_time) != file_time) {
+    file_ = gnss::read_navigation(settings_.navigation);
+    chosen_for_.reset();
+  }
+  if (chosen_for_ && std::abs(time - *chosen_for_) < kChoiceLastsS) return;
+  chosen_for_ = time;
+  gnss::require_coverage(file_, time, settings_.navigation);
+  feeder_.set_navigation(records_near(file_, time));
+}
+
+void Assistant::run(const Oscillator& oscillator, const std::stop_token& stop) {
+  LocalNs file_checked = 0;
+  while (!stop.stop_requested()) {
+    const std::optional<LocalNs> now = oscillator.now();
+    if (!now) {
+      nap(20 * kNsPerMs);
+      continue;
+    }
+    const Settings& s = settings_;
+    // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
+    const double drift_s =
+        s.live() ? 0 : static_cast<double>(*now) / kNsPerSecond * s.frequency_limit_ppm * 1e-6;
+    const gnss::GpsTime time = time_at(*now);
+    feeder_.set_assistance({*now, time, s.time_limit_s + drift_s, s.position, s.position_limit_m,
+                            s.frequency_ppm, s.frequency_limit_ppm, s.link_kbit_s});
+    try {
+      if (*now - file_checked >= kFileCheckNs) {
+        file_checked = *now;
+        renew_navigation(time);
+      }
+    } catch (const InputError& error) {
+      warn_(error.what());
+    }
+    nap(kNsPerSecond);
+  }
+}
+
+}  // namespace canopy::standalone

@@ -1,0 +1,33 @@
+// Assistance from the settings, the wall clock and a RINEX file, which may be replaced while the device runs.
+#pragma once
+
+#include <stop_token>
+
+#include "standalone/oscillator.h"
+#include "standalone/settings.h"
+
+namespace canopy::standalone {
+
+class Assistant {
+ public:
+  // Throws InputError unless the navigation file covers the time at `first`.
+  Assistant(const Settings& settings, const Warn& warn, frontend::Feeder& feeder, LocalNs first);
+
+  void run(const Oscillator& oscillator, const std::stop_token& stop);
+  // For live samples, `now` must be the present.
+  gnss::GpsTime time_at(LocalNs now) const;
+
+ private:
+  void renew_navigation(gnss::GpsTime time);
+
+  const Settings& settings_;
+  const Warn& warn_;
+  frontend::Feeder& feeder_;
+  gnss::NavigationData file_;
+  std::optional<std::filesystem::file_time_type> file_time_;
+  std::optional<gnss::GpsTime> chosen_for_;
+};
+
+double wall_clock_unix_s();
+
+}  // namespace canopy::standalone

@@ -1,0 +1,48 @@
+#include "standalone/front_end.h"
+
+#include "hal/correlator.h"
+
+namespace canopy::standalone {
+namespace {
+
+// Negative before the start.
+LocalNs played_ns(const Settings& settings) {
+  constexpr double kMostS = 30 * 86400;
+  if (!settings.play_at_unix_s) return 0;
+  const double played_s = wall_clock_unix_s() - *settings.play_at_unix_s;
+  if (!(std::abs(played_s) < kMostS))
+    throw InputError("--start-at is over 30 days from now. It is in Unix seconds");
+  return std::llround(played_s * kNsPerSecond);
+}
+
+}  // namespace
+
+FrontEnd::FrontEnd(Settings settings, Warn warn)
+    : settings_(std::move(settings)),
+      warn_(std::move(warn)),
+      feeder_(hal::kSamplesPerMs),
+      oscillator_(feeder_),
+      first_(std::max<LocalNs>(played_ns(settings_), 0)),
+      assistant_(settings_, warn_, feeder_, first_),
+      first_epoch_(assistant_.time_at(first_).seconds),
+      sensors_(settings_, warn_, feeder_) {
+  feeder_.set_neighbours(settings_.peers);
+  const std::int64_t origin_ns = os::monotonic_ns() - played_ns(settings_);
+  if (!settings_.live()) oscillator_.set_origin(origin_ns);
+  sample_worker_ = std::make_unique<Worker>([this, origin_ns](const std::stop_token& stop) {
+    SampleFeed feed{settings_, warn_, feeder_, oscillator_};
+    settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
+  });
+  assistance_worker_ =
+      std::make_unique<Worker>([this](const std::stop_token& stop) { assistant_.run(oscillator_, stop); });
+  sensor_worker_ =
+      std::make_unique<Worker>([this](const std::stop_token& stop) { sensors_.run(oscillator_, stop); });
+}
+
+bool FrontEnd::finished() const {
+  assistance_worker_->finished();
+  sensor_worker_->finished();
+  return sample_worker_->finished();
+}
+
+}  // namespace canopy::standalone

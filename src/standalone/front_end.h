@@ -1,0 +1,37 @@
+// A front end inside canopyd, made of files and pipes. Its own threads do all the waiting.
+#pragma once
+
+#include "standalone/assistant.h"
+#include "standalone/sample_feed.h"
+#include "standalone/sensor_feed.h"
+#include "standalone/worker.h"
+
+namespace canopy::standalone {
+
+class FrontEnd {
+ public:
+  // `warn` is called from several threads. Throws InputError.
+  FrontEnd(Settings settings, Warn warn);
+
+  // For frontend::Receiver.
+  const std::string& path() const { return feeder_.path(); }
+  // Roughly the epoch of the first samples that the device gets.
+  Epoch first_epoch() const { return first_epoch_; }
+  // Whether a recording has been played to its end. Throws InputError if the input has failed.
+  bool finished() const;
+
+ private:
+  Settings settings_;
+  Warn warn_;
+  frontend::Feeder feeder_;
+  Oscillator oscillator_;
+  LocalNs first_;  // how far into the recording this device joins
+  Assistant assistant_;
+  Epoch first_epoch_;
+  SensorFeed sensors_;
+  std::unique_ptr<Worker> sample_worker_;
+  std::unique_ptr<Worker> assistance_worker_;
+  std::unique_ptr<Worker> sensor_worker_;
+};
+
+}  // namespace canopy::standalone

@@ -1,0 +1,24 @@
+// Moves samples from a file or a pipe into the front end, and keeps the oscillator in step with them.
+#pragma once
+
+#include <stop_token>
+
+#include "standalone/oscillator.h"
+#include "standalone/settings.h"
+
+namespace canopy::standalone {
+
+struct SampleFeed {
+  // Plays at the speed of real time, from the first sample at `origin_ns` (os::monotonic_ns), which may be
+  // past. Returns once the last epoch's deadline has passed.
+  void play(std::int64_t origin_ns, const std::stop_token& stop);
+  // Takes samples as they come. Their end is an error.
+  void follow(const std::stop_token& stop);
+
+  const Settings& settings;
+  const Warn& warn;
+  frontend::Feeder& feeder;
+  Oscillator& oscillator;
+};
+
+}  // namespace canopy::standalone

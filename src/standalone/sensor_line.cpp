@@ -1,0 +1,117 @@
+#include "standalone/sensor_line.h"
+
+#include <fmt/format.h>
+#include <simdjson.h>
+
+#include <charconv>
+
+namespace canopy::standalone {
+namespace {
+
+using Neighbours = std::vector<frontend::Neighbour>;
+using Object = simdjson::dom::object;
+
+constexpr std::int64_t kMaxNs = std::int64_t{1} << 60;
+constexpr double kMaxSpeedMS = 1000;
+constexpr double kMaxHeightM = 100'000;
+
+template <typename T>
+T number(Object object, std::string_view name, T least, T most) {
+  T value{};
+  if (object.at_key(name).get(value) != simdjson::SUCCESS || value < least || value > most) {
+    throw InputError(fmt::format("`{}` must be {} from {} to {}", name,
+                                 std::is_integral_v<T> ? "an integer" : "a number", least, most));
+  }
+  return value;
+}
+
+LocalNs instant(Object object, std::string_view name) {
+  return number<std::int64_t>(object, name, 0, kMaxNs);
+}
+
+hal::RangingResult parse_ranging(Object object) {
+  const hal::RangingResult result{
+      static_cast<DeviceId>(number<std::int64_t>(object, "peer", 1, std::numeric_limits<DeviceId>::max())),
+      instant(object, "sent_ns"), instant(object, "peer_received_ns"), instant(object, "peer_replied_ns"),
+      instant(object, "received_ns")};
+  if (result.received < result.sent || result.peer_replied < result.peer_received) {
+    throw InputError("the timestamps of a ranging exchange run backwards");
+  }
+  return result;
+}
+
+Neighbours parse_neighbours(Object object) {
+  simdjson::dom::array list;
+  if (object.at_key("peers").get(list) != simdjson::SUCCESS || list.size() > frontend::kMaxNeighbours) {
+    throw InputError(fmt::format("`peers` must be a list of at most {}", frontend::kMaxNeighbours));
+  }
+  Neighbours neighbours;
+  for (const auto entry : list) neighbours.push_back(parse_neighbour(std::string_view(entry)));
+  return neighbours;
+}
+
+SensorLine parse_object(Object object) {
+  std::string_view kind;
+  if (object.at_key("kind").get(kind) != simdjson::SUCCESS) kind = "";
+  const LocalNs at = instant(object, "at_ns");
+  if (kind == "motion") {
+    return {at, hal::MotionSample{at, number(object, "east_m_s", -kMaxSpeedMS, kMaxSpeedMS),
+                                  number(object, "north_m_s", -kMaxSpeedMS, kMaxSpeedMS)}};
+  }
+  if (kind == "barometer")
+    return {at, hal::BarometerSample{at, number(object, "height_m", -kMaxHeightM, kMaxHeightM)}};
+  if (kind == "ranging") return {at, parse_ranging(object)};
+  if (kind == "neighbours") return {at, parse_neighbours(object)};
+  throw InputError("`kind` must be motion, barometer, ranging or neighbours");
+}
+
+std::string members(const hal::MotionSample& sample) {
+  return fmt::format(R"("motion","east_m_s":{:.4f},"north_m_s":{:.4f})", sample.east_m_s, sample.north_m_s);
+}
+
+std::string members(const hal::BarometerSample& sample) {
+  return fmt::format(R"("barometer","height_m":{:.3f})", sample.height_m);
+}
+
+std::string members(const hal::RangingResult& r) {
+  return fmt::format(
+      R"("ranging","peer":{},"sent_ns":{},"peer_received_ns":{},"peer_replied_ns":{},"received_ns":{})",
+      r.peer, r.sent, r.peer_received, r.peer_replied, r.received);
+}
+
+std::string members(const Neighbours& neighbours) {
+  std::vector<std::string> entries;
+  for (const auto& [id, address] : neighbours)
+    entries.push_back(fmt::format(R"("{}={}")", id, os::to_text(address)));
+  return fmt::format(R"("neighbours","peers":[{}])", fmt::join(entries, ","));
+}
+
+}  // namespace
+
+SensorLine parse_sensor_line(std::string_view text) {
+  thread_local simdjson::dom::parser parser;
+  if (text.empty()) throw InputError("the line is empty");
+  try {
+    return parse_object(Object(parser.parse(text.data(), text.size())));
+  } catch (const simdjson::simdjson_error& error) {
+    throw InputError(error.what());
+  }
+}
+
+std::string sensor_json(const SensorLine& line) {
+  return fmt::format("{{\"at_ns\":{},\"kind\":{}}}\n", line.at,
+                     std::visit([](const auto& reading) { return members(reading); }, line.reading));
+}
+
+frontend::Neighbour parse_neighbour(std::string_view text) {
+  const std::size_t equals = std::min(text.find('='), text.size());
+  frontend::Neighbour neighbour;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + equals, neighbour.id);
+  if (error != std::errc() || end != text.data() + equals || equals == text.size() || neighbour.id == 0) {
+    throw InputError(fmt::format("'{}' is not a peer's id and address, like 7=192.0.2.7:4710", text));
+  }
+  neighbour.address = os::parse_udp_address(std::string(text.substr(equals + 1)));
+  return neighbour;
+}
+
+}  // namespace canopy::standalone

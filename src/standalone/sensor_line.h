@@ -1,0 +1,26 @@
+// Ranging, neighbours, motion and height as lines of JSON, as docs/hardware.md describes them.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "frontend/neighbour.h"
+#include "hal/hardware.h"
+
+namespace canopy::standalone {
+
+struct SensorLine {
+  LocalNs at = 0;  // when the device may first know it
+  std::variant<hal::MotionSample, hal::BarometerSample, hal::RangingResult, std::vector<frontend::Neighbour>>
+      reading;
+};
+
+// Throws InputError.
+SensorLine parse_sensor_line(std::string_view text);
+// With its newline.
+std::string sensor_json(const SensorLine& line);
+
+// From "7=192.0.2.7:4710". Throws InputError.
+frontend::Neighbour parse_neighbour(std::string_view text);
+
+}  // namespace canopy::standalone
