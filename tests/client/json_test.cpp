@@ -1,0 +1,105 @@
+#include "client/json.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/output_file.h"
+#include "support/outputs.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+
+namespace canopy::client {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using testing::no_fix;
+using testing::refusal;
+using testing::some_fix;
+
+std::string json_of(const hal::Output& output) {
+  std::string line;
+  append_json(line, output);
+  return line;
+}
+
+TEST(Json, AnotherParserReadsEveryField) {
+  const auto json = nlohmann::json::parse(json_of(some_fix(12)));
+  EXPECT_EQ(json["device"], "7");
+  EXPECT_EQ(json["epoch"], 12);
+  EXPECT_EQ(json["status"], "fix");
+  EXPECT_EQ(json["mode"], "pooled");
+  EXPECT_EQ(json["peers"], 1);
+  EXPECT_THAT(json["grids"], ElementsAre("7/12/a", "4000000000/12/b"));
+  EXPECT_EQ(json["lat_deg"], 47.6);
+  EXPECT_EQ(json["lon_deg"], -122.34);
+  EXPECT_EQ(json["height_m"], 20.5);
+  EXPECT_EQ(json["bound_h_m"], 31.25);
+  EXPECT_EQ(json["bound_v_m"], 48);
+  EXPECT_EQ(json["confidence"], 0.97);
+  EXPECT_EQ(json["satellites"][0]["id"], "G02");
+  EXPECT_EQ(json["satellites"][0]["code_phase_chips"], 100.5);
+  EXPECT_EQ(json["satellites"][0]["doppler_hz"], -1200.25);
+  EXPECT_EQ(json["satellites"][0]["cn0_dbhz"], 17.5);
+}
+
+TEST(Json, ReadsBackWhatItWrote) {
+  hal::Output odd = no_fix(3);
+  odd.reason = "a \"quoted\\\" reason\nat 5 \xC2\xB5s";
+  EXPECT_EQ(parse_json(json_of(odd)).output.reason, odd.reason);
+  EXPECT_EQ(json_of(parse_json(json_of(some_fix(3))).output), json_of(some_fix(3)));
+}
+
+TEST(Json, NoFixCarriesNoPosition) {
+  hal::Output output = some_fix(3);
+  output.status = hal::Status::kMissed;
+  EXPECT_FALSE(nlohmann::json::parse(json_of(output)).contains("lat_deg"));
+}
+
+TEST(Json, BoundsRoundUpAndCodePhaseStaysInRange) {
+  hal::Output output = some_fix(3);
+  output.fix.bound_h_m = 10.0001;
+  output.fix.position.height_m = -0.25;
+  output.fix.satellites[0].code_phase_chips = 1022.999999;
+  const hal::Fix read = parse_json(json_of(output)).output.fix;
+  EXPECT_EQ(read.bound_h_m, 10.01);
+  EXPECT_EQ(read.position.height_m, -0.25);
+  EXPECT_EQ(read.satellites[0].code_phase_chips, 0);
+}
+
+TEST(Json, FixWithAFieldMissingOrNotANumberIsRefused) {
+  for (const char* name : {"device", "epoch", "status", "lat_deg", "bound_h_m", "grids", "satellites"}) {
+    auto json = nlohmann::json::parse(json_of(some_fix(3)));
+    json.erase(name);
+    EXPECT_THAT(refusal([&] { parse_json(json.dump()); }), HasSubstr(name));
+  }
+  hal::Output output = some_fix(3);
+  output.fix.bound_v_m = NAN;
+  EXPECT_THAT(refusal([&] { parse_json(json_of(output)); }), HasSubstr("bound_v_m"));
+}
+
+std::vector<Epoch> epochs_of(const std::string& text) {
+  const testing::Scratch scratch;
+  std::vector<Epoch> epochs;
+  read_outputs(scratch.write("7.jsonl", text),
+               [&](const hal::Output& output) { epochs.push_back(output.epoch); });
+  return epochs;
+}
+
+TEST(OutputFile, TakesAByteOrderMarkCrLfBlankLinesAndNoLastNewline) {
+  std::string line = json_of(no_fix(1));
+  line.pop_back();
+  EXPECT_THAT(epochs_of("\xEF\xBB\xBF" + line + "\r\n\r\n\n" + line), ElementsAre(1, 1));
+}
+
+TEST(OutputFile, NamesTheLineAtFault) {
+  const std::string line = json_of(some_fix(1));
+  EXPECT_THAT(refusal([&] { epochs_of(line + line.substr(0, 90)); }),
+              HasSubstr("7.jsonl:2: the file is cut off"));
+  EXPECT_THAT(refusal([&] { epochs_of(std::string(2 << 20, 'x')); }),
+              HasSubstr("7.jsonl:1: the line is over"));
+}
+
+}  // namespace
+}  // namespace canopy::client

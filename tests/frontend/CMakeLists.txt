@@ -1,0 +1,1 @@
+canopy_test(frontend canopy_frontend Threads::Threads)

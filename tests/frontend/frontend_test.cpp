@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "frontend/receiver.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+
+namespace canopy::frontend {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using testing::refusal;
+
+constexpr int kFrameSamples = 16;
+
+// The oscillator reads the same as the host's clock, which the test moves.
+class FrontEnd : public ::testing::Test {
+ protected:
+  FrontEnd() { feeder_.set_clock(0, 0); }
+
+  Receiver start() {
+    return Receiver(feeder_.path(), [this] { return host_ns_; });
+  }
+  void feed(std::int64_t from, std::int64_t to) {
+    for (std::int64_t index = from; index < to; ++index) {
+      std::ranges::fill(feeder_.begin_frame(index), hal::Sample{static_cast<std::int8_t>(index % 100), 1});
+      feeder_.commit_frame(index);
+    }
+  }
+
+  Feeder feeder_{kFrameSamples};
+  std::int64_t host_ns_ = 0;
+};
+
+TEST_F(FrontEnd, FramesFromTheFutureStayHidden) {
+  Receiver receiver = start();
+  feed(0, 150);
+  host_ns_ = 40 * kNsPerMs + 999;
+  EXPECT_EQ(receiver.end_frame(), 40);
+  ASSERT_EQ(receiver.frame(39).size(), kFrameSamples);
+  EXPECT_EQ(receiver.frame(39).back().i, 39);
+  EXPECT_TRUE(receiver.frame(40).empty());
+  EXPECT_TRUE(receiver.frame(-1).empty());
+}
+
+TEST_F(FrontEnd, HoldsFourHundredFramesWhileTheFeederIsFarAhead) {
+  Receiver receiver = start();
+  feed(0, 5000 + kMaxFramesAhead);
+  host_ns_ = 5000 * kNsPerMs;
+  ASSERT_EQ(receiver.end_frame(), 5000);
+  for (std::int64_t index = 4600; index < 5000; ++index) ASSERT_EQ(receiver.frame(index)[0].i, index % 100);
+  EXPECT_FALSE(receiver.take_overrun());
+}
+
+TEST_F(FrontEnd, GapNeverShowsTheOlderFrameInItsPlace) {
+  Receiver receiver = start();
+  feed(0, 1000);
+  feed(1010, 1020);
+  feeder_.skip_to(1030);
+  host_ns_ = 2 * kNsPerSecond;
+  ASSERT_EQ(receiver.end_frame(), 1030);
+  for (std::int64_t index = 990; index < 1030; ++index) {
+    EXPECT_EQ(receiver.frame(index).empty(), index / 10 % 2 == 0) << index;
+  }
+}
+
+TEST_F(FrontEnd, StalledReaderLearnsThatItsFrameWasOverwritten) {
+  Receiver receiver = start();
+  feed(0, 10);
+  host_ns_ = 10 * kNsPerMs;
+  receiver.end_frame();
+  ASSERT_FALSE(receiver.frame(5).empty());
+  feed(10, 5 + kRingFrames);
+  EXPECT_FALSE(receiver.take_overrun());
+  ASSERT_FALSE(receiver.frame(5).empty());
+  feeder_.begin_frame(5 + kRingFrames);
+  EXPECT_TRUE(receiver.take_overrun());
+  EXPECT_TRUE(receiver.frame(5).empty());
+}
+
+TEST_F(FrontEnd, ClockFollowsItsRateAndNeverRunsBack) {
+  feeder_.set_clock(0, 5 * kNsPerSecond, 2);
+  Receiver receiver = start();
+  host_ns_ = kNsPerSecond;
+  EXPECT_EQ(receiver.now(), 6 * kNsPerSecond + 2000);
+  EXPECT_EQ(receiver.host_time_ns(7 * kNsPerSecond + 4000), 2 * kNsPerSecond);
+  feeder_.set_clock(host_ns_, 6 * kNsPerSecond);
+  EXPECT_EQ(receiver.now(), 6 * kNsPerSecond + 2000);
+}
+
+TEST_F(FrontEnd, ReadingsComeOnceAndNotBeforeTheirTime) {
+  Receiver receiver = start();
+  feeder_.push(hal::MotionSample{100, 1, 2});
+  feeder_.push(hal::BarometerSample{200, 30});
+  feeder_.push(hal::RangingResult{9, 1, 2, 3, 4}, 200);
+  host_ns_ = 150;
+  const hal::Readings first = receiver.poll();
+  ASSERT_EQ(first.motion.size(), 1);
+  EXPECT_EQ(first.motion[0].north_m_s, 2);
+  EXPECT_THAT(first.barometer, IsEmpty());
+  EXPECT_THAT(first.ranging, IsEmpty());
+  host_ns_ = 200;
+  const hal::Readings second = receiver.poll();
+  EXPECT_THAT(second.motion, IsEmpty());
+  EXPECT_EQ(second.barometer.size(), 1);
+  ASSERT_EQ(second.ranging.size(), 1);
+  EXPECT_EQ(second.ranging[0].peer_replied, 3);
+}
+
+TEST_F(FrontEnd, RestartGetsTheLatestStateAndNoOldReadings) {
+  gnss::NavigationData navigation;
+  navigation.ephemerides.emplace_back().prn = 4;
+  feeder_.set_navigation(navigation);
+  hal::Assistance assistance;
+  assistance.link_kbit_s = 300;
+  feeder_.set_assistance(assistance);
+  feeder_.set_neighbours(std::array{Neighbour{9, {1, 2}}, Neighbour{3, {4, 5}}});
+  feeder_.push(hal::MotionSample{100, 1, 2});
+  start().poll();
+
+  host_ns_ = kNsPerSecond;
+  Receiver receiver = start();
+  const hal::Readings readings = receiver.poll();
+  ASSERT_TRUE(readings.navigation && readings.assistance && readings.neighbours);
+  EXPECT_EQ(readings.navigation->ephemerides.at(0).prn, 4);
+  EXPECT_EQ(readings.assistance->link_kbit_s, 300);
+  EXPECT_THAT(*readings.neighbours, ElementsAre(9, 3));
+  EXPECT_THAT(readings.motion, IsEmpty());
+  EXPECT_EQ(receiver.address_of(3), (os::UdpAddress{4, 5}));
+  EXPECT_EQ(receiver.address_of(4), std::nullopt);
+  const hal::Readings again = receiver.poll();
+  EXPECT_FALSE(again.navigation || again.assistance || again.neighbours);
+}
+
+TEST_F(FrontEnd, FeederHearsRequestsAndTheAddress) {
+  Receiver receiver = start();
+  receiver.announce({0x7F000001, 4710});
+  receiver.request_ranging(9);
+  EXPECT_EQ(feeder_.daemon_address(), (os::UdpAddress{0x7F000001, 4710}));
+  EXPECT_EQ(feeder_.take_ranging_requests().at(0).peer, 9);
+  EXPECT_TRUE(feeder_.take_ranging_requests().empty());
+}
+
+TEST(FrontEndFile, ClosesWithItsFeeder) {
+  const testing::Scratch scratch;
+  auto feeder = std::make_unique<Feeder>(kFrameSamples, scratch / "front");
+  feeder->set_clock(0, 0);
+  const Receiver receiver(scratch / "front");
+  EXPECT_FALSE(receiver.closed());
+  feeder.reset();
+  EXPECT_TRUE(receiver.closed());
+  EXPECT_THAT(refusal([&] { Receiver(scratch / "front"); }), HasSubstr("has closed"));
+}
+
+TEST(FrontEndFile, AnythingElseIsRefused) {
+  const testing::Scratch scratch;
+  for (const std::size_t size : {0, 4 << 20}) {
+    EXPECT_THAT(refusal([&] { Receiver(scratch.write("samples.bin", std::string(size, 'x'))); }),
+                HasSubstr("use --samples"));
+  }
+  EXPECT_THAT(refusal([] { Feeder(kMaxSamplesPerFrame + 1); }), HasSubstr("25000"));
+}
+
+TEST(Shared, ReaderNeverSeesAHalfWrittenValue) {
+  using Value = std::array<std::uint64_t, 64>;
+  constexpr std::uint64_t kLast = 200'000;
+  const auto slot = std::make_unique<Slot<Value>>();
+  const auto ring = std::make_unique<Ring<Value, 4>>();
+  const std::jthread writer([&] {
+    for (std::uint64_t k = 1; k <= kLast; ++k) {
+      slot->write([&](Value& value) { value.fill(k); });
+      ring->push(slot->value);
+    }
+  });
+  std::uint64_t seen = 0;
+  std::uint64_t cursor = 0;
+  for (std::uint64_t newest = 0; newest < kLast;) {
+    Value copy{};
+    if (slot->read(seen, [&](const Value& value) { copy = value; })) {
+      ASSERT_THAT(copy, ::testing::Each(copy[0]));
+    }
+    std::vector<Value> values;
+    ring->take(cursor, values);
+    for (const Value& value : values) {
+      ASSERT_THAT(value, ::testing::Each(value[0]));
+      ASSERT_GT(value[0], std::exchange(newest, value[0]));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace canopy::frontend

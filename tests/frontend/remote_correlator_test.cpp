@@ -1,0 +1,75 @@
+#include "frontend/remote_correlator.h"
+
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <thread>
+
+#include "frontend/receiver.h"
+
+namespace canopy::frontend {
+namespace {
+
+// Its answers name the replicas that they are for.
+struct Echo final : hal::Correlator {
+  std::int64_t end_sample() override { return 0; }
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
+    for (std::size_t k = 0; k < replicas.size(); ++k)
+      grids[k].fill.fill(static_cast<float>(replicas[k].first_sample));
+  }
+  void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override {
+    sum[5] += static_cast<float>(replicas.size());
+  }
+};
+
+class Remote : public ::testing::Test {
+ protected:
+  Remote() {
+    feeder_.set_clock(0, 0);
+    clock_ = std::make_unique<Receiver>(feeder_.path());
+    remote_ = std::make_unique<RemoteCorrelator>(os::Endpoint(server_.endpoint()), *clock_);
+  }
+
+  std::jthread serve() {
+    return std::jthread([this](const std::stop_token& stop) {
+      for (pollfd readable{server_.fd(), POLLIN, 0}; !stop.stop_requested(); ::poll(&readable, 1, 10)) {
+        server_.serve(echo_);
+      }
+    });
+  }
+  static std::vector<hal::Replica> replicas(std::int64_t first, int count) {
+    std::vector<hal::Replica> list(count, {.prn = 1});
+    for (hal::Replica& replica : list) replica.first_sample = first++;
+    return list;
+  }
+
+  Feeder feeder_{1};
+  Echo echo_;
+  CorrelatorServer server_;
+  std::unique_ptr<Receiver> clock_;
+  std::unique_ptr<RemoteCorrelator> remote_;
+};
+
+TEST_F(Remote, CarriesMoreReplicasThanFitInOneCall) {
+  const std::jthread server = serve();
+  std::vector<hal::BlockGrid> grids(600);
+  remote_->correlate(replicas(0, 600), grids);
+  for (std::size_t k = 0; k < grids.size(); ++k) ASSERT_EQ(grids[k].fill[3], k);
+  hal::LagProfile sum{};
+  sum[5] = 1;
+  remote_->scan(replicas(0, 600), sum);
+  EXPECT_EQ(sum[5], 601);
+}
+
+TEST_F(Remote, UnansweredCallIsLostSignalAndItsLateAnswerIsNotUsed) {
+  std::vector<hal::BlockGrid> grids(1);
+  grids[0].fill.fill(1);
+  remote_->correlate(replicas(11, 1), grids);
+  EXPECT_EQ(grids[0].fill[0], 0);
+  const std::jthread server = serve();
+  remote_->correlate(replicas(22, 1), grids);
+  EXPECT_EQ(grids[0].fill[0], 22);
+}
+
+}  // namespace
+}  // namespace canopy::frontend

@@ -1,0 +1,2 @@
+canopy_test(store canopy_store)
+add_dependencies(store_test canopy)

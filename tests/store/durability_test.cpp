@@ -1,0 +1,199 @@
+// What "durable" means under slow, full and failing disks, and power cuts.
+#include <semaphore>
+
+#include "store/alignments.h"
+#include "store/simulated_log.h"
+#include "store/threaded_log.h"
+#include "support/grids.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+
+namespace canopy::store {
+namespace {
+
+using hal::Durability;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using testing::refusal;
+
+Durability settle(SimulatedLog& log, Epoch epoch) {
+  const auto ticket = log.append(grid(epoch));
+  log.advance(epoch * kNsPerSecond);
+  log.advance(epoch * kNsPerSecond + 10 * kNsPerMs);
+  return log.durability(ticket);
+}
+
+TEST(Log, IsPendingUntilItsSyncReturns) {
+  SimulatedDisk disk;
+  SimulatedLog log(disk, kDevice);
+  log.set_sync_ns(300 * kNsPerMs);
+  const auto ticket = log.append(grid(1));
+  log.advance(0);
+  log.advance(299 * kNsPerMs);
+  EXPECT_EQ(log.durability(ticket), Durability::kPending);
+  EXPECT_EQ(log.advance(300 * kNsPerMs).size(), 1);
+  EXPECT_EQ(log.durability(ticket), Durability::kDurable);
+  EXPECT_EQ(log.durability(ticket + 1), Durability::kFailed);
+}
+
+TEST(Log, SlowDiskDropsTheOldestWaitingGridsAndRecovers) {
+  SimulatedDisk disk;
+  SimulatedLog log(disk, kDevice);
+  log.set_sync_ns(20 * kNsPerSecond);
+  std::vector<SimulatedLog::Ticket> tickets;
+  for (Epoch epoch = 0; epoch < 20; ++epoch) {
+    tickets.push_back(log.append(grid(epoch)));
+    log.advance(epoch * kNsPerSecond);
+  }
+  EXPECT_EQ(log.durability(tickets[11]), Durability::kFailed);
+  EXPECT_EQ(log.durability(tickets[12]), Durability::kPending);
+  log.set_sync_ns(kNsPerMs);
+  EXPECT_EQ(settle(log, 20), Durability::kDurable);
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(0, 13, 14, 15, 16, 17, 18, 19, 20));
+}
+
+TEST(Log, FullDiskFailsGridsLeavesNoLitterAndRecovers) {
+  SimulatedDisk disk;
+  SimulatedLog log(disk, kDevice);
+  EXPECT_EQ(settle(log, 1), Durability::kDurable);
+  disk.set_full(true);
+  for (Epoch epoch = 2; epoch < 100; ++epoch) EXPECT_EQ(settle(log, epoch), Durability::kFailed);
+  EXPECT_EQ(disk.list().size(), 1);
+  disk.set_full(false);
+  EXPECT_EQ(settle(log, 100), Durability::kDurable);
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(1, 100));
+}
+
+TEST(Log, NeverWritesToAFileAfterItsSyncFailed) {
+  SimulatedDisk disk;
+  SimulatedLog log(disk, kDevice);
+  settle(log, 1);
+  disk.set_syncs_fail(true);
+  EXPECT_EQ(settle(log, 2), Durability::kFailed);
+  disk.set_syncs_fail(false);
+  EXPECT_EQ(settle(log, 3), Durability::kDurable);
+  EXPECT_THAT(epochs_in(decode_segment(disk.read(segment_name(1)))), ElementsAre(1));
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(1, 3));
+}
+
+TEST(Log, RefusesAGridLargerThanADatagram) {
+  SimulatedDisk disk;
+  LogWriter writer(disk, kDevice);
+  const hal::GridRecord record = grid(1, kMaxPayloadBytes + 1);
+  EXPECT_FALSE(writer.write({&record, 1}));
+  EXPECT_TRUE(commit(writer, 2));
+}
+
+TEST(Log, EveryDurableGridSurvivesRandomFaultsAndPowerCuts) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    SimulatedDisk disk;
+    std::vector<Epoch> durable;
+    for (Epoch epoch = 0; epoch < 1000; disk.tear(random())) {
+      SimulatedLog log(disk, kDevice);
+      for (const Epoch held : durable) ASSERT_TRUE(log.held_at_open(held)) << seed;
+      for (const Epoch end = epoch + 1 + static_cast<Epoch>(random() % 200); epoch < end; ++epoch) {
+        disk.set_full(random() % 50 == 0);
+        disk.set_syncs_fail(random() % 50 == 0);
+        log.set_sync_ns(static_cast<std::int64_t>(random() % (3 * kNsPerSecond)));
+        log.append(grid(epoch));
+        for (const hal::GridRecord& record : log.advance(epoch * kNsPerSecond))
+          durable.push_back(record.epoch);
+      }
+    }
+    ASSERT_GT(durable.size(), 700);
+    EXPECT_TRUE(std::ranges::includes(epochs_in(read_log(disk)), durable)) << seed;
+  }
+}
+
+TEST(Log, StaysSmallAndKeepsTheLastTenMinutes) {
+  SimulatedDisk disk;
+  LogWriter writer(disk, kDevice);
+  for (Epoch epoch = 1; epoch <= 4 * 3600; ++epoch) {
+    ASSERT_TRUE(commit(writer, epoch));
+    ASSERT_LE(disk.list().size() * kSegmentBytes, 512 << 10);
+    if (epoch % 601 != 0) continue;
+    const std::vector<Epoch> held = epochs_in(read_log(disk));
+    ASSERT_EQ(held[held.size() - 600], epoch - 599);
+  }
+}
+
+TEST(Log, ClockThatRanFarAheadErasesNothing) {
+  SimulatedDisk disk;
+  for (const Epoch first : {1000, 90'000'000, 1300}) {
+    LogWriter writer(disk, kDevice);
+    for (Epoch epoch = first; epoch < first + 300; ++epoch) ASSERT_TRUE(commit(writer, epoch));
+  }
+  EXPECT_EQ(read_log(disk).grids.size(), 900);
+}
+
+// Its syncs return only when the test lets them.
+class HeldDisk final : public Disk {
+ public:
+  std::vector<std::string> list() const override { return disk.list(); }
+  Bytes read(const std::string& name) const override { return disk.read(name); }
+  bool create(const std::string& name) override { return disk.create(name); }
+  bool write(std::size_t offset, ByteView bytes) override { return disk.write(offset, bytes); }
+  void remove(const std::string& name) override { disk.remove(name); }
+  bool sync() override {
+    entered.release();
+    allowed.acquire();
+    return disk.sync();
+  }
+
+  SimulatedDisk disk;
+  std::counting_semaphore<> entered{0};
+  std::counting_semaphore<> allowed{0};
+};
+
+TEST(ThreadedLog, NoCallWaitsForAStuckSync) {
+  HeldDisk held;
+  std::counting_semaphore<> settled(0);
+  ThreadedLog log(held, kDevice, [&] { settled.release(); });
+  const auto first = log.append(grid(1));
+  held.entered.acquire();
+  const auto second = log.append(grid(2));
+  EXPECT_EQ(log.durability(first), Durability::kPending);
+
+  held.allowed.release();
+  settled.acquire();
+  held.entered.acquire();
+  EXPECT_EQ(log.durability(first), Durability::kDurable);
+  EXPECT_EQ(log.durability(second), Durability::kPending);
+  EXPECT_FALSE(log.failing());
+
+  held.disk.set_syncs_fail(true);
+  held.allowed.release();
+  settled.acquire();
+  EXPECT_EQ(log.durability(second), Durability::kFailed);
+  EXPECT_TRUE(log.failing());
+}
+
+TEST(Audit, FindsAlignmentsAfterATornOne) {
+  const testing::Scratch run;
+  const auto file = alignment_path(run.path(), kDevice);
+  ASSERT_TRUE(append_alignment(file, 1, Bytes(100, 1)));
+  std::filesystem::resize_file(file, 50);
+  ASSERT_TRUE(append_alignment(file, 2, Bytes(100, 2)));
+  EXPECT_EQ(find_alignment(file, 1), std::nullopt);
+  EXPECT_EQ(find_alignment(file, 2), Bytes(100, 2));
+}
+
+TEST(Audit, FindsAGridInTheArchiveAndRefusesAReusedId) {
+  const testing::Scratch run;
+  const auto dump = [&](const char* folder, const hal::GridRecord& record) {
+    SimulatedDisk disk;
+    LogWriter writer(disk, kDevice);
+    ASSERT_TRUE(writer.write({&record, 1}) && writer.sync());
+    disk.dump(run / folder);
+  };
+  const auto find = [&](Epoch epoch) { return find_payload({&run.path(), 1}, {kDevice, epoch, 'a'}); };
+  dump("archive/17/0", grid(5));
+  EXPECT_EQ(find(5), grid(5).payload);
+  EXPECT_THAT(refusal([&] { find(6); }), HasSubstr("17/6/a is not in its sender's log"));
+  dump("devices/17", grid(5, 10));
+  EXPECT_THAT(refusal([&] { find(5); }), HasSubstr("two different grids"));
+}
+
+}  // namespace
+}  // namespace canopy::store
