@@ -2,8 +2,5 @@ canopy_library(daemon canopy_client canopy_device canopy_dsp canopy_formats cano
                canopy_store CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::sodium PkgConfig::toml)
 target_compile_definitions(canopy_daemon PRIVATE CANOPY_VERSION="${PROJECT_VERSION}")
 
-file(GLOB device_core CONFIGURE_DEPENDS ../device/device.cpp)
-if(device_core)
-  add_executable(canopyd main.cpp)
-  target_link_libraries(canopyd PRIVATE canopy_daemon)
-endif()
+add_executable(canopyd main.cpp)
+target_link_libraries(canopyd PRIVATE canopy_daemon)
