@@ -13,9 +13,9 @@ namespace {
 constexpr double kDeadlineS = 1.25;
 // A grid sent by then crosses the slowest link before peers fuse.
 constexpr double kSendByS = 0.88;
-constexpr double kLatestSendS = 0.95;
+constexpr double kLatestSendS = 1.05;
 constexpr double kLongestWindowS = 0.86;
-constexpr double kShortestWindowS = 0.70;
+constexpr double kShortestWindowS = 0.60;
 constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // The correlator holds 0.3 s, so a window that is opened later has lost its start.
