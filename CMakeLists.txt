@@ -22,16 +22,10 @@ if(CANOPY_TESTS)
 else()
   canopy_add_folders(src)
 endif()
-if(TARGET canopyd)
 include(cmake/Install.cmake)
-endif()
 # Last of all, so that no later line can add a link.
 cmake_language(DEFER CALL canopy_enforce_isolation)
 
 # What `canopy run` needs, without the tests.
 add_custom_target(programs)
-foreach(program canopy canopyd canopy_diskshim_preload)
-  if(TARGET ${program})
-    add_dependencies(programs ${program})
-  endif()
-endforeach()
+add_dependencies(programs canopy canopyd canopy_diskshim_preload)

@@ -131,7 +131,8 @@ class Report(unittest.TestCase):
             const [x, y] = view.toPixels(other.truth);
             view.canvas.scrollIntoView({block: "center"});
             return [other.device.id, x - view.frame.width / 2, y - view.frame.height / 2];""")
-        ActionChains(self.browser).move_to_element_with_offset(self.find("#map"), right, down).click().perform()
+        pointer = ActionChains(self.browser)
+        pointer.move_to_element_with_offset(self.find("#map"), right, down).click().perform()
         self.assertIn(f"Device {device},", self.find("#detail").text)
 
     def test_bounds_and_links_can_be_shown_for_all(self):
@@ -148,7 +149,8 @@ class Report(unittest.TestCase):
     def test_pooling_raises_the_peaks(self):
         solo, joint = self.browser.execute_script("""
             const {satellites} = run.images.frames.at(-1);
-            return ["solo", "joint"].map((kind) => Math.max(...satellites.flatMap((s) => s[kind])));""")
+            return ["solo", "joint"].map((kind) =>
+                satellites.reduce((sum, satellite) => sum + Math.max(...satellite[kind]), 0));""")
         self.assertGreater(joint, 1.5 * solo)
         self.assertGreaterEqual(self.count("#solo .satellite"), 4)
         self.assertGreaterEqual(self.count("#joint .satellite"), 4)
