@@ -1,0 +1,208 @@
+// Whole runs with real processes. They assert what holds on any machine, however loaded: promises, not rates.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "realtime/child.h"
+#include "realtime/clock.h"
+#include "realtime/udp.h"
+#include "support/program.h"
+
+namespace canopy::realtime {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using ::testing::HasSubstr;
+using testing::Outcome;
+using testing::read_text;
+using testing::run_canopy;
+
+constexpr std::string_view kVenue = "venue = [{devices = 4, cn0_dbhz = [35, 40], churn_per_min = 0}]\n";
+
+bool eventually(const std::function<bool()>& holds) {
+  for (int tries = 0; tries < 2400 && !holds(); ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  return holds();
+}
+
+class RealRun : public ::testing::Test {
+ protected:
+  std::string scenario(const std::string& rest) const {
+    return scratch.write("s.toml", std::string(kVenue) + rest);
+  }
+
+  std::unique_ptr<Child> launch(std::vector<std::string> words) const {
+    words.insert(words.begin(), CANOPY_BIN_DIR "/canopy");
+    const os::Descriptor log(
+        open((scratch / "log").c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    return std::make_unique<Child>(std::move(words), std::vector<std::string>(), log);
+  }
+
+  static std::string ending_of(Child& child) {
+    std::optional<Ending> ending;
+    eventually([&] { return ending || (ending = child.ended()); });
+    return ending.value_or(Ending{"still running"}).how;
+  }
+
+  // Those that work in this test's folder.
+  std::vector<pid_t> daemons() const {
+    std::vector<pid_t> found;
+    for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+      const std::string words = read_text(entry.path() / "cmdline");
+      if (words.find("--frontend") != std::string::npos && words.find(scratch.path()) != std::string::npos) {
+        found.push_back(std::stoi(entry.path().filename()));
+      }
+    }
+    return found;
+  }
+
+  // Two shares on this machine, at ports that were free just now.
+  std::vector<std::vector<std::string>> two_shares(const std::string& file) const {
+    const os::Descriptor first = open_udp({INADDR_LOOPBACK, 0}, 0);
+    const os::Descriptor second = open_udp({INADDR_LOOPBACK, 0}, 0);
+    const std::string hosts = fmt::format("127.0.0.1:{},127.0.0.1:{}", os::bound_address(first).port,
+                                          os::bound_address(second).port);
+    const std::string start = std::to_string(unix_now_s() + 3);
+    std::vector<std::vector<std::string>> shares;
+    for (const std::string index : {"0", "1"}) {
+      shares.push_back({"run", file, "--audit", "--out", scratch / index, "--hosts", hosts, "--host-index",
+                        index, "--start-at", start});
+    }
+    return shares;
+  }
+
+  json manifest(const char* folder) const { return json::parse(read_text(scratch / folder / "run.json")); }
+  std::string log() const { return read_text(scratch / "log"); }
+
+  testing::Scratch scratch;
+};
+
+TEST_F(RealRun, KeepsThePromisesThroughKillsPausesAndDiskFaults) {
+  const Outcome outcome = run_canopy({"run", scenario(R"(
+duration_s = 20
+event = [
+  {kind = "kill", at_s = 6, for_s = 2, share = 0.25, disk = "torn"},
+  {kind = "kill", at_s = 7, for_s = 1, share = 0.25, disk = "old", clock_step_s = -15},
+  {kind = "kill", at_s = 9, for_s = 1, share = 0.25, disk = "empty"},
+  {kind = "pause", at_s = 11, for_s = 2, share = 0.25},
+  {kind = "disk", at_s = 12, for_s = 2, share = 0.5, full = true},
+  {kind = "disk", at_s = 13, for_s = 3, share = 0.5, sync_ms = 400},
+])"),
+                                      "--audit", "--out", scratch / "run"});
+  ASSERT_EQ(outcome.status, 0) << outcome.out << outcome.err;
+  EXPECT_THAT(daemons(), ::testing::IsEmpty());
+  const json run = manifest("run");
+  const auto outputs_of = [&](int event) {
+    return read_text(scratch /
+                     fmt::format("run/outputs/{}.jsonl", run["events"][event]["devices"][0].dump()));
+  };
+  EXPECT_THAT(outputs_of(0), HasSubstr("the device is down"));
+  EXPECT_THAT(outputs_of(3), HasSubstr("paused"));
+  EXPECT_TRUE(fs::exists(scratch / "run/archive" / run["events"][2]["devices"][0].dump() / "0"));
+  EXPECT_GT(run["cpu"]["canopyd_s"], 0);
+}
+
+TEST_F(RealRun, ServesCorrelationsInPlaceOfSamples) {
+  const Outcome outcome =
+      run_canopy({"run", scenario("duration_s = 12"), "--signal", "correlator", "--out", scratch / "run"});
+  ASSERT_EQ(outcome.status, 0) << outcome.out << outcome.err;
+  EXPECT_THAT(run_canopy({"log", scratch / "run/devices/1"}).out, HasSubstr(R"("grid")"));
+}
+
+TEST_F(RealRun, CtrlCStopsEveryProcessAndLeavesAFolderThatChecks) {
+  const auto run = launch({"run", scenario("duration_s = 600"), "--out", scratch / "run"});
+  ASSERT_TRUE(eventually([&] { return fs::exists(scratch / "run/truth/1.jsonl"); })) << log();
+  EXPECT_EQ(daemons().size(), 4);
+  run->signal(SIGINT);
+  EXPECT_EQ(ending_of(*run), "exit code 130");
+  EXPECT_THAT(daemons(), ::testing::IsEmpty());
+  EXPECT_EQ(run_canopy({"check", scratch / "run"}).status, 0);
+}
+
+TEST_F(RealRun, ACrashOfTheRunnerTakesEvenPausedDaemonsAlong) {
+  const auto run = launch({"run", scenario(R"(duration_s = 600
+event = [{kind = "pause", at_s = 0.5, for_s = 500, share = 0.5}])"),
+                           "--out", scratch / "run"});
+  ASSERT_TRUE(eventually([&] { return fs::exists(scratch / "run/truth/1.jsonl") && daemons().size() == 4; }));
+  run->kill();
+  EXPECT_TRUE(eventually([&] { return daemons().empty(); }));
+}
+
+TEST_F(RealRun, ADaemonThatDiesByItselfFailsTheRun) {
+  const auto run = launch({"run", scenario("duration_s = 8"), "--out", scratch / "run"});
+  ASSERT_TRUE(eventually([&] { return daemons().size() == 4; }));
+  kill(daemons().front(), SIGKILL);
+  EXPECT_EQ(ending_of(*run), "exit code 3");
+  EXPECT_THAT(log(), HasSubstr("ended by itself, with signal 9"));
+}
+
+TEST_F(RealRun, MachinesExchangeDatagramsAndOneComesBackAfterDying) {
+  const auto shares = two_shares(scenario("duration_s = 20"));
+  const auto first = launch(shares[0]);
+  auto second = launch(shares[1]);
+  ASSERT_TRUE(
+      eventually([&] { return std::ranges::count(read_text(scratch / "1/truth/2.jsonl"), '\n') >= 7; }));
+  second->kill();
+  std::ofstream(scratch / "1/outputs/2.jsonl", std::ios::app) << R"({"device":"2","epo)";
+  ASSERT_TRUE(eventually([&] { return daemons().size() <= 2; }));
+  second = launch(shares[1]);
+  ASSERT_EQ(ending_of(*first), "exit code 0") << log();
+  ASSERT_EQ(ending_of(*second), "exit code 0") << log();
+  EXPECT_GT(manifest("0")["machine"]["datagrams_received"], 0);
+  EXPECT_FALSE(manifest("1")["down"].empty());
+
+  const Outcome both = run_canopy({"check", scratch / "0/summary.json.gz", scratch / "1/summary.json.gz"});
+  EXPECT_EQ(both.status, 0) << both.out << both.err;
+  EXPECT_EQ(run_canopy({"check", scratch / "0/summary.json.gz"}).status, 1);
+
+  // A launcher that repeats the command after the end loses nothing.
+  const std::string outputs = read_text(scratch / "0/outputs/1.jsonl");
+  EXPECT_EQ(run_canopy(shares[0]).status, 0);
+  EXPECT_EQ(read_text(scratch / "0/outputs/1.jsonl"), outputs);
+}
+
+TEST_F(RealRun, AMachineOfAnotherRunIsNamedAndIgnored) {
+  auto shares = two_shares(scenario("duration_s = 4"));
+  shares[1].insert(shares[1].end(), {"--seed", "2"});
+  const auto first = launch(shares[0]);
+  const auto second = launch(shares[1]);
+  EXPECT_EQ(ending_of(*first), "exit code 0");
+  EXPECT_THAT(log(), HasSubstr("is ignored"));
+  EXPECT_EQ(manifest("0")["machine"]["datagrams_received"], 0);
+}
+
+TEST_F(RealRun, RefusesAShareThatMakesNoSense) {
+  const auto refusal = [&](const char* hosts, const char* index, double in_s) {
+    const Outcome outcome =
+        run_canopy({"run", scenario(""), "--out", scratch / "run", "--hosts", hosts, "--host-index", index,
+                    "--start-at", std::to_string(unix_now_s() + in_s)});
+    EXPECT_EQ(outcome.status, 2);
+    return outcome.err;
+  };
+  EXPECT_THAT(refusal("127.0.0.1:1,127.0.0.1:2", "2", 10), HasSubstr("numbered from 0"));
+  EXPECT_THAT(refusal("127.0.0.1,127.0.0.1", "0", 10), HasSubstr("twice"));
+  EXPECT_THAT(refusal("127.0.0.1:1,127.0.0.1:99999", "0", 10), HasSubstr("NAME:PORT"));
+  EXPECT_THAT(refusal("127.0.0.1:1,127.0.0.1:2", "0", -500), HasSubstr("s ago"));
+  EXPECT_THAT(refusal("127.0.0.1:1,127.0.0.1:2", "0", 1e6), HasSubstr("more than a day"));
+}
+
+TEST_F(RealRun, TheBundleRunsFromAnyPathOnItsOwnLibraries) {
+  const Outcome made =
+      testing::run_program({CANOPY_SOURCE_DIR "/tools/bundle.sh", CANOPY_BIN_DIR "/..", scratch / "made"});
+  ASSERT_EQ(made.status, 0) << made.err;
+  const fs::path moved = scratch / "moved here";
+  fs::rename(scratch / "made", moved);
+  EXPECT_THAT(testing::run_program({"ldd", moved / "bin/canopyd"}).out,
+              HasSubstr((moved / "bin/../lib/canopy/libsodium").string()));
+  const Outcome outcome = testing::run_program(
+      {moved / "bin/canopy", "run", scenario("duration_s = 2"), "--out", scratch / "run"});
+  EXPECT_EQ(outcome.status, 0) << outcome.err;
+}
+
+}  // namespace
+}  // namespace canopy::realtime

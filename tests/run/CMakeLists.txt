@@ -1,0 +1,1 @@
+canopy_test(run canopy_run)

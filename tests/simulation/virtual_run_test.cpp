@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "support/program.h"
+
+namespace canopy::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+constexpr std::string_view kFaults = R"(
+duration_s = 20
+venue = [{devices = 6, cn0_dbhz = [28, 32], churn_per_min = 1}]
+event = [
+  {kind = "kill", at_s = 8, for_s = 2, share = 0.3, disk = "torn"},
+  {kind = "kill", at_s = 9, for_s = 2, share = 0.3, disk = "old"},
+  {kind = "pause", at_s = 12, for_s = 2, share = 0.3},
+  {kind = "disk", at_s = 13, for_s = 3, share = 0.5, sync_ms = 400},
+  {kind = "link", at_s = 15, for_s = 2, delay_ms = [5, 20]},
+])";
+
+class VirtualRun : public ::testing::Test {
+ protected:
+  // Every file of the run, by its path.
+  std::map<std::string, std::string> run(std::string_view scenario, const std::vector<std::string>& options) {
+    std::vector<std::string> words{"run", scratch.write("s.toml", scenario), "--virtual", "--out",
+                                   scratch / "out"};
+    words.insert(words.end(), options.begin(), options.end());
+    const Outcome outcome = run_canopy(words);
+    EXPECT_EQ(outcome.status, 0) << outcome.out << outcome.err;
+    std::map<std::string, std::string> files;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(scratch / "out")) {
+      if (entry.is_regular_file()) files[entry.path().lexically_relative(scratch / "out")] = read_text(entry);
+    }
+    return files;
+  }
+
+  Scratch scratch;
+};
+
+TEST_F(VirtualRun, ASeedGivesTheSameFolderWhateverTheThreads) {
+  auto one = run(kFaults, {"--signal", "correlator", "--audit", "--jobs", "1"});
+  EXPECT_THAT(one["outputs/1.jsonl"], HasSubstr(R"("mode":"pooled")"));
+  EXPECT_TRUE(fs::exists(scratch / "out/archive"));
+  EXPECT_TRUE(one == run(kFaults, {"--signal", "correlator", "--audit", "--jobs", "5"}));
+}
+
+TEST_F(VirtualRun, TheSeedOptionReplacesTheScenarios) {
+  constexpr std::string_view kShort = "seed = 5\nduration_s = 3\nvenue = [{devices = 1}]";
+  auto own = run(kShort, {});
+  auto other = run(kShort, {"--seed", "6"});
+  EXPECT_EQ(nlohmann::json::parse(other["run.json"])["seed"], 6);
+  EXPECT_NE(own["truth/1.jsonl"], other["truth/1.jsonl"]);
+}
+
+TEST_F(VirtualRun, SoloDevicesFixFromSamplesAndSendNothing) {
+  auto files =
+      run("duration_s = 10\nvenue = [{devices = 2, cn0_dbhz = [35, 40], churn_per_min = 0}]", {"--solo"});
+  EXPECT_THAT(files["outputs/1.jsonl"], HasSubstr(R"("mode":"solo")"));
+  std::istringstream truth(files["truth/1.jsonl"]);
+  int lines = 0;
+  for (std::string line; std::getline(truth, line); ++lines)
+    EXPECT_EQ(nlohmann::json::parse(line)["link_bytes"], 0);
+  EXPECT_EQ(lines, 10);
+}
+
+TEST_F(VirtualRun, ABadScenarioIsNamedAndWritesNothing) {
+  const Outcome outcome = run_canopy(
+      {"run", scratch.write("s.toml", "[[venue]]\ndevises = 4"), "--virtual", "--out", scratch / "out"});
+  EXPECT_EQ(outcome.status, 2);
+  EXPECT_THAT(outcome.err, AllOf(HasSubstr("s.toml:2"), HasSubstr("devises")));
+  EXPECT_FALSE(fs::exists(scratch / "out"));
+}
+
+}  // namespace
+}  // namespace canopy::testing
