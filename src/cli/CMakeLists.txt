@@ -1,10 +1,4 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-# The run command needs the whole device.
-if(NOT (EXISTS ${PROJECT_SOURCE_DIR}/src/device/device.cpp AND EXISTS ${PROJECT_SOURCE_DIR}/src/check/verdict.cpp
-        AND EXISTS ${PROJECT_SOURCE_DIR}/src/generator/iq_generator.cpp))
-  list(FILTER sources EXCLUDE REGEX "/(run|replay)_command\\.cpp$")
-  add_compile_definitions(CANOPY_NO_DEVICE)
-endif()
 set(commit_file ${CMAKE_CURRENT_BINARY_DIR}/commit.cpp)
 add_custom_target(canopy_commit BYPRODUCTS ${commit_file}
                   COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DOUTPUT=${commit_file}

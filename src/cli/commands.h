@@ -5,6 +5,7 @@
 
 namespace canopy::cli {
 
+void add_run_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_sweep_command(CLI::App& app);
 void add_report_command(CLI::App& app);
@@ -21,5 +22,4 @@ void add_keygen_command(CLI::App& app);
 // The commit that this program was built from.
 const char* built_commit();
 
-void add_run_command(CLI::App& app);
 }  // namespace canopy::cli

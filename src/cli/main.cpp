@@ -12,13 +12,11 @@ constexpr int kFailure = 3;
 
 void add_commands(CLI::App& app) {
   // In the order of the help text.
+  add_run_command(app);
   add_check_command(app);
   add_sweep_command(app);
   add_report_command(app);
-#ifndef CANOPY_NO_DEVICE
-  add_run_command(app);
   add_replay_command(app);
-#endif
   add_generate_command(app);
   add_log_command(app);
   add_acquire_command(app);

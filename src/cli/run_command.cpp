@@ -42,7 +42,9 @@ bool show_figures(const run::Folder& folder, const Arguments& arguments) {
   verdict.missing_machines.clear();  // they are called when the summaries are merged
   if (!arguments.share.hosts.empty()) check::write_summary(summary, folder.summary());
   fmt::print("{}", check::describe(verdict));
-  if (!arguments.share.hosts.empty()) {
+  if (arguments.share.hosts.empty()) {
+    fmt::print("\nTo see it as a page: canopy report {}\n", arguments.out.string());
+  } else {
     fmt::print("\nThis machine's summary, for canopy check: {}\n", folder.summary().string());
   }
   return verdict.passed();

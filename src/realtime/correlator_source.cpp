@@ -10,6 +10,31 @@ namespace canopy::realtime {
 namespace {
 
 constexpr int kTurnMs = 100;
+// canopyd knows its oscillator's reading only to about a millisecond.
+constexpr double kClockSlackS = 0.002;
+
+// One device's correlator, on the real clock.
+struct Caller final : hal::Correlator {
+  Caller(const Stage& stage, std::shared_ptr<Rig> shared)
+      : clock(stage.clock), rig(std::move(shared)), drawn(stage.world, rig->id) {}
+
+  std::int64_t end_sample() override { return at_present().end_sample(); }
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
+    at_present().correlate(replicas, grids);
+  }
+  void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override {
+    at_present().scan(replicas, sum);
+  }
+  hal::Correlator& at_present() {
+    drawn.set_now(rig->truth.oscillator().local_ns(clock.now_s() + kClockSlackS));
+    return drawn;
+  }
+
+  const Clock& clock;
+  std::shared_ptr<Rig> rig;
+  generator::SimulatedCorrelator drawn;
+  std::mutex mutex;
+};
 
 class CorrelatorSource final : public SignalSource {
  public:
@@ -19,7 +44,7 @@ class CorrelatorSource final : public SignalSource {
 
   void add(std::shared_ptr<Rig> rig) override {
     const DeviceId id = rig->id;
-    const auto caller = std::make_shared<Caller>(stage_.world, std::move(rig));
+    const auto caller = std::make_shared<Caller>(stage_, std::move(rig));
     const double now_s = stage_.clock.now_s();
     const std::lock_guard lock(mutex_);
     std::erase_if(callers_, [&](const auto& entry) { return entry.second->rig->leave_s < now_s; });
@@ -32,25 +57,13 @@ class CorrelatorSource final : public SignalSource {
     if (epoll_wait(epoll_.get(), &event, 1, kTurnMs) != 1) return true;
     if (const std::shared_ptr<Caller> caller = find(event.data.u32)) {
       const std::lock_guard lock(caller->mutex);
-      // A call can come at any moment of serve(), and canopyd asks for nothing beyond its own clock.
-      caller->correlator.set_now(caller->rig->truth.oscillator().local_ns(stage_.clock.now_s() + 1));
-      caller->server.serve(caller->correlator);
+      caller->rig->correlator->serve(*caller);
       watch(*caller, EPOLL_CTL_MOD);
     }
     return true;
   }
 
  private:
-  struct Caller {
-    Caller(const world::World& world, std::shared_ptr<Rig> shared)
-        : rig(std::move(shared)), server(*rig->correlator), correlator(world, rig->id) {}
-
-    std::shared_ptr<Rig> rig;
-    frontend::CorrelatorServer& server;
-    generator::SimulatedCorrelator correlator;
-    std::mutex mutex;
-  };
-
   std::shared_ptr<Caller> find(DeviceId id) {
     const std::lock_guard lock(mutex_);
     const auto entry = callers_.find(id);
@@ -60,7 +73,7 @@ class CorrelatorSource final : public SignalSource {
   // One event wakes one thread, which then has the device to itself.
   void watch(const Caller& caller, int operation) {
     epoll_event event{EPOLLIN | EPOLLONESHOT, {.u32 = caller.rig->id}};
-    if (epoll_ctl(epoll_.get(), operation, caller.server.fd(), &event) != 0) os::fail("epoll_ctl");
+    if (epoll_ctl(epoll_.get(), operation, caller.rig->correlator->fd(), &event) != 0) os::fail("epoll_ctl");
   }
 
   const Stage& stage_;

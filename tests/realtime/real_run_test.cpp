@@ -98,12 +98,12 @@ event = [
   EXPECT_THAT(daemons(), ::testing::IsEmpty());
   const json run = manifest("run");
   const auto outputs_of = [&](int event) {
-    return read_text(scratch /
-                     fmt::format("run/outputs/{}.jsonl", run["events"][event]["devices"][0].dump()));
+    return read_text(
+        scratch / fmt::format("run/outputs/{}.jsonl", run["events"][event]["devices"][0].get<std::string>()));
   };
   EXPECT_THAT(outputs_of(0), HasSubstr("the device is down"));
   EXPECT_THAT(outputs_of(3), HasSubstr("paused"));
-  EXPECT_TRUE(fs::exists(scratch / "run/archive" / run["events"][2]["devices"][0].dump() / "0"));
+  EXPECT_TRUE(fs::exists(scratch / "run/archive" / run["events"][2]["devices"][0].get<std::string>() / "0"));
   EXPECT_GT(run["cpu"]["canopyd_s"], 0);
 }
 

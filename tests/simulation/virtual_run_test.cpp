@@ -71,7 +71,7 @@ TEST_F(VirtualRun, ABadScenarioIsNamedAndWritesNothing) {
   const Outcome outcome = run_canopy(
       {"run", scratch.write("s.toml", "[[venue]]\ndevises = 4"), "--virtual", "--out", scratch / "out"});
   EXPECT_EQ(outcome.status, 2);
-  EXPECT_THAT(outcome.err, AllOf(HasSubstr("s.toml:2"), HasSubstr("devises")));
+  EXPECT_THAT(outcome.err, AllOf(HasSubstr("s.toml, line 2"), HasSubstr("devises")));
   EXPECT_FALSE(fs::exists(scratch / "out"));
 }
 
