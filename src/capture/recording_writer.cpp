@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "capture/rinex_writer.h"
+#include "capture/sensor_writer.h"
 #include "check/formats.h"
 #include "generator/iq_generator.h"
 #include "os/descriptor.h"
@@ -122,7 +123,7 @@ void write_samples(generator::IqGenerator& generator, std::int64_t first, std::i
 double write_recording(const world::World& world, const RecordingRequest& request) {
   const world::Interval span_s = span_of(world, request);
   const world::Oscillator& oscillator = world.device(request.device).oscillator();
-  const std::int64_t first_frame = (oscillator.local_ns(span_s.low) + kNsPerMs - 1) / kNsPerMs;
+  const std::int64_t first_frame = first_frame_of(world.device(request.device), span_s.low);
   const std::int64_t frames = std::llround((span_s.high - span_s.low) * 1000);
   generator::IqGenerator generator(world, request.device);
   require_room(request.stem,
@@ -132,6 +133,8 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   NewFile meta(request.stem, ".sigmf-meta");
   NewFile navigation(request.stem, ".rnx");
   NewFile truth(request.stem, ".truth.jsonl");
+  NewFile sensors(request.stem, ".sensors.jsonl");
+  write_sensors(world, request.device, span_s, [&](const std::string& line) { sensors.write(line); });
   meta.write(metadata(world, request.device, oscillator.true_s(first_frame * kNsPerMs)));
   navigation.write(to_rinex(*world.broadcast_navigation()));
   for (auto second = static_cast<std::int64_t>(span_s.low); static_cast<double>(second) < span_s.high;
@@ -139,7 +142,7 @@ double write_recording(const world::World& world, const RecordingRequest& reques
     truth.write(check::format_truth(run::truth_line(world, request.device, second, 0)));
   }
   write_samples(generator, first_frame, frames, data);
-  for (NewFile* file : {&data, &navigation, &truth, &meta}) file->keep();
+  for (NewFile* file : {&data, &navigation, &truth, &sensors, &meta}) file->keep();
   return static_cast<double>(frames) / 1000;
 }
 

@@ -22,8 +22,8 @@ void generate(const GenerateOptions& options) {
   if (request.stem.extension().string().starts_with(".sigmf")) request.stem.replace_extension();
   if (!request.stem.has_filename()) throw InputError("--out needs a name for the files, not a folder");
   const double seconds = capture::write_recording(world::World(std::move(scenario)), request);
-  fmt::print("Wrote {:g} s of device {}: {}.sigmf-data, .sigmf-meta, .rnx and .truth.jsonl\n", seconds,
-             request.device, request.stem.string());
+  fmt::print("Wrote {:g} s of device {}: {}.sigmf-data, .sigmf-meta, .rnx, .sensors.jsonl and .truth.jsonl\n",
+             seconds, request.device, request.stem.string());
 }
 
 }  // namespace

@@ -78,7 +78,8 @@ std::string why_no_fix(const Status& status) {
   if (status.sample_age_s > kSilentAfterS) return "the front end is silent: no samples are arriving";
   const bool current = status.last && status.output_age_s < kStaleAfterS;
   if (current) return status.last->status == hal::Status::kFix ? "" : status.last->reason;
-  return status.health.reason.empty() ? "no epoch has ended yet" : status.health.reason;
+  if (status.health.state == "waiting") return status.health.reason;
+  return "searching for the signal, with the time too uncertain to name an epoch";
 }
 
 std::string status_summary(const Status& status) {
