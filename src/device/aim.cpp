@@ -74,6 +74,11 @@ TimeRange Aim::time_range() const {
   return {std::max(range.least_s, -*within_s), std::min(range.most_s, *within_s)};
 }
 
+bool Aim::knows_time() const {
+  return time_range().limit_s() <= kMostFixDoubtS &&
+         (timing_.certain_within_s() || assistance_.time_limit_s <= kMostFixDoubtS);
+}
+
 void Aim::replace(Reference reference) {
   const std::int64_t ahead_ms = split_time(reference.since_middle_s(clock(reference.epoch).middle)).whole_ms;
   if (reference_ && timed_ && std::abs(ahead_ms) <= kSameTimeMs) {
@@ -122,6 +127,7 @@ void Aim::steer(const Solution& solution, bool confirmed) {
   reference_ = reference_->moved(gain * solution.position_m);
   reference_->advance_clock(gain * solution.clock_m / kLightSpeed);
   reference_->clock_rate += std::sqrt(gain) * solution.clock_rate;
+  coarse_centre_s_ = solution.time_s;
   carried_m_s_ += solution.velocity_m_s;
   if (carried_m_s_.norm() < kLeastCarriedMS) carried_m_s_.setZero();
   standing_ = confirmed ? Standing::kConfirmed : Standing::kFound;

@@ -9,6 +9,8 @@ class Aim {
  public:
   // The doubt in a time that was found from the satellites' motion alone.
   static constexpr double kCoarseTimeS = 0.28;
+  // With more doubt in the time than this, a device cannot name its epoch's edges.
+  static constexpr double kMostFixDoubtS = 0.05;
 
   void assist(const hal::Assistance& assistance);
   const hal::Assistance& assistance() const { return assistance_; }
@@ -26,6 +28,8 @@ class Aim {
   Reference clock(Epoch epoch) const { return reference_.value_or(assisted_).for_epoch(epoch); }
   // Where GPS time lies from the clock.
   TimeRange time_range() const;
+  // Whether that range is narrow enough to name an epoch by, and rests on the assistance or the data bits.
+  bool knows_time() const;
   TimeVote time_vote() const { return timing_.vote(open_range()); }
 
   // Starts a trial of what this device's own search found, or of a lead from peers.

@@ -188,6 +188,7 @@ class Device::Core {
     const Aim& aim = navigator_.aim();
     const Reference clock = aim.clock(clock_.epoch);
     const TimeRange range = aim.time_range();
+    health_.reason = answer.output.reason;
     // No output goes out before its window has surely ended. The client reports such an epoch as missed.
     if (now() < clock.local_at(1 - range.least_s)) return;
     const bool is_fix = answer.output.status == hal::Status::kFix;

@@ -1,5 +1,7 @@
 #include "device/fuse.h"
 
+#include <Eigen/LU>
+
 namespace canopy::device {
 namespace {
 
@@ -35,6 +37,21 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
   return setting;
 }
 
+// The device's own grid needs no geometry. If it clearly puts the device elsewhere than its peers' grids do,
+// the geometry may be wrong in a way that it cannot see, and the bound must reach both places.
+void heed_own_grid(const Contribution* own, const Solution& pooled, Setting& setting) {
+  constexpr double kClearChi2 = 20;
+  const Joint joint = join({&own, 1}, setting.sky.size());
+  const auto alone =
+      has_signal(joint) ? solve_position(setting.sky, joint.images, setting.priors) : std::nullopt;
+  if (!alone) return;
+  const Vec2 apart_m = (alone->position_m - pooled.position_m).head<2>();
+  const Mat2 doubt_m2 = alone->expected_m2.topLeftCorner<2, 2>() + setting.geometry.expected_m2;
+  if (apart_m.dot(doubt_m2.inverse() * apart_m) < kClearChi2) return;
+  setting.geometry.ambiguity_m += apart_m.norm();
+  setting.geometry.expected_m2 += apart_m * apart_m.transpose() / 2;
+}
+
 // `heard` counts the devices that the candidates were picked from, or is zero if none of them is surely
 // sound.
 Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidates, std::size_t heard) {
@@ -60,6 +77,9 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     if (shares.back().device == setting.self) fusion.own_grid_agrees = true;
   }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
+  const auto own =
+      std::ranges::find(candidates, setting.self, [](const Contribution* c) { return c->id.device; });
+  if (own != candidates.end() && !fusion.own_grid_agrees) heed_own_grid(*own, *fusion.solution, setting);
   fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
   if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
   return fusion;

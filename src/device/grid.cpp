@@ -81,7 +81,8 @@ std::uint32_t satellite_mask(const Grid& grid) {
 Bytes encode_grid(const Grid& grid) {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(static_cast<std::uint8_t>(kFormat << 4U | static_cast<unsigned>(grid.standing)));
+  out.put(static_cast<std::uint8_t>(kFormat << 4U | (grid.time.checked ? 4U : 0U) |
+                                    static_cast<unsigned>(grid.standing)));
   write_reference(out, grid.reference);
   out.put(saturate<std::int8_t>(std::arg(grid.time.edge) / kPi * 127));
   out.put(static_cast<std::uint8_t>(kEdgeScale.nearest(std::abs(grid.time.edge))));
@@ -97,10 +98,11 @@ Bytes encode_grid(const Grid& grid) {
 std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   ByteReader in(payload);
   const unsigned head = in.get<std::uint8_t>();
-  if (head >> 4U != kFormat || (head & 15U) > static_cast<unsigned>(Standing::kConfirmed))
+  if (head >> 4U != kFormat || (head & 11U) > static_cast<unsigned>(Standing::kConfirmed))
     return std::nullopt;
   Grid grid;
-  grid.standing = static_cast<Standing>(head & 15U);
+  grid.standing = static_cast<Standing>(head & 3U);
+  grid.time.checked = (head & 4U) != 0;
   grid.reference = read_reference(in, epoch);
   const double edge_phase = in.get<std::int8_t>() * kPi / 127;
   grid.time.edge = std::polar(kEdgeScale.value(in.get<std::uint8_t>()), edge_phase);

@@ -36,6 +36,7 @@ struct TimeVote {
   std::complex<double> edge;
   int frame_bits = 0;       // the likeliest error in whole bits
   double frame_margin = 0;  // its log-likelihood over the next best
+  bool checked = false;     // whether a whole start of a subframe has been seen where the vote puts it
 };
 
 struct Grid {

@@ -7,8 +7,6 @@ namespace {
 
 // Peers' slices still cover this device's axis when their references differ by less.
 constexpr double kFollowBeyondM = 100;
-// With more doubt in the time than this, a device cannot name its epoch's edges.
-constexpr double kMostFixDoubtS = 0.05;
 // Five satellites leave too little over to tell a new lock from a false one.
 constexpr std::size_t kSatellitesToProve = 6;
 constexpr double kRetuneBeyondHz = 25;
@@ -102,7 +100,10 @@ const char* Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
   if (!fusion.fix) return fusion.reason;
   if (!aim_.proven() && fusion.fix->satellites.size() < kSatellitesToProve) return "too few satellites agree";
-  if (aim_.time_range().limit_s() > kMostFixDoubtS) return "finding the time";
+  // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
+  // evidence.
+  const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
+  if (!aim_.knows_time() || moved) return "finding the time";
   if (!(fusion.fix->bound_h_m <= kWidestBoundM)) return "the error bound is too wide";
   return nullptr;
 }

@@ -42,7 +42,7 @@ void Outlet::send(const hal::Output& output, LocalNs due) {
 }
 
 void Outlet::count_into(Health& health) const {
-  health.reason = counts_.reason;
+  if (health.reason.empty()) health.reason = counts_.reason;
   health.peers = counts_.peers;
   health.satellites = counts_.satellites;
   health.fixes = counts_.fixes;

@@ -182,6 +182,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
 
   solution.position_m = fit.state.head<3>();
   solution.clock_m = fit.state[3];
+  solution.time_s = fit.state[4] * priors.time_limit_s;
   solution.expected_m2 =
       (fit.expected + fit.ionosphere * fit.ionosphere.transpose() / 3).topLeftCorner<3, 3>();
   // An exclusion may have been the wrong one, so the satellites that remain are all still suspects.

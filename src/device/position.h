@@ -15,6 +15,7 @@ struct Priors {
 struct Solution {
   Vec3 position_m = Vec3::Zero();  // east, north, up
   double clock_m = 0;              // GPS time past the reference's, within a code period
+  double time_s = 0;               // the same in whole periods, as far as the satellites' motion shows it
   Mat3 expected_m2 = Mat3::Zero();
 
   // The solution without one satellite. Whichever satellite is wrong, one of these is free of it.

@@ -5,6 +5,7 @@ namespace {
 
 constexpr double kMsPerBit = gnss::kBitS * 1e3;
 constexpr double kRadPerMs = 2 * kPi / kMsPerBit;
+constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
 constexpr double kEdgeMemory = 0.97;
 constexpr double kFrameMemory = 0.995;
 // A log-likelihood ratio of 25 is odds of 1e-11, which leaves room for an imperfect model.
@@ -19,7 +20,7 @@ constexpr double kMostBitEvidence = 2;
 // The value of a subframe's bit where the standard fixes it, up to the sign of its word; otherwise -1.
 int fixed_bit(std::int64_t subframe, int index) {
   constexpr unsigned kPreamble = 0b10001011;
-  constexpr std::int64_t kSubframesPerWeek = gnss::kSecondsPerWeek / 6;
+  constexpr std::int64_t kSubframesPerWeek = gnss::kSecondsPerWeek / kSubframeS;
   if (index < 8) return static_cast<int>(kPreamble >> (7 - index) & 1U);
   if (index >= 30 && index < 47)
     return static_cast<int>((subframe + 1) % kSubframesPerWeek >> (46 - index) & 1);
@@ -75,6 +76,7 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
     observe_edges(track, level);
     if (edge_settled_) observe_frame(track, level, grid.reference.epoch);
   }
+  if (edge_settled_ && grid.reference.epoch % kSubframeS == 0) frame_checked_ = true;
 }
 
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
@@ -115,7 +117,7 @@ void Timing::observe_frame(const Track& track, double level, Epoch epoch) {
 
 TimeVote Timing::vote(const TimeRange& range) const {
   const Best best = best_within(frame_, range, 0);
-  return {edge_, best.index, std::min(best.margin, kMostMargin)};
+  return {edge_, best.index, std::min(best.margin, kMostMargin), frame_checked_ && best.index == 0};
 }
 
 std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& range) {
@@ -133,15 +135,20 @@ std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& ra
   edge_settled_ = sigma_ms < 1.2;
   edge_limit_s_ = (1 + 6 * sigma_ms) * 1e-3;
 
+  // All devices see the same data bits, so a few that match a wrong place by chance convince them all alike.
+  // Only votes that have been checked against a whole start of a subframe add up to certainty.
   std::array<double, 2 * kReachBits + 1> scores{};
+  std::array<double, 2 * kReachBits + 1> checked{};
   for (const PeerTime& peer : votes) {
     const std::int64_t bits =
         std::llround((static_cast<double>(peer.ahead_ms) - edge_ms) / kMsPerBit) + peer.vote.frame_bits;
     if (std::abs(bits) > kReachBits) continue;
     scores[bits + kReachBits] += std::min(peer.vote.frame_margin, kMostMargin) + kHeadCountMargin;
+    if (peer.vote.checked) checked[bits + kReachBits] += std::min(peer.vote.frame_margin, kMostMargin);
   }
   const Best best = best_within(scores, range, edge_ms);
-  const bool certain = edge_settled_ && best.margin >= kCertainMargin;
+  const bool certain =
+      edge_settled_ && std::min(best.margin, checked[best.index + kReachBits]) >= kCertainMargin;
   // Certainty lasts until as strong a case is made against it, or the edge turns out to be elsewhere.
   if (std::abs(edge_shift) > 3) frame_certain_ = false;
   const int bits = frame_certain_ && !certain ? 0 : best.index;
@@ -149,6 +156,7 @@ std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& ra
 
   const std::int64_t ms = edge_shift + bits * static_cast<std::int64_t>(kMsPerBit);
   if (std::abs(edge_shift) > 3) frame_.fill(0);
+  if (std::abs(ms) > 3) frame_checked_ = false;
   shift(ms);
   return ms;
 }
