@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Takes each safeguard of safeguards.toml out of a scratch copy of the sources, and shows which tests then fail.
+
+Exits with 1 if a removal goes unnoticed.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from xml.etree import ElementTree
+
+ROOT = Path(__file__).resolve().parent.parent
+
+
+@dataclass(frozen=True)
+class Edit:
+    file: str
+    old: str
+    new: str
+
+    def apply(self, text: str) -> str:
+        pattern = r"\s+".join(map(re.escape, self.old.split()))
+        edited, count = re.subn(pattern, lambda _: self.new, text)
+        if count != 1:
+            sys.exit(f"{self.file} has `{self.old}` {count} times: bring tools/safeguards.toml up to date")
+        return edited
+
+
+@dataclass(frozen=True)
+class Removal:
+    name: str
+    suite: str
+    edits: list[Edit]
+
+    def edited_files(self) -> dict[str, str]:
+        files = {edit.file: (ROOT / edit.file).read_text() for edit in self.edits}
+        for edit in self.edits:
+            files[edit.file] = edit.apply(files[edit.file])
+        return files
+
+
+def read_removals() -> list[Removal]:
+    table = tomllib.loads((ROOT / "tools/safeguards.toml").read_text())
+    return [Removal(name, entry["suite"], [Edit(**table["edits"][key]) for key in entry["edits"]])
+            for name, entry in table["removals"].items()]
+
+
+def run(*words: str | Path) -> None:
+    result = subprocess.run(words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    if result.returncode != 0:
+        sys.exit(result.stdout)
+
+
+class Copy:
+    def __init__(self, folder: Path, jobs: int) -> None:
+        self.source = folder / "source"
+        self.build = self.source / "build"
+        self.jobs = jobs
+        for entry in ROOT.iterdir():
+            if entry.is_dir() and not entry.name.startswith((".", "build", "bundle", "runs")):
+                shutil.copytree(entry, self.source / entry.name)
+        shutil.copy(ROOT / "CMakeLists.txt", self.source)
+        launcher = shutil.which("ccache") or ""
+        run("cmake", "-S", self.source, "-B", self.build, "-GNinja", f"-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}")
+
+    def failures(self, suite: str) -> list[str]:
+        """Each failed test of the suite, with the promises that the checker found broken in it."""
+        run("cmake", "--build", self.build, f"-j{self.jobs}", "--target", f"{suite}_test")
+        results = self.build / "results.xml"
+        subprocess.run(["ctest", "--test-dir", self.build / "tests" / suite, f"-j{self.jobs}", "--timeout", "300",
+                        "--quiet", "--test-output-size-failed", "100000", "--output-junit", results])
+        cases = ElementTree.parse(results).findall("testcase")
+        if not cases:
+            sys.exit(f"the suite {suite} has no tests")
+        return [" ".join([case.attrib["name"], *re.findall(r"BROKEN \w+", case.findtext("system-out", ""))])
+                for case in cases if case.attrib["status"] == "fail"]
+
+    def failures_without(self, removal: Removal) -> list[str]:
+        files = removal.edited_files()
+        originals = {file: (self.source / file).read_text() for file in files}
+        self.write(files)
+        failures = self.failures(removal.suite)
+        self.write(originals)
+        return failures
+
+    def write(self, files: dict[str, str]) -> None:
+        for file, text in files.items():
+            (self.source / file).write_text(text)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("prefix", nargs="?", default="", help="only the removals whose names start with this")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    removals = [removal for removal in read_removals() if removal.name.startswith(options.prefix)]
+    if not removals:
+        parser.error(f"no removal starts with `{options.prefix}`")
+    for removal in removals:
+        removal.edited_files()
+
+    unnoticed = 0
+    with tempfile.TemporaryDirectory() as folder:
+        copy = Copy(Path(folder), options.jobs)
+        for suite in sorted({removal.suite for removal in removals}):
+            if failures := copy.failures(suite):
+                sys.exit("These fail with every safeguard in place:\n  " + "\n  ".join(failures))
+        for removal in removals:
+            failures = copy.failures_without(removal)
+            unnoticed += not failures
+            print(f"Without {removal.name}:", *(failures or ["NO TEST FAILS"]), sep="\n  ", flush=True)
+    print(f"{len(removals) - unnoticed} of {len(removals)} removals made a test fail")
+    return 1 if unnoticed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
