@@ -5,18 +5,17 @@ namespace {
 
 // Damps the directions that no range sees.
 constexpr double kFreeMoveM = 60;
-constexpr int kDrift = 2;
-constexpr int kBias = 4;
 
 }  // namespace
 
 Adjustment::Columns Adjustment::assign_columns(const Layout& layout) {
   Columns columns;
+  const auto take = [&](bool wanted, int count) { return wanted ? (columns.excess += count) - count : -1; };
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout.places[slot];
-    columns.first[slot] = place.placed ? columns.excess : -1;
-    columns.suspects[slot] = place.placed && place.suspect;
-    if (place.placed) columns.excess += place.suspect ? kBias + 1 : 2;
+    columns.position[slot] = take(place.placed, 2);
+    columns.drift[slot] = take(place.placed && place.drifting, 2);
+    columns.bias[slot] = take(place.placed && place.biased, 1);
   }
   return columns;
 }
@@ -39,14 +38,14 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
 int Adjustment::terms_of(const Range& range, const Vec2& gradient, Terms& terms) const {
   int count = 0;
   for (const int slot : {std::min(range.from, range.to), std::max(range.from, range.to)}) {
-    const int first = columns_.first[slot];
     const Vec2 towards = slot == range.to ? gradient : Vec2(-gradient);
-    terms[count++] = {first, towards.x()};
-    terms[count++] = {first + 1, towards.y()};
-    if (!columns_.suspects[slot]) continue;
-    terms[count++] = {first + kDrift, towards.x() * range.dt_s};
-    terms[count++] = {first + kDrift + 1, towards.y() * range.dt_s};
-    terms[count++] = {first + kBias, 1};
+    terms[count++] = {columns_.position[slot], towards.x()};
+    terms[count++] = {columns_.position[slot] + 1, towards.y()};
+    if (columns_.drift[slot] >= 0) {
+      terms[count++] = {columns_.drift[slot], towards.x() * range.dt_s};
+      terms[count++] = {columns_.drift[slot] + 1, towards.y() * range.dt_s};
+    }
+    if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
   }
   terms[count++] = {columns_.excess, 1};
   return count;
@@ -71,12 +70,12 @@ void Adjustment::add_priors(const Layout& layout) {
   pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout.places[slot];
-    const int first = columns_.first[slot];
     if (!place.placed) continue;
-    for (const int axis : {0, 1}) pull_to_zero(first + axis, 0, kFreeMoveM);
-    if (!place.suspect) continue;
-    for (const int axis : {0, 1}) pull_to_zero(first + kDrift + axis, place.drift_m_s[axis], kSuspectDriftMS);
-    pull_to_zero(first + kBias, place.bias_m, kSuspectBiasM);
+    for (const int axis : {0, 1}) {
+      pull_to_zero(columns_.position[slot] + axis, 0, kFreeMoveM);
+      if (place.drifting) pull_to_zero(columns_.drift[slot] + axis, place.drift_m_s[axis], kSuspectDriftMS);
+    }
+    if (place.biased) pull_to_zero(columns_.bias[slot], place.bias_m, place.bias_sigma_m());
   }
 }
 
@@ -90,7 +89,7 @@ void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!anchors[slot]) continue;
     const Vec2 arm_m = layout.places[slot].position_m - centre_m;
-    modes.middleRows<2>(columns_.first[slot]) << 1, 0, -arm_m.y(), 0, 1, arm_m.x();
+    modes.middleRows<2>(columns_.position[slot]) << 1, 0, -arm_m.y(), 0, 1, arm_m.x();
   }
   for (int mode = 0; mode < 3; ++mode) normals_.add_constraint(modes.col(mode).normalized(), kStiffness);
 }
@@ -100,11 +99,9 @@ Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) cons
   result.excess_m += step[columns_.excess];
   for (int slot = 0; slot < kSlots; ++slot) {
     Place& place = result.places[slot];
-    const int first = columns_.first[slot];
-    if (first >= 0) place.position_m += step.segment<2>(first);
-    if (!columns_.suspects[slot]) continue;
-    place.drift_m_s += step.segment<2>(first + kDrift);
-    place.bias_m += step[first + kBias];
+    if (columns_.position[slot] >= 0) place.position_m += step.segment<2>(columns_.position[slot]);
+    if (columns_.drift[slot] >= 0) place.drift_m_s += step.segment<2>(columns_.drift[slot]);
+    if (columns_.bias[slot] >= 0) place.bias_m += step[columns_.bias[slot]];
   }
   return result;
 }
@@ -132,22 +129,22 @@ Adjustment::Variances Adjustment::variances() const {
   const Eigen::VectorXd diagonal = normals_.variances();
   Variances result;
   for (int slot = 0; slot < kSlots; ++slot) {
-    const int first = columns_.first[slot];
-    if (first >= 0) result.position_m2[slot] = diagonal.segment<2>(first).sum();
-    if (columns_.suspects[slot]) result.drift_m2_s2[slot] = diagonal.segment<2>(first + kDrift).sum();
+    const auto sum_at = [&](int column) { return column < 0 ? 0 : diagonal.segment<2>(column).sum(); };
+    result.position_m2[slot] = sum_at(columns_.position[slot]);
+    result.drift_m2_s2[slot] = sum_at(columns_.drift[slot]);
   }
   return result;
 }
 
 std::vector<Vec2> Adjustment::gains(const RangeGraph& graph, const BySlot<double>& coefficients,
-                                    double own_drift_s) const {
+                                    double after_s) const {
   Eigen::MatrixX2d response(columns_.excess + 1, 2);
   for (const int axis : {0, 1}) {
     Eigen::VectorXd sum = Eigen::VectorXd::Zero(response.rows());
     for (int slot = 0; slot < kSlots; ++slot) {
-      if (columns_.first[slot] >= 0) sum[columns_.first[slot] + axis] = coefficients[slot];
+      if (columns_.position[slot] >= 0) sum[columns_.position[slot] + axis] = coefficients[slot];
+      if (columns_.drift[slot] >= 0) sum[columns_.drift[slot] + axis] = coefficients[slot] * after_s;
     }
-    if (columns_.suspects[kSelf]) sum[columns_.first[kSelf] + kDrift + axis] = own_drift_s;
     response.col(axis) = normals_.solve(sum);
   }
   std::vector<Vec2> result(rows_.size(), Vec2::Zero());

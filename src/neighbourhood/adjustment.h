@@ -23,19 +23,19 @@ class Adjustment {
   };
   Variances variances() const;
 
-  // For the sum of coefficient * position, plus `own_drift_s` times this device's drift: by how much it moves
+  // For the sum of coefficient * position, `after_s` past the instant: by how much it moves
   // for a metre of error in each range.
-  std::vector<Vec2> gains(const RangeGraph& graph, const BySlot<double>& coefficients,
-                          double own_drift_s) const;
+  std::vector<Vec2> gains(const RangeGraph& graph, const BySlot<double>& coefficients, double after_s) const;
   // The variance of each range as it was weighed.
   double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
   bool uses(std::size_t range) const { return rows_[range].weight > 0; }
 
  private:
-  // A device has two columns for its position. A suspect has three more: drift, then bias.
+  // Each device's columns lie together. -1 for those that it does not have.
   struct Columns {
-    BySlot<int> first{};
-    SlotSet suspects;
+    BySlot<int> position{};
+    BySlot<int> drift{};
+    BySlot<int> bias{};
     int excess = 0;  // the last
   };
   struct Row {

@@ -1,7 +1,7 @@
 // Decides which devices have changed, given which new measurements disagree with what was expected.
 #pragma once
 
-#include "neighbourhood/survey.h"
+#include "neighbourhood/slots.h"
 
 namespace canopy::neighbourhood {
 

@@ -1,7 +1,7 @@
 // Fits every peer's oscillator, relative to this device's, to the clock offsets in the survey.
 #pragma once
 
-#include "neighbourhood/changes.h"
+#include "neighbourhood/survey.h"
 
 namespace canopy::neighbourhood {
 

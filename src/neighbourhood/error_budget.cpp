@@ -95,7 +95,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
   const Layout& layout = shape.layout();
   const Place& self = layout.places[kSelf];
   BySlot<double> coefficients{};
-  Vec2 lever_m = self.drift_m_s * pool.travel_s;
+  Vec2 lever_m = Vec2::Zero();
   double placed_reach_m = 0;
   double unplaced_reach_m = pool.stranger_weight * kUnknownReachM;
   double rivals_m = 0;
@@ -109,7 +109,9 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     if (!placed) continue;
     coefficients[slot] = -weight;
     coefficients[kSelf] += weight;
-    lever_m += weight * (self.position_m - layout.places[slot].position_m);
+    const Place& place = layout.places[slot];
+    lever_m +=
+        weight * (self.position_m - place.position_m + (self.drift_m_s - place.drift_m_s) * pool.travel_s);
     rivals_m += weight * (standing.rival_m + shape.standing(kSelf).rival_m);
   }
 
@@ -134,7 +136,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     error.overbound_m2.setZero();
     error.ambiguity_m = hard_m;
   }
-  error.ambiguity_m += unplaced_reach_m;
+  error.ambiguity_m += unplaced_reach_m + peer_weight * late_travel_m(shape.graph(), layout, pool.travel_s);
 
   const double travel_m2 = square(kStepError * pool.walked_m) + square(kStandingErrorM);
   error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();

@@ -7,8 +7,9 @@ namespace canopy::neighbourhood {
 double Layout::loss(std::span<const Range> ranges) const {
   double sum = square(excess_m / kExcessM) / 2;
   for (const Place& place : places) {
-    sum +=
-        (square(place.bias_m / kSuspectBiasM) + place.drift_m_s.squaredNorm() / square(kSuspectDriftMS)) / 2;
+    sum += (square(place.bias_m / place.bias_sigma_m()) +
+            place.drift_m_s.squaredNorm() / square(kSuspectDriftMS)) /
+           2;
   }
   for (const Range& range : ranges) {
     if (holds(range)) sum += misfit(range).loss();

@@ -1,18 +1,31 @@
 // Positions in a plane of arbitrary rotation and handedness, and how well ranges fit them.
 #pragma once
 
-#include "neighbourhood/survey.h"
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "neighbourhood/slots.h"
 
 namespace canopy::neighbourhood {
+
+// What is assumed of the unknowns that ranges may leave open.
+inline constexpr double kSuspectBiasM = 40;
+inline constexpr double kSuspectDriftMS = 15;
+inline constexpr double kExcessM = 2;
 
 // At the solved instant.
 struct Place {
   bool placed = false;
-  // Its ranges may all be too long, and it may move unnoticed by its sensors. Otherwise both terms are zero.
-  bool suspect = false;
+  bool drifting = false;  // it may move unnoticed by its sensors; otherwise its drift is zero
+  bool biased = false;    // its ranges may all be too long; otherwise its bias is zero
   Vec2 position_m = Vec2::Zero();
   Vec2 drift_m_s = Vec2::Zero();
   double bias_m = 0;
+
+  bool suspect() const { return drifting || biased; }
+  // A bias can be of any size, so its prior widens with it.
+  double bias_sigma_m() const { return std::max(kSuspectBiasM, bias_m); }
 };
 
 // One ranging, made ready for the plane.
@@ -47,7 +60,13 @@ struct Layout {
   double excess_m = 0.5;  // the part of the blocked pairs' excess that the loss does not reject, on average
   double spread_m2 = 2;   // the variance of that part between pairs
 
-  bool holds(const Range& range) const { return places[range.from].placed && places[range.to].placed; }
+  // Two biases may or may not add up on one range, so such a range says nothing.
+  bool holds(const Range& range) const {
+    constexpr double kClearBiasM = 4;
+    const Place& from = places[range.from];
+    const Place& to = places[range.to];
+    return from.placed && to.placed && std::min(from.bias_m, to.bias_m) < kClearBiasM;
+  }
 
   Misfit misfit(const Range& range) const {
     const Place& from = places[range.from];
@@ -62,11 +81,6 @@ struct Layout {
   // The negative log-likelihood, priors included.
   double loss(std::span<const Range> ranges) const;
 };
-
-// What is assumed of the unknowns that ranges may leave open.
-inline constexpr double kSuspectBiasM = 40;
-inline constexpr double kSuspectDriftMS = 12;
-inline constexpr double kExcessM = 2;
 
 // The ranges, and for each device the ones that it is part of.
 class RangeGraph {

@@ -43,6 +43,29 @@ double place_variance_m2(const Standing& standing) {
   return standing.variance_m2 / 2 + square(standing.rival_m) / 8;
 }
 
+// Ranges cannot tell a turn of the frame from devices being carried past each other, except by the strain
+// that this causes across the layout's narrow axis.
+double shear_rad(const Shape& shape, const MatchGroup& steps, const Mat2& turn) {
+  constexpr double kStrainShare = 0.5;
+  constexpr double kPriorStrainM2 = 4;
+  const Vec2 shift_m = median_shift_m(steps, turn);
+  double weights = 1 / kPriorStrainM2;
+  double strain = 1;
+  for (const Match& match : steps) {
+    weights += 1 / match.variance_m2;
+    strain += (match.target_m - turn * match.source_m - shift_m).squaredNorm() / match.variance_m2 / 2;
+  }
+  MatchMoments arms;
+  double count = 0;
+  for (const Place& place : shape.layout().places) {
+    if (!place.placed || place.drifting) continue;
+    arms.add({place.position_m, place.position_m, 0}, 1);
+    ++count;
+  }
+  const double narrow_m2 = (arms.leverage() - major_variance(arms.moments())) / std::max(count, 1.0);
+  return kStrainShare * std::sqrt(strain / weights / (std::max(narrow_m2, 0.0) + 0.01));
+}
+
 }  // namespace
 
 Mat2 Bearing::covariance_m2(const Vec2& vector_m) const {
@@ -81,9 +104,10 @@ void Orientation::solve(const Survey& survey, const Shape& shape, std::span<cons
       if (trail->weight > 0) age_s = std::max(age_s, std::min(trail->age_s, 2 * kLongestMemoryS));
     }
   }
-  take_sky(survey, shape, sky);
+  const std::array fresh{take_sky(survey, shape, sky)};
   const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
   decide(groups, age_s * shape.slip_rad());
+  guard_against_shear(fresh, shear_rad(shape, groups[1], bearing_.best));
 }
 
 // Each epoch's positions are first rid of their shared translation.
@@ -144,7 +168,7 @@ MatchGroup Orientation::take_steps(const Survey& survey, const Shape& shape, Loc
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = shape.layout().places[slot];
     Trail& trail = step_trails_[slot];
-    if (!place.placed || place.suspect) {
+    if (!place.placed || place.drifting) {
       trail = {};
       continue;
     }
@@ -184,6 +208,26 @@ void Orientation::decide(std::span<const MatchGroup> groups, double slip_rad) {
   bearing_.mean =
       mean_cosine(1 / bearing_.variance_rad2, 1) *
       ((1 - bearing_.mirror_probability) * best.matrix + bearing_.mirror_probability * mirror.matrix);
+}
+
+// Past evidence is wrong by any turn that the frame has made unseen, but this epoch's is not.
+void Orientation::guard_against_shear(std::span<const MatchGroup> fresh, double shear_rad) {
+  constexpr double kFreshFactor = 1.5;
+  constexpr double kSigmas = 5.6;
+  constexpr double kSurpriseSigmas = 3.5;
+  const TurnFit fit = fit_turn(fresh, bearing_.best.determinant() < 0, bearing_.best);
+  const double fresh_rad2 = std::max(1.0, fit.misfit) / (fit.concentration + 1e-4);
+  const double apart_rad = std::acos(std::clamp(fit.matrix.col(0).dot(bearing_.best.col(0)), -1.0, 1.0));
+  const double surprise2 = square(apart_rad / kSurpriseSigmas) / (fresh_rad2 + bearing_.variance_rad2);
+
+  const double by_fresh_rad2 = square(std::sqrt(kFreshFactor * fresh_rad2) + apart_rad / kSigmas);
+  const double by_memory_rad2 = bearing_.overbound_rad2 + square(shear_rad);
+  bearing_.overbound_rad2 = std::max(bearing_.overbound_rad2,
+                                     surprise2 > 1 ? by_fresh_rad2 : std::min(by_fresh_rad2, by_memory_rad2));
+  if (surprise2 <= 1) return;
+  bearing_.variance_rad2 += square(apart_rad);
+  for (Trail& trail : sky_trails_) trail.fade(0.1 / surprise2);
+  step_trails_ = {};
 }
 
 }  // namespace canopy::neighbourhood

@@ -46,6 +46,7 @@ class Orientation {
   MatchGroup sky_matches(const Shape& shape) const;
   MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
   void decide(std::span<const MatchGroup> groups, double slip_rad);
+  void guard_against_shear(std::span<const MatchGroup> fresh, double shear_rad);
 
   BySlot<Trail> sky_trails_;
   BySlot<Trail> step_trails_;

@@ -3,7 +3,8 @@
 #include <utility>
 
 #include "neighbourhood/placement.h"
-#include "neighbourhood/turn_fit.h"
+#include "neighbourhood/planar.h"
+#include "neighbourhood/solver.h"
 
 namespace canopy::neighbourhood {
 namespace {
@@ -14,55 +15,11 @@ constexpr double kMostCoastS = 5;
 constexpr double kStepError = 0.14;
 // Two barometers' biases and noise.
 constexpr double kHeightErrorM2 = 2.5;
-constexpr double kSettledM = 0.6;
+
 constexpr int kColdSteps = 12;
 constexpr int kWarmSteps = 3;
 // A challenge among n devices is held when n^2 / kChallengeCost epochs have passed: each 9 s among 60.
 constexpr double kChallengeCost = 400;
-
-// The devices that fix the frame: the sound and well connected ones, if there are enough.
-SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
-  constexpr int kLeastDegree = 4;
-  SlotSet placed;
-  SlotSet sound;
-  for (int slot = 0; slot < kSlots; ++slot) {
-    placed[slot] = layout.places[slot].placed;
-    sound[slot] = placed[slot] && !layout.places[slot].suspect && graph.degree(slot) >= kLeastDegree;
-  }
-  return 3 * sound.count() >= placed.count() && sound.count() >= 3 ? sound : placed;
-}
-
-// From a rough start the loss is widened and then narrowed, so that no device is left behind as an outlier.
-void anneal(const RangeGraph& graph, Layout& layout) {
-  const double spread_m2 = layout.spread_m2;
-  for (const double slack_m : {15.0, 5.0}) {
-    layout.spread_m2 = spread_m2 + square(slack_m);
-    Adjustment(graph, layout, anchors_of(graph, layout)).improve(graph, layout);
-  }
-  layout.spread_m2 = spread_m2;
-}
-
-std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps) {
-  for (int step = 1;; ++step) {
-    Adjustment adjustment(graph, layout, anchors_of(graph, layout));
-    if (!adjustment.ok()) return std::nullopt;
-    if (adjustment.improve(graph, layout) < kSettledM || step == most_steps) return adjustment;
-  }
-}
-
-// Turns, mirrors and shifts `layout` onto as much of `model` as it can.
-void superpose(const Layout& model, Layout& layout) {
-  constexpr double kVarianceM2 = 25;
-  std::array<MatchGroup, 1> groups;
-  for (int slot = 0; slot < kSlots; ++slot) {
-    if (!model.places[slot].placed || !layout.places[slot].placed) continue;
-    groups[0].push_back({layout.places[slot].position_m, model.places[slot].position_m, kVarianceM2});
-  }
-  const TurnFit direct = fit_turn(groups, false, Mat2::Identity());
-  const TurnFit mirrored = fit_turn(groups, true, Mat2::Identity());
-  const TurnFit& fit = mirrored.loss < direct.loss ? mirrored : direct;
-  for (Place& place : layout.places) place.position_m = fit.matrix * place.position_m + fit.shifts_m[0];
-}
 
 }  // namespace
 
@@ -71,7 +28,12 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   constexpr std::size_t kLeastToBuildOn = 8;
   predict(survey, renewed, to_frame, instant);
   graph_ = make_graph(survey, noise, to_frame);
-  if (suspect_changed()) graph_ = make_graph(survey, noise, to_frame);
+  const std::vector<Change> changes = find_changed();
+  for (const Change& change : changes) {
+    steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
+  }
+  if (!changes.empty()) graph_ = make_graph(survey, noise, to_frame);
+  for (const Change& change : changes) suspect_of_all(change.slot, graph_, layout_);
 
   std::size_t known = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -86,8 +48,9 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   } else {
     if (afresh) start_afresh(survey, noise);
     place_newcomers();
+    if (!changes.empty()) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
-    if (review_places()) adjustment_ = settle(graph_, layout_, kWarmSteps);
+    review();
     learn_spread();
   }
   assess();
@@ -148,7 +111,7 @@ RangeGraph Shape::make_graph(const Survey& survey, const RangingNoise& noise, co
 
 // A device whose new ranges disagree with the prediction has begun or ceased to be carried, or to range
 // badly. No one model fits it before and after, so its older ranges go.
-bool Shape::suspect_changed() {
+std::vector<Change> Shape::find_changed() const {
   constexpr int kLeastFailures = 4;
   constexpr double kLeastShare = 0.35;
   std::vector<Check> checks;
@@ -161,12 +124,7 @@ bool Shape::suspect_changed() {
     checks.push_back(
         {range.from, range.to, is_outlier(misfit), instant_ + static_cast<LocalNs>(range.dt_s * 1e9)});
   }
-  const std::vector<Change> changes = find_changes(checks, kLeastFailures, kLeastShare);
-  for (const Change& change : changes) {
-    layout_.places[change.slot].suspect = true;
-    steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
-  }
-  return !changes.empty();
+  return find_changes(checks, kLeastFailures, kLeastShare);
 }
 
 // The best connected go first, and those that hang on them follow.
@@ -182,39 +140,72 @@ void Shape::place_newcomers() {
   }
 }
 
-// Looks at each device alone: is it in the wrong minimum, and does it need a suspect's freedom? True if the
-// layout must settle again.
-bool Shape::review_places() {
-  constexpr double kAccuseChi2 = 20;
-  constexpr double kAcquitChi2 = 9;
-  constexpr double kLostShare = 0.3;
+void Shape::review() {
+  constexpr int kMostRounds = 3;
+  for (int round = 0;; ++round) {
+    const BySlot<Suspicion> suspicions = examine(graph_, layout_);
+    for (int slot = 0; slot < kSlots; ++slot) standings_[slot].suspicion = suspicions[slot];
+    if (round == kMostRounds) return;
+    if (round == 0 && is_adrift()) {
+      rest_the_majority(layout_);
+      continue;
+    }
+    const bool moved = seek_better_places();
+    const Verdicts verdicts = moved && round == 0 ? Verdicts{} : judge_places();
+    if (!moved && !verdicts.accused && !verdicts.cleared) return;
+    if (verdicts.accused) anneal(graph_, layout_);
+    adjustment_ = settle(graph_, layout_, kWarmSteps);
+  }
+}
+
+// Looks for devices in the wrong minimum, and notes the rival of each. True if any moved.
+bool Shape::seek_better_places() {
   constexpr double kMovedM = 3;
+  // A triangle's only rival is its mirror image, which is the frame's affair.
+  const bool has_rivals = graph_.connected().count() > 3;
+  bool moved = false;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout_.places[slot];
+    Standing& standing = standings_[slot];
+    standing.rival_m = 0;
+    if (!place.placed || !has_rivals) continue;
+    const Vec2 before_m = place.position_m;
+    standing.rival_m =
+        standing.suspicion.lost() ? locate(slot, graph_, layout_) : try_flip(slot, graph_, layout_);
+    moved |= (place.position_m - before_m).norm() > kMovedM;
+  }
+  return moved;
+}
+
+// Gives each device the freedoms that its ranges call for, and takes away those that they do not.
+Shape::Verdicts Shape::judge_places() {
+  constexpr double kAccuseChi2 = 20;
+  constexpr double kClearChi2 = 9;
   // Until then, a suspect has too few ranges to be cleared by.
-  const LocalNs tried_since = instant_ - 2 * kNsPerSecond;
-  const BySlot<Suspicion> suspicions = examine(graph_, layout_);
-  bool changed = false;
+  const LocalNs tried_since = instant_ - kNsPerSecond;
+  Verdicts verdicts;
   for (int slot = 0; slot < kSlots; ++slot) {
     Place& place = layout_.places[slot];
     if (!place.placed) continue;
-    const Suspicion& suspicion = standings_[slot].suspicion = suspicions[slot];
-    const Vec2 before_m = place.position_m;
-    const bool lost = suspicion.outlier_share > kLostShare;
-    standings_[slot].rival_m = lost ? locate(slot, graph_, layout_) : try_flip(slot, graph_, layout_);
-    const double chi2 = std::max(suspicion.bias_chi2, suspicion.drift_chi2);
-    if ((place.position_m - before_m).norm() > kMovedM) {
-      changed = true;
-    } else if (!place.suspect && (chi2 > kAccuseChi2 || lost)) {
-      place.suspect = changed = true;
-    } else if (place.suspect && chi2 < kAcquitChi2 && !lost && steady_since_[slot] < tried_since) {
-      place = {.placed = true, .position_m = place.position_m};
-      changed = true;
-    }
+    const Suspicion& suspicion = standings_[slot].suspicion;
+    const Place before = place;
+    const bool clearable = !suspicion.lost() && steady_since_[slot] < tried_since;
+    if (suspicion.lost() && !(place.drifting && place.biased)) suspect_of_all(slot, graph_, layout_);
+    if (suspicion.drift_chi2 > kAccuseChi2) place.drifting = true;
+    if (suspicion.bias_chi2 > kAccuseChi2) place.biased = true;
+    if (clearable && suspicion.drift_chi2 < kClearChi2) place.drifting = false;
+    if (clearable && suspicion.bias_chi2 < kClearChi2) place.biased = false;
+    if (!place.drifting) place.drift_m_s.setZero();
+    if (!place.biased) place.bias_m = 0;
+    verdicts.accused |= place.drifting > before.drifting || place.biased > before.biased;
+    verdicts.cleared |= place.drifting < before.drifting || place.biased < before.biased;
   }
-  if (changed) {
-    const BySlot<Suspicion> after = examine(graph_, layout_);
-    for (int slot = 0; slot < kSlots; ++slot) standings_[slot].suspicion = after[slot];
-  }
-  return changed;
+  return verdicts;
+}
+
+bool Shape::is_adrift() const {
+  const auto drifting = static_cast<std::size_t>(std::ranges::count_if(layout_.places, &Place::drifting));
+  return 3 * drifting > 2 * graph_.connected().count();
 }
 
 // Moves the spread towards the value at which the weighted residuals are as large as Gaussian ones would be.
@@ -223,6 +214,7 @@ void Shape::learn_spread() {
   constexpr double kLeastM2 = 0.3;
   constexpr double kMostM2 = 100;
   constexpr double kPriorPairs = 10;
+  constexpr double kMostRise = 0.1;
   double sum = 0;
   double count = 0;
   double variance_m2 = 0;
@@ -240,8 +232,11 @@ void Shape::learn_spread() {
   if (count <= unknowns + 1) return;
   const double excess = sum / (count - unknowns) / kGaussianMean - 1;
   const double trust = redundancy_ / (redundancy_ + kPriorPairs);
-  layout_.spread_m2 = std::clamp(layout_.spread_m2 + trust * excess * variance_m2 / count * pairs / count,
-                                 kLeastM2 + (1 - trust) * Layout().spread_m2, kMostM2);
+  // Blocked paths do not worsen suddenly, so a fault must not pass for that.
+  const double most_rise_m2 = layout_.spread_m2 * (kMostRise + 2.0 / square(++spread_lessons_));
+  const double change_m2 = std::min(trust * excess * variance_m2 / count * pairs / count, most_rise_m2);
+  layout_.spread_m2 =
+      std::clamp(layout_.spread_m2 + change_m2, kLeastM2 + (1 - trust) * Layout().spread_m2, kMostM2);
 }
 
 void Shape::assess() {
@@ -251,7 +246,8 @@ void Shape::assess() {
     Standing& standing = standings_[slot];
     if (!layout_.places[slot].placed || !adjustment_) standing = {};
     standing.reach_m = reach_m[slot];
-    standing.rival_m = std::max(standing.rival_m, challenger_m_[slot]);
+    standing.rival_m = std::max({standing.rival_m, challenger_m_[slot],
+                                 standing.suspicion.lost() ? 2 * standing.suspicion.outlier_m : 0});
     standing.variance_m2 = variances.position_m2[slot];
     standing.drift_m2_s2 = variances.drift_m2_s2[slot];
   }
@@ -274,26 +270,20 @@ void Shape::check_continuity() {
               kCreepM2 + prediction_m2_[slot] + standings_[slot].drift_m2_s2);
   }
   slip_rad_ = std::sqrt(slips.leverage() + kCreepM2) / (arms.leverage() + 1);
+  // With nobody known to be at rest, nothing stops the frame from spinning.
+  if (is_adrift()) slip_rad_ += kSuspectDriftMS / 2 / std::sqrt(arms.leverage() + 1);
 }
 
 void Shape::challenge() {
   constexpr double kClearLoss = 4;
   constexpr double kDecisiveLoss = 18;
-  constexpr int kSteps = 5;
+
   constexpr double kSameM = 3;
   const auto count = static_cast<double>(graph_.connected().count());
   if (count < 4 || --epochs_to_challenge_ > 0) return;
   epochs_to_challenge_ = static_cast<int>(square(count) / kChallengeCost);
 
-  Layout challenger = layout_;
-  embed(graph_, challenger);
-  superpose(layout_, challenger);
-  for (int slot = 0; slot < kSlots; ++slot) {
-    if (layout_.places[slot].suspect) challenger.places[slot] = layout_.places[slot];
-  }
-  anneal(graph_, challenger);
-  settle(graph_, challenger, kSteps);
-  superpose(layout_, challenger);
+  const Layout challenger = rebuild(graph_, layout_);
   const double gain = layout_.loss(graph_.ranges()) - challenger.loss(graph_.ranges());
   for (int slot = 0; slot < kSlots; ++slot) {
     const double apart_m = (challenger.places[slot].position_m - layout_.places[slot].position_m).norm();

@@ -36,12 +36,20 @@ class Shape {
   double slip_rad() const { return slip_rad_; }
 
  private:
+  struct Verdicts {
+    bool accused = false;
+    bool cleared = false;
+  };
+
   void predict(const Survey& survey, const SlotSet& renewed, const Mat2& to_frame, LocalNs instant);
   RangeGraph make_graph(const Survey& survey, const RangingNoise& noise, const Mat2& to_frame) const;
-  bool suspect_changed();
+  std::vector<Change> find_changed() const;
   void start_afresh(const Survey& survey, const RangingNoise& noise);
   void place_newcomers();
-  bool review_places();
+  void review();
+  bool seek_better_places();
+  Verdicts judge_places();
+  bool is_adrift() const;
   void learn_spread();
   void assess();
   void check_continuity();
@@ -57,6 +65,7 @@ class Shape {
   LocalNs instant_ = kLongAgo;
   double redundancy_ = 0;
   double slip_rad_ = 0;
+  double spread_lessons_ = 0;
   int epochs_to_challenge_ = 0;
   BySlot<double> challenger_m_{};  // how far off each lies in a challenger that fits about as well
 };

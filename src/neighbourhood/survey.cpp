@@ -91,28 +91,39 @@ SlotSet Survey::advance(LocalNs instant) {
   for (int slot = 1; slot < kSlots; ++slot) {
     if (nodes_[slot].id != 0 && std::abs(instant - nodes_[slot].heard_at) > kSilenceNs) forget(slot);
   }
-  std::erase_if(edges_, [&](const Edge& edge) {
-    return renewed_[edge.from] || renewed_[edge.to] || edge.at < instant - kWindowNs ||
-           edge.at > instant + kLeadNs;
-  });
+  std::erase_if(
+      edges_, [&](const Edge& edge) { return edge.at < instant - kWindowNs || edge.at > instant + kLeadNs; });
   for (Edge& edge : edges_) edge.fresh = false;
   // Each pass gives a base to the neighbours of those that have one.
   constexpr int kMostPasses = 4;
+  std::vector<Check> checks;
   for (int pass = 0; pass < kMostPasses; ++pass) {
     const auto known = [](const Node& node) { return node.base_ns.has_value() == (node.id != 0); };
     const bool last = std::ranges::all_of(nodes_, known);
-    std::erase_if(waiting_, [&](const Waiting& waiting) { return admit(waiting, instant); });
+    std::erase_if(waiting_, [&](const Waiting& waiting) { return admit(waiting, instant, checks); });
     if (last) break;
   }
   std::erase_if(waiting_, [&](const Waiting& waiting) {
     return waiting.delayed || !slot_of_tag(waiting.ranging.peer);
   });
   for (Waiting& waiting : waiting_) waiting.delayed = true;
+  forget_leapers(checks);
   return std::exchange(renewed_, {});
 }
 
+// One failure may be a stranger with a peer's tag. If this device has leapt, every base is wrong.
+void Survey::forget_leapers(std::span<const Check> checks) {
+  constexpr int kLeastFailures = 2;
+  if (std::ranges::none_of(checks, &Check::failed)) return;
+  for (const Change& change : find_changes(checks, kLeastFailures, 0)) {
+    for (int slot = 1; slot < kSlots; ++slot) {
+      if (change.slot == slot || change.slot == kSelf) forget(slot);
+    }
+  }
+}
+
 // True once nothing more can be done with it.
-bool Survey::admit(const Waiting& waiting, LocalNs instant) {
+bool Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks) {
   const Ranging& ranging = waiting.ranging;
   const std::optional<int> slot = slot_of_tag(ranging.peer);
   if (!slot || *slot == waiting.from) return true;
@@ -125,11 +136,13 @@ bool Survey::admit(const Waiting& waiting, LocalNs instant) {
   const LocalNs at = ranging.at - *from.base_ns;
   const auto unexplained_ns =
       static_cast<std::int32_t>(ranging.offset_ns - static_cast<std::uint32_t>(*to.base_ns - *from.base_ns));
-  // A larger difference means another device with the same tag, or a jump that ends in a new slot.
-  if (std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs) return true;
+  const auto to_slot = static_cast<std::uint8_t>(*slot);
+  const bool leapt = std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs;
+  checks.push_back({waiting.from, to_slot, leapt, at});
+  if (leapt) return true;
   if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return true;
   edges_.push_back({at, to.walked_m(at) - from.walked_m(at), ranging.offset_ns,
-                    static_cast<float>(ranging.range_m), waiting.from, static_cast<std::uint8_t>(*slot)});
+                    static_cast<float>(ranging.range_m), waiting.from, to_slot});
   return true;
 }
 
@@ -138,10 +151,12 @@ void Survey::move_base(int slot, std::int64_t by_ns) {
 }
 
 void Survey::forget(int slot) {
+  if (nodes_[slot].id == 0) return;
   nodes_[slot] = {};
   tags_[slot] = kNoTag;
   renewed_.set(slot);
   std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.from == slot; });
+  std::erase_if(edges_, [&](const Edge& edge) { return edge.from == slot || edge.to == slot; });
 }
 
 std::optional<int> Survey::slot_of(DeviceId id) const {
@@ -162,6 +177,7 @@ int Survey::claim_slot(DeviceId id, LocalNs now) {
   if (!slot) {
     slot = std::ranges::min_element(nodes_.begin() + 1, nodes_.end(), {}, &Node::heard_at) - nodes_.begin();
     forget(*slot);
+    renewed_.set(*slot);
     nodes_[*slot].id = id;
     tags_[*slot] = tag_of(id);
   }

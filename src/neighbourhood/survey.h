@@ -1,22 +1,11 @@
 // The raw evidence of the last few seconds: who is there, and every ranging among them, on one time scale.
 #pragma once
 
-#include <array>
-#include <bitset>
-
+#include "neighbourhood/changes.h"
 #include "neighbourhood/report.h"
 #include "neighbourhood/track.h"
 
 namespace canopy::neighbourhood {
-
-// Each device holds a slot while it is heard from. There are a few more than peers, for those that just left.
-inline constexpr int kSlots = 68;
-inline constexpr int kSelf = 0;
-template <typename T>
-using BySlot = std::array<T, kSlots>;
-using SlotSet = std::bitset<kSlots>;
-
-inline constexpr LocalNs kLongAgo = -(LocalNs{1} << 61);
 
 struct Node {
   DeviceId id = 0;  // 0 if the slot is free
@@ -74,7 +63,8 @@ class Survey {
   void add_own_ranging(const hal::RangingResult& result);
   void add_waiting(int from, const Ranging& ranging);
   std::optional<int> slot_of_tag(Tag tag) const;
-  bool admit(const Waiting& waiting, LocalNs instant);
+  bool admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
+  void forget_leapers(std::span<const Check> checks);
 
   BySlot<Node> nodes_;
   BySlot<Tag> tags_{};

@@ -2,6 +2,8 @@
 
 #include <Eigen/LU>
 
+#include "neighbourhood/planar.h"
+
 namespace canopy::neighbourhood {
 namespace {
 
@@ -17,7 +19,8 @@ struct Sums {
   double bias_right = 0;
   double count = 0;
   double outliers = 0;
-  double misfit = 0;
+  double outliers_m = 0;
+  double nearest_m = 1e9;
 };
 
 // Each fault is tested alone, with the position free to take up what it can.
@@ -30,19 +33,20 @@ Suspicion judge(const Sums& sums, const Place& place) {
   const Vec2 drift_right = sums.drift_right - sums.position_drift * move_m + drift_weight * place.drift_m_s;
 
   Suspicion suspicion;
-  suspicion.bias_variance_m2 = 1 / (bias_weight + 1 / square(kSuspectBiasM));
+  // No bias is longer than a range that it is part of.
+  suspicion.bias_variance_m2 =
+      1 / (std::max(bias_weight, 0.0) + 1 / square(std::max(sums.nearest_m, 1.0) / 6));
   suspicion.bias_chi2 = square(bias_right) * suspicion.bias_variance_m2;
   suspicion.drift_chi2 =
       drift_right.dot((drift_weight + Mat2::Identity() / square(kSuspectDriftMS)).inverse() * drift_right);
   suspicion.outlier_share = sums.outliers / sums.count;
-  suspicion.misfit = sums.misfit / sums.count;
+  suspicion.outlier_m = sums.outliers_m / std::max(sums.outliers, 1.0);
   return suspicion;
 }
 
 }  // namespace
 
 BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
-  constexpr double kMostSigmas2 = 100;
   BySlot<Sums> sums;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range)) continue;
@@ -50,7 +54,7 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
     const double weight = misfit.weight();
     const Vec2 weighted = weight * misfit.gradient;
     const Mat2 outer = weighted * misfit.gradient.transpose();
-    const double sigmas2 = misfit.sigmas2();
+    const double outlier = is_outlier(misfit) ? 1 : 0;
     const auto add = [&](Sums& own, const Vec2& towards) {
       own.position += outer;
       own.position_drift += outer * range.dt_s;
@@ -61,8 +65,9 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
       own.drift_right += towards * (misfit.residual_m * range.dt_s);
       own.bias_right += weight * misfit.residual_m;
       own.count += 1;
-      own.outliers += is_outlier(misfit) ? 1 : 0;
-      own.misfit += std::min(sigmas2, kMostSigmas2);
+      own.outliers += outlier;
+      own.outliers_m += outlier * std::abs(misfit.residual_m);
+      own.nearest_m = std::min(own.nearest_m, range.range_m);
     };
     add(sums[range.to], weighted);
     add(sums[range.from], -weighted);
@@ -72,6 +77,83 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
     if (sums[slot].count > 0) result[slot] = judge(sums[slot], layout.places[slot]);
   }
   return result;
+}
+
+void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {
+  std::vector<double> residuals_m{0};
+  for (const int i : graph.at(slot)) {
+    const Range& range = graph.ranges()[i];
+    if (layout.holds(range)) residuals_m.push_back(layout.misfit(range).residual_m);
+  }
+  const auto middle = residuals_m.begin() + std::ssize(residuals_m) / 2;
+  std::nth_element(residuals_m.begin(), middle, residuals_m.end());
+  Place& place = layout.places[slot];
+  place.drifting = place.biased = true;
+  place.bias_m = std::max(0.0, place.bias_m + *middle);
+}
+
+void rest_the_majority(Layout& layout) {
+  constexpr double kAtRestMS = 4;
+  constexpr int kIterations = 4;
+  constexpr double kSpinLeverageM2 = 400;
+  const auto weight_of = [](const Vec2& drift_m_s) {
+    return 1 / (1 + square(drift_m_s.squaredNorm() / square(kAtRestMS)));
+  };
+  Vec2 shared_m_s = Vec2::Zero();
+  double most = 0;
+  for (const Place& candidate : layout.places) {
+    double support = 0;
+    for (const Place& place : layout.places) {
+      if (candidate.placed && place.placed) support += weight_of(place.drift_m_s - candidate.drift_m_s);
+    }
+    if (support > most) shared_m_s = candidate.drift_m_s;
+    most = std::max(most, support);
+  }
+  Mat2 spin = Mat2::Zero();
+  for (int iteration = 0; iteration < kIterations; ++iteration) {
+    MatchMoments sums;
+    for (const Place& place : layout.places) {
+      if (!place.placed) continue;
+      sums.add({place.position_m, place.drift_m_s, 0},
+               weight_of(place.drift_m_s - shared_m_s - spin * place.position_m));
+    }
+    const double rate = (sums.moments()(1, 0) - sums.moments()(0, 1)) / (sums.leverage() + kSpinLeverageM2);
+    spin << 0, -rate, rate, 0;
+    shared_m_s = sums.shift_m(spin);
+  }
+  for (Place& place : layout.places) {
+    if (!place.placed) continue;
+    place.drifting = true;
+    place.drift_m_s -= shared_m_s + spin * place.position_m;
+  }
+}
+
+double late_travel_m(const RangeGraph& graph, const Layout& layout, double until_s) {
+  constexpr double kLeastGain = 3.5;
+  double travel_m = 0;
+  for (const double onset_s : {-0.6, -0.3, 0.0, 0.25}) {
+    // Each gradient is by the step in velocity.
+    std::vector<Misfit> misfits;
+    Mat2 normal = Mat2::Identity() / square(kSuspectDriftMS);
+    Vec2 right = Vec2::Zero();
+    for (const int i : graph.at(kSelf)) {
+      const Range& range = graph.ranges()[i];
+      if (range.dt_s <= onset_s || !layout.holds(range)) continue;
+      Misfit& misfit = misfits.emplace_back(layout.misfit(range));
+      misfit.gradient *= (range.to == kSelf ? 1 : -1) * (range.dt_s - onset_s);
+      normal += misfit.gradient * misfit.gradient.transpose() / misfit.variance_m2;
+      right += misfit.gradient * misfit.residual_m / misfit.variance_m2;
+    }
+    const Vec2 velocity_m_s = normal.inverse() * right;
+    double gain = -velocity_m_s.squaredNorm() / square(kSuspectDriftMS) / 2;
+    for (Misfit& misfit : misfits) {
+      gain += misfit.loss();
+      misfit.residual_m -= misfit.gradient.dot(velocity_m_s);
+      gain -= misfit.loss();
+    }
+    if (gain > kLeastGain) travel_m = std::max(travel_m, velocity_m_s.norm() * (until_s - onset_s));
+  }
+  return travel_m;
 }
 
 }  // namespace canopy::neighbourhood

@@ -1,4 +1,4 @@
-// What one device's own ranges say of a bias in them, and of motion that its sensors miss.
+// What each device's own ranges say of a bias in them, and of motion that its sensors miss.
 #pragma once
 
 #include "neighbourhood/layout.h"
@@ -11,14 +11,28 @@ struct Suspicion {
   double bias_chi2 = 0;
   double drift_chi2 = 0;
   double bias_variance_m2 = 0;
-  // The share of its ranges that fit badly, and their mean squared residual in standard deviations.
+  // The share of its ranges that fit badly, and by how much on average.
   double outlier_share = 0;
-  double misfit = 0;
+  double outlier_m = 0;
+
+  // Too many of its ranges disagree for blocked paths to be the cause.
+  bool lost() const { return outlier_share > 0.3; }
 };
 
 BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout);
 
 // A range that the loss has all but rejected.
 inline bool is_outlier(const Misfit& misfit) { return misfit.sigmas2() > 3.5 * 3.5; }
+
+// Gives a device both freedoms, and the bias that most of its ranges suggest.
+void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout);
+
+// Ranges cannot see a drift that all share, nor a spin of the whole. This takes out the one that leaves the
+// most devices at rest.
+void rest_the_majority(Layout& layout);
+
+// How far this device may have gone by `until_s` after the instant, if its last few ranges suggest that it
+// has just been picked up or set down. Otherwise zero.
+double late_travel_m(const RangeGraph& graph, const Layout& layout, double until_s);
 
 }  // namespace canopy::neighbourhood

@@ -67,6 +67,7 @@ inline std::vector<Case> cases() {
       {"clock_leap", venue(40) + event("clock_jump", 0.5, "jump_us = -30000\njump_ppm = 1")},
       {"carry_few", venue(40) + event("carry", 0.15, "speed_m_s = 15")},
       {"carry_half", venue(40) + event("carry", 0.5, "speed_m_s = 15")},
+      {"carry_fast", venue(40) + event("carry", 0.1, "speed_m_s = 30")},
       {"carry_slow", venue(40) + event("carry", 0.4, "speed_m_s = 2")},
       {"carry_small", venue(6) + event("carry", 0.5, "speed_m_s = 15")},
       {"carry_hall", venue(15, "name = 'a'\nradius_m = 12") +

@@ -199,6 +199,12 @@ class Run {
     const double middle_s = outcome.second + kMiddleS;
     std::vector<Share> shares{{phone.device.id(), 0}};
     Vec3 sum_m = Vec3::Zero();
+    // The device reads from the pooled Doppler how fast the whole pool is carried.
+    const auto carried_m = [&](DeviceId id, const Vec2& stated_m_s) -> Vec2 {
+      const world::Device& device = world_.device(id);
+      return (device.motion(middle_s).velocity.head<2>() - stated_m_s) * (1 - kMiddleS);
+    };
+    sum_m.head<2>() -= carried_m(phone.device.id(), phone.process->own_motion().velocity_m_s);
     for (const DeviceId id : heard.subspan(1)) {
       const std::optional<Relative> relative = phone.process->relative(id);
       if (!relative || std::hypot(relative->offset_sigma_m, relative->clock_sigma_m) > kMostSigmaM ||
@@ -206,6 +212,7 @@ class Run {
         continue;
       }
       shares.push_back({id, 0});
+      sum_m.head<2>() -= carried_m(id, relative->velocity_m_s);
       sum_m += relative->offset_m - enu_m(phone, world_.device(id).ecef(middle_s), middle_s);
       outcome.pooled.push_back(compare(phone, world_.device(id), *relative, middle_s));
     }

@@ -1,0 +1,20 @@
+// Takes a whole layout to a minimum of its loss.
+#pragma once
+
+#include "neighbourhood/adjustment.h"
+
+namespace canopy::neighbourhood {
+
+// The devices that fix the frame: the sound and well connected ones, if there are enough.
+SlotSet anchors_of(const RangeGraph& graph, const Layout& layout);
+
+// For a rough start: the loss is widened and then narrowed, so that no device is left behind as an outlier.
+void anneal(const RangeGraph& graph, Layout& layout);
+
+// Returns the last step's linearisation, or nothing if that was singular.
+std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps);
+
+// A layout of the same ranges that owes nothing to `model` but its suspects, laid over it.
+Layout rebuild(const RangeGraph& graph, const Layout& model);
+
+}  // namespace canopy::neighbourhood
