@@ -67,6 +67,11 @@ bool Format::is_mirrored() const {
   return !type.complex && std::abs(std::remainder(if_hz, rate_hz / 2)) < kMirrorHz;
 }
 
+double Format::band_hz() const {
+  if (type.complex) return rate_hz / 2 - std::abs(if_hz);
+  return is_mirrored() ? rate_hz / 2 : std::abs(std::remainder(if_hz, rate_hz / 2));
+}
+
 Description describe(const fs::path& path, const FormatOptions& options, const Warn& warn) {
   const std::optional<fs::path> metadata = find_metadata(path);
   Description description = metadata ? parse_sigmf(os::read_file(*metadata, kMaxSigmfBytes), *metadata, warn)

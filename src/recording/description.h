@@ -23,6 +23,8 @@ struct Format {
 
   // Whether the samples are real and L1 aliases onto its own image, which hides the sign of Doppler.
   bool is_mirrored() const;
+  // How far the samples reach on both sides of L1.
+  double band_hz() const;
 };
 
 struct Description {

@@ -77,8 +77,20 @@ void Downconverter::mix(std::span<Complex> samples) {
   }
 }
 
-bool Downconverter::pull(FrameView frame) {
+void Downconverter::keep(Wideband& wideband) const {
+  if (wideband.samples.empty()) {
+    wideband.samples_per_core_sample = filter_.step();
+    wideband.lead_samples = position_ - std::floor(position_);
+    wideband.band_hz = format_.band_hz();
+  }
+  const auto at = [&](double position) { return in_.begin() + static_cast<std::ptrdiff_t>(position); };
+  wideband.samples.insert(wideband.samples.end(), at(position_),
+                          at(position_ + hal::kSamplesPerMs * filter_.step()));
+}
+
+bool Downconverter::pull(FrameView frame, Wideband* wideband) {
   in_.resize(in_.size() + wanted());
+  if (wideband != nullptr) keep(*wideband);
   // The end of the last push belongs to the next frame, and its start to this one.
   const auto own = std::span(in_).subspan(2 * filter_.reach() + 16).first(kRun);
   const bool alive = std::ranges::any_of(own, [](Complex sample) { return sample != Complex(); });

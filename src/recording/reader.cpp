@@ -104,10 +104,10 @@ void Reader::take_samples(std::size_t count) {
   downconverter_.push(values_);
 }
 
-bool Reader::read_frame(FrameView frame) {
+bool Reader::read_frame(FrameView frame, Wideband* wideband) {
   take_samples(downconverter_.wanted());
   if (downconverter_.needed() > 0) return false;
-  silent_frames_ = downconverter_.pull(frame) ? 0 : silent_frames_ + 1;
+  silent_frames_ = downconverter_.pull(frame, wideband) ? 0 : silent_frames_ + 1;
   ++next_frame_;
   if (silent_frames_ == kSilentFrames) {
     warn_(named(fmt::format("the front end is silent: every sample since {} ms has had the same value",

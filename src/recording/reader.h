@@ -18,7 +18,7 @@ class Reader {
 
   // Waits for the next millisecond. False at the end. A silent millisecond comes out as zeros.
   // Throws InputError if reading fails, or if the samples are not numbers.
-  bool read_frame(FrameView frame);
+  bool read_frame(FrameView frame, Wideband* wideband = nullptr);
   // Goes on from this millisecond, which must not have been read. It drops the carrier's phase.
   void skip_to(std::int64_t frame);
 

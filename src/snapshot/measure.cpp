@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "snapshot/sidelobes.h"
+
 namespace canopy::snapshot {
 namespace {
 
@@ -17,11 +19,14 @@ struct Bit {
   double fill = 0;
 };
 
-std::vector<Bit> correlate_bits(Snapshot& snapshot, const Signal& signal, int edge_ms) {
+std::int64_t edge_before_start(const Signal& signal, int edge_ms) {
   const auto code_start = std::llround((gnss::kCodeChips - signal.code_phase_at(0)) / hal::kLagChips);
+  return code_start + (edge_ms - kBitMs) * hal::kSamplesPerMs;
+}
+
+std::vector<Bit> correlate_bits(Snapshot& snapshot, const Signal& signal, std::int64_t edge) {
   std::vector<hal::Replica> replicas;
-  for (std::int64_t first = code_start + (edge_ms - kBitMs) * hal::kSamplesPerMs; first < snapshot.samples();
-       first += hal::kSamplesPerBlock) {
+  for (std::int64_t first = edge; first < snapshot.samples(); first += hal::kSamplesPerBlock) {
     replicas.push_back(signal.replica(first));
   }
   std::vector<hal::BlockGrid> grids(replicas.size());
@@ -52,20 +57,21 @@ device::Taps excess_power(std::span<const Bit> bits, double offset_hz) {
 }
 
 struct Hypothesis {
-  int edge_ms = 0;
+  std::int64_t edge = 0;
   double offset_hz = 0;
   double score = -std::numeric_limits<double>::infinity();
 };
 
-void try_edge(Snapshot& snapshot, const Signal& signal, const Doubt& doubt, int edge_ms, Hypothesis& best) {
-  const std::vector<Bit> bits = correlate_bits(snapshot, signal, edge_ms);
+void try_edge(Snapshot& snapshot, const Signal& signal, const Doubt& doubt, std::int64_t edge,
+              Hypothesis& best) {
+  const std::vector<Bit> bits = correlate_bits(snapshot, signal, edge);
   const int taps = std::min(static_cast<int>(doubt.code_m / device::kTapM), hal::kPromptTap);
   const int steps = static_cast<int>(doubt.doppler_hz / kDopplerStepHz);
   for (int step = -steps; step <= steps; ++step) {
     const device::Taps power = excess_power(bits, step * kDopplerStepHz);
     const double score = power.segment(hal::kPromptTap - taps, 2 * taps + 1).maxCoeff() -
                          (kCutPenalty - 1) * static_cast<double>(bits.size());
-    if (score > best.score) best = {edge_ms, step * kDopplerStepHz, score};
+    if (score > best.score) best = {edge, step * kDopplerStepHz, score};
   }
 }
 
@@ -85,8 +91,7 @@ Measurement summarise(const Signal& signal, std::span<const Bit> bits) {
   if (bits.empty()) return result;
   const int looks = static_cast<int>(bits.size());
   result.image = read_peak(excess_power(bits, 0), looks);
-  result.signal.code_phase_chips += std::exchange(result.image.advance_m, 0) / gnss::kChipM;
-  result.signal.code_phase_chips = result.signal.code_phase_at(0);
+  result.signal.advance(std::exchange(result.image.advance_m, 0));
 
   double length_s = 0;
   double spread_s3 = 0;
@@ -118,15 +123,22 @@ Measurement measure(Snapshot& snapshot, Signal guess, Doubt doubt) {
   Hypothesis best;
   // Edges past the end of a short snapshot are all the same.
   for (int edge_ms = 0; edge_ms < std::min(kBitMs, snapshot.ms() + 1); ++edge_ms) {
-    try_edge(snapshot, guess, doubt, edge_ms, best);
+    try_edge(snapshot, guess, doubt, edge_before_start(guess, edge_ms), best);
   }
   // A second look, centred on the peak, is free of the first one's errors of interpolation.
   guess.doppler_hz += best.offset_hz;
-  guess = summarise(guess, correlate_bits(snapshot, guess, best.edge_ms)).signal;
-  Hypothesis closer{.edge_ms = best.edge_ms};
-  try_edge(snapshot, guess, {0, doubt.doppler_hz / 2}, best.edge_ms, closer);
+  guess = summarise(guess, correlate_bits(snapshot, guess, best.edge)).signal;
+  Hypothesis closer;
+  try_edge(snapshot, guess, {0, doubt.doppler_hz / 2}, best.edge, closer);
   guess.doppler_hz += closer.offset_hz;
-  return summarise(guess, correlate_bits(snapshot, guess, best.edge_ms));
+  Measurement result = summarise(guess, correlate_bits(snapshot, guess, best.edge));
+  result.edge_sample = best.edge;
+  if (result.image.readable) {
+    const double power = std::pow(10, result.cn0_dbhz / 10) * snapshot.ms() * 1e-3;
+    const MainLobe main{result.signal, best.edge, power, std::sqrt(result.image.advance_m2.expected)};
+    result.signal.advance(sidelobe_advance_m(snapshot.wideband(), main));
+  }
+  return result;
 }
 
 }  // namespace canopy::snapshot

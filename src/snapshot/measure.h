@@ -8,6 +8,7 @@ namespace canopy::snapshot {
 
 struct Measurement {
   Signal signal;
+  std::int64_t edge_sample = 0;  // where a data bit starts, at or before the first sample
   double cn0_dbhz = 0;
   double false_alarm = 1;    // the probability that noise alone gives this much power in one cell
   device::JointImage image;  // centred on `signal`

@@ -10,13 +10,19 @@ double Signal::code_phase_at(double sample) const {
   return wrapped < gnss::kCodeChips ? wrapped : 0;
 }
 
+void Signal::advance(double metres) {
+  code_phase_chips += metres / gnss::kChipM;
+  code_phase_chips = code_phase_at(0);
+}
+
 hal::Replica Signal::replica(std::int64_t first_sample) const {
   return {prn, first_sample, code_phase_at(static_cast<double>(first_sample)), doppler_hz, 0};
 }
 
 Snapshot::Snapshot(recording::Reader& reader, int most_ms) : correlator_(*this) {
   frames_.reserve(most_ms);
-  for (std::array<hal::Sample, hal::kSamplesPerMs> next; ms() < most_ms && reader.read_frame(next);) {
+  for (std::array<hal::Sample, hal::kSamplesPerMs> next;
+       ms() < most_ms && reader.read_frame(next, &wideband_);) {
     frames_.push_back(next);
   }
   correlator_.end_sample();

@@ -18,6 +18,7 @@ struct Signal {
 
   // The code phase at a later sample, in [0, 1023).
   double code_phase_at(double sample) const;
+  void advance(double metres);
   hal::Replica replica(std::int64_t first_sample) const;
 };
 
@@ -29,6 +30,7 @@ class Snapshot : private hal::SampleSource {
   int ms() const { return static_cast<int>(frames_.size()); }
   std::int64_t samples() const { return std::int64_t{ms()} * hal::kSamplesPerMs; }
   bool is_silent() const;
+  const recording::Wideband& wideband() const { return wideband_; }
   // It takes the samples before and after the snapshot as lost.
   hal::Correlator& correlator() { return correlator_; }
 
@@ -38,6 +40,7 @@ class Snapshot : private hal::SampleSource {
   std::span<const hal::Sample> frame(std::int64_t index) override;
 
   std::vector<std::array<hal::Sample, hal::kSamplesPerMs>> frames_;
+  recording::Wideband wideband_;
   dsp::SampleCorrelator correlator_;
 };
 

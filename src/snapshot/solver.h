@@ -1,18 +1,17 @@
-// A position from each snapshot of a series. Between snapshots it keeps only where to look.
+// A position from each snapshot of a series. Between snapshots it keeps where to look, and the
+// errors of the oscillator and the time stamps. No position is smoothed.
 #pragma once
 
-#include "device/position.h"
-#include "snapshot/measure.h"
+#include "snapshot/view.h"
 
 namespace canopy::snapshot {
 
-// Past these, the whole code periods between satellites could be mistaken.
-inline constexpr double kMostPositionErrorM = 50e3;
+// Past this, or 50 km, the whole code periods between satellites could be mistaken.
 inline constexpr double kMostTimeErrorS = 60;
 
 struct Assistance {
   gnss::NavigationData navigation;  // vetted
-  gnss::Geodetic position;          // within kMostPositionErrorM
+  gnss::Geodetic position;          // within 50 km
   std::optional<double> height_m;   // as well as a barometer gives it
   double time_limit_s = 10;
   double frequency_limit_ppm = 3;
@@ -33,11 +32,12 @@ class Solver {
   Result solve(Snapshot& snapshot, gnss::GpsTime start);
 
  private:
+  std::vector<Measurement> search_signals(Snapshot& snapshot, const View& view);
+
   Assistance assistance_;
-  Vec3 ecef_;
-  double late_s_ = 0;  // GPS time past the snapshots' stamps
-  std::optional<double> clock_rate_;
-  bool has_fixed_ = false;
+  Guess guess_;
+  bool knows_clock_rate_ = false;
+  std::vector<double> lates_s_;  // that the last fixes gave
 };
 
 }  // namespace canopy::snapshot

@@ -1,0 +1,63 @@
+#include "snapshot/fit.h"
+
+namespace canopy::snapshot {
+namespace {
+
+// The model's doubt in each round, which covers the curvature of ranges over the step that is left.
+constexpr std::array<double, 3> kSlackM = {300, 5, 0};
+
+// The solution leaves out the time error, but that is what its other terms do not explain of the advances.
+double time_error_s(const device::Sky& sky, std::span<const device::JointImage> images,
+                    const device::Solution& solution) {
+  double sum = 0;
+  double norm = 0;
+  for (std::size_t i = 0; i < solution.used.size(); ++i) {
+    const device::Satellite& satellite = sky[solution.used[i]];
+    sum -= satellite.rate_m_s * (images[solution.used[i]].advance_m - solution.residuals_m[i] -
+                                 solution.clock_m - satellite.direction.dot(solution.position_m));
+    norm += square(satellite.rate_m_s);
+  }
+  return sum / norm;
+}
+
+std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found, const Limits& limits,
+                            double slack_m) {
+  Guess guess = view.guess();
+  std::vector<device::JointImage> images = view.images(found);
+  for (std::size_t s = 0; s < images.size(); ++s) {
+    images[s].advance_m -= view.sky()[s].rate_m_s * (guess.late_s - limits.late_s);
+    images[s].advance_m2.expected += square(slack_m);
+    images[s].advance_m2.overbound += square(slack_m);
+  }
+  const gnss::Geodetic place = gnss::to_geodetic(guess.ecef);
+  device::Priors priors;
+  priors.time_limit_s = limits.time_limit_s;
+  if (limits.height_m) priors.up_m = *limits.height_m - place.height_m;
+  std::optional<device::Solution> solution = device::solve_position(view.sky(), images, priors);
+  if (!solution) return std::nullopt;
+  const double error_s = time_error_s(view.sky(), images, *solution);
+  if (!(std::abs(error_s) < 2 * limits.time_limit_s + 1)) return std::nullopt;
+
+  guess.ecef += gnss::enu_from_ecef(place).transpose() * solution->position_m;
+  guess.late_s = limits.late_s + error_s;
+  guess.clock_m += solution->clock_m;
+  guess.clock_rate += solution->clock_rate;
+  // The fix is for the instant of the signal, so no motion comes into its bound.
+  solution->velocity_doubt_m_s = 0;
+  Fit fit{guess, device::bound_error(*solution, {}, 0), {}, solution->excluded_prn};
+  for (const std::size_t s : solution->used) fit.used_prns.push_back(view.sky()[s].prn);
+  return fit;
+}
+
+}  // namespace
+
+std::optional<Fit> fit_position(const View& view, std::span<const Measurement> found, const Limits& limits) {
+  std::optional<Fit> fit;
+  for (const double slack_m : kSlackM) {
+    fit = fit_once(fit ? view.with(fit->guess) : view, found, limits, slack_m);
+    if (!fit) break;
+  }
+  return fit;
+}
+
+}  // namespace canopy::snapshot

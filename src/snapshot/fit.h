@@ -1,0 +1,25 @@
+// The position that a snapshot's measurements give, by the device's own solver, from a guess kilometres off.
+#pragma once
+
+#include "snapshot/view.h"
+
+namespace canopy::snapshot {
+
+// What is known besides the measurements.
+struct Limits {
+  std::optional<double> height_m;
+  double late_s = 0;  // the most likely, and how far it may be off
+  double time_limit_s = 0;
+};
+
+struct Fit {
+  Guess guess;
+  device::Bounds bounds;
+  std::vector<int> used_prns;
+  int excluded_prn = 0;
+};
+
+// Nothing if the measurements are too few, or contradict each other or the limits.
+std::optional<Fit> fit_position(const View& view, std::span<const Measurement> found, const Limits& limits);
+
+}  // namespace canopy::snapshot
