@@ -1,0 +1,1 @@
+canopy_test(recording canopy_recording)

@@ -1,0 +1,103 @@
+#include "recording/description.h"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "recording/snapper.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+
+namespace canopy::recording {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class Describing : public ::testing::Test {
+ protected:
+  Describing() { scratch.write("a.sigmf-data", std::string(32000, '\0')); }
+
+  Description described(const char* name) {
+    return describe(scratch / name, options, [this](const std::string& text) { warnings.push_back(text); });
+  }
+  Description with(const char* pattern, const char* replacement) {
+    scratch.write("a.sigmf-meta", std::regex_replace(metadata, std::regex(pattern), replacement));
+    return described("a.sigmf-meta");
+  }
+  std::string error_with(const char* pattern, const char* replacement) {
+    return testing::refusal([&] { with(pattern, replacement); });
+  }
+
+  testing::Scratch scratch;
+  std::string metadata = testing::read_text(CANOPY_SOURCE_DIR "/tests/fuzz/seeds/recording/full.json");
+  FormatOptions options;
+  std::vector<std::string> warnings;
+};
+
+TEST_F(Describing, ReadsSigmfByAnyOfItsNamesWithABomAndCrlf) {
+  scratch.write("a.sigmf-meta", "\xEF\xBB\xBF" + std::regex_replace(metadata, std::regex("\n"), "\r\n"));
+  for (const char* name : {"a", "a.sigmf-meta", "a.sigmf-data"}) {
+    const Description description = described(name);
+    EXPECT_EQ(description.data, scratch / "a.sigmf-data");
+    EXPECT_EQ(type_name(description.format.type), "ci16_le");
+    EXPECT_EQ(description.format.rate_hz, 4e6);
+    EXPECT_EQ(description.format.if_hz, 420e3);
+    EXPECT_EQ(description.start, gnss::parse_utc("2024-03-01T08:00:00.25Z"));
+    EXPECT_EQ(description.position.value_or(gnss::Geodetic{}).lat_deg, 47.6);
+  }
+  EXPECT_THAT(warnings, ::testing::IsEmpty());
+}
+
+TEST_F(Describing, OptionsOverrideSigmf) {
+  options.if_hz = 0;
+  options.type = "cu8";
+  const Format format = with("", "").format;
+  EXPECT_EQ(format.if_hz, 0);
+  EXPECT_EQ(type_name(format.type), "cu8");
+}
+
+TEST_F(Describing, StopsAtABreakInTheStream) {
+  EXPECT_EQ(with("00\\.251Z", "07Z").most_bytes, 16000);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("breaks or is retuned at sample 4000")));
+}
+
+TEST_F(Describing, NamesDataThatIsShorterThanDescribed) {
+  with("7900", "8000");
+  EXPECT_THAT(warnings, ElementsAre(AllOf(HasSubstr("8100 samples"), HasSubstr("cut off"))));
+}
+
+TEST_F(Describing, NamesWhatIsWrongWithMetadata) {
+  EXPECT_THAT(error_with("\\]\n\\}", ""), HasSubstr("a.sigmf-meta: not JSON, or cut off"));
+  EXPECT_THAT(error_with("4000000", "\"4M\""), HasSubstr("core:sample_rate must be a number"));
+  EXPECT_THAT(error_with("4000000", "1e6"), HasSubstr("outside the limits"));
+  EXPECT_THAT(error_with("ci16_le", "ci12"), HasSubstr("\"ci12\" is no sample format"));
+  EXPECT_THAT(error_with("1575000000", "1176450000"), HasSubstr("outside the band"));
+  EXPECT_THAT(error_with("\"core:version", "\"core:num_channels\": 2, $&"), HasSubstr("2 channels"));
+  EXPECT_THAT(error_with("-122.34, 47.6", "47.6, -122.34"), HasSubstr("a longitude, a latitude"));
+}
+
+TEST_F(Describing, RawSamplesNeedTheirFormat) {
+  scratch.write("b.bin", "");
+  EXPECT_THAT(testing::refusal([&] { described("c.bin"); }), HasSubstr("c.bin: No such file"));
+  EXPECT_THAT(testing::refusal([&] { described("b.bin"); }), HasSubstr("give --format and --rate"));
+  options.type = "ci8";
+  EXPECT_THAT(testing::refusal([&] { described("b.bin"); }), HasSubstr("--rate"));
+  options.rate_hz = 4e6;
+  EXPECT_EQ(described("b.bin").data, scratch / "b.bin");
+}
+
+TEST(Snapper, NamesTheSnapshotThatIsCutOff) {
+  const auto file = [](std::size_t letters) {
+    return R"({"snapshots": [{"timestamp": "2024-03-01T08:00:00Z", "data": ")" + std::string(letters, '/') +
+           "\"}]}";
+  };
+  EXPECT_EQ(parse_snapper(file(8184), "s").at(0).bytes, Bytes(6138, 0xff));
+  EXPECT_THAT(testing::refusal([&] { parse_snapper(file(400), "s"); }),
+              HasSubstr("s: snapshot 1: its data is cut off"));
+  EXPECT_THAT(testing::refusal([&] { parse_snapper("[]", "s"); }), HasSubstr("not a SnapperGPS file"));
+}
+
+}  // namespace
+}  // namespace canopy::recording

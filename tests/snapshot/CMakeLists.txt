@@ -1,0 +1,2 @@
+canopy_test(snapshot canopy_snapshot)
+add_dependencies(snapshot_test canopy)
