@@ -24,7 +24,11 @@ FIX = re.compile(r"Lat = (\S+) \[deg\], Long = (\S+) \[deg\], Height = (\S+) \[m
 # An ordinary open-sky receiver, started cold: it gets nothing but the samples.
 SETTINGS: dict[str, dict[str, object]] = {
     "GNSS-SDR": {"internal_fs_sps": RATE_HZ},
-    "SignalSource": {"implementation": "File_Signal_Source", "item_type": "ibyte", "sampling_frequency": RATE_HZ},
+    "SignalSource": {
+        "implementation": "File_Signal_Source",
+        "item_type": "ibyte",
+        "sampling_frequency": RATE_HZ,
+    },
     "SignalConditioner": {"implementation": "Signal_Conditioner"},
     "DataTypeAdapter": {"implementation": "Ibyte_To_Complex"},
     "Channels_1C": {"count": 12},
@@ -70,25 +74,27 @@ def children_cpu_s() -> float:
 def errors_m(output: str, truth: dict[str, float]) -> list[tuple[float, float]]:
     """The horizontal and the vertical error of each fix."""
     east_scale = math.cos(math.radians(truth["lat_deg"]))
-    return [
-        (
-            METRES_PER_DEGREE * math.hypot(float(lat) - truth["lat_deg"], east_scale * (float(lon) - truth["lon_deg"])),
-            float(height) - truth["height_m"],
-        )
-        for lat, lon, height in FIX.findall(output)
-    ]
+    errors = []
+    for lat, lon, height in FIX.findall(output):
+        degrees = math.hypot(float(lat) - truth["lat_deg"], east_scale * (float(lon) - truth["lon_deg"]))
+        errors.append((METRES_PER_DEGREE * degrees, float(height) - truth["height_m"]))
+    return errors
+
+
+def run(words: list[object], folder: Path) -> str:
+    command = [str(word) for word in words]
+    return subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL, text=True)
 
 
 def judge(canopy: Path, config: Path | None, seed: int, folder: Path) -> list[tuple[float, float]]:
     scenario = ROOT / "scenarios" / "open-sky.toml"
-    generate = [str(canopy), "generate", str(scenario), "--out", "sky", "--rate", str(RATE_HZ), "--seed", str(seed)]
-    subprocess.run(generate, cwd=folder, check=True, stdout=subprocess.DEVNULL)
+    run([canopy, "generate", scenario, "--out", "sky", "--rate", RATE_HZ, "--seed", seed], folder)
     truth = (folder / "sky.truth.jsonl").read_text().splitlines()
     before_s = children_cpu_s()
-    receiver = ["gnss-sdr", "-c", str(config or write_settings(folder)), "-s", "sky.sigmf-data", "--log_dir=."]
-    done = subprocess.run(receiver, cwd=folder, check=True, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    settings = config or write_settings(folder)
+    output = run(["gnss-sdr", "-c", settings, "-s", "sky.sigmf-data", "--log_dir=."], folder)
     cpu_ms = 1000 * (children_cpu_s() - before_s) / len(truth)
-    errors = errors_m(done.stdout, json.loads(truth[0]))
+    errors = errors_m(output, json.loads(truth[0]))
     print(f"seed {seed}: {describe(errors)}; GNSS-SDR used {cpu_ms:.0f} ms of CPU a second", flush=True)
     return errors
 
@@ -101,13 +107,13 @@ def describe(errors: list[tuple[float, float]]) -> str:
     if not errors:
         return "no fixes"
     horizontal_m = statistics.median(error[0] for error in errors)
-    return f"{len(errors)} fixes, median error {horizontal_m:.1f} m horizontally, {median_3d_m(errors):.1f} m in 3D"
+    return f"{len(errors)} fixes, median error {horizontal_m:.1f} m in 2D, {median_3d_m(errors):.1f} m in 3D"
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--canopy", type=Path, default=ROOT / "build" / "bin" / "canopy")
-    parser.add_argument("--config", type=Path, help=f"another GNSS-SDR configuration, for ibyte at {RATE_HZ} Hz")
+    parser.add_argument("--config", type=Path, help=f"other GNSS-SDR settings, for ibyte at {RATE_HZ} Hz")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     args = parser.parse_args()
     errors: list[tuple[float, float]] = []

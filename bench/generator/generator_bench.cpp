@@ -15,13 +15,20 @@ const std::string kStrong = always("strong_satellite", "satellites = 3\ncn0_dbhz
 const std::string kJammed = always("jammer", "jn_db = 10\noffset_hz = 3000");
 const std::string kOpenSky = "cn0_dbhz = [40, 45]";
 
+// With twelve satellites in view.
+world::Scenario full_sky(const std::string& keys) {
+  world::Scenario scenario = venue(1, keys);
+  while (world::World(scenario).sky(0).prns().size() != 12) scenario.start_unix_s += 600;
+  return scenario;
+}
+
 // The argument picks the instruction set: 0 is the best that the CPU has.
 void samples(benchmark::State& state, const std::string& keys) {
   const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
   const std::int64_t target = targets[std::min<std::size_t>(state.range(0), targets.size() - 1)];
   hwy::SetSupportedTargetsForTest(target);
   state.SetLabel(hwy::TargetName(target));
-  const world::World world(venue(1, keys));
+  const world::World world(full_sky(keys));
   IqGenerator generator(world, 1);
   std::vector<hal::Sample> frame(generator.samples_per_frame());
   int second = 0;
@@ -52,7 +59,7 @@ LocalNs after(const hal::Replica& replica) {
 }
 
 void correlations(benchmark::State& state, const std::string& keys) {
-  const world::World world(venue(1, keys));
+  const world::World world(full_sky(keys));
   const auto replicas = matched_replicas(world);
   SimulatedCorrelator correlator(world, 1);
   std::vector<hal::BlockGrid> grids(gnss::kMaxPrn);
@@ -68,7 +75,7 @@ void correlations(benchmark::State& state, const std::string& keys) {
 
 // One satellite at one Doppler shift, over as many blocks as the argument says.
 void scan(benchmark::State& state, const std::string& keys) {
-  const world::World world(venue(1, keys));
+  const world::World world(full_sky(keys));
   const auto all = matched_replicas(world);
   std::vector<hal::Replica> replicas;
   for (int block = 0; block < state.range(0); ++block) replicas.push_back(all[block].front());
