@@ -125,7 +125,9 @@ class Device::Core {
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0);
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
-    const double doubt_s = std::max(aim.time_range().most_s, 0.0);
+    // Where no output could be surely in time, hurrying would only lose peers' grids.
+    const TimeRange range = aim.time_range();
+    const double doubt_s = range.most_s - range.least_s < kMostMarginS ? std::max(range.most_s, 0.0) : 0;
     fuse_at_ = clock_.local_at(kDeadlineS -
                                std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS));
     prepared_ = false;
@@ -189,10 +191,11 @@ class Device::Core {
     const Reference clock = aim.clock(clock_.epoch);
     const TimeRange range = aim.time_range();
     health_.reason = answer.output.reason;
-    // No output goes out before its window has surely ended. The client reports such an epoch as missed.
-    if (now() < clock.local_at(1 - range.least_s)) return;
+    const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
+    // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the
+    // client.
+    if (now() < clock.local_at(1 - range.least_s) || (now() > due && !aim.knows_time())) return;
     const bool is_fix = answer.output.status == hal::Status::kFix;
-    const LocalNs due = clock.local_at(kDeadlineS - (is_fix ? range.most_s : range.least_s));
     if (outlet_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
       ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);
     }

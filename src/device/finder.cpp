@@ -28,7 +28,8 @@ void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navi
   }
   centre = rounded(centre);
   round_.emplace(centre, sky_at(navigation, centre),
-                 planner_.next(aim.assistance().frequency_limit_ppm, rounds_ % kQuickEvery == 0), to_s);
+                 planner_.next(aim.assistance().frequency_limit_ppm, rounds_ % kQuickEvery == 0),
+                 SearchLimits{aim.assistance().position_limit_m, aim.assistance().time_limit_s}, to_s);
   ++rounds_;
 }
 
@@ -36,9 +37,9 @@ void Finder::advance(hal::Correlator& correlator) {
   if (round_) round_->advance(correlator);
 }
 
-Bytes Finder::finish(const hal::Assistance& assistance) {
+Bytes Finder::finish() {
   if (!round_) return {};
-  result_ = round_->finish({assistance.position_limit_m, assistance.time_limit_s});
+  result_ = round_->finish();
   round_.reset();
   return result_->ballot.lists.empty() ? Bytes{} : encode_ballot(result_->ballot);
 }

@@ -16,7 +16,7 @@ class Finder {
              bool led, double to_s);
   void advance(hal::Correlator& correlator);
   // Ends the round, and returns the ballot for peers, or nothing.
-  Bytes finish(const hal::Assistance& assistance);
+  Bytes finish();
   // After an epoch without signal: where this device's round, or else everyone's ballots, say to look.
   std::optional<Reference> conclude(const Aim& aim, Epoch epoch, const Pool& pool,
                                     const std::map<DeviceId, Ballot>& ballots);

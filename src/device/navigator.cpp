@@ -52,7 +52,7 @@ void Navigator::advance(hal::Correlator& correlator) {
 }
 
 Navigator::Slices Navigator::slice() {
-  Slices slices{std::nullopt, finder_.finish(aim_.assistance())};
+  Slices slices{std::nullopt, finder_.finish()};
   if (!window_) return slices;
   Grid grid = slice_tracks(window_->reference(), window_->tracks());
   if (grid.slices.empty()) return slices;

@@ -1,16 +1,19 @@
 #include "device/search.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace canopy::device {
 namespace {
 
 // A 20 ms sum loses 0.6 dB on average between guesses this far apart.
 constexpr int kStepHz = 35;
+// Covers 10 ppm either way.
 constexpr int kMostSteps = 900;
 constexpr int kHalfBitMs = 10;
-constexpr std::size_t kQuickGuesses = 10;
-constexpr double kQuickSpanS = 0.22;
+// For each satellite: in a whole quick round, and in one of its guesses.
+constexpr double kQuickBlocks = 100;
+constexpr double kMostQuickBlocks = 20;
 
 // A round tries about 1e5 cells nearby and 1e10 far away. Each raises a false alarm once in 1,000 rounds.
 constexpr double kNearbySigmas = 5.7;
@@ -33,17 +36,18 @@ Reference corrected(const Reference& centre, const Guess& guess, const Detection
 
 SearchPlan SearchPlanner::next(double frequency_limit_ppm, bool quick) {
   const double limit_hz = frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
-  const int steps = std::clamp(static_cast<int>(std::ceil(2 * limit_hz / kStepHz - 0.1)), 1, 2 * kMostSteps);
+  const int steps = std::clamp(static_cast<int>(std::ceil(2 * limit_hz / kStepHz - 0.1)), 1, kMostSteps);
   SearchPlan plan{{}, quick};
   const auto guess = [&](int step, int edge_ms) {
     return Guess{(2 * step - steps + 1) * kStepHz / 2, edge_ms};
   };
-  if (quick && static_cast<std::size_t>(steps) <= kQuickGuesses) {
+  if (quick) {
     const auto edge_ms = static_cast<int>(random_() % 20) - kHalfBitMs;
-    for (int step = 0; step < steps; ++step) plan.guesses.push_back(guess(step, edge_ms));
+    const int stride = steps > kQuickBlocks ? 2 : 1;
+    for (int step = 0; step < steps; step += stride) plan.guesses.push_back(guess(step, edge_ms));
     return plan;
   }
-  while (plan.guesses.size() < (quick ? kQuickGuesses : Ballot::kMostLists)) {
+  while (plan.guesses.size() < Ballot::kMostLists) {
     if (deck_.empty()) {
       const auto edge_ms = static_cast<int>(random_() % kHalfBitMs);
       for (int step = 0; step < steps; ++step) {
@@ -58,57 +62,61 @@ SearchPlan SearchPlanner::next(double frequency_limit_ppm, bool quick) {
   return plan;
 }
 
-SearchRound::SearchRound(const Reference& centre, Sky sky, SearchPlan plan, double to_s)
-    : centre_(centre), sky_(std::move(sky)), plan_(std::move(plan)) {
-  const auto count = static_cast<double>(plan_.guesses.size());
-  const double span_s = plan_.quick ? kQuickSpanS : to_s;
-  for (std::size_t g = 0; g < plan_.guesses.size(); ++g) {
+SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
+                         double to_s)
+    : sky_(std::move(sky)), limits_(limits), quick_(plan.quick), result_{std::nullopt, {centre, {}}} {
+  const auto count = static_cast<double>(plan.guesses.size());
+  const double blocks = std::clamp(std::floor(kQuickBlocks / count), 1.0, kMostQuickBlocks);
+  const double span_s = std::min(quick_ ? (blocks + 1) * gnss::kBitS : to_s, to_s);
+  for (const Guess& guess : plan.guesses) {
     // Staggered, so that the work is spread over the second.
-    const double from_s = (to_s - span_s) * static_cast<double>(g) / count;
-    const Reference reference = corrected(centre, plan_.guesses[g], {});
+    const double from_s = (to_s - span_s) * static_cast<double>(trials_.size()) / count;
+    const Reference reference = corrected(centre, guess, {});
+    trials_.push_back({guess, {}, {}});
     for (const Satellite& satellite : sky_) {
-      Lane& lane = lanes_.emplace_back();
-      for (const BitBlock& block : bit_blocks(satellite, reference, from_s, from_s + span_s)) {
+      Lane& lane = trials_.back().lanes.emplace_back();
+      for (const BitBlock& block : bit_blocks(satellite, reference, from_s, from_s + span_s))
         lane.replicas.push_back(block.replica);
-      }
     }
   }
-  profiles_.resize(lanes_.size());
 }
 
 void SearchRound::advance(hal::Correlator& correlator) {
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
-  for (std::size_t i = 0; i < lanes_.size(); ++i) {
-    Lane& lane = lanes_[i];
-    const std::size_t from = lane.done;
-    while (lane.done < lane.replicas.size() && lane.replicas[lane.done].first_sample <= last_start)
-      ++lane.done;
-    if (lane.done > from)
-      correlator.scan(std::span(lane.replicas).subspan(from, lane.done - from), profiles_[i]);
+  for (Trial& trial : trials_) {
+    for (std::size_t s = 0; s < trial.lanes.size(); ++s) {
+      Lane& lane = trial.lanes[s];
+      const std::size_t from = lane.done;
+      while (lane.done < lane.replicas.size() && lane.replicas[lane.done].first_sample <= last_start)
+        ++lane.done;
+      if (lane.done == from) continue;
+      trial.profiles.resize(sky_.size());
+      correlator.scan(std::span(lane.replicas).subspan(from, lane.done - from), trial.profiles[s]);
+    }
+    if (std::ranges::all_of(trial.lanes, [](const Lane& lane) { return lane.done == lane.replicas.size(); }))
+      judge(trial);
   }
 }
 
-SearchResult SearchRound::finish(const SearchLimits& limits) const {
-  SearchResult result{std::nullopt, {centre_, {}}};
-  double best_power = 0;
-  for (std::size_t g = 0; g < plan_.guesses.size() && !sky_.empty(); ++g) {
-    const std::size_t blocks = lanes_[g * sky_.size()].done;
-    if (blocks == 0) continue;
-    const Collective collective(sky_, std::span(profiles_).subspan(g * sky_.size(), sky_.size()),
-                                static_cast<double>(blocks));
-    if (!plan_.quick)
-      result.ballot.lists.push_back({plan_.guesses[g], collective.candidates(Ballot::kCandidates)});
+void SearchRound::judge(Trial& trial) {
+  const std::vector<hal::LagProfile> profiles = std::exchange(trial.profiles, {});
+  if (profiles.empty()) return;
+  const Collective collective(sky_, profiles, std::max(1.0, static_cast<double>(trial.lanes.front().done)));
+  if (!quick_) result_.ballot.lists.push_back({trial.guess, collective.candidates(Ballot::kCandidates)});
 
-    Detection detection = collective.nearby();
-    const auto far = collective.faraway(std::max(1.05 * limits.position_m, kLeastFarawayM), limits.time_s);
-    if (far && far->sigmas > std::max(kFarawaySigmas, detection.sigmas + kFarawayLead)) detection = *far;
-    if (const double power = collective.power(detection);
-        detection.sigmas > kNearbySigmas && power > best_power) {
-      best_power = power;
-      result.found = corrected(centre_, plan_.guesses[g], detection);
-    }
+  Detection detection = collective.nearby();
+  const auto far = collective.faraway(std::max(1.05 * limits_.position_m, kLeastFarawayM), limits_.time_s);
+  if (far && far->sigmas > std::max(kFarawaySigmas, detection.sigmas + kFarawayLead)) detection = *far;
+  if (const double power = collective.power(detection);
+      detection.sigmas > kNearbySigmas && power > best_power_) {
+    best_power_ = power;
+    result_.found = corrected(result_.ballot.centre, trial.guess, detection);
   }
-  return result;
+}
+
+SearchResult SearchRound::finish() {
+  for (Trial& trial : trials_) judge(trial);
+  return result_;
 }
 
 }  // namespace canopy::device

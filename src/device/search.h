@@ -37,8 +37,8 @@ struct SearchResult {
   Ballot ballot;
 };
 
-// The guesses of one round. A quick round gives many guesses a fifth of the window each; a deep one gives a
-// few all of it. Both cost the same.
+// The guesses of one round. A quick round shares the window between all frequencies, so that a strong signal
+// is found on its main lobe; a deep one gives a few guesses all of it. Both cost about the same.
 struct SearchPlan {
   std::vector<Guess> guesses;
   bool quick = false;
@@ -58,23 +58,32 @@ class SearchPlanner {
 
 class SearchRound {
  public:
-  SearchRound(const Reference& centre, Sky sky, SearchPlan plan, double to_s);
+  SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
+              double to_s);
 
-  // Scans the blocks whose samples have arrived.
+  // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own.
   void advance(hal::Correlator& correlator);
-  SearchResult finish(const SearchLimits& limits) const;
+  SearchResult finish();
 
  private:
   struct Lane {
     std::vector<hal::Replica> replicas;
     std::size_t done = 0;
   };
+  struct Trial {
+    Guess guess;
+    std::vector<Lane> lanes;  // in the order of the sky
+    std::vector<hal::LagProfile> profiles;
+  };
 
-  Reference centre_;
+  void judge(Trial& trial);
+
   Sky sky_;
-  SearchPlan plan_;
-  std::vector<Lane> lanes_;  // for each guess, for each satellite
-  std::vector<hal::LagProfile> profiles_;
+  SearchLimits limits_;
+  bool quick_;
+  std::vector<Trial> trials_;
+  SearchResult result_;
+  double best_power_ = 0;
 };
 
 }  // namespace canopy::device
