@@ -13,9 +13,17 @@ constexpr double kLeastTimeStepS = 2e-3;
 // A new reference that is this near in time keeps the whole milliseconds that the signal has shown.
 constexpr std::int64_t kSameTimeMs = 45;
 constexpr double kLeastCarriedMS = 2;
+constexpr double kMostCarriedMS = 50;
 
 double seconds_ahead(const hal::Assistance& assistance, const Reference& reference) {
   return (assistance.time - reference.middle_time()) - reference.since_middle_s(assistance.at);
+}
+
+// The part of a range within `reach_s` of `centre_s`, or all of it if they contradict each other.
+TimeRange narrowed(const TimeRange& range, double centre_s, double reach_s) {
+  const TimeRange part{std::max(range.least_s, centre_s - reach_s),
+                       std::min(range.most_s, centre_s + reach_s)};
+  return part.least_s <= part.most_s ? part : range;
 }
 
 }  // namespace
@@ -59,25 +67,21 @@ void Aim::forget_time() {
   coarse_centre_s_ = 0;
 }
 
-TimeRange Aim::open_range() const {
+TimeRange Aim::assisted_range() const {
   const double ahead_s = seconds_ahead(assistance_, reference_.value_or(assisted_));
-  const TimeRange range{ahead_s - assistance_.time_limit_s, ahead_s + assistance_.time_limit_s};
-  const TimeRange coarse{std::max(range.least_s, coarse_centre_s_ - kCoarseTimeS),
-                         std::min(range.most_s, coarse_centre_s_ + kCoarseTimeS)};
-  return reference_ && coarse.least_s <= coarse.most_s ? coarse : range;
+  return {ahead_s - assistance_.time_limit_s, ahead_s + assistance_.time_limit_s};
 }
 
-TimeRange Aim::time_range() const {
-  const TimeRange range = open_range();
+TimeRange Aim::open_range() const {
+  return reference_ ? narrowed(assisted_range(), coarse_centre_s_, kCoarseTimeS) : assisted_range();
+}
+
+TimeRange Aim::sure_range() const {
   const std::optional<double> within_s = timing_.certain_within_s();
-  if (!reference_ || !within_s || range.least_s > *within_s || range.most_s < -*within_s) return range;
-  return {std::max(range.least_s, -*within_s), std::min(range.most_s, *within_s)};
+  return within_s ? narrowed(assisted_range(), 0, *within_s) : assisted_range();
 }
 
-bool Aim::knows_time() const {
-  return time_range().limit_s() <= kMostFixDoubtS &&
-         (timing_.certain_within_s() || assistance_.time_limit_s <= kMostFixDoubtS);
-}
+TimeRange Aim::time_range() const { return knows_time() ? sure_range() : open_range(); }
 
 void Aim::replace(Reference reference) {
   const std::int64_t ahead_ms = split_time(reference.since_middle_s(clock(reference.epoch).middle)).whole_ms;
@@ -129,7 +133,7 @@ void Aim::steer(const Solution& solution, bool confirmed) {
   reference_->clock_rate += std::sqrt(gain) * solution.clock_rate;
   coarse_centre_s_ = solution.time_s;
   carried_m_s_ += solution.velocity_m_s;
-  if (carried_m_s_.norm() < kLeastCarriedMS) carried_m_s_.setZero();
+  if (carried_m_s_.norm() < kLeastCarriedMS || carried_m_s_.norm() > kMostCarriedMS) carried_m_s_.setZero();
   standing_ = confirmed ? Standing::kConfirmed : Standing::kFound;
   proven_ = proven_ || confirmed;
   timed_ = timed_ || confirmed;

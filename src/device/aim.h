@@ -28,8 +28,10 @@ class Aim {
   Reference clock(Epoch epoch) const { return reference_.value_or(assisted_).for_epoch(epoch); }
   // Where GPS time lies from the clock.
   TimeRange time_range() const;
-  // Whether that range is narrow enough to name an epoch by, and rests on the assistance or the data bits.
-  bool knows_time() const;
+  // The same by the assistance and the data bits alone, which deadlines can rest on.
+  TimeRange sure_range() const;
+  // Whether that is narrow enough to name an epoch by.
+  bool knows_time() const { return sure_range().limit_s() <= kMostFixDoubtS; }
   TimeVote time_vote() const { return timing_.vote(open_range()); }
 
   // Starts a trial of what this device's own search found, or of a lead from peers.
@@ -53,6 +55,7 @@ class Aim {
   void forget_time();
   void replace(Reference reference);
   void abandon();
+  TimeRange assisted_range() const;
   TimeRange open_range() const;
 
   hal::Assistance assistance_;

@@ -126,7 +126,7 @@ class Device::Core {
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
     // Where no output could be surely in time, hurrying would only lose peers' grids.
-    const TimeRange range = aim.time_range();
+    const TimeRange range = aim.sure_range();
     const double doubt_s = range.most_s - range.least_s < kMostMarginS ? std::max(range.most_s, 0.0) : 0;
     fuse_at_ = clock_.local_at(kDeadlineS -
                                std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS));
@@ -189,7 +189,7 @@ class Device::Core {
   void deliver(Navigator::Answer answer) {
     const Aim& aim = navigator_.aim();
     const Reference clock = aim.clock(clock_.epoch);
-    const TimeRange range = aim.time_range();
+    const TimeRange range = aim.sure_range();
     health_.reason = answer.output.reason;
     const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
     // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the

@@ -141,9 +141,10 @@ void Navigator::close(const Inbox& inbox) {
     grids_.push_back(&*own_);
     fusion_ = fuse_at_aim();
   }
-  const bool own_is_aimed = own_ && distance_m(own_->grid.reference, aim_.clock(epoch_)) <= kFollowBeyondM;
+  const bool own_is_aimed =
+      window_ && aim_.reference() && distance_m(window_->reference(), aim_.clock(epoch_)) <= kFollowBeyondM;
   if (fusion_.solution) {
-    if (own_is_aimed) {
+    if (own_ && own_is_aimed) {
       aim_.observe_time(window_->tracks(), own_->grid);
       levels_.learn(own_->grid);
     }
@@ -155,7 +156,7 @@ void Navigator::close(const Inbox& inbox) {
   } else {
     if (const auto offset_hz = own_is_aimed ? common_offset_hz(window_->tracks()) : std::nullopt;
         offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz) {
-      aim_.retune(own_->grid.reference.clock_rate - *offset_hz / gnss::kCarrierHz);
+      aim_.retune(window_->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
     }
     aim_.coast();
     if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) aim_.try_found(*found);

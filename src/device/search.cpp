@@ -43,8 +43,7 @@ SearchPlan SearchPlanner::next(double frequency_limit_ppm, bool quick) {
   };
   if (quick) {
     const auto edge_ms = static_cast<int>(random_() % 20) - kHalfBitMs;
-    const int stride = steps > kQuickBlocks ? 2 : 1;
-    for (int step = 0; step < steps; step += stride) plan.guesses.push_back(guess(step, edge_ms));
+    for (int step = 0; step < steps; ++step) plan.guesses.push_back(guess(step, edge_ms));
     return plan;
   }
   while (plan.guesses.size() < Ballot::kMostLists) {

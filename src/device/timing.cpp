@@ -117,7 +117,10 @@ void Timing::observe_frame(const Track& track, double level, Epoch epoch) {
 
 TimeVote Timing::vote(const TimeRange& range) const {
   const Best best = best_within(frame_, range, 0);
-  return {edge_, best.index, std::min(best.margin, kMostMargin), frame_checked_ && best.index == 0};
+  // To be the least bad of all places proves nothing: the bits must also fit better than random ones would.
+  const bool checked = frame_checked_ && best.index == 0 && frame_[kReachBits] > 0;
+  const double margin = checked ? std::min(best.margin, frame_[kReachBits]) : best.margin;
+  return {edge_, best.index, std::min(margin, kMostMargin), checked};
 }
 
 std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& range) {

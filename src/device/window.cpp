@@ -12,6 +12,7 @@ constexpr double kLevelMemory = 6;
 // How much a satellite's power at one device differs from the device's typical power, as a share of that.
 constexpr double kLevelSpread = 0.7;
 constexpr double kLeastLevel = 0.04;
+constexpr double kMainLobeHz = 48;
 
 Block integrate(int bit, const hal::BlockGrid& grid) {
   Block block;
@@ -65,7 +66,8 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
           2.0F * std::conj(block.quarters[0] + block.quarters[1]) * (block.quarters[2] + block.quarters[3]);
       looks += block.fill * block.fill;
     }
-    if (looks < 1) continue;
+    // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
+    if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
     slice.taps /= looks;
     slice.turn /= looks;
     grid.looks += looks;

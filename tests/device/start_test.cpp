@@ -1,0 +1,59 @@
+// Whole devices in the simulated world, started cold in hard conditions.
+#include <gtest/gtest.h>
+
+#include "check/verdict.h"
+#include "device/timing.h"
+#include "simulation/simulate.h"
+
+namespace canopy::device {
+namespace {
+
+check::Verdict run(const std::string& scenario, bool solo = false) {
+  const world::World world(world::parse_scenario(scenario));
+  const check::Verdict verdict = check::conclude(
+      simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  return verdict;
+}
+
+TEST(Start, FromThreeKilometresAndTwoSeconds) {
+  const auto verdict =
+      run("duration_s = 36\nassist = {position_m = 3000, time_ms = 2000}\nvenue = [{devices = 20}]");
+  EXPECT_LE(verdict.cluster_start_s, 25);
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+TEST(Start, FromAssistanceThatIsNineKilometresWrong) {
+  const auto verdict = run(R"(duration_s = 12
+    venue = [{devices = 15}]
+    event = [{kind = "bad_assist", at_s = 0, for_s = 12, position_m = 9000}])");
+  EXPECT_LE(verdict.cluster_start_s, 10);
+}
+
+TEST(Start, AClusterStartsWhereNoDeviceCanAlone) {
+  const std::string scenario = "duration_s = 25\nvenue = [{devices = 40, cn0_dbhz = [6, 10], walking = 0.3}]";
+  EXPECT_LE(run(scenario).cluster_start_s, 22);
+  EXPECT_EQ(run("duration_s = 25\nvenue = [{devices = 4, cn0_dbhz = [6, 10]}]", true).tally.fixes, 0U);
+}
+
+TEST(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
+  const auto verdict = run(R"(duration_s = 36
+    assist = {frequency_ppm = 2, time_ms = 200}
+    venue = [{devices = 10, cn0_dbhz = [45, 45], churn_per_min = 0}])",
+                           true);
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+  EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 5);
+}
+
+TEST(Timing, VotesThatHaveNotSeenASubframeStartNeverMakeItCertain) {
+  Timing timing;
+  std::vector<PeerTime> peers(40, {{{100, 0}, 0, 10, false}, 0});
+  EXPECT_EQ(timing.decide(peers, {-0.28, 0.28}), 0);
+  EXPECT_FALSE(timing.certain_within_s());
+  for (PeerTime& peer : peers) peer.vote.checked = true;
+  timing.decide(peers, {-0.28, 0.28});
+  EXPECT_TRUE(timing.certain_within_s());
+}
+
+}  // namespace
+}  // namespace canopy::device
