@@ -104,7 +104,8 @@ const char* Navigator::doubt(const Fusion& fusion) const {
   // evidence.
   const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
   if (!aim_.knows_time() || moved) return "finding the time";
-  if (!(fusion.fix->bound_h_m <= kWidestBoundM)) return "the error bound is too wide";
+  const bool stated = std::isfinite(fusion.fix->bound_v_m + fusion.fix->confidence + fusion.fix->sigma_enu_m.sum());
+  if (!stated || !(fusion.fix->bound_h_m <= kWidestBoundM)) return "the error bound is too wide";
   return nullptr;
 }
 

@@ -76,7 +76,9 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
     observe_edges(track, level);
     if (edge_settled_) observe_frame(track, level, grid.reference.epoch);
   }
-  if (edge_settled_ && grid.reference.epoch % kSubframeS == 0) frame_checked_ = true;
+  if (!edge_settled_) return;
+  ++frame_epochs_;
+  if (grid.reference.epoch % kSubframeS == 0) frame_checked_ = true;
 }
 
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
@@ -119,6 +121,8 @@ TimeVote Timing::vote(const TimeRange& range) const {
   const Best best = best_within(frame_, range, 0);
   // To be the least bad of all places proves nothing: the bits must also fit better than random ones would.
   const bool checked = frame_checked_ && best.index == 0 && frame_[kReachBits] > 0;
+  // Before each place has had its turn at the known bits, one that a few other bits happen to fit would win.
+  if (!checked && frame_epochs_ < kSubframeS) return {edge_, 0, 0, false};
   const double margin = checked ? std::min(best.margin, frame_[kReachBits]) : best.margin;
   return {edge_, best.index, std::min(margin, kMostMargin), checked};
 }
@@ -158,7 +162,10 @@ std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& ra
   frame_certain_ = frame_certain_ || certain;
 
   const std::int64_t ms = edge_shift + bits * static_cast<std::int64_t>(kMsPerBit);
-  if (std::abs(edge_shift) > 3) frame_.fill(0);
+  if (std::abs(edge_shift) > 3) {
+ frame_.fill(0);
+ frame_epochs_ = 0;
+}
   if (std::abs(ms) > 3) frame_checked_ = false;
   shift(ms);
   return ms;
