@@ -3,6 +3,8 @@
 # One compiler for each core, as far as memory allows: one can take 1.5 GB.
 jobs=$(awk -v cores="$(nproc)" '/^MemTotal/ { n = int($2 / 1500000); print (n < 1 ? 1 : n < cores ? n : cores) }' /proc/meminfo)
 jobs=${CANOPY_JOBS:-$jobs}
+# Lets copies of the checkout share compiled files.
+export CCACHE_BASEDIR=$root
 
 # install_packages GROUPS: installs what is missing of those groups of packages.txt, such as 'build|test'.
 install_packages() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes each safeguard of safeguards.toml out of a scratch copy of the sources, and shows which tests then fail.
+"""Takes each safeguard of safeguards.toml out of a copy of the sources, and shows which tests then fail.
 
 Exits with 1 if a removal goes unnoticed.
 """
@@ -68,14 +68,16 @@ class Copy:
                 shutil.copytree(entry, self.source / entry.name)
         shutil.copy(ROOT / "CMakeLists.txt", self.source)
         launcher = shutil.which("ccache") or ""
-        run("cmake", "-S", self.source, "-B", self.build, "-GNinja", f"-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}")
+        os.environ["CCACHE_BASEDIR"] = str(self.source)
+        run("cmake", "-S", self.source, "-B", self.build, "-GNinja",
+            f"-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}")
 
     def failures(self, suite: str) -> list[str]:
         """Each failed test of the suite, with the promises that the checker found broken in it."""
         run("cmake", "--build", self.build, f"-j{self.jobs}", "--target", f"{suite}_test")
         results = self.build / "results.xml"
-        subprocess.run(["ctest", "--test-dir", self.build / "tests" / suite, f"-j{self.jobs}", "--timeout", "300",
-                        "--quiet", "--test-output-size-failed", "100000", "--output-junit", results])
+        subprocess.run(["ctest", "--test-dir", self.build / "tests" / suite, f"-j{self.jobs}", "--quiet",
+                        "--timeout", "300", "--test-output-size-failed", "100000", "--output-junit", results])
         cases = ElementTree.parse(results).findall("testcase")
         if not cases:
             sys.exit(f"the suite {suite} has no tests")

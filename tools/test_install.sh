@@ -9,6 +9,7 @@ trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
 
 git clone --quiet "file://$root" source
+export CCACHE_BASEDIR=$scratch/source
 root=$scratch/source configure build -DCANOPY_TESTS=OFF
 cmake --build source/build --parallel "$jobs" >build.log || { cat build.log; exit 1; }
 cmake --install source/build --prefix "$scratch/from-git" >/dev/null
