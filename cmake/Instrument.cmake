@@ -8,6 +8,8 @@ if(CANOPY_INSTRUMENT)
   set(sanitizers -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all)
   add_compile_options(${sanitizers})
   add_link_options(${sanitizers})
+  # GCC gives false warnings of this kind in instrumented code. The ordinary build keeps them on.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
 endif()
 if(CANOPY_INSTRUMENT STREQUAL "fuzz")
   add_compile_options(-fsanitize=fuzzer-no-link)
