@@ -1,0 +1,84 @@
+// `canopy replay` succeeds on an honest run, and on nothing else.
+#include "client/json.h"
+#include "client/output_file.h"
+#include "daemon/support.h"
+#include "os/file.h"
+#include "store/format.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Replay : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    const auto scenario = dir_.write("hall.toml", "duration_s = 12\n[[venue]]\nname = 'hall'\ndevices = 8\n"
+                                                  "churn_per_min = 0\ncn0_dbhz = [22, 25]\n");
+    ASSERT_EQ(testing::run_canopy({"run", scenario, "--out", run_, "--virtual", "--audit", "--signal", "correlator"}).status, 0);
+    client::read_outputs(run_ / "outputs/1.jsonl", [&](const hal::Output& output) {
+      if (output.fix.peers > 1) fixes_.push_back(output);
+    });
+    ASSERT_GE(fixes_.size(), 3);
+  }
+
+  testing::Outcome replay(Epoch epoch, const Words& more = {}) const {
+    return testing::run_canopy(Words{"replay", run_, "1", std::to_string(epoch)} + more);
+  }
+  void expect_failure(const char* cause) const {
+    const testing::Outcome outcome = replay(fixes_.back().epoch);
+    EXPECT_EQ(outcome.status, 1);
+    EXPECT_THAT(outcome.err, HasSubstr(cause));
+  }
+  void rewrite_last_fix() const {
+    std::string line;
+    client::append_json(line, fixes_.back());
+    dir_.write("run/outputs/1.jsonl", line);
+  }
+  std::filesystem::path a_peers_folder() const {
+    const auto& grids = fixes_.back().fix.grids;
+    return "devices/" + std::to_string(std::ranges::max(grids).device);
+  }
+
+  testing::Scratch dir_;
+  std::filesystem::path run_ = dir_ / "run";
+  std::vector<hal::Output> fixes_;
+};
+
+TEST_F(Replay, ReproducesEveryFix) {
+  for (const hal::Output& fix : fixes_) EXPECT_EQ(replay(fix.epoch).status, 0);
+  EXPECT_EQ(replay(5).status, 1);
+}
+
+TEST_F(Replay, FailsIfTheFixMovedByACentimetre) {
+  fixes_.back().fix.position.height_m += 0.01;
+  rewrite_last_fix();
+  expect_failure("differs");
+}
+
+TEST_F(Replay, FailsIfTheFixHidesAGrid) {
+  fixes_.back().fix.grids.pop_back();
+  rewrite_last_fix();
+  expect_failure("other grids");
+}
+
+TEST_F(Replay, FailsIfALoggedGridWasChanged) {
+  const auto folder = run_ / a_peers_folder();
+  Bytes segment;
+  for (hal::GridRecord grid : store::read_log(folder).grids) {
+    for (std::uint8_t& byte : std::span(grid.payload).last(16)) byte ^= 0x55;
+    std::ranges::copy(store::encode_record(grid), std::back_inserter(segment));
+  }
+  os::write_file(folder / store::segment_name(1), segment);
+  expect_failure("not reproduced");
+}
+
+TEST_F(Replay, FindsAGridOnAnotherMachineOnlyIfToldOfIt) {
+  std::filesystem::create_directories(dir_ / "other/devices");
+  std::filesystem::rename(run_ / a_peers_folder(), dir_ / "other" / a_peers_folder());
+  expect_failure("not in its sender's log");
+  EXPECT_EQ(replay(fixes_.back().epoch, {"--with", dir_ / "other"}).status, 0);
+}
+
+}  // namespace
+}  // namespace canopy::daemon

@@ -1,0 +1,198 @@
+// Real daemons in real time.
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "daemon/support.h"
+#include "diskshim/monitor.h"
+#include "gnss/time.h"
+#include "standalone/assistant.h"
+#include "store/reader.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+
+Words start_at(double from_now_s) { return {"--start-at", std::to_string(standalone::wall_clock_unix_s() + from_now_s)}; }
+
+TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
+  generate(4, 25);
+  ASSERT_EQ(testing::run_canopy({"keygen", dir_ / "other.key"}).status, 0);
+  Words shared = start_at(1) + Words{"--peers"};
+  for (int id = 1; id <= 4; ++id) shared.push_back(fmt::format("{}={}", id, own_address(4700 + id)));
+  std::deque<Running> daemons;
+  for (int id = 1; id <= 4; ++id) {
+    const Words key = id == 4 ? Words{"--key", dir_ / "other.key"} : Words{};
+    daemons.emplace_back(playing(id) + key + Words{"--sensors", file(id, ".sensors.jsonl")} + shared);
+    watch(id);
+  }
+  for (int id = 1; id <= 3; ++id) {
+    ASSERT_TRUE(await(id, 2, [](const hal::Output& output) { return output.fix.peers == 2; })) << id;
+  }
+  for (const auto& [id, outputs] : outputs_) {
+    for (const hal::Output& output : outputs) {
+      for (const hal::GridId& grid : output.fix.grids) {
+        EXPECT_EQ(grid.device == 4, id == 4);
+        const auto logged = store::read_log(file(static_cast<int>(grid.device), ".data")).grids;
+        EXPECT_EQ(std::ranges::count(logged, grid.epoch, &hal::GridRecord::epoch), 1);
+      }
+    }
+  }
+  EXPECT_THAT(status(4).value("hint", ""), HasSubstr("another key"));
+  for (Running& daemon : daemons) daemon.signal(SIGTERM);
+  for (Running& daemon : daemons) EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
+}
+
+TEST_F(Daemons, PausedOrKilledOneIsMissedAndComesBack) {
+  generate(1, 40);
+  const Words words = playing(1) + start_at(0) + Words{"--solo"};
+  const auto is_missed = [](const hal::Output& output) { return output.status == hal::Status::kMissed; };
+  std::optional<Running> daemon(words);
+  watch(1);
+  ASSERT_TRUE(await(1, 1, is_fix)) << daemon->printed();
+
+  const testing::Outcome second = testing::run_program(words);
+  EXPECT_EQ(second.status, 2);
+  EXPECT_THAT(second.err, HasSubstr("another canopyd is using the folder"));
+
+  daemon->signal(SIGSTOP);
+  ASSERT_TRUE(await(1, 2, is_missed));
+  daemon->signal(SIGCONT);
+  ASSERT_TRUE(await(1, 1, is_fix));
+
+  daemon.reset();
+  ASSERT_TRUE(await(1, 1, is_missed));
+  EXPECT_THAT(testing::run_canopy({"status", file(1, ".data")}).err, HasSubstr("no canopyd is running"));
+  daemon.emplace(words);
+  ASSERT_TRUE(await(1, 1, is_fix)) << daemon->printed();
+  const auto grids = store::read_log(file(1, ".data")).grids;
+  EXPECT_EQ(std::ranges::adjacent_find(grids, std::greater_equal{}, &hal::GridRecord::epoch), grids.end());
+}
+
+TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
+  generate(1, 8);
+  Running daemon(playing(1) + Words{"--solo"});
+  Running watcher({CANOPY_BIN_DIR "/canopy", "watch", file(1, ".socket"), "--epochs", "2"});
+  EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
+  EXPECT_EQ(watcher.ending(), "exit code 0");
+  EXPECT_THAT(watcher.printed(), HasSubstr(R"({"device":"1","epoch":13933152)"));
+  const testing::Outcome again = testing::run_program(playing(1) + Words{"--solo"});
+  EXPECT_EQ(again.status, 2);
+  EXPECT_THAT(again.err, HasSubstr("already holds this recording's epochs"));
+}
+
+// A radio's driver: writes the recording into the pipe as it would be sampled, from `start_ns`.
+void drive(const std::string& recording, const std::string& pipe, std::int64_t start_ns, const std::stop_token& stop) {
+  constexpr std::int64_t kBufferMs = 8;
+  std::signal(SIGPIPE, SIG_IGN);
+  std::ifstream in(recording, std::ios::binary);
+  std::ofstream out(pipe, std::ios::binary);
+  std::vector<char> buffer(kBufferMs * 4096);
+  for (std::int64_t k = 1; !stop.stop_requested() && in.read(buffer.data(), std::ssize(buffer)); ++k) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(start_ns + k * kBufferMs * kNsPerMs - os::monotonic_ns()));
+    out.write(buffer.data(), std::ssize(buffer)).flush();
+  }
+}
+
+class LiveDaemon : public Daemons {
+ protected:
+  // Its wall clock is set back to the scenario's day.
+  Running start(double seconds) {
+    generate(1, seconds);
+    ::mkfifo(pipe_.c_str(), 0600);
+    start_ns_ = os::monotonic_ns() + kNsPerSecond;
+    shim_.set_clock_step_s(gnss::unix_from_gps(gnss::parse_utc("2024-03-01T07:59:59Z")) -
+                           standalone::wall_clock_unix_s());
+    return Running(bare(1) + Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000", "--position",
+                                   "47.6,-122.34,20", "--metrics", own_address(9471)},
+                   shim_.environment());
+  }
+  std::jthread start_driver() {
+    return std::jthread([this](const std::stop_token& stop) { drive(file(1, ".sigmf-data"), pipe_, start_ns_, stop); });
+  }
+
+  std::string pipe_ = dir_ / "samples";
+  std::int64_t start_ns_ = 0;
+  diskshim::Monitor shim_;
+};
+
+TEST_F(LiveDaemon, FixesFromAPipeAndSaysWhenItsDiskIsFull) {
+  Running daemon = start(40);
+  {
+    const std::jthread driver = start_driver();
+    watch(1);
+    ASSERT_TRUE(await(1, 2, is_fix)) << daemon.printed();
+    shim_.set_full(true);
+    ASSERT_TRUE(eventually([&] { return status(1).value("log_failing", 0) == 1; }));
+    EXPECT_THAT(status(1).value("hint", ""), HasSubstr("log cannot be written"));
+    shim_.set_full(false);
+    ASSERT_TRUE(await(1, 2, is_fix)) << daemon.printed();
+  }
+  EXPECT_EQ(daemon.ending(), "exit code 2");
+  EXPECT_THAT(daemon.printed(), HasSubstr("ended after"));
+}
+
+TEST_F(LiveDaemon, SaysThatItsFrontEndIsSilentAndStillStops) {
+  Running daemon = start(0.1);
+  ASSERT_TRUE(daemon.prints("the front end is silent")) << daemon.printed();
+  const testing::Outcome shown = testing::run_canopy({"status", file(1, ".data")});
+  EXPECT_EQ(shown.status, 1);
+  EXPECT_THAT(shown.out, HasSubstr("no samples are arriving"));
+  const std::string metrics =
+      testing::run_program({"python3", "-c",
+                            "import http.client, sys; c = http.client.HTTPConnection(sys.argv[1]);"
+                            "c.request('GET', '/metrics'); print(c.getresponse().read().decode())",
+                            own_address(9471)})
+          .out;
+  EXPECT_THAT(metrics, HasSubstr("reason=\"the front end is silent"));
+  EXPECT_THAT(metrics, HasSubstr("\ncanopy_has_fix 0\n"));
+  daemon.signal(SIGINT);
+  EXPECT_EQ(daemon.ending(), "exit code 0");
+}
+
+// The last report of this class in what gpspipe has printed that holds `member`.
+nlohmann::json last_report(const std::string& printed, const std::string& kind, const std::string& member) {
+  nlohmann::json found;
+  std::istringstream lines(printed);
+  for (std::string line; std::getline(lines, line) && !lines.eof();) {
+    const auto report = nlohmann::json::parse(line, nullptr, false);
+    if (report.contains(member) && report.value("class", "") == kind) found = report;
+  }
+  return found;
+}
+
+TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
+  generate(1, 40);
+  Running daemon(playing(1) + Words{"--solo", "--nmea", own_address(10110)});
+  watch(1);
+  ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
+  const std::string port = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
+  const Running gpsd({"/usr/sbin/gpsd", "-N", "-n", "-b", "-S", port, "tcp://" + own_address(10110)});
+  ASSERT_TRUE(eventually([&] { return testing::run_program({"gpspipe", "-w", "-n", "1", "127.0.0.1:" + port}).status == 0; }))
+      << gpsd.printed();
+  const Running gpspipe({"/usr/bin/gpspipe", "-w", "127.0.0.1:" + port});
+  ASSERT_TRUE(await(1, 5, is_fix));
+  const std::string printed = gpspipe.printed();
+  ASSERT_TRUE(await(1, 1, is_fix));
+
+  const nlohmann::json place = last_report(printed, "TPV", "altHAE");
+  ASSERT_EQ(place.value("mode", 0), 3) << printed;
+  const Epoch epoch = gnss::parse_utc(place["time"]).seconds - 1;
+  const hal::Fix& fix = outputs_[1].at(epoch - outputs_[1].front().epoch).fix;
+  EXPECT_NEAR(place["lat"], fix.position.lat_deg, 2e-7);
+  EXPECT_NEAR(place["lon"], fix.position.lon_deg, 2e-7);
+  EXPECT_NEAR(place["altHAE"], fix.position.height_m, 0.01);
+  EXPECT_NEAR(place["epx"], fix.bound_h_m, 0.11) << printed;
+  EXPECT_NEAR(last_report(printed, "SKY", "satellites").at("satellites").at(0).at("ss"), 28, 9);
+  EXPECT_GT(last_report(printed, "GST", "lat").at("lat"), 0);
+
+  daemon.signal(SIGSTOP);
+  ASSERT_TRUE(await(1, 3, std::not_fn(is_fix)));
+  const std::size_t before = gpspipe.printed().size();
+  daemon.signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return gpspipe.printed().find("\"mode\":1", before) != std::string::npos; }));
+}
+
+}  // namespace
+}  // namespace canopy::daemon

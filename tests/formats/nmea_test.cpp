@@ -1,0 +1,63 @@
+#include "formats/nmea.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "support/outputs.h"
+
+namespace canopy::formats {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StartsWith;
+using testing::kSomeEpoch;
+using testing::some_fix;
+
+// What lies between $ and *, once the framing has been checked.
+std::vector<std::string> sentences(const hal::Output& output) {
+  std::string text;
+  append_nmea(text, output);
+  std::vector<std::string> bodies;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    EXPECT_THAT(line, ::testing::MatchesRegex("\\$GP[A-Z0-9,.-]+\\*[0-9A-F]{2}\r"));
+    EXPECT_LE(line.size() + 1, 82);
+    int checksum = std::stoi(line.substr(line.size() - 3, 2), nullptr, 16);
+    for (const char c : bodies.emplace_back(line.substr(1, line.size() - 5))) checksum ^= c;
+    EXPECT_EQ(checksum, 0) << line;
+  }
+  return bodies;
+}
+
+TEST(Nmea, Fix) {
+  EXPECT_THAT(sentences(some_fix(kSomeEpoch)),
+              ElementsAre("GPRMC,080000.00,A,4736.00000,N,12220.40000,W,2.75,315.0,010324,,,A",
+                          "GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.1,20.50,M,0.0,M,,",
+                          "GPGSA,A,3,02,07,13,21,32,,,,,,,,2.0,1.1,1.7",
+                          "GPGSV,2,1,05,02,80,010,18,07,30,000,15,13,25,120,19,21,20,240,16",
+                          "GPGSV,2,2,05,32,10,000,18", "GPGST,080000.00,,,,,4.00,3.00,6.50",
+                          "GPGBS,080000.00,31.3,31.3,48.0,09,,,"));
+}
+
+TEST(Nmea, MissedEpochIsInvalidAndHasNoPosition) {
+  hal::Output output = some_fix(kSomeEpoch);
+  output.status = hal::Status::kMissed;
+  EXPECT_THAT(sentences(output), ElementsAre("GPRMC,080000.00,V,,,,,,,010324,,,N",
+                                             "GPGGA,080000.00,,,,,0,00,,,,,,,", "GPGSA,A,1,,,,,,,,,,,,,,,"));
+}
+
+TEST(Nmea, MinutesCarryIntoDegreesSouthAndEast) {
+  hal::Output output = some_fix(kSomeEpoch);
+  output.fix.position = {-8.99999999999, 0.5, -1234.5};
+  EXPECT_THAT(sentences(output)[1], HasSubstr(",0900.00000,S,00030.00000,E,"));
+}
+
+TEST(Nmea, DateIsUtcAcrossMidnight) {
+  EXPECT_THAT(sentences(some_fix(kSomeEpoch - 8 * 3600 - 1))[0],
+              AllOf(StartsWith("GPRMC,235959.00"), HasSubstr(",290224,")));
+}
+
+}  // namespace
+}  // namespace canopy::formats

@@ -1,0 +1,1 @@
+canopy_test(standalone canopy_standalone)

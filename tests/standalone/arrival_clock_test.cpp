@@ -1,0 +1,82 @@
+#include "standalone/arrival_clock.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "support/refusal.h"
+
+namespace canopy::standalone {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::refusal;
+
+constexpr std::int64_t kStartNs = 1000 * kNsPerSecond;
+
+// A radio that hands over 64 ms at a time, up to 30 ms late.
+struct Radio {
+  void run(double seconds, double speed = 1) {
+    for (int buffer = 0; buffer < seconds * 1000 / 64; ++buffer) {
+      taken_ns += std::llround(64 * kNsPerMs / speed);
+      host_ns = std::max(host_ns, taken_ns + static_cast<std::int64_t>(random() % (30 * kNsPerMs)));
+      for (int frame = 0; frame < 64; ++frame, ++delivered) last_index = clock.arrive(host_ns += 5000);
+    }
+  }
+  std::int64_t skipped() const { return last_index + 1 - delivered; }
+  double error_ms() const {
+    return static_cast<double>(clock.origin_ns() + (last_index + 1) * kNsPerMs - taken_ns) / kNsPerMs;
+  }
+
+  ArrivalClock clock;
+  std::mt19937_64 random{1};
+  std::int64_t taken_ns = kStartNs;
+  std::int64_t host_ns = 0;
+  std::int64_t delivered = 0;
+  std::int64_t last_index = 0;
+};
+
+TEST(ArrivalClock, FollowsADriftingRadioThroughJitter) {
+  for (const double ppm : {-100, 100}) {
+    Radio radio;
+    radio.run(1800, 1 + ppm * 1e-6);
+    EXPECT_EQ(radio.skipped(), 0);
+    EXPECT_NEAR(radio.error_ms(), 0, 6);
+  }
+}
+
+TEST(ArrivalClock, StallThatBuffersCoverLosesNothing) {
+  Radio radio;
+  radio.run(11);
+  radio.host_ns += 3 * kNsPerSecond;
+  radio.run(10);
+  EXPECT_EQ(radio.skipped(), 0);
+  EXPECT_NEAR(radio.error_ms(), 0, 6);
+}
+
+TEST(ArrivalClock, LostSamplesBecomeAGapSoTheClockStaysTrue) {
+  for (const int lost_ms : {64, 7000}) {
+    Radio radio;
+    radio.run(11);
+    radio.taken_ns += lost_ms * kNsPerMs;
+    radio.run(5);
+    EXPECT_NEAR(static_cast<double>(radio.skipped()), lost_ms, 6);
+    EXPECT_NEAR(radio.error_ms(), 0, 6);
+  }
+}
+
+TEST(ArrivalClock, BacklogAtTheStartIsAllowed) {
+  Radio radio;
+  radio.host_ns = kStartNs + 2 * kNsPerSecond;
+  radio.run(10);
+  EXPECT_EQ(radio.skipped(), 0);
+  EXPECT_NEAR(radio.error_ms(), 0, 6);
+}
+
+TEST(ArrivalClock, WrongRateOrARecordingIsRefused) {
+  EXPECT_THAT(refusal([] { Radio().run(10, 1.17); }), HasSubstr("faster than real time"));
+  EXPECT_THAT(refusal([] { Radio().run(10, 100); }), HasSubstr("--time"));
+}
+
+}  // namespace
+}  // namespace canopy::standalone

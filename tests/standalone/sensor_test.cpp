@@ -1,0 +1,106 @@
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "frontend/receiver.h"
+#include "standalone/sensor_feed.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+
+namespace canopy::standalone {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using testing::refusal;
+
+TEST(SensorLine, FaultsAreNamed) {
+  const std::pair<const char*, const char*> cases[] = {
+      {R"({"kind":"motion"})", "`at_ns`"},
+      {R"({"at_ns":-1,"kind":"motion"})", "`at_ns`"},
+      {R"({"at_ns":1,"kind":"compass"})", "`kind`"},
+      {R"({"at_ns":1,"kind":"motion","east_m_s":1e9,"north_m_s":0})", "`east_m_s`"},
+      {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":1.5})", "`sent_ns` must be an integer"},
+      {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":9,"peer_received_ns":1,"peer_replied_ns":2,"received_ns":3})",
+       "backwards"},
+      {R"({"at_ns":1,"kind":"neighbours","peers":["0=4710"]})", "like 7="},
+      {R"({"at_ns":1,"kind":"neighbours","peers":["7=phone:4710"]})", "IPv4"}};
+  for (const auto& fault : cases) {
+    EXPECT_THAT(refusal([&] { parse_sensor_line(fault.first); }), HasSubstr(fault.second));
+  }
+}
+
+class Sensors : public ::testing::Test {
+ protected:
+  Sensors() {
+    feeder_.set_clock(0, 0);
+    receiver_ = std::make_unique<frontend::Receiver>(feeder_.path(), [this] { return now_; });
+    settings_.sensors = scratch_ / "sensors";
+  }
+
+  hal::Readings at(SensorFeed& feed, double seconds) {
+    now_ = std::llround(seconds * kNsPerSecond);
+    feed.pump(now_);
+    return receiver_->poll();
+  }
+
+  testing::Scratch scratch_;
+  Settings settings_;
+  std::vector<std::string> warnings_;
+  Warn warn_ = [this](const std::string& text) { warnings_.push_back(text); };
+  frontend::Feeder feeder_{1};
+  LocalNs now_ = 0;
+  std::unique_ptr<frontend::Receiver> receiver_;
+};
+
+TEST_F(Sensors, FilePlaysInTimeAsAnEditorSavedIt) {
+  settings_.samples.start.emplace();
+  scratch_.write("sensors",
+                 "\xEF\xBB\xBF{\"at_ns\":0,\"kind\":\"neighbours\",\"peers\":[\"7=192.0.2.7:4710\"]}\r\n\r\n"
+                 "{\"at_ns\":100000000,\"kind\":\"motion\",\"east_m_s\":1,\"north_m_s\":-0.5}\r\nnonsense\r\n"
+                 "{\"at_ns\":9000000000,\"kind\":\"barometer\",\"height_m\":20}");
+  SensorFeed feed(settings_, warn_, feeder_);
+  const hal::Readings first = at(feed, 1);
+  EXPECT_THAT(first.neighbours, ::testing::Optional(ElementsAre(7)));
+  EXPECT_EQ(receiver_->address_of(7), os::parse_udp_address("192.0.2.7:4710"));
+  EXPECT_EQ(first.motion.at(0).east_m_s, 1);
+  EXPECT_THAT(first.barometer, IsEmpty());
+  EXPECT_EQ(at(feed, 9).barometer.at(0).height_m, 20);
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("sensors:4:")));
+}
+
+TEST_F(Sensors, DriverOnPipesMayComeAndGo) {
+  settings_.ranging_requests = scratch_ / "requests";
+  ASSERT_EQ(::mkfifo(settings_.sensors.c_str(), 0600), 0);
+  ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
+  SensorFeed feed(settings_, warn_, feeder_);
+  now_ = 5;
+  receiver_->request_ranging(7);
+  EXPECT_THAT(at(feed, 1).ranging, IsEmpty());
+  std::string request;
+  std::getline(std::ifstream(settings_.ranging_requests), request);
+  EXPECT_EQ(request, R"({"at_ns":5,"peer":7})");
+
+  const hal::RangingResult result{7, 10, (LocalNs{1} << 58) + 1, (LocalNs{1} << 58) + 3, 20};
+  const std::string line = sensor_json({kNsPerSecond, result});
+  scratch_.write("sensors", sensor_json({3600 * kNsPerSecond, result}) + line.substr(0, 30));
+  EXPECT_THAT(at(feed, 2).ranging, IsEmpty());
+  scratch_.write("sensors", line.substr(30));
+  EXPECT_EQ(at(feed, 3).ranging.at(0).peer_received, result.peer_received);
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("in the future")));
+}
+
+TEST_F(Sensors, RequestsThatNobodyReadsNeverBlock) {
+  settings_.sensors.clear();
+  settings_.ranging_requests = scratch_ / "requests";
+  ASSERT_EQ(::mkfifo(settings_.ranging_requests.c_str(), 0600), 0);
+  SensorFeed feed(settings_, warn_, feeder_);
+  for (int turn = 0; turn < 10'000; ++turn) {
+    receiver_->request_ranging(7);
+    at(feed, turn);
+  }
+  EXPECT_THAT(feeder_.take_ranging_requests(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace canopy::standalone
