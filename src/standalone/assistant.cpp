@@ -7,6 +7,8 @@ namespace canopy::standalone {
 namespace {
 
 constexpr LocalNs kFileCheckNs = 10 * kNsPerSecond;
+// Until a radio's first burst of buffered samples is through, their count outruns the wall clock.
+constexpr LocalNs kBacklogDrainsNs = 300 * kNsPerMs;
 constexpr double kChoiceLastsS = 600;
 // Each side of the present. It takes in the neighbouring records, by which the device vets each one.
 constexpr double kRecordSpanS = 6 * 3600;
@@ -53,23 +55,21 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
 }
 
 void Assistant::run(const Oscillator& oscillator, const std::stop_token& stop) {
+  while (!stop.stop_requested() && !oscillator.now()) nap(20 * kNsPerMs);
+  if (settings_.live()) nap(kBacklogDrainsNs);
   LocalNs file_checked = 0;
   while (!stop.stop_requested()) {
-    const std::optional<LocalNs> now = oscillator.now();
-    if (!now) {
-      nap(20 * kNsPerMs);
-      continue;
-    }
+    const LocalNs now = oscillator.now().value_or(0);
     const Settings& s = settings_;
     // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
     const double drift_s =
-        s.live() ? 0 : static_cast<double>(*now) / kNsPerSecond * s.frequency_limit_ppm * 1e-6;
-    const gnss::GpsTime time = time_at(*now);
-    feeder_.set_assistance({*now, time, s.time_limit_s + drift_s, s.position, s.position_limit_m,
+        s.live() ? 0 : static_cast<double>(now) / kNsPerSecond * s.frequency_limit_ppm * 1e-6;
+    const gnss::GpsTime time = time_at(now);
+    feeder_.set_assistance({now, time, s.time_limit_s + drift_s, s.position, s.position_limit_m,
                             s.frequency_ppm, s.frequency_limit_ppm, s.link_kbit_s});
     try {
-      if (*now - file_checked >= kFileCheckNs) {
-        file_checked = *now;
+      if (now - file_checked >= kFileCheckNs) {
+        file_checked = now;
         renew_navigation(time);
       }
     } catch (const InputError& error) {

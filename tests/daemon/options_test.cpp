@@ -30,11 +30,12 @@ TEST(Options, ClientPortsAreOnLoopbackUnlessAsked) {
 
 TEST(Options, ConfigFileAsAnEditorSavedItYieldsToTheCommandLine) {
   const testing::Scratch dir;
-  const auto config = dir.write("a b.toml",
-                                "\xEF\xBB\xBFid = 3\r\ndata = 'my log'\r\nkey = '/etc/k'\r\nsamples = '-'\r\n"
-                                "format = 'cu8'\r\nrate = 2.4e6\r\nnavigation = 'n.rnx'\r\ncoherent = false\r\n"
-                                "position = [-33.123456789, 151, 20]\r\ntime = 2024-03-01T08:00:00.25Z\r\n"
-                                "time-limit-s = 1\r\nlisten = 5000\r\npeers = ['3=4713', '4=192.0.2.4:4710']\r\n");
+  const auto config =
+      dir.write("a b.toml",
+                "\xEF\xBB\xBFid = 3\r\ndata = 'my log'\r\nkey = '/etc/k'\r\nsamples = '-'\r\n"
+                "format = 'cu8'\r\nrate = 2.4e6\r\nnavigation = 'n.rnx'\r\ncoherent = false\r\n"
+                "position = [-33.123456789, 151, 20]\r\ntime = 2024-03-01T08:00:00.25Z\r\n"
+                "time-limit-s = 1\r\nlisten = 5000\r\npeers = ['3=4713', '4=192.0.2.4:4710']\r\n");
   const Options options = parse({"--config", config, "--listen", "6000"});
   const standalone::Settings settings = standalone_of(options);
   EXPECT_EQ(options.data, dir / "my log");
@@ -51,14 +52,16 @@ TEST(Options, ConfigFileAsAnEditorSavedItYieldsToTheCommandLine) {
 }
 
 TEST(Options, ShippedConfigFileIsValid) {
-  const Options options = parse({"--config", CANOPY_SOURCE_DIR "/packaging/canopyd.toml", "--data", "d", "--key", "k",
-                                 "--samples", "-"});
+  const Options options = parse({"--config", CANOPY_SOURCE_DIR "/packaging/canopyd.toml", "--data", "d",
+                                 "--key", "k", "--samples", "-"});
   EXPECT_TRUE(standalone_of(options).live());
 }
 
 TEST(Options, ConfigFaultsNameTheirLine) {
   const testing::Scratch dir;
-  const auto fault = [&](const char* text) { return refusal([&] { parse({"--config", dir.write("c.toml", text)}); }); };
+  const auto fault = [&](const char* text) {
+    return refusal([&] { parse({"--config", dir.write("c.toml", text)}); });
+  };
   EXPECT_THAT(fault("id = 1\nsampels = 'x'\n"), HasSubstr("c.toml:2: unknown key `sampels`"));
   EXPECT_THAT(fault("id = 1\n\ndata = \n"), HasSubstr("c.toml:3:"));
   EXPECT_THAT(fault("id = 0\ndata = 'd'\n"), HasSubstr("--id"));
@@ -67,7 +70,8 @@ TEST(Options, ConfigFaultsNameTheirLine) {
 
 TEST_F(Daemons, BadInputIsRefusedWithItsCause) {
   generate(1, 0.05);
-  const Words raw{"--samples", dir_.write("raw.bin", std::string(4096, 'x')), "--format", "ci8", "--rate", "2e6"};
+  const Words raw{"--samples", dir_.write("raw.bin", std::string(4096, 'x')), "--format", "ci8", "--rate",
+                  "2e6"};
   const Words time{"--time", "2024-03-01T08:00:00Z"};
   const Words place{"--position", "47.6,-122.3,20"};
   const std::pair<Words, const char*> cases[] = {
@@ -76,7 +80,8 @@ TEST_F(Daemons, BadInputIsRefusedWithItsCause) {
       {bare(1) + raw + time, "--position is required"},
       {bare(1) + raw + time + Words{"--position", "147.6,-122.3,20"}, "latitude, longitude and height"},
       {bare(1) + Words{"--frontend", file(1, ".sigmf-data")}, "use --samples"},
-      {bare(1) + Words{"--samples", dir_.write("empty.bin", ""), "--format", "ci8", "--rate", "2e6"} + time + place,
+      {bare(1) + Words{"--samples", dir_.write("empty.bin", ""), "--format", "ci8", "--rate", "2e6"} + time +
+           place,
        "holds no samples"},
       {playing(1) + Words{"--time", "2024-03-09T08:00:00Z"}, "1.rnx"},
       {playing(1) + Words{"--time-limit-s", "nan"}, "--time-limit-s"},

@@ -100,7 +100,8 @@ TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
     }
     return drain(socket);
   };
-  EXPECT_THAT(ask({"GET /met", "rics HTTP/1.1\r\nHost: x\r\n", "\r\n"}), HasSubstr(R"(reason="a \"weak\"\nsky")"));
+  EXPECT_THAT(ask({"GET /met", "rics HTTP/1.1\r\nHost: x\r\n", "\r\n"}),
+              HasSubstr(R"(reason="a \"weak\"\nsky")"));
   EXPECT_THAT(ask({"GET /other HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 404"));
   EXPECT_EQ(ask({std::string(20'000, 'x'), "\r\n\r\n"}), "");
 }
@@ -122,7 +123,8 @@ TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {
   const os::Descriptor stranger = os::bind_udp(os::parse_udp_address("0"));
   const sockaddr_in to = os::to_sockaddr(receiver.address());
   for (const std::size_t size : {std::size_t{0}, hal::kMaxDatagramBytes + 1}) {
-    ::sendto(stranger.get(), Bytes(size + 1).data(), size, 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+    ::sendto(stranger.get(), Bytes(size + 1).data(), size, 0, reinterpret_cast<const sockaddr*>(&to),
+             sizeof to);
   }
   std::vector<Bytes> sent;
   for (std::uint8_t k = 0; k < 100; ++k) {
@@ -134,7 +136,8 @@ TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {
 
   std::vector<Bytes> received;
   eventually([&] {
-    for (ByteView view; !(view = receiver.receive()).empty();) received.emplace_back(view.begin(), view.end());
+    for (ByteView view; !(view = receiver.receive()).empty();)
+      received.emplace_back(view.begin(), view.end());
     return received.size() >= sent.size();
   });
   EXPECT_THAT(received, ::testing::UnorderedElementsAreArray(sent));

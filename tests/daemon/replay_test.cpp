@@ -13,9 +13,13 @@ using ::testing::HasSubstr;
 class Replay : public ::testing::Test {
  protected:
   void SetUp() override {
-    const auto scenario = dir_.write("hall.toml", "duration_s = 12\n[[venue]]\nname = 'hall'\ndevices = 8\n"
-                                                  "churn_per_min = 0\ncn0_dbhz = [22, 25]\n");
-    ASSERT_EQ(testing::run_canopy({"run", scenario, "--out", run_, "--virtual", "--audit", "--signal", "correlator"}).status, 0);
+    const auto scenario = dir_.write("hall.toml",
+                                     "duration_s = 12\n[[venue]]\nname = 'hall'\ndevices = 8\n"
+                                     "churn_per_min = 0\ncn0_dbhz = [22, 25]\n");
+    ASSERT_EQ(testing::run_canopy(
+                  {"run", scenario, "--out", run_, "--virtual", "--audit", "--signal", "correlator"})
+                  .status,
+              0);
     client::read_outputs(run_ / "outputs/1.jsonl", [&](const hal::Output& output) {
       if (output.fix.peers > 1) fixes_.push_back(output);
     });

@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include <csignal>
+#include <deque>
 
 #include "daemon/support.h"
 #include "diskshim/monitor.h"
@@ -14,7 +15,9 @@ namespace {
 
 using ::testing::HasSubstr;
 
-Words start_at(double from_now_s) { return {"--start-at", std::to_string(standalone::wall_clock_unix_s() + from_now_s)}; }
+Words start_at(double from_now_s) {
+  return {"--start-at", std::to_string(standalone::wall_clock_unix_s() + from_now_s)};
+}
 
 TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
   generate(4, 25);
@@ -83,14 +86,16 @@ TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
 }
 
 // A radio's driver: writes the recording into the pipe as it would be sampled, from `start_ns`.
-void drive(const std::string& recording, const std::string& pipe, std::int64_t start_ns, const std::stop_token& stop) {
+void drive(const std::string& recording, const std::string& pipe, std::int64_t start_ns,
+           const std::stop_token& stop) {
   constexpr std::int64_t kBufferMs = 8;
   std::signal(SIGPIPE, SIG_IGN);
   std::ifstream in(recording, std::ios::binary);
   std::ofstream out(pipe, std::ios::binary);
   std::vector<char> buffer(kBufferMs * 4096);
   for (std::int64_t k = 1; !stop.stop_requested() && in.read(buffer.data(), std::ssize(buffer)); ++k) {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(start_ns + k * kBufferMs * kNsPerMs - os::monotonic_ns()));
+    std::this_thread::sleep_for(
+        std::chrono::nanoseconds(start_ns + k * kBufferMs * kNsPerMs - os::monotonic_ns()));
     out.write(buffer.data(), std::ssize(buffer)).flush();
   }
 }
@@ -104,12 +109,13 @@ class LiveDaemon : public Daemons {
     start_ns_ = os::monotonic_ns() + kNsPerSecond;
     shim_.set_clock_step_s(gnss::unix_from_gps(gnss::parse_utc("2024-03-01T07:59:59Z")) -
                            standalone::wall_clock_unix_s());
-    return Running(bare(1) + Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000", "--position",
-                                   "47.6,-122.34,20", "--metrics", own_address(9471)},
+    return Running(bare(1) + Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000",
+                                   "--position", "47.6,-122.34,20", "--metrics", own_address(9471)},
                    shim_.environment());
   }
   std::jthread start_driver() {
-    return std::jthread([this](const std::stop_token& stop) { drive(file(1, ".sigmf-data"), pipe_, start_ns_, stop); });
+    return std::jthread(
+        [this](const std::stop_token& stop) { drive(file(1, ".sigmf-data"), pipe_, start_ns_, stop); });
   }
 
   std::string pipe_ = dir_ / "samples";
@@ -169,8 +175,9 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
   const std::string port = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
   const Running gpsd({"/usr/sbin/gpsd", "-N", "-n", "-b", "-S", port, "tcp://" + own_address(10110)});
-  ASSERT_TRUE(eventually([&] { return testing::run_program({"gpspipe", "-w", "-n", "1", "127.0.0.1:" + port}).status == 0; }))
-      << gpsd.printed();
+  ASSERT_TRUE(eventually([&] {
+    return testing::run_program({"gpspipe", "-w", "-n", "1", "127.0.0.1:" + port}).status == 0;
+  })) << gpsd.printed();
   const Running gpspipe({"/usr/bin/gpspipe", "-w", "127.0.0.1:" + port});
   ASSERT_TRUE(await(1, 5, is_fix));
   const std::string printed = gpspipe.printed();

@@ -33,7 +33,8 @@ inline bool eventually(const std::function<bool()>& done, int limit_s = 60) {
 
 // On a loopback address of this process's own, so that tests can run side by side.
 inline std::string own_address(int port) {
-  return os::to_text({0x7F400000U | static_cast<std::uint32_t>(::getpid()), static_cast<std::uint32_t>(port)});
+  return os::to_text(
+      {0x7F400000U | static_cast<std::uint32_t>(::getpid()), static_cast<std::uint32_t>(port)});
 }
 
 class Running {
@@ -71,8 +72,9 @@ class Daemons : public ::testing::Test {
                                  "cn0_dbhz = [{1}, {1}]\n",
                                  devices, cn0_dbhz));
     for (int id = 1; id <= devices; ++id) {
-      const testing::Outcome outcome = testing::run_canopy({"generate", scenario, "--out", file(id, ""), "--device",
-                                                            std::to_string(id), "--seconds", std::to_string(seconds)});
+      const testing::Outcome outcome =
+          testing::run_canopy({"generate", scenario, "--out", file(id, ""), "--device", std::to_string(id),
+                               "--seconds", std::to_string(seconds)});
       ASSERT_EQ(outcome.status, 0) << outcome.err;
     }
     ASSERT_EQ(testing::run_canopy({"keygen", dir_ / "network.key"}).status, 0);
@@ -85,8 +87,8 @@ class Daemons : public ::testing::Test {
 
   // All but the samples.
   Words bare(int id) const {
-    return {kCanopyd, "--config",        dir_ / "canopyd.toml", "--id",  std::to_string(id),
-            "--data", file(id, ".data"), "--listen",            file(id, ".socket"), "--udp", own_address(4700 + id)};
+    return {kCanopyd,          "--config", dir_ / "canopyd.toml", "--id",  std::to_string(id),    "--data",
+            file(id, ".data"), "--listen", file(id, ".socket"),   "--udp", own_address(4700 + id)};
   }
   Words playing(int id) const { return bare(id) + Words{"--samples", file(id, ".sigmf-meta")}; }
 
@@ -121,7 +123,8 @@ class Daemons : public ::testing::Test {
     if (at == std::string::npos) return;  // the recording ended inside its window
     const auto truth = nlohmann::json::parse(lines.substr(at, lines.find('\n', at) - at));
     const gnss::Geodetic place{truth["lat_deg"], truth["lon_deg"], truth["height_m"]};
-    const Vec3 error_m = gnss::enu_from_ecef(place) * (gnss::to_ecef(output.fix.position) - gnss::to_ecef(place));
+    const Vec3 error_m =
+        gnss::enu_from_ecef(place) * (gnss::to_ecef(output.fix.position) - gnss::to_ecef(place));
     EXPECT_LE(error_m.head<2>().norm(), output.fix.bound_h_m);
     EXPECT_LE(std::abs(error_m.z()), output.fix.bound_v_m);
   }

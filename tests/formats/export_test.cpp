@@ -43,13 +43,15 @@ TEST_F(Export, GeoJsonTrackBreaksAtGapsAndAtTheAntimeridian) {
   EXPECT_EQ(features[0]["properties"]["bound_h_m"], 31.25);
   EXPECT_EQ(features[0]["properties"]["time"], "1980-01-06T00:00:02Z");
   EXPECT_EQ(features[6]["geometry"]["type"], "MultiLineString");
-  EXPECT_THAT(features[6]["geometry"]["coordinates"], ElementsAre(::testing::SizeIs(2), ::testing::SizeIs(3)));
+  EXPECT_THAT(features[6]["geometry"]["coordinates"],
+              ElementsAre(::testing::SizeIs(2), ::testing::SizeIs(3)));
   EXPECT_EQ(features[8]["geometry"]["type"], "Point");
 }
 
 TEST_F(Export, DeviceWithNoFix) {
   record({no_fix(1)});
-  EXPECT_TRUE(nlohmann::json::parse(run_canopy({"export", "geojson", run_.path()}).out).at("features").empty());
+  EXPECT_TRUE(
+      nlohmann::json::parse(run_canopy({"export", "geojson", run_.path()}).out).at("features").empty());
   EXPECT_THAT(run_canopy({"export", "nmea", run_.path()}).out, HasSubstr(",V,"));
   const testing::Outcome rinex = run_canopy({"export", "rinex", run_.path()});
   EXPECT_EQ(rinex.status, 2);
@@ -67,12 +69,16 @@ TEST_F(Export, RinexNeedsOneDeviceAndIsInGpsTime) {
 
 TEST(Rtklib, GetsThePooledPositionFromTheObservations) {
   const testing::Scratch scratch;
-  const auto scenario = scratch.write("hall.toml",
-                                      "duration_s = 30\n[[venue]]\nname = 'hall'\ndevices = 20\nchurn_per_min = 0\n");
-  ASSERT_EQ(run_canopy({"run", scenario, "--out", scratch / "run", "--virtual", "--signal", "correlator"}).status, 0);
+  const auto scenario = scratch.write(
+      "hall.toml", "duration_s = 30\n[[venue]]\nname = 'hall'\ndevices = 20\nchurn_per_min = 0\n");
+  ASSERT_EQ(
+      run_canopy({"run", scenario, "--out", scratch / "run", "--virtual", "--signal", "correlator"}).status,
+      0);
   ASSERT_EQ(run_canopy({"generate", scenario, "--out", scratch / "sky", "--seconds", "0.01"}).status, 0);
-  const auto observations = scratch.write("3.obs", run_canopy({"export", "rinex", scratch / "run", "--device", "3"}).out);
-  const auto options = scratch.write("rtklib.conf", "pos1-ionoopt=brdc\npos1-tropopt=saas\nstats-eratio1=1500\n");
+  const auto observations =
+      scratch.write("3.obs", run_canopy({"export", "rinex", scratch / "run", "--device", "3"}).out);
+  const auto options = scratch.write(
+      "rtklib.conf", "pos1-ionoopt=brdc\npos1-tropopt=saas\nstats-errphase=0.1\nout-timeform=tow\n");
   const testing::Outcome rtklib = testing::run_program(
       {"rnx2rtkp", "-k", options, "-p", "0", "-m", "5", "-e", observations, scratch / "sky.rnx"});
 

@@ -11,9 +11,9 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
-using ::testing::StartsWith;
 using testing::kSomeEpoch;
 using testing::some_fix;
+using ::testing::StartsWith;
 
 // What lies between $ and *, once the framing has been checked.
 std::vector<std::string> sentences(const hal::Output& output) {

@@ -28,8 +28,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace canopy::store;
   const canopy::ByteView bytes(data, size);
   // A fuzzer seldom finds a checksum, so the bytes are also tried inside whole frames.
-  for (const canopy::Bytes& segment :
-       {canopy::Bytes(data, data + size), encode_frame(Tag::kHeader, bytes), encode_frame(Tag::kGrid, bytes)}) {
+  for (const canopy::Bytes& segment : {canopy::Bytes(data, data + size), encode_frame(Tag::kHeader, bytes),
+                                       encode_frame(Tag::kGrid, bytes)}) {
     try {
       open_and_append(segment);
     } catch (const canopy::InputError&) {
