@@ -53,7 +53,7 @@ hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joi
   fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
   fix.bound_h_m = bounds.horizontal_m;
   fix.bound_v_m = bounds.vertical_m;
-  fix.confidence = bounds.confidence;
+  fix.confidence = std::min(bounds.confidence, setting.most_confidence);
   fix.sigma_enu_m = bounds.sigma_m;
   fix.excluded_prn = solution.excluded_prn;
   fix.velocity_enu_m_s = carried_m_s;

@@ -14,6 +14,7 @@ struct Setting {
   Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
   neighbourhood::GeometryError geometry;
+  double most_confidence = 1;
 };
 
 // Wider bounds than this are of no use, and are past the range in which the peaks' errors are linear.

@@ -10,6 +10,9 @@ constexpr double kMostWindowMismatchS = 0.045;
 constexpr double kMostAlignmentSigmaM = 60;
 // With a wider bound than this, the device's own grid alone may do better.
 constexpr double kTrySoloAboveM = 60;
+// A device that has just lost half its peers states less confidence than it did, even if the rest look
+// better.
+constexpr double kLossFactor = 0.98;
 
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
   std::vector<Contribution> contributions;
@@ -39,17 +42,28 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
 
 // The device's own grid needs no geometry. If it clearly puts the device elsewhere than its peers' grids do,
 // the geometry may be wrong in a way that it cannot see, and the bound must reach both places.
-void heed_own_grid(const Contribution* own, const Solution& pooled, Setting& setting) {
+bool heed_own_grid(const Pool& pool, const Solution& pooled, Setting& setting) {
   constexpr double kClearChi2 = 20;
-  const Joint joint = join({&own, 1}, setting.sky.size());
-  const auto alone =
-      has_signal(joint) ? solve_position(setting.sky, joint.images, setting.priors) : std::nullopt;
-  if (!alone) return;
-  const Vec2 apart_m = (alone->position_m - pooled.position_m).head<2>();
-  const Mat2 doubt_m2 = alone->expected_m2.topLeftCorner<2, 2>() + setting.geometry.expected_m2;
-  if (apart_m.dot(doubt_m2.inverse() * apart_m) < kClearChi2) return;
-  setting.geometry.ambiguity_m += apart_m.norm();
-  setting.geometry.expected_m2 += apart_m * apart_m.transpose() / 2;
+  constexpr double kOwnSigmas = 4;
+  if (pool.own == nullptr || !pool.suspects.self_is_sound) return false;
+  // On its own axes, since its peaks may lie outside the slices around the pooled reference.
+  const Contribution own = shift_grid(pool.own->id, pool.own->grid, {}, setting.sky);
+  const Contribution* const only = &own;
+  const Joint joint = join({&only, 1}, setting.sky.size());
+  const Vec3 origin_m = setting.reference.offset_to(pool.own->grid.reference);
+  const Priors priors{pooled.position_m.z() - origin_m.z(), setting.priors.time_limit_s};
+  const auto alone = has_signal(joint) ? solve_position(setting.sky, joint.images, priors) : std::nullopt;
+  if (!alone) return false;
+  const Vec2 apart_m = (origin_m + alone->position_m - pooled.position_m).head<2>();
+  const Mat2 own_m2 = alone->expected_m2.topLeftCorner<2, 2>();
+  if (apart_m.dot((own_m2 + setting.geometry.expected_m2).inverse() * apart_m) < kClearChi2) return false;
+  setting.geometry.ambiguity_m += apart_m.norm() + kOwnSigmas * std::sqrt(own_m2.trace() / 2);
+  setting.geometry.expected_m2 += 4 * apart_m.squaredNorm() * Mat2::Identity();
+  return true;
+}
+
+bool is_covariance(const Mat2& m2) {
+  return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
 // `heard` counts the devices that the candidates were picked from, or is zero if none of them is surely
@@ -77,9 +91,13 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     if (shares.back().device == setting.self) fusion.own_grid_agrees = true;
   }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
-  const auto own =
-      std::ranges::find(candidates, setting.self, [](const Contribution* c) { return c->id.device; });
-  if (own != candidates.end() && !fusion.own_grid_agrees) heed_own_grid(*own, *fusion.solution, setting);
+  if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {
+    fusion.reason = "the peers' places are unknown";
+    return fusion;
+  }
+  fusion.own_grid_contradicts = !fusion.own_grid_agrees && heed_own_grid(pool, *fusion.solution, setting);
+  if (2 * gated.kept.size() <= pool.before.grids)
+    setting.most_confidence = kLossFactor * pool.before.confidence;
   fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
   if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
   return fusion;

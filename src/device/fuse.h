@@ -7,14 +7,23 @@
 
 namespace canopy::device {
 
+// The last fix before half the grids were lost, if that was in the last few seconds.
+struct Recent {
+  Epoch epoch = 0;
+  std::size_t grids = 0;
+  double confidence = 1;
+};
+
 // The grids at hand, and what is known of their senders.
 struct Pool {
   const neighbourhood::Neighbourhood& neighbourhood;
   LocalNs instant = 0;  // for which the neighbourhood was solved
   std::span<const NamedGrid* const> grids;
+  const NamedGrid* own = nullptr;  // a witness, whether or not it is among them
   Suspects suspects;
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
+  Recent before;
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
@@ -26,6 +35,7 @@ struct Fusion {
   const char* reason = "";           // if they did not
   Bytes alignment;                   // of the fix, for an audit
   bool own_grid_agrees = false;      // with peers that outnumber any liars
+  bool own_grid_contradicts = false;
   std::size_t gated = 0;
 };
 

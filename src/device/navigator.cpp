@@ -10,6 +10,7 @@ constexpr double kFollowBeyondM = 100;
 // Five satellites leave too little over to tell a new lock from a false one.
 constexpr std::size_t kSatellitesToProve = 6;
 constexpr double kRetuneBeyondHz = 25;
+constexpr Epoch kRecentEpochs = 5;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
 
@@ -40,6 +41,7 @@ void Navigator::begin(Epoch epoch, double to_s) {
   to_s_ = to_s;
   window_.reset();
   own_.reset();
+  if (epoch > recent_.epoch + kRecentEpochs) recent_ = {};
   aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
   if (const auto& reference = aim_.reference(); reference && to_s > 0)
     window_.emplace(*reference, sky(*reference), to_s);
@@ -68,8 +70,14 @@ Navigator::Slices Navigator::slice() {
 }
 
 Pool Navigator::pool() const {
-  return {neighbourhood_,     instant_,       grids_, {settings_.id, neighbours_, self_is_sound_},
-          aim_.carried_m_s(), settings_.audit};
+  return {neighbourhood_,
+          instant_,
+          grids_,
+          own_ ? &*own_ : nullptr,
+          {settings_.id, neighbours_, self_is_sound_},
+          aim_.carried_m_s(),
+          settings_.audit,
+          recent_};
 }
 
 Fusion Navigator::fuse_at_aim() {
@@ -104,7 +112,8 @@ const char* Navigator::doubt(const Fusion& fusion) const {
   // evidence.
   const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
   if (!aim_.knows_time() || moved) return "finding the time";
-  const bool stated = std::isfinite(fusion.fix->bound_v_m + fusion.fix->confidence + fusion.fix->sigma_enu_m.sum());
+  const bool stated =
+      std::isfinite(fusion.fix->bound_v_m + fusion.fix->confidence + fusion.fix->sigma_enu_m.sum());
   if (!stated || !(fusion.fix->bound_h_m <= kWidestBoundM)) return "the error bound is too wide";
   return nullptr;
 }
@@ -118,8 +127,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       aim_.proven() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
-  self_is_sound_ =
-      self_trust_.assess(own_ ? std::optional(own_->loudness) : std::nullopt, neighbours_, heard);
+  self_is_sound_ = self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), neighbours_, heard);
 
   fusion_ = fuse_with_lead(inbox);
   grids_gated_ += fusion_.gated;
@@ -133,10 +141,18 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   answer.output.status = hal::Status::kFix;
   answer.output.fix = *fusion_.fix;
   answer.alignment = std::move(fusion_.alignment);
+  if (const std::size_t grids = fusion_.fix->grids.size(); 2 * grids > recent_.grids)
+    recent_ = {epoch_, grids, fusion_.fix->confidence};
   return answer;
 }
 
 void Navigator::close(const Inbox& inbox) {
+  // To look where the peers say would blind the only witness against them.
+  if (fusion_.own_grid_contradicts && own_) {
+    aim_.follow({own_->grid.reference, Standing::kFollowing, aim_.carried_m_s(), {}});
+    grids_ = {&*own_};
+    fusion_ = fuse_at_aim();
+  }
   // A grid that is not durable may still show where to look.
   if (!fusion_.solution && own_ && aim_.reference() && std::ranges::find(grids_, &*own_) == grids_.end()) {
     grids_.push_back(&*own_);
@@ -151,7 +167,7 @@ void Navigator::close(const Inbox& inbox) {
     }
     const bool confirmed =
         fusion_.fix && (aim_.proven() || fusion_.fix->satellites.size() >= kSatellitesToProve);
-    if (confirmed && fusion_.own_grid_agrees) self_trust_.vouch(own_->loudness);
+    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_);
     aim_.steer(*fusion_.solution, confirmed);
     finder_.rest();
   } else {

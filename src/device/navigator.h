@@ -57,6 +57,7 @@ class Navigator {
   Levels levels_;
   SelfTrust self_trust_;
   bool led_ = false;
+  Recent recent_;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.

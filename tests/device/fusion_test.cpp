@@ -83,13 +83,28 @@ TEST(Gate, PeersWhoCouldAllBeLiarsProveNothing) {
   EXPECT_FALSE(is_corroborated(gate(cluster.all(), cluster.sky), suspects, 8));
 }
 
-TEST(SelfTrust, EndsWhenTheSignalJumpsAndReturnsWhenItFalls) {
+NamedGrid as_loud_as(double loudness) { return {{}, {{}, {}, {}, 42, {}}, loudness}; }
+
+TEST(SelfTrust, EndsWhenTheSignalJumpsUntilPeersVouchAgain) {
+  const NamedGrid usual = as_loud_as(1);
+  const NamedGrid loud = as_loud_as(100);
   SelfTrust trust;
-  EXPECT_FALSE(trust.assess(1, 40, 39));
-  trust.vouch(1);
-  EXPECT_TRUE(trust.assess(1.5, 40, 0));
-  for (int i = 0; i < 20; ++i) EXPECT_FALSE(trust.assess(100, 40, 0));
-  EXPECT_TRUE(trust.assess(1, 40, 0));
+  EXPECT_FALSE(trust.assess(&usual, {}, 40, 39));
+  trust.vouch(usual);
+  EXPECT_TRUE(trust.assess(&usual, {}, 40, 0));
+  for (int i = 0; i < 20; ++i) EXPECT_FALSE(trust.assess(&loud, {}, 40, 0));
+  EXPECT_FALSE(trust.assess(&usual, {}, 40, 39));
+  trust.vouch(usual);
+  EXPECT_TRUE(trust.assess(&usual, {}, 40, 39));
+}
+
+TEST(SelfTrust, ARepeaterThatStartsWithAFadeStandsOutFromItsPeers) {
+  const NamedGrid usual = as_loud_as(1);
+  const NamedGrid noise = as_loud_as(0.23);
+  SelfTrust trust;
+  trust.vouch(usual);
+  EXPECT_TRUE(trust.assess(&usual, std::vector(39, &usual), 40, 39));
+  EXPECT_FALSE(trust.assess(&usual, std::vector(39, &noise), 40, 39));
 }
 
 TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
