@@ -128,6 +128,7 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTim
     contact->unanswered = 0;
     contact->terms = {};
     contact->told = {};
+    contact->deaf_since.reset();
   }
   contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
   if (!contact->allowance.take()) return reject(counters.over_limit);
@@ -155,6 +156,7 @@ void PeerLink::State::take_terms(Contact& contact, const Envelope& envelope, Loc
   if (contact.chosen != terms.wanted || contact.terms.hearing != terms.hearing) plan_is_old = true;
   if (!contact.chosen || (!terms.hearing && !answer_is_on_its_way)) contact.owed_answer = true;
   if (!terms.wanted) contact.owed_answer = false;
+  contact.deaf_since = terms.hearing ? std::nullopt : std::optional(contact.deaf_since.value_or(now));
   contact.terms = terms;
   contact.terms_counter = envelope.counter;
   contact.terms_until = until;
@@ -217,6 +219,8 @@ bool PeerLink::State::is_paying_for_greetings(LocalNs now) const {
 }
 
 int PeerLink::State::grant_for(Contact& contact, LocalNs now) const {
+  // A grant that is not heard cannot be used, and would keep room from peers that do hear.
+  if (contact.willing(now) && now - contact.deaf_since.value_or(now) > kLeaseNs) return 0;
   const int held = contact.granted.highest(now);
   const int sending = static_cast<int>(roster.chosen().size()) * demand;
   int free = budget.capacity() - sending - granted_total;

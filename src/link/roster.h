@@ -25,6 +25,7 @@ struct Contact {
   Terms terms;  // its latest
   std::uint32_t terms_counter = 0;
   LocalNs terms_until = kLongAgo;
+  std::optional<LocalNs> deaf_since;  // since when its terms have said that it does not hear this device
 
   bool chosen = false;
   bool owed_answer = false;  // it should be told of a change now, not with the next message
