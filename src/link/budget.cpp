@@ -29,12 +29,23 @@ void Budget::set(double kbit_s) {
       std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, hal::kRangingsPerSecond);
   probes_per_second_ = kProbesPerSecond * std::min(scale, 1.0);
   const double usable = bytes_s - kMarginBytesS * std::sqrt(scale) - rangings_ * kRangingCost;
-  window_bytes_ = static_cast<int>(std::max(usable, 0.0) * kWindowSeconds);
+  const int window_bytes = static_cast<int>(std::max(usable, 0.0) * kWindowSeconds);
+  has_shrunk_ |= window_bytes < window_bytes_;
+  window_bytes_ = window_bytes;
   capacity_ = static_cast<int>(std::max(usable - kUpkeepBytesS * scale, 0.0));
 }
 
 int Budget::room(LocalNs now, LocalNs window_ns) {
-  return window_bytes_ - granted_.sum(now) - charged_.since(now - window_ns);
+  // What was used and granted under a larger budget is written off. Paying it back would silence the device,
+  // which must speak at once to turn peers away and to keep the rest.
+  if (has_shrunk_) {
+    has_shrunk_ = false;
+    shrunk_at_ = now;
+    charged_ = {};
+  }
+  int granted = granted_.sum(now);
+  if (now - shrunk_at_ < 2 * kWindowSeconds * kNsPerSecond) granted = std::min(granted, window_bytes_ / 2);
+  return window_bytes_ - granted - charged_.since(now - window_ns);
 }
 
 }  // namespace canopy::link

@@ -29,6 +29,8 @@ class Budget {
   int rangings_ = 0;
   double probes_per_second_ = 0;
   int window_bytes_ = 0;
+  bool has_shrunk_ = false;  // since room() was last called
+  LocalNs shrunk_at_ = kLongAgo;
   RecentPeaks<kWindowSeconds> granted_;
   ByteMeter<96> charged_;
 };

@@ -37,6 +37,13 @@ TEST_F(LinkBudget, SixtyDevicesAllExchangeFromTheirSecondSecond) {
   EXPECT_EQ(cluster.node(1).link->rangings_per_second(), 8);
 }
 
+TEST_F(LinkBudget, TwoDevicesFindEachOther) {
+  cluster.loss = 0;
+  cluster.add(2);
+  cluster.run(1.2);
+  EXPECT_EQ(fewest(), 1);
+}
+
 TEST_F(LinkBudget, RestartedDevicesHearEveryoneWithinASecond) {
   cluster.loss = 0;
   const std::vector<Node*> nodes = cluster.add(60);
@@ -218,7 +225,11 @@ TEST_F(LinkBudget, ABudgetThatShrinksHoldsTwoSecondsLater) {
   cluster.run(7);
   for (int i = 0; i < 20; ++i) nodes[i]->kbit_s = 100;
   held_from_second = cluster.second() + 2;
-  cluster.run(15.2);
+  cluster.run(0.2);
+  for (int second = 0; second < 15; ++second) {
+    cluster.run(1);
+    EXPECT_GE(fewest(), 5) << second;
+  }
   EXPECT_GE(fewest(), 12);
 }
 
