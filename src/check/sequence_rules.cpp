@@ -113,7 +113,9 @@ void count_cut_offs(const Seconds& seconds, Tally& tally) {
     if (!second.fix || !std::isfinite(second.confidence)) continue;
     if (second.peers >= kCutOffPeers) pooled = &entry;
     if (second.peers > 0 || pooled == nullptr) continue;
-    if (epoch - pooled->first <= kCutOffWithinS && second.bound_h_m > kStrongSoloBoundM) {
+    // A device may also leave its peers out by choice, because it does better alone.
+    const bool worse_alone = second.bound_h_m >= std::max(pooled->second.bound_h_m, kStrongSoloBoundM);
+    if (epoch - pooled->first <= kCutOffWithinS && worse_alone) {
       ++tally.cut_offs.count;
       tally.cut_offs.before_sum += pooled->second.confidence;
       tally.cut_offs.after_sum += second.confidence;

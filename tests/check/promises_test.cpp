@@ -155,6 +155,17 @@ TEST_F(Promises, ConfidenceThatSurvivesTheLossOfAllPeers) {
   EXPECT_THAT(check(), IsEmpty());
 }
 
+TEST_F(Promises, ConfidenceMayRiseWhenADeviceDoesBetterAlone) {
+  for (auto& [id, made] : run.devices) {
+    hal::Fix& alone = made.outputs[kAt].fix;
+    alone.grids = {{id, kStart + kAt, 'a'}};
+    alone.peers = 0;
+    alone.bound_h_m = 33;
+    alone.confidence = 0.99;
+  }
+  EXPECT_THAT(check(), IsEmpty());
+}
+
 TEST_F(Promises, OverTheLinkBudgetForFiveSeconds) {
   device().truth[kAt].link_bytes = 87'500;
   EXPECT_THAT(check(), IsEmpty());
