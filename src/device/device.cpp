@@ -190,6 +190,10 @@ class Device::Core {
     const Aim& aim = navigator_.aim();
     const Reference clock = aim.clock(clock_.epoch);
     const TimeRange range = aim.sure_range();
+    if (started_ > clock.local_at(0) && answer.output.status == hal::Status::kFix) {
+      answer.output = {
+          settings_.id, clock_.epoch, hal::Status::kNoFix, "the device started within this epoch", {}};
+    }
     health_.reason = answer.output.reason;
     const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
     // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the

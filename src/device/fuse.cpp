@@ -10,6 +10,7 @@ constexpr double kMostWindowMismatchS = 0.045;
 constexpr double kMostAlignmentSigmaM = 60;
 // With a wider bound than this, the device's own grid alone may do better.
 constexpr double kTrySoloAboveM = 60;
+constexpr double kOwnReachM = 60;
 // A device that has just lost half its peers states less confidence than it did, even if the rest look
 // better.
 constexpr double kLossFactor = 0.98;
@@ -88,7 +89,9 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   std::vector<neighbourhood::Share> shares;
   for (std::size_t i = 0; i < gated.kept.size(); ++i) {
     shares.push_back({gated.kept[i]->id.device, gated.joint.shares[i]});
-    if (shares.back().device == setting.self) fusion.own_grid_agrees = true;
+    // Far from its reference, the few slices that remain of the grid prove nothing.
+    if (shares.back().device == setting.self)
+      fusion.own_grid_agrees = gated.kept[i]->alignment.position_m.head<2>().norm() < kOwnReachM;
   }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
   if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {

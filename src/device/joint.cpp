@@ -69,6 +69,18 @@ JointImage sum_image(Contributions contributions, std::size_t s, const Joint& jo
   return image;
 }
 
+// Beside clear peaks a faint one adds nothing, and is likely the noise of a satellite that is not there.
+void drop_faint(std::vector<JointImage>& images) {
+  constexpr double kFaintShare = 0.35;
+  constexpr double kSureDeflection = 5.5;
+  std::vector<double> deflections;
+  for (const JointImage& image : images) {
+    if (image.readable) deflections.push_back(image.deflection);
+  }
+  const double least = std::min(kFaintShare * median(deflections), kSureDeflection);
+  for (JointImage& image : images) image.readable = image.readable && image.deflection >= least;
+}
+
 // The variance of a joint image's slope at its peak, in its parts.
 struct SlopeVariance {
   double noise = 0;
@@ -161,7 +173,11 @@ Joint join(Contributions contributions, std::size_t satellites) {
   double total_share = 0;
   for (std::size_t s = 0; s < satellites; ++s) {
     weigh(contributions, s, joint);
-    const JointImage& image = joint.images.emplace_back(sum_image(contributions, s, joint));
+    joint.images.push_back(sum_image(contributions, s, joint));
+  }
+  drop_faint(joint.images);
+  for (std::size_t s = 0; s < satellites; ++s) {
+    const JointImage& image = joint.images[s];
     if (!image.readable) continue;
     const Prober prober(image.advance_m);
     for (std::size_t i = 0; i < contributions.size(); ++i) {

@@ -95,12 +95,17 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
       lead && (!aim_.reference() || distance_m(aim_.clock(epoch_), lead->reference) > kFollowBeyondM);
   if (!differs || !(led_ || aim_.standing() == Standing::kFollowing)) return fuse_at_aim();
 
+  // More devices than could be lying, this one among them, outweigh a lead: that rests on geometry.
+  const bool has_own_view = aim_.standing() != Standing::kFollowing;
+  Fusion own_view = has_own_view ? fuse_at_aim() : Fusion{};
+  if (own_view.fix && own_view.own_grid_agrees && own_view.fix->peers > static_cast<int>(neighbours_ / 5))
+    return own_view;
   const Aim before = aim_;
   aim_.follow(*lead);
   Fusion followed = fuse_at_aim();
-  if (followed.fix || before.standing() == Standing::kFollowing) return followed;
+  if (followed.fix || !has_own_view) return followed;
   aim_ = before;
-  return fuse_at_aim();
+  return own_view;
 }
 
 // Why a fix may not go out, or null.
