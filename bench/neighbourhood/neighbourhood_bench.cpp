@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "neighbourhood/cases.h"
+#include "sweep/random_scenario.h"
 
 namespace canopy::neighbourhood {
 namespace {
@@ -21,6 +22,14 @@ struct Options {
 
 using Outcomes = std::vector<Outcome>;
 
+// One of the scenarios of `canopy sweep`. Noise takes over a sky position as the signal falls.
+Trial random_trial(std::uint64_t seed) {
+  const world::Scenario scenario = sweep::random_scenario(seed);
+  const world::Interval cn0_dbhz = scenario.venues.front().cn0_dbhz;
+  const double below_db = 17.5 - (cn0_dbhz.low + cn0_dbhz.high) / 2;
+  return {world::to_toml(scenario), seed, std::hypot(6, 9 * std::pow(10, below_db / 10))};
+}
+
 std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
   std::vector<Outcomes> runs(options.seeds);
   std::atomic<int> next = 0;
@@ -28,7 +37,9 @@ std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (int i = next++; i < options.seeds; i = next++) {
-        runs[i] = run_trial(trial_of(example, options.first_seed + i, options.duration_s));
+        const std::uint64_t seed = options.first_seed + i;
+        runs[i] = run_trial(example.scenario.empty() ? random_trial(seed)
+                                                     : trial_of(example, seed, options.duration_s));
       }
     });
   }
@@ -51,7 +62,7 @@ void print_row(const std::string& name, const Outcomes& outcomes, double least_a
   int over = 0, wrong_clocks = 0;
   for (const Outcome& outcome : outcomes) {
     cpu_s += outcome.cpu_s / static_cast<double>(outcomes.size());
-    if (outcome.covered) {
+    if (outcome.covered && !outcome.pooled.empty()) {
       const double ratio = std::max(outcome.horizontal_m() / outcome.bound_m,
                                     std::abs(outcome.error_m.z()) / outcome.vertical_bound_m);
       worst = std::max(worst, ratio);
@@ -89,7 +100,9 @@ void report(const Case& example, const Options& options) {
   for (std::size_t i = 0; i < runs.size(); ++i) {
     all.insert(all.end(), runs[i].begin(), runs[i].end());
     for (const Outcome& outcome : runs[i]) {
-      if (!outcome.covered || outcome.horizontal_m() < options.list_above * outcome.bound_m) continue;
+      if (!outcome.covered || outcome.pooled.empty() ||
+          outcome.horizontal_m() < options.list_above * outcome.bound_m)
+        continue;
       fmt::print(
           "  seed {} device {} second {}: {} of {} peers, error {:.1f} m, stated {:.1f}, bound {:.1f}, "
           "ambiguity {:.1f}\n",
@@ -122,7 +135,9 @@ int main(int argc, char** argv) try {
   app.add_option("--list-above", options.list_above, "Lists the errors above this share of their bounds");
   CLI11_PARSE(app, argc, argv);
   print_header();
-  for (const Case& example : cases()) {
+  std::vector<Case> all = cases();
+  all.push_back({"random", ""});
+  for (const Case& example : all) {
     if (options.names.empty() || std::ranges::count(options.names, example.name) > 0)
       report(example, options);
   }

@@ -101,7 +101,7 @@ Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) cons
     Place& place = result.places[slot];
     if (columns_.position[slot] >= 0) place.position_m += step.segment<2>(columns_.position[slot]);
     if (columns_.drift[slot] >= 0) place.drift_m_s += step.segment<2>(columns_.drift[slot]);
-    if (columns_.bias[slot] >= 0) place.bias_m += step[columns_.bias[slot]];
+    if (columns_.bias[slot] >= 0) place.bias_m = std::max(0.0, place.bias_m + step[columns_.bias[slot]]);
   }
   return result;
 }

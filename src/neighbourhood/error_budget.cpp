@@ -1,5 +1,7 @@
 #include "neighbourhood/error_budget.h"
 
+#include "neighbourhood/trust.h"
+
 namespace canopy::neighbourhood {
 namespace {
 
@@ -89,6 +91,29 @@ void add_turn_errors(const Vec2& lever_m, const Bearing& bearing, GeometryError&
   error.ambiguity_m += (best_m - estimate_m).norm();
 }
 
+// In a layout that may lie folded, only this device's own sky position vouches for its place.
+double untrusted_m(const Shape& shape) {
+  constexpr double kSkySigmas = 6;
+  const std::optional<Hint>& hint = shape.hint(kSelf);
+  if (!hint) return kUnknownReachM;
+  return (hint->position_m - shape.layout().places[kSelf].position_m).norm() +
+         kSkySigmas * std::sqrt(hint->variance_m2);
+}
+
+// Many devices that each seem to drift a little mean that some have just been picked up.
+double unrest(const Shape& shape) {
+  constexpr double kUsualChi2 = 2;
+  double sum = 4 * kUsualChi2;
+  double count = 4;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = shape.layout().places[slot];
+    if (!place.placed || place.drifting) continue;
+    sum += shape.standing(slot).suspicion.drift_chi2;
+    ++count;
+  }
+  return std::clamp(sum / count / kUsualChi2, 1.0, 3.0);
+}
+
 }  // namespace
 
 GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& bearing) {
@@ -127,6 +152,9 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m, 0};
     error.expected_m2 += square(rivals_m) / 16 * Mat2::Identity();
     add_turn_errors(lever_m, bearing, error);
+    if (bearing.mirror_ruled_out)
+      error.ambiguity_m += 2 * std::abs(fold_direction(shape.graph(), layout).dot(lever_m));
+    if (!shape.is_trusted()) error.ambiguity_m += peer_weight * untrusted_m(shape);
   }
   // Whatever the layout says, no peer is farther than its range.
   const double hard_m = placed_reach_m + (bearing.mean * lever_m).norm();
@@ -140,7 +168,8 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
 
   const double travel_m2 = square(kStepError * pool.walked_m) + square(kStandingErrorM);
   error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();
-  error.overbound_m2 += (2 * travel_m2 + square(kLateCarryM * peer_weight)) * Mat2::Identity();
+  error.overbound_m2 +=
+      (2 * travel_m2 + square(kLateCarryM * unrest(shape) * peer_weight)) * Mat2::Identity();
   error.vertical_sigma_m = std::sqrt(kHeightM2 * square(peer_weight) + square(kClimbM));
   return error;
 }

@@ -13,6 +13,10 @@ namespace canopy::neighbourhood {
 inline constexpr double kSuspectBiasM = 40;
 inline constexpr double kSuspectDriftMS = 15;
 inline constexpr double kExcessM = 2;
+// Faults are rare, so a fit that needs one must gain this much by it.
+inline constexpr double kFaultLoss = 6;
+// A rival whose loss is higher by this is ruled out.
+inline constexpr double kDecisiveLoss = 18;
 
 // At the solved instant.
 struct Place {

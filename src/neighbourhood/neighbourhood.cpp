@@ -19,7 +19,6 @@ struct Neighbourhood::State {
 
   std::optional<Relative> describe(int slot, LocalNs instant) const;
   Vec2 velocity_m_s(int slot, LocalNs instant) const;
-  std::optional<double> mean_height_m() const;
 
   Survey survey;
   Clocks clocks;
@@ -68,10 +67,6 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
   return relative;
 }
 
-// Offsets in height are differences of barometers, so this device's own bias is in every one of them, and no
-// peer's reading says anything more of it.
-std::optional<double> Neighbourhood::State::mean_height_m() const { return survey.node(kSelf).height_m; }
-
 Neighbourhood::Neighbourhood(DeviceId self) : state_(std::make_unique<State>(self)) {}
 Neighbourhood::~Neighbourhood() = default;
 
@@ -96,9 +91,10 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   State& state = *state_;
   const SlotSet renewed = state.survey.advance(instant);
   state.clocks.solve(state.survey, renewed, instant);
+  const Hints hints = by_slot(sky, state.survey);
   state.shape.solve(state.survey, renewed, state.clocks.noise(), state.orientation.bearing().mean.transpose(),
-                    instant);
-  state.orientation.solve(state.survey, state.shape, sky, instant);
+                    hints, instant);
+  state.orientation.solve(state.survey, state.shape, hints, instant);
 
   for (int slot = 0; slot < kSlots; ++slot) {
     state.ids[slot] = state.survey.node(slot).id;
@@ -110,7 +106,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
   state.motion.travel_m.head<2>() =
       self.walked_m(fix_instant) - self.walked_m(instant) + drift_m_s * state.travel_s;
-  state.motion.height_m = state.mean_height_m();
+  state.motion.height_m = self.height_m;
 }
 
 std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {

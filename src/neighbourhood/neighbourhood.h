@@ -26,7 +26,7 @@ struct Relative {
 struct OwnMotion {
   Vec2 velocity_m_s = Vec2::Zero();  // at the solved instant, in the same sense as Relative::velocity_m_s
   Vec3 travel_m = Vec3::Zero();      // from the solved instant to the fix's
-  // Barometric height at the solved instant, with the devices' own biases averaged out but not the venue's.
+  // By its barometer, whose bias is also in the height of every Relative::offset_m.
   std::optional<double> height_m;
 };
 

@@ -3,6 +3,8 @@
 #include <Eigen/LU>
 #include <numeric>
 
+#include "neighbourhood/trust.h"
+
 namespace canopy::neighbourhood {
 namespace {
 
@@ -14,7 +16,6 @@ constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kOdometerNoiseM2 = 0.02;
 
 constexpr double kOverboundFactor = 3;
-constexpr double kDecisiveLoss = 16;
 
 // The mean cosine of `harmonic` times a von Mises angle, to within 0.03.
 double mean_cosine(double concentration, int harmonic) {
@@ -55,14 +56,8 @@ double shear_rad(const Shape& shape, const MatchGroup& steps, const Mat2& turn) 
     weights += 1 / match.variance_m2;
     strain += (match.target_m - turn * match.source_m - shift_m).squaredNorm() / match.variance_m2 / 2;
   }
-  MatchMoments arms;
-  double count = 0;
-  for (const Place& place : shape.layout().places) {
-    if (!place.placed || place.drifting) continue;
-    arms.add({place.position_m, place.position_m, 0}, 1);
-    ++count;
-  }
-  const double narrow_m2 = (arms.leverage() - major_variance(arms.moments())) / std::max(count, 1.0);
+  const Mat2 extent = extent_m2(shape.layout(), false);
+  const double narrow_m2 = extent.trace() - major_variance(extent);
   return kStrainShare * std::sqrt(strain / weights / (std::max(narrow_m2, 0.0) + 0.01));
 }
 
@@ -90,8 +85,7 @@ void Orientation::Trail::fade(double factor) {
   age_s += 1;
 }
 
-void Orientation::solve(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky,
-                        LocalNs instant) {
+void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant) {
   // Evidence is kept about as long as the frame takes to slip by the angle's error.
   const double memory_s =
       std::clamp(std::sqrt(bearing_.variance_rad2) / shape.slip_rad() / 2, 2.0, kLongestMemoryS);
@@ -104,29 +98,25 @@ void Orientation::solve(const Survey& survey, const Shape& shape, std::span<cons
       if (trail->weight > 0) age_s = std::max(age_s, std::min(trail->age_s, 2 * kLongestMemoryS));
     }
   }
-  const std::array fresh{take_sky(survey, shape, sky)};
+  const std::array fresh{take_sky(shape, sky)};
   const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
   decide(groups, age_s * shape.slip_rad());
   guard_against_shear(fresh, shear_rad(shape, groups[1], bearing_.best));
 }
 
 // Each epoch's positions are first rid of their shared translation.
-MatchGroup Orientation::take_sky(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky) {
-  constexpr double kMostM = 1e6;
+MatchGroup Orientation::take_sky(const Shape& shape, const Hints& sky) {
   MatchGroup fresh;
   MatchGroup changes;
   std::vector<int> slots;
-  SlotSet seen;
-  for (const SkyPosition& position : sky) {
-    const std::optional<int> slot = survey.slot_of(position.device);
-    if (!slot || seen[*slot] || !shape.layout().places[*slot].placed) continue;
-    if (!(position.sigma_m > 0 && position.sigma_m < kMostM && position.position_m.norm() < kMostM)) continue;
-    seen.set(*slot);
-    slots.push_back(*slot);
-    fresh.push_back(
-        {shape.layout().places[*slot].position_m, position.position_m, square(position.sigma_m) + 1});
-    if (const Trail& trail = sky_trails_[*slot]; trail.weight > 0) {
-      changes.push_back({fresh.back().source_m - trail.frame_m, position.position_m - trail.seen_m, 0});
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const std::optional<Hint>& seen = sky[slot];
+    const Place& place = shape.layout().places[slot];
+    if (!seen || !place.placed) continue;
+    slots.push_back(slot);
+    fresh.push_back({place.position_m, seen->position_m, seen->variance_m2});
+    if (const Trail& trail = sky_trails_[slot]; trail.weight > 0) {
+      changes.push_back({place.position_m - trail.frame_m, seen->position_m - trail.seen_m, 0});
     }
   }
   if (fresh.size() < 2) return {};

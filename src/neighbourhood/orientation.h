@@ -25,7 +25,7 @@ struct Bearing {
 
 class Orientation {
  public:
-  void solve(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky, LocalNs instant);
+  void solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant);
   const Bearing& bearing() const { return bearing_; }
 
  private:
@@ -42,7 +42,7 @@ class Orientation {
     void fade(double factor);
   };
 
-  MatchGroup take_sky(const Survey& survey, const Shape& shape, std::span<const SkyPosition> sky);
+  MatchGroup take_sky(const Shape& shape, const Hints& sky);
   MatchGroup sky_matches(const Shape& shape) const;
   MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
   void decide(std::span<const MatchGroup> groups, double slip_rad);

@@ -6,11 +6,11 @@
 #include <limits>
 #include <utility>
 
+#include "neighbourhood/suspicion.h"
+#include "neighbourhood/turn_fit.h"
+
 namespace canopy::neighbourhood {
 namespace {
-
-// A rival whose loss is higher by this is ruled out.
-constexpr double kDecisiveLoss = 18;
 
 double flat_m(const Range& range) {
   return std::sqrt(std::max(square(range.range_m) - range.height_m2, 0.25));
@@ -54,56 +54,84 @@ Eigen::MatrixX2f leading_plane(const Eigen::MatrixXf& gram) {
 }
 
 struct Minimum {
-  Vec2 position_m;
+  Place place;
   double loss;
 };
 
-double own_loss(int slot, const RangeGraph& graph, const Layout& layout) {
-  double sum = 0;
-  for (const int i : graph.at(slot)) {
-    if (const Range& range = graph.ranges()[i]; layout.holds(range)) sum += layout.misfit(range).loss();
-  }
-  return sum;
-}
+// Searches the minima of one device's ranges, with the others held still.
+class Search {
+ public:
+  Search(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint)
+      : slot_(slot), graph_(graph), layout_(layout), place_(layout.places[slot]), hint_(hint) {}
 
-// The first steps are nearly least squares, which reach further.
-Minimum descend(int slot, const Vec2& start_m, double slack_m, const RangeGraph& graph, Layout& layout) {
-  constexpr int kSteps = 7;
-  constexpr double kDamping = 0.02;
-  Vec2& position_m = layout.places[slot].position_m;
-  position_m = start_m;
-  for (int step = 0; step < kSteps; ++step, slack_m /= 3) {
-    Mat2 normal = Mat2::Zero();
-    Vec2 right = Vec2::Zero();
-    for (const int i : graph.at(slot)) {
-      const Range& range = graph.ranges()[i];
-      if (!layout.holds(range)) continue;
-      Misfit misfit = layout.misfit(range);
-      misfit.variance_m2 += square(slack_m);
-      const Vec2 weighted = misfit.weight() * misfit.gradient;
-      normal += weighted * misfit.gradient.transpose();
-      right += weighted * (slot == range.to ? misfit.residual_m : -misfit.residual_m);
+  void keep_present() { minima_.push_back({place_, loss()}); }
+
+  // With slack, the first steps are nearly least squares, which reach further.
+  void descend(const Place& start, double slack_m) {
+    constexpr int kSteps = 8;
+    place_ = start;
+    for (int count = 0; count < kSteps; ++count, slack_m /= 3) {
+      if (step(slack_m) < 0.3 && slack_m < 1) break;
     }
-    const Vec2 move_m = (normal + (kDamping * normal.trace() + 1e-9) * Mat2::Identity()).inverse() * right;
-    position_m += move_m;
-    if (slack_m < 1 && move_m.squaredNorm() < 0.1) break;
+    keep_present();
   }
-  return {position_m, own_loss(slot, graph, layout)};
-}
 
-// The first is kept unless another is clearly better, so that a device does not hop between equals.
-double choose(int slot, std::span<const Minimum> minima, Layout& layout) {
-  constexpr double kClearLoss = 3;
-  const Minimum* best = &*std::ranges::min_element(minima, {}, &Minimum::loss);
-  if (minima[0].loss < best->loss + kClearLoss) best = minima.data();
-  layout.places[slot].position_m = best->position_m;
-  double doubt_m = 0;
-  for (const Minimum& minimum : minima) {
-    if (minimum.loss > best->loss + kDecisiveLoss) continue;
-    doubt_m = std::max(doubt_m, (minimum.position_m - best->position_m).norm());
+  // The first is kept unless another is clearly better, so that a device does not hop between equals.
+  double choose() {
+    constexpr double kClearLoss = 3;
+    const Minimum* best = &*std::ranges::min_element(minima_, {}, &Minimum::loss);
+    if (minima_[0].loss < best->loss + kClearLoss) best = minima_.data();
+    place_ = best->place;
+    double rival_m = 0;
+    for (const Minimum& minimum : minima_) {
+      if (minimum.loss > best->loss + kDecisiveLoss) continue;
+      rival_m = std::max(rival_m, (minimum.place.position_m - place_.position_m).norm());
+    }
+    // One minimum, reached from two sides, does not come out at quite one point.
+    return rival_m > kSamePlaceM ? rival_m : 0;
   }
-  return doubt_m;
-}
+
+ private:
+  double loss() const {
+    // A range that a bias has put out of use must not count as a good fit.
+    constexpr double kUnusedLoss = 2;
+    double sum = kFaultLoss * ((place_.biased ? 1 : 0) + (place_.drifting ? 1 : 0));
+    if (hint_) sum += match_loss(hint_->chi2(place_.position_m));
+    for (const int i : graph_.at(slot_)) {
+      const Range& range = graph_.ranges()[i];
+      sum += layout_.holds(range) ? layout_.misfit(range).loss() : kUnusedLoss;
+    }
+    return sum;
+  }
+
+  double step(double slack_m) {
+    constexpr double kDamping = 0.01;
+    Mat3 normal = Mat3::Zero();
+    Vec3 right = Vec3::Zero();
+    for (const int i : graph_.at(slot_)) {
+      const Range& range = graph_.ranges()[i];
+      if (!layout_.holds(range)) continue;
+      Misfit misfit = layout_.misfit(range);
+      misfit.variance_m2 += square(slack_m);
+      Vec3 gradient(0, 0, place_.biased ? 1 : 0);
+      gradient.head<2>() = slot_ == range.to ? misfit.gradient : Vec2(-misfit.gradient);
+      const Vec3 weighted = misfit.weight() * gradient;
+      normal += weighted * gradient.transpose();
+      right += weighted * misfit.residual_m;
+    }
+    const Vec3 move_m = (normal + (kDamping * normal.trace() + 1e-9) * Mat3::Identity()).inverse() * right;
+    place_.position_m += move_m.head<2>();
+    place_.bias_m = std::max(0.0, place_.bias_m + move_m.z());
+    return move_m.norm();
+  }
+
+  int slot_;
+  const RangeGraph& graph_;
+  Layout& layout_;
+  Place& place_;
+  const std::optional<Hint>& hint_;
+  std::vector<Minimum> minima_;
+};
 
 }  // namespace
 
@@ -123,7 +151,7 @@ void embed(const RangeGraph& graph, Layout& layout) {
   }
 }
 
-double locate(int slot, const RangeGraph& graph, Layout& layout) {
+double locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint) {
   constexpr int kStarts = 5;
   const Range* nearest = nullptr;
   for (const int i : graph.at(slot)) {
@@ -131,23 +159,31 @@ double locate(int slot, const RangeGraph& graph, Layout& layout) {
     if (!layout.places[range.other(slot)].placed) continue;
     if (nearest == nullptr || range.range_m < nearest->range_m) nearest = &range;
   }
-  Place& place = layout.places[slot];
-  const bool was_placed = std::exchange(place.placed, nearest != nullptr);
   if (nearest == nullptr) return 0;
 
-  std::vector<Minimum> minima;
-  if (was_placed) minima.push_back(descend(slot, Vec2(place.position_m), 0, graph, layout));
+  Search search(slot, graph, layout, hint);
+  Place& place = layout.places[slot];
+  if (place.placed) search.keep_present();
   const Vec2 centre_m = layout.places[nearest->other(slot)].position_m;
   const double radius_m = flat_m(*nearest);
   for (int start = 0; start < kStarts; ++start) {
     const double angle = 2 * kPi * start / kStarts + slot;
-    const Vec2 start_m = centre_m + radius_m * Vec2(std::cos(angle), std::sin(angle));
-    minima.push_back(descend(slot, start_m, 10 + radius_m / 2, graph, layout));
+    search.descend(
+        {.placed = true, .position_m = centre_m + radius_m * Vec2(std::cos(angle), std::sin(angle))},
+        10 + radius_m / 2);
   }
-  return choose(slot, minima, layout);
+  if (hint) {
+    search.descend({.placed = true, .position_m = hint->position_m}, std::sqrt(hint->variance_m2));
+    // Its ranges may be too long for where the sky puts it.
+    place = {.placed = true, .biased = true, .position_m = hint->position_m};
+    place.bias_m = median_residual_m(slot, graph, layout);
+    if (square(std::max(place.bias_m, 0.0)) > 4 * hint->variance_m2)
+      search.descend(Place(place), std::sqrt(hint->variance_m2));
+  }
+  return search.choose();
 }
 
-double try_flip(int slot, const RangeGraph& graph, Layout& layout) {
+double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint) {
   // With this many neighbours, this many standard deviations off their line, the image cannot fit.
   constexpr int kSafeDegree = 8;
   constexpr double kSafeSigmas = 6;
@@ -155,9 +191,12 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout) {
   Vec2 mean_m = Vec2::Zero();
   Mat2 scatter_m2 = Mat2::Zero();
   double variance_m2 = 0;
-  const double share = 1.0 / static_cast<double>(graph.at(slot).size());
+  const auto count =
+      std::ranges::count_if(graph.at(slot), [&](int i) { return layout.holds(graph.ranges()[i]); });
+  const double share = 1.0 / static_cast<double>(std::max<std::ptrdiff_t>(count, 1));
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
+    if (!layout.holds(range)) continue;
     const Vec2 offset_m = layout.places[range.other(slot)].position_m - here_m;
     mean_m += share * offset_m;
     scatter_m2 += share * offset_m * offset_m.transpose();
@@ -169,9 +208,12 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout) {
     return 0;
 
   const Vec2 across = axes.eigenvectors().col(0);
-  const Minimum present{here_m, own_loss(slot, graph, layout)};
-  const std::array minima{present, descend(slot, here_m + 2 * across.dot(mean_m) * across, 0, graph, layout)};
-  return choose(slot, minima, layout);
+  Place image = layout.places[slot];
+  image.position_m += 2 * across.dot(mean_m) * across;
+  Search search(slot, graph, layout, hint);
+  search.keep_present();
+  search.descend(image, 0);
+  return search.choose();
 }
 
 // Blocked paths and faults only lengthen a range, so noise and movement are all that must be allowed for.

@@ -1,9 +1,12 @@
 // Finds positions with no guess to start from, and the rival positions that ranges leave open.
 #pragma once
 
-#include "neighbourhood/layout.h"
+#include "neighbourhood/hints.h"
 
 namespace canopy::neighbourhood {
+
+// Positions closer than this count as one.
+inline constexpr double kSamePlaceM = 4;
 
 // Places every connected device roughly, by classical scaling of the shortest paths between them.
 void embed(const RangeGraph& graph, Layout& layout);
@@ -11,11 +14,11 @@ void embed(const RangeGraph& graph, Layout& layout);
 // Moves one device to the best of the minima of its own ranges, the others held still, and returns the
 // distance to the farthest other one that those ranges cannot rule out. Leaves it unplaced if it has no range
 // to a placed device.
-double locate(int slot, const RangeGraph& graph, Layout& layout);
+double locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint = {});
 
 // The same, trying only its image in the line that its neighbours lie closest to. Costs little where they
 // surround it.
-double try_flip(int slot, const RangeGraph& graph, Layout& layout);
+double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint);
 
 // For each device, a distance from this one that it cannot be beyond. Infinite if it is not connected.
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout);

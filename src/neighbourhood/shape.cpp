@@ -5,6 +5,7 @@
 #include "neighbourhood/placement.h"
 #include "neighbourhood/planar.h"
 #include "neighbourhood/solver.h"
+#include "neighbourhood/trust.h"
 
 namespace canopy::neighbourhood {
 namespace {
@@ -18,14 +19,22 @@ constexpr double kHeightErrorM2 = 2.5;
 
 constexpr int kColdSteps = 12;
 constexpr int kWarmSteps = 3;
+// A layout this large takes newcomers only when they are well tied to it.
+constexpr std::size_t kLeastToBuildOn = 8;
+constexpr int kLeastTies = 5;
+// A layout is believed after this many epochs in a row with nothing against it.
+constexpr int kEpochsOfTrial = 2;
+// Of devices that the sky puts elsewhere: enough to look for a better layout, and more than liars explain.
+constexpr double kDoubtShare = 0.1;
+constexpr double kFaultShare = 0.25;
 // A challenge among n devices is held when n^2 / kChallengeCost epochs have passed: each 9 s among 60.
 constexpr double kChallengeCost = 400;
 
 }  // namespace
 
 void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoise& noise,
-                  const Mat2& to_frame, LocalNs instant) {
-  constexpr std::size_t kLeastToBuildOn = 8;
+                  const Mat2& to_frame, const Hints& sky, LocalNs instant) {
+  sky_ = sky;
   predict(survey, renewed, to_frame, instant);
   graph_ = make_graph(survey, noise, to_frame);
   const std::vector<Change> changes = find_changed();
@@ -45,13 +54,24 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   adjustment_.reset();
   if (count == 1) {
     layout_ = {};
+    sound_epochs_ = 0;
   } else {
     if (afresh) start_afresh(survey, noise);
-    place_newcomers();
+    place_newcomers(known >= kLeastToBuildOn && is_trusted());
     if (!changes.empty()) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
+    hints_ = bring_into_frame(sky_, layout_).hints;
+    const bool in_doubt =
+        !is_trusted() || is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kDoubtShare);
+    if (in_doubt && hold_challenge()) {
+      adjustment_ = settle(graph_, layout_, kWarmSteps);
+      hints_ = bring_into_frame(sky_, layout_).hints;
+    }
     review();
     learn_spread();
+    const bool faulty =
+        in_doubt && (is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kFaultShare));
+    sound_epochs_ = faulty || (!is_trusted() && is_sparse(graph_, layout_)) ? 0 : sound_epochs_ + 1;
   }
   assess();
   check_continuity();
@@ -64,7 +84,7 @@ void Shape::start_afresh(const Survey& survey, const RangingNoise& noise) {
   anneal(graph_, layout_);
   predicted_ = {};
   challenger_m_ = {};
-  epochs_to_challenge_ = 0;
+  sound_epochs_ = 0;
 }
 
 void Shape::predict(const Survey& survey, const SlotSet& renewed, const Mat2& to_frame, LocalNs instant) {
@@ -127,16 +147,29 @@ std::vector<Change> Shape::find_changed() const {
   return find_changes(checks, kLeastFailures, kLeastShare);
 }
 
-// The best connected go first, and those that hang on them follow.
-void Shape::place_newcomers() {
-  std::vector<int> waiting;
-  for (int slot = 0; slot < kSlots; ++slot) {
-    if (graph_.connected()[slot] && !layout_.places[slot].placed) waiting.push_back(slot);
-  }
-  std::ranges::stable_sort(waiting, std::greater(), [&](int slot) { return graph_.degree(slot); });
-  for (std::size_t passes = waiting.size(); passes > 0 && !waiting.empty(); --passes) {
-    for (const int slot : waiting) locate(slot, graph_, layout_);
-    std::erase_if(waiting, [&](int slot) { return layout_.places[slot].placed; });
+// The best tied go first, and those that hang on them follow.
+void Shape::place_newcomers(bool choosy) {
+  const auto ties = [&](int slot) {
+    SlotSet others;
+    for (const int i : graph_.at(slot)) {
+      const int other = graph_.ranges()[i].other(slot);
+      others[other] = layout_.places[other].placed;
+    }
+    return static_cast<int>(others.count());
+  };
+  SlotSet refused;
+  for (int round = 0; round < kSlots; ++round) {
+    int best = kSelf;
+    int most_ties = 0;
+    for (int slot = 0; slot < kSlots; ++slot) {
+      if (!graph_.connected()[slot] || layout_.places[slot].placed || refused[slot]) continue;
+      if (const int count = ties(slot); count > most_ties) std::tie(best, most_ties) = std::pair(slot, count);
+    }
+    if (most_ties < (choosy ? kLeastTies : 1)) return;
+    const double rival_m = locate(best, graph_, layout_);
+    // One that has two places to choose from would lead others astray, and waits for more ranges.
+    refused[best] = choosy && rival_m > 0 && most_ties < 2 * kLeastTies;
+    if (refused[best]) layout_.places[best] = {};
   }
 }
 
@@ -161,6 +194,7 @@ void Shape::review() {
 // Looks for devices in the wrong minimum, and notes the rival of each. True if any moved.
 bool Shape::seek_better_places() {
   constexpr double kMovedM = 3;
+  constexpr double kElsewhereChi2 = 16;
   // A triangle's only rival is its mirror image, which is the frame's affair.
   const bool has_rivals = graph_.connected().count() > 3;
   bool moved = false;
@@ -170,8 +204,11 @@ bool Shape::seek_better_places() {
     standing.rival_m = 0;
     if (!place.placed || !has_rivals) continue;
     const Vec2 before_m = place.position_m;
+    const std::optional<Hint>& hint = hints_[slot];
+    const bool search_widely =
+        slot == kSelf || standing.suspicion.lost() || (hint && hint->chi2(before_m) > kElsewhereChi2);
     standing.rival_m =
-        standing.suspicion.lost() ? locate(slot, graph_, layout_) : try_flip(slot, graph_, layout_);
+        search_widely ? locate(slot, graph_, layout_, hint) : try_flip(slot, graph_, layout_, hint);
     moved |= (place.position_m - before_m).norm() > kMovedM;
   }
   return moved;
@@ -239,6 +276,31 @@ void Shape::learn_spread() {
       std::clamp(layout_.spread_m2 + change_m2, kLeastM2 + (1 - trust) * Layout().spread_m2, kMostM2);
 }
 
+// The farthest of the other places where some evidence would put a device.
+double Shape::rival_m(int slot) const {
+  constexpr double kElsewhereChi2 = 25;
+  // This device's own rival costs it the fix, and ranges that pin it down well can outvote one sky position.
+  constexpr double kSurelyElsewhereChi2 = 100;
+  constexpr double kPinnedM2 = 9;
+  const Standing& standing = standings_[slot];
+  double rival_m = std::max(standing.rival_m, challenger_m_[slot]);
+  if (standing.suspicion.lost()) rival_m = std::max(rival_m, 2 * standing.suspicion.outlier_m);
+  if (graph_.degree(slot) < kLeastTies && graph_.connected().count() > 2 * kLeastToBuildOn) {
+    rival_m = std::max(rival_m, std::sqrt(extent_m2(layout_, true).trace()) * 2);
+  }
+  if (const std::optional<Hint>& hint = hints_[slot]) {
+    const Vec2& position_m = layout_.places[slot].position_m;
+    const bool pinned = slot == kSelf && graph_.degree(slot) >= 2 * kLeastTies &&
+                        standing.suspicion.bias_variance_m2 < kPinnedM2;
+    if (hint->chi2(position_m) > (pinned ? kSurelyElsewhereChi2 : kElsewhereChi2)) {
+      rival_m = std::max(rival_m, (hint->position_m - position_m).norm() + 2 * std::sqrt(hint->variance_m2));
+    }
+  }
+  return rival_m;
+}
+
+bool Shape::is_trusted() const { return sound_epochs_ >= kEpochsOfTrial; }
+
 void Shape::assess() {
   const BySlot<double> reach_m = reaches_m(graph_, layout_);
   const Adjustment::Variances variances = adjustment_ ? adjustment_->variances() : Adjustment::Variances{};
@@ -246,8 +308,7 @@ void Shape::assess() {
     Standing& standing = standings_[slot];
     if (!layout_.places[slot].placed || !adjustment_) standing = {};
     standing.reach_m = reach_m[slot];
-    standing.rival_m = std::max({standing.rival_m, challenger_m_[slot],
-                                 standing.suspicion.lost() ? 2 * standing.suspicion.outlier_m : 0});
+    if (layout_.places[slot].placed) standing.rival_m = rival_m(slot);
     standing.variance_m2 = variances.position_m2[slot];
     standing.drift_m2_s2 = variances.drift_m2_s2[slot];
   }
@@ -275,23 +336,31 @@ void Shape::check_continuity() {
 }
 
 void Shape::challenge() {
+  if (--epochs_to_challenge_ <= 0 && adjustment_) hold_challenge();
+}
+
+bool Shape::hold_challenge() {
   constexpr double kClearLoss = 4;
-  constexpr double kDecisiveLoss = 18;
-
-  constexpr double kSameM = 3;
   const auto count = static_cast<double>(graph_.connected().count());
-  if (count < 4 || --epochs_to_challenge_ > 0) return;
-  epochs_to_challenge_ = static_cast<int>(square(count) / kChallengeCost);
+  epochs_to_challenge_ = 2 + static_cast<int>(square(count) / kChallengeCost);
+  challenger_m_ = {};
+  if (count < 4) return false;
 
-  const Layout challenger = rebuild(graph_, layout_);
-  const double gain = layout_.loss(graph_.ranges()) - challenger.loss(graph_.ranges());
+  // Starts from the sky and from the ranges take turns, since either can be led astray.
+  const Layout challenger = rebuild(graph_, layout_, ++challenges_ % 3 == 0 ? Hints{} : hints_);
+  BySlot<double> apart_m{};
   for (int slot = 0; slot < kSlots; ++slot) {
-    const double apart_m = (challenger.places[slot].position_m - layout_.places[slot].position_m).norm();
-    challenger_m_[slot] =
-        layout_.places[slot].placed && std::abs(gain) < kDecisiveLoss && apart_m > kSameM ? apart_m : 0;
+    const double distance_m = (challenger.places[slot].position_m - layout_.places[slot].position_m).norm();
+    if (layout_.places[slot].placed && distance_m > kSamePlaceM) apart_m[slot] = distance_m;
   }
-  if (gain > kClearLoss) layout_ = challenger;
-  if (gain > kClearLoss) epochs_to_challenge_ = 0;
+  const auto loss = [&](const Layout& layout) {
+    return layout.loss(graph_.ranges()) + bring_into_frame(sky_, layout).loss;
+  };
+  const double gain = loss(layout_) - loss(challenger);
+  if (std::abs(gain) < kDecisiveLoss) challenger_m_ = apart_m;
+  if (!(gain > kClearLoss)) return false;
+  layout_ = challenger;
+  return true;
 }
 
 }  // namespace canopy::neighbourhood

@@ -3,6 +3,7 @@
 
 #include "neighbourhood/adjustment.h"
 #include "neighbourhood/clocks.h"
+#include "neighbourhood/hints.h"
 #include "neighbourhood/suspicion.h"
 
 namespace canopy::neighbourhood {
@@ -21,8 +22,8 @@ class Shape {
  public:
   // `to_frame` turns a step east and north into the frame, and shrinks it as far as that turn is unknown.
   void solve(const Survey& survey, const SlotSet& renewed, const RangingNoise& noise, const Mat2& to_frame,
-             LocalNs instant);
-  // Builds a layout from nothing, and takes it if it fits the same ranges clearly better.
+             const Hints& sky, LocalNs instant);
+  // Now and then builds a layout from nothing, and takes it if it fits the same ranges clearly better.
   void challenge();
 
   const Layout& layout() const { return layout_; }
@@ -30,6 +31,9 @@ class Shape {
   const Standing& standing(int slot) const { return standings_[slot]; }
   // Null if this device is alone.
   const Adjustment* adjustment() const { return adjustment_ ? &*adjustment_ : nullptr; }
+  // False while the layout is new, or fits so badly that it may lie folded.
+  bool is_trusted() const;
+  const std::optional<Hint>& hint(int slot) const { return hints_[slot]; }
   // Pairs of devices measured, beyond the number that the layout needs.
   double redundancy() const { return redundancy_; }
   // The standard deviation of the frame's turn since the last epoch.
@@ -45,18 +49,22 @@ class Shape {
   RangeGraph make_graph(const Survey& survey, const RangingNoise& noise, const Mat2& to_frame) const;
   std::vector<Change> find_changed() const;
   void start_afresh(const Survey& survey, const RangingNoise& noise);
-  void place_newcomers();
+  void place_newcomers(bool choosy);
+  bool hold_challenge();
   void review();
   bool seek_better_places();
   Verdicts judge_places();
   bool is_adrift() const;
   void learn_spread();
+  double rival_m(int slot) const;
   void assess();
   void check_continuity();
 
   Layout layout_;
   RangeGraph graph_;
   std::optional<Adjustment> adjustment_;
+  Hints sky_;    // east and north
+  Hints hints_;  // in the frame
   BySlot<Standing> standings_;
   BySlot<Place> predicted_;
   BySlot<double> prediction_m2_{};  // what walking adds to a prediction's variance
@@ -67,6 +75,8 @@ class Shape {
   double slip_rad_ = 0;
   double spread_lessons_ = 0;
   int epochs_to_challenge_ = 0;
+  std::uint64_t challenges_ = 0;
+  std::uint64_t sound_epochs_ = 0;
   BySlot<double> challenger_m_{};  // how far off each lies in a challenger that fits about as well
 };
 

@@ -1,6 +1,7 @@
 #include "neighbourhood/solver.h"
 
 #include "neighbourhood/placement.h"
+#include "neighbourhood/trust.h"
 #include "neighbourhood/turn_fit.h"
 
 namespace canopy::neighbourhood {
@@ -14,9 +15,7 @@ void superpose(const Layout& model, Layout& layout) {
     if (!model.places[slot].placed || !layout.places[slot].placed) continue;
     groups[0].push_back({layout.places[slot].position_m, model.places[slot].position_m, kVarianceM2});
   }
-  const TurnFit direct = fit_turn(groups, false, Mat2::Identity());
-  const TurnFit mirrored = fit_turn(groups, true, Mat2::Identity());
-  const TurnFit& fit = mirrored.loss < direct.loss ? mirrored : direct;
+  const TurnFit fit = fit_either_turn(groups);
   for (Place& place : layout.places) {
     place.position_m = fit.matrix * place.position_m + fit.shifts_m[0];
     place.drift_m_s = fit.matrix * place.drift_m_s;
@@ -54,17 +53,35 @@ std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int mo
   }
 }
 
-Layout rebuild(const RangeGraph& graph, const Layout& model) {
-  constexpr int kSteps = 5;
+Layout rebuild(const RangeGraph& graph, const Layout& model, const Hints& hints) {
+  constexpr int kSteps = 6;
+  constexpr double kClearBiasM = 8;
+  constexpr double kUsefulHintM = 40;
   Layout layout = model;
   embed(graph, layout);
   superpose(model, layout);
+  std::size_t hinted = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
-    const Place& place = model.places[slot];
-    if (!place.suspect()) continue;
-    const Vec2 position_m = place.biased ? place.position_m : layout.places[slot].position_m;
-    layout.places[slot] = place;
-    layout.places[slot].position_m = position_m;
+    const std::optional<Hint>& hint = hints[slot];
+    if (layout.places[slot].placed && hint && hint->variance_m2 < square(kUsefulHintM)) ++hinted;
+  }
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Place& place = layout.places[slot];
+    const std::optional<Hint>& hint = hints[slot];
+    if (!place.placed || 2 * hinted < graph.connected().count()) continue;
+    place.placed = hint.has_value();
+    if (hint) place.position_m = hint->position_m;
+  }
+  // Those without a hint are found from those with one.
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (model.places[slot].placed && !layout.places[slot].placed) locate(slot, graph, layout);
+    if (model.places[slot].placed && !layout.places[slot].placed) layout.places[slot] = model.places[slot];
+  }
+  // A bias in a layout that fits is no accident of a wrong fold.
+  const bool fits = !is_strained(graph, model);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (fits && model.places[slot].bias_m > kClearBiasM) layout.places[slot] = model.places[slot];
+    if (!model.places[slot].placed) layout.places[slot] = {};
   }
   anneal(graph, layout);
   settle(graph, layout, kSteps);

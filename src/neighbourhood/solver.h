@@ -2,6 +2,7 @@
 #pragma once
 
 #include "neighbourhood/adjustment.h"
+#include "neighbourhood/hints.h"
 
 namespace canopy::neighbourhood {
 
@@ -14,7 +15,8 @@ void anneal(const RangeGraph& graph, Layout& layout);
 // Returns the last step's linearisation, or nothing if that was singular.
 std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps);
 
-// A layout of the same ranges that owes nothing to `model` but its suspects, laid over it.
-Layout rebuild(const RangeGraph& graph, const Layout& model);
+// A layout of the same devices from a fresh start, laid over `model`. It starts from the hints if most
+// devices have good ones.
+Layout rebuild(const RangeGraph& graph, const Layout& model, const Hints& hints);
 
 }  // namespace canopy::neighbourhood

@@ -32,11 +32,15 @@ Suspicion judge(const Sums& sums, const Place& place) {
   const Mat2 drift_weight = sums.drift - sums.position_drift * inverse * sums.position_drift;
   const Vec2 drift_right = sums.drift_right - sums.position_drift * move_m + drift_weight * place.drift_m_s;
 
+  constexpr double kOutsideM = 6;
   Suspicion suspicion;
   // No bias is longer than a range that it is part of.
-  suspicion.bias_variance_m2 =
-      1 / (std::max(bias_weight, 0.0) + 1 / square(std::max(sums.nearest_m, 1.0) / 6));
-  suspicion.bias_chi2 = square(bias_right) * suspicion.bias_variance_m2;
+  const double most_m2 = square(std::max(sums.nearest_m, 1.0) / 6);
+  const double linear_m2 = 1 / (std::max(bias_weight, 0.0) + 1 / most_m2);
+  // A device outside the rest shows its bias only by the curve of its ranges, which the others can bend to
+  // suit.
+  suspicion.bias_variance_m2 = std::min(linear_m2 * square(1 + linear_m2 / square(kOutsideM)), most_m2);
+  suspicion.bias_chi2 = square(std::max(bias_right, 0.0)) * linear_m2;
   suspicion.drift_chi2 =
       drift_right.dot((drift_weight + Mat2::Identity() / square(kSuspectDriftMS)).inverse() * drift_right);
   suspicion.outlier_share = sums.outliers / sums.count;
@@ -67,7 +71,7 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
       own.count += 1;
       own.outliers += outlier;
       own.outliers_m += outlier * std::abs(misfit.residual_m);
-      own.nearest_m = std::min(own.nearest_m, range.range_m);
+      own.nearest_m = std::min(own.nearest_m, range.range_m - misfit.residual_m);
     };
     add(sums[range.to], weighted);
     add(sums[range.from], -weighted);
@@ -79,7 +83,7 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
   return result;
 }
 
-void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {
+double median_residual_m(int slot, const RangeGraph& graph, const Layout& layout) {
   std::vector<double> residuals_m{0};
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
@@ -87,9 +91,13 @@ void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {
   }
   const auto middle = residuals_m.begin() + std::ssize(residuals_m) / 2;
   std::nth_element(residuals_m.begin(), middle, residuals_m.end());
+  return *middle;
+}
+
+void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {
   Place& place = layout.places[slot];
   place.drifting = place.biased = true;
-  place.bias_m = std::max(0.0, place.bias_m + *middle);
+  place.bias_m = std::max(0.0, place.bias_m + median_residual_m(slot, graph, layout));
 }
 
 void rest_the_majority(Layout& layout) {

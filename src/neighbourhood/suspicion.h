@@ -24,6 +24,8 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout);
 // A range that the loss has all but rejected.
 inline bool is_outlier(const Misfit& misfit) { return misfit.sigmas2() > 3.5 * 3.5; }
 
+double median_residual_m(int slot, const RangeGraph& graph, const Layout& layout);
+
 // Gives a device both freedoms, and the bias that most of its ranges suggest.
 void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout);
 

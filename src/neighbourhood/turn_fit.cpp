@@ -37,7 +37,7 @@ void score(std::span<const MatchGroup> groups, TurnFit& fit) {
   for (std::size_t g = 0; g < groups.size(); ++g) {
     for (const Match& match : groups[g]) {
       const double chi2 = sigmas2(match, fit.matrix, fit.shifts_m[g]);
-      fit.losses.push_back((kFreedom + 2) / 2 * std::log1p(chi2 / kFreedom));
+      fit.losses.push_back(match_loss(chi2));
       fit.loss += fit.losses.back();
       sum += chi2 * (kFreedom + 2) / (kFreedom + chi2);
     }
@@ -96,6 +96,16 @@ TurnFit fit_turn(std::span<const MatchGroup> groups, bool mirrored, const Mat2& 
   if ((guess.determinant() < 0) != mirrored || (fit.matrix - guess).norm() < kSameTurn) return fit;
   TurnFit other = refine(groups, mirrored, guess);
   return other.loss < fit.loss ? other : fit;
+}
+
+TurnFit fit_either_turn(std::span<const MatchGroup> groups) {
+  TurnFit direct = refine(groups, false, first_turn(groups, false));
+  TurnFit mirrored = refine(groups, true, first_turn(groups, true));
+  return mirrored.loss < direct.loss ? mirrored : direct;
+}
+
+double match_loss(double chi2) {
+  return (kFreedom + 2) / 2 * std::log(static_cast<float>(1 + chi2 / kFreedom));
 }
 
 }  // namespace canopy::neighbourhood

@@ -20,6 +20,12 @@ struct TurnFit {
 // Starts from `guess` if that has the handedness asked for, and from least squares, and keeps the better.
 TurnFit fit_turn(std::span<const MatchGroup> groups, bool mirrored, const Mat2& guess);
 
+// The better of the two handednesses.
+TurnFit fit_either_turn(std::span<const MatchGroup> groups);
+
+// The negative log-likelihood of a residual with this sum of squared standard deviations.
+double match_loss(double chi2);
+
 // The median on each axis of target - turn * source.
 Vec2 median_shift_m(const MatchGroup& group, const Mat2& turn);
 

@@ -1,0 +1,32 @@
+// Where this epoch's sky positions put each device in the layout's frame. They show where to look for a
+// better fit of the ranges, and which place to doubt, but never move a device within the minimum that it is
+// in.
+#pragma once
+
+#include "neighbourhood/layout.h"
+#include "neighbourhood/neighbourhood.h"
+#include "neighbourhood/survey.h"
+
+namespace canopy::neighbourhood {
+
+struct Hint {
+  Vec2 position_m = Vec2::Zero();
+  double variance_m2 = 0;  // on each axis
+
+  double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
+};
+
+using Hints = BySlot<std::optional<Hint>>;
+
+// East and north. Leaves out what names no known device or is not a position.
+Hints by_slot(std::span<const SkyPosition> sky, const Survey& survey);
+
+struct FramedHints {
+  Hints hints;
+  double loss = 0;  // of the layout, given the sky
+};
+
+// Takes the turn and shift that suit the most devices.
+FramedHints bring_into_frame(const Hints& sky, const Layout& layout);
+
+}  // namespace canopy::neighbourhood
