@@ -1,10 +1,2 @@
 add_executable(store_bench store_bench.cpp)
 target_link_libraries(store_bench PRIVATE canopy_store)
-
-find_package(SQLite3)
-find_library(lmdb lmdb)
-if(SQLite3_FOUND AND lmdb)
-  add_executable(store_race store_bench.cpp rivals.cpp)
-  target_compile_definitions(store_race PRIVATE CANOPY_RIVALS)
-  target_link_libraries(store_race PRIVATE canopy_store SQLite::SQLite3 ${lmdb})
-endif()

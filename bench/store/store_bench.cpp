@@ -6,17 +6,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <functional>
 #include <thread>
 
 #include "store/folder_disk.h"
 #include "store/log_writer.h"
 
 namespace canopy::store {
-
-using Commit = std::function<bool(const hal::GridRecord&)>;
-Commit open_rival(const std::string& name, const std::filesystem::path& folder);
-
 namespace {
 
 constexpr int kWarmRounds = 12;
@@ -44,15 +39,12 @@ double written_kb() {
 bool be_a_device(const std::filesystem::path& folder, std::int64_t start_ns, Result& result) {
   FolderDisk disk(folder, FolderDisk::Access::kWrite);
   LogWriter writer(disk, 1);
-  Commit commit = [&](const hal::GridRecord& record) { return writer.write({&record, 1}) && writer.sync(); };
-#ifdef CANOPY_RIVALS
-  if (const char* rival = std::getenv("RIVAL")) commit = open_rival(rival, folder);
-#endif
   for (int round = -kWarmRounds; round < kRounds; ++round) {
     if (round == 0) result = {{}, -cpu_us(), -written_kb()};
     const std::int64_t at_ns = start_ns + (round + kWarmRounds) * kPeriodNs;
     std::this_thread::sleep_for(std::chrono::nanoseconds(at_ns - os::monotonic_ns()));
-    if (!commit({round + kWarmRounds, 'a', 0xFFF, 0, 860, Bytes(170, 7)})) return false;
+    const hal::GridRecord record{round + kWarmRounds, 'a', 0xFFF, 0, 860, Bytes(170, 7)};
+    if (!writer.write({&record, 1}) || !writer.sync()) return false;
     if (round >= 0) result.latency_ms[round] = static_cast<double>(os::monotonic_ns() - at_ns) / kNsPerMs;
   }
   result.cpu_us += cpu_us();

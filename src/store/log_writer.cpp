@@ -8,6 +8,9 @@
 #include "store/format.h"
 
 namespace canopy::store {
+namespace {
+constexpr std::size_t kPageBytes = 4096;
+}  // namespace
 
 LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device) {
   for (const std::uint64_t number : segment_numbers(disk)) {
@@ -62,7 +65,11 @@ bool LogWriter::start_segment() {
   offset_ = content.size();
   content.resize(kSegmentBytes);
   segments_.push_back({next_number_++, 0});
-  writable_ = disk_.create(segment_name(segments_.back().number)) && disk_.write(0, content);
+  writable_ = disk_.create(segment_name(segments_.back().number));
+  // Linux caches one large write as one large page, all of which every later grid would make dirty.
+  for (std::size_t at = 0; writable_ && at < kSegmentBytes; at += kPageBytes) {
+    writable_ = disk_.write(at, std::span(content).subspan(at, kPageBytes));
+  }
   return writable_ || give_up_segment();
 }
 

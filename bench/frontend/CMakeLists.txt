@@ -1,2 +1,0 @@
-add_executable(frontend_race frontend_race.cpp)
-target_link_libraries(frontend_race PRIVATE canopy_frontend)
