@@ -12,6 +12,8 @@ namespace canopy::run {
 namespace {
 
 constexpr std::size_t kMaxReasons = 32;
+// Newcomers are always searching, which is no news.
+constexpr double kShareWorthAReason = 0.05;
 constexpr const char* kEraseLine = "\r\033[K";
 // A line that wraps could not be erased.
 constexpr std::size_t kTerminalColumns = 79;
@@ -45,7 +47,9 @@ std::string Progress::describe(const Counts& counts) {
   }
   if (counts.missed > 0) text += fmt::format("  missed {}", counts.missed);
   const auto commonest = std::ranges::max_element(counts.reasons, {}, [](const auto& r) { return r.second; });
-  if (commonest != counts.reasons.end()) text += fmt::format("  ({})", commonest->first);
+  if (commonest != counts.reasons.end() && commonest->second >= kShareWorthAReason * counts.outputs) {
+    text += fmt::format("  ({})", commonest->first);
+  }
   return text;
 }
 
