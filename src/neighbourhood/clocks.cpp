@@ -15,8 +15,7 @@ constexpr double kMetresPerPpb = kMetresPerNs;  // in a second
 constexpr double kPriorPhaseM = 1e6 * kMetresPerNs;
 constexpr double kPriorRateMS = 1e4 * kMetresPerPpb;
 constexpr double kRampSigmaMS2 = 1.7 * kMetresPerPpb;  // between two of them
-// How long before the solved instant the measurements lie, on average.
-constexpr double kLagS = 1.6;
+constexpr double kWindowS = 5.5;
 constexpr double kFlickerMS = 0.7 * kMetresPerPpb;
 
 constexpr double kJumpSigmas = 5;
@@ -68,6 +67,7 @@ std::vector<Clocks::Row> Clocks::make_rows(const Survey& survey) const {
   rows.reserve(survey.edges().size());
   for (const Edge& edge : survey.edges()) {
     if (edge.at < std::max(clocks_[edge.from].steady_since, clocks_[edge.to].steady_since)) continue;
+    if (seconds(instant_ - edge.at) > kWindowS) continue;
     const auto offset_ns =
         static_cast<std::int32_t>(edge.offset_ns - bases_ns[edge.to] + bases_ns[edge.from]);
     rows.push_back(
@@ -115,9 +115,13 @@ bool Clocks::cut_jumps(std::vector<Row>& rows, bool before_fit) {
 void Clocks::fit(std::span<const Row> rows) {
   BySlot<int> columns;
   columns.fill(-1);
+  BySlot<double> lags_s{};
+  BySlot<int> counts{};
   int size = 0;
   for (const Row& row : rows) {
     for (const int slot : {row.edge->from, row.edge->to}) {
+      lags_s[slot] -= row.dt_s;
+      ++counts[slot];
       if (slot != kSelf && columns[slot] < 0) columns[slot] = std::exchange(size, size + 2);
     }
   }
@@ -140,9 +144,10 @@ void Clocks::fit(std::span<const Row> rows) {
     Clock& clock = clocks_[slot];
     clock.phase_m += step[column];
     clock.rate_m_s += step[column + 1];
-    const double ramp_m2_s4 = square(kRampSigmaMS2) * (ramp_samples_[slot] < 4 ? 1 : 0.2);
-    clock.phase_m2 = variances[column] + ramp_m2_s4 * square(square(kLagS) / 2);
-    clock.rate_m2_s2 = variances[column + 1] + ramp_m2_s4 * square(kLagS) + square(kFlickerMS);
+    clock.lag_s = lags_s[slot] / counts[slot];
+    const double ramp_m2_s4 = square(kRampSigmaMS2) * (ramp_samples_[slot] < 4 ? 1 : 0.25);
+    clock.phase_m2 = variances[column] + ramp_m2_s4 * square(square(clock.lag_s) / 2);
+    clock.rate_m2_s2 = variances[column + 1] + ramp_m2_s4 * square(clock.lag_s) + square(kFlickerMS);
     clock.known = clock.phase_m2 < square(kMostKnownM);
   }
 }
@@ -200,8 +205,8 @@ void Clocks::learn_ramps(const BySlot<Clock>& predicted, double dt_s) {
     const double change_m_s2 = surprise_m_s / dt_s / (ramp_samples_[slot] + 2);
     clock.ramp_m_s2 += change_m_s2;
     // The fitted line stays as it is where the measurements are.
-    clock.rate_m_s += change_m_s2 * kLagS;
-    clock.phase_m += change_m_s2 * square(kLagS) / 4;
+    clock.rate_m_s += change_m_s2 * clock.lag_s;
+    clock.phase_m += change_m_s2 * square(clock.lag_s) / 3;
   }
 }
 

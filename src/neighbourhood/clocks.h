@@ -20,6 +20,7 @@ struct Clock {
   double ramp_m_s2 = 0;
   double phase_m2 = 0;
   double rate_m2_s2 = 0;
+  double lag_s = 0;  // how long before the instant its measurements lie, on average
   // Its last jump came before this, and older measurements are of no use.
   LocalNs steady_since = kLongAgo;
   LocalNs measured_at = kLongAgo;

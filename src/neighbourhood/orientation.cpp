@@ -17,17 +17,18 @@ constexpr double kOdometerNoiseM2 = 0.02;
 
 constexpr double kOverboundFactor = 3;
 
-// The mean cosine of `harmonic` times a von Mises angle, to within 0.03.
-double mean_cosine(double concentration, int harmonic) {
-  const double first = concentration / (0.5 + std::sqrt(2.25 + square(concentration)));
-  return harmonic == 1 ? first : std::max(0.0, 1 - 2 / (0.5 + std::sqrt(2.25 + square(concentration))));
+// The mean cosine of a von Mises angle, to within 0.03.
+double mean_cosine(double variance_rad2) {
+  return 1 / (variance_rad2 / 2 + std::sqrt(square(1.5 * variance_rad2) + 1));
 }
 
-// The second moment of the vector when it is turned by a von Mises angle.
-Mat2 second_moment_m2(const Vec2& vector_m, double variance_rad2) {
-  const double along = (1 + mean_cosine(1 / variance_rad2, 2)) / 2;
+// The covariance of the vector when it is turned by a von Mises angle.
+Mat2 turned_m2(const Vec2& vector_m, double variance_rad2) {
+  const double cosine = mean_cosine(variance_rad2);
+  const double across = cosine * variance_rad2;
+  const double along = std::max(0.0, 1 - across - square(cosine));
   const Vec2 across_m = quarter_turn(vector_m);
-  return along * vector_m * vector_m.transpose() + (1 - along) * across_m * across_m.transpose();
+  return along * vector_m * vector_m.transpose() + across * across_m * across_m.transpose();
 }
 
 // The lead of `best` over `other` without the fifth of the matches that favour it most, which may all be
@@ -64,10 +65,10 @@ double shear_rad(const Shape& shape, const MatchGroup& steps, const Mat2& turn) 
 }  // namespace
 
 Mat2 Bearing::covariance_m2(const Vec2& vector_m) const {
-  const Vec2 mean_m = mean * vector_m;
-  return (1 - mirror_probability) * second_moment_m2(best * vector_m, variance_rad2) +
-         mirror_probability * second_moment_m2(mirror * vector_m, variance_rad2) -
-         mean_m * mean_m.transpose();
+  const Vec2 apart_m = mean_cosine(variance_rad2) * (best - mirror) * vector_m;
+  return (1 - mirror_probability) * turned_m2(best * vector_m, variance_rad2) +
+         mirror_probability * turned_m2(mirror * vector_m, variance_rad2) +
+         mirror_probability * (1 - mirror_probability) * apart_m * apart_m.transpose();
 }
 
 void Orientation::Trail::add(const Match& match, double match_weight) {
@@ -102,6 +103,8 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
   decide(groups, age_s * shape.slip_rad());
   guard_against_shear(fresh, shear_rad(shape, groups[1], bearing_.best));
+  bearing_.mean = mean_cosine(bearing_.variance_rad2) *
+                  (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
 }
 
 // Each epoch's positions are first rid of their shared translation.
@@ -195,9 +198,6 @@ void Orientation::decide(std::span<const MatchGroup> groups, double slip_rad) {
   bearing_.variance_rad2 = variance_rad2(best);
   bearing_.overbound_rad2 = kOverboundFactor * variance_rad2(best);
   bearing_.mirror_overbound_rad2 = kOverboundFactor * variance_rad2(mirror);
-  bearing_.mean =
-      mean_cosine(1 / bearing_.variance_rad2, 1) *
-      ((1 - bearing_.mirror_probability) * best.matrix + bearing_.mirror_probability * mirror.matrix);
 }
 
 // Past evidence is wrong by any turn that the frame has made unseen, but this epoch's is not.

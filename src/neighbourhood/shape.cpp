@@ -10,7 +10,8 @@
 namespace canopy::neighbourhood {
 namespace {
 
-constexpr double kWindowS = 2.7;  // before the instant
+// Older ranges are used only by devices that have fewer newer ones than this.
+constexpr int kMostRank = 32;
 constexpr double kMostCoastS = 5;
 // The error of a dead-reckoned step on each axis, as a share of its length.
 constexpr double kStepError = 0.14;
@@ -22,8 +23,9 @@ constexpr int kWarmSteps = 3;
 // A layout this large takes newcomers only when they are well tied to it.
 constexpr std::size_t kLeastToBuildOn = 8;
 constexpr int kLeastTies = 5;
-// A layout is believed after this many epochs in a row with nothing against it.
-constexpr int kEpochsOfTrial = 2;
+// A layout is believed after two epochs in a row with nothing against it, or six if few pairs are measured.
+constexpr int kTrustedCredit = 6;
+constexpr int kDenseCredit = 3;
 // Of devices that the sky puts elsewhere: enough to look for a better layout, and more than liars explain.
 constexpr double kDoubtShare = 0.1;
 constexpr double kFaultShare = 0.25;
@@ -54,7 +56,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   adjustment_.reset();
   if (count == 1) {
     layout_ = {};
-    sound_epochs_ = 0;
+    credit_ = 0;
   } else {
     if (afresh) start_afresh(survey, noise);
     place_newcomers(known >= kLeastToBuildOn && is_trusted());
@@ -71,7 +73,8 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
     learn_spread();
     const bool faulty =
         in_doubt && (is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kFaultShare));
-    sound_epochs_ = faulty || (!is_trusted() && is_sparse(graph_, layout_)) ? 0 : sound_epochs_ + 1;
+    credit_ =
+        faulty ? 0 : std::min(kTrustedCredit, credit_ + (is_sparse(graph_, layout_) ? 1 : kDenseCredit));
   }
   assess();
   check_continuity();
@@ -84,7 +87,7 @@ void Shape::start_afresh(const Survey& survey, const RangingNoise& noise) {
   anneal(graph_, layout_);
   predicted_ = {};
   challenger_m_ = {};
-  sound_epochs_ = 0;
+  credit_ = 0;
 }
 
 void Shape::predict(const Survey& survey, const SlotSet& renewed, const Mat2& to_frame, LocalNs instant) {
@@ -115,7 +118,8 @@ RangeGraph Shape::make_graph(const Survey& survey, const RangingNoise& noise, co
   ranges.reserve(survey.edges().size());
   for (const Edge& edge : survey.edges()) {
     const double dt_s = seconds(edge.at - instant_);
-    if (dt_s < -kWindowS || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to])) continue;
+    if (edge.rank >= kMostRank || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
+      continue;
     const std::optional<double>& from_m = survey.node(edge.from).height_m;
     const std::optional<double>& to_m = survey.node(edge.to).height_m;
     const double height_m2 = from_m && to_m ? square(*to_m - *from_m) : 0;
@@ -299,7 +303,7 @@ double Shape::rival_m(int slot) const {
   return rival_m;
 }
 
-bool Shape::is_trusted() const { return sound_epochs_ >= kEpochsOfTrial; }
+bool Shape::is_trusted() const { return credit_ == kTrustedCredit; }
 
 void Shape::assess() {
   const BySlot<double> reach_m = reaches_m(graph_, layout_);
@@ -320,15 +324,22 @@ void Shape::check_continuity() {
   constexpr double kCreepM2 = 0.1 * 0.1;
   MatchMoments arms;
   MatchMoments slips;
+  const BySlot<Place> before = std::exchange(predicted_, layout_.places);
+  int continuous = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout_.places[slot];
-    const Place before = std::exchange(predicted_[slot], place);
+
     standings_[slot].continuous =
-        place.placed && before.placed && (place.position_m - before.position_m).norm() < kJumpM;
+        place.placed && before[slot].placed && (place.position_m - before[slot].position_m).norm() < kJumpM;
     if (!standings_[slot].continuous) continue;
+    ++continuous;
     arms.add({place.position_m, place.position_m, 0}, 1);
     slips.add({place.position_m, place.position_m, 0},
               kCreepM2 + prediction_m2_[slot] + standings_[slot].drift_m2_s2);
+  }
+  // If most have moved, those that seem not to have are no guide to the frame.
+  if (2 * continuous < static_cast<int>(std::ranges::count_if(before, &Place::placed))) {
+    for (Standing& standing : standings_) standing.continuous = false;
   }
   slip_rad_ = std::sqrt(slips.leverage() + kCreepM2) / (arms.leverage() + 1);
   // With nobody known to be at rest, nothing stops the frame from spinning.

@@ -76,7 +76,7 @@ class Shape {
   double spread_lessons_ = 0;
   int epochs_to_challenge_ = 0;
   std::uint64_t challenges_ = 0;
-  std::uint64_t sound_epochs_ = 0;
+  int credit_ = 0;
   BySlot<double> challenger_m_{};  // how far off each lies in a challenger that fits about as well
 };
 

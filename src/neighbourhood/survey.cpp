@@ -7,11 +7,14 @@ namespace canopy::neighbourhood {
 namespace {
 
 // Edges are kept from this long before the solved instant until this long after it.
-constexpr LocalNs kWindowNs = 3500 * kNsPerMs;
+constexpr LocalNs kWindowNs = 7 * kNsPerSecond;
+// Within that, they are kept while they are this young, or one end has fewer newer ones than this.
+constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
+constexpr int kMostRank = 64;
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
 constexpr LocalNs kSilenceNs = 4 * kNsPerSecond;
 constexpr std::size_t kMostWaiting = 3 * kSlots * kMaxReportRangings;
-constexpr std::size_t kMostEdges = 6 * kSlots * kMaxReportRangings;
+constexpr std::size_t kMostEdges = 8 * kSlots * kMaxReportRangings;
 // A report can seem to arrive this long before it was made, through the errors of `now`.
 constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
 constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
@@ -108,7 +111,18 @@ SlotSet Survey::advance(LocalNs instant) {
   });
   for (Waiting& waiting : waiting_) waiting.delayed = true;
   forget_leapers(checks);
+  rank_edges(instant);
   return std::exchange(renewed_, {});
+}
+
+// Edges are admitted epoch by epoch, so their order is near enough that of time.
+void Survey::rank_edges(LocalNs instant) {
+  BySlot<int> newer{};
+  for (auto edge = edges_.rbegin(); edge != edges_.rend(); ++edge) {
+    const int rank = std::min(newer[edge->from]++, newer[edge->to]++);
+    edge->rank = edge->at > instant - kLeastWindowNs ? 0 : std::min(rank, kMostRank);
+  }
+  std::erase_if(edges_, [](const Edge& edge) { return edge.rank == kMostRank; });
 }
 
 // One failure may be a stranger with a peer's tag. If this device has leapt, every base is wrong.

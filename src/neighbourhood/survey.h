@@ -28,6 +28,8 @@ struct Edge {
   float range_m = 0;
   std::uint8_t from = 0;
   std::uint8_t to = 0;
+  // 0 if it is recent. Otherwise the number of newer edges at the end that has fewer.
+  std::uint8_t rank = 0;
   bool fresh = true;  // admitted by the last advance()
 };
 
@@ -64,6 +66,7 @@ class Survey {
   void add_waiting(int from, const Ranging& ranging);
   std::optional<int> slot_of_tag(Tag tag) const;
   bool admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
+  void rank_edges(LocalNs instant);
   void forget_leapers(std::span<const Check> checks);
 
   BySlot<Node> nodes_;

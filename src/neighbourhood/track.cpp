@@ -5,7 +5,7 @@
 namespace canopy::neighbourhood {
 namespace {
 
-constexpr LocalNs kKeptNs = 6 * kNsPerSecond;
+constexpr LocalNs kKeptNs = 9 * kNsPerSecond;
 constexpr std::size_t kMostSamples = 128;
 constexpr double kMostExtrapolationS = 3;
 

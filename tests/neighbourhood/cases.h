@@ -11,6 +11,7 @@ struct Case {
   std::string name;
   std::string scenario;  // without its duration. Events begin at 15 s and last 12
   double sky_sigma_m = 11;
+  int rangings_per_s = 8;
 };
 
 inline std::string venue(int devices, const std::string& keys = "") {
@@ -39,6 +40,8 @@ inline std::vector<Case> cases() {
       {"deep", venue(60), 35},
       {"abyss", venue(60, "walking = 0.3"), 100},
       {"abyss_still", venue(60, "walking = 0"), 100},
+      {"abyss_slow", venue(60, "walking = 0.3"), 100, 3},
+      {"station_slow", venue(40), 11, 2},
       {"no_sky", venue(40), 0},
       {"crowd", venue(200, "floors = 3") + venue(45, "name = 'mall'\neast_m = 280")},
       {"two", venue(2)},
@@ -81,7 +84,8 @@ inline std::vector<Case> cases() {
 }
 
 inline Trial trial_of(const Case& example, std::uint64_t seed, int duration_s) {
-  return {fmt::format("duration_s = {}\n{}", duration_s, example.scenario), seed, example.sky_sigma_m};
+  return {fmt::format("duration_s = {}\n{}", duration_s, example.scenario), seed, example.sky_sigma_m,
+          example.rangings_per_s};
 }
 
 }  // namespace canopy::neighbourhood

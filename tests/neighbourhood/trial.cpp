@@ -68,7 +68,9 @@ class Run {
             std::erase_if(phone.letters,
                           [&](const Letter& letter) { return letter.arrival_s < time_s - 0.055; });
           }
-          if (wake(phone, time_s)) range(phone, time_s);
+          const bool due =
+              (tick + i) * trial_.rangings_per_s % kTicks < static_cast<std::size_t>(trial_.rangings_per_s);
+          if (wake(phone, time_s) && due) range(phone, time_s);
           if (tick == kTicks - 1 && wake(phone, second + kReportS)) report(phone, second + kReportS);
         }
       }
@@ -157,10 +159,13 @@ class Run {
     const auto way_m = [&](const world::Device& device) -> Vec2 {
       return (device.motion(time_s + 0.45).position - device.motion(time_s - 0.45).position).head<2>();
     };
+    const auto rate = [&](const world::Oscillator& oscillator) {
+      return (oscillator.bias_s(time_s + 0.45) - oscillator.bias_s(time_s - 0.45)) / 0.9;
+    };
     const Vec2 velocity_m_s = relative.velocity_m_s - phone.process->own_motion().velocity_m_s;
     return {clock_ns * 1e-9 * kLightSpeed,
             relative.clock_sigma_m,
-            1e9 * (relative.clock_rate - other.frequency_error(time_s) + own.frequency_error(time_s)),
+            1e9 * (relative.clock_rate - rate(other) + rate(own)),
             1e9 * relative.clock_rate_sigma,
             (relative.offset_m - enu_m(phone, peer.ecef(time_s), time_s)).head<2>().norm(),
             relative.offset_sigma_m,

@@ -12,7 +12,8 @@ struct Trial {
   std::string scenario;  // TOML
   std::uint64_t seed = 1;
   double sky_sigma_m = 11;  // of each sky position, on each axis. 0 for none
-  int observers = 8;        // about this many devices solve; all range and report
+  int rangings_per_s = 8;
+  int observers = 8;  // about this many devices solve; all range and report
 };
 
 // One peer as one device saw it in one epoch.
