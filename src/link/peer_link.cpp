@@ -29,6 +29,7 @@ constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
 constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
 constexpr int kRationedTurns = 2;
 constexpr int kMaxExtraGrant = 160;
 // What arrives unasked counts extra, for its like that was lost on the way.
@@ -82,6 +83,7 @@ struct PeerLink::State {
 
   bool plan_is_old = true;
   LocalNs planned_at = kLongAgo;
+  LocalNs tidied_at = kLongAgo;
   TokenBucket probes;
   std::optional<LocalNs> started_at;
   LocalNs healed_at = kLongAgo;
@@ -168,6 +170,7 @@ void PeerLink::State::take_terms(Contact& contact, const Envelope& envelope, Loc
 // One silent neighbour that answers suggests that a partition has ended, so the others get a try at once.
 void PeerLink::State::probe_afresh(LocalNs now) {
   healed_at = now;
+  plan_is_old = true;
   probes.set(std::max(probes.available(), roster.free_places()));
   for (Contact* contact : roster.listed()) {
     if (contact->willing(now) || !contact->silent()) continue;
@@ -182,8 +185,11 @@ void PeerLink::State::plan(const LinkTime& now) {
     plan_is_old = false;
     planned_at = now.local;
     roster.choose(now.local, budget.capacity(), demand, kMaxPeers);
-    // Until then a datagram of theirs could still pass as fresh, so its counter must be remembered.
-    roster.forget(now.local, now.local - to_ns(2 * (kMaxAgeS + doubt_s(now)) + 1));
+    if (now.local - tidied_at >= kTidyPeriodNs) {
+      tidied_at = now.local;
+      // Until then a datagram of theirs could still pass as fresh, so its counter must be remembered.
+      roster.forget(now.local, now.local - to_ns(2 * (kMaxAgeS + doubt_s(now)) + 1));
+    }
     granted_total = roster.granted_total(now.local);
 
     // Room that no neighbour needs lets peers' messages grow without asking first.
@@ -272,7 +278,7 @@ bool PeerLink::State::send_granted(Contact& contact, ByteView body, const LinkTi
 void PeerLink::State::greet(const LinkTime& now) {
   // The first terms outlast the wait for the first message.
   const bool renewing = now.local - started_at.value_or(kLongAgo) > kFirstRenewalNs;
-  for (Contact* contact : roster.listed()) {
+  for (Contact* contact : roster.candidates()) {
     if (!contact->chosen && !contact->owed_answer) continue;
     if (!contact->willing(now.local)) {
       contact->owed_answer = false;

@@ -92,11 +92,15 @@ void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_p
   for (Contact* contact : chosen_) contact->chosen = contact->willing(now);
   chosen_.clear();
   spare_bytes_s_ = capacity;
+  next_probe_ = kLongAgo;
+  candidates_.clear();
   std::vector<Contact*> challengers;
   for (Contact* contact : listed_) {
+    if (!contact->willing(now)) continue;
+    candidates_.push_back(contact);
     if (contact->chosen) {
       take(*contact, own_demand);
-    } else if (contact->willing(now)) {
+    } else {
       challengers.push_back(contact);
     }
   }
@@ -126,10 +130,16 @@ bool Roster::is_welcome(const Contact& contact) const {
   return free_places_ > 0 || contact.priority() < cut_;
 }
 
-std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) const {
+std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) {
   std::vector<Contact*> due;
+  if (now < next_probe_) return due;
+  next_probe_ = std::numeric_limits<LocalNs>::max();
   for (Contact* contact : listed_) {
-    if (!contact->willing(now) && now >= contact->next_probe && is_welcome(*contact)) due.push_back(contact);
+    if (!is_welcome(*contact)) continue;
+    const LocalNs due_at =
+        std::max(contact->next_probe, contact->terms.wanted ? contact->terms_until : kLongAgo);
+    next_probe_ = std::min(next_probe_, due_at);
+    if (now >= due_at) due.push_back(contact);
   }
   // The untried come first, so that the dead cannot use up the probes. The silent then take turns.
   const auto order = [](const Contact* contact) {

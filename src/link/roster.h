@@ -8,8 +8,8 @@
 
 namespace canopy::link {
 
-// A full grid and report, sealed. No device asks for less, so that small changes in size change no link.
-inline constexpr int kTypicalDemand = 292;
+// A grid of ten satellites and a report, sealed. No device asks for less, so its first grant is enough.
+inline constexpr int kTypicalDemand = 264;
 // Terms hold this long after they arrive: two lost messages in a row break nothing.
 inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
 inline constexpr double kSenderBurst = 12;
@@ -63,13 +63,15 @@ class Roster {
   void choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers);
   // Best first.
   std::span<Contact* const> chosen() const { return chosen_; }
+  // Those that wanted a link when the peers were chosen, nearest on the ring first.
+  std::span<Contact* const> candidates() const { return candidates_; }
   // Nearest on the ring first.
   std::span<Contact* const> listed() const { return listed_; }
   int free_places() const { return free_places_; }
   // Whether it would be chosen if it heard this device and were willing.
   bool is_welcome(const Contact& contact) const;
   // The best `count` of the neighbours that are due a probe.
-  std::vector<Contact*> probe_targets(LocalNs now, std::size_t count) const;
+  std::vector<Contact*> probe_targets(LocalNs now, std::size_t count);
   int granted_total(LocalNs now);
 
  private:
@@ -81,6 +83,8 @@ class Roster {
   std::vector<DeviceId> neighbours_;  // as last given
   std::vector<Contact*> listed_;
   std::vector<Contact*> chosen_;
+  std::vector<Contact*> candidates_;
+  LocalNs next_probe_ = kLongAgo;  // none is due before then, unless the choice changes
   TokenBucket evictions_;
   int spare_bytes_s_ = 0;
   int free_places_ = 0;
