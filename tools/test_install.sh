@@ -23,10 +23,30 @@ rm -rf source
 grep -q "^ExecStart=$scratch/from-git/bin/canopyd" from-git/lib/systemd/system/canopyd.service
 grep -q '^ExecStart=/usr/bin/canopyd' from-deb/usr/lib/systemd/system/canopyd.service
 
+# The example needs only the client, so this links the other libraries.
+mkdir port
+cat >port/CMakeLists.txt <<'END'
+cmake_minimum_required(VERSION 3.25)
+project(Port CXX)
+find_package(Canopy 0.1 REQUIRED)
+add_executable(port port.cpp)
+target_link_libraries(port Canopy::device Canopy::dsp Canopy::store)
+END
+cat >port/port.cpp <<'END'
+#include "device/device.h"
+#include "dsp/sample_correlator.h"
+#include "store/threaded_log.h"
+auto step = &canopy::device::Device::step;
+auto append = &canopy::store::ThreadedLog::append;
+int main() {}
+END
+
 try_installation() {
-  local prefix=$scratch/$1 work=$scratch/${1%%/*}-work
-  cmake -S "$prefix/share/doc/canopy/examples/client" -B "$work/example" -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
-  cmake --build "$work/example"
+  local project prefix=$scratch/$1 work=$scratch/${1%%/*}-work
+  for project in "$prefix/share/doc/canopy/examples/client" port; do
+    cmake -S "$project" -B "$work/${project##*/}" -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
+    cmake --build "$work/${project##*/}"
+  done
   "$prefix/bin/canopy" run "$prefix/share/canopy/scenarios/station.toml" --out "$work/run"
   "$prefix/bin/canopy" report "$work/run"
   # A run without a single fix breaks no promise, so passing the check is not enough.
