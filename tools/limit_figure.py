@@ -21,7 +21,7 @@ STYLES: dict[str, dict[str, object]] = {
     "limit": {"linestyle": "--", "linewidth": 1},
     "device": {"marker": "o", "markersize": 3},
 }
-ERRORS_READ_M = (5, 7, 10, 15, 20, 30)
+ERRORS_READ_M = (5, 7, 10, 12, 15, 20)
 
 
 @dataclass
@@ -45,25 +45,22 @@ def parse(table: str) -> Curves:
 def needed_dbhz(curve: list[Point], error_m: float) -> float:
     """The C/N0 above which the median error stays under `error_m`, or NaN if that is off the curve."""
     for stronger, weaker in pairwise(reversed(curve)):
-        if stronger.median_m <= error_m < weaker.median_m:
+        if stronger.median_m <= error_m < weaker.median_m < math.inf:
             share = math.log(error_m / stronger.median_m) / math.log(weaker.median_m / stronger.median_m)
             return stronger.cn0_dbhz + share * (weaker.cn0_dbhz - stronger.cn0_dbhz)
     return math.nan
 
 
 def readings(curves: Curves) -> str:
-    lines = [
-        "| Median error | Solo needs | 60 devices need | Gain | Their limit needs | Loss |",
-        "|---|---|---|---|---|---|",
-    ]
+    lines = ["| Median error | Solo | 60 devices | Gain | Gain over the solo limit | Loss to the limit |"]
+    lines.append("|---" * 6 + "|")
     for error_m in ERRORS_READ_M:
-        solo, pooled, limit = (
-            needed_dbhz(curves[key], error_m) for key in (("device", 1), ("device", 60), ("limit", 60))
-        )
-        cells = [(solo, "dB-Hz"), (pooled, "dB-Hz"), (solo - pooled, "dB"), (limit, "dB-Hz")]
-        cells.append((pooled - limit, "dB"))
-        texts = ["" if math.isnan(value) else f"{value:.1f} {unit}" for value, unit in cells]
-        lines.append(f"| {error_m} m | {' | '.join(texts)} |")
+        needs = {key: needed_dbhz(curve, error_m) for key, curve in curves.items()}
+        solo, pooled = needs["device", 1], needs["device", 60]
+        levels = [f"{value:.1f} dB-Hz" for value in (solo, pooled)]
+        gaps = (solo - pooled, needs["limit", 1] - pooled, pooled - needs["limit", 60])
+        cells = ["" if "nan" in text else text for text in levels + [f"{gap:.1f} dB" for gap in gaps]]
+        lines.append(f"| {error_m} m | {' | '.join(cells)} |")
     return "\n".join(lines)
 
 
@@ -91,7 +88,7 @@ def draw(curves: Curves, path: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bench", type=Path, default=ROOT / "build" / "bin" / "limit_bench")
-    parser.add_argument("--out", type=Path, default=ROOT / "docs" / "fusion-limit.png")
+    parser.add_argument("--out", type=Path, default=ROOT / "docs" / "images" / "fusion-limit.png")
     parser.epilog = "Other options go to limit_bench. The numbers are written beside the figure, as CSV."
     args, passed_on = parser.parse_known_args()
     bench = subprocess.run([args.bench, "curve", *passed_on], check=True, stdout=subprocess.PIPE, text=True)

@@ -96,7 +96,7 @@ double Cluster::barometer_bias_m() const {
   return sum_m / static_cast<double>(members_.size());
 }
 
-View Cluster::view(DeviceId observer) {
+View Cluster::view(DeviceId observer, bool solo) {
   const world::Device& own = world_.device(observer);
   const device::Reference& reference = members_[observer - 1].named.grid.reference;
   const auto offset_at = [&](double time_s) {
@@ -108,7 +108,7 @@ View Cluster::view(DeviceId observer) {
   view.priors.up_m = view.right_answer_m.z() + barometer_bias_m();
 
   std::vector<const device::NamedGrid*> heard;
-  const double loss = handicaps_.lateness ? world_.scenario().link.loss : 0;
+  const double loss = solo ? 1 : handicaps_.lateness ? world_.scenario().link.loss : 0;
   for (const Member& member : members_) {
     const DeviceId id = member.named.id.device;
     if (id == observer || !world_.key("grid loss").with(observer).with(id).with(second_).chance(loss))

@@ -33,7 +33,7 @@ class Cluster {
   // Seconds go up one at a time.
   void run_second(int second);
   // For devices 1 to `observers`, in the last second.
-  View view(DeviceId observer);
+  View view(DeviceId observer, bool solo);
 
  private:
   struct Member {

@@ -1,32 +1,38 @@
 #include <fmt/core.h>
 
+#include "simulation/workers.h"
 #include "studies.h"
 
 namespace canopy::limit {
+namespace {
+
+constexpr double kStepDb = 2.5;
+constexpr int kLevels = 13;
+// The slowest first, so that the threads end together.
+constexpr std::array kSizes{200, 60, 20, 1};
+
+std::string rows_of(Effort effort, const Setup& setup) {
+  effort.threads = 1;
+  const auto row = [&](const char* receiver, const Score& errors, const check::Rate& available) {
+    return fmt::format("{},{},{},{:.2f},{:.2f},{:.4f}\n", setup.devices, setup.cn0_dbhz, receiver,
+                       errors.median_m(), errors.p95_m(), available.value());
+  };
+  // Availability needs a bound, and only the device's estimator has one.
+  const std::vector<Score> limit = score(effort, setup, {}, {likeliest, as_device});
+  const Score real = score_devices(effort, setup);
+  return row("limit", limit[0], limit[1].available) + row("device", real, real.available);
+}
+
+}  // namespace
 
 void print_curve(const Effort& effort) {
-  constexpr double kStepDb = 2.5;
-  constexpr int kSteps = 12;
+  std::vector<std::string> rows(kSizes.size() * kLevels);
+  simulation::Workers(effort.threads).for_each(rows.size(), [&](std::size_t point) {
+    rows[point] =
+        rows_of(effort, {kSizes.at(point / kLevels), static_cast<double>(point % kLevels) * kStepDb});
+  });
   fmt::print("devices,cn0_dbhz,receiver,median_m,p95_m,availability\n");
-  for (const int devices : {1, 20, 60, 200}) {
-    // A lone device gives few fixes, and a crowd takes long.
-    Effort scaled = effort;
-    if (devices == 1) scaled.worlds *= 8;
-    if (devices == 200) scaled.worlds = (scaled.worlds + 1) / 2;
-    for (int step = 0; step <= kSteps; ++step) {
-      const Setup setup{devices, step * kStepDb};
-      const auto row = [&](const char* receiver, const Score& errors, const check::Rate& available) {
-        fmt::print("{},{},{},{:.2f},{:.2f},{:.4f}\n", devices, setup.cn0_dbhz, receiver, errors.median_m(),
-                   errors.p95_m(), available.value());
-      };
-      // Availability needs a bound, and only the device's estimator has one.
-      const std::vector<Score> limit = score(scaled, setup, {}, {likeliest, as_device});
-      row("limit", limit[0], limit[1].available);
-      const Score real = score_devices(scaled, setup);
-      row("device", real, real.available);
-      std::fflush(stdout);
-    }
-  }
+  for (const std::string& row : rows) fmt::print("{}", row);
 }
 
 }  // namespace canopy::limit

@@ -13,7 +13,9 @@ constexpr int kFirstCountedS = 30;
 constexpr int kDurationS = 70;
 // Enough for each device to learn its satellites' levels.
 constexpr int kLearningS = 6;
-constexpr int kMostObservers = 4;
+constexpr int kObservers = 4;
+// Solo devices stand in one venue too, so that every size of cluster has the same excess paths.
+constexpr int kLoneDevices = 12;
 constexpr int kSecondsBetweenSkies = 5821;
 constexpr double kWidestAvailableM = 250;
 
@@ -23,7 +25,8 @@ world::Scenario scenario_of(const Setup& setup, int seed) {
   scenario.duration_s = kDurationS;
   scenario.start_unix_s += seed * kSecondsBetweenSkies;
   world::Venue& venue = scenario.venues.emplace_back();
-  venue.devices = {1.0 * setup.devices, 1.0 * setup.devices};
+  const double devices = setup.solo() ? kLoneDevices : setup.devices;
+  venue.devices = {devices, devices};
   venue.cn0_dbhz = {setup.cn0_dbhz - 2.5, setup.cn0_dbhz + 2.5};
   venue.churn_per_min = 0;
   return scenario;
@@ -46,14 +49,14 @@ void Score::add(const Estimate& estimate) {
 
 void visit_views(const Effort& effort, const Setup& setup, const Handicaps& handicaps,
                  const std::function<void(const View&)>& visit) {
-  const auto observers = static_cast<DeviceId>(std::min(setup.devices, kMostObservers));
+  const DeviceId observers = setup.solo() ? kLoneDevices : kObservers;
   std::mutex mutex;
   for_each_world(effort, setup, [&](const world::World& world) {
     Cluster cluster(world, handicaps, observers);
     for (int second = handicaps.alignment ? 0 : kFirstCountedS - kLearningS; second < kDurationS; ++second) {
       cluster.run_second(second);
       for (DeviceId observer = 1; observer <= observers; ++observer) {
-        const View view = cluster.view(observer);
+        const View view = cluster.view(observer, setup.solo());
         if (second < kFirstCountedS) continue;
         const std::scoped_lock lock(mutex);
         visit(view);
@@ -76,7 +79,7 @@ Score score_devices(const Effort& effort, const Setup& setup) {
   std::mutex mutex;
   for_each_world(effort, setup, [&](const world::World& world) {
     const check::Summary summary =
-        simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator});
+        simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = setup.solo()});
     const std::scoped_lock lock(mutex);
     tally.merge(summary.tally);
   });

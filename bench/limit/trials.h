@@ -16,6 +16,8 @@ struct Effort {
 struct Setup {
   int devices = 60;
   double cn0_dbhz = 0;  // the middle of a range 5 dB wide
+
+  bool solo() const { return devices == 1; }
 };
 
 struct Score {
