@@ -28,6 +28,9 @@ constexpr double kGiveUpS = 0.5;
 // Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
 constexpr double kMostNamingDoubtS = 0.6;
 
+// Leaves room for probes from all sides, beside the link's own greetings.
+constexpr double kKbitSPerProbe = 12;
+
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
@@ -107,10 +110,13 @@ class Device::Core {
   }
 
   void range() {
-    const int rate = link_.rangings_per_second();
+    const bool alone = link_.peers().empty();
+    const int affordable = static_cast<int>(navigator_.aim().assistance().link_kbit_s / kKbitSPerProbe);
+    const int rate = alone ? std::clamp(affordable, 1, hal::kRangingsPerSecond) : link_.rangings_per_second();
     if (now() < range_at_ || rate == 0) return;
-    if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), now()))
-      ports_.hardware.request_ranging(peer);
+    DeviceId peer = ++rangings_ % 2 == 0 || alone ? navigator_.next_probe() : 0;
+    if (peer == 0 && !alone) peer = neighbourhood_.next_ranging_target(link_.peers(), now());
+    if (peer != 0 && (affordable > 0 || !alone)) ports_.hardware.request_ranging(peer);
     range_at_ = now() + kIdleStepNs * hal::kRangingsPerSecond / rate;
   }
 
@@ -231,6 +237,7 @@ class Device::Core {
   Outlet outlet_;
   Health health_;
   LocalNs range_at_ = 0;
+  std::uint64_t rangings_ = 0;
   double lateness_s_ = 0;  // from the time set for fusing to the output, at its recent worst
 
   // Of the open epoch.

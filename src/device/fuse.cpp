@@ -11,6 +11,7 @@ constexpr double kMostAlignmentSigmaM = 60;
 // With a wider bound than this, the device's own grid alone may do better.
 constexpr double kTrySoloAboveM = 60;
 constexpr double kOwnReachM = 60;
+constexpr std::size_t kFewGrids = 3;
 // A device that has just lost half its peers states less confidence than it did, even if the rest look
 // better.
 constexpr double kLossFactor = 0.98;
@@ -133,7 +134,9 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   const auto bound_m = [](const Fusion& fusion) {
     return fusion.fix && fusion.fix->bound_h_m <= kWidestBoundM ? fusion.fix->bound_h_m : 2 * kWidestBoundM;
   };
-  if (own == nullptr || contributions.size() == 1 || !pool.suspects.self_is_sound ||
+  // If peers place the device elsewhere, a repeater may have been on for a moment, or under a fade.
+  const bool disputed = pooled.fix && !pooled.own_grid_agrees && contributions.size() > kFewGrids;
+  if (own == nullptr || contributions.size() == 1 || !pool.suspects.self_is_sound || disputed ||
       bound_m(pooled) <= kTrySoloAboveM) {
     return pooled;
   }

@@ -22,6 +22,7 @@ Navigator::Navigator(const Settings& settings, neighbourhood::Neighbourhood& nei
 void Navigator::add_readings(const hal::Readings& readings) {
   if (readings.navigation) navigation_ = gnss::vetted(*readings.navigation);
   if (readings.neighbours && !settings_.solo) neighbours_ = readings.neighbours->size();
+  if (!settings_.solo) self_trust_.add_readings(readings);
   if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
   if (readings.assistance) {
     hal::Assistance assistance = *readings.assistance;
@@ -132,7 +133,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       aim_.proven() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
-  self_is_sound_ = self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), neighbours_, heard);
+  self_is_sound_ = self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
   fusion_ = fuse_with_lead(inbox);
   grids_gated_ += fusion_.gated;
@@ -172,7 +173,7 @@ void Navigator::close(const Inbox& inbox) {
     }
     const bool confirmed =
         fusion_.fix && (aim_.proven() || fusion_.fix->satellites.size() >= kSatellitesToProve);
-    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_);
+    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.fix->peers);
     aim_.steer(*fusion_.solution, confirmed);
     finder_.rest();
   } else {

@@ -15,6 +15,7 @@ class Navigator {
   bool assisted() const { return assisted_; }
   const Aim& aim() const { return aim_; }
   std::size_t neighbours() const { return neighbours_; }
+  DeviceId next_probe() { return self_trust_.next_probe(); }
   std::uint64_t grids_gated() const { return grids_gated_; }
 
   // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'

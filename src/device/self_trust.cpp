@@ -9,6 +9,11 @@ namespace {
 constexpr std::size_t kWitnesses = 10;
 constexpr std::size_t kLonelyBelow = 5;
 constexpr int kLonelyEpochs = 5;
+constexpr int kLonelyProbes = 32;
+// Neighbour lists are late, so those who have left may be back before the list shows it.
+constexpr int kCrowdedEpochs = 60;
+constexpr int kVoiceEpochs = 30;
+constexpr std::size_t kMostVoices = 2 * kWitnesses;
 constexpr double kJumpRatio = 4;
 constexpr double kLoudRatio = 8;
 constexpr double kNoiseLoudness = 0.3;
@@ -26,21 +31,67 @@ bool stands_out(const NamedGrid& own, std::span<const NamedGrid* const> peers, s
   return own.loudness > kLoudRatio * ranked(levels, levels.size() - 1 - liars);
 }
 
-}  // namespace
-
-bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t neighbours,
-                       std::size_t heard) {
-  lonely_epochs_ = heard < kLonelyBelow ? std::min(lonely_epochs_ + 1, kLonelyEpochs) : 0;
-  if (neighbours < kWitnesses) return true;
-  const bool lonely = lonely_epochs_ == kLonelyEpochs;
-  if (own != nullptr) {
-    const bool jumped = level_ && own->loudness > kJumpRatio * std::max(*level_, kNoiseLoudness);
-    suspect_ = jumped || stands_out(*own, peers, neighbours) || (suspect_ && !lonely);
-  }
-  return !suspect_ && (level_ || lonely);
+bool outshines_any(const NamedGrid& own, std::span<const NamedGrid* const> peers) {
+  return std::ranges::any_of(peers, [&](const NamedGrid* peer) {
+    return own.loudness > kLoudRatio * std::max(peer->loudness, kNoiseLoudness);
+  });
 }
 
-void SelfTrust::vouch(const NamedGrid& own) {
+}  // namespace
+
+void SelfTrust::add_readings(const hal::Readings& readings) {
+  if (readings.neighbours) neighbours_ = *readings.neighbours;
+  for (const hal::RangingResult& result : readings.ranging) hear(result.peer);
+}
+
+void SelfTrust::hear(DeviceId peer) {
+  if (voices_.size() >= kMostVoices && !voices_.contains(peer)) return;
+  if (voices_.insert_or_assign(peer, 0).second) unanswered_ = 0;
+}
+
+DeviceId SelfTrust::next_probe() {
+  if ((level_ && !suspect_) || crowded_epochs_ == 0 || starved_epochs_ == 0) return 0;
+  if (voices_.size() >= kWitnesses) return 0;
+  unanswered_ = std::min(unanswered_ + 1, kLonelyProbes);
+  for (std::size_t tries = neighbours_.size(); tries > 0; --tries) {
+    const DeviceId peer = neighbours_[probes_++ % neighbours_.size()];
+    if (!voices_.contains(peer)) return peer;
+  }
+  return 0;
+}
+
+// Either the device is cut off, which puts a repeater outside the envelope, or its link carries so few peers
+// that their word is all that it will ever get. Those few must all have signal: if only the loud ones did,
+// they could all be liars.
+bool SelfTrust::has_no_witnesses(std::size_t grids, std::size_t heard) const {
+  constexpr std::size_t kLeastGrids = 3;
+  if (starved_epochs_ < kLonelyEpochs) return false;
+  return (voices_.size() < kWitnesses && unanswered_ == kLonelyProbes) ||
+         (grids >= kLeastGrids && grids >= heard);
+}
+
+bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard) {
+  for (const NamedGrid* peer : peers) hear(peer->id.device);
+  for (auto& [peer, epochs] : voices_) ++epochs;
+  std::erase_if(voices_, [](const auto& voice) { return voice.second > kVoiceEpochs; });
+  const bool starved = heard <= std::max(neighbours_.size() / 5 + 1, kLonelyBelow - 1);
+  starved_epochs_ = starved ? std::min(starved_epochs_ + 1, kLonelyEpochs) : 0;
+  crowded_epochs_ = neighbours_.size() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
+  if (crowded_epochs_ == 0) return sound_ = true;
+
+  const bool jumped =
+      own != nullptr && level_ && own->loudness > kJumpRatio * std::max(*level_, kNoiseLoudness);
+  const bool loud = jumped || (own != nullptr && stands_out(*own, peers, neighbours_.size()));
+  suspect_ = suspect_ || loud;
+  if (level_ && !suspect_) return sound_ = true;
+  return sound_ = !loud && has_no_witnesses(peers.size(), heard) &&
+                  (own == nullptr || !outshines_any(*own, peers));
+}
+
+void SelfTrust::vouch(const NamedGrid& own, std::size_t peers) {
+  // A fix that rests on the device's own word may keep up a level, but cannot establish one.
+  const bool witnessed = peers > neighbours_.size() / 5 && peers > 0;
+  if (!witnessed && !(sound_ && level_ && !suspect_)) return;
   // It rises slowly, so that a repeater cannot raise it in steps, and falls more slowly, so that the end of a
   // fade is no jump.
   const double level = level_.value_or(own.loudness);

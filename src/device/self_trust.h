@@ -1,22 +1,39 @@
 // Whether this device's own signal can be believed without its peers' word. Under a repeater it cannot.
 #pragma once
 
+#include <map>
+
 #include "device/inbox.h"
+#include "hal/hardware.h"
 
 namespace canopy::device {
 
 class SelfTrust {
  public:
-  // `own` may be null. `heard` counts the peers whose messages came this epoch, with a grid or without.
-  bool assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t neighbours,
-              std::size_t heard);
-  // The grid was part of a fix, so its signal is true.
-  void vouch(const NamedGrid& own);
+  // Takes the neighbour list, and notes who answers a ranging.
+  void add_readings(const hal::Readings& readings);
+  // A neighbour to range with, to learn whether the device is still cut off, or 0 if that does not matter.
+  DeviceId next_probe();
+
+  // Once an epoch. `own` may be null. `heard` counts the peers whose messages came, with a grid or without.
+  bool assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard);
+  // The grid agreed with this many peers' in a fix.
+  void vouch(const NamedGrid& own, std::size_t peers);
 
  private:
-  std::optional<double> level_;
-  bool suspect_ = false;  // until peers vouch again: a fade can hide a repeater that is still there
-  int lonely_epochs_ = 0;
+  void hear(DeviceId peer);
+  bool has_no_witnesses(std::size_t grids, std::size_t heard) const;
+
+  std::vector<DeviceId> neighbours_;
+  std::size_t probes_ = 0;
+  std::map<DeviceId, int> voices_;  // epochs since each was last heard
+  int crowded_epochs_ = 0;          // until the device counts as having few neighbours
+  int starved_epochs_ = 0;          // in which too few were heard to outnumber the liars
+  int unanswered_ = 0;              // probes since a new voice was heard
+
+  std::optional<double> level_;  // once peers have vouched for it
+  bool suspect_ = false;         // until peers vouch again: a fade can hide a repeater that is still there
+  bool sound_ = false;
 };
 
 }  // namespace canopy::device

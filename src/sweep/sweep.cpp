@@ -13,12 +13,26 @@ namespace {
 constexpr double kCpuLimitPerDeviceSecondS = 1;
 constexpr int kLeastCpuLimitS = 1000;
 
+// The checker counts each venue apart. Venues that can pool with each other are not independent.
+std::uint64_t cluster_epochs(const world::Population& population, const check::Summary& summary) {
+  std::set<std::pair<int, Epoch>> fixed;
+  for (const world::Site& site : population.sites) {
+    const auto venue = summary.venues.find(site.name);
+    if (venue == summary.venues.end()) continue;
+    venue->second.fixed_epochs.for_each([&](Epoch epoch) { fixed.emplace(site.group, epoch); });
+  }
+  return fixed.size();
+}
+
 Totals run_scenario(const Setup& setup, std::uint64_t seed) {
   run::Options options;
   options.signal = setup.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
   options.audit = setup.audit;
   const world::World world(random_scenario(seed, setup.size));
-  return totals_of(setup, seed, check::conclude(simulation::simulate_and_check(world, options)).tally);
+  const check::Summary summary = simulation::simulate_and_check(world, options);
+  check::Tally tally = check::conclude(summary).tally;
+  tally.cluster_epochs = cluster_epochs(world.population(), summary);
+  return totals_of(setup, seed, tally);
 }
 
 }  // namespace

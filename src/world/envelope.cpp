@@ -46,7 +46,8 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
   const auto sound_in_reach = std::ranges::count_if(neighbours, [&](DeviceId id) {
     const Device& other = world.device(id);
     const ProcessConditions process = other.process_conditions(time_s);
-    return !unsound(other, time_s) && !process.dead && !process.paused &&
+    const LinkSettings link = world.link_settings(device.id(), id, time_s);
+    return !unsound(other, time_s) && !process.dead && !process.paused && link.loss < 1 && link.kbit_s > 0 &&
            world.reaches(id, device.id(), time_s) && world.reaches(device.id(), id, time_s);
   });
   return sound_in_reach >= kSoundNeighboursNeeded;

@@ -85,26 +85,51 @@ TEST(Gate, PeersWhoCouldAllBeLiarsProveNothing) {
 
 NamedGrid as_loud_as(double loudness) { return {{}, {{}, {}, {}, 42, {}}, loudness}; }
 
+SelfTrust among(DeviceId neighbours) {
+  hal::Readings readings;
+  readings.neighbours.emplace();
+  for (DeviceId id = 1; id <= neighbours; ++id) readings.neighbours->push_back(id);
+  SelfTrust trust;
+  trust.add_readings(readings);
+  return trust;
+}
+
 TEST(SelfTrust, EndsWhenTheSignalJumpsUntilPeersVouchAgain) {
   const NamedGrid usual = as_loud_as(1);
   const NamedGrid loud = as_loud_as(100);
-  SelfTrust trust;
-  EXPECT_FALSE(trust.assess(&usual, {}, 40, 39));
-  trust.vouch(usual);
-  EXPECT_TRUE(trust.assess(&usual, {}, 40, 0));
-  for (int i = 0; i < 20; ++i) EXPECT_FALSE(trust.assess(&loud, {}, 40, 0));
-  EXPECT_FALSE(trust.assess(&usual, {}, 40, 39));
-  trust.vouch(usual);
-  EXPECT_TRUE(trust.assess(&usual, {}, 40, 39));
+  SelfTrust trust = among(40);
+  EXPECT_FALSE(trust.assess(&usual, {}, 39));
+  trust.vouch(usual, 39);
+  EXPECT_TRUE(trust.assess(&usual, {}, 0));
+  for (int i = 0; i < 20; ++i) EXPECT_FALSE(trust.assess(&loud, {}, 0));
+  EXPECT_FALSE(trust.assess(&usual, {}, 39));
+  trust.vouch(usual, 39);
+  EXPECT_TRUE(trust.assess(&usual, {}, 39));
 }
 
 TEST(SelfTrust, ARepeaterThatStartsWithAFadeStandsOutFromItsPeers) {
   const NamedGrid usual = as_loud_as(1);
   const NamedGrid noise = as_loud_as(0.23);
-  SelfTrust trust;
-  trust.vouch(usual);
-  EXPECT_TRUE(trust.assess(&usual, std::vector(39, &usual), 40, 39));
-  EXPECT_FALSE(trust.assess(&usual, std::vector(39, &noise), 40, 39));
+  SelfTrust trust = among(40);
+  trust.vouch(usual, 39);
+  EXPECT_TRUE(trust.assess(&usual, std::vector(39, &usual), 39));
+  EXPECT_FALSE(trust.assess(&usual, std::vector(39, &noise), 39));
+}
+
+TEST(SelfTrust, ADeviceCutOffFromTheStartTrustsItselfOnlyUntilAnyoneAnswers) {
+  const NamedGrid own = as_loud_as(100);
+  SelfTrust trust = among(40);
+  for (int epoch = 0; epoch < 4; ++epoch) {
+    EXPECT_FALSE(trust.assess(&own, {}, 0));
+    for (int probe = 0; probe < 8; ++probe) EXPECT_NE(trust.next_probe(), 0);
+  }
+  EXPECT_TRUE(trust.assess(&own, {}, 0));
+  trust.vouch(own, 0);
+  hal::Readings answer;
+  answer.ranging.push_back({.peer = trust.next_probe()});
+  ASSERT_NE(answer.ranging[0].peer, 0);
+  trust.add_readings(answer);
+  EXPECT_FALSE(trust.assess(&own, {}, 0));
 }
 
 TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {

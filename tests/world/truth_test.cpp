@@ -81,6 +81,8 @@ TEST(Envelope, AWrongDeviceNeedsTenSoundNeighboursInReach) {
   EXPECT_TRUE(wrong_device_inside(11, ""));
   EXPECT_FALSE(wrong_device_inside(10, ""));
   EXPECT_FALSE(wrong_device_inside(11, event("isolate", "share = 0.01")));
+  EXPECT_FALSE(wrong_device_inside(11, event("link", "loss = 1")));
+  EXPECT_TRUE(wrong_device_inside(11, event("link", "loss = 0.95")));
 }
 
 }  // namespace
