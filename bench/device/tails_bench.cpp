@@ -1,50 +1,73 @@
-// Holds the errors of peaks and fixes against what the device states for them, on noise alone.
-// Usage: tails_bench DEVICES CN0_DBHZ TRIALS
+// Holds the errors of peaks and fixes against what the device states for them. Peaks are held to noise alone,
+// and fixes to the edge of the integrity envelope: the worst echoes and excess paths, and one reflection that
+// is as hard to tell from noise as can be.
 #include <fmt/format.h>
 
 #include "device/cluster.h"
 #include "device/gate.h"
 #include "device/statistics.h"
 
-int main(int argc, char** argv) {
-  using namespace canopy;
-  using namespace canopy::device;
-  if (argc != 4) {
-    fmt::print(stderr, "usage: tails_bench DEVICES CN0_DBHZ TRIALS\n");
-    return 2;
+namespace canopy::device {
+namespace {
+
+std::string tails(std::vector<double>& values) {
+  std::string text;
+  const auto count = static_cast<double>(values.size());
+  for (double share = 1e-2; share * count >= 0.9; share /= 10) {
+    text +=
+        fmt::format("  {:.0e}: {:.2f}", share, ranked(values, static_cast<std::size_t>(count * (1 - share))));
   }
-  const int devices = std::atoi(argv[1]);
-  const double level = std::pow(10, std::atof(argv[2]) / 10) * gnss::kBitS;
-  const int trials = std::atoi(argv[3]);
+  return text;
+}
+
+void hold_peaks(int devices, double level, int trials) {
   std::vector<double> sigmas;
-  std::vector<double> deflections;
   double expected = 0;
-  double worst_fix = 0;
   for (int trial = 0; trial < trials; ++trial) {
     Cluster cluster(trial);
-    cluster.truth_m = {20, -10, 0};
     for (int i = 0; i < devices; ++i) cluster.add(level);
-    const Joint joint = join(cluster.all(), cluster.sky.size());
-    for (std::size_t s = 0; s < cluster.sky.size(); ++s) {
-      const JointImage& image = joint.images[s];
+    for (const JointImage& image : join(cluster.all(), cluster.sky.size()).images) {
       if (!image.readable) continue;
-      const double error_m = image.advance_m - cluster.sky[s].direction.dot(cluster.truth_m);
-      sigmas.push_back(std::abs(error_m) / std::sqrt(image.advance_m2.overbound));
-      deflections.push_back(image.deflection);
-      expected += square(error_m) / image.advance_m2.expected;
+      sigmas.push_back(std::abs(image.advance_m) / std::sqrt(image.advance_m2.overbound));
+      expected += square(image.advance_m) / image.advance_m2.expected;
     }
-    const auto fix = cluster.fix(cluster.all());
-    if (fix && has_signal(joint)) worst_fix = std::max(worst_fix, cluster.error_m(*fix) / fix->bound_h_m);
   }
-  const auto count = static_cast<double>(sigmas.size());
-  const auto tail = [&](double share) {
-    return ranked(sigmas, static_cast<std::size_t>(count * (1 - share)));
-  };
-  fmt::print("{} peaks at {:.1f} sigma: error is {:.2f} of expected\n", count, median(deflections),
-             std::sqrt(expected / count));
-  fmt::print(
-      "over the overbound: 1e-2 {:.2f}, 1e-3 {:.2f}, 1e-4 {:.2f}, 1e-5 {:.2f} (a Gaussian has 2.58, 3.29, "
-      "3.89, 4.42)\n",
-      tail(1e-2), tail(1e-3), tail(1e-4), tail(1e-5));
-  fmt::print("worst fix: {:.2f} of its bound\n", worst_fix);
+  fmt::print("{} peaks, error {:.2f} of expected; in overbounding sigmas:{}\n", sigmas.size(),
+             std::sqrt(expected / static_cast<double>(sigmas.size())), tails(sigmas));
+}
+
+void hold_fixes(int devices, double level, int trials) {
+  std::mt19937_64 random(1);
+  std::vector<double> ratios;
+  std::vector<double> bounds;
+  const double sigma_m = std::hypot(5, 1 / std::sqrt(devices * information(level, 42, kTypicalScatterM2)));
+  for (int trial = 0; trial < trials; ++trial) {
+    Cluster cluster(trial, some_sky(7 + trial % 5));
+    cluster.echo_delay_m = 30;
+    for (double& excess_m : cluster.excess_m)
+      excess_m = 4 * std::min(5.0, std::exponential_distribution<>()(random));
+    cluster.excess_m[random() % cluster.sky.size()] +=
+        std::uniform_real_distribution<>(0, 10 * sigma_m)(random);
+    for (int i = 0; i < devices; ++i) cluster.add(level);
+    const Gated gated = gate(cluster.all(), cluster.sky);
+    const auto fix = has_signal(gated.joint) ? cluster.fix(gated.kept) : std::nullopt;
+    if (!fix || !(fix->bound_h_m <= kWidestBoundM)) continue;
+    ratios.push_back(cluster.error_m(*fix) / fix->bound_h_m);
+    bounds.push_back(fix->bound_h_m);
+  }
+  fmt::print("{} fixes, median bound {:.0f} m; error over bound:{}\n", ratios.size(), median(bounds),
+             tails(ratios));
+}
+
+}  // namespace
+}  // namespace canopy::device
+
+int main(int argc, char** argv) {
+  if (argc != 5) {
+    fmt::print(stderr, "usage: tails_bench peaks|fixes DEVICES CN0_DBHZ TRIALS\n");
+    return 2;
+  }
+  const auto hold =
+      std::string_view(argv[1]) == "peaks" ? canopy::device::hold_peaks : canopy::device::hold_fixes;
+  hold(std::atoi(argv[2]), std::pow(10, std::atof(argv[3]) / 10) * canopy::gnss::kBitS, std::atoi(argv[4]));
 }

@@ -51,7 +51,8 @@ class Cluster {
           track(sky[s].prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
-    for (Slice& slice : grid.slices) slice.level = static_cast<float>(std::max(level, 0.05));
+    for (Slice& slice : grid.slices)
+      slice.level = static_cast<float>(std::max(0.3 * level + 0.7 * powers_[slice.prn], 0.05));
     payloads.push_back(encode_grid(grid));
     Alignment alignment;
     alignment.position_m = offset_m;
@@ -92,19 +93,41 @@ class Cluster {
   Sky sky;
   Vec3 truth_m = Vec3::Zero();  // from the reference
   std::vector<double> excess_m;
+  double echo_delay_m = 0;  // if set, the mean delay of standing echoes that are as strong as the direct path
   std::vector<Bytes> payloads;
 
  private:
+  using Signal = Eigen::Matrix<std::complex<double>, hal::kTaps, 1>;
+
+  static Signal ray(double advance_m) {
+    Signal signal;
+    for (int k = 0; k < hal::kTaps; ++k)
+      signal[k] = amplitude_shape((k - hal::kPromptTap) * kTapM - advance_m);
+    return signal;
+  }
+
+  Signal with_echoes(double advance_m) {
+    constexpr int kEchoes = 3;
+    Signal signal = std::sqrt(0.5) * ray(advance_m);
+    for (int i = 0; i < kEchoes; ++i) {
+      const double phase = std::uniform_real_distribution<>(0, 2 * kPi)(random_);
+      signal += std::polar(std::sqrt(0.5 / kEchoes), phase) *
+                ray(advance_m - echo_delay_m * std::exponential_distribution<>()(random_));
+    }
+    return std::pow(10, std::normal_distribution<>(0, 2.5)(random_) / 20) * signal;
+  }
+
   Track track(int prn, double level, double advance_m) {
     std::normal_distribution<> normal(0, std::sqrt(0.5));
     const auto noise = [&] { return std::complex<double>(normal(random_), normal(random_)); };
-    Eigen::Matrix<double, hal::kTaps, 1> signal;
-    for (int k = 0; k < hal::kTaps; ++k)
-      signal[k] = std::sqrt(level) * amplitude_shape((k - hal::kPromptTap) * kTapM - advance_m);
+    const Signal signal = std::sqrt(level) * (echo_delay_m > 0 ? with_echoes(advance_m) : ray(advance_m));
+    powers_[prn] = signal.cwiseAbs2().maxCoeff();
     Track result{prn, std::vector<Block>(42)};
     for (Block& block : result.blocks) {
       Eigen::Matrix<std::complex<double>, hal::kTaps, 1> white;
-      for (auto& value : white) value = noise();
+      // The eigenvalues rise, and the first three are next to nothing.
+      white.head<3>().setZero();
+      for (auto& value : white.tail<hal::kTaps - 3>()) value = noise();
       const Eigen::Matrix<std::complex<double>, hal::kTaps, 1> taps = colour_ * white + signal;
       for (int k = 0; k < hal::kTaps; ++k) block.taps[k] = taps[k];
       const std::complex<double> split = noise() / 2.0;
@@ -117,6 +140,7 @@ class Cluster {
 
   std::mt19937_64 random_;
   Eigen::Matrix<double, hal::kTaps, hal::kTaps> colour_;
+  std::array<double, gnss::kMaxPrn + 1> powers_{};
   std::vector<Contribution> contributions_;
 };
 
