@@ -74,11 +74,15 @@ class Parser {
   // Skips blank lines.
   bool next_line() {
     while (!rest_.empty()) {
-      line_ = rest_.substr(0, rest_.find('\n'));
+      const auto end =
+          std::ranges::find_if(rest_, [](char letter) { return letter == '\n' || letter == '\r'; });
+      line_ = {rest_.begin(), end};
       line_is_whole_ = line_.size() < rest_.size();
-      rest_.remove_prefix(std::min(line_.size() + 1, rest_.size()));
+      rest_.remove_prefix(line_.size());
+      if (rest_.starts_with('\r')) rest_.remove_prefix(1);
+      if (rest_.starts_with('\n')) rest_.remove_prefix(1);
       ++line_number_;
-      if (line_.ends_with('\r')) line_.remove_suffix(1);
+
       if (!trimmed(line_).empty()) return true;
     }
     return false;

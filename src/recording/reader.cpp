@@ -1,6 +1,7 @@
 #include "recording/reader.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
@@ -15,7 +16,7 @@ namespace {
 constexpr std::int64_t kSilentFrames = 1000;
 
 std::FILE* open_file(const std::filesystem::path& path) {
-  return std::fopen(path == "-" ? "/dev/stdin" : path.c_str(), "rbe");
+  return path == "-" ? fdopen(dup(STDIN_FILENO), "rb") : std::fopen(path.c_str(), "rbe");
 }
 
 }  // namespace

@@ -64,8 +64,9 @@ TEST_P(RinexVersion, ReadsEveryField) { expect_the_sample(parse_navigation(text,
 
 TEST_P(RinexVersion, ReadsFilesAsPeopleSaveThem) {
   for (const std::string& variant :
-       {replaced(text, "\n", "\r\n"), "\xEF\xBB\xBF" + text, text + "\n\n", text.substr(0, text.size() - 1),
-        replaced(text, "\n", "  \n"), replaced(text, R"((\d)[DE]([-+]\d))", "$1d$2"),
+       {replaced(text, "\n", "\r\n"), replaced(text, "\n", "\r"), "\xEF\xBB\xBF" + text, text + "\n\n",
+        text.substr(0, text.size() - 1), replaced(text, "\n", "  \n"),
+        replaced(text, R"((\d)[DE]([-+]\d))", "$1d$2"),
         replaced(text, R"( 4\.200000000000[DE]\+01)", "                 42")}) {
     expect_the_sample(parse_navigation(variant, "nav"));
   }

@@ -13,7 +13,7 @@ constexpr int kDevices = 40;
 constexpr int kMs = 497;
 constexpr double kStrongestDbHz = 15;
 // What the devices do not know: of where the peak is, and of each other's clocks.
-constexpr double kAssistanceM = 200;
+constexpr double kAssistanceM = 150;  // a slice is readable to 190 m
 constexpr double kRangingM = 2;
 constexpr double kRangingRate = 2e-9;
 

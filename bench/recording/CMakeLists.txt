@@ -1,0 +1,2 @@
+add_executable(reader_bench reader_bench.cpp)
+target_link_libraries(reader_bench PRIVATE canopy_recording benchmark::benchmark_main)

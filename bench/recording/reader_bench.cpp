@@ -1,0 +1,32 @@
+// The CPU time that one second of a recording costs, from its bytes to the core's frames.
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+#include <random>
+
+#include "recording/reader.h"
+
+namespace canopy::recording {
+namespace {
+
+void read_second(benchmark::State& state, const char* type, double rate_hz, double if_hz) {
+  Description description;
+  description.format = {parse_sample_type(type), rate_hz, if_hz, false};
+  Bytes bytes(static_cast<std::size_t>(rate_hz) * description.format.type.bits_per_sample() / 8);
+  std::minstd_rand random(1);
+  // Bytes in this range are also ordinary floats.
+  std::ranges::generate(bytes, [&] { return 0x3c + random() % 8; });
+  std::array<hal::Sample, hal::kSamplesPerMs> frame;
+  while (state.KeepRunning()) {
+    Reader reader(description, bytes, [](const std::string&) {});
+    while (reader.read_frame(frame)) benchmark::DoNotOptimize(frame);
+  }
+}
+
+BENCHMARK_CAPTURE(read_second, cu8_2 .048M, "cu8", 2.048e6, 0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(read_second, cf32_4M, "cf32", 4e6, 0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(read_second, rs2_16 .368M, "rs2", 16.368e6, 4.092e6)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(read_second, ci16_25M, "ci16", 25e6, 420e3)->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace canopy::recording
