@@ -17,7 +17,7 @@ install(CODE "
 install(FILES ${PROJECT_BINARY_DIR}/canopyd.service DESTINATION lib/systemd/system)
 
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
-set(libraries canopy_client canopy_device canopy_dsp canopy_store)
+set(libraries canopy_client canopy_device canopy_dsp canopy_frontend canopy_store)
 foreach(library ${libraries})
   canopy_linked(linked ${library})
   list(APPEND libraries ${linked})

@@ -60,7 +60,8 @@ std::string hint(const Status& status) {
   if (health.neighbours == 0 || health.link.accepted > 0) return "";
   if (health.link.unauthentic > 0) return "no datagram is authentic: the neighbours may have another key";
   if (health.link.stale > 0) return "every datagram is stale: the neighbours may have another time";
-  return health.link.sent > 0 ? "no neighbour has answered" : "";
+  constexpr std::uint64_t kPatientGreetings = 3;
+  return health.link.sent > kPatientGreetings * health.neighbours ? "no neighbour has answered" : "";
 }
 
 std::string label(std::string_view text) {
@@ -79,7 +80,7 @@ std::string why_no_fix(const Status& status) {
   const bool current = status.last && status.output_age_s < kStaleAfterS;
   if (current) return status.last->status == hal::Status::kFix ? "" : status.last->reason;
   if (status.health.state == "waiting") return status.health.reason;
-  return "searching for the signal, with the time too uncertain to name an epoch";
+  return "searching for the signal, and not yet sure enough of the time to name an epoch";
 }
 
 std::string status_summary(const Status& status) {
