@@ -108,7 +108,7 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     const auto unturn = std::polar(1.0F, static_cast<float>(-2 * kPi * shift_hz * kHalfBlockS));
     result.slices[s] = {
         true,       shifted(slice.taps, shift_m), slice.turn * unturn, static_cast<float>(level),
-        slice.step, static_cast<float>(shift_m)};
+        slice.step, static_cast<float>(shift_m),  slice.looks,         slice.gain};
   }
   return result;
 }

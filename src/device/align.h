@@ -35,6 +35,8 @@ struct ShiftedSlice {
   float level = 0;
   float step = 0;
   float shift_m = 0;
+  float looks = 0;
+  float gain = 1;
 };
 
 // One grid, ready to be summed. Slices are in the order of the sky.

@@ -14,6 +14,8 @@ constexpr double kDeadlineS = 1.25;
 // A grid sent by then crosses the slowest link before peers fuse.
 constexpr double kSendByS = 0.88;
 constexpr double kLatestSendS = 1.05;
+// Few copies of a later sheet would arrive before peers make their slices.
+constexpr double kLatestSheetS = 0.72;
 constexpr double kLongestWindowS = 0.86;
 constexpr double kShortestWindowS = 0.60;
 constexpr double kFrontEndDelayS = 0.002;
@@ -36,6 +38,7 @@ constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 
 enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
+enum class Sharing { kDue, kLogging, kDone };  // of the sheet
 
 }  // namespace
 
@@ -51,6 +54,7 @@ class Device::Core {
         navigator_(settings, neighbourhood_),
         inbox_(settings.id),
         ledger_(ports.log),
+        sheet_ledger_(ports.log),
         outlet_(settings.id, ports.outputs) {}
 
   LocalNs step() {
@@ -95,12 +99,17 @@ class Device::Core {
     navigator_.add_readings(readings);
     neighbourhood_.add_readings(readings);
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
-    if (readings.assistance) link_.set_budget(readings.assistance->link_kbit_s);
+    if (navigator_.assisted())
+      link_.set_budget(navigator_.aim().assistance().link_kbit_s, sheet_plan_.most_rangings);
   }
 
   void listen() {
     const link::LinkTime time = link_time();
     for (const link::Received& received : link_.poll(time)) {
+      if (received.message.grid && received.message.grid->part == kSheetPart) {
+        navigator_.hear(received.from, *received.message.grid);
+        continue;
+      }
       if (!received.message.report.empty())
         neighbourhood_.add_report(received.from, received.message.report, time.local);
       if (received.message.grid && received.message.grid->epoch < clock_.epoch) ++health_.grids_late;
@@ -137,6 +146,8 @@ class Device::Core {
     fuse_at_ = clock_.local_at(kDeadlineS -
                                std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS));
     prepared_ = false;
+    sheet_plan_ = navigator_.sheet_plan(link_.peers().size());
+    sharing_ = sheet_plan_.turns > 0 ? Sharing::kDue : Sharing::kDone;
     phase_ = Phase::kCorrelating;
   }
 
@@ -144,6 +155,7 @@ class Device::Core {
     const bool arrived =
         ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s_)) + 1;
     navigator_.advance(ports_.correlator);
+    share_sheet();
     if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
       neighbourhood_.prepare(now());
       prepared_ = true;
@@ -156,6 +168,18 @@ class Device::Core {
       ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
     }
     phase_ = Phase::kLogging;
+  }
+
+  void share_sheet() {
+    if (now() > clock_.local_at(kLatestSheetS)) sharing_ = Sharing::kDone;
+    if (sharing_ == Sharing::kDue && now() >= clock_.local_at(coherent::kSheetReadyS)) {
+      if (const auto sheet = navigator_.sheet()) sheet_ledger_.submit(*sheet, oldest_unused_epoch(), now());
+      sharing_ = Sharing::kLogging;
+    }
+    if (sharing_ != Sharing::kLogging || sheet_ledger_.pending(clock_.epoch)) return;
+    if (const auto sheet = sheet_ledger_.durable(clock_.epoch, now()))
+      link_.publish_to_some(*sheet, sheet_plan_.turns, link_time());
+    sharing_ = Sharing::kDone;
   }
 
   // An earlier run logged its last grid before this one started. Its idea of the time was then at most twice
@@ -215,6 +239,7 @@ class Device::Core {
     const LocalNs present = now();
     LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
     if (phase_ == Phase::kCorrelating) {
+      if (sharing_ == Sharing::kDue) next = std::min(next, clock_.local_at(coherent::kSheetReadyS));
       const LocalNs cutoff = clock_.local_at(to_s_ + kFrontEndDelayS);
       next = std::min(next, present < work_from_ ? work_from_
                             : present < cutoff   ? cutoff
@@ -234,6 +259,7 @@ class Device::Core {
   Navigator navigator_;
   Inbox inbox_;
   Ledger ledger_;
+  Ledger sheet_ledger_;
   Outlet outlet_;
   Health health_;
   LocalNs range_at_ = 0;
@@ -247,6 +273,8 @@ class Device::Core {
   LocalNs work_from_ = 0;
   LocalNs fuse_at_ = 0;
   bool prepared_ = false;
+  SheetPlan sheet_plan_;
+  Sharing sharing_ = Sharing::kDone;
   bool has_grid_ = false;
   Bytes ballot_;
   std::size_t heard_ = 0;

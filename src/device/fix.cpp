@@ -37,6 +37,18 @@ hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImag
   return reading;
 }
 
+// Whether most of the weight is in slices that were integrated over several data bits.
+bool is_coherent(Contributions contributions, const Joint& joint) {
+  constexpr float kLeastGain = 2;
+  double balance = 0;
+  for (std::size_t i = 0; i < contributions.size(); ++i) {
+    for (std::size_t s = 0; s < joint.images.size(); ++s) {
+      balance += contributions[i]->slices[s].gain >= kLeastGain ? joint.weights[i][s] : -joint.weights[i][s];
+    }
+  }
+  return balance > 0;
+}
+
 }  // namespace
 
 hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joint& joint,
@@ -50,6 +62,7 @@ hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joi
     fix.grids.push_back(contribution->id);
     if (contribution->id.device != setting.self) ++fix.peers;
   }
+  fix.coherent = is_coherent(contributions, joint);
   fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
   fix.bound_h_m = bounds.horizontal_m;
   fix.bound_v_m = bounds.vertical_m;

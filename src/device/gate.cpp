@@ -121,7 +121,7 @@ bool is_corroborated(const Gated& gated, const Suspects& suspects, std::size_t h
       const ShiftedSlice& slice = gated.kept[i]->slices[s];
       if (!slice.usable) continue;
       sums[i] += weights.dot(slice.taps);
-      variances[i] += 1 / gated.kept[i]->looks;
+      variances[i] += 1 / slice.looks;
     }
   }
   std::vector<double> deflections;

@@ -35,6 +35,19 @@ constexpr LogScale kMarginScale{0.05, 24, 256};
 constexpr std::size_t kSliceBytes = 7;
 static_assert(12 + 4 * kCells == 8 * kSliceBytes);
 
+// A coherent grid has a byte more for each slice: 4 bits each of its looks over the grid's, and of its gain.
+constexpr unsigned kCoherentFlag = 8;
+constexpr LogScale kLooksScale{1, 4, 16};
+constexpr LogScale kGainScale{1, 3.4, 16};
+
+double lowest_cell(double looks) { return -kFloorSigmas / std::sqrt(looks); }
+
+std::uint8_t coherence_code(const Slice& slice, double grid_looks) {
+  return kLooksScale.nearest(slice.looks / grid_looks) | kGainScale.nearest(slice.gain) << 4U;
+}
+
+double slice_looks(unsigned code, double grid_looks) { return grid_looks * kLooksScale.value(code & 15U); }
+
 void write_slice(ByteWriter& out, const Slice& slice, double lowest) {
   const unsigned step_code = kStepScale.at_least((slice.taps.maxCoeff() - lowest) / (kCellLevels - 1));
   const double step = kStepScale.value(step_code);
@@ -68,8 +81,6 @@ Slice read_slice(ByteReader& in, int prn, float lowest) {
   return slice;
 }
 
-double lowest_cell(double looks) { return -kFloorSigmas / std::sqrt(looks); }
-
 }  // namespace
 
 std::uint32_t satellite_mask(const Grid& grid) {
@@ -81,8 +92,9 @@ std::uint32_t satellite_mask(const Grid& grid) {
 Bytes encode_grid(const Grid& grid) {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(static_cast<std::uint8_t>(kFormat << 4U | (grid.time.checked ? 4U : 0U) |
-                                    static_cast<unsigned>(grid.standing)));
+  const bool coherent = std::ranges::any_of(grid.slices, [](const Slice& slice) { return slice.gain > 1; });
+  out.put(static_cast<std::uint8_t>(kFormat << 4U | (coherent ? kCoherentFlag : 0) |
+                                    (grid.time.checked ? 4U : 0U) | static_cast<unsigned>(grid.standing)));
   write_reference(out, grid.reference);
   out.put(saturate<std::int8_t>(std::arg(grid.time.edge) / kPi * 127));
   out.put(static_cast<std::uint8_t>(kEdgeScale.nearest(std::abs(grid.time.edge))));
@@ -91,18 +103,22 @@ Bytes encode_grid(const Grid& grid) {
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   out.put(looks_code);
   out.put(satellite_mask(grid));
-  for (const Slice& slice : grid.slices) write_slice(out, slice, lowest_cell(looks_code * kLooksStep));
+  for (const Slice& slice : grid.slices) {
+    const std::uint8_t code = coherent ? coherence_code(slice, looks_code * kLooksStep) : 0;
+    if (coherent) out.put(code);
+    write_slice(out, slice, lowest_cell(slice_looks(code, looks_code * kLooksStep)));
+  }
   return bytes;
 }
 
 std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   ByteReader in(payload);
   const unsigned head = in.get<std::uint8_t>();
-  if (head >> 4U != kFormat || (head & 11U) > static_cast<unsigned>(Standing::kConfirmed))
-    return std::nullopt;
+  if (head >> 4U != kFormat || (head & 3U) > static_cast<unsigned>(Standing::kConfirmed)) return std::nullopt;
   Grid grid;
   grid.standing = static_cast<Standing>(head & 3U);
   grid.time.checked = (head & 4U) != 0;
+  const bool coherent = (head & kCoherentFlag) != 0;
   grid.reference = read_reference(in, epoch);
   const double edge_phase = in.get<std::int8_t>() * kPi / 127;
   grid.time.edge = std::polar(kEdgeScale.value(in.get<std::uint8_t>()), edge_phase);
@@ -112,14 +128,17 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   const auto mask = in.get<std::uint32_t>();
   const auto count = static_cast<std::size_t>(std::popcount(mask));
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0 || count > kMaxSatellites ||
-      in.remaining() != count * kSliceBytes) {
+      in.remaining() != count * (kSliceBytes + (coherent ? 1 : 0))) {
     return std::nullopt;
   }
-  const auto lowest = static_cast<float>(lowest_cell(grid.looks));
   grid.slices.reserve(count);
   for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) {
-    if ((mask >> static_cast<unsigned>(prn - 1) & 1U) != 0)
-      grid.slices.push_back(read_slice(in, prn, lowest));
+    if ((mask >> static_cast<unsigned>(prn - 1) & 1U) == 0) continue;
+    const unsigned code = coherent ? in.get<std::uint8_t>() : 0;
+    const double looks = slice_looks(code, grid.looks);
+    Slice& slice = grid.slices.emplace_back(read_slice(in, prn, static_cast<float>(lowest_cell(looks))));
+    slice.looks = static_cast<float>(looks);
+    slice.gain = static_cast<float>(kGainScale.value(code >> 4U));
   }
   return grid;
 }

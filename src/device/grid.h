@@ -21,6 +21,10 @@ struct Slice {
   std::complex<float> turn;
   float level = 0;  // the power expected from earlier epochs, so a weight that this epoch's noise cannot bias
   float step = 0;   // of the quantiser; set by decoding
+  // Noise alone has a variance of 1 / looks at each tap. Beside a peak of power p, the variance of the slope
+  // is 1 + gain * p times what it is without. Both rise when blocks are integrated past their data bits.
+  float looks = 0;
+  float gain = 1;
 };
 
 // How far the sender trusts its reference.
@@ -43,7 +47,7 @@ struct Grid {
   Reference reference;
   Standing standing = Standing::kFollowing;
   TimeVote time;
-  double looks = 0;           // the number of independent noise samples in each cell
+  double looks = 0;           // the number of 20 ms blocks in each cell
   std::vector<Slice> slices;  // in order of PRN
 };
 

@@ -20,8 +20,8 @@ void weigh(Contributions contributions, std::size_t s, Joint& joint) {
   for (std::size_t i = 0; i < contributions.size(); ++i) {
     const Contribution& c = *contributions[i];
     if (!c.slices[s].usable) continue;
-    informations.push_back(
-        information(c.slices[s].level, c.looks, kTypicalScatterM2 + square(c.alignment.sigma_m)));
+    informations.push_back(information(c.slices[s].level, c.slices[s].looks,
+                                       kTypicalScatterM2 + square(c.alignment.sigma_m), c.slices[s].gain));
     joint.weights[i][s] = static_cast<float>(informations.back());
   }
   if (informations.empty()) return;
@@ -49,7 +49,7 @@ JointImage sum_image(Contributions contributions, std::size_t s, const Joint& jo
     image.taps += weight * slice.taps;
     image.expected_power += weight * slice.level;
     turn += weight * slice.turn;
-    noise += square(weight) / contributions[i]->looks;
+    noise += square(weight) / slice.looks;
     turn_noise +=
         square(weight) * (0.5 * (1 + slice.level) / contributions[i]->looks + square(slice.step) / 12);
     squared_shares += square(weight * slice.level);
@@ -144,8 +144,8 @@ Variance advance_variance(const JointImage& image, const SlopeVariance& slope, c
 
 }  // namespace
 
-double information(double level, double looks, double scatter_m2) {
-  return 1 / ((1 + level) / (2 * looks * square(level) * sharpness()) + scatter_m2);
+double information(double level, double looks, double scatter_m2, double gain) {
+  return 1 / ((1 + gain * level) / (2 * looks * square(level) * sharpness()) + scatter_m2);
 }
 
 Prober::Prober(double advance_m) : value_(value_weights(advance_m)), slope_(slope_weights(advance_m)) {}
@@ -155,7 +155,7 @@ Probe Prober::operator()(const Contribution& contribution, std::size_t satellite
   Probe probe;
   probe.power = value_.dot(slice.taps);
   probe.slope = slope_.dot(slice.taps);
-  probe.noise_variance = 2 * sharpness() * std::max(1 + probe.power, 0.5) / contribution.looks +
+  probe.noise_variance = 2 * sharpness() * std::max(1 + slice.gain * probe.power, 0.5) / slice.looks +
                          square(slice.step) / 12 * slope_.squaredNorm();
   // Where echoes cancel the direct path, the power falls but their pull on the peak does not.
   const double power = std::max<double>(probe.power, 0);

@@ -57,7 +57,7 @@ class Prober {
 };
 
 // The inverse variance of the code delay that a slice of this level gives, with `scatter_m2` besides noise.
-double information(double level, double looks, double scatter_m2);
+double information(double level, double looks, double scatter_m2, double gain = 1);
 
 // Scatter in a typical building, mostly from echoes.
 inline constexpr double kTypicalScatterM2 = 8 * 8;

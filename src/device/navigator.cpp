@@ -46,6 +46,7 @@ void Navigator::begin(Epoch epoch, double to_s) {
   aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
   if (const auto& reference = aim_.reference(); reference && to_s > 0)
     window_.emplace(*reference, sky(*reference), to_s);
+  deepener_.begin(epoch, aim_.reference());
   finder_.begin(epoch, aim_, navigation_, neighbours_, led_, to_s);
 }
 
@@ -60,6 +61,7 @@ Navigator::Slices Navigator::slice() {
   Grid grid = slice_tracks(window_->reference(), window_->tracks());
   if (grid.slices.empty()) return slices;
   levels_.apply(grid);
+  if (settings_.coherent) deepener_.deepen(*window_, grid);
   grid.standing = aim_.standing();
   grid.time = aim_.time_vote();
   slices.grid = {epoch_,           'a', satellite_mask(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),

@@ -1,6 +1,7 @@
 // What a device does in one epoch, without the clock that says when: look, slice, fuse, and aim again.
 #pragma once
 
+#include "device/deepener.h"
 #include "device/device.h"
 #include "device/finder.h"
 #include "device/self_trust.h"
@@ -22,6 +23,13 @@ class Navigator {
   // grids.
   void begin(Epoch epoch, double to_s);
   void advance(hal::Correlator& correlator);
+
+  // Coherent fusion.
+  SheetPlan sheet_plan(std::size_t peers) const {
+    return settings_.coherent && aim_.proven() ? deepener_.plan(peers, neighbours_) : SheetPlan{};
+  }
+  std::optional<hal::GridRecord> sheet() const { return window_ ? deepener_.sheet(*window_) : std::nullopt; }
+  void hear(DeviceId sender, const link::SharedGrid& sheet) { deepener_.hear(sender, sheet); }
 
   struct Slices {
     std::optional<hal::GridRecord> grid;
@@ -56,6 +64,7 @@ class Navigator {
   Aim aim_;
   Finder finder_;
   Levels levels_;
+  Deepener deepener_;
   SelfTrust self_trust_;
   bool led_ = false;
   Recent recent_;

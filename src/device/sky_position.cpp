@@ -39,7 +39,7 @@ std::optional<neighbourhood::SkyPosition> locate(const NamedGrid& named, const S
       if (satellite == sky.end()) continue;
       const Vec3 gradient(satellite->direction.x(), satellite->direction.y(), 1);
       const double level = scale * slice.level;
-      const double weight = information(level, grid.looks, kTypicalScatterM2);
+      const double weight = information(level, slice.looks, kTypicalScatterM2, slice.gain);
       normal += weight * gradient * gradient.transpose();
       right +=
           weight * slope_weights(gradient.dot(state)).dot(slice.taps) / (2 * sharpness() * level) * gradient;

@@ -70,6 +70,7 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
     if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
     slice.taps /= looks;
     slice.turn /= looks;
+    slice.looks = looks;
     grid.looks += looks;
     grid.slices.push_back(slice);
   }

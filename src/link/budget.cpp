@@ -20,18 +20,17 @@ constexpr double kRangingShare = 0.12;
 
 }  // namespace
 
-void Budget::set(double kbit_s) {
+void Budget::set(double kbit_s, int most_rangings) {
   const double bytes_s = kbit_s > 0 ? std::min(kbit_s, kMaxKbitS) * 125 : 0;
   const double scale = bytes_s / kReferenceBytesS;
   // A device answers about as many exchanges as it asks for.
   constexpr double kRangingCost = 2.0 * hal::kRangingBytes;
-  rangings_ =
-      std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, hal::kRangingsPerSecond);
+  rangings_ = std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, most_rangings);
   probes_per_second_ = kProbesPerSecond * std::min(scale, 1.0);
   const double usable = bytes_s - kMarginBytesS * std::sqrt(scale) - rangings_ * kRangingCost;
-  const int window_bytes = static_cast<int>(std::max(usable, 0.0) * kWindowSeconds);
-  has_shrunk_ |= window_bytes < window_bytes_;
-  window_bytes_ = window_bytes;
+  has_shrunk_ |= bytes_s < bytes_s_;
+  bytes_s_ = bytes_s;
+  window_bytes_ = static_cast<int>(std::max(usable, 0.0) * kWindowSeconds);
   capacity_ = static_cast<int>(std::max(usable - kUpkeepBytesS * scale, 0.0));
 }
 

@@ -10,7 +10,7 @@ inline constexpr int kWindowSeconds = 5;
 
 class Budget {
  public:
-  void set(double kbit_s);
+  void set(double kbit_s, int most_rangings);
 
   // Bytes a second for messages, both directions together.
   int capacity() const { return capacity_; }
@@ -25,6 +25,7 @@ class Budget {
   int room(LocalNs now, LocalNs window_ns);
 
  private:
+  double bytes_s_ = 0;
   int capacity_ = 0;
   int rangings_ = 0;
   double probes_per_second_ = 0;

@@ -30,7 +30,6 @@ constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
-constexpr int kRationedTurns = 2;
 constexpr int kMaxExtraGrant = 160;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
@@ -39,9 +38,9 @@ LocalNs to_ns(double seconds) { return static_cast<LocalNs>(seconds * kNsPerSeco
 double doubt_s(const LinkTime& now) { return 2 * std::clamp(now.limit_s, 0.0, kMaxTimeLimitS); }
 std::uint32_t stamp(const LinkTime& now) { return static_cast<std::uint32_t>(now.gps.seconds); }
 
-// Two epochs of every five, and never one in which the peer has its turn.
-bool has_turn(DeviceId self, DeviceId peer, Epoch epoch) {
-  return (epoch + self + peer + (self < peer ? 0 : kRationedTurns)) % kWindowSeconds < kRationedTurns;
+// So many epochs of every five. Up to two are never those in which the peer has its turns.
+bool has_turn(DeviceId self, DeviceId peer, Epoch epoch, int turns) {
+  return (epoch + self + peer + (self < peer ? 0 : turns)) % kWindowSeconds < turns;
 }
 
 // The message whole, and then ever less of it for a peer whose grant is used up.
@@ -211,7 +210,7 @@ void PeerLink::State::plan(const LinkTime& now) {
 }
 
 void PeerLink::State::update_demand(LocalNs now) {
-  const int peak = std::max(offered_peaks.highest(now), kTypicalDemand) + rationed_peaks.highest(now);
+  const int peak = std::max(offered_peaks.highest(now) + rationed_peaks.highest(now), kTypicalDemand);
   const int steps = (std::min(peak, kMaxRateBytes) + kRateStepBytes - 1) / kRateStepBytes;
   if (demand != steps * kRateStepBytes) plan_is_old = true;
   demand = steps * kRateStepBytes;
@@ -327,9 +326,9 @@ void PeerLink::set_neighbours(std::span<const DeviceId> neighbours) {
   state_->plan_is_old = true;
 }
 
-void PeerLink::set_budget(double kbit_s) {
+void PeerLink::set_budget(double kbit_s, int most_rangings) {
   const int before = state_->budget.capacity();
-  state_->budget.set(kbit_s);
+  state_->budget.set(kbit_s, most_rangings);
   if (state_->budget.capacity() != before) state_->plan_is_old = true;
 }
 
@@ -371,10 +370,10 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   state.network.flush();
 }
 
-void PeerLink::publish_to_some(const SharedGrid& grid, const LinkTime& now) {
+void PeerLink::publish_to_some(const SharedGrid& grid, int turns, const LinkTime& now) {
   State& state = *state_;
   const Bytes body = encode_message({grid, {}, {}}, stamp(now));
-  const int window_bytes = kRationedTurns * wire_bytes(state.self, body.size());
+  const int window_bytes = turns * wire_bytes(state.self, body.size());
   state.rationed_peaks.note(now.local, (window_bytes + kWindowSeconds - 1) / kWindowSeconds);
   state.update_demand(now.local);
   state.plan(now);
@@ -382,7 +381,8 @@ void PeerLink::publish_to_some(const SharedGrid& grid, const LinkTime& now) {
 
   state.room = state.budget.room(now.local, kWindowNs);
   for (Contact* contact : state.roster.chosen()) {
-    if (contact->terms.grant < state.demand || !has_turn(state.self, contact->id, grid.epoch)) continue;
+    if (contact->terms.grant < state.demand || !has_turn(state.self, contact->id, grid.epoch, turns))
+      continue;
     state.send_granted(*contact, body, now, kWindowNs);
   }
   state.network.flush();

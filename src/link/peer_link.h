@@ -33,7 +33,7 @@ class PeerLink {
 
   void set_neighbours(std::span<const DeviceId> neighbours);
   // For bytes sent plus bytes received, with headers and ranging.
-  void set_budget(double kbit_s);
+  void set_budget(double kbit_s, int most_rangings = hal::kRangingsPerSecond);
 
   // Call at every step. Returns the authentic, fresh messages that have not been seen before, and sends any
   // upkeep of its own, such as a newcomer's first greeting.
@@ -42,9 +42,9 @@ class PeerLink {
   // Sends to every chosen peer. Called once a second, or twice if a grid goes out in two parts.
   void publish(const Message& message, const LinkTime& now);
 
-  // Sends a further grid to each chosen peer in two epochs of every five, and never in an epoch in which that
-  // peer would send its own. A peer gets it only under a grant that covers the messages of publish() too.
-  void publish_to_some(const SharedGrid& grid, const LinkTime& now);
+  // Sends a further grid to each chosen peer in `turns` epochs of every five. A peer gets it only under a
+  // grant that covers the messages of publish() too.
+  void publish_to_some(const SharedGrid& grid, int turns, const LinkTime& now);
 
   // The neighbours that this device exchanges with: at most kMaxPeers, sorted by id. Ranging goes to these.
   std::span<const DeviceId> peers() const;

@@ -80,6 +80,7 @@ device::JointImage read_peak(const device::Taps& excess, int looks) {
   device::Contribution own{};
   own.looks = looks;
   own.slices[0].usable = true;
+  own.slices[0].looks = static_cast<float>(looks);
   own.slices[0].taps = excess / looks;
   own.slices[0].level = std::max(own.slices[0].taps.maxCoeff(), 1.0F);
   own.loudness = own.slices[0].level;

@@ -60,7 +60,7 @@ void drive(ByteView input) {
     } else if (action % 8 == 1) {
       link.publish({grid, Bytes(action), {}}, now);
     } else if (action % 8 == 2) {
-      link.publish_to_some(grid, now);
+      link.publish_to_some(grid, 2, now);
     } else {
       port.arriving = member_datagram(in, port.second);
     }

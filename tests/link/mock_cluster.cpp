@@ -90,7 +90,7 @@ void MockCluster::step(Node& node) {
   } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
     node.link->publish({SharedGrid{now.gps.seconds, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
   } else if (tick_ % kTicksPerSecond == kRationedTick && rationed_bytes > 0) {
-    node.link->publish_to_some({now.gps.seconds, 'p', Bytes(rationed_bytes)}, now);
+    node.link->publish_to_some({now.gps.seconds, 'p', Bytes(rationed_bytes)}, 2, now);
   }
 }
 

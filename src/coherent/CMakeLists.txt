@@ -1,0 +1,1 @@
+canopy_library(coherent canopy_hal)

@@ -1,0 +1,1 @@
+canopy_test(coherent canopy_coherent)
