@@ -131,6 +131,7 @@ class RealPooling : public testing::NeedsOutsideData {
       const std::vector<hal::Replica> replicas = bit_replicas(assisted[s], clean[s].edge_sample, known);
       grid.looks = static_cast<double>(replicas.size());
       grid.slices[s].usable = true;
+      grid.slices[s].looks = static_cast<float>(grid.looks);
       grid.slices[s].taps = mean_power(correlator, replicas);
       grid.slices[s].level = 0.3F;
     }
