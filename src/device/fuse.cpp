@@ -47,6 +47,8 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
 bool heed_own_grid(const Pool& pool, const Solution& pooled, Setting& setting) {
   constexpr double kClearChi2 = 20;
   constexpr double kOwnSigmas = 4;
+  // More often than not it is the one grid that is wrong, through echoes that stand still.
+  constexpr double kContradictedConfidence = 0.65;
   if (pool.own == nullptr || !pool.suspects.self_is_sound) return false;
   // On its own axes, since its peaks may lie outside the slices around the pooled reference.
   const Contribution own = shift_grid(pool.own->id, pool.own->grid, {}, setting.sky);
@@ -60,7 +62,7 @@ bool heed_own_grid(const Pool& pool, const Solution& pooled, Setting& setting) {
   const Mat2 own_m2 = alone->expected_m2.topLeftCorner<2, 2>();
   if (apart_m.dot((own_m2 + setting.geometry.expected_m2).inverse() * apart_m) < kClearChi2) return false;
   setting.geometry.ambiguity_m += apart_m.norm() + kOwnSigmas * std::sqrt(own_m2.trace() / 2);
-  setting.geometry.expected_m2 += 4 * apart_m.squaredNorm() * Mat2::Identity();
+  setting.most_confidence = kContradictedConfidence;
   return true;
 }
 
@@ -100,8 +102,9 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     return fusion;
   }
   fusion.own_grid_contradicts = !fusion.own_grid_agrees && heed_own_grid(pool, *fusion.solution, setting);
-  if (2 * gated.kept.size() <= pool.before.grids)
-    setting.most_confidence = kLossFactor * pool.before.confidence;
+  if (2 * gated.kept.size() <= pool.before.grids) {
+    setting.most_confidence = std::min(setting.most_confidence, kLossFactor * pool.before.confidence);
+  }
   fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
   if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
   return fusion;

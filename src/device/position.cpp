@@ -234,7 +234,12 @@ Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError&
 
   Mat3 expected_m2 = solution.expected_m2;
   expected_m2.topLeftCorner<2, 2>() += geometry.expected_m2;
-  bounds.confidence = probability_within(expected_m2.topLeftCorner<2, 2>(), kConfidenceRadiusM);
+  // The variance is itself an estimate, so errors are more often small, and more often large, than a
+  // Gaussian's.
+  for (const double scale : {0.55, 1.45}) {
+    bounds.confidence +=
+        probability_within(scale * expected_m2.topLeftCorner<2, 2>(), kConfidenceRadiusM) / 2;
+  }
   bounds.sigma_m = expected_m2.diagonal().cwiseSqrt();
   return bounds;
 }
