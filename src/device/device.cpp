@@ -17,6 +17,7 @@ constexpr double kLatestSendS = 1.05;
 // Few copies of a later sheet would arrive before peers make their slices.
 constexpr double kLatestSheetS = 0.72;
 constexpr double kLongestWindowS = 0.86;
+constexpr double kLongestLoneWindowS = 0.98;
 constexpr double kShortestWindowS = 0.60;
 constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
@@ -135,8 +136,11 @@ class Device::Core {
     const double since_s = aim.clock(near).since_middle_s(now()) + kMiddleS;
     const Epoch epoch = near + static_cast<Epoch>(std::floor(since_s - 0.02));
     clock_ = aim.clock(epoch);
-    const double fitting_s = std::floor((kSendByS - ledger_.lag_s()) / gnss::kBitS + 0.25) * gnss::kBitS;
-    to_s_ = std::clamp(fitting_s, kShortestWindowS, kLongestWindowS);
+    // With no one to send to, the grid only has to be durable by the time that it is fused.
+    const bool alone = navigator_.neighbours() == 0;
+    const double fitting_s =
+        std::floor(((alone ? kLatestSendS : kSendByS) - ledger_.lag_s()) / gnss::kBitS + 0.25) * gnss::kBitS;
+    to_s_ = std::clamp(fitting_s, kShortestWindowS, alone ? kLongestLoneWindowS : kLongestWindowS);
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0);
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;

@@ -17,8 +17,8 @@ struct Setting {
   double most_confidence = 1;
 };
 
-// Wider bounds than this are of no use, and are past the range in which the peaks' errors are linear.
-inline constexpr double kWidestBoundM = 400;
+// A wider bound than this is of no use.
+inline constexpr double kWidestBoundM = 1000;
 
 // `joint` is the sum of `contributions`, and `solution` is solved from it.
 hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joint& joint,

@@ -236,9 +236,14 @@ Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError&
   expected_m2.topLeftCorner<2, 2>() += geometry.expected_m2;
   // The variance is itself an estimate, so errors are more often small, and more often large, than a
   // Gaussian's.
+  // An open geometry is also right by luck more often than its variance suggests.
+  constexpr double kLuckyShare = 0.12;
   for (const double scale : {0.55, 1.45}) {
+    const auto within = [&](const Mat3& m2) {
+      return probability_within(scale * m2.topLeftCorner<2, 2>(), kConfidenceRadiusM);
+    };
     bounds.confidence +=
-        probability_within(scale * expected_m2.topLeftCorner<2, 2>(), kConfidenceRadiusM) / 2;
+        ((1 - kLuckyShare) * within(expected_m2) + kLuckyShare * within(solution.expected_m2)) / 2;
   }
   bounds.sigma_m = expected_m2.diagonal().cwiseSqrt();
   return bounds;
