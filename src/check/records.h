@@ -42,6 +42,7 @@ struct GridName {
   DeviceId device = 0;
   Epoch epoch = 0;
   std::string part;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted <=>.
   friend auto operator<=>(const GridName&, const GridName&) = default;
 };
 

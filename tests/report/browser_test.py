@@ -93,7 +93,7 @@ class Report(unittest.TestCase):
 
     def test_headline_is_the_checkers(self):
         self.assertEqual(self.find("#verdict").text, "No promise was broken.")
-        self.assertEqual(self.find("#headline dd").text, f"{100 * self.figures['good_fix_rate']:.1f}%")
+        self.assertEqual(self.find("#headline dd").text, f"{100 * self.figures['good_fix_rate']:.2f}%")
 
     def test_loads_nothing_else(self):
         self.assertEqual(self.browser.execute_script("return performance.getEntriesByType('resource')"), [])

@@ -16,7 +16,7 @@ function shown(value, digits, unit = "") {
   if (value === null) return "–";
   return value === "inf" ? "no fix" : value.toFixed(digits) + unit;
 }
-const percent = (share) => shown(share === null ? null : 100 * share, 1, "%");
+const percent = (share) => shown(share === null ? null : 100 * share, 2, "%");
 
 function setKey(id, title, entries) {
   const key = byId(id);

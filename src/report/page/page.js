@@ -13,8 +13,9 @@ function writeHeader() {
   const missing = figures.missing_machines.length;
   byId("verdict").classList.toggle("failed", !figures.passed);
   byId("verdict").textContent =
-    (figures.breaches ? `Promises were broken ${figures.breaches} times.` : "No promise was broken.") +
-    (missing ? ` ${missing} of ${figures.machines} machines are missing, and could not be checked.` : "");
+    (figures.breaches ? `Breaches of a promise: ${figures.breaches}.` : "No promise was broken.") +
+    (missing ? ` ${missing} of ${figures.machines} machines are missing, and could not be checked.` : "") +
+    (figures.eligible_seconds ? "" : " The run is too short for rates and errors, which count from 30 s.");
   for (const [promise, { count, examples }] of Object.entries(figures.broken)) {
     add(byId("breaches"), "li", {}, `${promise} (${count}): ${examples[0]}`);
   }
