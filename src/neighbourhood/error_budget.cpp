@@ -121,6 +121,10 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
   const Place& self = layout.places[kSelf];
   BySlot<double> coefficients{};
   Vec2 lever_m = Vec2::Zero();
+  Vec2 unused_m = Vec2::Zero();
+  const auto unused_drift_m_s = [&](int slot) -> Vec2 {
+    return layout.places[slot].drift_m_s - shape.plain_drift_m_s(slot);
+  };
   double placed_reach_m = 0;
   double unplaced_reach_m = pool.stranger_weight * kUnknownReachM;
   double rivals_m = 0;
@@ -135,6 +139,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     coefficients[slot] = -weight;
     coefficients[kSelf] += weight;
     const Place& place = layout.places[slot];
+    unused_m += weight * (unused_drift_m_s(kSelf) - unused_drift_m_s(slot)) * pool.travel_s;
     lever_m +=
         weight * (self.position_m - place.position_m + (self.drift_m_s - place.drift_m_s) * pool.travel_s);
     rivals_m += weight * (standing.rival_m + shape.standing(kSelf).rival_m);
@@ -149,7 +154,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
       return turned ? Mat2(bearing.best * m2 * bearing.best.transpose())
                     : major_variance(m2) * Mat2::Identity();
     };
-    error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m, 0};
+    error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m + unused_m.norm(), 0};
     error.expected_m2 += square(rivals_m) / 16 * Mat2::Identity();
     add_turn_errors(lever_m, bearing, error);
     if (bearing.mirror_ruled_out)

@@ -36,7 +36,7 @@ struct Neighbourhood::State {
 Vec2 Neighbourhood::State::velocity_m_s(int slot, LocalNs instant) const {
   const Node& node = survey.node(slot);
   return node.track.velocity_m_s(instant + node.base_ns.value_or(0), kSignalS) +
-         orientation.bearing().mean * shape.layout().places[slot].drift_m_s;
+         orientation.bearing().mean * shape.plain_drift_m_s(slot);
 }
 
 std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant) const {
@@ -101,7 +101,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
     if (slot != kSelf) state.relatives[slot] = state.describe(slot, instant);
   }
   const Node& self = state.survey.node(kSelf);
-  const Vec2 drift_m_s = state.orientation.bearing().mean * state.shape.layout().places[kSelf].drift_m_s;
+  const Vec2 drift_m_s = state.orientation.bearing().mean * state.shape.plain_drift_m_s(kSelf);
   state.travel_s = seconds(fix_instant - instant);
   state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
   state.motion.travel_m.head<2>() =

@@ -76,32 +76,31 @@ void Orientation::Trail::add(const Match& match, double match_weight) {
   const double share = match_weight / weight;
   frame_m += share * (match.source_m - frame_m);
   seen_m += share * (match.target_m - seen_m);
-  age_s -= share * age_s;
+
   squared_weights_m2 += square(match_weight) * match.variance_m2;
 }
 
 void Orientation::Trail::fade(double factor) {
   weight *= factor;
   squared_weights_m2 *= square(factor);
-  age_s += 1;
 }
 
 void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant) {
   // Evidence is kept about as long as the frame takes to slip by the angle's error.
   const double memory_s =
       std::clamp(std::sqrt(bearing_.variance_rad2) / shape.slip_rad() / 2, 2.0, kLongestMemoryS);
-  double age_s = 0;
+  bool remembers = false;
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!shape.standing(slot).continuous) sky_trails_[slot] = step_trails_[slot] = {};
     sky_trails_[slot].fade(1 - 1 / memory_s);
     step_trails_[slot].fade(1 - 1 / std::min(memory_s, kStepMemoryS));
-    for (const Trail* trail : {&sky_trails_[slot], &step_trails_[slot]}) {
-      if (trail->weight > 0) age_s = std::max(age_s, std::min(trail->age_s, 2 * kLongestMemoryS));
-    }
+    remembers |= sky_trails_[slot].weight > 0 || step_trails_[slot].weight > 0;
   }
+  // The errors of one epoch's steps are much like the last one's, so slips add up in full.
+  slipped_rad_ = remembers ? (slipped_rad_ + shape.slip_rad()) * (1 - 1 / memory_s) : 0;
   const std::array fresh{take_sky(shape, sky)};
   const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
-  decide(groups, age_s * shape.slip_rad());
+  decide(groups);
   guard_against_shear(fresh, shear_rad(shape, groups[1], bearing_.best));
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
                   (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
@@ -178,7 +177,7 @@ MatchGroup Orientation::take_steps(const Survey& survey, const Shape& shape, Loc
   return group;
 }
 
-void Orientation::decide(std::span<const MatchGroup> groups, double slip_rad) {
+void Orientation::decide(std::span<const MatchGroup> groups) {
   const auto fit = [&](bool mirrored) {
     return fit_turn(groups, mirrored,
                     (bearing_.best.determinant() < 0) == mirrored ? bearing_.best : bearing_.mirror);
@@ -188,7 +187,7 @@ void Orientation::decide(std::span<const MatchGroup> groups, double slip_rad) {
   if (mirror.loss < best.loss) std::swap(best, mirror);
   const double misfit = std::max(1.0, best.misfit);
   const auto variance_rad2 = [&](const TurnFit& turn) {
-    return misfit / (turn.concentration + 1e-4) + square(slip_rad);
+    return misfit / (turn.concentration + 1e-4) + square(slipped_rad_);
   };
 
   bearing_.best = best.matrix;

@@ -36,7 +36,6 @@ class Orientation {
     Vec2 seen_m = Vec2::Zero();
     double weight = 0;
     double squared_weights_m2 = 0;  // the sum of weight^2 * variance
-    double age_s = 0;
 
     void add(const Match& match, double match_weight);
     void fade(double factor);
@@ -45,11 +44,12 @@ class Orientation {
   MatchGroup take_sky(const Shape& shape, const Hints& sky);
   MatchGroup sky_matches(const Shape& shape) const;
   MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
-  void decide(std::span<const MatchGroup> groups, double slip_rad);
+  void decide(std::span<const MatchGroup> groups);
   void guard_against_shear(std::span<const MatchGroup> fresh, double shear_rad);
 
   BySlot<Trail> sky_trails_;
   BySlot<Trail> step_trails_;
+  double slipped_rad_ = 0;  // by the frame, since the evidence was gathered
   Bearing bearing_;
 };
 

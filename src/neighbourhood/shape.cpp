@@ -44,7 +44,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
     steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
   }
   if (!changes.empty()) graph_ = make_graph(survey, noise, to_frame);
-  for (const Change& change : changes) suspect_of_all(change.slot, graph_, layout_);
+  for (const Change& change : changes) explain_change(change.slot, graph_, layout_);
 
   std::size_t known = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -78,6 +78,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   }
   assess();
   check_continuity();
+  limit_biases();
 }
 
 // The new frame has no known turn, so steps cannot be brought into it.
@@ -303,6 +304,13 @@ double Shape::rival_m(int slot) const {
   return rival_m;
 }
 
+Vec2 Shape::plain_drift_m_s(int slot) const {
+  constexpr double kNoiseChi2 = 8;
+  const Vec2& drift_m_s = layout_.places[slot].drift_m_s;
+  const double noise_m2_s2 = kNoiseChi2 * standings_[slot].drift_m2_s2 / 2;
+  return drift_m_s / (1 + square(noise_m2_s2 / (drift_m_s.squaredNorm() + 1e-9)));
+}
+
 bool Shape::is_trusted() const { return credit_ == kTrustedCredit; }
 
 void Shape::assess() {
@@ -325,6 +333,7 @@ void Shape::check_continuity() {
   MatchMoments arms;
   MatchMoments slips;
   const BySlot<Place> before = std::exchange(predicted_, layout_.places);
+  const SlotSet anchors = anchors_of(graph_, layout_);
   int continuous = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout_.places[slot];
@@ -333,6 +342,7 @@ void Shape::check_continuity() {
         place.placed && before[slot].placed && (place.position_m - before[slot].position_m).norm() < kJumpM;
     if (!standings_[slot].continuous) continue;
     ++continuous;
+    if (!anchors[slot]) continue;
     arms.add({place.position_m, place.position_m, 0}, 1);
     slips.add({place.position_m, place.position_m, 0},
               kCreepM2 + prediction_m2_[slot] + standings_[slot].drift_m2_s2);
@@ -344,6 +354,20 @@ void Shape::check_continuity() {
   slip_rad_ = std::sqrt(slips.leverage() + kCreepM2) / (arms.leverage() + 1);
   // With nobody known to be at rest, nothing stops the frame from spinning.
   if (is_adrift()) slip_rad_ += kSuspectDriftMS / 2 / std::sqrt(arms.leverage() + 1);
+}
+
+// A bias begins with a step, so one that was once ruled out stays so until the ranges step or the place does.
+void Shape::limit_biases() {
+  constexpr double kSmallestStepM2 = 2;
+  constexpr double kGrowth = 1.02;
+  const double step_m2 = kSmallestStepM2 + layout_.spread_m2;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Standing& standing = standings_[slot];
+    double& variance_m2 = standing.suspicion.bias_variance_m2;
+    const bool steady = standing.continuous && is_trusted() && !layout_.places[slot].suspect();
+    if (steady) variance_m2 = std::min(variance_m2, std::max(kGrowth * bias_limits_m2_[slot], step_m2));
+    bias_limits_m2_[slot] = variance_m2;
+  }
 }
 
 void Shape::challenge() {

@@ -29,6 +29,8 @@ class Shape {
   const Layout& layout() const { return layout_; }
   const RangeGraph& graph() const { return graph_; }
   const Standing& standing(int slot) const { return standings_[slot]; }
+  // Its drift, or zero as far as noise could have made that.
+  Vec2 plain_drift_m_s(int slot) const;
   // Null if this device is alone.
   const Adjustment* adjustment() const { return adjustment_ ? &*adjustment_ : nullptr; }
   // False while the layout is new, or fits so badly that it may lie folded.
@@ -59,6 +61,7 @@ class Shape {
   double rival_m(int slot) const;
   void assess();
   void check_continuity();
+  void limit_biases();
 
   Layout layout_;
   RangeGraph graph_;
@@ -68,6 +71,7 @@ class Shape {
   BySlot<Standing> standings_;
   BySlot<Place> predicted_;
   BySlot<double> prediction_m2_{};  // what walking adds to a prediction's variance
+  BySlot<double> bias_limits_m2_{};
   BySlot<Vec2> walked_m_;
   BySlot<LocalNs> steady_since_{};
   LocalNs instant_ = kLongAgo;

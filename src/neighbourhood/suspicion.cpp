@@ -100,6 +100,31 @@ void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {
   place.bias_m = std::max(0.0, place.bias_m + median_residual_m(slot, graph, layout));
 }
 
+void explain_change(int slot, const RangeGraph& graph, Layout& layout) {
+  constexpr double kLeastRanges = 5;
+  constexpr double kMostOutlierShare = 0.25;
+  // Movement changes ranges alike only if they all point one way.
+  constexpr double kMostAlignment = 0.85;
+  Place& place = layout.places[slot];
+  const bool was_drifting = place.drifting;
+  suspect_of_all(slot, graph, layout);
+  double count = 0;
+  double outliers = 0;
+  Vec2 directions = Vec2::Zero();
+  for (const int i : graph.at(slot)) {
+    const Range& range = graph.ranges()[i];
+    if (!layout.holds(range)) continue;
+    const Misfit misfit = layout.misfit(range);
+    ++count;
+    outliers += is_outlier(misfit) ? 1 : 0;
+    directions += slot == range.to ? misfit.gradient : Vec2(-misfit.gradient);
+  }
+  if (count >= kLeastRanges && outliers <= kMostOutlierShare * count &&
+      directions.norm() < kMostAlignment * count) {
+    place.drifting = was_drifting;
+  }
+}
+
 void rest_the_majority(Layout& layout) {
   constexpr double kAtRestMS = 4;
   constexpr int kIterations = 4;
@@ -147,6 +172,7 @@ double late_travel_m(const RangeGraph& graph, const Layout& layout, double until
     for (const int i : graph.at(kSelf)) {
       const Range& range = graph.ranges()[i];
       if (range.dt_s <= onset_s || !layout.holds(range)) continue;
+      if (layout.places[range.other(kSelf)].biased) continue;
       Misfit& misfit = misfits.emplace_back(layout.misfit(range));
       misfit.gradient *= (range.to == kSelf ? 1 : -1) * (range.dt_s - onset_s);
       normal += misfit.gradient * misfit.gradient.transpose() / misfit.variance_m2;

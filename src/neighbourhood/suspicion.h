@@ -29,6 +29,10 @@ double median_residual_m(int slot, const RangeGraph& graph, const Layout& layout
 // Gives a device both freedoms, and the bias that most of its ranges suggest.
 void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout);
 
+// For a device whose ranges have just stopped fitting: a step in its bias if that explains them and movement
+// could not, and otherwise both freedoms.
+void explain_change(int slot, const RangeGraph& graph, Layout& layout);
+
 // Ranges cannot see a drift that all share, nor a spin of the whole. This takes out the one that leaves the
 // most devices at rest.
 void rest_the_majority(Layout& layout);
