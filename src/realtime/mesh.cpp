@@ -58,7 +58,7 @@ Mesh::Mesh(const MeshSettings& settings, const Clock& clock, run::Progress& prog
       deliver_(std::move(deliver)),
       run_(settings.run),
       self_(settings.self),
-      linger_s_(0 * kLongestLingerS),
+      linger_s_(std::min(kLongestLingerS, settings.least_delay_s / 3)),
       report_s_(std::max(0.0, clock.now_s() + 2 * kSilenceS)) {
   bool all_here = true;
   for (const int machine : settings.partners) {
@@ -98,7 +98,7 @@ bool Mesh::turn() {
 }
 
 void Mesh::pack(Partner& partner, const run::Transmission& transmission, double now_s) {
-  // Every transmission has a packet of its own.
+  if (partner.open && partner.open->add(transmission)) return;
   close(partner, now_s);
   partner.open.emplace(PacketHeader{run_, self_, now_s}).add(transmission);
 }

@@ -9,7 +9,7 @@ namespace canopy::realtime {
 // machines, yet a machine talks to its team alone, however large the metro.
 class Placement {
  public:
-  static constexpr int kMaxTeam = 10000;
+  static constexpr int kMaxTeam = 32;
 
   Placement(const world::Population& population, int machines);
 
