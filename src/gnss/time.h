@@ -25,6 +25,7 @@ struct GpsTime {
   friend double operator-(GpsTime a, GpsTime b) {
     return static_cast<double>(a.seconds - b.seconds) + (a.fraction - b.fraction);
   }
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted <=>.
   friend auto operator<=>(const GpsTime&, const GpsTime&) = default;
 };
 

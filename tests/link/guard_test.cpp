@@ -61,7 +61,7 @@ class LinkGuard : public ::testing::Test, public hal::Network {
 
 TEST_F(LinkGuard, AMessageArrivesWholeAndUnreadableOnTheWay) {
   const Bytes datagram = sealed(envelope());
-  EXPECT_TRUE(std::ranges::search(datagram, Bytes(4, 0x55)).empty());
+  EXPECT_EQ(std::search_n(datagram.begin(), datagram.end(), 4, 0x55), datagram.end());
   EXPECT_EQ(datagram.size() + hal::kIpUdpHeaderBytes,
             wire_bytes(kPeer, encode_message(message, kStartSecond).size()));
   arriving.push_back(datagram);
