@@ -57,12 +57,11 @@ SETTINGS: dict[str, dict[str, object]] = {
 }
 
 
-def write_settings(folder: Path) -> Path:
-    lines = ["[GNSS-SDR]"]
-    for block, values in SETTINGS.items():
-        lines += [f"{block}.{key}={value}" for key, value in values.items()]
+def write_settings(given: Path | None, rate_hz: int, folder: Path) -> Path:
+    own = [f"{block}.{key}={value}" for block, values in SETTINGS.items() for key, value in values.items()]
+    text = given.read_text() if given else "\n".join(["[GNSS-SDR]", *own, ""])
     path = folder / "receiver.conf"
-    path.write_text("\n".join(lines) + "\n")
+    path.write_text(re.sub(r"(internal_fs_sps|sampling_frequency)=\d+", rf"\1={rate_hz}", text))
     return path
 
 
@@ -81,21 +80,27 @@ def errors_m(output: str, truth: dict[str, float]) -> list[tuple[float, float]]:
     return errors
 
 
-def run(words: list[object], folder: Path) -> str:
-    command = [str(word) for word in words]
-    return subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL, text=True)
-
-
-def judge(canopy: Path, config: Path | None, seed: int, folder: Path) -> list[tuple[float, float]]:
-    scenario = ROOT / "scenarios" / "open-sky.toml"
-    run([canopy, "generate", scenario, "--out", "sky", "--rate", RATE_HZ, "--seed", seed], folder)
-    truth = (folder / "sky.truth.jsonl").read_text().splitlines()
+def run(words: list[object], folder: Path) -> tuple[str, float]:
+    """The program's output, and the CPU seconds that it took."""
     before_s = children_cpu_s()
-    settings = config or write_settings(folder)
-    output = run(["gnss-sdr", "-c", settings, "-s", "sky.sigmf-data", "--log_dir=."], folder)
-    cpu_ms = 1000 * (children_cpu_s() - before_s) / len(truth)
+    command = [str(word) for word in words]
+    output = subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL, text=True)
+    return output, children_cpu_s() - before_s
+
+
+def judge(args: argparse.Namespace, seed: int, folder: Path) -> list[tuple[float, float]]:
+    programs = args.bin.resolve()
+    generate = [programs / "canopy", "generate", ROOT / "scenarios" / "open-sky.toml", "--out", "sky"]
+    run([*generate, "--rate", args.rate, "--seed", seed], folder)
+    truth = (folder / "sky.truth.jsonl").read_text().splitlines()
+    settings = write_settings(args.config, args.rate, folder)
+    output, cpu_s = run(["gnss-sdr", "-c", settings, "-s", "sky.sigmf-data", "--log_dir=."], folder)
     errors = errors_m(output, json.loads(truth[0]))
-    print(f"seed {seed}: {describe(errors)}; GNSS-SDR used {cpu_ms:.0f} ms of CPU a second", flush=True)
+    print(f"seed {seed}: {describe(errors)}; {1000 * cpu_s / len(truth):.0f} ms of CPU a second", flush=True)
+    if args.race:
+        device = [programs / "canopyd", "--id", 1, "--solo", "--data", "log", "--listen", folder / "outputs"]
+        _, cpu_s = run([*device, "--samples", "sky.sigmf-meta", "--navigation", "sky.rnx"], folder)
+        print(f"seed {seed}: canopyd, {1000 * cpu_s / len(truth):.1f} ms of CPU a second", flush=True)
     return errors
 
 
@@ -112,14 +117,16 @@ def describe(errors: list[tuple[float, float]]) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--canopy", type=Path, default=ROOT / "build" / "bin" / "canopy")
-    parser.add_argument("--config", type=Path, help=f"other GNSS-SDR settings, for ibyte at {RATE_HZ} Hz")
+    parser.add_argument("--bin", type=Path, default=ROOT / "build" / "bin", help="where canopy is")
+    parser.add_argument("--config", type=Path, help="other GNSS-SDR settings, for ibyte samples")
+    parser.add_argument("--rate", type=int, default=RATE_HZ, help="samples a second")
+    parser.add_argument("--race", action="store_true", help="also time canopyd on the same samples")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     args = parser.parse_args()
     errors: list[tuple[float, float]] = []
     for seed in args.seeds:
         with tempfile.TemporaryDirectory() as folder:
-            errors += judge(args.canopy.resolve(), args.config and args.config.resolve(), seed, Path(folder))
+            errors += judge(args, seed, Path(folder))
     print(f"all: {describe(errors)}")
     return 0 if median_3d_m(errors) <= LIMIT_M else 1
 

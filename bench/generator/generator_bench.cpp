@@ -77,8 +77,8 @@ void correlations(benchmark::State& state, const std::string& keys) {
 void scan(benchmark::State& state, const std::string& keys) {
   const world::World world(full_sky(keys));
   const auto all = matched_replicas(world);
-  std::vector<hal::Replica> replicas;
-  for (int block = 0; block < state.range(0); ++block) replicas.push_back(all[block].front());
+  std::vector<hal::Replica> replicas(state.range(0));
+  for (std::size_t block = 0; block < replicas.size(); ++block) replicas[block] = all[block].front();
   SimulatedCorrelator correlator(world, 1);
   correlator.set_now(after(replicas.back()));
   hal::LagProfile sum{};

@@ -1,8 +1,6 @@
 // The correlator-level signal against samples that go through the device's own correlator.
 #include <gtest/gtest.h>
 
-#include <ranges>
-
 #include "dsp/sample_correlator.h"
 #include "generator/simulated_correlator.h"
 #include "support.h"
@@ -188,8 +186,10 @@ TEST(ModeInterference, StrongSatelliteLeaksTheSameCrossCorrelation) {
 // A carrier on the strongest line of a code's spectrum. Only the weakest is too faint to be cancelled.
 TEST(ModeInterference, JammerLeavesTheSameLine) {
   constexpr int kPrn = 6;
-  const auto line =
-      std::ranges::max(std::views::iota(1, 500), {}, [](int k) { return std::norm(code_line(kPrn, k)); });
+  int line = 1;
+  for (int k = 2; k < 500; ++k) {
+    if (std::norm(code_line(kPrn, k)) > std::norm(code_line(kPrn, line))) line = k;
+  }
   for (const int jn_db : {-35, -28, 20}) {
     BothModes modes(
         venue(1, always("fade", "db = 99") + always("jammer", "offset_hz = " + std::to_string(line * 1000) +
