@@ -7,5 +7,5 @@ Its `./run`, on a shared 32-core AMD EPYC: good-fix rate 99.97%, error 3.1 m med
 median bound 36.8 m, no violation in 4,710 fixes, and 75.7 devices a core (166 for `canopyd`, 139 for the world).
 
 It is a yardstick for speed, not a safe version. Its worst error in that run was 0.87 of the bound, and the first random
-sweep, a few commits later, found 62 violations in 450,000 fixes. Nearly all came from relative geometry: see
+sweep, a few commits later, found 62 violations in 450,000 fixes. Most came from relative geometry: see
 [own-grid-as-witness.md](own-grid-as-witness.md).

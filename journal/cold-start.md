@@ -9,8 +9,8 @@ whole profile is 2,048 cells for each satellite and guess, and a peer's share of
 ## Options
 
 Summing whole profiles needs relays, and all peers on the same guess. Instead each device tries three guesses from its own
-shuffled deck and sends the best 13 cells of each, 2 bytes a cell. The receiver moves every vote onto its own clock. The
-right cell is in a list about one time in ten, and a wrong one about one time in 300, so a few seconds of votes show it.
+shuffled deck and sends the best 13 cells of each, 2 bytes a cell. The receiver moves every vote onto its own clock. By our
+estimate the right cell is in one list in ten, and any wrong one in one in 200, so a few seconds of votes show it.
 Nothing is assigned and no one is needed.
 
 Seconds until half of `abyss.toml` has a fix, within 60 s, on seeds 1 to 5. The losers were one-line changes in

@@ -14,6 +14,7 @@ struct GridId {
   DeviceId device = 0;
   Epoch epoch = 0;
   char part = 'a';
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted <=>.
   friend auto operator<=>(const GridId&, const GridId&) = default;
 };
 
