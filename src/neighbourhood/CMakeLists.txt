@@ -1,1 +1,1 @@
-canopy_library(neighbourhood canopy_hal)
+canopy_library(neighbourhood canopy_hal hwy::hwy)

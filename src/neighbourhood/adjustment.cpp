@@ -27,7 +27,11 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     if (!layout.holds(range)) continue;
     const Misfit misfit = layout.misfit(range);
     rows_[i] = {misfit.gradient, misfit.weight()};
-    add_range(range, rows_[i], misfit.residual_m);
+    if (layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
+      add_suspect_range(range, rows_[i], misfit.residual_m);
+    } else {
+      add_plain_range(range, rows_[i], misfit.residual_m);
+    }
   }
   add_priors(layout);
   hold_still(layout, anchors);
@@ -51,7 +55,19 @@ int Adjustment::terms_of(const Range& range, const Vec2& gradient, Terms& terms)
   return count;
 }
 
-void Adjustment::add_range(const Range& range, const Row& row, double residual_m) {
+void Adjustment::add_plain_range(const Range& range, const Row& row, double residual_m) {
+  const int from = columns_.position[range.from];
+  const int to = columns_.position[range.to];
+  normals_.add_difference(from, to, row.gradient, residual_m, row.weight);
+  for (const int axis : {0, 1}) {
+    normals_.at(columns_.excess, from + axis) -= row.weight * row.gradient[axis];
+    normals_.at(columns_.excess, to + axis) += row.weight * row.gradient[axis];
+  }
+  normals_.at(columns_.excess, columns_.excess) += row.weight;
+  normals_.right(columns_.excess) += row.weight * residual_m;
+}
+
+void Adjustment::add_suspect_range(const Range& range, const Row& row, double residual_m) {
   Terms terms;
   const int count = terms_of(range, row.gradient, terms);
   for (int a = 0; a < count; ++a) {
@@ -91,7 +107,8 @@ void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
     const Vec2 arm_m = layout.places[slot].position_m - centre_m;
     modes.middleRows<2>(columns_.position[slot]) << 1, 0, -arm_m.y(), 0, 1, arm_m.x();
   }
-  for (int mode = 0; mode < 3; ++mode) normals_.add_constraint(modes.col(mode).normalized(), kStiffness);
+  for (int mode = 0; mode < 3; ++mode) modes.col(mode).normalize();
+  normals_.add_constraints(modes, kStiffness);
 }
 
 Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) const {

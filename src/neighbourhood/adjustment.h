@@ -50,7 +50,8 @@ class Adjustment {
 
   static Columns assign_columns(const Layout& layout);
   int terms_of(const Range& range, const Vec2& gradient, Terms& terms) const;
-  void add_range(const Range& range, const Row& row, double residual_m);
+  void add_plain_range(const Range& range, const Row& row, double residual_m);
+  void add_suspect_range(const Range& range, const Row& row, double residual_m);
   void add_priors(const Layout& layout);
   void hold_still(const Layout& layout, const SlotSet& anchors);
   Layout moved(const Layout& layout, const Eigen::VectorXd& step) const;

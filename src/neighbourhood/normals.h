@@ -16,8 +16,8 @@ class Normals {
   // A measurement of gradient . (x[to..] - x[from..]), over two unknowns at each end. A negative index is an
   // end that is held fixed.
   void add_difference(int from, int to, const Vec2& gradient, double residual, double weight);
-  // A measurement of direction . x that says that it is zero.
-  void add_constraint(const Eigen::VectorXd& direction, double weight);
+  // Measurements that say that x has no part along any of three directions.
+  void add_constraints(const Eigen::MatrixX3d& directions, double weight);
 
   // False if the matrix is not positive definite. What follows needs this to have succeeded.
   bool factor();

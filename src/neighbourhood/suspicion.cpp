@@ -162,7 +162,7 @@ void rest_the_majority(Layout& layout) {
 }
 
 double late_travel_m(const RangeGraph& graph, const Layout& layout, double until_s) {
-  constexpr double kLeastGain = 3.5;
+  constexpr double kLeastGain = 1.2;
   double travel_m = 0;
   for (const double onset_s : {-0.6, -0.3, 0.0, 0.25}) {
     // Each gradient is by the step in velocity.

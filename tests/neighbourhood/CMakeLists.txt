@@ -1,0 +1,1 @@
+canopy_test(neighbourhood canopy_neighbourhood canopy_world)
