@@ -56,7 +56,7 @@ Relay::Relay(const Stage& stage, Router& router, int lane)
 }
 
 bool Relay::turn() {
-  for (std::shared_ptr<Rig>& rig : newcomers_.take()) admit(std::move(rig));
+  for (const std::shared_ptr<Rig>& rig : newcomers_.take()) admit(rig);
   collect_sent();
   for (run::Transmission& transmission : inbox_.take()) {
     const auto station = stations_.find(transmission.to);
@@ -81,13 +81,13 @@ bool Relay::turn() {
 }
 
 void Relay::finish() {
-  for (std::shared_ptr<Rig>& rig : newcomers_.take()) admit(std::move(rig));
+  for (const std::shared_ptr<Rig>& rig : newcomers_.take()) admit(rig);
   for (auto& [id, station] : stations_) write_truth(station, stage_.clock.now_s() - 1);
 }
 
-void Relay::admit(std::shared_ptr<Rig> rig) {
+void Relay::admit(const std::shared_ptr<Rig>& rig) {
   const DeviceId id = rig->id;
-  const Station& station = stations_.try_emplace(id, stage_, std::move(rig)).first->second;
+  const Station& station = stations_.try_emplace(id, stage_, rig).first->second;
   epoll_event event{EPOLLIN, {.u32 = id}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, station.socket.get(), &event) != 0) os::fail("epoll_ctl");
 }

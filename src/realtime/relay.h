@@ -35,7 +35,7 @@ class Relay {
     double sent_s = 0;  // of the latest datagram
   };
 
-  void admit(std::shared_ptr<Rig> rig);
+  void admit(const std::shared_ptr<Rig>& rig);
   void collect_sent();
   void collect_sent(Station& station, std::int64_t wall_minus_monotonic_ns);
   void deliver(Station& station, double now_s);
