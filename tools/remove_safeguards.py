@@ -58,6 +58,12 @@ def run(*words: str | Path) -> None:
         sys.exit(result.stdout)
 
 
+def describe(case: ElementTree.Element) -> str:
+    """A failed test's name, and the promises that the checker found broken in it."""
+    broken = sorted(set(re.findall(r"BROKEN (\w+)", case.findtext("system-out", ""))))
+    return case.attrib["name"].split("  #")[0] + (f" (broken: {', '.join(broken)})" if broken else "")
+
+
 class Copy:
     def __init__(self, folder: Path, jobs: int) -> None:
         self.source = folder / "source"
@@ -73,7 +79,6 @@ class Copy:
             f"-DCMAKE_CXX_COMPILER_LAUNCHER={launcher}")
 
     def failures(self, suite: str) -> list[str]:
-        """Each failed test of the suite, with the promises that the checker found broken in it."""
         run("cmake", "--build", self.build, f"-j{self.jobs}", "--target", f"{suite}_test")
         results = self.build / "results.xml"
         subprocess.run(["ctest", "--test-dir", self.build / "tests" / suite, f"-j{self.jobs}", "--quiet",
@@ -81,8 +86,7 @@ class Copy:
         cases = ElementTree.parse(results).findall("testcase")
         if not cases:
             sys.exit(f"the suite {suite} has no tests")
-        return [" ".join([case.attrib["name"], *re.findall(r"BROKEN \w+", case.findtext("system-out", ""))])
-                for case in cases if case.attrib["status"] == "fail"]
+        return [describe(case) for case in cases if case.attrib["status"] == "fail"]
 
     def failures_without(self, removal: Removal) -> list[str]:
         files = removal.edited_files()

@@ -154,8 +154,17 @@ TEST_F(Faults, PeersUnderARepeaterAreLeftOut) {
   EXPECT_GT(share(Status::kFix, Who::kOthers, 13, 19), 0.9);
 }
 
-// A third of a microsecond in mid-window: the grids look sound, and lie 100 m off.
-TEST_F(Faults, PeersWhoseClocksJumpedAreLeftOut) {
+// The repeater makes them exactly as loud as the rest, so only where their peaks lie can give them away.
+TEST_F(Faults, QuietPeersUnderARepeaterAreLeftOutToo) {
+  run("cn0_dbhz = [20, 24]\n"
+      "[[venue]]\nname = 'annex'\ndevices = 3\nchurn_per_min = 0\ncn0_dbhz = [0, 4]\n"
+      "[[event]]\nkind = 'liar'\nvenue = 'annex'\nat_s = 12\nfor_s = 8\noffset_m = 150");
+  EXPECT_LT(use_of_drawn(12, 20), 0.05);
+  EXPECT_GT(share(Status::kFix, Who::kOthers, 12, 20), 0.9);
+}
+
+// A third of a microsecond is 100 m of code delay.
+TEST_F(Faults, PeersWhoseClocksJumpDoNotSmearTheSum) {
   run("cn0_dbhz = [20, 24]\n[[event]]\nkind = 'clock_jump'\nat_s = 15.01\nfor_s = 1\njump_us = 0.33\nshare = "
       "0.15");
   EXPECT_LT(mean(Who::kOthers, 15, 17,
