@@ -65,10 +65,15 @@ std::shared_ptr<const CodeCorrelation> code_leak(int signal_prn, int replica_prn
 }
 
 const SampledCode& SampledCode::of(int prn, int samples_per_period) {
+  // Spares the threads a shared lock for each satellite in each burst.
+  thread_local std::array<const SampledCode*, gnss::kMaxPrn + 1> last{};
+  const SampledCode*& code = last.at(prn);
+  if (code != nullptr && code->stride_ == samples_per_period + kPadding) return *code;
   static std::mutex mutex;
   static std::map<std::pair<int, int>, SampledCode> codes;
   const std::scoped_lock lock(mutex);
-  return codes.try_emplace({prn, samples_per_period}, prn, samples_per_period).first->second;
+  code = &codes.try_emplace({prn, samples_per_period}, prn, samples_per_period).first->second;
+  return *code;
 }
 
 SampledCode::SampledCode(int prn, int samples_per_period)

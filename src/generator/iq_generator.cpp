@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "generator/mixer.h"
 #include "generator/noise.h"
@@ -34,7 +35,8 @@ double unit_amplitude(double power, int sample_rate_hz) {
 void make_burst(const Burst& burst, world::Key key, std::span<hal::Sample> out) {
   const std::size_t stride = out.size() / kBurstFrames;
   thread_local std::vector<Chunk> chunks;
-  chunks.assign(stride / kChunkSamples, Chunk{});
+  chunks.resize(stride / kChunkSamples);
+  std::memset(chunks.data(), 0, chunks.size() * sizeof(Chunk));
 
   // Jammers come in last, so that a strong one cannot push the satellites below the resolution of a Chunk.
   const int sample_rate_hz = burst.samples_per_frame * 1000;

@@ -26,6 +26,39 @@ Complex exact_phasor(double cycles) {
   return std::polar(1.0F, static_cast<float>(2 * kPi * (cycles - static_cast<std::int64_t>(cycles))));
 }
 
+using FloatLanes = Eigen::Array<float, kChunkSamples, 1>;
+
+// A carrier over one chunk, from a phase of zero.
+struct Ramp {
+  FloatLanes re;
+  FloatLanes im;
+  Complex step;  // to the next chunk
+
+  Ramp(double amplitude, double cycles_per_sample) {
+    std::complex<double> turn = std::polar(1.0, 2 * kPi * cycles_per_sample);
+    re[0] = static_cast<float>(amplitude);
+    im[0] = 0;
+#pragma GCC unroll 5
+    for (int known = 1; known < kChunkSamples; known *= 2) {
+      step = Complex(turn);
+      for (int lane = 0; lane < known; ++lane) {
+        re[known + lane] = step.real() * re[lane] - step.imag() * im[lane];
+        im[known + lane] = step.real() * im[lane] + step.imag() * re[lane];
+      }
+      turn = {square(turn.real()) - square(turn.imag()), 2 * turn.real() * turn.imag()};
+    }
+    step = Complex(turn);
+  }
+};
+
+void store_rounded(const FloatLanes& values, Lanes& out) {
+  // Truncation rounds down only what is positive.
+  const FloatLanes positive = values.max(-32767).min(32767) + 32768.5F;
+  for (int lane = 0; lane < kChunkSamples; ++lane) {
+    out[lane] = static_cast<std::int16_t>(static_cast<int>(positive[lane]) - 32768);
+  }
+}
+
 double summed_amplitude(const Arrival& arrival) {
   double sum = 0;
   for (const Ray& ray : arrival.rays) sum += ray.carrier.amplitude;
@@ -42,12 +75,10 @@ class SatelliteMixer {
         sample_s_(kFrameS / burst.samples_per_frame),
         gain_(summed_amplitude(arrival) * SampledCode::kFullScale / (full_scale * kCarrierLevel)) {
     set_rays();
-    for (int lane = 0; lane < kChunkSamples; ++lane) {
-      const Fixed value = to_fixed(kCarrierLevel * phasor(carrier_.frequency_hz * sample_s_ * lane));
-      waveform_.carrier_re[lane] = value.re;
-      waveform_.carrier_im[lane] = value.im;
-    }
-    waveform_.carrier_step = to_fixed(exact_phasor(carrier_.frequency_hz * sample_s_ * kChunkSamples));
+    const Ramp ramp(kCarrierLevel * 32768, carrier_.frequency_hz * sample_s_);
+    store_rounded(ramp.re, waveform_.carrier_re);
+    store_rounded(ramp.im, waveform_.carrier_im);
+    waveform_.carrier_step = to_fixed(ramp.step);
     find_bit_edge();
   }
 
@@ -118,23 +149,6 @@ class SatelliteMixer {
   int edge_chunk_ = 0;
 };
 
-using FloatLanes = Eigen::Array<float, kChunkSamples, 1>;
-
-// A jammer over one chunk, from a phase of zero.
-struct Tone {
-  Wave wave;
-  FloatLanes re;
-  FloatLanes im;
-};
-
-void store_rounded(const FloatLanes& values, Lanes& out) {
-  // Truncation rounds down only what is positive.
-  const FloatLanes positive = values.max(-32767).min(32767) + 32768.5F;
-  for (int lane = 0; lane < kChunkSamples; ++lane) {
-    out[lane] = static_cast<std::int16_t>(static_cast<int>(positive[lane]) - 32768);
-  }
-}
-
 FloatLanes to_floats(const Lanes& lanes) {
   return Eigen::Map<const Eigen::Array<std::int16_t, kChunkSamples, 1>>(lanes.data()).cast<float>();
 }
@@ -155,27 +169,26 @@ void add_satellites(const Burst& burst, double full_scale, std::span<Chunk> chun
 
 void add_jammers(const Burst& burst, float gain, double unit, std::span<Chunk> chunks) {
   const double sample_s = kFrameS / burst.samples_per_frame;
-  std::vector<Tone> tones;
-  for (const Wave& jammer : burst.slot.jammers) {
-    Tone& tone = tones.emplace_back();
-    tone.wave = jammer;
-    for (int lane = 0; lane < kChunkSamples; ++lane) {
-      const Complex value = exact_phasor(jammer.frequency_hz * sample_s * lane);
-      tone.re[lane] = value.real() * (jammer.amplitude / unit);
-      tone.im[lane] = value.imag() * (jammer.amplitude / unit);
+  const std::vector<Wave>& jammers = burst.slot.jammers;
+  std::vector<Ramp> ramps;
+  ramps.reserve(jammers.size());
+  for (const Wave& jammer : jammers)
+    ramps.emplace_back(jammer.amplitude / unit, jammer.frequency_hz * sample_s);
+  std::vector<Complex> turns(jammers.size());
+  for (int frame = 0; frame < kBurstFrames; ++frame) {
+    for (std::size_t k = 0; k < jammers.size(); ++k) {
+      turns[k] =
+          exact_phasor(jammers[k].cycles + jammers[k].frequency_hz * (burst.start_s + frame * kFrameS));
     }
-  }
-  for (std::size_t chunk = 0; chunk < chunks.size(); ++chunk) {
-    for (int frame = 0; frame < kBurstFrames; ++frame) {
-      const double time_s = burst.start_s + frame * kFrameS + chunk * kChunkSamples * sample_s;
-      Lanes& i = chunks[chunk].planes[2 * frame];
-      Lanes& q = chunks[chunk].planes[2 * frame + 1];
+    for (Chunk& chunk : chunks) {
+      Lanes& i = chunk.planes[2 * frame];
+      Lanes& q = chunk.planes[2 * frame + 1];
       FloatLanes re = gain * to_floats(i);
       FloatLanes im = gain * to_floats(q);
-      for (const Tone& tone : tones) {
-        const Complex turn = exact_phasor(tone.wave.cycles + tone.wave.frequency_hz * time_s);
-        re += turn.real() * tone.re - turn.imag() * tone.im;
-        im += turn.real() * tone.im + turn.imag() * tone.re;
+      for (std::size_t k = 0; k < jammers.size(); ++k) {
+        re += turns[k].real() * ramps[k].re - turns[k].imag() * ramps[k].im;
+        im += turns[k].real() * ramps[k].im + turns[k].imag() * ramps[k].re;
+        turns[k] = multiply(turns[k], ramps[k].step);
       }
       store_rounded(re, i);
       store_rounded(im, q);
