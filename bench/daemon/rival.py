@@ -37,7 +37,8 @@ def time_canopyd(programs: Path, folder: Path) -> tuple[float, int]:
     watch = [f"{programs}/canopy", "watch", "./socket", "--epochs", str(SECONDS - 1)]
     with open(folder / "lines", "w") as lines, subprocess.Popen(watch, cwd=folder, stdout=lines):
         options = ("--id 1 --solo --quiet --data log --listen ./socket --samples sky.sigmf-meta "
-                   "--navigation sky.rnx --position-limit-m 300 --time-limit-s 0.021 --frequency-limit-ppm 0.1")
+                   "--navigation sky.rnx --position-limit-m 300 --time-limit-s 0.021 "
+                   "--frequency-limit-ppm 0.1")
         cpu_ms, _ = timed([f"{programs}/canopyd", *options.split()], folder)
     return cpu_ms, (folder / "lines").read_text().count('"status":"fix"')
 

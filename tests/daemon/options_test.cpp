@@ -52,8 +52,8 @@ TEST(Options, ConfigFileAsAnEditorSavedItYieldsToTheCommandLine) {
 }
 
 TEST(Options, ShippedConfigFileIsValid) {
-  const Options options = parse({"--config", CANOPY_SOURCE_DIR "/packaging/canopyd.toml", "--data", "d",
-                                 "--key", "k", "--samples", "-"});
+  const std::string shipped = CANOPY_SOURCE_DIR "/packaging/canopyd.toml";
+  const Options options = parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-"});
   EXPECT_TRUE(standalone_of(options).live());
 }
 

@@ -41,7 +41,7 @@ class Replay : public ::testing::Test {
   }
   std::filesystem::path a_peers_folder() const {
     const auto& grids = fixes_.back().fix.grids;
-    return "devices/" + std::to_string(std::ranges::max(grids).device);
+    return "devices/" + std::to_string(std::ranges::max(grids, {}, &hal::GridId::device).device);
   }
 
   testing::Scratch dir_;

@@ -76,7 +76,7 @@ TEST_F(Daemons, PausedOrKilledOneIsMissedAndComesBack) {
 TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
   generate(1, 8);
   Running daemon(playing(1) + Words{"--solo"});
-  Running watcher({CANOPY_BIN_DIR "/canopy", "watch", file(1, ".socket"), "--epochs", "2"});
+  Running watcher({kCanopy, "watch", file(1, ".socket"), "--epochs", "2"});
   EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
   EXPECT_EQ(watcher.ending(), "exit code 0");
   EXPECT_THAT(watcher.printed(), HasSubstr(R"({"device":"1","epoch":13933152)"));

@@ -62,6 +62,7 @@ class Running {
 
 class Daemons : public ::testing::Test {
  protected:
+  static constexpr const char* kCanopy = CANOPY_BIN_DIR "/canopy";
   static constexpr const char* kCanopyd = CANOPY_BIN_DIR "/canopyd";
 
   // Recordings 1, 2, ..., with the key and the config file that the devices share.
