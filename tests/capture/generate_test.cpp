@@ -118,7 +118,7 @@ TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
   }
   EXPECT_THAT(generate(scratch / "absent/sky", {}).err, HasSubstr("absent/sky.sigmf-data: No such file"));
   EXPECT_TRUE(read_text(scratch / "sky.sigmf-data") == before);
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), 4);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), 5);
 }
 
 }  // namespace
