@@ -9,7 +9,7 @@ coordinator, neighbour lists are two seconds old and include the dead, and a cro
 
 A sender that only limits itself cannot protect a receiver that many choose. So each datagram tells its receiver how much
 it may send back, as a lease, and a device grants only what it can afford. Only greetings arrive unasked. On the mock
-network the worst five seconds over all tests (2 to 600 devices, restarts, partitions, crowds) were 98.8% of the budget.
+network the worst five seconds over all tests (2 to 600 devices, restarts, partitions, crowds) were 99.6% of the budget.
 
 What went wrong on the way:
 
