@@ -39,7 +39,7 @@ void add_device_options(CLI::App& app, Options& o) {
   app.option_defaults()->group("Device");
   app.add_option("--id", o.id, "This device's id, unique in its network")
       ->required()
-      ->check(CLI::Range(DeviceId{1}, std::numeric_limits<DeviceId>::max()));
+      ->check(CLI::Range(DeviceId{1}, std::numeric_limits<DeviceId>::max()).description(""));
   add_path(app, "--data", o.data, "The folder of its log")->required();
   add_path(app, "--key", o.key, "The network's key, from `canopy keygen`");
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");

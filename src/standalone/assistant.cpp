@@ -40,7 +40,6 @@ gnss::GpsTime Assistant::time_at(LocalNs now) const {
   return gnss::gps_from_unix(wall_clock_unix_s());
 }
 
-// A file that cannot be read leaves the records that were read before in force.
 void Assistant::renew_navigation(gnss::GpsTime time) {
   std::error_code shown_by_the_read;
   const auto file_time = std::filesystem::last_write_time(settings_.navigation, shown_by_the_read);

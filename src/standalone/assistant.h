@@ -16,10 +16,10 @@ class Assistant {
   void run(const Oscillator& oscillator, const std::stop_token& stop);
   // For live samples, `now` must be the present.
   gnss::GpsTime time_at(LocalNs now) const;
-
- private:
+  // Throws InputError if the file has become unreadable or stale. The records given before stay in force.
   void renew_navigation(gnss::GpsTime time);
 
+ private:
   const Settings& settings_;
   const Warn& warn_;
   frontend::Feeder& feeder_;

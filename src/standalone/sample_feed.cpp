@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
+#include <cstring>
 
 #include "recording/reader.h"
 #include "standalone/arrival_clock.h"
@@ -21,7 +21,7 @@ using Frame = std::array<hal::Sample, hal::kSamplesPerMs>;
 void deliver(frontend::Feeder& feeder, const recording::Reader& reader, const Frame& frame,
              std::int64_t index) {
   if (reader.is_silent()) return;
-  std::ranges::copy(frame, feeder.begin_frame(index).begin());
+  std::memcpy(feeder.begin_frame(index).data(), frame.data(), sizeof frame);
   feeder.commit_frame(index);
 }
 

@@ -1,0 +1,57 @@
+#include "standalone/assistant.h"
+
+#include <gmock/gmock.h>
+
+#include "capture/rinex_writer.h"
+#include "frontend/receiver.h"
+#include "support/refusal.h"
+#include "support/scratch.h"
+#include "world/world.h"
+
+namespace canopy::standalone {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::refusal;
+
+std::string navigation_at(const std::string& utc) {
+  const world::World world(world::parse_scenario("start = " + utc + "\n[[venue]]\nname = 'hall'\n"));
+  return capture::to_rinex(*world.broadcast_navigation());
+}
+
+TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
+  const testing::Scratch dir;
+  auto replace = [&, version = 0](const std::string& text) mutable {
+    std::filesystem::last_write_time(dir.write("nav.rnx", text),
+                                     std::filesystem::file_time_type(std::chrono::seconds(++version)));
+  };
+  const gnss::GpsTime today = gnss::parse_utc("2024-03-01T08:00:00Z");
+  const gnss::GpsTime later = gnss::parse_utc("2024-03-05T08:00:00Z");
+  replace(navigation_at("2024-03-01T08:00:00Z"));
+  Settings settings;
+  settings.samples.start = today;
+  settings.navigation = dir / "nav.rnx";
+  const Warn warn;
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver device(feeder.path());
+  const auto is_given = [&](gnss::GpsTime time) {
+    const auto navigation = device.poll().navigation;
+    return navigation && gnss::select_ephemeris(*navigation, 5, time) != nullptr;
+  };
+
+  Assistant assistant(settings, warn, feeder, 0);
+  EXPECT_TRUE(is_given(today));
+  replace("<html>Not found</html>");
+  EXPECT_THAT(refusal([&] { assistant.renew_navigation(today + 10); }), HasSubstr("nav.rnx"));
+  assistant.renew_navigation(today + 700);
+  EXPECT_TRUE(is_given(today));
+
+  EXPECT_THAT(refusal([&] { assistant.renew_navigation(later); }), HasSubstr("2024-03-05"));
+  replace(navigation_at("2024-03-05T08:00:00Z"));
+  assistant.renew_navigation(later + 10);
+  EXPECT_TRUE(is_given(later));
+}
+
+}  // namespace
+}  // namespace canopy::standalone
