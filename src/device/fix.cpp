@@ -22,6 +22,14 @@ double unseen_travel_m(const Joint& joint) {
   return kSpeedStepMS * std::clamp(1 - power / expected - kOrdinaryLoss, 0.0, 1.0);
 }
 
+// A bound this wide rests on peaks too weak or too few to contradict each other. More than one may then be
+// false, anywhere across its image.
+double with_false_peaks(double bound_m) {
+  constexpr double kLinearM = 250;
+  constexpr double kImageM = 5 * kTapM;
+  return bound_m > kLinearM ? bound_m + kImageM : bound_m;
+}
+
 hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImage& image, double advance_m,
                                      double doppler_hz) {
   hal::SatelliteReading reading;
@@ -64,7 +72,7 @@ hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joi
   }
   fix.coherent = is_coherent(contributions, joint);
   fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
-  fix.bound_h_m = bounds.horizontal_m;
+  fix.bound_h_m = with_false_peaks(bounds.horizontal_m);
   fix.bound_v_m = bounds.vertical_m;
   fix.confidence = std::min(bounds.confidence, setting.most_confidence);
   fix.sigma_enu_m = bounds.sigma_m;

@@ -18,7 +18,7 @@ struct Setting {
 };
 
 // A wider bound than this is of no use.
-inline constexpr double kWidestBoundM = 1000;
+inline constexpr double kWidestBoundM = 1400;
 
 // `joint` is the sum of `contributions`, and `solution` is solved from it.
 hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joint& joint,

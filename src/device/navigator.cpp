@@ -80,7 +80,8 @@ Pool Navigator::pool() const {
           {settings_.id, neighbours_, self_is_sound_},
           aim_.carried_m_s(),
           settings_.audit,
-          recent_};
+          recent_,
+          sidelobes_};
 }
 
 Fusion Navigator::fuse_at_aim() {
@@ -176,6 +177,7 @@ void Navigator::close(const Inbox& inbox) {
     const bool confirmed =
         fusion_.fix && (aim_.proven() || fusion_.fix->satellites.size() >= kSatellitesToProve);
     if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.fix->peers);
+    if (confirmed) sidelobes_.accept(epoch_, fusion_.powers);
     aim_.steer(*fusion_.solution, confirmed);
     finder_.rest();
   } else {
@@ -183,8 +185,14 @@ void Navigator::close(const Inbox& inbox) {
         offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz) {
       aim_.retune(window_->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
     }
+    if (fusion_.maybe_sidelobes) sidelobes_.refuse();
     aim_.coast();
-    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) aim_.try_found(*found);
+    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) {
+      // A repeater can be anywhere, and a fade can hide its power.
+      const bool moved = !aim_.reference() || aim_.reference()->offset_to(*found).norm() > kFollowBeyondM;
+      if (moved) self_trust_.doubt();
+      aim_.try_found(*found);
+    }
   }
   grids_.clear();
 }

@@ -19,6 +19,8 @@ class SelfTrust {
   bool assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard);
   // The grid agreed with this many peers' in a fix.
   void vouch(const NamedGrid& own, std::size_t peers);
+  // The signal was found in a new place.
+  void doubt() { suspect_ = true; }
 
  private:
   void hear(DeviceId peer);
