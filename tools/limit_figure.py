@@ -19,6 +19,7 @@ ROOT = Path(__file__).resolve().parent.parent
 COLOURS = {1: "#555555", 20: "#e69f00", 60: "#0072b2", 200: "#009e73"}
 STYLES: dict[str, dict[str, object]] = {
     "limit": {"linestyle": "--", "linewidth": 1},
+    "bits": {"linestyle": ":", "linewidth": 1.3},
     "device": {"marker": "o", "markersize": 3},
 }
 ERRORS_READ_M = (5, 7, 10, 12, 15, 20)
@@ -52,14 +53,15 @@ def needed_dbhz(curve: list[Point], error_m: float) -> float:
 
 
 def readings(curves: Curves) -> str:
-    lines = ["| Median error | Solo | 60 devices | Gain | Gain over the solo limit | Loss to the limit |"]
-    lines.append("|---" * 6 + "|")
+    gaps = "Gain | Gain over the solo limit | Loss to the limit | Loss to the limit with data bits"
+    lines = [f"| Median error | Solo needs | 60 devices need | {gaps} |", "|---" * 7 + "|"]
     for error_m in ERRORS_READ_M:
         needs = {key: needed_dbhz(curve, error_m) for key, curve in curves.items()}
         solo, pooled = needs["device", 1], needs["device", 60]
         levels = [f"{value:.1f} dB-Hz" for value in (solo, pooled)]
-        gaps = (solo - pooled, needs["limit", 1] - pooled, pooled - needs["limit", 60])
-        cells = ["" if "nan" in text else text for text in levels + [f"{gap:.1f} dB" for gap in gaps]]
+        gains = [solo - pooled, needs["limit", 1] - pooled]
+        losses = [pooled - needs["limit", 60], pooled - needs["bits", 60]]
+        cells = ["" if "nan" in text else text for text in levels + [f"{db:.1f} dB" for db in gains + losses]]
         lines.append(f"| {error_m} m | {' | '.join(cells)} |")
     return "\n".join(lines)
 
@@ -69,11 +71,12 @@ def draw(curves: Curves, path: Path) -> None:
     errors, availability = figure.subplots(1, 2)
     for (receiver, devices), curve in curves.items():
         style = {"color": COLOURS[devices], **STYLES[receiver]}
-        label = None if receiver == "limit" else "solo" if devices == 1 else f"{devices} devices"
+        label = None if receiver != "device" else "solo" if devices == 1 else f"{devices} devices"
         levels = [point.cn0_dbhz for point in curve]
         errors.plot(levels, [point.median_m for point in curve], label=label, **style)
         availability.plot(levels, [100 * point.availability for point in curve], **style)
     errors.plot([], [], "k--", linewidth=1, label="truth-fed limit")
+    errors.plot([], [], color=COLOURS[60], label="60, handed the data bits too", **STYLES["bits"])
     errors.set(yscale="log", ylim=(1.5, 100), ylabel="Median horizontal error (m)")
     errors.set_yticks([2, 3, 5, 10, 20, 30, 50, 100], labels=["2", "3", "5", "10", "20", "30", "50", "100"])
     errors.minorticks_off()

@@ -15,6 +15,7 @@ struct Handicaps {
   bool lateness = false;      // grids cover only what can be sent in time, and the link loses some
   bool quantisation = false;  // grids pass through the wire format
   bool doppler = false;       // replicas follow the last epoch's oscillator and dead reckoning
+  bool known_bits = false;    // a gift, not a handicap: the data bits are handed over too
 };
 
 // What one device has at hand for one fix.

@@ -10,6 +10,7 @@ constexpr double kStepDb = 2.5;
 constexpr int kLevels = 13;
 // The slowest first, so that the threads end together.
 constexpr std::array kSizes{200, 60, 20, 1};
+constexpr int kSizeWithBits = 60;
 
 std::string rows_of(Effort effort, const Setup& setup) {
   effort.threads = 1;
@@ -20,7 +21,10 @@ std::string rows_of(Effort effort, const Setup& setup) {
   // Availability needs a bound, and only the device's estimator has one.
   const std::vector<Score> limit = score(effort, setup, {}, {likeliest, as_device});
   const Score real = score_devices(effort, setup);
-  return row("limit", limit[0], limit[1].available) + row("device", real, real.available);
+  std::string rows = row("limit", limit[0], limit[1].available) + row("device", real, real.available);
+  if (setup.devices != kSizeWithBits) return rows;
+  const std::vector<Score> coherent = score(effort, setup, {.known_bits = true}, {likeliest, as_device});
+  return rows + row("bits", coherent[0], coherent[1].available);
 }
 
 }  // namespace

@@ -23,8 +23,9 @@ struct Pull {
 };
 
 double information(const device::Contribution& contribution, std::size_t satellite) {
-  return device::information(contribution.slices[satellite].level, contribution.looks,
-                             device::kTypicalScatterM2 + square(contribution.alignment.sigma_m));
+  const device::ShiftedSlice& slice = contribution.slices[satellite];
+  return device::information(slice.level, slice.looks,
+                             device::kTypicalScatterM2 + square(contribution.alignment.sigma_m), slice.gain);
 }
 
 // Fisher scoring from the reference, with `pull(satellite, advance_m)`.

@@ -18,6 +18,7 @@ double log_error(const Score& score) {
 class Yardstick {
  public:
   Yardstick(const Effort& effort, Setup setup) {
+    setup.cn0_dbhz += kStepDb;
     for (double& each : log_errors_) {
       each = log_error(score(effort, setup, {}, {likeliest})[0]);
       setup.cn0_dbhz -= kStepDb;
@@ -28,11 +29,11 @@ class Yardstick {
     std::size_t step = 0;
     while (step + 2 < log_errors_.size() && log_errors_[step + 1] < log_error(score)) ++step;
     const double share = (log_error(score) - log_errors_[step]) / (log_errors_[step + 1] - log_errors_[step]);
-    return (static_cast<double>(step) + share) * kStepDb;
+    return (static_cast<double>(step) - 1 + share) * kStepDb;
   }
 
  private:
-  static constexpr double kStepDb = 2;
+  static constexpr double kStepDb = 2.5;
   std::array<double, 3> log_errors_{};
 };
 
@@ -53,7 +54,9 @@ void print_setup(const Effort& effort, const Setup& setup) {
   row("Doppler", score(effort, setup, {.doppler = true}, {likeliest})[0]);
   row("the device's estimator", ideal[1]);
   row("all five", score(effort, setup, kAll, {as_device})[0]);
+  row("the whole device, noncoherent", score_devices(effort, setup, false));
   row("the whole device", score_devices(effort, setup));
+  row("truth-fed, with the data bits", score(effort, setup, {.known_bits = true}, {likeliest})[0]);
 }
 
 }  // namespace
