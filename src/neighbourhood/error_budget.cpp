@@ -94,8 +94,10 @@ void add_turn_errors(const Vec2& lever_m, const Bearing& bearing, GeometryError&
 // In a layout that may lie folded, only this device's own sky position vouches for its place.
 double untrusted_m(const Shape& shape) {
   constexpr double kSkySigmas = 6;
+ // A fainter grid cannot show that it was aimed at the wrong place.
+ constexpr double kFaintM = 25;
   const std::optional<Hint>& hint = shape.hint(kSelf);
-  if (!hint) return kUnknownReachM;
+  if (!hint || hint->variance_m2 > square(kFaintM)) return kUnknownReachM;
   return (hint->position_m - shape.layout().places[kSelf].position_m).norm() +
          kSkySigmas * std::sqrt(hint->variance_m2);
 }
@@ -159,7 +161,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     add_turn_errors(lever_m, bearing, error);
     if (bearing.mirror_ruled_out)
       error.ambiguity_m += 2 * std::abs(fold_direction(shape.graph(), layout).dot(lever_m));
-    if (!shape.is_trusted()) error.ambiguity_m += peer_weight * untrusted_m(shape);
+    if (!shape.is_trusted() || !shape.is_self_proven()) error.ambiguity_m += peer_weight * untrusted_m(shape);
   }
   // Whatever the layout says, no peer is farther than its range.
   const double hard_m = placed_reach_m + (bearing.mean * lever_m).norm();

@@ -4,7 +4,7 @@
 #include <Eigen/LU>
 #include <algorithm>
 #include <limits>
-#include <utility>
+#include <numeric>
 
 #include "neighbourhood/suspicion.h"
 #include "neighbourhood/turn_fit.h"
@@ -57,6 +57,18 @@ struct Minimum {
   Place place;
   double loss;
 };
+
+// Without the worst quarter of its ranges, which may be to other devices that range badly.
+double trimmed_loss(int slot, const RangeGraph& graph, const Layout& layout) {
+  std::vector<double> losses;
+  for (const int i : graph.at(slot)) {
+    const Range& range = graph.ranges()[i];
+    if (layout.places[range.other(slot)].placed) losses.push_back(layout.misfit(range).loss());
+  }
+  const auto end = losses.end() - std::ssize(losses) / 4;
+  std::nth_element(losses.begin(), end, losses.end());
+  return std::reduce(losses.begin(), end);
+}
 
 // Searches the minima of one device's ranges, with the others held still.
 class Search {
@@ -129,7 +141,7 @@ class Search {
   const RangeGraph& graph_;
   Layout& layout_;
   Place& place_;
-  const std::optional<Hint>& hint_;
+  std::optional<Hint> hint_;
   std::vector<Minimum> minima_;
 };
 
@@ -214,6 +226,25 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
   search.keep_present();
   search.descend(image, 0);
   return search.choose();
+}
+
+double inside_rival_m(int slot, const RangeGraph& graph, Layout layout) {
+  constexpr double kLeastM = 25;
+  const Place present = layout.places[slot];
+  const double present_loss = trimmed_loss(slot, graph, layout);
+  MatchGroup others;
+  for (const int i : graph.at(slot)) {
+    const Place& other = layout.places[graph.ranges()[i].other(slot)];
+    if (other.placed) others.push_back({Vec2::Zero(), other.position_m, 0});
+  }
+  Place& place = layout.places[slot];
+  place.position_m = median_shift_m(others, Mat2::Zero());
+  place.biased = true;
+  place.bias_m += median_residual_m(slot, graph, layout);
+  if (place.bias_m < kLeastM) return 0;
+  Search(slot, graph, layout, std::nullopt).descend(Place(place), place.bias_m / 4);
+  const double apart_m = (place.position_m - present.position_m).norm();
+  return apart_m > kLeastM && trimmed_loss(slot, graph, layout) < present_loss + kDecisiveLoss ? apart_m : 0;
 }
 
 // Blocked paths and faults only lengthen a range, so noise and movement are all that must be allowed for.

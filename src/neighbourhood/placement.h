@@ -20,6 +20,10 @@ double locate(int slot, const RangeGraph& graph, Layout& layout, const std::opti
 // surround it.
 double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint);
 
+// Ranges that are all far too long put a device outside the rest, where they fit nearly as well. Returns the
+// distance to a place among the rest that this cannot be told from, or zero.
+double inside_rival_m(int slot, const RangeGraph& graph, Layout layout);
+
 // For each device, a distance from this one that it cannot be beyond. Infinite if it is not connected.
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout);
 

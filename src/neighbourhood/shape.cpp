@@ -78,6 +78,8 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   }
   assess();
   check_continuity();
+// A bias can also explain a wrong place away, unless it began while the place was known.
+  unproven_ = !standings_[kSelf].continuous || (unproven_ && layout_.places[kSelf].bias_m > kSamePlaceM);
   limit_biases();
 }
 
@@ -360,12 +362,18 @@ void Shape::check_continuity() {
 void Shape::limit_biases() {
   constexpr double kSmallestStepM2 = 2;
   constexpr double kGrowth = 1.02;
+ constexpr double kSettledM2 = 16;
+ constexpr double kRivalSigmas = 5;
   const double step_m2 = kSmallestStepM2 + layout_.spread_m2;
   for (int slot = 0; slot < kSlots; ++slot) {
     Standing& standing = standings_[slot];
     double& variance_m2 = standing.suspicion.bias_variance_m2;
     const bool steady = standing.continuous && is_trusted() && !layout_.places[slot].suspect();
-    if (steady) variance_m2 = std::min(variance_m2, std::max(kGrowth * bias_limits_m2_[slot], step_m2));
+    const double limit_m2 = std::max(kGrowth * bias_limits_m2_[slot], step_m2);
+    if (slot == kSelf && adjustment_ && !(steady && limit_m2 < kSettledM2)) {
+      variance_m2 = std::max(variance_m2, square(inside_rival_m(kSelf, graph_, layout_) / kRivalSigmas));
+    }
+    if (steady) variance_m2 = std::min(variance_m2, limit_m2);
     bias_limits_m2_[slot] = variance_m2;
   }
 }
