@@ -18,14 +18,18 @@ constexpr double kStepError = 0.14;
 constexpr double kStandingErrorM = 0.1;
 // A vehicle may have picked this device up too lately for ranges to show it.
 constexpr double kLateCarryM = 1.6;
+// That allows for a device last seen at about the solved instant. One seen earlier may have gone this fast
+// since.
+constexpr double kUsualSeenS = -0.2;
+constexpr double kCarryMS = 30;
 
 constexpr double kNoiseFactor = 2;
 // The tail of a blocked pair's excess is cut only by the other ranges that contradict it. These variances are
 // shared out over the redundancy of the whole layout, and of the weaker end of a range.
 constexpr double kLayoutTailM2 = 2000;
 constexpr double kDeviceTailM2 = 3000;
-// A bias is missed up to the threshold of its test, on top of the test's own noise.
-constexpr double kMissedBiasFactor = 2.5;
+// The other devices were held still when the variance of a bias was worked out.
+constexpr double kBiasFactor = 1.3;
 
 struct Spread {
   Mat2 expected_m2 = Mat2::Zero();
@@ -56,7 +60,10 @@ Spread range_errors(const BySlot<double>& coefficients, double travel_s, const S
     bias_gains[range.to] += gains[i];
   }
   for (int slot = 0; slot < kSlots; ++slot) {
-    spread.overbound_m2 += kMissedBiasFactor * shape.standing(slot).suspicion.bias_variance_m2 *
+    // A bias that is not fitted can be as large as the one that would fit, and the noise of that.
+    const Suspicion& suspicion = shape.standing(slot).suspicion;
+    const double unfitted = shape.layout().places[slot].biased ? 0 : std::sqrt(suspicion.bias_chi2) / kSigmas;
+    spread.overbound_m2 += kBiasFactor * square(1 + unfitted) * suspicion.bias_variance_m2 *
                            bias_gains[slot] * bias_gains[slot].transpose();
   }
   return spread;
@@ -94,8 +101,8 @@ void add_turn_errors(const Vec2& lever_m, const Bearing& bearing, GeometryError&
 // In a layout that may lie folded, only this device's own sky position vouches for its place.
 double untrusted_m(const Shape& shape) {
   constexpr double kSkySigmas = 6;
- // A fainter grid cannot show that it was aimed at the wrong place.
- constexpr double kFaintM = 25;
+  // A fainter grid cannot show that it was aimed at the wrong place.
+  constexpr double kFaintM = 25;
   const std::optional<Hint>& hint = shape.hint(kSelf);
   if (!hint || hint->variance_m2 > square(kFaintM)) return kUnknownReachM;
   return (hint->position_m - shape.layout().places[kSelf].position_m).norm() +
@@ -114,6 +121,17 @@ double unrest(const Shape& shape) {
     ++count;
   }
   return std::clamp(sum / count / kUsualChi2, 1.0, 3.0);
+}
+
+// How far the devices that ranges have not lately confirmed could have moved the lever.
+double unseen_m(const Pool& pool, const Shape& shape) {
+  const auto unseen_s = [&](int slot) {
+    return std::max(0.0, kUsualSeenS - shape.standing(slot).suspicion.seen_s);
+  };
+  double sum_s = 0;
+  for (int slot = 1; slot < kSlots; ++slot)
+    sum_s += pool.weights[slot] * std::max(unseen_s(slot), unseen_s(kSelf));
+  return kCarryMS * sum_s;
 }
 
 }  // namespace
@@ -175,8 +193,9 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
 
   const double travel_m2 = square(kStepError * pool.walked_m) + square(kStandingErrorM);
   error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();
-  error.overbound_m2 +=
-      (2 * travel_m2 + square(kLateCarryM * unrest(shape) * peer_weight)) * Mat2::Identity();
+  error.overbound_m2 += (2 * travel_m2 + square(kLateCarryM * unrest(shape) * peer_weight) +
+                         square(unseen_m(pool, shape) / kSigmas)) *
+                        Mat2::Identity();
   error.vertical_sigma_m = std::sqrt(kHeightM2 * square(peer_weight) + square(kClimbM));
   return error;
 }

@@ -78,7 +78,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   }
   assess();
   check_continuity();
-// A bias can also explain a wrong place away, unless it began while the place was known.
+  // A bias can also explain a wrong place away, unless it began while the place was known.
   unproven_ = !standings_[kSelf].continuous || (unproven_ && layout_.places[kSelf].bias_m > kSamePlaceM);
   limit_biases();
 }
@@ -336,12 +336,14 @@ void Shape::check_continuity() {
   MatchMoments slips;
   const BySlot<Place> before = std::exchange(predicted_, layout_.places);
   const SlotSet anchors = anchors_of(graph_, layout_);
+  int kept = 0;
   int continuous = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout_.places[slot];
 
     standings_[slot].continuous =
         place.placed && before[slot].placed && (place.position_m - before[slot].position_m).norm() < kJumpM;
+    kept += place.placed && before[slot].placed ? 1 : 0;
     if (!standings_[slot].continuous) continue;
     ++continuous;
     if (!anchors[slot]) continue;
@@ -350,7 +352,7 @@ void Shape::check_continuity() {
               kCreepM2 + prediction_m2_[slot] + standings_[slot].drift_m2_s2);
   }
   // If most have moved, those that seem not to have are no guide to the frame.
-  if (2 * continuous < static_cast<int>(std::ranges::count_if(before, &Place::placed))) {
+  if (2 * continuous < kept) {
     for (Standing& standing : standings_) standing.continuous = false;
   }
   slip_rad_ = std::sqrt(slips.leverage() + kCreepM2) / (arms.leverage() + 1);
@@ -362,8 +364,8 @@ void Shape::check_continuity() {
 void Shape::limit_biases() {
   constexpr double kSmallestStepM2 = 2;
   constexpr double kGrowth = 1.02;
- constexpr double kSettledM2 = 16;
- constexpr double kRivalSigmas = 5;
+  constexpr double kSettledM2 = 16;
+  constexpr double kRivalSigmas = 5;
   const double step_m2 = kSmallestStepM2 + layout_.spread_m2;
   for (int slot = 0; slot < kSlots; ++slot) {
     Standing& standing = standings_[slot];

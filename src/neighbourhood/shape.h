@@ -36,8 +36,8 @@ class Shape {
   // False while the layout is new, or fits so badly that it may lie folded.
   bool is_trusted() const;
   // False if this device has only just been put where it is.
- bool is_self_proven() const { return !unproven_; }
- const std::optional<Hint>& hint(int slot) const { return hints_[slot]; }
+  bool is_self_proven() const { return !unproven_; }
+  const std::optional<Hint>& hint(int slot) const { return hints_[slot]; }
   // Pairs of devices measured, beyond the number that the layout needs.
   double redundancy() const { return redundancy_; }
   // The standard deviation of the frame's turn since the last epoch.
@@ -83,7 +83,7 @@ class Shape {
   int epochs_to_challenge_ = 0;
   std::uint64_t challenges_ = 0;
   int credit_ = 0;
- bool unproven_ = true;
+  bool unproven_ = true;
   BySlot<double> challenger_m_{};  // how far off each lies in a challenger that fits about as well
 };
 

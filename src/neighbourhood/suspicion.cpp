@@ -7,6 +7,8 @@
 namespace canopy::neighbourhood {
 namespace {
 
+constexpr double kNeverS = -8;
+
 // The normal equations of one device's position, drift and bias, by blocks.
 struct Sums {
   Mat2 position = 1e-4 * Mat2::Identity();
@@ -21,6 +23,7 @@ struct Sums {
   double outliers = 0;
   double outliers_m = 0;
   double nearest_m = 1e9;
+  std::array<double, 3> newest_s{kNeverS, kNeverS, kNeverS};  // the newest first
 };
 
 // Each fault is tested alone, with the position free to take up what it can.
@@ -43,6 +46,7 @@ Suspicion judge(const Sums& sums, const Place& place) {
   suspicion.bias_chi2 = square(std::max(bias_right, 0.0)) * linear_m2;
   suspicion.drift_chi2 =
       drift_right.dot((drift_weight + Mat2::Identity() / square(kSuspectDriftMS)).inverse() * drift_right);
+  suspicion.seen_s = sums.newest_s.back();
   suspicion.outlier_share = sums.outliers / sums.count;
   suspicion.outlier_m = sums.outliers_m / std::max(sums.outliers, 1.0);
   return suspicion;
@@ -69,6 +73,12 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
       own.drift_right += towards * (misfit.residual_m * range.dt_s);
       own.bias_right += weight * misfit.residual_m;
       own.count += 1;
+      double seen_s = outlier > 0 ? kNeverS : range.dt_s;
+      for (double& newest_s : own.newest_s) {
+        const double older_s = std::min(newest_s, seen_s);
+        newest_s = std::max(newest_s, seen_s);
+        seen_s = older_s;
+      }
       own.outliers += outlier;
       own.outliers_m += outlier * std::abs(misfit.residual_m);
       own.nearest_m = std::min(own.nearest_m, range.range_m - misfit.residual_m);

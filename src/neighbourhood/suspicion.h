@@ -15,6 +15,10 @@ struct Suspicion {
   double outlier_share = 0;
   double outlier_m = 0;
 
+  // When, since the instant, it was last seen to be where it is: the time of its third newest range that
+  // fits.
+  double seen_s = 0;
+
   // Too many of its ranges disagree for blocked paths to be the cause.
   bool lost() const { return outlier_share > 0.3; }
 };

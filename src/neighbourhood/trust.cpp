@@ -1,10 +1,43 @@
 #include "neighbourhood/trust.h"
 
 #include <Eigen/Eigenvalues>
+#include <ranges>
 
 #include "neighbourhood/planar.h"
 
 namespace canopy::neighbourhood {
+namespace {
+
+// What it would add to the loss to mirror the devices past `cut_m` on the second axis. That changes a range
+// of length L between devices at y1 and y2 off the line through the two sides' middles by 2 y1 y2 / L.
+double fold_loss(const RangeGraph& graph, const Layout& layout, const Mat2& axes, double cut_m) {
+  constexpr double kMostLoss = 3;
+  struct Crossing {
+    Vec2 across_m;  // of the end before the cut, and of the one past it
+    const Range* range;
+  };
+  std::vector<Crossing> crossings;
+  Vec2 sum_m = Vec2::Zero();
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    const Vec2 from_m = axes.transpose() * layout.places[range.from].position_m;
+    const Vec2 to_m = axes.transpose() * layout.places[range.to].position_m;
+    if ((from_m.y() < cut_m) == (to_m.y() < cut_m)) continue;
+    crossings.push_back(
+        {from_m.y() < cut_m ? Vec2(from_m.x(), to_m.x()) : Vec2(to_m.x(), from_m.x()), &range});
+    sum_m += crossings.back().across_m;
+  }
+  double loss = 0;
+  for (const auto& [across_m, range] : crossings) {
+    const double change_m =
+        2 * (across_m - sum_m / static_cast<double>(crossings.size())).prod() / std::max(range->range_m, 1.0);
+    loss += std::min(kMostLoss / range->repeats,
+                     square(change_m) / (range->noise_m2 + layout.spread_m2 * range->repeats) / 2);
+  }
+  return loss;
+}
+
+}  // namespace
 
 bool is_strained(const RangeGraph& graph, const Layout& layout) {
   constexpr double kShortSigmas = 4;
@@ -48,18 +81,32 @@ bool is_sparse(const RangeGraph& graph, const Layout& layout) {
   return degrees < count * std::min(kEnoughDegree, kEnoughShare * (count - 1));
 }
 
-// Mirroring one end changes a range of length L between devices at y1 and y2 off the axis by 2 y1 y2 / L.
 Vec2 fold_direction(const RangeGraph& graph, const Layout& layout) {
-  constexpr double kPlainSigmas = 2;
+  constexpr double kSafeLoss = 50;
+  constexpr std::size_t kCuts = 6;
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
   axes.computeDirect(extent_m2(layout, true));
-  const double length_m = 2 * std::sqrt(axes.eigenvalues()[1] + 1);
-  double variance_m2 = layout.spread_m2;
-  for (const Range& range : graph.ranges())
-    variance_m2 += range.noise_m2 / static_cast<double>(graph.ranges().size());
-  const bool thin = 4 * axes.eigenvalues()[0] < axes.eigenvalues()[1] &&
-                    2 * axes.eigenvalues()[0] / length_m < kPlainSigmas * std::sqrt(variance_m2);
-  return thin ? Vec2(axes.eigenvectors().col(0)) : Vec2::Zero();
+  if (4 * axes.eigenvalues()[0] >= axes.eigenvalues()[1]) return Vec2::Zero();
+
+  std::vector<double> along_m;
+  for (const Place& place : layout.places) {
+    if (place.placed) along_m.push_back(axes.eigenvectors().col(1).dot(place.position_m));
+  }
+  std::ranges::sort(along_m);
+  const double own_m = axes.eigenvectors().col(1).dot(layout.places[kSelf].position_m);
+  // Each cut lies in the widest gap of its part of the row.
+  for (std::size_t part = 0; part < kCuts; ++part) {
+    const auto ends = std::views::iota(part * (along_m.size() - 1) / kCuts + 1,
+                                       (part + 1) * (along_m.size() - 1) / kCuts + 1);
+    if (ends.empty()) continue;
+    const std::size_t end =
+        std::ranges::max(ends, {}, [&](std::size_t i) { return along_m[i] - along_m[i - 1]; });
+    const double cut_m = (along_m[end - 1] + along_m[end]) / 2;
+    // So few on the far side cannot have decided the mirror image for this one.
+    if (kCuts * (own_m < cut_m ? along_m.size() - end : end) < along_m.size()) continue;
+    if (fold_loss(graph, layout, axes.eigenvectors(), cut_m) < kSafeLoss) return axes.eigenvectors().col(0);
+  }
+  return Vec2::Zero();
 }
 
 Mat2 extent_m2(const Layout& layout, bool with_drifting) {

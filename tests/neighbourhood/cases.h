@@ -44,6 +44,9 @@ inline std::vector<Case> cases() {
       {"station_slow", venue(40), 11, 2},
       {"no_sky", venue(40), 0},
       {"crowd", venue(200, "floors = 3") + venue(45, "name = 'mall'\neast_m = 280")},
+      {"corridor", venue(15, "name = 'a'\nradius_m = 60") +
+                       venue(15, "name = 'b'\neast_m = 220\nradius_m = 70") +
+                       venue(25, "name = 'c'\neast_m = 440\nradius_m = 40")},
       {"two", venue(2)},
       {"three", venue(3)},
       {"five", venue(5)},
