@@ -34,6 +34,10 @@ class Client::State {
 
   void add(DeviceId device, const std::string& endpoint, Handler handler) {
     Connection connection{os::Endpoint(endpoint), Sequencer(device, std::move(handler))};
+    if (!connection.endpoint.is_local()) {
+      throw InputError(endpoint +
+                       " is not on loopback. A daemon's deadlines mean nothing on another machine");
+    }
     connection.sequencer.set_connected(false);
     const auto [entry, added] = connections_.emplace(device, std::move(connection));
     if (!added) throw InputError(fmt::format("the client already reads device {}", device));

@@ -96,6 +96,10 @@ Endpoint::Endpoint(const std::string& text) : text_(text) {
   std::memcpy(&storage_, &address, sizeof address);
 }
 
+bool Endpoint::is_local() const {
+  return family() == AF_UNIX || parse_udp_address(text_).ip >> 24 == IN_LOOPBACKNET;
+}
+
 Descriptor listen_stream(const Endpoint& endpoint) {
   if (is_abandoned_path(endpoint)) ::unlink(endpoint.text().c_str());
   Descriptor socket = stream_socket(endpoint);

@@ -36,6 +36,8 @@ class Endpoint {
   const sockaddr* address() const { return reinterpret_cast<const sockaddr*>(&storage_); }
   socklen_t size() const { return size_; }
   int family() const { return storage_.ss_family; }
+  // A Unix socket, or on loopback.
+  bool is_local() const;
   const std::string& text() const { return text_; }
 
  private:

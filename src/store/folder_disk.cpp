@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "os/file.h"
@@ -74,7 +75,11 @@ bool FolderDisk::write(std::size_t offset, ByteView bytes) {
   return ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
 }
 
-bool FolderDisk::sync() { return ::fdatasync(file_.get()) == 0; }
+// A file that someone has deleted still syncs, but holds nothing once the daemon ends.
+bool FolderDisk::sync() {
+  struct stat status {};
+  return ::fdatasync(file_.get()) == 0 && ::fstat(file_.get(), &status) == 0 && status.st_nlink > 0;
+}
 
 void FolderDisk::remove(const std::string& name) { ::unlinkat(folder_.get(), name.c_str(), 0); }
 

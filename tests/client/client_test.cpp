@@ -100,6 +100,13 @@ TEST_F(Socket, ReportsADeadDeviceByItselfAndFindsItAgain) {
   EXPECT_EQ(outputs_.back().status, Status::kFix);
 }
 
+TEST(Endpoint, OnlyLoopbackAndUnixSocketsShareTheClientsClock) {
+  for (const char* local : {"4710", "localhost:4710", "127.3.2.1:4710", "./socket", "@name"}) {
+    EXPECT_TRUE(os::Endpoint(local).is_local()) << local;
+  }
+  EXPECT_FALSE(os::Endpoint("192.0.2.1:4710").is_local());
+}
+
 TEST_F(Socket, RemovedDeviceGetsNoMoreLines) {
   client_.expect(7, 1, os::monotonic_ns() - 1);
   client_.remove(7);

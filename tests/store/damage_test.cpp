@@ -108,6 +108,16 @@ TEST_F(Damage, MissingSegment) {
   EXPECT_THAT(epochs_in(read_log(folder_.path())), ElementsAre(9));
 }
 
+TEST_F(Damage, SegmentDeletedWhileItIsWritten) {
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  ASSERT_TRUE(commit(writer, 4));
+  std::filesystem::remove(folder_ / segment_name(2));
+  EXPECT_FALSE(commit(writer, 5));
+  EXPECT_TRUE(commit(writer, 6));
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(1, 2, 3, 6));
+}
+
 TEST_F(Damage, StrayFilesAreLeftAlone) {
   folder_.write("grids-1.log.bak", "mine");
   folder_.write("notes.txt", "mine");
