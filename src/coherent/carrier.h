@@ -2,6 +2,8 @@
 // holds. All its satellites share the oscillator and the feet, so each tells of the others.
 #pragma once
 
+#include <map>
+
 #include "coherent/bits.h"
 #include "coherent/tuner.h"
 
@@ -39,25 +41,39 @@ struct Parts {
   Eigen::Array<float, 2 * kBits, 1> im;
 };
 
-// What rows say of their device's carrier. It adds up over rows.
-class CarrierEvidence {
+// The frequency offsets that are tried: from a quarter of a hertz to 8 Hz, and the same below zero.
+inline constexpr int kOffsets = 16;
+
+// The log-probability of each manner and frequency of one device's carrier.
+class CarrierOdds {
  public:
-  CarrierEvidence();
-  CarrierEvidence(const Row& row, const Bits& bits);
+  // What is known without any row. `sigma_hz` is the doubt in the frequency.
+  explicit CarrierOdds(double sigma_hz);
+  // What one row adds to that.
+  CarrierOdds(const Row& row, const Bits& bits);
 
-  CarrierEvidence& operator+=(const CarrierEvidence& other);
-  CarrierEvidence& operator-=(const CarrierEvidence& other);
+  CarrierOdds& operator+=(const CarrierOdds& other);
+  CarrierOdds operator-(const CarrierOdds& other) const;
 
-  struct Belief {
-    Kernel kernel;  // the mean over every manner and frequency, by their probability
-    Offset offset;
-  };
-  // `sigma_hz` is the doubt in the frequency without these rows.
-  Belief belief(double sigma_hz) const;
+  // Means over every manner and frequency.
+  Kernel kernel() const;
+  Offset offset() const;
 
  private:
-  // The log-likelihood of a manner and a frequency is the real part of the column's Fourier transform.
-  Eigen::Array<std::complex<float>, kBits, kManners> lags_;
+  using Table = Eigen::Array<float, kOffsets, 2 * kManners>;  // each manner's offsets above zero, then below
+
+  Table probabilities() const;
+
+  Table logs_;
 };
+
+// A kernel for each row, from what the others say, so that a row's noise has no part in its own weights. A
+// row whose bits are unknown says nothing.
+struct Carrier {
+  std::vector<Kernel> kernels;
+  CarrierOdds odds;  // from all rows
+};
+using PooledBits = std::map<int, Bits>;  // by PRN
+Carrier align_carrier(const Sheet& sheet, const PooledBits& pooled);
 
 }  // namespace canopy::coherent

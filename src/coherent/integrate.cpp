@@ -85,28 +85,18 @@ Sheet make_sheet(std::span<const Series> own, double sigma_hz) {
 }
 
 Integrated integrate(std::span<const Series> own, double sigma_hz, const PooledBits& pooled) {
-  std::vector<CarrierEvidence> evidence(own.size());
-  CarrierEvidence all;
-  for (std::size_t s = 0; s < own.size(); ++s) {
-    if (const auto bits = pooled.find(own[s].prn); bits != pooled.end())
-      evidence[s] = {make_row(own[s]), bits->second};
-    all += evidence[s];
-  }
-  std::vector<Power> powers;
+  const Carrier carrier = align_carrier(make_sheet(own, sigma_hz), pooled);
+  Integrated result{{}, carrier.odds.offset()};
   for (std::size_t s = 0; s < own.size(); ++s) {
     Sums sums;
     const auto bits = pooled.find(own[s].prn);
-    if (bits != pooled.end()) {
-      CarrierEvidence others = all;
-      others -= evidence[s];
-      add_shared(own[s], bits->second, others.belief(sigma_hz).kernel, sums);
-    }
+    if (bits != pooled.end()) add_shared(own[s], bits->second, carrier.kernels[s], sums);
     for (const Block& block : own[s].blocks) {
       if (bits == pooled.end() || !is_shared(block)) add_alone(block, own[s].level, sums);
     }
-    powers.push_back(normalise(sums, own[s].level));
+    result.powers.push_back(normalise(sums, own[s].level));
   }
-  return {powers, all.belief(sigma_hz).offset};
+  return result;
 }
 
 }  // namespace canopy::coherent

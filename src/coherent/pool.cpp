@@ -7,50 +7,47 @@ namespace canopy::coherent {
 namespace {
 
 constexpr int kPasses = 5;
-constexpr int kEarlySweeps = 8;
+constexpr int kEarlySweeps = 4;
 constexpr int kLastSweeps = 32;
-// Levels are uncertain, and each peer's frequency is fitted to bits that its own prompts helped to choose.
-constexpr float kTrust = 0.85F;
-
-void add_row(const Row& row, const Kernel& kernel, float span, Pairs& evidence) {
-  const Parts parts(row.prompts);
-  const float weight = kTrust * 2 * row.level / (1 + row.level * span);
-  for (int d = 1; d < kBits; ++d) {
-    evidence.col(d) +=
-        weight * kernel[d].real() * parts.real_product(d) + weight * kernel[d].imag() * parts.imag_product(d);
-  }
-}
+// Levels are uncertain, and each pass hears echoes of the last one's noise. Believing the evidence in full
+// would make slices claim more than they hold.
+constexpr float kLastTrust = 0.8F;
 
 // The number of bits that a kernel adds up coherently.
 float span_of(const Kernel& kernel) {
-  return 2 * (kernel.abs2() * Lags::LinSpaced(1, 1.0F / kBits)).sum() - 1;
+  return 2 * ((kernel.real().square() + kernel.imag().square()) * Lags::LinSpaced(1, 1.0F / kBits)).sum() - 1;
 }
 
-Kernel align(const Sheet& sheet, const PooledBits& pooled) {
-  CarrierEvidence evidence;
-  for (const Row& row : sheet.rows) {
-    if (const auto bits = pooled.find(row.prn); bits != pooled.end()) evidence += {row, bits->second};
+void add_row(const Row& row, const Kernel& kernel, Pairs& evidence) {
+  const Parts parts(row.prompts);
+  const Kernel weights = kernel * (2 * row.level / (1 + row.level * span_of(kernel)));
+  for (int d = 1; d < kBits; ++d) {
+    evidence.col(d) += weights[d].real() * parts.real_product(d) + weights[d].imag() * parts.imag_product(d);
   }
-  return evidence.belief(sheet.sigma_hz).kernel;
+}
+
+std::map<int, Pairs> sum_sheets(std::span<const Sheet> sheets, std::span<const int> prns,
+                                const PooledBits& pooled) {
+  std::map<int, Pairs> evidence;
+  for (const Sheet& sheet : sheets) {
+    const Carrier carrier = align_carrier(sheet, pooled);
+    for (std::size_t r = 0; r < sheet.rows.size(); ++r) {
+      const Row& row = sheet.rows[r];
+      if (std::ranges::find(prns, row.prn) == prns.end()) continue;
+      add_row(row, carrier.kernels[r], evidence.try_emplace(row.prn, Pairs::Zero()).first->second);
+    }
+  }
+  return evidence;
 }
 
 }  // namespace
 
 PooledBits pool_bits(std::span<const Sheet> sheets, std::span<const int> prns) {
   PooledBits pooled;
-  for (int pass = 0; pass < kPasses; ++pass) {
-    std::map<int, Pairs> evidence;
-    for (const Sheet& sheet : sheets) {
-      const Kernel kernel = align(sheet, pooled);
-      const float span = span_of(kernel);
-      for (const Row& row : sheet.rows) {
-        if (std::ranges::find(prns, row.prn) == prns.end()) continue;
-        add_row(row, kernel, span, evidence.try_emplace(row.prn, Pairs::Zero()).first->second);
-      }
-    }
-    for (const auto& [prn, pairs] : evidence) {
-      pooled.insert_or_assign(
-          prn, Bits(expected_products(pairs, pass + 1 < kPasses ? kEarlySweeps : kLastSweeps)));
+  for (int pass = 1; pass <= kPasses; ++pass) {
+    for (const auto& [prn, pairs] : sum_sheets(sheets, prns, pooled)) {
+      pooled.insert_or_assign(prn, Bits(pass < kPasses ? expected_products(pairs, kEarlySweeps)
+                                                       : expected_products(kLastTrust * pairs, kLastSweeps)));
     }
   }
   return pooled;

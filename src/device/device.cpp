@@ -150,7 +150,7 @@ class Device::Core {
     fuse_at_ = clock_.local_at(kDeadlineS -
                                std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS));
     prepared_ = false;
-    sheet_plan_ = navigator_.sheet_plan(link_.peers().size());
+    sheet_plan_ = navigator_.plan_sheets(link_.peers().size());
     sharing_ = sheet_plan_.turns > 0 ? Sharing::kDue : Sharing::kDone;
     phase_ = Phase::kCorrelating;
   }

@@ -179,6 +179,7 @@ void Navigator::close(const Inbox& inbox) {
     if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.fix->peers);
     if (confirmed) sidelobes_.accept(epoch_, fusion_.powers);
     aim_.steer(*fusion_.solution, confirmed);
+    if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();
   } else {
     if (const auto offset_hz = own_is_aimed ? common_offset_hz(window_->tracks()) : std::nullopt;

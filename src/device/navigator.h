@@ -5,6 +5,7 @@
 #include "device/device.h"
 #include "device/finder.h"
 #include "device/self_trust.h"
+#include "device/sheet_policy.h"
 
 namespace canopy::device {
 
@@ -25,8 +26,8 @@ class Navigator {
   void advance(hal::Correlator& correlator);
 
   // Coherent fusion.
-  SheetPlan sheet_plan(std::size_t peers) const {
-    return settings_.coherent && aim_.proven() ? deepener_.plan(peers, neighbours_) : SheetPlan{};
+  SheetPlan plan_sheets(std::size_t peers) {
+    return settings_.coherent && aim_.proven() ? sheet_policy_.plan(epoch_, peers, neighbours_) : SheetPlan{};
   }
   std::optional<hal::GridRecord> sheet() const { return window_ ? deepener_.sheet(*window_) : std::nullopt; }
   void hear(DeviceId sender, const link::SharedGrid& sheet) { deepener_.hear(sender, sheet); }
@@ -65,6 +66,7 @@ class Navigator {
   Finder finder_;
   Levels levels_;
   Deepener deepener_;
+  SheetPolicy sheet_policy_;
   SelfTrust self_trust_;
   bool led_ = false;
   Recent recent_;
