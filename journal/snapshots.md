@@ -38,7 +38,7 @@ the time known:
 
 Shaping buys nothing, so the replica is flat. The device's correlator still finds and measures each satellite; the wide band
 only moves the code phase, by at most three of its standard deviations, and the variance stays the narrow one. So
-`confidence` is pessimistic on such recordings: 0.41 on average, where 53% of fixes were within 15 m. The wide band bypasses
+`confidence` is pessimistic on such recordings: 0.46 on average, where 53% of fixes were within 15 m. The wide band bypasses
 the jammer filter, so it is used only if its own peak stands out.
 
 **The learnt time.** Each fix estimates the stamps' error to about 30 ms, and their median is much better. Trusting it in the

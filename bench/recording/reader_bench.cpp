@@ -24,6 +24,7 @@ void read_second(benchmark::State& state, const char* type, double rate_hz, doub
 }
 
 BENCHMARK_CAPTURE(read_second, cu8_2048k, "cu8", 2.048e6, 0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(read_second, ci8_2600k, "ci8", 2.6e6, 0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(read_second, cf32_4000k, "cf32", 4e6, 0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(read_second, rs2_16368k, "rs2", 16.368e6, 4.092e6)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(read_second, ci16_25000k, "ci16", 25e6, 420e3)->Unit(benchmark::kMillisecond);

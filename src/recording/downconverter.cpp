@@ -17,13 +17,17 @@ std::complex<float> times(std::complex<float> a, std::complex<float> b) {
   return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
 }
 
-// Exact for values that are all alike, so that a dead front end comes out as zeros.
-void remove_mean(std::span<std::complex<float>> samples) {
-  if (samples.empty()) return;
-  std::complex<double> sum;
-  for (const std::complex<float>& sample : samples) sum += std::complex<double>(sample);
-  const std::complex<float> mean(sum / static_cast<double>(samples.size()));
-  for (std::complex<float>& sample : samples) sample -= mean;
+// Four values at a time: I, Q, I, Q or four real ones. The mean is taken about the first sample, which makes
+// it exact for values that are all alike, so that a dead front end comes out as zeros.
+std::complex<float> mean_of(std::span<const float> values, bool complex) {
+  if (values.size() < 4) return {};
+  const Eigen::Array4f first(values[0], values[complex ? 1 : 0], values[0], values[complex ? 1 : 0]);
+  const std::size_t quads = values.size() / 4;
+  Eigen::Array4f sum = Eigen::Array4f::Zero();
+  for (std::size_t k = 0; k < quads; ++k) sum += Eigen::Array4f::Map(&values[4 * k]) - first;
+  const Eigen::Array4f mean = first + sum / static_cast<float>(quads);
+  const std::complex<float> pair((mean[0] + mean[2]) / 2, (mean[1] + mean[3]) / 2);
+  return complex ? pair : (pair.real() + pair.imag()) / 2;
 }
 
 }  // namespace
@@ -57,13 +61,17 @@ void Downconverter::push(std::span<const float> values) {
   const std::size_t count = format_.type.complex ? values.size() / 2 : values.size();
   in_.resize(in_.size() + count);
   const std::span<Complex> samples = std::span(in_).last(count);
+  const Complex mean = mean_of(values, format_.type.complex);
+  auto* out = reinterpret_cast<float*>(samples.data());
   if (format_.type.complex) {
     const float sense = format_.invert_q ? -1 : 1;
-    for (std::size_t n = 0; n < count; ++n) samples[n] = {values[2 * n], sense * values[2 * n + 1]};
+    for (std::size_t n = 0; n < count; ++n) {
+      out[2 * n] = values[2 * n] - mean.real();
+      out[2 * n + 1] = sense * (values[2 * n + 1] - mean.imag());
+    }
   } else {
-    std::ranges::copy(values, samples.begin());
+    for (std::size_t n = 0; n < count; ++n) out[2 * n] = values[n] - mean.real();
   }
-  remove_mean(samples);
   if (cycles_per_sample_ != 0) mix(samples);
 }
 
