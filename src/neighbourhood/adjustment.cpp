@@ -16,7 +16,6 @@ Adjustment::Columns Adjustment::assign_columns(const Layout& layout) {
     columns.position[slot] = take(place.placed, 2);
     columns.drift[slot] = take(place.placed && place.drifting, 2);
     columns.bias[slot] = take(place.placed && place.biased, 1);
-    columns.lift[slot] = take(place.placed && layout.steep, 1);
   }
   return columns;
 }
@@ -27,8 +26,8 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     const Range& range = graph.ranges()[i];
     if (!layout.holds(range)) continue;
     const Misfit misfit = layout.misfit(range);
-    rows_[i] = {misfit.gradient, misfit.slope, misfit.weight()};
-    if (layout.steep || layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
+    rows_[i] = {misfit.gradient, misfit.weight()};
+    if (layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
       add_suspect_range(range, rows_[i], misfit.residual_m);
     } else {
       add_plain_range(range, rows_[i], misfit.residual_m);
@@ -40,11 +39,10 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
 }
 
 // The derivatives of one range, in the order of their columns.
-int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const {
+int Adjustment::terms_of(const Range& range, const Vec2& gradient, Terms& terms) const {
   int count = 0;
   for (const int slot : {std::min(range.from, range.to), std::max(range.from, range.to)}) {
-    const double sign = slot == range.to ? 1 : -1;
-    const Vec2 towards = sign * row.gradient;
+    const Vec2 towards = slot == range.to ? gradient : Vec2(-gradient);
     terms[count++] = {columns_.position[slot], towards.x()};
     terms[count++] = {columns_.position[slot] + 1, towards.y()};
     if (columns_.drift[slot] >= 0) {
@@ -52,7 +50,6 @@ int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const
       terms[count++] = {columns_.drift[slot] + 1, towards.y() * range.dt_s};
     }
     if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
-    if (columns_.lift[slot] >= 0) terms[count++] = {columns_.lift[slot], sign * row.slope};
   }
   terms[count++] = {columns_.excess, 1};
   return count;
@@ -72,7 +69,7 @@ void Adjustment::add_plain_range(const Range& range, const Row& row, double resi
 
 void Adjustment::add_suspect_range(const Range& range, const Row& row, double residual_m) {
   Terms terms;
-  const int count = terms_of(range, row, terms);
+  const int count = terms_of(range, row.gradient, terms);
   for (int a = 0; a < count; ++a) {
     const double weighted = row.weight * terms[a].value;
     normals_.right(terms[a].column) += weighted * residual_m;
@@ -94,7 +91,6 @@ void Adjustment::add_priors(const Layout& layout) {
       pull_to_zero(columns_.position[slot] + axis, 0, kFreeMoveM);
       if (place.drifting) pull_to_zero(columns_.drift[slot] + axis, place.drift_m_s[axis], kSuspectDriftMS);
     }
-    if (layout.steep) pull_to_zero(columns_.lift[slot], place.lift_m, kLiftM);
     if (place.biased) pull_to_zero(columns_.bias[slot], place.bias_m, place.bias_sigma_m());
   }
 }
@@ -121,7 +117,6 @@ Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) cons
   for (int slot = 0; slot < kSlots; ++slot) {
     Place& place = result.places[slot];
     if (columns_.position[slot] >= 0) place.position_m += step.segment<2>(columns_.position[slot]);
-    place.lift_m = columns_.lift[slot] >= 0 ? place.lift_m + step[columns_.lift[slot]] : 0;
     if (columns_.drift[slot] >= 0) place.drift_m_s += step.segment<2>(columns_.drift[slot]);
     if (columns_.bias[slot] >= 0) place.bias_m = std::max(0.0, place.bias_m + step[columns_.bias[slot]]);
   }
@@ -173,7 +168,7 @@ std::vector<Vec2> Adjustment::gains(const RangeGraph& graph, const BySlot<double
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     if (!uses(i)) continue;
     Terms terms;
-    const int count = terms_of(graph.ranges()[i], rows_[i], terms);
+    const int count = terms_of(graph.ranges()[i], rows_[i].gradient, terms);
     for (const Term& term : std::span(terms).first(count))
       result[i] += term.value * response.row(term.column);
     result[i] *= rows_[i].weight;

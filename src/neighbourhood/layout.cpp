@@ -7,7 +7,6 @@ namespace canopy::neighbourhood {
 double Layout::loss(std::span<const Range> ranges) const {
   double sum = square(excess_m / kExcessM) / 2;
   for (const Place& place : places) {
-    sum += square(place.lift_m / kLiftM) / 2;
     sum += kFaultLoss * ((place.biased ? 1 : 0) + (place.drifting ? 1 : 0));
     sum += (square(place.bias_m / place.bias_sigma_m()) +
             place.drift_m_s.squaredNorm() / square(kSuspectDriftMS)) /

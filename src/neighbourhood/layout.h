@@ -13,7 +13,6 @@ namespace canopy::neighbourhood {
 inline constexpr double kSuspectBiasM = 40;
 inline constexpr double kSuspectDriftMS = 15;
 inline constexpr double kExcessM = 2;
-inline constexpr double kLiftM = 1.2;
 // Faults are rare, so a fit that needs one must gain this much by it.
 inline constexpr double kFaultLoss = 6;
 // A rival whose loss is higher by this is ruled out.
@@ -27,7 +26,6 @@ struct Place {
   Vec2 position_m = Vec2::Zero();
   Vec2 drift_m_s = Vec2::Zero();
   double bias_m = 0;
-  double lift_m = 0;  // its height less its barometer's; zero unless the layout is steep
 
   bool suspect() const { return drifting || biased; }
   // A bias can be of any size, so its prior widens with it.
@@ -42,7 +40,7 @@ struct Range {
   bool fresh = false;
   double dt_s = 0;  // since the solved instant
   double range_m = 0;
-  double rise_m = 0;  // by the barometers
+  double height_m2 = 0;  // the square of the difference in height
   double noise_m2 = 0;
   Vec2 step_m;  // what walking adds to the pair's offset between the instant and the ranging
 
@@ -53,7 +51,6 @@ struct Misfit {
   double residual_m;  // measured less modelled
   double variance_m2;
   Vec2 gradient;  // of the modelled range, by the position of `to`
-  double slope;   // and by its height
 
   double sigmas2() const { return residual_m * residual_m / variance_m2; }
   // The loss is Cauchy's, and is tighter on the long side, where blocked paths lie.
@@ -66,8 +63,6 @@ struct Layout {
   BySlot<Place> places;
   double excess_m = 0.5;  // the part of the blocked pairs' excess that the loss does not reject, on average
   double spread_m2 = 2;   // the variance of that part between pairs
-
-  bool steep = false;
 
   // Two biases may or may not add up on one range, so such a range says nothing.
   bool holds(const Range& range) const {
@@ -82,11 +77,9 @@ struct Layout {
     const Place& to = places[range.to];
     const Vec2 offset_m =
         to.position_m - from.position_m + range.step_m + (to.drift_m_s - from.drift_m_s) * range.dt_s;
-    const double rise_m = range.rise_m + to.lift_m - from.lift_m;
-    const double distance_m = std::sqrt(offset_m.squaredNorm() + square(rise_m) + 1e-6);
-    const double inverse = 1 / distance_m;
+    const double distance_m = std::sqrt(offset_m.squaredNorm() + range.height_m2 + 1e-6);
     return {range.range_m - distance_m - from.bias_m - to.bias_m - excess_m,
-            range.noise_m2 + spread_m2 * range.repeats, offset_m * inverse, rise_m * inverse};
+            range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m)};
   }
 
   // The negative log-likelihood, priors included.

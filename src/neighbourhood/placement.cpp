@@ -13,7 +13,7 @@ namespace canopy::neighbourhood {
 namespace {
 
 double flat_m(const Range& range) {
-  return std::sqrt(std::max(square(range.range_m) - square(range.rise_m), 0.25));
+  return std::sqrt(std::max(square(range.range_m) - range.height_m2, 0.25));
 }
 
 Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& rows, int size) {

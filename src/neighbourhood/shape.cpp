@@ -39,9 +39,6 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   sky_ = sky;
   predict(survey, renewed, to_frame, instant);
   graph_ = make_graph(survey, noise, to_frame);
-  double steep = 0;
-  for (const Range& r : graph_.ranges()) steep += std::min(1.0, square(r.rise_m) / (square(r.range_m) + 1));
-  layout_.steep = steep > 0.15 * graph_.ranges().size();
   const std::vector<Change> changes = find_changed();
   for (const Change& change : changes) {
     steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
@@ -128,14 +125,13 @@ RangeGraph Shape::make_graph(const Survey& survey, const RangingNoise& noise, co
       continue;
     const std::optional<double>& from_m = survey.node(edge.from).height_m;
     const std::optional<double>& to_m = survey.node(edge.to).height_m;
-    const double rise_m = from_m && to_m ? *to_m - *from_m : 0;
-    const double steepness2 = std::min(1.0, square(rise_m) / (square(edge.range_m) + 1));
+    const double height_m2 = from_m && to_m ? square(*to_m - *from_m) : 0;
+    const double steepness2 = std::min(1.0, height_m2 / (square(edge.range_m) + 1));
     const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
-    const double noise_m2 = square(noise.sigma_m(edge.range_m)) +
-                            steepness2 * (layout_.steep ? 0.3 : kHeightErrorM2) +
+    const double noise_m2 = square(noise.sigma_m(edge.range_m)) + steepness2 * kHeightErrorM2 +
                             step_error2 * step_m.squaredNorm();
     ranges.push_back(
-        {edge.from, edge.to, 1, edge.fresh, dt_s, edge.range_m, rise_m, noise_m2, to_frame * step_m});
+        {edge.from, edge.to, 1, edge.fresh, dt_s, edge.range_m, height_m2, noise_m2, to_frame * step_m});
   }
   return RangeGraph(std::move(ranges));
 }
