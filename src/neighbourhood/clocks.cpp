@@ -14,7 +14,7 @@ constexpr double kMetresPerPpb = kMetresPerNs;  // in a second
 // What is assumed of an oscillator before it is measured.
 constexpr double kPriorPhaseM = 1e6 * kMetresPerNs;
 constexpr double kPriorRateMS = 1e4 * kMetresPerPpb;
-constexpr double kRampSigmaMS2 = 1.7 * kMetresPerPpb;  // between two of them
+constexpr double kRampSigmaMS2 = 1.5 * kMetresPerPpb;
 constexpr double kWindowS = 5.5;
 constexpr double kFlickerMS = 0.7 * kMetresPerPpb;
 
@@ -31,24 +31,25 @@ void Clocks::solve(Survey& survey, const SlotSet& renewed, LocalNs instant) {
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!renewed[slot] && std::abs(dt_s) < kMostCoastS) continue;
     clocks_[slot] = {};
-    ramp_samples_[slot] = 0;
+    filters_[slot].reset();
   }
   predict(std::clamp(dt_s, -kMostCoastS, kMostCoastS));
-  const BySlot<Clock> predicted = clocks_;
 
   std::vector<Row> rows = make_rows(survey);
   cut_jumps(rows, true);
   fit(rows);
   for (int refit = 0; refit < kMostRefits && cut_jumps(rows, false); ++refit) fit(rows);
   review(rows);
-  learn_ramps(predicted, dt_s);
+  run_filters(rows);
 
   for (int slot = 1; slot < kSlots; ++slot) {
     Clock& clock = clocks_[slot];
     if (!clock.known) continue;
     const std::int64_t whole_ns = std::llround(clock.phase_m / kMetresPerNs);
     survey.move_base(slot, whole_ns);
-    clock.phase_m -= static_cast<double>(whole_ns) * kMetresPerNs;
+    const double whole_m = static_cast<double>(whole_ns) * kMetresPerNs;
+    clock.phase_m -= whole_m;
+    if (std::optional<ClockFilter>& filter = filters_[slot]) filter->shift({-whole_m, 0, 0});
   }
 }
 
@@ -57,6 +58,9 @@ void Clocks::predict(double dt_s) {
   for (Clock& clock : clocks_) {
     clock.phase_m = clock.phase_after_m(dt_s);
     clock.rate_m_s += clock.ramp_m_s2 * dt_s;
+  }
+  for (std::optional<ClockFilter>& filter : filters_) {
+    if (filter) filter->predict(dt_s);
   }
 }
 
@@ -103,6 +107,7 @@ bool Clocks::cut_jumps(std::vector<Row>& rows, bool before_fit) {
   for (const Change& change : find_changes(checks, 1, 0)) {
     // A misfit does not tell when the jump came, so each one halves what is kept.
     const LocalNs halfway = (std::max(change.first_failed_at, instant_ - 2 * kNsPerSecond) + instant_) / 2;
+    filters_[change.slot].reset();
     Clock& clock = clocks_[change.slot];
     clock.steady_since = std::max(clock.steady_since, before_fit ? change.first_failed_at + 1 : halfway);
   }
@@ -144,10 +149,11 @@ void Clocks::fit(std::span<const Row> rows) {
     Clock& clock = clocks_[slot];
     clock.phase_m += step[column];
     clock.rate_m_s += step[column + 1];
-    clock.lag_s = lags_s[slot] / counts[slot];
-    const double ramp_m2_s4 = square(kRampSigmaMS2) * (ramp_samples_[slot] < 4 ? 1 : 0.25);
-    clock.phase_m2 = variances[column] + ramp_m2_s4 * square(square(clock.lag_s) / 2);
-    clock.rate_m2_s2 = variances[column + 1] + ramp_m2_s4 * square(clock.lag_s) + square(kFlickerMS);
+    const double lag_s = lags_s[slot] / counts[slot];
+    const std::optional<ClockFilter>& filter = filters_[slot];
+    const double ramp_m2_s4 = 2 * (filter ? filter->variances().z() : square(kRampSigmaMS2));
+    clock.phase_m2 = variances[column] + ramp_m2_s4 * square(square(lag_s) / 2);
+    clock.rate_m2_s2 = variances[column + 1] + ramp_m2_s4 * square(lag_s) + square(kFlickerMS);
     clock.known = clock.phase_m2 < square(kMostKnownM);
   }
 }
@@ -191,22 +197,51 @@ void Clocks::review(std::span<const Row> rows) {
                               kLeastFloorM, kMostFloorM);
 }
 
-// The window is too short to show a ramp, so it is learned from how the rate changes between windows.
-void Clocks::learn_ramps(const BySlot<Clock>& predicted, double dt_s) {
-  constexpr double kSettledMS = 4 * kMetresPerPpb;
-  constexpr int kMemorySamples = 7;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    Clock& clock = clocks_[slot];
-    const Clock& before = predicted[slot];
-    if (!clock.known || !before.known || dt_s < 0.5) continue;
-    if (std::max(clock.rate_m2_s2, before.rate_m2_s2) > square(kSettledMS)) continue;
-    const double surprise_m_s = std::clamp(clock.rate_m_s - before.rate_m_s, -kSettledMS, kSettledMS);
-    ramp_samples_[slot] = std::min(ramp_samples_[slot] + 1, kMemorySamples);
-    const double change_m_s2 = surprise_m_s / dt_s / (ramp_samples_[slot] + 2);
-    clock.ramp_m_s2 += change_m_s2;
-    // The fitted line stays as it is where the measurements are.
-    clock.rate_m_s += change_m_s2 * clock.lag_s;
-    clock.phase_m += change_m_s2 * square(clock.lag_s) / 3;
+// A window is too short to show a ramp, and its fitted rate is that of its middle. So filters carry the fit
+// on, and the fit in turn starts them, and starts them again when they stray.
+void Clocks::run_filters(std::span<const Row> rows) {
+  std::optional<ClockFilter>& own = filters_[kSelf];
+  if (!own) {
+    filters_ = {};
+    own.emplace(Vec3::Zero(), Vec3(1, 1, square(kRampSigmaMS2)));
+  }
+  for (const Row& row : rows) {
+    std::optional<ClockFilter>& from = filters_[row.edge->from];
+    std::optional<ClockFilter>& to = filters_[row.edge->to];
+    if (row.edge->fresh && from && to)
+      ClockFilter::update(*from, *to, row.dt_s, row.offset_m, row.variance_m2);
+  }
+  const Vec3 own_state = own->state();
+  for (std::optional<ClockFilter>& filter : filters_) {
+    if (filter) filter->shift(-own_state);
+  }
+  for (int slot = 1; slot < kSlots; ++slot) adopt_filter(slot, own->variances());
+}
+
+void Clocks::adopt_filter(int slot, const Vec3& own_variances) {
+  constexpr double kStraySigmas = 3;
+  // Until the rate is this well known, the errors that all oscillators share with this device's are too
+  // large.
+  constexpr double kLeastKnownMS = 5 * kMetresPerPpb;
+  Clock& clock = clocks_[slot];
+  std::optional<ClockFilter>& filter = filters_[slot];
+  const Vec3 fitted(clock.phase_m, clock.rate_m_s, clock.ramp_m_s2);
+  const Vec3 fitted_variances(clock.phase_m2, clock.rate_m2_s2, square(kRampSigmaMS2));
+  if (!clock.known) {
+    filter.reset();
+  } else if (filter && ((filter->state() - fitted).cwiseAbs2() - square(kStraySigmas) * fitted_variances)
+                               .head<2>()
+                               .maxCoeff() < 0) {
+    const Vec3 variances = filter->variances() + own_variances;
+    clock.phase_m = filter->state().x();
+    clock.rate_m_s = filter->state().y();
+    clock.ramp_m_s2 = filter->state().z();
+    clock.phase_m2 = std::min(clock.phase_m2, variances.x());
+    clock.rate_m2_s2 = std::min(clock.rate_m2_s2, variances.y());
+  } else if (clock.rate_m2_s2 < square(kLeastKnownMS)) {
+    filter.emplace(fitted, fitted_variances);
+  } else {
+    filter.reset();
   }
 }
 

@@ -1,6 +1,7 @@
 // Fits every peer's oscillator, relative to this device's, to the clock offsets in the survey.
 #pragma once
 
+#include "neighbourhood/clock_filter.h"
 #include "neighbourhood/survey.h"
 
 namespace canopy::neighbourhood {
@@ -20,7 +21,7 @@ struct Clock {
   double ramp_m_s2 = 0;
   double phase_m2 = 0;
   double rate_m2_s2 = 0;
-  double lag_s = 0;  // how long before the instant its measurements lie, on average
+
   // Its last jump came before this, and older measurements are of no use.
   LocalNs steady_since = kLongAgo;
   LocalNs measured_at = kLongAgo;
@@ -51,10 +52,11 @@ class Clocks {
   bool cut_jumps(std::vector<Row>& rows, bool before_fit);
   void fit(std::span<const Row> rows);
   void review(std::span<const Row> rows);
-  void learn_ramps(const BySlot<Clock>& predicted, double dt_s);
+  void run_filters(std::span<const Row> rows);
+  void adopt_filter(int slot, const Vec3& own_variances);
 
   BySlot<Clock> clocks_;
-  BySlot<int> ramp_samples_{};
+  BySlot<std::optional<ClockFilter>> filters_;
   RangingNoise noise_;
   double noise_samples_ = 0;
   LocalNs instant_ = kLongAgo;
