@@ -1,7 +1,7 @@
 # One channel for two signal modes
 
 **Problem.** Bounds with a risk of 1e-7 need ten million fixes, and samples cost a device-second about 2 ms to make and
-4 ms to correlate. The sweeps therefore run on drawn correlator outputs. Whatever that mode leaves out, the sweeps never
+more to correlate. The sweeps therefore run on drawn correlator outputs. Whatever that mode leaves out, the sweeps never
 test, and whatever it adds, the device gets tuned against.
 
 **Choice.** Both modes read one description of the channel: for each 20 ms, each ray's amplitude, phase, frequency and

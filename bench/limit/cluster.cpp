@@ -26,7 +26,8 @@ Vec2 mean_velocity(const world::Device& device, double middle_s) {
 Cluster::Cluster(const world::World& world, const Handicaps& handicaps, DeviceId observers)
     : world_(world), handicaps_(handicaps), members_(world.device_count()) {
   for (DeviceId id = 1; id <= world.device_count(); ++id) {
-    members_[id - 1].correlator = std::make_unique<generator::SimulatedCorrelator>(world, id);
+    members_[id - 1].correlator =
+        std::make_unique<generator::SimulatedCorrelator>(world, id, handicaps.same_noise_hz);
   }
   if (handicaps.alignment) survey_.emplace(world, observers);
 }

@@ -16,6 +16,8 @@ struct Handicaps {
   bool quantisation = false;  // grids pass through the wire format
   bool doppler = false;       // replicas follow the last epoch's oscillator and dead reckoning
   bool known_bits = false;    // a gift, not a handicap: the data bits are handed over too
+  // Wider bins keep the noise the same when `doppler` changes the replicas.
+  double same_noise_hz = generator::SimulatedCorrelator::kSameNoiseHz;
 };
 
 // What one device has at hand for one fix.

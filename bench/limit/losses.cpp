@@ -41,17 +41,20 @@ void print_setup(const Effort& effort, const Setup& setup) {
   const Yardstick yardstick(effort, setup);
   fmt::print("\n{} devices at {} to {} dB-Hz\n{:32}{:>10}{:>10}{:>10}\n", setup.devices, setup.cn0_dbhz - 2.5,
              setup.cn0_dbhz + 2.5, "", "median m", "p95 m", "loss dB");
-  const auto row = [&](const char* name, const Score& found) {
+  const auto row = [&](const char* name, const Score& found, double baseline_db = 0) {
     fmt::print("{:32}{:10.2f}{:10.2f}{:10.2f}\n", name, found.median_m(), found.p95_m(),
-               yardstick.loss_db(found));
+               yardstick.loss_db(found) - baseline_db);
     std::fflush(stdout);
+  };
+  const auto in_one_noise = [&](bool doppler) {
+    return score(effort, setup, {.doppler = doppler, .same_noise_hz = hal::kSampleRateHz}, {likeliest})[0];
   };
   const std::vector<Score> ideal = score(effort, setup, {}, {likeliest, as_device});
   row("truth-fed", ideal[0]);
   row("alignment", score(effort, setup, {.alignment = true}, {likeliest})[0]);
   row("lateness", score(effort, setup, {.lateness = true}, {likeliest})[0]);
   row("quantisation", score(effort, setup, {.quantisation = true}, {likeliest})[0]);
-  row("Doppler", score(effort, setup, {.doppler = true}, {likeliest})[0]);
+  row("Doppler", in_one_noise(true), yardstick.loss_db(in_one_noise(false)));
   row("the device's estimator", ideal[1]);
   row("all five", score(effort, setup, kAll, {as_device})[0]);
   row("the whole device, noncoherent", score_devices(effort, setup, false));

@@ -4,7 +4,6 @@
 
 #include "generator/correlator_noise.h"
 #include "generator/scan_energy.h"
-#include "generator/world_channel.h"
 #include "hal/samples.h"
 
 namespace canopy::generator {
@@ -15,8 +14,6 @@ constexpr int kSamplesPerSlot = hal::kSamplesPerMs * kMsPerSlot;
 constexpr int kHeldMs = 400;
 // Rounding to whole numbers, over the power that gain control holds.
 constexpr double kQuantisationShare = 1 / (12 * square(hal::kSampleRms));
-// Replicas nearer than this see the same noise: asking twice must not average it down.
-constexpr double kSameNoiseHz = 25;
 
 float gain_of(const Slot& slot, int sample_rate_hz) {
   return static_cast<float>(1 / std::sqrt(1 + kQuantisationShare * power_over_noise(slot, sample_rate_hz)));
@@ -54,18 +51,16 @@ void normalise(std::span<const Term> terms, hal::BlockGrid& grid) {
 
 }  // namespace
 
-SimulatedCorrelator::SimulatedCorrelator(const world::World& world, DeviceId device)
-    : SimulatedCorrelator(std::make_unique<WorldChannel>(world, device),
-                          world.key("correlator noise").with(device)) {}
-
-SimulatedCorrelator::SimulatedCorrelator(std::unique_ptr<Channel> channel, world::Key noise)
-    : channel_(std::move(channel)), noise_(noise) {}
+SimulatedCorrelator::SimulatedCorrelator(const world::World& world, DeviceId device, double same_noise_hz)
+    : channel_(world, device),
+      noise_(world.key("correlator noise").with(device)),
+      same_noise_hz_(same_noise_hz) {}
 
 const SimulatedCorrelator::HeldSlot& SimulatedCorrelator::slot(std::int64_t index) {
   HeldSlot& held = slots_[static_cast<std::size_t>(index) % slots_.size()];
   if (held.index != index) {
-    channel_->describe(index, held.slot);
-    held.gain = gain_of(held.slot, channel_->sample_rate_hz());
+    channel_.describe(index, held.slot);
+    held.gain = gain_of(held.slot, channel_.sample_rate_hz());
     held.index = index;
   }
   return held;
@@ -106,7 +101,7 @@ Block SimulatedCorrelator::block_at(std::int64_t first_sample) {
 
 world::Key SimulatedCorrelator::noise_key(const hal::Replica& replica) const {
   return noise_.with(replica.first_sample / hal::kSamplesPerMs * 64 + replica.prn)
-      .with(static_cast<std::int64_t>(replica.doppler_hz * (1 / kSameNoiseHz)));
+      .with(static_cast<std::int64_t>(replica.doppler_hz / same_noise_hz_));
 }
 
 void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {

@@ -1,20 +1,20 @@
 // Correlator outputs drawn directly, with the statistics that they have when computed from samples.
 #pragma once
 
-#include <memory>
-
 #include "generator/response.h"
+#include "generator/world_channel.h"
 #include "hal/correlator.h"
-#include "world/world.h"
 
 namespace canopy::generator {
 
 // The same replica always gives the same result. For one thread at a time.
 class SimulatedCorrelator final : public hal::Correlator {
  public:
-  // The world must outlive it.
-  SimulatedCorrelator(const world::World& world, DeviceId device);
-  SimulatedCorrelator(std::unique_ptr<Channel> channel, world::Key noise);
+  static constexpr double kSameNoiseHz = 25;
+
+  // The world must outlive it. Replicas in one Doppler bin of `same_noise_hz` see the same noise: asking
+  // twice must not average it down.
+  SimulatedCorrelator(const world::World& world, DeviceId device, double same_noise_hz = kSameNoiseHz);
 
   // The host calls this before each step of the device, with the reading of the device's oscillator.
   void set_now(LocalNs now) { end_sample_ = now / kNsPerMs * hal::kSamplesPerMs; }
@@ -34,8 +34,9 @@ class SimulatedCorrelator final : public hal::Correlator {
   Block block_at(std::int64_t first_sample);
   world::Key noise_key(const hal::Replica& replica) const;
 
-  std::unique_ptr<Channel> channel_;
+  WorldChannel channel_;
   world::Key noise_;
+  double same_noise_hz_;
   std::int64_t end_sample_ = 0;
   std::array<HeldSlot, 16> slots_;
   std::vector<Term> terms_;
