@@ -130,6 +130,8 @@ void Clocks::fit(std::span<const Row> rows) {
       if (slot != kSelf && columns[slot] < 0) columns[slot] = std::exchange(size, size + 2);
     }
   }
+  for (int slot = 1; slot < kSlots; ++slot) clocks_[slot].known = false;
+  if (size == 0) return;
   Normals normals(size);
   for (int column = 0; column < size; column += 2) {
     normals.at(column, column) = 1 / square(kPriorPhaseM);
@@ -139,7 +141,6 @@ void Clocks::fit(std::span<const Row> rows) {
     normals.add_difference(columns[row.edge->from], columns[row.edge->to], {1, row.dt_s}, residual_m(row),
                            1 / row.variance_m2);
   }
-  for (int slot = 1; slot < kSlots; ++slot) clocks_[slot].known = false;
   if (!normals.factor()) return;
   const Eigen::VectorXd step = normals.solve();
   const Eigen::VectorXd variances = normals.variances();

@@ -21,7 +21,6 @@ constexpr double kLateCarryM = 1.6;
 // That allows for a device last seen at about the solved instant. One seen earlier may have gone this fast
 // since.
 constexpr double kUsualSeenS = -0.2;
-constexpr double kCarryMS = 30;
 
 constexpr double kNoiseFactor = 2;
 // The tail of a blocked pair's excess is cut only by the other ranges that contradict it. These variances are
@@ -123,6 +122,12 @@ double unrest(const Shape& shape) {
   return std::clamp(sum / count / kUsualChi2, 1.0, 3.0);
 }
 
+// The worse that ranges place this device, the longer a pick-up stays hidden.
+double late_carry_m(const Shape& shape) {
+  constexpr double kUsualM2 = 2;
+  return kLateCarryM * unrest(shape) * std::cbrt(std::max(1.0, shape.standing(kSelf).variance_m2 / kUsualM2));
+}
+
 // How far the devices that ranges have not lately confirmed could have moved the lever.
 double unseen_m(const Pool& pool, const Shape& shape) {
   const auto unseen_s = [&](int slot) {
@@ -193,9 +198,9 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
 
   const double travel_m2 = square(kStepError * pool.walked_m) + square(kStandingErrorM);
   error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();
-  error.overbound_m2 += (2 * travel_m2 + square(kLateCarryM * unrest(shape) * peer_weight) +
-                         square(unseen_m(pool, shape) / kSigmas)) *
-                        Mat2::Identity();
+  error.overbound_m2 +=
+      (2 * travel_m2 + square(late_carry_m(shape) * peer_weight) + square(unseen_m(pool, shape) / kSigmas)) *
+      Mat2::Identity();
   error.vertical_sigma_m = std::sqrt(kHeightM2 * square(peer_weight) + square(kClimbM));
   return error;
 }

@@ -13,6 +13,8 @@ namespace canopy::neighbourhood {
 inline constexpr double kSuspectBiasM = 40;
 inline constexpr double kSuspectDriftMS = 15;
 inline constexpr double kExcessM = 2;
+// The fastest that a vehicle is taken to go.
+inline constexpr double kCarryMS = 30;
 // Faults are rare, so a fit that needs one must gain this much by it.
 inline constexpr double kFaultLoss = 6;
 // A rival whose loss is higher by this is ruled out.

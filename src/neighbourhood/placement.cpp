@@ -248,9 +248,9 @@ double inside_rival_m(int slot, const RangeGraph& graph, Layout layout) {
 }
 
 // Blocked paths and faults only lengthen a range, so noise and movement are all that must be allowed for.
-BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout) {
+BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, double speed_m_s) {
   constexpr double kNoiseSigmas = 6;
-  constexpr double kWalkMS = 4;  // two that walk apart
+
   constexpr int kMostHops = 3;
   BySlot<double> reach_m;
   reach_m.fill(std::numeric_limits<double>::infinity());
@@ -260,7 +260,7 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout) {
   for (const Range& range : graph.ranges()) {
     const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
     lengths_m.push_back(std::max(0.0, range.range_m + kNoiseSigmas * std::sqrt(range.noise_m2)) +
-                        (kWalkMS + drift_m_s.norm()) * std::abs(range.dt_s));
+                        (speed_m_s + drift_m_s.norm()) * std::abs(range.dt_s));
   }
   for (int hop = 0; hop < kMostHops; ++hop) {
     for (std::size_t i = 0; i < lengths_m.size(); ++i) {

@@ -25,6 +25,7 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
 double inside_rival_m(int slot, const RangeGraph& graph, Layout layout);
 
 // For each device, a distance from this one that it cannot be beyond. Infinite if it is not connected.
-BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout);
+// No two devices part faster than `speed_m_s`, beyond their drifts.
+BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, double speed_m_s);
 
 }  // namespace canopy::neighbourhood

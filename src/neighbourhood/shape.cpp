@@ -18,6 +18,7 @@ constexpr double kStepError = 0.14;
 // Two barometers' biases and noise.
 constexpr double kHeightErrorM2 = 2.5;
 
+constexpr double kNewS = -0.4;  // ranges after this, from the instant, are the newest
 constexpr int kColdSteps = 12;
 constexpr int kWarmSteps = 3;
 // A layout this large takes newcomers only when they are well tied to it.
@@ -37,6 +38,7 @@ constexpr double kChallengeCost = 400;
 void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoise& noise,
                   const Mat2& to_frame, const Hints& sky, LocalNs instant) {
   sky_ = sky;
+  if (std::exchange(upset_, false)) forget_the_calm();
   predict(survey, renewed, to_frame, instant);
   graph_ = make_graph(survey, noise, to_frame);
   const std::vector<Change> changes = find_changed();
@@ -60,7 +62,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   } else {
     if (afresh) start_afresh(survey, noise);
     place_newcomers(known >= kLeastToBuildOn && is_trusted());
-    if (!changes.empty()) anneal(graph_, layout_);
+    if (!changes.empty() || is_adrift()) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
     hints_ = bring_into_frame(sky_, layout_).hints;
     const bool in_doubt =
@@ -70,9 +72,11 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
       hints_ = bring_into_frame(sky_, layout_).hints;
     }
     review();
-    learn_spread();
+    upset_ = is_upset(graph_, layout_, kNewS);
+    if (!upset_) learn_spread();
     const bool faulty =
-        in_doubt && (is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kFaultShare));
+        upset_ ||
+        (in_doubt && (is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kFaultShare)));
     credit_ =
         faulty ? 0 : std::min(kTrustedCredit, credit_ + (is_sparse(graph_, layout_) ? 1 : kDenseCredit));
   }
@@ -81,6 +85,14 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   // A bias can also explain a wrong place away, unless it began while the place was known.
   unproven_ = !standings_[kSelf].continuous || (unproven_ && layout_.places[kSelf].bias_m > kSamePlaceM);
   limit_biases();
+}
+
+// Nobody could be blamed for the last epoch's misfit, so anyone may have been picked up.
+void Shape::forget_the_calm() {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    steady_since_[slot] = std::max(steady_since_[slot], instant_ + static_cast<LocalNs>(kNewS * 1e9));
+    layout_.places[slot].drifting = layout_.places[slot].placed;
+  }
 }
 
 // The new frame has no known turn, so steps cannot be brought into it.
@@ -289,9 +301,14 @@ double Shape::rival_m(int slot) const {
   // This device's own rival costs it the fix, and ranges that pin it down well can outvote one sky position.
   constexpr double kSurelyElsewhereChi2 = 100;
   constexpr double kPinnedM2 = 9;
+  constexpr double kUneasyShare = 0.15;
   const Standing& standing = standings_[slot];
   double rival_m = std::max(standing.rival_m, challenger_m_[slot]);
   if (standing.suspicion.lost()) rival_m = std::max(rival_m, 2 * standing.suspicion.outlier_m);
+  // A suspect's freedoms can half explain the wrong fault.
+  if (layout_.places[slot].suspect() && standing.suspicion.outlier_share > kUneasyShare) {
+    rival_m = std::max(rival_m, standing.suspicion.outlier_m);
+  }
   if (graph_.degree(slot) < kLeastTies && graph_.connected().count() > 2 * kLeastToBuildOn) {
     rival_m = std::max(rival_m, std::sqrt(extent_m2(layout_, true).trace()) * 2);
   }
@@ -316,7 +333,8 @@ Vec2 Shape::plain_drift_m_s(int slot) const {
 bool Shape::is_trusted() const { return credit_ == kTrustedCredit; }
 
 void Shape::assess() {
-  const BySlot<double> reach_m = reaches_m(graph_, layout_);
+  constexpr double kWalkMS = 4;  // two that walk apart
+  const BySlot<double> reach_m = reaches_m(graph_, layout_, upset_ ? kCarryMS : kWalkMS);
   const Adjustment::Variances variances = adjustment_ ? adjustment_->variances() : Adjustment::Variances{};
   for (int slot = 0; slot < kSlots; ++slot) {
     Standing& standing = standings_[slot];

@@ -52,6 +52,7 @@ class Shape {
   void predict(const Survey& survey, const SlotSet& renewed, const Mat2& to_frame, LocalNs instant);
   RangeGraph make_graph(const Survey& survey, const RangingNoise& noise, const Mat2& to_frame) const;
   std::vector<Change> find_changed() const;
+  void forget_the_calm();
   void start_afresh(const Survey& survey, const RangingNoise& noise);
   void place_newcomers(bool choosy);
   bool hold_challenge();
@@ -84,6 +85,7 @@ class Shape {
   std::uint64_t challenges_ = 0;
   int credit_ = 0;
   bool unproven_ = true;
+  bool upset_ = false;
   BySlot<double> challenger_m_{};  // how far off each lies in a challenger that fits about as well
 };
 

@@ -1,9 +1,9 @@
 #include "neighbourhood/trust.h"
 
 #include <Eigen/Eigenvalues>
-#include <ranges>
 
 #include "neighbourhood/planar.h"
+#include "neighbourhood/suspicion.h"
 
 namespace canopy::neighbourhood {
 namespace {
@@ -54,6 +54,24 @@ bool is_strained(const RangeGraph& graph, const Layout& layout) {
   return short_count > kMostShare * count;
 }
 
+bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s) {
+  constexpr double kLeastRise = 0.06;
+  constexpr double kSigmas = 4;
+  // Of older and of newer ranges.
+  std::array<double, 2> counts{10, 0};
+  std::array<double, 2> outliers{0.5, 0};
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    const int newer = range.dt_s > since_s ? 1 : 0;
+    // The ranges of one blocked pair fail together.
+    counts[newer] += 1.0 / range.repeats;
+    outliers[newer] += is_outlier(layout.misfit(range)) ? 1.0 / range.repeats : 0;
+  }
+  const double usual = outliers[0] / counts[0] * counts[1];
+  return outliers[1] >
+         usual + kLeastRise * counts[1] + kSigmas * std::sqrt(usual * (1 + counts[1] / counts[0]));
+}
+
 bool is_contradicted(const Hints& hints, const Layout& layout, double share) {
   constexpr double kOutlierChi2 = 16;
 
@@ -96,11 +114,11 @@ Vec2 fold_direction(const RangeGraph& graph, const Layout& layout) {
   const double own_m = axes.eigenvectors().col(1).dot(layout.places[kSelf].position_m);
   // Each cut lies in the widest gap of its part of the row.
   for (std::size_t part = 0; part < kCuts; ++part) {
-    const auto ends = std::views::iota(part * (along_m.size() - 1) / kCuts + 1,
-                                       (part + 1) * (along_m.size() - 1) / kCuts + 1);
-    if (ends.empty()) continue;
-    const std::size_t end =
-        std::ranges::max(ends, {}, [&](std::size_t i) { return along_m[i] - along_m[i - 1]; });
+    const std::size_t gaps = along_m.size() - 1;
+    std::size_t end = part * gaps / kCuts + 1;
+    for (std::size_t i = end; i <= (part + 1) * gaps / kCuts; ++i) {
+      if (along_m[i] - along_m[i - 1] > along_m[end] - along_m[end - 1]) end = i;
+    }
     const double cut_m = (along_m[end - 1] + along_m[end]) / 2;
     // So few on the far side cannot have decided the mirror image for this one.
     if (kCuts * (own_m < cut_m ? along_m.size() - end : end) < along_m.size()) continue;

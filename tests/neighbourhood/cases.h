@@ -79,6 +79,9 @@ inline std::vector<Case> cases() {
       {"carry_hall", venue(15, "name = 'a'\nradius_m = 12") +
                          venue(15, "name = 'b'\nradius_m = 12\nnorth_m = 200") +
                          event("carry", 1, "venue = 'b'\nspeed_m_s = 15")},
+      {"carry_tower", harsh + venue(38, "radius_m = 38\nfloors = 31") +
+                          event("carry", 0.55, "speed_m_s = 25") +
+                          "[[event]]\nat_s = 17\nfor_s = 10\nkind = 'isolate'\nshare = 0.7\n"},
       {"restart", venue(40) + event("kill", 0.4)},
       {"pause", venue(40) + event("pause", 0.4)},
       {"partition", venue(40) + event("partition", 0.5)},
