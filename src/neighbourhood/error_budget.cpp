@@ -14,7 +14,6 @@ constexpr double kUnknownReachM = 1e5;
 constexpr double kHeightM2 = 2 * (8.0 * 8.0 + 1.1 * 1.1);
 constexpr double kClimbM = 0.3;
 
-constexpr double kStepError = 0.14;
 constexpr double kStandingErrorM = 0.1;
 // A vehicle may have picked this device up too lately for ranges to show it.
 constexpr double kLateCarryM = 1.6;
@@ -40,10 +39,11 @@ Spread range_errors(const BySlot<double>& coefficients, double travel_s, const S
   const RangeGraph& graph = shape.graph();
   const Adjustment& adjustment = *shape.adjustment();
   const std::vector<Vec2> gains = adjustment.gains(graph, coefficients, travel_s);
+  const double spare_pairs = redundancy(graph, shape.layout());
   BySlot<double> tail_m2{};
   BySlot<Vec2> bias_gains;
   for (int slot = 0; slot < kSlots; ++slot) {
-    tail_m2[slot] = kLayoutTailM2 / (shape.redundancy() + 4) +
+    tail_m2[slot] = kLayoutTailM2 / (spare_pairs + 4) +
                     kDeviceTailM2 / std::pow(std::max(1, graph.degree(slot) - 1), 2.5);
     bias_gains[slot].setZero();
   }

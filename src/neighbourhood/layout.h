@@ -13,6 +13,8 @@ namespace canopy::neighbourhood {
 inline constexpr double kSuspectBiasM = 40;
 inline constexpr double kSuspectDriftMS = 15;
 inline constexpr double kExcessM = 2;
+// The error of a dead-reckoned step on each axis, as a share of its length.
+inline constexpr double kStepError = 0.14;
 // The fastest that a vehicle is taken to go.
 inline constexpr double kCarryMS = 30;
 // Faults are rare, so a fit that needs one must gain this much by it.
@@ -65,6 +67,10 @@ struct Layout {
   BySlot<Place> places;
   double excess_m = 0.5;  // the part of the blocked pairs' excess that the loss does not reject, on average
   double spread_m2 = 2;   // the variance of that part between pairs
+
+  double spread_lessons = 0;  // how many epochs it has been learned from
+
+  std::ptrdiff_t count() const { return std::ranges::count_if(places, &Place::placed); }
 
   // Two biases may or may not add up on one range, so such a range says nothing.
   bool holds(const Range& range) const {

@@ -272,4 +272,29 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, double s
   return reach_m;
 }
 
+void place_newcomers(const RangeGraph& graph, Layout& layout, bool choosy) {
+  const auto ties = [&](int slot) {
+    SlotSet others;
+    for (const int i : graph.at(slot)) {
+      const int other = graph.ranges()[i].other(slot);
+      others[other] = layout.places[other].placed;
+    }
+    return static_cast<int>(others.count());
+  };
+  SlotSet refused;
+  for (int round = 0; round < kSlots; ++round) {
+    int best = kSelf;
+    int most_ties = 0;
+    for (int slot = 0; slot < kSlots; ++slot) {
+      if (!graph.connected()[slot] || layout.places[slot].placed || refused[slot]) continue;
+      if (const int count = ties(slot); count > most_ties) std::tie(best, most_ties) = std::pair(slot, count);
+    }
+    if (most_ties < (choosy ? kLeastTies : 1)) return;
+    const double rival_m = locate(best, graph, layout);
+    // One that has two places to choose from would lead others astray, and waits for more ranges.
+    refused[best] = choosy && rival_m > 0 && most_ties < 2 * kLeastTies;
+    if (refused[best]) layout.places[best] = {};
+  }
+}
+
 }  // namespace canopy::neighbourhood

@@ -8,6 +8,9 @@ namespace canopy::neighbourhood {
 // Positions closer than this count as one.
 inline constexpr double kSamePlaceM = 4;
 
+// A device with ranges to fewer others than this may well have another place that fits.
+inline constexpr int kLeastTies = 5;
+
 // Places every connected device roughly, by classical scaling of the shortest paths between them.
 void embed(const RangeGraph& graph, Layout& layout);
 
@@ -16,7 +19,11 @@ void embed(const RangeGraph& graph, Layout& layout);
 // to a placed device.
 double locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint = {});
 
-// The same, trying only its image in the line that its neighbours lie closest to. Costs little where they
+// Locates the connected devices that have no place, the best tied first. If `choosy`, only those that are
+// sure.
+void place_newcomers(const RangeGraph& graph, Layout& layout, bool choosy);
+
+// As locate(), trying only its image in the line that its neighbours lie closest to. Costs little where they
 // surround it.
 double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint);
 

@@ -89,4 +89,34 @@ Layout rebuild(const RangeGraph& graph, const Layout& model, const Hints& hints)
   return layout;
 }
 
+void learn_spread(const RangeGraph& graph, Layout& layout) {
+  constexpr double kGaussianMean = 0.75;
+  constexpr double kLeastM2 = 0.3;
+  constexpr double kMostM2 = 100;
+  constexpr double kPriorPairs = 10;
+  constexpr double kMostRise = 0.1;
+  double sum = 0;
+  double count = 0;
+  double variance_m2 = 0;
+  double pairs = 0;
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    const Misfit misfit = layout.misfit(range);
+    sum += misfit.weight() * square(misfit.residual_m);
+    variance_m2 += misfit.variance_m2;
+    pairs += 1.0 / range.repeats;
+    ++count;
+  }
+  const double unknowns = 2 * static_cast<double>(layout.count()) - 3;
+  const double spare = std::max(0.0, pairs - unknowns);
+  if (count <= unknowns + 1) return;
+  const double excess = sum / (count - unknowns) / kGaussianMean - 1;
+  const double trust = spare / (spare + kPriorPairs);
+  // Blocked paths do not worsen suddenly, so a fault must not pass for that.
+  const double most_rise_m2 = layout.spread_m2 * (kMostRise + 2.0 / square(++layout.spread_lessons));
+  const double change_m2 = std::min(trust * excess * variance_m2 / count * pairs / count, most_rise_m2);
+  layout.spread_m2 =
+      std::clamp(layout.spread_m2 + change_m2, kLeastM2 + (1 - trust) * Layout().spread_m2, kMostM2);
+}
+
 }  // namespace canopy::neighbourhood

@@ -12,8 +12,14 @@ SlotSet anchors_of(const RangeGraph& graph, const Layout& layout);
 // For a rough start: the loss is widened and then narrowed, so that no device is left behind as an outlier.
 void anneal(const RangeGraph& graph, Layout& layout);
 
+inline constexpr int kColdSteps = 12;
+inline constexpr int kWarmSteps = 3;
+
 // Returns the last step's linearisation, or nothing if that was singular.
 std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps);
+
+// Moves the spread towards the value at which the weighted residuals are as large as Gaussian ones would be.
+void learn_spread(const RangeGraph& graph, Layout& layout);
 
 // A layout of the same devices from a fresh start, laid over `model`. It starts from the hints if most
 // devices have good ones.

@@ -200,4 +200,9 @@ double late_travel_m(const RangeGraph& graph, const Layout& layout, double until
   return travel_m;
 }
 
+bool is_adrift(const RangeGraph& graph, const Layout& layout) {
+  const auto drifting = static_cast<std::size_t>(std::ranges::count_if(layout.places, &Place::drifting));
+  return 3 * drifting > 2 * graph.connected().count();
+}
+
 }  // namespace canopy::neighbourhood

@@ -37,6 +37,9 @@ void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout);
 // could not, and otherwise both freedoms.
 void explain_change(int slot, const RangeGraph& graph, Layout& layout);
 
+// Whether so many devices have a drift that too few are left to say what rest is.
+bool is_adrift(const RangeGraph& graph, const Layout& layout);
+
 // Ranges cannot see a drift that all share, nor a spin of the whole. This takes out the one that leaves the
 // most devices at rest.
 void rest_the_majority(Layout& layout);

@@ -99,6 +99,12 @@ bool is_sparse(const RangeGraph& graph, const Layout& layout) {
   return degrees < count * std::min(kEnoughDegree, kEnoughShare * (count - 1));
 }
 
+double redundancy(const RangeGraph& graph, const Layout& layout) {
+  double pairs = 0;
+  for (const Range& range : graph.ranges()) pairs += layout.holds(range) ? 1.0 / range.repeats : 0;
+  return std::max(0.0, pairs - 2 * static_cast<double>(layout.count()) + 3);
+}
+
 Vec2 fold_direction(const RangeGraph& graph, const Layout& layout) {
   constexpr double kSafeLoss = 50;
   constexpr std::size_t kCuts = 6;

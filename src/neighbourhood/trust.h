@@ -18,6 +18,9 @@ bool is_contradicted(const Hints& hints, const Layout& layout, double share);
 // Whether too few of the pairs are measured for a fold to be sure to show.
 bool is_sparse(const RangeGraph& graph, const Layout& layout);
 
+// Pairs of devices measured, beyond the number that the layout needs.
+double redundancy(const RangeGraph& graph, const Layout& layout);
+
 // The direction across a layout so long and narrow that one end could be mirrored without the other, or zero.
 Vec2 fold_direction(const RangeGraph& graph, const Layout& layout);
 

@@ -1,0 +1,83 @@
+#include "neighbourhood/review.h"
+
+#include "neighbourhood/placement.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+struct Verdicts {
+  bool accused = false;
+  bool cleared = false;
+};
+
+// Looks for devices in the wrong minimum, and notes the rival of each. True if any moved.
+bool seek_better_places(const RangeGraph& graph, const Hints& hints, Layout& layout, Findings& findings) {
+  constexpr double kMovedM = 3;
+  constexpr double kElsewhereChi2 = 16;
+  // A triangle's only rival is its mirror image, which is the frame's affair.
+  const bool has_rivals = graph.connected().count() > 3;
+  bool moved = false;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    findings.rivals_m[slot] = 0;
+    if (!place.placed || !has_rivals) continue;
+    const Vec2 before_m = place.position_m;
+    const std::optional<Hint>& hint = hints[slot];
+    const bool search_widely =
+        slot == kSelf || findings.suspicions[slot].lost() || (hint && hint->chi2(before_m) > kElsewhereChi2);
+    findings.rivals_m[slot] =
+        search_widely ? locate(slot, graph, layout, hint) : try_flip(slot, graph, layout, hint);
+    moved |= (place.position_m - before_m).norm() > kMovedM;
+  }
+  return moved;
+}
+
+// Gives each device the freedoms that its ranges call for, and takes away those that they do not.
+Verdicts judge_places(const RangeGraph& graph, const Findings& findings, const SlotSet& untried,
+                      Layout& layout) {
+  constexpr double kAccuseChi2 = 20;
+  constexpr double kClearChi2 = 9;
+
+  Verdicts verdicts;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Place& place = layout.places[slot];
+    if (!place.placed) continue;
+    const Suspicion& suspicion = findings.suspicions[slot];
+    const Place before = place;
+    const bool clearable = !suspicion.lost() && !untried[slot];
+    if (suspicion.lost() && !(place.drifting && place.biased)) suspect_of_all(slot, graph, layout);
+    if (suspicion.drift_chi2 > kAccuseChi2) place.drifting = true;
+    if (suspicion.bias_chi2 > kAccuseChi2) place.biased = true;
+    if (clearable && suspicion.drift_chi2 < kClearChi2) place.drifting = false;
+    if (clearable && suspicion.bias_chi2 < kClearChi2) place.biased = false;
+    if (!place.drifting) place.drift_m_s.setZero();
+    if (!place.biased) place.bias_m = 0;
+    verdicts.accused |= place.drifting > before.drifting || place.biased > before.biased;
+    verdicts.cleared |= place.drifting < before.drifting || place.biased < before.biased;
+  }
+  return verdicts;
+}
+
+}  // namespace
+
+Findings review(const RangeGraph& graph, const Hints& hints, const SlotSet& untried, Layout& layout,
+                std::optional<Adjustment>& adjustment) {
+  constexpr int kMostRounds = 3;
+  Findings findings;
+  for (int round = 0;; ++round) {
+    findings.suspicions = examine(graph, layout);
+    if (round == kMostRounds) return findings;
+    if (round == 0 && is_adrift(graph, layout)) {
+      rest_the_majority(layout);
+      continue;
+    }
+    const bool moved = seek_better_places(graph, hints, layout, findings);
+    const Verdicts verdicts =
+        moved && round == 0 ? Verdicts{} : judge_places(graph, findings, untried, layout);
+    if (!moved && !verdicts.accused && !verdicts.cleared) return findings;
+    if (verdicts.accused) anneal(graph, layout);
+    adjustment = settle(graph, layout, kWarmSteps);
+  }
+}
+
+}  // namespace canopy::neighbourhood

@@ -1,0 +1,118 @@
+#include "neighbourhood/standing.h"
+
+#include <utility>
+
+#include "neighbourhood/placement.h"
+#include "neighbourhood/planar.h"
+#include "neighbourhood/trust.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+double farthest_rival_m(int slot, const Solved& solved) {
+  constexpr double kElsewhereChi2 = 25;
+  // This device's own rival costs it the fix, and ranges that pin it down well can outvote one sky position.
+  constexpr double kSurelyElsewhereChi2 = 100;
+  constexpr double kPinnedM2 = 9;
+  // In a smaller one every device has few ties, and the tails of its ranges answer for that.
+  constexpr std::size_t kLargeLayout = 16;
+  constexpr double kUneasyShare = 0.15;
+  const Layout& layout = solved.layout;
+  const RangeGraph& graph = solved.graph;
+  const Suspicion& suspicion = solved.findings.suspicions[slot];
+  double rival_m = solved.findings.rivals_m[slot];
+  if (suspicion.lost()) rival_m = std::max(rival_m, 2 * suspicion.outlier_m);
+  // A suspect's freedoms can half explain the wrong fault.
+  if (layout.places[slot].suspect() && suspicion.outlier_share > kUneasyShare) {
+    rival_m = std::max(rival_m, suspicion.outlier_m);
+  }
+  if (graph.degree(slot) < kLeastTies && graph.connected().count() > kLargeLayout) {
+    rival_m = std::max(rival_m, std::sqrt(extent_m2(layout, true).trace()) * 2);
+  }
+  if (const std::optional<Hint>& hint = solved.hints[slot]) {
+    const Vec2& position_m = layout.places[slot].position_m;
+    const bool pinned =
+        slot == kSelf && graph.degree(slot) >= 2 * kLeastTies && suspicion.bias_variance_m2 < kPinnedM2;
+    if (hint->chi2(position_m) > (pinned ? kSurelyElsewhereChi2 : kElsewhereChi2)) {
+      rival_m = std::max(rival_m, (hint->position_m - position_m).norm() + 2 * std::sqrt(hint->variance_m2));
+    }
+  }
+  return rival_m;
+}
+
+}  // namespace
+
+void Standings::expect_step(int slot, const Vec2& step_m, double variance_m2, double dt_s) {
+  expected_[slot].position_m += step_m + expected_[slot].drift_m_s * dt_s;
+  step_m2_[slot] = variance_m2;
+}
+
+void Standings::assess(const Solved& solved) {
+  constexpr double kWalkMS = 4;  // two that walk apart
+  const BySlot<double> reach_m = reaches_m(solved.graph, solved.layout, solved.upset ? kCarryMS : kWalkMS);
+  const Adjustment::Variances variances =
+      solved.adjustment != nullptr ? solved.adjustment->variances() : Adjustment::Variances{};
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const double rival_m = solved.layout.places[slot].placed ? farthest_rival_m(slot, solved) : 0;
+    standings_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], rival_m, reach_m[slot],
+                        solved.findings.suspicions[slot]};
+  }
+  check_continuity(solved.graph, solved.layout);
+  // A bias can also explain a wrong place away, unless it began while the place was known.
+  proven_ = standings_[kSelf].continuous && (proven_ || solved.layout.places[kSelf].bias_m <= kSamePlaceM);
+  limit_biases(solved);
+}
+
+// The anchors keep the frame from turning, so it slips only by the errors of their predicted steps.
+void Standings::check_continuity(const RangeGraph& graph, const Layout& layout) {
+  constexpr double kJumpM = 8;
+  constexpr double kCreepM2 = 0.1 * 0.1;
+  MatchMoments arms;
+  MatchMoments slips;
+  const BySlot<Place> before = std::exchange(expected_, layout.places);
+  const SlotSet anchors = anchors_of(graph, layout);
+  int kept = 0;
+  int continuous = 0;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    standings_[slot].continuous =
+        place.placed && before[slot].placed && (place.position_m - before[slot].position_m).norm() < kJumpM;
+    kept += place.placed && before[slot].placed ? 1 : 0;
+    if (!standings_[slot].continuous) continue;
+    ++continuous;
+    if (!anchors[slot]) continue;
+    arms.add({place.position_m, place.position_m, 0}, 1);
+    slips.add({place.position_m, place.position_m, 0},
+              kCreepM2 + step_m2_[slot] + standings_[slot].drift_m2_s2);
+  }
+  // If most have moved, those that seem not to have are no guide to the frame.
+  if (2 * continuous < kept) {
+    for (Standing& standing : standings_) standing.continuous = false;
+  }
+  slip_rad_ = std::sqrt(slips.leverage() + kCreepM2) / (arms.leverage() + 1);
+  // With nobody known to be at rest, nothing stops the frame from spinning.
+  if (is_adrift(graph, layout)) slip_rad_ += kSuspectDriftMS / 2 / std::sqrt(arms.leverage() + 1);
+}
+
+// A bias begins with a step, so one that was once ruled out stays so until the ranges step or the place does.
+void Standings::limit_biases(const Solved& solved) {
+  constexpr double kSmallestStepM2 = 2;
+  constexpr double kGrowth = 1.02;
+  constexpr double kSettledM2 = 16;
+  constexpr double kRivalSigmas = 5;
+  const double step_m2 = kSmallestStepM2 + solved.layout.spread_m2;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Standing& standing = standings_[slot];
+    double& variance_m2 = standing.suspicion.bias_variance_m2;
+    const bool steady = standing.continuous && solved.trusted && !solved.layout.places[slot].suspect();
+    const double limit_m2 = std::max(kGrowth * bias_limits_m2_[slot], step_m2);
+    if (slot == kSelf && solved.adjustment != nullptr && !(steady && limit_m2 < kSettledM2)) {
+      variance_m2 =
+          std::max(variance_m2, square(inside_rival_m(kSelf, solved.graph, solved.layout) / kRivalSigmas));
+    }
+    if (steady) variance_m2 = std::min(variance_m2, limit_m2);
+    bias_limits_m2_[slot] = variance_m2;
+  }
+}
+
+}  // namespace canopy::neighbourhood
