@@ -67,7 +67,7 @@ Reference inherit(const Reference& peer, const neighbourhood::Relative& relative
 double loudness(const Grid& grid) {
   std::array<float, kMaxSatellites> peaks{};
   for (std::size_t i = 0; i < grid.slices.size(); ++i) peaks[i] = grid.slices[i].taps.maxCoeff();
-  return median(std::span(peaks).first(grid.slices.size()));
+  return typical_satellite(std::span(peaks).first(grid.slices.size()));
 }
 
 Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky) {

@@ -44,7 +44,7 @@ struct Contribution {
   hal::GridId id;
   Alignment alignment;
   double looks = 0;
-  double loudness = 0;  // the median over satellites of the slice's highest power
+  double loudness = 0;  // the highest power in a typical satellite's slice
   std::array<ShiftedSlice, kMaxSatellites> slices;
 };
 

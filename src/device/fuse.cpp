@@ -44,12 +44,17 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
 
 // The device's own grid needs no geometry. If it clearly puts the device elsewhere than its peers' grids do,
 // the geometry may be wrong in a way that it cannot see, and the bound must reach both places.
-bool heed_own_grid(const Pool& pool, const Solution& pooled, Setting& setting) {
+bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled, Setting& setting) {
   constexpr double kClearChi2 = 20;
   constexpr double kOwnSigmas = 4;
+  constexpr double kRepeaterRatio = 3;
   // More often than not it is the one grid that is wrong, through echoes that stand still.
   constexpr double kContradictedConfidence = 0.65;
-  if (pool.own == nullptr || !pool.suspects.self_is_sound) return false;
+  if (pool.own == nullptr) return false;
+  // Only a repeater's power disqualifies the witness.
+  const auto as_loud = std::ranges::count_if(
+      peers, [&](const Contribution* peer) { return kRepeaterRatio * peer->loudness > pool.own->loudness; });
+  if (!pool.suspects.self_is_sound && 2 * as_loud < std::ssize(peers)) return false;
   // On its own axes, since its peaks may lie outside the slices around the pooled reference.
   const Contribution own = shift_grid(pool.own->id, pool.own->grid, {}, setting.sky);
   const Contribution* const only = &own;
@@ -108,7 +113,8 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "the peers' places are unknown";
     return fusion;
   }
-  fusion.own_grid_contradicts = !fusion.own_grid_agrees && heed_own_grid(pool, *fusion.solution, setting);
+  fusion.own_grid_contradicts =
+      !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting);
   if (2 * gated.kept.size() <= pool.before.grids) {
     setting.most_confidence = std::min(setting.most_confidence, kLossFactor * pool.before.confidence);
   }

@@ -3,6 +3,7 @@
 #include <Eigen/Cholesky>
 #include <numeric>
 
+#include "device/position.h"
 #include "device/statistics.h"
 
 namespace canopy::device {
@@ -114,15 +115,21 @@ bool is_corroborated(const Gated& gated, const Suspects& suspects, std::size_t h
   // Each device's power at the joint peaks, in standard deviations of its noise.
   std::vector<double> sums(gated.kept.size());
   std::vector<double> variances(gated.kept.size(), 1e-12);
+  // Peers who look elsewhere still overlap on a few satellites, which proves nothing of the rest.
+  const std::size_t liars = suspects.among(heard);
+  std::size_t shared_satellites = 0;
   for (std::size_t s = 0; s < gated.joint.images.size(); ++s) {
     if (!gated.joint.images[s].readable) continue;
     const Taps& weights = value_weights(gated.joint.images[s].advance_m);
+    std::size_t witnesses = 0;
     for (std::size_t i = 0; i < gated.kept.size(); ++i) {
       const ShiftedSlice& slice = gated.kept[i]->slices[s];
       if (!slice.usable) continue;
       sums[i] += weights.dot(slice.taps);
       variances[i] += 1 / slice.looks;
+      ++witnesses;
     }
+    shared_satellites += witnesses > liars ? 1 : 0;
   }
   std::vector<double> deflections;
   for (std::size_t i = 0; i < gated.kept.size(); ++i) {
@@ -132,8 +139,7 @@ bool is_corroborated(const Gated& gated, const Suspects& suspects, std::size_t h
       return true;
     }
   }
-  const std::size_t liars = suspects.among(heard);
-  if (deflections.size() <= liars) return false;
+  if (shared_satellites < kLeastSatellites) return false;
   std::ranges::sort(deflections);
   deflections.resize(deflections.size() - liars);
   return std::reduce(deflections.begin(), deflections.end()) >

@@ -58,6 +58,7 @@ void Navigator::advance(hal::Correlator& correlator) {
 Navigator::Slices Navigator::slice() {
   Slices slices{std::nullopt, finder_.finish()};
   if (!window_) return slices;
+  window_->blank_bursts();
   Grid grid = slice_tracks(window_->reference(), window_->tracks());
   if (grid.slices.empty()) return slices;
   levels_.apply(grid);

@@ -31,6 +31,12 @@ bool stands_out(const NamedGrid& own, std::span<const NamedGrid* const> peers, s
   return own.loudness > kLoudRatio * ranked(levels, levels.size() - 1 - liars);
 }
 
+// Near open-sky power the signals raise the noise floor themselves, and a repeater shows less than it adds.
+double jump_threshold(double level) {
+  constexpr double kAboveOpenSky = 900;
+  return std::min(kJumpRatio * std::max(level, kNoiseLoudness), std::max(1.5 * level, kAboveOpenSky));
+}
+
 bool outshines_any(const NamedGrid& own, std::span<const NamedGrid* const> peers) {
   return std::ranges::any_of(peers, [&](const NamedGrid* peer) {
     return own.loudness > kLoudRatio * std::max(peer->loudness, kNoiseLoudness);
@@ -79,8 +85,7 @@ bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   crowded_epochs_ = neighbours_.size() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
   if (crowded_epochs_ == 0) return sound_ = true;
 
-  const bool jumped =
-      own != nullptr && level_ && own->loudness > kJumpRatio * std::max(*level_, kNoiseLoudness);
+  const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
   const bool loud = jumped || (own != nullptr && stands_out(*own, peers, neighbours_.size()));
   suspect_ = suspect_ || loud;
   if (level_ && !suspect_) return sound_ = true;

@@ -19,4 +19,13 @@ double median(List&& values) {
   return std::ranges::empty(values) ? 0 : ranked(values, (std::ranges::size(values) - 1) / 2);
 }
 
+// A typical satellite's value: the fifth highest. Walls may hide over half the satellites, and a window may
+// lift a few, but a fix needs five.
+template <typename List>
+double typical_satellite(List&& values) {
+  constexpr std::size_t kPlace = 5;
+  const std::size_t count = std::ranges::size(values);
+  return count == 0 ? 0 : ranked(values, count - std::min(count, kPlace));
+}
+
 }  // namespace canopy::device

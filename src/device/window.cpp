@@ -12,6 +12,7 @@ constexpr double kLevelMemory = 6;
 // How much a satellite's power at one device differs from the device's typical power, as a share of that.
 constexpr double kLevelSpread = 0.7;
 constexpr double kLeastLevel = 0.04;
+constexpr std::size_t kLeastBurstSatellites = 5;
 constexpr double kMainLobeHz = 48;
 
 Block integrate(int bit, const hal::BlockGrid& grid) {
@@ -50,6 +51,37 @@ void Window::advance(hal::Correlator& correlator) {
   for (const hal::BlockGrid& grid : grids) {
     const Pending& pending = pending_[done_++];
     tracks_[pending.track].blocks.push_back(integrate(pending.block.bit, grid));
+  }
+}
+
+void Window::blank_bursts() {
+  constexpr double kBurstRatio = 2.5;
+  std::size_t length = tracks_.empty() ? 0 : tracks_.front().blocks.size();
+  for (const Track& track : tracks_) length = std::min(length, track.blocks.size());
+  std::vector<double> powers(length);  // of each block's typical satellite, or zero in a gap
+  std::vector<double> across;
+  for (std::size_t b = 0; b < length; ++b) {
+    across.clear();
+    for (const Track& track : tracks_) {
+      const Block& block = track.blocks[b];
+      float power = 0;
+      for (const std::complex<float>& tap : block.taps) power += std::norm(tap);
+      if (block.fill > 0.5F) across.push_back(power / block.fill);
+    }
+    if (across.size() >= kLeastBurstSatellites) powers[b] = typical_satellite(across);
+  }
+  across.clear();
+  std::ranges::copy_if(powers, std::back_inserter(across), [](double power) { return power > 0; });
+  const double limit = kBurstRatio * median(across);
+  for (std::size_t b = 0; b < length; ++b) {
+    if (!(powers[b] > limit)) continue;
+    // The satellites' blocks are staggered, and some have one more at the end.
+    for (Track& track : tracks_) {
+      const std::size_t end = b + 1 == length ? track.blocks.size() : b + 2;
+      for (std::size_t k = std::max<std::size_t>(b, 1) - 1; k < end; ++k) {
+        track.blocks[k] = {track.blocks[k].bit};
+      }
+    }
   }
 }
 
@@ -109,7 +141,7 @@ void Levels::apply(Grid& grid) const {
     const History& history = history_[slice.prn];
     powers.push_back(history.count > 0 ? history.power : slice.taps[hal::kPromptTap]);
   }
-  const double typical = std::max(median(powers), 2 * kLeastLevel);
+  const double typical = std::max(typical_satellite(powers), 2 * kLeastLevel);
   for (Slice& slice : grid.slices) {
     const History& history = history_[slice.prn];
     const double spread = square(kLevelSpread * typical) * history.count;

@@ -26,6 +26,9 @@ class Window {
 
   // Correlates the blocks whose samples have arrived.
   void advance(hal::Correlator& correlator);
+  // Drops the blocks in which most satellites are far louder than in the rest of the window. A repeater that
+  // is on for a few blocks would move the peaks, and hardly raise the mean power.
+  void blank_bursts();
   bool complete() const { return done_ == pending_.size(); }
 
   const Reference& reference() const { return reference_; }
