@@ -15,6 +15,7 @@ constexpr double kMostMargin = 40;
 constexpr double kMostEdgeWeight = 300;
 // Without evidence, peers still drift to one common guess.
 constexpr double kHeadCountMargin = 0.1;
+constexpr double kMostBitOffsetHz = 9;
 constexpr double kMostBitEvidence = 2;
 
 // The value of a subframe's bit where the standard fixes it, up to the sign of its word; otherwise -1.
@@ -70,13 +71,15 @@ int known_bit_change(std::int64_t bit) {
 void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
   edge_ *= kEdgeMemory;
   for (double& score : frame_) score *= kFrameMemory;
+  // From 12.5 Hz on, a bit that stays looks like one that changes, and the true place would be ruled out.
+  const bool reads_bits = edge_settled_ && std::abs(common_offset_hz(tracks).value_or(0)) < kMostBitOffsetHz;
   for (const Slice& slice : grid.slices) {
     const Track& track = *std::ranges::find(tracks, slice.prn, &Track::prn);
     const double level = std::max<double>(slice.level, 0.5 * slice.taps[hal::kPromptTap]);
     observe_edges(track, level);
-    if (edge_settled_) observe_frame(track, level, grid.reference.epoch);
+    if (reads_bits) observe_frame(track, level, grid.reference.epoch);
   }
-  if (!edge_settled_) return;
+  if (!reads_bits) return;
   ++frame_epochs_;
   if (grid.reference.epoch % kSubframeS == 0) frame_checked_ = true;
 }
@@ -163,9 +166,9 @@ std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& ra
 
   const std::int64_t ms = edge_shift + bits * static_cast<std::int64_t>(kMsPerBit);
   if (std::abs(edge_shift) > 3) {
- frame_.fill(0);
- frame_epochs_ = 0;
-}
+    frame_.fill(0);
+    frame_epochs_ = 0;
+  }
   if (std::abs(ms) > 3) frame_checked_ = false;
   shift(ms);
   return ms;
