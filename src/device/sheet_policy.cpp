@@ -25,8 +25,10 @@ constexpr std::size_t kLeastPeers = 8;
 // weaker the signal, the less the geometry's error counts beside its noise.
 constexpr std::size_t kCrowd = 40;
 constexpr std::array<int, kMostTurns + 1> kRangingsByTurns = {hal::kRangingsPerSecond, 6, 5, 4, 3};
-// On a full link, the share of information that each turn costs in peers and in ranging.
-constexpr double kCostOfTurn = 0.125;
+// With this many, or on a slow link, sheets also cost peers.
+constexpr std::size_t kFullCrowd = 48;
+// The share of information that each turn's ranging was worth.
+constexpr double kCostOfTurn = 0.05;
 
 // Grants must grow and frequencies be learnt before the payoff shows.
 constexpr int kTrialEpochs = 16;
@@ -87,14 +89,18 @@ SheetPlan SheetPolicy::plan(Epoch epoch, std::size_t peers, std::size_t neighbou
   const double sheets_a_turn = static_cast<double>(peers) / 5;
   const auto turns = static_cast<int>(
       std::clamp<double>(std::round(kPooledPower / mean_.power / sheets_a_turn), 1, kMostTurns));
-  const bool full = neighbours >= kCrowd || 5 * peers < 4 * neighbours;
+  const bool full = neighbours >= kFullCrowd || 5 * peers < 4 * neighbours;
+  const bool crowded = full || neighbours >= kCrowd;
   if (full && shared == 0 && !is_promising(turns, turns * sheets_a_turn)) return {};
-  if (full && shared >= kTrialEpochs && mean_.payoff < 1 + kCostOfTurn * turns) {
+  peers_without_ = std::max(peers, shared == 0 ? 0 : std::min(peers_without_, neighbours));
+  const double cost =
+      static_cast<double>(peers_without_) / static_cast<double>(peers) * (1 + kCostOfTurn * turns);
+  if (crowded && shared >= kTrialEpochs && mean_.payoff < cost) {
     rest_until_ = (epoch + kRetryPeriod / 4) / kRetryPeriod * kRetryPeriod + kRetryPeriod;
     return {};
   }
   shared_ = std::min(shared + 1, kTrialEpochs);
-  return {turns, kRangingsByTurns[full ? turns : 0]};
+  return {turns, kRangingsByTurns[crowded ? turns : 0]};
 }
 
 }  // namespace canopy::device

@@ -33,6 +33,7 @@ class SheetPolicy {
 
   ClusterState mean_;
   std::size_t heard_ = 0;
+  std::size_t peers_without_ = 0;  // before the sheets took their bytes
   int observed_ = 0;
   int shared_ = 0;  // epochs in a row
   Epoch rest_until_ = 0;

@@ -11,7 +11,7 @@ std::vector<SheetPlan> plans(const ClusterState& state, std::size_t peers, int e
   SheetPolicy policy;
   std::vector<SheetPlan> all;
   for (Epoch epoch = 1200; epoch < 1200 + epochs; ++epoch) {
-    all.push_back(policy.plan(epoch, peers, peers));
+    all.push_back(policy.plan(epoch, peers - (all.empty() || peers < 50 ? 0 : 2 * all.back().turns), peers));
     policy.observe({state.power, state.standing, all.back().turns > 0 ? state.payoff : 1}, heard);
   }
   return all;
