@@ -10,9 +10,9 @@ namespace {
 constexpr double kLeastRateHz = 1e6;
 constexpr double kMostRateHz = 100e6;
 // Zero crossings of the sinc on each side. The code has a null at the band's edge, so the edge may be soft.
-constexpr int kZeroCrossings = 8;
-// Positions are rounded to this share of an output sample: at most 7 cm.
-constexpr int kPositionsPerOutput = 1024;
+constexpr int kZeroCrossings = 6;
+// Positions are rounded to this share of an output sample: by at most 29 cm, and by nothing on average.
+constexpr int kPositionsPerOutput = 256;
 
 double checked_step(double input_rate_hz) {
   if (!(input_rate_hz >= kLeastRateHz && input_rate_hz <= kMostRateHz)) {
@@ -22,12 +22,13 @@ double checked_step(double input_rate_hz) {
   return input_rate_hz / hal::kSampleRateHz;
 }
 
-// A sinc under a Blackman window.
+// A sinc under a Kaiser window, which stops aliases by 57 dB.
 double kernel(double crossings) {
   if (std::abs(crossings) >= kZeroCrossings) return 0;
   const double angle = kPi * crossings;
-  const double window =
-      0.42 + 0.5 * std::cos(angle / kZeroCrossings) + 0.08 * std::cos(2 * angle / kZeroCrossings);
+  constexpr double kBeta = 5.4;
+  const double window = std::cyl_bessel_i(0.0, kBeta * std::sqrt(1 - square(crossings / kZeroCrossings))) /
+                        std::cyl_bessel_i(0.0, kBeta);
   return angle == 0 ? 1 : window * std::sin(angle) / angle;
 }
 
@@ -39,10 +40,12 @@ Polyphase::Polyphase(double input_rate_hz)
       reach_(4 * static_cast<int>(std::ceil(kZeroCrossings * std::max(step_, 1.0) / 4))),
       phases_(static_cast<int>(std::ceil(kPositionsPerOutput / step_))) {
   const double width = std::max(step_, 1.0);
+  taps_ = hwy::AllocateAligned<float>(4 * static_cast<std::size_t>(reach_) * (phases_ + 1));
+  float* next = taps_.get();
   for (int phase = 0; phase <= phases_; ++phase) {
     for (int tap = 1 - reach_; tap <= reach_; ++tap) {
       const double distance = tap - static_cast<double>(phase) / phases_;
-      taps_.insert(taps_.end(), 2, static_cast<float>(kernel(distance / width) / width));
+      next = std::fill_n(next, 2, static_cast<float>(kernel(distance / width) / width));
     }
   }
 }
@@ -55,7 +58,7 @@ void Polyphase::resample(std::span<const std::complex<float>> in, double first,
     throw std::out_of_range("the resampler's input does not cover its output");
   }
   for (std::size_t k = 0; k < out.size(); k += kFrame) {
-    filter({taps_.data(), 2 * reach_, phases_}, in.data(),
+    filter({taps_.get(), 2 * reach_, phases_}, in.data(),
            first + static_cast<double>(k) * step_ - (reach_ - 1), step_,
            out.subspan(k, std::min<std::size_t>(kFrame, out.size() - k)));
   }

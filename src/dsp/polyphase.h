@@ -1,9 +1,10 @@
 // Band-limited interpolation from any sample rate to the core's.
 #pragma once
 
+#include <hwy/aligned_allocator.h>
+
 #include <complex>
 #include <span>
-#include <vector>
 
 namespace canopy::dsp {
 
@@ -28,7 +29,7 @@ class Polyphase {
   double step_;
   int reach_;
   int phases_;
-  std::vector<float> taps_;  // for each phase, every tap twice: for I and for Q
+  hwy::AlignedFreeUniquePtr<float[]> taps_;  // for each phase, every tap twice: for I and for Q
 };
 
 }  // namespace canopy::dsp
