@@ -1,5 +1,7 @@
 #include "coherent/sheet.h"
 
+#include <random>
+
 #include "base/bytes.h"
 
 namespace canopy::coherent {
@@ -26,6 +28,15 @@ unsigned quantise(std::complex<float> prompt) {
 }
 std::complex<float> restore(unsigned code) { return {kValues[code & 3U], kValues[code >> 2U & 3U]}; }
 
+// No code stands for zero, and one code for every lost bit would look like a steady carrier.
+Prompts without_holes(Prompts prompts) {
+  std::minstd_rand random(std::bit_cast<std::uint32_t>(prompts.sum().real()));
+  for (std::complex<float>& prompt : prompts) {
+    if (prompt == 0.0F) prompt = restore(random() >> 8U & 0b1010U);
+  }
+  return prompts;
+}
+
 }  // namespace
 
 Bytes encode_sheet(Sheet sheet) {
@@ -39,8 +50,9 @@ Bytes encode_sheet(Sheet sheet) {
   for (const Row& row : sheet.rows) {
     out.put(static_cast<std::uint8_t>(row.prn));
     out.put(saturate<std::uint8_t>(row.level * kEfficiency / kLevelStep));
+    const Prompts prompts = without_holes(row.prompts);
     for (int k = 0; k < kBits; k += kPromptsPerByte) {
-      out.put(static_cast<std::uint8_t>(quantise(row.prompts[k]) | quantise(row.prompts[k + 1]) << 4U));
+      out.put(static_cast<std::uint8_t>(quantise(prompts[k]) | quantise(prompts[k + 1]) << 4U));
     }
   }
   return bytes;

@@ -91,6 +91,7 @@ TEST(Integrate, AClusterWithoutSignalMakesNoPeakOfItsOwnNoise) {
   for (int epoch = 0; epoch < kEpochs; ++epoch) {
     std::vector<std::vector<Series>> devices(kDevices);
     std::vector<Sheet> sheets;
+    sheets.reserve(kDevices);
     for (auto& own : devices) sheets.push_back(Crowd::sent(own = crowd.device({.level = 0.25F, .power = 0})));
     std::array<double, kPrns.size()> image{};
     std::array<double, kPrns.size()> variance{};

@@ -34,6 +34,18 @@ TEST(Sheet, RoundingKeepsTheNoiseAndStatesItsLoss) {
   EXPECT_NEAR(square(likeness / count), 0.88, 0.06);
 }
 
+TEST(Sheet, LostBitsDoNotLookLikeACarrier) {
+  constexpr int kLost = 20;
+  Crowd crowd(4);
+  double power = 0;
+  for (int i = 0; i < 50; ++i) {
+    std::vector<Series> own = crowd.device();
+    for (Block& block : std::span(own[0].blocks).first(kLost)) block = {block.bit, 0, {}};
+    power += std::norm(Crowd::sent(own).rows.at(0).prompts.head<kLost>().sum()) / (50 * kLost);
+  }
+  EXPECT_LT(power, 0.5);
+}
+
 TEST(Sheet, RefusesMalformedPayloads) {
   const Bytes good = encode_sheet(make_sheet(Crowd(3).device(), 1));
   const auto changed = [&](std::size_t at, std::uint8_t value) {
