@@ -11,7 +11,8 @@ constexpr Epoch kMaxGapEpochs = 3600;
 constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
 
 constexpr const char* kDown = "the device is down";
-constexpr const char* kSilent = "no output by the deadline: the device is paused or overloaded";
+constexpr const char* kSilent =
+    "no output by the deadline: the device is paused, overloaded or unsure of the time";
 constexpr const char* kLate = "the output came after its deadline";
 constexpr const char* kSkipped = "the device skipped this epoch";
 

@@ -90,13 +90,6 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "too few satellites agree";
     return fusion;
   }
-  fusion.powers = powers_of(setting.sky, gated.joint.images, *fusion.solution);
-  if (pool.sidelobes.could_be_sidelobes(setting.reference.epoch, fusion.powers)) {
-    fusion.solution.reset();
-    fusion.reason = "the peaks may be sidelobes of a lost signal";
-    fusion.maybe_sidelobes = true;
-    return fusion;
-  }
   if (heard == 0 || !is_corroborated(gated, pool.suspects, heard)) {
     fusion.reason = "too few peers confirm the signal";
     return fusion;

@@ -4,7 +4,6 @@
 #include "device/fix.h"
 #include "device/gate.h"
 #include "device/inbox.h"
-#include "device/sidelobes.h"
 
 namespace canopy::device {
 
@@ -25,7 +24,6 @@ struct Pool {
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
   Recent before;
-  const SidelobeGuard& sidelobes;
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
@@ -39,8 +37,6 @@ struct Fusion {
   bool own_grid_agrees = false;      // with peers that outnumber any liars
   bool own_grid_contradicts = false;
   std::size_t gated = 0;
-  Powers powers{};
-  bool maybe_sidelobes = false;
 };
 
 inline Fusion no_fusion(const char* reason) { return {std::nullopt, std::nullopt, reason, {}}; }

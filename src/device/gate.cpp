@@ -94,20 +94,12 @@ Gated gate(Contributions contributions, const Sky& sky) {
 }
 
 bool has_signal(const Joint& joint) {
-  // Without signal, the squared deflection of an image's highest point has about this mean and spread. The
-  // cap keeps one or two strong satellites from vouching for the rest.
-  constexpr double kNoiseMean = 1.8;
-  constexpr double kNoiseSigma = 1.9;
-  constexpr double kSigmas = 7;
-  constexpr double kMostDeflection = 4.5;
-  double sum = 0;
-  double count = 0;
+  constexpr double kLeastSigmas = 7;
+  std::vector<double> deflections;
   for (const JointImage& image : joint.images) {
-    if (image.noise_sigma == 0) continue;
-    sum += square(std::clamp(image.deflection, 0.0, kMostDeflection));
-    ++count;
+    if (image.noise_sigma > 0) deflections.push_back(image.deflection);
   }
-  return count > 0 && sum > kNoiseMean * count + kSigmas * kNoiseSigma * std::sqrt(count);
+  return sigmas_over_noise(deflections) > kLeastSigmas;
 }
 
 bool is_corroborated(const Gated& gated, const Suspects& suspects, std::size_t heard) {

@@ -69,16 +69,24 @@ JointImage sum_image(Contributions contributions, std::size_t s, const Joint& jo
   return image;
 }
 
-// Beside clear peaks a faint one adds nothing, and is likely the noise of a satellite that is not there.
+// A faint peak may be the noise of a satellite that is not there, and the bound covers only one such. Faint
+// peaks count only if together they are more than noise, and if they are not dwarfed by three others.
 void drop_faint(std::vector<JointImage>& images) {
-  constexpr double kFaintShare = 0.35;
+  constexpr double kFaintShare = 0.2;
   constexpr double kSureDeflection = 5.5;
-  std::vector<double> deflections;
+  constexpr double kLeastSigmas = 5.5;
+  constexpr std::size_t kClearPeaks = 3;
+  std::vector<double> clear;
+  std::vector<double> faint;
   for (const JointImage& image : images) {
-    if (image.readable) deflections.push_back(image.deflection);
+    if (image.noise_sigma > 0)
+      (image.deflection < kSureDeflection ? faint : clear).push_back(image.deflection);
   }
-  const double least = std::min(kFaintShare * median(deflections), kSureDeflection);
-  for (JointImage& image : images) image.readable = image.readable && image.deflection >= least;
+  double least = sigmas_over_noise(faint) < kLeastSigmas ? kSureDeflection : 0;
+  if (clear.size() >= kClearPeaks)
+    least = std::max(least, kFaintShare * ranked(clear, clear.size() - kClearPeaks));
+  for (JointImage& image : images)
+    image.readable = image.readable && image.deflection >= std::min(least, kSureDeflection);
 }
 
 // The variance of a joint image's slope at its peak, in its parts.
@@ -143,6 +151,18 @@ Variance advance_variance(const JointImage& image, const SlopeVariance& slope, c
 }
 
 }  // namespace
+
+double sigmas_over_noise(std::span<const double> deflections) {
+  // Without signal, the squared deflection of an image's highest point has about this mean and spread. The
+  // cap keeps one or two strong satellites from vouching for the rest.
+  constexpr double kNoiseMean = 1.8;
+  constexpr double kNoiseSigma = 1.9;
+  constexpr double kMostDeflection = 4.5;
+  double sum = 0;
+  for (const double deflection : deflections)
+    sum += square(std::clamp(deflection, 0.0, kMostDeflection)) - kNoiseMean;
+  return deflections.empty() ? 0 : sum / (kNoiseSigma * std::sqrt(static_cast<double>(deflections.size())));
+}
 
 double information(double level, double looks, double scatter_m2, double gain) {
   return 1 / ((1 + gain * level) / (2 * looks * square(level) * sharpness()) + scatter_m2);

@@ -37,6 +37,9 @@ struct Joint {
 
 Joint join(Contributions contributions, std::size_t satellites);
 
+// How far these peaks, taken together, stand above what noise alone would give.
+double sigmas_over_noise(std::span<const double> deflections);
+
 // What one slice says at one place on the code axis.
 struct Probe {
   double power = 0;

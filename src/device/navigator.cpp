@@ -81,8 +81,7 @@ Pool Navigator::pool() const {
           {settings_.id, neighbours_, self_is_sound_},
           aim_.carried_m_s(),
           settings_.audit,
-          recent_,
-          sidelobes_};
+          recent_};
 }
 
 Fusion Navigator::fuse_at_aim() {
@@ -178,7 +177,6 @@ void Navigator::close(const Inbox& inbox) {
     const bool confirmed =
         fusion_.fix && (aim_.proven() || fusion_.fix->satellites.size() >= kSatellitesToProve);
     if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.fix->peers);
-    if (confirmed) sidelobes_.accept(epoch_, fusion_.powers);
     aim_.steer(*fusion_.solution, confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();
@@ -187,7 +185,6 @@ void Navigator::close(const Inbox& inbox) {
         offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz) {
       aim_.retune(window_->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
     }
-    if (fusion_.maybe_sidelobes) sidelobes_.refuse();
     aim_.coast();
     if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) {
       // A repeater can be anywhere, and a fade can hide its power.

@@ -70,7 +70,6 @@ class Navigator {
   SelfTrust self_trust_;
   bool led_ = false;
   Recent recent_;
-  SidelobeGuard sidelobes_;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.

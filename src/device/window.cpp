@@ -14,6 +14,10 @@ constexpr double kLevelSpread = 0.7;
 constexpr double kLeastLevel = 0.04;
 constexpr std::size_t kLeastBurstSatellites = 5;
 constexpr double kMainLobeHz = 48;
+constexpr std::size_t kLookoutBlocks = 3;
+// Noise passes this at some lag in one lookout of 10,000.
+constexpr float kLookoutNoise = 6.5;
+constexpr float kOutshoneRatio = 8;
 
 Block integrate(int bit, const hal::BlockGrid& grid) {
   Block block;
@@ -34,12 +38,32 @@ Window::Window(const Reference& reference, const Sky& sky, double to_s) : refere
     for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
     tracks_.push_back({satellite.prn, {}});
     tracks_.back().blocks.reserve(blocks.size());
+    std::vector<hal::Replica>& lookout = lookouts_.emplace_back();
+    for (std::size_t b = blocks.size() / 2; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b)
+      lookout.push_back(blocks[b].replica);
   }
   std::ranges::sort(pending_, {}, [](const Pending& p) { return p.block.replica.first_sample; });
 }
 
+// A C/A code has sidelobes 24 dB down at a quarter of its lags, and pooling lifts them as it does a signal.
+// But a peak that is strong enough to have such sidelobes shows in a few blocks, wherever it is.
+void Window::look_elsewhere(hal::Correlator& correlator, std::int64_t last_start) {
+  constexpr int kOwnLags = hal::kPromptTap / 2;
+  for (std::size_t t = 0; t < tracks_.size(); ++t) {
+    if (lookouts_[t].empty() || lookouts_[t].back().first_sample > last_start) continue;
+    hal::LagProfile profile{};
+    correlator.scan(lookouts_[t], profile);
+    const float highest =
+        Eigen::Map<Eigen::ArrayXf>(&profile[kOwnLags + 1], hal::kSamplesPerMs - 2 * kOwnLags - 1).maxCoeff() /
+        kLookoutBlocks;
+    tracks_[t].elsewhere = highest > kLookoutNoise ? highest : 0;
+    lookouts_[t].clear();
+  }
+}
+
 void Window::advance(hal::Correlator& correlator) {
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  look_elsewhere(correlator, last_start);
   std::vector<hal::Replica> replicas;
   for (std::size_t i = done_; i < pending_.size() && pending_[i].block.replica.first_sample <= last_start;
        ++i) {
@@ -101,6 +125,7 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
     // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
     if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
     slice.taps /= looks;
+    if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) continue;
     slice.turn /= looks;
     slice.looks = looks;
     grid.looks += looks;

@@ -18,6 +18,8 @@ struct Block {
 struct Track {
   int prn = 0;
   std::vector<Block> blocks;
+  float elsewhere =
+      0;  // the highest power at any code phase outside the taps, if it stands out from the noise
 };
 
 class Window {
@@ -40,8 +42,11 @@ class Window {
     BitBlock block;
   };
 
+  void look_elsewhere(hal::Correlator& correlator, std::int64_t last_start);
+
   Reference reference_;
-  std::vector<Pending> pending_;  // in order of time
+  std::vector<std::vector<hal::Replica>> lookouts_;  // for each track, until they are scanned
+  std::vector<Pending> pending_;                     // in order of time
   std::size_t done_ = 0;
   std::vector<Track> tracks_;
 };
