@@ -74,7 +74,7 @@ JointImage sum_image(Contributions contributions, std::size_t s, const Joint& jo
 void drop_faint(std::vector<JointImage>& images) {
   constexpr double kFaintShare = 0.2;
   constexpr double kSureDeflection = 5.5;
-  constexpr double kLeastSigmas = 5.5;
+  constexpr double kLeastSigmas = 4;
   constexpr std::size_t kClearPeaks = 3;
   std::vector<double> clear;
   std::vector<double> faint;

@@ -135,7 +135,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   const Sky& seen = sky(clock);
   neighbourhood_.solve(
       instant_, clock.local_at(1),
-      aim_.proven() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
+      aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
   self_is_sound_ = self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
   fusion_ = fuse_with_lead(inbox);

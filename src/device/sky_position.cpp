@@ -63,7 +63,7 @@ std::vector<neighbourhood::SkyPosition> sky_positions(std::span<const NamedGrid*
   std::vector<const NamedGrid*> chosen;
   std::vector<double> levels;
   for (const NamedGrid* named : grids) {
-    if (named->grid.standing != Standing::kConfirmed) continue;
+    if (named->grid.standing == Standing::kFollowing) continue;
     chosen.push_back(named);
     levels.push_back(named->loudness);
   }

@@ -7,7 +7,8 @@
 
 namespace canopy::device {
 
-// East and north of `origin`. Only confirmed grids of ordinary power give a position.
+// East and north of `origin`. Only grids of ordinary power whose senders have found the signal give a
+// position.
 std::vector<neighbourhood::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
                                                       const Reference& origin, const Sky& sky);
 
