@@ -40,5 +40,16 @@ Grids take up to 300 ms and are fused at 1.18 s, so the window ends at 0.86 s. T
 With a sync of 300 ms on every device, the first version (window at least 0.70 s, last send at 0.95 s) fell to solo: 66% good
 over a run with 20 s of it. A window down to 0.6 s and a last send at 1.05 s give 98%.
 
+A fixed end also suits only one kind of link. A device cannot see how late its own grids are, but it sees its peers', and
+links are alike both ways. It now ends its window 40 ms earlier while over 15% come late, and relaxes under 3%. Good-fix
+rate of 40 devices, one seed, with the end fixed and with it adapting:
+
+| Delay, ms | 15 to 20 dB-Hz | 10 to 15 dB-Hz |
+|---|---|---|
+| 50 to 300 | 99.9, 99.9 | 97.4, 97.4 |
+| 100 to 450 | 99.9, 99.9 | 55, 80 |
+| 200 to 600 | 93, 99.9 | 0, 29 |
+| 400 to 900 | 0, 82 | 0, 0 (but 98% available, from none) |
+
 Solo first had the same 0.86 s and gave no fix past a bound of 400 m. Its median error was 19 m and its 95th percentile
 infinite, which flattered every comparison with it. With 0.98 s and bounds to 1 km it has 16 m and 51 m.

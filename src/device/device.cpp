@@ -6,26 +6,17 @@
 #include "device/ledger.h"
 #include "device/navigator.h"
 #include "device/outlet.h"
+#include "device/pace.h"
 
 namespace canopy::device {
 namespace {
 
-constexpr double kDeadlineS = 1.25;
-// A grid sent by then crosses the slowest link before peers fuse.
-constexpr double kSendByS = 0.88;
-constexpr double kLatestSendS = 1.05;
 // Few copies of a later sheet would arrive before peers make their slices.
 constexpr double kLatestSheetS = 0.72;
-constexpr double kLongestWindowS = 0.86;
-constexpr double kLongestLoneWindowS = 0.98;
-constexpr double kShortestWindowS = 0.60;
 constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // The correlator holds 0.3 s, so a window that is opened later has lost its start.
 constexpr double kLatestOpenS = 0.4;
-constexpr double kLeastMarginS = 0.07;
-constexpr double kMostMarginS = 0.2;
-constexpr double kLatenessMemory = 0.95;
 // An epoch that is overdue by more than this is not worth fusing even to keep the aim.
 constexpr double kGiveUpS = 0.5;
 // Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
@@ -113,10 +104,16 @@ class Device::Core {
       }
       if (!received.message.report.empty())
         neighbourhood_.add_report(received.from, received.message.report, time.local);
-      if (received.message.grid && received.message.grid->epoch < clock_.epoch) ++health_.grids_late;
+      if (received.message.grid) time_grid(received.message.grid->epoch);
       inbox_.add(received);
       ++heard_;
     }
+  }
+
+  void time_grid(Epoch epoch) {
+    if (epoch == clock_.epoch) pace_.note_timely_grid();
+    if (epoch == clock_.epoch - 1) pace_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS);
+    if (epoch < clock_.epoch) ++health_.grids_late;
   }
 
   void range() {
@@ -136,19 +133,11 @@ class Device::Core {
     const double since_s = aim.clock(near).since_middle_s(now()) + kMiddleS;
     const Epoch epoch = near + static_cast<Epoch>(std::floor(since_s - 0.02));
     clock_ = aim.clock(epoch);
-    // With no one to send to, the grid only has to be durable by the time that it is fused.
-    const bool alone = navigator_.neighbours() == 0;
-    const double fitting_s =
-        std::floor(((alone ? kLatestSendS : kSendByS) - ledger_.lag_s()) / gnss::kBitS + 0.25) * gnss::kBitS;
-    to_s_ = std::clamp(fitting_s, kShortestWindowS, alone ? kLongestLoneWindowS : kLongestWindowS);
+    to_s_ = pace_.window_s(ledger_.lag_s(), navigator_.neighbours() == 0);
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0);
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
-    // Where no output could be surely in time, hurrying would only lose peers' grids.
-    const TimeRange range = aim.sure_range();
-    const double doubt_s = range.most_s - range.least_s < kMostMarginS ? std::max(range.most_s, 0.0) : 0;
-    fuse_at_ = clock_.local_at(kDeadlineS -
-                               std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS));
+    fuse_at_ = clock_.local_at(pace_.fuse_s(aim.sure_range()));
     prepared_ = false;
     sheet_plan_ = navigator_.plan_sheets(link_.peers().size());
     sharing_ = sheet_plan_.turns > 0 ? Sharing::kDue : Sharing::kDone;
@@ -211,8 +200,7 @@ class Device::Core {
       outlet_.emit({settings_.id, clock_.epoch, hal::Status::kMissed, "", {}}, now(), deadline);
     } else {
       deliver(navigator_.answer(inbox_, ledger_.durable(clock_.epoch, now()).has_value(), heard_));
-      const double late_s = std::min(static_cast<double>(now() - fuse_at_) * 1e-9, kMostMarginS);
-      lateness_s_ = std::max(lateness_s_ * kLatenessMemory, late_s);
+      pace_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
     }
     inbox_.clear();
@@ -268,7 +256,7 @@ class Device::Core {
   Health health_;
   LocalNs range_at_ = 0;
   std::uint64_t rangings_ = 0;
-  double lateness_s_ = 0;  // from the time set for fusing to the output, at its recent worst
+  Pace pace_;
 
   // Of the open epoch.
   Phase phase_ = Phase::kWaiting;

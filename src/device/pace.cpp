@@ -1,0 +1,50 @@
+#include "device/pace.h"
+
+namespace canopy::device {
+namespace {
+
+// A grid sent by then crosses a link of 300 ms before peers fuse.
+constexpr double kSendByS = 0.88;
+constexpr double kLongestWindowS = 0.86;
+constexpr double kLongestLoneWindowS = 0.98;
+constexpr double kLeastMarginS = 0.07;
+constexpr double kMostMarginS = 0.2;
+constexpr double kLatenessMemory = 0.95;
+
+// Links are taken to be alike both ways: a device whose peers' grids come late sends its own earlier.
+constexpr double kHurryAboveShare = 0.15;
+constexpr double kRelaxBelowShare = 0.03;
+constexpr double kLeastGrids = 8;
+constexpr double kCountMemory = 0.5;
+// No shorter window would have saved a grid that comes after this.
+constexpr double kHopelessS = 0.55;
+
+}  // namespace
+
+double Pace::window_s(double log_lag_s, bool alone) const {
+  const double ready_by_s = alone ? kLatestSendS : kSendByS - head_start_s_;
+  const double fitting_s = std::floor((ready_by_s - log_lag_s) / gnss::kBitS + 0.25) * gnss::kBitS;
+  return std::clamp(fitting_s, kShortestWindowS, alone ? kLongestLoneWindowS : kLongestWindowS);
+}
+
+double Pace::fuse_s(const TimeRange& sure) const {
+  // Where no output could be surely in time, hurrying would only lose peers' grids.
+  const double doubt_s = sure.most_s - sure.least_s < kMostMarginS ? std::max(sure.most_s, 0.0) : 0;
+  return kDeadlineS - std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS);
+}
+
+void Pace::note_late_grid(double arrival_s) {
+  if (arrival_s < kHopelessS) ++late_;
+}
+
+void Pace::close(double late_s) {
+  lateness_s_ = std::max(lateness_s_ * kLatenessMemory, std::min(late_s, kMostMarginS));
+  const double grids = timely_ + late_;
+  if (grids >= kLeastGrids && late_ > kHurryAboveShare * grids) head_start_s_ += 2 * gnss::kBitS;
+  if (late_ <= kRelaxBelowShare * grids) head_start_s_ -= gnss::kBitS;
+  head_start_s_ = std::clamp(head_start_s_, 0.0, kSendByS - kShortestWindowS);
+  timely_ *= kCountMemory;
+  late_ *= kCountMemory;
+}
+
+}  // namespace canopy::device
