@@ -47,6 +47,9 @@ Wrong guesses:
   so one worse than 25 m no longer vouches for anything.
 - That a layout's thinness tells whether it can fold. That test cost the mall of `interchange.toml` 8.4% of its good
   fixes. Summing what a fold would do to the ranges across each cut does not.
+- That walkers' steps were independent evidence of the turn. A place at the solved instant rests on steps turned by the
+  last estimate, so a wrong mirror image confirmed itself: with no sky, the error in the third second was 12.4 / 57 m.
+  Comparing places in the middle of their windows made it 7.6 / 25 m (100 seeds).
 - That the frame's slip in one epoch could stand for all. At the onset of bad ranging it was multiplied by the age of the
   evidence, the turn's doubt went from 0.6° to 6°, and most devices lost a good fix.
 

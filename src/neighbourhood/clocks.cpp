@@ -228,18 +228,17 @@ void Clocks::adopt_filter(int slot, const Vec3& own_variances) {
   std::optional<ClockFilter>& filter = filters_[slot];
   const Vec3 fitted(clock.phase_m, clock.rate_m_s, clock.ramp_m_s2);
   const Vec3 fitted_variances(clock.phase_m2, clock.rate_m2_s2, square(kRampSigmaMS2));
-  if (!clock.known) {
-    filter.reset();
-  } else if (filter && ((filter->state() - fitted).cwiseAbs2() - square(kStraySigmas) * fitted_variances)
-                               .head<2>()
-                               .maxCoeff() < 0) {
+  const auto strays = [&](const Vec3& state) {
+    return ((state - fitted).cwiseAbs2() - square(kStraySigmas) * fitted_variances).head<2>().maxCoeff() >= 0;
+  };
+  if (clock.known && filter && !strays(filter->state())) {
     const Vec3 variances = filter->variances() + own_variances;
     clock.phase_m = filter->state().x();
     clock.rate_m_s = filter->state().y();
     clock.ramp_m_s2 = filter->state().z();
     clock.phase_m2 = std::min(clock.phase_m2, variances.x());
     clock.rate_m2_s2 = std::min(clock.rate_m2_s2, variances.y());
-  } else if (clock.rate_m2_s2 < square(kLeastKnownMS)) {
+  } else if (clock.known && clock.rate_m2_s2 < square(kLeastKnownMS)) {
     filter.emplace(fitted, fitted_variances);
   } else {
     filter.reset();

@@ -77,17 +77,33 @@ double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m)
                                      2 * lever_m.norm() * estimate_m.norm() * cosine));
 }
 
-void add_turn_errors(const Vec2& lever_m, const Bearing& bearing, GeometryError& error) {
+// How far the true turn could take a vector of the frame from its estimate.
+double worst_turn_m(const Vec2& vector_m, const Bearing& bearing) {
+  const Vec2 estimate_m = bearing.mean * vector_m;
+  const double direct_m =
+      farthest_m(bearing.best * vector_m, kSigmas * std::sqrt(bearing.overbound_rad2), estimate_m);
+  if (bearing.mirror_ruled_out) return direct_m;
+  return std::max(direct_m, farthest_m(bearing.mirror * vector_m,
+                                       kSigmas * std::sqrt(bearing.mirror_overbound_rad2), estimate_m));
+}
+
+void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout, const Bearing& bearing,
+                     GeometryError& error) {
   constexpr double kStraightRad = 0.8;
+  // Grids that are shifted wrong by more than this do not average: the peak may follow any few of them.
+  constexpr double kAveragingM = 60;
   const Vec2 estimate_m = bearing.mean * lever_m;
   const Vec2 best_m = bearing.best * lever_m;
   error.expected_m2 += bearing.covariance_m2(lever_m);
   const double angle_rad = kSigmas * std::sqrt(bearing.overbound_rad2);
   if (!bearing.mirror_ruled_out || angle_rad > kStraightRad) {
-    const double mirror_rad = kSigmas * std::sqrt(bearing.mirror_overbound_rad2);
-    error.ambiguity_m +=
-        std::max(farthest_m(best_m, angle_rad, estimate_m),
-                 bearing.mirror_ruled_out ? 0 : farthest_m(bearing.mirror * lever_m, mirror_rad, estimate_m));
+    error.ambiguity_m += worst_turn_m(lever_m, bearing);
+    for (int slot = 1; slot < kSlots; ++slot) {
+      if (!layout.places[slot].placed) continue;
+      const Vec2 from_middle_m = layout.places[slot].position_m - layout.places[kSelf].position_m + lever_m;
+      error.ambiguity_m +=
+          pool.weights[slot] * std::max(0.0, worst_turn_m(from_middle_m, bearing) - kAveragingM);
+    }
     return;
   }
   // The arc bends away from its tangent by half the angle's square, which is a variance along the lever.
@@ -181,7 +197,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     };
     error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m + unused_m.norm(), 0};
     error.expected_m2 += square(rivals_m) / 16 * Mat2::Identity();
-    add_turn_errors(lever_m, bearing, error);
+    add_turn_errors(lever_m, pool, layout, bearing, error);
     if (bearing.mirror_ruled_out)
       error.ambiguity_m += 2 * std::abs(fold_direction(shape.graph(), layout).dot(lever_m));
     if (!shape.is_trusted() || !shape.is_self_proven()) error.ambiguity_m += peer_weight * untrusted_m(shape);

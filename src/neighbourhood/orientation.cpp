@@ -164,7 +164,13 @@ MatchGroup Orientation::take_steps(const Survey& survey, const Shape& shape, Loc
       trail = {};
       continue;
     }
-    const Match now{place.position_m, survey.node(slot).walked_m(instant),
+    // A place at the instant rests partly on steps turned by the last bearing, which it would then confirm.
+    // In the
+    // middle of its ranges it does not.
+    const Node& node = survey.node(slot);
+    const Vec2 middle_m =
+        node.walked_m(instant + static_cast<LocalNs>(1e9 * shape.standing(slot).suspicion.middle_s));
+    const Match now{place.position_m + shape.to_frame() * (middle_m - node.walked_m(instant)), middle_m,
                     place_variance_m2(shape.standing(slot))};
     if (trail.weight > 0) {
       const Vec2 walked_m = now.target_m - trail.seen_m;

@@ -36,16 +36,17 @@ double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_f
 
 void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoise& noise,
                   const Mat2& to_frame, const Hints& sky, LocalNs instant) {
+  to_frame_ = to_frame;
   sky_ = sky;
   hints_ = {};
   if (std::exchange(upset_, false)) forget_the_calm();
-  predict(survey, renewed, to_frame, instant);
-  graph_ = make_graph(survey, noise, to_frame);
+  predict(survey, renewed, instant);
+  graph_ = make_graph(survey, noise);
   const std::vector<Change> changes = find_changed();
   for (const Change& change : changes) {
     steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
   }
-  if (!changes.empty()) graph_ = make_graph(survey, noise, to_frame);
+  if (!changes.empty()) graph_ = make_graph(survey, noise);
   for (const Change& change : changes) explain_change(change.slot, graph_, layout_);
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!graph_.connected()[slot]) layout_.places[slot] = {};
@@ -104,7 +105,8 @@ void Shape::forget_the_calm() {
 
 // The new frame has no known turn, so steps cannot be brought into it.
 void Shape::start_afresh(const Survey& survey, const RangingNoise& noise) {
-  graph_ = make_graph(survey, noise, Mat2::Zero());
+  to_frame_.setZero();
+  graph_ = make_graph(survey, noise);
   embed(graph_, layout_);
   anneal(graph_, layout_);
   for (int slot = 0; slot < kSlots; ++slot) standings_.expect_nothing(slot);
@@ -112,7 +114,7 @@ void Shape::start_afresh(const Survey& survey, const RangingNoise& noise) {
   credit_ = 0;
 }
 
-void Shape::predict(const Survey& survey, const SlotSet& renewed, const Mat2& to_frame, LocalNs instant) {
+void Shape::predict(const Survey& survey, const SlotSet& renewed, LocalNs instant) {
   const double dt_s = seconds(instant - instant_);
 
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -128,13 +130,13 @@ void Shape::predict(const Survey& survey, const SlotSet& renewed, const Mat2& to
     const Vec2 walked_m = survey.node(slot).walked_m(instant);
     const Vec2 step_m = walked_m - std::exchange(walked_m_[slot], walked_m);
     if (!place.placed) continue;
-    place.position_m += to_frame * step_m + place.drift_m_s * dt_s;
-    standings_.expect_step(slot, to_frame * step_m, step_m.squaredNorm() * step_error2(to_frame), dt_s);
+    place.position_m += to_frame_ * step_m + place.drift_m_s * dt_s;
+    standings_.expect_step(slot, to_frame_ * step_m, step_m.squaredNorm() * step_error2(to_frame_), dt_s);
   }
   instant_ = instant;
 }
 
-RangeGraph Shape::make_graph(const Survey& survey, const RangingNoise& noise, const Mat2& to_frame) const {
+RangeGraph Shape::make_graph(const Survey& survey, const RangingNoise& noise) const {
   std::vector<Range> ranges;
   ranges.reserve(survey.edges().size());
   for (const Edge& edge : survey.edges()) {
@@ -147,9 +149,9 @@ RangeGraph Shape::make_graph(const Survey& survey, const RangingNoise& noise, co
     const double steepness2 = std::min(1.0, height_m2 / (square(edge.range_m) + 1));
     const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
     const double noise_m2 = square(noise.sigma_m(edge.range_m)) + steepness2 * kHeightErrorM2 +
-                            step_error2(to_frame) * step_m.squaredNorm();
+                            step_error2(to_frame_) * step_m.squaredNorm();
     ranges.push_back(
-        {edge.from, edge.to, 1, edge.fresh, dt_s, edge.range_m, height_m2, noise_m2, to_frame * step_m});
+        {edge.from, edge.to, 1, edge.fresh, dt_s, edge.range_m, height_m2, noise_m2, to_frame_ * step_m});
   }
   return RangeGraph(std::move(ranges));
 }

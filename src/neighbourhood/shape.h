@@ -20,6 +20,8 @@ class Shape {
   const Standing& standing(int slot) const { return standings_[slot]; }
   // Its drift, or zero as far as noise could have made that.
   Vec2 plain_drift_m_s(int slot) const;
+  // As the last solve took it.
+  const Mat2& to_frame() const { return to_frame_; }
   // Null if this device is alone.
   const Adjustment* adjustment() const { return adjustment_ ? &*adjustment_ : nullptr; }
   // False while the layout is new, or fits so badly that it may lie folded.
@@ -30,14 +32,15 @@ class Shape {
 
  private:
   void forget_the_calm();
-  void predict(const Survey& survey, const SlotSet& renewed, const Mat2& to_frame, LocalNs instant);
-  RangeGraph make_graph(const Survey& survey, const RangingNoise& noise, const Mat2& to_frame) const;
+  void predict(const Survey& survey, const SlotSet& renewed, LocalNs instant);
+  RangeGraph make_graph(const Survey& survey, const RangingNoise& noise) const;
   std::vector<Change> find_changed() const;
   void start_afresh(const Survey& survey, const RangingNoise& noise);
   Findings put_on_trial();
   bool hold_challenge();
 
   LocalNs instant_ = kLongAgo;
+  Mat2 to_frame_ = Mat2::Zero();
   Layout layout_;
   RangeGraph graph_;
   std::optional<Adjustment> adjustment_;

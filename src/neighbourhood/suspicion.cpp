@@ -46,6 +46,7 @@ Suspicion judge(const Sums& sums, const Place& place) {
   suspicion.bias_chi2 = square(std::max(bias_right, 0.0)) * linear_m2;
   suspicion.drift_chi2 =
       drift_right.dot((drift_weight + Mat2::Identity() / square(kSuspectDriftMS)).inverse() * drift_right);
+  suspicion.middle_s = sums.position_drift.trace() / sums.position.trace();
   suspicion.seen_s = sums.newest_s.back();
   suspicion.outlier_share = sums.outliers / sums.count;
   suspicion.outlier_m = sums.outliers_m / std::max(sums.outliers, 1.0);

@@ -18,6 +18,7 @@ struct Suspicion {
   // When, since the instant, it was last seen to be where it is: the time of its third newest range that
   // fits.
   double seen_s = 0;
+  double middle_s = 0;  // the mean time of its ranges
 
   // Too many of its ranges disagree for blocked paths to be the cause.
   bool lost() const { return outlier_share > 0.3; }

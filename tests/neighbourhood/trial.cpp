@@ -101,7 +101,8 @@ class Run {
 
   // The nearest on the ring of ids, as the link chooses them.
   static void choose_peers(Phone& phone, std::vector<DeviceId> neighbours) {
-    std::ranges::rotate(neighbours, std::ranges::upper_bound(neighbours, phone.device.id()));
+    std::rotate(neighbours.begin(), std::ranges::upper_bound(neighbours, phone.device.id()),
+                neighbours.end());
     if (neighbours.size() > kMostPeers) {
       neighbours.erase(neighbours.begin() + kMostPeers / 2, neighbours.end() - kMostPeers / 2);
     }
