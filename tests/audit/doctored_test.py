@@ -1,0 +1,183 @@
+"""The audit passes an honest run, and names the promise when a record of it is doctored."""
+import copy
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+import audit_promises  # noqa: E402
+from audit import clients, faults, geodesy, outputs, provenance, records  # noqa: E402
+from audit.verdict import Verdict  # noqa: E402
+
+CANOPY = Path(sys.argv.pop(1))
+SCENARIO = """
+duration_s = 36
+venue = [{ devices = 10, cn0_dbhz = [24, 28], churn_per_min = 0 }]
+event = [
+  { at_s = 10, for_s = 5, kind = "kill", share = 0.1, disk = "empty" },
+  { at_s = 18, for_s = 6, kind = "isolate", share = 0.1 },
+  { at_s = 18, for_s = 6, kind = "disk", share = 0.3, sync_ms = 50 },
+]
+"""
+
+
+def client_of(kind, run, device):
+    """What a prompt client would have read, had the run started at monotonic time zero."""
+    lines = [[run.arrival_s(line), clients.without_times(line)
+              | {"due_monotonic_ns": run.second(line["epoch"]) * 10**9 + 1_240_000_000}]
+             for line in run.outputs[device]]
+    return {"kind": kind, "device": device, "dropped": False, "lines": lines}
+
+
+class Doctored(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        (cls.scratch / "small.toml").write_text(SCENARIO)
+        subprocess.run([CANOPY, "run", cls.scratch / "small.toml", "--out", cls.scratch / "run", "--audit",
+                        "--virtual", "--signal", "correlator"], check=True, capture_output=True)
+        cls.honest = records.read_run(CANOPY, cls.scratch / "run")
+        cls.killed, cls.isolated = (event["devices"][0] for event in cls.honest.events("kill", "isolate"))
+        cls.sound = min(cls.honest.outputs.keys() - {cls.killed, cls.isolated})
+
+    def setUp(self):
+        self.start_again()
+
+    def start_again(self):
+        self.records = copy.deepcopy(self.honest)
+        self.lines = self.records.outputs[self.sound]
+        self.fix = self.line_at(self.sound, 27)
+        others = self.honest.outputs.keys() - {self.sound, self.isolated}
+        self.grid = next(name for name in self.fix["grids"] if records.sender_of(name) in others)
+        self.sender = self.records.traffic[records.sender_of(self.grid)]
+        self.log = self.records.logs[self.sound][0]
+        self.socket, self.watch = (client_of(kind, self.records, self.sound) for kind in ("socket", "watch"))
+        self.twins = [{"exit_code": 2}]
+
+    def line_at(self, device, second):
+        lines = self.records.outputs[device]
+        return next(line for line in lines if self.records.second(line["epoch"]) == second)
+
+    def broken(self):
+        verdict = Verdict()
+        outputs.check_outputs(self.records, verdict)
+        logged = provenance.check_provenance(self.records, verdict)
+        faults.check_faults(self.records, [], verdict)
+        readers = [client | {"lines": [(read_s, json.dumps(line)) for read_s, line in client["lines"]]}
+                   for client in (self.socket, self.watch)]
+        seen = {"start_ns": 0, "twins": self.twins, "clients": readers}
+        clients.check_clients(self.records, seen, logged, verdict)
+        return set(verdict.broken)
+
+    def expect(self, *cases):
+        for promise, doctor in cases:
+            with self.subTest(promise):
+                self.start_again()
+                doctor()
+                self.assertIn(promise, self.broken())
+
+    def miss(self, devices, seconds):
+        for device in devices:
+            for second in seconds:
+                self.line_at(device, second).update(status="missed")
+
+    def test_an_honest_run_passes(self):
+        self.assertEqual(self.broken(), set())
+        self.assertEqual(audit_promises.judge(CANOPY, self.honest.folder).broken, {})
+
+    def test_geodesy_gives_the_known_lengths_of_a_degree(self):
+        here = {"lat_deg": 45, "lon_deg": 179.9995, "height_m": 0}
+        self.assertAlmostEqual(geodesy.errors_m(here | {"lat_deg": 45.001}, here)[0], 111.132, 2)
+        self.assertAlmostEqual(geodesy.errors_m(here | {"lon_deg": -179.9995}, here)[0], 78.847, 2)
+        self.assertEqual(geodesy.errors_m(here | {"height_m": -7}, here), (0, 7))
+
+    def test_lines(self):
+        def silence_everyone():
+            for truth in self.records.truth.values():
+                truth[self.fix["epoch"]]["signal"] = False
+
+        self.expect(
+            ("order", lambda: self.lines.insert(5, self.lines.pop(6))),
+            ("one_line_an_epoch", lambda: self.lines.remove(self.fix)),
+            ("one_line_an_epoch", lambda: self.lines.append(self.fix)),
+            ("deadline", lambda: self.fix.update(latency_ms=250.1)),
+            ("names_its_device", lambda: self.line_at(self.killed, 12).update(device="99")),
+            ("no_position_without_fix", lambda: self.fix.update(status="no_fix", reason="none")),
+            ("whole_fix", lambda: self.fix.update(confidence=-0.1)),
+            ("bounds", lambda: self.fix.update(lat_deg=self.fix["lat_deg"] + self.fix["bound_h_m"] / 5e4)),
+            ("bounds", lambda: self.fix.update(height_m=self.fix["height_m"] - 2 * self.fix["bound_v_m"])),
+            ("no_coasting", silence_everyone),
+            ("confidence_falls", lambda: self.line_at(self.isolated, 20).update(confidence=1)),
+            ("link_load", lambda: self.records.truth[self.sound][self.fix["epoch"]].update(link_bytes=2e5)),
+        )
+
+    def test_grids(self):
+        def lose_logs():
+            self.records.logs[records.sender_of(self.grid)] = []
+
+        def restart_at_the_last_epoch():
+            synced = self.records.traffic[self.killed].synced
+            last = max(name for name in synced if synced[name][0][0] < 10)
+            synced[last.replace("/a", "/b")] = [(15.5, "0")]
+
+        self.expect(
+            ("grid_counted_once", lambda: self.fix["grids"].append(self.grid)),
+            ("peers_match_grids", lambda: self.fix["grids"].remove(self.grid)),
+            ("grid_of_that_epoch", lambda: self.fix.update(grids=self.line_at(self.sound, 8)["grids"])),
+            ("grid_within_its_window", lambda: self.log[3].update(span_ms=[0, 1020])),
+            ("parts_disjoint", lambda: self.log.append(self.log[3] | {"grid": self.log[3]["grid"] + "b"})),
+            ("used_is_logged", lose_logs),
+            ("synced_is_kept", lambda: self.log.pop(3)),
+            ("sent_is_logged", lambda: self.sender.sent[self.grid].append((8.9, "0" * 16))),
+            ("synced_before_sent", lambda: self.sender.sent[self.grid].append((8.5, ""))),
+            ("synced_in_its_epoch", lambda: self.sender.synced[self.grid].insert(0, (7.9, ""))),
+            ("delivered_before_used", lambda: self.records.traffic[self.sound].delivered.pop(self.grid)),
+            ("no_epoch_reuse", lambda: self.log.append(self.log[3])),
+            ("no_epoch_reuse", lambda: self.records.logs[self.sound].append([self.log[3] | {"hash": "0"}])),
+            ("restart_at_a_new_epoch", restart_at_the_last_epoch),
+        )
+
+    def test_faults(self):
+        self.expect(
+            ("missed_while_down", lambda: self.line_at(self.killed, 13).update(status="no_fix")),
+            ("falls_back_when_cut", lambda: self.line_at(self.isolated, 21)["grids"].append(self.grid)),
+            ("disk_holds_nothing_up", lambda: self.miss(self.honest.events("disk")[0]["devices"], (19, 20))),
+            ("recovers", lambda: self.miss(self.honest.outputs, (33, 34))),
+            ("no_crash", lambda: self.records.manifest.update(machine={"crashes": 1})),
+        )
+
+    def test_clients(self):
+        def delay(client, by_s):
+            client["lines"] = [[read_s + by_s, line] for read_s, line in client["lines"]]
+
+        self.expect(
+            ("wire_order", lambda: self.socket["lines"].reverse()),
+            ("wire_answers_an_epoch_once", lambda: self.socket["lines"].append(self.socket["lines"][8])),
+            ("wire_deadline_is_true", lambda: self.socket["lines"][8][1].update(due_monotonic_ns=10**10)),
+            ("clients_agree", lambda: self.socket["lines"][8][1].update(bound_h_m=999)),
+            ("latency_is_true", lambda: delay(self.socket, 0.03)),
+            ("watch_has_every_epoch", lambda: self.watch["lines"].pop(8)),
+            ("watch_is_never_stale", lambda: delay(self.watch, 0.5)),
+            ("one_daemon_a_folder", lambda: self.twins.append({"exit_code": -9})),
+        )
+
+    def test_the_command_fails_on_an_altered_fix_and_a_lost_archive(self):
+        folder = shutil.copytree(self.honest.folder, self.scratch / "doctored")
+        shutil.rmtree(folder / "archive")
+        for fix in records.fixes(self.lines):
+            fix["bound_h_m"] += 0.01
+        text = "".join(f"{json.dumps(line)}\n" for line in self.lines)
+        (folder / "outputs" / f"{self.sound}.jsonl").write_text(text)
+        done = subprocess.run([sys.executable, audit_promises.__file__, folder, "--canopy", CANOPY],
+                              capture_output=True, text=True)
+        self.assertEqual(done.returncode, 1)
+        self.assertEqual(done.stdout.splitlines()[-1],
+                         "BROKEN: replay, sent_is_logged, synced_is_kept, used_is_logged")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,1 @@
+"""A second check of Canopy's promises, which shares no code with `canopy check`."""

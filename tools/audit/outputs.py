@@ -1,0 +1,111 @@
+"""Promises about the lines that a client gets: order, deadline, content, bounds and confidence."""
+import math
+from collections import Counter
+from itertools import pairwise
+
+from .geodesy import errors_m
+from .records import Json, Run, fixes, sender_of
+from .verdict import Verdict
+
+GRACE_S = 3  # after a device enters and before it leaves
+FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "latency_ms", "due_monotonic_ns"}
+NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence")
+CONFIDENCE_HOLD_S = 5
+
+
+def check_sequence(run: Run, device: str, verdict: Verdict) -> None:
+    lines, truth = run.outputs[device], run.truth[device]
+    for before, line in pairwise(lines):
+        verdict.hold("order", line["epoch"] > before["epoch"], device, before["epoch"], "then", line["epoch"])
+    counts = Counter(line["epoch"] for line in lines)
+    for epoch, true in truth.items():
+        if true["age_s"] >= GRACE_S and epoch + GRACE_S in truth:
+            verdict.hold("one_line_an_epoch", counts[epoch] == 1, device, epoch, "has", counts[epoch])
+    for line in lines:
+        if line["status"] != "missed":
+            verdict.hold("deadline", -1000 <= line["latency_ms"] <= 250,
+                         device, line["epoch"], line["status"], line["latency_ms"], "ms")
+
+
+def is_whole(fix: Json) -> bool:
+    numbers = [fix.get(name) for name in NUMBERS_OF_A_FIX]
+    return (all(isinstance(number, (int, float)) and math.isfinite(number) for number in numbers)
+            and 0 <= fix["confidence"] <= 1 and bool(fix.get("grids"))
+            and len({satellite["id"] for satellite in fix.get("satellites", [])}) >= 4
+            and all(0 <= satellite["code_phase_chips"] < 1023 for satellite in fix["satellites"]))
+
+
+def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
+    """What holds for a line by itself, whichever client read it."""
+    case = device, line["epoch"]
+    verdict.hold("names_its_device", line["device"] == device, *case)
+    if line["status"] != "fix":
+        bare = line["status"] in ("no_fix", "missed") and line.keys() <= FIELDS_WITHOUT_FIX
+        verdict.hold("no_position_without_fix", bare and bool(line.get("reason")), *case, line)
+        return
+    verdict.hold("whole_fix", is_whole(line), *case)
+    true = run.truth[device].get(line["epoch"])
+    if true is None or not is_whole(line):
+        return
+    if true["covered"]:
+        error_h_m, error_v_m = errors_m(line, true)
+        bound_h_m, bound_v_m = line["bound_h_m"], line["bound_v_m"]
+        verdict.hold("bounds", error_h_m <= bound_h_m and error_v_m <= bound_v_m, *case,
+                     f"errors {error_h_m:.1f}, {error_v_m:.1f} m; bounds {bound_h_m}, {bound_v_m} m")
+    senders = [run.truth.get(sender_of(grid), {}).get(line["epoch"]) for grid in line["grids"]]
+    verdict.hold("no_coasting", any(sender is None or sender["signal"] for sender in senders), *case)
+
+
+def check_confidence(run: Run, device: str, verdict: Verdict) -> None:
+    """Each fix in the 5 s after half the grids are lost is less confident than the fix before the loss."""
+    lines = run.outputs[device]
+    for index, before in enumerate(lines):
+        if before["status"] != "fix" or not is_whole(before):
+            continue
+        for line in lines[index + 1:index + 1 + CONFIDENCE_HOLD_S]:
+            if line["status"] == "no_fix":
+                continue
+            # A missed epoch may hide a restart, or a fix with more grids.
+            if not is_whole(line) or 2 * len(line["grids"]) > len(before["grids"]):
+                break
+            was, now = before["confidence"], line["confidence"]
+            verdict.hold("confidence_falls", now < was or now == 0, device, line["epoch"],
+                         f"{len(before['grids'])} grids at {was}, then {len(line['grids'])} at {now}")
+
+
+def check_link_load(run: Run, verdict: Verdict) -> None:
+    budgets = [run.manifest["kbit_s"], *(event.get("kbit_s", 0) for event in run.events("link"))]
+    worst_kbit_s = 0.0
+    for device, truth in run.truth.items():
+        for first in truth:
+            window = [truth[epoch]["link_bytes"] for epoch in range(first, first + 5) if epoch in truth]
+            kbit_s = sum(window) * 8 / 5 / 1000
+            worst_kbit_s = max(worst_kbit_s, kbit_s)
+            verdict.hold("link_load", kbit_s <= max(budgets), device, first, f"{kbit_s:.0f} kbit/s")
+    verdict.figures["worst link load"] = f"{worst_kbit_s:.0f} kbit/s"
+
+
+def add_figures(run: Run, verdict: Verdict) -> None:
+    statuses = Counter(line["status"] for lines in run.outputs.values() for line in lines)
+    verdict.figures["devices"] = str(len(run.outputs))
+    verdict.figures["lines"] = ", ".join(f"{count:,} {status}" for status, count in sorted(statuses.items()))
+    shares: dict[bool, list[float]] = {True: [], False: []}
+    for device, lines in run.outputs.items():
+        for fix in filter(is_whole, fixes(lines)):
+            if true := run.truth[device].get(fix["epoch"]):
+                error_h_m, error_v_m = errors_m(fix, true)
+                share = max(error_h_m / fix["bound_h_m"], error_v_m / fix["bound_v_m"])
+                shares[true["covered"]].append(share)
+    verdict.figures["worst error over bound"] = f"{max(shares[True], default=0):.2f}"
+    wrong = sum(share > 1 for share in shares[False])
+    verdict.figures["outside the envelope"] = f"{len(shares[False]):,} fixes, {wrong} out of bounds"
+
+
+def check_outputs(run: Run, verdict: Verdict) -> None:
+    add_figures(run, verdict)
+    for device, lines in run.outputs.items():
+        check_sequence(run, device, verdict)
+        check_confidence(run, device, verdict)
+        for line in lines:
+            check_line(run, device, line, verdict)
+    check_link_load(run, verdict)

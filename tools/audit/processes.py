@@ -1,0 +1,58 @@
+"""Finds the daemons of one run, and signals them through handles that no other process can inherit."""
+import contextlib
+import os
+import select
+import signal
+from pathlib import Path
+
+
+class Daemon:
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self.words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+        self.device, self.endpoint = (self.words[self.words.index(name) + 1] for name in ("--id", "--listen"))
+        self.handle = os.pidfd_open(pid)
+
+    def alive(self) -> bool:
+        waiter = select.poll()
+        waiter.register(self.handle, select.POLLIN)
+        return not waiter.poll(0)
+
+    def signal(self, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.handle, number)
+
+
+def threads_of(pid: int) -> list[int]:
+    try:
+        return [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
+class Daemons:
+    """The children of the runner that the audit started."""
+
+    def __init__(self, runner_pid: int) -> None:
+        self.runner_pid = runner_pid
+        self.known: dict[int, Daemon] = {}
+
+    def discover(self) -> list[Daemon]:
+        """Returns those that are new."""
+        found = []
+        for thread in threads_of(self.runner_pid):
+            with contextlib.suppress(OSError):
+                children = Path(f"/proc/{self.runner_pid}/task/{thread}/children").read_text().split()
+                for pid in set(map(int, children)) - self.known.keys():
+                    # A child has no such options before its exec, or after its end.
+                    with contextlib.suppress(OSError, ValueError):
+                        self.known[pid] = Daemon(pid)
+                        found.append(self.known[pid])
+        return found
+
+    def living(self) -> list[Daemon]:
+        return sorted(filter(Daemon.alive, self.known.values()), key=lambda daemon: int(daemon.device))
+
+    def close(self) -> None:
+        for daemon in self.known.values():
+            os.close(daemon.handle)

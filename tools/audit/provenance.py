@@ -1,0 +1,127 @@
+"""Promises about grids: named once, of the epoch, logged, synced, sent, delivered, and never reused."""
+import json
+import random
+import subprocess
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from itertools import combinations, pairwise
+from pathlib import Path
+
+from .records import DEADLINE_S, WORKERS, Json, Run, epoch_of, fixes, sender_of
+from .verdict import Verdict
+
+REPLAYS = 200  # of each kind of fix that check_replays draws
+
+
+def index_logs(run: Run, verdict: Verdict) -> dict[str, Json]:
+    """Every logged grid by its id. Archives overlap, so an id may recur between copies, with one content."""
+    logged: dict[str, Json] = {}
+    for device, copies in run.logs.items():
+        for copy in copies:
+            counts = Counter(grid["grid"] for grid in copy)
+            for grid in copy:
+                name = grid["grid"]
+                verdict.hold("no_epoch_reuse", counts[name] == 1 and logged.setdefault(name, grid) == grid,
+                             name, "was logged twice")
+                verdict.hold("grid_within_its_window", name.startswith(f"{device}/{grid['epoch']}/")
+                             and 0 <= grid["span_ms"][0] <= grid["span_ms"][1] <= 1000, name, grid["span_ms"])
+    return logged
+
+
+def overlap(one: Json, other: Json) -> bool:
+    (from_ms, to_ms), (other_from_ms, other_to_ms) = one["span_ms"], other["span_ms"]
+    shared = set(one["satellites"]) & set(other["satellites"])
+    return bool(shared) and max(from_ms, other_from_ms) < min(to_ms, other_to_ms)
+
+
+def check_parts(logged: dict[str, Json], verdict: Verdict) -> None:
+    parts = defaultdict(list)
+    for name, grid in logged.items():
+        parts[name.rpartition("/")[0]].append(grid)
+    for window, grids in parts.items():
+        verdict.hold("parts_disjoint", not any(overlap(*pair) for pair in combinations(grids, 2)), window)
+
+
+def check_sending(run: Run, device: str, logged: dict[str, Json], verdict: Verdict) -> None:
+    traffic = run.traffic[device]
+    for name, sends in traffic.sent.items():
+        syncs = traffic.synced.get(name, [])
+        verdict.hold("synced_before_sent", bool(syncs) and syncs[0][0] <= min(sends)[0],
+                     name, "synced", syncs, "sent", min(sends))
+        kept = logged.get(name, {}).get("hash", "")[:16]
+        verdict.hold("sent_is_logged", all(sent == kept for _, sent in sends), name, "logged as", kept)
+    for name, syncs in traffic.synced.items():
+        verdict.hold("no_epoch_reuse", len(syncs) == 1, name, "was synced at", syncs)
+        verdict.hold("synced_is_kept", logged.get(name, {}).get("hash", "")[:16] == syncs[0][1], name)
+
+
+def check_restarts(run: Run, verdict: Verdict) -> None:
+    for event in run.events("kill"):
+        restart_s = event["at_s"] + event["for_s"]
+        for device in event["devices"]:
+            syncs = sorted((time_s, epoch_of(name))
+                           for name, times in run.traffic[device].synced.items() for time_s, _ in times)
+            # On a busy machine the kill comes late, so take the longest silence near it for the restart.
+            gaps = [(after[0] - before[0], index + 1) for index, (before, after) in enumerate(pairwise(syncs))
+                    if before[0] <= restart_s + 0.1 and after[0] >= restart_s]
+            if gaps:
+                split = max(gaps)[1]
+                last, first = max(e for _, e in syncs[:split]), min(e for _, e in syncs[split:])
+                verdict.hold("restart_at_a_new_epoch", first > last, device, last, "then", first)
+
+
+def check_grids_of_fix(run: Run, fix: Json, read_s: float, logged: dict[str, Json], verdict: Verdict) -> None:
+    device, epoch, names = fix["device"], fix["epoch"], fix.get("grids", [])
+    peers = len({sender_of(name) for name in names} - {device})
+    verdict.hold("grid_counted_once", len(set(names)) == len(names), device, epoch)
+    verdict.hold("peers_match_grids", (fix["peers"], fix["mode"]) == (peers, "pooled" if peers else "solo"),
+                 device, epoch)
+    for name in names:
+        sender, case = sender_of(name), (device, epoch, name)
+        verdict.hold("grid_of_that_epoch", epoch_of(name) == epoch, *case)
+        verdict.hold("used_is_logged", name in logged, *case)
+        syncs = run.traffic[sender].synced.get(name, []) if sender in run.traffic else []
+        # By the true clock, which shows a grid that bears the name of an epoch other than its own.
+        verdict.hold("synced_in_its_epoch", bool(syncs) and run.second(epoch) <= syncs[0][0]
+                     <= min(read_s, run.second(epoch) + 2 * DEADLINE_S), *case, syncs)
+        if sender != device and name in logged:
+            arrivals = run.traffic[device].delivered.get(name, [])
+            intact = {got for _, got in arrivals} == {logged[name]["hash"][:16]}
+            verdict.hold("delivered_before_used", intact and min(arrivals)[0] <= read_s,
+                         *case, arrivals, "read at", read_s)
+
+
+def replay_fault(canopy: Path, run: Run, fix: Json) -> str:
+    """Empty if the replay succeeds and prints the same fix."""
+    done = subprocess.run([canopy, "replay", run.folder, fix["device"], str(fix["epoch"])],
+                          capture_output=True, text=True, check=False)
+    if done.returncode != 0:
+        return done.stderr.strip() or f"exit code {done.returncode}"
+    again = json.loads(done.stdout) | {"latency_ms": fix["latency_ms"]}
+    return ", ".join(name for name in fix if fix[name] != again.get(name))
+
+
+def check_replays(canopy: Path, run: Run, verdict: Verdict) -> None:
+    every = [fix for lines in run.outputs.values() for fix in fixes(lines)]
+    current = {grid["grid"] for copies in run.logs.values() for copy in copies[:1] for grid in copy}
+    archived = [fix for fix in every if not current.issuperset(fix.get("grids", []))]
+    # A device's last fix before it goes silent is the one whose alignment may not have been written.
+    last = [fix for lines in run.outputs.values() for fix, after in pairwise(lines)
+            if (fix["status"], after["status"]) == ("fix", "missed")]
+    draw = random.Random(run.manifest["seed"])
+    sample = [fix for pool in (every, archived, last) for fix in draw.sample(pool, min(REPLAYS, len(pool)))]
+    with ThreadPoolExecutor(WORKERS) as workers:
+        for fix, fault in zip(sample, workers.map(lambda fix: replay_fault(canopy, run, fix), sample)):
+            verdict.hold("replay", not fault, fix["device"], fix["epoch"], fault)
+
+
+def check_provenance(run: Run, verdict: Verdict) -> dict[str, Json]:
+    """Returns the logged grids."""
+    logged = index_logs(run, verdict)
+    check_parts(logged, verdict)
+    check_restarts(run, verdict)
+    for device, lines in run.outputs.items():
+        check_sending(run, device, logged, verdict)
+        for fix in fixes(lines):
+            check_grids_of_fix(run, fix, run.arrival_s(fix), logged, verdict)
+    return logged

@@ -1,0 +1,93 @@
+"""Reads a run's folder. Devices' logs are read through `canopy log`."""
+import json
+import subprocess
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+DEADLINE_S = 1.25  # from the start of a window
+WORKERS = 4
+
+
+@dataclass
+class Traffic:
+    """One device's audit records, by grid id. Each is true seconds into the run, and half a hash."""
+    synced: dict[str, list[tuple[float, str]]] = field(default_factory=lambda: defaultdict(list))
+    sent: dict[str, list[tuple[float, str]]] = field(default_factory=lambda: defaultdict(list))
+    delivered: dict[str, list[tuple[float, str]]] = field(default_factory=lambda: defaultdict(list))
+
+
+@dataclass
+class Run:
+    folder: Path
+    manifest: Json
+    outputs: dict[str, list[Json]]
+    truth: dict[str, dict[int, Json]]
+    logs: dict[str, list[list[Json]]]  # for each device: its folder and each archive
+    traffic: dict[str, Traffic]
+
+    def second(self, epoch: int) -> int:
+        """When the epoch's window starts, in seconds into the run."""
+        return epoch - int(self.manifest["start_epoch"])
+
+    def arrival_s(self, line: Json) -> float:
+        return self.second(line["epoch"]) + 1 + float(line["latency_ms"]) / 1000
+
+    def events(self, *kinds: str) -> list[Json]:
+        """The scenario's events of these kinds, each with the devices that it drew."""
+        pairs = zip(self.manifest["scenario"].get("event", []), self.manifest["events"], strict=True)
+        return [asked | drawn for asked, drawn in pairs if drawn["kind"] in kinds]
+
+    def lines_within(self, device: str, from_s: float, to_s: float) -> list[Json]:
+        """The lines whose window and deadline lie wholly between these times."""
+        return [line for line in self.outputs.get(device, [])
+                if from_s <= self.second(line["epoch"]) <= to_s - DEADLINE_S]
+
+
+def fixes(lines: list[Json]) -> list[Json]:
+    return [line for line in lines if line["status"] == "fix"]
+
+
+def sender_of(grid: str) -> str:
+    return grid.split("/")[0]
+
+
+def epoch_of(grid: str) -> int:
+    return int(grid.split("/")[1])
+
+
+def parse_lines(text: str) -> list[Json]:
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def read_logs(canopy: Path, folder: Path, device: str) -> list[list[Json]]:
+    copies = [folder / "devices" / device, *sorted((folder / "archive" / device).glob("*"))]
+    return [parse_lines(subprocess.check_output([canopy, "log", copy], text=True, stderr=subprocess.DEVNULL))
+            for copy in copies if copy.is_dir()]
+
+
+def read_traffic(path: Path) -> Traffic:
+    traffic = Traffic()
+    tables = {"synced": traffic.synced, "sent": traffic.sent, "delivered": traffic.delivered}
+    for row in path.read_text().splitlines() if path.exists() else []:
+        time_s, kind, _, grid, half_hash = row.split(",")
+        tables[kind][grid].append((float(time_s), half_hash))
+    return traffic
+
+
+def read_run(canopy: Path, folder: Path) -> Run:
+    manifest = json.loads((folder / "run.json").read_text())
+    if not manifest["options"]["audit"] or manifest["hosts"]:
+        raise ValueError(f"{folder} is not a run on one machine with --audit")
+    outputs, truth = ({path.stem: parse_lines(path.read_text()) for path in (folder / name).glob("*.jsonl")}
+                      for name in ("outputs", "truth"))
+    devices = sorted(outputs.keys() | truth.keys(), key=int)
+    with ThreadPoolExecutor(WORKERS) as pool:
+        logs = dict(zip(devices, pool.map(lambda device: read_logs(canopy, folder, device), devices)))
+    return Run(folder, manifest,
+               {device: outputs.get(device, []) for device in devices},
+               {device: {line["epoch"]: line for line in truth.get(device, [])} for device in devices},
+               logs, {device: read_traffic(folder / "audit" / f"{device}.csv") for device in devices})

@@ -1,0 +1,96 @@
+"""The audit's own clients: a socket on every daemon, and on some `canopy watch` or one that never reads."""
+import contextlib
+import os
+import select
+import selectors
+import socket
+import subprocess
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .processes import Daemon
+from .records import Json
+
+WATCH_EVERY = 20  # devices
+DEAF_EVERY = 7
+
+
+@dataclass
+class Client:
+    kind: str
+    daemon: Daemon
+    stream: socket.socket | None = None
+    chunks: list[tuple[int, bytes]] = field(default_factory=list)  # monotonic nanoseconds, and what was read
+    dropped: bool = False
+
+    def to_json(self, start_ns: int) -> Json:
+        lines, rest = [], b""
+        for read_ns, chunk in self.chunks:
+            *whole, rest = (rest + chunk).split(b"\n")
+            lines += [((read_ns - start_ns) * 1e-9, line.decode()) for line in whole]
+        return {"kind": self.kind, "device": self.daemon.device, "dropped": self.dropped, "lines": lines}
+
+
+def connect(endpoint: str) -> socket.socket | None:
+    stream = socket.socket(socket.AF_UNIX)
+    stream.setblocking(False)
+    if stream.connect_ex("\0" + endpoint.removeprefix("@")) == 0:
+        return stream
+    stream.close()
+    return None
+
+
+class Witness:
+    def __init__(self, canopy: Path) -> None:
+        self.canopy = canopy
+        self.selector = selectors.DefaultSelector()
+        self.clients: list[Client] = []
+        self.waiting: list[Client] = []
+        self.watchers: dict[str, subprocess.Popen[bytes]] = {}
+
+    def follow(self, daemon: Daemon) -> None:
+        self.waiting.append(Client("socket", daemon))
+        if int(daemon.device) % DEAF_EVERY == 0:
+            self.waiting.append(Client("deaf", daemon))
+        if int(daemon.device) % WATCH_EVERY == 0 and daemon.device not in self.watchers:
+            watcher = subprocess.Popen([self.canopy, "watch", daemon.endpoint],
+                                       stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+            assert watcher.stdout
+            self.watchers[daemon.device] = watcher
+            self.clients.append(Client("watch", daemon))
+            self.selector.register(watcher.stdout, selectors.EVENT_READ, self.clients[-1])
+
+    def tend(self) -> None:
+        """Connects to daemons that have opened their port, and notes which deaf clients were dropped."""
+        for client in self.waiting:
+            client.stream = connect(client.daemon.endpoint) if client.daemon.alive() else None
+            if client.stream:
+                self.clients.append(client)
+                if client.kind == "socket":
+                    self.selector.register(client.stream, selectors.EVENT_READ, client)
+        self.waiting = [client for client in self.waiting if not client.stream and client.daemon.alive()]
+        for client in self.clients:
+            if client.kind == "deaf" and client.stream and not client.dropped:
+                waiter = select.poll()
+                waiter.register(client.stream, select.POLLRDHUP)
+                client.dropped = bool(waiter.poll(0)) and client.daemon.alive()
+
+    def read(self, timeout_s: float) -> None:
+        for key, _ in self.selector.select(timeout_s):
+            chunk = b""
+            with contextlib.suppress(ConnectionError):
+                chunk = os.read(key.fd, 1 << 16)
+            if chunk:
+                key.data.chunks.append((time.monotonic_ns(), chunk))
+            else:
+                self.selector.unregister(key.fileobj)
+
+    def close(self) -> None:
+        for watcher in self.watchers.values():
+            watcher.kill()
+            watcher.communicate()
+        for client in self.clients:
+            if client.stream:
+                client.stream.close()
+        self.selector.close()
