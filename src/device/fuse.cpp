@@ -12,9 +12,6 @@ constexpr double kMostAlignmentSigmaM = 60;
 constexpr double kTrySoloAboveM = 60;
 constexpr double kOwnReachM = 60;
 constexpr std::size_t kFewGrids = 3;
-// A device that has just lost half its peers states less confidence than it did, even if the rest look
-// better.
-constexpr double kLossFactor = 0.98;
 
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
   std::vector<Contribution> contributions;
@@ -108,9 +105,8 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   }
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting);
-  if (2 * gated.kept.size() <= pool.before.grids) {
-    setting.most_confidence = std::min(setting.most_confidence, kLossFactor * pool.before.confidence);
-  }
+  setting.most_confidence = std::min(setting.most_confidence,
+                                     pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
   fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
   if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
   return fusion;

@@ -4,15 +4,9 @@
 #include "device/fix.h"
 #include "device/gate.h"
 #include "device/inbox.h"
+#include "device/recent.h"
 
 namespace canopy::device {
-
-// The last fix before half the grids were lost, if that was in the last few seconds.
-struct Recent {
-  Epoch epoch = 0;
-  std::size_t grids = 0;
-  double confidence = 1;
-};
 
 // The grids at hand, and what is known of their senders.
 struct Pool {
@@ -23,7 +17,7 @@ struct Pool {
   Suspects suspects;
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
-  Recent before;
+  const Recent& recent;
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.

@@ -10,7 +10,6 @@ constexpr double kFollowBeyondM = 100;
 // Five satellites leave too little over to tell a new lock from a false one.
 constexpr std::size_t kSatellitesToProve = 6;
 constexpr double kRetuneBeyondHz = 25;
-constexpr Epoch kRecentEpochs = 5;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
 
@@ -42,7 +41,6 @@ void Navigator::begin(Epoch epoch, double to_s) {
   to_s_ = to_s;
   window_.reset();
   own_.reset();
-  if (epoch > recent_.epoch + kRecentEpochs) recent_ = {};
   aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
   if (const auto& reference = aim_.reference(); reference && to_s > 0)
     window_.emplace(*reference, sky(*reference), to_s);
@@ -150,8 +148,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   answer.output.status = hal::Status::kFix;
   answer.output.fix = *fusion_.fix;
   answer.alignment = std::move(fusion_.alignment);
-  if (const std::size_t grids = fusion_.fix->grids.size(); 2 * grids > recent_.grids)
-    recent_ = {epoch_, grids, fusion_.fix->confidence};
+  recent_.add(epoch_, *fusion_.fix);
   return answer;
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster.h"
 #include "device/gate.h"
+#include "device/recent.h"
 #include "device/replay.h"
 #include "device/self_trust.h"
 
@@ -130,6 +131,21 @@ TEST(SelfTrust, ADeviceCutOffFromTheStartTrustsItselfOnlyUntilAnyoneAnswers) {
   ASSERT_NE(answer.ranging[0].peer, 0);
   trust.add_readings(answer);
   EXPECT_FALSE(trust.assess(&own, {}, 0));
+}
+
+TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
+  Recent recent;
+  hal::Fix fix;
+  fix.confidence = 1;
+  Epoch epoch = 0;
+  for (const std::size_t grids : {50, 24, 8, 1}) {
+    const double before = fix.confidence;
+    fix.grids.resize(grids);
+    fix.confidence = recent.most_confidence(++epoch, grids);
+    EXPECT_TRUE(epoch == 1 || fix.confidence < before);
+    recent.add(epoch, fix);
+  }
+  EXPECT_EQ(recent.most_confidence(epoch + 6, 1), 1);
 }
 
 TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {

@@ -10,7 +10,7 @@ namespace {
 
 check::Verdict run(const std::string& scenario, bool solo = false) {
   const world::World world(world::parse_scenario(scenario));
-  const check::Verdict verdict = check::conclude(
+  check::Verdict verdict = check::conclude(
       simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   return verdict;
