@@ -61,7 +61,7 @@ def run(*words: str | Path) -> None:
 def describe(case: ElementTree.Element) -> str:
     """A failed test's name, and the promises that the checker found broken in it."""
     broken = sorted(set(re.findall(r"BROKEN (\w+)", case.findtext("system-out", ""))))
-    return case.attrib["name"].split("  #")[0] + (f" (broken: {', '.join(broken)})" if broken else "")
+    return case.attrib["name"] + (f" (broken: {', '.join(broken)})" if broken else "")
 
 
 class Copy:

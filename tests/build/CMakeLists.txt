@@ -9,3 +9,8 @@ foreach(case "canopyd;world;world" "canopy_neighbourhood;generator;world" "canop
                    -DCMAKE_PROJECT_Canopy_INCLUDE=${CMAKE_CURRENT_BINARY_DIR}/${name}.cmake)
   set_tests_properties(build.${name} PROPERTIES PASS_REGULAR_EXPRESSION "must not link canopy_${named}")
 endforeach()
+
+# The examples are built against an installation by tools/test_install.sh, and here so that the linter sees them.
+file(GLOB examples CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/*/*.cpp)
+add_library(examples OBJECT ${examples})
+target_link_libraries(examples PRIVATE Canopy::client)
