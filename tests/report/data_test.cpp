@@ -59,6 +59,20 @@ TEST(ReportData, PlotsTheWorstDeviceOfEachSecond) {
   EXPECT_EQ(series["good"][36], 75);
 }
 
+TEST(ReportData, ALongRunsMapSkipsSecondsButItsPlotsDoNot) {
+  MadeRun run(40);
+  run.add_venue("hall", 1, 2);
+  run.info.duration_s = 300'000;
+  run.devices[1].set_error(6, 20);
+  run.devices[2].latency_ms[testing::kStart + 7] = 249;
+  const json data = page_data(run);
+  EXPECT_EQ(data["map"]["stride_s"], 3);
+  EXPECT_EQ(data["map"]["devices"][0]["points"].size(), 14);
+  EXPECT_EQ(data["map"]["devices"][0]["points"][2][4], 200);
+  EXPECT_EQ(data["series"]["latency_max"].size(), 1000);
+  EXPECT_EQ(data["series"]["latency_max"][0], 249);
+}
+
 TEST(ReportData, NoTextEndsItsElement) {
   const std::string text = "</script><!--<script>RUN_DATA";
   MadeRun run(5);
