@@ -82,11 +82,10 @@ Score score_devices(const Effort& effort, const Setup& setup, bool coherent) {
         world, {.signal = run::Signal::kCorrelator, .solo = setup.solo(), .coherent = coherent});
     const std::scoped_lock lock(mutex);
     tally.merge(summary.tally);
+    for (const auto& [promise, breaches] : summary.tally.broken) {
+      fmt::print(stderr, "{} devices at {} dB-Hz, seed {}, broke {}: {}\n", setup.devices, setup.cn0_dbhz, world.scenario().seed, promise, breaches.examples.at(0));
+    }
   });
-  if (tally.violations + tally.breaches() > 0) {
-    fmt::print(stderr, "{} devices at {} dB-Hz: {} violations, {} broken promises\n", setup.devices,
-               setup.cn0_dbhz, tally.violations, tally.breaches());
-  }
   return {tally.error_h_m, tally.available};
 }
 
