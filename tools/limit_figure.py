@@ -67,7 +67,7 @@ def readings(curves: Curves) -> str:
 
 
 def draw(curves: Curves, path: Path) -> None:
-    figure = Figure(figsize=(10, 4.4), layout="constrained")
+    figure = Figure(figsize=(10, 4.7), layout="constrained")
     errors, availability = figure.subplots(1, 2)
     for (receiver, devices), curve in curves.items():
         style = {"color": COLOURS[devices], **STYLES[receiver]}
@@ -80,7 +80,8 @@ def draw(curves: Curves, path: Path) -> None:
     errors.set(yscale="log", ylim=(1.5, 100), ylabel="Median horizontal error (m)")
     errors.set_yticks([2, 3, 5, 10, 20, 30, 50, 100], labels=["2", "3", "5", "10", "20", "30", "50", "100"])
     errors.minorticks_off()
-    errors.legend()
+    figure.legend(loc="lower center", ncols=6, frameon=False)
+    figure.get_layout_engine().set(rect=(0, 0.07, 1, 0.93))
     availability.set(ylim=(-2, 102), ylabel="Availability (%)")
     for axes in (errors, availability):
         axes.set(xlim=(0, 30), xlabel="C/N0 (dB-Hz), the middle of a range 5 dB wide")
