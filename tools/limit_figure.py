@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from matplotlib.figure import Figure
+from matplotlib.figure import Figure  # type: ignore
 
 ROOT = Path(__file__).resolve().parent.parent
 COLOURS = {1: "#555555", 20: "#e69f00", 60: "#0072b2", 200: "#009e73"}
@@ -70,7 +70,7 @@ def draw(curves: Curves, path: Path) -> None:
     figure = Figure(figsize=(10, 4.7), layout="constrained")
     errors, availability = figure.subplots(1, 2)
     for (receiver, devices), curve in curves.items():
-        style = {"color": COLOURS[devices], **STYLES[receiver]}
+        style: dict[str, object] = {"color": COLOURS[devices], **STYLES[receiver]}
         label = None if receiver != "device" else "solo" if devices == 1 else f"{devices} devices"
         levels = [point.cn0_dbhz for point in curve]
         errors.plot(levels, [point.median_m for point in curve], label=label, **style)
