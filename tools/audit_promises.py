@@ -20,7 +20,8 @@ from audit.records import read_run
 from audit.verdict import Verdict
 
 TOOLS = Path(__file__).resolve().parent
-SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml" for name in ("crashes", "lies", "machine")]
+SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml"
+             for name in ("instants", "crashes", "lies", "machine")]
 
 
 def judge(canopy: Path, folder: Path) -> Verdict:
@@ -44,7 +45,7 @@ def judge(canopy: Path, folder: Path) -> Verdict:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("targets", nargs="*", type=Path, default=SCENARIOS, metavar="SCENARIO_OR_RUN",
-                        help="scenarios to run, or folders of finished runs (default: the audit's three)")
+                        help="scenarios to run, or folders of finished runs (default: the audit's own)")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")
     parser.add_argument("--out", type=Path, default=TOOLS.parent / "runs" / "audit", help="for the runs")
     parser.add_argument("--canopy", type=Path, default=TOOLS.parent / "build" / "bin" / "canopy")

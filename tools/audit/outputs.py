@@ -59,14 +59,16 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
 def check_confidence(run: Run, device: str, verdict: Verdict) -> None:
     """Each fix in the 5 s after half the grids are lost is less confident than the fix before the loss."""
     lines = run.outputs[device]
+    kills_s = [event["at_s"] for event in run.events("kill") if device in event["devices"]]
     for index, before in enumerate(lines):
         if before["status"] != "fix" or not is_whole(before):
             continue
         for line in lines[index + 1:index + 1 + CONFIDENCE_HOLD_S]:
             if line["status"] == "no_fix":
                 continue
-            # A missed epoch may hide a restart, or a fix with more grids.
-            if not is_whole(line) or 2 * len(line["grids"]) > len(before["grids"]):
+            # A new process has lost nothing, and a missed epoch may hide a fix with more grids.
+            restarted = any(run.second(before["epoch"]) <= at_s <= run.arrival_s(line) for at_s in kills_s)
+            if restarted or not is_whole(line) or 2 * len(line["grids"]) > len(before["grids"]):
                 break
             was, now = before["confidence"], line["confidence"]
             verdict.hold("confidence_falls", now < was or now == 0, device, line["epoch"],
