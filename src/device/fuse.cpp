@@ -11,6 +11,8 @@ constexpr double kMostAlignmentSigmaM = 60;
 // With a wider bound than this, the device's own grid alone may do better.
 constexpr double kTrySoloAboveM = 60;
 constexpr double kOwnReachM = 60;
+// A second in a vehicle that has left the peers behind.
+constexpr double kPickUpM = 30;
 constexpr std::size_t kFewGrids = 3;
 
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
@@ -87,10 +89,6 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "too few satellites agree";
     return fusion;
   }
-  if (heard == 0 || !is_corroborated(gated, pool.suspects, heard)) {
-    fusion.reason = "too few peers confirm the signal";
-    return fusion;
-  }
   std::vector<neighbourhood::Share> shares;
   for (std::size_t i = 0; i < gated.kept.size(); ++i) {
     shares.push_back({gated.kept[i]->id.device, gated.joint.shares[i]});
@@ -98,11 +96,16 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     if (shares.back().device == setting.self)
       fusion.own_grid_agrees = gated.kept[i]->alignment.position_m.head<2>().norm() < kOwnReachM;
   }
+  if (heard == 0 || !is_corroborated(gated, pool.suspects, heard)) {
+    fusion.reason = "too few peers confirm the signal";
+    return fusion;
+  }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
   if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {
     fusion.reason = "the peers' places are unknown";
     return fusion;
   }
+  if (pool.maybe_picked_up && gated.kept.size() > 1) setting.geometry.ambiguity_m += kPickUpM;
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting);
   setting.most_confidence = std::min(setting.most_confidence,
@@ -140,7 +143,7 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
     return fusion.fix && fusion.fix->bound_h_m <= kWidestBoundM ? fusion.fix->bound_h_m : 2 * kWidestBoundM;
   };
   // If peers place the device elsewhere, a repeater may have been on for a moment, or under a fade.
-  const bool disputed = pooled.fix && !pooled.own_grid_agrees && contributions.size() > kFewGrids;
+  const bool disputed = pooled.solution && !pooled.own_grid_agrees && contributions.size() > kFewGrids;
   if (own == nullptr || contributions.size() == 1 || !pool.suspects.self_is_sound || disputed ||
       bound_m(pooled) <= kTrySoloAboveM) {
     return pooled;

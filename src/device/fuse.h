@@ -18,6 +18,7 @@ struct Pool {
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
   const Recent& recent;
+  bool maybe_picked_up = false;  // the own grid has just lost its power
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.

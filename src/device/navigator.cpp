@@ -79,7 +79,8 @@ Pool Navigator::pool() const {
           {settings_.id, neighbours_, self_is_sound_},
           aim_.carried_m_s(),
           settings_.audit,
-          recent_};
+          recent_,
+          self_trust_.has_lost_power()};
 }
 
 Fusion Navigator::fuse_at_aim() {

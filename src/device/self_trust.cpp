@@ -9,7 +9,8 @@ namespace {
 constexpr std::size_t kWitnesses = 10;
 constexpr std::size_t kLonelyBelow = 5;
 constexpr int kLonelyEpochs = 5;
-constexpr int kLonelyProbes = 32;
+constexpr std::size_t kLeastProbes = 32;
+constexpr std::size_t kMostProbes = 600;
 // Neighbour lists are late, so those who have left may be back before the list shows it.
 constexpr int kCrowdedEpochs = 60;
 constexpr int kVoiceEpochs = 30;
@@ -58,7 +59,7 @@ void SelfTrust::hear(DeviceId peer) {
 DeviceId SelfTrust::next_probe() {
   if ((level_ && !suspect_) || crowded_epochs_ == 0 || starved_epochs_ == 0) return 0;
   if (voices_.size() >= kWitnesses) return 0;
-  unanswered_ = std::min(unanswered_ + 1, kLonelyProbes);
+  unanswered_ = std::min(unanswered_ + 1, kMostProbes);
   for (std::size_t tries = neighbours_.size(); tries > 0; --tries) {
     const DeviceId peer = neighbours_[probes_++ % neighbours_.size()];
     if (!voices_.contains(peer)) return peer;
@@ -72,8 +73,9 @@ DeviceId SelfTrust::next_probe() {
 bool SelfTrust::has_no_witnesses(std::size_t grids, std::size_t heard) const {
   constexpr std::size_t kLeastGrids = 3;
   if (starved_epochs_ < kLonelyEpochs) return false;
-  return (voices_.size() < kWitnesses && unanswered_ == kLonelyProbes) ||
-         (grids >= kLeastGrids && grids >= heard);
+  // Ten reachable ones among many neighbours take more probes to find.
+  const std::size_t probes = std::clamp(3 * neighbours_.size() / 2, kLeastProbes, kMostProbes);
+  return (voices_.size() < kLonelyBelow && unanswered_ >= probes) || (grids >= kLeastGrids && grids >= heard);
 }
 
 bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard) {
@@ -83,14 +85,23 @@ bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   const bool starved = heard <= std::max(neighbours_.size() / 5 + 1, kLonelyBelow - 1);
   starved_epochs_ = starved ? std::min(starved_epochs_ + 1, kLonelyEpochs) : 0;
   crowded_epochs_ = neighbours_.size() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
-  if (crowded_epochs_ == 0) return sound_ = true;
+  outshone_epochs_ =
+      own != nullptr && outshines_any(*own, peers) ? kVoiceEpochs : std::max(outshone_epochs_ - 1, 0);
+  if (own != nullptr) loudnesses_ = {own->loudness, loudnesses_[0], loudnesses_[1]};
+  // Even among few, since more may have come than the list shows.
+  const bool standing_out = own != nullptr && stands_out(*own, peers, neighbours_.size());
+  if (crowded_epochs_ == 0) return sound_ = !standing_out;
 
   const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
-  const bool loud = jumped || (own != nullptr && stands_out(*own, peers, neighbours_.size()));
+  const bool loud = jumped || standing_out;
   suspect_ = suspect_ || loud;
   if (level_ && !suspect_) return sound_ = true;
-  return sound_ = !loud && has_no_witnesses(peers.size(), heard) &&
-                  (own == nullptr || !outshines_any(*own, peers));
+  return sound_ = !loud && outshone_epochs_ == 0 && has_no_witnesses(peers.size(), heard);
+}
+
+bool SelfTrust::has_lost_power() const {
+  const double before = std::max(loudnesses_[1], loudnesses_[2]);
+  return 2 * loudnesses_[0] < before && before > 2 * kNoiseLoudness;
 }
 
 void SelfTrust::vouch(const NamedGrid& own, std::size_t peers) {

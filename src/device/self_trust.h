@@ -21,6 +21,8 @@ class SelfTrust {
   void vouch(const NamedGrid& own, std::size_t peers);
   // The signal was found in a new place.
   void doubt() { suspect_ = true; }
+  // Whether the power has halved in the last two epochs, as it does when a vehicle picks the device up.
+  bool has_lost_power() const;
 
  private:
   void hear(DeviceId peer);
@@ -31,11 +33,13 @@ class SelfTrust {
   std::map<DeviceId, int> voices_;  // epochs since each was last heard
   int crowded_epochs_ = 0;          // until the device counts as having few neighbours
   int starved_epochs_ = 0;          // in which too few were heard to outnumber the liars
-  int unanswered_ = 0;              // probes since a new voice was heard
+  std::size_t unanswered_ = 0;      // probes since a new voice was heard
 
   std::optional<double> level_;  // once peers have vouched for it
   bool suspect_ = false;         // until peers vouch again: a fade can hide a repeater that is still there
   bool sound_ = false;
+  int outshone_epochs_ = 0;             // until it is forgotten that the device was far louder than a peer
+  std::array<double, 3> loudnesses_{};  // the latest first
 };
 
 }  // namespace canopy::device

@@ -27,6 +27,13 @@ double power_scale(std::span<const NamedGrid* const> grids) {
   return level > 0 ? power / level : 0;
 }
 
+// What noise alone does to one grid's scale.
+double scale_sigma(const Grid& grid) {
+  double level = 1e-3;
+  for (const Slice& slice : grid.slices) level += slice.level;
+  return std::sqrt(static_cast<double>(grid.slices.size()) / (grid.looks + 1e-9)) / level;
+}
+
 std::optional<neighbourhood::SkyPosition> locate(const NamedGrid& named, const Sky& sky, double scale) {
   const Grid& grid = named.grid;
   Vec3 state = Vec3::Zero();  // east, north, clock
@@ -76,9 +83,7 @@ std::vector<neighbourhood::SkyPosition> sky_positions(std::span<const NamedGrid*
   for (const NamedGrid* named : chosen) {
     // A grid that has lost its signal would seem to sit exactly on its reference.
     const double own_scale = power_scale({&named, 1});
-    const double doubt =
-        3 / (std::sqrt(named->grid.looks * static_cast<double>(named->grid.slices.size()) + 1e-9) *
-             std::max<double>(named->grid.slices.empty() ? 0 : named->grid.slices[0].level, 1e-3));
+    const double doubt = 3 * scale_sigma(named->grid);
     if (own_scale + doubt < scale / 2 || own_scale - doubt > 2 * scale) continue;
     if (auto position = locate(*named, sky, scale)) {
       position->position_m += origin.offset_to(named->grid.reference).head<2>();

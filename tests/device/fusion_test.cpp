@@ -117,9 +117,20 @@ TEST(SelfTrust, ARepeaterThatStartsWithAFadeStandsOutFromItsPeers) {
   EXPECT_FALSE(trust.assess(&usual, std::vector(39, &noise), 39));
 }
 
+TEST(SelfTrust, ALossOfPowerIsNewsForTwoEpochs) {
+  SelfTrust trust = among(20);
+  std::vector<bool> lost;
+  for (const double loudness : {1.2, 1.0, 0.3, 0.3, 0.3}) {
+    const NamedGrid own = as_loud_as(loudness);
+    trust.assess(&own, {}, 19);
+    lost.push_back(trust.has_lost_power());
+  }
+  EXPECT_EQ(lost, (std::vector{false, false, true, true, false}));
+}
+
 TEST(SelfTrust, ADeviceCutOffFromTheStartTrustsItselfOnlyUntilAnyoneAnswers) {
   const NamedGrid own = as_loud_as(100);
-  SelfTrust trust = among(40);
+  SelfTrust trust = among(20);
   for (int epoch = 0; epoch < 4; ++epoch) {
     EXPECT_FALSE(trust.assess(&own, {}, 0));
     for (int probe = 0; probe < 8; ++probe) EXPECT_NE(trust.next_probe(), 0);
