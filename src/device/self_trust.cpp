@@ -101,7 +101,7 @@ bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
 
 bool SelfTrust::has_lost_power() const {
   const double before = std::max(loudnesses_[1], loudnesses_[2]);
-  return 2 * loudnesses_[0] < before && before > 2 * kNoiseLoudness;
+  return 3 * loudnesses_[0] < before && before > 2 * kNoiseLoudness;
 }
 
 void SelfTrust::vouch(const NamedGrid& own, std::size_t peers) {

@@ -21,7 +21,8 @@ class SelfTrust {
   void vouch(const NamedGrid& own, std::size_t peers);
   // The signal was found in a new place.
   void doubt() { suspect_ = true; }
-  // Whether the power has halved in the last two epochs, as it does when a vehicle picks the device up.
+  // Whether the power has fallen by 5 dB in the last two epochs, as it does when a vehicle picks the device
+  // up.
   bool has_lost_power() const;
 
  private:
