@@ -27,11 +27,15 @@ constexpr std::size_t kCrowd = 40;
 constexpr std::array<int, kMostTurns + 1> kRangingsByTurns = {hal::kRangingsPerSecond, 6, 5, 4, 3};
 // With this many, or on a slow link, sheets also cost peers.
 constexpr std::size_t kFullCrowd = 48;
+// A link that carries fewer needs them all for the geometry.
+constexpr std::size_t kPeersToSpare = 24;
 // The share of information that each turn's ranging was worth.
 constexpr double kCostOfTurn = 0.05;
 
 // Grants must grow and frequencies be learnt before the payoff shows.
-constexpr int kTrialEpochs = 16;
+constexpr int kTrialEpochs = 20;
+// One device that stops lowers the others' payoff, so after a good trial a dip must not start a stampede.
+constexpr double kPatience = 0.85;
 constexpr std::size_t kSheetsOfATrial = 4;
 // Sheets pay only if most devices send them, so all try again in the same epoch.
 constexpr Epoch kRetryPeriod = 120;
@@ -73,7 +77,7 @@ bool SheetPolicy::is_promising(int turns, double sheets) const {
   constexpr double kWalkerWorth = 0.2;
   constexpr double kLeastEvidence = 0.35;
   constexpr double kEvidenceForTurn = 0.15;
-  constexpr double kLenience = 0.8;
+  constexpr double kLenience = 0.6;
   const bool others_try = heard_ >= kSheetsOfATrial;
   if (!others_try && observed_ < kMemoryEpochs) return false;
   const double evidence = sheets * std::pow(mean_.power, 1.5) * std::lerp(kWalkerWorth, 1.0, mean_.standing);
@@ -91,15 +95,16 @@ SheetPlan SheetPolicy::plan(Epoch epoch, std::size_t peers, std::size_t neighbou
       std::clamp<double>(std::round(kPooledPower / mean_.power / sheets_a_turn), 1, kMostTurns));
   const bool full = neighbours >= kFullCrowd || 5 * peers < 4 * neighbours;
   const bool crowded = full || neighbours >= kCrowd;
-  if (full && shared == 0 && !is_promising(turns, turns * sheets_a_turn)) return {};
+  if (full && shared == 0 && (peers < kPeersToSpare || !is_promising(turns, turns * sheets_a_turn)))
+    return {};
   peers_without_ = std::max(peers, shared == 0 ? 0 : std::min(peers_without_, neighbours));
   const double cost =
       static_cast<double>(peers_without_) / static_cast<double>(peers) * (1 + kCostOfTurn * turns);
-  if (crowded && shared >= kTrialEpochs && mean_.payoff < cost) {
+  if (crowded && shared >= kTrialEpochs && mean_.payoff < cost * (shared > kTrialEpochs ? kPatience : 1)) {
     rest_until_ = (epoch + kRetryPeriod / 4) / kRetryPeriod * kRetryPeriod + kRetryPeriod;
     return {};
   }
-  shared_ = std::min(shared + 1, kTrialEpochs);
+  shared_ = std::min(shared + 1, kTrialEpochs + 1);
   return {turns, kRangingsByTurns[crowded ? turns : 0]};
 }
 

@@ -39,6 +39,13 @@ TEST(SheetPolicy, JoinsADoubtfulTrialOnlyIfOthersHave) {
   EXPECT_EQ(sharing(plans({0.1, 0.5, 2}, 57, 60, 10)), 57);
 }
 
+TEST(SheetPolicy, SpendsNothingOfASlowLink) {
+  SheetPolicy policy;
+  for (int i = 0; i < 10; ++i) policy.observe({0.3, 1, 1}, 0);
+  EXPECT_EQ(policy.plan(1200, 18, 59).turns, 0);
+  EXPECT_EQ(policy.plan(1201, 18, 18).turns, 4);
+}
+
 TEST(SheetPolicy, UsesSpareBytesForAnyPayoff) {
   const SheetPlan plan = plans({0.1, 0.3, 1.2}, 20).back();
   EXPECT_EQ(plan.turns, 4);
@@ -47,7 +54,7 @@ TEST(SheetPolicy, UsesSpareBytesForAnyPayoff) {
 
 TEST(SheetPolicy, GivesUpATrialThatDoesNotPayAndTriesAgainWithTheOthers) {
   const std::vector<SheetPlan> all = plans({0.1, 1, 1.3}, 50, 200);
-  EXPECT_EQ(sharing(all), 32);
+  EXPECT_EQ(sharing(all), 40);
   EXPECT_EQ(all[119].turns, 0);
   EXPECT_EQ(all[120].turns, 4);
 }
