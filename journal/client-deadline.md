@@ -28,10 +28,15 @@ deadline. Neither was built. Only the device knows GPS time and how well it know
 deadline on the machine's monotonic clock, and the client adds whole seconds to the latest one while the device is
 silent. The price is that the library works only on the daemon's machine.
 
-## A wrong guess
+## Wrong guesses
 
 At first only a late *fix* became `missed`, since a late `no_fix` has no position to go stale. The independent checker
 fails any late line, and it is right: a caller waiting to fall back to another source needs the bad news on time too.
+
+I also converted each deadline from the oscillator to the monotonic clock at the moment of sending. An independent audit
+of the raw port found 30 of 943 lines whose deadline was late by the size of a backward clock jump: the device had
+reckoned it before the jump. The device learns of a jump from its next assistance, so each assistance now carries the
+clock as it stood, and a deadline is the earlier of the two readings.
 
 ## Slow clients
 

@@ -1,7 +1,6 @@
 // Hands the device's outputs to its clients.
 #pragma once
 
-#include "daemon/audit_writer.h"
 #include "daemon/broadcaster.h"
 #include "daemon/options.h"
 #include "daemon/poller.h"
@@ -25,6 +24,8 @@ class Publisher final : public hal::OutputSink {
   void describe(Status& status) const;
 
  private:
+  void release();
+  void publish_in_time(const hal::Output& output, LocalNs due);
   void publish(const hal::Output& output, LocalNs due);
 
   frontend::Receiver& clock_;
@@ -34,7 +35,10 @@ class Publisher final : public hal::OutputSink {
   std::string nmea_;
   std::optional<LastOutput> last_;
   std::int64_t last_at_ns_ = 0;
-  std::optional<AuditWriter> audit_;
+  std::filesystem::path audit_;
+  bool audit_failing_ = false;
+  std::optional<std::pair<hal::Output, LocalNs>>
+      held_;  // a fix and its deadline, until its alignment is written
 };
 
 }  // namespace canopy::daemon

@@ -46,8 +46,8 @@ class Feeder {
 
   // The latest of each is kept, so a restarted canopyd has them at once.
   void set_navigation(const gnss::NavigationData& navigation);  // at most kMaxEphemerides
-  void set_assistance(const hal::Assistance& assistance);
-  void set_neighbours(std::span<const Neighbour> neighbours);  // the first kMaxNeighbours
+  void set_assistance(const hal::Assistance& assistance);       // after the clock, and after any jump of it
+  void set_neighbours(std::span<const Neighbour> neighbours);   // the first kMaxNeighbours
 
   // These may be pushed early: canopyd sees each once its oscillator reads `at`, or `arrives`.
   void push(const hal::MotionSample& sample);

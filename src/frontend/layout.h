@@ -1,13 +1,15 @@
 // The block of shared memory between a feeder and canopyd. The ring of samples follows it.
 #pragma once
 
+#include <cmath>
+
 #include "frontend/feeder.h"
 #include "frontend/shared.h"
 
 namespace canopy::frontend {
 
 // "CNPYFE" and the version of the layout.
-inline constexpr std::uint64_t kLayoutMagic = 0x0001'4546'5950'4E43;
+inline constexpr std::uint64_t kLayoutMagic = 0x0002'4546'5950'4E43;
 // Those that canopyd may ask for, those written ahead, and a margin.
 inline constexpr int kHeldFrames = 420;
 inline constexpr int kRingFrames = kHeldFrames + kMaxFramesAhead + 20;
@@ -16,6 +18,15 @@ struct ClockReading {
   std::int64_t monotonic_ns;
   LocalNs local;
   double rate_ppm;
+
+  std::int64_t monotonic_ns_at(LocalNs time) const {
+    return monotonic_ns + std::llround(static_cast<double>(time - local) / (1 + rate_ppm * 1e-6));
+  }
+};
+
+struct AssistanceBlock {
+  hal::Assistance assistance;
+  ClockReading clock;  // as it stood when the assistance was set
 };
 
 struct NavigationBlock {
@@ -51,7 +62,7 @@ struct alignas(4096) Layout {
   std::array<std::atomic<std::int64_t>, kRingFrames> tags;
 
   Slot<ClockReading> clock;
-  Slot<hal::Assistance> assistance;
+  Slot<AssistanceBlock> assistance;
   Ring<hal::MotionSample, 128> motion;
   Ring<hal::BarometerSample, 128> barometer;
   Ring<ArrivingRanging, 128> ranging;

@@ -60,10 +60,13 @@ LocalNs Receiver::now() {
   return latest_;
 }
 
-std::int64_t Receiver::host_time_ns(LocalNs local) const {
-  return clock_.monotonic_ns +
-         std::llround(static_cast<double>(local - clock_.local) / (1 + clock_.rate_ppm * 1e-6));
+std::int64_t Receiver::host_time_ns(LocalNs local) const { return clock_.monotonic_ns_at(local); }
+
+std::int64_t Receiver::host_deadline_ns(LocalNs due) const {
+  return std::min(host_time_ns(due), assisted_clock_.value_or(clock_).monotonic_ns_at(due));
 }
+
+bool Receiver::has_passed(LocalNs due) { return now() > due || host_clock_() > host_deadline_ns(due); }
 
 template <typename T, std::uint64_t N>
 std::vector<T> Receiver::take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time) {
@@ -82,9 +85,10 @@ hal::Readings Receiver::poll() {
   hal::Readings readings;
   poll_navigation(readings);
   poll_neighbours(readings);
-  hal::Assistance assistance;
-  if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& value) { assistance = value; })) {
-    readings.assistance = assistance;
+  AssistanceBlock fresh{};
+  if (layout_.assistance.read(assistance_seen_, [&](const AssistanceBlock& block) { fresh = block; })) {
+    readings.assistance = fresh.assistance;
+    assisted_clock_ = fresh.clock;
   }
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);

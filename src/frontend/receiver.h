@@ -29,6 +29,10 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   // The host's time when the oscillator reads `local`.
   std::int64_t host_time_ns(LocalNs local) const;
+  // The same for a deadline. The device learns that its oscillator has jumped back only from its next
+  // assistance, so until then its deadlines are also read on the clock from before the jump.
+  std::int64_t host_deadline_ns(LocalNs due) const;
+  bool has_passed(LocalNs due);
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
@@ -54,6 +58,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   HostClock host_clock_;
 
   ClockReading clock_{};
+  std::optional<ClockReading> assisted_clock_;
   LocalNs latest_ = 0;
   LocalNs started_ = 0;
   std::uint64_t clock_seen_ = 0;

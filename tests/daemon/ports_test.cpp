@@ -4,6 +4,7 @@
 #include "daemon/status_port.h"
 #include "daemon/support.h"
 #include "daemon/udp_network.h"
+#include "store/alignments.h"
 #include "support/outputs.h"
 
 namespace canopy::daemon {
@@ -84,6 +85,23 @@ TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
   publisher.flush();
   EXPECT_EQ(client::parse_json(drain(json)).output.status, hal::Status::kMissed);
   EXPECT_THAT(drain(nmea), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
+}
+
+TEST_F(Ports, AuditedFixWaitsForItsAlignment) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver clock(feeder.path(), [] { return 0; });
+  Options options;
+  options.listen = endpoint_.text();
+  options.audit = dir_ / "audit/7.alignments";
+  Publisher publisher(options, clock, poller_);
+  const os::Descriptor json = connect();
+
+  publisher.emit(testing::some_fix(1), 1000);
+  EXPECT_EQ(drain(json), "");
+  publisher.keep_alignment(1, Bytes(9, 1));
+  EXPECT_EQ(client::parse_json(drain(json)).output.status, hal::Status::kFix);
+  EXPECT_EQ(store::find_alignment(options.audit, 1), Bytes(9, 1));
 }
 
 TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {

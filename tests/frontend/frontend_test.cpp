@@ -91,6 +91,23 @@ TEST_F(FrontEnd, ClockFollowsItsRateAndNeverRunsBack) {
   EXPECT_EQ(receiver.now(), 6 * kNsPerSecond + 2000);
 }
 
+TEST_F(FrontEnd, JumpBackDelaysNoDeadlineUntilAssistanceShowsIt) {
+  constexpr LocalNs kDue = 5250 * kNsPerMs;
+  Receiver receiver = start();
+  feeder_.set_assistance({});
+  host_ns_ = 5100 * kNsPerMs;
+  feeder_.set_clock(host_ns_, host_ns_ - 600 * kNsPerMs);
+  receiver.poll();
+  EXPECT_EQ(receiver.host_deadline_ns(kDue), kDue);
+  host_ns_ = kDue + 1;
+  EXPECT_TRUE(receiver.has_passed(kDue));
+
+  feeder_.set_assistance({});
+  receiver.poll();
+  EXPECT_EQ(receiver.host_deadline_ns(kDue), kDue + 600 * kNsPerMs);
+  EXPECT_FALSE(receiver.has_passed(kDue));
+}
+
 TEST_F(FrontEnd, ReadingsComeOnceAndNotBeforeTheirTime) {
   Receiver receiver = start();
   feeder_.push(hal::MotionSample{100, 1, 2});
