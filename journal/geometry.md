@@ -40,6 +40,7 @@ sweep then found had the same form: a stated error of a few metres, and a layout
 | Half the devices were carried at 15 m/s, and errors stayed over 10 m at 95% for as long as it lasted | 1.5 | Free drift and bias apart, let the spread of the excess rise only slowly, and rest the majority |
 | One of two halls was carried sideways, which ranges take for a turn of the frame | 2.7 | Bound the turn by this epoch's sky as well |
 | A device with ranges 443 m too long was placed that far outside, and others like it confirmed the place | 1.2, end to end | Try "inside, with a bias" without its worst quarter of ranges |
+| Half of a group left at 25 to 30 m/s under heavy blocking, and old ranges outvoted the new ones, which passed for blocked | 1.9, end to end | Hold the newest ranges against the usual share of outliers, and add this device's own newest outliers to its bound |
 
 Wrong guesses:
 

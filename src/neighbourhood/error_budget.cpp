@@ -126,7 +126,10 @@ double untrusted_m(const Shape& shape) {
 
 // Many devices that each seem to drift a little mean that some have just been picked up.
 double unrest(const Shape& shape) {
-  constexpr double kUsualChi2 = 2;
+  // The mean is about 1.3 at rest, and 2.6 a second after half of the devices have left at full speed.
+  constexpr double kUsualChi2 = 1.8;
+  constexpr double kSteepness = 5;
+  constexpr double kMostFactor = 5;
   double sum = 4 * kUsualChi2;
   double count = 4;
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -135,7 +138,7 @@ double unrest(const Shape& shape) {
     sum += shape.standing(slot).suspicion.drift_chi2;
     ++count;
   }
-  return std::clamp(sum / count / kUsualChi2, 1.0, 3.0);
+  return std::clamp(1 + kSteepness * (sum / count / kUsualChi2 - 1), 1.0, kMostFactor);
 }
 
 // The worse that ranges place this device, the longer a pick-up stays hidden.
@@ -210,7 +213,9 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     error.overbound_m2.setZero();
     error.ambiguity_m = hard_m;
   }
-  error.ambiguity_m += unplaced_reach_m + peer_weight * late_travel_m(shape.graph(), layout, pool.travel_s);
+  error.ambiguity_m +=
+      unplaced_reach_m + peer_weight * std::max(late_travel_m(shape.graph(), layout, pool.travel_s),
+                                                recent_misfit_m(shape.graph(), layout));
 
   const double travel_m2 = square(kStepError * pool.walked_m) + square(kStandingErrorM);
   error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();

@@ -15,6 +15,7 @@ constexpr double kMostCoastS = 5;
 // Two barometers' biases and noise.
 constexpr double kHeightErrorM2 = 2.5;
 
+constexpr double kFirstLessons = 4;
 constexpr double kNewS = -0.4;  // ranges after this, from the instant, are the newest
 
 // A layout this large takes newcomers only when they are well tied to it.
@@ -74,10 +75,9 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
 // Tests the settled layout as a whole and device by device, mends what it can, and renews its credit.
 Findings Shape::put_on_trial() {
   hints_ = bring_into_frame(sky_, layout_).hints;
-  const auto is_wrong = [&](double share) {
-    return is_strained(graph_, layout_) || is_contradicted(hints_, layout_, share);
-  };
-  const bool in_doubt = !is_trusted() || is_wrong(kDoubtShare);
+  const bool was_trusted = is_trusted();
+  const bool in_doubt =
+      !was_trusted || is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kDoubtShare);
   if (in_doubt && hold_challenge()) {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
     hints_ = bring_into_frame(sky_, layout_).hints;
@@ -88,10 +88,13 @@ Findings Shape::put_on_trial() {
   for (int slot = 0; slot < kSlots; ++slot)
     findings.rivals_m[slot] = std::max(findings.rivals_m[slot], challenger_m_[slot]);
 
-  upset_ = is_upset(graph_, layout_, kNewS);
-  if (!upset_) learn_spread(graph_, layout_);
+  upset_ = is_upset(graph_, layout_, kNewS, usual_outlier_share_);
+  if (!upset_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, layout_);
   credit_ = std::min(kTrustedCredit, credit_ + (is_sparse(graph_, layout_) ? 1 : kDenseCredit));
-  if (upset_ || (in_doubt && is_wrong(kFaultShare))) credit_ = 0;
+  // A sudden change in the signal can spoil one epoch's sky positions, so a trusted layout outlasts one.
+  const bool on_notice =
+      std::exchange(contradicted_, is_contradicted(hints_, layout_, kFaultShare)) || !was_trusted;
+  if (upset_ || (contradicted_ && on_notice) || (in_doubt && is_strained(graph_, layout_))) credit_ = 0;
   return findings;
 }
 

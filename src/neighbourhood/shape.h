@@ -51,6 +51,8 @@ class Shape {
   BySlot<LocalNs> steady_since_{};
   int credit_ = 0;
   bool upset_ = false;
+  bool contradicted_ = false;
+  double usual_outlier_share_ = 0.2;
 
   int epochs_to_challenge_ = 0;
   std::uint64_t challenges_ = 0;

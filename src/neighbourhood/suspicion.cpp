@@ -172,6 +172,27 @@ void rest_the_majority(Layout& layout) {
   }
 }
 
+double recent_misfit_m(const RangeGraph& graph, const Layout& layout) {
+  constexpr std::size_t kNewest = 10;
+  // A range sees only the part of a move that lies along it, and the fit has followed some of the rest.
+  constexpr double kFactor = 1.5;
+  std::vector<const Range*> ranges;
+  for (const int i : graph.at(kSelf)) {
+    if (layout.holds(graph.ranges()[i])) ranges.push_back(&graph.ranges()[i]);
+  }
+  std::ranges::sort(ranges, std::greater(), &Range::dt_s);
+  ranges.resize(std::min(ranges.size(), kNewest));
+  // One pair may just be blocked, so the second largest counts.
+  BySlot<double> outliers_m{};
+  for (const Range* range : ranges) {
+    const Misfit misfit = layout.misfit(*range);
+    double& outlier_m = outliers_m[range->other(kSelf)];
+    if (is_outlier(misfit)) outlier_m = std::max(outlier_m, std::abs(misfit.residual_m));
+  }
+  std::nth_element(outliers_m.begin(), outliers_m.begin() + 1, outliers_m.end(), std::greater());
+  return kFactor * outliers_m[1];
+}
+
 double late_travel_m(const RangeGraph& graph, const Layout& layout, double until_s) {
   constexpr double kLeastGain = 1.2;
   double travel_m = 0;

@@ -45,6 +45,10 @@ bool is_adrift(const RangeGraph& graph, const Layout& layout);
 // most devices at rest.
 void rest_the_majority(Layout& layout);
 
+// If several of this device's newest ranges are outliers, it may have left the place that older ones hold it
+// in, or its peers theirs. Returns by how much, or zero.
+double recent_misfit_m(const RangeGraph& graph, const Layout& layout);
+
 // How far this device may have gone by `until_s` after the instant, if its last few ranges suggest that it
 // has just been picked up or set down. Otherwise zero.
 double late_travel_m(const RangeGraph& graph, const Layout& layout, double until_s);

@@ -54,8 +54,11 @@ bool is_strained(const RangeGraph& graph, const Layout& layout) {
   return short_count > kMostShare * count;
 }
 
-bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s) {
-  constexpr double kLeastRise = 0.06;
+bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s, double& usual_share) {
+  constexpr double kLeastRise = 0.04;
+  // A fault that builds up over a few epochs must not become the usual.
+  constexpr double kMostCreep = 0.004;
+  constexpr double kLearning = 0.3;
   constexpr double kSigmas = 4;
   // Of older and of newer ranges.
   std::array<double, 2> counts{10, 0};
@@ -67,9 +70,13 @@ bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s) {
     counts[newer] += 1.0 / range.repeats;
     outliers[newer] += is_outlier(layout.misfit(range)) ? 1.0 / range.repeats : 0;
   }
-  const double usual = outliers[0] / counts[0] * counts[1];
-  return outliers[1] >
-         usual + kLeastRise * counts[1] + kSigmas * std::sqrt(usual * (1 + counts[1] / counts[0]));
+  const double share =
+      std::min(usual_share + kMostCreep, (1 - kLearning) * usual_share + kLearning * outliers[0] / counts[0]);
+  const double usual = share * counts[1];
+  const bool upset = outliers[1] > usual + kLeastRise * counts[1] + kSigmas * std::sqrt(usual);
+  // What goes on for long is no upset.
+  usual_share = share + (upset ? kLeastRise / 2 : 0);
+  return upset;
 }
 
 bool is_contradicted(const Hints& hints, const Layout& layout, double share) {

@@ -8,9 +8,10 @@ namespace canopy::neighbourhood {
 // A range cannot be much too short, so a layout with many such is wrong.
 bool is_strained(const RangeGraph& graph, const Layout& layout);
 
-// Whether the ranges after `since_s` fit much worse than those before, as when many devices have been picked
+// Whether the ranges after `since_s` fit much worse than usual, as when many devices have been picked
 // up.
-bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s);
+// `usual_share` of outliers is learned as it goes.
+bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s, double& usual_share);
 
 // Whether the sky puts more than one device and `share` of the rest elsewhere.
 bool is_contradicted(const Hints& hints, const Layout& layout, double share);

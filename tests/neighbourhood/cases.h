@@ -54,6 +54,8 @@ inline std::vector<Case> cases() {
       {"eight", venue(8)},
       {"twelve_harsh", harsh + venue(12)},
       {"harsh", harsh + venue(40)},
+      {"all_blocked",
+       "[ranging]\nsigma_m = 0.1\nblocked = 0.9\nblocked_excess_m = 8\n" + venue(40, "radius_m = 50")},
       {"room", venue(20, "radius_m = 8")},
       {"room_harsh", harsh + venue(20, "radius_m = 15")},
       {"tower", venue(25, "radius_m = 40\nfloors = 20")},
@@ -82,6 +84,9 @@ inline std::vector<Case> cases() {
       {"carry_tower", harsh + venue(38, "radius_m = 38\nfloors = 31") +
                           event("carry", 0.55, "speed_m_s = 25") +
                           "[[event]]\nat_s = 17\nfor_s = 10\nkind = 'isolate'\nshare = 0.7\n"},
+      {"carry_crowd",
+       harsh + venue(24, "radius_m = 100\nwalking = 1") +
+           "[[event]]\nat_s = 15.74\nfor_s = 3\nkind = 'carry'\nshare = 0.5\nspeed_m_s = 30\n"},
       {"restart", venue(40) + event("kill", 0.4)},
       {"pause", venue(40) + event("pause", 0.4)},
       {"partition", venue(40) + event("partition", 0.5)},
