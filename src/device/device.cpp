@@ -21,6 +21,9 @@ constexpr double kLatestOpenS = 0.4;
 constexpr double kGiveUpS = 0.5;
 // Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
 constexpr double kMostNamingDoubtS = 0.6;
+// A step that comes later than this may be a leap of the oscillator.
+constexpr double kLeapS = 0.2;
+constexpr double kLeastSlackS = 0.1;
 
 // Leaves room for probes from all sides, beside the link's own greetings.
 constexpr double kKbitSPerProbe = 12;
@@ -50,8 +53,9 @@ class Device::Core {
         outlet_(settings.id, ports.outputs) {}
 
   LocalNs step() {
+    if (static_cast<double>(now() - next_step_) * 1e-9 > kLeapS) leapt_at_ = now();
     take_readings();
-    if (!navigator_.assisted()) return now() + kIdleStepNs;
+    if (!navigator_.assisted()) return next_step_ = now() + kIdleStepNs;
     if (!settings_.solo) listen();
     if (phase_ == Phase::kWaiting) open_epoch();
     if (phase_ == Phase::kCorrelating && now() >= work_from_) correlate();
@@ -59,7 +63,7 @@ class Device::Core {
     if (phase_ == Phase::kListening && now() >= fuse_at_) finish_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
-    return next_step();
+    return next_step_ = next_step();
   }
 
   Health health() const {
@@ -157,17 +161,16 @@ class Device::Core {
     Navigator::Slices slices = navigator_.slice();
     ballot_ = std::move(slices.ballot);
     has_grid_ = slices.grid.has_value();
-    if (has_grid_ && navigator_.aim().time_range().limit_s() <= kMostNamingDoubtS) {
-      ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
-    }
+    logged_ = slices.grid && can_name_epoch() && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
     phase_ = Phase::kLogging;
   }
 
   void share_sheet() {
     if (now() > clock_.local_at(kLatestSheetS)) sharing_ = Sharing::kDone;
     if (sharing_ == Sharing::kDue && now() >= clock_.local_at(coherent::kSheetReadyS)) {
-      if (const auto sheet = navigator_.sheet()) sheet_ledger_.submit(*sheet, oldest_unused_epoch(), now());
-      sharing_ = Sharing::kLogging;
+      const auto sheet = can_name_epoch() ? navigator_.sheet() : std::nullopt;
+      const bool logged = sheet && sheet_ledger_.submit(*sheet, oldest_unused_epoch(), now());
+      sharing_ = logged ? Sharing::kLogging : Sharing::kDone;
     }
     if (sharing_ != Sharing::kLogging || sheet_ledger_.pending(clock_.epoch)) return;
     if (const auto sheet = sheet_ledger_.durable(clock_.epoch, now()))
@@ -175,16 +178,32 @@ class Device::Core {
     sharing_ = Sharing::kDone;
   }
 
+  // A long pause and a leap of the oscillator look alike until newer assistance comes.
+  bool may_have_leapt() const { return navigator_.aim().assistance().at < leapt_at_; }
+
+  bool can_name_epoch() const {
+    const Aim& aim = navigator_.aim();
+    const bool moved = std::abs(aim.clock(clock_.epoch).since_middle_s(clock_.middle)) > Aim::kMostFixDoubtS;
+    return !may_have_leapt() && !moved && aim.time_range().limit_s() <= kMostNamingDoubtS;
+  }
+
+  std::optional<link::SharedGrid> durable_grid() {
+    return logged_ ? ledger_.durable(clock_.epoch, now()) : std::nullopt;
+  }
+
   // An earlier run logged its last grid before this one started. Its idea of the time was then at most twice
-  // the assistance's limit ahead of the truth, and this one's assistance is at most once that behind.
+  // the assistance's limit and an unnoticed leap ahead of the truth, and this one's assistance is at most
+  // once that limit behind.
   Epoch oldest_unused_epoch() const {
     const double limit_s = navigator_.aim().assistance().time_limit_s;
-    return (assisted_time(started_) + std::max(3 * limit_s - kShortestWindowS, -kLatestOpenS)).seconds + 1;
+    return (assisted_time(started_) + std::max(3 * limit_s, kLeastSlackS) + kLeapS - kShortestWindowS)
+               .seconds +
+           1;
   }
 
   void publish() {
     const bool in_time = now() < clock_.local_at(kLatestSendS);
-    link::Message message{ledger_.durable(clock_.epoch, now()), {}, {}};
+    link::Message message{durable_grid(), {}, {}};
     if (!message.grid && in_time && ledger_.pending(clock_.epoch)) return;
     phase_ = Phase::kListening;
     if (settings_.solo || now() > fuse_at_) return;
@@ -199,7 +218,7 @@ class Device::Core {
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
       outlet_.emit({settings_.id, clock_.epoch, hal::Status::kMissed, "", {}}, now(), deadline);
     } else {
-      deliver(navigator_.answer(inbox_, ledger_.durable(clock_.epoch, now()).has_value(), heard_));
+      deliver(navigator_.answer(inbox_, durable_grid().has_value(), heard_));
       pace_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
     }
@@ -212,9 +231,10 @@ class Device::Core {
     const Aim& aim = navigator_.aim();
     const Reference clock = aim.clock(clock_.epoch);
     const TimeRange range = aim.sure_range();
-    if (started_ > clock.local_at(0) && answer.output.status == hal::Status::kFix) {
-      answer.output = {
-          settings_.id, clock_.epoch, hal::Status::kNoFix, "the device started within this epoch", {}};
+    if (answer.output.status == hal::Status::kFix && (started_ > clock.local_at(0) || may_have_leapt())) {
+      const char* reason =
+          may_have_leapt() ? "the clock may have leapt" : "the device started within this epoch";
+      answer.output = {settings_.id, clock_.epoch, hal::Status::kNoFix, reason, {}};
     }
     health_.reason = answer.output.reason;
     const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
@@ -254,6 +274,8 @@ class Device::Core {
   Ledger sheet_ledger_;
   Outlet outlet_;
   Health health_;
+  LocalNs next_step_ = started_;
+  LocalNs leapt_at_ = 0;
   LocalNs range_at_ = 0;
   std::uint64_t rangings_ = 0;
   Pace pace_;
@@ -268,6 +290,7 @@ class Device::Core {
   SheetPlan sheet_plan_;
   Sharing sharing_ = Sharing::kDone;
   bool has_grid_ = false;
+  bool logged_ = false;
   Bytes ballot_;
   std::size_t heard_ = 0;
 };

@@ -8,12 +8,13 @@ constexpr double kMostLagS = 0.3;
 
 }  // namespace
 
-void Ledger::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
+bool Ledger::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
   if (record.epoch < oldest || (last_ && record.epoch <= last_->grid.epoch) ||
       log_.held_at_open(record.epoch))
-    return;
+    return false;
   lag_s_ *= kLagMemory;
   last_ = {{record.epoch, record.part, record.payload}, log_.append(record), now};
+  return true;
 }
 
 bool Ledger::pending(Epoch epoch) {

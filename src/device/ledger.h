@@ -11,9 +11,9 @@ class Ledger {
  public:
   explicit Ledger(hal::GridLog& log) : log_(log) {}
 
-  // Logs the grid, unless its epoch has been used. `oldest` is the first epoch that an earlier run of this
-  // device cannot have used, whatever has become of its disk.
-  void submit(const hal::GridRecord& record, Epoch oldest, LocalNs now);
+  // Logs the grid and returns true, unless its epoch has been used. `oldest` is the first epoch that an
+  // earlier run of this device cannot have used, whatever has become of its disk.
+  bool submit(const hal::GridRecord& record, Epoch oldest, LocalNs now);
   // The epoch's grid, once it is durable.
   std::optional<link::SharedGrid> durable(Epoch epoch, LocalNs now);
   bool pending(Epoch epoch);

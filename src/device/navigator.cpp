@@ -16,7 +16,10 @@ bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epo
 }  // namespace
 
 Navigator::Navigator(const Settings& settings, neighbourhood::Neighbourhood& neighbourhood)
-    : settings_(settings), neighbourhood_(neighbourhood), finder_(settings.entropy) {}
+    : settings_(settings),
+      neighbourhood_(neighbourhood),
+      finder_(settings.entropy),
+      self_trust_(std::mt19937_64(settings.entropy)()) {}
 
 void Navigator::add_readings(const hal::Readings& readings) {
   if (readings.navigation) navigation_ = gnss::vetted(*readings.navigation);

@@ -10,6 +10,8 @@ namespace canopy::device {
 
 class SelfTrust {
  public:
+  // Devices start their probes at different neighbours, or a crowd would flood the first.
+  explicit SelfTrust(std::uint64_t entropy = 0) : probes_(entropy >> 32U) {}
   // Takes the neighbour list, and notes who answers a ranging.
   void add_readings(const hal::Readings& readings);
   // A neighbour to range with, to learn whether the device is still cut off, or 0 if that does not matter.
@@ -30,7 +32,7 @@ class SelfTrust {
   bool has_no_witnesses(std::size_t grids, std::size_t heard) const;
 
   std::vector<DeviceId> neighbours_;
-  std::size_t probes_ = 0;
+  std::size_t probes_;
   std::map<DeviceId, int> voices_;  // epochs since each was last heard
   int crowded_epochs_ = 0;          // until the device counts as having few neighbours
   int starved_epochs_ = 0;          // in which too few were heard to outnumber the liars
