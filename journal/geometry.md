@@ -46,6 +46,8 @@ Wrong guesses:
 
 - That a device's own sky position is an independent witness. A faint grid aimed at the wrong place reports that place,
   so one worse than 25 m no longer vouches for anything.
+- That such positions were harmless to the turn, being faint. Ten devices carried off a line were followed to its wrong
+  side, lost their signal, and then ruled the right side out between them: 385 m of error against a bound of 56.
 - That a layout's thinness tells whether it can fold. That test cost the mall of `interchange.toml` 8.4% of its good
   fixes. Summing what a fold would do to the ranges across each cut does not.
 - That walkers' steps were independent evidence of the turn. A place at the solved instant rests on steps turned by the

@@ -116,10 +116,9 @@ void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout
 // In a layout that may lie folded, only this device's own sky position vouches for its place.
 double untrusted_m(const Shape& shape) {
   constexpr double kSkySigmas = 6;
-  // A fainter grid cannot show that it was aimed at the wrong place.
-  constexpr double kFaintM = 25;
+
   const std::optional<Hint>& hint = shape.hint(kSelf);
-  if (!hint || hint->variance_m2 > square(kFaintM)) return kUnknownReachM;
+  if (!hint || hint->variance_m2 > square(kFaintSkyM)) return kUnknownReachM;
   return (hint->position_m - shape.layout().places[kSelf].position_m).norm() +
          kSkySigmas * std::sqrt(hint->variance_m2);
 }

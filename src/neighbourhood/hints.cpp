@@ -7,12 +7,24 @@ namespace canopy::neighbourhood {
 Hints by_slot(std::span<const SkyPosition> sky, const Survey& survey) {
   constexpr double kMostM = 1e6;
   constexpr double kLeastM2 = 4;
+  constexpr double kFaintRatio = 2.5;
   Hints hints;
+  std::vector<double> variances_m2;
   for (const SkyPosition& position : sky) {
     const std::optional<int> slot = survey.slot_of(position.device);
     if (slot && position.sigma_m > 0 && position.sigma_m < kMostM && position.position_m.norm() < kMostM) {
       hints[*slot] = {position.position_m, square(position.sigma_m) + kLeastM2};
+      variances_m2.push_back(square(position.sigma_m) + kLeastM2);
     }
+  }
+  if (variances_m2.empty()) return hints;
+  // A grid far fainter than the rest has most likely lost its signal, as it does when it is aimed at the
+  // wrong place. It then reports that place, which came from this geometry.
+  const auto quartile = variances_m2.begin() + std::ssize(variances_m2) / 4;
+  std::nth_element(variances_m2.begin(), quartile, variances_m2.end());
+  for (std::optional<Hint>& hint : hints) {
+    if (hint && hint->variance_m2 > std::max(square(kFaintRatio) * *quartile, square(kFaintSkyM)))
+      hint.reset();
   }
   return hints;
 }

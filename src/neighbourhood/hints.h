@@ -16,9 +16,12 @@ struct Hint {
   double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
 };
 
+// A sky position worse than this cannot show that its grid was aimed at the wrong place.
+inline constexpr double kFaintSkyM = 25;
+
 using Hints = BySlot<std::optional<Hint>>;
 
-// East and north. Leaves out what names no known device or is not a position.
+// East and north. Leaves out what names no known device or is not to be believed.
 Hints by_slot(std::span<const SkyPosition> sky, const Survey& survey);
 
 struct FramedHints {

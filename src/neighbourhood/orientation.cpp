@@ -57,9 +57,16 @@ double shear_rad(const Shape& shape, const MatchGroup& steps, const Mat2& turn) 
     weights += 1 / match.variance_m2;
     strain += (match.target_m - turn * match.source_m - shift_m).squaredNorm() / match.variance_m2 / 2;
   }
-  const Mat2 extent = extent_m2(shape.layout(), false);
-  const double narrow_m2 = extent.trace() - major_variance(extent);
+  const double narrow_m2 = minor_variance(extent_m2(shape.layout(), false));
   return kStrainShare * std::sqrt(strain / weights / (std::max(narrow_m2, 0.0) + 0.01));
+}
+
+// The two ends of a long layout may be two venues, and the sky positions of a venue share an error.
+double venue_turn_rad2(const Layout& layout) {
+  constexpr double kSharedM = 4;
+  const Mat2 extent = extent_m2(layout, true);
+  if (9 * minor_variance(extent) > major_variance(extent)) return 0;
+  return square(kSharedM) / 2 / (major_variance(extent) + square(kSharedM));
 }
 
 }  // namespace
@@ -101,7 +108,10 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   const std::array fresh{take_sky(shape, sky)};
   const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
   decide(groups);
-  guard_against_shear(fresh, shear_rad(shape, groups[1], bearing_.best));
+  const TurnFit fresh_fit = fit_turn(fresh, bearing_.best.determinant() < 0, bearing_.best);
+  guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
+  guard_against_flip(fresh, fresh_fit, shape.layout());
+  bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
                   (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
 }
@@ -206,11 +216,11 @@ void Orientation::decide(std::span<const MatchGroup> groups) {
 }
 
 // Past evidence is wrong by any turn that the frame has made unseen, but this epoch's is not.
-void Orientation::guard_against_shear(std::span<const MatchGroup> fresh, double shear_rad) {
+void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
   constexpr double kFreshFactor = 1.5;
   constexpr double kSigmas = 5.6;
   constexpr double kSurpriseSigmas = 3.5;
-  const TurnFit fit = fit_turn(fresh, bearing_.best.determinant() < 0, bearing_.best);
+
   const double fresh_rad2 = std::max(1.0, fit.misfit) / (fit.concentration + 1e-4);
   const double apart_rad = std::acos(std::clamp(fit.matrix.col(0).dot(bearing_.best.col(0)), -1.0, 1.0));
   const double surprise2 = square(apart_rad / kSurpriseSigmas) / (fresh_rad2 + bearing_.variance_rad2);
@@ -222,6 +232,23 @@ void Orientation::guard_against_shear(std::span<const MatchGroup> fresh, double 
   if (surprise2 <= 1) return;
   bearing_.variance_rad2 += square(apart_rad);
   for (Trail& trail : sky_trails_) trail.fade(0.1 / surprise2);
+  step_trails_ = {};
+}
+
+// Devices that are carried off a line can be followed to either side of it. The line then turns over to suit
+// them, in steps too small to notice, and past evidence is of the wrong handedness.
+void Orientation::guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit,
+                                     const Layout& layout) {
+  constexpr double kNarrowM = 15;
+  constexpr double kOpposingLoss = 6;
+  const TurnFit other = fit_turn(fresh, bearing_.mirror.determinant() < 0, bearing_.mirror);
+  const bool opposed = other.loss < fit.loss - kOpposingLoss;
+  const bool at_risk = std::ranges::any_of(layout.places, &Place::drifting) &&
+                       minor_variance(extent_m2(layout, false)) < square(kNarrowM);
+  if (opposed || at_risk) bearing_.mirror_ruled_out = false;
+  if (!opposed) return;
+  bearing_.mirror_probability = 0.5;
+  for (Trail& trail : sky_trails_) trail.fade(0.1);
   step_trails_ = {};
 }
 

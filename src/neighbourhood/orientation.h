@@ -45,7 +45,8 @@ class Orientation {
   MatchGroup sky_matches(const Shape& shape) const;
   MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
   void decide(std::span<const MatchGroup> groups);
-  void guard_against_shear(std::span<const MatchGroup> fresh, double shear_rad);
+  void guard_against_shear(const TurnFit& fit, double shear_rad);
+  void guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit, const Layout& layout);
 
   BySlot<Trail> sky_trails_;
   BySlot<Trail> step_trails_;

@@ -14,6 +14,10 @@ inline double major_variance(const Mat2& covariance) {
   return covariance.trace() / 2 + std::hypot((covariance(0, 0) - covariance(1, 1)) / 2, covariance(0, 1));
 }
 
+inline double minor_variance(const Mat2& covariance) {
+  return covariance.trace() - major_variance(covariance);
+}
+
 struct Turn {
   Mat2 matrix;
   double agreement;  // the sum of weight * target . (matrix * source)

@@ -22,11 +22,12 @@ inline std::string event(const std::string& kind, double share, const std::strin
   return fmt::format("[[event]]\nat_s = 15.3\nfor_s = 12\nkind = '{}'\nshare = {}\n{}\n", kind, share, keys);
 }
 
-inline std::string line(int venues, int devices, double spacing_m, double radius_m) {
+inline std::string line(int venues, int devices, double spacing_m, double radius_m,
+                        const char* axis = "east_m") {
   std::string text;
   for (int i = 0; i < venues; ++i) {
     text +=
-        venue(devices, fmt::format("name = 'v{}'\neast_m = {}\nradius_m = {}", i, i * spacing_m, radius_m));
+        venue(devices, fmt::format("name = 'v{}'\n{} = {}\nradius_m = {}", i, axis, i * spacing_m, radius_m));
   }
   return text;
 }
@@ -87,6 +88,7 @@ inline std::vector<Case> cases() {
       {"carry_crowd",
        harsh + venue(24, "radius_m = 100\nwalking = 1") +
            "[[event]]\nat_s = 15.74\nfor_s = 3\nkind = 'carry'\nshare = 0.5\nspeed_m_s = 30\n"},
+      {"carry_line", line(8, 5, 40, 4, "north_m") + event("carry", 0.4, "speed_m_s = 20"), 11, 8},
       {"restart", venue(40) + event("kill", 0.4)},
       {"pause", venue(40) + event("pause", 0.4)},
       {"partition", venue(40) + event("partition", 0.5)},
