@@ -134,8 +134,10 @@ bool is_corroborated(const Gated& gated, const Suspects& suspects, std::size_t h
   if (shared_satellites < kLeastSatellites) return false;
   std::ranges::sort(deflections);
   deflections.resize(deflections.size() - liars);
+  // The peaks were picked where the sum is highest, which gives even noise about 3 sigma here.
+  const double least_sigmas = liars > 0 ? kLeastSigmas + 2 : kLeastSigmas;
   return std::reduce(deflections.begin(), deflections.end()) >
-         kLeastSigmas * std::sqrt(static_cast<double>(deflections.size()));
+         least_sigmas * std::sqrt(static_cast<double>(deflections.size()));
 }
 
 }  // namespace canopy::device

@@ -18,6 +18,7 @@ constexpr std::size_t kLookoutBlocks = 3;
 // Noise passes this at some lag in one lookout of 10,000.
 constexpr float kLookoutNoise = 6.5;
 constexpr float kOutshoneRatio = 8;
+constexpr std::size_t kMostOutshone = 4;
 
 Block integrate(int bit, const hal::BlockGrid& grid) {
   Block block;
@@ -112,6 +113,7 @@ void Window::blank_bursts() {
 Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
   Grid grid;
   grid.reference = reference;
+  std::size_t outshone = 0;
   for (const Track& track : tracks) {
     Slice slice;
     slice.prn = track.prn;
@@ -125,12 +127,17 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
     // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
     if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
     slice.taps /= looks;
-    if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) continue;
+    if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) {
+      ++outshone;
+      continue;
+    }
     slice.turn /= looks;
     slice.looks = looks;
     grid.looks += looks;
     grid.slices.push_back(slice);
   }
+  // The aim has missed a strong signal, and the other slices hold only its cross-correlation.
+  if (outshone >= kMostOutshone) grid.slices.clear();
   if (!grid.slices.empty()) grid.looks /= static_cast<double>(grid.slices.size());
   return grid;
 }
