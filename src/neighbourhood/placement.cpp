@@ -222,6 +222,7 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
   const Vec2 across = axes.eigenvectors().col(0);
   Place image = layout.places[slot];
   image.position_m += 2 * across.dot(mean_m) * across;
+  image.drift_m_s -= 2 * across.dot(image.drift_m_s) * across;
   Search search(slot, graph, layout, hint);
   search.keep_present();
   search.descend(image, 0);

@@ -25,8 +25,9 @@ bool seek_better_places(const RangeGraph& graph, const Hints& hints, Layout& lay
     const std::optional<Hint>& hint = hints[slot];
     const bool search_widely =
         slot == kSelf || findings.suspicions[slot].lost() || (hint && hint->chi2(before_m) > kElsewhereChi2);
-    findings.rivals_m[slot] =
-        search_widely ? locate(slot, graph, layout, hint) : try_flip(slot, graph, layout, hint);
+    findings.rivals_m[slot] = try_flip(slot, graph, layout, hint);
+    if (search_widely)
+      findings.rivals_m[slot] = std::max(findings.rivals_m[slot], locate(slot, graph, layout, hint));
     moved |= (place.position_m - before_m).norm() > kMovedM;
   }
   return moved;

@@ -9,6 +9,8 @@
 namespace canopy::neighbourhood {
 namespace {
 
+constexpr double kUneasyShare = 0.15;  // of outliers among a device's ranges
+
 double farthest_rival_m(int slot, const Solved& solved) {
   constexpr double kElsewhereChi2 = 25;
   // This device's own rival costs it the fix, and ranges that pin it down well can outvote one sky position.
@@ -16,7 +18,7 @@ double farthest_rival_m(int slot, const Solved& solved) {
   constexpr double kPinnedM2 = 9;
   // In a smaller one every device has few ties, and the tails of its ranges answer for that.
   constexpr std::size_t kLargeLayout = 16;
-  constexpr double kUneasyShare = 0.15;
+
   const Layout& layout = solved.layout;
   const RangeGraph& graph = solved.graph;
   const Suspicion& suspicion = solved.findings.suspicions[slot];
@@ -57,10 +59,23 @@ void Standings::assess(const Solved& solved) {
     standings_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], rival_m, reach_m[slot],
                         solved.findings.suspicions[slot]};
   }
+  const bool was_placed = expected_[kSelf].placed;
   check_continuity(solved.graph, solved.layout);
-  // A bias can also explain a wrong place away, unless it began while the place was known.
-  proven_ = standings_[kSelf].continuous && (proven_ || solved.layout.places[kSelf].bias_m <= kSamePlaceM);
+  serve_probation(solved.layout.places[kSelf], was_placed);
   limit_biases(solved);
+}
+
+// A device that has jumped once may hop between two places. Only epochs in which it fits count, and a bias
+// can explain a wrong place away unless it began while the place was known.
+void Standings::serve_probation(const Place& self, bool was_placed) {
+  constexpr int kEpochsAfterJump = 3;
+  const Standing& standing = standings_[kSelf];
+  if (!standing.continuous) {
+    probation_ = was_placed ? kEpochsAfterJump : 1;
+  } else if (probation_ > 0 && self.bias_m <= kSamePlaceM &&
+             standing.suspicion.outlier_share <= kUneasyShare) {
+    --probation_;
+  }
 }
 
 // The anchors keep the frame from turning, so it slips only by the errors of their predicted steps.

@@ -34,12 +34,13 @@ class Standings {
 
   const Standing& operator[](int slot) const { return standings_[slot]; }
   // False if this device has only just been put where it is.
-  bool is_self_proven() const { return proven_; }
+  bool is_self_proven() const { return probation_ == 0; }
   // The standard deviation of the frame's turn since the last epoch.
   double slip_rad() const { return slip_rad_; }
 
  private:
   void check_continuity(const RangeGraph& graph, const Layout& layout);
+  void serve_probation(const Place& self, bool was_placed);
   void limit_biases(const Solved& solved);
 
   BySlot<Standing> standings_;
@@ -47,7 +48,7 @@ class Standings {
   BySlot<double> step_m2_{};
   BySlot<double> bias_limits_m2_{};
   double slip_rad_ = 0;
-  bool proven_ = false;
+  int probation_ = 1;  // epochs
 };
 
 }  // namespace canopy::neighbourhood
