@@ -41,7 +41,7 @@ carries, which put 200 devices 3 dB from their limit.
 With 60 devices at 10 to 15 dB-Hz its median was 6.4 m with 100 degrees of freedom, 5.6 m with 10, and 5.2 m with 3 or 1, against 5.1 m for
 pooled signal. It has 2. A plain weighted mean would have been an easy opponent. The surprise is how little is left: once a device is
 told where to look, its own peak is nearly as good as its slice down to about 12 dB-Hz. Pooled signal earns its bytes below that, and in
-finding and keeping the aim, which no device does alone below 15 dB-Hz.
+finding and keeping the aim, which a device alone cannot do at 10 to 15 dB-Hz.
 
 **Peak loss is the wrong alarm for power sums.** A tenth of the peers 150 m off cost the joint peak 0.14 dB, and the gate made that *worse*,
 0.24 dB, since it removes their energy. The harm is the peak's place: the median error went from 2.9 m to 10.9 m, and the gate brought it back
