@@ -9,6 +9,7 @@ import random
 import resource
 import subprocess
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from audit.clients import check_clients
@@ -52,23 +53,35 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def report(canopy: Path, folder: Path) -> set[str]:
+    """Prints a run's verdict, and returns the promises that it broke."""
+    verdict = judge(canopy, folder)
+    print(folder, verdict.text(), sep="\n", flush=True)
+    return set(verdict.broken)
+
+
+def audit(arguments: argparse.Namespace) -> set[str]:
+    # Another process judges each run while the next is under way.
+    with ProcessPoolExecutor(1) as judges:
+        reports = []
+        for target in arguments.targets:
+            folder = target if target.is_dir() else arguments.out / target.stem
+            if not target.is_dir():
+                print(f"running {target} with --seed {arguments.seed}", file=sys.stderr)
+                run_live(arguments.canopy, target, arguments.seed, folder)
+            reports.append(judges.submit(report, arguments.canopy, folder))
+        return {promise for done in reports for promise in done.result()}
+
+
 def main() -> int:
     arguments = parse_arguments()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    broken: set[str] = set()
-    for target in arguments.targets:
-        folder = target if target.is_dir() else arguments.out / target.stem
-        print(folder, flush=True)
-        try:
-            if not target.is_dir():
-                run_live(arguments.canopy, target, arguments.seed, folder)
-            verdict = judge(arguments.canopy, folder)
-        except (OSError, ValueError, subprocess.CalledProcessError) as error:
-            print(f"cannot audit {target}: {error}", file=sys.stderr)
-            return 2
-        print(verdict.text(), flush=True)
-        broken |= verdict.broken.keys()
+    try:
+        broken = audit(arguments)
+    except (OSError, ValueError, subprocess.CalledProcessError) as error:
+        print(f"cannot audit: {error}", file=sys.stderr)
+        return 2
     print(f"BROKEN: {', '.join(sorted(broken))}" if broken else "Every promise held.")
     return 1 if broken else 0
 

@@ -10,8 +10,8 @@ from .provenance import check_grids_of_fix
 from .records import DEADLINE_S, Json, Run
 from .verdict import Verdict
 
-# `canopy watch` tests the deadline before its line crosses a pipe to the audit.
-PIPE_ALLOWANCE_S = 0.25
+# `canopy watch` tests the deadline before it writes the line, and may lose the CPU in between.
+WRITE_ALLOWANCE_S = 0.25
 
 
 def without_times(line: Json) -> Json:
@@ -57,7 +57,7 @@ def check_watcher(run: Run, client: Json, verdict: Verdict) -> None:
         verdict.hold("watch_has_every_epoch", line["epoch"] == before["epoch"] + 1, *case)
         if line["status"] == "fix":
             late_s = read_s - run.second(line["epoch"]) - DEADLINE_S
-            verdict.hold("watch_is_never_stale", late_s <= PIPE_ALLOWANCE_S, *case, f"{late_s:.3f} s late")
+            verdict.hold("watch_is_never_stale", late_s <= WRITE_ALLOWANCE_S, *case, f"{late_s:.3f} s late")
 
 
 def check_clients(run: Run, seen: Json, logged: dict[str, Json], verdict: Verdict) -> None:

@@ -1,9 +1,9 @@
 """The audit's own clients: a socket on every daemon, and on some `canopy watch` or one that never reads."""
 import contextlib
-import os
 import select
 import selectors
 import socket
+import struct
 import subprocess
 import time
 from dataclasses import dataclass, field
@@ -14,6 +14,8 @@ from .records import Json
 
 WATCH_EVERY = 20  # devices
 DEAF_EVERY = 7
+SO_TIMESTAMPNS = 35
+TIMESPEC = struct.Struct("ll")
 
 
 @dataclass
@@ -41,6 +43,18 @@ def connect(endpoint: str) -> socket.socket | None:
     return None
 
 
+def receive(stream: socket.socket) -> tuple[int, bytes]:
+    """When it came, by the kernel's stamp if there is one, and what: nothing at the stream's end."""
+    with contextlib.suppress(ConnectionError):
+        chunk, stamps, _, _ = stream.recvmsg(1 << 16, socket.CMSG_SPACE(TIMESPEC.size))
+        now_ns = time.monotonic_ns()
+        for _, _, stamp in stamps:
+            seconds, nanoseconds = TIMESPEC.unpack(stamp)
+            now_ns -= time.time_ns() - (seconds * 10**9 + nanoseconds)
+        return now_ns, chunk
+    return 0, b""
+
+
 class Witness:
     def __init__(self, canopy: Path) -> None:
         self.canopy = canopy
@@ -54,12 +68,17 @@ class Witness:
         if int(daemon.device) % DEAF_EVERY == 0:
             self.waiting.append(Client("deaf", daemon))
         if int(daemon.device) % WATCH_EVERY == 0 and daemon.device not in self.watchers:
-            watcher = subprocess.Popen([self.canopy, "watch", daemon.endpoint],
-                                       stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-            assert watcher.stdout
-            self.watchers[daemon.device] = watcher
-            self.clients.append(Client("watch", daemon))
-            self.selector.register(watcher.stdout, selectors.EVENT_READ, self.clients[-1])
+            self.watch(daemon)
+
+    def watch(self, daemon: Daemon) -> None:
+        # Unlike a pipe, this has the kernel stamp each write, so the audit's own delays do not count.
+        ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        ours.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        with theirs:
+            self.watchers[daemon.device] = subprocess.Popen([self.canopy, "watch", daemon.endpoint],
+                                                            stdout=theirs.fileno(), stderr=subprocess.DEVNULL)
+        self.clients.append(Client("watch", daemon, ours))
+        self.selector.register(ours, selectors.EVENT_READ, self.clients[-1])
 
     def tend(self) -> None:
         """Connects to daemons that have opened their port, and notes which deaf clients were dropped."""
@@ -78,18 +97,16 @@ class Witness:
 
     def read(self, timeout_s: float) -> None:
         for key, _ in self.selector.select(timeout_s):
-            chunk = b""
-            with contextlib.suppress(ConnectionError):
-                chunk = os.read(key.fd, 1 << 16)
+            read_ns, chunk = receive(key.data.stream)
             if chunk:
-                key.data.chunks.append((time.monotonic_ns(), chunk))
+                key.data.chunks.append((read_ns, chunk))
             else:
                 self.selector.unregister(key.fileobj)
 
     def close(self) -> None:
         for watcher in self.watchers.values():
             watcher.kill()
-            watcher.communicate()
+            watcher.wait()
         for client in self.clients:
             if client.stream:
                 client.stream.close()
