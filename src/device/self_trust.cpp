@@ -34,8 +34,8 @@ bool stands_out(const NamedGrid& own, std::span<const NamedGrid* const> peers, s
 
 // Near open-sky power the signals raise the noise floor themselves, and a repeater shows less than it adds.
 double jump_threshold(double level) {
-  constexpr double kAboveOpenSky = 900;
-  return std::min(kJumpRatio * std::max(level, kNoiseLoudness), std::max(1.5 * level, kAboveOpenSky));
+  constexpr double kOpenSky = 550;
+  return std::min(kJumpRatio * std::max(level, kNoiseLoudness), std::max(1.5 * level, kOpenSky));
 }
 
 bool outshines_any(const NamedGrid& own, std::span<const NamedGrid* const> peers) {
