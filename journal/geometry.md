@@ -48,6 +48,8 @@ Wrong guesses:
   so one worse than 25 m no longer vouches for anything.
 - That such positions were harmless to the turn, being faint. Ten devices carried off a line were followed to its wrong
   side, lost their signal, and then ruled the right side out between them: 385 m of error against a bound of 56.
+- That leaving those positions out was the whole cure. With the ride cut short, the same error came back once the drift
+  was gone, in 1 of 40 seeds. A device that has left a line now needs a clear sky position of its own to settle its side.
 - That a layout's thinness tells whether it can fold. That test cost the mall of `interchange.toml` 8.4% of its good
   fixes. Summing what a fold would do to the ranges across each cut does not.
 - That walkers' steps were independent evidence of the turn. A place at the solved instant rests on steps turned by the

@@ -16,6 +16,8 @@ constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kOdometerNoiseM2 = 0.02;
 
 constexpr double kOverboundFactor = 3;
+// A layout this narrow, as a standard deviation, has no handedness that devices leaving it must keep to.
+constexpr double kNarrowM = 15;
 
 // The mean cosine of a von Mises angle, to within 0.03.
 double mean_cosine(double variance_rad2) {
@@ -111,6 +113,7 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   const TurnFit fresh_fit = fit_turn(fresh, bearing_.best.determinant() < 0, bearing_.best);
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
+  if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
                   (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
@@ -239,7 +242,6 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 // them, in steps too small to notice, and past evidence is of the wrong handedness.
 void Orientation::guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit,
                                      const Layout& layout) {
-  constexpr double kNarrowM = 15;
   constexpr double kOpposingLoss = 6;
   const TurnFit other = fit_turn(fresh, bearing_.mirror.determinant() < 0, bearing_.mirror);
   const bool opposed = other.loss < fit.loss - kOpposingLoss;
@@ -250,6 +252,27 @@ void Orientation::guard_against_flip(std::span<const MatchGroup> fresh, const Tu
   bearing_.mirror_probability = 0.5;
   for (Trail& trail : sky_trails_) trail.fade(0.1);
   step_trails_ = {};
+}
+
+// Whether this device has left a narrow layout, or it has widened, with no clear sky position of its own
+// since. On the wrong side of the line its grids are aimed wrong, and so are those of any that went with it.
+bool Orientation::has_strayed(const Shape& shape) {
+  constexpr double kMatchChi2 = 16;
+  constexpr std::ptrdiff_t kLeastInLine = 3;
+  const Place& self = shape.layout().places[kSelf];
+  if (minor_variance(extent_m2(shape.layout(), true)) < square(kNarrowM)) {
+    // Only a layout that has lasted counts: the first few devices that a newcomer hears are no line.
+    narrow_epochs_ += shape.is_trusted() && shape.layout().count() >= kLeastInLine ? 1 : 0;
+    narrow_count_ = shape.layout().count();
+    return false;
+  }
+  const std::optional<Hint>& hint = shape.hint(kSelf);
+  const bool confirmed =
+      hint && hint->variance_m2 < square(kFaintSkyM) && hint->chi2(self.position_m) < kMatchChi2;
+  const bool wide = minor_variance(extent_m2(shape.layout(), true)) > square(2 * kNarrowM);
+  const bool outnumbered = shape.layout().count() > 2 * narrow_count_;
+  if (!self.placed || outnumbered || (confirmed && wide && !self.drifting)) narrow_epochs_ = 0;
+  return narrow_epochs_ > 1 && !confirmed;
 }
 
 }  // namespace canopy::neighbourhood

@@ -47,7 +47,10 @@ class Orientation {
   void decide(std::span<const MatchGroup> groups);
   void guard_against_shear(const TurnFit& fit, double shear_rad);
   void guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit, const Layout& layout);
+  bool has_strayed(const Shape& shape);
 
+  std::int64_t narrow_epochs_ = 0;
+  std::ptrdiff_t narrow_count_ = 0;  // of devices, when it was last narrow
   BySlot<Trail> sky_trails_;
   BySlot<Trail> step_trails_;
   double slipped_rad_ = 0;  // by the frame, since the evidence was gathered

@@ -199,6 +199,8 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
   // With this many neighbours, this many standard deviations off their line, the image cannot fit.
   constexpr int kSafeDegree = 8;
   constexpr double kSafeSigmas = 6;
+  constexpr double kLineSigmas = 2.5;
+  constexpr double kFarM = 40;
   const Vec2 here_m = layout.places[slot].position_m;
   Vec2 mean_m = Vec2::Zero();
   Mat2 scatter_m2 = Mat2::Zero();
@@ -226,7 +228,12 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
   Search search(slot, graph, layout, hint);
   search.keep_present();
   search.descend(image, 0);
-  return search.choose();
+  // Neighbours that lie in a line, within their noise, bend it to suit whichever side a far device is put on.
+  const double apart_m = (image.position_m - here_m).norm();
+  const bool sided = hint && hint->chi2(image.position_m) > hint->chi2(here_m) + 2 * kDecisiveLoss &&
+                     hint->variance_m2 < square(kFaintSkyM);
+  const bool open = !sided && apart_m > kFarM && axes.eigenvalues()[0] < square(kLineSigmas) * variance_m2;
+  return std::max(search.choose(), open ? apart_m : 0);
 }
 
 double inside_rival_m(int slot, const RangeGraph& graph, Layout layout) {

@@ -11,6 +11,25 @@ namespace {
 
 constexpr double kUneasyShare = 0.15;  // of outliers among a device's ranges
 
+// No range is much too short, so if one is, one of its ends is in the wrong place. Returns the worst such
+// error that cannot be put down to the other end.
+double conflict_m(int slot, const Solved& solved) {
+  constexpr double kLeastM = 30;
+  constexpr double kLeastSigmas = 6;
+  double worst_m = 0;
+  for (const int i : solved.graph.at(slot)) {
+    const Range& range = solved.graph.ranges()[i];
+    const int other = range.other(slot);
+    if (!solved.layout.holds(range) || solved.layout.places[other].biased ||
+        solved.findings.suspicions[other].lost())
+      continue;
+    const Misfit misfit = solved.layout.misfit(range);
+    if (misfit.residual_m < -kLeastM && misfit.sigmas2() > square(kLeastSigmas))
+      worst_m = std::max(worst_m, -misfit.residual_m);
+  }
+  return worst_m;
+}
+
 double farthest_rival_m(int slot, const Solved& solved) {
   constexpr double kElsewhereChi2 = 25;
   // This device's own rival costs it the fix, and ranges that pin it down well can outvote one sky position.
@@ -24,6 +43,7 @@ double farthest_rival_m(int slot, const Solved& solved) {
   const Suspicion& suspicion = solved.findings.suspicions[slot];
   double rival_m = solved.findings.rivals_m[slot];
   if (suspicion.lost()) rival_m = std::max(rival_m, 2 * suspicion.outlier_m);
+  if (slot == kSelf && !layout.places[slot].biased) rival_m = std::max(rival_m, conflict_m(slot, solved));
   // A suspect's freedoms can half explain the wrong fault.
   if (layout.places[slot].suspect() && suspicion.outlier_share > kUneasyShare) {
     rival_m = std::max(rival_m, suspicion.outlier_m);

@@ -15,10 +15,15 @@ constexpr DeviceId kDevices = 12;
 
 // Well formed and on time, so that its values reach the solvers.
 Bytes plausible_report(ByteReader& reader, LocalNs now) {
-  Report report{now, {0.1 * reader.get<std::int8_t>(), 0.1 * reader.get<std::int8_t>()}, reader.get<std::uint8_t>(), {}};
+  Report report{now,
+                {0.1 * reader.get<std::int8_t>(), 0.1 * reader.get<std::int8_t>()},
+                reader.get<std::uint8_t>(),
+                {}};
   for (int count = reader.get<std::uint8_t>() % 10; count > 0; --count) {
-    report.rangings.push_back({static_cast<Tag>(reader.get<std::uint8_t>() % kDevices + 1), now - count * 100 * kNsPerMs,
-                               static_cast<std::uint32_t>(int{reader.get<std::int8_t>()}), square(reader.get<std::uint8_t>()) / 16});
+    report.rangings.push_back({static_cast<Tag>(reader.get<std::uint8_t>() % kDevices + 1),
+                               now - count * 100 * kNsPerMs,
+                               static_cast<std::uint32_t>(int{reader.get<std::int8_t>()}),
+                               square(reader.get<std::uint8_t>()) / 16});
   }
   return pack(report);
 }
@@ -33,8 +38,9 @@ void solve_and_check(Neighbourhood& neighbourhood, ByteReader& reader, LocalNs n
   for (DeviceId id = 1; id <= kDevices; ++id) {
     shares.push_back({id, 1.0 / kDevices});
     const std::optional<Relative> relative = neighbourhood.relative(id);
-    if (relative && !std::isfinite(relative->offset_m.sum() + relative->offset_sigma_m + relative->velocity_m_s.sum() +
-                                   relative->clock_rate + relative->clock_sigma_m + relative->clock_rate_sigma)) {
+    if (relative &&
+        !std::isfinite(relative->offset_m.sum() + relative->offset_sigma_m + relative->velocity_m_s.sum() +
+                       relative->clock_rate + relative->clock_sigma_m + relative->clock_rate_sigma)) {
       std::abort();
     }
   }
