@@ -70,6 +70,14 @@ bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled
   return true;
 }
 
+// Five satellites leave too little over to tell a new lock from a false one, unless no peak could be noise.
+bool proves_lock(const Joint& joint, const Solution& solution) {
+  constexpr double kClearDeflection = 8;
+  const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
+  return solution.used.size() > kLeastSatellites ||
+         (solution.excluded_prn == 0 && std::ranges::all_of(solution.used, clear));
+}
+
 bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
@@ -110,6 +118,7 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting);
   setting.most_confidence = std::min(setting.most_confidence,
                                      pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
+  fusion.proves_lock = proves_lock(gated.joint, *fusion.solution);
   fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
   if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
   return fusion;

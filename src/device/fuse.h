@@ -31,6 +31,7 @@ struct Fusion {
   Bytes alignment;                   // of the fix, for an audit
   bool own_grid_agrees = false;      // with peers that outnumber any liars
   bool own_grid_contradicts = false;
+  bool proves_lock = false;
   std::size_t gated = 0;
 };
 

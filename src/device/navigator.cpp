@@ -7,8 +7,6 @@ namespace {
 
 // Peers' slices still cover this device's axis when their references differ by less.
 constexpr double kFollowBeyondM = 100;
-// Five satellites leave too little over to tell a new lock from a false one.
-constexpr std::size_t kSatellitesToProve = 6;
 constexpr double kRetuneBeyondHz = 25;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
@@ -118,7 +116,7 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 const char* Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
   if (!fusion.fix) return fusion.reason;
-  if (!aim_.proven() && fusion.fix->satellites.size() < kSatellitesToProve) return "too few satellites agree";
+  if (!aim_.proven() && !fusion.proves_lock) return "too few satellites agree";
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
   const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
@@ -175,8 +173,7 @@ void Navigator::close(const Inbox& inbox) {
       aim_.observe_time(window_->tracks(), own_->grid);
       levels_.learn(own_->grid);
     }
-    const bool confirmed =
-        fusion_.fix && (aim_.proven() || fusion_.fix->satellites.size() >= kSatellitesToProve);
+    const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
     if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.fix->peers);
     aim_.steer(*fusion_.solution, confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
