@@ -53,6 +53,14 @@ failing scenario itself, cut short.
   repeater that was on for a few blocks. The fifth highest satellite works, since a fix needs five.
 - **Being picked up.** A device's own power collapses a second before its ranges show the move. Widening the bound
   at a loss of 3 dB took the good-fix rate of 20 devices from 99.78% to 98.45%; at 5 dB it is 99.72%.
+- **Confirmation by peers.** A fix needed 4 σ of power, at the joint peaks, from the peers left after dropping the
+  strongest fifth. But the peaks are picked from the sum of those same grids, so by my estimate pure noise earns
+  about 3 σ. A cluster that had never locked followed a repeater 3 km away on that. It now needs 6 σ, which took
+  the availability of 60 devices at 5 to 10 dB-Hz from 99.95% to 99.80%.
+
+The sweep's table by kind of scenario also showed a loss that no violation would have: with half the sky blocked,
+21 of 24 skies never gave a steady fix, because a first fix needed six satellites. Accepting five that each stand
+8 σ over the noise raised availability there from 12.5% to 35.9%, with no violation in 173,000 such fixes.
 
 ## What cannot be closed
 

@@ -42,7 +42,7 @@ class Timing {
   std::complex<double> edge_;
   std::array<double, 2 * kReachBits + 1> frame_{};  // log-likelihood of each error in whole bits
   Epoch frame_epochs_ = 0;
- bool edge_settled_ = false;
+  bool edge_settled_ = false;
   bool frame_checked_ = false;  // since the last shift by whole bits
   bool frame_certain_ = false;
   double edge_limit_s_ = 0;
