@@ -36,7 +36,9 @@ fails any late line, and it is right: a caller waiting to fall back to another s
 I also converted each deadline from the oscillator to the monotonic clock at the moment of sending. An independent audit
 of the raw port found 30 of 943 lines whose deadline was late by the size of a backward clock jump: the device had
 reckoned it before the jump. The device learns of a jump from its next assistance, so each assistance now carries the
-clock as it stood, and a deadline is the earlier of the two readings.
+clock as it stood, and a deadline is the earlier of the two readings. A second audit showed that this is not enough for
+a jump of 20 ms: 12 of 2,819 deadlines were still late for an epoch or two. So for 10 s after any jump back, as much of it as
+the assistance's error could hide comes off every deadline.
 
 ## Slow clients
 

@@ -10,6 +10,11 @@
 namespace canopy::frontend {
 namespace {
 
+constexpr std::int64_t kLeastJumpNs = kNsPerMs;
+// Long enough for the device to lose its old time, or find the new one.
+constexpr std::int64_t kJumpDoubtedNs = 10 * kNsPerSecond;
+constexpr std::size_t kMaxFormerClocks = 16;
+
 os::Descriptor open_block(const std::string& path) {
   os::Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   if (!file) os::fail("cannot open the front end " + path);
@@ -52,7 +57,7 @@ Receiver::Receiver(const std::string& path, HostClock host_clock)
 
 LocalNs Receiver::now() {
   ClockReading fresh{};
-  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; })) clock_ = fresh;
+  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; })) follow(fresh);
   if (clock_seen_ == 0) return 0;
   const std::int64_t elapsed_ns = host_clock_() - clock_.monotonic_ns;
   const LocalNs gained_ns = std::llround(static_cast<double>(elapsed_ns) * clock_.rate_ppm * 1e-6);
@@ -60,10 +65,25 @@ LocalNs Receiver::now() {
   return latest_;
 }
 
+void Receiver::follow(const ClockReading& clock) {
+  const std::int64_t back_ns = clock.monotonic_ns - clock_.monotonic_ns_at(clock.local);
+  if (assisted_clock_ && back_ns > kLeastJumpNs) {
+    if (former_clocks_.size() == kMaxFormerClocks) former_clocks_.erase(former_clocks_.begin());
+    former_clocks_.push_back({clock_, host_clock_() + kJumpDoubtedNs});
+  }
+  clock_ = clock;
+}
+
 std::int64_t Receiver::host_time_ns(LocalNs local) const { return clock_.monotonic_ns_at(local); }
 
 std::int64_t Receiver::host_deadline_ns(LocalNs due) const {
-  return std::min(host_time_ns(due), assisted_clock_.value_or(clock_).monotonic_ns_at(due));
+  std::int64_t hidden_ns = 0;
+  for (const auto& [clock, until_ns] : former_clocks_) {
+    if (host_clock_() < until_ns)
+      hidden_ns = std::max(hidden_ns, host_time_ns(due) - clock.monotonic_ns_at(due));
+  }
+  hidden_ns = std::llround(std::fmin(static_cast<double>(hidden_ns), 2 * time_limit_s_ * kNsPerSecond));
+  return std::min(host_time_ns(due) - hidden_ns, assisted_clock_.value_or(clock_).monotonic_ns_at(due));
 }
 
 bool Receiver::has_passed(LocalNs due) { return now() > due || host_clock_() > host_deadline_ns(due); }
@@ -89,6 +109,7 @@ hal::Readings Receiver::poll() {
   if (layout_.assistance.read(assistance_seen_, [&](const AssistanceBlock& block) { fresh = block; })) {
     readings.assistance = fresh.assistance;
     assisted_clock_ = fresh.clock;
+    time_limit_s_ = std::fmax(fresh.assistance.time_limit_s, 0);
   }
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);

@@ -30,7 +30,8 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   // The host's time when the oscillator reads `local`.
   std::int64_t host_time_ns(LocalNs local) const;
   // The same for a deadline. The device learns that its oscillator has jumped back only from its next
-  // assistance, so until then its deadlines are also read on the clock from before the jump.
+  // assistance, so until then its deadlines are also read on the clock from before the jump. As much of
+  // the jump as the assistance's own error could hide is taken off them for some seconds more.
   std::int64_t host_deadline_ns(LocalNs due) const;
   bool has_passed(LocalNs due);
   // Of a neighbour in the last list that poll() gave.
@@ -48,6 +49,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   template <typename T, std::uint64_t N>
   std::vector<T> take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time);
+  void follow(const ClockReading& clock);
   void poll_navigation(hal::Readings& readings);
   void poll_neighbours(hal::Readings& readings);
 
@@ -59,6 +61,9 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   ClockReading clock_{};
   std::optional<ClockReading> assisted_clock_;
+  double time_limit_s_ = 0;
+  // From before each recent jump back, with the host's time until which it counts.
+  std::vector<std::pair<ClockReading, std::int64_t>> former_clocks_;
   LocalNs latest_ = 0;
   LocalNs started_ = 0;
   std::uint64_t clock_seen_ = 0;

@@ -108,6 +108,34 @@ TEST_F(FrontEnd, JumpBackDelaysNoDeadlineUntilAssistanceShowsIt) {
   EXPECT_FALSE(receiver.has_passed(kDue));
 }
 
+TEST_F(FrontEnd, JumpBackThatAssistanceCouldHideDelaysNoDeadline) {
+  hal::Assistance assistance;
+  assistance.time_limit_s = 0.02;
+  Receiver receiver = start();
+  feeder_.set_assistance(assistance);
+  receiver.poll();
+  host_ns_ = kNsPerSecond;
+  feeder_.set_clock(host_ns_, host_ns_ - 20 * kNsPerMs);
+  feeder_.set_assistance(assistance);
+  receiver.poll();
+  EXPECT_EQ(receiver.host_deadline_ns(3 * kNsPerSecond), 3 * kNsPerSecond);
+  host_ns_ = 12 * kNsPerSecond;
+  EXPECT_EQ(receiver.host_deadline_ns(13 * kNsPerSecond), 13020 * kNsPerMs);
+}
+
+TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
+  hal::Assistance assistance;
+  assistance.time_limit_s = 2;
+  Receiver receiver = start();
+  for (int second = 0; second < 600; ++second) {
+    host_ns_ = second * kNsPerSecond;
+    feeder_.set_clock(host_ns_, host_ns_ - second % 2 * 3 * kNsPerMs);
+    feeder_.set_assistance(assistance);
+    receiver.poll();
+    ASSERT_EQ(receiver.host_deadline_ns(host_ns_), host_ns_);
+  }
+}
+
 TEST_F(FrontEnd, ReadingsComeOnceAndNotBeforeTheirTime) {
   Receiver receiver = start();
   feeder_.push(hal::MotionSample{100, 1, 2});
