@@ -1,0 +1,47 @@
+# From 10 machines to 1,000
+
+All in real time on samples, on virtual AMD EPYC machines. The current figures are in `docs/many-machines.md` and
+`docs/running.md`; this is what each step showed.
+
+## 10 machines, with faults: failed
+
+406 devices, seed 101, commit 29a7777. Two power cuts that dropped unsynced writes, a partition, a frozen machine and two
+slow disks. The machinery worked at the first try, and the devices broke two promises that `station.toml` and
+`bad-day.toml` had not shown:
+
+- **2 violations in 58,369 fixes.** One was the first epoch after the partition healed: a device on the small side went from 12 peers
+  to 36, left out its own grid, and was 84 m off with a bound of 59 m. Repeated partitions of ten venues in `--virtual` gave
+  the same, up to 160 m against 50 m, in a 10 s command. It was fixed in the device and the geometry with that reproducer, which also
+  turned up negative confidences.
+- The other was a newcomer's first fix, 61 m against 57 m, among dying neighbours. Twice the district at efd995e had one more like it, 321 m
+  against 174 m. **Their cause was never isolated.** They did not come back after the other fixes: not in 30 overloaded cold starts,
+  in 1.13 million simulated fixes with 100% churn a minute under loss, gaps and pauses, or in any run below.
+- **55 `no_fix` lines past the deadline,** all in the overloaded cold start (see `runner-real-time.md`).
+
+The same seed and faults at cf6bf22: 0 violations in 58,620, no broken promise, worst error 0.41 of its bound. A harsher
+run (seed 102: a one-way partition, a 12 s freeze, three cuts of one machine, all ten losing power at once, one coming back only
+after the end) had 0 in 57,760 and no broken promise. Devices of a machine that came back onto a disk capped at 100 operations a second
+took 7 s to fix, against 2 or 3 s otherwise.
+
+## Random scenarios in real time
+
+95 of the sweep's scenarios (`--size 2000`, audited, commit 8a6be68) as real processes: no broken promise. The four with more than 1% `missed` all had
+assistance times in doubt by 185 ms or more, and missed in `--virtual` too. The client's reason had blamed a pause or overload; it now names the time as well.
+
+## 100 machines: nothing new
+
+The rehearsal passed as it was: 0 violations in 584,844. CPU and bytes for each device were close to those of 10 machines.
+
+## 1,000 machines: what the rehearsal did not show
+
+The product behaved as at 100. The faults did not. At 100 machines a partition took 0.6 s to set; at 1,000 it took 39 s to set and 24 s to
+lift, so the 15 s cut became a smear over seconds 85 to 148 of a 150 s run. That run (seed 501) kept every promise, but could show no recovery.
+
+So the scenario ran again on the same machines (seed 502), and each machine timed the cut itself, with routing rules that dropped the run's packets to and from a tenth
+of the machines. It began within 0.07 s of second 90 on all 1,000 and ended within 0.05 s of second 105. It is the harsher cut, since those machines
+could not reach each other either. Recovery took 1 s.
+
+What kept the scale flat: a machine builds the roster and its own placement for the whole metro in 12 ms, has at most 31 partners, and greets them for
+up to a minute before the start, so that no route is cold. Of 248 million datagrams that crossed machines, 28,176 took longer than the delay that the world had drawn.
+
+About 0.03% of eligible seconds have no line at all. A device that leaves between the end of a window and its output has a truth line and no answer; these count against the rate.
