@@ -44,4 +44,6 @@ Debian would make a scan five times as dear. So the one size that we need is wri
 ## The resampler
 
 It first called a dispatched kernel for each output sample, and summed the vector's lanes twice. An epoch from
-2.6 Msps took 23 ms. With the loop inside the kernel, and one folding sum for I and Q together, it takes 7.9 ms.
+2.6 Msps took 23 ms. With the loop inside the kernel, and one folding sum for I and Q together, it took 7.9 ms.
+A Kaiser window in place of Blackman's passes the same tests with 16 taps for 24, and with a quarter of the phases the
+table fits the first cache: 6.1 ms against 7.3 ms, run alternately.
