@@ -9,7 +9,6 @@
 
 #include "realtime/child.h"
 #include "realtime/clock.h"
-#include "realtime/udp.h"
 #include "support/program.h"
 
 namespace canopy::realtime {
@@ -61,12 +60,12 @@ class RealRun : public ::testing::Test {
     return found;
   }
 
-  // Two shares on this machine, at ports that were free just now.
+  // Two shares on this machine, at a loopback address that is this process's alone. Their ports are below
+  // those that the kernel hands out, so no other socket takes one while a share is down.
   std::vector<std::vector<std::string>> two_shares(const std::string& file) const {
-    const os::Descriptor first = open_udp({INADDR_LOOPBACK, 0}, 0);
-    const os::Descriptor second = open_udp({INADDR_LOOPBACK, 0}, 0);
-    const std::string hosts = fmt::format("127.0.0.1:{},127.0.0.1:{}", os::bound_address(first).port,
-                                          os::bound_address(second).port);
+    const pid_t pid = getpid();
+    const std::string ip = fmt::format("127.{}.{}.{}", 128 + (pid >> 16), pid >> 8 & 0xFF, pid & 0xFF);
+    const std::string hosts = fmt::format("{0}:14720,{0}:14721", ip);
     const std::string start = std::to_string(unix_now_s() + 3);
     std::vector<std::vector<std::string>> shares;
     for (const std::string index : {"0", "1"}) {
