@@ -19,4 +19,4 @@ draw() {
 
 mkdir -p "$root/docs/images"
 draw station correlation 820,295 1.5 '#images-only'
-draw bad-day report 1300,1745 1
+draw bad-day report 1300,1696 1
