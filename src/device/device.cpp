@@ -241,6 +241,11 @@ class Device::Core {
     // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the
     // client.
     if (now() < clock.local_at(1 - range.least_s) || (now() > due && !aim.knows_time())) return;
+    // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
+    // since the last assistance would make it late unseen.
+    if (!outlet_.has_sent()) {
+      answer.output = {settings_.id, clock_.epoch, hal::Status::kMissed, "the device has just started", {}};
+    }
     const bool is_fix = answer.output.status == hal::Status::kFix;
     if (outlet_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
       ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);

@@ -13,6 +13,7 @@ class Outlet {
   // went out as it is.
   bool emit(hal::Output output, LocalNs now, LocalNs due);
 
+  bool has_sent() const { return last_.has_value(); }
   void count_into(Health& health) const;
 
  private:

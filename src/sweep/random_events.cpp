@@ -22,6 +22,13 @@ void draw_link(Dice& dice, Event& event) {
   if (dice.chance(0.4)) event.link.delay_ms = {0, dice.scale(20, 5000)};
 }
 
+// A part of a chip, many code periods, or enough to move the edges of an epoch.
+double draw_jump_us(Dice& dice) {
+  constexpr std::array<world::Interval, 3> kSizesUs{{{0.02, 5}, {5, 3e4}, {3e4, 2e6}}};
+  const world::Interval size_us = kSizesUs[dice.pick({5, 2, 3})];
+  return dice.signed_scale(size_us.low, size_us.high);
+}
+
 // Mostly within the fifth of the neighbours that the envelope allows, and often right at it.
 double wrong_share(Dice& dice) {
   const int choice = dice.pick({5, 4, 1});
@@ -51,7 +58,7 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       if (!event.full) event.sync_ms = dice.scale(10, 5000);
       break;
     case EventKind::kClockJump:
-      if (dice.chance(0.8)) event.jump_us = dice.signed_scale(0.02, dice.chance(0.7) ? 5 : 30000);
+      if (dice.chance(0.8)) event.jump_us = draw_jump_us(dice);
       if (event.jump_us == 0 || dice.chance(0.4)) event.jump_ppm = dice.signed_scale(0.003, 2);
       break;
     case EventKind::kFade:
