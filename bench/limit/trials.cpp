@@ -83,7 +83,8 @@ Score score_devices(const Effort& effort, const Setup& setup, bool coherent) {
     const std::scoped_lock lock(mutex);
     tally.merge(summary.tally);
     for (const auto& [promise, breaches] : summary.tally.broken) {
-      fmt::print(stderr, "{} devices at {} dB-Hz, seed {}, broke {}: {}\n", setup.devices, setup.cn0_dbhz, world.scenario().seed, promise, breaches.examples.at(0));
+      fmt::print(stderr, "{} devices at {} dB-Hz, seed {}, broke {}: {}\n", setup.devices, setup.cn0_dbhz,
+                 world.scenario().seed, promise, breaches.examples.at(0));
     }
   });
   return {tally.error_h_m, tally.available};
