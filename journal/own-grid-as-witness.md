@@ -24,6 +24,13 @@ grid that is wrong. A bound that reaches both is right in either case. We first 
 The witness needs a signal that one device can solve, about 13 dB-Hz and up, and an error over some 60 m. It is a second
 line. The causes were fixed in the geometry.
 
+## A witness that is absent
+
+A sweep of 12 million fixes at 6989cc8 still had five violations, in two scenarios. One was a newcomer's first fix, made
+before it had a grid. The others were devices carried off at 29 m/s, whose own grids had been blind for ten seconds. A
+blind grid passes the gate and contradicts nothing, and steering by the wrong fix kept it blind. So in these two states
+the burden is reversed: no fix until the own grid is in the sum, or shows the signal. The first fix comes 1 s later.
+
 ## The opposite case
 
 A device under a repeater must not believe its own grid, and it can only tell by power. A limit on the jump in its own

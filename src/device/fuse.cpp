@@ -108,6 +108,15 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "too few peers confirm the signal";
     return fusion;
   }
+  if (pool.mooring.is_adrift() && shares.size() + (fusion.own_grid_agrees ? 0 : 1) > 1) {
+    fusion.sighting = sight(gated, setting.self);
+    if (!fusion.own_grid_agrees || !fusion.sighting.by_self) {
+      // To steer by it would keep the device from searching for its own signal.
+      fusion.solution.reset();
+      fusion.reason = "the device has been carried off, and has not found its own signal";
+      return fusion;
+    }
+  }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
   if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {
     fusion.reason = "the peers' places are unknown";

@@ -4,6 +4,7 @@
 #include "device/fix.h"
 #include "device/gate.h"
 #include "device/inbox.h"
+#include "device/mooring.h"
 #include "device/recent.h"
 
 namespace canopy::device {
@@ -18,6 +19,7 @@ struct Pool {
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
   const Recent& recent;
+  const Mooring& mooring;
   bool maybe_picked_up = false;  // the own grid has just lost its power
 };
 
@@ -32,6 +34,7 @@ struct Fusion {
   bool own_grid_agrees = false;      // with peers that outnumber any liars
   bool own_grid_contradicts = false;
   bool proves_lock = false;
+  Sighting sighting{};  // only while adrift
   std::size_t gated = 0;
 };
 

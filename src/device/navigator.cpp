@@ -81,6 +81,7 @@ Pool Navigator::pool() const {
           aim_.carried_m_s(),
           settings_.audit,
           recent_,
+          mooring_,
           self_trust_.has_lost_power()};
 }
 
@@ -116,6 +117,8 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 const char* Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
   if (!fusion.fix) return fusion.reason;
+  if (mooring_.is_new() && !fusion.own_grid_agrees)
+    return "the device is new, and has no grid of its own yet";
   if (!aim_.proven() && !fusion.proves_lock) return "too few satellites agree";
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
@@ -138,7 +141,9 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
       aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
   self_is_sound_ = self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
+  mooring_.begin(neighbourhood_.own_motion().velocity_m_s.norm());
   fusion_ = fuse_with_lead(inbox);
+  mooring_.end(fusion_.sighting);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
   if (const char* reason = doubt(fusion_)) {

@@ -70,6 +70,7 @@ class Navigator {
   SelfTrust self_trust_;
   bool led_ = false;
   Recent recent_;
+  Mooring mooring_;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.
