@@ -46,4 +46,5 @@ down to 1.85 ms for 12 satellites.
 
 **The outside judge** fixed on the first recording. With the weak-signal settings, which never declare a loss of lock and model no
 troposphere, its median 3D error was 4 to 13 m and it gave as few as 5 fixes in 120 s. The world drops each satellite about once a minute, which those settings do not expect. With ordinary settings
-it was 2.0 m. The weak-signal settings serve for the CPU comparison only.
+it was 2.0 m. The weak-signal settings serve for the CPU comparison only. There GNSS-SDR cost 455 ms a second on a busy machine when
+free to use every core, nearly half of it in the kernel, and 212 to 280 ms when pinned to one. A ratio against the unpinned figure flatters us.

@@ -8,7 +8,6 @@ import argparse
 import json
 import math
 import re
-import resource
 import statistics
 import subprocess
 import sys
@@ -23,12 +22,7 @@ FIX = re.compile(r"Lat = (\S+) \[deg\], Long = (\S+) \[deg\], Height = (\S+) \[m
 
 # An ordinary open-sky receiver, started cold: it gets nothing but the samples.
 SETTINGS: dict[str, dict[str, object]] = {
-    "GNSS-SDR": {"internal_fs_sps": RATE_HZ},
-    "SignalSource": {
-        "implementation": "File_Signal_Source",
-        "item_type": "ibyte",
-        "sampling_frequency": RATE_HZ,
-    },
+    "SignalSource": {"implementation": "File_Signal_Source", "item_type": "ibyte"},
     "SignalConditioner": {"implementation": "Signal_Conditioner"},
     "DataTypeAdapter": {"implementation": "Ibyte_To_Complex"},
     "Channels_1C": {"count": 12},
@@ -57,17 +51,13 @@ SETTINGS: dict[str, dict[str, object]] = {
 }
 
 
-def write_settings(given: Path | None, rate_hz: int, folder: Path) -> Path:
-    own = [f"{block}.{key}={value}" for block, values in SETTINGS.items() for key, value in values.items()]
-    text = given.read_text() if given else "\n".join(["[GNSS-SDR]", *own, ""])
+def write_settings(rate_hz: int, folder: Path) -> Path:
+    lines = ["[GNSS-SDR]", f"GNSS-SDR.internal_fs_sps={rate_hz}"]
+    lines.append(f"SignalSource.sampling_frequency={rate_hz}")
+    lines += [f"{block}.{key}={value}" for block, values in SETTINGS.items() for key, value in values.items()]
     path = folder / "receiver.conf"
-    path.write_text(re.sub(r"(internal_fs_sps|sampling_frequency)=\d+", rf"\1={rate_hz}", text))
+    path.write_text("\n".join(lines) + "\n")
     return path
-
-
-def children_cpu_s() -> float:
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
 
 
 def errors_m(output: str, truth: dict[str, float]) -> list[tuple[float, float]]:
@@ -80,12 +70,9 @@ def errors_m(output: str, truth: dict[str, float]) -> list[tuple[float, float]]:
     return errors
 
 
-def run(words: list[object], folder: Path) -> tuple[str, float]:
-    """The program's output, and the CPU seconds that it took."""
-    before_s = children_cpu_s()
+def run(words: list[object], folder: Path) -> str:
     command = [str(word) for word in words]
-    output = subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL, text=True)
-    return output, children_cpu_s() - before_s
+    return subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL, text=True)
 
 
 def judge(args: argparse.Namespace, seed: int, folder: Path) -> list[tuple[float, float]]:
@@ -93,14 +80,10 @@ def judge(args: argparse.Namespace, seed: int, folder: Path) -> list[tuple[float
     generate = [programs / "canopy", "generate", ROOT / "scenarios" / "open-sky.toml", "--out", "sky"]
     run([*generate, "--rate", args.rate, "--seed", seed], folder)
     truth = (folder / "sky.truth.jsonl").read_text().splitlines()
-    settings = write_settings(args.config, args.rate, folder)
-    output, cpu_s = run(["gnss-sdr", "-c", settings, "-s", "sky.sigmf-data", "--log_dir=."], folder)
+    settings = write_settings(args.rate, folder)
+    output = run(["gnss-sdr", "-c", settings, "-s", "sky.sigmf-data", "--log_dir=."], folder)
     errors = errors_m(output, json.loads(truth[0]))
-    print(f"seed {seed}: {describe(errors)}; {1000 * cpu_s / len(truth):.0f} ms of CPU a second", flush=True)
-    if args.race:
-        device = [programs / "canopyd", "--id", 1, "--solo", "--data", "log", "--listen", folder / "outputs"]
-        _, cpu_s = run([*device, "--samples", "sky.sigmf-meta", "--navigation", "sky.rnx"], folder)
-        print(f"seed {seed}: canopyd, {1000 * cpu_s / len(truth):.1f} ms of CPU a second", flush=True)
+    print(f"seed {seed}: {describe(errors)}", flush=True)
     return errors
 
 
@@ -118,9 +101,7 @@ def describe(errors: list[tuple[float, float]]) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bin", type=Path, default=ROOT / "build" / "bin", help="where canopy is")
-    parser.add_argument("--config", type=Path, help="other GNSS-SDR settings, for ibyte samples")
     parser.add_argument("--rate", type=int, default=RATE_HZ, help="samples a second")
-    parser.add_argument("--race", action="store_true", help="also time canopyd on the same samples")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     args = parser.parse_args()
     errors: list[tuple[float, float]] = []
