@@ -62,7 +62,7 @@ hal::GridId parse_grid(std::string_view name) {
           decimal<Epoch>(name.substr(first + 1, last - first - 1), "grids"), name.back()};
 }
 
-// What Canopy adds to the contract's members may be absent. It is zero then.
+// A member that a fix can do without. It is zero if absent.
 double extra(Object object, std::string_view name) {
   return optional_member<double>(object, name).value_or(0);
 }

@@ -31,7 +31,7 @@ struct Fusion {
   std::optional<hal::Fix> fix;       // if enough sound devices saw that signal
   const char* reason = "";           // if they did not
   Bytes alignment;                   // of the fix, for an audit
-  bool own_grid_agrees = false;      // with peers that outnumber any liars
+  bool own_grid_agrees = false;      // the gate kept it, and it was aimed near the reference
   bool own_grid_contradicts = false;
   bool proves_lock = false;
   Sighting sighting{};  // only while adrift

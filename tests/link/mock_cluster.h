@@ -1,4 +1,4 @@
-// Links on a mock network that delays, loses and repeats datagrams, and counts load as the contract does.
+// Links on a mock network that delays, loses and repeats datagrams, and counts load as the checker does.
 #pragma once
 
 #include <functional>
