@@ -18,8 +18,8 @@ struct Block {
 struct Track {
   int prn = 0;
   std::vector<Block> blocks;
-  float elsewhere =
-      0;  // the highest power at any code phase outside the taps, if it stands out from the noise
+  // The highest power at any code phase outside the taps, if it stands out from the noise.
+  float elsewhere = 0;
 };
 
 class Window {
