@@ -191,7 +191,16 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   EXPECT_NEAR(place["lon"], fix.position.lon_deg, 2e-7);
   EXPECT_NEAR(place["altHAE"], fix.position.height_m, 0.01);
   EXPECT_NEAR(place["epx"], fix.bound_h_m, 0.11) << printed;
-  EXPECT_NEAR(last_report(printed, "SKY", "satellites").at("satellites").at(0).at("ss"), 28, 9);
+  // The signal fades and drops out, and gpsd may report the sky an epoch before or after the place.
+  const nlohmann::json seen = last_report(printed, "SKY", "satellites").at("satellites");
+  const auto is_seen = [&](const hal::Output& output) {
+    return std::abs(output.epoch - epoch) <= 1 &&
+           std::ranges::equal(seen, output.fix.satellites, [](const auto& shown, const auto& reading) {
+             return shown.at("PRN") == reading.prn &&
+                    std::abs(shown.value("ss", 0.0) - reading.cn0_dbhz) < 0.6;
+           });
+  };
+  EXPECT_TRUE(!seen.empty() && std::ranges::any_of(outputs_[1], is_seen)) << printed;
   EXPECT_GT(last_report(printed, "GST", "lat").at("lat"), 0);
 
   daemon.signal(SIGSTOP);
