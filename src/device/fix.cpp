@@ -72,7 +72,7 @@ hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joi
   }
   fix.coherent = is_coherent(contributions, joint);
   fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
-  fix.bound_h_m = with_false_peaks(bounds.horizontal_m);
+  fix.bound_h_m = std::max(with_false_peaks(bounds.horizontal_m), setting.least_bound_m);
   fix.bound_v_m = bounds.vertical_m;
   fix.confidence = std::min(bounds.confidence, setting.most_confidence);
   fix.sigma_enu_m = bounds.sigma_m;

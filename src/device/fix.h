@@ -15,6 +15,7 @@ struct Setting {
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
   neighbourhood::GeometryError geometry;
   double most_confidence = 1;
+  double least_bound_m = 0;
 };
 
 // A wider bound than this is of no use.

@@ -43,7 +43,9 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
 
 // The device's own grid needs no geometry. If it clearly puts the device elsewhere than its peers' grids do,
 // the geometry may be wrong in a way that it cannot see, and the bound must reach both places.
-bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled, Setting& setting) {
+bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled, Setting& setting,
+                   Fusion& fusion) {
+  constexpr double kDoubtfulChi2 = 8;
   constexpr double kClearChi2 = 20;
   constexpr double kOwnSigmas = 4;
   constexpr double kRepeaterRatio = 3;
@@ -64,8 +66,11 @@ bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled
   if (!alone) return false;
   const Vec2 apart_m = (origin_m + alone->position_m - pooled.position_m).head<2>();
   const Mat2 own_m2 = alone->expected_m2.topLeftCorner<2, 2>();
-  if (apart_m.dot((own_m2 + setting.geometry.expected_m2).inverse() * apart_m) < kClearChi2) return false;
-  setting.geometry.ambiguity_m += apart_m.norm() + kOwnSigmas * std::sqrt(own_m2.trace() / 2);
+  const double chi2 = apart_m.dot((own_m2 + setting.geometry.expected_m2).inverse() * apart_m);
+  const double own_sigma_m = std::sqrt(own_m2.trace() / 2);
+  if (chi2 >= kDoubtfulChi2) fusion.own_place_m = apart_m.norm() + kOwnSigmas / 2 * own_sigma_m;
+  if (chi2 < kClearChi2) return false;
+  setting.geometry.ambiguity_m += apart_m.norm() + kOwnSigmas * own_sigma_m;
   setting.most_confidence = kContradictedConfidence;
   return true;
 }
@@ -74,8 +79,18 @@ bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled
 bool proves_lock(const Joint& joint, const Solution& solution) {
   constexpr double kClearDeflection = 8;
   const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
-  return solution.used.size() > kLeastSatellites ||
-         (solution.excluded_prn == 0 && std::ranges::all_of(solution.used, clear));
+  if (solution.excluded_prn == 0 && std::ranges::all_of(solution.used, clear)) return true;
+  // A search can line up any three true peaks at a false place, so the others must show the signal without
+  // them.
+  constexpr std::size_t kFitted = 3;
+  constexpr double kLeastSigmas = 6;
+  std::vector<double> deflections;
+  for (const JointImage& image : joint.images) {
+    if (image.noise_sigma > 0) deflections.push_back(image.deflection);
+  }
+  std::ranges::sort(deflections, std::greater{});
+  return solution.used.size() > kLeastSatellites &&
+         sigmas_over_noise(std::span(deflections).subspan(kFitted)) > kLeastSigmas;
 }
 
 bool is_covariance(const Mat2& m2) {
@@ -124,7 +139,8 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   }
   if (pool.maybe_picked_up && gated.kept.size() > 1) setting.geometry.ambiguity_m += kPickUpM;
   fusion.own_grid_contradicts =
-      !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting);
+      !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
+  setting.least_bound_m = std::max(fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch));
   setting.most_confidence = std::min(setting.most_confidence,
                                      pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
   fusion.proves_lock = proves_lock(gated.joint, *fusion.solution);

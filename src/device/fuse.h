@@ -33,6 +33,7 @@ struct Fusion {
   Bytes alignment;                   // of the fix, for an audit
   bool own_grid_agrees = false;      // the gate kept it, and it was aimed near the reference
   bool own_grid_contradicts = false;
+  double own_place_m = 0;  // how far off the own grid may put the device, if it was gated out
   bool proves_lock = false;
   Sighting sighting{};  // only while adrift
   std::size_t gated = 0;

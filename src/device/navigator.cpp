@@ -155,7 +155,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   answer.output.status = hal::Status::kFix;
   answer.output.fix = *fusion_.fix;
   answer.alignment = std::move(fusion_.alignment);
-  recent_.add(epoch_, *fusion_.fix);
+  recent_.add(epoch_, *fusion_.fix, fusion_.own_place_m);
   return answer;
 }
 

@@ -11,8 +11,8 @@ namespace canopy::device {
 
 class Recent {
  public:
-  void add(Epoch epoch, const hal::Fix& fix) {
-    fixes_.push_back({epoch, fix.grids.size(), fix.confidence});
+  void add(Epoch epoch, const hal::Fix& fix, double own_place_m = 0) {
+    fixes_.push_back({epoch, fix.grids.size(), fix.confidence, own_place_m});
     if (fixes_.size() > static_cast<std::size_t>(kEpochs)) fixes_.pop_front();
   }
 
@@ -26,12 +26,22 @@ class Recent {
     return most;
   }
 
+  // A wrong place among the peers lasts, while the own grid tells against it only now and then.
+  double own_place_m(Epoch epoch) const {
+    double most_m = 0;
+    for (const Entry& fix : fixes_) {
+      if (epoch - fix.epoch <= kEpochs) most_m = std::max(most_m, fix.own_place_m);
+    }
+    return most_m;
+  }
+
  private:
   static constexpr Epoch kEpochs = 5;
   struct Entry {
     Epoch epoch;
     std::size_t grids;
     double confidence;
+    double own_place_m;
   };
   std::deque<Entry> fixes_;
 };

@@ -24,7 +24,7 @@ void visit_record(Archive& archive, Record& record) {
          reference.velocity_m_s, setting.velocity_m_s, setting.travel_m, setting.priors.time_limit_s);
   double up_m = setting.priors.up_m.value_or(NAN);
   fields(up_m, setting.geometry.expected_m2, setting.geometry.overbound_m2, setting.geometry.ambiguity_m,
-         setting.geometry.vertical_sigma_m, setting.most_confidence);
+         setting.geometry.vertical_sigma_m, setting.most_confidence, setting.least_bound_m);
   if (!std::isnan(up_m)) setting.priors.up_m = up_m;
   archive.length(setting.sky);
   for (Satellite& s : setting.sky) fields(s.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m);

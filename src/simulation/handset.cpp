@@ -7,6 +7,9 @@
 namespace canopy::simulation {
 namespace {
 
+constexpr double kAssistanceGapS = 1.5;
+constexpr double kStepMemoryS = 10;
+
 using AuditKind = check::AuditRecord::Kind;
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -55,10 +58,28 @@ double Handset::find_next_s() const {
   return std::max(next_s, now_s_);
 }
 
+// As a daemon does, the host sees the oscillator step back against its own clock.
+void Handset::read_oscillator() {
+  local_ = truth_.oscillator().local_ns(now_s_);
+  const std::int64_t lead_ns = local_ - to_ns(now_s_);
+  if (lead_ns_ && *lead_ns_ - lead_ns > kNsPerMs) {
+    stepped_back_ns_ = (now_s_ < stepped_at_s_ + kStepMemoryS ? stepped_back_ns_ : 0) + *lead_ns_ - lead_ns;
+    stepped_at_s_ = now_s_;
+  }
+  lead_ns_ = lead_ns;
+}
+
+// How much of that step the device may not know of: all until assistance comes, then what its limit can hide.
+std::int64_t Handset::hidden_step_ns() const {
+  if (now_s_ < stepped_at_s_ + kAssistanceGapS) return stepped_back_ns_;
+  if (now_s_ > stepped_at_s_ + kStepMemoryS) return 0;
+  return std::min(stepped_back_ns_, to_ns(2e-3 * world_.scenario().assist.time_ms));
+}
+
 void Handset::advance(double until_s) {
   while (next_s_ < until_s) {
     now_s_ = next_s_;
-    local_ = truth_.oscillator().local_ns(now_s_);
+    read_oscillator();
     deliver_arrivals();
     while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
     if (next_action_ < plan_.size()) {
@@ -204,7 +225,7 @@ ByteView Handset::receive() {
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {
-  client_.receive(output, to_ns(now_s_) + (due - local_), to_ns(now_s_));
+  client_.receive(output, to_ns(now_s_) + (due - local_) - hidden_step_ns(), to_ns(now_s_));
 }
 
 }  // namespace canopy::simulation

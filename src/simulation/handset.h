@@ -55,6 +55,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
 
   double find_next_s() const;
+  void read_oscillator();
+  std::int64_t hidden_step_ns() const;
   void deliver_arrivals();
   void act(const run::Action& action);
   void start();
@@ -79,6 +81,9 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double next_s_ = 0;
   double audited_s_ = 0;  // audit records must not go back in time
   LocalNs local_ = 0;
+  std::optional<std::int64_t> lead_ns_;  // of the oscillator over the host
+  std::int64_t stepped_back_ns_ = 0;
+  double stepped_at_s_ = 0;
   run::Radio radio_;
   std::vector<run::Transmission> outbox_;
   Bytes received_;
