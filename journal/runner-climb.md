@@ -49,5 +49,5 @@ About 0.03% of eligible seconds have no line at all. A device that leaves betwee
 ## The district, on four machines and on one
 
 On 4 machines of 8 cores at 8a6be68, the district with a fifth restarted gave 99.24% good fixes, 0.00% `missed` and a p99 of 216 ms, and twice the district 99.88%, 0.01% and
-232 ms. On one shared machine of 32 at 7d43ac0 they gave 98.88% with 0.31% `missed`, and 99.16% with 0.60%. The 0.31% is no overload: by then a device reported the
-epoch in which it starts as `missed`, where it had said `no_fix`. I did not find out how much of the doubled district's difference came from the other work on that machine.
+232 ms. On one shared machine of 32 at 7d43ac0 they gave 98.88% with 0.31% `missed`, and 99.62% with 0.28%. The 0.31% is no overload: by then a device reported the
+epoch in which it starts as `missed`, where it had said `no_fix`. The doubled district there gave 99.16% and 0.60% while other work held half of the cores.
