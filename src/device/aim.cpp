@@ -6,6 +6,7 @@ namespace {
 // A finder's first grid reaches peers, and theirs come back an epoch later.
 constexpr int kTrialEpochs = 4;
 constexpr int kCoastEpochs = 20;
+constexpr int kUntimedEpochs = 3;
 constexpr Epoch kDistrustEpochs = 20;
 // A change in the assistance by this share of its limit is more than wander.
 constexpr double kStepShare = 0.15;
@@ -144,6 +145,9 @@ void Aim::steer(const Solution& solution, bool confirmed) {
 void Aim::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
+  // A step of the oscillator that assistance hides may be why the signal was lost, and without signal no
+  // subframe would refute the time.
+  if (quiet_epochs_ == kUntimedEpochs && assistance_.time_limit_s > kMostFixDoubtS) forget_time();
   if (proven_ || quiet_epochs_ > 1) standing_ = Standing::kFollowing;
   if (quiet_epochs_ > 1) carried_m_s_.setZero();
   if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();

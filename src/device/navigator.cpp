@@ -8,6 +8,7 @@ namespace {
 // Peers' slices still cover this device's axis when their references differ by less.
 constexpr double kFollowBeyondM = 100;
 constexpr double kRetuneBeyondHz = 25;
+constexpr int kLeastCompany = 3;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
 
@@ -106,6 +107,8 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
   if (own_view.fix && own_view.own_grid_agrees && own_view.fix->peers > static_cast<int>(neighbours_ / 5))
     return own_view;
   const Aim before = aim_;
+  // The peers that lead there may share this device's repeater.
+  if (!aim_.reference() || aim_.reference()->offset_to(lead->reference).norm() > kFollowBeyondM) self_trust_.doubt();
   aim_.follow(*lead);
   Fusion followed = fuse_at_aim();
   if (followed.fix || !has_own_view) return followed;
@@ -117,6 +120,8 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 const char* Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
   if (!fusion.fix) return fusion.reason;
+  if (fusion.fix->peers < kLeastCompany && self_trust_.needs_company())
+    return "too few peers confirm the signal";
   if (mooring_.is_new() && !fusion.own_grid_agrees)
     return "the device is new, and has no grid of its own yet";
   if (!aim_.proven() && !fusion.proves_lock) return "too few satellites agree";

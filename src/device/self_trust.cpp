@@ -73,9 +73,17 @@ DeviceId SelfTrust::next_probe() {
 bool SelfTrust::has_no_witnesses(std::size_t grids, std::size_t heard) const {
   constexpr std::size_t kLeastGrids = 3;
   if (starved_epochs_ < kLonelyEpochs) return false;
+  return is_cut_off() || (grids >= kLeastGrids && grids >= heard);
+}
+
+bool SelfTrust::is_cut_off() const {
   // Ten reachable ones among many neighbours take more probes to find.
   const std::size_t probes = std::clamp(3 * neighbours_.size() / 2, kLeastProbes, kMostProbes);
-  return (voices_.size() < kLonelyBelow && unanswered_ >= probes) || (grids >= kLeastGrids && grids >= heard);
+  return voices_.size() < kLonelyBelow && unanswered_ >= probes;
+}
+
+bool SelfTrust::needs_company() const {
+  return crowded_epochs_ > 0 && (!level_ || suspect_) && !is_cut_off();
 }
 
 bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard) {

@@ -27,7 +27,11 @@ class SelfTrust {
   // up.
   bool has_lost_power() const;
 
+  // Whether the device is trusted only on the word of a few peers, so that a fix must have theirs in it.
+  bool needs_company() const;
+
  private:
+  bool is_cut_off() const;
   void hear(DeviceId peer);
   bool has_no_witnesses(std::size_t grids, std::size_t heard) const;
 

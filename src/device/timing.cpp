@@ -17,6 +17,7 @@ constexpr double kMostEdgeWeight = 300;
 constexpr double kHeadCountMargin = 0.1;
 constexpr double kMostBitOffsetHz = 9;
 constexpr double kMostBitEvidence = 2;
+constexpr double kRefutingEvidence = 8;
 
 // The value of a subframe's bit where the standard fixes it, up to the sign of its word; otherwise -1.
 int fixed_bit(std::int64_t subframe, int index) {
@@ -71,6 +72,7 @@ int known_bit_change(std::int64_t bit) {
 void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
   edge_ *= kEdgeMemory;
   for (double& score : frame_) score *= kFrameMemory;
+  const double before = frame_[kReachBits];
   // From 12.5 Hz on, a bit that stays looks like one that changes, and the true place would be ruled out.
   const bool reads_bits = edge_settled_ && std::abs(common_offset_hz(tracks).value_or(0)) < kMostBitOffsetHz;
   for (const Slice& slice : grid.slices) {
@@ -80,6 +82,11 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
     if (reads_bits) observe_frame(track, level, grid.reference.epoch);
   }
   if (!reads_bits) return;
+  // A step of the oscillator can hide within the assistance's limit, and old evidence would outweigh the new.
+  if (frame_certain_ && frame_[kReachBits] < before - kRefutingEvidence) {
+    *this = {};
+    return;
+  }
   ++frame_epochs_;
   if (grid.reference.epoch % kSubframeS == 0) frame_checked_ = true;
 }
