@@ -79,7 +79,9 @@ TimeRange Aim::open_range() const {
 
 TimeRange Aim::sure_range() const {
   const std::optional<double> within_s = timing_.certain_within_s();
-  return within_s ? narrowed(assisted_range(), 0, *within_s) : assisted_range();
+  // Vague assistance can hide a step of every clock, so peers' word is then not enough.
+  const bool sure = within_s && (timing_.is_checked() || assistance_.time_limit_s <= kMostFixDoubtS);
+  return sure ? narrowed(assisted_range(), 0, *within_s) : assisted_range();
 }
 
 TimeRange Aim::time_range() const { return knows_time() ? sure_range() : open_range(); }
@@ -169,6 +171,7 @@ void Aim::retune(double clock_rate) {
 void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (assisted_.epoch >= forgive_at_) distrusted_.clear();
   assisted_.velocity_m_s = velocity_m_s;
+  if (assistance_.time_limit_s > kMostFixDoubtS) timing_.expire(epoch);
   if (!reference_) return;
   const Vec2 total_m_s = velocity_m_s + carried_m_s_;
   const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, 0, 2));

@@ -72,7 +72,7 @@ int known_bit_change(std::int64_t bit) {
 void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
   edge_ *= kEdgeMemory;
   for (double& score : frame_) score *= kFrameMemory;
-  const double before = frame_[kReachBits];
+  const auto before = frame_;
   // From 12.5 Hz on, a bit that stays looks like one that changes, and the true place would be ruled out.
   const bool reads_bits = edge_settled_ && std::abs(common_offset_hz(tracks).value_or(0)) < kMostBitOffsetHz;
   for (const Slice& slice : grid.slices) {
@@ -83,12 +83,17 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
   }
   if (!reads_bits) return;
   // A step of the oscillator can hide within the assistance's limit, and old evidence would outweigh the new.
-  if (frame_certain_ && frame_[kReachBits] < before - kRefutingEvidence) {
-    *this = {};
-    return;
+  if (frame_[kReachBits] < before[kReachBits] - kRefutingEvidence &&
+      before[kReachBits] > -kRefutingEvidence) {
+    std::ranges::transform(frame_, before, frame_.begin(), std::minus{});
+    frame_epochs_ = 0;
+    frame_certain_ = false;
   }
   ++frame_epochs_;
-  if (grid.reference.epoch % kSubframeS == 0) frame_checked_ = true;
+  if (grid.reference.epoch % kSubframeS == 0) {
+    frame_checked_ = true;
+    checked_at_ = grid.reference.epoch;
+  }
 }
 
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
@@ -164,8 +169,8 @@ std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& ra
     if (peer.vote.checked) checked[bits + kReachBits] += std::min(peer.vote.frame_margin, kMostMargin);
   }
   const Best best = best_within(scores, range, edge_ms);
-  const bool certain =
-      edge_settled_ && std::min(best.margin, checked[best.index + kReachBits]) >= kCertainMargin;
+  const bool certain = edge_settled_ && frame_[best.index + kReachBits] > -kRefutingEvidence &&
+                       std::min(best.margin, checked[best.index + kReachBits]) >= kCertainMargin;
   // Certainty lasts until as strong a case is made against it, or the edge turns out to be elsewhere.
   if (std::abs(edge_shift) > 3) frame_certain_ = false;
   const int bits = frame_certain_ && !certain ? 0 : best.index;
@@ -179,6 +184,10 @@ std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& ra
   if (std::abs(ms) > 3) frame_checked_ = false;
   shift(ms);
   return ms;
+}
+
+void Timing::expire(Epoch epoch) {
+  if (epoch > checked_at_ + kSubframeS + 1) frame_checked_ = false;
 }
 
 void Timing::shift(std::int64_t ms) {

@@ -34,6 +34,10 @@ class Timing {
   // Set once the evidence leaves no doubt of the bit: the error that remains is under this.
   std::optional<double> certain_within_s() const;
 
+  // A check against a subframe holds only until the next is due.
+  void expire(Epoch epoch);
+  bool is_checked() const { return frame_checked_; }
+
  private:
   void observe_edges(const Track& track, double level);
   void observe_frame(const Track& track, double level, Epoch epoch);
@@ -42,6 +46,7 @@ class Timing {
   std::complex<double> edge_;
   std::array<double, 2 * kReachBits + 1> frame_{};  // log-likelihood of each error in whole bits
   Epoch frame_epochs_ = 0;
+  Epoch checked_at_ = 0;
   bool edge_settled_ = false;
   bool frame_checked_ = false;  // since the last shift by whole bits
   bool frame_certain_ = false;
