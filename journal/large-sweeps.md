@@ -1,0 +1,33 @@
+# What each large sweep found
+
+## Problem
+
+The goal is no violation in 10 million fixes of fresh random scenarios. Sweeps of half a million had come out clean several
+times before the first large one, so we expected it to pass. Each row is 2,000 or more scenarios on seeds never used before.
+
+| Commit | Fixes | Scenarios that failed | Violations | Causes |
+|---|---|---|---|---|
+| 9630fef | 12.1 million | 6 | 55 | Repeaters (2), being carried (2), code sidelobes, satellites that were not there |
+| 6989cc8 | 12.1 million | 2 | 5 | A newcomer without a grid; devices carried off and blind |
+| d45aac2 | 11.9 million | 3 | 5 | A false lock on two satellites; one device misplaced after clocks stepped; a late fix after a step back |
+| c6dd6bb | 11.8 million | 3 | 19 | Repeaters that led each other (2); a step of every clock within vague assistance, which made lines late |
+| d214e04 | LAST |
+
+## What we learnt
+
+None of these was a tail of the noise. Every one was a state that the bound's model does not contain: a wrong lock, a
+wrong place among the peers, a wrong time, or a repeater trusted. Widening the Gaussian terms would have fixed none. Each
+fix names a witness that must be present before a fix goes out, and most failing scenarios are kept in
+`tests/sweep/regressions`.
+
+The rate of failing scenarios fell from 6 in 2,000 to 2 or 3, and then stayed there for three sweeps, with new causes each time. That is
+the mark of a long tail of kinds, not of one last bug. A clean sweep would bound the rate of the rest at about 3 in 2,000
+such scenarios. It would not show 1e-7 for each fix.
+
+Two fixes cost good fixes. Holding the bound open for five seconds after the own grid is gated out costs about 0.05 points
+in a station, and 1.4 with the worst echoes. Requiring each subframe, when assistance time is worse than 50 ms, costs
+3 points there, and delays a newcomer's first fix by up to 12 s.
+
+One root cause was not found. After most clocks stepped back 48 ms, one device sat 55 m off in its own layout for ten
+seconds, with a stated error of 4 m. We suspect that the others' sky positions were biased while their whole milliseconds
+were wrong. Its own grid now covers the case, once at 0.96 of the bound.
