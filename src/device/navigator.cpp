@@ -108,7 +108,8 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
     return own_view;
   const Aim before = aim_;
   // The peers that lead there may share this device's repeater.
-  if (!aim_.reference() || aim_.reference()->offset_to(lead->reference).norm() > kFollowBeyondM) self_trust_.doubt();
+  if (!aim_.reference() || aim_.reference()->offset_to(lead->reference).norm() > kFollowBeyondM)
+    self_trust_.doubt();
   aim_.follow(*lead);
   Fusion followed = fuse_at_aim();
   if (followed.fix || !has_own_view) return followed;
