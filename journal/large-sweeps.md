@@ -11,7 +11,7 @@ times before the first large one, so we expected it to pass. Each row is 2,000 o
 | 6989cc8 | 12.1 million | 2 | 5 | A newcomer without a grid; devices carried off and blind |
 | d45aac2 | 11.9 million | 3 | 5 | A false lock on two satellites; one device misplaced after clocks stepped; a late fix after a step back |
 | c6dd6bb | 11.8 million | 3 | 19 | Repeaters that led each other (2); a step of every clock within vague assistance, which made lines late |
-| d214e04 | LAST |
+| d214e04 | 11.8 million | 1 | 5 | Too-long ranges among peers in a line. Not fixed |
 
 ## What we learnt
 
@@ -20,7 +20,7 @@ wrong place among the peers, a wrong time, or a repeater trusted. Widening the G
 fix names a witness that must be present before a fix goes out, and most failing scenarios are kept in
 `tests/sweep/regressions`.
 
-The rate of failing scenarios fell from 6 in 2,000 to 2 or 3, and then stayed there for three sweeps, with new causes each time. That is
+The rate of failing scenarios fell from 6 in 2,000 to between 1 and 3, with new causes each time. That is
 the mark of a long tail of kinds, not of one last bug. A clean sweep would bound the rate of the rest at about 3 in 2,000
 such scenarios. It would not show 1e-7 for each fix.
 
@@ -31,3 +31,17 @@ in a station, and 1.4 with the worst echoes. Requiring each subframe, when assis
 One root cause was not found. After most clocks stepped back 48 ms, one device sat 55 m off in its own layout for ten
 seconds, with a stated error of 4 m. We suspect that the others' sky positions were biased while their whole milliseconds
 were wrong. Its own grid now covers the case, once at 0.96 of the bound.
+
+## The fault that is left
+
+In the last sweep, devices whose ranges were all 18 m too long sat about 30 m beside a line of peers. We read this as the
+excess passing for a sideways place, which the geometry's linear term for a bias does not reach. Two guards in the device
+were tried. Each added the distance from the line, up to 30 m, to the bound.
+
+| Test for a line | Violations, from 5 | `station-20` good-fix rate |
+|---|---|---|
+| The device lies over 6 median deviations off the peers' main axis | 2 | 99.8% to 99.2% |
+| The thinnest of 18 directions by median deviation, with a ratio of 4.5 | 1 | 98.8% to 94.2% on another seed |
+
+Neither removes the fault, and both cost ordinary halls, so neither was kept. The place to fix it is the geometry: refit
+the layout with this device on the line and a bias on its ranges, and count that as a rival place if it fits.
