@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::size_t kMostAsked = 15;
 constexpr double kFarM = 300;
-constexpr double kLoudRatio = 8;
 // Slower than this, a peer's unexplained velocity is the error of its sensors.
 constexpr double kLeastCarriedMS = 5;
 

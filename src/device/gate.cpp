@@ -9,8 +9,6 @@
 namespace canopy::device {
 namespace {
 
-// A repeater adds 20 dB. Sound devices differ by a few dB in their median satellite.
-constexpr double kLoudRatio = 8;
 // A sound device passes this chi-square of three degrees of freedom 999 times in 1,000.
 constexpr double kGateChi2 = 16.3;
 constexpr int kMostPasses = 5;

@@ -56,4 +56,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);
 
 std::uint32_t satellite_mask(const Grid& grid);
 
+// A grid this many times louder than a sound one is taken to be under a repeater. That adds 20 dB, and sound
+// devices differ by a few dB.
+inline constexpr double kLoudRatio = 8;
+
 }  // namespace canopy::device

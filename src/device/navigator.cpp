@@ -94,6 +94,10 @@ Fusion Navigator::fuse_at_aim() {
   return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s());
 }
 
+void Navigator::doubt_if_elsewhere(const Reference& next) {
+  if (!aim_.reference() || aim_.reference()->offset_to(next).norm() > kFollowBeyondM) self_trust_.doubt();
+}
+
 Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
   const std::optional<Lead> lead = find_lead(pool(), inbox.all_grids(), epoch_, aim_.distrusted());
   led_ = lead && lead->standing == Standing::kConfirmed;
@@ -108,8 +112,7 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
     return own_view;
   const Aim before = aim_;
   // The peers that lead there may share this device's repeater.
-  if (!aim_.reference() || aim_.reference()->offset_to(lead->reference).norm() > kFollowBeyondM)
-    self_trust_.doubt();
+  doubt_if_elsewhere(lead->reference);
   aim_.follow(*lead);
   Fusion followed = fuse_at_aim();
   if (followed.fix || !has_own_view) return followed;
@@ -197,8 +200,7 @@ void Navigator::close(const Inbox& inbox) {
     aim_.coast();
     if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) {
       // A repeater can be anywhere, and a fade can hide its power.
-      const bool moved = !aim_.reference() || aim_.reference()->offset_to(*found).norm() > kFollowBeyondM;
-      if (moved) self_trust_.doubt();
+      doubt_if_elsewhere(*found);
       aim_.try_found(*found);
     }
   }

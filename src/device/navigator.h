@@ -51,6 +51,7 @@ class Navigator {
  private:
   Pool pool() const;
   Fusion fuse_at_aim();
+  void doubt_if_elsewhere(const Reference& next);
   Fusion fuse_with_lead(const Inbox& inbox);
   const char* doubt(const Fusion& fusion) const;
   const Sky& sky(const Reference& reference);

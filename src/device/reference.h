@@ -9,7 +9,6 @@ namespace canopy::device {
 // A reference holds for this instant of its window, the middle of the signal that is shared.
 inline constexpr double kMiddleS = 0.43;
 inline constexpr double kMiddleToFixS = 1 - kMiddleS;
-inline constexpr double kMetresPerNs = kLightSpeed * 1e-9;
 
 struct Reference {
   Epoch epoch = 0;

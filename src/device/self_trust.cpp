@@ -16,7 +16,6 @@ constexpr int kCrowdedEpochs = 60;
 constexpr int kVoiceEpochs = 30;
 constexpr std::size_t kMostVoices = 2 * kWitnesses;
 constexpr double kJumpRatio = 4;
-constexpr double kLoudRatio = 8;
 constexpr double kNoiseLoudness = 0.3;
 
 // Whether the device is far louder than any peer that is surely sound. Noise is taken out, so that a repeater

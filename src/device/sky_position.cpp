@@ -8,7 +8,6 @@
 namespace canopy::device {
 namespace {
 
-constexpr double kLoudRatio = 8;
 constexpr double kLinearWithinM = 30;
 constexpr double kMostStepM = 250;
 constexpr int kMostPasses = 3;
