@@ -47,9 +47,11 @@ sweep::Totals merged(const std::vector<std::filesystem::path>& files) {
 }
 
 void run_sweep(Arguments& arguments) {
-  arguments.plan.setup.audit = !arguments.no_audit;
+  sweep::Setup& setup = arguments.plan.setup;
+  setup.audit = !arguments.no_audit;
+  if (!setup.near_file.empty()) setup.near_toml = to_toml(world::load_scenario(setup.near_file));
   if (arguments.print_seed) {
-    fmt::print("{}", to_toml(sweep::random_scenario(*arguments.print_seed, arguments.plan.setup.size)));
+    fmt::print("{}", to_toml(scenario_of(setup, *arguments.print_seed)));
     return;
   }
   const auto save = [&](const sweep::Totals& totals) {
@@ -84,9 +86,18 @@ void add_sweep_command(CLI::App& app) {
   command->add_option("--signal", plan.setup.signal, "Correlator outputs drawn directly, or IQ samples")
       ->check(CLI::IsMember({"samples", "correlator"}))
       ->capture_default_str();
-  command->add_option("--size", plan.setup.size, "About the mean device-seconds of a scenario")
-      ->check(CLI::Range(100, 1'000'000))
-      ->capture_default_str();
+  CLI::Option* size =
+      command->add_option("--size", plan.setup.size, "About the mean device-seconds of a scenario")
+          ->check(CLI::Range(100, 1'000'000))
+          ->capture_default_str();
+  CLI::Option* focus =
+      command
+          ->add_option("--focus", plan.setup.focus, "Kinds of fault to put in every storm, such as liar,fade")
+          ->delimiter(',')
+          ->expected(1, world::kEventKinds);
+  command->add_option("--near", plan.setup.near_file, "Run variations of this scenario file")
+      ->excludes(size)
+      ->excludes(focus);
   command->add_flag("--no-audit", arguments->no_audit, "Do not follow each grid from its sync to its use");
   command->add_option("-j,--jobs", plan.jobs, "Scenarios at once; default: one for each core")
       ->check(CLI::Range(1, 512));

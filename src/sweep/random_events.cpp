@@ -102,6 +102,21 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
 
 }  // namespace
 
+EventKind random_kind(Dice& dice) { return static_cast<EventKind>(dice.integer(0, world::kEventKinds - 1)); }
+
+Event random_event(Dice& dice, const world::Scenario& scenario, EventKind kind, double around_s,
+                   double spread_s) {
+  Event event;
+  event.kind = kind;
+  event.at_s = std::max(0.0, std::round((around_s + dice.uniform(-spread_s, spread_s)) * 100) / 100);
+  event.for_s = dice.scale(2, 50);
+  event.share = dice.chance(0.35) ? 1 : dice.uniform(0.03, 0.95);
+  const world::Venue& venue = scenario.venues[dice.integer(0, static_cast<int>(scenario.venues.size()) - 1)];
+  if (kind == EventKind::kCrowd || dice.chance(0.2)) event.venue = venue.name;
+  draw_extra_keys(dice, std::max(1, static_cast<int>(venue.devices.high)), event);
+  return event;
+}
+
 std::vector<Event> random_events(Dice& dice, const world::Scenario& scenario) {
   // Faults gather around a few instants, so that they overlap. One of these may be the cold start.
   std::vector<double> storms_s(dice.integer(1, 3));
@@ -110,16 +125,34 @@ std::vector<Event> random_events(Dice& dice, const world::Scenario& scenario) {
 
   std::vector<Event> events(dice.chance(0.04) ? 0 : dice.integer(2, 12));
   for (Event& event : events) {
-    event.kind = static_cast<EventKind>(dice.integer(0, world::kEventKinds - 1));
+    const EventKind kind = random_kind(dice);
     const double storm_s = storms_s[dice.integer(0, static_cast<int>(storms_s.size()) - 1)];
-    event.at_s = std::max(0.0, std::round((storm_s + dice.uniform(-10, 10)) * 100) / 100);
-    event.for_s = dice.scale(2, 50);
-    event.share = dice.chance(0.35) ? 1 : dice.uniform(0.03, 0.95);
-    const world::Venue& venue =
-        scenario.venues[dice.integer(0, static_cast<int>(scenario.venues.size()) - 1)];
-    if (event.kind == EventKind::kCrowd || dice.chance(0.2)) event.venue = venue.name;
-    draw_extra_keys(dice, static_cast<int>(venue.devices.high), event);
+    event = random_event(dice, scenario, kind, storm_s, 10);
   }
+  std::ranges::stable_sort(events, {}, &Event::at_s);
+  return events;
+}
+
+std::vector<Event> focused_events(Dice& dice, const world::Scenario& scenario,
+                                  std::span<const EventKind> kinds) {
+  constexpr double kStormEveryS = 30;
+  constexpr double kLongestS = 22;
+  constexpr int kMostOthers = 3;
+  const double first_s = dice.chance(0.15) ? 0 : dice.uniform(8, 20);
+  const int most_storms = world::kMaxEvents / (static_cast<int>(kinds.size()) + kMostOthers);
+  const int storms =
+      std::min(most_storms, 1 + static_cast<int>((scenario.duration_s - 10 - first_s) / kStormEveryS));
+  std::vector<Event> events;
+  for (int storm = 0; storm < storms; ++storm) {
+    const double storm_s = first_s + storm * kStormEveryS;
+    for (const EventKind kind : kinds) events.push_back(random_event(dice, scenario, kind, storm_s, 3));
+    for (int others = dice.integer(0, kMostOthers); others > 0; --others) {
+      const EventKind kind = random_kind(dice);
+      events.push_back(random_event(dice, scenario, kind, storm_s, 5));
+    }
+  }
+  // Faults that ran on into the next storm would add up to more than the envelope allows.
+  for (Event& event : events) event.for_s = std::min(event.for_s, kLongestS);
   std::ranges::stable_sort(events, {}, &Event::at_s);
   return events;
 }

@@ -166,7 +166,7 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   return kinds;
 }
 
-Scenario random_scenario(std::uint64_t seed, int size) {
+Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::EventKind> focus) {
   Dice dice(world::Key(seed).with("sweep"));
   Scenario scenario;
   scenario.seed = seed;
@@ -183,7 +183,7 @@ Scenario random_scenario(std::uint64_t seed, int size) {
   draw_place_and_time(dice, scenario);
   draw_hardware(dice, scenario);
   if (dice.chance(0.12)) go_to_corner(scenario);
-  scenario.events = random_events(dice, scenario);
+  scenario.events = focus.empty() ? random_events(dice, scenario) : focused_events(dice, scenario, focus);
   return scenario;
 }
 

@@ -28,7 +28,7 @@ Totals run_scenario(const Setup& setup, std::uint64_t seed) {
   run::Options options;
   options.signal = setup.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
   options.audit = setup.audit;
-  const world::World world(random_scenario(seed, setup.size));
+  const world::World world(scenario_of(setup, seed));
   const check::Summary summary = simulation::simulate_and_check(world, options);
   check::Tally tally = check::conclude(summary).tally;
   tally.cluster_epochs = cluster_epochs(world.population(), summary);
@@ -38,6 +38,7 @@ Totals run_scenario(const Setup& setup, std::uint64_t seed) {
 }  // namespace
 
 Totals run_sweep(const Plan& plan, const Observer& observer) {
+  scenario_of(plan.setup, plan.first_seed);  // A bad setup is refused here, not by each worker.
   const auto start = std::chrono::steady_clock::now();
   std::uint64_t started = 0;
   const auto may_start = [&] {

@@ -3,13 +3,12 @@
 
 #include <functional>
 
-#include "sweep/random_scenario.h"
 #include "sweep/totals.h"
 
 namespace canopy::sweep {
 
 struct Plan {
-  Setup setup{"correlator", kDefaultSize, true};
+  Setup setup;
   std::uint64_t first_seed = 1;
   std::uint64_t count = 100;
   int jobs = 1;

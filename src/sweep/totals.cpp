@@ -11,13 +11,12 @@
 #include "check/summary.h"
 #include "check/verdict.h"
 #include "sweep/circumstances.h"
-#include "sweep/random_scenario.h"
 
 namespace canopy::sweep {
 
 using nlohmann::json;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, signal, size, audit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, signal, size, audit, focus, near_file, near_toml)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, seed, what)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CloseCall, seed, error_over_bound, circumstances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindTotals, scenarios, violations, eligible, good, available, fixes,
@@ -34,10 +33,6 @@ void keep_first(std::vector<T>& kept, const std::vector<T>& more, std::size_t li
   kept.insert(kept.end(), more.begin(), more.end());
   std::ranges::sort(kept, {}, order);
   kept.resize(std::min(kept.size(), limit));
-}
-
-std::string size_option(const Setup& setup) {
-  return setup.size == kDefaultSize ? "" : fmt::format(" --size {}", setup.size);
 }
 
 KindTotals kind_totals(const check::Tally& tally) {
@@ -82,7 +77,8 @@ void KindTotals::merge(const KindTotals& other) {
 }
 
 void Totals::merge(const Totals& other) {
-  if (setup != other.setup) throw InputError("these sweeps differ in their signal, size or audit");
+  if (setup != other.setup)
+    throw InputError("these sweeps differ in their signal, size, audit, focus or starting scenario");
   for (const std::uint64_t seed : other.seeds) {
     if (seeds.contains(seed)) throw InputError(fmt::format("seed {} would count twice", seed));
   }
@@ -101,7 +97,7 @@ Totals totals_of(const Setup& setup, std::uint64_t seed, const check::Tally& tal
   totals.setup = setup;
   totals.seeds = {seed};
   totals.tally = tally;
-  const world::World world(random_scenario(seed, setup.size));
+  const world::World world(scenario_of(setup, seed));
   for (const std::string& name : kinds_of(world.scenario())) totals.by_kind[name] = kind_totals(tally);
   const check::Worst& worst = tally.error_over_bound;
   if (worst.value > 0) {
@@ -131,13 +127,13 @@ Totals totals_of_crash(const Setup& setup, std::uint64_t seed, std::string what)
 
 std::string repeat_command(const Setup& setup, std::uint64_t seed) {
   return fmt::format("canopy sweep --first-seed {} --count 1 --signal {}{}{}", seed, setup.signal,
-                     size_option(setup), setup.audit ? "" : " --no-audit");
+                     scenario_options(setup), setup.audit ? "" : " --no-audit");
 }
 
 std::string describe(const Setup& setup, const Failure& failure) {
   return fmt::format(
       "FAILED seed {0}: {1}\n    repeat: {2}\n    its scenario file: canopy sweep --print {0}{3}\n",
-      failure.seed, failure.what, repeat_command(setup, failure.seed), size_option(setup));
+      failure.seed, failure.what, repeat_command(setup, failure.seed), scenario_options(setup));
 }
 
 std::string describe(const Totals& totals) {

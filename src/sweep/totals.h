@@ -5,16 +5,9 @@
 #include <set>
 
 #include "check/tally.h"
+#include "sweep/setup.h"
 
 namespace canopy::sweep {
-
-// With a seed, all that decides a scenario's result.
-struct Setup {
-  std::string signal = "correlator";  // or "samples"
-  int size = 0;
-  bool audit = true;
-  friend bool operator==(const Setup&, const Setup&) = default;
-};
 
 struct Failure {
   std::uint64_t seed = 0;

@@ -53,6 +53,41 @@ TEST(RandomScenario, HasItsSizeAndStaysMostlyInsideTheEnvelope) {
   EXPECT_LT(inside.value(), 1);
 }
 
+TEST(Focus, EveryStormHasTheNamedFaultsAndTheScenarioLoads) {
+  const sweep::Setup setup{.focus = {"liar", "fade"}};
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    const world::Scenario scenario = world::parse_scenario(to_toml(scenario_of(setup, seed)));
+    const auto storms = std::min(40L, static_cast<long>(scenario.duration_s) / 30);
+    EXPECT_GE(std::ranges::count(scenario.events, world::EventKind::kLiar, &world::Event::kind), storms)
+        << seed;
+    EXPECT_GE(std::ranges::count(scenario.events, world::EventKind::kFade, &world::Event::kind), storms)
+        << seed;
+  }
+  EXPECT_THAT(repeat_command(setup, 3), HasSubstr("--focus liar,fade"));
+  EXPECT_THAT([] { scenario_of({.focus = {"lair"}}, 1); },
+              testing::ThrowsMessage<InputError>(HasSubstr("\"lair\" is not a kind of fault")));
+}
+
+TEST(Near, VariationsDifferLoadAndKeepTheEnvelopesSettings) {
+  std::set<std::string> seen;
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const world::Scenario base = random_scenario(seed / 20);
+    const std::string toml = to_toml(scenario_of({.near_file = "a.toml", .near_toml = to_toml(base)}, seed));
+    const nlohmann::json varied = to_json(world::parse_scenario(toml));
+    EXPECT_EQ(varied["venue"], to_json(base)["venue"]);
+    EXPECT_EQ(varied["ranging"], to_json(base)["ranging"]);
+    seen.insert(toml);
+  }
+  EXPECT_GT(seen.size(), 190);
+  EXPECT_THAT(repeat_command({.near_file = "it's $x.toml"}, 3), HasSubstr(R"(--near 'it'\''s $x.toml')"));
+}
+
+TEST(Totals, OpenWithoutTheKeysOfFocusAndNear) {
+  nlohmann::json stored = nlohmann::json::parse(format_totals(totals_of({}, 4, {})));
+  stored["setup"] = {{"signal", "samples"}, {"size", 500}, {"audit", true}};
+  EXPECT_EQ(parse_totals(stored.dump()).setup, (sweep::Setup{.signal = "samples", .size = 500}));
+}
+
 TEST(Circumstances, NameTheFaultsOfTheDeviceAndOfItsNeighbours) {
   const world::World world(world::parse_scenario(R"(
     venue = [{ name = "hall", devices = 4, churn_per_min = 0 }]

@@ -1,0 +1,52 @@
+#include "sweep/setup.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sweep/variation.h"
+
+namespace canopy::sweep {
+namespace {
+
+std::vector<std::string> fault_kinds() {
+  std::vector<std::string> names(world::kEventKinds);
+  for (int kind = 0; kind < world::kEventKinds; ++kind)
+    names[kind] = name_of(static_cast<world::EventKind>(kind));
+  return names;
+}
+
+world::EventKind kind_named(const std::string& name) {
+  const std::vector<std::string> names = fault_kinds();
+  const auto found = std::ranges::find(names, name);
+  if (found == names.end())
+    throw InputError(
+        fmt::format("\"{}\" is not a kind of fault; the kinds are {}", name, fmt::join(names, ", ")));
+  return static_cast<world::EventKind>(found - names.begin());
+}
+
+std::string shell_word(const std::string& text) {
+  std::string word = "'";
+  for (const char letter : text) word += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return word + "'";
+}
+
+}  // namespace
+
+world::Scenario scenario_of(const Setup& setup, std::uint64_t seed) {
+  if (!setup.near_file.empty())
+    return variation_of(world::parse_scenario(setup.near_toml, setup.near_file), seed);
+  std::vector<world::EventKind> focus(setup.focus.size());
+  std::ranges::transform(setup.focus, focus.begin(), kind_named);
+  return random_scenario(seed, setup.size, focus);
+}
+
+std::string scenario_options(const Setup& setup) {
+  std::string options;
+  if (setup.size != kDefaultSize) options += fmt::format(" --size {}", setup.size);
+  if (!setup.focus.empty()) options += fmt::format(" --focus {}", fmt::join(setup.focus, ","));
+  if (!setup.near_file.empty()) options += " --near " + shell_word(setup.near_file);
+  return options;
+}
+
+}  // namespace canopy::sweep

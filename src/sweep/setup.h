@@ -1,0 +1,25 @@
+// What a sweep runs for each seed.
+#pragma once
+
+#include "sweep/random_scenario.h"
+
+namespace canopy::sweep {
+
+// With a seed, all that decides a scenario's result.
+struct Setup {
+  std::string signal = "correlator";  // or "samples"
+  int size = kDefaultSize;
+  bool audit = true;
+  std::vector<std::string> focus{};  // kinds of fault that every storm has
+  std::string near_file{};           // if set, each seed is a variation of this scenario,
+  std::string near_toml{};           // which read like this when the sweep began
+  friend bool operator==(const Setup&, const Setup&) = default;
+};
+
+// Throws InputError for an unknown kind of fault or a scenario that does not parse.
+world::Scenario scenario_of(const Setup& setup, std::uint64_t seed);
+
+// The options, each after a space, that make the command choose the same scenarios.
+std::string scenario_options(const Setup& setup);
+
+}  // namespace canopy::sweep
