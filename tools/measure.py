@@ -56,6 +56,7 @@ def run(arguments: argparse.Namespace, case: str, seed: int) -> Figures:
             scenario.write_text(scenario_text(case, seed))
             options = [f"--{word}" for word in case.split("+") if word in OPTIONS]
             options += ["--audit"] if arguments.real_time else ["--virtual"]
+            options += ["--signal", arguments.signal]
             options += ["--seed", str(seed), "--jobs", str(arguments.threads), "--quiet"]
             ran = subprocess.run([arguments.canopy, "run", scenario, "--out", out, *options],
                                  stdout=subprocess.DEVNULL)
@@ -89,6 +90,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--seeds", nargs=2, type=int, required=True, metavar=("FIRST", "LAST"))
     parser.add_argument("--real-time", action="store_true", help="real processes, with an audit")
+    parser.add_argument("--signal", choices=("samples", "correlator"), default="samples")
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")
     parser.add_argument("--threads", type=int, default=2, help="for each run")
     parser.add_argument("--keep", type=Path, help="a folder for each run's figures; those there are reused")
