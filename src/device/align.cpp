@@ -64,6 +64,11 @@ Reference inherit(const Reference& peer, const neighbourhood::Relative& relative
   return own.for_epoch(epoch);
 }
 
+double present_level(const Slice& slice, const Grid& grid) {
+  const double peak = slice.taps.maxCoeff();
+  return peak > 2.5 * slice.level + 5 / std::sqrt(grid.looks) ? peak : slice.level;
+}
+
 double loudness(const Grid& grid) {
   std::array<float, kMaxSatellites> peaks{};
   for (std::size_t i = 0; i < grid.slices.size(); ++i) peaks[i] = grid.slices[i].taps.maxCoeff();
@@ -97,9 +102,8 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     if (!(std::abs(shift_m) <= kMostShiftM && std::abs(shift_hz) <= kMostShiftHz)) continue;
     if (has_raised_floor(slice, noise_sigma)) continue;
 
-    // A signal far above its history is no accident of the noise, and must not swamp the sum.
     const double peak = slice.taps.maxCoeff();
-    const double level = peak > 2.5 * slice.level + 5 * noise_sigma ? peak : slice.level;
+    const double level = present_level(slice, grid);
     if (!leakers.empty() &&
         leaked_power(leakers, satellite.prn, expected_doppler_hz(satellite, grid.reference)) >
             kMostLeakShare * std::min(level, std::max(peak, noise_sigma))) {

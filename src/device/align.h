@@ -54,4 +54,7 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
 
 double loudness(const Grid& grid);
 
+// The slice's level, or its peak if that is too far above to be an accident of the noise.
+double present_level(const Slice& slice, const Grid& grid);
+
 }  // namespace canopy::device

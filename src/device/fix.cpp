@@ -1,5 +1,7 @@
 #include "device/fix.h"
 
+#include "device/statistics.h"
+
 namespace canopy::device {
 namespace {
 
@@ -12,12 +14,19 @@ constexpr double kFrontEndLossDb = 0.1;
 double unseen_travel_m(const Joint& joint) {
   constexpr double kSpeedStepMS = 30;
   constexpr double kOrdinaryLoss = 0.25;
+  std::vector<double> levels;
+  for (const JointImage& image : joint.images) {
+    if (image.noise_sigma > 0) levels.push_back(image.expected_power);
+  }
+  // One satellite through a window must not speak for the rest.
+  const double typical = median(levels);
   double power = 0;
   double expected = 0;
   for (const JointImage& image : joint.images) {
     if (image.noise_sigma == 0) continue;
-    power += std::min(image.power, 2 * image.expected_power);
-    expected += image.expected_power;
+    const double weight = std::min(image.expected_power, typical);
+    power += weight * std::min(image.power / image.expected_power, 2.0);
+    expected += weight;
   }
   return kSpeedStepMS * std::clamp(1 - power / expected - kOrdinaryLoss, 0.0, 1.0);
 }

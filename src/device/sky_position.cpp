@@ -17,10 +17,16 @@ constexpr int kMostPasses = 3;
 double power_scale(std::span<const NamedGrid* const> grids) {
   double power = 0;
   double level = 0;
+  std::vector<double> levels;
   for (const NamedGrid* named : grids) {
+    levels.clear();
+    for (const Slice& slice : named->grid.slices) levels.push_back(slice.level);
+    // One satellite through a window must not speak for the rest.
+    const double most = 2 * median(levels);
     for (const Slice& slice : named->grid.slices) {
-      power += slice.taps[hal::kPromptTap];
-      level += slice.level;
+      const double weight = std::min(1.0, most / present_level(slice, named->grid));
+      power += weight * slice.taps[hal::kPromptTap];
+      level += weight * present_level(slice, named->grid);
     }
   }
   return level > 0 ? power / level : 0;
@@ -44,7 +50,7 @@ std::optional<neighbourhood::SkyPosition> locate(const NamedGrid& named, const S
       const auto satellite = std::ranges::find(sky, slice.prn, &Satellite::prn);
       if (satellite == sky.end()) continue;
       const Vec3 gradient(satellite->direction.x(), satellite->direction.y(), 1);
-      const double level = scale * slice.level;
+      const double level = scale * present_level(slice, grid);
       const double weight = information(level, slice.looks, kTypicalScatterM2, slice.gain);
       normal += weight * gradient * gradient.transpose();
       right +=

@@ -11,6 +11,9 @@ constexpr float kQuarterScale = 0.5F;
 constexpr double kLevelMemory = 6;
 // How much a satellite's power at one device differs from the device's typical power, as a share of that.
 constexpr double kLevelSpread = 0.7;
+// A level stays within this factor of the last epoch's power, and this much noise.
+constexpr double kMostLevelRatio = 3;
+constexpr double kLevelNoiseSigmas = 8;
 constexpr double kLeastLevel = 0.04;
 constexpr std::size_t kLeastBurstSatellites = 5;
 constexpr double kMainLobeHz = 48;
@@ -163,7 +166,12 @@ void Levels::learn(const Grid& grid) {
   for (const Slice& slice : grid.slices) {
     History& history = history_[slice.prn];
     history.count = std::min(history.count + 1, kLevelMemory);
-    history.power += (slice.taps[hal::kPromptTap] - history.power) / history.count;
+    const double power = slice.taps[hal::kPromptTap];
+    history.power += (power - history.power) / history.count;
+    // A mean would remember a window or a repeater, at a hundred times the power, for half a minute.
+    const double noise = kLevelNoiseSigmas / std::sqrt(slice.looks);
+    history.power = std::clamp(history.power, (power - noise) / kMostLevelRatio - noise,
+                               kMostLevelRatio * std::max(power, 0.0) + noise);
   }
 }
 

@@ -62,6 +62,15 @@ double farthest_rival_m(int slot, const Solved& solved) {
   return rival_m;
 }
 
+// So many peers, so far round this device, agree on its place that no bias or few wrong ranges could fake it.
+bool is_pinned(const Standing& self, const Solved& solved) {
+  constexpr int kLeastDegree = 20;
+  constexpr double kMostBiasM2 = 16;
+  return solved.trusted && self.continuous && self.rival_m == 0 && !solved.layout.places[kSelf].drifting &&
+         solved.graph.degree(kSelf) >= kLeastDegree && self.suspicion.bias_variance_m2 < kMostBiasM2 &&
+         self.suspicion.outlier_share <= kUneasyShare;
+}
+
 }  // namespace
 
 void Standings::expect_step(int slot, const Vec2& step_m, double variance_m2, double dt_s) {
@@ -83,6 +92,7 @@ void Standings::assess(const Solved& solved) {
   check_continuity(solved.graph, solved.layout);
   serve_probation(solved.layout.places[kSelf], was_placed);
   limit_biases(solved);
+  if (is_pinned(standings_[kSelf], solved)) probation_ = 0;
 }
 
 // A device that has jumped once may hop between two places. Only epochs in which it fits count, and a bias
