@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "hostile.h"
 #include "neighbourhood/cases.h"
 #include "sweep/random_scenario.h"
 
@@ -17,6 +18,7 @@ struct Options {
   int threads = 4;
   double least_age_s = 5;
   bool by_second = false;
+  bool print = false;
   double list_above = 1e9;
 };
 
@@ -30,6 +32,12 @@ Trial random_trial(std::uint64_t seed) {
   return {world::to_toml(scenario), seed, std::hypot(6, 9 * std::pow(10, below_db / 10))};
 }
 
+Trial make_trial(const Case& example, std::uint64_t seed, int duration_s) {
+  if (!example.scenario.empty()) return trial_of(example, seed, duration_s);
+  return example.name == "random" ? random_trial(seed)
+                                  : hostile_trial(seed, example.name == "hostile_biased");
+}
+
 std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
   std::vector<Outcomes> runs(options.seeds);
   std::atomic<int> next = 0;
@@ -37,9 +45,7 @@ std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (int i = next++; i < options.seeds; i = next++) {
-        const std::uint64_t seed = options.first_seed + i;
-        runs[i] = run_trial(example.scenario.empty() ? random_trial(seed)
-                                                     : trial_of(example, seed, options.duration_s));
+        runs[i] = run_trial(make_trial(example, options.first_seed + i, options.duration_s));
       }
     });
   }
@@ -105,9 +111,10 @@ void report(const Case& example, const Options& options) {
         continue;
       fmt::print(
           "  seed {} device {} second {}: {} of {} peers, error {:.1f} m, stated {:.1f}, bound {:.1f}, "
-          "ambiguity {:.1f}\n",
+          "ambiguity {:.1f}, age {:.0f} s{}\n",
           options.first_seed + i, outcome.device, outcome.second, outcome.pooled.size(), outcome.heard,
-          outcome.horizontal_m(), outcome.expected_m, outcome.bound_m, outcome.ambiguity_m);
+          outcome.horizontal_m(), outcome.expected_m, outcome.bound_m, outcome.ambiguity_m, outcome.age_s,
+          outcome.ranges_badly ? ", ranges badly" : "");
     }
   }
   print_row(example.name, all, options.least_age_s);
@@ -133,13 +140,18 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.threads)->check(CLI::Range(1, 256));
   app.add_flag("--by-second", options.by_second, "Adds a row for each second");
   app.add_option("--list-above", options.list_above, "Lists the errors above this share of their bounds");
+  app.add_flag("--print", options.print, "Prints the first seed's scenario, and runs nothing");
   CLI11_PARSE(app, argc, argv);
-  print_header();
+  if (!options.print) print_header();
   std::vector<Case> all = cases();
-  all.push_back({"random", ""});
+  for (const char* name : {"random", "hostile", "hostile_biased"}) all.push_back({name, ""});
   for (const Case& example : all) {
-    if (options.names.empty() || std::ranges::count(options.names, example.name) > 0)
+    if (!options.names.empty() && std::ranges::count(options.names, example.name) == 0) continue;
+    if (options.print) {
+      fmt::print("{}", make_trial(example, options.first_seed, options.duration_s).scenario);
+    } else {
       report(example, options);
+    }
   }
   return 0;
 } catch (const std::exception& error) {

@@ -64,7 +64,7 @@ class Run {
         for (std::size_t i = 0; i < phones_.size(); ++i) {
           Phone& phone = *phones_[i];
           if (tick == 2 && second > 0 && wake(phone, second - 1 + kSolveS)) {
-            if (i % stride == 0) solve(phone, second - 1);
+            if (i % stride == 0 || ranges_badly(phone)) solve(phone, second - 1);
             std::erase_if(phone.letters,
                           [&](const Letter& letter) { return letter.arrival_s < time_s - 0.055; });
           }
@@ -79,6 +79,13 @@ class Run {
   }
 
  private:
+  // At any time in the run.
+  bool ranges_badly(const Phone& phone) const {
+    return std::ranges::any_of(phone.device.member().events, [&](int index) {
+      return world_.scenario().events[index].kind == world::EventKind::kBadRanging;
+    });
+  }
+
   // Brings a process up to date, or says that it is not running.
   bool wake(Phone& phone, double time_s) {
     const world::ProcessConditions conditions = phone.device.process_conditions(time_s);
@@ -197,6 +204,7 @@ class Run {
     outcome.cpu_s -= cpu_now_s();
     phone.process->prepare(oscillator.local_ns(second + kSolveS));
     outcome.cpu_s += cpu_now_s();
+    outcome.ranges_badly = ranges_badly(phone);
     outcome.covered = world::covered(world_, phone.device.id(), second);
     if (outcome.age_s >= 1) outcomes_.push_back(std::move(outcome));
   }

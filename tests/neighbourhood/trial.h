@@ -13,7 +13,7 @@ struct Trial {
   std::uint64_t seed = 1;
   double sky_sigma_m = 11;  // of each sky position, on each axis. 0 for none
   int rangings_per_s = 8;
-  int observers = 8;  // about this many devices solve; all range and report
+  int observers = 8;  // about this many devices solve, and any that range badly; all range and report
 };
 
 // One peer as one device saw it in one epoch.
@@ -33,6 +33,7 @@ struct Outcome {
   int second = 0;
   double age_s = 0;  // of its process
   bool covered = false;
+  bool ranges_badly = false;  // at some time
   int heard = 0;
   std::vector<PeerError> pooled;
   Vec3 error_m = Vec3::Zero();
