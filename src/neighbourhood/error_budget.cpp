@@ -62,8 +62,13 @@ Spread range_errors(const BySlot<double>& coefficients, double travel_s, const S
     // A bias that is not fitted can be as large as the one that would fit, and the noise of that.
     const Suspicion& suspicion = shape.standing(slot).suspicion;
     const double unfitted = shape.layout().places[slot].biased ? 0 : std::sqrt(suspicion.bias_chi2) / kSigmas;
-    spread.overbound_m2 += kBiasFactor * square(1 + unfitted) * suspicion.bias_variance_m2 *
-                           bias_gains[slot] * bias_gains[slot].transpose();
+    Mat2 bias_m2 = kBiasFactor * square(1 + unfitted) * suspicion.bias_variance_m2 * bias_gains[slot] *
+                   bias_gains[slot].transpose();
+    if (slot == kSelf) {
+      const double shift_m2 = square(coefficients[kSelf]) * shape.own_bias_shift_m2();
+      bias_m2 += std::max(0.0, shift_m2 - bias_m2.trace()) * Mat2::Identity();
+    }
+    spread.overbound_m2 += bias_m2;
   }
   return spread;
 }

@@ -255,6 +255,20 @@ double inside_rival_m(int slot, const RangeGraph& graph, Layout layout) {
   return apart_m > kLeastM && trimmed_loss(slot, graph, layout) < present_loss + kDecisiveLoss ? apart_m : 0;
 }
 
+void place_inside(int slot, const RangeGraph& graph, Layout& layout) {
+  MatchGroup others;
+  for (const int i : graph.at(slot)) {
+    const Place& other = layout.places[graph.ranges()[i].other(slot)];
+    if (other.placed) others.push_back({Vec2::Zero(), other.position_m, 0});
+  }
+  if (others.empty()) return;
+  Place& place = layout.places[slot];
+  place.position_m = median_shift_m(others, Mat2::Zero());
+  place.biased = true;
+  place.bias_m = std::max(0.0, place.bias_m + median_residual_m(slot, graph, layout));
+  Search(slot, graph, layout, std::nullopt).descend(Place(place), 10 + place.bias_m / 2);
+}
+
 // Blocked paths and faults only lengthen a range, so noise and movement are all that must be allowed for.
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, double speed_m_s) {
   constexpr double kNoiseSigmas = 6;

@@ -31,6 +31,9 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
 // distance to a place among the rest that this cannot be told from, or zero.
 double inside_rival_m(int slot, const RangeGraph& graph, Layout layout);
 
+// Gives a device a bias, and fits it and its place from a start in the middle of its placed peers.
+void place_inside(int slot, const RangeGraph& graph, Layout& layout);
+
 // For each device, a distance from this one that it cannot be beyond. Infinite if it is not connected.
 // No two devices part faster than `speed_m_s`, beyond their drifts.
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, double speed_m_s);

@@ -55,6 +55,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
 
   Findings findings;
   adjustment_.reset();
+  freed_.reset();
   if (const auto count = static_cast<std::ptrdiff_t>(graph_.connected().count()); count > 1) {
     const std::ptrdiff_t known = layout_.count();
     const bool afresh = known < kLeastToBuildOn && 2 * known <= count;
@@ -67,9 +68,14 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
   if (!adjustment_) {
     layout_.places = {};
     findings = {};
+    freed_.reset();
     credit_ = 0;
   }
   standings_.assess({graph_, layout_, adjustment(), hints_, findings, is_trusted(), upset_});
+  const Standing& own = standings_[kSelf];
+  const bool steady = own.continuous && is_trusted() && !layout_.places[kSelf].suspect();
+  if (!freed_ && !steady) freed_ = free_outsiders(graph_, layout_);
+  own_bias_.assess(freed_, graph_, layout_, own.variance_m2, steady);
 }
 
 // Tests the settled layout as a whole and device by device, mends what it can, and renews its credit.
@@ -79,6 +85,11 @@ Findings Shape::put_on_trial() {
   const bool in_doubt =
       !was_trusted || is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kDoubtShare);
   if (in_doubt && hold_challenge()) {
+    adjustment_ = settle(graph_, layout_, kWarmSteps);
+    hints_ = bring_into_frame(sky_, layout_).hints;
+  }
+  if (own_bias_.is_open()) freed_ = free_outsiders(graph_, layout_);
+  if (freed_ && adopt_if_better(*freed_, graph_, layout_)) {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
     hints_ = bring_into_frame(sky_, layout_).hints;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "neighbourhood/clocks.h"
+#include "neighbourhood/outsiders.h"
 #include "neighbourhood/standing.h"
 
 namespace canopy::neighbourhood {
@@ -27,6 +28,7 @@ class Shape {
   // False while the layout is new, or fits so badly that it may lie folded.
   bool is_trusted() const;
   bool is_self_proven() const { return standings_.is_self_proven(); }
+  double own_bias_shift_m2() const { return own_bias_.shift_m2(); }
   double slip_rad() const { return standings_.slip_rad(); }
   const std::optional<Hint>& hint(int slot) const { return hints_[slot]; }
 
@@ -45,9 +47,11 @@ class Shape {
   RangeGraph graph_;
   std::optional<Adjustment> adjustment_;
   Standings standings_;
-  Hints sky_;              // east and north
-  Hints hints_;            // in the frame
-  BySlot<Vec2> walked_m_;  // along each track, at the instant
+  OwnBias own_bias_;
+  std::optional<FreedFit> freed_;  // of this epoch, if one was made
+  Hints sky_;                      // east and north
+  Hints hints_;                    // in the frame
+  BySlot<Vec2> walked_m_;          // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
   int credit_ = 0;
   bool upset_ = false;

@@ -5,9 +5,7 @@
 #include "neighbourhood/turn_fit.h"
 
 namespace canopy::neighbourhood {
-namespace {
 
-// Turns, mirrors and shifts `layout` onto as much of `model` as it can.
 void superpose(const Layout& model, Layout& layout) {
   constexpr double kVarianceM2 = 25;
   std::array<MatchGroup, 1> groups;
@@ -21,8 +19,6 @@ void superpose(const Layout& model, Layout& layout) {
     place.drift_m_s = fit.matrix * place.drift_m_s;
   }
 }
-
-}  // namespace
 
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
   constexpr int kLeastDegree = 4;

@@ -6,6 +6,9 @@
 
 namespace canopy::neighbourhood {
 
+// Turns, mirrors and shifts `layout` onto as much of `model` as it can.
+void superpose(const Layout& model, Layout& layout);
+
 // The devices that fix the frame: the sound and well connected ones, if there are enough.
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout);
 

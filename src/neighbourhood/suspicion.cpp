@@ -82,7 +82,7 @@ BySlot<Suspicion> examine(const RangeGraph& graph, const Layout& layout) {
       }
       own.outliers += outlier;
       own.outliers_m += outlier * std::abs(misfit.residual_m);
-      own.nearest_m = std::min(own.nearest_m, range.range_m - misfit.residual_m);
+      own.nearest_m = std::min(own.nearest_m, range.range_m);
     };
     add(sums[range.to], weighted);
     add(sums[range.from], -weighted);
