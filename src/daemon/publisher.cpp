@@ -38,7 +38,7 @@ void Publisher::release() {
 
 // Not every reader is the client library, so an output that is late already stops here.
 void Publisher::publish_in_time(const hal::Output& output, LocalNs due) {
-  if (output.status != hal::Status::kMissed && clock_.has_passed(due)) {
+  if (output.status != hal::Status::kMissed && clock_.has_passed(output.epoch, due)) {
     publish({output.device,
              output.epoch,
              hal::Status::kMissed,
@@ -51,7 +51,7 @@ void Publisher::publish_in_time(const hal::Output& output, LocalNs due) {
 }
 
 void Publisher::publish(const hal::Output& output, LocalNs due) {
-  client::append_json(json_, output, {}, clock_.host_deadline_ns(due));
+  client::append_json(json_, output, {}, clock_.host_deadline_ns(output.epoch, due));
   if (nmea_port_) formats::append_nmea(nmea_, output);
   if (output.status != hal::Status::kMissed) flush();
   last_ = {output.epoch, output.status, output.reason, output.fix.bound_h_m, output.fix.confidence};

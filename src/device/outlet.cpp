@@ -14,7 +14,8 @@ bool Outlet::emit(hal::Output output, LocalNs now, LocalNs due) {
   if (last_ && output.epoch <= *last_) return false;
   for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
        epoch < output.epoch; ++epoch) {
-    send({self_, epoch, hal::Status::kMissed, "the device did not run in time", {}}, due);
+    send({self_, epoch, hal::Status::kMissed, "the device did not run in time", {}},
+         due - (output.epoch - epoch) * kNsPerSecond);
   }
   output.device = self_;
   const bool late = now > due;

@@ -1,9 +1,8 @@
 // The block of shared memory between a feeder and canopyd. The ring of samples follows it.
 #pragma once
 
-#include <cmath>
-
 #include "frontend/feeder.h"
+#include "frontend/host_clock.h"
 #include "frontend/shared.h"
 
 namespace canopy::frontend {
@@ -13,16 +12,6 @@ inline constexpr std::uint64_t kLayoutMagic = 0x0002'4546'5950'4E43;
 // Those that canopyd may ask for, those written ahead, and a margin.
 inline constexpr int kHeldFrames = 420;
 inline constexpr int kRingFrames = kHeldFrames + kMaxFramesAhead + 20;
-
-struct ClockReading {
-  std::int64_t monotonic_ns;
-  LocalNs local;
-  double rate_ppm;
-
-  std::int64_t monotonic_ns_at(LocalNs time) const {
-    return monotonic_ns + std::llround(static_cast<double>(time - local) / (1 + rate_ppm * 1e-6));
-  }
-};
 
 struct AssistanceBlock {
   hal::Assistance assistance;

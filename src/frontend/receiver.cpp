@@ -4,16 +4,10 @@
 #include <sys/stat.h>
 
 #include <chrono>
-#include <cmath>
 #include <thread>
 
 namespace canopy::frontend {
 namespace {
-
-constexpr std::int64_t kLeastJumpNs = kNsPerMs;
-// Long enough for the device to lose its old time, or find the new one.
-constexpr std::int64_t kJumpDoubtedNs = 10 * kNsPerSecond;
-constexpr std::size_t kMaxFormerClocks = 16;
 
 os::Descriptor open_block(const std::string& path) {
   os::Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
@@ -39,12 +33,12 @@ int checked_samples_per_frame(const os::Descriptor& file, const std::string& pat
 
 }  // namespace
 
-Receiver::Receiver(const std::string& path, HostClock host_clock)
+Receiver::Receiver(const std::string& path, HostNow host_now)
     : file_(open_block(path)),
       samples_per_frame_(checked_samples_per_frame(file_, path)),
       mapping_(file_, Layout::total_bytes(samples_per_frame_)),
       layout_(*static_cast<Layout*>(mapping_.data())),
-      host_clock_(std::move(host_clock)) {
+      host_now_(std::move(host_now)) {
   if (closed()) throw InputError("the front end " + path + " has closed");
   // The feeder may have been descheduled in the middle of setting the clock.
   for (int waited_ms = 0; waited_ms < 2000; ++waited_ms) {
@@ -57,36 +51,18 @@ Receiver::Receiver(const std::string& path, HostClock host_clock)
 
 LocalNs Receiver::now() {
   ClockReading fresh{};
-  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; })) follow(fresh);
-  if (clock_seen_ == 0) return 0;
-  const std::int64_t elapsed_ns = host_clock_() - clock_.monotonic_ns;
-  const LocalNs gained_ns = std::llround(static_cast<double>(elapsed_ns) * clock_.rate_ppm * 1e-6);
-  latest_ = std::max(latest_, clock_.local + elapsed_ns + gained_ns);
-  return latest_;
+  if (layout_.clock.read(clock_seen_, [&](const ClockReading& clock) { fresh = clock; }))
+    clock_.follow(fresh, host_now_());
+  return clock_seen_ == 0 ? 0 : clock_.local(host_now_());
 }
 
-void Receiver::follow(const ClockReading& clock) {
-  const std::int64_t back_ns = clock.monotonic_ns - clock_.monotonic_ns_at(clock.local);
-  if (assisted_clock_ && back_ns > kLeastJumpNs) {
-    if (former_clocks_.size() == kMaxFormerClocks) former_clocks_.erase(former_clocks_.begin());
-    former_clocks_.push_back({clock_, host_clock_() + kJumpDoubtedNs});
-  }
-  clock_ = clock;
+std::int64_t Receiver::host_deadline_ns(Epoch epoch, LocalNs due) {
+  return clock_.deadline_ns(epoch, due, host_now_());
 }
 
-std::int64_t Receiver::host_time_ns(LocalNs local) const { return clock_.monotonic_ns_at(local); }
-
-std::int64_t Receiver::host_deadline_ns(LocalNs due) const {
-  std::int64_t hidden_ns = 0;
-  for (const auto& [clock, until_ns] : former_clocks_) {
-    if (host_clock_() < until_ns)
-      hidden_ns = std::max(hidden_ns, host_time_ns(due) - clock.monotonic_ns_at(due));
-  }
-  hidden_ns = std::llround(std::fmin(static_cast<double>(hidden_ns), 2 * time_limit_s_ * kNsPerSecond));
-  return std::min(host_time_ns(due) - hidden_ns, assisted_clock_.value_or(clock_).monotonic_ns_at(due));
+bool Receiver::has_passed(Epoch epoch, LocalNs due) {
+  return now() > due || host_now_() > host_deadline_ns(epoch, due);
 }
-
-bool Receiver::has_passed(LocalNs due) { return now() > due || host_clock_() > host_deadline_ns(due); }
 
 template <typename T, std::uint64_t N>
 std::vector<T> Receiver::take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time) {
@@ -108,8 +84,7 @@ hal::Readings Receiver::poll() {
   AssistanceBlock fresh{};
   if (layout_.assistance.read(assistance_seen_, [&](const AssistanceBlock& block) { fresh = block; })) {
     readings.assistance = fresh.assistance;
-    assisted_clock_ = fresh.clock;
-    time_limit_s_ = std::fmax(fresh.assistance.time_limit_s, 0);
+    clock_.note_assistance(fresh.clock, fresh.assistance.time_limit_s);
   }
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);

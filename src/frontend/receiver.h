@@ -10,10 +10,10 @@ namespace canopy::frontend {
 
 class Receiver final : public hal::Hardware, public hal::SampleSource {
  public:
-  using HostClock = std::function<std::int64_t()>;
+  using HostNow = std::function<std::int64_t()>;
 
   // Throws InputError unless `path` is an open feeder's, with its clock set.
-  explicit Receiver(const std::string& path, HostClock host_clock = os::monotonic_ns);
+  explicit Receiver(const std::string& path, HostNow host_now = os::monotonic_ns);
 
   LocalNs now() override;
   hal::Readings poll() override;
@@ -27,13 +27,10 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   // process in the middle of reading, and whatever it computed from those frames must be thrown away.
   bool take_overrun();
 
-  // The host's time when the oscillator reads `local`.
-  std::int64_t host_time_ns(LocalNs local) const;
-  // The same for a deadline. The device learns that its oscillator has jumped back only from its next
-  // assistance, so until then its deadlines are also read on the clock from before the jump. As much of
-  // the jump as the assistance's own error could hide is taken off them for some seconds more.
-  std::int64_t host_deadline_ns(LocalNs due) const;
-  bool has_passed(LocalNs due);
+  // As HostClock gives them.
+  std::int64_t host_time_ns(LocalNs local) const { return clock_.host_time_ns(local); }
+  std::int64_t host_deadline_ns(Epoch epoch, LocalNs due);
+  bool has_passed(Epoch epoch, LocalNs due);
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
@@ -49,7 +46,6 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   template <typename T, std::uint64_t N>
   std::vector<T> take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time);
-  void follow(const ClockReading& clock);
   void poll_navigation(hal::Readings& readings);
   void poll_neighbours(hal::Readings& readings);
 
@@ -57,14 +53,9 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   int samples_per_frame_;
   os::SharedMapping mapping_;
   Layout& layout_;
-  HostClock host_clock_;
+  HostNow host_now_;
 
-  ClockReading clock_{};
-  std::optional<ClockReading> assisted_clock_;
-  double time_limit_s_ = 0;
-  // From before each recent jump back, with the host's time until which it counts.
-  std::vector<std::pair<ClockReading, std::int64_t>> former_clocks_;
-  LocalNs latest_ = 0;
+  HostClock clock_;
   LocalNs started_ = 0;
   std::uint64_t clock_seen_ = 0;
   std::uint64_t assistance_seen_ = 0;

@@ -7,9 +7,6 @@
 namespace canopy::simulation {
 namespace {
 
-constexpr double kAssistanceGapS = 1.5;
-constexpr double kStepMemoryS = 10;
-
 using AuditKind = check::AuditRecord::Kind;
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
@@ -58,28 +55,21 @@ double Handset::find_next_s() const {
   return std::max(next_s, now_s_);
 }
 
-// As a daemon does, the host sees the oscillator step back against its own clock.
 void Handset::read_oscillator() {
-  local_ = truth_.oscillator().local_ns(now_s_);
-  const std::int64_t lead_ns = local_ - to_ns(now_s_);
-  if (lead_ns_ && *lead_ns_ - lead_ns > kNsPerMs) {
-    stepped_back_ns_ = (now_s_ < stepped_at_s_ + kStepMemoryS ? stepped_back_ns_ : 0) + *lead_ns_ - lead_ns;
-    stepped_at_s_ = now_s_;
-  }
-  lead_ns_ = lead_ns;
+  const world::Oscillator& oscillator = truth_.oscillator();
+  reading_ = {to_ns(now_s_), oscillator.local_ns(now_s_), oscillator.frequency_error(now_s_) * 1e6};
+  clock_.follow(reading_, reading_.monotonic_ns);
 }
 
-// How much of that step the device may not know of: all until assistance comes, then what its limit can hide.
-std::int64_t Handset::hidden_step_ns() const {
-  if (now_s_ < stepped_at_s_ + kAssistanceGapS) return stepped_back_ns_;
-  if (now_s_ > stepped_at_s_ + kStepMemoryS) return 0;
-  return std::min(stepped_back_ns_, to_ns(2e-3 * world_.scenario().assist.time_ms));
+hal::Readings Handset::poll() {
+  hal::Readings readings = radio_.sensors().poll(now_s_);
+  if (readings.assistance) clock_.note_assistance(reading_, readings.assistance->time_limit_s);
+  return readings;
 }
 
 void Handset::advance(double until_s) {
   while (next_s_ < until_s) {
     now_s_ = next_s_;
-    read_oscillator();
     deliver_arrivals();
     while (next_action_ < plan_.size() && plan_[next_action_].at_s <= now_s_) act(plan_[next_action_++]);
     if (next_action_ < plan_.size()) {
@@ -141,6 +131,8 @@ void Handset::act(const run::Action& action) {
 
 void Handset::start() {
   radio_.sensors().restart(now_s_);
+  clock_ = {};
+  read_oscillator();
   const device::Settings settings{.id = id_,
                                   .key = key_,
                                   .entropy = world_.key("entropy").with(id_).with(starts_++).bits(),
@@ -177,11 +169,12 @@ void Handset::set_disk() {
 }
 
 void Handset::step(Process& process) {
-  process.signal->set_now(local_);
+  read_oscillator();
+  process.signal->set_now(reading_.local);
   advance_log(process);
   const LocalNs wanted = process.core.step();
   advance_log(process);
-  process.step_s = std::max(now_s_, truth_.oscillator().true_s(wanted)) + kWakeUpS;
+  process.step_s = std::max(now_s_ + kWakeUpS, just_after(clock_.host_time_ns(wanted)));
   if (const auto settled_ns = process.log.next_event_ns()) {
     process.step_s = std::min(process.step_s, just_after(*settled_ns));
   }
@@ -225,7 +218,7 @@ ByteView Handset::receive() {
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {
-  client_.receive(output, to_ns(now_s_) + (due - local_) - hidden_step_ns(), to_ns(now_s_));
+  client_.receive(output, clock_.deadline_ns(output.epoch, due, to_ns(now_s_)), to_ns(now_s_));
 }
 
 }  // namespace canopy::simulation

@@ -6,6 +6,7 @@
 
 #include "client/sequencer.h"
 #include "device/device.h"
+#include "frontend/host_clock.h"
 #include "run/plan.h"
 #include "run/radio.h"
 #include "simulation/keeper.h"
@@ -45,8 +46,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
     double step_s = 0;
   };
 
-  LocalNs now() override { return local_; }
-  hal::Readings poll() override { return radio_.sensors().poll(now_s_); }
+  LocalNs now() override { return clock_.local(reading_.monotonic_ns); }
+  hal::Readings poll() override;
   void request_ranging(DeviceId peer) override;
   void send(DeviceId to, ByteView datagram) override;
   void flush() override {}
@@ -56,7 +57,6 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
 
   double find_next_s() const;
   void read_oscillator();
-  std::int64_t hidden_step_ns() const;
   void deliver_arrivals();
   void act(const run::Action& action);
   void start();
@@ -80,10 +80,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double now_s_ = 0;
   double next_s_ = 0;
   double audited_s_ = 0;  // audit records must not go back in time
-  LocalNs local_ = 0;
-  std::optional<std::int64_t> lead_ns_;  // of the oscillator over the host
-  std::int64_t stepped_back_ns_ = 0;
-  double stepped_at_s_ = 0;
+  frontend::ClockReading reading_{};
+  frontend::HostClock clock_;  // of the process
   run::Radio radio_;
   std::vector<run::Transmission> outbox_;
   Bytes received_;

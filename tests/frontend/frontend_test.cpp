@@ -98,14 +98,14 @@ TEST_F(FrontEnd, JumpBackDelaysNoDeadlineUntilAssistanceShowsIt) {
   host_ns_ = 5100 * kNsPerMs;
   feeder_.set_clock(host_ns_, host_ns_ - 600 * kNsPerMs);
   receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(kDue), kDue);
+  EXPECT_EQ(receiver.host_deadline_ns(4, kDue), kDue);
   host_ns_ = kDue + 1;
-  EXPECT_TRUE(receiver.has_passed(kDue));
+  EXPECT_TRUE(receiver.has_passed(4, kDue));
 
   feeder_.set_assistance({});
   receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(kDue), kDue + 600 * kNsPerMs);
-  EXPECT_FALSE(receiver.has_passed(kDue));
+  EXPECT_EQ(receiver.host_deadline_ns(4, kDue), kDue + 600 * kNsPerMs);
+  EXPECT_FALSE(receiver.has_passed(4, kDue));
 }
 
 TEST_F(FrontEnd, JumpBackThatAssistanceCouldHideDelaysNoDeadline) {
@@ -118,9 +118,23 @@ TEST_F(FrontEnd, JumpBackThatAssistanceCouldHideDelaysNoDeadline) {
   feeder_.set_clock(host_ns_, host_ns_ - 20 * kNsPerMs);
   feeder_.set_assistance(assistance);
   receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(3 * kNsPerSecond), 3 * kNsPerSecond);
-  host_ns_ = 12 * kNsPerSecond;
-  EXPECT_EQ(receiver.host_deadline_ns(13 * kNsPerSecond), 13020 * kNsPerMs);
+  EXPECT_EQ(receiver.host_deadline_ns(2, 3 * kNsPerSecond), 3 * kNsPerSecond);
+  host_ns_ = 52 * kNsPerSecond;
+  EXPECT_EQ(receiver.host_deadline_ns(52, 53 * kNsPerSecond), 53 * kNsPerSecond);
+  host_ns_ = 62 * kNsPerSecond;
+  EXPECT_EQ(receiver.host_deadline_ns(62, 63 * kNsPerSecond), 63020 * kNsPerMs);
+}
+
+TEST(HostClock, DeviceThatAllowsForAJumpBackKeepsItsDeadline) {
+  constexpr std::int64_t kJumpNs = 300 * kNsPerMs;
+  HostClock clock;
+  clock.note_assistance({}, 2);
+  EXPECT_EQ(clock.deadline_ns(0, 1250 * kNsPerMs, kNsPerSecond), 1250 * kNsPerMs);
+  const ClockReading jumped{2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0};
+  clock.follow(jumped, jumped.monotonic_ns);
+  clock.note_assistance(jumped, 2);
+  EXPECT_EQ(clock.deadline_ns(9, 10250 * kNsPerMs, 10 * kNsPerSecond), 10250 * kNsPerMs);
+  EXPECT_EQ(clock.deadline_ns(10, 11250 * kNsPerMs - kJumpNs, 11 * kNsPerSecond), 11249 * kNsPerMs);
 }
 
 TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
@@ -132,7 +146,7 @@ TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
     feeder_.set_clock(host_ns_, host_ns_ - second % 2 * 3 * kNsPerMs);
     feeder_.set_assistance(assistance);
     receiver.poll();
-    ASSERT_EQ(receiver.host_deadline_ns(host_ns_), host_ns_);
+    ASSERT_EQ(receiver.host_deadline_ns(second, host_ns_), host_ns_);
   }
 }
 
