@@ -29,6 +29,11 @@ constexpr double kTimeVariance = 1.0 / 3;
 constexpr double kLineSigmas = 5.45;
 constexpr double kPlaneSigmas = 5.8;
 
+// A step of the oscillator by whole milliseconds keeps the signal and moves the satellites, and one of up to
+// this much can go unseen for a while. At under one fix in 10,000, its solution needs fewer deviations.
+constexpr double kUnseenStepS = 0.2;
+constexpr double kStepSigmas = 3.3;
+
 constexpr double kConfidenceRadiusM = 15;
 constexpr double kExclusionSigmas = 4;
 constexpr int kMostExclusions = 2;
@@ -83,6 +88,14 @@ class Normals {
     Normals rest = *this;
     rest.add(row, -1);
     return rest.solve();
+  }
+
+  // With a doubt of `ratio` times the limit on the time.
+  Fit solve_with_loose_time(double ratio) const {
+    Normals loose = *this;
+    const double change = (1 / square(ratio) - 1) / kTimeVariance;
+    for (Square* sum : {&loose.normal_, &loose.expected_, &loose.overbound_}) (*sum)(4, 4) += change;
+    return loose.solve();
   }
 
  private:
@@ -192,6 +205,12 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
                                 subset.ionosphere.head<3>()});
     solution.used.push_back(row.satellite);
     solution.residuals_m.push_back(row.advance_m - row.gradient.dot(fit.state));
+  }
+  if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS) {
+    const Fit stepped = normals.solve_with_loose_time(kUnseenStepS / priors.time_limit_s);
+    solution.subsets.push_back({(stepped.state - fit.state).head<3>(),
+                                square(kStepSigmas / kLineSigmas) * stepped.overbound.topLeftCorner<3, 3>(),
+                                stepped.ionosphere.head<3>()});
   }
   solve_motion(sky, images, solution);
   return solution;
