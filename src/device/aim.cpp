@@ -6,18 +6,26 @@ namespace {
 // A finder's first grid reaches peers, and theirs come back an epoch later.
 constexpr int kTrialEpochs = 4;
 constexpr int kCoastEpochs = 20;
-constexpr int kUntimedEpochs = 3;
 constexpr Epoch kDistrustEpochs = 20;
 // A change in the assistance by this share of its limit is more than wander.
 constexpr double kStepShare = 0.15;
 constexpr double kLeastTimeStepS = 2e-3;
+// So is a faster change of its time than this, unless it is small enough to be jitter.
+constexpr double kWanderSharePerS = 0.04;
+constexpr double kJitterS = 0.01;
 // A new reference that is this near in time keeps the whole milliseconds that the signal has shown.
 constexpr std::int64_t kSameTimeMs = 45;
+constexpr double kSteadyClockM = 150;
 constexpr double kLeastCarriedMS = 2;
 constexpr double kMostCarriedMS = 50;
 
 double seconds_ahead(const hal::Assistance& assistance, const Reference& reference) {
   return (assistance.time - reference.middle_time()) - reference.since_middle_s(assistance.at);
+}
+
+double most_wander_s(double limit_s, double elapsed_s) {
+  const double wander_s = std::max(kWanderSharePerS * limit_s * std::max(elapsed_s, 1.0), kJitterS);
+  return std::max(std::min(wander_s, kStepShare * limit_s), kLeastTimeStepS);
 }
 
 // The part of a range within `reach_s` of `centre_s`, or all of it if they contradict each other.
@@ -46,7 +54,7 @@ void Aim::assist(const hal::Assistance& assistance) {
 // The assistance's errors change slowly, so a step in it is a step of the oscillator.
 void Aim::follow_oscillator(const hal::Assistance& assistance) {
   assisted_ = assisted_.for_epoch(assistance.time.seconds);
-  const double least_step_s = std::max(kLeastTimeStepS, kStepShare * assistance.time_limit_s);
+  const double least_step_s = most_wander_s(assistance.time_limit_s, assistance.time - assistance_.time);
   const double ahead_s = seconds_ahead(assistance, assisted_);
   const double step_s = ahead_s - seconds_ahead(assistance_, assisted_);
   if (std::abs(ahead_s) > least_step_s) assisted_.advance_clock(std::round(ahead_s * 1e3) * 1e-3);
@@ -77,19 +85,23 @@ TimeRange Aim::open_range() const {
   return reference_ ? narrowed(assisted_range(), coarse_centre_s_, kCoarseTimeS) : assisted_range();
 }
 
-TimeRange Aim::sure_range() const {
+TimeRange Aim::known_range() const {
   const std::optional<double> within_s = timing_.certain_within_s();
   // Vague assistance can hide a step of every clock, so peers' word is then not enough.
-  const bool sure = within_s && (timing_.is_checked() || assistance_.time_limit_s <= kMostFixDoubtS);
-  return sure ? narrowed(assisted_range(), 0, *within_s) : assisted_range();
+  const bool known = within_s && (timing_.is_confirmed() || !is_vague());
+  return known ? narrowed(assisted_range(), 0, *within_s) : assisted_range();
 }
 
-TimeRange Aim::time_range() const { return knows_time() ? sure_range() : open_range(); }
+TimeRange Aim::sure_range() const { return timing_.is_confirmed() ? known_range() : assisted_range(); }
+
+TimeRange Aim::time_range() const { return knows_time() ? known_range() : open_range(); }
 
 void Aim::replace(Reference reference) {
-  const std::int64_t ahead_ms = split_time(reference.since_middle_s(clock(reference.epoch).middle)).whole_ms;
+  const auto [ahead_ms, rest_m] = split_time(reference.since_middle_s(clock(reference.epoch).middle));
   if (reference_ && timed_ && std::abs(ahead_ms) <= kSameTimeMs) {
     reference.advance_clock(static_cast<double>(-ahead_ms) * 1e-3);
+    // The oscillator has stepped, perhaps by whole milliseconds too.
+    if (std::abs(rest_m) > kSteadyClockM) timing_.doubt();
   } else {
     forget_time();
   }
@@ -114,7 +126,7 @@ void Aim::follow(const Lead& lead) {
 
 void Aim::settle_time(std::span<const PeerTime> peers) {
   if (!reference_) return;
-  const double shift_s = static_cast<double>(timing_.decide(peers, open_range())) * 1e-3;
+  const double shift_s = static_cast<double>(timing_.decide(peers, open_range(), reference_->epoch)) * 1e-3;
   reference_->advance_clock(shift_s);
   coarse_centre_s_ = timing_.certain_within_s() ? 0 : coarse_centre_s_ - shift_s;
 }
@@ -147,9 +159,6 @@ void Aim::steer(const Solution& solution, bool confirmed) {
 void Aim::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
-  // A step of the oscillator that assistance hides may be why the signal was lost, and without signal no
-  // subframe would refute the time.
-  if (quiet_epochs_ == kUntimedEpochs && assistance_.time_limit_s > kMostFixDoubtS) forget_time();
   if (proven_ || quiet_epochs_ > 1) standing_ = Standing::kFollowing;
   if (quiet_epochs_ > 1) carried_m_s_.setZero();
   if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();
@@ -171,7 +180,7 @@ void Aim::retune(double clock_rate) {
 void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (assisted_.epoch >= forgive_at_) distrusted_.clear();
   assisted_.velocity_m_s = velocity_m_s;
-  if (assistance_.time_limit_s > kMostFixDoubtS) timing_.expire(epoch);
+  if (is_vague()) timing_.expire(epoch);
   if (!reference_) return;
   const Vec2 total_m_s = velocity_m_s + carried_m_s_;
   const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, 0, 2));

@@ -28,11 +28,11 @@ class Aim {
   Reference clock(Epoch epoch) const { return reference_.value_or(assisted_).for_epoch(epoch); }
   // Where GPS time lies from the clock.
   TimeRange time_range() const;
-  // The same by the assistance and the data bits alone, which deadlines can rest on.
+  // The same by the assistance and a confirmed subframe alone, which deadlines can rest on.
   TimeRange sure_range() const;
-  // Whether that is narrow enough to name an epoch by.
-  bool knows_time() const { return sure_range().limit_s() <= kMostFixDoubtS; }
-  TimeVote time_vote() const { return timing_.vote(open_range()); }
+  // Whether the time is known well enough to name an epoch by.
+  bool knows_time() const { return known_range().limit_s() <= kMostFixDoubtS; }
+  TimeVote time_vote() const { return timing_.vote(open_range(), reference_.value_or(assisted_).epoch); }
 
   // Starts a trial of what this device's own search found, or of a lead from peers.
   void try_found(const Reference& reference);
@@ -57,6 +57,8 @@ class Aim {
   void abandon();
   TimeRange assisted_range() const;
   TimeRange open_range() const;
+  TimeRange known_range() const;
+  bool is_vague() const { return assistance_.time_limit_s > kMostFixDoubtS; }
 
   hal::Assistance assistance_;
   Reference assisted_;

@@ -10,11 +10,15 @@ constexpr double kEdgeMemory = 0.97;
 constexpr double kFrameMemory = 0.995;
 // A log-likelihood ratio of 25 is odds of 1e-11, which leaves room for an imperfect model.
 constexpr double kCertainMargin = 25;
+// What one start of a subframe must show to confirm the time, or to refute it.
+constexpr double kLatestMargin = 12;
 // No one device's evidence may outvote the rest.
 constexpr double kMostMargin = 40;
 constexpr double kMostEdgeWeight = 300;
 // Without evidence, peers still drift to one common guess.
 constexpr double kHeadCountMargin = 0.1;
+// The evidence of whole bits survives a correction of the edge up to this.
+constexpr std::int64_t kLeastMoveMs = 3;
 constexpr double kMostBitOffsetHz = 9;
 constexpr double kMostBitEvidence = 2;
 constexpr double kRefutingEvidence = 8;
@@ -30,6 +34,8 @@ int fixed_bit(std::int64_t subframe, int index) {
   if (index == 58 || index == 59 || index >= 298) return 0;
   return -1;
 }
+
+bool follows_subframe(Epoch epoch) { return epoch % kSubframeS == 1; }
 
 struct Best {
   int index = 0;
@@ -74,7 +80,7 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
   for (double& score : frame_) score *= kFrameMemory;
   const auto before = frame_;
   // From 12.5 Hz on, a bit that stays looks like one that changes, and the true place would be ruled out.
-  const bool reads_bits = edge_settled_ && std::abs(common_offset_hz(tracks).value_or(0)) < kMostBitOffsetHz;
+  const bool reads_bits = edge_settled() && std::abs(common_offset_hz(tracks).value_or(0)) < kMostBitOffsetHz;
   for (const Slice& slice : grid.slices) {
     const Track& track = *std::ranges::find(tracks, slice.prn, &Track::prn);
     const double level = std::max<double>(slice.level, 0.5 * slice.taps[hal::kPromptTap]);
@@ -82,18 +88,24 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
     if (reads_bits) observe_frame(track, level, grid.reference.epoch);
   }
   if (!reads_bits) return;
+  Scores gained;
+  std::ranges::transform(frame_, before, gained.begin(), std::minus{});
   // A step of the oscillator can hide within the assistance's limit, and old evidence would outweigh the new.
-  if (frame_[kReachBits] < before[kReachBits] - kRefutingEvidence &&
-      before[kReachBits] > -kRefutingEvidence) {
-    std::ranges::transform(frame_, before, frame_.begin(), std::minus{});
-    frame_epochs_ = 0;
-    frame_certain_ = false;
-  }
+  if (gained[kReachBits] < -kRefutingEvidence && before[kReachBits] > -kRefutingEvidence)
+    restart_frame(gained);
   ++frame_epochs_;
   if (grid.reference.epoch % kSubframeS == 0) {
     frame_checked_ = true;
-    checked_at_ = grid.reference.epoch;
+    latest_ = gained;
+    latest_at_ = grid.reference.epoch;
   }
+}
+
+void Timing::restart_frame(const Scores& scores) {
+  frame_ = scores;
+  frame_epochs_ = 0;
+  frame_certain_ = false;
+  doubt();
 }
 
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
@@ -132,62 +144,89 @@ void Timing::observe_frame(const Track& track, double level, Epoch epoch) {
   }
 }
 
-TimeVote Timing::vote(const TimeRange& range) const {
-  const Best best = best_within(frame_, range, 0);
+TimeVote Timing::vote(const TimeRange& range, Epoch epoch) const {
+  const bool latest = follows_subframe(epoch);
+  if (latest && latest_at_ != epoch - 1) return {edge_, 0, 0, false};
+  const Scores& scores = latest ? latest_ : frame_;
+  const Best best = best_within(scores, range, 0);
   // To be the least bad of all places proves nothing: the bits must also fit better than random ones would.
-  const bool checked = frame_checked_ && best.index == 0 && frame_[kReachBits] > 0;
+  const double fit = std::max(scores[best.index + kReachBits], 0.0);
+  const bool checked = frame_checked_ && best.index == 0 && fit > 0;
   // Before each place has had its turn at the known bits, one that a few other bits happen to fit would win.
-  if (!checked && frame_epochs_ < kSubframeS) return {edge_, 0, 0, false};
-  const double margin = checked ? std::min(best.margin, frame_[kReachBits]) : best.margin;
+  if (!checked && !latest && frame_epochs_ < kSubframeS) return {edge_, 0, 0, false};
+  const double margin = checked || latest ? std::min(best.margin, fit) : best.margin;
   return {edge_, best.index, std::min(margin, kMostMargin), checked};
 }
 
-std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& range) {
+std::int64_t Timing::decide(std::span<const PeerTime> peers, const TimeRange& range, Epoch epoch) {
   std::vector<PeerTime> votes(peers.begin(), peers.end());
-  votes.push_back({vote(range), 0});
+  votes.push_back({vote(range, epoch), 0});
+  const double edge_ms = pool_edges(votes);
+  const std::int64_t edge_shift =
+      std::abs(edge_ms) > std::max(0.6, edge_sigma_ms_) ? std::llround(edge_ms) : 0;
+  if (std::abs(edge_shift) > kLeastMoveMs) {
+    restart_frame({});
+    latest_at_ = 0;
+  }
+  const std::int64_t ms =
+      edge_shift + pool_frames(votes, range, edge_ms, epoch) * static_cast<std::int64_t>(kMsPerBit);
+  if (std::abs(ms) > kLeastMoveMs) {
+    frame_checked_ = false;
+    latest_at_ = 0;
+    doubt();
+  }
+  shift(ms);
+  return ms;
+}
 
+// The error within the bit, or zero while that is unknown.
+double Timing::pool_edges(std::span<const PeerTime> votes) {
   std::complex<double> edge;
   for (const PeerTime& peer : votes) {
     const double weight = std::min(std::abs(peer.vote.edge), kMostEdgeWeight);
     edge += std::polar(weight, std::arg(peer.vote.edge) + static_cast<double>(peer.ahead_ms) * kRadPerMs);
   }
-  const double sigma_ms = 1 / (kRadPerMs * std::sqrt(std::abs(edge) + 1e-9));
-  const double edge_ms = sigma_ms < 3 ? std::arg(edge) / kRadPerMs : 0;
-  const std::int64_t edge_shift = std::abs(edge_ms) > std::max(0.6, sigma_ms) ? std::llround(edge_ms) : 0;
-  edge_settled_ = sigma_ms < 1.2;
-  edge_limit_s_ = (1 + 6 * sigma_ms) * 1e-3;
+  edge_sigma_ms_ = 1 / (kRadPerMs * std::sqrt(std::abs(edge) + 1e-9));
+  return edge_sigma_ms_ < 3 ? std::arg(edge) / kRadPerMs : 0;
+}
 
+// The whole bits to add.
+int Timing::pool_frames(std::span<const PeerTime> votes, const TimeRange& range, double edge_ms,
+                        Epoch epoch) {
+  const bool latest = follows_subframe(epoch);
   // All devices see the same data bits, so a few that match a wrong place by chance convince them all alike.
   // Only votes that have been checked against a whole start of a subframe add up to certainty.
-  std::array<double, 2 * kReachBits + 1> scores{};
-  std::array<double, 2 * kReachBits + 1> checked{};
+  Scores scores{};
+  Scores checked{};
   for (const PeerTime& peer : votes) {
     const std::int64_t bits =
         std::llround((static_cast<double>(peer.ahead_ms) - edge_ms) / kMsPerBit) + peer.vote.frame_bits;
     if (std::abs(bits) > kReachBits) continue;
-    scores[bits + kReachBits] += std::min(peer.vote.frame_margin, kMostMargin) + kHeadCountMargin;
-    if (peer.vote.checked) checked[bits + kReachBits] += std::min(peer.vote.frame_margin, kMostMargin);
+    const double margin = std::min(peer.vote.frame_margin, kMostMargin);
+    scores[bits + kReachBits] += margin + (latest ? 0 : kHeadCountMargin);
+    if (peer.vote.checked) checked[bits + kReachBits] += margin;
   }
   const Best best = best_within(scores, range, edge_ms);
-  const bool certain = edge_settled_ && frame_[best.index + kReachBits] > -kRefutingEvidence &&
-                       std::min(best.margin, checked[best.index + kReachBits]) >= kCertainMargin;
-  // Certainty lasts until as strong a case is made against it, or the edge turns out to be elsewhere.
-  if (std::abs(edge_shift) > 3) frame_certain_ = false;
-  const int bits = frame_certain_ && !certain ? 0 : best.index;
-  frame_certain_ = frame_certain_ || certain;
-
-  const std::int64_t ms = edge_shift + bits * static_cast<std::int64_t>(kMsPerBit);
-  if (std::abs(edge_shift) > 3) {
-    frame_.fill(0);
-    frame_epochs_ = 0;
+  const int place = best.index + kReachBits;
+  const bool seen = latest && latest_at_ == epoch - 1;
+  if (latest) {
+    if (!edge_settled() || best.margin < kLatestMargin || (seen && latest_[place] < -kRefutingEvidence))
+      return 0;
+    if (best.index != 0) restart_frame(seen ? latest_ : Scores{});
+    if (best.index == 0 && seen && checked[place] >= kLatestMargin) confirmed_at_ = epoch;
+  } else if (frame_certain_ && is_confirmed()) {
+    return 0;
   }
-  if (std::abs(ms) > 3) frame_checked_ = false;
-  shift(ms);
-  return ms;
+  const bool certain = edge_settled() && frame_[place] > -kRefutingEvidence &&
+                       std::min(best.margin, checked[place]) >= kCertainMargin;
+  // Certainty lasts until as strong a case is made against it.
+  if (frame_certain_ && !certain) return 0;
+  frame_certain_ = certain;
+  return best.index;
 }
 
 void Timing::expire(Epoch epoch) {
-  if (epoch > checked_at_ + kSubframeS + 1) frame_checked_ = false;
+  if (confirmed_at_ && epoch > *confirmed_at_ + 2 * kSubframeS) doubt();
 }
 
 void Timing::shift(std::int64_t ms) {
@@ -202,7 +241,7 @@ void Timing::shift(std::int64_t ms) {
 
 std::optional<double> Timing::certain_within_s() const {
   if (!frame_certain_) return std::nullopt;
-  return std::min(edge_limit_s_, gnss::kBitS / 2);
+  return std::min((1 + 6 * edge_sigma_ms_) * 1e-3, gnss::kBitS / 2);
 }
 
 }  // namespace canopy::device

@@ -26,31 +26,43 @@ class Timing {
   static constexpr int kReachBits = 20;
 
   void observe(std::span<const Track> tracks, const Grid& grid);
-  TimeVote vote(const TimeRange& range) const;
+  // In the epoch after a subframe starts, a vote holds that start alone, so that old evidence cannot outweigh
+  // a step of the oscillators. In the others it holds all that has been seen.
+  TimeVote vote(const TimeRange& range, Epoch epoch) const;
 
   // Pools the evidence and returns the milliseconds to add to the reference's time. The caller must add them.
-  std::int64_t decide(std::span<const PeerTime> peers, const TimeRange& range);
+  std::int64_t decide(std::span<const PeerTime> peers, const TimeRange& range, Epoch epoch);
 
   // Set once the evidence leaves no doubt of the bit: the error that remains is under this.
   std::optional<double> certain_within_s() const;
 
-  // A check against a subframe holds only until the next is due.
+  // Whether the start of a subframe has fitted this time while the device kept it. Until then a certainty may
+  // be peers' word from before a step of their oscillators, which this device's host never saw.
+  bool is_confirmed() const { return confirmed_at_.has_value(); }
+  void doubt() { confirmed_at_.reset(); }
+  // Doubts a confirmation that two subframes have not renewed.
   void expire(Epoch epoch);
-  bool is_checked() const { return frame_checked_; }
 
  private:
+  using Scores = std::array<double, 2 * kReachBits + 1>;  // log-likelihood of each error in whole bits
+
+  double pool_edges(std::span<const PeerTime> votes);
+  int pool_frames(std::span<const PeerTime> votes, const TimeRange& range, double edge_ms, Epoch epoch);
+  bool edge_settled() const { return edge_sigma_ms_ < 1.2; }
+  void restart_frame(const Scores& scores);
   void observe_edges(const Track& track, double level);
   void observe_frame(const Track& track, double level, Epoch epoch);
   void shift(std::int64_t ms);
 
   std::complex<double> edge_;
-  std::array<double, 2 * kReachBits + 1> frame_{};  // log-likelihood of each error in whole bits
+  double edge_sigma_ms_ = 1e3;  // of the pooled edge
+  Scores frame_{};
+  Scores latest_{};  // from the last start of a subframe
   Epoch frame_epochs_ = 0;
-  Epoch checked_at_ = 0;
-  bool edge_settled_ = false;
+  Epoch latest_at_ = 0;
+  std::optional<Epoch> confirmed_at_;
   bool frame_checked_ = false;  // since the last shift by whole bits
   bool frame_certain_ = false;
-  double edge_limit_s_ = 0;
 };
 
 // +1 if the data bit with this number, counted from the start of GPS time, is known to equal the one before
