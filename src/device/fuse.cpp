@@ -119,7 +119,9 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     if (shares.back().device == setting.self)
       fusion.own_grid_agrees = gated.kept[i]->alignment.position_m.head<2>().norm() < kOwnReachM;
   }
-  if (heard == 0 || !is_corroborated(gated, pool.suspects, heard)) {
+  const Corroboration seen = corroborate(gated, pool.suspects, heard);
+  fusion.testimony = seen.by_peers;
+  if (heard == 0 || !(seen.by_self || seen.by_peers.holds_among(pool.suspects.neighbours))) {
     fusion.reason = "too few peers confirm the signal";
     return fusion;
   }

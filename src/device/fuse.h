@@ -35,6 +35,7 @@ struct Fusion {
   bool own_grid_contradicts = false;
   double own_place_m = 0;  // how far off the own grid may put the device, if it was gated out
   bool proves_lock = false;
+  Testimony testimony{};
   Sighting sighting{};  // only while adrift
   std::size_t gated = 0;
 };

@@ -43,14 +43,37 @@ std::vector<double> misfits(Contributions contributions, const Sky& sky, const J
   return result;
 }
 
-}  // namespace
-
-std::size_t Suspects::among(std::size_t heard) const {
-  // Peers in a crowd are a sample that no liar can choose, and half of 30 is far in that sample's tail.
-  constexpr std::size_t kLargeSample = 30;
-  const std::size_t liars = neighbours / 5 + (self_is_sound ? 0 : 1);
-  return heard >= kLargeSample ? std::min(liars, heard / 2) : liars;
+// A device's power at the joint peaks, in standard deviations of its noise.
+double deflection(const Contribution& contribution, const Joint& joint, std::span<const Taps> weights) {
+  double sum = 0;
+  double variance = 1e-12;
+  for (std::size_t s = 0; s < joint.images.size(); ++s) {
+    const ShiftedSlice& slice = contribution.slices[s];
+    if (!joint.images[s].readable || !slice.usable) continue;
+    sum += weights[s].dot(slice.taps);
+    variance += 1 / slice.looks;
+  }
+  return sum / std::sqrt(variance);
 }
+
+// A peak is wide, so a peer that looks elsewhere still has power at a few of these, which proves nothing.
+bool looks_here(const Alignment& alignment) {
+  constexpr double kReachM = 120;
+  return std::hypot(alignment.position_m.head<2>().norm(), alignment.clock_m) < kReachM;
+}
+
+// How many of them have a slice of the typical satellite.
+std::size_t coverage(Contributions witnesses, const Joint& joint) {
+  std::vector<double> counts;
+  for (std::size_t s = 0; s < joint.images.size(); ++s) {
+    if (!joint.images[s].readable) continue;
+    counts.push_back(static_cast<double>(
+        std::ranges::count_if(witnesses, [&](const Contribution* c) { return c->slices[s].usable; })));
+  }
+  return static_cast<std::size_t>(typical_satellite(counts));
+}
+
+}  // namespace
 
 std::optional<double> loudness_limit(Contributions contributions, const Suspects& suspects) {
   std::vector<double> levels;
@@ -100,42 +123,39 @@ bool has_signal(const Joint& joint) {
   return sigmas_over_noise(deflections) > kLeastSigmas;
 }
 
-bool is_corroborated(const Gated& gated, const Suspects& suspects, std::size_t heard) {
-  constexpr double kLeastSigmas = 4;
-  // Each device's power at the joint peaks, in standard deviations of its noise.
-  std::vector<double> sums(gated.kept.size());
-  std::vector<double> variances(gated.kept.size(), 1e-12);
-  // Peers who look elsewhere still overlap on a few satellites, which proves nothing of the rest.
-  const std::size_t liars = suspects.among(heard);
-  std::size_t shared_satellites = 0;
-  for (std::size_t s = 0; s < gated.joint.images.size(); ++s) {
-    if (!gated.joint.images[s].readable) continue;
-    const Taps& weights = value_weights(gated.joint.images[s].advance_m);
-    std::size_t witnesses = 0;
-    for (std::size_t i = 0; i < gated.kept.size(); ++i) {
-      const ShiftedSlice& slice = gated.kept[i]->slices[s];
-      if (!slice.usable) continue;
-      sums[i] += weights.dot(slice.taps);
-      variances[i] += 1 / slice.looks;
-      ++witnesses;
-    }
-    shared_satellites += witnesses > liars ? 1 : 0;
-  }
-  std::vector<double> deflections;
-  for (std::size_t i = 0; i < gated.kept.size(); ++i) {
-    deflections.push_back(sums[i] / std::sqrt(variances[i]));
-    if (suspects.self_is_sound && gated.kept[i]->id.device == suspects.self &&
-        deflections.back() > kLeastSigmas) {
-      return true;
+Corroboration corroborate(const Gated& gated, const Suspects& suspects, std::size_t heard) {
+  // The peaks were picked where the sum is highest, which gives even noise about 3 sigma. That matters if
+  // liars may have made them.
+  const auto least_sigmas = [](std::size_t liars) { return liars > 0 ? 6.0 : 4.0; };
+  std::vector<Taps> weights;
+  weights.reserve(gated.joint.images.size());
+  for (const JointImage& image : gated.joint.images) weights.push_back(value_weights(image.advance_m));
+
+  Corroboration result;
+  std::vector<const Contribution*> witnesses;
+  std::vector<double> peers;
+  for (const Contribution* contribution : gated.kept) {
+    const double sigmas = deflection(*contribution, gated.joint, weights);
+    if (contribution->id.device != suspects.self) {
+      if (!looks_here(contribution->alignment)) continue;
+      witnesses.push_back(contribution);
+      peers.push_back(sigmas);
+    } else if (suspects.self_is_sound) {
+      result.by_self =
+          sigmas > least_sigmas(std::min(most_liars(suspects.neighbours), gated.kept.size() - 1));
     }
   }
-  if (shared_satellites < kLeastSatellites) return false;
-  std::ranges::sort(deflections);
-  deflections.resize(deflections.size() - liars);
-  // The peaks were picked where the sum is highest, which gives even noise about 3 sigma here.
-  const double least_sigmas = liars > 0 ? kLeastSigmas + 2 : kLeastSigmas;
-  return std::reduce(deflections.begin(), deflections.end()) >
-         least_sigmas * std::sqrt(static_cast<double>(deflections.size()));
+  // Liars would be the strongest.
+  std::ranges::sort(peers);
+  const std::size_t most_spare = coverage(witnesses, gated.joint);
+  double sum = std::reduce(peers.begin(), peers.end());
+  for (std::size_t spare = 0; spare < most_spare; ++spare) {
+    if (!(sum > least_sigmas(spare) * std::sqrt(static_cast<double>(peers.size())))) break;
+    result.by_peers = {spare, heard};
+    sum -= peers.back();
+    peers.pop_back();
+  }
+  return result;
 }
 
 }  // namespace canopy::device

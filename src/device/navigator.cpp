@@ -8,9 +8,15 @@ namespace {
 // Peers' slices still cover this device's axis when their references differ by less.
 constexpr double kFollowBeyondM = 100;
 constexpr double kRetuneBeyondHz = 25;
-constexpr int kLeastCompany = 3;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
+
+// Whether the signal is further from where it was sought than a sound fix would stray.
+bool has_leapt(const Fusion& fusion) {
+  if (!fusion.solution) return false;
+  const double most_m = fusion.fix ? std::min(kFollowBeyondM, fusion.fix->bound_h_m / 2) : kFollowBeyondM;
+  return fusion.solution->position_m.head<2>().norm() > most_m;
+}
 
 }  // namespace
 
@@ -78,7 +84,7 @@ Pool Navigator::pool() const {
           instant_,
           grids_,
           own_ ? &*own_ : nullptr,
-          {settings_.id, neighbours_, self_is_sound_},
+          {settings_.id, neighbours_, self_trust_.is_sound()},
           aim_.carried_m_s(),
           settings_.audit,
           recent_,
@@ -91,7 +97,14 @@ Fusion Navigator::fuse_at_aim() {
   aim_.settle_time(time_votes(pool(), aim_.clock(epoch_)));
   const Reference reference = aim_.clock(epoch_);
   if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS) return no_fusion("finding the time");
-  return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s());
+  const auto fuse_now = [&] { return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s()); };
+  Fusion fusion = fuse_now();
+  if (!has_leapt(fusion)) return fusion;
+  // A repeater that starts under a fade shows only by moving the signal.
+  const bool was_sound = self_trust_.is_sound();
+  self_trust_.doubt();
+  const bool stands = was_sound == self_trust_.is_sound() || fusion.testimony.holds_among(neighbours_);
+  return stands ? fusion : fuse_now();
 }
 
 void Navigator::doubt_if_elsewhere(const Reference& next) {
@@ -108,7 +121,7 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
   // More devices than could be lying, this one among them, outweigh a lead: that rests on geometry.
   const bool has_own_view = aim_.standing() != Standing::kFollowing;
   Fusion own_view = has_own_view ? fuse_at_aim() : Fusion{};
-  if (own_view.fix && own_view.own_grid_agrees && own_view.fix->peers > static_cast<int>(neighbours_ / 5))
+  if (own_view.fix && own_view.own_grid_agrees && own_view.testimony.holds_among(neighbours_))
     return own_view;
   const Aim before = aim_;
   // The peers that lead there may share this device's repeater.
@@ -124,7 +137,7 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 const char* Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
   if (!fusion.fix) return fusion.reason;
-  if (fusion.fix->peers < kLeastCompany && self_trust_.needs_company())
+  if (!self_trust_.has_company(fusion.fix->peers, fusion.testimony))
     return "too few peers confirm the signal";
   if (mooring_.is_new() && !fusion.own_grid_agrees)
     return "the device is new, and has no grid of its own yet";
@@ -148,7 +161,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
-  self_is_sound_ = self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
+  self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
   mooring_.begin(neighbourhood_.own_motion().velocity_m_s.norm());
   fusion_ = fuse_with_lead(inbox);
@@ -188,7 +201,7 @@ void Navigator::close(const Inbox& inbox) {
       levels_.learn(own_->grid);
     }
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
-    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.fix->peers);
+    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.testimony);
     aim_.steer(*fusion_.solution, confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();

@@ -81,7 +81,6 @@ class Navigator {
   std::optional<Window> window_;
   std::optional<NamedGrid> own_;
   std::vector<const NamedGrid*> grids_;
-  bool self_is_sound_ = false;
   Fusion fusion_;
 };
 

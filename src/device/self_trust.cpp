@@ -8,6 +8,7 @@ namespace {
 // Within the integrity envelope, a device under a repeater has at least this many sound neighbours.
 constexpr std::size_t kWitnesses = 10;
 constexpr std::size_t kLonelyBelow = 5;
+constexpr std::size_t kLeastCompany = 3;
 constexpr int kLonelyEpochs = 5;
 constexpr std::size_t kLeastProbes = 32;
 constexpr std::size_t kMostProbes = 600;
@@ -22,7 +23,7 @@ constexpr double kNoiseLoudness = 0.3;
 // still stands out when a fade has put everyone else under the noise.
 bool stands_out(const NamedGrid& own, std::span<const NamedGrid* const> peers, std::size_t neighbours) {
   constexpr double kNoiseSigmas = 1.3;
-  const std::size_t liars = std::min(neighbours / 5, peers.size() / 2);
+  const std::size_t liars = std::min(most_liars(neighbours), peers.size() / 2);
   if (peers.size() < kLonelyBelow || own.loudness < 2 * kNoiseLoudness) return false;
   std::vector<double> levels;
   levels.reserve(peers.size());
@@ -43,6 +44,11 @@ bool outshines_any(const NamedGrid& own, std::span<const NamedGrid* const> peers
   });
 }
 
+void age(std::map<DeviceId, int>& heard) {
+  for (auto& [peer, epochs] : heard) ++epochs;
+  std::erase_if(heard, [](const auto& entry) { return entry.second > kVoiceEpochs; });
+}
+
 }  // namespace
 
 void SelfTrust::add_readings(const hal::Readings& readings) {
@@ -56,7 +62,7 @@ void SelfTrust::hear(DeviceId peer) {
 }
 
 DeviceId SelfTrust::next_probe() {
-  if ((level_ && !suspect_) || crowded_epochs_ == 0 || starved_epochs_ == 0) return 0;
+  if (is_vouched() || crowded_epochs_ == 0 || starved_epochs_ == 0) return 0;
   if (voices_.size() >= kWitnesses) return 0;
   unanswered_ = std::min(unanswered_ + 1, kMostProbes);
   for (std::size_t tries = neighbours_.size(); tries > 0; --tries) {
@@ -70,9 +76,8 @@ DeviceId SelfTrust::next_probe() {
 // that their word is all that it will ever get. Those few must all have signal: if only the loud ones did,
 // they could all be liars.
 bool SelfTrust::has_no_witnesses(std::size_t grids, std::size_t heard) const {
-  constexpr std::size_t kLeastGrids = 3;
   if (starved_epochs_ < kLonelyEpochs) return false;
-  return is_cut_off() || (grids >= kLeastGrids && grids >= heard);
+  return is_cut_off() || (grids >= kLeastCompany && grids >= heard);
 }
 
 bool SelfTrust::is_cut_off() const {
@@ -81,15 +86,21 @@ bool SelfTrust::is_cut_off() const {
   return voices_.size() < kLonelyBelow && unanswered_ >= probes;
 }
 
-bool SelfTrust::needs_company() const {
-  return crowded_epochs_ > 0 && (!level_ || suspect_) && !is_cut_off();
+bool SelfTrust::has_company(std::size_t peers, const Testimony& testimony) const {
+  if (crowded_epochs_ == 0 || is_vouched() || is_cut_off()) return true;
+  // On a lossy link the few that come in one epoch may all be liars, but not most of those that have come
+  // lately.
+  return peers >= kLeastCompany && (testimony.holds_among(neighbours_.size()) || 2 * peers > senders_.size());
 }
 
-bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard) {
-  for (const NamedGrid* peer : peers) hear(peer->id.device);
-  for (auto& [peer, epochs] : voices_) ++epochs;
-  std::erase_if(voices_, [](const auto& voice) { return voice.second > kVoiceEpochs; });
-  const bool starved = heard <= std::max(neighbours_.size() / 5 + 1, kLonelyBelow - 1);
+void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard) {
+  for (const NamedGrid* peer : peers) {
+    hear(peer->id.device);
+    if (senders_.size() < Inbox::kMostSenders) senders_[peer->id.device] = 0;
+  }
+  age(voices_);
+  age(senders_);
+  const bool starved = heard <= std::max(most_liars(neighbours_.size()) + 1, kLonelyBelow - 1);
   starved_epochs_ = starved ? std::min(starved_epochs_ + 1, kLonelyEpochs) : 0;
   crowded_epochs_ = neighbours_.size() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
   outshone_epochs_ =
@@ -97,30 +108,28 @@ bool SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   if (own != nullptr) loudnesses_ = {own->loudness, loudnesses_[0], loudnesses_[1]};
   // Even among few, since more may have come than the list shows.
   const bool standing_out = own != nullptr && stands_out(*own, peers, neighbours_.size());
-  if (crowded_epochs_ == 0) return sound_ = !standing_out;
-
   const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
-  const bool loud = jumped || standing_out;
-  suspect_ = suspect_ || loud;
-  if (level_ && !suspect_) return sound_ = true;
-  return sound_ = !loud && outshone_epochs_ == 0 && has_no_witnesses(peers.size(), heard);
+  if (jumped || standing_out) doubt();
+  needs_no_witness_ =
+      !standing_out &&
+      (crowded_epochs_ == 0 || (!jumped && outshone_epochs_ == 0 && has_no_witnesses(peers.size(), heard)));
 }
+
+bool SelfTrust::is_sound() const { return is_vouched() || needs_no_witness_; }
 
 bool SelfTrust::has_lost_power() const {
   const double before = std::max(loudnesses_[1], loudnesses_[2]);
   return 3 * loudnesses_[0] < before && before > 2 * kNoiseLoudness;
 }
 
-void SelfTrust::vouch(const NamedGrid& own, std::size_t peers) {
-  // A fix that rests on the device's own word may keep up a level, but cannot establish one.
-  const bool witnessed = peers > neighbours_.size() / 5 && peers > 0;
-  if (!witnessed && !(sound_ && level_ && !suspect_)) return;
+void SelfTrust::vouch(const NamedGrid& own, const Testimony& testimony) {
+  testimony_ = std::max(testimony_, testimony);
+  if (!is_vouched()) return;
   // It rises slowly, so that a repeater cannot raise it in steps, and falls more slowly, so that the end of a
   // fade is no jump.
   const double level = level_.value_or(own.loudness);
   level_ = level + (own.loudness > level ? 0.2 * std::min(own.loudness - level, level)
                                          : 0.01 * (own.loudness - level));
-  suspect_ = false;
 }
 
 }  // namespace canopy::device

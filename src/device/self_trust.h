@@ -4,6 +4,7 @@
 #include <map>
 
 #include "device/inbox.h"
+#include "device/suspects.h"
 #include "hal/hardware.h"
 
 namespace canopy::device {
@@ -18,33 +19,37 @@ class SelfTrust {
   DeviceId next_probe();
 
   // Once an epoch. `own` may be null. `heard` counts the peers whose messages came, with a grid or without.
-  bool assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard);
-  // The grid agreed with this many peers' in a fix.
-  void vouch(const NamedGrid& own, std::size_t peers);
-  // The signal was found in a new place.
-  void doubt() { suspect_ = true; }
+  void assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard);
+  bool is_sound() const;
+  // The grid was part of a fix.
+  void vouch(const NamedGrid& own, const Testimony& testimony);
+  // The signal is in a new place.
+  void doubt() { testimony_ = {}; }
   // Whether the power has fallen by 5 dB in the last two epochs, as it does when a vehicle picks the device
   // up.
   bool has_lost_power() const;
 
-  // Whether the device is trusted only on the word of a few peers, so that a fix must have theirs in it.
-  bool needs_company() const;
+  // Whether a fix has enough peers in it. A device that nobody has vouched for needs theirs, unless it is
+  // alone.
+  bool has_company(std::size_t peers, const Testimony& testimony) const;
 
  private:
+  bool is_vouched() const { return testimony_.holds_among(neighbours_.size()); }
   bool is_cut_off() const;
   void hear(DeviceId peer);
   bool has_no_witnesses(std::size_t grids, std::size_t heard) const;
 
   std::vector<DeviceId> neighbours_;
   std::size_t probes_;
-  std::map<DeviceId, int> voices_;  // epochs since each was last heard
-  int crowded_epochs_ = 0;          // until the device counts as having few neighbours
-  int starved_epochs_ = 0;          // in which too few were heard to outnumber the liars
-  std::size_t unanswered_ = 0;      // probes since a new voice was heard
+  std::map<DeviceId, int> voices_;   // epochs since each was last heard
+  std::map<DeviceId, int> senders_;  // the same, of a grid
+  int crowded_epochs_ = 0;           // until the device counts as having few neighbours
+  int starved_epochs_ = 0;           // in which too few were heard to outnumber the liars
+  std::size_t unanswered_ = 0;       // probes since a new voice was heard
 
   std::optional<double> level_;  // once peers have vouched for it
-  bool suspect_ = false;         // until peers vouch again: a fade can hide a repeater that is still there
-  bool sound_ = false;
+  Testimony testimony_;  // the best since the last doubt: a fade can hide a repeater that is still there
+  bool needs_no_witness_ = false;
   int outshone_epochs_ = 0;             // until it is forgotten that the device was far louder than a peer
   std::array<double, 3> loudnesses_{};  // the latest first
 };

@@ -4,7 +4,6 @@
 #include "device/gate.h"
 #include "device/recent.h"
 #include "device/replay.h"
-#include "device/self_trust.h"
 
 namespace canopy::device {
 namespace {
@@ -81,67 +80,25 @@ TEST(Gate, PeersWhoCouldAllBeLiarsProveNothing) {
   cluster.add_scattered(8, 100);
   const Suspects suspects{99, 40, false};
   EXPECT_FALSE(loudness_limit(cluster.all(), suspects));
-  EXPECT_FALSE(is_corroborated(gate(cluster.all(), cluster.sky), suspects, 8));
+  const Testimony testimony = corroborate(gate(cluster.all(), cluster.sky), suspects, 8).by_peers;
+  EXPECT_FALSE(testimony.holds_among(40));
+  EXPECT_TRUE(testimony.holds_among(39));
 }
 
-NamedGrid as_loud_as(double loudness) { return {{}, {{}, {}, {}, 42, {}}, loudness}; }
-
-SelfTrust among(DeviceId neighbours) {
-  hal::Readings readings;
-  readings.neighbours.emplace();
-  for (DeviceId id = 1; id <= neighbours; ++id) readings.neighbours->push_back(id);
-  SelfTrust trust;
-  trust.add_readings(readings);
-  return trust;
+TEST(Gate, PeersWhoHearOnlyNoiseAddNothingToTheLiars) {
+  Cluster cluster(6);
+  cluster.add_scattered(2, 1);
+  cluster.add_scattered(10, 0);
+  const Testimony testimony = corroborate(gate(cluster.all(), cluster.sky), {99, 12, false}, 12).by_peers;
+  EXPECT_FALSE(testimony.holds_among(10));
 }
 
-TEST(SelfTrust, EndsWhenTheSignalJumpsUntilPeersVouchAgain) {
-  const NamedGrid usual = as_loud_as(1);
-  const NamedGrid loud = as_loud_as(100);
-  SelfTrust trust = among(40);
-  EXPECT_FALSE(trust.assess(&usual, {}, 39));
-  trust.vouch(usual, 39);
-  EXPECT_TRUE(trust.assess(&usual, {}, 0));
-  for (int i = 0; i < 20; ++i) EXPECT_FALSE(trust.assess(&loud, {}, 0));
-  EXPECT_FALSE(trust.assess(&usual, {}, 39));
-  trust.vouch(usual, 39);
-  EXPECT_TRUE(trust.assess(&usual, {}, 39));
-}
-
-TEST(SelfTrust, ARepeaterThatStartsWithAFadeStandsOutFromItsPeers) {
-  const NamedGrid usual = as_loud_as(1);
-  const NamedGrid noise = as_loud_as(0.23);
-  SelfTrust trust = among(40);
-  trust.vouch(usual, 39);
-  EXPECT_TRUE(trust.assess(&usual, std::vector(39, &usual), 39));
-  EXPECT_FALSE(trust.assess(&usual, std::vector(39, &noise), 39));
-}
-
-TEST(SelfTrust, ALossOfPowerIsNewsForTwoEpochs) {
-  SelfTrust trust = among(20);
-  std::vector<bool> lost;
-  for (const double loudness : {1.2, 1.0, 0.3, 0.3, 0.3}) {
-    const NamedGrid own = as_loud_as(loudness);
-    trust.assess(&own, {}, 19);
-    lost.push_back(trust.has_lost_power());
-  }
-  EXPECT_EQ(lost, (std::vector{false, false, true, true, false}));
-}
-
-TEST(SelfTrust, ADeviceCutOffFromTheStartTrustsItselfOnlyUntilAnyoneAnswers) {
-  const NamedGrid own = as_loud_as(100);
-  SelfTrust trust = among(20);
-  for (int epoch = 0; epoch < 4; ++epoch) {
-    EXPECT_FALSE(trust.assess(&own, {}, 0));
-    for (int probe = 0; probe < 8; ++probe) EXPECT_NE(trust.next_probe(), 0);
-  }
-  EXPECT_TRUE(trust.assess(&own, {}, 0));
-  trust.vouch(own, 0);
-  hal::Readings answer;
-  answer.ranging.push_back({.peer = trust.next_probe()});
-  ASSERT_NE(answer.ranging[0].peer, 0);
-  trust.add_readings(answer);
-  EXPECT_FALSE(trust.assess(&own, {}, 0));
+TEST(Gate, PeersWhoLookElsewhereAreNoWitnesses) {
+  Cluster cluster(6);
+  for (int i = 0; i < 8; ++i) cluster.add(10, {150, 0, 0});
+  const Gated gated = gate(cluster.all(), cluster.sky);
+  ASSERT_TRUE(has_signal(gated.joint));
+  EXPECT_FALSE(corroborate(gated, {99, 8, false}, 8).by_peers.holds_among(8));
 }
 
 TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
