@@ -128,7 +128,7 @@ Estimate solve(const View& view, const device::Joint& joint) {
       device::solve_position(view.sky, joint.images, view.priors);
   if (!solution) return {};
   return {(solution->position_m - view.right_answer_m).head<2>().norm(),
-          device::bound_error(*solution, {}, 0).horizontal_m};
+          device::bound_error(*solution, {}).horizontal_m};
 }
 
 Estimate as_device(const View& view) {

@@ -1,35 +1,10 @@
 #include "device/fix.h"
 
-#include "device/statistics.h"
-
 namespace canopy::device {
 namespace {
 
 // What band-limiting and quantisation cost.
 constexpr double kFrontEndLossDb = 0.1;
-
-// Being picked up or set down by a vehicle within the window moves the signal out of the Doppler cells, so
-// the grids show only where the device was before. It looks like a sudden loss of power, by this share of the
-// window.
-double unseen_travel_m(const Joint& joint) {
-  constexpr double kSpeedStepMS = 30;
-  constexpr double kOrdinaryLoss = 0.25;
-  std::vector<double> levels;
-  for (const JointImage& image : joint.images) {
-    if (image.noise_sigma > 0) levels.push_back(image.expected_power);
-  }
-  // One satellite through a window must not speak for the rest.
-  const double typical = median(levels);
-  double power = 0;
-  double expected = 0;
-  for (const JointImage& image : joint.images) {
-    if (image.noise_sigma == 0) continue;
-    const double weight = std::min(image.expected_power, typical);
-    power += weight * std::min(image.power / image.expected_power, 2.0);
-    expected += weight;
-  }
-  return kSpeedStepMS * std::clamp(1 - power / expected - kOrdinaryLoss, 0.0, 1.0);
-}
 
 // A bound this wide rests on peaks too weak or too few to contradict each other. More than one may then be
 // false, anywhere across its image.
@@ -72,7 +47,7 @@ hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joi
                   const Solution& solution) {
   const Vec3 carried_m_s(solution.velocity_m_s.x(), solution.velocity_m_s.y(), 0);
   const Vec3 offset_m = solution.position_m + setting.travel_m + carried_m_s * kMiddleToFixS;
-  const Bounds bounds = bound_error(solution, setting.geometry, unseen_travel_m(joint));
+  const Bounds bounds = bound_error(solution, setting.geometry);
 
   hal::Fix fix;
   for (const Contribution* contribution : contributions) {

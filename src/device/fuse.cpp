@@ -11,8 +11,6 @@ constexpr double kMostAlignmentSigmaM = 60;
 // With a wider bound than this, the device's own grid alone may do better.
 constexpr double kTrySoloAboveM = 60;
 constexpr double kOwnReachM = 60;
-// A second in a vehicle that has left the peers behind.
-constexpr double kPickUpM = 30;
 constexpr std::size_t kFewGrids = 3;
 
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
@@ -93,6 +91,17 @@ bool proves_lock(const Joint& joint, const Solution& solution) {
          sigmas_over_noise(std::span(deflections).subspan(kFitted)) > kLeastSigmas;
 }
 
+// The layout takes the majority to be at rest, but the signal may come from the few that it leaves behind.
+double parting_m_s(const Pool& pool, std::span<const neighbourhood::Share> shares) {
+  const Vec2 own_m_s = pool.neighbourhood.own_motion().velocity_m_s;
+  double mean_m_s = 0;
+  for (const neighbourhood::Share& share : shares) {
+    if (const auto peer = pool.neighbourhood.relative(share.device))
+      mean_m_s += share.weight * (peer->velocity_m_s - own_m_s).norm();
+  }
+  return mean_m_s;
+}
+
 bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
@@ -125,8 +134,10 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "too few peers confirm the signal";
     return fusion;
   }
-  if (pool.mooring.is_adrift() && shares.size() + (fusion.own_grid_agrees ? 0 : 1) > 1) {
+  const bool parting = parting_m_s(pool, shares) > kFasterThanWalkingMS;
+  if ((parting || pool.mooring.is_adrift()) && shares.size() + (fusion.own_grid_agrees ? 0 : 1) > 1) {
     fusion.sighting = sight(gated, setting.self);
+    fusion.sighting.parting = parting;
     if (!fusion.own_grid_agrees || !fusion.sighting.by_self) {
       // To steer by it would keep the device from searching for its own signal.
       fusion.solution.reset();
@@ -139,10 +150,10 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "the peers' places are unknown";
     return fusion;
   }
-  if (pool.maybe_picked_up && gated.kept.size() > 1) setting.geometry.ambiguity_m += kPickUpM;
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
-  setting.least_bound_m = std::max(fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch));
+  setting.least_bound_m = std::max({fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch),
+                                    pool.pickup.least_bound_m(*fusion.solution, setting.geometry)});
   setting.most_confidence = std::min(setting.most_confidence,
                                      pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
   fusion.proves_lock = proves_lock(gated.joint, *fusion.solution);

@@ -5,6 +5,7 @@
 #include "device/gate.h"
 #include "device/inbox.h"
 #include "device/mooring.h"
+#include "device/pickup.h"
 #include "device/recent.h"
 
 namespace canopy::device {
@@ -20,7 +21,7 @@ struct Pool {
   bool audit = false;
   const Recent& recent;
   const Mooring& mooring;
-  bool maybe_picked_up = false;  // the own grid has just lost its power
+  const Pickup& pickup;
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.

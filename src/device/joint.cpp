@@ -150,6 +150,13 @@ Variance advance_variance(const JointImage& image, const SlopeVariance& slope, c
           off_centre_m2};
 }
 
+// A slice pulls the peak by the power that it holds, so one that has lost its signal has no share in the fix,
+// whatever its level. The level counts only as far as noise hides that power.
+double likely_power(const Probe& probe, const ShiftedSlice& slice) {
+  const double trust = 1 / (1 + (1 + 2 * slice.level) / (slice.looks * square(slice.level)));
+  return std::max(0.0, slice.level + trust * (probe.power - slice.level));
+}
+
 }  // namespace
 
 double sigmas_over_noise(std::span<const double> deflections) {
@@ -210,8 +217,7 @@ Joint join(Contributions contributions, std::size_t satellites) {
       slopes[s].scatter_gain += square(weight) * probe.scatter_gain;
       slopes[s].alignment += square(weight * contribution.alignment.sigma_m) * probe.scatter_gain;
       meter.add(probe, level, weight * level / image.expected_power);
-      const double share =
-          std::max(0.0, weight * (probe.power + level) / (image.power + image.expected_power));
+      const double share = weight * likely_power(probe, contribution.slices[s]) / image.power;
       joint.shares[i] += share;
       total_share += share;
     }

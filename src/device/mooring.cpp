@@ -5,7 +5,6 @@
 namespace canopy::device {
 namespace {
 
-constexpr double kFasterThanWalkingMS = 5;
 // In a signal too weak for any one grid to show, the geometry gets this long to settle.
 constexpr int kAdriftEpochs = 15;
 
@@ -51,6 +50,7 @@ void Mooring::begin(double speed_m_s) {
 
 void Mooring::end(const Sighting& sighting) {
   if (is_adrift() && (sighting.by_self || !sighting.by_most_peers)) --adrift_epochs_;
+  if (sighting.parting) adrift_epochs_ = kAdriftEpochs;
 }
 
 }  // namespace canopy::device

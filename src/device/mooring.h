@@ -6,10 +6,13 @@
 
 namespace canopy::device {
 
+inline constexpr double kFasterThanWalkingMS = 5;
+
 // Who sees the signal at the joint peaks.
 struct Sighting {
   bool by_self = false;
   bool by_most_peers = false;  // and so clearly that this device should too
+  bool parting = false;        // those who see it move from this device faster than anyone walks
 };
 
 Sighting sight(const Gated& gated, DeviceId self);

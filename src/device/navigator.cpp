@@ -89,7 +89,7 @@ Pool Navigator::pool() const {
           settings_.audit,
           recent_,
           mooring_,
-          self_trust_.has_lost_power()};
+          pickup_};
 }
 
 Fusion Navigator::fuse_at_aim() {
@@ -163,6 +163,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
       aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
   self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
+  pickup_.observe(own_ ? &own_->grid : nullptr);
   mooring_.begin(neighbourhood_.own_motion().velocity_m_s.norm());
   fusion_ = fuse_with_lead(inbox);
   mooring_.end(fusion_.sighting);

@@ -72,6 +72,7 @@ class Navigator {
   bool led_ = false;
   Recent recent_;
   Mooring mooring_;
+  Pickup pickup_;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.

@@ -228,7 +228,7 @@ double probability_within(const Mat2& covariance_m2, double radius_m) {
   return sum / kAngles;
 }
 
-Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError& geometry, double unseen_m) {
+Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError& geometry) {
   const double travel_m2 = square(solution.velocity_doubt_m_s * kMiddleToFixS / kLineSigmas);
   Bounds bounds;
   for (const Solution::Subset& subset : solution.subsets) {
@@ -249,7 +249,7 @@ Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError&
       bounds.horizontal_m = horizontal_m;
     bounds.vertical_m = std::max(bounds.vertical_m, vertical_m);
   }
-  bounds.horizontal_m += geometry.ambiguity_m + unseen_m;
+  bounds.horizontal_m += geometry.ambiguity_m;
 
   Mat3 expected_m2 = solution.expected_m2;
   expected_m2.topLeftCorner<2, 2>() += geometry.expected_m2;

@@ -49,8 +49,7 @@ struct Bounds {
   Vec3 sigma_m = Vec3::Zero();
 };
 
-// `unseen_m` is a further horizontal error that nothing in the solution would show.
-Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError& geometry, double unseen_m);
+Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError& geometry);
 
 // The probability that a zero-mean Gaussian error is within `radius_m`.
 double probability_within(const Mat2& covariance_m2, double radius_m);

@@ -105,7 +105,6 @@ void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   crowded_epochs_ = neighbours_.size() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
   outshone_epochs_ =
       own != nullptr && outshines_any(*own, peers) ? kVoiceEpochs : std::max(outshone_epochs_ - 1, 0);
-  if (own != nullptr) loudnesses_ = {own->loudness, loudnesses_[0], loudnesses_[1]};
   // Even among few, since more may have come than the list shows.
   const bool standing_out = own != nullptr && stands_out(*own, peers, neighbours_.size());
   const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
@@ -116,11 +115,6 @@ void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
 }
 
 bool SelfTrust::is_sound() const { return is_vouched() || needs_no_witness_; }
-
-bool SelfTrust::has_lost_power() const {
-  const double before = std::max(loudnesses_[1], loudnesses_[2]);
-  return 3 * loudnesses_[0] < before && before > 2 * kNoiseLoudness;
-}
 
 void SelfTrust::vouch(const NamedGrid& own, const Testimony& testimony) {
   testimony_ = std::max(testimony_, testimony);

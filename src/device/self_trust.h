@@ -25,9 +25,6 @@ class SelfTrust {
   void vouch(const NamedGrid& own, const Testimony& testimony);
   // The signal is in a new place.
   void doubt() { testimony_ = {}; }
-  // Whether the power has fallen by 5 dB in the last two epochs, as it does when a vehicle picks the device
-  // up.
-  bool has_lost_power() const;
 
   // Whether a fix has enough peers in it. A device that nobody has vouched for needs theirs, unless it is
   // alone.
@@ -51,7 +48,6 @@ class SelfTrust {
   Testimony testimony_;  // the best since the last doubt: a fade can hide a repeater that is still there
   bool needs_no_witness_ = false;
   int outshone_epochs_ = 0;             // until it is forgotten that the device was far louder than a peer
-  std::array<double, 3> loudnesses_{};  // the latest first
 };
 
 }  // namespace canopy::device

@@ -1,0 +1,66 @@
+#include "device/pickup.h"
+
+#include "device/statistics.h"
+
+namespace canopy::device {
+
+// A step in speed moves most satellites out of their Doppler cells, and their power is missing from then on.
+// So the share of the usual power that is left is the share of the window that came before any such step.
+void Pickup::observe(const Grid* own) {
+  // Satellites that lie across the way keep their power.
+  constexpr double kCarriedShare = 0.25;
+  // With less signal than this accounted for, a ride may have begun in an earlier window.
+  constexpr double kSureS = 0.3;
+  constexpr double kLostShare = 0.75;
+  constexpr double kMemoryGrids = 10;
+  double steady_s = 0;
+  if (own != nullptr) {
+    // A slice that was left out may have been on a Doppler sidelobe, and counts as lost.
+    Powers powers{};
+    for (const Slice& slice : own->slices) powers[slice.prn] = slice.taps[hal::kPromptTap];
+    const auto [share, doubt] = kept(powers, own->looks);
+    steady_s = own->looks * gnss::kBitS *
+               std::clamp((share - doubt - kCarriedShare) / (1 - kCarriedShare), 0.0, 1.0);
+    lost_power_ = share + doubt < kLostShare;
+    grids_ = std::min(grids_ + 1, kMemoryGrids);
+    for (std::size_t prn = 0; prn < powers.size(); ++prn) usual_[prn] += (powers[prn] - usual_[prn]) / grids_;
+  }
+  unseen_s_ = std::min(1 - steady_s + unseen_s_ * std::max(0.0, 1 - steady_s / kSureS), kLongestS);
+}
+
+Pickup::Kept Pickup::kept(const Powers& powers, double looks) const {
+  constexpr double kFadingShare = 0.35;
+  constexpr double kSigmas = 2;
+  // One satellite through a window must not speak for the rest.
+  const double typical = typical_satellite(Powers(usual_));
+  if (!(typical > 0)) return {};
+  double power = 0;
+  double expected = 0;
+  double variance = 0;
+  for (std::size_t prn = 0; prn < powers.size(); ++prn) {
+    const double usual = usual_[prn];
+    if (usual < typical / 10) continue;
+    const double weight = std::min(1.0, typical / usual);
+    power += weight * std::min(powers[prn], 2 * usual);
+    expected += weight * usual;
+    variance += square(weight) * ((1 + usual) / looks + square(kFadingShare * usual));
+  }
+  return {power / expected, kSigmas * std::sqrt(variance) / expected};
+}
+
+// It is a fault of its own, like a wrong satellite, so it comes with the usual errors and not the worst.
+double Pickup::least_bound_m(const Solution& solution, const neighbourhood::GeometryError& geometry) const {
+  constexpr double kCarryMS = 30;
+  // No range is as late as the fix. Before that, a ride stays hidden for as long as the ranges are in doubt.
+  constexpr double kAfterRangesM = 20;
+  constexpr double kGeometrySigmas = 5.6;
+  constexpr double kSignalSigmas = 4;
+  const double geometry_m = kGeometrySigmas * std::sqrt(geometry.overbound_m2.trace() / 2);
+  // The loss of power makes it likely, so the ranges must be all the surer.
+  const double by_ranges_m = kAfterRangesM + (lost_power_ ? 2 : 1) * (geometry_m + geometry.ambiguity_m);
+  const double by_grids_m = kCarryMS * unseen_s_ + geometry_m / 3;
+  return std::min(by_ranges_m, by_grids_m) +
+         kSignalSigmas * std::sqrt(solution.expected_m2.topLeftCorner<2, 2>().trace() / 2);
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,34 @@
+// A vehicle can pick a device up, or set it down, too lately for its ranges to show it. The bound must reach
+// as far as it can then have gone, by its own grids and by its ranges.
+#pragma once
+
+#include "device/position.h"
+
+namespace canopy::device {
+
+class Pickup {
+ public:
+  // Once an epoch, with the device's own grid if it has one.
+  void observe(const Grid* own);
+  // For how long before the fix its grids leave open that it has moved in a way that it does not know.
+  double unseen_s() const { return unseen_s_; }
+  double least_bound_m(const Solution& solution, const neighbourhood::GeometryError& geometry) const;
+
+ private:
+  static constexpr double kLongestS = 10;
+  using Powers = std::array<double, gnss::kMaxPrn + 1>;
+
+  struct Kept {
+    double share = 0;  // of the usual power
+    double doubt = 1;  // from noise and fading
+  };
+  Kept kept(const Powers& powers, double looks) const;
+
+  // Slower to forget than a slice's level, since a ride can last.
+  Powers usual_{};
+  double grids_ = 0;
+  bool lost_power_ = false;
+  double unseen_s_ = kLongestS;
+};
+
+}  // namespace canopy::device
