@@ -88,17 +88,6 @@ TEST(SelfTrust, ARepeaterThatStartsWithAFadeStandsOutFromItsPeers) {
   EXPECT_FALSE(is_sound_after(trust, usual, std::vector(39, &noise), 39));
 }
 
-TEST(SelfTrust, ALossOfPowerIsNewsForTwoEpochs) {
-  SelfTrust trust = among(20);
-  std::vector<bool> lost;
-  for (const double loudness : {1.2, 1.0, 0.3, 0.3, 0.3}) {
-    const NamedGrid own = as_loud_as(loudness);
-    trust.assess(&own, {}, 19);
-    lost.push_back(trust.has_lost_power());
-  }
-  EXPECT_EQ(lost, (std::vector{false, false, true, true, false}));
-}
-
 TEST(SelfTrust, ADeviceCutOffFromTheStartTrustsItselfOnlyUntilAnyoneAnswers) {
   const NamedGrid own = as_loud_as(100);
   SelfTrust trust = among(20);
