@@ -137,17 +137,27 @@ double curvature(const JointImage& image) {
   return 2 * sharpness() * std::clamp(power_from_drop + image.noise_sigma, 0.2 * image.power, image.power);
 }
 
+// A step of the oscillators within the window leaves two peaks in one image, and each satellite may be read
+// at either. Two taps from a single peak the power is under a half, even with the worst echoes.
+double second_peak_m2(const JointImage& image) {
+  constexpr double kMostShoulder = 0.6;
+  constexpr double kSigmaOfTwinsM = 100;
+  const auto at = [&](double offset_m) { return value_weights(image.advance_m + offset_m).dot(image.taps); };
+  const double shoulder = (std::max(at(2 * kTapM), at(-2 * kTapM)) - 2 * image.noise_sigma) / at(0);
+  return square(kSigmaOfTwinsM * std::max(shoulder - kMostShoulder, 0.0) / (1 - kMostShoulder));
+}
+
 Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2) {
   const double bend2 = square(curvature(image));
   // Noise that lifts a peak also makes it look more precise than it is, and may be all there is to it.
   const double weakness = 1 + 1.2 / image.deflection + 4 / square(image.deflection);
   // Interpolation is less exact towards the ends of the image.
-  const double off_centre_m2 = square(0.02 * image.advance_m * image.advance_m / kTapM);
+  const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / kTapM) + second_peak_m2(image);
   return {
       (slope.noise * (1 + 3 / square(image.deflection)) + slope.scatter_gain * scatter_m2.expected) / bend2 +
-          off_centre_m2,
+          shape_m2,
       (slope.noise * square(weakness) + slope.scatter_gain * scatter_m2.overbound + slope.alignment) / bend2 +
-          off_centre_m2};
+          shape_m2};
 }
 
 // A slice pulls the peak by the power that it holds, so one that has lost its signal has no share in the fix,
