@@ -31,9 +31,15 @@ void Pickup::observe(const Grid* own) {
 Pickup::Kept Pickup::kept(const Powers& powers, double looks) const {
   constexpr double kFadingShare = 0.35;
   constexpr double kSigmas = 2;
+  constexpr double kMostRise = 2;
   // One satellite through a window must not speak for the rest.
   const double typical = typical_satellite(Powers(usual_));
   if (!(typical > 0)) return {};
+  Powers ratios{};
+  for (std::size_t prn = 0; prn < powers.size(); ++prn)
+    ratios[prn] = powers[prn] / std::max(usual_[prn], typical);
+  // Nor may a repeater, or the end of a fade, make up for the loss.
+  const double gain = std::max(1.0, ranked(ratios, ratios.size() - 3) / kMostRise);
   double power = 0;
   double expected = 0;
   double variance = 0;
@@ -41,7 +47,7 @@ Pickup::Kept Pickup::kept(const Powers& powers, double looks) const {
     const double usual = usual_[prn];
     if (usual < typical / 10) continue;
     const double weight = std::min(1.0, typical / usual);
-    power += weight * std::min(powers[prn], 2 * usual);
+    power += weight * std::min(powers[prn] / gain, kMostRise * usual);
     expected += weight * usual;
     variance += square(weight) * ((1 + usual) / looks + square(kFadingShare * usual));
   }

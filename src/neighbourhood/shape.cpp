@@ -16,7 +16,6 @@ constexpr double kMostCoastS = 5;
 constexpr double kHeightErrorM2 = 2.5;
 
 constexpr double kFirstLessons = 4;
-constexpr double kNewS = -0.4;  // ranges after this, from the instant, are the newest
 
 // A layout this large takes newcomers only when they are well tied to it.
 constexpr std::ptrdiff_t kLeastToBuildOn = 8;
@@ -99,7 +98,7 @@ Findings Shape::put_on_trial() {
   for (int slot = 0; slot < kSlots; ++slot)
     findings.rivals_m[slot] = std::max(findings.rivals_m[slot], challenger_m_[slot]);
 
-  upset_ = is_upset(graph_, layout_, kNewS, usual_outlier_share_);
+  upset_ = late_misfit_sigmas(graph_, layout_) > kUpsetSigmas;
   if (!upset_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, layout_);
   credit_ = std::min(kTrustedCredit, credit_ + (is_sparse(graph_, layout_) ? 1 : kDenseCredit));
   // A sudden change in the signal can spoil one epoch's sky positions, so a trusted layout outlasts one.

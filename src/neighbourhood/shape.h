@@ -56,7 +56,6 @@ class Shape {
   int credit_ = 0;
   bool upset_ = false;
   bool contradicted_ = false;
-  double usual_outlier_share_ = 0.2;
 
   int epochs_to_challenge_ = 0;
   std::uint64_t challenges_ = 0;

@@ -54,29 +54,35 @@ bool is_strained(const RangeGraph& graph, const Layout& layout) {
   return short_count > kMostShare * count;
 }
 
-bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s, double& usual_share) {
-  constexpr double kLeastRise = 0.04;
-  // A fault that builds up over a few epochs must not become the usual.
-  constexpr double kMostCreep = 0.004;
-  constexpr double kLearning = 0.3;
-  constexpr double kSigmas = 4;
-  // Of older and of newer ranges.
-  std::array<double, 2> counts{10, 0};
-  std::array<double, 2> outliers{0.5, 0};
+double late_misfit_sigmas(const RangeGraph& graph, const Layout& layout) {
+  constexpr double kOldBeforeS = -1.4;
+  constexpr double kMostLoss = 4;
+  // Losses have about this mean and variance where all is well.
+  constexpr double kUsualLoss = 0.55;
+  constexpr double kPriorRanges = 10;
+  double old_count = kPriorRanges;
+  double old_sum = kPriorRanges * kUsualLoss;
+  double old_squares = kPriorRanges * (kUsualLoss + square(kUsualLoss));
+  double new_count = 0;
+  double new_sum = 0;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range)) continue;
-    const int newer = range.dt_s > since_s ? 1 : 0;
-    // The ranges of one blocked pair fail together.
-    counts[newer] += 1.0 / range.repeats;
-    outliers[newer] += is_outlier(layout.misfit(range)) ? 1.0 / range.repeats : 0;
+    Misfit misfit = layout.misfit(range);
+    misfit.variance_m2 = range.noise_m2 + layout.spread_m2;
+    const double loss = std::min(misfit.loss(), kMostLoss);
+    if (range.dt_s > kNewS) {
+      ++new_count;
+      new_sum += loss;
+    } else if (range.dt_s < kOldBeforeS) {
+      ++old_count;
+      old_sum += loss;
+      old_squares += square(loss);
+    }
   }
-  const double share =
-      std::min(usual_share + kMostCreep, (1 - kLearning) * usual_share + kLearning * outliers[0] / counts[0]);
-  const double usual = share * counts[1];
-  const bool upset = outliers[1] > usual + kLeastRise * counts[1] + kSigmas * std::sqrt(usual);
-  // What goes on for long is no upset.
-  usual_share = share + (upset ? kLeastRise / 2 : 0);
-  return upset;
+  if (new_count == 0) return 0;
+  const double old_mean = old_sum / old_count;
+  const double variance = old_squares / old_count - square(old_mean);
+  return (new_sum / new_count - old_mean) / std::sqrt(variance * (1 / new_count + 1 / old_count));
 }
 
 bool is_contradicted(const Hints& hints, const Layout& layout, double share) {

@@ -5,13 +5,16 @@
 
 namespace canopy::neighbourhood {
 
+inline constexpr double kNewS = -0.4;  // ranges after this, from the instant, are the newest
+// A late misfit that noise does not reach: many devices have been picked up.
+inline constexpr double kUpsetSigmas = 4.5;
+
 // A range cannot be much too short, so a layout with many such is wrong.
 bool is_strained(const RangeGraph& graph, const Layout& layout);
 
-// Whether the ranges after `since_s` fit much worse than usual, as when many devices have been picked
-// up.
-// `usual_share` of outliers is learned as it goes.
-bool is_upset(const RangeGraph& graph, const Layout& layout, double since_s, double& usual_share);
+// By how many standard deviations the newest ranges fit worse than the older. It shows a group that has been
+// picked up a second before any one range is an outlier.
+double late_misfit_sigmas(const RangeGraph& graph, const Layout& layout);
 
 // Whether the sky puts more than one device and `share` of the rest elsewhere.
 bool is_contradicted(const Hints& hints, const Layout& layout, double share);
