@@ -13,7 +13,7 @@ double Layout::loss(std::span<const Range> ranges) const {
            2;
   }
   for (const Range& range : ranges) {
-    if (holds(range)) sum += misfit(range).loss();
+    if (places[range.from].placed && places[range.to].placed) sum += loss(range);
   }
   return sum;
 }

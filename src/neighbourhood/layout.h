@@ -90,6 +90,15 @@ struct Layout {
             range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m)};
   }
 
+  // Of any range between placed devices. One that it does not hold is still no shorter than the larger bias
+  // makes it.
+  double loss(const Range& range) const {
+    Misfit fit = misfit(range);
+    if (holds(range)) return fit.loss();
+    const double smaller_m = std::min(places[range.from].bias_m, places[range.to].bias_m);
+    fit.residual_m = std::min(fit.residual_m + smaller_m, std::max(fit.residual_m, 0.0));
+    return fit.loss();
+  }
   // The negative log-likelihood, priors included.
   double loss(std::span<const Range> ranges) const;
 };

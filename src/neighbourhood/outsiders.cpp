@@ -66,27 +66,37 @@ Layout draw_in(const SlotSet& outsiders, const RangeGraph& graph, Layout layout)
   return layout;
 }
 
-// By how much `other` fits the ranges better, of those that both hold.
+// By how much `other` fits the ranges better. It gains nothing by putting a range out of use.
 double range_gain(const RangeGraph& graph, const Layout& layout, const Layout& other) {
   double sum = 0;
   for (const Range& range : graph.ranges()) {
-    if (layout.holds(range) && other.holds(range))
-      sum += layout.misfit(range).loss() - other.misfit(range).loss();
+    if (!layout.places[range.from].placed || !layout.places[range.to].placed) continue;
+    const double gain = layout.loss(range) - other.loss(range);
+    sum += other.holds(range) ? gain : std::min(gain, 0.0);
   }
   return sum;
 }
 
-std::optional<FreedFit> fit_from(Layout start, const RangeGraph& graph, const Layout& model) {
+// A step that would make a bias negative is cut short there, which spoils the rest of it. So a bias that is
+// zero is held for the next step, though its freedom still counts in the variance.
+std::optional<FreedFit> fit_from(Layout layout, const SlotSet& outsiders, const RangeGraph& graph,
+                                 const Layout& model) {
   constexpr int kSteps = 4;
-  const std::optional<Adjustment> adjustment = settle(graph, start, kSteps);
-  if (!adjustment) return std::nullopt;
-  superpose(model, start);
-  return FreedFit{start, adjustment->variances().position_m2[kSelf]};
+  constexpr double kSettledM = 0.6;
+  for (int step = 0; step < kSteps; ++step) {
+    for (Place& place : layout.places) place.biased &= place.bias_m > 0;
+    if (Adjustment(graph, layout, anchors_of(graph, layout)).improve(graph, layout) < kSettledM) break;
+  }
+  for (int slot = 0; slot < kSlots; ++slot) layout.places[slot].biased |= outsiders[slot];
+  const Adjustment adjustment(graph, layout, anchors_of(graph, layout));
+  if (!adjustment.ok()) return std::nullopt;
+  superpose(model, layout);
+  return FreedFit{layout, adjustment.variances().position_m2[kSelf]};
 }
 
 // This device is no further off than the way to its place in the freed fit, and that place's own error.
 double shift_sigma_m(const FreedFit& freed, const RangeGraph& graph, const Layout& layout, double own_m2) {
-  constexpr double kMargin = 1.25;
+  constexpr double kMargin = 1.5;
   const double apart_m = (freed.layout.places[kSelf].position_m - layout.places[kSelf].position_m).norm();
   const double error_m = kSigmas * std::sqrt(std::max(0.0, freed.own_m2 - own_m2));
   const double nearest_m = outlook_of(kSelf, graph, layout).nearest_m;
@@ -99,21 +109,20 @@ std::optional<FreedFit> free_outsiders(const RangeGraph& graph, const Layout& la
   constexpr std::ptrdiff_t kLeastDevices = 8;
   if (!layout.places[kSelf].placed || layout.count() < kLeastDevices) return std::nullopt;
   const SlotSet outsiders = find_outsiders(graph, layout);
-  std::optional<FreedFit> freed = fit_from(draw_in(outsiders, graph, layout), graph, layout);
+  std::optional<FreedFit> freed = fit_from(draw_in(outsiders, graph, layout), outsiders, graph, layout);
   if (freed && range_gain(graph, layout, freed->layout) > -kDecisiveLoss) return freed;
   // More freedom cannot fit worse, so that start has led some device astray.
-  Layout start = layout;
-  for (int slot = 0; slot < kSlots; ++slot) start.places[slot].biased |= outsiders[slot];
-  return fit_from(start, graph, layout);
+  return fit_from(layout, outsiders, graph, layout);
 }
 
-bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, Layout& layout) {
+bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, const Hints& hints, Layout& layout) {
   Layout better = freed.layout;
   double cost = kDecisiveLoss;
   bool accused = false;
   for (int slot = 0; slot < kSlots; ++slot) {
     Place& place = better.places[slot];
     if (!place.biased || layout.places[slot].biased) continue;
+    if (sound_rival_m(slot, graph, freed.layout, hints[slot]) > 0) return false;
     place.biased = place.bias_m > kSamePlaceM;
     if (!place.biased) place.bias_m = 0;
     cost += place.biased ? kFaultLoss : 0;
@@ -129,16 +138,13 @@ bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, Layout& lay
 void OwnBias::assess(const std::optional<FreedFit>& freed, const RangeGraph& graph, const Layout& layout,
                      double own_m2, bool steady) {
   constexpr double kSmallestStepM2 = 2;
-  constexpr double kGrowth = 1.02;
   constexpr int kEpochsToBelieve = 3;
   if (ruled_out_ && steady) return;
-  steady_epochs_ = steady && freed ? std::min(steady_epochs_ + 1, kEpochsToBelieve + 1) : 0;
+  steady_epochs_ = steady && freed ? std::min(steady_epochs_ + 1, kEpochsToBelieve) : 0;
   const double new_m2 = freed ? square(shift_sigma_m(*freed, graph, layout, own_m2)) : 0;
-  const double both_m2 = std::max(new_m2, std::exchange(last_m2_, new_m2));
-  shift_m2_ = steady_epochs_ > kEpochsToBelieve    ? std::min(both_m2, kGrowth * shift_m2_)
-              : steady_epochs_ == kEpochsToBelieve ? both_m2
-                                                   : new_m2;
-  ruled_out_ = steady_epochs_ >= kEpochsToBelieve && shift_m2_ < kSmallestStepM2 + layout.spread_m2;
+  const double last_m2 = std::exchange(last_m2_, new_m2);
+  shift_m2_ = steady_epochs_ > 1 ? std::max(new_m2, last_m2) : new_m2;
+  ruled_out_ = steady_epochs_ == kEpochsToBelieve && shift_m2_ < kSmallestStepM2 + layout.spread_m2;
   if (ruled_out_) shift_m2_ = 0;
 }
 

@@ -2,7 +2,7 @@
 // devices confirm each other's places, and bend the rest to suit, so no test of one device alone can tell.
 #pragma once
 
-#include "neighbourhood/layout.h"
+#include "neighbourhood/hints.h"
 
 namespace canopy::neighbourhood {
 
@@ -16,8 +16,8 @@ struct FreedFit {
 // Nothing if too few devices are left to place the outsiders by.
 std::optional<FreedFit> free_outsiders(const RangeGraph& graph, const Layout& layout);
 
-// Takes the freed layout if it gains more than its biases cost.
-bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, Layout& layout);
+// Takes the freed layout if it gains more than its biases cost, and leaves no doubt of them.
+bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, const Hints& hints, Layout& layout);
 
 // How far a bias in its own ranges could have moved this device.
 class OwnBias {

@@ -4,7 +4,6 @@
 #include <Eigen/LU>
 #include <algorithm>
 #include <limits>
-#include <numeric>
 
 #include "neighbourhood/suspicion.h"
 #include "neighbourhood/turn_fit.h"
@@ -58,16 +57,48 @@ struct Minimum {
   double loss;
 };
 
-// Without the worst quarter of its ranges, which may be to other devices that range badly.
-double trimmed_loss(int slot, const RangeGraph& graph, const Layout& layout) {
-  std::vector<double> losses;
+// The peers at the other ends of a device's ranges.
+struct Surroundings {
+  Vec2 middle_m = Vec2::Zero();  // from the device
+  Mat2 scatter_m2 = Mat2::Zero();
+  double variance_m2 = 0;  // of a range
+};
+
+Surroundings surroundings_of(int slot, const RangeGraph& graph, const Layout& layout) {
+  Surroundings around;
+  const auto count =
+      std::ranges::count_if(graph.at(slot), [&](int i) { return layout.holds(graph.ranges()[i]); });
+  const double share = 1.0 / static_cast<double>(std::max<std::ptrdiff_t>(count, 1));
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
-    if (layout.places[range.other(slot)].placed) losses.push_back(layout.misfit(range).loss());
+    if (!layout.holds(range)) continue;
+    const Vec2 offset_m = layout.places[range.other(slot)].position_m - layout.places[slot].position_m;
+    around.middle_m += share * offset_m;
+    around.scatter_m2 += share * offset_m * offset_m.transpose();
+    around.variance_m2 += share * (range.noise_m2 + layout.spread_m2);
   }
-  const auto end = losses.end() - std::ssize(losses) / 4;
-  std::nth_element(losses.begin(), end, losses.end());
-  return std::reduce(losses.begin(), end);
+  around.scatter_m2 -= around.middle_m * around.middle_m.transpose();
+  return around;
+}
+
+// The circle that holds three quarters of them. The rest may be misplaced, or be outvoted.
+struct Core {
+  Vec2 middle_m;
+  double radius_m;
+};
+
+Core core_of_peers(int slot, const RangeGraph& graph, const Layout& layout) {
+  MatchGroup peers;
+  for (const int i : graph.at(slot)) {
+    const Place& peer = layout.places[graph.ranges()[i].other(slot)];
+    if (peer.placed) peers.push_back({Vec2::Zero(), peer.position_m, 0});
+  }
+  if (peers.empty()) return {layout.places[slot].position_m, 0};
+  const Vec2 middle_m = median_shift_m(peers, Mat2::Zero());
+  const auto distance_m = [&](const Match& peer) { return (peer.target_m - middle_m).norm(); };
+  const auto edge = peers.begin() + (std::ssize(peers) - 1) * 3 / 4;
+  std::ranges::nth_element(peers, edge, {}, distance_m);
+  return {middle_m, distance_m(*edge)};
 }
 
 // Searches the minima of one device's ranges, with the others held still.
@@ -101,6 +132,10 @@ class Search {
     }
     // One minimum, reached from two sides, does not come out at quite one point.
     return rival_m > kSamePlaceM ? rival_m : 0;
+  }
+
+  void take_last_unless(double worse_by) {
+    place_ = (minima_.back().loss < minima_[0].loss + worse_by ? minima_.back() : minima_[0]).place;
   }
 
  private:
@@ -202,22 +237,9 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
   constexpr double kLineSigmas = 2.5;
   constexpr double kFarM = 40;
   const Vec2 here_m = layout.places[slot].position_m;
-  Vec2 mean_m = Vec2::Zero();
-  Mat2 scatter_m2 = Mat2::Zero();
-  double variance_m2 = 0;
-  const auto count =
-      std::ranges::count_if(graph.at(slot), [&](int i) { return layout.holds(graph.ranges()[i]); });
-  const double share = 1.0 / static_cast<double>(std::max<std::ptrdiff_t>(count, 1));
-  for (const int i : graph.at(slot)) {
-    const Range& range = graph.ranges()[i];
-    if (!layout.holds(range)) continue;
-    const Vec2 offset_m = layout.places[range.other(slot)].position_m - here_m;
-    mean_m += share * offset_m;
-    scatter_m2 += share * offset_m * offset_m.transpose();
-    variance_m2 += share * (range.noise_m2 + layout.spread_m2);
-  }
+  const auto [mean_m, scatter_m2, variance_m2] = surroundings_of(slot, graph, layout);
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
-  axes.computeDirect(scatter_m2 - mean_m * mean_m.transpose());
+  axes.computeDirect(scatter_m2);
   if (graph.degree(slot) >= kSafeDegree && axes.eigenvalues()[0] > square(kSafeSigmas) * variance_m2)
     return 0;
 
@@ -236,37 +258,34 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
   return std::max(search.choose(), open ? apart_m : 0);
 }
 
-double inside_rival_m(int slot, const RangeGraph& graph, Layout layout) {
-  constexpr double kLeastM = 25;
-  const Place present = layout.places[slot];
-  const double present_loss = trimmed_loss(slot, graph, layout);
-  MatchGroup others;
-  for (const int i : graph.at(slot)) {
-    const Place& other = layout.places[graph.ranges()[i].other(slot)];
-    if (other.placed) others.push_back({Vec2::Zero(), other.position_m, 0});
-  }
-  Place& place = layout.places[slot];
-  place.position_m = median_shift_m(others, Mat2::Zero());
-  place.biased = true;
-  place.bias_m += median_residual_m(slot, graph, layout);
-  if (place.bias_m < kLeastM) return 0;
-  Search(slot, graph, layout, std::nullopt).descend(Place(place), place.bias_m / 4);
-  const double apart_m = (place.position_m - present.position_m).norm();
-  return apart_m > kLeastM && trimmed_loss(slot, graph, layout) < present_loss + kDecisiveLoss ? apart_m : 0;
+double sound_rival_m(int slot, const RangeGraph& graph, const Layout& layout,
+                     const std::optional<Hint>& hint) {
+  constexpr double kHuddleSigmas = 7;
+  constexpr double kHuddleM = 4;
+  constexpr double kSkySigmas = 6;
+  const Place& place = layout.places[slot];
+  if (place.bias_m <= kSamePlaceM) return 0;
+  const auto [middle_m, radius_m] = core_of_peers(slot, graph, layout);
+  const double sigma_m = std::sqrt(surroundings_of(slot, graph, layout).variance_m2);
+  if (radius_m > kHuddleM + kHuddleSigmas * sigma_m) return 0;
+  const double rival_m = place.bias_m + 2 * (middle_m - place.position_m).norm();
+  if (!hint || hint->variance_m2 > square(kFaintSkyM)) return rival_m;
+  const double sky_m =
+      (hint->position_m - place.position_m).norm() + kSkySigmas * std::sqrt(hint->variance_m2);
+  return sky_m < place.bias_m ? 0 : rival_m;
 }
 
 void place_inside(int slot, const RangeGraph& graph, Layout& layout) {
-  MatchGroup others;
-  for (const int i : graph.at(slot)) {
-    const Place& other = layout.places[graph.ranges()[i].other(slot)];
-    if (other.placed) others.push_back({Vec2::Zero(), other.position_m, 0});
-  }
-  if (others.empty()) return;
+  // The peers have bent to suit its present place.
+  constexpr double kHopelessLoss = 2 * kDecisiveLoss;
   Place& place = layout.places[slot];
-  place.position_m = median_shift_m(others, Mat2::Zero());
+  Search search(slot, graph, layout, std::nullopt);
   place.biased = true;
+  search.keep_present();
+  place.position_m = core_of_peers(slot, graph, layout).middle_m;
   place.bias_m = std::max(0.0, place.bias_m + median_residual_m(slot, graph, layout));
-  Search(slot, graph, layout, std::nullopt).descend(Place(place), 10 + place.bias_m / 2);
+  search.descend(Place(place), 10 + place.bias_m / 2);
+  search.take_last_unless(kHopelessLoss);
 }
 
 // Blocked paths and faults only lengthen a range, so noise and movement are all that must be allowed for.

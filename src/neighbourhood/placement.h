@@ -27,11 +27,14 @@ void place_newcomers(const RangeGraph& graph, Layout& layout, bool choosy);
 // surround it.
 double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::optional<Hint>& hint);
 
-// Ranges that are all far too long put a device outside the rest, where they fit nearly as well. Returns the
-// distance to a place among the rest that this cannot be told from, or zero.
-double inside_rival_m(int slot, const RangeGraph& graph, Layout layout);
+// A device that seems to range badly may be sound, and that much farther away. Peers that huddle within a few
+// errors of a range cannot tell, however well the bias fits: their own places bend to suit either. Returns
+// that distance, or zero.
+double sound_rival_m(int slot, const RangeGraph& graph, const Layout& layout,
+                     const std::optional<Hint>& hint);
 
-// Gives a device a bias, and fits it and its place from a start in the middle of its placed peers.
+// Gives a device a bias, and fits it and its place from a start in the middle of its placed peers. It stays
+// where it is if that fits far better.
 void place_inside(int slot, const RangeGraph& graph, Layout& layout);
 
 // For each device, a distance from this one that it cannot be beyond. Infinite if it is not connected.

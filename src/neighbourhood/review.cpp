@@ -23,8 +23,9 @@ bool seek_better_places(const RangeGraph& graph, const Hints& hints, Layout& lay
     if (!place.placed || !has_rivals) continue;
     const Vec2 before_m = place.position_m;
     const std::optional<Hint>& hint = hints[slot];
-    const bool search_widely =
-        slot == kSelf || findings.suspicions[slot].lost() || (hint && hint->chi2(before_m) > kElsewhereChi2);
+    const bool search_widely = slot == kSelf || place.bias_m > kSamePlaceM ||
+                               findings.suspicions[slot].lost() ||
+                               (hint && hint->chi2(before_m) > kElsewhereChi2);
     findings.rivals_m[slot] = try_flip(slot, graph, layout, hint);
     if (search_widely)
       findings.rivals_m[slot] = std::max(findings.rivals_m[slot], locate(slot, graph, layout, hint));

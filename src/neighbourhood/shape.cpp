@@ -88,15 +88,17 @@ Findings Shape::put_on_trial() {
     hints_ = bring_into_frame(sky_, layout_).hints;
   }
   if (own_bias_.is_open()) freed_ = free_outsiders(graph_, layout_);
-  if (freed_ && adopt_if_better(*freed_, graph_, layout_)) {
+  if (freed_ && adopt_if_better(*freed_, graph_, hints_, layout_)) {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
     hints_ = bring_into_frame(sky_, layout_).hints;
   }
   SlotSet untried;
   for (int slot = 0; slot < kSlots; ++slot) untried[slot] = steady_since_[slot] >= instant_ - kNsPerSecond;
   Findings findings = review(graph_, hints_, untried, layout_, adjustment_);
-  for (int slot = 0; slot < kSlots; ++slot)
-    findings.rivals_m[slot] = std::max(findings.rivals_m[slot], challenger_m_[slot]);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    findings.rivals_m[slot] = std::max(
+        {findings.rivals_m[slot], challenger_m_[slot], sound_rival_m(slot, graph_, layout_, hints_[slot])});
+  }
 
   upset_ = late_misfit_sigmas(graph_, layout_) > kUpsetSigmas;
   if (!upset_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, layout_);

@@ -154,18 +154,12 @@ void Standings::check_continuity(const RangeGraph& graph, const Layout& layout) 
 void Standings::limit_biases(const Solved& solved) {
   constexpr double kSmallestStepM2 = 2;
   constexpr double kGrowth = 1.02;
-  constexpr double kSettledM2 = 16;
-  constexpr double kRivalSigmas = 5;
   const double step_m2 = kSmallestStepM2 + solved.layout.spread_m2;
   for (int slot = 0; slot < kSlots; ++slot) {
     Standing& standing = standings_[slot];
     double& variance_m2 = standing.suspicion.bias_variance_m2;
     const bool steady = standing.continuous && solved.trusted && !solved.layout.places[slot].suspect();
     const double limit_m2 = std::max(kGrowth * bias_limits_m2_[slot], step_m2);
-    if (slot == kSelf && solved.adjustment != nullptr && !(steady && limit_m2 < kSettledM2)) {
-      variance_m2 =
-          std::max(variance_m2, square(inside_rival_m(kSelf, solved.graph, solved.layout) / kRivalSigmas));
-    }
     if (steady) variance_m2 = std::min(variance_m2, limit_m2);
     bias_limits_m2_[slot] = variance_m2;
   }

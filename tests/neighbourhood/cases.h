@@ -64,6 +64,10 @@ inline std::vector<Case> cases() {
       {"line", line(6, 5, 50, 5)},
       {"line_harsh", harsh + line(8, 4, 90, 12), 35},
       {"two_halls", line(2, 15, 200, 12)},
+      {"far_crowd",
+       "[ranging]\nblocked = 0.9\nblocked_excess_m = 8\n" + line(4, 1, 125, 6) +
+           "[[event]]\nat_s = 13.8\nfor_s = 4\nkind = 'crowd'\nvenue = 'v0'\ndevices = 40\n",
+       25},
       {"short_range", "[link]\nrange_m = 50\n" + venue(60)},
       {"lossy", "[link]\nloss = 0.4\ndelay_ms = [50, 1500]\n" + venue(40)},
       {"churn", venue(40, "churn_per_min = 2")},

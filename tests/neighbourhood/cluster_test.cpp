@@ -110,6 +110,17 @@ TEST(Faults, BadRangingAndCarryAreFollowed) {
   }
 }
 
+// In these runs, peers 125 and 250 m from a crowd fit better inside it, with ranges that much too long.
+TEST(Faults, AFarPeerThatPassesForABadRangerIsWithinTheBound) {
+  for (const std::uint64_t seed : {11200098, 11200252, 11200294, 11200424}) {
+    const Outcomes outcomes = run("far_crowd", seed, 20, 26);
+    EXPECT_LT(of_fixes(
+                  outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+              1)
+        << seed;
+  }
+}
+
 TEST(Faults, BoundsAreSmallAgainSoonAfterEach) {
   for (const char* name : {"restart", "pause", "partition", "one_way", "bad_ranging_25", "carry_few"}) {
     EXPECT_LT(of_fixes(run(name, 2, 31), &Outcome::bound_m, 0.9), 40) << name;
