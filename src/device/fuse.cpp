@@ -128,8 +128,8 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     if (shares.back().device == setting.self)
       fusion.own_grid_agrees = gated.kept[i]->alignment.position_m.head<2>().norm() < kOwnReachM;
   }
-  const Corroboration seen = corroborate(gated, pool.suspects, heard);
-  fusion.testimony = seen.by_peers;
+  const Corroboration seen = corroborate(candidates, gated, setting.sky, pool.suspects, heard);
+  fusion.corroboration = seen;
   if (heard == 0 || !(seen.by_self || seen.by_peers.holds_among(pool.suspects.neighbours))) {
     fusion.reason = "too few peers confirm the signal";
     return fusion;
@@ -152,8 +152,9 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   }
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
-  setting.least_bound_m = std::max({fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch),
-                                    pool.pickup.least_bound_m(*fusion.solution, setting.geometry)});
+  setting.least_bound_m =
+      std::max({seen.least_bound_m, fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch),
+                pool.pickup.least_bound_m(*fusion.solution, setting.geometry)});
   setting.most_confidence = std::min(setting.most_confidence,
                                      pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
   fusion.proves_lock = proves_lock(gated.joint, *fusion.solution);

@@ -2,11 +2,11 @@
 #pragma once
 
 #include "device/fix.h"
-#include "device/gate.h"
 #include "device/inbox.h"
 #include "device/mooring.h"
 #include "device/pickup.h"
 #include "device/recent.h"
+#include "device/witness.h"
 
 namespace canopy::device {
 
@@ -36,7 +36,7 @@ struct Fusion {
   bool own_grid_contradicts = false;
   double own_place_m = 0;  // how far off the own grid may put the device, if it was gated out
   bool proves_lock = false;
-  Testimony testimony{};
+  Corroboration corroboration{};
   Sighting sighting{};  // only while adrift
   std::size_t gated = 0;
 };

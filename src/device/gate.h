@@ -9,6 +9,21 @@ namespace canopy::device {
 // The power above which a device is taken to be under a repeater, or nothing if no device is surely sound.
 std::optional<double> loudness_limit(Contributions contributions, const Suspects& suspects);
 
+// How slices pull on the joint peaks, in east, north and clock.
+struct Pull {
+  Vec3 score = Vec3::Zero();
+  Mat3 covariance = 1e-12 * Mat3::Identity();  // of the score, if the slices' own peaks are there
+  Mat3 response = Mat3::Zero();                // of the score to each metre, if their power is at their level
+  double power = 0;                            // at the peaks
+  double level = 0;                            // with the same weights
+
+  Pull& operator+=(const Pull& other);
+  // Chi-square of the test for the signal being elsewhere. It needs no knowledge of the power.
+  double misfit() const;
+};
+
+std::vector<Pull> pulls(Contributions contributions, const Sky& sky, const Joint& joint);
+
 struct Gated {
   std::vector<const Contribution*> kept;
   Joint joint;  // of exactly those
@@ -19,14 +34,5 @@ Gated gate(Contributions contributions, const Sky& sky);
 
 // Whether the joint peaks are more than noise could make, taken together.
 bool has_signal(const Joint& joint);
-
-// Who sees the signal at the joint peaks.
-struct Corroboration {
-  Testimony by_peers;
-  bool by_self = false;  // and it is sound
-};
-
-// `heard` counts the devices that the kept ones were picked from.
-Corroboration corroborate(const Gated& gated, const Suspects& suspects, std::size_t heard);
 
 }  // namespace canopy::device

@@ -11,11 +11,13 @@ constexpr double kRetuneBeyondHz = 25;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
 
-// Whether the signal is further from where it was sought than a sound fix would stray.
-bool has_leapt(const Fusion& fusion) {
-  if (!fusion.solution) return false;
-  const double most_m = fusion.fix ? std::min(kFollowBeyondM, fusion.fix->bound_h_m / 2) : kFollowBeyondM;
-  return fusion.solution->position_m.head<2>().norm() > most_m;
+// Whether the signal is further from where it was sought than noise would put it.
+bool has_leapt(const Solution& solution) {
+  constexpr double kSigmas = 5;
+  constexpr double kLeastM = 40;
+  constexpr double kMostM = 130;
+  const double sigma_m = std::sqrt(solution.expected_m2.topLeftCorner<2, 2>().trace() / 2);
+  return solution.position_m.head<2>().norm() > std::clamp(kSigmas * sigma_m, kLeastM, kMostM);
 }
 
 }  // namespace
@@ -99,11 +101,12 @@ Fusion Navigator::fuse_at_aim() {
   if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS) return no_fusion("finding the time");
   const auto fuse_now = [&] { return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s()); };
   Fusion fusion = fuse_now();
-  if (!has_leapt(fusion)) return fusion;
+  if (!fusion.solution || !has_leapt(*fusion.solution)) return fusion;
   // A repeater that starts under a fade shows only by moving the signal.
   const bool was_sound = self_trust_.is_sound();
   self_trust_.doubt();
-  const bool stands = was_sound == self_trust_.is_sound() || fusion.testimony.holds_among(neighbours_);
+  const bool stands =
+      was_sound == self_trust_.is_sound() || fusion.corroboration.by_peers.holds_among(neighbours_);
   return stands ? fusion : fuse_now();
 }
 
@@ -121,7 +124,7 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
   // More devices than could be lying, this one among them, outweigh a lead: that rests on geometry.
   const bool has_own_view = aim_.standing() != Standing::kFollowing;
   Fusion own_view = has_own_view ? fuse_at_aim() : Fusion{};
-  if (own_view.fix && own_view.own_grid_agrees && own_view.testimony.holds_among(neighbours_))
+  if (own_view.fix && own_view.own_grid_agrees && own_view.corroboration.firm().holds_among(neighbours_))
     return own_view;
   const Aim before = aim_;
   // The peers that lead there may share this device's repeater.
@@ -137,7 +140,7 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 const char* Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
   if (!fusion.fix) return fusion.reason;
-  if (!self_trust_.has_company(fusion.fix->peers, fusion.testimony))
+  if (!self_trust_.has_company(fusion.fix->peers, fusion.corroboration.by_peers))
     return "too few peers confirm the signal";
   if (mooring_.is_new() && !fusion.own_grid_agrees)
     return "the device is new, and has no grid of its own yet";
@@ -202,7 +205,9 @@ void Navigator::close(const Inbox& inbox) {
       levels_.learn(own_->grid);
     }
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
-    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.testimony);
+    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.corroboration.firm());
+    if (own_ && !fusion_.own_grid_agrees && fusion_.corroboration.by_peers.holds_among(neighbours_))
+      self_trust_.doubt();
     aim_.steer(*fusion_.solution, confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();

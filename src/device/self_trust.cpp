@@ -17,6 +17,7 @@ constexpr int kCrowdedEpochs = 60;
 constexpr int kVoiceEpochs = 30;
 constexpr std::size_t kMostVoices = 2 * kWitnesses;
 constexpr double kJumpRatio = 4;
+constexpr double kRiseRatio = 3;
 constexpr double kNoiseLoudness = 0.3;
 
 // Whether the device is far louder than any peer that is surely sound. Noise is taken out, so that a repeater
@@ -90,7 +91,8 @@ bool SelfTrust::has_company(std::size_t peers, const Testimony& testimony) const
   if (crowded_epochs_ == 0 || is_vouched() || is_cut_off()) return true;
   // On a lossy link the few that come in one epoch may all be liars, but not most of those that have come
   // lately.
-  return peers >= kLeastCompany && (testimony.holds_among(neighbours_.size()) || 2 * peers > senders_.size());
+  return peers >= kLeastCompany &&
+         (testimony.holds_among(neighbours_.size()) || 4 * peers >= 3 * senders_.size());
 }
 
 void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard) {
@@ -108,7 +110,11 @@ void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   // Even among few, since more may have come than the list shows.
   const bool standing_out = own != nullptr && stands_out(*own, peers, neighbours_.size());
   const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
-  if (jumped || standing_out) doubt();
+  // The end of a fade looks the same as a repeater that starts under one, so peers must tell which it was.
+  const bool rose = own != nullptr && last_loudness_ &&
+                    own->loudness > kRiseRatio * std::max(*last_loudness_, kNoiseLoudness);
+  if (own != nullptr) last_loudness_ = own->loudness;
+  if (jumped || rose || standing_out) doubt();
   needs_no_witness_ =
       !standing_out &&
       (crowded_epochs_ == 0 || (!jumped && outshone_epochs_ == 0 && has_no_witnesses(peers.size(), heard)));

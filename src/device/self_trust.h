@@ -45,9 +45,10 @@ class SelfTrust {
   std::size_t unanswered_ = 0;       // probes since a new voice was heard
 
   std::optional<double> level_;  // once peers have vouched for it
+  std::optional<double> last_loudness_;
   Testimony testimony_;  // the best since the last doubt: a fade can hide a repeater that is still there
   bool needs_no_witness_ = false;
-  int outshone_epochs_ = 0;             // until it is forgotten that the device was far louder than a peer
+  int outshone_epochs_ = 0;  // until it is forgotten that the device was far louder than a peer
 };
 
 }  // namespace canopy::device

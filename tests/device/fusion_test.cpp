@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "cluster.h"
-#include "device/gate.h"
 #include "device/recent.h"
 #include "device/replay.h"
+#include "device/witness.h"
 
 namespace canopy::device {
 namespace {
@@ -75,12 +75,17 @@ TEST(Gate, RepeatersAreTooLoud) {
   for (const Contribution* c : cluster.all()) EXPECT_EQ(c->loudness > limit, c->id.device > 8);
 }
 
+Corroboration corroboration(const Cluster& cluster, std::size_t neighbours) {
+  const std::vector<const Contribution*> all = cluster.all();
+  return corroborate(all, gate(all, cluster.sky), cluster.sky, {99, neighbours, false}, all.size());
+}
+
 TEST(Gate, PeersWhoCouldAllBeLiarsProveNothing) {
   Cluster cluster(6);
   cluster.add_scattered(8, 100);
   const Suspects suspects{99, 40, false};
   EXPECT_FALSE(loudness_limit(cluster.all(), suspects));
-  const Testimony testimony = corroborate(gate(cluster.all(), cluster.sky), suspects, 8).by_peers;
+  const Testimony testimony = corroboration(cluster, 40).by_peers;
   EXPECT_FALSE(testimony.holds_among(40));
   EXPECT_TRUE(testimony.holds_among(39));
 }
@@ -89,7 +94,7 @@ TEST(Gate, PeersWhoHearOnlyNoiseAddNothingToTheLiars) {
   Cluster cluster(6);
   cluster.add_scattered(2, 1);
   cluster.add_scattered(10, 0);
-  const Testimony testimony = corroborate(gate(cluster.all(), cluster.sky), {99, 12, false}, 12).by_peers;
+  const Testimony testimony = corroboration(cluster, 12).by_peers;
   EXPECT_FALSE(testimony.holds_among(10));
 }
 
@@ -98,7 +103,24 @@ TEST(Gate, PeersWhoLookElsewhereAreNoWitnesses) {
   for (int i = 0; i < 8; ++i) cluster.add(10, {150, 0, 0});
   const Gated gated = gate(cluster.all(), cluster.sky);
   ASSERT_TRUE(has_signal(gated.joint));
-  EXPECT_FALSE(corroborate(gated, {99, 8, false}, 8).by_peers.holds_among(8));
+  EXPECT_FALSE(corroboration(cluster, 8).by_peers.holds_among(8));
+}
+
+TEST(Gate, TheBoundReachesThePlaceOfPeersWhomLiarsOutweigh) {
+  Cluster cluster(6);
+  for (int i = 0; i < 7; ++i) cluster.add(4, Vec3::Zero(), {80, 0, 0});
+  cluster.add_scattered(5, 0.7);
+  const Corroboration seen = corroboration(cluster, 35);
+  EXPECT_GT(seen.least_bound_m, 80);
+  EXPECT_LT(seen.least_bound_m, 200);
+  EXPECT_FALSE(seen.firm().holds_among(35));
+}
+
+TEST(Gate, EqualPeersWidenNothing) {
+  Cluster cluster(6);
+  cluster.add_scattered(10, 1);
+  EXPECT_EQ(corroboration(cluster, 30).least_bound_m, 0);
+  EXPECT_TRUE(corroboration(cluster, 10).firm().holds_among(10));
 }
 
 TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
