@@ -1,5 +1,8 @@
 #include "device/pickup.h"
 
+#include <utility>
+
+#include "device/mooring.h"
 #include "device/statistics.h"
 
 namespace canopy::device {
@@ -21,6 +24,10 @@ void Pickup::observe(const Grid* own) {
     const auto [share, doubt] = kept(powers, own->looks);
     steady_s = own->looks * gnss::kBitS *
                std::clamp((share - doubt - kCarriedShare) / (1 - kCarriedShare), 0.0, 1.0);
+    // If a new velocity has lost the signal, it was that of peers who ride without this device.
+    const Vec2& velocity_m_s = own->reference.velocity_m_s;
+    if ((velocity_m_s - std::exchange(velocity_m_s_, velocity_m_s)).norm() > kFasterThanWalkingMS)
+      unseen_s_ = kLongestS;
     lost_power_ = share + doubt < kLostShare;
     grids_ = std::min(grids_ + 1, kMemoryGrids);
     for (std::size_t prn = 0; prn < powers.size(); ++prn) usual_[prn] += (powers[prn] - usual_[prn]) / grids_;
@@ -59,12 +66,15 @@ double Pickup::least_bound_m(const Solution& solution, const neighbourhood::Geom
   constexpr double kCarryMS = 30;
   // No range is as late as the fix. Before that, a ride stays hidden for as long as the ranges are in doubt.
   constexpr double kAfterRangesM = 20;
+  constexpr double kPeersUnseenS = 2;
   constexpr double kGeometrySigmas = 5.6;
   constexpr double kSignalSigmas = 4;
   const double geometry_m = kGeometrySigmas * std::sqrt(geometry.overbound_m2.trace() / 2);
   // The loss of power makes it likely, so the ranges must be all the surer.
   const double by_ranges_m = kAfterRangesM + (lost_power_ ? 2 : 1) * (geometry_m + geometry.ambiguity_m);
-  const double by_grids_m = kCarryMS * unseen_s_ + geometry_m / 3;
+  // A velocity that is new in this epoch may be the peers' alone.
+  const double by_grids_m =
+      kCarryMS * unseen_s_ + kPeersUnseenS * solution.velocity_m_s.norm() + geometry_m / 3;
   return std::min(by_ranges_m, by_grids_m) +
          kSignalSigmas * std::sqrt(solution.expected_m2.topLeftCorner<2, 2>().trace() / 2);
 }

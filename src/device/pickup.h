@@ -27,6 +27,7 @@ class Pickup {
   // Slower to forget than a slice's level, since a ride can last.
   Powers usual_{};
   double grids_ = 0;
+  Vec2 velocity_m_s_ = Vec2::Zero();  // of the last grid's reference
   bool lost_power_ = false;
   double unseen_s_ = kLongestS;
 };
