@@ -21,15 +21,6 @@ std::vector<double> misfits(Contributions contributions, const Sky& sky, const J
 
 }  // namespace
 
-Pull& Pull::operator+=(const Pull& other) {
-  score += other.score;
-  covariance += other.covariance;
-  response += other.response;
-  power += other.power;
-  level += other.level;
-  return *this;
-}
-
 double Pull::misfit() const { return score.dot(covariance.ldlt().solve(score)); }
 
 std::vector<Pull> pulls(Contributions contributions, const Sky& sky, const Joint& joint) {

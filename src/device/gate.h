@@ -17,7 +17,6 @@ struct Pull {
   double power = 0;                            // at the peaks
   double level = 0;                            // with the same weights
 
-  Pull& operator+=(const Pull& other);
   // Chi-square of the test for the signal being elsewhere. It needs no knowledge of the power.
   double misfit() const;
 };

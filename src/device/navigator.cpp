@@ -86,7 +86,7 @@ Pool Navigator::pool() const {
           instant_,
           grids_,
           own_ ? &*own_ : nullptr,
-          {settings_.id, neighbours_, self_trust_.is_sound()},
+          {settings_.id, self_trust_.neighbours(), self_trust_.is_sound()},
           aim_.carried_m_s(),
           settings_.audit,
           recent_,

@@ -18,19 +18,18 @@ constexpr int kVoiceEpochs = 30;
 constexpr std::size_t kMostVoices = 2 * kWitnesses;
 constexpr double kJumpRatio = 4;
 constexpr double kRiseRatio = 3;
+constexpr double kVouchedRatio = 3;
 constexpr double kNoiseLoudness = 0.3;
 
-// Whether the device is far louder than any peer that is surely sound. Noise is taken out, so that a repeater
-// still stands out when a fade has put everyone else under the noise.
-bool stands_out(const NamedGrid& own, std::span<const NamedGrid* const> peers, std::size_t neighbours) {
-  constexpr double kNoiseSigmas = 1.3;
+// How many times louder the device is than any peer that is surely sound, or zero if that cannot be told.
+double prominence(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t neighbours) {
+  constexpr double kLeastLevel = 0.01;
   const std::size_t liars = std::min(most_liars(neighbours), peers.size() / 2);
-  if (peers.size() < kLonelyBelow || own.loudness < 2 * kNoiseLoudness) return false;
+  if (own == nullptr || peers.size() < kLonelyBelow || own->loudness < 2 * kNoiseLoudness) return 0;
   std::vector<double> levels;
   levels.reserve(peers.size());
-  for (const NamedGrid* peer : peers)
-    levels.push_back(peer->loudness - kNoiseSigmas / std::sqrt(peer->grid.looks));
-  return own.loudness > kLoudRatio * ranked(levels, levels.size() - 1 - liars);
+  for (const NamedGrid* peer : peers) levels.push_back(net_loudness(peer->loudness, peer->grid.looks));
+  return own->loudness / std::max(kLeastLevel, ranked(levels, levels.size() - 1 - liars));
 }
 
 // Near open-sky power the signals raise the noise floor themselves, and a repeater shows less than it adds.
@@ -105,10 +104,12 @@ void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   const bool starved = heard <= std::max(most_liars(neighbours_.size()) + 1, kLonelyBelow - 1);
   starved_epochs_ = starved ? std::min(starved_epochs_ + 1, kLonelyEpochs) : 0;
   crowded_epochs_ = neighbours_.size() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
+  crowd_ = std::max(crowd_, neighbours_.size() + 1) - 1;
   outshone_epochs_ =
       own != nullptr && outshines_any(*own, peers) ? kVoiceEpochs : std::max(outshone_epochs_ - 1, 0);
   // Even among few, since more may have come than the list shows.
-  const bool standing_out = own != nullptr && stands_out(*own, peers, neighbours_.size());
+  prominence_ = prominence(own, peers, neighbours_.size());
+  const bool standing_out = prominence_ > kLoudRatio;
   const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
   // The end of a fade looks the same as a repeater that starts under one, so peers must tell which it was.
   const bool rose = own != nullptr && last_loudness_ &&
@@ -123,7 +124,8 @@ void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
 bool SelfTrust::is_sound() const { return is_vouched() || needs_no_witness_; }
 
 void SelfTrust::vouch(const NamedGrid& own, const Testimony& testimony) {
-  testimony_ = std::max(testimony_, testimony);
+  // The gate lets a repeater pass that is only a few tens of metres off.
+  if (prominence_ < kVouchedRatio) testimony_ = std::max(testimony_, testimony);
   if (!is_vouched()) return;
   // It rises slowly, so that a repeater cannot raise it in steps, and falls more slowly, so that the end of a
   // fade is no jump.

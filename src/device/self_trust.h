@@ -21,6 +21,9 @@ class SelfTrust {
   // Once an epoch. `own` may be null. `heard` counts the peers whose messages came, with a grid or without.
   void assess(const NamedGrid* own, std::span<const NamedGrid* const> peers, std::size_t heard);
   bool is_sound() const;
+  // How many neighbours to count the liars among. The list is late, so a device that may be under a repeater
+  // counts those who have lately left too.
+  std::size_t neighbours() const { return !is_sound() && outshone_epochs_ > 0 ? crowd_ : neighbours_.size(); }
   // The grid was part of a fix.
   void vouch(const NamedGrid& own, const Testimony& testimony);
   // The signal is in a new place.
@@ -41,12 +44,14 @@ class SelfTrust {
   std::map<DeviceId, int> voices_;   // epochs since each was last heard
   std::map<DeviceId, int> senders_;  // the same, of a grid
   int crowded_epochs_ = 0;           // until the device counts as having few neighbours
+  std::size_t crowd_ = 0;            // the neighbours, falling by at most one an epoch
   int starved_epochs_ = 0;           // in which too few were heard to outnumber the liars
   std::size_t unanswered_ = 0;       // probes since a new voice was heard
 
   std::optional<double> level_;  // once peers have vouched for it
   std::optional<double> last_loudness_;
-  Testimony testimony_;  // the best since the last doubt: a fade can hide a repeater that is still there
+  double prominence_ = 0;  // in this epoch, over the peers' power
+  Testimony testimony_;    // the best since the last doubt: a fade can hide a repeater that is still there
   bool needs_no_witness_ = false;
   int outshone_epochs_ = 0;  // until it is forgotten that the device was far louder than a peer
 };

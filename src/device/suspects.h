@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "hal/output.h"
@@ -10,6 +11,13 @@ namespace canopy::device {
 
 // The most liars that so many neighbours can hold.
 inline std::size_t most_liars(std::size_t neighbours) { return neighbours / 5; }
+
+// A grid's loudness without what noise adds to the highest tap. A repeater then still stands out when a fade
+// has put everyone else under the noise.
+inline double net_loudness(double loudness, double looks) {
+  constexpr double kNoiseSigmas = 1.3;
+  return loudness - kNoiseSigmas / std::sqrt(looks);
+}
 
 // How well peers bear out a fix without this device's own word.
 class Testimony {

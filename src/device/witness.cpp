@@ -94,14 +94,31 @@ Heaviest heaviest(const Gated& gated, const Suspects& suspects, std::size_t hear
     liars -= is_self ? 0 : 1;
     result.devices.push_back(gated.kept[i]);
     result.share += gated.joint.shares[i];
-    result.loudness += gated.joint.shares[i] * gated.kept[i]->loudness;
+    result.loudness += gated.joint.shares[i] * net_loudness(gated.kept[i]->loudness, gated.kept[i]->looks);
   }
   return result;
 }
 
+// The sum, in which none counts for more than the typical one: a liar may have been missed.
+Pull evenly(const std::vector<Pull>& pulls) {
+  std::vector<double> sizes;
+  for (const Pull& pull : pulls) sizes.push_back(std::max(pull.power, pull.level));
+  const double typical = median(std::vector(sizes));
+  Pull sum;
+  for (std::size_t i = 0; i < pulls.size(); ++i) {
+    const double weight = sizes[i] > typical ? typical / sizes[i] : 1;
+    sum.score += weight * pulls[i].score;
+    sum.covariance += square(weight) * pulls[i].covariance;
+    sum.response += weight * pulls[i].response;
+    sum.power += weight * pulls[i].power;
+    sum.level += weight * pulls[i].level;
+  }
+  return sum;
+}
+
 // How far from the joint peaks the signal that pulls so may be. Slope over power grows with that distance.
 double reach_m(const Pull& pull) {
-  constexpr double kSigmas = 3.5;
+  constexpr double kSigmas = 4;
   // A faint liar or two may be among them, and pull the other way.
   constexpr double kDilution = 1.5;
   constexpr double kMostM = 5 * kTapM;
@@ -119,7 +136,9 @@ Corroboration corroborate(Contributions candidates, const Gated& gated, const Sk
   constexpr double kHarmlessShare = 0.4;
   // A sound group passes the first 19 times in 20, and is seldom outshone by the second.
   constexpr double kDissentChi2 = 7.8;
-  constexpr double kOutshoneRatio = 2.5;
+  constexpr double kOutshoneRatio = 3;
+  constexpr double kLeastLoudness = 0.1;
+  constexpr double kBlindM = 250;
   Corroboration result = by_power(gated, suspects, heard);
   const Heaviest suspected = heaviest(gated, suspects, heard);
   if (suspected.share < kHarmlessShare) return result;
@@ -128,14 +147,15 @@ Corroboration corroborate(Contributions candidates, const Gated& gated, const Sk
   for (const Contribution* candidate : candidates) {
     if (std::ranges::find(suspected.devices, candidate) != suspected.devices.end()) continue;
     others.push_back(candidate);
-    loudness += candidate->loudness;
+    loudness += net_loudness(candidate->loudness, candidate->looks);
   }
-  Pull together;
-  for (const Pull& pull : pulls(others, sky, gated.joint)) together += pull;
+  const Pull together = evenly(pulls(others, sky, gated.joint));
   result.reach_m = reach_m(together);
-  const bool outshone =
-      suspected.loudness * static_cast<double>(others.size()) > kOutshoneRatio * suspected.share * loudness;
-  if (outshone || together.misfit() > kDissentChi2) result.least_bound_m = result.reach_m;
+  const double typical =
+      std::max(kLeastLoudness, loudness / static_cast<double>(std::max<std::size_t>(others.size(), 1)));
+  const bool outshone = suspected.loudness / suspected.share > kOutshoneRatio * typical;
+  if (outshone || together.misfit() > kDissentChi2 || result.reach_m > kBlindM)
+    result.least_bound_m = result.reach_m;
   return result;
 }
 

@@ -43,6 +43,32 @@ TEST(SelfTrust, EndsWhenTheSignalJumpsUntilPeersVouchAgain) {
   EXPECT_TRUE(is_sound_after(trust, usual, {}, 39));
 }
 
+TEST(SelfTrust, EndsWhenTheSignalComesBackFromAFade) {
+  SelfTrust trust = among(40);
+  trust.vouch(as_loud_as(10), by_all());
+  EXPECT_TRUE(is_sound_after(trust, as_loud_as(0.5), {}, 39));
+  EXPECT_FALSE(is_sound_after(trust, as_loud_as(10), {}, 39));
+}
+
+TEST(SelfTrust, NobodyVouchesForADeviceThatIsMuchLouderThanItsPeers) {
+  const NamedGrid usual = as_loud_as(1);
+  const NamedGrid own = as_loud_as(5);
+  SelfTrust trust = among(40);
+  trust.assess(&own, std::vector(39, &usual), 39);
+  trust.vouch(own, by_all());
+  EXPECT_FALSE(trust.is_sound());
+}
+
+TEST(SelfTrust, ADeviceThatMayBeUnderARepeaterRemembersTheCrowd) {
+  const NamedGrid usual = as_loud_as(1);
+  const NamedGrid own = as_loud_as(100);
+  SelfTrust trust = among(40);
+  trust.assess(&own, std::vector(39, &usual), 39);
+  list(trust, 10);
+  trust.assess(&own, std::vector(10, &own), 10);
+  EXPECT_EQ(trust.neighbours(), 39U);
+}
+
 TEST(SelfTrust, ADoubtCountsAtOnce) {
   const NamedGrid usual = as_loud_as(1);
   SelfTrust trust = among(40);
