@@ -129,6 +129,17 @@ double outlier_sigmas(const Row& row, const Fit& fit) {
   return std::abs(row.advance_m - row.gradient.dot(fit.state)) / std::sqrt(std::max(variance, 1e-6));
 }
 
+// The solution that is right if the whole milliseconds have stepped. Once the ranges hint at a step, it is no
+// longer rare, and exclusions may have taken the satellites that show most of it.
+Solution::Subset subset_after_step(const Normals& normals, const Fit& fit, double time_limit_s) {
+  constexpr double kHintSigmas = 2;
+  const Fit loose = normals.solve_with_loose_time(kUnseenStepS / time_limit_s);
+  const bool hinted = square(loose.state[4]) > square(kHintSigmas) * loose.overbound(4, 4);
+  const double share = hinted ? 1 : square(kStepSigmas / kLineSigmas);
+  return {(loose.state - fit.state).head<3>(), share * loose.overbound.topLeftCorner<3, 3>(),
+          loose.ionosphere.head<3>()};
+}
+
 double major_variance(const Mat2& covariance) {
   return covariance.trace() / 2 + std::hypot((covariance(0, 0) - covariance(1, 1)) / 2, covariance(0, 1));
 }
@@ -206,12 +217,8 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
     solution.used.push_back(row.satellite);
     solution.residuals_m.push_back(row.advance_m - row.gradient.dot(fit.state));
   }
-  if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS) {
-    const Fit stepped = normals.solve_with_loose_time(kUnseenStepS / priors.time_limit_s);
-    solution.subsets.push_back({(stepped.state - fit.state).head<3>(),
-                                square(kStepSigmas / kLineSigmas) * stepped.overbound.topLeftCorner<3, 3>(),
-                                stepped.ionosphere.head<3>()});
-  }
+  if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS)
+    solution.subsets.push_back(subset_after_step(normals, fit, priors.time_limit_s));
   solve_motion(sky, images, solution);
   return solution;
 }
