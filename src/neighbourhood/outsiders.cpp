@@ -137,15 +137,16 @@ bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, const Hints
 // A young layout has too few ranges to rule it out, and one fit alone may be lucky.
 void OwnBias::assess(const std::optional<FreedFit>& freed, const RangeGraph& graph, const Layout& layout,
                      double own_m2, bool steady) {
-  constexpr double kSmallestStepM2 = 2;
+  // So small a move is nearly straight, and the linear term for a bias covers it.
+  constexpr double kHarmlessM2 = 3.5 * 3.5;
   constexpr int kEpochsToBelieve = 3;
   if (ruled_out_ && steady) return;
   steady_epochs_ = steady && freed ? std::min(steady_epochs_ + 1, kEpochsToBelieve) : 0;
   const double new_m2 = freed ? square(shift_sigma_m(*freed, graph, layout, own_m2)) : 0;
   const double last_m2 = std::exchange(last_m2_, new_m2);
   shift_m2_ = steady_epochs_ > 1 ? std::max(new_m2, last_m2) : new_m2;
-  ruled_out_ = steady_epochs_ == kEpochsToBelieve && shift_m2_ < kSmallestStepM2 + layout.spread_m2;
-  if (ruled_out_) shift_m2_ = 0;
+  ruled_out_ = steady_epochs_ == kEpochsToBelieve && shift_m2_ < kHarmlessM2;
+  if (shift_m2_ < kHarmlessM2) shift_m2_ = 0;
 }
 
 }  // namespace canopy::neighbourhood
