@@ -17,6 +17,7 @@ Adjustment::Columns Adjustment::assign_columns(const Layout& layout) {
     columns.drift[slot] = take(place.placed && place.drifting, 2);
     columns.bias[slot] = take(place.placed && place.biased, 1);
   }
+  columns.heights = take(layout.doubts_heights, 1);
   return columns;
 }
 
@@ -26,8 +27,8 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     const Range& range = graph.ranges()[i];
     if (!layout.holds(range)) continue;
     const Misfit misfit = layout.misfit(range);
-    rows_[i] = {misfit.gradient, misfit.weight()};
-    if (layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
+    rows_[i] = {misfit.gradient, misfit.height_gradient_m, misfit.weight()};
+    if (layout.doubts_heights || layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
       add_suspect_range(range, rows_[i], misfit.residual_m);
     } else {
       add_plain_range(range, rows_[i], misfit.residual_m);
@@ -39,10 +40,10 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
 }
 
 // The derivatives of one range, in the order of their columns.
-int Adjustment::terms_of(const Range& range, const Vec2& gradient, Terms& terms) const {
+int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const {
   int count = 0;
   for (const int slot : {std::min(range.from, range.to), std::max(range.from, range.to)}) {
-    const Vec2 towards = slot == range.to ? gradient : Vec2(-gradient);
+    const Vec2 towards = slot == range.to ? row.gradient : Vec2(-row.gradient);
     terms[count++] = {columns_.position[slot], towards.x()};
     terms[count++] = {columns_.position[slot] + 1, towards.y()};
     if (columns_.drift[slot] >= 0) {
@@ -51,6 +52,7 @@ int Adjustment::terms_of(const Range& range, const Vec2& gradient, Terms& terms)
     }
     if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
   }
+  if (columns_.heights >= 0) terms[count++] = {columns_.heights, row.height_gradient_m};
   terms[count++] = {columns_.excess, 1};
   return count;
 }
@@ -69,7 +71,7 @@ void Adjustment::add_plain_range(const Range& range, const Row& row, double resi
 
 void Adjustment::add_suspect_range(const Range& range, const Row& row, double residual_m) {
   Terms terms;
-  const int count = terms_of(range, row.gradient, terms);
+  const int count = terms_of(range, row, terms);
   for (int a = 0; a < count; ++a) {
     const double weighted = row.weight * terms[a].value;
     normals_.right(terms[a].column) += weighted * residual_m;
@@ -84,6 +86,7 @@ void Adjustment::add_priors(const Layout& layout) {
     normals_.right(column) -= value / square(sigma);
   };
   pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
+  if (layout.doubts_heights) pull_to_zero(columns_.heights, layout.height_share - 1, kHeightShareSigma);
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout.places[slot];
     if (!place.placed) continue;
@@ -114,6 +117,8 @@ void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
 Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) const {
   Layout result = layout;
   result.excess_m += step[columns_.excess];
+  if (columns_.heights >= 0)
+    result.height_share = std::clamp(layout.height_share + step[columns_.heights], 0.0, 1.0);
   for (int slot = 0; slot < kSlots; ++slot) {
     Place& place = result.places[slot];
     if (columns_.position[slot] >= 0) place.position_m += step.segment<2>(columns_.position[slot]);
@@ -168,7 +173,7 @@ std::vector<Vec2> Adjustment::gains(const RangeGraph& graph, const BySlot<double
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     if (!uses(i)) continue;
     Terms terms;
-    const int count = terms_of(graph.ranges()[i], rows_[i].gradient, terms);
+    const int count = terms_of(graph.ranges()[i], rows_[i], terms);
     for (const Term& term : std::span(terms).first(count))
       result[i] += term.value * response.row(term.column);
     result[i] *= rows_[i].weight;

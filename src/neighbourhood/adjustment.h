@@ -36,20 +36,22 @@ class Adjustment {
     BySlot<int> position{};
     BySlot<int> drift{};
     BySlot<int> bias{};
+    int heights = -1;
     int excess = 0;  // the last
   };
   struct Row {
     Vec2 gradient = Vec2::Zero();
+    double height_gradient_m = 0;
     double weight = 0;
   };
   struct Term {
     int column;
     double value;
   };
-  using Terms = std::array<Term, 11>;
+  using Terms = std::array<Term, 12>;
 
   static Columns assign_columns(const Layout& layout);
-  int terms_of(const Range& range, const Vec2& gradient, Terms& terms) const;
+  int terms_of(const Range& range, const Row& row, Terms& terms) const;
   void add_plain_range(const Range& range, const Row& row, double residual_m);
   void add_suspect_range(const Range& range, const Row& row, double residual_m);
   void add_priors(const Layout& layout);

@@ -13,6 +13,7 @@ namespace canopy::neighbourhood {
 inline constexpr double kSuspectBiasM = 40;
 inline constexpr double kSuspectDriftMS = 15;
 inline constexpr double kExcessM = 2;
+inline constexpr double kHeightShareSigma = 0.3;
 // The error of a dead-reckoned step on each axis, as a share of its length.
 inline constexpr double kStepError = 0.14;
 // The fastest that a vehicle is taken to go.
@@ -54,7 +55,8 @@ struct Range {
 struct Misfit {
   double residual_m;  // measured less modelled
   double variance_m2;
-  Vec2 gradient;  // of the modelled range, by the position of `to`
+  Vec2 gradient;             // of the modelled range, by the position of `to`
+  double height_gradient_m;  // and by the share of the heights
 
   double sigmas2() const { return residual_m * residual_m / variance_m2; }
   // The loss is Cauchy's, and is tighter on the long side, where blocked paths lie.
@@ -67,6 +69,11 @@ struct Layout {
   BySlot<Place> places;
   double excess_m = 0.5;  // the part of the blocked pairs' excess that the loss does not reject, on average
   double spread_m2 = 2;   // the variance of that part between pairs
+
+  // The barometers of one venue share a bias, which passes for a step in height between two venues. This is
+  // the share of the squared differences in height that is real. It is fitted only where `doubts_heights`.
+  double height_share = 1;
+  bool doubts_heights = false;
 
   double spread_lessons = 0;  // how many epochs it has been learned from
 
@@ -85,9 +92,10 @@ struct Layout {
     const Place& to = places[range.to];
     const Vec2 offset_m =
         to.position_m - from.position_m + range.step_m + (to.drift_m_s - from.drift_m_s) * range.dt_s;
-    const double distance_m = std::sqrt(offset_m.squaredNorm() + range.height_m2 + 1e-6);
+    const double distance_m = std::sqrt(offset_m.squaredNorm() + height_share * range.height_m2 + 1e-6);
     return {range.range_m - distance_m - from.bias_m - to.bias_m - excess_m,
-            range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m)};
+            range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m),
+            range.height_m2 / 2 * (1 / distance_m)};
   }
 
   // Of any range between placed devices. One that it does not hold is still no shorter than the larger bias

@@ -81,24 +81,14 @@ Surroundings surroundings_of(int slot, const RangeGraph& graph, const Layout& la
   return around;
 }
 
-// The circle that holds three quarters of them. The rest may be misplaced, or be outvoted.
-struct Core {
-  Vec2 middle_m;
-  double radius_m;
-};
-
+// The rest may be misplaced, or be outvoted.
 Core core_of_peers(int slot, const RangeGraph& graph, const Layout& layout) {
-  MatchGroup peers;
+  std::vector<Vec2> peers_m;
   for (const int i : graph.at(slot)) {
     const Place& peer = layout.places[graph.ranges()[i].other(slot)];
-    if (peer.placed) peers.push_back({Vec2::Zero(), peer.position_m, 0});
+    if (peer.placed) peers_m.push_back(peer.position_m);
   }
-  if (peers.empty()) return {layout.places[slot].position_m, 0};
-  const Vec2 middle_m = median_shift_m(peers, Mat2::Zero());
-  const auto distance_m = [&](const Match& peer) { return (peer.target_m - middle_m).norm(); };
-  const auto edge = peers.begin() + (std::ssize(peers) - 1) * 3 / 4;
-  std::ranges::nth_element(peers, edge, {}, distance_m);
-  return {middle_m, distance_m(*edge)};
+  return peers_m.empty() ? Core{layout.places[slot].position_m, 0} : core_of(std::move(peers_m));
 }
 
 // Searches the minima of one device's ranges, with the others held still.
@@ -181,6 +171,20 @@ class Search {
 };
 
 }  // namespace
+
+Core core_of(std::vector<Vec2> points_m) {
+  Vec2 middle_m = Vec2::Zero();
+  if (points_m.empty()) return {middle_m, 0};
+  for (const int axis : {0, 1}) {
+    const auto median = points_m.begin() + std::ssize(points_m) / 2;
+    std::ranges::nth_element(points_m, median, {}, [&](const Vec2& point_m) { return point_m[axis]; });
+    middle_m[axis] = (*median)[axis];
+  }
+  const auto edge = points_m.begin() + std::ssize(points_m) * 7 / 10;
+  std::ranges::nth_element(points_m, edge, {},
+                           [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); });
+  return {middle_m, (*edge - middle_m).norm()};
+}
 
 void embed(const RangeGraph& graph, Layout& layout) {
   BySlot<int> rows{};

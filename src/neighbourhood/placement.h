@@ -11,6 +11,13 @@ inline constexpr double kSamePlaceM = 4;
 // A device with ranges to fewer others than this may well have another place that fits.
 inline constexpr int kLeastTies = 5;
 
+// The circle about the median that holds seven points in ten.
+struct Core {
+  Vec2 middle_m;
+  double radius_m;
+};
+Core core_of(std::vector<Vec2> points_m);
+
 // Places every connected device roughly, by classical scaling of the shortest paths between them.
 void embed(const RangeGraph& graph, Layout& layout);
 

@@ -59,6 +59,7 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
     const std::ptrdiff_t known = layout_.count();
     const bool afresh = known < kLeastToBuildOn && 2 * known <= count;
     if (afresh) start_afresh(survey, noise);
+    doubt_heights(graph_, layout_);
     place_newcomers(graph_, layout_, known >= kLeastToBuildOn && is_trusted());
     if (!changes.empty() || is_adrift(graph_, layout_)) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);

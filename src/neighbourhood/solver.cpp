@@ -22,11 +22,18 @@ void superpose(const Layout& model, Layout& layout) {
 
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
   constexpr int kLeastDegree = 4;
+  constexpr double kMostRadii = 4;
+  std::vector<Vec2> positions_m;
+  for (const Place& place : layout.places) {
+    if (place.placed) positions_m.push_back(place.position_m);
+  }
+  const Core core = core_of(std::move(positions_m));
   SlotSet placed;
   SlotSet sound;
   for (int slot = 0; slot < kSlots; ++slot) {
     placed[slot] = layout.places[slot].placed;
-    sound[slot] = placed[slot] && !layout.places[slot].suspect() && graph.degree(slot) >= kLeastDegree;
+    sound[slot] = placed[slot] && !layout.places[slot].suspect() && graph.degree(slot) >= kLeastDegree &&
+                  (layout.places[slot].position_m - core.middle_m).norm() <= kMostRadii * core.radius_m;
   }
   return 4 * sound.count() >= placed.count() && sound.count() >= 3 ? sound : placed;
 }
@@ -83,6 +90,28 @@ Layout rebuild(const RangeGraph& graph, const Layout& model, const Hints& hints)
   settle(graph, layout, kSteps);
   superpose(model, layout);
   return layout;
+}
+
+void doubt_heights(const RangeGraph& graph, Layout& layout) {
+  // A narrow tower fits as well lying flat.
+  constexpr double kLeastRatio = 1.5;
+  constexpr double kMostHeightM = 20;
+  constexpr double kLeastBendM = 0.5;
+  double heights_m2 = 0;
+  double ranges_m2 = 0;
+  double bends_m = 0;
+  const auto count = static_cast<double>(graph.ranges().size());
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    const double length_m =
+        std::max(1.0, range.range_m - layout.places[range.from].bias_m - layout.places[range.to].bias_m);
+    heights_m2 += range.height_m2 / count;
+    ranges_m2 += square(length_m) / count;
+    bends_m += std::min(range.height_m2 / 2 / length_m, std::sqrt(range.height_m2)) / count;
+  }
+  layout.doubts_heights = ranges_m2 > square(kLeastRatio) * heights_m2 && heights_m2 < square(kMostHeightM) &&
+                          bends_m > kLeastBendM;
+  if (!layout.doubts_heights) layout.height_share = 1;
 }
 
 void learn_spread(const RangeGraph& graph, Layout& layout) {

@@ -9,7 +9,9 @@ namespace canopy::neighbourhood {
 // Turns, mirrors and shifts `layout` onto as much of `model` as it can.
 void superpose(const Layout& model, Layout& layout);
 
-// The devices that fix the frame: the sound and well connected ones, if there are enough.
+// The devices that fix the frame: the sound and well connected ones, if there are enough. A few
+// far ones would carry the frame with them, and the rest, whose steps give its turn, would swing in it
+// unseen.
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout);
 
 // For a rough start: the loss is widened and then narrowed, so that no device is left behind as an outlier.
@@ -23,6 +25,9 @@ std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int mo
 
 // Moves the spread towards the value at which the weighted residuals are as large as Gaussian ones would be.
 void learn_spread(const RangeGraph& graph, Layout& layout);
+
+// Frees the share of the heights in a layout that is much longer than it is high, and that they bend.
+void doubt_heights(const RangeGraph& graph, Layout& layout);
 
 // A layout of the same devices from a fresh start, laid over `model`. It starts from the hints if most
 // devices have good ones.

@@ -23,11 +23,11 @@ inline std::string event(const std::string& kind, double share, const std::strin
 }
 
 inline std::string line(int venues, int devices, double spacing_m, double radius_m,
-                        const char* axis = "east_m") {
+                        const char* axis = "east_m", const char* keys = "") {
   std::string text;
   for (int i = 0; i < venues; ++i) {
-    text +=
-        venue(devices, fmt::format("name = 'v{}'\n{} = {}\nradius_m = {}", i, axis, i * spacing_m, radius_m));
+    text += venue(devices, fmt::format("name = 'v{}'\n{} = {}\nradius_m = {}\n{}", i, axis, i * spacing_m,
+                                       radius_m, keys));
   }
   return text;
 }
@@ -62,8 +62,11 @@ inline std::vector<Case> cases() {
       {"tower", venue(25, "radius_m = 40\nfloors = 20")},
       {"spire", venue(20, "radius_m = 8\nfloors = 30")},
       {"line", line(6, 5, 50, 5)},
+      {"platform", line(5, 8, 20, 10, "east_m", "floors = 1")},
       {"line_harsh", harsh + line(8, 4, 90, 12), 35},
       {"two_halls", line(2, 15, 200, 12)},
+      {"far_ring", venue(9, "name = 'a'\nradius_m = 115") + venue(40, "name = 'b'\nradius_m = 4\nfloors = 1"),
+       0},
       {"far_crowd",
        "[ranging]\nblocked = 0.9\nblocked_excess_m = 8\n" + line(4, 1, 125, 6) +
            "[[event]]\nat_s = 13.8\nfor_s = 4\nkind = 'crowd'\nvenue = 'v0'\ndevices = 40\n",

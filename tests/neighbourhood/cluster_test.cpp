@@ -121,6 +121,17 @@ TEST(Faults, AFarPeerThatPassesForABadRangerIsWithinTheBound) {
   }
 }
 
+TEST(Orientation, AHuddleDoesNotSwingUnseenAmongFarDevices) {
+  const Outcomes outcomes = run("far_ring", 11200184, 5, 12);
+  EXPECT_LT(of_fixes(
+                outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+            0.8);
+}
+
+TEST(Line, IsNotBentByTheBarometersOfItsVenues) {
+  EXPECT_LT(of_fixes(run("platform", 1, 5), &Outcome::horizontal_m, 0.95), 3);
+}
+
 TEST(Faults, BoundsAreSmallAgainSoonAfterEach) {
   for (const char* name : {"restart", "pause", "partition", "one_way", "bad_ranging_25", "carry_few"}) {
     EXPECT_LT(of_fixes(run(name, 2, 31), &Outcome::bound_m, 0.9), 40) << name;
