@@ -15,6 +15,7 @@ constexpr double kPersistentSkyM = 5;
 constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kOdometerNoiseM2 = 0.02;
 
+constexpr double kSigmas = 5.6;
 constexpr double kOverboundFactor = 3;
 // A layout this narrow, as a standard deviation, has no handedness that devices leaving it must keep to.
 constexpr double kNarrowM = 15;
@@ -71,6 +72,38 @@ double venue_turn_rad2(const Layout& layout) {
   return square(kSharedM) / 2 / (major_variance(extent) + square(kSharedM));
 }
 
+double angle_between_rad(const Mat2& a, const Mat2& b) {
+  return std::acos(std::clamp(a.col(0).dot(b.col(0)), -1.0, 1.0));
+}
+
+// The matches without the farthest, as many as may be under a repeater, if the turn mostly rests on those.
+// Nothing then outvotes them, and a fade can hide their power. The false turn suits their grids, so it
+// misplaces only a device that lies as far out.
+std::optional<MatchGroup> without_outposts(MatchGroup sky, const Layout& layout) {
+  constexpr double kMostShare = 0.6;
+  // With this many peers, this device may be one of them too.
+  constexpr std::ptrdiff_t kWitnesses = 10;
+  const std::ptrdiff_t devices = layout.count();
+  const std::ptrdiff_t liars = (devices - 1) / 5 + (devices > kWitnesses ? 1 : 0);
+  if (liars == 0 || std::ssize(sky) <= liars) return std::nullopt;
+  MatchGroup places = sky;
+  for (Match& place : places) place.target_m = place.source_m;
+  const Vec2 middle_m = median_shift_m(places, Mat2::Zero());
+  std::ranges::sort(sky, {}, [&](const Match& match) {
+    return (match.source_m - middle_m).squaredNorm() / match.variance_m2;
+  });
+  if (2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm())
+    return std::nullopt;
+  const auto leverage = [&] {
+    MatchMoments sums;
+    for (const Match& match : sky) sums.add(match, 1 / match.variance_m2);
+    return sums.leverage();
+  };
+  const double whole = leverage();
+  sky.resize(sky.size() - liars);
+  return leverage() < (1 - kMostShare) * whole ? std::optional(sky) : std::nullopt;
+}
+
 }  // namespace
 
 Mat2 Bearing::covariance_m2(const Vec2& vector_m) const {
@@ -114,6 +147,7 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
+  guard_against_outposts(groups[0], groups[1], shape.layout());
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
                   (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
@@ -221,11 +255,10 @@ void Orientation::decide(std::span<const MatchGroup> groups) {
 // Past evidence is wrong by any turn that the frame has made unseen, but this epoch's is not.
 void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
   constexpr double kFreshFactor = 1.5;
-  constexpr double kSigmas = 5.6;
   constexpr double kSurpriseSigmas = 3.5;
 
   const double fresh_rad2 = std::max(1.0, fit.misfit) / (fit.concentration + 1e-4);
-  const double apart_rad = std::acos(std::clamp(fit.matrix.col(0).dot(bearing_.best.col(0)), -1.0, 1.0));
+  const double apart_rad = angle_between_rad(fit.matrix, bearing_.best);
   const double surprise2 = square(apart_rad / kSurpriseSigmas) / (fresh_rad2 + bearing_.variance_rad2);
 
   const double by_fresh_rad2 = square(std::sqrt(kFreshFactor * fresh_rad2) + apart_rad / kSigmas);
@@ -236,6 +269,23 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
   bearing_.variance_rad2 += square(apart_rad);
   for (Trail& trail : sky_trails_) trail.fade(0.1 / surprise2);
   step_trails_ = {};
+}
+
+// The bound must reach the turn that the other evidence gives. The fault is rare, so fewer deviations do.
+void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps,
+                                         const Layout& layout) {
+  constexpr double kFaultSigmas = 3;
+  const std::optional<MatchGroup> rest = without_outposts(sky, layout);
+  if (!rest) return;
+  const std::array groups{*rest, steps};
+  const auto widen = [&](const Mat2& turn, double& overbound_rad2) {
+    const TurnFit fit = fit_turn(groups, turn.determinant() < 0, turn);
+    const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
+    const double reach_rad = angle_between_rad(fit.matrix, turn) + kFaultSigmas * sigma_rad;
+    overbound_rad2 = std::max(overbound_rad2, square(reach_rad / kSigmas));
+  };
+  widen(bearing_.best, bearing_.overbound_rad2);
+  if (!bearing_.mirror_ruled_out) widen(bearing_.mirror, bearing_.mirror_overbound_rad2);
 }
 
 // Devices that are carried off a line can be followed to either side of it. The line then turns over to suit
