@@ -186,6 +186,8 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
 }
 
 void Navigator::close(const Inbox& inbox) {
+  const bool outvoted =
+      own_ && !fusion_.own_grid_agrees && fusion_.corroboration.by_peers.holds_among(neighbours_);
   // To look where the peers say would blind the only witness against them.
   if (fusion_.own_grid_contradicts && own_) {
     aim_.follow({own_->grid.reference, Standing::kFollowing, aim_.carried_m_s(), {}});
@@ -206,8 +208,6 @@ void Navigator::close(const Inbox& inbox) {
     }
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
     if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.corroboration.firm());
-    if (own_ && !fusion_.own_grid_agrees && fusion_.corroboration.by_peers.holds_among(neighbours_))
-      self_trust_.doubt();
     aim_.steer(*fusion_.solution, confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();
@@ -223,6 +223,7 @@ void Navigator::close(const Inbox& inbox) {
       aim_.try_found(*found);
     }
   }
+  if (outvoted) self_trust_.doubt();
   grids_.clear();
 }
 

@@ -29,7 +29,7 @@ class Testimony {
 
   // Whether the liars among so many neighbours could not have made it up.
   bool holds_among(std::size_t neighbours) const { return most_liars(neighbours) < defeated_by_; }
-  auto operator<=>(const Testimony&) const = default;
+  bool operator<(const Testimony& other) const { return defeated_by_ < other.defeated_by_; }
 
   // Peers in a crowd are a sample that no liar can choose, and half of 30 is far in that sample's tail.
   static constexpr std::size_t kLargeSample = 30;

@@ -102,6 +102,7 @@ Heaviest heaviest(const Gated& gated, const Suspects& suspects, std::size_t hear
 // The sum, in which none counts for more than the typical one: a liar may have been missed.
 Pull evenly(const std::vector<Pull>& pulls) {
   std::vector<double> sizes;
+  sizes.reserve(pulls.size());
   for (const Pull& pull : pulls) sizes.push_back(std::max(pull.power, pull.level));
   const double typical = median(std::vector(sizes));
   Pull sum;
