@@ -34,6 +34,31 @@ struct Spread {
   Mat2 overbound_m2 = Mat2::Zero();
 };
 
+// `gains` are how far the lever moves for a metre of bias in each device's ranges.
+Mat2 bias_errors_m2(const BySlot<Vec2>& gains, double peer_weight, const Shape& shape) {
+  BySlot<Vec2> moves_m;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    // A bias that is not fitted can be as large as the one that would fit, and the noise of that.
+    const Suspicion& suspicion = shape.standing(slot).suspicion;
+    const double unfitted = shape.layout().places[slot].biased ? 0 : std::sqrt(suspicion.bias_chi2) / kSigmas;
+    moves_m[slot] = (1 + unfitted) * std::sqrt(kBiasFactor * suspicion.bias_variance_m2) * gains[slot];
+  }
+  Mat2 sum_m2 = Mat2::Zero();
+  for (const Vec2& move_m : moves_m) sum_m2 += move_m * move_m.transpose();
+  const double own_m2 = square(peer_weight) * shape.own_bias_shift_m2() - moves_m[kSelf].squaredNorm();
+
+  // One fault can hold a fifth of the peers and put them all on one side, so their moves add up in full.
+  const std::span<Vec2> peers_m = std::span(moves_m).subspan(1);
+  std::ranges::sort(peers_m, std::greater(), [](const Vec2& move_m) { return move_m.squaredNorm(); });
+  double together_m = 0;
+  double apart_m2 = 0;
+  for (const Vec2& move_m : peers_m.first(shape.layout().count() / 5)) {
+    together_m += move_m.norm();
+    apart_m2 += move_m.squaredNorm();
+  }
+  return sum_m2 + (std::max(0.0, own_m2) + square(together_m) - apart_m2) * Mat2::Identity();
+}
+
 // In the layout's frame.
 Spread range_errors(const BySlot<double>& coefficients, double travel_s, const Shape& shape) {
   const RangeGraph& graph = shape.graph();
@@ -58,18 +83,7 @@ Spread range_errors(const BySlot<double>& coefficients, double travel_s, const S
     bias_gains[range.from] += gains[i];
     bias_gains[range.to] += gains[i];
   }
-  for (int slot = 0; slot < kSlots; ++slot) {
-    // A bias that is not fitted can be as large as the one that would fit, and the noise of that.
-    const Suspicion& suspicion = shape.standing(slot).suspicion;
-    const double unfitted = shape.layout().places[slot].biased ? 0 : std::sqrt(suspicion.bias_chi2) / kSigmas;
-    Mat2 bias_m2 = kBiasFactor * square(1 + unfitted) * suspicion.bias_variance_m2 * bias_gains[slot] *
-                   bias_gains[slot].transpose();
-    if (slot == kSelf) {
-      const double shift_m2 = square(coefficients[kSelf]) * shape.own_bias_shift_m2();
-      bias_m2 += std::max(0.0, shift_m2 - bias_m2.trace()) * Mat2::Identity();
-    }
-    spread.overbound_m2 += bias_m2;
-  }
+  spread.overbound_m2 += bias_errors_m2(bias_gains, coefficients[kSelf], shape);
   return spread;
 }
 
