@@ -36,27 +36,32 @@ struct Spread {
 
 // `gains` are how far the lever moves for a metre of bias in each device's ranges.
 Mat2 bias_errors_m2(const BySlot<Vec2>& gains, double peer_weight, const Shape& shape) {
+  // Biases up to this hide in any hall, and a fifth of the peers with them move the lever by little.
+  constexpr double kUsualBiasM2 = 4 * 4;
   BySlot<Vec2> moves_m;
+  BySlot<double> large_m{};
   for (int slot = 0; slot < kSlots; ++slot) {
     // A bias that is not fitted can be as large as the one that would fit, and the noise of that.
     const Suspicion& suspicion = shape.standing(slot).suspicion;
     const double unfitted = shape.layout().places[slot].biased ? 0 : std::sqrt(suspicion.bias_chi2) / kSigmas;
     moves_m[slot] = (1 + unfitted) * std::sqrt(kBiasFactor * suspicion.bias_variance_m2) * gains[slot];
+    if (slot != kSelf)
+      large_m[slot] =
+          moves_m[slot].norm() * std::max(0.0, 1 - kUsualBiasM2 / (suspicion.bias_variance_m2 + 1e-9));
   }
   Mat2 sum_m2 = Mat2::Zero();
   for (const Vec2& move_m : moves_m) sum_m2 += move_m * move_m.transpose();
   const double own_m2 = square(peer_weight) * shape.own_bias_shift_m2() - moves_m[kSelf].squaredNorm();
 
   // One fault can hold a fifth of the peers and put them all on one side, so their moves add up in full.
-  const std::span<Vec2> peers_m = std::span(moves_m).subspan(1);
-  std::ranges::sort(peers_m, std::greater(), [](const Vec2& move_m) { return move_m.squaredNorm(); });
+  std::ranges::sort(large_m, std::greater());
   double together_m = 0;
   double apart_m2 = 0;
-  for (const Vec2& move_m : peers_m.first(shape.layout().count() / 5)) {
-    together_m += move_m.norm();
-    apart_m2 += move_m.squaredNorm();
+  for (const double move_m : std::span(large_m).first(shape.layout().count() / 5)) {
+    together_m += move_m;
+    apart_m2 += square(move_m);
   }
-  return sum_m2 + (std::max(0.0, own_m2) + square(together_m) - apart_m2) * Mat2::Identity();
+  return sum_m2 + (std::max(0.0, own_m2) + kBiasFactor * (square(together_m) - apart_m2)) * Mat2::Identity();
 }
 
 // In the layout's frame.

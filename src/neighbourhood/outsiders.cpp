@@ -94,15 +94,6 @@ std::optional<FreedFit> fit_from(Layout layout, const SlotSet& outsiders, const 
   return FreedFit{layout, adjustment.variances().position_m2[kSelf]};
 }
 
-// This device is no further off than the way to its place in the freed fit, and that place's own error.
-double shift_sigma_m(const FreedFit& freed, const RangeGraph& graph, const Layout& layout, double own_m2) {
-  constexpr double kMargin = 1.5;
-  const double apart_m = (freed.layout.places[kSelf].position_m - layout.places[kSelf].position_m).norm();
-  const double error_m = kSigmas * std::sqrt(std::max(0.0, freed.own_m2 - own_m2));
-  const double nearest_m = outlook_of(kSelf, graph, layout).nearest_m;
-  return kMargin * std::max(apart_m, std::min(apart_m + error_m / kMargin, nearest_m)) / kSigmas;
-}
-
 }  // namespace
 
 std::optional<FreedFit> free_outsiders(const RangeGraph& graph, const Layout& layout) {
@@ -133,20 +124,33 @@ bool adopt_if_better(const FreedFit& freed, const RangeGraph& graph, const Hints
   return true;
 }
 
-// A bias begins with a step, so one that was once ruled out stays so until the ranges step or the place does.
-// A young layout has too few ranges to rule it out, and one fit alone may be lucky.
+// This device is no further off than the way to its place in the freed fit, and that place's own error. A
+// bias begins with a step, so while the ranges hold steady the fits are all of one bias, and their errors
+// average. Once it is ruled out it stays so.
 void OwnBias::assess(const std::optional<FreedFit>& freed, const RangeGraph& graph, const Layout& layout,
                      double own_m2, bool steady) {
   // So small a move is nearly straight, and the linear term for a bias covers it.
-  constexpr double kHarmlessM2 = 3.5 * 3.5;
+  constexpr double kHarmlessM = 20;
+  constexpr double kMargin = 1.5;
   constexpr int kEpochsToBelieve = 3;
+  constexpr double kEpochsAlike = 4;
+  constexpr int kMostEpochs = 16;
   if (ruled_out_ && steady) return;
-  steady_epochs_ = steady && freed ? std::min(steady_epochs_ + 1, kEpochsToBelieve) : 0;
-  const double new_m2 = freed ? square(shift_sigma_m(*freed, graph, layout, own_m2)) : 0;
-  const double last_m2 = std::exchange(last_m2_, new_m2);
-  shift_m2_ = steady_epochs_ > 1 ? std::max(new_m2, last_m2) : new_m2;
-  ruled_out_ = steady_epochs_ == kEpochsToBelieve && shift_m2_ < kHarmlessM2;
-  if (shift_m2_ < kHarmlessM2) shift_m2_ = 0;
+  if (!steady || !freed) *this = {};
+  if (!freed) return;
+  const double apart_m = (freed->layout.places[kSelf].position_m - layout.places[kSelf].position_m).norm();
+  const double error_m2 = std::max(0.0, freed->own_m2 - own_m2);
+  // The first fits have the fewest ranges, so the newer count for more.
+  const double share = 2.0 / (2 + steady_epochs_);
+  apart_m_ += share * (apart_m - apart_m_);
+  error_m2_ += share * (error_m2 - error_m2_);
+  const double known_m = kMargin * std::max(apart_m, apart_m_);
+  const double error_m = kSigmas * std::sqrt(error_m2_ / (1 + steady_epochs_ / kEpochsAlike));
+  const double most_m = kMargin * outlook_of(kSelf, graph, layout).nearest_m;
+  const double shift_m = std::max(known_m, std::min(known_m + error_m, most_m));
+  shift_m2_ = shift_m < kHarmlessM ? 0 : square(shift_m / kSigmas);
+  ruled_out_ = steady_epochs_ >= kEpochsToBelieve && shift_m < kHarmlessM;
+  steady_epochs_ = std::min(steady_epochs_ + 1, kMostEpochs);
 }
 
 }  // namespace canopy::neighbourhood

@@ -32,7 +32,9 @@ class OwnBias {
 
  private:
   double shift_m2_ = 0;
-  double last_m2_ = 0;  // by the last freed fit alone
+  // Running means: of the way to the freed place, and of the variance that freedom adds to it.
+  double apart_m_ = 0;
+  double error_m2_ = 0;
   int steady_epochs_ = 0;
   bool ruled_out_ = false;
 };

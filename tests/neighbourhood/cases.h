@@ -77,6 +77,7 @@ inline std::vector<Case> cases() {
       {"bad_ranging_5", venue(40) + event("bad_ranging", 0.18, "excess_m = 5")},
       {"bad_ranging_25", venue(40) + event("bad_ranging", 0.18, "excess_m = 25")},
       {"bad_ranging_200", venue(20) + event("bad_ranging", 0.15, "excess_m = 200")},
+      {"bad_ranging_far", venue(50, "radius_m = 22") + event("bad_ranging", 0.15, "excess_m = 345"), 0},
       {"liars", venue(20) + event("liar", 0.15, "offset_m = 60")},
       {"clock_small", venue(40) + event("clock_jump", 0.3, "jump_us = 0.04\njump_ppm = 0.01")},
       {"clock_jump", venue(40) + event("clock_jump", 0.15, "jump_us = 0.4\njump_ppm = 0.05")},
