@@ -146,6 +146,7 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     }
   }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
+  fusion.agreement_is_blind = setting.geometry.may_follow_own_signal;
   if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {
     fusion.reason = "the peers' places are unknown";
     return fusion;
@@ -191,7 +192,8 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
     return fusion.fix && fusion.fix->bound_h_m <= kWidestBoundM ? fusion.fix->bound_h_m : 2 * kWidestBoundM;
   };
   // If peers place the device elsewhere, a repeater may have been on for a moment, or under a fade.
-  const bool disputed = pooled.solution && !pooled.own_grid_agrees && contributions.size() > kFewGrids;
+  const bool disputed = pooled.solution && (!pooled.own_grid_agrees || pooled.agreement_is_blind) &&
+                        contributions.size() > kFewGrids;
   if (own == nullptr || contributions.size() == 1 || !pool.suspects.self_is_sound || disputed ||
       bound_m(pooled) <= kTrySoloAboveM) {
     return pooled;

@@ -34,7 +34,8 @@ struct Fusion {
   Bytes alignment;                   // of the fix, for an audit
   bool own_grid_agrees = false;      // the gate kept it, and it was aimed near the reference
   bool own_grid_contradicts = false;
-  double own_place_m = 0;  // how far off the own grid may put the device, if it was gated out
+  bool agreement_is_blind = false;  // the own grid may have placed the peers
+  double own_place_m = 0;           // how far off the own grid may put the device, if it was gated out
   bool proves_lock = false;
   Corroboration corroboration{};
   Sighting sighting{};  // only while adrift

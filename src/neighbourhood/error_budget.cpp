@@ -245,6 +245,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
   error.overbound_m2 +=
       (2 * travel_m2 + square(late_carry_m(shape) * peer_weight) + square(unseen_m(pool, shape) / kSigmas)) *
       Mat2::Identity();
+  error.may_follow_own_signal = bearing.rests_on_outposts;
   error.vertical_sigma_m = std::sqrt(kHeightM2 * square(peer_weight) + square(kClimbM));
   return error;
 }

@@ -15,6 +15,9 @@ constexpr double kPersistentSkyM = 5;
 constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kOdometerNoiseM2 = 0.02;
 
+// With this many peers, the bound must hold even if this device is under a repeater.
+constexpr std::ptrdiff_t kWitnesses = 10;
+
 constexpr double kSigmas = 5.6;
 constexpr double kOverboundFactor = 3;
 // A layout this narrow, as a standard deviation, has no handedness that devices leaving it must keep to.
@@ -81,8 +84,6 @@ double angle_between_rad(const Mat2& a, const Mat2& b) {
 // misplaces only a device that lies as far out.
 std::optional<MatchGroup> without_outposts(MatchGroup sky, const Layout& layout) {
   constexpr double kMostShare = 0.6;
-  // With this many peers, this device may be one of them too.
-  constexpr std::ptrdiff_t kWitnesses = 10;
   const std::ptrdiff_t devices = layout.count();
   const std::ptrdiff_t liars = (devices - 1) / 5 + (devices > kWitnesses ? 1 : 0);
   if (liars == 0 || std::ssize(sky) <= liars) return std::nullopt;
@@ -276,6 +277,7 @@ void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup
                                          const Layout& layout) {
   constexpr double kFaultSigmas = 3;
   const std::optional<MatchGroup> rest = without_outposts(sky, layout);
+  bearing_.rests_on_outposts = rest && layout.count() > kWitnesses;
   if (!rest) return;
   const std::array groups{*rest, steps};
   const auto widen = [&](const Mat2& turn, double& overbound_rad2) {

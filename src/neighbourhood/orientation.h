@@ -14,6 +14,7 @@ struct Bearing {
   Mat2 mean = Mat2::Zero();        // over all turns, by their probability: it shrinks towards zero in doubt
   double mirror_probability = 0.5;
   bool mirror_ruled_out = false;
+  bool rests_on_outposts = false;  // on a few far devices, of which this is one, in a layout with witnesses
   // Of the angle of `best`, and of `mirror`.
   double variance_rad2 = 1e4;
   double overbound_rad2 = 1e4;
