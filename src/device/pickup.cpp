@@ -14,7 +14,8 @@ void Pickup::observe(const Grid* own) {
   constexpr double kCarriedShare = 0.25;
   // With less signal than this accounted for, a ride may have begun in an earlier window.
   constexpr double kSureS = 0.3;
-  constexpr double kLostShare = 0.75;
+  constexpr double kLostShare = 0.68;
+  constexpr double kRegainedShare = 0.9;
   constexpr double kMemoryGrids = 10;
   double steady_s = 0;
   if (own != nullptr) {
@@ -28,7 +29,7 @@ void Pickup::observe(const Grid* own) {
     const Vec2& velocity_m_s = own->reference.velocity_m_s;
     if ((velocity_m_s - std::exchange(velocity_m_s_, velocity_m_s)).norm() > kFasterThanWalkingMS)
       unseen_s_ = kLongestS;
-    lost_power_ = share + doubt < kLostShare;
+    lost_power_ = share + doubt < (lost_power_ ? kRegainedShare : kLostShare);
     grids_ = std::min(grids_ + 1, kMemoryGrids);
     for (std::size_t prn = 0; prn < powers.size(); ++prn) usual_[prn] += (powers[prn] - usual_[prn]) / grids_;
   }
@@ -37,7 +38,7 @@ void Pickup::observe(const Grid* own) {
 
 Pickup::Kept Pickup::kept(const Powers& powers, double looks) const {
   constexpr double kFadingShare = 0.35;
-  constexpr double kSigmas = 2;
+  constexpr double kSigmas = 1.5;
   constexpr double kMostRise = 2;
   // One satellite through a window must not speak for the rest.
   const double typical = typical_satellite(Powers(usual_));

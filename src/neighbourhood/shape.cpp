@@ -101,7 +101,7 @@ Findings Shape::put_on_trial() {
         {findings.rivals_m[slot], challenger_m_[slot], sound_rival_m(slot, graph_, layout_, hints_[slot])});
   }
 
-  upset_ = late_misfit_sigmas(graph_, layout_) > kUpsetSigmas;
+  upset_ = is_upset(graph_, layout_);
   if (!upset_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, layout_);
   credit_ = std::min(kTrustedCredit, credit_ + (is_sparse(graph_, layout_) ? 1 : kDenseCredit));
   // A sudden change in the signal can spoil one epoch's sky positions, so a trusted layout outlasts one.

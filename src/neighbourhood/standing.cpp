@@ -30,16 +30,6 @@ double conflict_m(int slot, const Solved& solved) {
   return worst_m;
 }
 
-// While the newest ranges fit badly and nobody can be blamed, this device may be parting from most of its
-// peers.
-double unexplained_m(const Solved& solved) {
-  constexpr double kNoiseSigmas = 2.5;
-  constexpr double kMPerSigma = 10;
-  return kMPerSigma *
-         (std::clamp(late_misfit_sigmas(solved.graph, solved.layout), kNoiseSigmas, kUpsetSigmas) -
-          kNoiseSigmas);
-}
-
 double farthest_rival_m(int slot, const Solved& solved) {
   constexpr double kElsewhereChi2 = 25;
   // This device's own rival costs it the fix, and ranges that pin it down well can outvote one sky position.
@@ -58,7 +48,6 @@ double farthest_rival_m(int slot, const Solved& solved) {
   if (layout.places[slot].suspect() && suspicion.outlier_share > kUneasyShare) {
     rival_m = std::max(rival_m, suspicion.outlier_m);
   }
-  if (slot == kSelf) rival_m = std::max(rival_m, unexplained_m(solved));
   if (graph.degree(slot) < kLeastTies && graph.connected().count() > kLargeLayout) {
     rival_m = std::max(rival_m, std::sqrt(extent_m2(layout, true).trace()) * 2);
   }

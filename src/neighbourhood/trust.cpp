@@ -54,7 +54,8 @@ bool is_strained(const RangeGraph& graph, const Layout& layout) {
   return short_count > kMostShare * count;
 }
 
-double late_misfit_sigmas(const RangeGraph& graph, const Layout& layout) {
+bool is_upset(const RangeGraph& graph, const Layout& layout) {
+  constexpr double kSigmas = 4.5;
   constexpr double kOldBeforeS = -1.4;
   constexpr double kMostLoss = 4;
   // Losses have about this mean and variance where all is well.
@@ -79,10 +80,10 @@ double late_misfit_sigmas(const RangeGraph& graph, const Layout& layout) {
       old_squares += square(loss);
     }
   }
-  if (new_count == 0) return 0;
+  if (new_count == 0) return false;
   const double old_mean = old_sum / old_count;
   const double variance = old_squares / old_count - square(old_mean);
-  return (new_sum / new_count - old_mean) / std::sqrt(variance * (1 / new_count + 1 / old_count));
+  return new_sum / new_count - old_mean > kSigmas * std::sqrt(variance * (1 / new_count + 1 / old_count));
 }
 
 bool is_contradicted(const Hints& hints, const Layout& layout, double share) {

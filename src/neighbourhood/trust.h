@@ -6,15 +6,13 @@
 namespace canopy::neighbourhood {
 
 inline constexpr double kNewS = -0.4;  // ranges after this, from the instant, are the newest
-// A late misfit that noise does not reach: many devices have been picked up.
-inline constexpr double kUpsetSigmas = 4.5;
 
 // A range cannot be much too short, so a layout with many such is wrong.
 bool is_strained(const RangeGraph& graph, const Layout& layout);
 
-// By how many standard deviations the newest ranges fit worse than the older. It shows a group that has been
-// picked up a second before any one range is an outlier.
-double late_misfit_sigmas(const RangeGraph& graph, const Layout& layout);
+// Whether the newest ranges fit much worse than the older, as when many devices have been picked up. Their
+// mean loss shows that a second before a count of outliers does.
+bool is_upset(const RangeGraph& graph, const Layout& layout);
 
 // Whether the sky puts more than one device and `share` of the rest elsewhere.
 bool is_contradicted(const Hints& hints, const Layout& layout, double share);
