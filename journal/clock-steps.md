@@ -1,0 +1,62 @@
+# Steps of the oscillator that the device does not see
+
+## Problem
+
+Three large sweeps had each failed once on a clock step, and each fix was a new guard. Random timing faults were a poor
+way to find the rest: 698 short scenarios, each with several steps, kills and pauses, broke one promise. Scenarios with
+only the step that the code was least able to see broke one in 5 of 120, and variations of a close call in at least 7 of
+40. All runs are virtual, on the correlator signal.
+
+## Three kinds
+
+| Step | What went wrong | Worst seen |
+|---|---|---|
+| Whole milliseconds, 40 to 200 | The code phase stays, so the signal does. The satellites move up to 160 m, all at once, and no subset without one satellite is free of that. Even exact assistance shows it up to a second late. | 1.92 times the bound |
+| The same, on every device, within vague assistance | Old votes kept the old time certain. The host took the step off deadlines for 10 s, but a newcomer's host had seen no step. | Lines at 342 ms |
+| 0.7 µs in mid-window | Each image has two peaks and a flat top. Satellites were read at either end, 150 m apart, with a stated error of 15 m. | 1.13 times the bound |
+
+## Decisions
+
+**The device is not told of steps.** The daemon can see one against the host's clock, and that would have ended the first two
+kinds at once. But in a simulated run that clock is the true time, and the world gives a device no second clock. It
+serves only deadlines, which clients read on it anyway.
+
+**One rule for deadlines.** The simulation had its own copy, and a clock that ran back where the daemon's stands still.
+Both now run `frontend::HostClock`. A step is doubted for 60 s and not 10. That alone would turn a minute of lines into
+`missed`, so a deadline is never put earlier than whole seconds counted from the last undoubted one. This took the 5
+failures in 120 to 3. Those that remained were first lines of devices that started after the step.
+
+**A step is a fault like a wrong satellite.** The bound also reaches a solution whose time is free to 0.2 s. At the
+full 5.45 deviations every fix would pay for a rare fault, so it gets 3.3 until its time is 2 deviations from zero. The first
+version stayed at 3.3. Exclusions then took the two fastest satellites, the rest showed 40 ms of a step of 60, and 80
+variations reached 0.76. They now reach 0.58. The median good-fix rates of `station` and `station-20` on eight skies did not
+move. The worst sky lost 0.3 and 1.1 points.
+
+**The last subframe votes alone.** The old rule asked each device to have looked at each subframe, but looking proved
+nothing: in a weak signal one device's bits cannot refute a time, and the pool's votes were mostly history. Now the votes
+of the epoch after a subframe hold that subframe only, in the same four bytes. They confirm the time or overturn it
+everywhere at once. Only a device that already held that time during the subframe counts it as confirmed, so any
+later step is one that its own host sees. With that, a missed subframe is harmless, and the guard that forgot the time
+after three quiet epochs is gone. A change of the assistance's time by 4% of its limit in a second now counts as a step,
+where it took 15%.
+
+| | Before | After |
+|---|---|---|
+| 120 scenarios of hidden steps that broke a promise | 5 | 0 |
+| Their largest error over bound | 0.98 | under 0.6 |
+| Their availability | 45% | 61% |
+| `station+far`, good-fix rate, median / worst of 8 | 96.5 / 95.3% | 99.4 / 96.8% |
+
+**A flat top is an error.** The variance already grew with a low curvature, but that had a floor, and no curvature
+describes a choice between two peaks. The power two taps from the peak does: 0.31 for one signal, and 0.9 here. Over 0.6 it
+adds up to 100 m. On 200 variations the worst ratio fell from 1.13 to 0.54. No figure of `station`, `station-20`, `deep`, `abyss` or
+`bad-day` moved on four skies.
+
+## Left
+
+A newcomer with vague assistance still waits about 9 s, for a subframe of its own. Peers' word would be quicker, but
+it is exactly what a step just before the newcomer's start makes wrong.
+
+The device that once sat 55 m off after a step of 48 ms was not reproduced, in 60 variations or in 200 scenarios of
+repeated steps. A leap makes devices drop the peers on its other side and place them again, so we take it for a wrong
+layout at such a fresh start. That is a guess.
