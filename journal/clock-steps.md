@@ -32,6 +32,20 @@ version stayed at 3.3. Exclusions then took the two fastest satellites, the rest
 variations reached 0.76. They now reach 0.58. The median good-fix rates of `station` and `station-20` on eight skies did not
 move. The worst sky lost 0.3 and 1.1 points.
 
+**A step beside a reflection.** Of 240 scenarios with both at once, 2 still broke the bound and 14 passed 0.7: on some skies one
+satellite is the only witness of the time. So each subset without one satellite is also solved with loose time.
+
+| When such a subset counts | Worst of those 14 | `station-20`, good-fix rate on the worst of six skies |
+|---|---|---|
+| Never | 1.15 | 53.3% |
+| If its time is 2 deviations from zero (kept) | 1.15 | 53.3% |
+| If 1.5 | 1.15 | 49.5% |
+| Always, at 1.5 deviations unless hinted | 0.93 | 8.4% |
+
+The cases that remained had 2 s of doubt in the assistance, which had shown the step, but no more than its wander might.
+That change now widens the limit on the time. Its whole size over 14 s gave 0.65, but took `station+far` from a bound of
+47 m to 54 m. Half of it, since the last confirmed subframe, gives 0.76 and costs 0.8 m and 0.15 points.
+
 **The last subframe votes alone.** The old rule asked each device to have looked at each subframe, but looking proved
 nothing: in a weak signal one device's bits cannot refute a time, and the pool's votes were mostly history. Now the votes
 of the epoch after a subframe hold that subframe only, in the same four bytes. They confirm the time or overturn it

@@ -26,7 +26,7 @@ class Aim {
 
   // The best guess of the time: the reference, or else the assistance.
   Reference clock(Epoch epoch) const { return reference_.value_or(assisted_).for_epoch(epoch); }
-  // Where GPS time lies from the clock.
+  // Where GPS time lies from the clock, even if a recent change of the assistance was a step and not wander.
   TimeRange time_range() const;
   // The same by the assistance and a confirmed subframe alone, which deadlines can rest on.
   TimeRange sure_range() const;
@@ -58,6 +58,7 @@ class Aim {
   TimeRange assisted_range() const;
   TimeRange open_range() const;
   TimeRange known_range() const;
+  double possible_step_s() const;
   bool is_vague() const { return assistance_.time_limit_s > kMostFixDoubtS; }
 
   hal::Assistance assistance_;
@@ -70,6 +71,7 @@ class Aim {
   Timing timing_;
   bool timed_ = false;          // whether the timing has seen a confirmed signal
   double coarse_centre_s_ = 0;  // where the satellites' motion put GPS time, from the reference
+  std::array<double, Timing::kConfirmedForS + 4> changes_s_{};  // of the assistance's time, the newest first
   std::vector<DeviceId> sources_;
   std::set<DeviceId> distrusted_;  // their lead came to nothing
   Epoch forgive_at_ = 0;

@@ -91,11 +91,11 @@ class Normals {
   }
 
   // With a doubt of `ratio` times the limit on the time.
-  Fit solve_with_loose_time(double ratio) const {
+  Normals with_loose_time(double ratio) const {
     Normals loose = *this;
     const double change = (1 / square(ratio) - 1) / kTimeVariance;
     for (Square* sum : {&loose.normal_, &loose.expected_, &loose.overbound_}) (*sum)(4, 4) += change;
-    return loose.solve();
+    return loose;
   }
 
  private:
@@ -129,15 +129,24 @@ double outlier_sigmas(const Row& row, const Fit& fit) {
   return std::abs(row.advance_m - row.gradient.dot(fit.state)) / std::sqrt(std::max(variance, 1e-6));
 }
 
-// The solution that is right if the whole milliseconds have stepped. Once the ranges hint at a step, it is no
-// longer rare, and exclusions may have taken the satellites that show most of it.
-Solution::Subset subset_after_step(const Normals& normals, const Fit& fit, double time_limit_s) {
+// Adds the solutions that are right if the whole milliseconds have stepped, alone or beside a wrong
+// satellite. The rarer the case, the fewer deviations it needs, until its own time hints at a step.
+void cover_step(const Normals& loose, std::span<const Row> rows, const Fit& fit, Solution& solution) {
   constexpr double kHintSigmas = 2;
-  const Fit loose = normals.solve_with_loose_time(kUnseenStepS / time_limit_s);
-  const bool hinted = square(loose.state[4]) > square(kHintSigmas) * loose.overbound(4, 4);
-  const double share = hinted ? 1 : square(kStepSigmas / kLineSigmas);
-  return {(loose.state - fit.state).head<3>(), share * loose.overbound.topLeftCorner<3, 3>(),
-          loose.ionosphere.head<3>()};
+  const auto hints = [](const Fit& subset) {
+    return square(subset.state[4]) > square(kHintSigmas) * subset.overbound(4, 4);
+  };
+  const auto add = [&](const Fit& subset, double sigmas) {
+    solution.subsets.push_back({(subset.state - fit.state).head<3>(),
+                                square(sigmas / kLineSigmas) * subset.overbound.topLeftCorner<3, 3>(),
+                                subset.ionosphere.head<3>()});
+  };
+  const Fit stepped = loose.solve();
+  add(stepped, hints(stepped) ? kLineSigmas : kStepSigmas);
+  for (const Row& row : rows) {
+    const Fit subset = loose.solve_without(row);
+    if (hints(subset)) add(subset, kStepSigmas);
+  }
 }
 
 double major_variance(const Mat2& covariance) {
@@ -218,7 +227,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
     solution.residuals_m.push_back(row.advance_m - row.gradient.dot(fit.state));
   }
   if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS)
-    solution.subsets.push_back(subset_after_step(normals, fit, priors.time_limit_s));
+    cover_step(normals.with_loose_time(kUnseenStepS / priors.time_limit_s), rows, fit, solution);
   solve_motion(sky, images, solution);
   return solution;
 }

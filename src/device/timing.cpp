@@ -226,7 +226,7 @@ int Timing::pool_frames(std::span<const PeerTime> votes, const TimeRange& range,
 }
 
 void Timing::expire(Epoch epoch) {
-  if (confirmed_at_ && epoch > *confirmed_at_ + 2 * kSubframeS) doubt();
+  if (confirmed_at_ && epoch > *confirmed_at_ + kConfirmedForS) doubt();
 }
 
 void Timing::shift(std::int64_t ms) {

@@ -24,6 +24,8 @@ class Timing {
  public:
   // The widest range in which the subframe is looked for.
   static constexpr int kReachBits = 20;
+  // Two subframes.
+  static constexpr Epoch kConfirmedForS = 12;
 
   void observe(std::span<const Track> tracks, const Grid& grid);
   // In the epoch after a subframe starts, a vote holds that start alone, so that old evidence cannot outweigh
@@ -39,8 +41,9 @@ class Timing {
   // Whether the start of a subframe has fitted this time while the device kept it. Until then a certainty may
   // be peers' word from before a step of their oscillators, which this device's host never saw.
   bool is_confirmed() const { return confirmed_at_.has_value(); }
+  std::optional<Epoch> confirmed_at() const { return confirmed_at_; }
   void doubt() { confirmed_at_.reset(); }
-  // Doubts a confirmation that two subframes have not renewed.
+  // Doubts a confirmation that has not been renewed in time.
   void expire(Epoch epoch);
 
  private:
