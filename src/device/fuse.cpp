@@ -78,13 +78,16 @@ bool proves_lock(const Joint& joint, const Solution& solution) {
   constexpr double kClearDeflection = 8;
   const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
   if (solution.excluded_prn == 0 && std::ranges::all_of(solution.used, clear)) return true;
-  // A search can line up any three true peaks at a false place, so the others must show the signal without
-  // them.
-  constexpr std::size_t kFitted = 3;
+  // A search can line up any three true peaks at a false place, and a fourth if that is a reflection, so the
+  // others must show the signal without them.
+  constexpr std::size_t kFitted = 4;
   constexpr double kLeastSigmas = 6;
   std::vector<double> deflections;
-  for (const JointImage& image : joint.images) {
-    if (image.noise_sigma > 0) deflections.push_back(image.deflection);
+  for (std::size_t s = 0; s < joint.images.size(); ++s) {
+    // A peak that was left out speaks against this place.
+    const JointImage& image = joint.images[s];
+    const bool excluded = image.readable && std::ranges::find(solution.used, s) == solution.used.end();
+    if (image.noise_sigma > 0 && !excluded) deflections.push_back(image.deflection);
   }
   std::ranges::sort(deflections, std::greater{});
   return solution.used.size() > kLeastSatellites &&
