@@ -136,7 +136,8 @@ Trial hostile_trial(std::uint64_t seed, bool biased) {
   if (biased) text += draw_bad_ranging(dice, cluster);
   for (int count = dice.integer(biased ? 0 : 1, 3); count > 0; --count) text += draw_upset(dice);
   const double sky_sigma_m = dice.chance(0.15) ? 0 : dice.scale(8, 100);
-  return {.scenario = text, .seed = seed, .sky_sigma_m = sky_sigma_m, .observers = 4};
+  return {
+      .scenario = text, .seed = seed, .sky_sigma_m = sky_sigma_m, .observers = 4, .uneven = dice.chance(0.5)};
 }
 
 }  // namespace canopy::neighbourhood

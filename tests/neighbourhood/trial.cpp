@@ -209,34 +209,44 @@ class Run {
     if (outcome.age_s >= 1) outcomes_.push_back(std::move(outcome));
   }
 
+  // No device weighs more than four typical ones, and a faded one next to nothing.
+  double weight_of(DeviceId id, double time_s) const {
+    if (!trial_.uneven) return 1;
+    if (world_.device(id).signal_conditions(time_s).fade_db > 30) return 1e-3;
+    return 1e-3 + square(world_.key("weight").with(id).uniform());
+  }
+
   void pool(const Phone& phone, std::span<const DeviceId> heard, Outcome& outcome) const {
     const double middle_s = outcome.second + kMiddleS;
-    std::vector<Share> shares{{phone.device.id(), 0}};
+    std::vector<Share> shares{{phone.device.id(), weight_of(phone.device.id(), middle_s)}};
     Vec3 sum_m = Vec3::Zero();
     // The device reads from the pooled Doppler how fast the whole pool is carried.
     const auto carried_m = [&](DeviceId id, const Vec2& stated_m_s) -> Vec2 {
       const world::Device& device = world_.device(id);
       return (device.motion(middle_s).velocity.head<2>() - stated_m_s) * (1 - kMiddleS);
     };
-    sum_m.head<2>() -= carried_m(phone.device.id(), phone.process->own_motion().velocity_m_s);
+    sum_m.head<2>() -=
+        shares[0].weight * carried_m(phone.device.id(), phone.process->own_motion().velocity_m_s);
     for (const DeviceId id : heard.subspan(1)) {
       const std::optional<Relative> relative = phone.process->relative(id);
       if (!relative || std::hypot(relative->offset_sigma_m, relative->clock_sigma_m) > kMostSigmaM ||
           relative->clock_rate_sigma > kMostRateSigma) {
         continue;
       }
-      shares.push_back({id, 0});
-      sum_m.head<2>() -= carried_m(id, relative->velocity_m_s);
-      sum_m += relative->offset_m - enu_m(phone, world_.device(id).ecef(middle_s), middle_s);
+      const double weight = weight_of(id, middle_s);
+      shares.push_back({id, weight});
+      sum_m.head<2>() -= weight * carried_m(id, relative->velocity_m_s);
+      sum_m += weight * (relative->offset_m - enu_m(phone, world_.device(id).ecef(middle_s), middle_s));
       outcome.pooled.push_back(compare(phone, world_.device(id), *relative, middle_s));
     }
-    for (Share& share : shares) share.weight = 1.0 / static_cast<double>(shares.size());
+    double total = 0;
+    for (const Share& share : shares) total += share.weight;
+    for (Share& share : shares) share.weight /= total;
     outcome.cpu_s -= cpu_now_s();
     const GeometryError stated = phone.process->geometry_error(shares);
     outcome.cpu_s += cpu_now_s();
     outcome.error_m = phone.process->own_motion().travel_m -
-                      enu_m(phone, phone.device.ecef(outcome.second + 1), middle_s) -
-                      sum_m * shares[0].weight;
+                      enu_m(phone, phone.device.ecef(outcome.second + 1), middle_s) - sum_m / total;
     outcome.expected_m = std::sqrt(stated.expected_m2.trace());
     outcome.ambiguity_m = stated.ambiguity_m;
     outcome.bound_m = kBoundSigmas * std::sqrt(major_variance(stated.overbound_m2)) + stated.ambiguity_m;

@@ -13,7 +13,8 @@ struct Trial {
   std::uint64_t seed = 1;
   double sky_sigma_m = 11;  // of each sky position, on each axis. 0 for none
   int rangings_per_s = 8;
-  int observers = 8;  // about this many devices solve, and any that range badly; all range and report
+  int observers = 8;    // about this many devices solve, and any that range badly; all range and report
+  bool uneven = false;  // whether the devices of a pool weigh differently
 };
 
 // One peer as one device saw it in one epoch.
@@ -27,7 +28,7 @@ struct PeerError {
   double velocity_m_s = 0;
 };
 
-// One device in one epoch, pooling itself and every well aligned peer with equal weights.
+// One device in one epoch, pooling itself and every well aligned peer.
 struct Outcome {
   DeviceId device = 0;
   int second = 0;
