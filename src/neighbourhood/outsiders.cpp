@@ -147,7 +147,9 @@ void OwnBias::assess(const std::optional<FreedFit>& freed, const RangeGraph& gra
   const double known_m = kMargin * std::max(apart_m, apart_m_);
   const double error_m = kSigmas * std::sqrt(error_m2_ / (1 + steady_epochs_ / kEpochsAlike));
   const double most_m = kMargin * outlook_of(kSelf, graph, layout).nearest_m;
-  const double shift_m = std::max(known_m, std::min(known_m + error_m, most_m));
+  // The few peers outside a huddle slide round it to suit any place, so no fit can take their word.
+  const double unseen_m = kMargin * unseen_approach_m(kSelf, graph, layout);
+  const double shift_m = std::max(known_m, std::min(std::max(known_m + error_m, unseen_m), most_m));
   shift_m2_ = shift_m < kHarmlessM ? 0 : square(shift_m / kSigmas);
   ruled_out_ = steady_epochs_ >= kEpochsToBelieve && shift_m < kHarmlessM;
   steady_epochs_ = std::min(steady_epochs_ + 1, kMostEpochs);

@@ -81,14 +81,14 @@ Surroundings surroundings_of(int slot, const RangeGraph& graph, const Layout& la
   return around;
 }
 
-// The rest may be misplaced, or be outvoted.
+// Half of them. The rest may be misplaced, or be outvoted.
 Core core_of_peers(int slot, const RangeGraph& graph, const Layout& layout) {
   std::vector<Vec2> peers_m;
   for (const int i : graph.at(slot)) {
     const Place& peer = layout.places[graph.ranges()[i].other(slot)];
     if (peer.placed) peers_m.push_back(peer.position_m);
   }
-  return peers_m.empty() ? Core{layout.places[slot].position_m, 0} : core_of(std::move(peers_m));
+  return peers_m.empty() ? Core{layout.places[slot].position_m, 0} : core_of(std::move(peers_m), 0.5);
 }
 
 // Searches the minima of one device's ranges, with the others held still.
@@ -172,7 +172,7 @@ class Search {
 
 }  // namespace
 
-Core core_of(std::vector<Vec2> points_m) {
+Core core_of(std::vector<Vec2> points_m, double share) {
   Vec2 middle_m = Vec2::Zero();
   if (points_m.empty()) return {middle_m, 0};
   for (const int axis : {0, 1}) {
@@ -180,7 +180,8 @@ Core core_of(std::vector<Vec2> points_m) {
     std::ranges::nth_element(points_m, median, {}, [&](const Vec2& point_m) { return point_m[axis]; });
     middle_m[axis] = (*median)[axis];
   }
-  const auto edge = points_m.begin() + std::ssize(points_m) * 7 / 10;
+  const auto edge =
+      points_m.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(points_m.size()));
   std::ranges::nth_element(points_m, edge, {},
                            [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); });
   return {middle_m, (*edge - middle_m).norm()};
@@ -264,7 +265,7 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
 
 double sound_rival_m(int slot, const RangeGraph& graph, const Layout& layout,
                      const std::optional<Hint>& hint) {
-  constexpr double kHuddleSigmas = 7;
+  constexpr double kHuddleSigmas = 6;
   constexpr double kHuddleM = 4;
   constexpr double kSkySigmas = 6;
   const Place& place = layout.places[slot];
@@ -277,6 +278,13 @@ double sound_rival_m(int slot, const RangeGraph& graph, const Layout& layout,
   const double sky_m =
       (hint->position_m - place.position_m).norm() + kSkySigmas * std::sqrt(hint->variance_m2);
   return sky_m < place.bias_m ? 0 : rival_m;
+}
+
+double unseen_approach_m(int slot, const RangeGraph& graph, const Layout& layout) {
+  const auto [middle_m, radius_m] = core_of_peers(slot, graph, layout);
+  const double sigma_m = std::sqrt(surroundings_of(slot, graph, layout).variance_m2 + 1e-6);
+  const double curved_within_m = radius_m + square(radius_m) / (2 * sigma_m);
+  return std::max(0.0, (middle_m - layout.places[slot].position_m).norm() - curved_within_m);
 }
 
 void place_inside(int slot, const RangeGraph& graph, Layout& layout) {

@@ -11,12 +11,12 @@ inline constexpr double kSamePlaceM = 4;
 // A device with ranges to fewer others than this may well have another place that fits.
 inline constexpr int kLeastTies = 5;
 
-// The circle about the median that holds seven points in ten.
+// The circle about the median that holds a share of the points.
 struct Core {
   Vec2 middle_m;
   double radius_m;
 };
-Core core_of(std::vector<Vec2> points_m);
+Core core_of(std::vector<Vec2> points_m, double share);
 
 // Places every connected device roughly, by classical scaling of the shortest paths between them.
 void embed(const RangeGraph& graph, Layout& layout);
@@ -39,6 +39,10 @@ double try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::op
 // that distance, or zero.
 double sound_rival_m(int slot, const RangeGraph& graph, const Layout& layout,
                      const std::optional<Hint>& hint);
+
+// How much nearer to most of its peers a device could be before the curve of its ranges to them would show
+// it.
+double unseen_approach_m(int slot, const RangeGraph& graph, const Layout& layout);
 
 // Gives a device a bias, and fits it and its place from a start in the middle of its placed peers. It stays
 // where it is if that fits far better.

@@ -22,12 +22,13 @@ void superpose(const Layout& model, Layout& layout) {
 
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
   constexpr int kLeastDegree = 4;
+  constexpr double kCoreShare = 0.7;
   constexpr double kMostRadii = 4;
   std::vector<Vec2> positions_m;
   for (const Place& place : layout.places) {
     if (place.placed) positions_m.push_back(place.position_m);
   }
-  const Core core = core_of(std::move(positions_m));
+  const Core core = core_of(std::move(positions_m), kCoreShare);
   SlotSet placed;
   SlotSet sound;
   for (int slot = 0; slot < kSlots; ++slot) {
