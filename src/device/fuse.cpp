@@ -105,6 +105,13 @@ double parting_m_s(const Pool& pool, std::span<const neighbourhood::Share> share
   return mean_m_s;
 }
 
+// A repeater that is nearer than this is within the bound of a fix from one grid.
+bool is_placed(const neighbourhood::GeometryError& geometry) {
+  constexpr double kMostM = 90;
+  constexpr double kSigmas = 3;
+  return geometry.ambiguity_m + kSigmas * std::sqrt(geometry.overbound_m2.trace()) < kMostM;
+}
+
 bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
@@ -154,6 +161,7 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "the peers' places are unknown";
     return fusion;
   }
+  fusion.is_placed = is_placed(setting.geometry);
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
   setting.least_bound_m =

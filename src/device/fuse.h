@@ -38,6 +38,9 @@ struct Fusion {
   double own_place_m = 0;           // how far off the own grid may put the device, if it was gated out
   bool proves_lock = false;
   Corroboration corroboration{};
+  // Whether the layout leaves no room for a repeater's place. Where it does, the own grid has put the device
+  // there, and peers who agree with that say nothing of it.
+  bool is_placed = false;
   Sighting sighting{};  // only while adrift
   std::size_t gated = 0;
 };

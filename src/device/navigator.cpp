@@ -207,7 +207,8 @@ void Navigator::close(const Inbox& inbox) {
       levels_.learn(own_->grid);
     }
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
-    if (confirmed && own_ && fusion_.own_grid_agrees) self_trust_.vouch(*own_, fusion_.corroboration.firm());
+    if (confirmed && own_ && fusion_.own_grid_agrees)
+      self_trust_.vouch(*own_, fusion_.is_placed ? fusion_.corroboration.firm() : Testimony{});
     aim_.steer(*fusion_.solution, confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();
