@@ -26,6 +26,9 @@ constexpr int kDenseCredit = 3;
 // Of devices that the sky puts elsewhere: enough to look for a better layout, and more than liars explain.
 constexpr double kDoubtShare = 0.1;
 constexpr double kFaultShare = 0.25;
+// Sky positions come back later than ranges do, and only they may show that a small group lies folded. So a
+// layout is still challenged in every epoch for this long after it is first believed.
+constexpr int kYoungEpochs = 4;
 // Among n devices a challenge is held every 2 + n^2 / kChallengeCost epochs.
 constexpr double kChallengeCost = 400;
 
@@ -82,9 +85,10 @@ void Shape::solve(const Survey& survey, const SlotSet& renewed, const RangingNoi
 Findings Shape::put_on_trial() {
   hints_ = bring_into_frame(sky_, layout_).hints;
   const bool was_trusted = is_trusted();
+  young_epochs_ = was_trusted ? std::max(young_epochs_ - 1, 0) : kYoungEpochs;
   const bool in_doubt =
       !was_trusted || is_strained(graph_, layout_) || is_contradicted(hints_, layout_, kDoubtShare);
-  if (in_doubt && hold_challenge()) {
+  if ((in_doubt || young_epochs_ > 0) && hold_challenge()) {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
     hints_ = bring_into_frame(sky_, layout_).hints;
   }

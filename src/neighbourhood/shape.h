@@ -57,6 +57,7 @@ class Shape {
   bool upset_ = false;
   bool contradicted_ = false;
 
+  int young_epochs_ = 0;
   int epochs_to_challenge_ = 0;
   std::uint64_t challenges_ = 0;
   BySlot<double> challenger_m_{};  // how far off each lies in a challenger that fits about as well
