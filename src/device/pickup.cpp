@@ -67,12 +67,16 @@ double Pickup::least_bound_m(const Solution& solution, const neighbourhood::Geom
   constexpr double kCarryMS = 30;
   // No range is as late as the fix. Before that, a ride stays hidden for as long as the ranges are in doubt.
   constexpr double kAfterRangesM = 20;
+  constexpr double kGoodRangesM = 8;
   constexpr double kPeersUnseenS = 2;
   constexpr double kGeometrySigmas = 5.6;
   constexpr double kSignalSigmas = 4;
   const double geometry_m = kGeometrySigmas * std::sqrt(geometry.overbound_m2.trace() / 2);
-  // The loss of power makes it likely, so the ranges must be all the surer.
-  const double by_ranges_m = kAfterRangesM + (lost_power_ ? 2 : 1) * (geometry_m + geometry.ambiguity_m);
+  // A loss of power makes it likely. The ranges must then be all the surer, and poor ones stay blind for
+  // longer.
+  const double doubt_m = geometry_m + geometry.ambiguity_m;
+  const double by_ranges_m =
+      kAfterRangesM + doubt_m * (lost_power_ ? std::max(2.0, doubt_m / kGoodRangesM) : 1);
   // A velocity that is new in this epoch may be the peers' alone.
   const double by_grids_m =
       kCarryMS * unseen_s_ + kPeersUnseenS * solution.velocity_m_s.norm() + geometry_m / 3;
