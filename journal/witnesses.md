@@ -1,0 +1,70 @@
+# What a fix's witnesses prove
+
+## Problem
+
+Repeaters had caused more sweep failures than any other fault, and each had been met with one more guard. To find the rest
+we wrote scenarios of 12 to 36 devices in which a second venue, at the same spot, holds exactly the liars. A fade, a restart
+or a bad link can then hit just them, or just the others. All runs are virtual, on the correlator signal.
+
+| Scenarios | Code | Failed |
+|---|---|---|
+| A repeater with one to five other faults at random | a047d99 | 0 of 367 |
+| A repeater that a fade of 12 to 26 dB hides, and few peers heard | a047d99 | 13 of 400 |
+| A repeater from the start or a restart, and few peers heard | a047d99 | 3 of 400 |
+| A repeater in a small group, and then a crowd | a047d99 | 3 of 200 |
+| A full fifth of liars, 35 to 170 m off, a few times louder than the rest | df9211a | 13 of 685 |
+| Variations of a huddle with six liars 200 m from it | 571de1c | 5 of 88 |
+
+Random overlaps found nothing. Every failure needed the repeater's 20 dB to be hidden, or never to have been seen.
+
+## Causes
+
+- **Trust was a flag.** Three liars who were alone vouched for each other, and the flag stayed up when 18 sound neighbours came.
+- **Power was the only sign.** A repeater that started with or under a fade moved the signal 130 to 290 m, and the device
+  followed it without a doubt.
+- **A peak is 300 m wide.** Peers who looked 430 m away, or whose signal was 100 m away, still had power at the liars' peaks.
+- **The gate sides with the weight.** Liars three to eight times louder than the rest pass the limit on power and lead the sum.
+  The gate then throws out the sound peers, and the few that it keeps by luck confirm the fix.
+- **An open layout agrees with anything.** The device's own sky position settled it, so every peer bore out the repeater's place.
+  The pooled bound was honest, at 800 m. The solo fix that the new trust allowed was not.
+
+## Design
+
+A fix counts how many of its strongest peers it can spare (`Testimony`). That one number says whether the fix may go out, and
+a device keeps it as its trust, which lapses by itself when the neighbours grow to five times as many. It replaced two flags
+and five separate fifths. A leap of the signal, a threefold rise or being outvoted sets it to nothing.
+
+When a fifth of the neighbours hold 40% of the weight, the slopes of all the others, gated out or not, give a second place
+and its error. If those others dissent, are outshone or are blind, the bound reaches that place.
+
+## What the second place costs
+
+The good-fix rate of 40 devices, a quarter of them cut off from the rest, on one seed:
+
+| The bound reaches the others' place | Good fixes | Failed, of 36 hard scenarios |
+|---|---|---|
+| Never | 88.4% | 13 |
+| Whenever a fifth hold 40% | 77.3% | 0 |
+| Only on dissent or 2.2 times the power; the own grid no witness | 82.8% | 1 |
+| Only on dissent or 2.5 times the power; a trusted own grid is a witness (7e8b7a5) | 88.3% | 1 |
+| The same, with noise taken out of the power, even weights, and blindness as a third cause (44ea605) | 87.0% | 0 |
+
+The second and third rows were not committed. With nine peers heard and seven possible liars, the two that remain always
+give a wide reach, so an unconditional rule punishes every small partition. `station`, `station-20`, `deep` and `bad-day` did
+not move beyond their noise. Availability fell from 43% to 31% at 70% loss, and from 94% to 89% on 45 kbit/s.
+
+## Wrong guesses
+
+- We expected the others' place to be unbiased. It read low, since a liar or two stay among them and weigh ten times as much.
+  Even weights and a factor of 1.5 on the distance mended that.
+- A leap was first measured against half the bound. The epoch of the leap has a wide bound for that very reason, and a step of
+  100 m passed. It is now five expected standard deviations, between 40 and 130 m.
+- A false lock with half a sky and a reflection (0.88 of its bound) looked like a search that had fitted four peaks where we
+  allowed for three. Allowing for four changed nothing. Two noise peaks had outvoted the fifth true one, and that excluded peak
+  still counted as proof of the lock.
+
+## What is left
+
+Liars of the same power as the rest, who are most of the peers heard, and lie about as far off as the bound is wide, cannot be
+told from the truth. Such scenarios reach 0.95 of the bound. A device that has only ever been under a repeater, with fewer than
+ten neighbours, believes it until its list shows more, and the list can be 3 s late.
