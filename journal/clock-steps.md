@@ -45,6 +45,9 @@ satellite is the only witness of the time. So each subset without one satellite 
 The cases that remained had 2 s of doubt in the assistance, which had shown the step, but no more than its wander might.
 That change now widens the limit on the time. Its whole size over 14 s gave 0.65, but took `station+far` from a bound of
 47 m to 54 m. Half of it, since the last confirmed subframe, gives 0.76 and costs 0.8 m and 0.15 points.
+One of 80 variations of that case still reached 1.03: wander had masked half of the step, and two sound satellites were
+excluded. The change now counts against the change before it, since wander is smooth, and two exclusions count as a hint.
+160 variations then reach 0.68, and `station+far` is back at 46.7 m.
 
 **The last subframe votes alone.** The old rule asked each device to have looked at each subframe, but looking proved
 nothing: in a weak signal one device's bits cannot refute a time, and the pool's votes were mostly history. Now the votes

@@ -59,7 +59,7 @@ void Aim::follow_oscillator(const hal::Assistance& assistance) {
   const double step_s = ahead_s - seconds_ahead(assistance_, assisted_);
   if (std::abs(ahead_s) > least_step_s) assisted_.advance_clock(std::round(ahead_s * 1e3) * 1e-3);
   std::shift_right(changes_s_.begin(), changes_s_.end(), 1);
-  changes_s_.front() = std::abs(step_s) > least_step_s ? 0 : std::abs(step_s);
+  changes_s_.front() = std::abs(step_s) > least_step_s ? changes_s_[1] : step_s;
   if (!reference_) return;
   if (std::abs(step_s) > least_step_s) {
     reference_->advance_clock(std::round(step_s * 1e3) * 1e-3);
@@ -96,13 +96,15 @@ TimeRange Aim::known_range() const {
 
 TimeRange Aim::sure_range() const { return timing_.is_confirmed() ? known_range() : assisted_range(); }
 
-// The largest change of vague assistance since the subframe that confirmed the time. Most of it is wander,
-// and the bound reaches three times a limit on the time, so a half is enough.
+// The most that vague assistance has left its smooth wander since the subframe that confirmed the time. The
+// bound reaches three times a limit on the time, so a half is enough.
 double Aim::possible_step_s() const {
   const std::optional<Epoch> confirmed_at = timing_.confirmed_at();
   if (!is_vague() || !confirmed_at || !reference_) return 0;
-  const Epoch count = std::clamp<Epoch>(reference_->epoch - *confirmed_at + 2, 1, std::ssize(changes_s_));
-  return std::ranges::max(std::span(changes_s_).first(count)) / 2;
+  const Epoch count = std::min<Epoch>(reference_->epoch - *confirmed_at + 2, std::ssize(changes_s_) - 1);
+  double step_s = 0;
+  for (Epoch k = 0; k < count; ++k) step_s = std::max(step_s, std::abs(changes_s_[k] - changes_s_[k + 1]));
+  return step_s / 2;
 }
 
 TimeRange Aim::time_range() const {

@@ -130,11 +130,13 @@ double outlier_sigmas(const Row& row, const Fit& fit) {
 }
 
 // Adds the solutions that are right if the whole milliseconds have stepped, alone or beside a wrong
-// satellite. The rarer the case, the fewer deviations it needs, until its own time hints at a step.
-void cover_step(const Normals& loose, std::span<const Row> rows, const Fit& fit, Solution& solution) {
+// satellite. The rarer the case, the fewer deviations it needs, until its own time hints at a step, or one is
+// `suspected` because more satellites misfit than may be wrong.
+void cover_step(const Normals& loose, std::span<const Row> rows, const Fit& fit, bool suspected,
+                Solution& solution) {
   constexpr double kHintSigmas = 2;
-  const auto hints = [](const Fit& subset) {
-    return square(subset.state[4]) > square(kHintSigmas) * subset.overbound(4, 4);
+  const auto hints = [&](const Fit& subset) {
+    return suspected || square(subset.state[4]) > square(kHintSigmas) * subset.overbound(4, 4);
   };
   const auto add = [&](const Fit& subset, double sigmas) {
     solution.subsets.push_back({(subset.state - fit.state).head<3>(),
@@ -200,7 +202,8 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
 
   Solution solution;
   Fit fit;
-  for (int exclusions = 0;; ++exclusions) {
+  int exclusions = 0;
+  for (;; ++exclusions) {
     if (rows.size() < kLeastSatellites) return std::nullopt;
     fit = normals.solve();
     const auto worst =
@@ -227,7 +230,8 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
     solution.residuals_m.push_back(row.advance_m - row.gradient.dot(fit.state));
   }
   if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS)
-    cover_step(normals.with_loose_time(kUnseenStepS / priors.time_limit_s), rows, fit, solution);
+    cover_step(normals.with_loose_time(kUnseenStepS / priors.time_limit_s), rows, fit, exclusions > 1,
+               solution);
   solve_motion(sky, images, solution);
   return solution;
 }
