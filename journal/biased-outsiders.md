@@ -25,6 +25,9 @@ We expected the curve of one device's ranges, which the linear term for a bias m
 | Fit the whole layout again with the outermost quarter freed, as a bound only | Seed 8001418 fell from 1.09 to 0.79. The fit found the bias to 1 m, with a loss lower by over 100. |
 | The same, and take that fit when it wins | A short cut of that scenario fell from 0.97 to 0.42. Kept (`7ff0709`). |
 
+End to end, at least 8 of 87 variations of that scenario (`--near`, seeds from 11610000) broke a bound before, by up to 1.25.
+With all on this page none does, and the worst is 0.67.
+
 The freed fit needed three repairs. A bias clamped at zero spoilt the rest of its step, so fits with more freedom came out
 worse by 40; such a bias is now held. One bad fit at a cold start had ruled a bias out for good; it now takes four steady
 epochs. A limit remembered from one lucky epoch outlived fits that put the device 25 m away; it was dropped.
