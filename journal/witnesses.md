@@ -35,7 +35,7 @@ a device keeps it as its trust, which lapses by itself when the neighbours grow 
 and five separate fifths. A leap of the signal, a threefold rise or being outvoted sets it to nothing.
 
 When a fifth of the neighbours hold 40% of the weight, the slopes of all the others, gated out or not, give a second place
-and its error. If those others dissent, are outshone or are blind, the bound reaches that place.
+and its error. If those others dissent, are outshone or cannot place it within 160 m, the bound reaches that place.
 
 ## What the second place costs
 
@@ -51,7 +51,8 @@ The good-fix rate of 40 devices, a quarter of them cut off from the rest, on one
 
 The second and third rows were not committed. With nine peers heard and seven possible liars, the two that remain always
 give a wide reach, so an unconditional rule punishes every small partition. `station`, `station-20`, `deep` and `bad-day` did
-not move beyond their noise. Availability fell from 43% to 31% at 70% loss, and from 94% to 89% on 45 kbit/s.
+not move beyond their noise. Availability fell from 43% to 26% at 70% loss, where a device that once loses its trust seldom
+hears enough peers to regain it, and from 94% to 89% on 45 kbit/s.
 
 ## Wrong guesses
 

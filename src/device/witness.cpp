@@ -139,7 +139,7 @@ Corroboration corroborate(Contributions candidates, const Gated& gated, const Sk
   constexpr double kDissentChi2 = 7.8;
   constexpr double kOutshoneRatio = 3;
   constexpr double kLeastLoudness = 0.1;
-  constexpr double kBlindM = 250;
+  constexpr double kBlindM = 160;
   Corroboration result = by_power(gated, suspects, heard);
   const Heaviest suspected = heaviest(gated, suspects, heard);
   if (suspected.share < kHarmlessShare) return result;

@@ -12,7 +12,7 @@ struct Corroboration {
   // Liars that a fade hides may outweigh the rest and have them gated out. If so few hold much of the weight,
   // this is how far off the others may put the fix.
   double reach_m = 0;
-  double least_bound_m = 0;  // that reach, if the others dissent, are outshone or see next to nothing
+  double least_bound_m = 0;  // that reach, if the others dissent, are outshone or see little
 
   // The peers' word, if it is sharp enough to tell this place from a repeater's nearby.
   Testimony firm() const {
