@@ -52,12 +52,12 @@ The good-fix rate of 40 devices, a quarter of them cut off from the rest, on one
 The second and third rows were not committed. With nine peers heard and seven possible liars, the two that remain always
 give a wide reach, so an unconditional rule punishes every small partition. `station`, `station-20`, `deep` and `bad-day` did
 not move beyond their noise. Availability fell from 43% to 26% at 70% loss, where a device that once loses its trust seldom
-hears enough peers to regain it, and from 94% to 89% on 45 kbit/s.
+hears enough peers to regain it, and from 94% to 87% on 45 kbit/s.
 
 ## Wrong guesses
 
 - We expected the others' place to be unbiased. It read low, since a liar or two stay among them and weigh ten times as much.
-  Even weights and a factor of 1.5 on the distance mended that.
+  Even weights and a factor of 2 on the distance mended that. At 1.5, one scenario still reached 1.01.
 - A leap was first measured against half the bound. The epoch of the leap has a wide bound for that very reason, and a step of
   100 m passed. It is now five expected standard deviations, between 40 and 130 m.
 - A false lock with half a sky and a reflection (0.88 of its bound) looked like a search that had fitted four peaks where we
@@ -67,5 +67,5 @@ hears enough peers to regain it, and from 94% to 89% on 45 kbit/s.
 ## What is left
 
 Liars of the same power as the rest, who are most of the peers heard, and lie about as far off as the bound is wide, cannot be
-told from the truth. Such scenarios reach 0.95 of the bound. A device that has only ever been under a repeater, with fewer than
+told from the truth. Such scenarios reach 0.88 of the bound. A device that has only ever been under a repeater, with fewer than
 ten neighbours, believes it until its list shows more, and the list can be 3 s late.

@@ -121,7 +121,7 @@ Pull evenly(const std::vector<Pull>& pulls) {
 double reach_m(const Pull& pull) {
   constexpr double kSigmas = 4;
   // A faint liar or two may be among them, and pull the other way.
-  constexpr double kDilution = 1.5;
+  constexpr double kDilution = 2;
   constexpr double kMostM = 5 * kTapM;
   const Mat3 to_metres = (pull.response * pull.power / pull.level).inverse();
   const Mat2 plane_m2 = (to_metres * pull.covariance * to_metres).topLeftCorner<2, 2>();
