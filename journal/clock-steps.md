@@ -69,6 +69,11 @@ describes a choice between two peaks. The power two taps from the peak does: 0.3
 adds up to 100 m. On 200 variations the worst ratio fell from 1.13 to 0.54. No figure of `station`, `station-20`, `deep`, `abyss` or
 `bad-day` moved on four skies.
 
+That test needs a clear image. With 3 to 10 devices and 15 such steps in each of 300 scenarios, one fix still reached 1.24.
+The satellites' shoulders are therefore also summed. The sum alone overlaps with the worst echoes, so it counts only
+beside a loss of power, which a second peak always brings. The same scenarios then reach 0.65, and 400 fresh ones 0.86.
+No figure of `station`, `station-20`, `deep` or `abyss` moved.
+
 ## Left
 
 A newcomer with vague assistance still waits about 9 s, for a subframe of its own. Peers' word would be quicker, but

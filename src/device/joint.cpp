@@ -138,21 +138,51 @@ double curvature(const JointImage& image) {
 }
 
 // A step of the oscillators within the window leaves two peaks in one image, and each satellite may be read
-// at either. Two taps from a single peak the power is under a half, even with the worst echoes.
+// at either.
+constexpr double kSigmaOfTwinsM = 100;
+
+double power_beside(const JointImage& image, int taps) {
+  return value_weights(image.advance_m + taps * kTapM).dot(image.taps);
+}
+
+// Two taps from a single peak the power is under a half, even with the worst echoes.
 double second_peak_m2(const JointImage& image) {
   constexpr double kMostShoulder = 0.6;
-  constexpr double kSigmaOfTwinsM = 100;
-  const auto at = [&](double offset_m) { return value_weights(image.advance_m + offset_m).dot(image.taps); };
-  const double shoulder = (std::max(at(2 * kTapM), at(-2 * kTapM)) - 2 * image.noise_sigma) / at(0);
+  const double shoulder =
+      (std::max(power_beside(image, 2), power_beside(image, -2)) - 2 * image.noise_sigma) /
+      power_beside(image, 0);
   return square(kSigmaOfTwinsM * std::max(shoulder - kMostShoulder, 0.0) / (1 - kMostShoulder));
 }
 
-Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2) {
+// Images that are too noisy to show that one by one show it together: they are wider, and have lost power.
+double common_second_peak_m2(std::span<const JointImage> images) {
+  constexpr double kMostShoulders = 0.68;  // both sides together; 0.62 without echoes
+  constexpr double kLeastPower = 0.8;
+  constexpr double kRamp = 0.2;
+  double shoulders = 0;
+  double power = 0;
+  double expected = 0;
+  for (const JointImage& image : images) {
+    if (!image.readable) continue;
+    const double weight = image.expected_power / square(image.noise_sigma);
+    shoulders += weight * (power_beside(image, 2) + power_beside(image, -2));
+    power += weight * power_beside(image, 0);
+    expected += weight * image.expected_power;
+  }
+  if (!(power > 0)) return 0;
+  const auto ramp = [](double excess) { return std::clamp(excess / kRamp, 0.0, 1.0); };
+  return square(kSigmaOfTwinsM * ramp(shoulders / power - kMostShoulders) *
+                ramp(kLeastPower - power / expected));
+}
+
+Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
+                          double twins_m2) {
   const double bend2 = square(curvature(image));
   // Noise that lifts a peak also makes it look more precise than it is, and may be all there is to it.
   const double weakness = 1 + 1.2 / image.deflection + 4 / square(image.deflection);
   // Interpolation is less exact towards the ends of the image.
-  const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / kTapM) + second_peak_m2(image);
+  const double shape_m2 =
+      square(0.02 * image.advance_m * image.advance_m / kTapM) + std::max(second_peak_m2(image), twins_m2);
   return {
       (slope.noise * (1 + 3 / square(image.deflection)) + slope.scatter_gain * scatter_m2.expected) / bend2 +
           shape_m2,
@@ -234,9 +264,10 @@ Joint join(Contributions contributions, std::size_t satellites) {
   }
   const Variance scatter_m2 = meter.result();
   joint.scatter_m2 = scatter_m2.expected;
+  const double twins_m2 = common_second_peak_m2(joint.images);
   for (std::size_t s = 0; s < satellites; ++s) {
     JointImage& image = joint.images[s];
-    if (image.readable) image.advance_m2 = advance_variance(image, slopes[s], scatter_m2);
+    if (image.readable) image.advance_m2 = advance_variance(image, slopes[s], scatter_m2, twins_m2);
   }
   for (double& share : joint.shares) share = total_share > 0 ? share / total_share : 0;
   return joint;
