@@ -85,7 +85,8 @@ double angle_between_rad(const Mat2& a, const Mat2& b) {
 std::optional<MatchGroup> without_outposts(MatchGroup sky, const Layout& layout) {
   constexpr double kMostShare = 0.6;
   const std::ptrdiff_t devices = layout.count();
-  const std::ptrdiff_t liars = (devices - 1) / 5 + (devices > kWitnesses ? 1 : 0);
+  // Over a fifth, since those that have left stay in the layout for a while.
+  const std::ptrdiff_t liars = (devices - 1) / 4 + (devices > kWitnesses ? 1 : 0);
   if (liars == 0 || std::ssize(sky) <= liars) return std::nullopt;
   MatchGroup places = sky;
   for (Match& place : places) place.target_m = place.source_m;

@@ -1,0 +1,74 @@
+# Rides that nothing has seen yet, and a turn that the sky gets wrong
+
+## Problem
+
+A vehicle can pick a device up at any instant, and its sensors do not notice. The bound had three separate
+margins for that: 1.6 m in the geometry, up to 22 m when the pool lost power, and 30 m for two epochs when the own
+grid lost 5 dB. Scenarios that repeat short rides at 12 to 30 m/s came to 0.98 of the bound, and 40 variations of
+that one broke it in 4. The near misses were alike: 40 to 70% of a hall picked up 0.5 to 2.5 s before the fix.
+
+| What the printed internals showed | Cause |
+|---|---|
+| No own grid, or its fifth best satellite down by just under 5 dB | The rule needed a grid, and was a step |
+| The third second of a ride | The rule ended after two, and the ranges had not caught up |
+| A lever error of 46 m in the geometry, and 88 m in the fix | A blind grid kept half its share, so the lever was to a middle that had no part in the fix |
+| A layout 47 m wrong, and trusted | The count of outliers among the newest ranges did not fire in any of the eight cases read |
+| 232 m, from one mirrored peer that had stayed behind | The device was in the majority, which counts as at rest, so it never had to find its own signal |
+
+## A least bound in place of two margins
+
+A ride is a fault of its own, like a wrong satellite, so it needs a maximum and not a sum: the way that the device can
+have gone, plus the usual errors. The share of its usual power that the own grid keeps is the share of the window before any
+step in speed, which dates the ride. With no grid, or a weak one, the ranges limit it. In 10,000 logged fixes the
+part of the error from geometry stayed near 20 m plus the geometry's own bound. That limit is fitted, not derived.
+
+The first version (b2c2e51) lost two things that I had not expected. A repeater or a strong satellite hid the loss,
+and a grid vouched for a velocity that only the peers had. Short links also keep a layout blind for longer, since the pairs
+that would contradict it go out of range. Each needed a term.
+
+The least bound costs 0.03 points of the good-fix rate among 20 devices, and 0.2 m of the station's median bound (16 skies).
+
+## The upset
+
+The mean loss of the newest ranges is about 0.55 ± 0.06 at rest in a hall, and 1.1 to 1.6 a second after half of it has left.
+
+| Rule | Worst ratio in 20 variations of one ride |
+|---|---|
+| Count of outliers, with a rival place that grows from 2.5 σ of the mean loss | 0.92 |
+| That, and an upset from 4.5 σ | 0.81 |
+| The same without the count (523a96b) | 0.81 |
+
+The graded rival cost 0.19 points among 20 devices, by firing in calm halls, and was removed (8214a33). A version on the device's own ranges
+alone cost 0.45 more. An upset from 4 σ gave the station 99.53% against 99.60%.
+
+## The device that sat 55 m off
+
+We had blamed sky positions biased by wrong milliseconds. That was wrong: they were sound. After the clocks stepped, the
+layout was rebuilt with seven devices mirrored in the line that the rest of their venue happened to lie along. Its two
+challenges ran while only a third of the sky positions were back, too few to start from, and the next was ten seconds later.
+
+| On the commit that showed it | Worst ratio |
+|---|---|
+| As it was | 0.98 |
+| A young place may not outvote its own sky position | 1.00: that position was pulled towards the wrong place |
+| Challenges go on for four epochs after the layout is trusted (8c7d14b) | 0.36, and unfolded in the first |
+
+## A turn that rests on a few
+
+A small room 200 m from a huddle holds nearly all the leverage on the turn. Under a repeater that a fade hides, its sky positions
+turn the layout until every peer agrees with the repeater. Four of 50 variations broke the bound, by up to 1.36.
+The bound now reaches the turn that the other evidence gives. At first it did so for every device, and the huddle lost almost
+all its good fixes (1 of 1,546 in one run). But the false turn suits the liars' grids, so it misplaces only the devices out
+there, and only they pay. One variation then still failed through the solo fix, since the peers seemed to vouch for the own grid.
+
+A reflection in one of two venues turned the layout by 0.3 rad, but came to at most 0.69 in 140 scenarios. It was left.
+
+## Tried, with no gain
+
+- Step trails only from a trusted layout, for a slow start of the turn with no sky. The worst ratios of 800 bench runs
+  stayed at 0.78 and 0.76, and the bounds grew.
+- Aligning each peer once, not twice, at the deadline. All aligning is 0.08% of the CPU, and the reference can move between the two.
+- Doubting the sky positions of grids whose level has decayed. When one of two venues is carried sideways, its blind grids echo
+  their references and confirm a turn that is 0.65 rad wrong; only the open mirror image and the least bound cover it. A doubt scaled by
+  the power shown, with a tighter cut on faint positions, took the worst of 90 variations from 0.79 to 0.74. It cost 0.05 points in the
+  station and 0.11 in `deep`. The tighter cut alone gave 0.78. Neither was kept, and this remains the weakest place that we know.
