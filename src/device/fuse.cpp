@@ -105,6 +105,19 @@ double parting_m_s(const Pool& pool, std::span<const neighbourhood::Share> share
   return mean_m_s;
 }
 
+// The layout remembers east and north as they were at earlier references. Near a pole they turn as the
+// reference moves, which swings this device about the middle of its peers.
+double polar_swing_m(const Pool& pool, const Reference& reference,
+                     std::span<const neighbourhood::Share> shares) {
+  constexpr double kStepM = 100;
+  Vec2 lever_m = Vec2::Zero();
+  for (const neighbourhood::Share& share : shares) {
+    if (const auto peer = pool.neighbourhood.relative(share.device))
+      lever_m += share.weight * peer->offset_m.head<2>();
+  }
+  return lever_m.norm() * kStepM / std::max(reference.ecef.head<2>().norm(), kStepM / 2);
+}
+
 // A repeater that is nearer than this is within the bound of a fix from one grid.
 bool is_placed(const neighbourhood::GeometryError& geometry) {
   constexpr double kMostM = 90;
@@ -161,6 +174,7 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     fusion.reason = "the peers' places are unknown";
     return fusion;
   }
+  setting.geometry.ambiguity_m += polar_swing_m(pool, setting.reference, shares);
   fusion.is_placed = is_placed(setting.geometry);
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
