@@ -69,3 +69,10 @@ hears enough peers to regain it, and from 94% to 87% on 45 kbit/s.
 Liars of the same power as the rest, who are most of the peers heard, and lie about as far off as the bound is wide, cannot be
 told from the truth. Such scenarios reach 0.88 of the bound. A device that has only ever been under a repeater, with fewer than
 ten neighbours, believes it until its list shows more, and the list can be 3 s late.
+
+## A near miss that was no repeater
+
+A sweep of repeaters and fades reached 0.97 of a bound, and we read it as one more liar. The venue was on the South Pole. East
+and north are those of the reference, so they turn when it moves there, while the layout keeps its bearing. The bound now grows
+by the distance to the middle of the peers, times 100 m over the distance to the Earth's axis. On 30 other seeds of that scenario
+the worst ratio fell from 1.51 to 0.76. A frame that does not turn would be the cure; this only covers it.
