@@ -49,6 +49,11 @@ One of 80 variations of that case still reached 1.03: wander had masked half of 
 excluded. The change now counts against the change before it, since wander is smooth, and two exclusions count as a hint.
 160 variations then reach 0.68, and `station+far` is back at 46.7 m.
 
+Six skies were too few to show the price of the hinted subsets. On a seventh, with no step at all, they took `station` from
+99.6% to 92.1%: with a sound satellite left out, loose time half explains another's excess path. Such a subset must now
+also explain more than any one wrong satellite does. A margin in χ² of 2 gives 94.4%, 5 gives 98.8% and 9 gives 99.6%. With 9, the
+hardest scenarios of a step beside a reflection reach 0.67.
+
 **The last subframe votes alone.** The old rule asked each device to have looked at each subframe, but looking proved
 nothing: in a weak signal one device's bits cannot refute a time, and the pool's votes were mostly history. Now the votes
 of the epoch after a subframe hold that subframe only, in the same four bytes. They confirm the time or overturn it

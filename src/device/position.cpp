@@ -135,6 +135,8 @@ double outlier_sigmas(const Row& row, const Fit& fit) {
 void cover_step(const Normals& loose, std::span<const Row> rows, const Fit& fit, bool suspected,
                 Solution& solution) {
   constexpr double kHintSigmas = 2;
+  // Two faults count only if they explain this much more than any one wrong satellite does.
+  constexpr double kSecondFaultChi2 = 9;
   const auto hints = [&](const Fit& subset) {
     return suspected || square(subset.state[4]) > square(kHintSigmas) * subset.overbound(4, 4);
   };
@@ -143,11 +145,15 @@ void cover_step(const Normals& loose, std::span<const Row> rows, const Fit& fit,
                                 square(sigmas / kLineSigmas) * subset.overbound.topLeftCorner<3, 3>(),
                                 subset.ionosphere.head<3>()});
   };
+  double lone_chi2 = 0;
+  for (const Row& row : rows) lone_chi2 = std::max(lone_chi2, square(outlier_sigmas(row, fit)));
   const Fit stepped = loose.solve();
   add(stepped, hints(stepped) ? kLineSigmas : kStepSigmas);
   for (const Row& row : rows) {
     const Fit subset = loose.solve_without(row);
-    if (hints(subset)) add(subset, kStepSigmas);
+    const double chi2 =
+        square(outlier_sigmas(row, stepped)) + square(stepped.state[4]) / stepped.inverse(4, 4);
+    if (suspected || (hints(subset) && chi2 > lone_chi2 + kSecondFaultChi2)) add(subset, kStepSigmas);
   }
 }
 
