@@ -79,10 +79,14 @@ double angle_between_rad(const Mat2& a, const Mat2& b) {
   return std::acos(std::clamp(a.col(0).dot(b.col(0)), -1.0, 1.0));
 }
 
+struct Core {
+  MatchGroup sky;
+  bool holds_self = false;  // rather than it lying as far out as those that were left out
+};
+
 // The matches without the farthest, as many as may be under a repeater, if the turn mostly rests on those.
-// Nothing then outvotes them, and a fade can hide their power. The false turn suits their grids, so it
-// misplaces only a device that lies as far out.
-std::optional<MatchGroup> without_outposts(MatchGroup sky, const Layout& layout) {
+// Nothing then outvotes them, and a fade can hide their power.
+std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout) {
   constexpr double kMostShare = 0.6;
   const std::ptrdiff_t devices = layout.count();
   // Over a fifth, since those that have left stay in the layout for a while.
@@ -94,8 +98,8 @@ std::optional<MatchGroup> without_outposts(MatchGroup sky, const Layout& layout)
   std::ranges::sort(sky, {}, [&](const Match& match) {
     return (match.source_m - middle_m).squaredNorm() / match.variance_m2;
   });
-  if (2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm())
-    return std::nullopt;
+  const bool holds_self =
+      2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm();
   const auto leverage = [&] {
     MatchMoments sums;
     for (const Match& match : sky) sums.add(match, 1 / match.variance_m2);
@@ -103,7 +107,13 @@ std::optional<MatchGroup> without_outposts(MatchGroup sky, const Layout& layout)
   };
   const double whole = leverage();
   sky.resize(sky.size() - liars);
-  return leverage() < (1 - kMostShare) * whole ? std::optional(sky) : std::nullopt;
+  return leverage() < (1 - kMostShare) * whole ? std::optional(Core{sky, holds_self}) : std::nullopt;
+}
+
+double distance_from_middle_m(const MatchGroup& group, const Vec2& place_m) {
+  Vec2 sum_m = Vec2::Zero();
+  for (const Match& match : group) sum_m += match.source_m - place_m;
+  return sum_m.norm() / static_cast<double>(group.size());
 }
 
 }  // namespace
@@ -277,15 +287,24 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps,
                                          const Layout& layout) {
   constexpr double kFaultSigmas = 3;
-  const std::optional<MatchGroup> rest = without_outposts(sky, layout);
-  bearing_.rests_on_outposts = rest && layout.count() > kWitnesses;
-  if (!rest) return;
-  const std::array groups{*rest, steps};
+  const std::optional<Core> core = without_outposts(sky, layout);
+  bearing_.rests_on_outposts = core && !core->holds_self && layout.count() > kWitnesses;
+  bearing_.core_swing_m = 0;
+  if (!core) return;
+  const std::array groups{core->sky, steps};
   const auto widen = [&](const Mat2& turn, double& overbound_rad2) {
     const TurnFit fit = fit_turn(groups, turn.determinant() < 0, turn);
     const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
     const double reach_rad = angle_between_rad(fit.matrix, turn) + kFaultSigmas * sigma_rad;
-    overbound_rad2 = std::max(overbound_rad2, square(reach_rad / kSigmas));
+    if (square(reach_rad / kSigmas) <= overbound_rad2) return;
+    if (!core->holds_self) {
+      overbound_rad2 = square(reach_rad / kSigmas);
+      return;
+    }
+    // The false turn suits the outposts' grids, so it swings the core only about its own middle.
+    const double arm_m = distance_from_middle_m(core->sky, layout.places[kSelf].position_m);
+    bearing_.core_swing_m =
+        std::max(bearing_.core_swing_m, 2 * arm_m * std::sin(std::min(reach_rad, kPi) / 2));
   };
   widen(bearing_.best, bearing_.overbound_rad2);
   if (!bearing_.mirror_ruled_out) widen(bearing_.mirror, bearing_.mirror_overbound_rad2);
