@@ -119,7 +119,7 @@ void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout
   const Vec2 estimate_m = bearing.mean * lever_m;
   const Vec2 best_m = bearing.best * lever_m;
   error.expected_m2 += bearing.covariance_m2(lever_m);
-  error.overbound_m2 += square(bearing.core_swing_m / kSigmas) * Mat2::Identity();
+  error.ambiguity_m += bearing.false_swing_m;
   const double angle_rad = kSigmas * std::sqrt(bearing.overbound_rad2);
   if (!bearing.mirror_ruled_out || angle_rad > kStraightRad) {
     error.ambiguity_m += worst_turn_m(lever_m, bearing);

@@ -287,27 +287,25 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps,
                                          const Layout& layout) {
   constexpr double kFaultSigmas = 3;
+  // The usual term for the turn has room for a fault of this size.
+  constexpr double kCoveredSigmas = 4.5;
   const std::optional<Core> core = without_outposts(sky, layout);
   bearing_.rests_on_outposts = core && !core->holds_self && layout.count() > kWitnesses;
-  bearing_.core_swing_m = 0;
+  bearing_.false_swing_m = 0;
   if (!core) return;
   const std::array groups{core->sky, steps};
-  const auto widen = [&](const Mat2& turn, double& overbound_rad2) {
+  // A false turn suits the outposts' grids, so it swings every device about the middle of the rest.
+  const double arm_m = distance_from_middle_m(core->sky, layout.places[kSelf].position_m);
+  const auto swing_m = [&](const Mat2& turn, double overbound_rad2) {
     const TurnFit fit = fit_turn(groups, turn.determinant() < 0, turn);
     const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
     const double reach_rad = angle_between_rad(fit.matrix, turn) + kFaultSigmas * sigma_rad;
-    if (square(reach_rad / kSigmas) <= overbound_rad2) return;
-    if (!core->holds_self) {
-      overbound_rad2 = square(reach_rad / kSigmas);
-      return;
-    }
-    // The false turn suits the outposts' grids, so it swings the core only about its own middle.
-    const double arm_m = distance_from_middle_m(core->sky, layout.places[kSelf].position_m);
-    bearing_.core_swing_m =
-        std::max(bearing_.core_swing_m, 2 * arm_m * std::sin(std::min(reach_rad, kPi) / 2));
+    if (square(reach_rad / kCoveredSigmas) <= overbound_rad2) return 0.0;
+    return 2 * arm_m * std::sin(std::min(reach_rad, kPi) / 2);
   };
-  widen(bearing_.best, bearing_.overbound_rad2);
-  if (!bearing_.mirror_ruled_out) widen(bearing_.mirror, bearing_.mirror_overbound_rad2);
+  bearing_.false_swing_m =
+      std::max(swing_m(bearing_.best, bearing_.overbound_rad2),
+               bearing_.mirror_ruled_out ? 0 : swing_m(bearing_.mirror, bearing_.mirror_overbound_rad2));
 }
 
 // Devices that are carried off a line can be followed to either side of it. The line then turns over to suit

@@ -15,8 +15,8 @@ struct Bearing {
   double mirror_probability = 0.5;
   bool mirror_ruled_out = false;
   bool rests_on_outposts = false;  // on a few far devices, of which this is one, in a layout with witnesses
-  // How far a turn that those few have faked could move this device, if it is not among them.
-  double core_swing_m = 0;
+  // How far a turn that those few have faked could move this device.
+  double false_swing_m = 0;
   // Of the angle of `best`, and of `mirror`.
   double variance_rad2 = 1e4;
   double overbound_rad2 = 1e4;
