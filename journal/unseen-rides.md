@@ -72,3 +72,18 @@ A reflection in one of two venues turned the layout by 0.3 rad, but came to at m
   their references and confirm a turn that is 0.65 rad wrong; only the open mirror image and the least bound cover it. A doubt scaled by
   the power shown, with a tighter cut on faint positions, took the worst of 90 variations from 0.79 to 0.74. It cost 0.05 points in the
   station and 0.11 in `deep`. The tighter cut alone gave 0.78. Neither was kept, and this remains the weakest place that we know.
+
+## The false turn, again
+
+"It misplaces only the devices out there" was wrong. A false turn swings everyone about the middle of the sound devices, and
+it had only seemed otherwise because they stood in one huddle. One of 200 variations carried that huddle 57 m, and left newcomers
+behind at its old place: they were 38 m off, with a bound of 38 m. Variations of that one failed far more often.
+
+| The turn that the rest give counts | Failed | Worst ratio |
+|---|---|---|
+| As noise in the turn, for devices out there (28c521b) | 11 of 60 | 1.30 |
+| The same, and as noise about the middle of the rest for the others | 3 of 60 | 1.17 |
+| As a bias about that middle, for everyone (c98852d) | 0 of 120 | 0.86 |
+
+The second row failed for the devices out there. Their term went in quadrature with the signal's, and its lever was to the middle of
+the whole pool, which they themselves pull outwards. The third costs nothing in a calm hall of 20 or 40.
