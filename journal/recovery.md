@@ -29,9 +29,9 @@ away. Neither holds then.
 |---|---|---|
 | Recovery over 5 s | 9 | 0 |
 | After the first kill | 3 to 4 s | 1 to 2 s |
-| Good-fix rate, mean | 94.9% | 95.5% |
+| Good-fix rate, mean | 94.9% | 95.6% |
 
 ## Left
 
-While a satellite is strong, any other within about 70 Hz of one of its lines is left out. On a sky with eight satellites that
-took one hall's bound from 55 m to over 90 m for as long as the fault lasted. Cancelling the strong signal would mend it.
+On one sky of eight satellites, a strong one took a hall's bound from 55 m to over 90 m for as long as it lasted. We did not
+trace that. The likely cause is that other satellites near its Doppler lines are left out; cancelling its signal would keep them.
