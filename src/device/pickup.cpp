@@ -22,7 +22,7 @@ void Pickup::observe(const Grid* own) {
     // A slice that was left out may have been on a Doppler sidelobe, and counts as lost.
     Powers powers{};
     for (const Slice& slice : own->slices) powers[slice.prn] = slice.taps[hal::kPromptTap];
-    const auto [share, doubt] = kept(powers, own->looks);
+    const auto [share, doubt] = kept(powers, usual_, own->looks);
     steady_s = own->looks * gnss::kBitS *
                std::clamp((share - doubt - kCarriedShare) / (1 - kCarriedShare), 0.0, 1.0);
     // If a new velocity has lost the signal, it was that of peers who ride without this device.
@@ -32,27 +32,42 @@ void Pickup::observe(const Grid* own) {
     lost_power_ = share + doubt < (lost_power_ ? kRegainedShare : kLostShare);
     grids_ = std::min(grids_ + 1, kMemoryGrids);
     for (std::size_t prn = 0; prn < powers.size(); ++prn) usual_[prn] += (powers[prn] - usual_[prn]) / grids_;
+    count_faint(powers, own->looks);
   }
   unseen_s_ = std::min(1 - steady_s + unseen_s_ * std::max(0.0, 1 - steady_s / kSureS), kLongestS);
 }
 
-Pickup::Kept Pickup::kept(const Powers& powers, double looks) const {
+// Riders can keep over half of their power, and seem to have it all back for a window by noise or fading.
+void Pickup::count_faint(const Powers& powers, double looks) {
+  constexpr double kFullShare = 0.8;
+  constexpr double kFaintShare = 0.55;
+  // What a ride leaves must not become the usual power before the ride is out of radio range.
+  constexpr double kFaintMemoryGrids = 40;
+  const double share = grids_ > 1 ? kept(powers, before_ride_, looks).share : 1;
+  faint_s_ =
+      std::clamp(faint_s_ + std::min((kFullShare - share) / (kFullShare - kFaintShare), 1.0), 0.0, kLongestS);
+  const double memory = faint_s_ > 1 ? kFaintMemoryGrids : grids_;
+  for (std::size_t prn = 0; prn < powers.size(); ++prn)
+    before_ride_[prn] += (powers[prn] - before_ride_[prn]) / memory;
+}
+
+Pickup::Kept Pickup::kept(const Powers& powers, const Powers& usuals, double looks) {
   constexpr double kFadingShare = 0.35;
   constexpr double kSigmas = 1.5;
   constexpr double kMostRise = 2;
   // One satellite through a window must not speak for the rest.
-  const double typical = typical_satellite(Powers(usual_));
+  const double typical = typical_satellite(Powers(usuals));
   if (!(typical > 0)) return {};
   Powers ratios{};
   for (std::size_t prn = 0; prn < powers.size(); ++prn)
-    ratios[prn] = powers[prn] / std::max(usual_[prn], typical);
+    ratios[prn] = powers[prn] / std::max(usuals[prn], typical);
   // Nor may a repeater, or the end of a fade, make up for the loss.
   const double gain = std::max(1.0, ranked(ratios, ratios.size() - 3) / kMostRise);
   double power = 0;
   double expected = 0;
   double variance = 0;
   for (std::size_t prn = 0; prn < powers.size(); ++prn) {
-    const double usual = usual_[prn];
+    const double usual = usuals[prn];
     if (usual < typical / 10) continue;
     const double weight = std::min(1.0, typical / usual);
     power += weight * std::min(powers[prn] / gain, kMostRise * usual);
@@ -80,7 +95,14 @@ double Pickup::least_bound_m(const Solution& solution, const neighbourhood::Geom
   // A velocity that is new in this epoch may be the peers' alone.
   const double by_grids_m =
       kCarryMS * unseen_s_ + kPeersUnseenS * solution.velocity_m_s.norm() + geometry_m / 3;
-  return std::min(by_ranges_m, by_grids_m) +
+  // Ranges set no limit on a ride that passes for a turn. What signal the riders keep then pulls some
+  // satellites and not others, so the fix can be further off than the ride is long.
+  constexpr double kSidewaysFactor = 1.7;
+  constexpr double kUsualUnseenS = 0.5;
+  const double sideways_m =
+      kSidewaysFactor *
+      std::min(geometry.sideways_m, kCarryMS * (std::max(unseen_s_, faint_s_) - kUsualUnseenS));
+  return std::max(std::min(by_ranges_m, by_grids_m), sideways_m) +
          kSignalSigmas * std::sqrt(solution.expected_m2.topLeftCorner<2, 2>().trace() / 2);
 }
 

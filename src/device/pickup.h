@@ -22,13 +22,16 @@ class Pickup {
     double share = 0;  // of the usual power
     double doubt = 1;  // from noise and fading
   };
-  Kept kept(const Powers& powers, double looks) const;
+  static Kept kept(const Powers& powers, const Powers& usuals, double looks);
+  void count_faint(const Powers& powers, double looks);
 
   // Slower to forget than a slice's level, since a ride can last.
   Powers usual_{};
+  Powers before_ride_{};  // the same, but nearly held while the power is low
   double grids_ = 0;
   Vec2 velocity_m_s_ = Vec2::Zero();  // of the last grid's reference
   bool lost_power_ = false;
+  double faint_s_ = 0;  // how long the power has been low, on balance
   double unseen_s_ = kLongestS;
 };
 

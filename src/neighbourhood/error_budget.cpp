@@ -138,6 +138,15 @@ void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout
   error.ambiguity_m += (best_m - estimate_m).norm();
 }
 
+// The end of a long layout can be carried across it with hardly any strain, and the frame then turns with it.
+double sideways_m(const Vec2& lever_m, const Layout& layout) {
+  // No lever in a hall is this many of the layout's narrowest standard deviations.
+  constexpr double kHallLevers = 4;
+  constexpr double kRampLevers = 2;
+  const double narrow_m = std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1.0));
+  return 2 * lever_m.norm() * std::clamp((lever_m.norm() / narrow_m - kHallLevers) / kRampLevers, 0.0, 1.0);
+}
+
 // In a layout that may lie folded, only this device's own sky position vouches for its place.
 double untrusted_m(const Shape& shape) {
   constexpr double kSkySigmas = 6;
@@ -225,6 +234,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m + unused_m.norm(), 0};
     error.expected_m2 += square(rivals_m) / 16 * Mat2::Identity();
     add_turn_errors(lever_m, pool, layout, bearing, error);
+    error.sideways_m = sideways_m(lever_m, layout);
     if (bearing.mirror_ruled_out)
       error.ambiguity_m += 2 * std::abs(fold_direction(shape.graph(), layout).dot(lever_m));
     if (!shape.is_trusted() || !shape.is_self_proven()) error.ambiguity_m += peer_weight * untrusted_m(shape);

@@ -51,6 +51,9 @@ struct GeometryError {
   Mat2 overbound_m2 = Mat2::Zero();  // a Gaussian whose tails cover it to 1e-7, with ambiguity_m added
   double ambiguity_m = 0;            // what mirror images, flexing and undetected faults could add
   double vertical_sigma_m = 0;       // covers its tails to 1e-7
+  // How far a ride could take this device about its peers, if ranges take that for a turn of the whole
+  // layout.
+  double sideways_m = 0;
   // This device's own signal may have turned the layout to suit it, so peers who agree prove nothing.
   bool may_follow_own_signal = false;
 };

@@ -31,11 +31,12 @@ Pickup used_to(double power) {
   return pickup;
 }
 
-double least_bound_m(const Pickup& pickup) {
+double least_bound_m(const Pickup& pickup, double sideways_m = 0) {
   Solution solution;
   solution.expected_m2 = 4 * Mat3::Identity();
   neighbourhood::GeometryError geometry;
   geometry.overbound_m2 = 6 * Mat2::Identity();
+  geometry.sideways_m = sideways_m;
   return pickup.least_bound_m(solution, geometry);
 }
 
@@ -58,6 +59,18 @@ TEST(Pickup, ARideOutlastsTheSlicesLevels) {
   EXPECT_GT(unseen_after_s(pickup, grid_of(15), 5), 5);
   EXPECT_GT(least_bound_m(pickup), 55);
   EXPECT_LT(unseen_after_s(pickup, grid_of(100)), 0.5);
+}
+
+TEST(Pickup, ARideThatRangesTakeForATurnOutlastsOneGoodWindow) {
+  constexpr double kSidewaysM = 500;
+  Pickup pickup = used_to(100);
+  EXPECT_EQ(least_bound_m(pickup, kSidewaysM), least_bound_m(pickup));
+  unseen_after_s(pickup, grid_of(55), 8);
+  unseen_after_s(pickup, grid_of(90));
+  EXPECT_GT(least_bound_m(pickup, kSidewaysM), 9 * 30);
+  EXPECT_LT(least_bound_m(pickup), 30);
+  unseen_after_s(pickup, grid_of(100), 10);
+  EXPECT_LT(least_bound_m(pickup, kSidewaysM), 30);
 }
 
 TEST(Pickup, WhatIsMissingOrTooWeakVouchesForNothing) {
