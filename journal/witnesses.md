@@ -64,11 +64,40 @@ hears enough peers to regain it, and from 94% to 87% on 45 kbit/s.
   allowed for three. Allowing for four changed nothing. Two noise peaks had outvoted the fifth true one, and that excluded peak
   still counted as proof of the lock.
 
+## Pockets
+
+We had left three close calls, at 0.85 to 0.88 of the bound, as the limit of what can be known. Each had violations next to it.
+A row is `canopy sweep --near` on the worst variation of the round before, with the same seeds before and after.
+
+| Cause | Change | Failed before | After |
+|---|---|---|---|
+| A quiet repeater draws a trusted device 90 m off in steps too small to be a leap, and then its sound peers fall silent | `Anchor`: a fix that liars could lead, over 30 m from the last place that peers bore out, has a bound of that distance plus 45 m | 2 of 80 | 0 |
+| A pocket of liars counts liars by its own short list, as its links come back | A device that outshines a peer, or its own past, counts by the longest list of the last 30 to 60 s. That count used to fall by one an epoch | 7 of 40 | 0, measured with the check for a late list that is described below |
+| Far liars turn the layout, and the doubt about that turn dips for one epoch | A device that nobody has vouched for keeps that doubt for 5 s | 1 of 40 | 0 |
+
+The first anchor was simply the last firm fix, and failed in 2 of 160 further variations: the epoch in which a repeater starts
+to pull still passes as firm. It now moves a quarter of the way to each. Adding the reach of the other peers to its 45 m took a
+partition's good-fix rate from 86.0% to 84.5% on one seed; without that, four seeds were unchanged. Keeping a newcomer's doubt
+about the turn made a restart take 5 s instead of 3, so only a device with five fixes behind it keeps it.
+
+## A late list
+
+One to three devices have only ever been under a repeater, and a crowd comes into reach just before a whole second. Our first 78
+scenarios found nothing, because every device renewed its list on the second too. Once the liars had started half a second
+late, 51 of 100 failed, and the worst that we saw was 7.6 times the bound.
+
+The only sign is a greeting from a device that is not in the list. Power is none, since the device has no history to compare
+with and a small group outdoors is as loud. Devices do not yet act on it. A trial in which a small group gives no fix while it hears such a device failed in 0 of those
+100, and the availability of twelve groups in strong signal went from 99.85% to 99.77%.
+
 ## What is left
 
+If no greeting has arrived by the deadline, the device has exactly the inputs of a sound small group at the repeater's place.
+With delays of 300 to 700 ms, 6 of 40 of those scenarios still fail, for the one epoch until the list comes. To close that, a
+small group would have to give no fixes, or give them 2 s late.
+
 Liars of the same power as the rest, who are most of the peers heard, and lie about as far off as the bound is wide, cannot be
-told from the truth. Such scenarios reach 0.88 of the bound. A device that has only ever been under a repeater, with fewer than
-ten neighbours, believes it until its list shows more, and the list can be 3 s late.
+told from the truth by a device that has no anchor.
 
 ## A near miss that was no repeater
 

@@ -1,19 +1,19 @@
 #include "device/company.h"
 
+#include <utility>
+
 #include "device/suspects.h"
 
 namespace canopy::device {
 namespace {
 
-// Within the integrity envelope, a device under a repeater has at least this many sound neighbours.
-constexpr std::size_t kWitnesses = 10;
 constexpr std::size_t kLonelyBelow = 5;
 constexpr int kLonelyEpochs = 5;
 constexpr std::size_t kLeastProbes = 32;
 constexpr std::size_t kMostProbes = 600;
 constexpr int kCrowdedEpochs = 60;
 constexpr int kVoiceEpochs = 30;
-constexpr std::size_t kMostVoices = 2 * kWitnesses;
+constexpr std::size_t kMostVoices = 2 * Company::kWitnesses;
 
 void age(std::map<DeviceId, int>& heard) {
   for (auto& [peer, epochs] : heard) ++epochs;
@@ -42,7 +42,9 @@ void Company::add_grids(std::span<const NamedGrid* const> peers, std::size_t hea
   const bool starved = heard <= std::max(most_liars(listed()) + 1, kLonelyBelow - 1);
   starved_epochs_ = starved ? std::min(starved_epochs_ + 1, kLonelyEpochs) : 0;
   crowded_epochs_ = listed() >= kWitnesses ? kCrowdedEpochs : std::max(crowded_epochs_ - 1, 0);
-  listed_lately_ = std::max(listed_lately_, listed() + 1) - 1;
+  epoch_of_period_ = (epoch_of_period_ + 1) % (kCrowdedEpochs / 2);
+  if (epoch_of_period_ == 0) longest_before_ = std::exchange(longest_, 0);
+  longest_ = std::max(longest_, listed());
   all_sent_grids_ = peers.size() >= std::max(kLeast, heard);
 }
 

@@ -20,8 +20,9 @@ class Company {
   DeviceId next_probe();
 
   std::size_t listed() const { return neighbours_.size(); }
-  // The list is late, so those who have left may be back. This count falls by at most one an epoch.
-  std::size_t listed_lately() const { return listed_lately_; }
+  // The list is late, so those who have left may be back. This is the longest list of the last 30 to 60
+  // epochs.
+  std::size_t listed_lately() const { return std::max(longest_, longest_before_); }
   // Whether there have lately been enough for the integrity envelope to cover this device under a repeater.
   bool is_crowd() const { return crowded_epochs_ > 0; }
   bool is_cut_off() const;
@@ -30,6 +31,8 @@ class Company {
   // Whether so many are nearly all that have sent a grid lately.
   bool is_nearly_all(std::size_t peers) const { return 4 * peers >= 3 * senders_.size(); }
 
+  // Within the integrity envelope, a device under a repeater has at least this many sound neighbours.
+  static constexpr std::size_t kWitnesses = 10;
   // No fewer peers are any company.
   static constexpr std::size_t kLeast = 3;
 
@@ -37,7 +40,9 @@ class Company {
   void hear(DeviceId peer);
 
   std::vector<DeviceId> neighbours_;
-  std::size_t listed_lately_ = 0;
+  std::size_t longest_ = 0;  // list, in this period
+  std::size_t longest_before_ = 0;
+  int epoch_of_period_ = 0;
   std::size_t probes_;
   std::map<DeviceId, int> voices_;   // epochs since each was last heard
   std::map<DeviceId, int> senders_;  // the same, of a grid

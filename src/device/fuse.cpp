@@ -11,6 +11,8 @@ constexpr double kMostAlignmentSigmaM = 60;
 // With a wider bound than this, the device's own grid alone may do better.
 constexpr double kTrySoloAboveM = 60;
 constexpr double kOwnReachM = 60;
+// No wider doubt about a turn is kept: it is that of a layout that has yet to settle.
+constexpr double kMostKeptTurnM = 170;
 constexpr std::size_t kFewGrids = 3;
 
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
@@ -178,9 +180,19 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   fusion.is_placed = is_placed(setting.geometry);
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
+  // A layout that has turned to suit a repeater stays so, though the doubt about it may dip for an epoch.
+  // A newcomer's doubt is only that of its first few ranges.
+  if (fusion.agreement_is_blind && fusion.own_grid_agrees && !pool.suspects.self_is_sound &&
+      pool.recent.is_full())
+    fusion.own_place_m = std::min(setting.geometry.ambiguity_m, kMostKeptTurnM);
   setting.least_bound_m =
       std::max({seen.least_bound_m, fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch),
                 pool.pickup.least_bound_m(*fusion.solution, setting.geometry)});
+  const bool liars_may_lead = seen.reach_m > 0 || !seen.by_peers.holds_among(pool.suspects.neighbours);
+  if (liars_may_lead && most_liars(pool.suspects.neighbours) > 0) {
+    const Reference place = setting.reference.moved(fusion.solution->position_m);
+    setting.least_bound_m = std::max(setting.least_bound_m, pool.anchor.least_bound_m(place));
+  }
   setting.most_confidence = std::min(setting.most_confidence,
                                      pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
   fusion.proves_lock = proves_lock(gated.joint, *fusion.solution);

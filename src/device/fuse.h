@@ -1,6 +1,7 @@
 // One epoch's fusion: from the grids at hand to a fix, or to the reason why there is none.
 #pragma once
 
+#include "device/anchor.h"
 #include "device/fix.h"
 #include "device/inbox.h"
 #include "device/mooring.h"
@@ -22,6 +23,7 @@ struct Pool {
   const Recent& recent;
   const Mooring& mooring;
   const Pickup& pickup;
+  const Anchor& anchor;
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
@@ -35,7 +37,7 @@ struct Fusion {
   bool own_grid_agrees = false;      // the gate kept it, and it was aimed near the reference
   bool own_grid_contradicts = false;
   bool agreement_is_blind = false;  // the own grid may have placed the peers
-  double own_place_m = 0;           // how far off the own grid may put the device, if it was gated out
+  double own_place_m = 0;           // how far off the device may be, by a doubt about its place that lasts
   bool proves_lock = false;
   Corroboration corroboration{};
   // Whether the layout leaves no room for a repeater's place. Where it does, the own grid has put the device

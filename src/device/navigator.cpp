@@ -52,6 +52,7 @@ void Navigator::begin(Epoch epoch, double to_s) {
   window_.reset();
   own_.reset();
   aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
+  anchor_.roll(epoch, neighbourhood_.own_motion().velocity_m_s + aim_.carried_m_s());
   if (const auto& reference = aim_.reference(); reference && to_s > 0)
     window_.emplace(*reference, sky(*reference), to_s);
   deepener_.begin(epoch, aim_.reference());
@@ -91,7 +92,8 @@ Pool Navigator::pool() const {
           settings_.audit,
           recent_,
           mooring_,
-          pickup_};
+          pickup_,
+          anchor_};
 }
 
 Fusion Navigator::fuse_at_aim() {
@@ -181,6 +183,8 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   answer.output.status = hal::Status::kFix;
   answer.output.fix = *fusion_.fix;
   answer.alignment = std::move(fusion_.alignment);
+  if (fusion_.is_placed && fusion_.corroboration.firm().holds_among(self_trust_.neighbours()))
+    anchor_.drop(aim_.clock(epoch_).moved(fusion_.solution->position_m));
   recent_.add(epoch_, *fusion_.fix, fusion_.own_place_m);
   return answer;
 }

@@ -73,6 +73,7 @@ class Navigator {
   Recent recent_;
   Mooring mooring_;
   Pickup pickup_;
+  Anchor anchor_;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.

@@ -16,6 +16,8 @@ class Recent {
     if (fixes_.size() > static_cast<std::size_t>(kEpochs)) fixes_.pop_front();
   }
 
+  bool is_full() const { return std::ssize(fixes_) == kEpochs; }
+
   double most_confidence(Epoch epoch, std::size_t grids) const {
     constexpr double kLossFactor = 0.98;
     double most = 1;

@@ -45,6 +45,7 @@ void SelfTrust::assess(const NamedGrid* own, std::span<const NamedGrid* const> p
   prominence_ = prominence(own, peers, company_.listed());
   const bool standing_out = prominence_ > kLoudRatio;
   const bool jumped = own != nullptr && level_ && own->loudness > jump_threshold(*level_);
+  if (own != nullptr) is_over_level_ = jumped;
   // The end of a fade looks the same as a repeater that starts under one, so peers must tell which it was.
   const bool rose = own != nullptr && last_loudness_ &&
                     own->loudness > kRiseRatio * std::max(*last_loudness_, kNoiseLoudness);
@@ -66,7 +67,7 @@ void SelfTrust::vouch(const NamedGrid& own, const Testimony& testimony) {
 }
 
 std::size_t SelfTrust::neighbours() const {
-  return !is_sound() && outshone_epochs_ > 0 ? company_.listed_lately() : company_.listed();
+  return is_suspect() ? company_.listed_lately() : company_.listed();
 }
 
 bool SelfTrust::has_company(std::size_t peers, const Testimony& testimony) const {

@@ -30,6 +30,7 @@ class SelfTrust {
 
  private:
   bool is_vouched() const { return testimony_.holds_among(company_.listed()); }
+  bool is_suspect() const { return !is_sound() && (outshone_epochs_ > 0 || is_over_level_); }
 
   Company company_;
   Testimony testimony_;  // the best since the last doubt: a fade can hide a repeater that is still there
@@ -37,6 +38,7 @@ class SelfTrust {
 
   std::optional<double> level_;  // once peers have vouched for it
   std::optional<double> last_loudness_;
+  bool is_over_level_ = false;
   double prominence_ = 0;    // in this epoch, over the peers' power
   int outshone_epochs_ = 0;  // until it is forgotten that the device was far louder than a peer
 };

@@ -65,8 +65,21 @@ TEST(SelfTrust, ADeviceThatMayBeUnderARepeaterRemembersTheCrowd) {
   SelfTrust trust = among(40);
   trust.assess(&own, std::vector(39, &usual), 39);
   list(trust, 10);
-  trust.assess(&own, std::vector(10, &own), 10);
-  EXPECT_EQ(trust.neighbours(), 39U);
+  for (int epoch = 0; epoch < 20; ++epoch) trust.assess(&own, std::vector(10, &own), 10);
+  EXPECT_EQ(trust.neighbours(), 40U);
+}
+
+TEST(SelfTrust, ADeviceThatGrowsLoudWithItsWholePocketRemembersTheCrowd) {
+  const NamedGrid usual = as_loud_as(1);
+  const NamedGrid own = as_loud_as(100);
+  SelfTrust trust = among(40);
+  trust.assess(&usual, std::vector(39, &usual), 39);
+  trust.vouch(usual, by_all());
+  list(trust, 6);
+  trust.assess(&usual, std::vector(6, &usual), 6);
+  EXPECT_EQ(trust.neighbours(), 6U);
+  trust.assess(&own, std::vector(6, &own), 6);
+  EXPECT_EQ(trust.neighbours(), 40U);
 }
 
 TEST(SelfTrust, ADoubtCountsAtOnce) {
