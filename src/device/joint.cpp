@@ -158,21 +158,27 @@ double second_peak_m2(const JointImage& image) {
 double common_second_peak_m2(std::span<const JointImage> images) {
   constexpr double kMostShoulders = 0.68;  // both sides together; 0.62 without echoes
   constexpr double kLeastPower = 0.8;
+  // No echoes make them this wide. The power then needs no loss, which earlier steps or fading can hide.
+  constexpr double kSureShoulders = 0.78;
+  constexpr double kSureSigmas = 2;
   constexpr double kRamp = 0.2;
   double shoulders = 0;
   double power = 0;
   double expected = 0;
+  double variance = 0;
   for (const JointImage& image : images) {
     if (!image.readable) continue;
     const double weight = image.expected_power / square(image.noise_sigma);
     shoulders += weight * (power_beside(image, 2) + power_beside(image, -2));
     power += weight * power_beside(image, 0);
     expected += weight * image.expected_power;
+    variance += 2 * square(weight * image.noise_sigma);
   }
   if (!(power > 0)) return 0;
   const auto ramp = [](double excess) { return std::clamp(excess / kRamp, 0.0, 1.0); };
-  return square(kSigmaOfTwinsM * ramp(shoulders / power - kMostShoulders) *
-                ramp(kLeastPower - power / expected));
+  const double with_loss = ramp(shoulders / power - kMostShoulders) * ramp(kLeastPower - power / expected);
+  const double alone = ramp((shoulders - kSureSigmas * std::sqrt(variance)) / power - kSureShoulders);
+  return square(kSigmaOfTwinsM * std::max(with_loss, alone));
 }
 
 Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,

@@ -43,10 +43,11 @@ void Pickup::count_faint(const Powers& powers, double looks) {
   constexpr double kFaintShare = 0.55;
   // What a ride leaves must not become the usual power before the ride is out of radio range.
   constexpr double kFaintMemoryGrids = 40;
+  constexpr double kFaintS = 0.5;
   const double share = grids_ > 1 ? kept(powers, before_ride_, looks).share : 1;
   faint_s_ =
       std::clamp(faint_s_ + std::min((kFullShare - share) / (kFullShare - kFaintShare), 1.0), 0.0, kLongestS);
-  const double memory = faint_s_ > 1 ? kFaintMemoryGrids : grids_;
+  const double memory = faint_s_ > kFaintS ? kFaintMemoryGrids : grids_;
   for (std::size_t prn = 0; prn < powers.size(); ++prn)
     before_ride_[prn] += (powers[prn] - before_ride_[prn]) / memory;
 }

@@ -92,15 +92,6 @@ Spread range_errors(const BySlot<double>& coefficients, double travel_s, const S
   return spread;
 }
 
-// The farthest that `lever_m` can be from `estimate_m` when it is turned by up to `angle_rad` either way.
-double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m) {
-  const double apart_rad =
-      std::atan2(std::abs(quarter_turn(lever_m).dot(estimate_m)), lever_m.dot(estimate_m));
-  const double cosine = std::cos(std::min(kPi, apart_rad + angle_rad));
-  return std::sqrt(std::max(0.0, lever_m.squaredNorm() + estimate_m.squaredNorm() -
-                                     2 * lever_m.norm() * estimate_m.norm() * cosine));
-}
-
 // How far the true turn could take a vector of the frame from its estimate.
 double worst_turn_m(const Vec2& vector_m, const Bearing& bearing) {
   const Vec2 estimate_m = bearing.mean * vector_m;
@@ -111,6 +102,15 @@ double worst_turn_m(const Vec2& vector_m, const Bearing& bearing) {
                                        kSigmas * std::sqrt(bearing.mirror_overbound_rad2), estimate_m));
 }
 
+// The usual term for the turn has room for a small false one. But that term shrinks with the lever when the
+// liars' own grids are in the pool, and their swing does not.
+double false_swing_m(const Vec2& lever_m, const Bearing& bearing) {
+  constexpr double kCoveredSigmas = 4.5;
+  constexpr double kMiddlesApartM = 15;
+  const double chord = 2 * std::sin(std::min(kCoveredSigmas * std::sqrt(bearing.overbound_rad2), kPi) / 2);
+  return bearing.false_swing_m > chord * (lever_m.norm() + kMiddlesApartM) ? bearing.false_swing_m : 0;
+}
+
 void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout, const Bearing& bearing,
                      GeometryError& error) {
   constexpr double kStraightRad = 0.8;
@@ -119,7 +119,7 @@ void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout
   const Vec2 estimate_m = bearing.mean * lever_m;
   const Vec2 best_m = bearing.best * lever_m;
   error.expected_m2 += bearing.covariance_m2(lever_m);
-  error.ambiguity_m += bearing.false_swing_m;
+  error.ambiguity_m += false_swing_m(lever_m, bearing);
   const double angle_rad = kSigmas * std::sqrt(bearing.overbound_rad2);
   if (!bearing.mirror_ruled_out || angle_rad > kStraightRad) {
     error.ambiguity_m += worst_turn_m(lever_m, bearing);
@@ -136,6 +136,27 @@ void add_turn_errors(const Vec2& lever_m, const Pool& pool, const Layout& layout
   error.overbound_m2 += bearing.overbound_rad2 * (across_m * across_m.transpose() +
                                                   square(angle_rad / 2) * best_m * best_m.transpose());
   error.ambiguity_m += (best_m - estimate_m).norm();
+}
+
+// The nearest fifth may be under one repeater with this device, and hold most of the pool's weight. The rest
+// then vouch for the fix, and only as well as the turn is known over the way to them.
+Vec2 witnessed_lever_m(const Vec2& lever_m, const Pool& pool, const Layout& layout) {
+  constexpr double kUsualRatio = 1.5;
+  constexpr double kUsualM = 15;
+  std::vector<std::pair<Vec2, double>> arms;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (layout.places[slot].placed)
+      arms.emplace_back(layout.places[kSelf].position_m - layout.places[slot].position_m, pool.weights[slot]);
+  }
+  if (std::ssize(arms) < kWitnesses) return lever_m;
+  std::ranges::sort(arms, {}, [](const auto& arm) { return arm.first.squaredNorm(); });
+  Vec2 sum_m = Vec2::Zero();
+  double weights = 0;
+  for (const auto& [arm_m, weight] : std::span(arms).subspan(arms.size() / 5)) {
+    sum_m += weight * arm_m;
+    weights += weight;
+  }
+  return sum_m.norm() > weights * (kUsualRatio * lever_m.norm() + kUsualM) ? Vec2(sum_m / weights) : lever_m;
 }
 
 // The end of a long layout can be carried across it with hardly any strain, and the frame then turns with it.
@@ -222,6 +243,7 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     rivals_m += weight * (standing.rival_m + shape.standing(kSelf).rival_m);
   }
 
+  const Vec2 witnessed_m = witnessed_lever_m(lever_m, pool, layout);
   GeometryError error;
   if (shape.adjustment() != nullptr) {
     const Spread spread = range_errors(coefficients, pool.travel_s, shape);
@@ -233,14 +255,15 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
     };
     error = {to_ground(spread.expected_m2), to_ground(spread.overbound_m2), rivals_m + unused_m.norm(), 0};
     error.expected_m2 += square(rivals_m) / 16 * Mat2::Identity();
-    add_turn_errors(lever_m, pool, layout, bearing, error);
+    add_turn_errors(witnessed_m, pool, layout, bearing, error);
     error.sideways_m = sideways_m(lever_m, layout);
     if (bearing.mirror_ruled_out)
       error.ambiguity_m += 2 * std::abs(fold_direction(shape.graph(), layout).dot(lever_m));
     if (!shape.is_trusted() || !shape.is_self_proven()) error.ambiguity_m += peer_weight * untrusted_m(shape);
   }
   // Whatever the layout says, no peer is farther than its range.
-  const double hard_m = placed_reach_m + (bearing.mean * lever_m).norm();
+  const double hard_m =
+      placed_reach_m + (bearing.mean * lever_m).norm() + 2 * (witnessed_m.norm() - lever_m.norm());
   if (!(kSigmas * std::sqrt(major_variance(error.overbound_m2)) + error.ambiguity_m < hard_m)) {
     if (!(error.expected_m2.trace() < square(hard_m)))
       error.expected_m2 = square(hard_m) / 2 * Mat2::Identity();

@@ -15,9 +15,6 @@ constexpr double kPersistentSkyM = 5;
 constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kOdometerNoiseM2 = 0.02;
 
-// With this many peers, the bound must hold even if this device is under a repeater.
-constexpr std::ptrdiff_t kWitnesses = 10;
-
 constexpr double kSigmas = 5.6;
 constexpr double kOverboundFactor = 3;
 // A layout this narrow, as a standard deviation, has no handedness that devices leaving it must keep to.
@@ -110,13 +107,21 @@ std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout) {
   return leverage() < (1 - kMostShare) * whole ? std::optional(Core{sky, holds_self}) : std::nullopt;
 }
 
-double distance_from_middle_m(const MatchGroup& group, const Vec2& place_m) {
+Vec2 from_middle_m(const MatchGroup& group, const Vec2& place_m) {
   Vec2 sum_m = Vec2::Zero();
-  for (const Match& match : group) sum_m += match.source_m - place_m;
-  return sum_m.norm() / static_cast<double>(group.size());
+  for (const Match& match : group) sum_m += place_m - match.source_m;
+  return sum_m / static_cast<double>(group.size());
 }
 
 }  // namespace
+
+double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m) {
+  const double apart_rad =
+      std::atan2(std::abs(quarter_turn(lever_m).dot(estimate_m)), lever_m.dot(estimate_m));
+  const double cosine = std::cos(std::min(kPi, apart_rad + angle_rad));
+  return std::sqrt(std::max(0.0, lever_m.squaredNorm() + estimate_m.squaredNorm() -
+                                     2 * lever_m.norm() * estimate_m.norm() * cosine));
+}
 
 Mat2 Bearing::covariance_m2(const Vec2& vector_m) const {
   const Vec2 apart_m = mean_cosine(variance_rad2) * (best - mirror) * vector_m;
@@ -286,26 +291,24 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 // The bound must reach the turn that the other evidence gives. The fault is rare, so fewer deviations do.
 void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps,
                                          const Layout& layout) {
-  constexpr double kFaultSigmas = 3;
-  // The usual term for the turn has room for a fault of this size.
-  constexpr double kCoveredSigmas = 4.5;
+  constexpr double kFaultSigmas = 4;
+  constexpr double kHandedLoss = 4.5;
   const std::optional<Core> core = without_outposts(sky, layout);
   bearing_.rests_on_outposts = core && !core->holds_self && layout.count() > kWitnesses;
   bearing_.false_swing_m = 0;
   if (!core) return;
   const std::array groups{core->sky, steps};
   // A false turn suits the outposts' grids, so it swings every device about the middle of the rest.
-  const double arm_m = distance_from_middle_m(core->sky, layout.places[kSelf].position_m);
-  const auto swing_m = [&](const Mat2& turn, double overbound_rad2) {
-    const TurnFit fit = fit_turn(groups, turn.determinant() < 0, turn);
+  const Vec2 arm_m = from_middle_m(core->sky, layout.places[kSelf].position_m);
+  const auto swing_m = [&](const TurnFit& fit) {
     const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
-    const double reach_rad = angle_between_rad(fit.matrix, turn) + kFaultSigmas * sigma_rad;
-    if (square(reach_rad / kCoveredSigmas) <= overbound_rad2) return 0.0;
-    return 2 * arm_m * std::sin(std::min(reach_rad, kPi) / 2);
+    return farthest_m(fit.matrix * arm_m, kFaultSigmas * sigma_rad, bearing_.best * arm_m);
   };
-  bearing_.false_swing_m =
-      std::max(swing_m(bearing_.best, bearing_.overbound_rad2),
-               bearing_.mirror_ruled_out ? 0 : swing_m(bearing_.mirror, bearing_.mirror_overbound_rad2));
+  // They may have chosen the handedness too.
+  const TurnFit same = fit_turn(groups, bearing_.best.determinant() < 0, bearing_.best);
+  const TurnFit other = fit_turn(groups, bearing_.mirror.determinant() < 0, bearing_.mirror);
+  const bool handed = bearing_.mirror_ruled_out && other.loss - same.loss > kHandedLoss;
+  bearing_.false_swing_m = std::max(swing_m(same), handed ? 0 : swing_m(other));
 }
 
 // Devices that are carried off a line can be followed to either side of it. The line then turns over to suit

@@ -7,6 +7,12 @@
 
 namespace canopy::neighbourhood {
 
+// With this many peers, the bound must hold even if this device is under a repeater.
+inline constexpr std::ptrdiff_t kWitnesses = 10;
+
+// The farthest that `lever_m` can be from `estimate_m` when it is turned by up to `angle_rad` either way.
+double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m);
+
 // Matrices take a vector of the frame to east and north.
 struct Bearing {
   Mat2 best = Mat2::Identity();
