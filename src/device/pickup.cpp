@@ -32,6 +32,7 @@ void Pickup::observe(const Grid* own) {
     lost_power_ = share + doubt < (lost_power_ ? kRegainedShare : kLostShare);
     grids_ = std::min(grids_ + 1, kMemoryGrids);
     for (std::size_t prn = 0; prn < powers.size(); ++prn) usual_[prn] += (powers[prn] - usual_[prn]) / grids_;
+    first_grids_ = std::min(first_grids_ + 1, kFirstGrids);
     count_faint(powers, own->looks);
   }
   unseen_s_ = std::min(1 - steady_s + unseen_s_ * std::max(0.0, 1 - steady_s / kSureS), kLongestS);
@@ -100,9 +101,10 @@ double Pickup::least_bound_m(const Solution& solution, const neighbourhood::Geom
   // satellites and not others, so the fix can be further off than the ride is long.
   constexpr double kSidewaysFactor = 1.7;
   constexpr double kUsualUnseenS = 0.5;
+  // A device that has only had grids since its ride began has seen no loss.
+  const double riding_s = first_grids_ < kFirstGrids ? kLongestS : std::max(unseen_s_, faint_s_);
   const double sideways_m =
-      kSidewaysFactor *
-      std::min(geometry.sideways_m, kCarryMS * (std::max(unseen_s_, faint_s_) - kUsualUnseenS));
+      kSidewaysFactor * std::min(geometry.sideways_m, kCarryMS * (riding_s - kUsualUnseenS));
   return std::max(std::min(by_ranges_m, by_grids_m), sideways_m) +
          kSignalSigmas * std::sqrt(solution.expected_m2.topLeftCorner<2, 2>().trace() / 2);
 }

@@ -16,6 +16,7 @@ class Pickup {
 
  private:
   static constexpr double kLongestS = 10;
+  static constexpr int kFirstGrids = 15;
   using Powers = std::array<double, gnss::kMaxPrn + 1>;
 
   struct Kept {
@@ -29,6 +30,7 @@ class Pickup {
   Powers usual_{};
   Powers before_ride_{};  // the same, but nearly held while the power is low
   double grids_ = 0;
+  int first_grids_ = 0;
   Vec2 velocity_m_s_ = Vec2::Zero();  // of the last grid's reference
   bool lost_power_ = false;
   double faint_s_ = 0;  // how long the power has been low, on balance

@@ -73,6 +73,13 @@ TEST(Pickup, ARideThatRangesTakeForATurnOutlastsOneGoodWindow) {
   EXPECT_LT(least_bound_m(pickup, kSidewaysM), 30);
 }
 
+TEST(Pickup, ANewDeviceMayHaveBeenRidingFromTheStart) {
+  Pickup pickup;
+  unseen_after_s(pickup, grid_of(100), 8);
+  EXPECT_GT(least_bound_m(pickup, 500), 8 * 30);
+  EXPECT_LT(least_bound_m(pickup), 30);
+}
+
 TEST(Pickup, WhatIsMissingOrTooWeakVouchesForNothing) {
   Pickup few_slices = used_to(100);
   EXPECT_GT(unseen_after_s(few_slices, grid_of(100, 3)), 1);
