@@ -72,7 +72,7 @@ A row is `canopy sweep --near` on the worst variation of the round before, with 
 | Cause | Change | Failed before | After |
 |---|---|---|---|
 | A quiet repeater draws a trusted device 90 m off in steps too small to be a leap, and then its sound peers fall silent | `Anchor`: a fix that liars could lead, over 30 m from the last place that peers bore out, has a bound of that distance plus 45 m | 2 of 80 | 0 |
-| A pocket of liars counts liars by its own short list, as its links come back | A device that outshines a peer, or its own past, counts by the longest list of the last 30 to 60 s. That count used to fall by one an epoch | 7 of 40 | 0, measured with the check for a late list that is described below |
+| A pocket of liars counts liars by its own short list, as its links come back | A device that outshines a peer, or its own past, counts by the longest list of the last 30 to 60 s. That count used to fall by one an epoch | 7 of 40 | 0, with the check for a late list below |
 | Far liars turn the layout, and the doubt about that turn dips for one epoch | A device that nobody has vouched for keeps that doubt for 5 s | 1 of 40 | 0 |
 
 The first anchor was simply the last firm fix, and failed in 2 of 160 further variations: the epoch in which a repeater starts
@@ -87,7 +87,7 @@ scenarios found nothing, because every device renewed its list on the second too
 late, 51 of 100 failed, and the worst that we saw was 7.6 times the bound.
 
 The only sign is a greeting from a device that is not in the list. Power is none, since the device has no history to compare
-with and a small group outdoors is as loud. Devices do not yet act on it. A trial in which a small group gives no fix while it hears such a device failed in 0 of those
+with and a small group outdoors is as loud. A small group that gives no fix while it hears such a device failed in 0 of those
 100, and the availability of twelve groups in strong signal went from 99.85% to 99.77%.
 
 ## What is left

@@ -218,6 +218,7 @@ class Device::Core {
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
       outlet_.emit({settings_.id, clock_.epoch, hal::Status::kMissed, "", {}}, now(), deadline);
     } else {
+      navigator_.set_list_is_late(link_.hears_unlisted(now()));
       deliver(navigator_.answer(inbox_, durable_grid().has_value(), heard_));
       pace_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);

@@ -144,6 +144,8 @@ const char* Navigator::doubt(const Fusion& fusion) const {
   if (!fusion.fix) return fusion.reason;
   if (!self_trust_.has_company(fusion.fix->peers, fusion.corroboration.by_peers))
     return "too few peers confirm the signal";
+  if (list_is_late_ && !self_trust_.stands_among_more())
+    return "new neighbours have yet to confirm the signal";
   if (mooring_.is_new() && !fusion.own_grid_agrees)
     return "the device is new, and has no grid of its own yet";
   if (!aim_.proven() && !fusion.proves_lock) return "too few satellites agree";

@@ -18,6 +18,7 @@ class Navigator {
   const Aim& aim() const { return aim_; }
   std::size_t neighbours() const { return neighbours_; }
   DeviceId next_probe() { return self_trust_.next_probe(); }
+  void set_list_is_late(bool late) { list_is_late_ = late; }
   std::uint64_t grids_gated() const { return grids_gated_; }
 
   // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'
@@ -62,6 +63,7 @@ class Navigator {
   bool assisted_ = false;
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
+  bool list_is_late_ = false;
   std::uint64_t grids_gated_ = 0;
   Aim aim_;
   Finder finder_;

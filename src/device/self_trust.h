@@ -27,6 +27,12 @@ class SelfTrust {
   // Whether a fix has enough peers in it. A device that nobody has vouched for needs theirs, unless it is
   // alone.
   bool has_company(std::size_t peers, const Testimony& testimony) const;
+  // Whether its trust, or its count of liars, would still do if more neighbours had come than the list shows.
+  // In a small group both rest on there being too few for the envelope to cover a repeater.
+  bool stands_among_more() const {
+    if (company_.listed() >= Company::kWitnesses) return !is_suspect();
+    return company_.is_crowd() && testimony_.holds_among(company_.listed_lately());
+  }
 
  private:
   bool is_vouched() const { return testimony_.holds_among(company_.listed()); }

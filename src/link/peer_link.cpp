@@ -30,6 +30,7 @@ constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
+constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
 constexpr int kMaxExtraGrant = 160;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
@@ -86,6 +87,8 @@ struct PeerLink::State {
   TokenBucket probes;
   std::optional<LocalNs> started_at;
   LocalNs healed_at = kLongAgo;
+  DeviceId unlisted = 0;  // the last that was heard
+  LocalNs unlisted_at = kLongAgo;
 
   State(DeviceId id, const NetworkKey& network_key, std::uint64_t nonce_seed, hal::Network& port)
       : self(id),
@@ -124,6 +127,10 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTim
   if (verdict == ReplayGuard::Verdict::kRepeated) return reject(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kOldSession) return reject(counters.stale);
   contact->heard_at = now.local;
+  if (!contact->listed) {
+    unlisted = contact->id;
+    unlisted_at = now.local;
+  }
   if (verdict == ReplayGuard::Verdict::kNewSession) {
     contact->terms_counter = 0;
     contact->unanswered = 0;
@@ -391,5 +398,11 @@ void PeerLink::publish_to_some(const SharedGrid& grid, int turns, const LinkTime
 std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
 const LinkCounters& PeerLink::counters() const { return state_->counters; }
+
+bool PeerLink::hears_unlisted(LocalNs now) const {
+  const auto listed = state_->roster.listed();
+  return now - state_->unlisted_at < kOldestListNs &&
+         std::ranges::find(listed, state_->unlisted, &Contact::id) == listed.end();
+}
 
 }  // namespace canopy::link

@@ -50,6 +50,8 @@ class PeerLink {
   std::span<const DeviceId> peers() const;
   // The number of ranging exchanges a second that the budget has room for.
   int rangings_per_second() const;
+  // Whether a device that is not in the neighbour list has just been heard, which shows the list to be late.
+  bool hears_unlisted(LocalNs now) const;
   const LinkCounters& counters() const;
 
   static constexpr std::size_t kMaxPeers = 63;

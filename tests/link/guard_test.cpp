@@ -91,6 +91,16 @@ TEST_F(LinkGuard, AStrangerInTheNeighbourListGetsNothingInAndNoMessageOut) {
   }
 }
 
+TEST_F(LinkGuard, OnlyAMemberThatIsStillUnlistedShowsTheListToBeLate) {
+  deliver({sealed(envelope(), NetworkKey{9})});
+  EXPECT_FALSE(link->hears_unlisted(now().local));
+  deliver({sealed(envelope())});
+  EXPECT_TRUE(link->hears_unlisted(now().local));
+  EXPECT_FALSE(link->hears_unlisted(now().local + 3 * kNsPerSecond));
+  link->set_neighbours(std::array{kPeer});
+  EXPECT_FALSE(link->hears_unlisted(now().local));
+}
+
 TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
   const Bytes datagram = sealed(envelope());
   for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
