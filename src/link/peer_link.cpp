@@ -31,6 +31,8 @@ constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
 constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
+// An unlisted device that has been silent for this long may have left and come back.
+constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
 constexpr int kMaxExtraGrant = 160;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
@@ -106,9 +108,21 @@ struct PeerLink::State {
   bool send_granted(Contact& contact, ByteView body, const LinkTime& now, LocalNs window_ns);
   int grant_for(Contact& contact, LocalNs now) const;
   bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);
+  void note_heard(Contact& contact, LocalNs now);
   void greet(const LinkTime& now);
   void probe(const LinkTime& now);
 };
+
+// A list that goes on lacking a device is not late: it leaves that one out.
+void PeerLink::State::note_heard(Contact& contact, LocalNs now) {
+  if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
+  contact.heard_at = now;
+  if (contact.listed) return;
+  contact.unlisted_since = contact.unlisted_since.value_or(now);
+  if (now - *contact.unlisted_since > kOldestListNs) return;
+  unlisted = contact.id;
+  unlisted_at = now;
+}
 
 std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTime& now) {
   const auto reject = [](std::uint64_t& count) {
@@ -126,11 +140,7 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTim
   const ReplayGuard::Verdict verdict = contact->guard.admit(envelope);
   if (verdict == ReplayGuard::Verdict::kRepeated) return reject(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kOldSession) return reject(counters.stale);
-  contact->heard_at = now.local;
-  if (!contact->listed) {
-    unlisted = contact->id;
-    unlisted_at = now.local;
-  }
+  note_heard(*contact, now.local);
   if (verdict == ReplayGuard::Verdict::kNewSession) {
     contact->terms_counter = 0;
     contact->unanswered = 0;

@@ -52,6 +52,7 @@ void Roster::set_neighbours(std::span<const DeviceId> neighbours) {
     if (contact->listed) continue;
     contact->id = id;
     contact->listed = true;
+    contact->unlisted_since.reset();
     contact->rank = static_cast<int>(listed_.size());
     listed_.push_back(contact);
   }

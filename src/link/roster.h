@@ -22,7 +22,8 @@ struct Contact {
   ReplayGuard guard;
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
   LocalNs heard_at = kLongAgo;
-  Terms terms;  // its latest
+  std::optional<LocalNs> unlisted_since;  // when it was first heard without being listed
+  Terms terms;                            // its latest
   std::uint32_t terms_counter = 0;
   LocalNs terms_until = kLongAgo;
   std::optional<LocalNs> deaf_since;  // since when its terms have said that it does not hear this device

@@ -101,6 +101,14 @@ TEST_F(LinkGuard, OnlyAMemberThatIsStillUnlistedShowsTheListToBeLate) {
   EXPECT_FALSE(link->hears_unlisted(now().local));
 }
 
+TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
+  for (int second = 0; second < 5; ++second) {
+    wait(1);
+    deliver({sealed(envelope())});
+  }
+  EXPECT_FALSE(link->hears_unlisted(now().local));
+}
+
 TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
   const Bytes datagram = sealed(envelope());
   for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
