@@ -82,8 +82,8 @@ struct Core {
 };
 
 // The matches without the farthest, as many as may be under a repeater, if the turn mostly rests on those.
-// Nothing then outvotes them, and a fade can hide their power.
-std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout) {
+// Nothing then outvotes them, and a fade can hide their power. Distance counts in metres, or in deviations.
+std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout, bool in_deviations) {
   constexpr double kMostShare = 0.6;
   const std::ptrdiff_t devices = layout.count();
   // Over a fifth, since those that have left stay in the layout for a while.
@@ -93,7 +93,7 @@ std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout) {
   for (Match& place : places) place.target_m = place.source_m;
   const Vec2 middle_m = median_shift_m(places, Mat2::Zero());
   std::ranges::sort(sky, {}, [&](const Match& match) {
-    return (match.source_m - middle_m).squaredNorm() / match.variance_m2;
+    return (match.source_m - middle_m).squaredNorm() / (in_deviations ? match.variance_m2 : 1);
   });
   const bool holds_self =
       2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm();
@@ -111,6 +111,25 @@ Vec2 from_middle_m(const MatchGroup& group, const Vec2& place_m) {
   Vec2 sum_m = Vec2::Zero();
   for (const Match& match : group) sum_m += place_m - match.source_m;
   return sum_m / static_cast<double>(group.size());
+}
+
+// A false turn suits the outposts' grids, so it swings every device about the middle of the rest. The fault
+// is rare, so fewer deviations do.
+double swing_m(const MatchGroup& core, const MatchGroup& steps, const Layout& layout,
+               const Bearing& bearing) {
+  constexpr double kFaultSigmas = 4;
+  constexpr double kHandedLoss = 4.5;
+  const std::array groups{core, steps};
+  const Vec2 arm_m = from_middle_m(core, layout.places[kSelf].position_m);
+  const auto reach_m = [&](const TurnFit& fit) {
+    const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
+    return farthest_m(fit.matrix * arm_m, kFaultSigmas * sigma_rad, bearing.best * arm_m);
+  };
+  // They may have chosen the handedness too.
+  const TurnFit same = fit_turn(groups, bearing.best.determinant() < 0, bearing.best);
+  const TurnFit other = fit_turn(groups, bearing.mirror.determinant() < 0, bearing.mirror);
+  const bool handed = bearing.mirror_ruled_out && other.loss - same.loss > kHandedLoss;
+  return std::max(reach_m(same), handed ? 0 : reach_m(other));
 }
 
 }  // namespace
@@ -288,27 +307,18 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
   step_trails_ = {};
 }
 
-// The bound must reach the turn that the other evidence gives. The fault is rare, so fewer deviations do.
+// The bound must reach the turn that the other evidence gives. The liars may be those with most leverage, or
+// the farthest, whose places are in doubt just because they lie.
 void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps,
                                          const Layout& layout) {
-  constexpr double kFaultSigmas = 4;
-  constexpr double kHandedLoss = 4.5;
-  const std::optional<Core> core = without_outposts(sky, layout);
-  bearing_.rests_on_outposts = core && !core->holds_self && layout.count() > kWitnesses;
+  bearing_.rests_on_outposts = false;
   bearing_.false_swing_m = 0;
-  if (!core) return;
-  const std::array groups{core->sky, steps};
-  // A false turn suits the outposts' grids, so it swings every device about the middle of the rest.
-  const Vec2 arm_m = from_middle_m(core->sky, layout.places[kSelf].position_m);
-  const auto swing_m = [&](const TurnFit& fit) {
-    const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
-    return farthest_m(fit.matrix * arm_m, kFaultSigmas * sigma_rad, bearing_.best * arm_m);
-  };
-  // They may have chosen the handedness too.
-  const TurnFit same = fit_turn(groups, bearing_.best.determinant() < 0, bearing_.best);
-  const TurnFit other = fit_turn(groups, bearing_.mirror.determinant() < 0, bearing_.mirror);
-  const bool handed = bearing_.mirror_ruled_out && other.loss - same.loss > kHandedLoss;
-  bearing_.false_swing_m = std::max(swing_m(same), handed ? 0 : swing_m(other));
+  for (const bool in_deviations : {false, true}) {
+    const std::optional<Core> core = without_outposts(sky, layout, in_deviations);
+    if (!core) continue;
+    bearing_.rests_on_outposts |= !core->holds_self && layout.count() > kWitnesses;
+    bearing_.false_swing_m = std::max(bearing_.false_swing_m, swing_m(core->sky, steps, layout, bearing_));
+  }
 }
 
 // Devices that are carried off a line can be followed to either side of it. The line then turns over to suit
