@@ -73,3 +73,9 @@ ranging good to 1 m. Each venue's barometers have a bias of 8 m, which passed fo
 height for each device had gained nothing in towers ([geometry.md](geometry.md)). One unknown for the whole layout, the share of the heights that is
 real, took the error in the `line` case from 3.9 / 11.9 m to 2.9 / 8.6 m (12 seeds). A narrow tower fits as well lying flat, so
 the share is free only in layouts that are long and low. It does not help venues that are both close and several floors high.
+
+## Excesses of hundreds of metres
+
+With no sky positions, the bench has trials where several peers range 380 to 490 m too long and pass the geometry's own bound.
+End to end we could not make that matter. Fifty scenarios, with the weakest signal at 7 to 13 dB-Hz and up to 19% of the devices 150 to
+500 m too long, reached 0.50 of the bound. Thirty variations of the worst reached 0.51. Nothing was changed.

@@ -79,6 +79,10 @@ The satellites' shoulders are therefore also summed. The sum alone overlaps with
 beside a loss of power, which a second peak always brings. The same scenarios then reach 0.65, and 400 fresh ones 0.86.
 No figure of `station`, `station-20`, `deep` or `abyss` moved.
 
+That 0.86 was a real gap. Earlier steps had lowered the expected power, so shoulders of 1.15 came with no loss. With 30 steps
+of 0.6 to 0.9 µs in each of 500 scenarios, one reached 1.11. Shoulders over 0.78, less two deviations of noise, now count alone.
+That scenario then gives 0.22.
+
 ## Left
 
 A newcomer with vague assistance still waits about 9 s, for a subframe of its own. Peers' word would be quicker, but

@@ -63,6 +63,31 @@ there, and only they pay. One variation then still failed through the solo fix, 
 
 A reflection in one of two venues turned the layout by 0.3 rad, but came to at most 0.69 in 140 scenarios. It was left.
 
+Two rounds of variations of those cases broke a bound again, and three causes followed. The liars had chosen the mirror image.
+Their own grids shortened the lever, on which the turn's term and the hard limit rest, so the lever is now also taken without
+the nearest fifth. And their places were in doubt just because they lied, so a ranking by leverage kept them and dropped
+sound devices; the farthest in metres are now tried too. The worst cases were 1.01, 0.95 and 1.06. Forty variations of the last reach 0.75.
+
+## A ride that passes for a turn
+
+One of two venues, 60 to 270 m apart, is carried across the line between them. Of 400 such scenarios 5 broke a bound, by up
+to 1.22, and 19 passed 0.8. We had blamed the sky positions of blind grids, but those only fail to correct the turn. The least
+bound should have held, and did not:
+
+| What the printed internals showed | Change |
+|---|---|
+| Ranges follow such a ride with no strain, yet they limited its length | They do not where the lever is over 4 of the layout's narrowest deviations |
+| Riders kept 50 to 75% of their power, and one good window erased a ride of 7 s | A second count of low power, which falls only as fast as it is disproved |
+| 274 m of error after a ride of 206 m | A factor of 1.7. We think that the satellites which riders keep pull the solution apart |
+| A ride from the first grid on shows no loss (4 of 24 variations failed) | The first 15 grids date nothing (the same 24 reach 0.58) |
+
+The first version held the usual power itself while it was lost. That cost 0.14 points among 20 devices, and a variant 0.21.
+A separate memory for long layouts still cost 0.10 with the limit at 3 deviations, and nothing at 4.
+Then 636 fresh scenarios with other faults beside the ride had no violation; their worst, 0.95, led to the last row.
+
+Long layouts pay. With all the changes of this round, 32 small random scenarios fell from 26.4% good to 25.7%.
+A ride that starts before a device's first grid and stays hidden for over 15 s is still not in the model.
+
 ## Tried, with no gain
 
 - Step trails only from a trusted layout, for a slow start of the turn with no sky. The worst ratios of 800 bench runs
@@ -71,7 +96,7 @@ A reflection in one of two venues turned the layout by 0.3 rad, but came to at m
 - Doubting the sky positions of grids whose level has decayed. When one of two venues is carried sideways, its blind grids echo
   their references and confirm a turn that is 0.65 rad wrong; only the open mirror image and the least bound cover it. A doubt scaled by
   the power shown, with a tighter cut on faint positions, took the worst of 90 variations from 0.79 to 0.74. It cost 0.05 points in the
-  station and 0.11 in `deep`. The tighter cut alone gave 0.78. Neither was kept, and this remains the weakest place that we know.
+  station and 0.11 in `deep`. The tighter cut alone gave 0.78. Neither was kept.
 
 ## The false turn, again
 
