@@ -67,6 +67,9 @@ Two rounds of variations of those cases broke a bound again, and three causes fo
 Their own grids shortened the lever, on which the turn's term and the hard limit rest, so the lever is now also taken without
 the nearest fifth. And their places were in doubt just because they lied, so a ranking by leverage kept them and dropped
 sound devices; the farthest in metres are now tried too. The worst cases were 1.01, 0.95 and 1.06. Forty variations of the last reach 0.75.
+A further round gave 1.38: just after links returned, the layout held 15 of about 45 devices, and liars gave five of its nine
+sky positions. A layout with under 45% of the devices in reach now has no known turn, and that case gives 0.59.
+Each round so far has found a new way, so we expect more.
 
 ## A ride that passes for a turn
 

@@ -132,6 +132,21 @@ double swing_m(const MatchGroup& core, const MatchGroup& steps, const Layout& la
   return std::max(reach_m(same), handed ? 0 : reach_m(other));
 }
 
+// When links return, a layout holds few of the devices in reach. Liars can then be half of it, and choose any
+// turn.
+double unplaced_swing_m(const Shape& shape) {
+  constexpr double kLeastPlacedShare = 0.45;
+  const Layout& layout = shape.layout();
+  const auto in_reach = static_cast<double>(shape.graph().connected().count());
+  if (in_reach <= kWitnesses || static_cast<double>(layout.count()) >= kLeastPlacedShare * in_reach) return 0;
+  double reach_m = 0;
+  for (const Place& place : layout.places) {
+    if (place.placed)
+      reach_m = std::max(reach_m, (place.position_m - layout.places[kSelf].position_m).norm());
+  }
+  return 2 * reach_m;
+}
+
 }  // namespace
 
 double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m) {
@@ -184,6 +199,7 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
   guard_against_outposts(groups[0], groups[1], shape.layout());
+  bearing_.false_swing_m = std::max(bearing_.false_swing_m, unplaced_swing_m(shape));
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
                   (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
