@@ -81,21 +81,40 @@ struct Core {
   bool holds_self = false;  // rather than it lying as far out as those that were left out
 };
 
-// The matches without the farthest, as many as may be under a repeater, if the turn mostly rests on those.
-// Nothing then outvotes them, and a fade can hide their power. Distance counts in metres, or in deviations.
-std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout, bool in_deviations) {
-  constexpr double kMostShare = 0.6;
+// How many of the placed devices may be under a repeater.
+std::ptrdiff_t most_liars(const Layout& layout, std::ptrdiff_t neighbours) {
+  // So many are a sample of the neighbours that no liar can choose.
+  constexpr std::ptrdiff_t kLargeSample = 30;
   const std::ptrdiff_t devices = layout.count();
   // Over a fifth, since those that have left stay in the layout for a while.
-  const std::ptrdiff_t liars = (devices - 1) / 4 + (devices > kWitnesses ? 1 : 0);
-  if (liars == 0 || std::ssize(sky) <= liars) return std::nullopt;
+  const std::ptrdiff_t among_placed = (devices - 1) / 4 + (devices > kWitnesses ? 1 : 0);
+  if (devices >= kLargeSample || devices <= kWitnesses) return among_placed;
+  // The sound neighbours may be the ones that are cut off.
+  return std::max(among_placed, neighbours / 5 + 1);
+}
+
+// The liars may be those with most leverage; the farthest, whose places are in doubt just because they lie;
+// or those round this device, who can be so many that the middle is theirs.
+enum class Outposts { kByLeverage, kFarthest, kNearSelf };
+
+// The matches without as many as may be under a repeater, if the turn mostly rests on those.
+// Nothing then outvotes them, and a fade can hide their power.
+std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout, std::ptrdiff_t liars,
+                                     Outposts outposts) {
+  constexpr double kMostShare = 0.6;
+  liars = std::min(liars, std::ssize(sky) - 1);
+  if (liars <= 0) return std::nullopt;
   MatchGroup places = sky;
   for (Match& place : places) place.target_m = place.source_m;
   const Vec2 middle_m = median_shift_m(places, Mat2::Zero());
   std::ranges::sort(sky, {}, [&](const Match& match) {
-    return (match.source_m - middle_m).squaredNorm() / (in_deviations ? match.variance_m2 : 1);
+    if (outposts == Outposts::kNearSelf)
+      return -(match.source_m - layout.places[kSelf].position_m).squaredNorm();
+    return (match.source_m - middle_m).squaredNorm() /
+           (outposts == Outposts::kByLeverage ? match.variance_m2 : 1);
   });
   const bool holds_self =
+      outposts != Outposts::kNearSelf &&
       2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm();
   const auto leverage = [&] {
     MatchMoments sums;
@@ -198,7 +217,8 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
-  guard_against_outposts(groups[0], groups[1], shape.layout());
+  guard_against_outposts(groups[0], groups[1], shape.layout(),
+                         most_liars(shape.layout(), survey.neighbours()));
   bearing_.false_swing_m = std::max(bearing_.false_swing_m, unplaced_swing_m(shape));
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
@@ -323,14 +343,13 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
   step_trails_ = {};
 }
 
-// The bound must reach the turn that the other evidence gives. The liars may be those with most leverage, or
-// the farthest, whose places are in doubt just because they lie.
-void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps,
-                                         const Layout& layout) {
+// The bound must reach the turn that the other evidence gives.
+void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps, const Layout& layout,
+                                         std::ptrdiff_t liars) {
   bearing_.rests_on_outposts = false;
   bearing_.false_swing_m = 0;
-  for (const bool in_deviations : {false, true}) {
-    const std::optional<Core> core = without_outposts(sky, layout, in_deviations);
+  for (const Outposts outposts : {Outposts::kByLeverage, Outposts::kFarthest, Outposts::kNearSelf}) {
+    const std::optional<Core> core = without_outposts(sky, layout, liars, outposts);
     if (!core) continue;
     bearing_.rests_on_outposts |= !core->holds_self && layout.count() > kWitnesses;
     bearing_.false_swing_m = std::max(bearing_.false_swing_m, swing_m(core->sky, steps, layout, bearing_));

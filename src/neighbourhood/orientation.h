@@ -56,7 +56,8 @@ class Orientation {
   void decide(std::span<const MatchGroup> groups);
   void guard_against_shear(const TurnFit& fit, double shear_rad);
   void guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit, const Layout& layout);
-  void guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps, const Layout& layout);
+  void guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps, const Layout& layout,
+                              std::ptrdiff_t liars);
   bool has_strayed(const Shape& shape);
 
   std::int64_t narrow_epochs_ = 0;
