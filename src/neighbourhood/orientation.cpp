@@ -97,9 +97,15 @@ std::ptrdiff_t most_liars(const Layout& layout, std::ptrdiff_t neighbours) {
 // or those round this device, who can be so many that the middle is theirs.
 enum class Outposts { kByLeverage, kFarthest, kNearSelf };
 
-// The matches without as many as may be under a repeater, if the turn mostly rests on those.
-// Nothing then outvotes them, and a fade can hide their power.
-std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout, std::ptrdiff_t liars,
+double leverage(const MatchGroup& group) {
+  MatchMoments sums;
+  for (const Match& match : group) sums.add(match, 1 / match.variance_m2);
+  return sums.leverage();
+}
+
+// The matches without as many as may be under a repeater, if they hold little of the `whole` leverage on the
+// turn. Nothing then outvotes the liars, and a fade can hide their power.
+std::optional<Core> without_outposts(MatchGroup sky, double whole, const Layout& layout, std::ptrdiff_t liars,
                                      Outposts outposts) {
   constexpr double kMostShare = 0.6;
   liars = std::min(liars, std::ssize(sky) - 1);
@@ -116,14 +122,8 @@ std::optional<Core> without_outposts(MatchGroup sky, const Layout& layout, std::
   const bool holds_self =
       outposts != Outposts::kNearSelf &&
       2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm();
-  const auto leverage = [&] {
-    MatchMoments sums;
-    for (const Match& match : sky) sums.add(match, 1 / match.variance_m2);
-    return sums.leverage();
-  };
-  const double whole = leverage();
   sky.resize(sky.size() - liars);
-  return leverage() < (1 - kMostShare) * whole ? std::optional(Core{sky, holds_self}) : std::nullopt;
+  return leverage(sky) < (1 - kMostShare) * whole ? std::optional(Core{sky, holds_self}) : std::nullopt;
 }
 
 Vec2 from_middle_m(const MatchGroup& group, const Vec2& place_m) {
@@ -202,7 +202,9 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   const double memory_s =
       std::clamp(std::sqrt(bearing_.variance_rad2) / shape.slip_rad() / 2, 2.0, kLongestMemoryS);
   bool remembers = false;
+  SlotSet hinted;
   for (int slot = 0; slot < kSlots; ++slot) {
+    hinted[slot] = sky[slot].has_value();
     if (!shape.standing(slot).continuous) sky_trails_[slot] = step_trails_[slot] = {};
     sky_trails_[slot].fade(1 - 1 / memory_s);
     step_trails_[slot].fade(1 - 1 / std::min(memory_s, kStepMemoryS));
@@ -211,13 +213,13 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   // The errors of one epoch's steps are much like the last one's, so slips add up in full.
   slipped_rad_ = remembers ? (slipped_rad_ + shape.slip_rad()) * (1 - 1 / memory_s) : 0;
   const std::array fresh{take_sky(shape, sky)};
-  const std::array groups{sky_matches(shape), take_steps(survey, shape, instant)};
+  const std::array groups{sky_matches(shape, SlotSet().set()), take_steps(survey, shape, instant)};
   decide(groups);
   const TurnFit fresh_fit = fit_turn(fresh, bearing_.best.determinant() < 0, bearing_.best);
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
-  guard_against_outposts(groups[0], groups[1], shape.layout(),
+  guard_against_outposts(groups, sky_matches(shape, hinted), shape.layout(),
                          most_liars(shape.layout(), survey.neighbours()));
   bearing_.false_swing_m = std::max(bearing_.false_swing_m, unplaced_swing_m(shape));
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
@@ -260,12 +262,12 @@ MatchGroup Orientation::take_sky(const Shape& shape, const Hints& sky) {
   return fresh;
 }
 
-MatchGroup Orientation::sky_matches(const Shape& shape) const {
+MatchGroup Orientation::sky_matches(const Shape& shape, const SlotSet& slots) const {
   constexpr double kLeastWeight = 1e-7;
   MatchGroup group;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Trail& trail = sky_trails_[slot];
-    if (trail.weight < kLeastWeight) continue;
+    if (!slots[slot] || trail.weight < kLeastWeight) continue;
     const double noise_m2 = (trail.squared_weights_m2 / trail.weight + 1) / 2 / trail.weight;
     group.push_back({trail.frame_m, trail.seen_m,
                      noise_m2 + square(kPersistentSkyM) + place_variance_m2(shape.standing(slot))});
@@ -344,15 +346,18 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 }
 
 // The bound must reach the turn that the other evidence gives.
-void Orientation::guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps, const Layout& layout,
-                                         std::ptrdiff_t liars) {
+// Liars that have left are no longer among the fifth, but their trails still hold the turn. So the rest are
+// taken from those who are `present`.
+void Orientation::guard_against_outposts(std::span<const MatchGroup> groups, const MatchGroup& present,
+                                         const Layout& layout, std::ptrdiff_t liars) {
   bearing_.rests_on_outposts = false;
   bearing_.false_swing_m = 0;
   for (const Outposts outposts : {Outposts::kByLeverage, Outposts::kFarthest, Outposts::kNearSelf}) {
-    const std::optional<Core> core = without_outposts(sky, layout, liars, outposts);
+    const std::optional<Core> core = without_outposts(present, leverage(groups[0]), layout, liars, outposts);
     if (!core) continue;
     bearing_.rests_on_outposts |= !core->holds_self && layout.count() > kWitnesses;
-    bearing_.false_swing_m = std::max(bearing_.false_swing_m, swing_m(core->sky, steps, layout, bearing_));
+    bearing_.false_swing_m =
+        std::max(bearing_.false_swing_m, swing_m(core->sky, groups[1], layout, bearing_));
   }
 }
 

@@ -51,13 +51,13 @@ class Orientation {
   };
 
   MatchGroup take_sky(const Shape& shape, const Hints& sky);
-  MatchGroup sky_matches(const Shape& shape) const;
+  MatchGroup sky_matches(const Shape& shape, const SlotSet& slots) const;
   MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
   void decide(std::span<const MatchGroup> groups);
   void guard_against_shear(const TurnFit& fit, double shear_rad);
   void guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit, const Layout& layout);
-  void guard_against_outposts(const MatchGroup& sky, const MatchGroup& steps, const Layout& layout,
-                              std::ptrdiff_t liars);
+  void guard_against_outposts(std::span<const MatchGroup> groups, const MatchGroup& present,
+                              const Layout& layout, std::ptrdiff_t liars);
   bool has_strayed(const Shape& shape);
 
   std::int64_t narrow_epochs_ = 0;
