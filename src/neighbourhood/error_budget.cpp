@@ -261,9 +261,11 @@ GeometryError budget_error(const Pool& pool, const Shape& shape, const Bearing& 
       error.ambiguity_m += 2 * std::abs(fold_direction(shape.graph(), layout).dot(lever_m));
     if (!shape.is_trusted() || !shape.is_self_proven()) error.ambiguity_m += peer_weight * untrusted_m(shape);
   }
-  // Whatever the layout says, no peer is farther than its range.
+  // Whatever the layout says, no peer is farther than its range. But liars who have faked the turn are near
+  // and wrong at once.
   const double hard_m =
-      placed_reach_m + (bearing.mean * lever_m).norm() + 2 * (witnessed_m.norm() - lever_m.norm());
+      std::max(placed_reach_m + (bearing.mean * lever_m).norm() + 2 * (witnessed_m.norm() - lever_m.norm()),
+               bearing.rests_on_outposts ? peer_weight * bearing.false_swing_m : 0);
   if (!(kSigmas * std::sqrt(major_variance(error.overbound_m2)) + error.ambiguity_m < hard_m)) {
     if (!(error.expected_m2.trace() < square(hard_m)))
       error.expected_m2 = square(hard_m) / 2 * Mat2::Identity();
