@@ -167,7 +167,8 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   const Sky& seen = sky(clock);
   neighbourhood_.solve(
       instant_, clock.local_at(1),
-      aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
+      aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{},
+      self_trust_.is_vouched() ? 0 : self_trust_.neighbours());
   self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
   pickup_.observe(own_ ? &own_->grid : nullptr);

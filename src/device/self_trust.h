@@ -20,6 +20,7 @@ class SelfTrust {
   // The signal is in a new place, or not where the peers put it.
   void doubt() { testimony_ = {}; }
 
+  bool is_vouched() const { return testimony_.holds_among(company_.listed()); }
   bool is_sound() const { return is_vouched() || needs_no_witness_; }
   // How many neighbours to count the liars among. A device that may be under a repeater counts those who have
   // lately left too.
@@ -35,7 +36,6 @@ class SelfTrust {
   }
 
  private:
-  bool is_vouched() const { return testimony_.holds_among(company_.listed()); }
   bool is_suspect() const { return !is_sound() && (outshone_epochs_ > 0 || is_over_level_); }
 
   Company company_;

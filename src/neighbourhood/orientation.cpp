@@ -88,7 +88,7 @@ std::ptrdiff_t most_liars(const Layout& layout, std::ptrdiff_t neighbours) {
   const std::ptrdiff_t devices = layout.count();
   // Over a fifth, since those that have left stay in the layout for a while.
   const std::ptrdiff_t among_placed = (devices - 1) / 4 + (devices > kWitnesses ? 1 : 0);
-  if (devices >= kLargeSample || devices <= kWitnesses) return among_placed;
+  if (devices >= kLargeSample || neighbours < kWitnesses) return among_placed;
   // The sound neighbours may be the ones that are cut off.
   return std::max(among_placed, neighbours / 5 + 1);
 }
@@ -197,7 +197,8 @@ void Orientation::Trail::fade(double factor) {
   squared_weights_m2 *= square(factor);
 }
 
-void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant) {
+void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant,
+                        std::ptrdiff_t neighbours) {
   // Evidence is kept about as long as the frame takes to slip by the angle's error.
   const double memory_s =
       std::clamp(std::sqrt(bearing_.variance_rad2) / shape.slip_rad() / 2, 2.0, kLongestMemoryS);
@@ -219,8 +220,7 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
-  guard_against_outposts(groups, sky_matches(shape, hinted), shape.layout(),
-                         most_liars(shape.layout(), survey.neighbours()));
+  guard_against_outposts(groups, sky_matches(shape, hinted), shape.layout(), neighbours);
   bearing_.false_swing_m = std::max(bearing_.false_swing_m, unplaced_swing_m(shape));
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
@@ -349,13 +349,14 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 // Liars that have left are no longer among the fifth, but their trails still hold the turn. So the rest are
 // taken from those who are `present`.
 void Orientation::guard_against_outposts(std::span<const MatchGroup> groups, const MatchGroup& present,
-                                         const Layout& layout, std::ptrdiff_t liars) {
+                                         const Layout& layout, std::ptrdiff_t neighbours) {
+  const std::ptrdiff_t liars = most_liars(layout, neighbours);
   bearing_.rests_on_outposts = false;
   bearing_.false_swing_m = 0;
   for (const Outposts outposts : {Outposts::kByLeverage, Outposts::kFarthest, Outposts::kNearSelf}) {
     const std::optional<Core> core = without_outposts(present, leverage(groups[0]), layout, liars, outposts);
     if (!core) continue;
-    bearing_.rests_on_outposts |= !core->holds_self && layout.count() > kWitnesses;
+    bearing_.rests_on_outposts |= !core->holds_self && std::max(layout.count() - 1, neighbours) >= kWitnesses;
     bearing_.false_swing_m =
         std::max(bearing_.false_swing_m, swing_m(core->sky, groups[1], layout, bearing_));
   }

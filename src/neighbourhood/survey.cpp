@@ -45,7 +45,6 @@ void Survey::add_readings(const hal::Readings& readings) {
   for (const hal::BarometerSample& sample : readings.barometer) {
     if (std::isfinite(sample.height_m)) self.height_m = sample.height_m;
   }
-  if (readings.neighbours) neighbours_ = std::ssize(*readings.neighbours);
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result);
 }
 

@@ -53,8 +53,6 @@ class Survey {
   std::optional<int> slot_of(DeviceId id) const;
   const Node& node(int slot) const { return nodes_[slot]; }
   std::span<const Edge> edges() const { return edges_; }
-  // In the list, whether they are heard or not.
-  std::ptrdiff_t neighbours() const { return neighbours_; }
 
  private:
   struct Waiting {
@@ -75,7 +73,6 @@ class Survey {
   BySlot<Tag> tags_{};
   SlotSet renewed_;
   std::vector<Waiting> waiting_;
-  std::ptrdiff_t neighbours_ = 0;
   std::vector<Edge> edges_;
   std::vector<Ranging> unreported_;
 };
