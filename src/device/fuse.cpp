@@ -177,7 +177,7 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     return fusion;
   }
   setting.geometry.ambiguity_m += polar_swing_m(pool, setting.reference, shares);
-  fusion.is_placed = is_placed(setting.geometry);
+  fusion.is_placed = is_placed(setting.geometry) && !fusion.agreement_is_blind;
   fusion.own_grid_contradicts =
       !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
   // A layout that has turned to suit a repeater stays so, though the doubt about it may dip for an epoch.
