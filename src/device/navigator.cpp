@@ -168,7 +168,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{},
-      self_trust_.is_vouched() ? 0 : self_trust_.neighbours());
+      {static_cast<std::ptrdiff_t>(self_trust_.neighbours()), self_trust_.is_vouched()});
   self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
 
   pickup_.observe(own_ ? &own_->grid : nullptr);

@@ -88,14 +88,14 @@ bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now) {
 void Neighbourhood::prepare(LocalNs /*now*/) { state_->shape.challenge(); }
 
 void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky,
-                          std::size_t neighbours) {
+                          const Witnesses& witnesses) {
   State& state = *state_;
   const SlotSet renewed = state.survey.advance(instant);
   state.clocks.solve(state.survey, renewed, instant);
   const Hints hints = by_slot(sky, state.survey);
   state.shape.solve(state.survey, renewed, state.clocks.noise(), state.orientation.bearing().mean.transpose(),
                     hints, instant);
-  state.orientation.solve(state.survey, state.shape, hints, instant, static_cast<std::ptrdiff_t>(neighbours));
+  state.orientation.solve(state.survey, state.shape, hints, instant, witnesses);
 
   for (int slot = 0; slot < kSlots; ++slot) {
     state.ids[slot] = state.survey.node(slot).id;

@@ -58,6 +58,12 @@ struct GeometryError {
   bool may_follow_own_signal = false;
 };
 
+// A fifth of the listed neighbours may be under a repeater, however few are heard.
+struct Witnesses {
+  std::ptrdiff_t listed = 0;
+  bool vouch_for_self = false;
+};
+
 class Neighbourhood {
  public:
   static constexpr std::size_t kMaxReportBytes = 100;
@@ -81,10 +87,8 @@ class Neighbourhood {
   // Called once a second, when the peers' reports are in. `instant` is the middle of the shared signal, about
   // 750 ms ago, and `fix_instant` is 570 ms after it. Both can jump by seconds when the device finds the
   // time.
-  // Unless its own signal is vouched for, a device gives the length of its neighbour list: a fifth of that
-  // many may be lying, however few it hears.
   void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky,
-             std::size_t neighbours = 0);
+             const Witnesses& witnesses = {});
 
   // The results of the last solve(). A peer whose clock is unknown has none.
   std::optional<Relative> relative(DeviceId peer) const;

@@ -81,16 +81,34 @@ struct Core {
   bool holds_self = false;  // rather than it lying as far out as those that were left out
 };
 
+// The most devices, up to `most`, that stand with this one far from all the others.
+std::ptrdiff_t room_size(const MatchGroup& sky, const Layout& layout, std::ptrdiff_t most) {
+  constexpr double kGapRatio = 2.5;
+  constexpr double kLeastGapM = 40;
+  std::vector<double> distances_m;
+  for (const Match& match : sky)
+    distances_m.push_back((match.source_m - layout.places[kSelf].position_m).norm());
+  std::ranges::sort(distances_m);
+  std::ptrdiff_t size = std::min(most, std::ssize(sky) - 1);
+  while (size > 0 &&
+         distances_m[size] < std::max(kGapRatio * distances_m[size - 1], distances_m[size - 1] + kLeastGapM))
+    --size;
+  return size;
+}
+
 // How many of the placed devices may be under a repeater.
-std::ptrdiff_t most_liars(const Layout& layout, std::ptrdiff_t neighbours) {
+std::ptrdiff_t most_liars(const MatchGroup& sky, const Layout& layout, const Witnesses& witnesses) {
   // So many are a sample of the neighbours that no liar can choose.
   constexpr std::ptrdiff_t kLargeSample = 30;
   const std::ptrdiff_t devices = layout.count();
   // Over a fifth, since those that have left stay in the layout for a while.
   const std::ptrdiff_t among_placed = (devices - 1) / 4 + (devices > kWitnesses ? 1 : 0);
-  if (devices >= kLargeSample || neighbours < kWitnesses) return among_placed;
-  // The sound neighbours may be the ones that are cut off.
-  return std::max(among_placed, neighbours / 5 + 1);
+  if (witnesses.listed < kWitnesses) return among_placed;
+  // The sound neighbours may be the ones that are cut off. Their word for this device counts, unless it is in
+  // a room apart, which may have held more than a fifth when they gave it.
+  const std::ptrdiff_t among_listed = witnesses.listed / 5 + 1;
+  const bool doubted = !witnesses.vouch_for_self && devices < kLargeSample;
+  return std::max(among_placed, doubted ? among_listed : room_size(sky, layout, among_listed));
 }
 
 // The liars may be those with most leverage; the farthest, whose places are in doubt just because they lie;
@@ -198,7 +216,7 @@ void Orientation::Trail::fade(double factor) {
 }
 
 void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant,
-                        std::ptrdiff_t neighbours) {
+                        const Witnesses& witnesses) {
   // Evidence is kept about as long as the frame takes to slip by the angle's error.
   const double memory_s =
       std::clamp(std::sqrt(bearing_.variance_rad2) / shape.slip_rad() / 2, 2.0, kLongestMemoryS);
@@ -220,7 +238,7 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
-  guard_against_outposts(groups, sky_matches(shape, hinted), shape.layout(), neighbours);
+  guard_against_outposts(groups, sky_matches(shape, hinted), shape.layout(), witnesses);
   bearing_.false_swing_m = std::max(bearing_.false_swing_m, unplaced_swing_m(shape));
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
@@ -349,14 +367,15 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
 // Liars that have left are no longer among the fifth, but their trails still hold the turn. So the rest are
 // taken from those who are `present`.
 void Orientation::guard_against_outposts(std::span<const MatchGroup> groups, const MatchGroup& present,
-                                         const Layout& layout, std::ptrdiff_t neighbours) {
-  const std::ptrdiff_t liars = most_liars(layout, neighbours);
+                                         const Layout& layout, const Witnesses& witnesses) {
+  const std::ptrdiff_t liars = most_liars(present, layout, witnesses);
   bearing_.rests_on_outposts = false;
   bearing_.false_swing_m = 0;
   for (const Outposts outposts : {Outposts::kByLeverage, Outposts::kFarthest, Outposts::kNearSelf}) {
     const std::optional<Core> core = without_outposts(present, leverage(groups[0]), layout, liars, outposts);
     if (!core) continue;
-    bearing_.rests_on_outposts |= !core->holds_self && std::max(layout.count() - 1, neighbours) >= kWitnesses;
+    bearing_.rests_on_outposts |=
+        !core->holds_self && std::max(layout.count() - 1, witnesses.listed) >= kWitnesses;
     bearing_.false_swing_m =
         std::max(bearing_.false_swing_m, swing_m(core->sky, groups[1], layout, bearing_));
   }

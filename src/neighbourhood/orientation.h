@@ -35,7 +35,7 @@ struct Bearing {
 class Orientation {
  public:
   void solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant,
-             std::ptrdiff_t neighbours);
+             const Witnesses& witnesses);
   const Bearing& bearing() const { return bearing_; }
 
  private:
@@ -58,7 +58,7 @@ class Orientation {
   void guard_against_shear(const TurnFit& fit, double shear_rad);
   void guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit, const Layout& layout);
   void guard_against_outposts(std::span<const MatchGroup> groups, const MatchGroup& present,
-                              const Layout& layout, std::ptrdiff_t neighbours);
+                              const Layout& layout, const Witnesses& witnesses);
   bool has_strayed(const Shape& shape);
 
   std::int64_t narrow_epochs_ = 0;
