@@ -115,3 +115,22 @@ behind at its old place: they were 38 m off, with a bound of 38 m. Variations of
 
 The second row failed for the devices out there. Their term went in quadrature with the signal's, and its lever was to the middle of
 the whole pool, which they themselves pull outwards. The third costs nothing in a calm hall of 20 or 40.
+
+## The room that is cut off from most of its witnesses
+
+Three variations were left, at 1.4 to 2.2 times the bound: a faded repeater over the far room, while 20 to 30 of the 34 sound
+devices were isolated. Each fix below was followed by variations of the worst case that remained.
+
+| Cause | Change | Then failed |
+|---|---|---|
+| Liars were counted as a quarter of the layout, but can be a fifth of the neighbours. They were then so many that the layout's middle was theirs | Count by the neighbour list; also try those nearest to this device | 16 of 96, worst 1.96 |
+| Liars who had left stayed in the layout for 4 s, so one was always among "the rest" | The rest must have a sky position in this epoch | 8 of 96, worst 1.25 |
+| The term was right, at 400 m, but the hard limit cut it to 130 to 170 m. That limit weighs peers by their range, and liars are near | It no longer cuts this term | 3 of 240, worst 1.59 |
+| Layouts of ten were exempt, in the epoch when their links returned | No exemption | 0 of 140 |
+| That took the good-fix rate of 40 devices, a quarter of them cut off, to 84% | Count by the list only while the device is not vouched for; 93% | 1 of 300, at 2.34, and 10 of 60 near that one |
+| The room had vouched for itself | No vouching while the turn rests on the device's own group | 2 of 100, worst 2.17 |
+| It still could while it was over a fifth, outside the envelope, and the trust lasted | A room that stands apart is doubted as a whole, trust or not | 0 of 220, and 0 of 200 on new seeds |
+
+The price is in that partition: 96% good fixes in 0.1.0 and 93% now, on four seeds. Calm halls of 20 and 40 did not move.
+Every one of these states is reached from outside the envelope or at its edge, as peers come and go. A count that is right for
+this epoch is not enough, because trust and trails remember earlier ones.

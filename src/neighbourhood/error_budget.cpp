@@ -1,5 +1,6 @@
 #include "neighbourhood/error_budget.h"
 
+#include "neighbourhood/outposts.h"
 #include "neighbourhood/trust.h"
 
 namespace canopy::neighbourhood {

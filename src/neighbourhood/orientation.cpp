@@ -3,6 +3,7 @@
 #include <Eigen/LU>
 #include <numeric>
 
+#include "neighbourhood/outposts.h"
 #include "neighbourhood/trust.h"
 
 namespace canopy::neighbourhood {
@@ -19,20 +20,6 @@ constexpr double kSigmas = 5.6;
 constexpr double kOverboundFactor = 3;
 // A layout this narrow, as a standard deviation, has no handedness that devices leaving it must keep to.
 constexpr double kNarrowM = 15;
-
-// The mean cosine of a von Mises angle, to within 0.03.
-double mean_cosine(double variance_rad2) {
-  return 1 / (variance_rad2 / 2 + std::sqrt(square(1.5 * variance_rad2) + 1));
-}
-
-// The covariance of the vector when it is turned by a von Mises angle.
-Mat2 turned_m2(const Vec2& vector_m, double variance_rad2) {
-  const double cosine = mean_cosine(variance_rad2);
-  const double across = cosine * variance_rad2;
-  const double along = std::max(0.0, 1 - across - square(cosine));
-  const Vec2 across_m = quarter_turn(vector_m);
-  return along * vector_m * vector_m.transpose() + across * across_m * across_m.transpose();
-}
 
 // The lead of `best` over `other` without the fifth of the matches that favour it most, which may all be
 // wrong.
@@ -76,130 +63,7 @@ double angle_between_rad(const Mat2& a, const Mat2& b) {
   return std::acos(std::clamp(a.col(0).dot(b.col(0)), -1.0, 1.0));
 }
 
-struct Core {
-  MatchGroup sky;
-  bool holds_self = false;  // rather than it lying as far out as those that were left out
-};
-
-// The most devices, up to `most`, that stand with this one far from all the others.
-std::ptrdiff_t room_size(const MatchGroup& sky, const Layout& layout, std::ptrdiff_t most) {
-  constexpr double kGapRatio = 2.5;
-  constexpr double kLeastGapM = 40;
-  std::vector<double> distances_m;
-  for (const Match& match : sky)
-    distances_m.push_back((match.source_m - layout.places[kSelf].position_m).norm());
-  std::ranges::sort(distances_m);
-  std::ptrdiff_t size = std::min(most, std::ssize(sky) - 1);
-  while (size > 0 &&
-         distances_m[size] < std::max(kGapRatio * distances_m[size - 1], distances_m[size - 1] + kLeastGapM))
-    --size;
-  return size;
-}
-
-// How many of the placed devices may be under a repeater.
-std::ptrdiff_t most_liars(const MatchGroup& sky, const Layout& layout, const Witnesses& witnesses) {
-  // So many are a sample of the neighbours that no liar can choose.
-  constexpr std::ptrdiff_t kLargeSample = 30;
-  const std::ptrdiff_t devices = layout.count();
-  // Over a fifth, since those that have left stay in the layout for a while.
-  const std::ptrdiff_t among_placed = (devices - 1) / 4 + (devices > kWitnesses ? 1 : 0);
-  if (witnesses.listed < kWitnesses) return among_placed;
-  // The sound neighbours may be the ones that are cut off. Their word for this device counts, unless it is in
-  // a room apart, which may have held more than a fifth when they gave it.
-  const std::ptrdiff_t among_listed = witnesses.listed / 5 + 1;
-  const bool doubted = !witnesses.vouch_for_self && devices < kLargeSample;
-  return std::max(among_placed, doubted ? among_listed : room_size(sky, layout, among_listed));
-}
-
-// The liars may be those with most leverage; the farthest, whose places are in doubt just because they lie;
-// or those round this device, who can be so many that the middle is theirs.
-enum class Outposts { kByLeverage, kFarthest, kNearSelf };
-
-double leverage(const MatchGroup& group) {
-  MatchMoments sums;
-  for (const Match& match : group) sums.add(match, 1 / match.variance_m2);
-  return sums.leverage();
-}
-
-// The matches without as many as may be under a repeater, if they hold little of the `whole` leverage on the
-// turn. Nothing then outvotes the liars, and a fade can hide their power.
-std::optional<Core> without_outposts(MatchGroup sky, double whole, const Layout& layout, std::ptrdiff_t liars,
-                                     Outposts outposts) {
-  constexpr double kMostShare = 0.6;
-  liars = std::min(liars, std::ssize(sky) - 1);
-  if (liars <= 0) return std::nullopt;
-  MatchGroup places = sky;
-  for (Match& place : places) place.target_m = place.source_m;
-  const Vec2 middle_m = median_shift_m(places, Mat2::Zero());
-  std::ranges::sort(sky, {}, [&](const Match& match) {
-    if (outposts == Outposts::kNearSelf)
-      return -(match.source_m - layout.places[kSelf].position_m).squaredNorm();
-    return (match.source_m - middle_m).squaredNorm() /
-           (outposts == Outposts::kByLeverage ? match.variance_m2 : 1);
-  });
-  const bool holds_self =
-      outposts != Outposts::kNearSelf &&
-      2 * (layout.places[kSelf].position_m - middle_m).norm() < (sky.back().source_m - middle_m).norm();
-  sky.resize(sky.size() - liars);
-  return leverage(sky) < (1 - kMostShare) * whole ? std::optional(Core{sky, holds_self}) : std::nullopt;
-}
-
-Vec2 from_middle_m(const MatchGroup& group, const Vec2& place_m) {
-  Vec2 sum_m = Vec2::Zero();
-  for (const Match& match : group) sum_m += place_m - match.source_m;
-  return sum_m / static_cast<double>(group.size());
-}
-
-// A false turn suits the outposts' grids, so it swings every device about the middle of the rest. The fault
-// is rare, so fewer deviations do.
-double swing_m(const MatchGroup& core, const MatchGroup& steps, const Layout& layout,
-               const Bearing& bearing) {
-  constexpr double kFaultSigmas = 4;
-  constexpr double kHandedLoss = 4.5;
-  const std::array groups{core, steps};
-  const Vec2 arm_m = from_middle_m(core, layout.places[kSelf].position_m);
-  const auto reach_m = [&](const TurnFit& fit) {
-    const double sigma_rad = std::sqrt(std::max(1.0, fit.misfit) / (fit.concentration + 1e-4));
-    return farthest_m(fit.matrix * arm_m, kFaultSigmas * sigma_rad, bearing.best * arm_m);
-  };
-  // They may have chosen the handedness too.
-  const TurnFit same = fit_turn(groups, bearing.best.determinant() < 0, bearing.best);
-  const TurnFit other = fit_turn(groups, bearing.mirror.determinant() < 0, bearing.mirror);
-  const bool handed = bearing.mirror_ruled_out && other.loss - same.loss > kHandedLoss;
-  return std::max(reach_m(same), handed ? 0 : reach_m(other));
-}
-
-// When links return, a layout holds few of the devices in reach. Liars can then be half of it, and choose any
-// turn.
-double unplaced_swing_m(const Shape& shape) {
-  constexpr double kLeastPlacedShare = 0.45;
-  const Layout& layout = shape.layout();
-  const auto in_reach = static_cast<double>(shape.graph().connected().count());
-  if (in_reach <= kWitnesses || static_cast<double>(layout.count()) >= kLeastPlacedShare * in_reach) return 0;
-  double reach_m = 0;
-  for (const Place& place : layout.places) {
-    if (place.placed)
-      reach_m = std::max(reach_m, (place.position_m - layout.places[kSelf].position_m).norm());
-  }
-  return 2 * reach_m;
-}
-
 }  // namespace
-
-double farthest_m(const Vec2& lever_m, double angle_rad, const Vec2& estimate_m) {
-  const double apart_rad =
-      std::atan2(std::abs(quarter_turn(lever_m).dot(estimate_m)), lever_m.dot(estimate_m));
-  const double cosine = std::cos(std::min(kPi, apart_rad + angle_rad));
-  return std::sqrt(std::max(0.0, lever_m.squaredNorm() + estimate_m.squaredNorm() -
-                                     2 * lever_m.norm() * estimate_m.norm() * cosine));
-}
-
-Mat2 Bearing::covariance_m2(const Vec2& vector_m) const {
-  const Vec2 apart_m = mean_cosine(variance_rad2) * (best - mirror) * vector_m;
-  return (1 - mirror_probability) * turned_m2(best * vector_m, variance_rad2) +
-         mirror_probability * turned_m2(mirror * vector_m, variance_rad2) +
-         mirror_probability * (1 - mirror_probability) * apart_m * apart_m.transpose();
-}
 
 void Orientation::Trail::add(const Match& match, double match_weight) {
   weight += match_weight;
@@ -238,8 +102,7 @@ void Orientation::solve(const Survey& survey, const Shape& shape, const Hints& s
   guard_against_shear(fresh_fit, shear_rad(shape, groups[1], bearing_.best));
   guard_against_flip(fresh, fresh_fit, shape.layout());
   if (has_strayed(shape)) bearing_.mirror_ruled_out = false;
-  guard_against_outposts(groups, sky_matches(shape, hinted), shape.layout(), witnesses);
-  bearing_.false_swing_m = std::max(bearing_.false_swing_m, unplaced_swing_m(shape));
+  guard_against_outposts(groups[0], sky_matches(shape, hinted), groups[1], shape, witnesses, bearing_);
   bearing_.overbound_rad2 += venue_turn_rad2(shape.layout());
   bearing_.mean = mean_cosine(bearing_.variance_rad2) *
                   (bearing_.best + bearing_.mirror_probability * (bearing_.mirror - bearing_.best));
@@ -361,24 +224,6 @@ void Orientation::guard_against_shear(const TurnFit& fit, double shear_rad) {
   bearing_.variance_rad2 += square(apart_rad);
   for (Trail& trail : sky_trails_) trail.fade(0.1 / surprise2);
   step_trails_ = {};
-}
-
-// The bound must reach the turn that the other evidence gives.
-// Liars that have left are no longer among the fifth, but their trails still hold the turn. So the rest are
-// taken from those who are `present`.
-void Orientation::guard_against_outposts(std::span<const MatchGroup> groups, const MatchGroup& present,
-                                         const Layout& layout, const Witnesses& witnesses) {
-  const std::ptrdiff_t liars = most_liars(present, layout, witnesses);
-  bearing_.rests_on_outposts = false;
-  bearing_.false_swing_m = 0;
-  for (const Outposts outposts : {Outposts::kByLeverage, Outposts::kFarthest, Outposts::kNearSelf}) {
-    const std::optional<Core> core = without_outposts(present, leverage(groups[0]), layout, liars, outposts);
-    if (!core) continue;
-    bearing_.rests_on_outposts |=
-        !core->holds_self && std::max(layout.count() - 1, witnesses.listed) >= kWitnesses;
-    bearing_.false_swing_m =
-        std::max(bearing_.false_swing_m, swing_m(core->sky, groups[1], layout, bearing_));
-  }
 }
 
 // Devices that are carried off a line can be followed to either side of it. The line then turns over to suit
