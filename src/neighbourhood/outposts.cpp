@@ -1,5 +1,7 @@
 #include "neighbourhood/outposts.h"
 
+#include <Eigen/LU>
+
 namespace canopy::neighbourhood {
 namespace {
 
