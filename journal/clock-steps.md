@@ -91,3 +91,14 @@ it is exactly what a step just before the newcomer's start makes wrong.
 The device that once sat 55 m off after a step of 48 ms was not reproduced, in 60 variations or in 200 scenarios of
 repeated steps. A leap makes devices drop the peers on its other side and place them again, so we take it for a wrong
 layout at such a fresh start. That is a guess.
+
+## Two faults that the audit found in the deadline rule
+
+A real-time scenario with steps under vague assistance broke two of the audit's checks. No sweep sees either: one is in the stated
+deadline and not the line's arrival, and the other only costs fixes.
+
+- Steps back of 0.9 ms, twice a second, put the stated deadline 5.9 ms past the true one. Each step was under the least that
+  counted. The host now keeps its clock of each second for a minute, and takes off the most that it has fallen behind any of them.
+- A step of 120 ms before a process's first line left it no deadline to count from, so it was `missed` for the whole 60 s. The first
+  fix came at 64 s, where 0.1.0 had 14 s. With vague assistance such a step is now doubted for 15 s, since two subframes then confirm the
+  time or stop the device. That gives 20 s.

@@ -8,7 +8,12 @@ namespace {
 constexpr std::int64_t kLeastJumpNs = kNsPerMs;
 // Long enough for the device to lose its old time, or find the new one, in the weakest signal.
 constexpr std::int64_t kJumpDoubtedNs = 60 * kNsPerSecond;
-constexpr std::size_t kMostFormers = 16;
+// Before its first line there is no deadline to count from, and all of a jump comes off. With vague
+// assistance that can be too much for any line, but the device must then have its time confirmed by every
+// second subframe.
+constexpr double kVagueS = 0.05;
+constexpr std::int64_t kEarlyJumpDoubtedNs = 15 * kNsPerSecond;
+constexpr std::size_t kMostFormers = 128;
 // A second of GPS time on a host's clock that is 100 ppm slow.
 constexpr std::int64_t kShortestSecondNs = kNsPerSecond - 100'000;
 constexpr Epoch kMostCountedEpochs = 3600;
@@ -17,9 +22,11 @@ constexpr Epoch kMostCountedEpochs = 3600;
 
 void HostClock::follow(const ClockReading& clock, std::int64_t host_ns) {
   const std::int64_t back_ns = clock.monotonic_ns - clock_.monotonic_ns_at(clock.local);
-  if (assisted_clock_ && back_ns > kLeastJumpNs) {
+  // Small jumps add up, so the clock is also kept each second.
+  const bool is_due = formers_.empty() || host_ns - formers_.back().at_ns >= kNsPerSecond;
+  if (assisted_clock_ && (back_ns > kLeastJumpNs || is_due)) {
     if (formers_.size() == kMostFormers) formers_.erase(formers_.begin());
-    formers_.push_back({clock_, host_ns + kJumpDoubtedNs});
+    formers_.push_back({clock_, host_ns});
   }
   clock_ = clock;
 }
@@ -35,21 +42,22 @@ LocalNs HostClock::local(std::int64_t host_ns) {
   return latest_ = std::max(latest_, clock_.local + elapsed_ns + gained_ns);
 }
 
-// All of a jump until the next assistance, and then as much of it as the assistance's own error could hide.
-std::int64_t HostClock::unknown_jump_ns(LocalNs due) const {
-  const auto since_ns = [&](const ClockReading& clock) {
-    return host_time_ns(due) - clock.monotonic_ns_at(due);
-  };
-  std::int64_t hidden_ns = 0;
-  for (const Former& former : formers_) hidden_ns = std::max(hidden_ns, since_ns(former.clock));
-  hidden_ns = std::llround(std::fmin(static_cast<double>(hidden_ns), 2 * time_limit_s_ * kNsPerSecond));
-  return std::max(hidden_ns, since_ns(assisted_clock_.value_or(clock_)));
+std::int64_t HostClock::jump_since_ns(const ClockReading& clock, LocalNs due) const {
+  return host_time_ns(due) - clock.monotonic_ns_at(due);
 }
 
 std::int64_t HostClock::deadline_ns(Epoch epoch, LocalNs due, std::int64_t host_ns) {
-  std::erase_if(formers_, [&](const Former& former) { return former.until_ns <= host_ns; });
-  const std::int64_t safe_ns = host_time_ns(due) - unknown_jump_ns(due);
-  if (formers_.empty()) undoubted_ = {epoch, safe_ns};
+  const std::int64_t doubted_ns =
+      undoubted_ || time_limit_s_ <= kVagueS ? kJumpDoubtedNs : kEarlyJumpDoubtedNs;
+  std::erase_if(formers_, [&](const Former& former) { return former.at_ns + doubted_ns <= host_ns; });
+  std::int64_t jump_ns = 0;
+  for (const Former& former : formers_) jump_ns = std::max(jump_ns, jump_since_ns(former.clock, due));
+  // All of a jump until the next assistance, and then as much of it as the assistance's own error could hide.
+  const std::int64_t hidden_ns =
+      std::llround(std::fmin(static_cast<double>(jump_ns), 2 * time_limit_s_ * kNsPerSecond));
+  const std::int64_t safe_ns =
+      host_time_ns(due) - std::max(hidden_ns, jump_since_ns(assisted_clock_.value_or(clock_), due));
+  if (jump_ns <= kLeastJumpNs) undoubted_ = {epoch, safe_ns};
   if (!undoubted_ || epoch < undoubted_->epoch || epoch - undoubted_->epoch > kMostCountedEpochs)
     return safe_ns;
   // Deadlines are a second apart, so a device that has allowed for the jump itself need not pay for it twice.

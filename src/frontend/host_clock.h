@@ -35,15 +35,15 @@ class HostClock {
 
  private:
   struct Former {
-    ClockReading clock;  // from before a jump back
-    std::int64_t until_ns;
+    ClockReading clock;
+    std::int64_t at_ns;  // when a newer reading replaced it
   };
   struct Deadline {
     Epoch epoch;
     std::int64_t host_ns;
   };
 
-  std::int64_t unknown_jump_ns(LocalNs due) const;
+  std::int64_t jump_since_ns(const ClockReading& clock, LocalNs due) const;
 
   ClockReading clock_{};
   LocalNs latest_ = 0;

@@ -137,6 +137,29 @@ TEST(HostClock, DeviceThatAllowsForAJumpBackKeepsItsDeadline) {
   EXPECT_EQ(clock.deadline_ns(10, 11250 * kNsPerMs - kJumpNs, 11 * kNsPerSecond), 11249 * kNsPerMs);
 }
 
+TEST(HostClock, SmallJumpsBackAddUp) {
+  HostClock clock;
+  clock.note_assistance({}, 0.02);
+  for (int step = 1; step <= 20; ++step) {
+    const std::int64_t host_ns = step * kNsPerSecond;
+    const ClockReading reading{host_ns, host_ns - step * 900'000LL, 0};
+    clock.follow(reading, host_ns);
+    clock.note_assistance(reading, 0.02);
+    EXPECT_EQ(clock.deadline_ns(step, host_ns + 100 * kNsPerMs, host_ns), host_ns + 100 * kNsPerMs) << step;
+  }
+}
+
+TEST(HostClock, JumpBeforeTheFirstLineCostsOnlyTwoSubframes) {
+  constexpr std::int64_t kJumpNs = 120 * kNsPerMs;
+  HostClock clock;
+  clock.note_assistance({}, 0.15);
+  const ClockReading jumped{2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0};
+  clock.follow(jumped, jumped.monotonic_ns);
+  clock.note_assistance(jumped, 0.15);
+  EXPECT_EQ(clock.deadline_ns(15, 16250 * kNsPerMs, 16 * kNsPerSecond), 16250 * kNsPerMs);
+  EXPECT_EQ(clock.deadline_ns(17, 18250 * kNsPerMs - kJumpNs, 18 * kNsPerSecond), 18250 * kNsPerMs);
+}
+
 TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
   hal::Assistance assistance;
   assistance.time_limit_s = 2;
