@@ -102,3 +102,8 @@ deadline and not the line's arrival, and the other only costs fixes.
 - A step of 120 ms before a process's first line left it no deadline to count from, so it was `missed` for the whole 60 s. The first
   fix came at 64 s, where 0.1.0 had 14 s. With vague assistance such a step is now doubted for 15 s, since two subframes then confirm the
   time or stop the device. That gives 20 s.
+
+A second audit then broke that rule with assistance of exactly 50 ms. The device had given lines, but before it knew the time, so
+the deadline to count from was 70 ms early, and 7 of 20 devices were `missed` for the minute. The rule is now about youth: of a step in a
+process's first 20 s, at most 40 ms comes off after 15 s. That scenario's good-fix rate is 100% again, from 76%. An older device that
+has never had signal can still lose the minute.

@@ -8,11 +8,12 @@ namespace {
 constexpr std::int64_t kLeastJumpNs = kNsPerMs;
 // Long enough for the device to lose its old time, or find the new one, in the weakest signal.
 constexpr std::int64_t kJumpDoubtedNs = 60 * kNsPerSecond;
-// Before its first line there is no deadline to count from, and all of a jump comes off. With vague
-// assistance that can be too much for any line, but the device must then have its time confirmed by every
-// second subframe.
-constexpr double kVagueS = 0.05;
+// A young device is still learning the time, so it has no deadline to count from, or only an early one. All
+// of a jump then comes off, which can be too much for any line. That lasts for two subframes, and then leaves
+// it time to answer.
+constexpr std::int64_t kYoungNs = 20 * kNsPerSecond;
 constexpr std::int64_t kEarlyJumpDoubtedNs = 15 * kNsPerSecond;
+constexpr std::int64_t kSpareNs = 40 * kNsPerMs;
 constexpr std::size_t kMostFormers = 128;
 // A second of GPS time on a host's clock that is 100 ppm slow.
 constexpr std::int64_t kShortestSecondNs = kNsPerSecond - 100'000;
@@ -26,7 +27,8 @@ void HostClock::follow(const ClockReading& clock, std::int64_t host_ns) {
   const bool is_due = formers_.empty() || host_ns - formers_.back().at_ns >= kNsPerSecond;
   if (assisted_clock_ && (back_ns > kLeastJumpNs || is_due)) {
     if (formers_.size() == kMostFormers) formers_.erase(formers_.begin());
-    formers_.push_back({clock_, host_ns});
+    born_ns_ = born_ns_.value_or(host_ns);
+    formers_.push_back({clock_, host_ns, !undoubted_ || host_ns < *born_ns_ + kYoungNs});
   }
   clock_ = clock;
 }
@@ -47,11 +49,13 @@ std::int64_t HostClock::jump_since_ns(const ClockReading& clock, LocalNs due) co
 }
 
 std::int64_t HostClock::deadline_ns(Epoch epoch, LocalNs due, std::int64_t host_ns) {
-  const std::int64_t doubted_ns =
-      undoubted_ || time_limit_s_ <= kVagueS ? kJumpDoubtedNs : kEarlyJumpDoubtedNs;
-  std::erase_if(formers_, [&](const Former& former) { return former.at_ns + doubted_ns <= host_ns; });
+  std::erase_if(formers_, [&](const Former& former) { return former.at_ns + kJumpDoubtedNs <= host_ns; });
   std::int64_t jump_ns = 0;
-  for (const Former& former : formers_) jump_ns = std::max(jump_ns, jump_since_ns(former.clock, due));
+  for (const Former& former : formers_) {
+    const bool eased = former.early && former.at_ns + kEarlyJumpDoubtedNs <= host_ns;
+    const std::int64_t since_ns = jump_since_ns(former.clock, due);
+    jump_ns = std::max(jump_ns, eased ? std::min(since_ns, kSpareNs) : since_ns);
+  }
   // All of a jump until the next assistance, and then as much of it as the assistance's own error could hide.
   const std::int64_t hidden_ns =
       std::llround(std::fmin(static_cast<double>(jump_ns), 2 * time_limit_s_ * kNsPerSecond));

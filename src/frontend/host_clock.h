@@ -37,6 +37,7 @@ class HostClock {
   struct Former {
     ClockReading clock;
     std::int64_t at_ns;  // when a newer reading replaced it
+    bool early;          // the device was young
   };
   struct Deadline {
     Epoch epoch;
@@ -49,6 +50,7 @@ class HostClock {
   LocalNs latest_ = 0;
   std::optional<ClockReading> assisted_clock_;
   double time_limit_s_ = 0;
+  std::optional<std::int64_t> born_ns_;  // when it first followed the clock with assistance
   std::vector<Former> formers_;
   std::optional<Deadline> undoubted_;  // the last that no jump had put in doubt
 };

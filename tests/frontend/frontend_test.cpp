@@ -157,7 +157,18 @@ TEST(HostClock, JumpBeforeTheFirstLineCostsOnlyTwoSubframes) {
   clock.follow(jumped, jumped.monotonic_ns);
   clock.note_assistance(jumped, 0.15);
   EXPECT_EQ(clock.deadline_ns(15, 16250 * kNsPerMs, 16 * kNsPerSecond), 16250 * kNsPerMs);
-  EXPECT_EQ(clock.deadline_ns(17, 18250 * kNsPerMs - kJumpNs, 18 * kNsPerSecond), 18250 * kNsPerMs);
+  EXPECT_EQ(clock.deadline_ns(17, 18250 * kNsPerMs - kJumpNs, 18 * kNsPerSecond), 18210 * kNsPerMs);
+}
+
+TEST(HostClock, EarlyDeadlineOfAYoungDeviceDoesNotHoldItForAMinute) {
+  constexpr std::int64_t kJumpNs = 120 * kNsPerMs;
+  HostClock clock;
+  clock.note_assistance({}, 0.05);
+  EXPECT_EQ(clock.deadline_ns(0, 1175 * kNsPerMs, kNsPerSecond), 1175 * kNsPerMs);
+  const ClockReading jumped{2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0};
+  clock.follow(jumped, jumped.monotonic_ns);
+  clock.note_assistance(jumped, 0.05);
+  EXPECT_EQ(clock.deadline_ns(17, 18250 * kNsPerMs - kJumpNs, 18 * kNsPerSecond), 18210 * kNsPerMs);
 }
 
 TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {

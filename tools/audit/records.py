@@ -39,7 +39,9 @@ class Run:
     def events(self, *kinds: str) -> list[Json]:
         """The scenario's events of these kinds, each with the devices that it drew."""
         pairs = zip(self.manifest["scenario"].get("event", []), self.manifest["events"], strict=True)
-        return [asked | drawn for asked, drawn in pairs if drawn["kind"] in kinds]
+        # A device that was there for less than an epoch has left no record.
+        return [asked | drawn | {"devices": [device for device in drawn["devices"] if device in self.outputs]}
+                for asked, drawn in pairs if drawn["kind"] in kinds]
 
     def lines_within(self, device: str, from_s: float, to_s: float) -> list[Json]:
         """The lines whose window and deadline lie wholly between these times."""
