@@ -11,7 +11,10 @@ times before the first large one, so we expected it to pass. Each row is 2,000 o
 | 6989cc8 | 12.1 million | 2 | 5 | A newcomer without a grid; devices carried off and blind |
 | d45aac2 | 11.9 million | 3 | 5 | A false lock on two satellites; one device misplaced after clocks stepped; a late fix after a step back |
 | c6dd6bb | 11.8 million | 3 | 19 | Repeaters that led each other (2); a step of every clock within vague assistance, which made lines late |
-| d214e04 | 11.8 million | 1 | 5 | Too-long ranges among peers in a line. Not fixed |
+| d214e04 | 11.8 million | 1 | 5 | Too-long ranges among peers in a line |
+| 28c521b | 11.4 million | 0 | 0 | |
+| d3b32c4 | 4.1 million; stopped when the audit found a fault | 0 | 0 | |
+| 936e720 | 11.5 million | 0 | 0 | |
 
 ## What we learnt
 
@@ -28,13 +31,13 @@ Two fixes cost good fixes. Holding the bound open for five seconds after the own
 in a station, and 1.4 with the worst echoes. Requiring each subframe, when assistance time is worse than 50 ms, costs
 3 points there, and delays a newcomer's first fix by up to 12 s.
 
-One root cause was not found. After most clocks stepped back 48 ms, one device sat 55 m off in its own layout for ten
+One root cause was not found at first ([it was a fold](unseen-rides.md)). After most clocks stepped back 48 ms, one device sat 55 m off in its own layout for ten
 seconds, with a stated error of 4 m. We suspect that the others' sky positions were biased while their whole milliseconds
 were wrong. Its own grid now covers the case, once at 0.96 of the bound.
 
-## The fault that is left
+## Two guards that failed
 
-In the last sweep, devices whose ranges were all 18 m too long sat about 30 m beside a line of peers. We read this as the
+In the fifth sweep, devices whose ranges were all 18 m too long sat about 30 m beside a line of peers. We read this as the
 excess passing for a sideways place, which the geometry's linear term for a bias does not reach. Two guards in the device
 were tried. Each added the distance from the line, up to 30 m, to the bound.
 
@@ -43,5 +46,19 @@ were tried. Each added the distance from the line, up to 30 m, to the bound.
 | The device lies over 6 median deviations off the peers' main axis | 2 | 99.8% to 99.2% |
 | The thinnest of 18 directions by median deviation, with a ratio of 4.5 | 1 | 98.8% to 94.2% on another seed |
 
-Neither removes the fault, and both cost ordinary halls, so neither was kept. The place to fix it is the geometry: refit
-the layout with this device on the line and a bias on its ranges, and count that as a rival place if it fits.
+Neither removes the fault, and both cost ordinary halls, so neither was kept. It was [fixed in the geometry](biased-outsiders.md).
+
+## Aimed search in place of more sweeps
+
+A random sweep costs nine CPU-hours and found one to three kinds. So we stopped sweeping and searched: scenarios written against
+one assumption in the code, `--focus` on one kind of fault, and `--near` on whatever came close to its bound, round after round.
+That found over twenty kinds; see [outsiders](biased-outsiders.md), [rides](unseen-rides.md),
+[witnesses](witnesses.md) and [clock steps](clock-steps.md). A ratio of 0.85 often had a violation within two rounds.
+
+The sweep at 28c521b was clean, yet that commit broke bounds by up to 7.6 times in scenarios that we built afterwards. A clean sweep
+says that failures are rare among *these* scenarios, and no more.
+
+On the same 160 random scenarios, the guards up to 72ef6af took the good-fix rate from 41.7% to 41.4% and availability from 81.0% to
+79.5%. The lowest tenth of confidence went from 1.4 points too sure to 5.2 points too modest. Our guess was the allowance for two peaks, which
+counts as expected error though many such fixes are sound. But among the scenarios with steps back the gap is under 2 points, so if that is
+the cause, it fires without a step. We did not trace it.

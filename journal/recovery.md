@@ -35,3 +35,9 @@ away. Neither holds then.
 
 On one sky of eight satellites, a strong one took a hall's bound from 55 m to over 90 m for as long as it lasted. We did not
 trace that. The likely cause is that other satellites near its Doppler lines are left out; cancelling its signal would keep them.
+
+In real time, 69 of 70 events now recover within 3 s. The other is a pause on a poor sky. Paused devices need two epochs to trust their
+new layout, so the first calm five seconds reach into the partition that starts 6 s after the pause ends. There, half the hall
+vanishes, the rest hold too little of the remembered leverage, and the term for a faked turn takes a third of the bounds past 75 m.
+Waiving that term when many peers have just gone cut the loss in the first second from 20 devices to 10. That is still over 3 points, and it
+loosens the weakest guard that we have, so it was not kept.
