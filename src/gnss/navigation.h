@@ -4,6 +4,7 @@
 #include <array>
 #include <vector>
 
+#include "gnss/satellite.h"
 #include "gnss/time.h"
 
 namespace canopy::gnss {
@@ -19,6 +20,9 @@ struct Ephemeris {
   double sqrt_a = 0, e = 0, i0 = 0, omega0 = 0, omega = 0, m0 = 0;
   double delta_n = 0, omega_dot = 0, idot = 0;
   double cuc = 0, cus = 0, crc = 0, crs = 0, cic = 0, cis = 0;
+  System system = System::kGps;
+
+  SatelliteId id() const { return {system, prn}; }
 };
 
 struct Klobuchar {

@@ -1,7 +1,5 @@
 #include "gnss/signal.h"
 
-#include <fmt/format.h>
-
 namespace canopy::gnss {
 namespace {
 
@@ -45,6 +43,6 @@ const std::array<std::int8_t, kCodeChips>& ca_code(int prn) {
   return codes.at(prn - 1);
 }
 
-std::string satellite_id(int prn) { return fmt::format("G{:02}", prn); }
+std::string satellite_id(int prn) { return to_string({System::kGps, prn}); }
 
 }  // namespace canopy::gnss

@@ -19,6 +19,10 @@ inline constexpr int kTaps = 9;
 inline constexpr int kPromptTap = kTaps / 2;
 inline constexpr double kLagChips = static_cast<double>(gnss::kCodeChips) / kSamplesPerMs;
 inline constexpr double kTapChips = kLagChips / 2;
+// A pilot's peak is three times as sharp, so it has fewer taps, closer together.
+inline constexpr int kPilotTaps = 5;
+inline constexpr int kFirstPilotTap = kPromptTap - kPilotTaps / 2;
+inline constexpr double kPilotTapChips = 0.2;
 
 // A sample lasts 15625/32 ns.
 constexpr std::int64_t sample_at_or_before(LocalNs time) {
@@ -31,18 +35,22 @@ constexpr LocalNs time_of_sample(std::int64_t sample) {
 
 // The signal expected in one block of 20 ms. At t local seconds after the first sample it is
 // code(code_phase_chips + t * chip rate * (1 + doppler_hz / carrier)) * exp(2 pi i (carrier_cycles + t *
-// doppler_hz)).
+// doppler_hz)). For a signal with a pilot, the code is the pilot's, with its subcarrier and secondary code.
 struct Replica {
   int prn = 0;
   std::int64_t first_sample = 0;
-  double code_phase_chips = 0;  // in [0, 1023)
+  double code_phase_chips = 0;  // within the signal's tiered period, so through the secondary code
   double doppler_hz = 0;        // the oscillator's offset included
   double carrier_cycles = 0;
+  gnss::System system = gnss::System::kGps;
+
+  gnss::SatelliteId id() const { return {system, prn}; }
 };
 
 // cells[q][k] correlates quarter q with the replica's code advanced by (k - kPromptTap) * kTapChips.
+// A pilot fills only the middle kPilotTaps, and they are kPilotTapChips apart.
 // The noise in it has variance fill[q]: the share of the quarter's samples that the front end delivered.
-// A matched signal in a full quarter has power C/N0 * 5 ms, less the front end's losses.
+// A matched signal in a full quarter has its channel's C/N0 * 5 ms, less the front end's losses.
 struct BlockGrid {
   std::array<std::array<std::complex<float>, kTaps>, kQuarters> cells{};
   std::array<float, kQuarters> fill{};
@@ -51,9 +59,20 @@ struct BlockGrid {
 // Element k is for the replica's code advanced by k * kLagChips.
 using LagProfile = std::array<float, kSamplesPerMs>;
 
+// The band that a pilot is correlated in. GPS is always correlated in the narrow one.
+enum class Band : std::uint8_t { kNarrow, kWide };
+constexpr double width_hz(Band band) { return band == Band::kWide ? 2 * kSampleRateHz : kSampleRateHz; }
+
+struct Capabilities {
+  gnss::SystemSet systems{gnss::System::kGps};  // those that it has codes for
+  Band band = Band::kNarrow;
+};
+
 class Correlator {
  public:
   virtual ~Correlator() = default;
+
+  virtual Capabilities capabilities() const { return {}; }
 
   // Samples before this one have been delivered or lost. At least the last 300 ms are held; older ones may
   // count as lost.
@@ -62,8 +81,8 @@ class Correlator {
   // One grid for each replica. Every block ends at or before end_sample().
   virtual void correlate(std::span<const Replica> replicas, std::span<BlockGrid> grids) = 0;
 
-  // For each replica, adds the power of the whole block's coherent correlation at every lag to `sum`. Power
-  // is in units of a full block's mean noise power, and the noise's mean is taken out.
+  // For each GPS replica, adds the power of the whole block's coherent correlation at every lag to `sum`.
+  // Power is in units of a full block's mean noise power, and the noise's mean is taken out.
   virtual void scan(std::span<const Replica> replicas, LagProfile& sum) = 0;
 };
 

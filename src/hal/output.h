@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "gnss/geodesy.h"
+#include "gnss/satellite.h"
 
 namespace canopy::hal {
 
@@ -26,6 +27,9 @@ struct SatelliteReading {
   double pseudorange_m = 0;  // the code phase with its whole milliseconds
   double elevation_deg = 0;
   double azimuth_deg = 0;
+  gnss::System system = gnss::System::kGps;
+
+  gnss::SatelliteId id() const { return {system, prn}; }
 };
 
 struct Fix {
