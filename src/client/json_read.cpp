@@ -123,6 +123,8 @@ Line parse_line(Object object) {
     output.fix = parse_fix(object);
   } else {
     output.reason = member<std::string_view>(object, "reason");
+    output.reason_code =
+        hal::parse_reason(optional_member<std::string_view>(object, "reason_code").value_or(""));
   }
   line.latency_ms = optional_member<double>(object, "latency_ms");
   if (const auto due_ns = optional_member<std::int64_t>(object, "due_monotonic_ns")) {

@@ -136,6 +136,9 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
   } else {
     out += R"(,"reason":")";
     put_text(out, output.reason);
+    out += R"(","reason_code":")";
+    out += hal::reason_code(output.reason_code == hal::Reason::kNone ? hal::Reason::kUnknown
+                                                                     : output.reason_code);
     out += '"';
   }
   out += "}\n";

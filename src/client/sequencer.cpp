@@ -10,12 +10,6 @@ namespace {
 constexpr Epoch kMaxGapEpochs = 3600;
 constexpr Epoch kMaxEpochsFromAnchor = 1'000'000'000;
 
-constexpr const char* kDown = "the device is down";
-constexpr const char* kSilent =
-    "no output by the deadline: the device is paused, overloaded or unsure of the time";
-constexpr const char* kLate = "the output came after its deadline";
-constexpr const char* kSkipped = "the device skipped this epoch";
-
 }  // namespace
 
 Sequencer::Sequencer(DeviceId device, Handler handler) : device_(device), handler_(std::move(handler)) {}
@@ -38,9 +32,9 @@ void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int
   if (output.epoch < *next_) return;
 
   next_ = std::max(*next_, output.epoch - kMaxGapEpochs);
-  while (*next_ < output.epoch) miss(kSkipped);
+  while (*next_ < output.epoch) miss(hal::Reason::kSkipped);
   if (output.status != hal::Status::kMissed && now_ns > due_ns) {
-    miss(kLate);
+    miss(hal::Reason::kLate);
   } else {
     ++*next_;
     handler_(output);
@@ -49,7 +43,7 @@ void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int
 
 void Sequencer::advance(std::int64_t now_ns) {
   for (Epoch count = 0; count < kMaxGapEpochs && next_ && now_ns > due_ns(*next_); ++count) {
-    miss(connected_ ? kSilent : kDown);
+    miss(connected_ ? hal::Reason::kSilent : hal::Reason::kDown);
   }
 }
 
@@ -58,14 +52,9 @@ std::optional<std::int64_t> Sequencer::next_deadline_ns() const {
   return due_ns(*next_) + 1;
 }
 
-void Sequencer::miss(const char* reason) {
-  hal::Output output;
-  output.device = device_;
-  output.epoch = (*next_)++;
-  output.status = hal::Status::kMissed;
-  output.reason = reason;
+void Sequencer::miss(hal::Reason reason) {
   guessing_ = false;
-  handler_(output);
+  handler_(hal::missed(device_, (*next_)++, reason));
 }
 
 std::int64_t Sequencer::due_ns(Epoch epoch) const {

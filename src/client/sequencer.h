@@ -33,7 +33,7 @@ class Sequencer {
   void set_connected(bool connected) { connected_ = connected; }
 
  private:
-  void miss(const char* reason);
+  void miss(hal::Reason reason);
   std::int64_t due_ns(Epoch epoch) const;
 
   DeviceId device_;

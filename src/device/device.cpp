@@ -71,7 +71,7 @@ class Device::Core {
     outlet_.count_into(health);
     const bool locked = navigator_.aim().standing() == Standing::kConfirmed;
     health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";
-    if (phase_ == Phase::kWaiting) health.reason = "no assistance has come";
+    if (phase_ == Phase::kWaiting) health.reason = hal::reason_sentence(hal::Reason::kNoAssistance);
     health.neighbours = static_cast<int>(navigator_.neighbours());
     health.grids_gated = navigator_.grids_gated();
     health.link = link_.counters();
@@ -216,7 +216,7 @@ class Device::Core {
   void finish_epoch() {
     const LocalNs deadline = clock_.local_at(kDeadlineS);
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
-      outlet_.emit({settings_.id, clock_.epoch, hal::Status::kMissed, "", {}}, now(), deadline);
+      outlet_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
       navigator_.set_list_is_late(link_.hears_unlisted(now()));
       deliver(navigator_.answer(inbox_, durable_grid().has_value(), heard_));
@@ -233,9 +233,8 @@ class Device::Core {
     const Reference clock = aim.clock(clock_.epoch);
     const TimeRange range = aim.sure_range();
     if (answer.output.status == hal::Status::kFix && (started_ > clock.local_at(0) || may_have_leapt())) {
-      const char* reason =
-          may_have_leapt() ? "the clock may have leapt" : "the device started within this epoch";
-      answer.output = {settings_.id, clock_.epoch, hal::Status::kNoFix, reason, {}};
+      const hal::Reason reason = may_have_leapt() ? hal::Reason::kClockJump : hal::Reason::kStarting;
+      answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
     }
     health_.reason = answer.output.reason;
     const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
@@ -245,7 +244,7 @@ class Device::Core {
     // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
     // since the last assistance would make it late unseen.
     if (!outlet_.has_sent()) {
-      answer.output = {settings_.id, clock_.epoch, hal::Status::kMissed, "the device has just started", {}};
+      answer.output = hal::missed(settings_.id, clock_.epoch, hal::Reason::kStarting);
     }
     const bool is_fix = answer.output.status == hal::Status::kFix;
     if (outlet_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {

@@ -138,12 +138,12 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   const Gated gated = gate(candidates, setting.sky);
   fusion.gated = candidates.size() - gated.kept.size();
   if (!has_signal(gated.joint)) {
-    fusion.reason = "too little signal";
+    fusion.reason = hal::Reason::kWeakSignal;
     return fusion;
   }
   fusion.solution = solve_position(setting.sky, gated.joint.images, setting.priors);
   if (!fusion.solution) {
-    fusion.reason = "too few satellites agree";
+    fusion.reason = hal::Reason::kSatellitesDisagree;
     return fusion;
   }
   std::vector<neighbourhood::Share> shares;
@@ -156,7 +156,7 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
   const Corroboration seen = corroborate(candidates, gated, setting.sky, pool.suspects, heard);
   fusion.corroboration = seen;
   if (heard == 0 || !(seen.by_self || seen.by_peers.holds_among(pool.suspects.neighbours))) {
-    fusion.reason = "too few peers confirm the signal";
+    fusion.reason = hal::Reason::kUnconfirmed;
     return fusion;
   }
   const bool parting = parting_m_s(pool, shares) > kFasterThanWalkingMS;
@@ -166,14 +166,14 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
     if (!fusion.own_grid_agrees || !fusion.sighting.by_self) {
       // To steer by it would keep the device from searching for its own signal.
       fusion.solution.reset();
-      fusion.reason = "the device has been carried off, and has not found its own signal";
+      fusion.reason = hal::Reason::kSearching;
       return fusion;
     }
   }
   setting.geometry = pool.neighbourhood.geometry_error(shares);
   fusion.agreement_is_blind = setting.geometry.may_follow_own_signal;
   if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {
-    fusion.reason = "the peers' places are unknown";
+    fusion.reason = hal::Reason::kNoGeometry;
     return fusion;
   }
   setting.geometry.ambiguity_m += polar_swing_m(pool, setting.reference, shares);
@@ -212,7 +212,7 @@ std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId de
 
 Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
   const std::vector<Contribution> contributions = shift_all(pool, reference, sky);
-  if (contributions.empty()) return no_fusion("no usable grid");
+  if (contributions.empty()) return no_fusion(hal::Reason::kNoGrid);
   std::vector<const Contribution*> candidates;
   const Contribution* own = nullptr;
   for (const Contribution& contribution : contributions) {

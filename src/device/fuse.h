@@ -32,7 +32,7 @@ std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId de
 struct Fusion {
   std::optional<Solution> solution;  // if there was signal: enough to say where to look next
   std::optional<hal::Fix> fix;       // if enough sound devices saw that signal
-  const char* reason = "";           // if they did not
+  hal::Reason reason{};              // if they did not
   Bytes alignment;                   // of the fix, for an audit
   bool own_grid_agrees = false;      // the gate kept it, and it was aimed near the reference
   bool own_grid_contradicts = false;
@@ -47,7 +47,7 @@ struct Fusion {
   std::size_t gated = 0;
 };
 
-inline Fusion no_fusion(const char* reason) { return {std::nullopt, std::nullopt, reason, {}}; }
+inline Fusion no_fusion(hal::Reason reason) { return {std::nullopt, std::nullopt, reason, {}}; }
 
 // `time_limit_s` is the doubt in the whole milliseconds of the reference's time.
 Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s);

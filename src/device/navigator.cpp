@@ -97,10 +97,11 @@ Pool Navigator::pool() const {
 }
 
 Fusion Navigator::fuse_at_aim() {
-  if (!aim_.reference()) return no_fusion("searching for the signal");
+  if (!aim_.reference()) return no_fusion(hal::Reason::kSearching);
   aim_.settle_time(time_votes(pool(), aim_.clock(epoch_)));
   const Reference reference = aim_.clock(epoch_);
-  if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS) return no_fusion("finding the time");
+  if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS)
+    return no_fusion(hal::Reason::kFindingTime);
   const auto fuse_now = [&] { return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s()); };
   Fusion fusion = fuse_now();
   if (!fusion.solution || !has_leapt(*fusion.solution)) return fusion;
@@ -138,25 +139,23 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
   return own_view;
 }
 
-// Why a fix may not go out, or null.
-const char* Navigator::doubt(const Fusion& fusion) const {
-  if (sky_ && sky_->second.size() < kLeastSatellites) return "too few satellites have a valid ephemeris";
+// Why a fix may not go out, if any.
+hal::Reason Navigator::doubt(const Fusion& fusion) const {
+  if (sky_ && sky_->second.size() < kLeastSatellites) return hal::Reason::kNoEphemeris;
   if (!fusion.fix) return fusion.reason;
   if (!self_trust_.has_company(fusion.fix->peers, fusion.corroboration.by_peers))
-    return "too few peers confirm the signal";
-  if (list_is_late_ && !self_trust_.stands_among_more())
-    return "new neighbours have yet to confirm the signal";
-  if (mooring_.is_new() && !fusion.own_grid_agrees)
-    return "the device is new, and has no grid of its own yet";
-  if (!aim_.proven() && !fusion.proves_lock) return "too few satellites agree";
+    return hal::Reason::kUnconfirmed;
+  if (list_is_late_ && !self_trust_.stands_among_more()) return hal::Reason::kUnconfirmed;
+  if (mooring_.is_new() && !fusion.own_grid_agrees) return hal::Reason::kStarting;
+  if (!aim_.proven() && !fusion.proves_lock) return hal::Reason::kSatellitesDisagree;
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
   const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
-  if (!aim_.knows_time() || moved) return "finding the time";
+  if (!aim_.knows_time() || moved) return hal::Reason::kFindingTime;
   const bool stated =
       std::isfinite(fusion.fix->bound_v_m + fusion.fix->confidence + fusion.fix->sigma_enu_m.sum());
-  if (!stated || !(fusion.fix->bound_h_m <= kWidestBoundM)) return "the error bound is too wide";
-  return nullptr;
+  if (!stated || !(fusion.fix->bound_h_m <= kWidestBoundM)) return hal::Reason::kBoundTooWide;
+  return hal::Reason::kNone;
 }
 
 Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std::size_t heard) {
@@ -177,10 +176,9 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   mooring_.end(fusion_.sighting);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
-  if (const char* reason = doubt(fusion_)) {
-    answer.output.reason = own_ && !own_is_durable && grids_.empty()
-                               ? "the log is slow or failing, and no peer's grid came"
-                               : reason;
+  if (const hal::Reason reason = doubt(fusion_); reason != hal::Reason::kNone) {
+    const bool log_failed = own_ && !own_is_durable && grids_.empty();
+    answer.output = hal::no_fix(settings_.id, epoch_, log_failed ? hal::Reason::kLogFailing : reason);
     return answer;
   }
   answer.output.status = hal::Status::kFix;

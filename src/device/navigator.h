@@ -54,7 +54,7 @@ class Navigator {
   Fusion fuse_at_aim();
   void doubt_if_elsewhere(const Reference& next);
   Fusion fuse_with_lead(const Inbox& inbox);
-  const char* doubt(const Fusion& fusion) const;
+  hal::Reason doubt(const Fusion& fusion) const;
   const Sky& sky(const Reference& reference);
 
   Settings settings_;

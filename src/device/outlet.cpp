@@ -1,6 +1,6 @@
 #include "device/outlet.h"
 
-#include <fmt/format.h>
+#include <algorithm>
 
 namespace canopy::device {
 namespace {
@@ -14,19 +14,11 @@ bool Outlet::emit(hal::Output output, LocalNs now, LocalNs due) {
   if (last_ && output.epoch <= *last_) return false;
   for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
        epoch < output.epoch; ++epoch) {
-    send({self_, epoch, hal::Status::kMissed, "the device did not run in time", {}},
-         due - (output.epoch - epoch) * kNsPerSecond);
+    send(hal::missed(self_, epoch, hal::Reason::kLate), due - (output.epoch - epoch) * kNsPerSecond);
   }
   output.device = self_;
   const bool late = now > due;
-  if (late) {
-    output = {
-        self_,
-        output.epoch,
-        hal::Status::kMissed,
-        fmt::format("the device ran {} ms late: it was paused or short of CPU", (now - due) / kNsPerMs + 1),
-        {}};
-  }
+  if (late) output = hal::missed(self_, output.epoch, hal::Reason::kLate);
   send(output, due);
   return !late;
 }

@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "gnss/geodesy.h"
 #include "gnss/satellite.h"
+#include "hal/reason.h"
 
 namespace canopy::hal {
 
@@ -52,7 +53,16 @@ struct Output {
   Status status = Status::kNoFix;
   std::string reason;  // unless it is a fix
   Fix fix;             // only if it is one
+  Reason reason_code = Reason::kNone;
 };
+
+// Outputs without a position, each with its reason's sentence.
+inline Output no_fix(DeviceId device, Epoch epoch, Reason reason) {
+  return {device, epoch, Status::kNoFix, std::string(reason_sentence(reason)), {}, reason};
+}
+inline Output missed(DeviceId device, Epoch epoch, Reason reason) {
+  return {device, epoch, Status::kMissed, std::string(reason_sentence(reason)), {}, reason};
+}
 
 class OutputSink {
  public:
