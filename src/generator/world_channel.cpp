@@ -75,11 +75,12 @@ void WorldChannel::place_edge(std::int64_t index, Edge& edge) const {
   edge.clock_bias_s = device_.oscillator().bias_s(edge.time_s);
   // A train carries its reflectors along, so only walking turns the echoes.
   edge.walked = device_.walk(edge.time_s).position - entry_position_;
-  const world::Motion antenna = device_.antenna(edge.time_s);
+  const world::Antenna antenna = device_.antenna(edge.time_s);
   const world::Sky& sky = device_.sky();
   edge.paths.resize(satellites_.size());
   for (std::size_t k = 0; k < satellites_.size(); ++k) {
     edge.paths[k] = sky.path(satellites_[k].prn, edge.time_s, antenna);
+    edge.paths[k].pseudorange_m += antenna.relay_m;
   }
 }
 

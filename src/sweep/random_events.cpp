@@ -67,6 +67,7 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       break;
     case EventKind::kSampleGap:
       event.gap_ms = dice.scale(1, 900);
+      event.silent = dice.chance(0.4);
       break;
     case EventKind::kStrongSatellite:
       event.satellites = 1 + dice.pick({5, 3, 1, 1});
@@ -84,14 +85,25 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       event.excess_m = dice.scale(3, 500);
       break;
     case EventKind::kBadAssist:
-      event.position_m = dice.chance(0.3) ? 10000 : dice.scale(300, 10000);
+      if (dice.chance(0.4)) event.time_s = dice.signed_scale(0.03, dice.chance(0.8) ? 30 : 1e6);
+      if (event.time_s == 0 || dice.chance(0.3))
+        event.position_m = dice.chance(0.3) ? 10000 : dice.scale(300, 10000);
+      break;
+    case EventKind::kBadBarometer:
+      event.offset_m = dice.signed_scale(5, 1000);
+      break;
+    case EventKind::kRepeater:
+      event.share = dice.chance(0.4) ? 1 : wrong_share(dice);
+      event.offset_m = dice.scale(10, dice.chance(0.8) ? 400 : 5000);
+      event.db = dice.chance(0.4) ? world::kRepeaterGainDb : dice.uniform(-3, 30);
       break;
     case EventKind::kLiar:
       event.share = wrong_share(dice);
       event.offset_m = dice.scale(10, dice.chance(0.8) ? 400 : 5000);
       break;
     case EventKind::kCarry:
-      event.speed_m_s = dice.scale(0.5, 30);
+      event.speed_m_s = dice.signed_scale(0.5, 100);
+      if (dice.chance(0.6)) event.accel_m_s2 = dice.scale(0.02, 5);
       break;
     case EventKind::kCrowd:
       event.devices = dice.integer(1, most_devices);

@@ -8,8 +8,6 @@
 
 namespace canopy::world {
 
-inline constexpr double kLiarGainDb = 20;
-
 struct Jammer {
   int event = 0;  // in Scenario::events
   double jn_db = 0;
@@ -17,14 +15,15 @@ struct Jammer {
 };
 
 struct SignalConditions {
-  // By PRN: the mean total power, after strong_satellite, fade and liar, before shadowing and dropouts.
+  // By PRN: the mean total power, after strong_satellite, fade, liar and repeater, before shadowing and
+  // dropouts.
   std::array<double, gnss::kMaxPrn + 1> cn0_dbhz{};
   // By PRN: every path of the satellite is this much longer.
   std::array<double, gnss::kMaxPrn + 1> reflection_m{};
   std::uint32_t strong = 0;     // bit prn - 1: it comes through a window
   std::uint32_t reflected = 0;  // bit prn - 1
   double fade_db = 0;
-  bool liar = false;
+  double gain_db = 0;        // of a liar or repeater
   bool sample_gaps = false;  // if so, ask Device::sample_dropped
   std::vector<Jammer> jammers;
   // All of this holds in [from_s, until_s).

@@ -15,12 +15,27 @@ double last_s(const World& world, const Member& member) {
   return std::min(member.leave_s, world.scenario().duration_s) + kOverrunS;
 }
 
+// The count stands still for the length of a gap, once in each second.
+void add_silent_gaps(const Event& event, Key key, Interval present_s, std::vector<ClockJump>& jumps) {
+  const double gap_s = event.gap_ms / 1000;
+  const double from_s = std::max(event.at_s, present_s.low);
+  const double until_s = std::min(event.end_s(), present_s.high);
+  for (auto second = static_cast<std::int64_t>(from_s); static_cast<double>(second) < until_s; ++second) {
+    const double at_s = static_cast<double>(second) + key.with(second).uniform({0, 1 - gap_s});
+    if (at_s >= from_s && at_s < until_s) jumps.push_back({at_s, -gap_s, 0});
+  }
+}
+
 std::vector<ClockJump> clock_jumps(const World& world, const Member& member) {
   std::vector<ClockJump> jumps;
   for (const int index : member.events) {
     const Event& event = world.scenario().events[index];
     if (event.kind == EventKind::kClockJump)
       jumps.push_back({event.at_s, event.jump_us * 1e-6, event.jump_ppm * 1e-6});
+    if (event.kind == EventKind::kSampleGap && event.silent) {
+      add_silent_gaps(event, world.key("silent gap").with(member.id).with(index),
+                      {member.enter_s, last_s(world, member)}, jumps);
+    }
   }
   return jumps;
 }
@@ -28,8 +43,9 @@ std::vector<ClockJump> clock_jumps(const World& world, const Member& member) {
 void apply_signal_event(const World& world, int index, int site, SignalConditions& conditions) {
   const Event& event = world.scenario().events[index];
   if (event.kind == EventKind::kFade) conditions.fade_db += event.db;
-  if (event.kind == EventKind::kLiar) conditions.liar = true;
-  if (event.kind == EventKind::kSampleGap) conditions.sample_gaps = true;
+  if (event.kind == EventKind::kLiar) conditions.gain_db = kRepeaterGainDb;
+  if (event.kind == EventKind::kRepeater) conditions.gain_db = event.db;
+  if (event.kind == EventKind::kSampleGap && !event.silent) conditions.sample_gaps = true;
   if (event.kind == EventKind::kJammer) conditions.jammers.push_back({index, event.jn_db, event.offset_hz});
   const bool strong = event.kind == EventKind::kStrongSatellite;
   if (!strong && event.kind != EventKind::kReflection) return;
@@ -46,6 +62,20 @@ void apply_signal_event(const World& world, int index, int site, SignalCondition
 }
 
 }  // namespace
+
+// The speed is a ramp up from the start, less the same ramp from the end.
+Motion carried(const Event& event, double time_s) {
+  const double rise_s = event.accel_m_s2 ? std::abs(event.speed_m_s) / *event.accel_m_s2 : 0;
+  const double ramp_s = std::min(rise_s, event.for_s);
+  const double top_m_s = rise_s > ramp_s ? event.speed_m_s * ramp_s / rise_s : event.speed_m_s;
+  const auto ramp = [&](double since_s) -> Vec2 {
+    if (since_s < 0) return Vec2::Zero();
+    if (since_s >= ramp_s) return {since_s - ramp_s / 2, 1};
+    return {square(since_s) / (2 * ramp_s), since_s / ramp_s};
+  };
+  const Vec2 ride = top_m_s * (ramp(time_s - event.at_s) - ramp(time_s - event.end_s()));
+  return {ride[0] * Vec3::UnitX(), ride[1] * Vec3::UnitX()};
+}
 
 Device::Device(const World& world, const Member& member)
     : world_(world),
@@ -64,18 +94,21 @@ Motion Device::motion(double time_s) const {
   for (const int index : member_.events) {
     const Event& event = world_.scenario().events[index];
     if (event.kind != EventKind::kCarry) continue;
-    motion.position.x() += event.speed_m_s * std::clamp(time_s - event.at_s, 0.0, event.for_s);
-    if (event.active(time_s)) motion.velocity.x() += event.speed_m_s;
+    const Motion ride = carried(event, time_s);
+    motion.position += ride.position;
+    motion.velocity += ride.velocity;
   }
   return motion;
 }
 
-Motion Device::antenna(double time_s) const {
-  Motion antenna = motion(time_s);
-  if (const std::optional<int> liar = latest_event(EventKind::kLiar, time_s)) {
-    antenna.position += world_.scenario().events[*liar].offset_m * world_.event_direction(*liar);
-  }
-  return antenna;
+Antenna Device::antenna(double time_s) const {
+  const Motion own = motion(time_s);
+  const std::optional<int> index = latest_event(time_s, moves_signal);
+  if (!index) return {own};
+  const Event& event = world_.scenario().events[*index];
+  const Vec3 offset = event.offset_m * world_.event_direction(*index);
+  if (event.kind == EventKind::kLiar) return {{own.position + offset, own.velocity}};
+  return {{offset, Vec3::Zero()}, own.position.norm()};
 }
 
 double Device::drawn_cn0_dbhz(int prn) const { return key_.with("cn0").with(prn).uniform(venue_.cn0_dbhz); }
@@ -93,8 +126,7 @@ SignalConditions Device::signal_conditions(double time_s) const {
     }
     if (event.active(time_s)) apply_signal_event(world_, index, member_.site, conditions);
   }
-  for (double& cn0_dbhz : conditions.cn0_dbhz)
-    cn0_dbhz += (conditions.liar ? kLiarGainDb : 0) - conditions.fade_db;
+  for (double& cn0_dbhz : conditions.cn0_dbhz) cn0_dbhz += conditions.gain_db - conditions.fade_db;
   return conditions;
 }
 
@@ -103,7 +135,8 @@ bool Device::sample_dropped(double time_s) const {
   double gap_s = 0;
   for (const int index : member_.events) {
     const Event& event = world_.scenario().events[index];
-    if (event.kind == EventKind::kSampleGap && event.active(time_s)) gap_s += event.gap_ms / 1000;
+    if (event.kind == EventKind::kSampleGap && !event.silent && event.active(time_s))
+      gap_s += event.gap_ms / 1000;
   }
   if (gap_s == 0) return false;
   const auto second = static_cast<std::int64_t>(std::floor(time_s));
@@ -139,6 +172,24 @@ std::optional<int> Device::latest_event(EventKind kind, double time_s) const {
     if (event.kind == kind && event.active(time_s)) latest = index;
   }
   return latest;
+}
+
+std::optional<int> Device::latest_event(double time_s, bool (*counts)(const Event&)) const {
+  std::optional<int> latest;
+  for (const int index : member_.events) {
+    const Event& event = world_.scenario().events[index];
+    if (event.active(time_s) && counts(event)) latest = index;
+  }
+  return latest;
+}
+
+double Device::sum_of(EventKind kind, double Event::*key, double time_s) const {
+  double sum = 0;
+  for (const int index : member_.events) {
+    const Event& event = world_.scenario().events[index];
+    if (event.kind == kind && event.active(time_s)) sum += event.*key;
+  }
+  return sum;
 }
 
 bool Device::drawn_by(int event) const {

@@ -11,6 +11,19 @@ namespace canopy::world {
 
 class World;
 
+// The point whose signals a device receives.
+struct Antenna : Motion {
+  double relay_m = 0;  // every signal, code and carrier alike, then travels this much further
+};
+
+// Whether the event gives its devices another place's signals.
+inline bool moves_signal(const Event& event) {
+  return event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater;
+}
+
+// How far east a `carry` event has taken its devices, and how fast they go.
+Motion carried(const Event& event, double time_s);
+
 // Immutable, so any thread may ask anything.
 class Device {
  public:
@@ -28,13 +41,14 @@ class Device {
   // Where it really is: `walk` and `carry`.
   Motion motion(double time_s) const;
   Vec3 ecef(double time_s) const { return site_.to_ecef(motion(time_s).position); }
-  // The point whose signals it receives: `motion` and `liar`.
-  Motion antenna(double time_s) const;
+  // Its own `motion`, unless a `liar` or `repeater` has drawn it.
+  Antenna antenna(double time_s) const;
 
   // The draw from the venue's cn0_dbhz, before any event.
   double drawn_cn0_dbhz(int prn) const;
   SignalConditions signal_conditions(double time_s) const;
-  // Whether a sample_gap event drops the samples of this instant.
+  // Whether a sample_gap event openly drops the samples of this instant. A silent gap is a step back of the
+  // oscillator instead, since the count of samples is the device's clock.
   bool sample_dropped(double time_s) const;
 
   ProcessConditions process_conditions(double time_s) const;
@@ -43,6 +57,10 @@ class Device {
 
   // The index of the latest event of this kind that is in force for it.
   std::optional<int> latest_event(EventKind kind, double time_s) const;
+  // The same, among the events that `counts`.
+  std::optional<int> latest_event(double time_s, bool (*counts)(const Event&)) const;
+  // The sum of one key over the events of this kind that are in force for it.
+  double sum_of(EventKind kind, double Event::*key, double time_s) const;
   bool drawn_by(int event) const;
 
  private:

@@ -26,7 +26,7 @@ Site place_site(const Scenario& scenario, const Venue& venue, int copy) {
   site.name = venue.copies == 1 ? venue.name : fmt::format("{}.{}", venue.name, copy);
   site.centre = gnss::to_geodetic(gnss::to_ecef(scenario.origin) +
                                   gnss::enu_from_ecef(scenario.origin).transpose() * enu);
-  site.centre.height_m = scenario.origin.height_m;
+  site.centre.height_m = scenario.origin.height_m + venue.height_m;
   site.centre_ecef = gnss::to_ecef(site.centre);
   site.enu_from_ecef = gnss::enu_from_ecef(site.centre);
   return site;
@@ -109,7 +109,7 @@ void add_members(const Scenario& scenario, Site& site, std::vector<Member>& all)
 
 // How far from its site's centre a device of this venue can ever be, plus half the longest link.
 double reach_m(const Scenario& scenario, const Venue& venue) {
-  double range_m = scenario.link.range_m;
+  double range_m = std::max(scenario.link.range_m, scenario.ranging.range_m.value_or(0));
   double carried_m = 0;
   for (const Event& event : scenario.events) {
     range_m = std::max(range_m, event.link.range_m.value_or(0));
@@ -118,7 +118,8 @@ double reach_m(const Scenario& scenario, const Venue& venue) {
     }
   }
   const double tilt_allowance_m = 1;  // the floors of two sites are not quite parallel
-  return venue.radius_m + carried_m + range_m / 2 + tilt_allowance_m;
+  return std::hypot(venue.radius_m, (venue.floors - 1) * kFloorM) + carried_m + range_m / 2 +
+         tilt_allowance_m;
 }
 
 // Sweeps from west to east, so that only sites in one strip are compared.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "gnss/geodesy.h"
+#include "gnss/satellite.h"
 #include "world/random.h"
 
 namespace canopy::world {
@@ -19,6 +20,7 @@ inline constexpr int kMaxVenueCopies = 10000;       // over all venues
 inline constexpr int kMaxDevicesAtOnce = 200000;    // crowds included
 inline constexpr int kMaxDevicesOverRun = 1000000;  // as expected from churn
 inline constexpr int kMaxEvents = 200;
+inline constexpr double kRepeaterGainDb = 20;  // always a liar's, and a repeater's by default
 
 struct LinkSettings {
   double kbit_s = 300;
@@ -26,6 +28,8 @@ struct LinkSettings {
   Interval delay_ms{50, 300};
   double loss = 0.02;
   double duplicate = 0.005;
+  bool multicast = false;            // one datagram can reach every member of a group that is in range
+  std::optional<double> air_mbit_s;  // if set, neighbours share one channel of this rate
 };
 
 // The keys that a `link` event sets.
@@ -35,6 +39,8 @@ struct LinkChange {
   std::optional<Interval> delay_ms;
   std::optional<double> loss;
   std::optional<double> duplicate;
+  std::optional<bool> multicast;
+  std::optional<double> air_mbit_s;
 };
 
 struct ClockSettings {
@@ -46,6 +52,8 @@ struct RangingSettings {
   double sigma_m = 1;
   double blocked = 0.3;
   double blocked_excess_m = 4;
+  bool timestamps = true;         // if not, an exchange gives the distance alone
+  std::optional<double> range_m;  // if not set, the link's
 };
 
 struct AssistSettings {
@@ -58,6 +66,7 @@ struct Venue {
   std::string name = "central";
   double east_m = 0;
   double north_m = 0;
+  double height_m = 0;  // of its lowest floor, above the origin
   double radius_m = 120;
   int floors = 2;
   Interval devices{40, 40};  // whole numbers, both included
@@ -87,7 +96,9 @@ enum class EventKind {
   kJammer,
   kBadRanging,
   kBadAssist,
+  kBadBarometer,
   kLiar,
+  kRepeater,
   kCarry,
   kCrowd,
 };
@@ -115,20 +126,23 @@ struct Event {
   bool full = false;                    // disk
   double jump_us = 0;                   // clock_jump
   double jump_ppm = 0;                  // clock_jump
-  double db = 0;                        // fade
+  double db = 0;                        // fade, repeater
   double gap_ms = 0;                    // sample_gap
+  bool silent = false;                  // sample_gap
   int satellites = 1;                   // strong_satellite, reflection
   double cn0_dbhz = 45;                 // strong_satellite
   double excess_m = 0;                  // reflection, bad_ranging
   double jn_db = 0;                     // jammer
   double offset_hz = 0;                 // jammer
   double position_m = 0;                // bad_assist
-  double offset_m = 0;                  // liar
+  double time_s = 0;                    // bad_assist
+  double offset_m = 0;                  // bad_barometer, liar, repeater
   double speed_m_s = 0;                 // carry
+  std::optional<double> accel_m_s2;     // carry; if not set, the speed changes at once
   int devices = 0;                      // crowd
 
   double end_s() const { return at_s + for_s; }
-  bool active(double time_s) const { return time_s >= at_s && time_s < end_s(); }
+  bool active(double now_s) const { return now_s >= at_s && now_s < end_s(); }
 };
 
 struct Scenario {
@@ -136,7 +150,9 @@ struct Scenario {
   double duration_s = 120;
   std::int64_t start_unix_s = 1709280000;  // 2024-03-01T08:00:00Z
   gnss::Geodetic origin{47.60, -122.34, 20};
-  std::filesystem::path navigation;  // empty for the built-in constellation
+  gnss::SystemSet systems{gnss::System::kGps};
+  std::filesystem::path galileo_codes;  // empty for balanced random codes
+  std::filesystem::path navigation;     // empty for the built-in constellation
   double elevation_mask_deg = 7;
   int sample_rate_hz = 2048000;  // a multiple of 1000
   LinkSettings link;
@@ -147,8 +163,11 @@ struct Scenario {
   std::vector<Event> events;
 };
 
-// Both throw InputError with the file, line and key. `path` names the text in errors, and `navigation` is
-// relative to its folder.
+// The default for the scenario's systems: the subcarriers of Galileo and BeiDou need twice GPS's band.
+int usual_sample_rate_hz(const Scenario& scenario);
+
+// Both throw InputError with the file, line and key. `path` names the text in errors, and the files that it
+// names are relative to its folder.
 Scenario load_scenario(const std::filesystem::path& path);
 Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path = "scenario");
 

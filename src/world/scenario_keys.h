@@ -23,6 +23,8 @@ class Table {
   virtual void choice(std::string_view key, int& index, std::span<const std::string_view> names) = 0;
   // [low, high], or one number for both.
   virtual void draw(std::string_view key, Interval& value, Interval allowed, bool whole_numbers) = 0;
+  // A list of satellite systems, such as ["G", "E"].
+  virtual void systems(std::string_view key, gnss::SystemSet& value) = 0;
   virtual void sector(std::string_view key, Interval& value) = 0;
   virtual void seed(std::string_view key, std::uint64_t& value) = 0;
   virtual void date(std::string_view key, std::int64_t& unix_s) = 0;

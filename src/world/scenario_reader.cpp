@@ -81,6 +81,23 @@ class TableReader final : public Table {
     if (value.low > value.high) fail(key, "must give the smaller number first");
   }
 
+  void systems(std::string_view key, gnss::SystemSet& value) override {
+    const toml::node* node = find(key);
+    if (node == nullptr) return;
+    const toml::array* array = node->as_array();
+    if (array == nullptr || !array->is_homogeneous<std::string>()) {
+      fail(key, R"(must be a list such as ["G", "E", "C"])");
+    }
+    value = {};
+    for (const toml::node& element : *array) {
+      const auto& name = element.ref<std::string>();
+      const std::optional<gnss::System> system =
+          name.size() == 1 ? gnss::system_of_letter(name[0]) : std::nullopt;
+      if (!system) fail(key, fmt::format(R"(names "{}", but the systems are "G", "E" and "C")", name));
+      value.insert(*system);
+    }
+  }
+
   void sector(std::string_view key, Interval& value) override {
     if (const toml::node* node = find(key)) value = pair(key, *node, {-360, 720}, false);
   }
@@ -263,8 +280,8 @@ Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path
   Census census;
   read_venues(venues, scenario, census);
   read_events(events, scenario, census);
-  if (!scenario.navigation.empty()) {
-    scenario.navigation = std::filesystem::absolute(path.parent_path() / scenario.navigation);
+  for (std::filesystem::path* named : {&scenario.navigation, &scenario.galileo_codes}) {
+    if (!named->empty()) *named = std::filesystem::absolute(path.parent_path() / *named);
   }
   return scenario;
 }

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gnss/signal.h"
 #include "world/scenario_keys.h"
 
 namespace canopy::world {
@@ -32,6 +33,11 @@ class TableWriter final : public Table {
       json_[key] = {std::lround(value.low), std::lround(value.high)};
     } else {
       json_[key] = {value.low, value.high};
+    }
+  }
+  void systems(std::string_view key, gnss::SystemSet& value) override {
+    for (const gnss::System system : gnss::kSystems) {
+      if (value.contains(system)) json_[key].push_back(std::string(1, gnss::signal_of(system).letter));
     }
   }
   void sector(std::string_view key, Interval& value) override { json_[key] = {value.low, value.high}; }

@@ -63,7 +63,8 @@ gnss::Geodetic assisted_position(const World& world, const Device& device, doubl
   const AssistError error(world.key("assisted position"), device, time_s);
   const double limit_m = world.scenario().assist.position_m;
   const Vec3 here = device.motion(time_s).position + limit_m * error.own_vector();
-  const std::optional<int> bad = device.latest_event(EventKind::kBadAssist, time_s);
+  const std::optional<int> bad =
+      device.latest_event(time_s, [](const Event& event) { return event.position_m != 0; });
   if (!bad) return gnss::to_geodetic(site.to_ecef(here + limit_m * error.venue_vector()));
   // Along the ground, so that it stays a believable place however far off it is.
   const double angle = world.scenario().events[*bad].position_m / kEarthRadiusM;
@@ -110,6 +111,9 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   assistance.time =
       world.gps_time(time_s) +
       assistance.time_limit_s * AssistError(world.key("assisted time"), device, time_s).scalar();
+  if (const auto bad = device.latest_event(time_s, [](const Event& event) { return event.time_s != 0; })) {
+    assistance.time = assistance.time + world.scenario().events[*bad].time_s;
+  }
   assistance.position = assisted_position(world, device, time_s);
   assistance.position_limit_m = limits.position_m;
   assistance.frequency_ppm =
@@ -135,7 +139,8 @@ hal::MotionSample read_motion(const World& world, const Device& device, double t
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise) {
   const Key key = world.key("barometer");
   const double bias_m = kBarometerVenueSigmaM * key.with("venue").with(device.site().index).normal() +
-                        kBarometerDeviceSigmaM * key.with(device.id()).normal();
+                        kBarometerDeviceSigmaM * key.with(device.id()).normal() +
+                        device.sum_of(EventKind::kBadBarometer, &Event::offset_m, time_s);
   const double height_m = gnss::to_geodetic(device.ecef(time_s)).height_m;
   return {device.oscillator().local_ns(time_s), height_m + bias_m + kBarometerNoiseM * noise.normal()};
 }

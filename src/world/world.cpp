@@ -16,6 +16,8 @@ void apply(const LinkChange& change, LinkSettings& link) {
   link.delay_ms = change.delay_ms.value_or(link.delay_ms);
   link.loss = change.loss.value_or(link.loss);
   link.duplicate = change.duplicate.value_or(link.duplicate);
+  link.multicast = change.multicast.value_or(link.multicast);
+  if (change.air_mbit_s) link.air_mbit_s = change.air_mbit_s;
 }
 
 bool drew(const Member& member, int event) {
