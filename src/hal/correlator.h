@@ -79,7 +79,15 @@ class Correlator {
   virtual std::int64_t end_sample() = 0;
 
   // One grid for each replica. Every block ends at or before end_sample().
+  // A pilot's block may be moved back to the start of its first sample's millisecond, which changes no phase.
+  // Pilots that share a call and their milliseconds share much of the work.
   virtual void correlate(std::span<const Replica> replicas, std::span<BlockGrid> grids) = 0;
+
+  // For a search over whole milliseconds of time. prompts[r * shifts + k] is the prompt of pilot r's whole
+  // block, with the code advanced by k milliseconds. Its noise has variance fills[r], which is 1 in a full
+  // block. The default calls correlate() for every shift.
+  virtual void correlate_shifts(std::span<const Replica> pilots, int shifts,
+                                std::span<std::complex<float>> prompts, std::span<float> fills);
 
   // For each GPS replica, adds the power of the whole block's coherent correlation at every lag to `sum`.
   // Power is in units of a full block's mean noise power, and the noise's mean is taken out.
