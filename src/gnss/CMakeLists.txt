@@ -1,1 +1,1 @@
-canopy_library(gnss canopy_base PkgConfig::geographic ZLIB::ZLIB)
+canopy_library(gnss canopy_base canopy_os PkgConfig::geographic ZLIB::ZLIB)

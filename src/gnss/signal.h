@@ -33,6 +33,8 @@ struct Signal {
   // Shares of the total power. What they leave is the BOC(6,1) part, which lies outside a front end's band.
   double data_share;
   double pilot_share;
+  // GPS time less the system's own, to which its codes and symbols are tied.
+  int behind_gps_s;
 
   constexpr bool has_pilot() const { return secondary_chips > 0; }
   constexpr int code_period_ms() const { return code_chips / kChipsPerMs; }
@@ -44,9 +46,9 @@ struct Signal {
 
 // From IS-GPS-200, the Galileo OS SIS ICD and BDS-SIS-ICD-B1C, in the order of System.
 inline constexpr std::array<Signal, kSystems.size()> kSignals = {{
-    {'G', "GPS", "L1 C/A", 32, Modulation::kBpsk, 1023, 20, 0, 1, 0},
-    {'E', "Galileo", "E1", 50, Modulation::kBoc11, 4092, 4, 25, 5.0 / 11, 5.0 / 11},
-    {'C', "BeiDou", "B1C", 63, Modulation::kBoc11, 10230, 10, 1800, 11.0 / 44, 29.0 / 44},
+    {'G', "GPS", "L1 C/A", 32, Modulation::kBpsk, 1023, 20, 0, 1, 0, 0},
+    {'E', "Galileo", "E1", 50, Modulation::kBoc11, 4092, 4, 25, 5.0 / 11, 5.0 / 11, 0},
+    {'C', "BeiDou", "B1C", 63, Modulation::kBoc11, 10230, 10, 1800, 11.0 / 44, 29.0 / 44, 14},
 }};
 
 constexpr const Signal& signal_of(System system) { return kSignals[index_of(system)]; }
@@ -60,7 +62,7 @@ inline constexpr double kBitS = signal_of(System::kGps).symbol_ms / 1000.0;
 inline constexpr int kBitsPerSecond = 1000 / signal_of(System::kGps).symbol_ms;
 inline constexpr int kBitsPerSubframe = 300;
 
-// Chips as +1 (binary 0) and -1 (binary 1).
+// Chips as +1 (binary 0) and -1 (binary 1). gnss/codes.h has every system's codes.
 const std::array<std::int8_t, kCodeChips>& ca_code(int prn);
 
 // "G07".
