@@ -31,7 +31,7 @@ endforeach()
 install(TARGETS ${libraries} EXPORT CanopyTargets DESTINATION lib/canopy)
 install(EXPORT CanopyTargets NAMESPACE Canopy:: DESTINATION lib/cmake/Canopy)
 include(CMakePackageConfigHelpers)
-write_basic_package_version_file(CanopyConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(CanopyConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/CanopyConfig.cmake cmake/CoreDependencies.cmake ${PROJECT_BINARY_DIR}/CanopyConfigVersion.cmake
         DESTINATION lib/cmake/Canopy)
 install(DIRECTORY examples DESTINATION share/doc/canopy)

@@ -3,6 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "daemon/version.h"
+
 namespace canopy::cli {
 
 void add_run_command(CLI::App& app);
@@ -19,7 +21,6 @@ void add_watch_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_keygen_command(CLI::App& app);
 
-// The commit that this program was built from.
-const char* built_commit();
+using daemon::built_commit;
 
 }  // namespace canopy::cli

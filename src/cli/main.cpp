@@ -3,6 +3,7 @@
 
 #include "base/types.h"
 #include "cli/commands.h"
+#include "daemon/number_options.h"
 
 namespace canopy::cli {
 namespace {
@@ -29,9 +30,10 @@ void add_commands(CLI::App& app) {
 
 int run(int argc, char** argv) {
   CLI::App app{"Satellite positions deep indoors, from signal pooled between peers", "canopy"};
-  app.set_version_flag("--version", CANOPY_VERSION);
+  app.set_version_flag("--version", daemon::built_version());
   app.require_subcommand(1);
   add_commands(app);
+  daemon::read_numbers_as_typed(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

@@ -4,7 +4,6 @@
 #include <charconv>
 
 #include "client/json.h"
-#include "gnss/signal.h"
 
 namespace canopy::client {
 namespace {
@@ -49,9 +48,10 @@ T decimal(std::string_view text, std::string_view name) {
   return value;
 }
 
-int parse_prn(std::string_view id) {
-  if (!id.starts_with('G')) refuse("id");
-  return static_cast<int>(in_range(decimal<int>(id.substr(1), "id"), 1, gnss::kMaxPrn, "id"));
+gnss::SatelliteId parse_id(std::string_view text, std::string_view name) {
+  const std::optional<gnss::SatelliteId> id = gnss::parse_satellite(text);
+  if (!id) refuse(name);
+  return *id;
 }
 
 hal::GridId parse_grid(std::string_view name) {
@@ -74,13 +74,15 @@ Vec3 extra_vector(Object object, std::string_view name) {
 }
 
 hal::SatelliteReading parse_satellite(Object object) {
-  return {.prn = parse_prn(member<std::string_view>(object, "id")),
+  const gnss::SatelliteId id = parse_id(member<std::string_view>(object, "id"), "id");
+  return {.prn = id.prn,
           .code_phase_chips = member<double>(object, "code_phase_chips"),
           .doppler_hz = member<double>(object, "doppler_hz"),
           .cn0_dbhz = member<double>(object, "cn0_dbhz"),
           .pseudorange_m = extra(object, "pseudorange_m"),
           .elevation_deg = extra(object, "elevation_deg"),
-          .azimuth_deg = extra(object, "azimuth_deg")};
+          .azimuth_deg = extra(object, "azimuth_deg"),
+          .system = id.system};
 }
 
 hal::Fix parse_fix(Object object) {
@@ -96,8 +98,13 @@ hal::Fix parse_fix(Object object) {
   fix.confidence = member<double>(object, "confidence");
   fix.sigma_enu_m = extra_vector(object, "sigma_enu_m");
   fix.velocity_enu_m_s = extra_vector(object, "velocity_enu_m_s");
+  fix.bound_h_hypothesis = optional_member<std::string_view>(object, "bound_h_hypothesis").value_or("");
+  fix.bound_v_hypothesis = optional_member<std::string_view>(object, "bound_v_hypothesis").value_or("");
   if (const auto id = optional_member<std::string_view>(object, "excluded"))
-    fix.excluded_prn = parse_prn(*id);
+    fix.exclude(parse_id(*id, "excluded"));
+  if (const auto others = optional_member<Array>(object, "also_excluded")) {
+    for (const auto id : *others) fix.exclude(parse_id(std::string_view(id), "also_excluded"));
+  }
   for (const auto satellite : member<Array>(object, "satellites")) {
     fix.satellites.push_back(parse_satellite(Object(satellite)));
   }

@@ -56,6 +56,22 @@ void put_text(std::string& out, std::string_view text) {
   }
 }
 
+// Left out if the text is empty.
+void put_text_member(std::string& out, std::string_view name, std::string_view text) {
+  if (text.empty()) return;
+  out.append(",\"").append(name).append("\":\"");
+  put_text(out, text);
+  out += '"';
+}
+
+void put_excluded(std::string& out, std::span<const gnss::SatelliteId> excluded) {
+  if (excluded.empty()) return;
+  put_text_member(out, "excluded", gnss::to_string(excluded.front()));
+  std::vector<std::string> others;
+  for (const gnss::SatelliteId id : excluded.subspan(1)) others.push_back(gnss::to_string(id));
+  if (!others.empty()) out += fmt::format(R"(,"also_excluded":["{}"])", fmt::join(others, R"(",")"));
+}
+
 void put_grid(std::string& out, const hal::GridId& id) {
   put_integer(out, id.device);
   out += '/';
@@ -69,9 +85,9 @@ double rounded_bound_m(double bound_m) { return std::ceil(bound_m * 100 - 1e-6) 
 
 void put_satellite(std::string& out, const hal::SatelliteReading& satellite) {
   out += R"({"id":")";
-  out += gnss::satellite_id(satellite.prn);
+  out += gnss::to_string(satellite.id());
   // Rounding must not reach the end of the code, which is its start.
-  const bool wraps = satellite.code_phase_chips >= gnss::kCodeChips - 0.6e-5;
+  const bool wraps = satellite.code_phase_chips >= gnss::signal_of(satellite.system).code_chips - 0.6e-5;
   put_member<5>(out, R"(","code_phase_chips":)", wraps ? 0 : satellite.code_phase_chips);
   put_member<2>(out, R"(,"doppler_hz":)", satellite.doppler_hz);
   put_member<1>(out, R"(,"cn0_dbhz":)", satellite.cn0_dbhz);
@@ -90,10 +106,12 @@ void put_fix(std::string& out, const hal::Fix& fix) {
   put_member<3>(out, R"(,"height_m":)", fix.position.height_m);
   put_member<2>(out, R"(,"bound_h_m":)", rounded_bound_m(fix.bound_h_m));
   put_member<2>(out, R"(,"bound_v_m":)", rounded_bound_m(fix.bound_v_m));
+  put_text_member(out, "bound_h_hypothesis", fix.bound_h_hypothesis);
+  put_text_member(out, "bound_v_hypothesis", fix.bound_v_hypothesis);
   put_member<6>(out, R"(,"confidence":)", fix.confidence);
   put_vector(out, R"(,"sigma_enu_m":)", fix.sigma_enu_m);
   put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
-  if (fix.excluded_prn != 0) out += fmt::format(R"(,"excluded":"{}")", gnss::satellite_id(fix.excluded_prn));
+  put_excluded(out, fix.excluded);
   out += R"(,"satellites":[)";
   for (const hal::SatelliteReading& satellite : fix.satellites) {
     if (out.back() != '[') out += ',';

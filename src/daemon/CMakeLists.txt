@@ -1,6 +1,10 @@
 canopy_library(daemon canopy_client canopy_device canopy_dsp canopy_formats canopy_standalone
                canopy_store CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::sodium PkgConfig::toml)
-target_compile_definitions(canopy_daemon PRIVATE CANOPY_VERSION="${PROJECT_VERSION}")
+set(version_file ${CMAKE_CURRENT_BINARY_DIR}/version.cpp)
+add_custom_target(write_version BYPRODUCTS ${version_file}
+                  COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DRELEASE=${PROJECT_VERSION}
+                          -DOUTPUT=${version_file} -P ${CMAKE_CURRENT_SOURCE_DIR}/version.cmake)
+target_sources(canopy_daemon PRIVATE ${version_file})
 
 add_executable(canopyd main.cpp)
 target_link_libraries(canopyd PRIVATE canopy_daemon)

@@ -6,6 +6,8 @@
 
 #include "daemon/config_file.h"
 #include "daemon/note.h"
+#include "daemon/number_options.h"
+#include "daemon/version.h"
 #include "recording/options.h"
 #include "standalone/sensor_line.h"
 
@@ -27,7 +29,6 @@ CLI::Option* add_path(CLI::App& app, const char* name, T& path, const char* help
   return app.add_option(name, path, help)->type_name(kPathType);
 }
 
-// CLI::Range lets not-a-number through.
 void add_number(CLI::App& app, const char* name, double& value, double least, double most, const char* help) {
   app.add_option(name, value, help)->capture_default_str()->check([least, most](const std::string& text) {
     const double number = std::strtod(text.c_str(), nullptr);
@@ -125,10 +126,11 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   Options options;
   Typed typed;
   CLI::App app{"One Canopy device", "canopyd"};
-  app.set_version_flag("--version", CANOPY_VERSION);
+  app.set_version_flag("--version", built_version());
   add_config_option(app);
   add_device_options(app, options);
   add_standalone_options(app, typed);
+  read_numbers_as_typed(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& request) {

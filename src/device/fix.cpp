@@ -60,7 +60,7 @@ hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joi
   fix.bound_v_m = bounds.vertical_m;
   fix.confidence = std::min(bounds.confidence, setting.most_confidence);
   fix.sigma_enu_m = bounds.sigma_m;
-  fix.excluded_prn = solution.excluded_prn;
+  if (solution.excluded_prn != 0) fix.exclude({gnss::System::kGps, solution.excluded_prn});
   fix.velocity_enu_m_s = carried_m_s;
   fix.velocity_enu_m_s.head<2>() += (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
   for (std::size_t i = 0; i < solution.used.size(); ++i) {

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <Eigen/LU>
+#include <algorithm>
 #include <cmath>
 
 #include "formats/calendar.h"
@@ -14,9 +15,21 @@ constexpr double kKnotMS = 1852.0 / 3600;
 constexpr std::size_t kGsaSatellites = 12;
 constexpr std::size_t kGsvSatellites = 4;
 
+// The metres of error that gpsd takes one unit of dilution to mean. No common reader assumes more.
+constexpr double kHorizontalMPerDilution = 19;
+constexpr double kVerticalMPerDilution = 23;
+
+// From NMEA 0183 version 4.11, in the order of gnss::System.
+struct SystemIds {
+  const char* talker;
+  int system;
+  int signal;
+};
+constexpr std::array<SystemIds, gnss::kSystems.size()> kIds = {{{"GP", 1, 1}, {"GA", 3, 7}, {"GB", 4, 3}}};
+
 template <typename... Fields>
 void sentence(std::string& out, fmt::format_string<Fields...> format, Fields&&... fields) {
-  const std::string body = "GP" + fmt::format(format, std::forward<Fields>(fields)...);
+  const std::string body = fmt::format(format, std::forward<Fields>(fields)...);
   unsigned checksum = 0;
   for (const char c : body) checksum ^= static_cast<unsigned char>(c);
   out += fmt::format("${}*{:02X}\r\n", body, checksum);
@@ -36,6 +49,8 @@ struct Dilution {
   double vertical = 0;
 };
 
+// Many readers know no error but a multiple of the dilution, and assume an open sky. So it is that of the
+// satellites' geometry, raised until such a reader's estimate reaches the bounds.
 Dilution dilution(const hal::Fix& fix) {
   constexpr double kWorst = 99.9;
   Eigen::Matrix4d normal = Eigen::Matrix4d::Zero();
@@ -48,65 +63,121 @@ Dilution dilution(const hal::Fix& fix) {
   }
   const Eigen::Vector4d variance = normal.inverse().diagonal();
   const auto root = [&](double sum) { return sum > 0 && sum < square(kWorst) ? std::sqrt(sum) : kWorst; };
-  return {root(variance.head<3>().sum()), root(variance.head<2>().sum()), root(variance[2])};
+  const auto raised = [&](double geometric, double least) {
+    return std::min(std::max(geometric, std::ceil(least * 10) / 10), kWorst);
+  };
+  const double horizontal = raised(root(variance.head<2>().sum()), fix.bound_h_m / kHorizontalMPerDilution);
+  const double vertical = raised(root(variance[2]), fix.bound_v_m / kVerticalMPerDilution);
+  const double distance_m = std::hypot(fix.bound_h_m, fix.bound_v_m);
+  return {raised(std::hypot(horizontal, vertical), distance_m / kHorizontalMPerDilution), horizontal,
+          vertical};
 }
 
-void append_used(std::string& out, const hal::Fix& fix, const Dilution& dop) {
-  std::string ids;
-  for (std::size_t k = 0; k < kGsaSatellites; ++k) {
-    ids += k < fix.satellites.size() ? fmt::format("{:02},", fix.satellites[k].prn) : ",";
+// Speed in knots and course, both empty if no motion was measured.
+std::string motion(const Vec3& velocity_enu_m_s) {
+  if (velocity_enu_m_s.isZero(0)) return ",";
+  const long course_tenths =
+      (std::lround(std::atan2(velocity_enu_m_s.x(), velocity_enu_m_s.y()) / kRadPerDeg * 10) + 3600) % 3600;
+  return fmt::format("{:.2f},{:.1f}", velocity_enu_m_s.head<2>().norm() / kKnotMS,
+                     static_cast<double>(course_tenths) / 10);
+}
+
+class FixWriter {
+ public:
+  FixWriter(std::string& out, const hal::Fix& fix)
+      : out_(out),
+        fix_(fix),
+        dilution_(dilution(fix)),
+        gps_only_(std::ranges::all_of(fix.satellites,
+                                      [](const auto& s) { return s.system == gnss::System::kGps; })),
+        talker_(gps_only_ ? "GP" : "GN") {}
+
+  void write(const std::string& time, const std::tm& date) {
+    const std::string place =
+        angle(fix_.position.lat_deg, 2, 'N', 'S') + "," + angle(fix_.position.lon_deg, 3, 'E', 'W');
+    sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_.velocity_enu_m_s),
+             date);
+    // With no geoid model, the ellipsoid stands in for it: altitude plus separation is still the true height.
+    sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{:.2f},M,0.0,M,,", talker_, time, place,
+             fix_.satellites.size(), dilution_.horizontal, fix_.position.height_m);
+    for (const gnss::System system : gnss::kSystems) write_used(system);
+    for (const gnss::System system : gnss::kSystems) write_sky(system);
+    write_errors(time);
   }
-  sentence(out, "GSA,A,3,{}{:.1f},{:.1f},{:.1f}", ids, dop.position, dop.horizontal, dop.vertical);
-}
 
-void append_sky(std::string& out, std::span<const hal::SatelliteReading> satellites) {
-  const auto whole = [](double value, double most) { return std::lround(std::clamp(value, 0.0, most)); };
-  const std::size_t count = (satellites.size() + kGsvSatellites - 1) / kGsvSatellites;
-  for (std::size_t page = 0; page < count; ++page) {
-    std::string fields;
-    const auto rest = satellites.subspan(page * kGsvSatellites);
-    for (const hal::SatelliteReading& s : rest.first(std::min(rest.size(), kGsvSatellites))) {
-      fields += fmt::format(",{:02},{:02},{:03},{:02}", s.prn, whole(s.elevation_deg, 90),
-                            whole(s.azimuth_deg, 360) % 360, whole(s.cn0_dbhz, 99));
+ private:
+  std::vector<hal::SatelliteReading> satellites_of(gnss::System system) const {
+    std::vector<hal::SatelliteReading> satellites = fix_.satellites;
+    std::erase_if(satellites, [&](const auto& satellite) { return satellite.system != system; });
+    return satellites;
+  }
+
+  std::string id_field(int id) const { return gps_only_ ? "" : fmt::format(",{}", id); }
+
+  void write_used(gnss::System system) {
+    const std::vector<hal::SatelliteReading> satellites = satellites_of(system);
+    for (std::size_t first = 0; first < satellites.size(); first += kGsaSatellites) {
+      std::string ids;
+      for (std::size_t k = first; k < first + kGsaSatellites; ++k) {
+        ids += k < satellites.size() ? fmt::format("{:02},", satellites[k].prn) : ",";
+      }
+      sentence(out_, "{}GSA,A,3,{}{:.1f},{:.1f},{:.1f}{}", talker_, ids, dilution_.position,
+               dilution_.horizontal, dilution_.vertical, id_field(kIds[gnss::index_of(system)].system));
     }
-    sentence(out, "GSV,{},{},{:02}{}", count, page + 1, satellites.size(), fields);
   }
-}
 
-void append_errors(std::string& out, const hal::Fix& fix, const std::string& time) {
-  const Vec3& sigma = fix.sigma_enu_m;
-  sentence(out, "GST,{},,,,,{:.2f},{:.2f},{:.2f}", time, sigma.y(), sigma.x(), sigma.z());
-  const auto rounded_up = [](double bound_m) { return std::ceil(bound_m * 10 - 1e-6) / 10; };
-  sentence(out, "GBS,{0},{1:.1f},{1:.1f},{2:.1f},{3},,,", time, rounded_up(fix.bound_h_m),
-           rounded_up(fix.bound_v_m), fix.excluded_prn == 0 ? "" : fmt::format("{:02}", fix.excluded_prn));
-}
+  void write_sky(gnss::System system) {
+    const auto whole = [](double value, double most) { return std::lround(std::clamp(value, 0.0, most)); };
+    const SystemIds& ids = kIds[gnss::index_of(system)];
+    const std::vector<hal::SatelliteReading> satellites = satellites_of(system);
+    const std::size_t count = (satellites.size() + kGsvSatellites - 1) / kGsvSatellites;
+    for (std::size_t page = 0; page < count; ++page) {
+      std::string fields;
+      const auto rest = std::span(satellites).subspan(page * kGsvSatellites);
+      for (const hal::SatelliteReading& s : rest.first(std::min(rest.size(), kGsvSatellites))) {
+        fields += fmt::format(",{:02},{:02},{:03},{:02}", s.prn, whole(s.elevation_deg, 90),
+                              whole(s.azimuth_deg, 360) % 360, whole(s.cn0_dbhz, 99));
+      }
+      sentence(out_, "{}GSV,{},{},{:02}{}{}", ids.talker, count, page + 1, satellites.size(), fields,
+               id_field(ids.signal));
+    }
+  }
+
+  void write_errors(const std::string& time) {
+    const Vec3& sigma = fix_.sigma_enu_m;
+    sentence(out_, "{}GST,{},,,,,{:.2f},{:.2f},{:.2f}", talker_, time, sigma.y(), sigma.x(), sigma.z());
+    std::string suspect = ",,,";
+    if (!fix_.excluded.empty()) {
+      const gnss::SatelliteId first = fix_.excluded.front();
+      const SystemIds& ids = kIds[gnss::index_of(first.system)];
+      suspect = fmt::format("{:02},,,", first.prn);
+      if (!gps_only_ || first.system != gnss::System::kGps)
+        suspect += fmt::format(",{},{}", ids.system, ids.signal);
+    }
+    const auto rounded_up = [](double bound_m) { return std::ceil(bound_m * 10 - 1e-6) / 10; };
+    sentence(out_, "{0}GBS,{1},{2:.1f},{2:.1f},{3:.1f},{4}", talker_, time, rounded_up(fix_.bound_h_m),
+             rounded_up(fix_.bound_v_m), suspect);
+  }
+
+  std::string& out_;
+  const hal::Fix& fix_;
+  Dilution dilution_;
+  bool gps_only_;
+  const char* talker_;
+};
 
 }  // namespace
 
 void append_nmea(std::string& out, const hal::Output& output) {
   const std::tm utc = utc_of_fix(output.epoch);
   const std::string time = fmt::format("{:%H%M%S}.00", utc);
-  if (output.status != hal::Status::kFix) {
-    sentence(out, "RMC,{},V,,,,,,,{:%d%m%y},,,N", time, utc);
-    sentence(out, "GGA,{},,,,,0,00,,,,,,,", time);
-    sentence(out, "GSA,A,1,,,,,,,,,,,,,,,");
-    return;
-  }
-  const hal::Fix& fix = output.fix;
-  const std::string place =
-      angle(fix.position.lat_deg, 2, 'N', 'S') + "," + angle(fix.position.lon_deg, 3, 'E', 'W');
-  const Vec3& velocity = fix.velocity_enu_m_s;
-  const long course_tenths =
-      (std::lround(std::atan2(velocity.x(), velocity.y()) / kRadPerDeg * 10) + 3600) % 3600;
-  const Dilution dop = dilution(fix);
-  sentence(out, "RMC,{},A,{},{:.2f},{:.1f},{:%d%m%y},,,A", time, place, velocity.head<2>().norm() / kKnotMS,
-           static_cast<double>(course_tenths) / 10, utc);
-  // With no geoid model, the ellipsoid stands in for it: altitude plus separation is still the true height.
-  sentence(out, "GGA,{},{},1,{:02},{:.1f},{:.2f},M,0.0,M,,", time, place, fix.satellites.size(),
-           dop.horizontal, fix.position.height_m);
-  append_used(out, fix, dop);
-  append_sky(out, fix.satellites);
-  append_errors(out, fix, time);
+  if (output.status == hal::Status::kFix) return FixWriter(out, output.fix).write(time, utc);
+  sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, utc);
+  sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
+  sentence(out, "GPGSA,A,1,,,,,,,,,,,,,,,");
+  // gpsd reports at every sentence that has ever ended an epoch. Were that not always GBS, it would report
+  // each later fix before it had read the bounds.
+  sentence(out, "GPGBS,{},,,,,,,", time);
 }
 
 }  // namespace canopy::formats

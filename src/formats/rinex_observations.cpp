@@ -6,6 +6,12 @@
 #include "gnss/signal.h"
 
 namespace canopy::formats {
+namespace {
+
+// Band and channel, in the order of gnss::System: L1 C/A, the E1 pilot and the B1C pilot.
+constexpr std::array<const char*, gnss::kSystems.size()> kObservationCodes = {"1C", "1C", "1P"};
+
+}  // namespace
 
 void append_rinex_header(std::string& out, const hal::Output& first_fix) {
   const auto line = [&](std::string_view content, std::string_view label) {
@@ -15,7 +21,7 @@ void append_rinex_header(std::string& out, const hal::Output& first_fix) {
     return fmt::format("{:14.4f}{:14.4f}{:14.4f}", v.x(), v.y(), v.z());
   };
   const std::tm first = gps_date_of_fix(first_fix.epoch);
-  line("     3.04           OBSERVATION DATA    G: GPS", "RINEX VERSION / TYPE");
+  line("     3.04           OBSERVATION DATA    M: MIXED", "RINEX VERSION / TYPE");
   line(fmt::format("{:<40}{:%Y%m%d %H%M%S} UTC", "Canopy", fmt::gmtime(std::time(nullptr))),
        "PGM / RUN BY / DATE");
   line("Read from signal pooled between peers, for this antenna", "COMMENT");
@@ -26,14 +32,18 @@ void append_rinex_header(std::string& out, const hal::Output& first_fix) {
   line("", "ANT # / TYPE");
   line(three(gnss::to_ecef(first_fix.fix.position)), "APPROX POSITION XYZ");
   line(three(Vec3::Zero()), "ANTENNA: DELTA H/E/N");
-  line("G    3 C1C D1C S1C", "SYS / # / OBS TYPES");
+  for (const gnss::System system : gnss::kSystems) {
+    line(fmt::format("{0}    3 C{1} D{1} S{1}", gnss::signal_of(system).letter,
+                     kObservationCodes[gnss::index_of(system)]),
+         "SYS / # / OBS TYPES");
+  }
   line("DBHZ", "SIGNAL STRENGTH UNIT");
   line("     1.000", "INTERVAL");
   line(fmt::format("{:6}{:6}{:6}{:6}{:6}{:5}.0000000     GPS", first.tm_year + 1900, first.tm_mon + 1,
                    first.tm_mday, first.tm_hour, first.tm_min, first.tm_sec),
        "TIME OF FIRST OBS");
   line("     1", "RCV CLOCK OFFS APPL");
-  line("G", "SYS / PHASE SHIFT");
+  for (const gnss::Signal& signal : gnss::kSignals) line({&signal.letter, 1}, "SYS / PHASE SHIFT");
   line("", "END OF HEADER");
 }
 
@@ -42,7 +52,7 @@ void append_rinex_epoch(std::string& out, const hal::Output& fix) {
   out +=
       fmt::format("> {:%Y %m %d %H %M}{:3}.0000000  0{:3}\n", date, date.tm_sec, fix.fix.satellites.size());
   for (const hal::SatelliteReading& satellite : fix.fix.satellites) {
-    out += fmt::format("{}{:14.3f}  {:14.3f}  {:14.3f}\n", gnss::satellite_id(satellite.prn),
+    out += fmt::format("{}{:14.3f}  {:14.3f}  {:14.3f}\n", gnss::to_string(satellite.id()),
                        satellite.pseudorange_m, satellite.doppler_hz, satellite.cn0_dbhz);
   }
 }

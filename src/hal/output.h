@@ -41,10 +41,19 @@ struct Fix {
   double bound_h_m = 0;
   double bound_v_m = 0;
   double confidence = 0;
-  Vec3 sigma_enu_m = Vec3::Zero();  // expected error, not a bound
-  Vec3 velocity_enu_m_s = Vec3::Zero();
-  int excluded_prn = 0;  // a satellite that was left out as wrong, or 0
+  Vec3 sigma_enu_m = Vec3::Zero();       // expected error, not a bound
+  Vec3 velocity_enu_m_s = Vec3::Zero();  // exactly zero if neither sensors nor Doppler show a motion
+  int excluded_prn = 0;                  // the first GPS satellite of `excluded`, or 0
   std::vector<SatelliteReading> satellites;
+  std::vector<gnss::SatelliteId> excluded{};  // left out as wrong
+  // The fault hypothesis that set each bound, as docs/integrity.md names them.
+  std::string bound_h_hypothesis{};
+  std::string bound_v_hypothesis{};
+
+  void exclude(gnss::SatelliteId satellite) {
+    if (excluded_prn == 0 && satellite.system == gnss::System::kGps) excluded_prn = satellite.prn;
+    excluded.push_back(satellite);
+  }
 };
 
 struct Output {

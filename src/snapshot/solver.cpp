@@ -80,7 +80,7 @@ hal::Fix make_fix(const Fit& fit, const Measurements& found) {
   fix.bound_v_m = fit.bounds.vertical_m;
   fix.confidence = fit.bounds.confidence;
   fix.sigma_enu_m = fit.bounds.sigma_m;
-  fix.excluded_prn = fit.excluded_prn;
+  if (fit.excluded_prn != 0) fix.exclude({gnss::System::kGps, fit.excluded_prn});
   for (const int prn : fit.used_prns) {
     const Measurement& used = *std::ranges::find(found, prn, prn_of);
     hal::SatelliteReading& reading = fix.satellites.emplace_back();

@@ -51,6 +51,38 @@ TEST(Json, ReadsBackWhatItWrote) {
   EXPECT_EQ(json_of(parse_json(json_of(some_fix(3))).output), json_of(some_fix(3)));
 }
 
+TEST(Json, CarriesEverySystemAndEveryExclusion) {
+  const hal::Output written = testing::fix_of_three_systems(3);
+  const auto json = nlohmann::json::parse(json_of(written));
+  EXPECT_EQ(json["satellites"][6]["id"], "C45");
+  EXPECT_EQ(json["satellites"][6]["code_phase_chips"], 10229.25);
+  EXPECT_EQ(json["excluded"], "C20");
+  EXPECT_THAT(json["also_excluded"], ElementsAre("G09"));
+  const hal::Fix read = parse_json(json.dump()).output.fix;
+  EXPECT_EQ(read.satellites[5].id(), written.fix.satellites[5].id());
+  EXPECT_EQ(read.excluded, written.fix.excluded);
+  EXPECT_EQ(read.excluded_prn, 9);
+  EXPECT_EQ(read.bound_h_hypothesis, "two_satellites");
+}
+
+TEST(Json, EveryReasonHasItsOwnDocumentedCodeAndNoNumber) {
+  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/outputs.md");
+  for (const auto& [reason, code, sentence] : hal::reasons()) {
+    const std::string line = json_of(hal::no_fix(7, 3, reason));
+    EXPECT_EQ(nlohmann::json::parse(line)["reason_code"], code);
+    EXPECT_EQ(parse_json(line).output.reason_code, reason) << code;
+    EXPECT_EQ(sentence.find_first_of("0123456789"), std::string::npos) << sentence;
+    EXPECT_NE(manual.find("| `" + std::string(code) + "` |"), std::string::npos) << code;
+  }
+}
+
+TEST(Json, LineWithoutAKnownReasonCodeStillReads) {
+  const std::string start = R"({"device":"7","epoch":3,"status":"no_fix","reason":"why")";
+  for (const char* end : {"}", R"(,"reason_code":"of_a_later_release"})"}) {
+    EXPECT_EQ(parse_json(start + end).output.reason_code, hal::Reason::kUnknown);
+  }
+}
+
 TEST(Json, NoFixCarriesNoPosition) {
   hal::Output output = some_fix(3);
   output.status = hal::Status::kMissed;

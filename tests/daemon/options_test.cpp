@@ -51,6 +51,28 @@ TEST(Options, ConfigFileAsAnEditorSavedItYieldsToTheCommandLine) {
   EXPECT_EQ(settings.peers[0].id, 4);
 }
 
+TEST(Options, NumbersAreDecimalWhateverTheirLeadingZeros) {
+  const auto id_of = [](const char* text) {
+    return parse({"--id", text, "--data", "d", "--solo", "--frontend", "f"}).id;
+  };
+  EXPECT_EQ(id_of("010"), 10);
+  EXPECT_EQ(id_of("008"), 8);
+  EXPECT_THAT(refusal([&] { id_of("-1"); }), HasSubstr("--id: '-1' is not a whole number"));
+  EXPECT_THAT(refusal([&] { id_of("99999999999999999999"); }), HasSubstr("out of range"));
+}
+
+TEST(Programs, ReadSeedsAsDecimalAndShareOneVersion) {
+  const auto drawn = [](const char* seed) { return testing::run_canopy({"sweep", "--print", seed}).out; };
+  EXPECT_EQ(drawn("010"), drawn("10"));
+  EXPECT_NE(drawn("010"), drawn("8"));
+  EXPECT_THAT(testing::run_canopy({"generate", "s", "--out", "o", "--seconds", "nan"}).err,
+              HasSubstr("not a number"));
+  const std::string version = testing::run_canopy({"--version"}).out;
+  EXPECT_THAT(version,
+              ::testing::MatchesRegex("[0-9]+\\.[0-9]+\\.[0-9]+\\+([0-9a-f]{12,}(-dirty)?|unknown)\n"));
+  EXPECT_EQ(testing::run_program({CANOPY_BIN_DIR "/canopyd", "--version"}).out, version);
+}
+
 TEST(Options, ShippedConfigFileIsValid) {
   const std::string shipped = CANOPY_SOURCE_DIR "/packaging/canopyd.toml";
   const Options options = parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-"});

@@ -67,6 +67,13 @@ TEST_F(Export, RinexNeedsOneDeviceAndIsInGpsTime) {
                         "G02  21000000.000       -1200.250          17.500\n"));
 }
 
+TEST_F(Export, RinexHasTheObservationsOfEverySystem) {
+  record({testing::fix_of_three_systems(kSomeEpoch)});
+  EXPECT_THAT(run_canopy({"export", "rinex", run_.path()}).out,
+              AllOf(HasSubstr("E    3 C1C D1C S1C"), HasSubstr("C    3 C1P D1P S1P"),
+                    HasSubstr("\nE11  26000000.000"), HasSubstr("\nC45  27000000.000")));
+}
+
 TEST(Rtklib, GetsThePooledPositionFromTheObservations) {
   const testing::Scratch scratch;
   const auto scenario = scratch.write(

@@ -22,7 +22,7 @@ std::vector<std::string> sentences(const hal::Output& output) {
   std::vector<std::string> bodies;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
-    EXPECT_THAT(line, ::testing::MatchesRegex("\\$GP[A-Z0-9,.-]+\\*[0-9A-F]{2}\r"));
+    EXPECT_THAT(line, ::testing::MatchesRegex("\\$G[PNAB][A-Z0-9,.-]+\\*[0-9A-F]{2}\r"));
     EXPECT_LE(line.size() + 1, 82);
     int checksum = std::stoi(line.substr(line.size() - 3, 2), nullptr, 16);
     for (const char c : bodies.emplace_back(line.substr(1, line.size() - 5))) checksum ^= c;
@@ -34,8 +34,8 @@ std::vector<std::string> sentences(const hal::Output& output) {
 TEST(Nmea, Fix) {
   EXPECT_THAT(sentences(some_fix(kSomeEpoch)),
               ElementsAre("GPRMC,080000.00,A,4736.00000,N,12220.40000,W,2.75,315.0,010324,,,A",
-                          "GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.1,20.50,M,0.0,M,,",
-                          "GPGSA,A,3,02,07,13,21,32,,,,,,,,2.0,1.1,1.7",
+                          "GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.7,20.50,M,0.0,M,,",
+                          "GPGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1",
                           "GPGSV,2,1,05,02,80,010,18,07,30,000,15,13,25,120,19,21,20,240,16",
                           "GPGSV,2,2,05,32,10,000,18", "GPGST,080000.00,,,,,4.00,3.00,6.50",
                           "GPGBS,080000.00,31.3,31.3,48.0,09,,,"));
@@ -44,8 +44,31 @@ TEST(Nmea, Fix) {
 TEST(Nmea, MissedEpochIsInvalidAndHasNoPosition) {
   hal::Output output = some_fix(kSomeEpoch);
   output.status = hal::Status::kMissed;
-  EXPECT_THAT(sentences(output), ElementsAre("GPRMC,080000.00,V,,,,,,,010324,,,N",
-                                             "GPGGA,080000.00,,,,,0,00,,,,,,,", "GPGSA,A,1,,,,,,,,,,,,,,,"));
+  EXPECT_THAT(sentences(output),
+              ElementsAre("GPRMC,080000.00,V,,,,,,,010324,,,N", "GPGGA,080000.00,,,,,0,00,,,,,,,",
+                          "GPGSA,A,1,,,,,,,,,,,,,,,", "GPGBS,080000.00,,,,,,,"));
+}
+
+TEST(Nmea, EachSystemHasItsOwnSatelliteSentences) {
+  EXPECT_THAT(
+      sentences(testing::fix_of_three_systems(kSomeEpoch)),
+      ElementsAre(StartsWith("GNRMC,"), StartsWith("GNGGA,080000.00,4736.00000,N,12220.40000,W,1,07,"),
+                  "GNGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1,1", "GNGSA,A,3,11,,,,,,,,,,,,3.1,1.7,2.1,3",
+                  "GNGSA,A,3,45,,,,,,,,,,,,3.1,1.7,2.1,4", StartsWith("GPGSV,2,1,05,"),
+                  "GPGSV,2,2,05,32,10,000,18,1", "GAGSV,1,1,01,11,45,090,16,7", "GBGSV,1,1,01,45,55,200,14,3",
+                  StartsWith("GNGST,"), "GNGBS,080000.00,31.3,31.3,48.0,20,,,,4,3"));
+}
+
+TEST(Nmea, ThirteenthSatelliteOfASystemIsListedAsUsed) {
+  hal::Output output = some_fix(kSomeEpoch);
+  for (int prn = 22; prn < 30; ++prn) output.fix.satellites.push_back({prn, 0, 0, 15, 22e6, 40, prn * 12.0});
+  EXPECT_THAT(sentences(output)[3], StartsWith("GPGSA,A,3,29,,"));
+}
+
+TEST(Nmea, UnmeasuredSpeedAndCourseAreEmpty) {
+  hal::Output output = some_fix(kSomeEpoch);
+  output.fix.velocity_enu_m_s.setZero();
+  EXPECT_EQ(sentences(output)[0], "GPRMC,080000.00,A,4736.00000,N,12220.40000,W,,,010324,,,A");
 }
 
 TEST(Nmea, MinutesCarryIntoDegreesSouthAndEast) {

@@ -1,9 +1,0 @@
-# Writes the checkout's commit into OUTPUT, and leaves the file alone if it is the same.
-execute_process(COMMAND git describe --always --dirty --abbrev=12 --exclude=*
-                WORKING_DIRECTORY ${SOURCE} OUTPUT_VARIABLE commit
-                OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
-if(NOT commit)
-  set(commit unknown)
-endif()
-file(CONFIGURE OUTPUT ${OUTPUT} CONTENT
-     "namespace canopy::cli {\nconst char* built_commit() { return \"${commit}\"; }\n}\n")
