@@ -40,7 +40,8 @@ void hold_fixes(int devices, double level, int trials) {
   std::mt19937_64 random(1);
   std::vector<double> ratios;
   std::vector<double> bounds;
-  const double sigma_m = std::hypot(5, 1 / std::sqrt(devices * information(level, 42, kTypicalScatterM2)));
+  const double sigma_m =
+      std::hypot(5, 1 / std::sqrt(devices * information(gps_shape(), level, 42, kTypicalScatterM2)));
   for (int trial = 0; trial < trials; ++trial) {
     Cluster cluster(trial, some_sky(7 + trial % 5));
     cluster.echo_delay_m = 30;

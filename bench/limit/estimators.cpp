@@ -24,7 +24,7 @@ struct Pull {
 
 double information(const device::Contribution& contribution, std::size_t satellite) {
   const device::ShiftedSlice& slice = contribution.slices[satellite];
-  return device::information(slice.level, slice.looks,
+  return device::information(device::gps_shape(), slice.level, slice.looks,
                              device::kTypicalScatterM2 + square(contribution.alignment.sigma_m), slice.gain);
 }
 
@@ -66,13 +66,13 @@ std::vector<Measurement> solo_measurements(const View& view, std::size_t satelli
     const device::ShiftedSlice& shifted = contribution.slices[satellite];
     if (!shifted.usable) continue;
     const device::Taps& taps =
-        std::ranges::find(view.grids[i]->slices, view.sky[satellite].prn, &device::Slice::prn)->taps;
-    const double advance_m = device::find_peak_m(taps, kReachM);
-    const double power = device::value_weights(advance_m).dot(taps);
+        std::ranges::find(view.grids[i]->slices, view.sky[satellite].id, &device::Slice::id)->taps;
+    const double advance_m = device::gps_shape().find_peak_m(taps, kReachM);
+    const double power = device::gps_shape().value_weights(advance_m).dot(taps);
     if (power <= 0) continue;
     measurements.push_back(
         {advance_m - shifted.shift_m,
-         device::information(std::sqrt(power * shifted.level), contribution.looks,
+         device::information(device::gps_shape(), std::sqrt(power * shifted.level), contribution.looks,
                              device::kTypicalScatterM2 + square(contribution.alignment.sigma_m))});
   }
   return measurements;
@@ -88,12 +88,13 @@ Estimate likeliest(const View& view) {
       const device::ShiftedSlice& slice = contribution.slices[s];
       if (!slice.usable) continue;
       const double weight = information(contribution, s);
-      images[s] += static_cast<float>(weight / (2 * device::sharpness() * slice.level)) * slice.taps;
+      images[s] +=
+          static_cast<float>(weight / (2 * device::gps_shape().sharpness() * slice.level)) * slice.taps;
       informations[s] += weight;
     }
   }
   return climb(view, [&](std::size_t s, double advance_m) {
-    return Pull{informations[s], device::slope_weights(advance_m).dot(images[s])};
+    return Pull{informations[s], device::gps_shape().slope_weights(advance_m).dot(images[s])};
   });
 }
 

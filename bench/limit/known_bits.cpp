@@ -31,16 +31,16 @@ std::vector<coherent::Power> integrate_span(const gnss::NavigationData& flown, c
   std::vector<coherent::Series> series;
   coherent::PooledBits bits;
   for (const device::Slice& slice : grid.slices) {
-    series.push_back({slice.prn, slice.level, {}});
+    series.push_back({slice.id.prn, slice.level, {}});
     for (const device::Block& block :
-         std::ranges::find(window.tracks(), slice.prn, &device::Track::prn)->blocks) {
+         std::ranges::find(window.tracks(), slice.id, &device::Track::id)->blocks) {
       const int bit = block.bit - span * coherent::kBits;
       if (bit < coherent::kFirstBit || bit >= coherent::kFirstBit + coherent::kBits) continue;
       series.back().blocks.push_back({bit, block.fill, block.taps});
     }
     const std::int64_t first =
         grid.reference.epoch * gnss::kBitsPerSecond + coherent::kFirstBit + span * coherent::kBits;
-    bits.emplace(slice.prn, true_bits(flown, slice.prn, first));
+    bits.emplace(slice.id.prn, true_bits(flown, slice.id.prn, first));
   }
   return coherent::integrate(series, kSigmaHz, bits).powers;
 }

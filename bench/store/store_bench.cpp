@@ -43,7 +43,9 @@ bool be_a_device(const std::filesystem::path& folder, std::int64_t start_ns, Res
     if (round == 0) result = {{}, -cpu_us(), -written_kb()};
     const std::int64_t at_ns = start_ns + (round + kWarmRounds) * kPeriodNs;
     std::this_thread::sleep_for(std::chrono::nanoseconds(at_ns - os::monotonic_ns()));
-    const hal::GridRecord record{round + kWarmRounds, 'a', 0xFFF, 0, 860, Bytes(170, 7)};
+    const hal::GridRecord record{
+        round + kWarmRounds, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0xFFF), 0, 860,
+        Bytes(170, 7)};
     if (!writer.write({&record, 1}) || !writer.sync()) return false;
     if (round >= 0) result.latency_ms[round] = static_cast<double>(os::monotonic_ns() - at_ns) / kNsPerMs;
   }

@@ -16,7 +16,7 @@ constexpr int kWindowMs = 1000;
 Fingerprint fingerprint(std::uint64_t hash) { return static_cast<Fingerprint>(hash); }
 
 bool overlap(const LoggedGrid& a, const LoggedGrid& b) {
-  return (a.satellites & b.satellites) != 0 && a.from_ms < b.to_ms && b.from_ms < a.to_ms;
+  return a.satellites.intersects(b.satellites) && a.from_ms < b.to_ms && b.from_ms < a.to_ms;
 }
 
 void verify_part(DeviceId sender, const std::string& part, const UsedGrids& used, const SenderLog& log,

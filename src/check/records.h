@@ -65,7 +65,7 @@ struct OutputLine {
 
 struct LoggedGrid {
   GridName name;
-  std::uint32_t satellites = 0;  // bit prn - 1
+  gnss::SatelliteSet satellites;
   int from_ms = 0;
   int to_ms = 0;
   std::uint64_t hash = 0;  // payload_hash()

@@ -4,7 +4,6 @@
 
 #include "cli/commands.h"
 #include "client/json.h"
-#include "gnss/signal.h"
 #include "store/reader.h"
 
 namespace canopy::cli {
@@ -12,9 +11,7 @@ namespace {
 
 std::string json_line(DeviceId device, const hal::GridRecord& grid) {
   std::vector<std::string> satellites;
-  for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) {
-    if ((grid.satellites >> (prn - 1) & 1) != 0) satellites.push_back(gnss::satellite_id(prn));
-  }
+  for (const gnss::SatelliteId satellite : grid.satellites.ids()) satellites.push_back(to_string(satellite));
   const nlohmann::ordered_json line{{"grid", client::grid_name({device, grid.epoch, grid.part})},
                                     {"epoch", grid.epoch},
                                     {"satellites", satellites},

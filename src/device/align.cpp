@@ -5,12 +5,12 @@
 namespace canopy::device {
 namespace {
 
-// Past these, too little of the peak is left in the slice.
-constexpr double kMostShiftM = 2.6 * kTapM;
+// Past this, or the readable reach along the code axis, too little of the peak is left in the slice.
 constexpr double kMostShiftHz = 32;
 
-// C/A codes leak into each other about 27 dB down, in lines 1 kHz apart.
-constexpr double kCrossCorrelation = 0.002;
+// The codes of one system leak into each other by this over their length, which is 27 dB down for C/A, in
+// lines that are one cycle a period apart.
+constexpr double kCrossCorrelationChips = 2.046;
 constexpr double kLeastLeakingPower = 8;
 constexpr double kMostLeakShare = 0.1;
 
@@ -21,17 +21,20 @@ LocalNs own_local(LocalNs peer_local, const neighbourhood::Relative& relative, L
 }
 
 struct Leaker {
-  int prn;
+  gnss::SatelliteId id;
   double power;
   double doppler_hz;
 };
 
-double leaked_power(std::span<const Leaker> leakers, int prn, double doppler_hz) {
+double leaked_power(std::span<const Leaker> leakers, gnss::SatelliteId id, double doppler_hz) {
+  const gnss::Signal& signal = gnss::signal_of(id);
   double sum = 0;
   for (const Leaker& leaker : leakers) {
-    if (leaker.prn == prn) continue;
-    const double from_line_hz = std::remainder(leaker.doppler_hz - doppler_hz, 1 / gnss::kCodePeriodS);
-    sum += leaker.power * kCrossCorrelation / std::max(1.0, square(kPi * from_line_hz * gnss::kBitS) / 2);
+    if (leaker.id == id || leaker.id.system != id.system) continue;
+    const double from_line_hz =
+        std::remainder(leaker.doppler_hz - doppler_hz, 1000.0 / signal.code_period_ms());
+    sum += leaker.power * kCrossCorrelationChips / signal.code_chips /
+           std::max(1.0, square(kPi * from_line_hz * gnss::kBitS) / 2);
   }
   return sum;
 }
@@ -39,7 +42,7 @@ double leaked_power(std::span<const Leaker> leakers, int prn, double doppler_hz)
 // A carrier correlates equally at every code phase, where a satellite leaves at least one end of the slice
 // empty.
 bool has_raised_floor(const Slice& slice, double noise_sigma) {
-  return slice.taps.minCoeff() > 3 * noise_sigma + slice.step;
+  return !gnss::signal_of(slice.id).has_pilot() && slice.taps.minCoeff() > 3 * noise_sigma + slice.step;
 }
 
 }  // namespace
@@ -81,12 +84,13 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
 
   std::array<const Slice*, kMaxSatellites> slices{};
   std::vector<Leaker> leakers;
+  auto found = grid.slices.begin();
   for (std::size_t s = 0; s < sky.size(); ++s) {
-    const auto found = std::ranges::find(grid.slices, sky[s].prn, &Slice::prn);
-    if (found == grid.slices.end()) continue;
+    while (found != grid.slices.end() && found->id < sky[s].id) ++found;
+    if (found == grid.slices.end() || found->id != sky[s].id) continue;
     slices[s] = &*found;
     if (const double power = found->taps.maxCoeff(); power > kLeastLeakingPower) {
-      leakers.push_back({sky[s].prn, power, expected_doppler_hz(sky[s], grid.reference)});
+      leakers.push_back({sky[s].id, power, expected_doppler_hz(sky[s], grid.reference)});
     }
   }
 
@@ -99,20 +103,28 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     const double shift_hz =
         (satellite.direction.head<2>().dot(alignment.velocity_m_s) - kLightSpeed * alignment.clock_rate) /
         gnss::kWavelengthM;
-    if (!(std::abs(shift_m) <= kMostShiftM && std::abs(shift_hz) <= kMostShiftHz)) continue;
+    const Shape& shape = shape_of(slice.id.system, grid.band);
+    if (!(std::abs(shift_m) <= shape.readable_reach_m() && std::abs(shift_hz) <= kMostShiftHz)) continue;
     if (has_raised_floor(slice, noise_sigma)) continue;
 
     const double peak = slice.taps.maxCoeff();
     const double level = present_level(slice, grid);
     if (!leakers.empty() &&
-        leaked_power(leakers, satellite.prn, expected_doppler_hz(satellite, grid.reference)) >
+        leaked_power(leakers, satellite.id, expected_doppler_hz(satellite, grid.reference)) >
             kMostLeakShare * std::min(level, std::max(peak, noise_sigma))) {
       continue;
     }
     const auto unturn = std::polar(1.0F, static_cast<float>(-2 * kPi * shift_hz * kHalfBlockS));
-    result.slices[s] = {
-        true,       shifted(slice.taps, shift_m), slice.turn * unturn, static_cast<float>(level),
-        slice.step, static_cast<float>(shift_m),  slice.looks,         slice.gain};
+    result.slices[s] = {true,
+                        shape.shifted(slice.taps, shift_m),
+                        slice.turn * unturn,
+                        static_cast<float>(level),
+                        slice.step,
+                        static_cast<float>(shift_m),
+                        slice.looks,
+                        slice.gain,
+                        slice.turn_variance,
+                        &shape};
   }
   return result;
 }

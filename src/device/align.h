@@ -37,6 +37,8 @@ struct ShiftedSlice {
   float shift_m = 0;
   float looks = 0;
   float gain = 1;
+  float turn_variance = 0;
+  const Shape* shape = nullptr;
 };
 
 // One grid, ready to be summed. Slices are in the order of the sky.

@@ -17,7 +17,7 @@ int wrapped(long cell) { return static_cast<int>(cell & (kClockCells - 1)); }
 
 // The spread is measured, so whatever a jammer or a strong satellite adds to every lag counts as noise.
 Eigen::ArrayXf normalise(const hal::LagProfile& profile) {
-  static const auto kBetween = static_cast<float>(1 / std::sqrt(2 + 2 * power_shape(2 * kTapM)));
+  static const auto kBetween = static_cast<float>(1 / std::sqrt(2 + 2 * gps_shape().power(2 * kTapM)));
   Eigen::ArrayXf lags = Eigen::Map<const Eigen::ArrayXf>(profile.data(), hal::kSamplesPerMs);
   lags -= lags.mean();
   lags /= std::sqrt(lags.square().mean() + 1e-12F);

@@ -26,9 +26,9 @@ void Deepener::hear(DeviceId sender, const link::SharedGrid& shared) {
 std::vector<coherent::Series> Deepener::series(const Window& window) const {
   std::vector<coherent::Series> all;
   for (const Track& track : window.tracks()) {
-    const auto level = levels_.find(track.prn);
+    const auto level = levels_.find(track.id);
     if (level == levels_.end()) continue;
-    coherent::Series& one = all.emplace_back(coherent::Series{track.prn, level->second, {}});
+    coherent::Series& one = all.emplace_back(coherent::Series{track.id.prn, level->second, {}});
     one.blocks.reserve(track.blocks.size());
     for (const Block& block : track.blocks) one.blocks.push_back({block.bit, block.fill, block.taps});
   }
@@ -41,7 +41,7 @@ std::optional<hal::GridRecord> Deepener::sheet(const Window& window) const {
   if (sheet.rows.empty()) return std::nullopt;
   return hal::GridRecord{epoch_,
                          kSheetPart,
-                         0,
+                         {},
                          0,
                          saturate<std::uint16_t>(coherent::kSheetReadyS * 1e3),
                          coherent::encode_sheet(std::move(sheet))};
@@ -49,10 +49,11 @@ std::optional<hal::GridRecord> Deepener::sheet(const Window& window) const {
 
 void Deepener::deepen(const Window& window, Grid& grid) {
   levels_.clear();
-  for (const Slice& slice : grid.slices) levels_[slice.prn] = slice.level;
+  for (const Slice& slice : grid.slices)
+    if (!gnss::signal_of(slice.id).has_pilot()) levels_[slice.id] = slice.level;
   if (sheets_.empty()) return;
   std::vector<int> prns;
-  for (const Slice& slice : grid.slices) prns.push_back(slice.prn);
+  for (const auto& [id, level] : levels_) prns.push_back(id.prn);
   const auto [powers, rest] =
       coherent::integrate(series(window), offset_.sigma_hz, coherent::pool_bits(sheets_, prns));
   tuner_.correct(rest);

@@ -33,7 +33,7 @@ class Deepener {
   Epoch epoch_ = 0;
   std::vector<DeviceId> senders_;
   std::vector<coherent::Sheet> sheets_;
-  std::map<int, float> levels_;  // by PRN, as of the latest slices
+  std::map<gnss::SatelliteId, float> levels_;  // as of the latest slices
   coherent::Tuner tuner_;
   coherent::Offset offset_;
 };

@@ -28,7 +28,7 @@ std::vector<Pull> pulls(Contributions contributions, const Sky& sky, const Joint
   const double scatter_m2 = std::min(joint.scatter_m2, 4 * kTypicalScatterM2);
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!joint.images[s].readable) continue;
-    const Prober prober(joint.images[s].advance_m);
+    const Prober prober(joint.images[s]);
     const Vec3 gradient(sky[s].direction.x(), sky[s].direction.y(), 1);
     const Mat3 outer = gradient * gradient.transpose();
     for (std::size_t i = 0; i < contributions.size(); ++i) {
@@ -40,7 +40,7 @@ std::vector<Pull> pulls(Contributions contributions, const Sky& sky, const Joint
       Pull& pull = result[i];
       pull.score += weight * probe.slope * gradient;
       pull.covariance += square(weight) * variance * outer;
-      pull.response += weight * 2 * sharpness() * slice.level * outer;
+      pull.response += weight * 2 * slice.shape->sharpness() * slice.level * outer;
       pull.power += weight * probe.power;
       pull.level += weight * slice.level;
     }

@@ -13,11 +13,11 @@ inline constexpr double kHalfBlockS = gnss::kBitS / 2;
 
 // One satellite's power around the expected peak.
 struct Slice {
-  int prn = 0;
-  Taps taps = Taps::Zero();
+  gnss::SatelliteId id;
+  Taps taps = Taps::Zero();  // a pilot has only the middle hal::kPilotTaps
   // The Doppler axis at the middle tap: twice the mean of conj(first half) * second half. Its real and
   // imaginary parts are the contrasts between cells 50 Hz apart, and its phase turns with the frequency
-  // offset.
+  // offset. A pilot has the same, measured between neighbouring blocks.
   std::complex<float> turn;
   float level = 0;  // the power expected from earlier epochs, so a weight that this epoch's noise cannot bias
   float step = 0;   // of the quantiser; set by decoding
@@ -25,6 +25,7 @@ struct Slice {
   // is 1 + gain * p times what it is without. Both rise when blocks are integrated past their data bits.
   float looks = 0;
   float gain = 1;
+  float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
 };
 
 // How far the sender trusts its reference.
@@ -47,14 +48,15 @@ struct Grid {
   Reference reference;
   Standing standing = Standing::kFollowing;
   TimeVote time;
-  double looks = 0;           // the number of 20 ms blocks in each cell
-  std::vector<Slice> slices;  // in order of PRN
+  double looks = 0;                     // the number of 20 ms blocks in each cell
+  std::vector<Slice> slices;            // in order of id
+  hal::Band band = hal::Band::kNarrow;  // of the pilots
 };
 
 Bytes encode_grid(const Grid& grid);
 std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);
 
-std::uint32_t satellite_mask(const Grid& grid);
+gnss::SatelliteSet satellites_in(const Grid& grid);
 
 // A grid this many times louder than a sound one is taken to be under a repeater. That adds 20 dB, and sound
 // devices differ by a few dB.

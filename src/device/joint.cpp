@@ -9,8 +9,6 @@ namespace {
 constexpr double kMostInformationRatio = 4;
 // Scatter at the edge of the envelope: echoes as strong as the direct path and 30 m behind it, at rest.
 constexpr double kWorstScatterM2 = 22 * 22;
-constexpr double kSearchReachM = 3 * kTapM;
-constexpr double kReadableReachM = 2.6 * kTapM;
 constexpr double kLeastDeflection = 2.5;
 // Echoes turn at up to 7 Hz for a walker, and dead reckoning is off by about 1 Hz.
 constexpr double kDopplerScatterHz2 = 3 * 3;
@@ -20,7 +18,7 @@ void weigh(Contributions contributions, std::size_t s, Joint& joint) {
   for (std::size_t i = 0; i < contributions.size(); ++i) {
     const Contribution& c = *contributions[i];
     if (!c.slices[s].usable) continue;
-    informations.push_back(information(c.slices[s].level, c.slices[s].looks,
+    informations.push_back(information(*c.slices[s].shape, c.slices[s].level, c.slices[s].looks,
                                        kTypicalScatterM2 + square(c.alignment.sigma_m), c.slices[s].gain));
     joint.weights[i][s] = static_cast<float>(informations.back());
   }
@@ -46,22 +44,23 @@ JointImage sum_image(Contributions contributions, std::size_t s, const Joint& jo
     const float weight = joint.weights[i][s];
     if (weight == 0) continue;
     const ShiftedSlice& slice = contributions[i]->slices[s];
+    if (noise == 0 || slice.shape->sharpness() > image.shape->sharpness()) image.shape = slice.shape;
     image.taps += weight * slice.taps;
     image.expected_power += weight * slice.level;
     turn += weight * slice.turn;
     noise += square(weight) / slice.looks;
-    turn_noise +=
-        square(weight) * (0.5 * (1 + slice.level) / contributions[i]->looks + square(slice.step) / 12);
+    turn_noise += square(weight) * slice.turn_variance;
     squared_shares += square(weight * slice.level);
   }
   if (noise == 0) return image;
   image.noise_sigma = std::sqrt(noise);
-  image.advance_m = find_peak_m(image.taps, kSearchReachM);
+  image.advance_m = image.shape->find_peak_m(image.taps, image.shape->search_reach_m());
   // Whatever all devices have in common at every tap, such as a weak jammer line, is no signal.
   const double floor = std::max(0.0, image.taps.minCoeff() - image.noise_sigma);
-  image.power = value_weights(image.advance_m).dot(image.taps) - floor;
+  image.power = image.shape->value_weights(image.advance_m).dot(image.taps) - floor;
   image.deflection = image.power / (image.noise_sigma * (1 + floor));
-  image.readable = image.deflection >= kLeastDeflection && std::abs(image.advance_m) <= kReadableReachM;
+  image.readable =
+      image.deflection >= kLeastDeflection && std::abs(image.advance_m) <= image.shape->readable_reach_m();
   const double rad_per_hz = 2 * kPi * kHalfBlockS;
   image.doppler_hz = std::arg(turn) / rad_per_hz;
   image.doppler_hz2 = turn_noise / square(rad_per_hz * std::max(image.power / 2, 1e-6)) +
@@ -100,9 +99,9 @@ struct SlopeVariance {
 class ScatterMeter {
  public:
   // `leverage` is the slice's share of its image: the peak was fitted to that much of its own error.
-  void add(const Probe& probe, double level, double leverage) {
+  void add(const Probe& probe, const ShiftedSlice& slice, double leverage) {
     const double kept = 1 - leverage;
-    const double typical_gain = square(2 * sharpness() * level);
+    const double typical_gain = square(2 * slice.shape->sharpness() * slice.level);
     const double weight =
         kept * typical_gain / square(probe.noise_variance + typical_gain * 2 * kTypicalScatterM2);
     excess_ += weight * (square(probe.slope) - kept * probe.noise_variance);
@@ -131,10 +130,14 @@ class ScatterMeter {
 
 // A peak that is wider than one signal's, because the slices disagree, moves further for the same slope.
 double curvature(const JointImage& image) {
-  const auto at = [&](double offset_m) { return value_weights(image.advance_m + offset_m).dot(image.taps); };
-  static const double ideal_drop = 1 - power_shape(kTapM);
-  const double power_from_drop = (at(0) - (at(kTapM) + at(-kTapM)) / 2) / ideal_drop;
-  return 2 * sharpness() * std::clamp(power_from_drop + image.noise_sigma, 0.2 * image.power, image.power);
+  const auto at = [&](double offset_m) {
+    return image.shape->value_weights(image.advance_m + offset_m).dot(image.taps);
+  };
+  const double tap_m = image.shape->tap_m();
+  const double ideal_drop = 1 - image.shape->power(tap_m);
+  const double power_from_drop = (at(0) - (at(tap_m) + at(-tap_m)) / 2) / ideal_drop;
+  return 2 * image.shape->sharpness() *
+         std::clamp(power_from_drop + image.noise_sigma, 0.2 * image.power, image.power);
 }
 
 // A step of the oscillators within the window leaves two peaks in one image, and each satellite may be read
@@ -142,7 +145,7 @@ double curvature(const JointImage& image) {
 constexpr double kSigmaOfTwinsM = 100;
 
 double power_beside(const JointImage& image, int taps) {
-  return value_weights(image.advance_m + taps * kTapM).dot(image.taps);
+  return image.shape->value_weights(image.advance_m + taps * image.shape->tap_m()).dot(image.taps);
 }
 
 // Two taps from a single peak the power is under a half, even with the worst echoes.
@@ -167,7 +170,7 @@ double common_second_peak_m2(std::span<const JointImage> images) {
   double expected = 0;
   double variance = 0;
   for (const JointImage& image : images) {
-    if (!image.readable) continue;
+    if (!image.readable || image.shape->has_side_peaks()) continue;
     const double weight = image.expected_power / square(image.noise_sigma);
     shoulders += weight * (power_beside(image, 2) + power_beside(image, -2));
     power += weight * power_beside(image, 0);
@@ -187,8 +190,8 @@ Variance advance_variance(const JointImage& image, const SlopeVariance& slope, c
   // Noise that lifts a peak also makes it look more precise than it is, and may be all there is to it.
   const double weakness = 1 + 1.2 / image.deflection + 4 / square(image.deflection);
   // Interpolation is less exact towards the ends of the image.
-  const double shape_m2 =
-      square(0.02 * image.advance_m * image.advance_m / kTapM) + std::max(second_peak_m2(image), twins_m2);
+  const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / image.shape->tap_m()) +
+                          std::max(second_peak_m2(image), twins_m2);
   return {
       (slope.noise * (1 + 3 / square(image.deflection)) + slope.scatter_gain * scatter_m2.expected) / bend2 +
           shape_m2,
@@ -217,23 +220,27 @@ double sigmas_over_noise(std::span<const double> deflections) {
   return deflections.empty() ? 0 : sum / (kNoiseSigma * std::sqrt(static_cast<double>(deflections.size())));
 }
 
-double information(double level, double looks, double scatter_m2, double gain) {
-  return 1 / ((1 + gain * level) / (2 * looks * square(level) * sharpness()) + scatter_m2);
+double information(const Shape& shape, double level, double looks, double scatter_m2, double gain) {
+  return 1 / ((1 + gain * level) / (2 * looks * square(level) * shape.sharpness()) + scatter_m2);
 }
 
-Prober::Prober(double advance_m) : value_(value_weights(advance_m)), slope_(slope_weights(advance_m)) {}
+Prober::Prober(const JointImage& image)
+    : value_(image.shape->value_weights(image.advance_m)),
+      slope_(image.shape->slope_weights(image.advance_m)),
+      rounding_gain_(image.shape->slice_slope_weights(image.advance_m).squaredNorm()) {}
 
 Probe Prober::operator()(const Contribution& contribution, std::size_t satellite) const {
   const ShiftedSlice& slice = contribution.slices[satellite];
   Probe probe;
   probe.power = value_.dot(slice.taps);
   probe.slope = slope_.dot(slice.taps);
-  probe.noise_variance = 2 * sharpness() * std::max(1 + slice.gain * probe.power, 0.5) / slice.looks +
-                         square(slice.step) / 12 * slope_.squaredNorm();
+  probe.noise_variance =
+      2 * slice.shape->sharpness() * std::max(1 + slice.gain * probe.power, 0.5) / slice.looks +
+      square(slice.step) / 12 * rounding_gain_;
   // Where echoes cancel the direct path, the power falls but their pull on the peak does not.
   const double power = std::max<double>(probe.power, 0);
   const double unfaded = std::max(power, std::min(contribution.loudness, 4 * power));
-  probe.scatter_gain = square(2 * sharpness()) * power * unfaded;
+  probe.scatter_gain = square(2 * slice.shape->sharpness()) * power * unfaded;
   return probe;
 }
 
@@ -252,7 +259,7 @@ Joint join(Contributions contributions, std::size_t satellites) {
   for (std::size_t s = 0; s < satellites; ++s) {
     const JointImage& image = joint.images[s];
     if (!image.readable) continue;
-    const Prober prober(image.advance_m);
+    const Prober prober(image);
     for (std::size_t i = 0; i < contributions.size(); ++i) {
       const double weight = joint.weights[i][s];
       if (weight == 0) continue;
@@ -262,7 +269,7 @@ Joint join(Contributions contributions, std::size_t satellites) {
       slopes[s].noise += square(weight) * probe.noise_variance;
       slopes[s].scatter_gain += square(weight) * probe.scatter_gain;
       slopes[s].alignment += square(weight * contribution.alignment.sigma_m) * probe.scatter_gain;
-      meter.add(probe, level, weight * level / image.expected_power);
+      meter.add(probe, contribution.slices[s], weight * level / image.expected_power);
       const double share = weight * likely_power(probe, contribution.slices[s]) / image.power;
       joint.shares[i] += share;
       total_share += share;

@@ -15,6 +15,7 @@ struct Variance {
 
 // One satellite's joint image, and its peak.
 struct JointImage {
+  const Shape* shape = &gps_shape();  // the sharpest of its slices
   Taps taps = Taps::Zero();
   double noise_sigma = 0;  // of a tap without signal; zero if no slice was usable
   double power = 0;
@@ -48,19 +49,20 @@ struct Probe {
   double scatter_gain = 0;    // what each square metre of scatter adds to that variance
 };
 
-// Probes every device's slice of one satellite at the same place.
+// Probes every device's slice of one satellite at its image's peak.
 class Prober {
  public:
-  explicit Prober(double advance_m);
+  explicit Prober(const JointImage& image);
   Probe operator()(const Contribution& contribution, std::size_t satellite) const;
 
  private:
   Taps value_;
   Taps slope_;
+  float rounding_gain_;
 };
 
 // The inverse variance of the code delay that a slice of this level gives, with `scatter_m2` besides noise.
-double information(double level, double looks, double scatter_m2, double gain = 1);
+double information(const Shape& shape, double level, double looks, double scatter_m2, double gain = 1);
 
 // Scatter in a typical building, mostly from echoes.
 inline constexpr double kTypicalScatterM2 = 8 * 8;

@@ -18,8 +18,9 @@ double sigmas_at_peaks(const Contribution& contribution, const Joint& joint) {
     ++count;
     const ShiftedSlice& slice = contribution.slices[s];
     if (!slice.usable) continue;
-    sum += std::min(kMostSigmas, value_weights(joint.images[s].advance_m).dot(slice.taps) *
-                                     std::sqrt(static_cast<double>(slice.looks)));
+    sum += std::min(kMostSigmas,
+                    joint.images[s].shape->value_weights(joint.images[s].advance_m).dot(slice.taps) *
+                        std::sqrt(static_cast<double>(slice.looks)));
   }
   return count > 0 ? sum / std::sqrt(count) : 0;
 }

@@ -74,7 +74,7 @@ Navigator::Slices Navigator::slice() {
   if (settings_.coherent) deepener_.deepen(*window_, grid);
   grid.standing = aim_.standing();
   grid.time = aim_.time_vote();
-  slices.grid = {epoch_,           'a', satellite_mask(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),
+  slices.grid = {epoch_,           'a', satellites_in(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),
                  encode_grid(grid)};
   // The device sums its own grid as peers will decode it, so that a replay from the logs gives the same fix.
   own_ = open_grid(settings_.id, {epoch_, slices.grid->part, slices.grid->payload});

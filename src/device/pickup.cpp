@@ -21,7 +21,8 @@ void Pickup::observe(const Grid* own) {
   if (own != nullptr) {
     // A slice that was left out may have been on a Doppler sidelobe, and counts as lost.
     Powers powers{};
-    for (const Slice& slice : own->slices) powers[slice.prn] = slice.taps[hal::kPromptTap];
+    for (const Slice& slice : own->slices)
+      if (slice.id.system == gnss::System::kGps) powers[slice.id.prn] = slice.taps[hal::kPromptTap];
     const auto [share, doubt] = kept(powers, usual_, own->looks);
     steady_s = own->looks * gnss::kBitS *
                std::clamp((share - doubt - kCarriedShare) / (1 - kCarriedShare), 0.0, 1.0);

@@ -216,7 +216,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
         std::ranges::max_element(rows, {}, [&](const Row& row) { return outlier_sigmas(row, fit); });
     if (outlier_sigmas(*worst, fit) <= kExclusionSigmas) break;
     if (exclusions == kMostExclusions) return std::nullopt;
-    if (exclusions == 0) solution.excluded_prn = sky[worst->satellite].prn;
+    if (exclusions == 0) solution.excluded_prn = sky[worst->satellite].id.prn;
     normals.add(*worst, -1);
     rows.erase(worst);
   }

@@ -27,7 +27,8 @@ void visit_record(Archive& archive, Record& record) {
          setting.geometry.vertical_sigma_m, setting.most_confidence, setting.least_bound_m);
   if (!std::isnan(up_m)) setting.priors.up_m = up_m;
   archive.length(setting.sky);
-  for (Satellite& s : setting.sky) fields(s.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m);
+  for (Satellite& s : setting.sky)
+    fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m);
   archive.length(record.grids);
   for (auto& [id, a] : record.grids) {
     fields(id.device, id.epoch, id.part, a.position_m, a.clock_m, a.late_s, a.velocity_m_s, a.clock_rate,
@@ -39,7 +40,9 @@ struct Writer {
   ByteWriter out;
   template <typename T>
   void field(T& value) {
-    if constexpr (std::is_arithmetic_v<T>) {
+    if constexpr (std::is_enum_v<T>) {
+      out.put(static_cast<std::uint8_t>(value));
+    } else if constexpr (std::is_arithmetic_v<T>) {
       out.put(value);
     } else {
       for (const double element : value.reshaped()) out.put(element);
@@ -55,7 +58,9 @@ struct Reader {
   ByteReader in;
   template <typename T>
   void field(T& value) {
-    if constexpr (std::is_arithmetic_v<T>) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(in.get<std::uint8_t>() % gnss::kSystems.size());
+    } else if constexpr (std::is_arithmetic_v<T>) {
       value = in.get<T>();
     } else {
       for (double& element : value.reshaped()) element = in.get<double>();
@@ -103,7 +108,7 @@ std::vector<double> sample_image(const JointImage& image, std::span<const double
   std::vector<double> values;
   if (image.noise_sigma == 0) return values;
   for (const double delay_m : delays_m)
-    values.push_back(value_weights(-delay_m).dot(image.taps) / image.noise_sigma);
+    values.push_back(image.shape->value_weights(-delay_m).dot(image.taps) / image.noise_sigma);
   return values;
 }
 
@@ -145,7 +150,7 @@ std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal:
   std::vector<ImagePair> pairs;
   for (std::size_t s = 0; s < setting.sky.size(); ++s) {
     if (joint.images[s].noise_sigma == 0) continue;
-    pairs.push_back({setting.sky[s].prn, delays_m, sample_image(solo.images[s], delays_m),
+    pairs.push_back({setting.sky[s].id.prn, delays_m, sample_image(solo.images[s], delays_m),
                      sample_image(joint.images[s], delays_m)});
   }
   return pairs;

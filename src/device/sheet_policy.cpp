@@ -54,8 +54,9 @@ ClusterState survey(std::span<const NamedGrid* const> grids) {
     for (const Slice& slice : grid.slices) {
       const double level = std::min(slice.level, kMostPower);
       state.power += std::min(slice.taps[hal::kPromptTap], kMostPower);
-      held += information(level, slice.looks, 0, slice.gain);
-      plain += information(level, grid.looks, 0);
+      if (gnss::signal_of(slice.id).has_pilot()) continue;
+      held += information(gps_shape(), level, slice.looks, 0, slice.gain);
+      plain += information(gps_shape(), level, grid.looks, 0);
       ++slices;
     }
   }

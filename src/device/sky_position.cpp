@@ -47,14 +47,15 @@ std::optional<neighbourhood::SkyPosition> locate(const NamedGrid& named, const S
     Mat3 normal = 1e-9 * Mat3::Identity();
     Vec3 right = Vec3::Zero();
     for (const Slice& slice : grid.slices) {
-      const auto satellite = std::ranges::find(sky, slice.prn, &Satellite::prn);
+      const auto satellite = std::ranges::find(sky, slice.id, &Satellite::id);
       if (satellite == sky.end()) continue;
       const Vec3 gradient(satellite->direction.x(), satellite->direction.y(), 1);
       const double level = scale * present_level(slice, grid);
-      const double weight = information(level, slice.looks, kTypicalScatterM2, slice.gain);
+      const Shape& shape = shape_of(slice.id.system, grid.band);
+      const double weight = information(shape, level, slice.looks, kTypicalScatterM2, slice.gain);
       normal += weight * gradient * gradient.transpose();
-      right +=
-          weight * slope_weights(gradient.dot(state)).dot(slice.taps) / (2 * sharpness() * level) * gradient;
+      right += weight * shape.slice_slope_weights(gradient.dot(state)).dot(slice.taps) /
+               (2 * shape.sharpness() * level) * gradient;
     }
     covariance = normal.inverse();
     const Vec3 step = covariance * right;

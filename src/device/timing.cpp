@@ -82,7 +82,8 @@ void Timing::observe(std::span<const Track> tracks, const Grid& grid) {
   // From 12.5 Hz on, a bit that stays looks like one that changes, and the true place would be ruled out.
   const bool reads_bits = edge_settled() && std::abs(common_offset_hz(tracks).value_or(0)) < kMostBitOffsetHz;
   for (const Slice& slice : grid.slices) {
-    const Track& track = *std::ranges::find(tracks, slice.prn, &Track::prn);
+    if (gnss::signal_of(slice.id).has_pilot()) continue;
+    const Track& track = *std::ranges::find(tracks, slice.id, &Track::id);
     const double level = std::max<double>(slice.level, 0.5 * slice.taps[hal::kPromptTap]);
     observe_edges(track, level);
     if (reads_bits) observe_frame(track, level, grid.reference.epoch);

@@ -40,9 +40,10 @@ Window::Window(const Reference& reference, const Sky& sky, double to_s) : refere
   for (const Satellite& satellite : sky) {
     const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, 0, to_s);
     for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
-    tracks_.push_back({satellite.prn, {}});
+    tracks_.push_back({satellite.id, {}});
     tracks_.back().blocks.reserve(blocks.size());
     std::vector<hal::Replica>& lookout = lookouts_.emplace_back();
+    if (gnss::signal_of(satellite.id).has_pilot()) continue;
     for (std::size_t b = blocks.size() / 2; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b)
       lookout.push_back(blocks[b].replica);
   }
@@ -91,6 +92,7 @@ void Window::blank_bursts() {
   for (std::size_t b = 0; b < length; ++b) {
     across.clear();
     for (const Track& track : tracks_) {
+      if (gnss::signal_of(track.id).has_pilot()) continue;
       const Block& block = track.blocks[b];
       float power = 0;
       for (const std::complex<float>& tap : block.taps) power += std::norm(tap);
@@ -119,7 +121,7 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
   std::size_t outshone = 0;
   for (const Track& track : tracks) {
     Slice slice;
-    slice.prn = track.prn;
+    slice.id = track.id;
     float looks = 0;
     for (const Block& block : track.blocks) {
       for (int k = 0; k < hal::kTaps; ++k) slice.taps[k] += std::norm(block.taps[k]) - block.fill;
@@ -164,7 +166,7 @@ std::optional<double> common_offset_hz(std::span<const Track> tracks) {
 
 void Levels::learn(const Grid& grid) {
   for (const Slice& slice : grid.slices) {
-    History& history = history_[slice.prn];
+    History& history = history_[slice.id.index()];
     history.count = std::min(history.count + 1, kLevelMemory);
     const double power = slice.taps[hal::kPromptTap];
     history.power += (power - history.power) / history.count;
@@ -178,12 +180,12 @@ void Levels::learn(const Grid& grid) {
 void Levels::apply(Grid& grid) const {
   std::vector<double> powers;
   for (const Slice& slice : grid.slices) {
-    const History& history = history_[slice.prn];
+    const History& history = history_[slice.id.index()];
     powers.push_back(history.count > 0 ? history.power : slice.taps[hal::kPromptTap]);
   }
   const double typical = std::max(typical_satellite(powers), 2 * kLeastLevel);
   for (Slice& slice : grid.slices) {
-    const History& history = history_[slice.prn];
+    const History& history = history_[slice.id.index()];
     const double spread = square(kLevelSpread * typical) * history.count;
     const double trust = spread / (spread + (1 + 2 * typical) / grid.looks);
     slice.level = static_cast<float>(std::max(typical + trust * (history.power - typical), 0.3 * typical));

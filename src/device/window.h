@@ -16,7 +16,7 @@ struct Block {
 
 // One satellite's blocks, in order and without holes.
 struct Track {
-  int prn = 0;
+  gnss::SatelliteId id;
   std::vector<Block> blocks;
   // The highest power at any code phase outside the taps, if it stands out from the noise.
   float elsewhere = 0;
@@ -69,7 +69,7 @@ class Levels {
     double power = 0;
     double count = 0;
   };
-  std::array<History, gnss::kMaxPrn + 1> history_{};
+  std::array<History, gnss::kSatelliteIndices> history_{};
 };
 
 }  // namespace canopy::device

@@ -46,7 +46,8 @@ Corroboration by_power(const Gated& gated, const Suspects& suspects, std::size_t
   const auto least_sigmas = [](std::size_t liars) { return liars > 0 ? 6.0 : 4.0; };
   std::vector<Taps> weights;
   weights.reserve(gated.joint.images.size());
-  for (const JointImage& image : gated.joint.images) weights.push_back(value_weights(image.advance_m));
+  for (const JointImage& image : gated.joint.images)
+    weights.push_back(image.shape->value_weights(image.advance_m));
 
   Corroboration result;
   std::vector<const Contribution*> witnesses;

@@ -80,6 +80,11 @@ class SatelliteSet {
   // One system's satellites as stored formats hold them: bit `prn - 1`.
   std::uint64_t mask(System system) const;
   void insert_mask(System system, std::uint64_t mask);
+  static SatelliteSet of_mask(System system, std::uint64_t mask) {
+    SatelliteSet set;
+    set.insert_mask(system, mask);
+    return set;
+  }
 
   friend bool operator==(const SatelliteSet&, const SatelliteSet&) = default;
 

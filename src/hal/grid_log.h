@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/types.h"
+#include "gnss/satellite.h"
 
 namespace canopy::hal {
 
@@ -9,8 +10,8 @@ namespace canopy::hal {
 struct GridRecord {
   Epoch epoch = 0;
   char part = 'a';
-  std::uint32_t satellites = 0;  // bit prn - 1
-  std::uint16_t from_ms = 0;     // the span of signal within the window
+  gnss::SatelliteSet satellites;
+  std::uint16_t from_ms = 0;  // the span of signal within the window
   std::uint16_t to_ms = 0;
   Bytes payload;  // exactly what peers receive
 };

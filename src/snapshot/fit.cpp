@@ -45,7 +45,7 @@ std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found
   // The fix is for the instant of the signal, so no motion comes into its bound.
   solution->velocity_doubt_m_s = 0;
   Fit fit{guess, device::bound_error(*solution, {}), {}, solution->excluded_prn};
-  for (const std::size_t s : solution->used) fit.used_prns.push_back(view.sky()[s].prn);
+  for (const std::size_t s : solution->used) fit.used_prns.push_back(view.sky()[s].id.prn);
   return fit;
 }
 

@@ -29,7 +29,7 @@ std::optional<double> find_clock_rate(Snapshot& snapshot, const View& view, doub
   std::vector<double> offsets_hz;
   std::vector<double> reversed_hz;
   for (const device::Satellite& satellite : view.sky()) {
-    const std::optional<Measurement> found = search(snapshot, satellite.prn, 0, reach_hz, kFalseAlarm);
+    const std::optional<Measurement> found = search(snapshot, satellite.id.prn, 0, reach_hz, kFalseAlarm);
     if (!found) continue;
     const double expected_hz = view.expected(satellite).doppler_hz;
     offsets_hz.push_back(found->signal.doppler_hz - expected_hz);

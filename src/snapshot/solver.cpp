@@ -29,7 +29,8 @@ Measurements search_sky(Snapshot& snapshot, const View& view) {
   Measurements found;
   for (const device::Satellite& satellite : view.sky()) {
     const double expected_hz = view.expected(satellite).doppler_hz;
-    if (const auto measurement = search(snapshot, satellite.prn, expected_hz, kDopplerDoubtHz, kFalseAlarm)) {
+    if (const auto measurement =
+            search(snapshot, satellite.id.prn, expected_hz, kDopplerDoubtHz, kFalseAlarm)) {
       found.push_back(*measurement);
     }
   }
@@ -40,7 +41,7 @@ Measurements search_sky(Snapshot& snapshot, const View& view) {
 // Adds the satellites that are too weak for a search, but stand out where `view` expects them.
 void add_weak(Snapshot& snapshot, const View& view, Measurements& found) {
   for (const device::Satellite& satellite : view.sky()) {
-    if (std::ranges::count(found, satellite.prn, prn_of) > 0) continue;
+    if (std::ranges::count(found, satellite.id.prn, prn_of) > 0) continue;
     const Measurement measurement = measure(snapshot, view.expected(satellite), kAided);
     if (measurement.false_alarm * kAidedCells < kFalseAlarm) found.push_back(measurement);
   }

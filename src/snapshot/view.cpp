@@ -18,7 +18,7 @@ View::View(const gnss::NavigationData& navigation, gnss::GpsTime stamp, double m
 
 Signal View::expected(const device::Satellite& satellite) const {
   const double middle_chips = (guess_.clock_m - satellite.pseudorange_m) / gnss::kChipM;
-  Signal signal{satellite.prn, middle_chips, device::expected_doppler_hz(satellite, reference_)};
+  Signal signal{satellite.id.prn, middle_chips, device::expected_doppler_hz(satellite, reference_)};
   signal.code_phase_chips = signal.code_phase_at(-middle_sample_);
   return signal;
 }
@@ -26,7 +26,8 @@ Signal View::expected(const device::Satellite& satellite) const {
 std::vector<device::JointImage> View::images(std::span<const Measurement> measurements) const {
   std::vector<device::JointImage> images(sky_.size());
   for (const Measurement& measurement : measurements) {
-    const auto satellite = std::ranges::find(sky_, measurement.signal.prn, &device::Satellite::prn);
+    const auto satellite = std::ranges::find(
+        sky_, gnss::SatelliteId{gnss::System::kGps, measurement.signal.prn}, &device::Satellite::id);
     if (satellite == sky_.end()) continue;
     const Signal signal = expected(*satellite);
     const double chips =

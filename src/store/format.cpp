@@ -24,7 +24,7 @@ struct Frame {
 std::optional<Frame> frame_at(ByteView bytes) {
   ByteReader in(bytes);
   const auto tag = static_cast<Tag>(in.get<std::uint32_t>());
-  if (tag != Tag::kHeader && tag != Tag::kGrid && tag != Tag::kAlignment) return {};
+  if (tag != Tag::kHeader && tag != Tag::kGpsGrid && tag != Tag::kGrid && tag != Tag::kAlignment) return {};
   const ByteView body = in.get_bytes(in.get<std::uint32_t>());
   const std::size_t covered = bytes.size() - in.remaining();
   const auto stored = in.get<std::uint32_t>();
@@ -42,12 +42,17 @@ DeviceId decode_header(ByteView body) {
   return in.get<DeviceId>();
 }
 
-std::optional<hal::GridRecord> decode_record(ByteView body) {
+std::optional<hal::GridRecord> decode_record(Tag tag, ByteView body) {
   ByteReader in(body);
   hal::GridRecord record;
   record.epoch = in.get<Epoch>();
   record.part = in.get<char>();
-  record.satellites = in.get<std::uint32_t>();
+  if (tag == Tag::kGpsGrid) {
+    record.satellites.insert_mask(gnss::System::kGps, in.get<std::uint32_t>());
+  } else {
+    for (const gnss::System system : gnss::kSystems)
+      record.satellites.insert_mask(system, in.get<std::uint64_t>());
+  }
   record.from_ms = in.get<std::uint16_t>();
   record.to_ms = in.get<std::uint16_t>();
   const ByteView payload = in.get_bytes(in.remaining());
@@ -99,7 +104,7 @@ Bytes encode_record(const hal::GridRecord& record) {
   ByteWriter out(body);
   out.put(record.epoch);
   out.put(record.part);
-  out.put(record.satellites);
+  for (const gnss::System system : gnss::kSystems) out.put(record.satellites.mask(system));
   out.put(record.from_ms);
   out.put(record.to_ms);
   out.put_bytes(record.payload);
@@ -110,8 +115,8 @@ LogContent decode_segment(ByteView bytes) {
   LogContent content;
   content.damaged_bytes = scan_frames(bytes, [&](Tag tag, ByteView body) {
     if (tag == Tag::kHeader) content.device = decode_header(body);
-    if (tag != Tag::kGrid) return;
-    if (std::optional<hal::GridRecord> record = decode_record(body))
+    if (tag != Tag::kGrid && tag != Tag::kGpsGrid) return;
+    if (std::optional<hal::GridRecord> record = decode_record(tag, body))
       content.grids.push_back(std::move(*record));
   });
   return content;

@@ -9,12 +9,17 @@
 
 namespace canopy::store {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 inline constexpr std::size_t kSegmentBytes = 32768;
 inline constexpr std::size_t kMaxPayloadBytes = 1200;
 
 // A frame is a tag, a length, a body and a checksum.
-enum class Tag : std::uint32_t { kHeader = 0x59504E43, kGrid = 0x44495247, kAlignment = 0x4E474C41 };
+enum class Tag : std::uint32_t {
+  kHeader = 0x59504E43,
+  kGpsGrid = 0x44495247,  // of format 1
+  kGrid = 0x32445247,
+  kAlignment = 0x4E474C41
+};
 
 Bytes encode_frame(Tag tag, ByteView body);
 // Visits each intact frame, searching on past any damage. Returns the count of other bytes that are not zero.

@@ -205,10 +205,13 @@ TEST_F(Promises, AGridThatSpansPastItsWindow) {
 }
 
 TEST_F(Promises, PartsThatShareSignal) {
-  device().log.push_back({kStart + kAt, 'b', 0xf, 920, 1000, {1}});
-  device().log.push_back({kStart + kAt, 'c', 0xf0, 0, 1000, {2}});
+  device().log.push_back(
+      {kStart + kAt, 'b', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0xf), 920, 1000, {1}});
+  device().log.push_back(
+      {kStart + kAt, 'c', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0xf0), 0, 1000, {2}});
   EXPECT_THAT(check(), IsEmpty());
-  device().log.push_back({kStart + kAt, 'd', 0x100 | 0x1, 900, 910, {3}});
+  device().log.push_back(
+      {kStart + kAt, 'd', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0x100 | 0x1), 900, 910, {3}});
   EXPECT_THAT(check(), ElementsAre(promise::kDisjoint));
 }
 
@@ -220,7 +223,8 @@ TEST_F(Promises, AGridThatIsNotInItsSendersLog) {
 }
 
 TEST_F(Promises, AnEpochLoggedAgainAfterARestart) {
-  device().log.push_back({kStart + kAt, 'a', 0xf, 0, 920, {9}});
+  device().log.push_back(
+      {kStart + kAt, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0xf), 0, 920, {9}});
   EXPECT_THAT(check(), ElementsAre(promise::kEpochReuse));
 }
 

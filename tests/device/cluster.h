@@ -20,7 +20,7 @@ inline Sky some_sky(int count = 10) {
   for (int i = 0; i < count; ++i) {
     const double azimuth = 2.4 * i;
     const double elevation = (12 + 70.0 * i / count) * kRadPerDeg;
-    sky.push_back({2 + 2 * i,
+    sky.push_back({{gnss::System::kGps, 2 + 2 * i},
                    {std::sin(azimuth) * std::cos(elevation), std::cos(azimuth) * std::cos(elevation),
                     std::sin(elevation)},
                    2.2e7 + 1e5 * i,
@@ -36,7 +36,7 @@ class Cluster {
       : sky(std::move(seen)), excess_m(sky.size()), random_(seed) {
     Eigen::Matrix<double, hal::kTaps, hal::kTaps> kernel;
     for (int a = 0; a < hal::kTaps; ++a) {
-      for (int b = 0; b < hal::kTaps; ++b) kernel(a, b) = amplitude_shape((a - b) * kTapM);
+      for (int b = 0; b < hal::kTaps; ++b) kernel(a, b) = gps_shape().amplitude((a - b) * kTapM);
     }
     const Eigen::SelfAdjointEigenSolver<decltype(kernel)> solver(kernel);
     colour_ = solver.eigenvectors() * solver.eigenvalues().cwiseMax(0).cwiseSqrt().asDiagonal();
@@ -48,11 +48,11 @@ class Cluster {
     std::vector<Track> tracks;
     for (std::size_t s = 0; s < sky.size(); ++s) {
       tracks.push_back(
-          track(sky[s].prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
+          track(sky[s].id.prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
     for (Slice& slice : grid.slices)
-      slice.level = static_cast<float>(std::max(0.3 * level + 0.7 * powers_[slice.prn], 0.05));
+      slice.level = static_cast<float>(std::max(0.3 * level + 0.7 * powers_[slice.id.prn], 0.05));
     payloads.push_back(encode_grid(grid));
     Alignment alignment;
     alignment.position_m = offset_m;
@@ -102,7 +102,7 @@ class Cluster {
   static Signal ray(double advance_m) {
     Signal signal;
     for (int k = 0; k < hal::kTaps; ++k)
-      signal[k] = amplitude_shape((k - hal::kPromptTap) * kTapM - advance_m);
+      signal[k] = gps_shape().amplitude((k - hal::kPromptTap) * kTapM - advance_m);
     return signal;
   }
 
@@ -122,7 +122,7 @@ class Cluster {
     const auto noise = [&] { return std::complex<double>(normal(random_), normal(random_)); };
     const Signal signal = std::sqrt(level) * (echo_delay_m > 0 ? with_echoes(advance_m) : ray(advance_m));
     powers_[prn] = signal.cwiseAbs2().maxCoeff();
-    Track result{prn, std::vector<Block>(42)};
+    Track result{{gnss::System::kGps, prn}, std::vector<Block>(42)};
     for (Block& block : result.blocks) {
       Eigen::Matrix<std::complex<double>, hal::kTaps, 1> white;
       // The eigenvalues rise, and the first three are next to nothing.

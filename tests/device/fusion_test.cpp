@@ -43,7 +43,7 @@ TEST(Fusion, TheBoundCoversOneWrongSatelliteOfAnySize) {
       cluster.add_scattered(12, 2);
       const hal::Fix fix = fix_of(cluster, cluster.all());
       EXPECT_LT(cluster.error_m(fix), fix.bound_h_m / 2) << excess_m;
-      EXPECT_TRUE(excess_m < 100 || fix.excluded_prn == cluster.sky[wrong].prn);
+      EXPECT_TRUE(excess_m < 100 || fix.excluded_prn == cluster.sky[wrong].id.prn);
     }
   }
 }

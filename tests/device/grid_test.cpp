@@ -8,28 +8,29 @@ namespace {
 Taps peak_at(double advance_m, double power) {
   Taps taps;
   for (int k = 0; k < hal::kTaps; ++k)
-    taps[k] = static_cast<float>(power * power_shape((k - hal::kPromptTap) * kTapM - advance_m));
+    taps[k] = static_cast<float>(power * gps_shape().power((k - hal::kPromptTap) * kTapM - advance_m));
   return taps;
 }
 
 TEST(Shape, FindsAPeakBetweenTapsWithoutPullTowardsTheCentre) {
   for (int advance_m = -120; advance_m <= 120; advance_m += 7) {
-    EXPECT_NEAR(find_peak_m(peak_at(advance_m, 1), 220), advance_m, 0.5);
+    EXPECT_NEAR(gps_shape().find_peak_m(peak_at(advance_m, 1), 220), advance_m, 0.5);
   }
 }
 
 TEST(Shape, ShiftingMovesThePeakByTheShift) {
   for (int shift_m = -150; shift_m <= 150; shift_m += 11) {
-    EXPECT_NEAR(find_peak_m(shifted(peak_at(shift_m + 10, 1), shift_m), 220), 10, 1.0) << shift_m;
+    EXPECT_NEAR(gps_shape().find_peak_m(gps_shape().shifted(peak_at(shift_m + 10, 1), shift_m), 220), 10, 1.0)
+        << shift_m;
   }
 }
 
 TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   Grid grid{some_reference(), Standing::kConfirmed, {{3, -4}, -2, 12}, 42, {}};
   for (int prn = 1; prn <= 12; ++prn)
-    grid.slices.push_back({prn, peak_at(9.0 * prn, 0.05 * (1 << prn)), {}, 1, 0});
+    grid.slices.push_back({{gnss::System::kGps, prn}, peak_at(9.0 * prn, 0.05 * (1 << prn)), {}, 1, 0});
   const Bytes payload = encode_grid(grid);
-  EXPECT_LE(payload.size(), 122U);
+  EXPECT_LE(payload.size(), 123U);
 
   const Grid read = decode_grid(payload, kEpoch).value_or(Grid{});
   ASSERT_EQ(read.slices.size(), 12U);

@@ -14,7 +14,7 @@ Grid grid_of(double power, int satellites = 10, double looks = 43) {
   grid.looks = looks;
   for (int prn = 1; prn <= satellites; ++prn) {
     Slice& slice = grid.slices.emplace_back();
-    slice.prn = prn;
+    slice.id.prn = prn;
     slice.taps[hal::kPromptTap] = static_cast<float>(power);
   }
   return grid;

@@ -49,7 +49,9 @@ struct FakeLog : hal::GridLog {
   hal::Durability state = hal::Durability::kPending;
 };
 
-hal::GridRecord record_of(Epoch epoch) { return {epoch, 'a', 1, 0, 860, {1, 2, 3}}; }
+hal::GridRecord record_of(Epoch epoch) {
+  return {epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 860, {1, 2, 3}};
+}
 
 TEST(Ledger, GivesAGridOnlyOnceItIsDurable) {
   FakeLog log;

@@ -16,7 +16,7 @@ void open_and_append(ByteView segment) {
   for (const hal::GridRecord& grid : before.grids) {
     if (!writer.held_at_open(grid.epoch)) std::abort();
   }
-  const hal::GridRecord record{5, 'a', 1, 0, 900, {1, 2, 3}};
+  const hal::GridRecord record{5, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 900, {1, 2, 3}};
   if (!writer.write({&record, 1}) || !writer.sync()) std::abort();
   if (read_log(disk).grids.size() != before.grids.size() + 1) std::abort();
 }

@@ -12,7 +12,8 @@ namespace canopy::store {
 inline constexpr DeviceId kDevice = 17;
 
 inline hal::GridRecord grid(Epoch epoch, std::size_t bytes = 200) {
-  hal::GridRecord record{epoch, 'a', 0x41, 0, 920, Bytes(bytes)};
+  hal::GridRecord record{epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0x41),
+                         0,     920, Bytes(bytes)};
   for (std::size_t k = 0; k < bytes; ++k)
     record.payload[k] = static_cast<std::uint8_t>(1 + (epoch + k) % 255);
   return record;

@@ -51,7 +51,8 @@ struct MadeRun {
 
   static hal::GridRecord grid(DeviceId device, Epoch epoch) {
     const std::string text = fmt::format("the grid of {} at {}", device, epoch);
-    return {epoch, 'a', 0xf, 0, 920, Bytes(text.begin(), text.end())};
+    return {epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 0xf),
+            0,     920, Bytes(text.begin(), text.end())};
   }
 
   // A device that hears each of `cluster` in each second for which `hears(peer, second)`, and is 3 m off.

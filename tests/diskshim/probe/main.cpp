@@ -17,7 +17,8 @@ int main(int argc, char** argv) try {
     } else if (step == "sync") {
       fmt::print("{}\n", writer.sync());
     } else {
-      const hal::GridRecord record{std::stoll(step), 'a', 1, 0, 920, Bytes(200, 7)};
+      const hal::GridRecord record{
+          std::stoll(step), 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 920, Bytes(200, 7)};
       fmt::print("{}\n", writer.write({&record, 1}));
     }
   }
