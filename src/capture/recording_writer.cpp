@@ -139,7 +139,7 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   navigation.write(to_rinex(*world.broadcast_navigation()));
   for (auto second = static_cast<std::int64_t>(span_s.low); static_cast<double>(second) < span_s.high;
        ++second) {
-    truth.write(check::format_truth(run::truth_line(world, request.device, second, 0)));
+    truth.write(check::format_truth(run::truth_line(world, {}, request.device, second, 0)));
   }
   write_samples(generator, first_frame, frames, data);
   for (NewFile* file : {&data, &navigation, &truth, &sensors, &meta}) file->keep();

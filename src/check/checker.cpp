@@ -46,12 +46,13 @@ class Checker::State {
 
   Provenance& provenance() { return provenance_; }
 
-  Summary finish() {
+  Summary finish(const SecondsObserver& observe) {
     for (auto& [device, history] : devices_) {
       history.finish();
       check_sequence(device, history.seconds(), summary_.run, summary_.tally);
       check_no_coasting(device, history);
       if (history.seconds().empty()) continue;
+      if (observe) observe(device, history.seconds());
       count_in_venue(history);
       count_in_events(device, history.seconds());
     }
@@ -127,6 +128,6 @@ void Checker::add_truth(TruthLine truth) { state_->add_truth(std::move(truth)); 
 void Checker::add_output(OutputLine output) { state_->add_output(std::move(output)); }
 void Checker::add_logged(const LoggedGrid& grid, int copy) { state_->provenance().add_logged(grid, copy); }
 void Checker::add_audit(const AuditRecord& record) { state_->provenance().add_audit(record); }
-Summary Checker::finish() { return state_->finish(); }
+Summary Checker::finish(const SecondsObserver& observe) { return state_->finish(observe); }
 
 }  // namespace canopy::check

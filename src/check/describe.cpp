@@ -53,6 +53,7 @@ std::string headline(const json& all) {
       row("good-fix rate", fmt::format("{} of {} eligible device-seconds", percent(all["good_fix_rate"]),
                                        text(all["eligible_seconds"])));
   out += row("availability", percent(all["availability"]));
+  out += row("height", decimal(all["height_m"]) + " m at the 80th percentile");
   out += row("missed", percent(all["missed_share"]));
   out +=
       row("violations", fmt::format("{} in {} fixes, {} independent cluster-epochs", text(all["violations"]),

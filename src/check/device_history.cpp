@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "check/fix_error.h"
 #include "check/line_rules.h"
 #include "check/promises.h"
+#include "check/sequence_rules.h"
 
 namespace canopy::check {
 namespace {
@@ -18,9 +18,9 @@ int plot_cell(double metres) {
 }
 
 // Over the whole run, warm-up included.
-void check_bounds(const TruthLine& truth, const OutputLine& fix, const FixError& error, Tally& tally) {
+void check_bounds(bool covered, const OutputLine& fix, const FixError& error, Tally& tally) {
   ++tally.fixes;
-  if (!truth.covered) {
+  if (!covered) {
     ++tally.uncovered_fixes;
     if (!error.inside_bounds) ++tally.uncovered_violations;
     return;
@@ -36,12 +36,28 @@ void check_bounds(const TruthLine& truth, const OutputLine& fix, const FixError&
   }
 }
 
+double median_cn0_dbhz(const TruthLine& truth) {
+  std::vector<double> levels_dbhz;
+  for (const SatelliteLine& satellite : truth.satellites) levels_dbhz.push_back(satellite.cn0_dbhz);
+  std::ranges::sort(levels_dbhz);
+  return levels_dbhz.empty() ? -kInfinity : levels_dbhz[levels_dbhz.size() / 2];
+}
+
 }  // namespace
 
 bool excused(const RunInfo& run, Epoch epoch) {
   return std::ranges::any_of(
       run.down, [&](const Downtime& down) { return epoch >= down.from && epoch < down.to + kLineMarginS; });
 }
+
+DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally)
+    : device_(device),
+      run_(run),
+      warm_up_s_(warm_up_s),
+      tally_(tally),
+      wrong_time_(std::ranges::any_of(
+          run.events, [&](const EventInfo& event) { return event.time_s != 0 && drew(event, device); })),
+      lines_owed_from_(wrong_time_ ? kMaxEpoch : 0) {}
 
 void DeviceHistory::add_truth(TruthLine truth) {
   const auto since_start_s = static_cast<double>(truth.epoch - run_.start_epoch);
@@ -58,12 +74,17 @@ void DeviceHistory::add_truth(TruthLine truth) {
   if (!first_truth_) first_truth_ = truth.epoch;
   last_truth_ = truth.epoch;
   venue_ = truth.venue;
+  if (truth.before) edges_[truth.epoch - 1] = {*truth.before, truth.covered};
+  if (truth.after) edges_[truth.epoch + 1] = {*truth.after, truth.covered};
 
   Second& second = seconds_[truth.epoch];
   second.has_truth = true;
   second.running = truth.running;
   second.signal = truth.signal;
   second.eligible = truth.running && truth.age_s >= kEligibleAgeS && since_start_s >= warm_up_s_;
+  second.covered = truth.covered;
+  second.cn0_dbhz = median_cn0_dbhz(truth);
+  second.peer_power = truth.peer_power;
   second.cluster = truth.cluster;
   second.age_s = truth.age_s;
   second.link_bytes = truth.link_bytes;
@@ -76,6 +97,10 @@ void DeviceHistory::add_truth(TruthLine truth) {
 
 void DeviceHistory::add_output(OutputLine output) {
   const Epoch epoch = output.epoch;
+  if (output.status == hal::Status::kFix && lines_owed_from_ == kMaxEpoch) lines_owed_from_ = epoch;
+  const bool owed = lines_owed_from_ != kMaxEpoch;
+  if (!owed && output.status == hal::Status::kMissed) return;
+  if (owed) check_timing(output, wrong_time_, tally_);
   if (epoch <= last_output_) {
     breach_at(tally_, promise::kOrder, device_, epoch, fmt::format("arrived after epoch {}", last_output_));
   }
@@ -91,21 +116,19 @@ void DeviceHistory::add_output(OutputLine output) {
 
 void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   Second& second = seconds_[truth.epoch];
+  const bool missed = output.status == hal::Status::kMissed;
   if (second.eligible) {
-    const bool missed = output.status == hal::Status::kMissed;
     tally_.missed.add(missed);
-    if (!missed) tally_.latency_ms.add(output.latency_ms);
-    if (output.status != hal::Status::kFix) {
-      tally_.count_reason((missed ? "missed: " : "no_fix: ") + output.reason, 1);
-    }
+    if (!missed && output.epoch >= lines_owed_from_) tally_.latency_ms.add(output.latency_ms);
   }
+  second.reason = output.reason_code.empty() ? output.reason : output.reason_code;
   const std::optional<FixError> error = fix_error(truth.place, output);
   if (!error) {
-    if (second.eligible) tally_.error_h_m.add(kInfinity);
+    if (second.eligible) count_no_fix(second, missed ? "missed: " : "no_fix: ");
     return;
   }
 
-  check_bounds(truth, output, *error, tally_);
+  check_bounds(truth.covered, output, *error, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
     std::vector<DeviceId>& senders = tunnel_fixes_[truth.epoch];
@@ -117,11 +140,21 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   second.peers = output.peers;
   second.confidence = output.confidence;
   second.bound_h_m = output.bound_h_m;
+  second.bound_v_m = output.bound_v_m;
+  second.error_h_m = error->horizontal_m;
+  second.error_v_m = error->vertical_m;
   if (second.eligible) {
     tally_.error_h_m.add(error->horizontal_m);
     tally_.error_v_m.add(error->vertical_m);
+    tally_.height_error_m.add(error->vertical_m);
     count_eligible_fix(truth, output, error->horizontal_m);
   }
+}
+
+void DeviceHistory::count_no_fix(const Second& second, std::string_view status) {
+  tally_.error_h_m.add(kInfinity);
+  tally_.height_error_m.add(kInfinity);
+  tally_.count_reason(std::string(status) + second.reason, 1);
 }
 
 void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m) {
@@ -136,10 +169,9 @@ void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine&
     tenth.confidence_sum += fix.confidence;
   }
   for (const SatelliteLine& read : fix.satellites) {
-    const auto real = std::ranges::find(truth.satellites, read.prn, &SatelliteLine::prn);
+    const auto real = std::ranges::find(truth.satellites, read.id(), &SatelliteLine::id);
     const bool absent = real == truth.satellites.end();
-    tally_.code_phase_m.add(absent ? kInfinity
-                                   : code_phase_error_m(real->code_phase_chips, read.code_phase_chips));
+    tally_.code_phase_m.add(absent ? kInfinity : code_phase_error_m(*real, read));
     tally_.doppler_hz.add(absent ? kInfinity : std::abs(read.doppler_hz - real->doppler_hz));
   }
 }
@@ -151,20 +183,29 @@ void DeviceHistory::check_lines_are_complete() {
       second.running = second.eligible = false;
       continue;
     }
-    if (epoch >= first_truth_.value_or(0) + kLineMarginS && epoch <= last_truth_ - kLineMarginS) {
+    if (epoch >= std::max(first_truth_.value_or(0) + kLineMarginS, lines_owed_from_) &&
+        epoch <= last_truth_ - kLineMarginS) {
       breach_at(tally_, promise::kOneLine, device_, epoch, "no line");
     }
     if (second.eligible) {
       tally_.missed.add(false);
-      tally_.error_h_m.add(kInfinity);
-      tally_.count_reason("no line", 1);
+      count_no_fix(second, "");
     }
   }
-  // The epochs in which a device enters and leaves have no truth.
+}
+
+void DeviceHistory::check_fixes_without_truth() {
   for (const auto& [epoch, output] : waiting_outputs_) {
+    if (output.status != hal::Status::kFix) continue;
+    if (const auto edge = edges_.find(epoch); edge != edges_.end()) {
+      const std::optional<FixError> error = fix_error(edge->second.place, output);
+      if (error) check_bounds(edge->second.covered, output, *error, tally_);
+      continue;
+    }
+    // Folders of version 0.1 do not say where a device was in those windows.
     const bool at_edge = first_truth_ && epoch >= *first_truth_ - 1 && epoch <= last_truth_ + 1;
     const bool truth_lost = excused(run_, epoch) || excused(run_, epoch + 1) || !run_.complete;
-    if (output.status == hal::Status::kFix && !at_edge && !truth_lost) {
+    if (!at_edge && !truth_lost) {
       breach_at(tally_, promise::kOneLine, device_, epoch,
                 "a fix for an epoch in which the device has no truth");
     }
@@ -173,6 +214,7 @@ void DeviceHistory::check_lines_are_complete() {
 
 void DeviceHistory::finish() {
   check_lines_are_complete();
+  check_fixes_without_truth();
   std::erase_if(seconds_, [](const auto& entry) { return !entry.second.has_truth; });
   waiting_truth_.clear();
   waiting_outputs_.clear();

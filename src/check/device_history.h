@@ -1,6 +1,7 @@
 // Pairs one device's outputs with its truth, and then judges the sequence as a whole.
 #pragma once
 
+#include "check/fix_error.h"
 #include "check/tally.h"
 
 namespace canopy::check {
@@ -11,6 +12,7 @@ struct Second {
   bool running = false;
   bool signal = true;
   bool eligible = false;
+  bool covered = false;
   bool has_line = false;
   bool fix = false;
   bool good = false;
@@ -21,6 +23,12 @@ struct Second {
   double link_bytes = 0;
   double confidence = 0;
   double bound_h_m = 0;
+  double bound_v_m = 0;
+  double error_h_m = kInfinity;
+  double error_v_m = kInfinity;
+  double cn0_dbhz = 0;  // the median of the truth's satellites
+  double peer_power = 0;
+  std::string reason = "no line";  // its code, if there is no fix
 };
 
 using Seconds = std::map<Epoch, Second>;
@@ -30,8 +38,8 @@ bool excused(const RunInfo& run, Epoch epoch);
 
 class DeviceHistory {
  public:
-  DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally)
-      : device_(device), run_(run), warm_up_s_(warm_up_s), tally_(tally) {}
+  // The devices of the run's events are sorted.
+  DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally);
 
   void add_truth(TruthLine truth);
   void add_output(OutputLine output);
@@ -46,7 +54,9 @@ class DeviceHistory {
  private:
   void compare(const TruthLine& truth, const OutputLine& output);
   void count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m);
+  void count_no_fix(const Second& second, std::string_view status);
   void check_lines_are_complete();
+  void check_fixes_without_truth();
 
   DeviceId device_;
   const RunInfo& run_;
@@ -57,6 +67,15 @@ class DeviceHistory {
   std::map<Epoch, std::vector<DeviceId>> tunnel_fixes_;
   std::map<Epoch, TruthLine> waiting_truth_;
   std::map<Epoch, OutputLine> waiting_outputs_;
+  // All that is known of the windows in which it enters and leaves.
+  struct Edge {
+    Place place;
+    bool covered = false;
+  };
+  std::map<Epoch, Edge> edges_;
+  bool wrong_time_ = false;  // an event makes its assistance time wrong
+  // The one-line and deadline rules hold from here. With a wrong time, that is its first fix.
+  Epoch lines_owed_from_ = 0;
   std::optional<Epoch> first_truth_;
   Epoch last_truth_ = 0;
   Epoch last_output_ = -1;

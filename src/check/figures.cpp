@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "check/promises.h"
 #include "check/verdict.h"
 
 namespace canopy::check {
@@ -111,6 +112,7 @@ json figures(const Tally& tally) {
           {"device_seconds", tally.device_seconds},
           {"error_h_m", percentiles(tally.error_h_m)},
           {"error_v_m", percentiles(tally.error_v_m)},
+          {"height_m", number(tally.height_error_m.percentile(kHeightPercentile))},
           {"bound_h_m", percentiles(tally.bound_h_m)},
           {"bound_v_m", percentiles(tally.bound_v_m)},
           {"code_phase_m", percentiles(tally.code_phase_m)},

@@ -3,6 +3,7 @@
 #include <GeographicLib/LocalCartesian.hpp>
 
 #include "check/promises.h"
+#include "gnss/signal.h"
 
 namespace canopy::check {
 
@@ -26,10 +27,9 @@ std::optional<FixError> fix_error(const Place& truth, const OutputLine& line) {
   return error;
 }
 
-double code_phase_error_m(double true_chips, double chips) {
-  constexpr double kCodeChips = 1023;
-  constexpr double kChipM = kLightSpeed / 1.023e6;
-  return std::abs(std::remainder(chips - true_chips, kCodeChips)) * kChipM;
+double code_phase_error_m(const SatelliteLine& real, const SatelliteLine& read) {
+  const double code_chips = gnss::signal_of(real.system).code_chips;
+  return std::abs(std::remainder(read.code_phase_chips - real.code_phase_chips, code_chips)) * gnss::kChipM;
 }
 
 }  // namespace canopy::check

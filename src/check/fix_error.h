@@ -20,6 +20,6 @@ struct FixError {
 std::optional<FixError> fix_error(const Place& truth, const OutputLine& line);
 
 // The shorter way round the code.
-double code_phase_error_m(double true_chips, double chips);
+double code_phase_error_m(const SatelliteLine& real, const SatelliteLine& read);
 
 }  // namespace canopy::check

@@ -73,11 +73,21 @@ int count_field(Object object, std::string_view key) {
 }
 
 SatelliteLine parse_satellite(Object entry) {
-  const auto id = field<std::string_view>(entry, "id");
-  const auto prn = id.starts_with('G') ? parse_number<int>(id.substr(1)) : std::nullopt;
-  if (!prn) throw InputError(fmt::format("satellite \"{}\" is not of the form G07", id));
-  return {*prn, field<double>(entry, "code_phase_chips"), field<double>(entry, "doppler_hz"),
-          field<double>(entry, "cn0_dbhz")};
+  const auto text = field<std::string_view>(entry, "id");
+  const std::optional<gnss::SatelliteId> id = gnss::parse_satellite(text);
+  if (!id) throw InputError(fmt::format("satellite \"{}\" is not of the form G07, E11 or C23", text));
+  return {id->prn, field<double>(entry, "code_phase_chips"), field<double>(entry, "doppler_hz"),
+          field<double>(entry, "cn0_dbhz"), id->system};
+}
+
+Place parse_place(Object object) {
+  return {field<double>(object, "lat_deg"), field<double>(object, "lon_deg"),
+          field<double>(object, "height_m")};
+}
+
+std::string format_place(const Place& place) {
+  return fmt::format(R"("lat_deg":{:.9f},"lon_deg":{:.9f},"height_m":{:.3f})", place.lat_deg, place.lon_deg,
+                     place.height_m);
 }
 
 hal::Status parse_status(std::string_view text) {
@@ -92,16 +102,18 @@ hal::Status parse_status(std::string_view text) {
 std::string format_truth(const TruthLine& truth) {
   // Written by hand, to fix the number of digits: a run writes one of these for each device and second.
   std::string line = fmt::format(
-      R"({{"epoch":{},"venue":{},"age_s":{:.3f},"running":{},"covered":{},"signal":{},"lat_deg":{:.9f},)"
-      R"("lon_deg":{:.9f},"height_m":{:.3f},"link_bytes":{},"cluster":{},"satellites":[)",
+      R"({{"epoch":{},"venue":{},"age_s":{:.3f},"running":{},"covered":{},"signal":{},{},"link_bytes":{},)"
+      R"("cluster":{},"peer_power":{:.3g},)",
       truth.epoch, nlohmann::json(truth.venue).dump(), truth.age_s, truth.running, truth.covered,
-      truth.signal, truth.place.lat_deg, truth.place.lon_deg, truth.place.height_m, truth.link_bytes,
-      truth.cluster);
+      truth.signal, format_place(truth.place), truth.link_bytes, truth.cluster, truth.peer_power);
+  if (truth.before) line += fmt::format(R"("before":{{{}}},)", format_place(*truth.before));
+  if (truth.after) line += fmt::format(R"("after":{{{}}},)", format_place(*truth.after));
+  line += R"("satellites":[)";
   constexpr double kNoSignalDbHz = -999;  // JSON has no infinity
   for (const SatelliteLine& satellite : truth.satellites) {
     fmt::format_to(std::back_inserter(line),
-                   R"({}{{"id":"G{:02}","code_phase_chips":{:.5f},"doppler_hz":{:.3f},"cn0_dbhz":{:.1f}}})",
-                   line.back() == '[' ? "" : ",", satellite.prn, satellite.code_phase_chips,
+                   R"({}{{"id":"{}","code_phase_chips":{:.5f},"doppler_hz":{:.3f},"cn0_dbhz":{:.1f}}})",
+                   line.back() == '[' ? "" : ",", gnss::to_string(satellite.id()), satellite.code_phase_chips,
                    satellite.doppler_hz, std::max(kNoSignalDbHz, satellite.cn0_dbhz));
   }
   return line + "]}\n";
@@ -117,11 +129,13 @@ TruthLine parse_truth(DeviceId device, std::string_view line) {
   truth.running = field<bool>(object, "running");
   truth.covered = field<bool>(object, "covered");
   truth.signal = field<bool>(object, "signal");
-  truth.place = {field<double>(object, "lat_deg"), field<double>(object, "lon_deg"),
-                 field<double>(object, "height_m")};
+  truth.place = parse_place(object);
+  if (const auto place = optional_field<Object>(object, "before")) truth.before = parse_place(*place);
+  if (const auto place = optional_field<Object>(object, "after")) truth.after = parse_place(*place);
   truth.satellites = list<Object>(object, "satellites", parse_satellite);
   truth.link_bytes = field<double>(object, "link_bytes");
   truth.cluster = count_field(object, "cluster");
+  truth.peer_power = optional_field<double>(object, "peer_power").value_or(0);
   return truth;
 }
 
@@ -137,6 +151,7 @@ OutputLine parse_output(std::string_view line) {
   output.epoch = epoch_field(object);
   output.status = parse_status(field<std::string_view>(object, "status"));
   output.reason = text("reason");
+  output.reason_code = text("reason_code");
   output.latency_ms = number("latency_ms");
   output.pooled = text("mode") == "pooled";
   output.peers = count_field(object, "peers");

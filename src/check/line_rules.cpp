@@ -11,6 +11,10 @@ namespace {
 
 constexpr std::size_t kMinSatellites = 4;
 
+bool listed(std::string_view code) {
+  return std::ranges::find(hal::reasons(), code, &hal::ReasonText::code) != hal::reasons().end();
+}
+
 // What the fix lacks, or empty.
 std::string_view missing_from(const OutputLine& fix) {
   if (!fix.place || !(std::abs(fix.place->lat_deg) <= 90) || !std::isfinite(fix.place->lon_deg) ||
@@ -21,10 +25,10 @@ std::string_view missing_from(const OutputLine& fix) {
     if (!(bound_m > 0 && bound_m < kInfinity)) return "finite, positive bounds";
   }
   if (!(fix.confidence >= 0 && fix.confidence <= 1)) return "a confidence from 0 to 1";
-  std::vector<int> prns;
-  for (const SatelliteLine& satellite : fix.satellites) prns.push_back(satellite.prn);
-  std::ranges::sort(prns);
-  if (prns.size() < kMinSatellites || std::ranges::adjacent_find(prns) != prns.end()) {
+  std::vector<gnss::SatelliteId> ids;
+  for (const SatelliteLine& satellite : fix.satellites) ids.push_back(satellite.id());
+  std::ranges::sort(ids);
+  if (ids.size() < kMinSatellites || std::ranges::adjacent_find(ids) != ids.end()) {
     return "four or more distinct satellites";
   }
   return {};
@@ -64,20 +68,36 @@ void breach_at(Tally& tally, std::string_view promise, DeviceId device, Epoch ep
   tally.breach(promise, fmt::format("device {}, epoch {}: {}", device, epoch, what));
 }
 
+void check_timing(const OutputLine& line, bool wrong_time, Tally& tally) {
+  if (line.status == hal::Status::kMissed) return;
+  const bool fix = line.status == hal::Status::kFix;
+  const auto breach = [&](std::string_view promise, std::string_view what) {
+    breach_at(tally, promise, line.device, line.epoch,
+              fmt::format("arrived {:.1f} ms after its window, {}", line.latency_ms, what));
+  };
+  // A fix is made in the second before its deadline, so one that is named whole seconds wrong falls outside
+  // it.
+  if (wrong_time && fix && !(line.latency_ms > kDeadlineMs - 1000 && line.latency_ms <= kDeadlineMs)) {
+    breach(promise::kRightEpoch, "so it names the wrong epoch");
+  } else if (!(line.latency_ms <= kDeadlineMs)) {
+    breach(promise::kDeadline, "and not as `missed`");
+  } else if (fix && line.latency_ms < -1000) {
+    breach(promise::kDeadline, "which had not begun");
+  }
+}
+
 void check_line(const OutputLine& line, const RunInfo& run, Tally& tally) {
   const auto breach = [&](std::string_view promise, std::string_view what) {
     breach_at(tally, promise, line.device, line.epoch, what);
   };
-  if (line.status != hal::Status::kMissed && !(line.latency_ms <= kDeadlineMs)) {
-    breach(promise::kDeadline,
-           fmt::format("arrived {:.1f} ms after its window, and not as `missed`", line.latency_ms));
-  }
   if (line.status != hal::Status::kFix) {
     if (line.place) breach(promise::kNoPosition, "a line without a fix carries a position");
     if (line.reason.empty()) breach(promise::kNoPosition, "a line without a fix gives no reason");
+    if (run.reason_codes && !listed(line.reason_code)) {
+      breach(promise::kNoPosition, fmt::format("\"{}\" is not one of the reason codes", line.reason_code));
+    }
     return;
   }
-  if (line.latency_ms < -1000) breach(promise::kDeadline, "the fix arrived before its window began");
   if (const std::string_view lack = missing_from(line); !lack.empty()) {
     breach(promise::kWholeFix, fmt::format("the fix lacks {}", lack));
   }

@@ -9,5 +9,7 @@ namespace canopy::check {
 void breach_at(Tally& tally, std::string_view promise, DeviceId device, Epoch epoch, std::string_view what);
 
 void check_line(const OutputLine& line, const RunInfo& run, Tally& tally);
+// `wrong_time` says that an event has made the device's assistance time wrong.
+void check_timing(const OutputLine& line, bool wrong_time, Tally& tally);
 
 }  // namespace canopy::check

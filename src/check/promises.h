@@ -10,6 +10,7 @@ namespace promise {
 inline constexpr std::string_view kOrder = "order";
 inline constexpr std::string_view kOneLine = "one_line_an_epoch";
 inline constexpr std::string_view kDeadline = "deadline";
+inline constexpr std::string_view kRightEpoch = "right_epoch";
 inline constexpr std::string_view kWholeFix = "whole_fix";
 inline constexpr std::string_view kNoPosition = "no_position_without_fix";
 inline constexpr std::string_view kBounds = "bounds";
@@ -25,12 +26,14 @@ inline constexpr std::string_view kEpochReuse = "no_epoch_reuse";
 inline constexpr std::string_view kSyncedFirst = "synced_before_sent";
 inline constexpr std::string_view kDeliveredFirst = "delivered_before_used";
 inline constexpr std::string_view kSameContent = "sent_is_logged";
+inline constexpr std::string_view kNeverWorse = "never_worse_than_alone";
 }  // namespace promise
 
 inline constexpr double kDeadlineMs = 250;
 inline constexpr double kGoodErrorM = 15;
 inline constexpr double kGoodBoundM = 75;
 inline constexpr double kAvailableBoundM = 250;
+inline constexpr double kHeightPercentile = 80;
 inline constexpr double kEligibleAgeS = 10;
 inline constexpr int kLineMarginS = 3;
 inline constexpr int kRateWindowS = 5;

@@ -42,6 +42,7 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.epoch = output.epoch;
   line.status = output.status;
   line.reason = output.reason;
+  line.reason_code = hal::reason_code(output.reason_code);
   line.latency_ms = latency_ms;
   if (output.status != hal::Status::kFix) return line;
 
@@ -55,7 +56,8 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.confidence = fix.confidence;
   for (const hal::GridId& grid : fix.grids) line.grids.push_back({grid.device, grid.epoch, {grid.part}});
   for (const hal::SatelliteReading& reading : fix.satellites) {
-    line.satellites.push_back({reading.prn, reading.code_phase_chips, reading.doppler_hz, reading.cn0_dbhz});
+    line.satellites.push_back(
+        {reading.prn, reading.code_phase_chips, reading.doppler_hz, reading.cn0_dbhz, reading.system});
   }
   return line;
 }

@@ -21,6 +21,9 @@ struct SatelliteLine {
   double code_phase_chips = 0;
   double doppler_hz = 0;
   double cn0_dbhz = 0;
+  gnss::System system = gnss::System::kGps;
+
+  gnss::SatelliteId id() const { return {system, prn}; }
 };
 
 struct TruthLine {
@@ -34,7 +37,12 @@ struct TruthLine {
   Place place;
   std::vector<SatelliteLine> satellites;
   double link_bytes = 0;
-  int cluster = 0;  // devices within link range on all machines, this one included
+  int cluster = 0;        // devices within link range on all machines, this one included
+  double peer_power = 0;  // the signal power of the running devices that can reach it, over its own
+  // The windows in which a device enters and leaves have no line. Its first and last lines say where it is at
+  // their ends.
+  std::optional<Place> before{};
+  std::optional<Place> after{};
 };
 
 // A name that is not of the form <device>/<epoch>/<part> has device 0, and its whole text as the part.
@@ -51,6 +59,7 @@ struct OutputLine {
   Epoch epoch = 0;
   hal::Status status = hal::Status::kNoFix;
   std::string reason;
+  std::string reason_code;
   double latency_ms = 0;
   bool pooled = false;
   int peers = 0;
@@ -89,6 +98,7 @@ struct EventInfo {
   std::string venue;              // its name without a copy's number; empty for every venue
   std::vector<DeviceId> devices;  // those that it drew; this machine's are enough
   double kbit_s = 0;              // the budget that a link event sets, or 0
+  double time_s = 0;              // how wrong a bad_assist event makes the time
 };
 
 struct CpuUse {
@@ -111,7 +121,8 @@ struct RunInfo {
   bool virtual_time = false;
   bool solo = false;
   bool audit = false;
-  Epoch start_epoch = 0;  // the GPS second at which the run starts
+  bool reason_codes = true;  // false in the folders of version 0.1
+  Epoch start_epoch = 0;     // the GPS second at which the run starts
   double duration_s = 0;
   double kbit_s = 300;
   std::vector<std::string> hosts;  // empty on one machine

@@ -29,13 +29,18 @@ json event_to_json(const EventInfo& event) {
                  {"venue", event.venue},
                  {"devices", devices}};
   if (event.kbit_s > 0) object["kbit_s"] = event.kbit_s;
+  if (event.time_s != 0) object["time_s"] = event.time_s;
   return object;
 }
 
 EventInfo event_from_json(const json& object) {
-  EventInfo event{
-      object.at("kind"),          object.at("at_s"), object.at("for_s"), object.value("venue", ""), {},
-      object.value("kbit_s", 0.0)};
+  EventInfo event{object.at("kind"),
+                  object.at("at_s"),
+                  object.at("for_s"),
+                  object.value("venue", ""),
+                  {},
+                  object.value("kbit_s", 0.0),
+                  object.value("time_s", 0.0)};
   for (const json& device : object.at("devices"))
     event.devices.push_back(parse_device(device.get<std::string>()));
   return event;
@@ -53,6 +58,7 @@ RunInfo read_run(const json& object) {
   options.at("virtual").get_to(run.virtual_time);
   options.at("solo").get_to(run.solo);
   options.at("audit").get_to(run.audit);
+  run.reason_codes = object.value("reason_codes", false);
   run.start_epoch = epoch(object, "start_epoch");
   run.duration_s = within(object, "duration_s", 0.0, kMaxDurationS);
   object.at("kbit_s").get_to(run.kbit_s);
@@ -77,6 +83,7 @@ json run_to_json(const RunInfo& run) {
           {"seed", run.seed},
           {"options",
            {{"signal", run.signal}, {"virtual", run.virtual_time}, {"solo", run.solo}, {"audit", run.audit}}},
+          {"reason_codes", run.reason_codes},
           {"start_epoch", run.start_epoch},
           {"duration_s", run.duration_s},
           {"kbit_s", run.kbit_s},

@@ -16,11 +16,12 @@ constexpr double kFairWaitS = 10;
 
 constexpr std::array kClusterClasses = {0, 1, 2, 6, 11, 20, 30, 40, 50, 61, 101, 201};
 
-// A cut-off is a fall from at least this many peers to a solo fix within a few seconds.
-constexpr int kCutOffPeers = 5;
+// A cut-off is the loss of all peers within a few seconds, when they had several times the device's own
+// power. The truth decides what counts as one, so nothing that a device claims can exempt it.
+constexpr double kCutOffPeerPower = 4;
 constexpr Epoch kCutOffWithinS = 5;
-// A solo fix as tight as this has so much signal that it loses nothing with its peers.
-constexpr double kStrongSoloBoundM = 30;
+// With this much signal, noise is a small part of the error, and a device loses little with its peers.
+constexpr double kStrongDbhz = 30;
 
 void count_rates(DeviceId device, const Seconds& seconds, Tally& tally) {
   Worst outage;
@@ -111,11 +112,10 @@ void count_cut_offs(const Seconds& seconds, Tally& tally) {
   for (const auto& entry : seconds) {
     const auto& [epoch, second] = entry;
     if (!second.fix || !std::isfinite(second.confidence)) continue;
-    if (second.peers >= kCutOffPeers) pooled = &entry;
-    if (second.peers > 0 || pooled == nullptr) continue;
-    // A device may also leave its peers out by choice, because it does better alone.
-    const bool worse_alone = second.bound_h_m >= std::max(pooled->second.bound_h_m, kStrongSoloBoundM);
-    if (epoch - pooled->first <= kCutOffWithinS && worse_alone) {
+    if (second.peers > 0 && second.peer_power >= kCutOffPeerPower && second.cn0_dbhz < kStrongDbhz)
+      pooled = &entry;
+    if (second.peers > 0 || second.peer_power > 0 || pooled == nullptr) continue;
+    if (epoch - pooled->first <= kCutOffWithinS && second.cn0_dbhz <= pooled->second.cn0_dbhz) {
       ++tally.cut_offs.count;
       tally.cut_offs.before_sum += pooled->second.confidence;
       tally.cut_offs.after_sum += second.confidence;

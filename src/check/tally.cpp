@@ -11,8 +11,8 @@ void merge_eligible(Tally& sum, const Tally& other) {
   for (auto rate : {&Tally::good, &Tally::available, &Tally::missed, &Tally::coherent, &Tally::pooled}) {
     (sum.*rate).merge(other.*rate);
   }
-  for (auto histogram : {&Tally::error_h_m, &Tally::error_v_m, &Tally::bound_h_m, &Tally::bound_v_m,
-                         &Tally::code_phase_m, &Tally::doppler_hz, &Tally::latency_ms}) {
+  for (auto histogram : {&Tally::error_h_m, &Tally::error_v_m, &Tally::height_error_m, &Tally::bound_h_m,
+                         &Tally::bound_v_m, &Tally::code_phase_m, &Tally::doppler_hz, &Tally::latency_ms}) {
     (sum.*histogram).merge(other.*histogram);
   }
   sum.peers_sum += other.peers_sum;

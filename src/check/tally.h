@@ -69,6 +69,7 @@ struct Tally {
   std::uint64_t peers_sum = 0;
   Histogram error_h_m;  // infinite where there was no fix
   Histogram error_v_m;
+  Histogram height_error_m;  // the same, but infinite where there was no fix
   Histogram bound_h_m;
   Histogram bound_v_m;
   Histogram code_phase_m;
@@ -76,7 +77,7 @@ struct Tally {
   Histogram latency_ms;  // of lines that are not `missed`
   std::array<ConfidenceTenth, 10> calibration{};
   std::map<int, Rate> good_by_cluster;           // by the smallest size of each class
-  std::map<std::string, std::uint64_t> reasons;  // "missed: why" or "no_fix: why"
+  std::map<std::string, std::uint64_t> reasons;  // "missed: code" or "no_fix: code"
   Worst outage_s;                                // with the epoch at which it began
 
   // Over the whole run.

@@ -146,8 +146,8 @@ void Relay::write_truth(Station& station, double until_s) {
   std::int64_t& second = station.truth_due.first;
   for (; second < station.truth_due.end && static_cast<double>(second) <= until_s; ++second) {
     audit_syncs(station);
-    station.rig->records->add_truth(
-        run::truth_line(stage_.world, station.rig->id, second, station.radio.link_bytes(second)));
+    station.rig->records->add_truth(run::truth_line(stage_.world, stage_.options, station.rig->id, second,
+                                                    station.radio.link_bytes(second)));
   }
 }
 

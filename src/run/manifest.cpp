@@ -9,6 +9,7 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
     : info(run_info(world, options)),
       scenario(world::to_json(world.scenario())),
       coherent(options.coherent),
+      twin_rule(options.twin_rule),
       commit(std::move(built_commit)) {
   info.name = std::move(name);
   info.complete = false;
@@ -19,6 +20,7 @@ nlohmann::json Manifest::to_json() const {
   json["scenario"] = scenario;
   json["commit"] = commit;
   json["options"]["coherent"] = coherent;
+  json["options"]["twin_rule"] = twin_rule;
   if (!machine.is_null()) json["machine"] = machine;
   return json;
 }

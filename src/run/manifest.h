@@ -14,6 +14,7 @@ struct Manifest {
   check::RunInfo info;
   nlohmann::json scenario;
   bool coherent;
+  bool twin_rule;
   std::string commit;
   nlohmann::json machine;  // in real time: how this machine fared
 };

@@ -10,6 +10,7 @@ struct Options {
   bool solo = false;
   bool audit = false;
   bool coherent = true;
+  bool twin_rule = false;  // `covered` follows world::covered_by_twin_rule
 };
 
 // The last window's output is due 250 ms after the scenario ends.

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "world/envelope.h"
 #include "world/truth.h"
 
 namespace canopy::run {
@@ -23,25 +24,35 @@ check::RunInfo run_info(const world::World& world, const Options& options) {
                            .for_s = event.for_s,
                            .venue = event.venue,
                            .devices = world.population().drawn[index],
-                           .kbit_s = event.link.kbit_s.value_or(0)});
+                           .kbit_s = event.link.kbit_s.value_or(0),
+                           .time_s = event.time_s});
   }
   return info;
 }
 
-check::TruthLine truth_line(const world::World& world, DeviceId id, std::int64_t second,
-                            std::int64_t link_bytes) {
+check::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
+                            std::int64_t second, std::int64_t link_bytes) {
   world::Truth truth = world::truth_at(world, id, second, link_bytes);
-  check::TruthLine line{.device = id,
-                        .epoch = truth.epoch,
-                        .venue = std::move(truth.venue),
-                        .age_s = truth.age_s,
-                        .running = truth.running,
-                        .covered = truth.covered,
-                        .signal = truth.signal,
-                        .place = {truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m},
-                        .satellites = {},
-                        .link_bytes = static_cast<double>(link_bytes),
-                        .cluster = truth.cluster};
+  check::TruthLine line{
+      .device = id,
+      .epoch = truth.epoch,
+      .venue = std::move(truth.venue),
+      .age_s = truth.age_s,
+      .running = truth.running,
+      .covered = options.twin_rule ? world::covered_by_twin_rule(world, id, second) : truth.covered,
+      .signal = truth.signal,
+      .place = {truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m},
+      .satellites = {},
+      .link_bytes = static_cast<double>(link_bytes),
+      .cluster = truth.cluster,
+      .peer_power = truth.peer_power};
+  const auto place_at = [&](std::int64_t time_s) {
+    const gnss::Geodetic place = gnss::to_geodetic(world.device(id).ecef(static_cast<double>(time_s)));
+    return check::Place{place.lat_deg, place.lon_deg, place.height_m};
+  };
+  const world::SecondSpan span = world::truth_seconds(world, id);
+  if (second == span.first) line.before = place_at(second);
+  if (second + 1 == span.end) line.after = place_at(second + 2);
   for (const world::TrueSatellite& satellite : truth.satellites) {
     line.satellites.push_back(
         {satellite.prn, satellite.code_phase_chips, satellite.doppler_hz, satellite.cn0_dbhz});

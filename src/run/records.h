@@ -19,8 +19,8 @@ class Records {
 
 check::RunInfo run_info(const world::World& world, const Options& options);
 
-check::TruthLine truth_line(const world::World& world, DeviceId id, std::int64_t second,
-                            std::int64_t link_bytes);
+check::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
+                            std::int64_t second, std::int64_t link_bytes);
 
 // Arrival minus the true end of the epoch's window.
 double latency_ms(const world::World& world, Epoch epoch, double arrival_s);

@@ -190,7 +190,7 @@ void Handset::advance_log(Process& process) {
 void Handset::write_truth(double until_s) {
   std::int64_t& second = truth_due_.first;
   for (; second < truth_due_.end && static_cast<double>(second) <= until_s; ++second) {
-    keeper_->records().add_truth(run::truth_line(world_, id_, second, radio_.link_bytes(second)));
+    keeper_->records().add_truth(run::truth_line(world_, options_, id_, second, radio_.link_bytes(second)));
   }
 }
 

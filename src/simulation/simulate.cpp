@@ -105,14 +105,15 @@ bool simulate(const world::World& world, const run::Options& options, int thread
   return true;
 }
 
-check::Summary simulate_and_check(const world::World& world, const run::Options& options) {
+check::Summary simulate_and_check(const world::World& world, const run::Options& options,
+                                  const check::SecondsObserver& observe) {
   check::RunInfo info = run::run_info(world, options);
   info.virtual_time = true;
   check::Checker checker(std::move(info));
   Simulation simulation(world, options, 1, [&](DeviceId id) { return keep_in_checker(checker, id); });
   while (simulation.run_round()) {
   }
-  return checker.finish();
+  return checker.finish(observe);
 }
 
 }  // namespace canopy::simulation

@@ -2,7 +2,7 @@
 // whatever the number of threads.
 #pragma once
 
-#include "check/summary.h"
+#include "check/checker.h"
 #include "run/folder.h"
 #include "run/options.h"
 #include "run/progress.h"
@@ -15,6 +15,7 @@ bool simulate(const world::World& world, const run::Options& options, int thread
               run::Progress& progress);
 
 // On the calling thread, with no files.
-check::Summary simulate_and_check(const world::World& world, const run::Options& options);
+check::Summary simulate_and_check(const world::World& world, const run::Options& options,
+                                  const check::SecondsObserver& observe = {});
 
 }  // namespace canopy::simulation

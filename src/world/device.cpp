@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "world/world.h"
 
@@ -130,6 +131,17 @@ SignalConditions Device::signal_conditions(double time_s) const {
   return conditions;
 }
 
+double Device::median_cn0_dbhz(double time_s) const {
+  const SignalConditions conditions = signal_conditions(time_s);
+  std::vector<double> levels_dbhz;
+  for (const int prn : sky().prns()) {
+    if (sky().visible(prn, time_s)) levels_dbhz.push_back(conditions.cn0_dbhz[prn]);
+  }
+  if (levels_dbhz.empty()) return -std::numeric_limits<double>::infinity();
+  std::ranges::sort(levels_dbhz);
+  return std::midpoint(levels_dbhz[(levels_dbhz.size() - 1) / 2], levels_dbhz[levels_dbhz.size() / 2]);
+}
+
 // One gap a second, at a random place in it. A gap that would pass the second's end goes on at its start.
 bool Device::sample_dropped(double time_s) const {
   double gap_s = 0;
@@ -155,6 +167,16 @@ ProcessConditions Device::process_conditions(double time_s) const {
     if (event.kind == EventKind::kDisk && event.sync_ms > 0) conditions.sync_ms = event.sync_ms;
   }
   return conditions;
+}
+
+double Device::started_s(double time_s) const {
+  double started_s = member_.enter_s;
+  for (const int index : member_.events) {
+    const Event& event = world_.scenario().events[index];
+    if (event.kind == EventKind::kKill && event.end_s() <= time_s)
+      started_s = std::max(started_s, event.end_s());
+  }
+  return started_s;
 }
 
 bool Device::runs_throughout(double from_s, double to_s) const {

@@ -21,6 +21,9 @@ inline bool moves_signal(const Event& event) {
   return event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater;
 }
 
+// Whether it puts its devices' assistance in the wrong place.
+inline bool moves_assistance(const Event& event) { return event.position_m != 0; }
+
 // How far east a `carry` event has taken its devices, and how fast they go.
 Motion carried(const Event& event, double time_s);
 
@@ -47,11 +50,15 @@ class Device {
   // The draw from the venue's cn0_dbhz, before any event.
   double drawn_cn0_dbhz(int prn) const;
   SignalConditions signal_conditions(double time_s) const;
+  // Over the satellites that are not blocked, after every event and before shadowing.
+  double median_cn0_dbhz(double time_s) const;
   // Whether a sample_gap event openly drops the samples of this instant. A silent gap is a step back of the
   // oscillator instead, since the count of samples is the device's clock.
   bool sample_dropped(double time_s) const;
 
   ProcessConditions process_conditions(double time_s) const;
+  // When its latest process started.
+  double started_s(double time_s) const;
   // Whether no event has its process dead or paused at any time in [from_s, to_s).
   bool runs_throughout(double from_s, double to_s) const;
 

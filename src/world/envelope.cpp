@@ -3,19 +3,23 @@
 #include <algorithm>
 #include <bit>
 
+#include "world/witnesses.h"
+
 namespace canopy::world {
 namespace {
 
-constexpr double kMaxBadAssistM = 10000;
-constexpr int kSoundNeighboursNeeded = 10;
+constexpr EnvelopeLimits kOneSystem{0, 30, 4, 2, 8, 1};
+constexpr EnvelopeLimits kSeveralSystems{-20, 50, 10, 2, 15, 2};
 
-bool settings_covered(const Venue& venue, const RangingSettings& ranging) {
-  return venue.rician_k_db >= 0 && venue.echo_delay_m <= 30 && venue.shared_excess_m <= 4 &&
-         ranging.sigma_m <= 2 && ranging.blocked_excess_m <= 8;
-}
+struct Rules {
+  EnvelopeLimits limits;
+  bool first_version = false;  // it knew no witnesses, no repeaters and no limit of speed
+};
 
-bool unsound(const Device& device, double time_s) {
-  return device.latest_event(EventKind::kLiar, time_s) || device.latest_event(EventKind::kBadRanging, time_s);
+bool settings_covered(const Venue& venue, const RangingSettings& ranging, const EnvelopeLimits& limits) {
+  return venue.rician_k_db >= limits.least_rician_k_db && venue.echo_delay_m <= limits.echo_delay_m &&
+         venue.shared_excess_m <= limits.shared_excess_m && ranging.sigma_m <= limits.ranging_sigma_m &&
+         ranging.blocked_excess_m <= limits.blocked_excess_m;
 }
 
 // Among the signals that the device can pool: its own and its neighbours'.
@@ -37,48 +41,96 @@ int reflected_satellites(const World& world, DeviceId id, std::span<const Device
   return std::popcount(satellites);
 }
 
-bool peers_covered(const World& world, const Device& device, std::span<const DeviceId> neighbours,
-                   double time_s) {
-  const auto wrong =
-      std::ranges::count_if(neighbours, [&](DeviceId id) { return unsound(world.device(id), time_s); });
-  if (5 * wrong > std::ssize(neighbours)) return false;
-  if (!unsound(device, time_s)) return true;
-  const auto sound_in_reach = std::ranges::count_if(neighbours, [&](DeviceId id) {
-    const Device& other = world.device(id);
-    const ProcessConditions process = other.process_conditions(time_s);
-    const LinkSettings link = world.link_settings(device.id(), id, time_s);
-    return !unsound(other, time_s) && !process.dead && !process.paused && link.loss < 1 && link.kbit_s > 0 &&
-           world.reaches(id, device.id(), time_s) && world.reaches(device.id(), id, time_s);
-  });
-  return sound_in_reach >= kSoundNeighboursNeeded;
+// The repeaters in force whose own devices give them away to this one.
+std::vector<int> exposed_repeaters(const World& world, const Device& device, double time_s) {
+  const std::vector<Event>& events = world.scenario().events;
+  std::vector<int> exposed;
+  for (int index = 0; index < std::ssize(events); ++index) {
+    if (events[index].kind == EventKind::kRepeater && events[index].active(time_s) &&
+        repeater_exposed(world, device, index, time_s)) {
+      exposed.push_back(index);
+    }
+  }
+  return exposed;
 }
 
-bool covered_at(const World& world, const Device& device, double time_s) {
-  const std::vector<Event>& events = world.scenario().events;
-  const std::optional<int> bad_assist = device.latest_event(EventKind::kBadAssist, time_s);
-  if (bad_assist && events[*bad_assist].position_m > kMaxBadAssistM) return false;
-  const bool neighbours_matter = std::ranges::any_of(events, [&](const Event& event) {
-    return event.active(time_s) && (event.kind == EventKind::kReflection || event.kind == EventKind::kLiar ||
-                                    event.kind == EventKind::kBadRanging);
+bool peers_covered(const World& world, const Device& device, std::span<const DeviceId> neighbours,
+                   const Rules& rules, double time_s) {
+  const std::vector<int> exposed = exposed_repeaters(world, device, time_s);
+  const auto hidden_move = [&](const Device& drawn) {
+    const std::optional<int> event = drawn.latest_event(time_s, moves_signal);
+    return event && std::ranges::find(exposed, *event) == exposed.end() ? event : std::nullopt;
+  };
+  const auto wrong = [&](const Device& drawn) {
+    return hidden_move(drawn) || drawn.latest_event(EventKind::kBadRanging, time_s);
+  };
+  if (5 * std::ranges::count_if(neighbours, [&](DeviceId id) { return wrong(world.device(id)); }) >
+      std::ssize(neighbours))
+    return false;
+  if (!wrong(device)) return true;
+  const auto sound_in_reach = std::ranges::count_if(neighbours, [&](DeviceId id) {
+    return sound(world.device(id), time_s) && in_reach(world, device, world.device(id), time_s);
   });
-  if (!neighbours_matter) return true;
+  if (sound_in_reach < kWitnessesNeeded) return false;
+  const std::optional<int> event = hidden_move(device);
+  return !event || rules.first_version || saw_signal_jump(world, device, *event, time_s) ||
+         world.witness_record(device.id()).had_witnesses(*event, time_s);
+}
+
+// A ride counts at its full speed for as long as it moves the device at all.
+double carry_speed_m_s(const World& world, const Device& device, double time_s) {
+  double sum_m_s = 0;
+  for (const int index : device.member().events) {
+    const Event& event = world.scenario().events[index];
+    if (event.kind == EventKind::kCarry && (event.active(time_s) || carried(event, time_s).velocity.x() != 0))
+      sum_m_s += event.speed_m_s;
+  }
+  return std::abs(sum_m_s);
+}
+
+bool covered_at(const World& world, const Device& device, const Rules& rules, double time_s) {
+  const std::vector<Event>& events = world.scenario().events;
+  const std::optional<int> bad_assist = device.latest_event(time_s, moves_assistance);
+  if (bad_assist && events[*bad_assist].position_m > kMaxBadAssistM) return false;
+  const auto in_force = [&](EventKind kind) {
+    return std::ranges::any_of(
+        events, [&](const Event& event) { return event.kind == kind && event.active(time_s); });
+  };
+  if (rules.first_version ? in_force(EventKind::kRepeater)
+                          : carry_speed_m_s(world, device, time_s) > kMaxCarryMS)
+    return false;
+  constexpr std::array kOfNeighbours{EventKind::kReflection, EventKind::kLiar, EventKind::kRepeater,
+                                     EventKind::kBadRanging};
+  if (std::ranges::none_of(kOfNeighbours, in_force)) return true;
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
-  return reflected_satellites(world, device.id(), neighbours, time_s) <= 1 &&
-         peers_covered(world, device, neighbours, time_s);
+  return reflected_satellites(world, device.id(), neighbours, time_s) <= rules.limits.reflections &&
+         peers_covered(world, device, neighbours, rules, time_s);
+}
+
+// Looks at both ends of the window and at every start of an event inside it.
+bool covered_by(const Rules& rules, const World& world, DeviceId id, std::int64_t second) {
+  const Device& device = world.device(id);
+  if (!settings_covered(device.venue(), world.scenario().ranging, rules.limits)) return false;
+  const auto from_s = static_cast<double>(second);
+  const double last_s = from_s + 1 - 1e-6;
+  if (!covered_at(world, device, rules, from_s) || !covered_at(world, device, rules, last_s)) return false;
+  return std::ranges::all_of(world.scenario().events, [&](const Event& event) {
+    return event.at_s <= from_s || event.at_s >= last_s || covered_at(world, device, rules, event.at_s);
+  });
 }
 
 }  // namespace
 
-// Looks at both ends of the window and at every start of an event inside it.
+EnvelopeLimits envelope_limits(gnss::SystemSet systems) {
+  return systems.size() > 1 ? kSeveralSystems : kOneSystem;
+}
+
 bool covered(const World& world, DeviceId id, std::int64_t second) {
-  const Device& device = world.device(id);
-  if (!settings_covered(device.venue(), world.scenario().ranging)) return false;
-  const auto from_s = static_cast<double>(second);
-  const double last_s = from_s + 1 - 1e-6;
-  if (!covered_at(world, device, from_s) || !covered_at(world, device, last_s)) return false;
-  return std::ranges::all_of(world.scenario().events, [&](const Event& event) {
-    return event.at_s <= from_s || event.at_s >= last_s || covered_at(world, device, event.at_s);
-  });
+  return covered_by({envelope_limits(world.scenario().systems)}, world, id, second);
+}
+
+bool covered_by_twin_rule(const World& world, DeviceId id, std::int64_t second) {
+  return covered_by({kOneSystem, true}, world, id, second) || covered(world, id, second);
 }
 
 }  // namespace canopy::world

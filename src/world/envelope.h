@@ -5,7 +5,25 @@
 
 namespace canopy::world {
 
+// The limits that depend on how many satellite systems there are.
+struct EnvelopeLimits {
+  double least_rician_k_db;
+  double echo_delay_m;
+  double shared_excess_m;
+  double ranging_sigma_m;
+  double blocked_excess_m;
+  int reflections;
+};
+EnvelopeLimits envelope_limits(gnss::SystemSet systems);
+
+inline constexpr double kMaxBadAssistM = 10000;
+inline constexpr double kMaxCarryMS = 100;
+
 // Whether the device is inside the envelope for all of true time [second, second + 1).
 bool covered(const World& world, DeviceId id, std::int64_t second);
+
+// The wider envelope of the twin rule. It also covers what version 0.1 did: a liar without witnesses, and a
+// ride at any speed, within the limits of one system.
+bool covered_by_twin_rule(const World& world, DeviceId id, std::int64_t second);
 
 }  // namespace canopy::world

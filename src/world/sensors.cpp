@@ -63,8 +63,7 @@ gnss::Geodetic assisted_position(const World& world, const Device& device, doubl
   const AssistError error(world.key("assisted position"), device, time_s);
   const double limit_m = world.scenario().assist.position_m;
   const Vec3 here = device.motion(time_s).position + limit_m * error.own_vector();
-  const std::optional<int> bad =
-      device.latest_event(time_s, [](const Event& event) { return event.position_m != 0; });
+  const std::optional<int> bad = device.latest_event(time_s, moves_assistance);
   if (!bad) return gnss::to_geodetic(site.to_ecef(here + limit_m * error.venue_vector()));
   // Along the ground, so that it stays a believable place however far off it is.
   const double angle = world.scenario().events[*bad].position_m / kEarthRadiusM;

@@ -38,6 +38,23 @@ std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) 
   return satellites;
 }
 
+double peer_power(const World& world, const Device& device, std::span<const DeviceId> neighbours,
+                  double time_s) {
+  const auto level_dbhz = [&](const Device& which) {
+    const Interval cn0_dbhz = which.venue().cn0_dbhz;
+    return (cn0_dbhz.low + cn0_dbhz.high) / 2 - which.sum_of(EventKind::kFade, &Event::db, time_s);
+  };
+  constexpr double kMostDb = 60;
+  const double own_dbhz = level_dbhz(device);
+  double power = 0;
+  for (const DeviceId id : neighbours) {
+    const Device& other = world.device(id);
+    if (!other.runs_throughout(time_s, time_s) || !world.reaches(id, device.id(), time_s)) continue;
+    power += std::pow(10, std::min(level_dbhz(other) - own_dbhz, kMostDb) / 10);
+  }
+  return power;
+}
+
 }  // namespace
 
 SecondSpan truth_seconds(const World& world, DeviceId id) {
@@ -60,7 +77,9 @@ Truth truth_at(const World& world, DeviceId id, std::int64_t second, std::int64_
   truth.position = gnss::to_geodetic(device.ecef(from_s + 1));
   truth.satellites = true_satellites(device, from_s);
   truth.link_bytes = link_bytes;
-  truth.cluster = 1 + static_cast<int>(world.neighbours(id, from_s).size());
+  const std::vector<DeviceId> neighbours = world.neighbours(id, from_s);
+  truth.cluster = 1 + static_cast<int>(neighbours.size());
+  truth.peer_power = peer_power(world, device, neighbours, from_s + 1);
   return truth;
 }
 

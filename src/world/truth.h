@@ -22,7 +22,8 @@ struct Truth {
   gnss::Geodetic position;  // at the end of the window
   std::vector<TrueSatellite> satellites;
   std::int64_t link_bytes = 0;
-  int cluster = 1;  // devices in link range, itself included
+  int cluster = 1;        // devices in link range, itself included
+  double peer_power = 0;  // of the running devices that can reach it, over its own
 };
 
 // Whole seconds of true time, [first, end). Second s is epoch World::first_epoch() + s.

@@ -47,6 +47,7 @@ World::World(Scenario scenario)
   population_ = populate(scenario_);
   devices_ = std::vector<Lazy<Device>>(population_.members.size());
   skies_ = std::vector<Lazy<Sky>>(population_.sites.size());
+  witness_records_ = std::vector<Lazy<WitnessRecord>>(population_.members.size());
   link_events_ = std::ranges::any_of(scenario_.events,
                                      [](const Event& event) { return event.kind == EventKind::kLink; });
 }
@@ -58,6 +59,11 @@ const Device& World::device(DeviceId id) const {
 const Sky& World::sky(int site) const {
   return skies_.at(site).get(
       [&] { return std::make_unique<const Sky>(scenario_, flown_, gps_time(0), population_.sites[site]); });
+}
+
+const WitnessRecord& World::witness_record(DeviceId id) const {
+  return witness_records_.at(id - 1).get(
+      [&] { return std::make_unique<const WitnessRecord>(*this, device(id)); });
 }
 
 // Every site ranks the satellites alike, so neighbouring sites pick the same ones if they see them.

@@ -9,6 +9,7 @@
 #include "gnss/navigation.h"
 #include "world/device.h"
 #include "world/scenario.h"
+#include "world/witnesses.h"
 
 namespace canopy::world {
 
@@ -40,6 +41,7 @@ class World {
   const Member& member(DeviceId id) const { return population_.members.at(id - 1); }
   const Device& device(DeviceId id) const;
   const Sky& sky(int site) const;
+  const WitnessRecord& witness_record(DeviceId id) const;
 
   // The satellites that a strong_satellite or reflection event picks at a site: bit prn - 1.
   std::uint32_t event_satellites(int event, int site) const;
@@ -83,6 +85,7 @@ class World {
   bool link_events_ = false;
   mutable std::vector<Lazy<Device>> devices_;
   mutable std::vector<Lazy<Sky>> skies_;
+  mutable std::vector<Lazy<WitnessRecord>> witness_records_;
 };
 
 }  // namespace canopy::world

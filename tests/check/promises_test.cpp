@@ -145,25 +145,103 @@ TEST_F(Promises, AFixFromGridsThatAllHadNoSignal) {
   EXPECT_THAT(check(), ElementsAre(promise::kNoCoasting));
 }
 
-TEST_F(Promises, ConfidenceThatSurvivesTheLossOfAllPeers) {
-  for (auto& [id, made] : run.devices) {
-    made.outputs[kAt].fix.grids = {{id, kStart + kAt, 'a'}};
-    made.outputs[kAt].fix.peers = 0;
+TEST_F(Promises, ConfidenceThatSurvivesTheLossOfAllPeersWhateverBoundItClaims) {
+  for (const double bound_m : {20, 35, 90}) {
+    for (auto& [id, made] : run.devices) {
+      made.truth[kAt].peer_power = 0;
+      hal::Fix& alone = made.outputs[kAt].fix;
+      alone.grids = {{id, kStart + kAt, 'a'}};
+      alone.peers = 0;
+      alone.bound_h_m = bound_m;
+    }
+    EXPECT_THAT(check(), ElementsAre(promise::kConfidence)) << bound_m;
   }
-  EXPECT_THAT(check(), ElementsAre(promise::kConfidence));
   for (auto& [id, made] : run.devices) made.outputs[kAt].fix.confidence = 0.5;
   EXPECT_THAT(check(), IsEmpty());
 }
 
-TEST_F(Promises, ConfidenceMayRiseWhenADeviceDoesBetterAlone) {
+TEST_F(Promises, ConfidenceMayRiseWhenADeviceLeavesOutPeersThatItStillHears) {
   for (auto& [id, made] : run.devices) {
     hal::Fix& alone = made.outputs[kAt].fix;
     alone.grids = {{id, kStart + kAt, 'a'}};
     alone.peers = 0;
-    alone.bound_h_m = 33;
     alone.confidence = 0.99;
   }
   EXPECT_THAT(check(), IsEmpty());
+}
+
+TEST_F(Promises, OutsideTheBoundInTheWindowsOfEnteringAndLeaving) {
+  device().set_error(0, 36);
+  device().set_error(59, 36);
+  std::vector<TruthLine>& truth = device().truth;
+  truth[1].before = truth[0].place;
+  truth[58].after = truth[59].place;
+  truth = {truth.begin() + 1, truth.end() - 1};
+  for (TruthLine& line : truth) line = parse_truth(1, format_truth(line));
+  EXPECT_THAT(check(), ElementsAre(promise::kBounds));
+  EXPECT_EQ(run.summary().tally.violations, 2);
+}
+
+TEST_F(Promises, NoFixWithoutAReasonCode) {
+  device().withhold(kAt);
+  device().outputs[kAt].reason_code = hal::Reason::kNone;
+  EXPECT_THAT(check(), ElementsAre(promise::kNoPosition));
+  run.info.reason_codes = false;
+  EXPECT_THAT(check(), IsEmpty());
+}
+
+TEST_F(Promises, SatellitesOfThreeSystemsMayShareANumberAndWrapAtTheirOwnCodeLength) {
+  for (auto& [id, made] : run.devices) {
+    for (std::size_t second = 0; second < made.truth.size(); ++second) {
+      TruthLine& truth = made.truth[second];
+      truth.satellites[1] = {1, 4091.99, 1000, 18, gnss::System::kGalileo};
+      truth.satellites[2] = {1, 10229.99, 1000, 18, gnss::System::kBeidou};
+      truth = parse_truth(id, format_truth(truth));
+      for (const int k : {1, 2}) {
+        made.outputs[second].fix.satellites[k].prn = 1;
+        made.outputs[second].fix.satellites[k].system = gnss::kSystems[k];
+      }
+    }
+  }
+  EXPECT_THAT(check(), IsEmpty());
+  EXPECT_NEAR(run.summary().tally.code_phase_m.percentile(100), 5.86, 0.05);
+  fix().satellites[1].code_phase_chips += 1023;
+  EXPECT_NEAR(run.summary().tally.code_phase_m.percentile(100), 299'800, 1500);
+}
+
+class WrongTime : public Promises {
+ protected:
+  // Device 1 is told a time that is 100 s ahead, and finds the right one in second 20.
+  WrongTime() {
+    run.info.audit = false;
+    run.info.events.push_back({"bad_assist", 0, 60, "", {1}, 0, 100});
+    device().outputs.erase(device().outputs.begin(), device().outputs.begin() + 20);
+    device().outputs.insert(device().outputs.begin(), hal::missed(1, kStart + 100, hal::Reason::kSilent));
+  }
+};
+
+TEST_F(WrongTime, LinesAreOwedOnlyFromTheFirstFix) {
+  EXPECT_THAT(check(), IsEmpty());
+  device().outputs.erase(device().outputs.begin() + 2);
+  EXPECT_THAT(check(), ElementsAre(promise::kOneLine));
+  run.info.events.clear();
+  EXPECT_THAT(check(), ElementsAre(promise::kOneLine, promise::kOrder));
+}
+
+TEST_F(WrongTime, AFixThatIsNamedASecondWrong) {
+  for (const double latency_ms : {230 - 1000, 230 + 1000}) {
+    device().latency_ms[kStart + 20] = latency_ms;
+    EXPECT_THAT(check(), ElementsAre(promise::kRightEpoch));
+  }
+}
+
+TEST_F(Promises, HeightCountsASecondWithoutAFixAsInfinite) {
+  for (auto& [id, made] : run.devices) {
+    for (int second = 30; second < 36; ++second) made.withhold(second);
+  }
+  EXPECT_NEAR(figures(conclude(run.summary()))["height_m"].get<double>(), 2, 0.01);
+  device().withhold(36);
+  EXPECT_EQ(figures(conclude(run.summary()))["height_m"], "inf");
 }
 
 TEST_F(Promises, OverTheLinkBudgetForFiveSeconds) {

@@ -31,6 +31,7 @@ struct MadeDevice {
   void withhold(int second, hal::Status status = hal::Status::kNoFix) {
     outputs.at(second).status = status;
     outputs.at(second).reason = "too weak";
+    outputs.at(second).reason_code = hal::reasons().front().reason;
   }
   void set_error(int second, double north_m) {
     outputs.at(second).fix.position.lat_deg =
@@ -84,6 +85,7 @@ struct MadeRun {
                              {},
                              25'000,
                              static_cast<int>(cluster.size())};
+      truth.peer_power = truth.cluster - 1;
       hal::Output output{id, epoch, hal::Status::kFix, "", {}};
       hal::Fix& fix = output.fix;
       fix.position = {truth.place.lat_deg, truth.place.lon_deg, 22};

@@ -19,13 +19,15 @@ std::string error_of(const std::string& text) {
 
 TEST(Scenario, DefaultsAreTheDocumentedOnes) {
   const nlohmann::json expected = nlohmann::json::parse(R"({
-    "seed": 1, "duration_s": 120, "start": "2024-03-01T08:00:00Z", "elevation_mask_deg": 7,
+    "seed": 1, "systems": ["G"], "duration_s": 120, "start": "2024-03-01T08:00:00Z", "elevation_mask_deg": 7,
     "origin": {"lat_deg": 47.60, "lon_deg": -122.34, "height_m": 20}, "sample_rate_hz": 2048000,
-    "link": {"kbit_s": 300, "range_m": 300, "delay_ms": [50, 300], "loss": 0.02, "duplicate": 0.005},
+    "link": {"kbit_s": 300, "range_m": 300, "delay_ms": [50, 300], "loss": 0.02, "duplicate": 0.005,
+             "multicast": false},
     "clock": {"offset_ppm": [-2, 2], "ramp_ppb_s": [-2, 2]},
-    "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4},
+    "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true},
     "assist": {"position_m": 300, "time_ms": 20, "frequency_ppm": 0.1},
     "venue": [{"name": "central", "east_m": 0, "north_m": 0, "radius_m": 120, "floors": 2, "devices": [40, 40],
+               "height_m": 0,
                "copies": 1, "spacing_m": 1000, "cn0_dbhz": [15, 20], "rician_k_db": 3, "echo_delay_m": 15,
                "shared_excess_m": 3, "sky_blocked_deg": [0, 0], "walking": 0.6, "churn_per_min": 0.1}],
     "event": [{"at_s": 60, "for_s": 10, "kind": "kill", "share": 1, "disk": "keep", "clock_step_s": 0}]})");
@@ -57,6 +59,24 @@ TEST(Scenario, ReadsTheKeysOfEveryEvent) {
   EXPECT_EQ(again.events[3].sync_ms, 400);
   EXPECT_EQ(again.events[4].offset_hz, -1000);
   EXPECT_EQ(again.events[5].speed_m_s, 15);
+}
+
+TEST(Scenario, ReadsSystemsAndRadios) {
+  const Scenario scenario = parse_scenario(to_toml(parse_scenario(
+      "systems = ['C', 'G']\ngalileo_codes = 'e1.txt'\n[link]\nmulticast = true\nair_mbit_s = 6\n[ranging]\n"
+      "timestamps = false\nrange_m = 40\n[[venue]]\nheight_m = -15\n",
+      "/data/s.toml")));
+  EXPECT_EQ(scenario.systems, (gnss::SystemSet{gnss::System::kGps, gnss::System::kBeidou}));
+  EXPECT_EQ(scenario.sample_rate_hz, 4096000);
+  EXPECT_EQ(scenario.galileo_codes, "/data/e1.txt");
+  EXPECT_TRUE(scenario.link.multicast);
+  EXPECT_EQ(scenario.link.air_mbit_s, 6);
+  EXPECT_FALSE(scenario.ranging.timestamps);
+  EXPECT_EQ(scenario.ranging.range_m, 40);
+  EXPECT_EQ(populate(scenario).sites[0].centre.height_m, 5);
+  EXPECT_EQ(parse_scenario("systems = ['G']\n[[venue]]").sample_rate_hz, 2048000);
+  EXPECT_THAT(error_of("systems = ['R']\n[[venue]]"), HasSubstr("names \"R\""));
+  EXPECT_THAT(error_of("systems = []\n[[venue]]"), HasSubstr("must be a list"));
 }
 
 TEST(Scenario, AcceptsFilesAsPeopleSaveThem) {

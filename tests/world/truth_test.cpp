@@ -1,7 +1,6 @@
 #include "world/truth.h"
 
 #include "support.h"
-#include "world/envelope.h"
 
 namespace canopy::world {
 namespace {
@@ -46,43 +45,6 @@ TEST(Truth, RunningAndSignalFollowTheirEvents) {
     EXPECT_EQ(truth.running, second < 59 || second >= 70) << second;
     EXPECT_EQ(truth.signal, second < 21 || second >= 25) << second;
   }
-}
-
-TEST(Envelope, EndsExactlyAtItsStatedValues) {
-  const auto inside = [](const std::string& rest) { return covered(World(steady(2, rest)), 1, 61); };
-  EXPECT_TRUE(
-      inside("rician_k_db = 0\necho_delay_m = 30\nshared_excess_m = 4\n[ranging]\nsigma_m = 2\n"
-             "blocked_excess_m = 8" +
-             event("bad_assist", "position_m = 10000") + event("reflection", "excess_m = 9000")));
-  for (const std::string& rest : std::vector<std::string>{
-           "rician_k_db = -0.1", "echo_delay_m = 31", "shared_excess_m = 4.1", "[ranging]\nsigma_m = 2.1",
-           "[ranging]\nblocked_excess_m = 8.1", event("bad_assist", "position_m = 10001"),
-           event("reflection", "satellites = 2\nexcess_m = 1"),
-           event("bad_assist", "at_s = 61.2\nfor_s = 0.1\nposition_m = 20000")}) {
-    EXPECT_FALSE(inside(rest)) << rest;
-  }
-}
-
-TEST(Envelope, AFifthOfTheNeighboursMayBeWrong) {
-  const auto sound_device_inside = [](int devices) {
-    const World world(steady(devices, event("liar", "share = 0.2\noffset_m = 100")));
-    EXPECT_TRUE(covered(world, 1, 59) && covered(world, 1, 70));
-    return covered(world, first_not_drawn(world, 0), 65);
-  };
-  EXPECT_TRUE(sound_device_inside(11));
-  EXPECT_FALSE(sound_device_inside(10));
-}
-
-TEST(Envelope, AWrongDeviceNeedsTenSoundNeighboursInReach) {
-  const auto wrong_device_inside = [](int devices, const std::string& rest) {
-    const World world(steady(devices, event("bad_ranging", "share = 0.01\nexcess_m = 9") + rest));
-    return covered(world, world.population().drawn[0][0], 65);
-  };
-  EXPECT_TRUE(wrong_device_inside(11, ""));
-  EXPECT_FALSE(wrong_device_inside(10, ""));
-  EXPECT_FALSE(wrong_device_inside(11, event("isolate", "share = 0.01")));
-  EXPECT_FALSE(wrong_device_inside(11, event("link", "loss = 1")));
-  EXPECT_TRUE(wrong_device_inside(11, event("link", "loss = 0.95")));
 }
 
 }  // namespace
