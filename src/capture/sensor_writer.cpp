@@ -33,10 +33,10 @@ void write_sensors(const world::World& world, DeviceId id, world::Interval span_
     for (const auto& sample : readings.barometer) lines.push_back({sample.at - origin, sample});
     for (const hal::RangingResult& r : readings.ranging) {
       const LocalNs peer_origin = origin_of(r.peer);
-      if (r.peer_received < peer_origin) continue;
+      if (r.sent < origin || (!r.distance_m && r.peer_received < peer_origin)) continue;
       lines.push_back({world.device(id).oscillator().local_ns(time_s) - origin,
                        hal::RangingResult{r.peer, r.sent - origin, r.peer_received - peer_origin,
-                                          r.peer_replied - peer_origin, r.received - origin}});
+                                          r.peer_replied - peer_origin, r.received - origin, r.distance_m}});
     }
     std::ranges::stable_sort(lines, {}, &standalone::SensorLine::at);
     for (const standalone::SensorLine& line : lines) {

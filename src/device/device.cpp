@@ -93,7 +93,7 @@ class Device::Core {
   void take_readings() {
     const hal::Readings readings = ports_.hardware.poll();
     navigator_.add_readings(readings);
-    neighbourhood_.add_readings(readings);
+    neighbourhood_.add_readings(readings, now());
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     if (navigator_.assisted())
       link_.set_budget(navigator_.aim().assistance().link_kbit_s, sheet_plan_.most_rangings);

@@ -204,7 +204,10 @@ Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidat
 }  // namespace
 
 std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId device) {
-  if (device != pool.suspects.self) return pool.neighbourhood.relative(device);
+  if (device != pool.suspects.self) {
+    const std::optional<neighbourhood::Relative> relative = pool.neighbourhood.relative(device);
+    return relative && relative->clock_known ? relative : std::nullopt;
+  }
   neighbourhood::Relative own;
   own.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s;
   return own;

@@ -23,12 +23,17 @@ struct Assistance {
 };
 
 // A two-way exchange that this device asked for. Only the asker gets the result.
+//
+// Timestamps that count on another clock than the samples, or that wrap, still give the distance.
 struct RangingResult {
   DeviceId peer = 0;
   LocalNs sent = 0;           // on this device's oscillator
   LocalNs peer_received = 0;  // on the peer's
   LocalNs peer_replied = 0;   // on the peer's, under a millisecond later
   LocalNs received = 0;       // on this device's
+  // From a radio that gives no timestamps. `sent` is then the time of the exchange, to about 50 ms, and the
+  // other three are not read.
+  std::optional<double> distance_m = std::nullopt;
 };
 
 // Dead-reckoned velocity over the 100 ms that end at `at`. Height changes show in the barometer.
@@ -41,6 +46,8 @@ struct MotionSample {
 struct BarometerSample {
   LocalNs at = 0;
   double height_m = 0;  // above the ellipsoid
+  // Where the venue has a reference barometer: the height that it reads, less its surveyed height.
+  std::optional<double> reference_error_m = std::nullopt;
 };
 
 // Everything new since the last poll.

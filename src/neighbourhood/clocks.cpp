@@ -71,9 +71,9 @@ std::vector<Clocks::Row> Clocks::make_rows(const Survey& survey) const {
   rows.reserve(survey.edges().size());
   for (const Edge& edge : survey.edges()) {
     if (edge.at < std::max(clocks_[edge.from].steady_since, clocks_[edge.to].steady_since)) continue;
-    if (seconds(instant_ - edge.at) > kWindowS) continue;
+    if (!edge.offset_ns || seconds(instant_ - edge.at) > kWindowS) continue;
     const auto offset_ns =
-        static_cast<std::int32_t>(edge.offset_ns - bases_ns[edge.to] + bases_ns[edge.from]);
+        static_cast<std::int32_t>(*edge.offset_ns - bases_ns[edge.to] + bases_ns[edge.from]);
     rows.push_back(
         {&edge, seconds(edge.at - instant_), offset_ns * kMetresPerNs, square(noise_.sigma_m(edge.range_m))});
   }

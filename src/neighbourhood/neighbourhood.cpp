@@ -2,6 +2,7 @@
 
 #include "neighbourhood/error_budget.h"
 #include "neighbourhood/schedule.h"
+#include "neighbourhood/stamp_check.h"
 
 namespace canopy::neighbourhood {
 namespace {
@@ -11,6 +12,11 @@ constexpr double kSignalS = 0.92;
 // Each second that an oscillator goes unmeasured, past the first, a jump of about this much may hide in it.
 constexpr double kUnseenJumpM = 60;
 constexpr double kFarM = 1000;
+// What is left of a clock without timestamps: the delay of a grid that is in time, and two cheap crystals.
+constexpr double kLinkDelayS = 0.3;
+constexpr double kCrystalRate = 1e-4;
+// Four seconds of requests.
+constexpr std::uint64_t kMostUnanswered = 32;
 
 }  // namespace
 
@@ -19,12 +25,16 @@ struct Neighbourhood::State {
 
   std::optional<Relative> describe(int slot, LocalNs instant) const;
   Vec2 velocity_m_s(int slot, LocalNs instant) const;
+  bool is_near(DeviceId peer) const;
 
   Survey survey;
   Clocks clocks;
   Shape shape;
   Orientation orientation;
-  std::uint64_t rangings = 0;
+  StampCheck stamp_check;
+  Schedule schedule;
+  bool has_peers = false;
+  double longest_range_m = 0;  // between the places of a pair that has been ranged
 
   // As of the last solve, since slots can change hands after it.
   BySlot<DeviceId> ids{};
@@ -35,20 +45,26 @@ struct Neighbourhood::State {
 
 Vec2 Neighbourhood::State::velocity_m_s(int slot, LocalNs instant) const {
   const Node& node = survey.node(slot);
-  return node.track.velocity_m_s(instant + node.base_ns.value_or(0), kSignalS) +
+  return node.track.velocity_m_s(instant + node.time_base_ns(), kSignalS) +
          orientation.bearing().mean * shape.plain_drift_m_s(slot);
 }
 
 std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant) const {
   const Node& node = survey.node(slot);
   const Clock& clock = clocks.of(slot);
-  if (!node.base_ns || !clock.known) return std::nullopt;
+  if (!node.least_base_ns) return std::nullopt;
   Relative relative;
-  relative.clock_offset_ns = *node.base_ns;
-  relative.clock_rate = clock.rate_m_s / kLightSpeed;
-  const double unseen_s = std::max(0.0, seconds(instant - clock.measured_at) - kSignalS / 2);
-  relative.clock_sigma_m = std::sqrt(clock.phase_m2 + square(kUnseenJumpM * unseen_s));
-  relative.clock_rate_sigma = std::sqrt(clock.rate_m2_s2) / kLightSpeed;
+  relative.clock_known =
+      node.base_ns && clock.known && !node.refuted_timestamps && !survey.node(kSelf).refuted_timestamps;
+  relative.clock_offset_ns = relative.clock_known ? *node.base_ns : *node.least_base_ns;
+  relative.clock_sigma_m = kLinkDelayS * kLightSpeed;
+  relative.clock_rate_sigma = kCrystalRate;
+  if (relative.clock_known) {
+    relative.clock_rate = clock.rate_m_s / kLightSpeed;
+    const double unseen_s = std::max(0.0, seconds(instant - clock.measured_at) - kSignalS / 2);
+    relative.clock_sigma_m = std::sqrt(clock.phase_m2 + square(kUnseenJumpM * unseen_s));
+    relative.clock_rate_sigma = std::sqrt(clock.rate_m2_s2) / kLightSpeed;
+  }
   relative.velocity_m_s = velocity_m_s(slot, instant);
 
   const std::optional<double>& own_height_m = survey.node(kSelf).height_m;
@@ -70,10 +86,24 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
 Neighbourhood::Neighbourhood(DeviceId self) : state_(std::make_unique<State>(self)) {}
 Neighbourhood::~Neighbourhood() = default;
 
-void Neighbourhood::add_readings(const hal::Readings& readings) { state_->survey.add_readings(readings); }
+bool Neighbourhood::State::is_near(DeviceId peer) const {
+  const std::optional<int> slot = survey.slot_of(peer);
+  const BySlot<Place>& places = shape.layout().places;
+  return slot && places[*slot].placed && places[kSelf].placed &&
+         (places[*slot].position_m - places[kSelf].position_m).norm() <= longest_range_m;
+}
+
+void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
+  state_->survey.add_readings(readings, now);
+  for (const hal::RangingResult& result : readings.ranging) {
+    if (to_ranging(result)) state_->schedule.note_answer(result.peer);
+  }
+  if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
+}
 
 DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers, LocalNs /*now*/) {
-  return ranging_target(state_->survey.node(kSelf).id, peers, state_->rangings++);
+  return state_->schedule.next(state_->survey.node(kSelf).id, peers,
+                               [&](DeviceId peer) { return state_->is_near(peer); });
 }
 
 Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }
@@ -90,12 +120,20 @@ void Neighbourhood::prepare(LocalNs /*now*/) { state_->shape.challenge(); }
 void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky,
                           const Witnesses& witnesses) {
   State& state = *state_;
-  const SlotSet renewed = state.survey.advance(instant);
-  state.clocks.solve(state.survey, renewed, instant);
+  const Survey::Renewed renewed = state.survey.advance(instant);
+  state.clocks.solve(state.survey, renewed.clocks, instant);
+  state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
   const Hints hints = by_slot(sky, state.survey);
-  state.shape.solve(state.survey, renewed, state.clocks.noise(), state.orientation.bearing().mean.transpose(),
-                    hints, instant);
+  state.shape.solve(state.survey, renewed.devices, state.clocks.noise(),
+                    state.orientation.bearing().mean.transpose(), hints, instant);
   state.orientation.solve(state.survey, state.shape, hints, instant, witnesses);
+  state.longest_range_m = 0;
+  for (const Range& range : state.shape.graph().ranges()) {
+    const BySlot<Place>& places = state.shape.layout().places;
+    if (!places[range.from].placed || !places[range.to].placed) continue;
+    const double apart_m = (places[range.to].position_m - places[range.from].position_m).norm();
+    state.longest_range_m = std::max(state.longest_range_m, std::min(apart_m, range.range_m));
+  }
 
   for (int slot = 0; slot < kSlots; ++slot) {
     state.ids[slot] = state.survey.node(slot).id;
@@ -117,6 +155,18 @@ std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {
 }
 
 OwnMotion Neighbourhood::own_motion() const { return state_->motion; }
+
+RangingState Neighbourhood::ranging_state() const {
+  const State& state = *state_;
+  if (!state.has_peers) return RangingState::kAlone;
+  if (state.schedule.unanswered() > kMostUnanswered) return RangingState::kNone;
+  if (state.shape.layout().places[kSelf].biased || state.shape.standing(kSelf).suspicion.lost()) {
+    return RangingState::kDisagrees;
+  }
+  const bool timed =
+      std::ranges::any_of(state.relatives, [](const auto& peer) { return peer && peer->clock_known; });
+  return timed ? RangingState::kTimestamps : RangingState::kDistances;
+}
 
 GeometryError Neighbourhood::geometry_error(std::span<const Share> shares) const {
   Pool pool;

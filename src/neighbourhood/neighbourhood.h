@@ -10,6 +10,9 @@ namespace canopy::neighbourhood {
 
 // A peer at the solved instant. Vectors are east, north, up.
 struct Relative {
+  // Whether timestamps give its clock. If not, the offset is good only to the delay of the link, the rate is
+  // zero, and their sigmas say so.
+  bool clock_known = true;
   // The peer's oscillator reading minus this device's, and how much faster it runs (1e-6 is 1 ppm).
   std::int64_t clock_offset_ns = 0;
   double clock_rate = 0;
@@ -37,6 +40,9 @@ struct SkyPosition {
   DeviceId device = 0;
   Vec2 position_m = Vec2::Zero();
   double sigma_m = 0;  // on each axis
+  // Its oscillator's reading at one GPS time that is the same for all, within a millisecond, by its own
+  // signal.
+  std::optional<LocalNs> middle = std::nullopt;
 };
 
 struct Share {
@@ -64,15 +70,24 @@ struct Witnesses {
   bool vouch_for_self = false;
 };
 
+enum class RangingState : std::uint8_t {
+  kAlone,       // there is no peer to range with
+  kTimestamps,  // it gives distances and clocks
+  kDistances,   // it gives distances alone, or its timestamps are not on the samples' oscillator
+  kNone,        // peers are listed, and no exchange succeeds
+  kDisagrees,   // this device's ranges fit no place among its peers, or are all too long
+};
+
 class Neighbourhood {
  public:
+  static constexpr std::size_t kMaxPeers = 127;
   static constexpr std::size_t kMaxReportBytes = 100;
 
   explicit Neighbourhood(DeviceId self);
   ~Neighbourhood();
 
   // Takes this device's ranging, motion, barometer and assistance.
-  void add_readings(const hal::Readings& readings);
+  void add_readings(const hal::Readings& readings, LocalNs now);
   // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly.
   DeviceId next_ranging_target(std::span<const DeviceId> peers, LocalNs now);
 
@@ -90,9 +105,10 @@ class Neighbourhood {
   void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky,
              const Witnesses& witnesses = {});
 
-  // The results of the last solve(). A peer whose clock is unknown has none.
+  // The results of the last solve(). A peer that has not been heard lately has none.
   std::optional<Relative> relative(DeviceId peer) const;
   OwnMotion own_motion() const;
+  RangingState ranging_state() const;
   GeometryError geometry_error(std::span<const Share> shares) const;
 
  private:

@@ -1,14 +1,19 @@
 #include "neighbourhood/report.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 
 namespace canopy::neighbourhood {
 namespace {
 
-// Header: time in ms (5 bytes), velocity (2 + 2), height (2).
-// Each ranging: tag (2), clock offset (4), age in ms (11 bits) and range (13 bits).
-constexpr std::size_t kHeaderBytes = 11;
-constexpr std::size_t kRangingBytes = 9;
+// Header: time in ms (5 bytes), velocity (2 + 2), height (2), flags (1).
+// Each ranging: tag (2), age in ms (11 bits) and range (13 bits), then the clock offset (4) if it has one.
+// Those that have one come first, and the flags' low bits count them.
+constexpr std::size_t kHeaderBytes = 12;
+constexpr std::size_t kRangingBytes = 5;
+constexpr std::size_t kOffsetBytes = 4;
+constexpr std::uint8_t kForeignFlag = 0x80;
 constexpr int kAgeBits = 11;
 constexpr double kMostRangeCode = (1 << 13) - 1;
 
@@ -49,18 +54,26 @@ std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
   constexpr LocalNs kLatest = (LocalNs{1} << 40) * kNsPerMs;
   for (const LocalNs stamp : {result.sent, result.peer_received, result.peer_replied, result.received}) {
     if (stamp < 0 || stamp >= kLatest) return std::nullopt;
+    if (result.distance_m) break;
+  }
+  const auto is_possible = [&](double range_m) {
+    return result.peer != 0 && range_m >= kShortestM && range_code(range_m) <= kMostRangeCode;
+  };
+  if (result.distance_m) {
+    if (!is_possible(*result.distance_m)) return std::nullopt;
+    return Ranging{tag_of(result.peer), result.sent, std::nullopt, *result.distance_m};
   }
   const LocalNs round_ns = result.received - result.sent;
   const LocalNs flight_ns = round_ns - (result.peer_replied - result.peer_received);
   const double range_m = static_cast<double>(flight_ns) * 1e-9 * kLightSpeed / 2;
-  if (result.peer == 0 || range_m < kShortestM || range_code(range_m) > kMostRangeCode) return std::nullopt;
+  if (round_ns < 0 || !is_possible(range_m)) return std::nullopt;
   return Ranging{tag_of(result.peer), result.sent + round_ns / 2,
                  static_cast<std::uint32_t>(clock_offset_ns(result)), range_m};
 }
 
 Bytes pack(const Report& report) {
   Bytes bytes;
-  bytes.reserve(kHeaderBytes + kMaxReportRangings * kRangingBytes);
+  bytes.reserve(kHeaderBytes + kMaxReportRangings * (kRangingBytes + kOffsetBytes));
   ByteWriter writer(bytes);
   const std::int64_t at_ms = report.at / kNsPerMs;
   put_low_bytes(writer, at_ms, 5);
@@ -68,21 +81,31 @@ Bytes pack(const Report& report) {
   writer.put(saturate<std::int16_t>(report.velocity_m_s.y() / kVelocityStepMS));
   writer.put(report.height_m ? saturate<std::uint16_t>((*report.height_m - kLowestM) / kHeightStepM)
                              : kNoHeight);
-  for (const Ranging& ranging :
-       std::span(report.rangings).last(std::min(report.rangings.size(), kMaxReportRangings))) {
-    const std::int64_t age_ms = at_ms - (ranging.at + kNsPerMs / 2) / kNsPerMs;
-    if (age_ms < 0 || age_ms * kNsPerMs > kMaxReportedAgeNs) continue;
+  const auto age_ms = [&](const Ranging& ranging) { return at_ms - (ranging.at + kNsPerMs / 2) / kNsPerMs; };
+  std::vector<Ranging> kept;
+  std::ranges::copy_if(std::span(report.rangings).last(std::min(report.rangings.size(), kMaxReportRangings)),
+                       std::back_inserter(kept), [&](const Ranging& ranging) {
+                         return age_ms(ranging) >= 0 && age_ms(ranging) * kNsPerMs <= kMaxReportedAgeNs;
+                       });
+  const auto untimed =
+      std::ranges::stable_partition(kept, [](const Ranging& r) { return r.offset_ns.has_value(); });
+  writer.put(static_cast<std::uint8_t>((kept.size() - untimed.size()) |
+                                       (report.foreign_timestamps ? kForeignFlag : 0)));
+  for (const Ranging& ranging : kept) {
     writer.put(ranging.peer);
-    writer.put(ranging.offset_ns);
-    put_low_bytes(writer, std::llround(range_code(ranging.range_m)) << kAgeBits | age_ms, 3);
+    put_low_bytes(writer, std::llround(range_code(ranging.range_m)) << kAgeBits | age_ms(ranging), 3);
+    if (ranging.offset_ns) writer.put(*ranging.offset_ns);
   }
   return bytes;
 }
 
 std::optional<Report> unpack(ByteView bytes) {
-  if (bytes.size() < kHeaderBytes || (bytes.size() - kHeaderBytes) % kRangingBytes != 0) return std::nullopt;
-  const std::size_t count = (bytes.size() - kHeaderBytes) / kRangingBytes;
-  if (count > kMaxReportRangings) return std::nullopt;
+  if (bytes.size() < kHeaderBytes) return std::nullopt;
+  const std::size_t timed = bytes[kHeaderBytes - 1] & ~kForeignFlag;
+  const std::size_t fixed_bytes = kHeaderBytes + timed * kOffsetBytes;
+  if (bytes.size() < fixed_bytes || (bytes.size() - fixed_bytes) % kRangingBytes != 0) return std::nullopt;
+  const std::size_t count = (bytes.size() - fixed_bytes) / kRangingBytes;
+  if (count > kMaxReportRangings || count < timed) return std::nullopt;
 
   ByteReader reader(bytes);
   Report report;
@@ -92,13 +115,14 @@ std::optional<Report> unpack(ByteView bytes) {
   if (const auto height = reader.get<std::uint16_t>(); height != kNoHeight) {
     report.height_m = kLowestM + height * kHeightStepM;
   }
-  report.rangings.resize(count);
-  for (Ranging& ranging : report.rangings) {
+  report.foreign_timestamps = (reader.get<std::uint8_t>() & kForeignFlag) != 0;
+  for (std::size_t i = 0; i < count; ++i) {
+    Ranging& ranging = report.rangings.emplace_back();
     ranging.peer = reader.get<Tag>();
-    ranging.offset_ns = reader.get<std::uint32_t>();
     const auto packed = static_cast<std::uint32_t>(get_low_bytes(reader, 3));
     ranging.at = report.at - (packed & ((1 << kAgeBits) - 1)) * kNsPerMs;
     ranging.range_m = range_of(packed >> kAgeBits);
+    if (i < timed) ranging.offset_ns = reader.get<std::uint32_t>();
   }
   return report;
 }

@@ -17,8 +17,8 @@ constexpr Tag tag_of(DeviceId id) { return static_cast<Tag>(id % 65521); }
 
 struct Ranging {
   Tag peer = 0;
-  LocalNs at = 0;               // on the asker's oscillator
-  std::uint32_t offset_ns = 0;  // the peer's reading minus the asker's, modulo 2^32
+  LocalNs at = 0;                          // on the asker's oscillator
+  std::optional<std::uint32_t> offset_ns;  // the peer's reading minus the asker's, modulo 2^32
   double range_m = 0;
 };
 
@@ -27,11 +27,12 @@ struct Report {
   Vec2 velocity_m_s = Vec2::Zero();  // the mean over the second before `at`
   std::optional<double> height_m;
   std::vector<Ranging> rangings;
+  bool foreign_timestamps = false;  // the sender's timestamps are not on its oscillator, whoever asks
 };
 
 // The peer's reading minus this device's.
 std::int64_t clock_offset_ns(const hal::RangingResult& result);
-// Nothing if no real exchange could have these timestamps.
+// Nothing if no real exchange could have this result.
 std::optional<Ranging> to_ranging(const hal::RangingResult& result);
 
 // Keeps the last kMaxReportRangings rangings that are young enough.

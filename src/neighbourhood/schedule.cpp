@@ -19,4 +19,27 @@ DeviceId ranging_target(DeviceId self, std::span<const DeviceId> peers, std::uin
   return peers[(ahead + (phase + turn * stride) % share) % peers.size()];
 }
 
+DeviceId Schedule::next(DeviceId self, std::span<const DeviceId> peers,
+                        const std::function<bool(DeviceId)>& is_near) {
+  // The rest are still tried, since only a range can show that the layout has a peer too far away.
+  constexpr std::uint64_t kTurnsPerRetry = 6;
+  std::erase_if(misses_, [&](DeviceId peer) { return !std::ranges::binary_search(peers, peer); });
+  std::vector<DeviceId> likely;
+  std::vector<DeviceId> silent;
+  for (const DeviceId peer : peers)
+    (misses_.contains(peer) && !is_near(peer) ? silent : likely).push_back(peer);
+  const bool retry = !silent.empty() && (likely.empty() || (turn_ + retries_) % kTurnsPerRetry == 0);
+  const DeviceId target =
+      retry ? silent[(self + retries_++) % silent.size()] : ranging_target(self, likely, turn_++);
+  if (target == 0) return 0;
+  misses_.insert(target);
+  ++unanswered_;
+  return target;
+}
+
+void Schedule::note_answer(DeviceId peer) {
+  misses_.erase(peer);
+  unanswered_ = 0;
+}
+
 }  // namespace canopy::neighbourhood

@@ -9,7 +9,7 @@
 namespace canopy::neighbourhood {
 
 // Each device holds a slot while it is heard from. There are a few more than peers, for those that just left.
-inline constexpr int kSlots = 68;
+inline constexpr int kSlots = 132;
 inline constexpr int kSelf = 0;
 template <typename T>
 using BySlot = std::array<T, kSlots>;

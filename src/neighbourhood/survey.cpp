@@ -18,12 +18,14 @@ constexpr std::size_t kMostEdges = 8 * kSlots * kMaxReportRangings;
 // A report can seem to arrive this long before it was made, through the errors of `now`.
 constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
 constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
+// An oscillator that leaps further ahead spoils its track, and not only its clock.
+constexpr LocalNs kMostLeapNs = kNsPerSecond;
 constexpr double kMotionSpanS = 0.1;
 constexpr Tag kNoTag = 0xffff;
 
 // The one base that equals `wrapped_ns` modulo 2^32 and means a delay of 0 to 4.2 s for the node's reports.
 void unwrap_base(Node& node, std::uint32_t wrapped_ns) {
-  if (node.base_ns || !node.least_base_ns) return;
+  if (node.base_ns || !node.least_base_ns || node.foreign_timestamps) return;
   const std::int64_t least_ns = *node.least_base_ns - kEarliestNs;
   node.base_ns = least_ns + static_cast<std::uint32_t>(wrapped_ns - static_cast<std::uint32_t>(least_ns));
 }
@@ -34,10 +36,10 @@ Survey::Survey(DeviceId self) {
   tags_.fill(kNoTag);
   tags_[kSelf] = tag_of(self);
   nodes_[kSelf].id = self;
-  nodes_[kSelf].base_ns = 0;
+  nodes_[kSelf].base_ns = nodes_[kSelf].least_base_ns = 0;
 }
 
-void Survey::add_readings(const hal::Readings& readings) {
+void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   Node& self = nodes_[kSelf];
   for (const hal::MotionSample& sample : readings.motion) {
     self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
@@ -45,30 +47,43 @@ void Survey::add_readings(const hal::Readings& readings) {
   for (const hal::BarometerSample& sample : readings.barometer) {
     if (std::isfinite(sample.height_m)) self.height_m = sample.height_m;
   }
-  for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result);
+  for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
 }
 
-void Survey::add_own_ranging(const hal::RangingResult& result) {
-  const std::optional<Ranging> ranging = to_ranging(result);
-  if (!ranging || result.peer == nodes_[kSelf].id) return;
+void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
+  Node& self = nodes_[kSelf];
+  std::optional<Ranging> ranging = to_ranging(result);
+  if (!ranging || result.peer == self.id) return;
+  if (ranging->offset_ns) {
+    stamp_clock_.observe(ranging->at, now);
+    self.foreign_timestamps = stamp_clock_.is_foreign();
+    if (self.foreign_timestamps || self.refuted_timestamps)
+      ranging->at = stamp_clock_.to_local(ranging->at, now);
+    if (self.foreign_timestamps) ranging->offset_ns.reset();
+  }
   if (unreported_.size() == kMaxReportRangings) unreported_.erase(unreported_.begin());
   unreported_.push_back(*ranging);
-
-  const std::int64_t offset_ns = clock_offset_ns(result);
-  if (const std::optional<int> slot = slot_of(result.peer)) {
-    if (std::abs(nodes_[*slot].base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget(*slot);
-  }
-  Node& node = nodes_[claim_slot(result.peer, ranging->at)];
-  if (!node.base_ns) node.base_ns = offset_ns;
   add_waiting(kSelf, *ranging);
+
+  // This device has the whole offset, where reports carry its low bits.
+  const std::optional<int> slot = slot_of(result.peer);
+  if (!slot || !ranging->offset_ns || nodes_[*slot].foreign_timestamps) return;
+  Node& node = nodes_[*slot];
+  const std::int64_t offset_ns = clock_offset_ns(result);
+  if (std::abs(node.base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget_clock(*slot);
+  if (!node.base_ns && offset_ns > node.least_base_ns.value_or(0) - kEarliestNs) node.base_ns = offset_ns;
 }
 
 void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
   const std::int64_t least_ns = report.at - now;
   if (const std::optional<int> known = slot_of(from)) {
-    const std::int64_t delay_ns = nodes_[*known].base_ns.value_or(least_ns) - least_ns;
+    Node& node = nodes_[*known];
+    node.foreign_timestamps = report.foreign_timestamps;
+    if (node.foreign_timestamps) forget_clock(*known);
+    const std::int64_t delay_ns = node.time_base_ns() - least_ns;
     if (delay_ns > kSilenceNs) return;
-    if (delay_ns < -kEarliestNs) forget(*known);
+    if (delay_ns < -kEarliestNs && !node.refuted_timestamps) forget_clock(*known);
+    if (delay_ns < -kMostLeapNs) forget(*known);
   }
   const int slot = claim_slot(from, now);
   Node& node = nodes_[slot];
@@ -78,38 +93,33 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
     node.track.add(report.at, report.velocity_m_s, 1);
     node.height_m = report.height_m;
   }
+  node.foreign_timestamps = report.foreign_timestamps;
   node.last_reports.back() = report.at;
   std::ranges::sort(node.last_reports, std::greater());
-  node.least_base_ns = std::max(node.least_base_ns.value_or(least_ns), least_ns);
+  if (!node.least_base_ns) node.arrival_bases_ns.fill(least_ns);
+  std::shift_right(node.arrival_bases_ns.begin(), node.arrival_bases_ns.end(), 1);
+  node.arrival_bases_ns.front() = least_ns;
+  node.least_base_ns = std::ranges::max(node.arrival_bases_ns);
   for (const Ranging& ranging : report.rangings) add_waiting(slot, ranging);
 }
 
 Report Survey::take_report(LocalNs now) {
   const Node& self = nodes_[kSelf];
   return {now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m,
-          std::exchange(unreported_, {})};
+          std::exchange(unreported_, {}), self.foreign_timestamps};
 }
 
-SlotSet Survey::advance(LocalNs instant) {
+Survey::Renewed Survey::advance(LocalNs instant) {
   for (int slot = 1; slot < kSlots; ++slot) {
     if (nodes_[slot].id != 0 && std::abs(instant - nodes_[slot].heard_at) > kSilenceNs) forget(slot);
   }
   std::erase_if(
       edges_, [&](const Edge& edge) { return edge.at < instant - kWindowNs || edge.at > instant + kLeadNs; });
   for (Edge& edge : edges_) edge.fresh = false;
-  // Each pass gives a base to the neighbours of those that have one.
-  constexpr int kMostPasses = 4;
+  spread_bases();
   std::vector<Check> checks;
-  for (int pass = 0; pass < kMostPasses; ++pass) {
-    const auto known = [](const Node& node) { return node.base_ns.has_value() == (node.id != 0); };
-    const bool last = std::ranges::all_of(nodes_, known);
-    std::erase_if(waiting_, [&](const Waiting& waiting) { return admit(waiting, instant, checks); });
-    if (last) break;
-  }
-  std::erase_if(waiting_, [&](const Waiting& waiting) {
-    return waiting.delayed || !slot_of_tag(waiting.ranging.peer);
-  });
-  for (Waiting& waiting : waiting_) waiting.delayed = true;
+  for (const Waiting& waiting : waiting_) admit(waiting, instant, checks);
+  waiting_.clear();
   forget_leapers(checks);
   rank_edges(instant);
   return std::exchange(renewed_, {});
@@ -131,33 +141,52 @@ void Survey::forget_leapers(std::span<const Check> checks) {
   if (std::ranges::none_of(checks, &Check::failed)) return;
   for (const Change& change : find_changes(checks, kLeastFailures, 0)) {
     for (int slot = 1; slot < kSlots; ++slot) {
-      if (change.slot == slot || change.slot == kSelf) forget(slot);
+      if (change.slot == slot || change.slot == kSelf) forget_clock(slot);
     }
   }
 }
 
-// True once nothing more can be done with it.
-bool Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks) {
+// Each pass gives a base to the neighbours of those that have one.
+void Survey::spread_bases() {
+  constexpr int kMostPasses = 4;
+  const auto count = [&] {
+    return std::ranges::count_if(nodes_, [](const Node& n) { return n.id != 0 && !n.base_ns; });
+  };
+  for (std::ptrdiff_t pass = 0, before = 0; pass < kMostPasses && std::exchange(before, count()) != count();
+       ++pass) {
+    for (const auto& [ranging, from_slot] : waiting_) {
+      const std::optional<int> slot = ranging.offset_ns ? slot_of_tag(ranging.peer) : std::nullopt;
+      if (!slot) continue;
+      Node& from = nodes_[from_slot];
+      Node& to = nodes_[*slot];
+      if (from.foreign_timestamps || to.foreign_timestamps) continue;
+      if (from.base_ns) unwrap_base(to, static_cast<std::uint32_t>(*from.base_ns) + *ranging.offset_ns);
+      if (to.base_ns) unwrap_base(from, static_cast<std::uint32_t>(*to.base_ns) - *ranging.offset_ns);
+    }
+  }
+}
+
+void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks) {
   const Ranging& ranging = waiting.ranging;
   const std::optional<int> slot = slot_of_tag(ranging.peer);
-  if (!slot || *slot == waiting.from) return true;
-  Node& from = nodes_[waiting.from];
-  Node& to = nodes_[*slot];
-  if (from.base_ns) unwrap_base(to, static_cast<std::uint32_t>(*from.base_ns) + ranging.offset_ns);
-  if (to.base_ns) unwrap_base(from, static_cast<std::uint32_t>(*to.base_ns) - ranging.offset_ns);
-  if (!from.base_ns || !to.base_ns) return false;
-
-  const LocalNs at = ranging.at - *from.base_ns;
-  const auto unexplained_ns =
-      static_cast<std::int32_t>(ranging.offset_ns - static_cast<std::uint32_t>(*to.base_ns - *from.base_ns));
+  if (!slot || *slot == waiting.from) return;
+  const Node& from = nodes_[waiting.from];
+  const Node& to = nodes_[*slot];
+  const LocalNs at = ranging.at - from.time_base_ns();
   const auto to_slot = static_cast<std::uint8_t>(*slot);
-  const bool leapt = std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs;
-  checks.push_back({waiting.from, to_slot, leapt, at});
-  if (leapt) return true;
-  if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return true;
-  edges_.push_back({at, to.walked_m(at) - from.walked_m(at), ranging.offset_ns,
-                    static_cast<float>(ranging.range_m), waiting.from, to_slot});
-  return true;
+  std::optional<std::uint32_t> offset_ns = ranging.offset_ns;
+  if (!from.base_ns || !to.base_ns || from.foreign_timestamps || to.foreign_timestamps) offset_ns.reset();
+  if (offset_ns) {
+    const auto unexplained_ns =
+        static_cast<std::int32_t>(*offset_ns - static_cast<std::uint32_t>(*to.base_ns - *from.base_ns));
+    const bool leapt = std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs;
+    checks.push_back({waiting.from, to_slot, leapt, at});
+    // The peer may be a stranger with this one's tag.
+    if (leapt) return;
+  }
+  if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return;
+  edges_.push_back({at, to.walked_m(at) - from.walked_m(at), offset_ns, static_cast<float>(ranging.range_m),
+                    waiting.from, to_slot});
 }
 
 void Survey::move_base(int slot, std::int64_t by_ns) {
@@ -168,9 +197,19 @@ void Survey::forget(int slot) {
   if (nodes_[slot].id == 0) return;
   nodes_[slot] = {};
   tags_[slot] = kNoTag;
-  renewed_.set(slot);
+  renewed_.devices.set(slot);
+  renewed_.clocks.set(slot);
   std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.from == slot; });
   std::erase_if(edges_, [&](const Edge& edge) { return edge.from == slot || edge.to == slot; });
+}
+
+void Survey::forget_clock(int slot) {
+  if (!nodes_[slot].base_ns) return;
+  nodes_[slot].base_ns.reset();
+  renewed_.clocks.set(slot);
+  for (Edge& edge : edges_) {
+    if (edge.from == slot || edge.to == slot) edge.offset_ns.reset();
+  }
 }
 
 std::optional<int> Survey::slot_of(DeviceId id) const {
@@ -191,7 +230,8 @@ int Survey::claim_slot(DeviceId id, LocalNs now) {
   if (!slot) {
     slot = std::ranges::min_element(nodes_.begin() + 1, nodes_.end(), {}, &Node::heard_at) - nodes_.begin();
     forget(*slot);
-    renewed_.set(*slot);
+    renewed_.devices.set(*slot);
+    renewed_.clocks.set(*slot);
     nodes_[*slot].id = id;
     tags_[*slot] = tag_of(id);
   }

@@ -3,6 +3,7 @@
 
 #include "neighbourhood/changes.h"
 #include "neighbourhood/report.h"
+#include "neighbourhood/stamp_clock.h"
 #include "neighbourhood/track.h"
 
 namespace canopy::neighbourhood {
@@ -10,21 +11,28 @@ namespace canopy::neighbourhood {
 struct Node {
   DeviceId id = 0;  // 0 if the slot is free
   LocalNs heard_at = kLongAgo;
-  // Its oscillator's reading minus this device's, to well under a millisecond.
+  // Its oscillator's reading minus this device's, to well under a millisecond, if timestamps give it.
   std::optional<std::int64_t> base_ns;
-  // The same from the arrival of its reports: too low by the least of their delays.
+  // The same from the arrival of its last reports: too low by the least of their delays.
   std::optional<std::int64_t> least_base_ns;
-  std::array<LocalNs, 4> last_reports{};  // the newest first
-  Track track;                            // on its own oscillator
+  std::array<LocalNs, 4> last_reports{};           // the newest first
+  std::array<std::int64_t, 4> arrival_bases_ns{};  // of the last to arrive
+  bool foreign_timestamps = false;                 // by its own report
+  bool refuted_timestamps = false;                 // by the satellite signal
+  Track track;                                     // on its own oscillator
   std::optional<double> height_m;
 
-  Vec2 walked_m(LocalNs own_time) const { return track.position_m(own_time + base_ns.value_or(0)); }
+  // The best of the two bases.
+  std::int64_t time_base_ns() const {
+    return base_ns && !refuted_timestamps ? *base_ns : least_base_ns.value_or(0);
+  }
+  Vec2 walked_m(LocalNs own_time) const { return track.position_m(own_time + time_base_ns()); }
 };
 
 struct Edge {
   LocalNs at = 0;  // on this device's oscillator
   Vec2 walked_m;   // by `to`, less that by `from`, each from its track's origin
-  std::uint32_t offset_ns = 0;
+  std::optional<std::uint32_t> offset_ns;
   float range_m = 0;
   std::uint8_t from = 0;
   std::uint8_t to = 0;
@@ -37,14 +45,19 @@ class Survey {
  public:
   explicit Survey(DeviceId self);
 
-  void add_readings(const hal::Readings& readings);
+  void add_readings(const hal::Readings& readings, LocalNs now);
   void add_report(DeviceId from, const Report& report, LocalNs now);
   // This device's measurements since the last call.
   Report take_report(LocalNs now);
 
-  // Drops what is too old for `instant` and admits what has arrived. Returns the slots whose holders have
-  // changed since the last call.
-  SlotSet advance(LocalNs instant);
+  // Since the last advance().
+  struct Renewed {
+    SlotSet devices;  // the slots whose holders have changed
+    SlotSet clocks;   // those, and the ones whose oscillators have leapt
+  };
+  // Drops what is too old for `instant` and admits what has arrived.
+  Renewed advance(LocalNs instant);
+  void refute_timestamps(int slot, bool refuted) { nodes_[slot].refuted_timestamps = refuted; }
   // Follows a peer's oscillator as it drifts.
   void move_base(int slot, std::int64_t by_ns);
   // Frees a peer's slot. It takes a new one when it is next heard.
@@ -58,20 +71,22 @@ class Survey {
   struct Waiting {
     Ranging ranging;
     std::uint8_t from = 0;
-    bool delayed = false;  // one advance() could not place it
   };
 
   int claim_slot(DeviceId id, LocalNs now);
-  void add_own_ranging(const hal::RangingResult& result);
+  void add_own_ranging(const hal::RangingResult& result, LocalNs now);
+  void forget_clock(int slot);
+  void spread_bases();
   void add_waiting(int from, const Ranging& ranging);
   std::optional<int> slot_of_tag(Tag tag) const;
-  bool admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
+  void admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
   void rank_edges(LocalNs instant);
   void forget_leapers(std::span<const Check> checks);
 
   BySlot<Node> nodes_;
   BySlot<Tag> tags_{};
-  SlotSet renewed_;
+  Renewed renewed_;
+  StampClock stamp_clock_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
   std::vector<Ranging> unreported_;

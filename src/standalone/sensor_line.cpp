@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include <charconv>
+#include <cmath>
 
 namespace canopy::standalone {
 namespace {
@@ -14,6 +15,8 @@ using Object = simdjson::dom::object;
 constexpr std::int64_t kMaxNs = std::int64_t{1} << 60;
 constexpr double kMaxSpeedMS = 1000;
 constexpr double kMaxHeightM = 100'000;
+constexpr double kLeastDistanceM = -20;  // noise can make a distance negative
+constexpr double kMostDistanceM = 50'000;
 
 template <typename T>
 T number(Object object, std::string_view name, T least, T most) {
@@ -29,15 +32,40 @@ LocalNs instant(Object object, std::string_view name) {
   return number<std::int64_t>(object, name, 0, kMaxNs);
 }
 
-hal::RangingResult parse_ranging(Object object) {
-  const hal::RangingResult result{
-      static_cast<DeviceId>(number<std::int64_t>(object, "peer", 1, std::numeric_limits<DeviceId>::max())),
-      instant(object, "sent_ns"), instant(object, "peer_received_ns"), instant(object, "peer_replied_ns"),
-      instant(object, "received_ns")};
+bool has(Object object, std::string_view name) { return object.at_key(name).error() == simdjson::SUCCESS; }
+
+hal::RangingResult parse_ranging(Object object, LocalNs at) {
+  const auto peer =
+      static_cast<DeviceId>(number<std::int64_t>(object, "peer", 1, std::numeric_limits<DeviceId>::max()));
+  if (has(object, "distance_m")) {
+    return {.peer = peer,
+            .sent = has(object, "sent_ns") ? instant(object, "sent_ns") : at,
+            .distance_m = number(object, "distance_m", kLeastDistanceM, kMostDistanceM)};
+  }
+  const hal::RangingResult result{peer, instant(object, "sent_ns"), instant(object, "peer_received_ns"),
+                                  instant(object, "peer_replied_ns"), instant(object, "received_ns")};
   if (result.received < result.sent || result.peer_replied < result.peer_received) {
     throw InputError("the timestamps of a ranging exchange run backwards");
   }
   return result;
+}
+
+// The height at which the International Standard Atmosphere has this pressure.
+double pressure_height_m(Object object, std::string_view name) {
+  return 44330.8 * (1 - std::pow(number(object, name, 1e3, 2e5) / 101325, 0.190263));
+}
+
+hal::BarometerSample parse_barometer(Object object, LocalNs at) {
+  hal::BarometerSample sample{at, has(object, "pressure_pa")
+                                      ? pressure_height_m(object, "pressure_pa")
+                                      : number(object, "height_m", -kMaxHeightM, kMaxHeightM)};
+  if (has(object, "reference_pressure_pa") || has(object, "reference_height_m")) {
+    sample.reference_error_m = pressure_height_m(object, "reference_pressure_pa") -
+                               number(object, "reference_height_m", -kMaxHeightM, kMaxHeightM);
+  } else if (has(object, "reference_error_m")) {
+    sample.reference_error_m = number(object, "reference_error_m", -kMaxHeightM, kMaxHeightM);
+  }
+  return sample;
 }
 
 Neighbours parse_neighbours(Object object) {
@@ -58,9 +86,8 @@ SensorLine parse_object(Object object) {
     return {at, hal::MotionSample{at, number(object, "east_m_s", -kMaxSpeedMS, kMaxSpeedMS),
                                   number(object, "north_m_s", -kMaxSpeedMS, kMaxSpeedMS)}};
   }
-  if (kind == "barometer")
-    return {at, hal::BarometerSample{at, number(object, "height_m", -kMaxHeightM, kMaxHeightM)}};
-  if (kind == "ranging") return {at, parse_ranging(object)};
+  if (kind == "barometer") return {at, parse_barometer(object, at)};
+  if (kind == "ranging") return {at, parse_ranging(object, at)};
   if (kind == "neighbours") return {at, parse_neighbours(object)};
   throw InputError("`kind` must be motion, barometer, ranging or neighbours");
 }
@@ -70,10 +97,16 @@ std::string members(const hal::MotionSample& sample) {
 }
 
 std::string members(const hal::BarometerSample& sample) {
-  return fmt::format(R"("barometer","height_m":{:.3f})", sample.height_m);
+  return fmt::format(R"("barometer","height_m":{:.3f})", sample.height_m) +
+         (sample.reference_error_m ? fmt::format(R"(,"reference_error_m":{:.3f})", *sample.reference_error_m)
+                                   : "");
 }
 
 std::string members(const hal::RangingResult& r) {
+  if (r.distance_m) {
+    return fmt::format(R"("ranging","peer":{},"sent_ns":{},"distance_m":{:.3f})", r.peer, r.sent,
+                       *r.distance_m);
+  }
   return fmt::format(
       R"("ranging","peer":{},"sent_ns":{},"peer_received_ns":{},"peer_replied_ns":{},"received_ns":{})",
       r.peer, r.sent, r.peer_received, r.peer_replied, r.received);

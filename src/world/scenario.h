@@ -54,6 +54,8 @@ struct RangingSettings {
   double blocked_excess_m = 4;
   bool timestamps = true;         // if not, an exchange gives the distance alone
   std::optional<double> range_m;  // if not set, the link's
+  double distance_only = 0;       // the share of devices whose radios give no timestamps
+  double foreign_timestamps = 0;  // the share whose timestamps are not on the oscillator of their samples
 };
 
 struct AssistSettings {
@@ -79,6 +81,7 @@ struct Venue {
   Interval sky_blocked_deg{0, 0};  // clockwise from `low` to `high`, which may be the smaller
   double walking = 0.6;
   double churn_per_min = 0.1;
+  bool reference_pressure = false;  // whether it broadcasts the reading of a surveyed barometer
 };
 
 enum class EventKind {

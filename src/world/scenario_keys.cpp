@@ -172,6 +172,8 @@ void visit_settings(Table& table, Scenario& scenario) {
   table.table("ranging", [&](Table& ranging) {
     ranging.real("sigma_m", scenario.ranging.sigma_m, {0, 1000}, kOptional);
     ranging.real("blocked", scenario.ranging.blocked, kShare, kOptional);
+    ranging.real("distance_only", scenario.ranging.distance_only, kShare, kOptional);
+    ranging.real("foreign_timestamps", scenario.ranging.foreign_timestamps, kShare, kOptional);
     ranging.real("blocked_excess_m", scenario.ranging.blocked_excess_m, {0, 1000}, kOptional);
     ranging.flag("timestamps", scenario.ranging.timestamps);
     visit_optional(ranging, "range_m", scenario.ranging.range_m, kRangeM);
@@ -199,6 +201,7 @@ void visit_venue(Table& table, Venue& venue) {
   table.real("shared_excess_m", venue.shared_excess_m, {0, 1000}, kOptional);
   table.sector("sky_blocked_deg", venue.sky_blocked_deg);
   table.real("walking", venue.walking, kShare, kOptional);
+  table.flag("reference_pressure", venue.reference_pressure);
   table.real("churn_per_min", venue.churn_per_min, {0, 60}, kOptional);
 }
 

@@ -13,9 +13,11 @@ constexpr double kSpeedNoiseMS = 0.1;
 constexpr double kBarometerDeviceSigmaM = 1;
 constexpr double kBarometerVenueSigmaM = 8;
 constexpr double kBarometerNoiseM = 0.3;
+constexpr double kReferenceBarometerSigmaM = 0.5;
 constexpr double kRangingSigmaPerM = 0.01;
 constexpr double kBlockedExcessS = 10;
 constexpr Interval kTurnaroundS{200e-6, 800e-6};
+constexpr Interval kExchangeTimeErrorS{0, 0.02};  // as a driver notes it, with no timestamps
 constexpr double kEarthRadiusM = 6371e3;
 
 // A wholly fixed error would let a device read its true motion and clock rate from the differences.
@@ -94,10 +96,28 @@ double bad_ranging_m(const World& world, const Device& a, const Device& b, doubl
   return sum_m;
 }
 
-// What the oscillator reads at `time_s`, with an error of `late_s` in the stamp.
-LocalNs stamp(const Device& device, double time_s, double late_s) {
+bool gives_timestamps(const World& world, const Device& device) {
+  const RangingSettings& settings = world.scenario().ranging;
+  return settings.timestamps && !world.key("distance only").with(device.id()).chance(settings.distance_only);
+}
+
+// What the ranging radio's clock reads at `time_s`, with an error of `late_s` in the stamp. A foreign clock
+// is one of three kinds: the oscillator behind a fixed delay, another crystal that was set from it at the
+// start, or another crystal whose count wraps, as UWB's does. Radios correct an exchange for the difference
+// in rate, so the drift is that at `exchange_s`.
+LocalNs stamp(const World& world, const Device& device, double exchange_s, double time_s, double late_s) {
+  constexpr Interval kDelayS{0.5e-6, 200e-6};
+  constexpr Interval kCrystalError{-20e-6, 20e-6};
+  constexpr LocalNs kWrapNs = 17'207'401'025;
   const Oscillator& oscillator = device.oscillator();
-  return oscillator.origin_ns() + std::llround((time_s + oscillator.bias_s(time_s) + late_s) * 1e9);
+  const LocalNs own =
+      oscillator.origin_ns() + std::llround((time_s + oscillator.bias_s(time_s) + late_s) * 1e9);
+  const Key key = world.key("foreign timestamps").with(device.id());
+  if (!key.chance(world.scenario().ranging.foreign_timestamps)) return own;
+  const double kind = key.with("kind").uniform({0, 3});
+  if (kind < 1) return own + std::llround(1e9 * key.with("delay").uniform(kDelayS));
+  const LocalNs drifted = own + std::llround(1e9 * exchange_s * key.with("crystal").uniform(kCrystalError));
+  return kind < 2 ? drifted : drifted % kWrapNs;
 }
 
 }  // namespace
@@ -137,11 +157,18 @@ hal::MotionSample read_motion(const World& world, const Device& device, double t
 
 hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise) {
   const Key key = world.key("barometer");
-  const double bias_m = kBarometerVenueSigmaM * key.with("venue").with(device.site().index).normal() +
-                        kBarometerDeviceSigmaM * key.with(device.id()).normal() +
+  const Key site = key.with("venue").with(device.site().index);
+  const double weather_m = kBarometerVenueSigmaM * site.normal();
+  const double bias_m = weather_m + kBarometerDeviceSigmaM * key.with(device.id()).normal() +
                         device.sum_of(EventKind::kBadBarometer, &Event::offset_m, time_s);
   const double height_m = gnss::to_geodetic(device.ecef(time_s)).height_m;
-  return {device.oscillator().local_ns(time_s), height_m + bias_m + kBarometerNoiseM * noise.normal()};
+  hal::BarometerSample sample{device.oscillator().local_ns(time_s),
+                              height_m + bias_m + kBarometerNoiseM * noise.normal()};
+  if (device.venue().reference_pressure) {
+    sample.reference_error_m = weather_m + kReferenceBarometerSigmaM * site.with("reference").normal() +
+                               kBarometerNoiseM * noise.with("reference").normal();
+  }
+  return sample;
 }
 
 hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Device& peer,
@@ -159,10 +186,17 @@ hal::RangingResult exchange_ranging(const World& world, const Device& asker, con
 
   hal::RangingResult result;
   result.peer = peer.id();
-  result.sent = stamp(asker, time_s, 0);
-  result.peer_received = stamp(peer, time_s + flight_s, (range_error_m + clock_error_m) / kLightSpeed);
-  result.peer_replied = stamp(peer, replied_s, 0);
-  result.received = stamp(asker, replied_s + flight_s, (range_error_m - clock_error_m) / kLightSpeed);
+  if (!gives_timestamps(world, asker) || !gives_timestamps(world, peer)) {
+    result.sent = asker.oscillator().local_ns(time_s + random.next().uniform(kExchangeTimeErrorS));
+    result.distance_m = distance_m + range_error_m;
+    return result;
+  }
+  result.sent = stamp(world, asker, time_s, time_s, 0);
+  result.peer_received =
+      stamp(world, peer, time_s, time_s + flight_s, (range_error_m + clock_error_m) / kLightSpeed);
+  result.peer_replied = stamp(world, peer, time_s, replied_s, 0);
+  result.received =
+      stamp(world, asker, time_s, replied_s + flight_s, (range_error_m - clock_error_m) / kLightSpeed);
   return result;
 }
 

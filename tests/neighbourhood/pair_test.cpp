@@ -24,8 +24,8 @@ class Pair : public testing::Test {
       readings.ranging.push_back(
           {1, sent, at + kFlightNs, at + kFlightNs + 1000, sent + 2 * kFlightNs + 1000});
     }
-    peer_.add_readings(readings);
     const LocalNs now = instant(second) + 450 * kNsPerMs;
+    peer_.add_readings(readings, now + offset_ns(now));
     return peer_.make_report(now + offset_ns(now));
   }
   void deliver(const Bytes& bytes, int second) {

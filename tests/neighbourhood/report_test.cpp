@@ -55,7 +55,7 @@ TEST(Report, RefusesEveryWrongLength) {
   Bytes bytes = pack(report_with(kMaxReportRangings));
   bytes.resize(200);
   for (std::size_t size = 0; size <= bytes.size(); ++size) {
-    const bool whole = size >= 11 && size <= 92 && (size - 11) % 9 == 0;
+    const bool whole = size == 12 + 9 * kMaxReportRangings;
     EXPECT_EQ(unpack(ByteView(bytes).first(size)).has_value(), whole) << size;
   }
 }

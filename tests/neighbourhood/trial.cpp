@@ -102,7 +102,7 @@ class Run {
     }
     const hal::Readings readings = phone.feed.poll(time_s);
     if (readings.neighbours) choose_peers(phone, *readings.neighbours);
-    phone.process->add_readings(readings);
+    phone.process->add_readings(readings, phone.device.oscillator().local_ns(time_s));
     return true;
   }
 
@@ -152,8 +152,10 @@ class Run {
       const Vec2 error_m =
           lasting_m * noise(key.with(walks ? second : -1)) +
           std::sqrt(square(trial_.sky_sigma_m) - square(lasting_m)) * noise(key.with("noise").with(second));
+      const double clock_error_m = trial_.sky_sigma_m * key.with("clock").with(second).normal();
       const Vec3 true_m = enu_m(observer, device.site().to_ecef(device.antenna(time_s).position), time_s);
-      sky.push_back({id, true_m.head<2>() + shared_m + error_m, trial_.sky_sigma_m});
+      sky.push_back({id, true_m.head<2>() + shared_m + error_m, trial_.sky_sigma_m,
+                     device.oscillator().local_ns(time_s) + std::llround(clock_error_m / kLightSpeed * 1e9)});
     }
     return sky;
   }
@@ -171,9 +173,10 @@ class Run {
       return (oscillator.bias_s(time_s + 0.45) - oscillator.bias_s(time_s - 0.45)) / 0.9;
     };
     const Vec2 velocity_m_s = relative.velocity_m_s - phone.process->own_motion().velocity_m_s;
-    return {clock_ns * 1e-9 * kLightSpeed,
+    return {relative.clock_known,
+            relative.clock_known ? clock_ns * 1e-9 * kLightSpeed : 0,
             relative.clock_sigma_m,
-            1e9 * (relative.clock_rate - rate(other) + rate(own)),
+            relative.clock_known ? 1e9 * (relative.clock_rate - rate(other) + rate(own)) : 0,
             1e9 * relative.clock_rate_sigma,
             (relative.offset_m - enu_m(phone, peer.ecef(time_s), time_s)).head<2>().norm(),
             relative.offset_sigma_m,
@@ -204,6 +207,7 @@ class Run {
     outcome.cpu_s -= cpu_now_s();
     phone.process->prepare(oscillator.local_ns(second + kSolveS));
     outcome.cpu_s += cpu_now_s();
+    outcome.ranging = phone.process->ranging_state();
     outcome.ranges_badly = ranges_badly(phone);
     outcome.covered = world::covered(world_, phone.device.id(), second);
     if (outcome.age_s >= 1) outcomes_.push_back(std::move(outcome));
@@ -229,8 +233,9 @@ class Run {
         shares[0].weight * carried_m(phone.device.id(), phone.process->own_motion().velocity_m_s);
     for (const DeviceId id : heard.subspan(1)) {
       const std::optional<Relative> relative = phone.process->relative(id);
-      if (!relative || std::hypot(relative->offset_sigma_m, relative->clock_sigma_m) > kMostSigmaM ||
-          relative->clock_rate_sigma > kMostRateSigma) {
+      if (!relative || relative->offset_sigma_m > kMostSigmaM) continue;
+      if (relative->clock_known &&
+          (relative->clock_sigma_m > kMostSigmaM || relative->clock_rate_sigma > kMostRateSigma)) {
         continue;
       }
       const double weight = weight_of(id, middle_s);

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "base/types.h"
+#include "neighbourhood/neighbourhood.h"
 
 namespace canopy::neighbourhood {
 
@@ -19,6 +19,7 @@ struct Trial {
 
 // One peer as one device saw it in one epoch.
 struct PeerError {
+  bool clock_known = false;
   double clock_m = 0;
   double clock_sigma_m = 0;
   double rate_ppb = 0;
@@ -35,6 +36,7 @@ struct Outcome {
   double age_s = 0;  // of its process
   bool covered = false;
   bool ranges_badly = false;  // at some time
+  RangingState ranging = RangingState::kAlone;
   int heard = 0;
   std::vector<PeerError> pooled;
   Vec3 error_m = Vec3::Zero();
