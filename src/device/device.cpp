@@ -68,6 +68,7 @@ class Device::Core {
 
   Health health() const {
     Health health = health_;
+    health.ranging = neighbourhood_.ranging_state();
     outlet_.count_into(health);
     const bool locked = navigator_.aim().standing() == Standing::kConfirmed;
     health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";

@@ -10,6 +10,7 @@
 #include "hal/network.h"
 #include "hal/output.h"
 #include "link/peer_link.h"
+#include "neighbourhood/neighbourhood.h"
 
 namespace canopy::device {
 
@@ -44,6 +45,7 @@ struct Health {
   std::uint64_t grids_withheld = 0;  // the log was slow or failed
   std::uint64_t grids_late = 0;
   std::uint64_t grids_gated = 0;
+  neighbourhood::RangingState ranging = neighbourhood::RangingState::kAlone;
   link::LinkCounters link;
 };
 

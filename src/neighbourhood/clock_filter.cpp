@@ -2,10 +2,10 @@
 
 namespace canopy::neighbourhood {
 
-void ClockFilter::predict(double dt_s) {
-  // What a second adds to each variance: an Allan deviation of 5e-10, flat in time, and a ramp of up to
-  // 2 ppb/s that changes about once a minute.
-  const Vec3 wander(square(0.1), square(0.12), square(0.065));
+void ClockFilter::predict(double dt_s, double ramp_m_s2) {
+  // What a second adds to each variance: an Allan deviation of 5e-10, flat in time, and a ramp that
+  // is drawn anew about once a minute.
+  const Vec3 wander(square(0.1), square(0.12), 2 * square(ramp_m_s2) / 60);
   Mat3 step;
   step << 1, dt_s, square(dt_s) / 2, 0, 1, dt_s, 0, 0, 1;
   state_ = step * state_;

@@ -12,7 +12,8 @@ class ClockFilter {
   ClockFilter(const Vec3& state, const Vec3& variances)
       : state_(state), covariance_(variances.asDiagonal()) {}
 
-  void predict(double dt_s);
+  // `ramp_m_s2` is the standard deviation of the oscillators' ramps.
+  void predict(double dt_s, double ramp_m_s2);
   // `offset_m` is the reading of `to` less that of `from`, `dt_s` after the instant of their states.
   static void update(ClockFilter& from, ClockFilter& to, double dt_s, double offset_m, double variance_m2);
   void shift(const Vec3& by) { state_ += by; }

@@ -13,8 +13,7 @@ constexpr double kMetresPerPpb = kMetresPerNs;  // in a second
 
 // What is assumed of an oscillator before it is measured.
 constexpr double kPriorPhaseM = 1e6 * kMetresPerNs;
-constexpr double kPriorRateMS = 1e4 * kMetresPerPpb;
-constexpr double kRampSigmaMS2 = 1.5 * kMetresPerPpb;
+constexpr double kPriorRateMS = 1e5 * kMetresPerPpb;
 constexpr double kWindowS = 5.5;
 constexpr double kFlickerMS = 0.7 * kMetresPerPpb;
 
@@ -41,12 +40,13 @@ void Clocks::solve(Survey& survey, const SlotSet& renewed, LocalNs instant) {
   for (int refit = 0; refit < kMostRefits && cut_jumps(rows, false); ++refit) fit(rows);
   review(rows);
   run_filters(rows);
+  measure_ramps();
 
   for (int slot = 1; slot < kSlots; ++slot) {
     Clock& clock = clocks_[slot];
     if (!clock.known) continue;
     const std::int64_t whole_ns = std::llround(clock.phase_m / kMetresPerNs);
-    survey.move_base(slot, whole_ns);
+    survey.move_base(slot, whole_ns, clock.rate_m_s / kLightSpeed, instant);
     const double whole_m = static_cast<double>(whole_ns) * kMetresPerNs;
     clock.phase_m -= whole_m;
     if (std::optional<ClockFilter>& filter = filters_[slot]) filter->shift({-whole_m, 0, 0});
@@ -60,7 +60,7 @@ void Clocks::predict(double dt_s) {
     clock.rate_m_s += clock.ramp_m_s2 * dt_s;
   }
   for (std::optional<ClockFilter>& filter : filters_) {
-    if (filter) filter->predict(dt_s);
+    if (filter) filter->predict(dt_s, ramp_sigma_m_s2_);
   }
 }
 
@@ -152,7 +152,7 @@ void Clocks::fit(std::span<const Row> rows) {
     clock.rate_m_s += step[column + 1];
     const double lag_s = lags_s[slot] / counts[slot];
     const std::optional<ClockFilter>& filter = filters_[slot];
-    const double ramp_m2_s4 = 2 * (filter ? filter->variances().z() : square(kRampSigmaMS2));
+    const double ramp_m2_s4 = 2 * (filter ? filter->variances().z() : square(ramp_sigma_m_s2_));
     clock.phase_m2 = variances[column] + ramp_m2_s4 * square(square(lag_s) / 2);
     clock.rate_m2_s2 = variances[column + 1] + ramp_m2_s4 * square(lag_s) + square(kFlickerMS);
     clock.known = clock.phase_m2 < square(kMostKnownM);
@@ -161,7 +161,7 @@ void Clocks::fit(std::span<const Row> rows) {
 
 // Learns the noise from the residuals, and widens the errors of the oscillators that fit badly.
 void Clocks::review(std::span<const Row> rows) {
-  constexpr double kMemorySamples = 2000;
+  constexpr double kMemorySamples = 500;
   constexpr double kLeastFloorM = 0.2;
   constexpr double kMostFloorM = 30;
   constexpr double kPriorSamples = 6;
@@ -193,9 +193,8 @@ void Clocks::review(std::span<const Row> rows) {
   if (freedom < 4) return;
   const double excess_m =
       (std::sqrt(clipped_chi2 / freedom) - 1) * sigmas_m / static_cast<double>(rows.size());
-  noise_samples_ = std::min(noise_samples_, kMemorySamples) + freedom;
-  noise_.floor_m = std::clamp(noise_.floor_m + excess_m * std::max(freedom / (noise_samples_ + 20), 0.05),
-                              kLeastFloorM, kMostFloorM);
+  noise_.floor_m =
+      std::clamp(noise_.floor_m + excess_m * freedom / (freedom + kMemorySamples), kLeastFloorM, kMostFloorM);
 }
 
 // A window is too short to show a ramp, and its fitted rate is that of its middle. So filters carry the fit
@@ -204,7 +203,7 @@ void Clocks::run_filters(std::span<const Row> rows) {
   std::optional<ClockFilter>& own = filters_[kSelf];
   if (!own) {
     filters_ = {};
-    own.emplace(Vec3::Zero(), Vec3(1, 1, square(kRampSigmaMS2)));
+    own.emplace(Vec3::Zero(), Vec3(1, 1, square(ramp_sigma_m_s2_)));
   }
   for (const Row& row : rows) {
     std::optional<ClockFilter>& from = filters_[row.edge->from];
@@ -219,15 +218,29 @@ void Clocks::run_filters(std::span<const Row> rows) {
   for (int slot = 1; slot < kSlots; ++slot) adopt_filter(slot, own->variances());
 }
 
+// From the median, since an oscillator that has just jumped may seem to ramp.
+void Clocks::measure_ramps() {
+  constexpr double kSigmasPerMedian = 1.3;  // between a Gaussian's and an even spread's
+  std::vector<double> ramps_m_s2;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (filters_[slot]) ramps_m_s2.push_back(std::abs(clocks_[slot].ramp_m_s2));
+  }
+  if (ramps_m_s2.empty()) return;
+  const auto median = ramps_m_s2.begin() + std::ssize(ramps_m_s2) / 2;
+  std::ranges::nth_element(ramps_m_s2, median);
+  // Each is the difference of two.
+  ramp_sigma_m_s2_ = std::max(kLeastRampMS2, kSigmasPerMedian * *median / std::numbers::sqrt2);
+}
+
 void Clocks::adopt_filter(int slot, const Vec3& own_variances) {
   constexpr double kStraySigmas = 3;
   // Until the rate is this well known, the errors that all oscillators share with this device's are too
   // large.
-  constexpr double kLeastKnownMS = 5 * kMetresPerPpb;
+  const double least_known_m_s = 4 * ramp_sigma_m_s2_;
   Clock& clock = clocks_[slot];
   std::optional<ClockFilter>& filter = filters_[slot];
   const Vec3 fitted(clock.phase_m, clock.rate_m_s, clock.ramp_m_s2);
-  const Vec3 fitted_variances(clock.phase_m2, clock.rate_m2_s2, square(kRampSigmaMS2));
+  const Vec3 fitted_variances(clock.phase_m2, clock.rate_m2_s2, square(ramp_sigma_m_s2_));
   const auto strays = [&](const Vec3& state) {
     return ((state - fitted).cwiseAbs2() - square(kStraySigmas) * fitted_variances).head<2>().maxCoeff() >= 0;
   };
@@ -238,7 +251,7 @@ void Clocks::adopt_filter(int slot, const Vec3& own_variances) {
     clock.ramp_m_s2 = filter->state().z();
     clock.phase_m2 = std::min(clock.phase_m2, variances.x());
     clock.rate_m2_s2 = std::min(clock.rate_m2_s2, variances.y());
-  } else if (clock.known && clock.rate_m2_s2 < square(kLeastKnownMS)) {
+  } else if (clock.known && clock.rate_m2_s2 < square(least_known_m_s)) {
     filter.emplace(fitted, fitted_variances);
   } else {
     filter.reset();

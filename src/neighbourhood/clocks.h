@@ -39,6 +39,9 @@ class Clocks {
   const RangingNoise& noise() const { return noise_; }
 
  private:
+  // The standard deviation of a TCXO's thermal ramp, 1.2 ppb/s. A worse one is measured.
+  static constexpr double kLeastRampMS2 = 1.2e-9 * kLightSpeed;
+
   struct Row {
     const Edge* edge;
     double dt_s;
@@ -53,12 +56,13 @@ class Clocks {
   void fit(std::span<const Row> rows);
   void review(std::span<const Row> rows);
   void run_filters(std::span<const Row> rows);
+  void measure_ramps();
   void adopt_filter(int slot, const Vec3& own_variances);
 
   BySlot<Clock> clocks_;
   BySlot<std::optional<ClockFilter>> filters_;
   RangingNoise noise_;
-  double noise_samples_ = 0;
+  double ramp_sigma_m_s2_ = kLeastRampMS2;
   LocalNs instant_ = kLongAgo;
 };
 

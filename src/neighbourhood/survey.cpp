@@ -57,9 +57,8 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   if (ranging->offset_ns) {
     stamp_clock_.observe(ranging->at, now);
     self.foreign_timestamps = stamp_clock_.is_foreign();
-    if (self.foreign_timestamps || self.refuted_timestamps)
-      ranging->at = stamp_clock_.to_local(ranging->at, now);
-    if (self.foreign_timestamps) ranging->offset_ns.reset();
+    if (self.foreign_timestamps)
+      *ranging = {ranging->peer, stamp_clock_.to_local(ranging->at, now), {}, ranging->range_m};
   }
   if (unreported_.size() == kMaxReportRangings) unreported_.erase(unreported_.begin());
   unreported_.push_back(*ranging);
@@ -82,7 +81,7 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
     if (node.foreign_timestamps) forget_clock(*known);
     const std::int64_t delay_ns = node.time_base_ns() - least_ns;
     if (delay_ns > kSilenceNs) return;
-    if (delay_ns < -kEarliestNs && !node.refuted_timestamps) forget_clock(*known);
+    if (delay_ns < -kEarliestNs) forget_clock(*known);
     if (delay_ns < -kMostLeapNs) forget(*known);
   }
   const int slot = claim_slot(from, now);
@@ -104,6 +103,14 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
 }
 
 Report Survey::take_report(LocalNs now) {
+  // A report gives times in whole milliseconds, in half of which two cheap oscillators can part by 15 m.
+  for (Ranging& ranging : unreported_) {
+    const std::optional<int> slot = slot_of_tag(ranging.peer);
+    if (!slot || !ranging.offset_ns) continue;
+    const LocalNs step_ns = (ranging.at + kNsPerMs / 2) / kNsPerMs * kNsPerMs - ranging.at;
+    *ranging.offset_ns +=
+        static_cast<std::uint32_t>(std::llround(nodes_[*slot].base_rate * static_cast<double>(step_ns)));
+  }
   const Node& self = nodes_[kSelf];
   return {now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m,
           std::exchange(unreported_, {}), self.foreign_timestamps};
@@ -172,7 +179,8 @@ void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& 
   if (!slot || *slot == waiting.from) return;
   const Node& from = nodes_[waiting.from];
   const Node& to = nodes_[*slot];
-  const LocalNs at = ranging.at - from.time_base_ns();
+  LocalNs at = ranging.at - from.time_base_ns();
+  at -= std::llround(from.base_rate * static_cast<double>(at - from.base_at));
   const auto to_slot = static_cast<std::uint8_t>(*slot);
   std::optional<std::uint32_t> offset_ns = ranging.offset_ns;
   if (!from.base_ns || !to.base_ns || from.foreign_timestamps || to.foreign_timestamps) offset_ns.reset();
@@ -189,8 +197,12 @@ void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& 
                     waiting.from, to_slot});
 }
 
-void Survey::move_base(int slot, std::int64_t by_ns) {
-  if (std::optional<std::int64_t>& base_ns = nodes_[slot].base_ns) *base_ns += by_ns;
+void Survey::move_base(int slot, std::int64_t by_ns, double rate, LocalNs instant) {
+  Node& node = nodes_[slot];
+  if (!node.base_ns) return;
+  *node.base_ns += by_ns;
+  node.base_rate = rate;
+  node.base_at = instant;
 }
 
 void Survey::forget(int slot) {
@@ -206,6 +218,7 @@ void Survey::forget(int slot) {
 void Survey::forget_clock(int slot) {
   if (!nodes_[slot].base_ns) return;
   nodes_[slot].base_ns.reset();
+  nodes_[slot].base_rate = 0;
   renewed_.clocks.set(slot);
   for (Edge& edge : edges_) {
     if (edge.from == slot || edge.to == slot) edge.offset_ns.reset();

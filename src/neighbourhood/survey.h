@@ -13,6 +13,8 @@ struct Node {
   LocalNs heard_at = kLongAgo;
   // Its oscillator's reading minus this device's, to well under a millisecond, if timestamps give it.
   std::optional<std::int64_t> base_ns;
+  double base_rate = 0;  // by which that has grown since `base_at`, once the clocks have been solved
+  LocalNs base_at = 0;
   // The same from the arrival of its last reports: too low by the least of their delays.
   std::optional<std::int64_t> least_base_ns;
   std::array<LocalNs, 4> last_reports{};           // the newest first
@@ -23,9 +25,7 @@ struct Node {
   std::optional<double> height_m;
 
   // The best of the two bases.
-  std::int64_t time_base_ns() const {
-    return base_ns && !refuted_timestamps ? *base_ns : least_base_ns.value_or(0);
-  }
+  std::int64_t time_base_ns() const { return base_ns.value_or(least_base_ns.value_or(0)); }
   Vec2 walked_m(LocalNs own_time) const { return track.position_m(own_time + time_base_ns()); }
 };
 
@@ -59,7 +59,7 @@ class Survey {
   Renewed advance(LocalNs instant);
   void refute_timestamps(int slot, bool refuted) { nodes_[slot].refuted_timestamps = refuted; }
   // Follows a peer's oscillator as it drifts.
-  void move_base(int slot, std::int64_t by_ns);
+  void move_base(int slot, std::int64_t by_ns, double rate, LocalNs instant);
   // Frees a peer's slot. It takes a new one when it is next heard.
   void forget(int slot);
 

@@ -88,6 +88,8 @@ inline std::vector<Case> cases() {
       {"bad_ranging_200", venue(20) + event("bad_ranging", 0.15, "excess_m = 200")},
       {"bad_ranging_far", venue(50, "radius_m = 22") + event("bad_ranging", 0.15, "excess_m = 345"), 0},
       {"liars", venue(20) + event("liar", 0.15, "offset_m = 60")},
+      {"cheap_clocks", "[clock]\noffset_ppm = [-6, 6]\nramp_ppb_s = [-8, 8]\n" + venue(40)},
+      {"wide_clocks", "[clock]\noffset_ppm = [-50, 50]\n" + venue(40)},
       {"clock_small", venue(40) + event("clock_jump", 0.3, "jump_us = 0.04\njump_ppm = 0.01")},
       {"clock_jump", venue(40) + event("clock_jump", 0.15, "jump_us = 0.4\njump_ppm = 0.05")},
       {"clock_leap", venue(40) + event("clock_jump", 0.5, "jump_us = -30000\njump_ppm = 1")},
