@@ -48,6 +48,7 @@ std::optional<hal::GridRecord> Deepener::sheet(const Window& window) const {
 }
 
 void Deepener::deepen(const Window& window, Grid& grid) {
+  pilots_.integrate(window.tracks(), grid);
   levels_.clear();
   for (const Slice& slice : grid.slices)
     if (!gnss::signal_of(slice.id).has_pilot()) levels_[slice.id] = slice.level;

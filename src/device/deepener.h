@@ -4,6 +4,7 @@
 #include <map>
 
 #include "coherent/integrate.h"
+#include "device/pilot_integration.h"
 #include "device/window.h"
 #include "hal/grid_log.h"
 #include "link/message.h"
@@ -34,6 +35,7 @@ class Deepener {
   std::vector<DeviceId> senders_;
   std::vector<coherent::Sheet> sheets_;
   std::map<gnss::SatelliteId, float> levels_;  // as of the latest slices
+  PilotIntegrator pilots_;
   coherent::Tuner tuner_;
   coherent::Offset offset_;
 };

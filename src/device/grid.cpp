@@ -162,10 +162,6 @@ void read_gps_slice(ByteReader& in, double blocks, Slice& slice) {
   slice.turn_variance = static_cast<float>(0.5 * (1 + slice.level) / blocks + square(slice.step) / 12);
 }
 
-// A pilot's turn is sent as the imaginary part of the product of neighbouring blocks. That has twice the
-// size and twice the phase of a GPS turn, so it is four times its imaginary part.
-constexpr float kPilotTurnGain = 4;
-
 float pilot_turn_step(float step) { return std::max(kPilotTurnSteps * step, kLeastPilotTurnStep); }
 
 void write_pilots(ByteWriter& out, std::span<const Slice> pilots, hal::Band band, double grid_looks) {

@@ -11,6 +11,10 @@ namespace canopy::device {
 // The time between the halves of a block, whose phase difference measures Doppler.
 inline constexpr double kHalfBlockS = gnss::kBitS / 2;
 
+// The product of a pilot's neighbouring blocks has twice the size and twice the phase of a GPS turn, so this
+// many times its imaginary part.
+inline constexpr float kPilotTurnGain = 4;
+
 // One satellite's power around the expected peak.
 struct Slice {
   gnss::SatelliteId id;

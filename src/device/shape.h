@@ -11,6 +11,8 @@ using Taps = Eigen::Matrix<float, hal::kTaps, 1>;
 // The code axis is the advance on the replica in metres: positive for a signal that comes early. This is the
 // distance between GPS's taps.
 inline constexpr double kTapM = hal::kTapChips * gnss::kChipM;
+// The most that reading a pilot's peak between its few taps can move it.
+inline constexpr double kPilotInterpolationM = 2.5;
 
 // A slice has the correlator's taps. An image, which is a shifted slice or a sum of them, has all hal::kTaps,
 // tap_m() apart. They are the same for GPS, and a pilot's image has two taps for each of its slice's.

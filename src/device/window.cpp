@@ -15,6 +15,10 @@ constexpr double kLevelSpread = 0.7;
 constexpr double kMostLevelRatio = 3;
 constexpr double kLevelNoiseSigmas = 8;
 constexpr double kLeastLevel = 0.04;
+// The satellites that a fix needs.
+constexpr std::size_t kLeastSeen = 5;
+// The power of either pilot over that of a C/A code. BeiDou gives its pilot more of a weaker signal.
+constexpr double kPilotShare = 0.46;
 constexpr std::size_t kLeastBurstSatellites = 5;
 constexpr double kMainLobeHz = 48;
 constexpr std::size_t kLookoutBlocks = 3;
@@ -32,6 +36,17 @@ Block integrate(int bit, const hal::BlockGrid& grid) {
     for (int k = 0; k < hal::kTaps; ++k) block.taps[k] += grid.cells[q][k] * kQuarterScale;
   }
   return block;
+}
+
+// With no data bits between them, whole blocks measure the Doppler four times as well as their halves.
+std::complex<float> pilot_turn(const Track& track) {
+  std::complex<float> sum;
+  float pairs = 0;
+  for (std::size_t b = 1; b < track.blocks.size(); ++b) {
+    sum += std::conj(track.blocks[b - 1].taps[hal::kPromptTap]) * track.blocks[b].taps[hal::kPromptTap];
+    pairs += track.blocks[b - 1].fill * track.blocks[b].fill;
+  }
+  return std::complex(sum.real() / 2, sum.imag() / kPilotTurnGain) / std::max(pairs, 1.0F);
 }
 
 }  // namespace
@@ -75,6 +90,9 @@ void Window::advance(hal::Correlator& correlator) {
     replicas.push_back(pending_[i].block.replica);
   }
   if (replicas.empty()) return;
+  for (Track& track : tracks_) {
+    if (gnss::signal_of(track.id).has_pilot()) track.band = correlator.capabilities().band;
+  }
   std::vector<hal::BlockGrid> grids(replicas.size());
   correlator.correlate(replicas, grids);
   for (const hal::BlockGrid& grid : grids) {
@@ -137,6 +155,10 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
       continue;
     }
     slice.turn /= looks;
+    if (gnss::signal_of(track.id).has_pilot()) {
+      slice.turn = pilot_turn(track);
+      grid.band = track.band;
+    }
     slice.looks = looks;
     grid.looks += looks;
     grid.slices.push_back(slice);
@@ -167,6 +189,7 @@ std::optional<double> common_offset_hz(std::span<const Track> tracks) {
 void Levels::learn(const Grid& grid) {
   for (const Slice& slice : grid.slices) {
     History& history = history_[slice.id.index()];
+    history.looks = slice.looks;
     history.count = std::min(history.count + 1, kLevelMemory);
     const double power = slice.taps[hal::kPromptTap];
     history.power += (power - history.power) / history.count;
@@ -178,16 +201,30 @@ void Levels::learn(const Grid& grid) {
 }
 
 void Levels::apply(Grid& grid) const {
+  // A pilot is about half as strong as a C/A code, and may have no history yet, so each is first referred to
+  // the power of a C/A code from the same satellite.
+  const auto share_of = [&](const Slice& slice) {
+    return gnss::signal_of(slice.id).has_pilot()
+               ? kPilotShare * shape_of(slice.id.system, grid.band).band_share()
+               : 1;
+  };
+  const bool any_history = std::ranges::any_of(
+      grid.slices, [&](const Slice& slice) { return history_[slice.id.index()].count > 0; });
   std::vector<double> powers;
   for (const Slice& slice : grid.slices) {
     const History& history = history_[slice.id.index()];
-    powers.push_back(history.count > 0 ? history.power : slice.taps[hal::kPromptTap]);
+    if (history.count > 0 || !any_history || !gnss::signal_of(slice.id).has_pilot())
+      powers.push_back((history.count > 0 ? history.power : slice.taps[hal::kPromptTap]) / share_of(slice));
   }
-  const double typical = std::max(typical_satellite(powers), 2 * kLeastLevel);
+  // Walls may hide over half the satellites.
+  const std::size_t place = std::max(powers.size() / 3, std::min(powers.size(), kLeastSeen));
+  const double of_gps = std::max(powers.empty() ? 0 : ranked(powers, powers.size() - place), 2 * kLeastLevel);
   for (Slice& slice : grid.slices) {
     const History& history = history_[slice.id.index()];
+    const double typical = of_gps * share_of(slice);
     const double spread = square(kLevelSpread * typical) * history.count;
-    const double trust = spread / (spread + (1 + 2 * typical) / grid.looks);
+    const double trust =
+        spread / (spread + 1 / std::max(history.looks, grid.looks) + 2 * typical / grid.looks);
     slice.level = static_cast<float>(std::max(typical + trust * (history.power - typical), 0.3 * typical));
   }
 }

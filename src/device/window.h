@@ -20,6 +20,7 @@ struct Track {
   std::vector<Block> blocks;
   // The highest power at any code phase outside the taps, if it stands out from the noise.
   float elsewhere = 0;
+  hal::Band band = hal::Band::kNarrow;
 };
 
 class Window {
@@ -68,6 +69,7 @@ class Levels {
   struct History {
     double power = 0;
     double count = 0;
+    double looks = 0;  // of its latest slice
   };
   std::array<History, gnss::kSatelliteIndices> history_{};
 };
