@@ -3,12 +3,13 @@
 #include <hwy/targets.h>
 
 #include "dsp/sample_correlator.h"
-#include "synthetic.h"
+#include "synthetic_pilot.h"
 
 namespace canopy::synthetic {
 namespace {
 
 constexpr int kSatellites = 12;
+constexpr int kWide = 2 * hal::kSamplesPerMs;
 constexpr int kBlocks = 43;
 
 // A second of signal that repeats for ever, so that each frame is new to the correlator.
@@ -35,23 +36,35 @@ hal::Replica replica_of(int prn, std::int64_t ms) {
   return {prn, ms * hal::kSamplesPerMs + 3001 * prn, 71.3 * prn, 811.0 * (prn - 6), 0.1};
 }
 
+hal::Replica pilot_of(int k, std::int64_t ms) {
+  return {1 + k, ms * hal::kSamplesPerMs,  1234.5 * k + 1023.0 * (ms % 50), 411.0 * (k - 9),
+          0.1,   gnss::kSystems[1 + k % 2]};
+}
+
+struct Load {
+  int frame_size = hal::kSamplesPerMs;
+  int gps = kSatellites;
+  int pilots = 0;
+  bool jammed = false;
+};
+
 // As the device calls it: about four blocks of each satellite in a step.
-void epoch(benchmark::State& state, int frame_size, bool jammed) {
+void epoch(benchmark::State& state, Load load) {
   choose_instructions(state);
-  Wave wave = noise(1000 * frame_size, 1);
-  if (jammed) add_tone(wave, 20, 123456);
-  Loop source(wave, frame_size);
-  dsp::SampleCorrelator correlator(source);
+  Wave wave = noise(1000 * load.frame_size, 1);
+  if (load.jammed) add_tone(wave, 20, 123456);
+  Loop source(wave, load.frame_size);
+  dsp::SampleCorrelator correlator(source, random_book());
   std::vector<hal::Replica> replicas;
-  std::vector<hal::BlockGrid> grids(4 * kSatellites);
+  std::vector<hal::BlockGrid> grids(4 * (load.gps + load.pilots));
   std::int64_t second = 0;
   while (state.KeepRunning()) {
     for (int first = 0; first < kBlocks; first += 4) {
       replicas.clear();
-      for (int prn = 1; prn <= kSatellites; ++prn) {
-        for (int block = first; block < std::min(first + 4, kBlocks); ++block) {
+      for (int block = first; block < std::min(first + 4, kBlocks); ++block) {
+        for (int k = 0; k < load.pilots; ++k) replicas.push_back(pilot_of(k, 1000 * second + 20 * block));
+        for (int prn = 1; prn <= load.gps; ++prn)
           replicas.push_back(replica_of(prn, 1000 * second + 20 * block));
-        }
       }
       correlator.end_sample();
       correlator.correlate(replicas, grids);
@@ -59,9 +72,34 @@ void epoch(benchmark::State& state, int frame_size, bool jammed) {
     ++second;
   }
 }
-BENCHMARK_CAPTURE(epoch, clear, 2048, false)->DenseRange(0, 3)->Unit(benchmark::kMillisecond);
-BENCHMARK_CAPTURE(epoch, jammed, 2048, true)->Arg(0)->Unit(benchmark::kMillisecond);
-BENCHMARK_CAPTURE(epoch, from_2600_ksps, 2600, false)->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, gps, Load{})->DenseRange(0, 3)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, gps_jammed, Load{.jammed = true})->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, gps_from_2600_ksps, Load{2600})->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, pilots, Load{kWide, 0, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three, Load{kWide, 10, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three_narrow, Load{hal::kSamplesPerMs, 10, 18})
+    ->DenseRange(0, 1)
+    ->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three_jammed, Load{kWide, 10, 18, true})->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(epoch, three_from_4000_ksps, Load{4000, 10, 18})->Arg(0)->Unit(benchmark::kMillisecond);
+
+// One block of each of 18 pilots, at 256 whole milliseconds.
+void shifts(benchmark::State& state) {
+  constexpr int kPilots = 18;
+  constexpr int kShifts = 256;
+  choose_instructions(state);
+  Loop source(noise(1000 * kWide, 1), kWide);
+  dsp::SampleCorrelator correlator(source, random_book());
+  correlator.end_sample();
+  std::array<hal::Replica, kPilots> pilots;
+  std::vector<std::complex<float>> prompts(kPilots * kShifts);
+  std::array<float, kPilots> fills{};
+  for (std::int64_t ms = 0; state.KeepRunning(); ms += 20) {
+    for (int k = 0; k < kPilots; ++k) pilots[k] = pilot_of(k, ms);
+    correlator.correlate_shifts(pilots, kShifts, prompts, fills);
+  }
+}
+BENCHMARK(shifts)->DenseRange(0, 1)->Unit(benchmark::kMicrosecond);
 
 void scan_block(benchmark::State& state) {
   choose_instructions(state);

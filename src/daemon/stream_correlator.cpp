@@ -7,6 +7,14 @@ void StreamCorrelator::correlate(std::span<const hal::Replica> replicas, std::sp
   if (source_.take_overrun()) std::ranges::fill(grids, hal::BlockGrid{});
 }
 
+void StreamCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                                        std::span<std::complex<float>> prompts, std::span<float> fills) {
+  correlator_.correlate_shifts(pilots, shifts, prompts, fills);
+  if (!source_.take_overrun()) return;
+  std::ranges::fill(prompts, 0);
+  std::ranges::fill(fills, 0);
+}
+
 void StreamCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
   const hal::LagProfile before = sum;
   correlator_.scan(replicas, sum);

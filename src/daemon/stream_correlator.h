@@ -9,10 +9,14 @@ namespace canopy::daemon {
 // If this process stalls and the feeder writes over samples that are being read, they count as lost.
 class StreamCorrelator final : public hal::Correlator {
  public:
-  explicit StreamCorrelator(frontend::Receiver& source) : source_(source), correlator_(source) {}
+  explicit StreamCorrelator(frontend::Receiver& source, const gnss::CodeBook& codes = {})
+      : source_(source), correlator_(source, codes) {}
 
+  hal::Capabilities capabilities() const override { return correlator_.capabilities(); }
   std::int64_t end_sample() override { return correlator_.end_sample(); }
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills) override;
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
 
  private:

@@ -2,8 +2,8 @@
 
 #include <unsupported/Eigen/FFT>
 
-#include "dsp/fft.h"
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/fft.h"
+#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::dsp {
 namespace {
@@ -23,7 +23,8 @@ FloatFrame conjugate_series(int prn) {
   for (int harmonic = -kTopHarmonic; harmonic <= kTopHarmonic; ++harmonic) {
     // Chip k lasts from k to k + 1, so its centre is half a chip late.
     series[bin_of(harmonic)] = lines[(harmonic + gnss::kCodeChips) % gnss::kCodeChips] *
-                               chip_spectrum(harmonic) * phasor(-0.5 * harmonic / gnss::kCodeChips);
+                               bpsk_spectrum(static_cast<double>(harmonic) / gnss::kCodeChips) *
+                               phasor(-0.5 * harmonic / gnss::kCodeChips);
     power += std::norm(series[bin_of(harmonic)]);
   }
   FloatFrame conjugate;
@@ -37,9 +38,9 @@ FloatFrame conjugate_series(int prn) {
 
 }  // namespace
 
-double chip_spectrum(int harmonic) {
-  const double angle = kPi * harmonic / gnss::kCodeChips;
-  return harmonic == 0 ? 1 : std::sin(angle) / angle;
+double bpsk_spectrum(double cycles_per_chip) {
+  const double angle = kPi * cycles_per_chip;
+  return angle == 0 ? 1 : std::sin(angle) / angle;
 }
 
 CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {

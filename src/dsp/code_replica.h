@@ -1,7 +1,7 @@
 // A satellite's code as it looks through an ideal filter of the sampled band.
 #pragma once
 
-#include "dsp/integer_kernels.h"
+#include "dsp/kernels/integer_kernels.h"
 
 namespace canopy::dsp {
 
@@ -32,8 +32,8 @@ class CodeReplica {
   float peak_share_of_lags_ = 0;
 };
 
-// The amplitude of one chip's spectrum at a harmonic of the code's period.
-double chip_spectrum(int harmonic);
+// The amplitude of one chip's spectrum at a frequency in cycles a chip.
+double bpsk_spectrum(double cycles_per_chip);
 
 // The factors by which a conjugate spectrum changes when its code is advanced by this many samples.
 void fill_advance(double samples, FloatFrame& out);

@@ -1,6 +1,6 @@
 #include "dsp/folder.h"
 
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::dsp {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "dsp/integer_kernels.h"
+#include "dsp/kernels/integer_kernels.h"
 
 namespace canopy::dsp {
 

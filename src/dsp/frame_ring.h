@@ -1,40 +1,42 @@
 // The latest frames that a stage has made. It takes no memory for samples until it has one.
 #pragma once
 
+#include <hwy/aligned_allocator.h>
+
 #include <vector>
 
-#include "dsp/buffers.h"
+#include "dsp/kernels/buffers.h"
 #include "hal/samples.h"
 
 namespace canopy::dsp {
 
+// What hal::SampleSource promises to hold.
+inline constexpr int kHeldFrames = 400;
+
 class FrameRing {
  public:
-  // What hal::SampleSource promises to hold.
-  static constexpr int kFrames = 400;
+  FrameRing(int frames, std::size_t frame_size) : indices_(frames, -1), frame_size_(frame_size) {}
 
   // Empty unless the frame is held.
   std::span<const hal::Sample> find(std::int64_t index) const {
-    if (index < 0 || slots_.empty() || slots_[index % kFrames].index != index) return {};
-    return slots_[index % kFrames].samples;
+    if (index < 0 || indices_[slot(index)] != index) return {};
+    return {&samples_[slot(index) * frame_size_], frame_size_};
   }
 
   // Space for the frame, in place of an older one.
-  std::span<hal::Sample, kFrame> claim(std::int64_t index) {
-    slots_.resize(kFrames);
-    slots_[index % kFrames].index = index;
-    return slots_[index % kFrames].samples;
+  std::span<hal::Sample> claim(std::int64_t index) {
+    if (!samples_) samples_ = hwy::AllocateAligned<hal::Sample>(indices_.size() * frame_size_);
+    if (!samples_) throw std::bad_alloc();
+    indices_[slot(index)] = index;
+    return {&samples_[slot(index) * frame_size_], frame_size_};
   }
 
  private:
-  struct Slot {
-    alignas(64) std::array<hal::Sample, kFrame> samples{};
-    std::int64_t index = -1;
-  };
-  std::vector<Slot> slots_;
-};
+  std::size_t slot(std::int64_t index) const { return static_cast<std::size_t>(index) % indices_.size(); }
 
-// The gain that brings a complex signal of this mean power to hal::kSampleRms.
-inline float gain_for(double power) { return static_cast<float>(hal::kSampleRms * std::sqrt(2 / power)); }
+  std::vector<std::int64_t> indices_;
+  std::size_t frame_size_;
+  hwy::AlignedFreeUniquePtr<hal::Sample[]> samples_;
+};
 
 }  // namespace canopy::dsp

@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "dsp/float_kernels.h"
 #include "dsp/frame_ring.h"
+#include "dsp/kernels/float_kernels.h"
 #include "dsp/tone_detector.h"
 
 namespace canopy::dsp {
@@ -15,10 +15,11 @@ class JammerFilter final : public hal::SampleSource {
  public:
   static constexpr std::size_t kMaxTones = 8;
 
-  // The source is at the core's rate.
-  explicit JammerFilter(hal::SampleSource& source) : source_(source) {}
+  // The source's frames have kFrame or kWideFrame samples. Tones are fitted to kFrame samples at a time.
+  explicit JammerFilter(hal::SampleSource& source)
+      : source_(source), cleaned_(kHeldFrames, source.samples_per_frame()) {}
 
-  int samples_per_frame() const override { return kFrame; }
+  int samples_per_frame() const override { return source_.samples_per_frame(); }
   std::int64_t end_frame() override;
   std::span<const hal::Sample> frame(std::int64_t index) override;
 
@@ -26,17 +27,18 @@ class JammerFilter final : public hal::SampleSource {
 
  private:
   struct Tone {
-    double frequency_hz = 0;
-    double strength = 0;  // smoothed power over that of the noise in a kilohertz
-    Envelope fit;         // in the present frame
+    double bin = 0;       // its frequency, in cycles over kFrame samples
+    double strength = 0;  // smoothed power over that of the noise in a bin
+    Envelope fit;         // in the present samples
     std::unique_ptr<FloatFrame> carrier;
   };
 
   void process(std::int64_t index);
+  void find_tones(std::span<const hal::Sample, kFrame> samples);
   int sweeps_needed() const;
   void cancel(std::span<const hal::Sample, kFrame> samples);
   void retune();
-  bool adopt(double frequency_hz, std::span<const hal::Sample, kFrame> samples);
+  bool adopt(double bin, std::span<const hal::Sample, kFrame> samples);
   void drop_faded();
 
   FloatFrame residual_;

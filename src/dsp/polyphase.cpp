@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::dsp {
 namespace {
@@ -14,12 +14,12 @@ constexpr int kZeroCrossings = 6;
 // Positions are rounded to this share of an output sample: by at most 29 cm, and by nothing on average.
 constexpr int kPositionsPerOutput = 256;
 
-double checked_step(double input_rate_hz) {
+double checked_step(double input_rate_hz, hal::Band band) {
   if (!(input_rate_hz >= kLeastRateHz && input_rate_hz <= kMostRateHz)) {
     throw InputError(
         fmt::format("a sample rate of {} Hz is outside the range of 1 to 100 MHz", input_rate_hz));
   }
-  return input_rate_hz / hal::kSampleRateHz;
+  return input_rate_hz / hal::width_hz(band);
 }
 
 // A sinc under a Kaiser window, which stops aliases by 57 dB.
@@ -34,8 +34,8 @@ double kernel(double crossings) {
 
 }  // namespace
 
-Polyphase::Polyphase(double input_rate_hz)
-    : step_(checked_step(input_rate_hz)),
+Polyphase::Polyphase(double input_rate_hz, hal::Band band)
+    : step_(checked_step(input_rate_hz, band)),
       // A multiple of four, so that a phase's taps fill whole vectors.
       reach_(4 * static_cast<int>(std::ceil(kZeroCrossings * std::max(step_, 1.0) / 4))),
       phases_(static_cast<int>(std::ceil(kPositionsPerOutput / step_))) {

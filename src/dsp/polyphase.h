@@ -1,4 +1,4 @@
-// Band-limited interpolation from any sample rate to the core's.
+// Band-limited interpolation from any sample rate to one of the core's.
 #pragma once
 
 #include <hwy/aligned_allocator.h>
@@ -6,14 +6,22 @@
 #include <complex>
 #include <span>
 
+#include "hal/correlator.h"
+
 namespace canopy::dsp {
+
+// The core's band that is nearer to a front end's, which is this wide around L1.
+constexpr hal::Band nearest_band(double width_hz) {
+  const double between_hz = (hal::width_hz(hal::Band::kNarrow) + hal::width_hz(hal::Band::kWide)) / 2;
+  return width_hz < between_hz ? hal::Band::kNarrow : hal::Band::kWide;
+}
 
 // A low-pass filter to the narrower of the two bands, with unit gain and no delay, read at any position.
 // It keeps no signal between calls.
 class Polyphase {
  public:
-  // The output rate is hal::kSampleRateHz. Throws InputError unless the input rate is 1 to 100 MHz.
-  explicit Polyphase(double input_rate_hz);
+  // The output rate is the band's width. Throws InputError unless the input rate is 1 to 100 MHz.
+  explicit Polyphase(double input_rate_hz, hal::Band band = hal::Band::kNarrow);
 
   // Input samples from one output sample to the next.
   double step() const { return step_; }

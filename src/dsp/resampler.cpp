@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::dsp {
 
-Resampler::Resampler(hal::SampleSource& source)
+Resampler::Resampler(hal::SampleSource& source, hal::Band band)
     : source_(source),
-      filter_(source.samples_per_frame() * 1000.0),
+      filter_(source.samples_per_frame() * 1000.0, band),
+      ring_(kHeldFrames, hal::samples_per_ms(band)),
       in_(source.samples_per_frame() + 2 * filter_.reach()),
-      out_(kFrame) {}
+      out_(hal::samples_per_ms(band)) {}
 
 std::int64_t Resampler::end_frame() {
   end_ = std::max<std::int64_t>(source_.end_frame() - 1, 0);
@@ -41,14 +42,9 @@ std::span<const hal::Sample> Resampler::frame(std::int64_t index) {
   if (source_.frame(index).empty()) return {};
   read_input(index);
   filter_.resample(in_, filter_.reach(), out_);
-  FloatFrame planes;
-  for (int n = 0; n < kFrame; ++n) {
-    planes.re[n] = out_[n].real();
-    planes.im[n] = out_[n].imag();
-  }
-  const float power = summarise_power(planes).mean;
-  const std::span<hal::Sample, kFrame> samples = ring_.claim(index);
-  to_samples(planes, power > 0 ? gain_for(power) : 0, samples);
+  const float power = mean_power(out_);
+  const std::span<hal::Sample> samples = ring_.claim(index);
+  to_samples(out_, power > 0 ? gain_for(power) : 0, samples);
   return samples;
 }
 

@@ -1,4 +1,4 @@
-// Presents a front end of any rate as one at the core's rate.
+// Presents a front end of any rate as one at one of the core's rates.
 #pragma once
 
 #include "dsp/frame_ring.h"
@@ -10,9 +10,9 @@ namespace canopy::dsp {
 // source lost is lost here. Each frame is brought to hal::kSampleRms.
 class Resampler final : public hal::SampleSource {
  public:
-  explicit Resampler(hal::SampleSource& source);
+  Resampler(hal::SampleSource& source, hal::Band band);
 
-  int samples_per_frame() const override { return kFrame; }
+  int samples_per_frame() const override { return static_cast<int>(out_.size()); }
   std::int64_t end_frame() override;
   std::span<const hal::Sample> frame(std::int64_t index) override;
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "gnss/codes.h"
 #include "hal/correlator.h"
 #include "hal/samples.h"
 
@@ -10,17 +11,22 @@ namespace canopy::dsp {
 
 class SampleCorrelator final : public hal::Correlator {
  public:
-  // The source must outlive the correlator. One at another rate than hal::kSampleRateHz is resampled.
-  explicit SampleCorrelator(hal::SampleSource& source);
+  // The source must outlive the correlator. One at another rate than a hal::Band's is resampled to the
+  // nearer.
+  explicit SampleCorrelator(hal::SampleSource& source, const gnss::CodeBook& codes = {});
   ~SampleCorrelator() override;
 
+  hal::Capabilities capabilities() const override;
   std::int64_t end_sample() override;
+  // These throw std::invalid_argument for a replica that is malformed, or that they have no code for.
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills) override;
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
 
  private:
-  class State;
-  std::unique_ptr<State> state_;
+  struct Stages;
+  std::unique_ptr<Stages> stages_;
 };
 
 }  // namespace canopy::dsp

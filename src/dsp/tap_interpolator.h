@@ -1,18 +1,85 @@
-// Moves complex taps from the half-sample lattice to the exact code phase.
+// Moves complex taps from the lattice that they were correlated on to the exact code phase.
 #pragma once
 
-#include "dsp/integer_kernels.h"
+#include <Eigen/Cholesky>
+#include <algorithm>
+#include <complex>
+#include <functional>
+
+#include "base/types.h"
 
 namespace canopy::dsp {
 
-inline constexpr int kLatticeTaps = 2 * kTapsPerPass;
-// The lattice tap at or just before the prompt.
-inline constexpr int kLatticePrompt = kLatticeTaps / 2 - 1;
+struct TapGeometry {
+  std::function<double(double)> spectrum;  // a chip's amplitude, by cycles a chip
+  double band_edge = 0;                    // in cycles a chip
+  double lattice_chips = 0;
+  double tap_chips = 0;
+  double rounding =
+      0;  // the power of the noise that each lattice tap has to itself, against that of the rest
+};
 
-using LatticeTaps = std::array<std::complex<float>, kLatticeTaps>;
-using Taps = std::array<std::complex<float>, hal::kTaps>;
+// The weights are the least-squares ones for anything with the chip's spectrum, as both signal and noise
+// have. They keep the noise's power. Both kinds of tap are in order of the code's advance.
+template <int Lattice, int Taps>
+class TapInterpolator {
+ public:
+  explicit TapInterpolator(const TapGeometry& geometry) : weights_(kSteps + 1, Weights::Zero()) {
+    constexpr int kLines = 64;
+    Eigen::ArrayXd frequencies = (Eigen::ArrayXd::LinSpaced(kLines, 0, kLines - 1) + 0.5) / kLines;
+    frequencies *= geometry.band_edge;
+    const Eigen::ArrayXd power = frequencies.unaryExpr(geometry.spectrum).square();
+    // A tap's spectrum, as a vector whose dot product with another's is their correlation.
+    const auto spectrum_at = [&](double chips) {
+      const Eigen::ArrayXd angles = 2 * kPi * chips * frequencies;
+      const Eigen::ArrayXd size = (power / power.sum()).sqrt();
+      return Eigen::VectorXd(
+          (Eigen::VectorXd(2 * kLines) << size * angles.cos(), size * angles.sin()).finished());
+    };
+    Eigen::MatrixXd lattice(2 * kLines, Lattice);
+    for (int i = 0; i < Lattice; ++i)
+      lattice.col(i) = spectrum_at((i - (Lattice - 1) / 2.0) * geometry.lattice_chips);
+    Eigen::MatrixXd among = lattice.transpose() * lattice;
+    among.diagonal() *= 1 + geometry.rounding;
+    const Eigen::LLT<Eigen::MatrixXd> solver(among);
+    for (int step = 0; step <= kSteps; ++step) {
+      const double prompt_chips = (2.0 * step / kSteps - 1) * kReach * geometry.lattice_chips;
+      for (int tap = 0; tap < Taps; ++tap) {
+        const Eigen::VectorXd with =
+            lattice.transpose() * spectrum_at(prompt_chips + (tap - (Taps - 1) / 2.0) * geometry.tap_chips);
+        const Eigen::VectorXd row = solver.solve(with);
+        weights_[step].row(tap) = (row * std::sqrt(among(0, 0) / row.dot(with))).cast<float>();
+      }
+    }
+  }
 
-// The prompt lies `fraction` (0 to 1) of a tap past lattice[kLatticePrompt].
-Taps interpolate_taps(const LatticeTaps& lattice, double fraction);
+  // The prompt lies `offset` lattice taps past the lattice's middle: little more than a half either way.
+  std::array<std::complex<float>, Taps> operator()(const std::array<std::complex<float>, Lattice>& lattice,
+                                                   double offset) const {
+    const double place = (offset / kReach + 1) * kSteps / 2;
+    const int step = std::clamp(static_cast<int>(place), 0, kSteps - 1);
+    const auto rest = static_cast<float>(place - step);
+    using Column = Eigen::Matrix<float, kRows, 1>;
+    Column re = Column::Zero();
+    Column im = Column::Zero();
+    for (int i = 0; i < Lattice; ++i) {
+      const Column blend = (1 - rest) * weights_[step].col(i) + rest * weights_[step + 1].col(i);
+      re += lattice[i].real() * blend;
+      im += lattice[i].imag() * blend;
+    }
+    std::array<std::complex<float>, Taps> taps;
+    for (int tap = 0; tap < Taps; ++tap) taps[tap] = {re(tap), im(tap)};
+    return taps;
+  }
+
+ private:
+  static constexpr int kSteps = 32;
+  static constexpr double kReach = 0.6;
+  // Padded, so that the products above are whole vectors.
+  static constexpr int kRows = (Taps + 3) / 4 * 4;
+  using Weights = Eigen::Matrix<float, kRows, Lattice>;
+
+  std::vector<Weights> weights_;
+};
 
 }  // namespace canopy::dsp

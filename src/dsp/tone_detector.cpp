@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "dsp/fft.h"
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/fft.h"
+#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::dsp {
 namespace {
@@ -16,10 +16,6 @@ constexpr int kFramesPerSum = 32;
 constexpr float kSumThreshold = 2.5F;
 // The floor is taken over this many bins, because a real front end's noise is not white.
 constexpr int kBand = 128;
-
-double frequency_hz(std::ptrdiff_t bin) {
-  return static_cast<double>(bin < kFrame / 2 ? bin : bin - kFrame) / gnss::kCodePeriodS;
-}
 
 // The strongest bin among those that stand out of their band, and of the whole spectrum.
 std::optional<double> strongest_line(const std::array<float, kFrame>& power, float threshold) {
@@ -34,7 +30,7 @@ std::optional<double> strongest_line(const std::array<float, kFrame>& power, flo
     if (*peak > threshold * sorted[kBand / 2]) best = peak;
   }
   if (best == nullptr) return std::nullopt;
-  return frequency_hz(best - power.data());
+  return std::remainder(static_cast<double>(best - power.data()), kFrame);
 }
 
 }  // namespace

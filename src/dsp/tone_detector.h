@@ -3,13 +3,14 @@
 
 #include <optional>
 
-#include "dsp/buffers.h"
+#include "dsp/kernels/buffers.h"
 
 namespace canopy::dsp {
 
 class ToneDetector {
  public:
-  // The frequency, to half a kilohertz, of the strongest line in this frame alone or in the last few dozen.
+  // The bin, from -kFrame / 2 to kFrame / 2, of the strongest line in this frame alone or in the last few
+  // dozen.
   std::optional<double> probe(const FloatFrame& frame);
 
  private:

@@ -13,14 +13,19 @@ namespace {
 
 constexpr std::uint32_t kCorrelate = 1;
 constexpr std::uint32_t kScan = 2;
+constexpr std::uint32_t kShifts = 3;
+constexpr std::uint32_t kCapabilities = 4;
 constexpr std::size_t kMaxReplicas = 256;
+constexpr std::size_t kMaxPrompts = 8192;
 constexpr std::int64_t kPatienceNs = 200 * kNsPerMs;
 constexpr int kMaxCallsServed = 16;
 
-// A call is this and its replicas. An answer is the same again and its grids, or one lag profile.
+// A call is this and its replicas. An answer is the same again, and then the grids, or one lag profile, or
+// the capabilities, or all the prompts and then each fill as a real part.
 struct Header {
   std::uint32_t kind = 0;
   std::uint32_t sequence = 0;
+  std::uint32_t shifts = 0;
 };
 
 // Bound to an abstract name that the kernel picks.
@@ -59,11 +64,21 @@ struct Datagram {
 };
 
 // Any local process can call, so a replica is checked before a correlator indexes tables with it.
-bool is_sound(const hal::Replica& replica) {
-  return replica.prn >= 1 && replica.prn <= gnss::kMaxPrn && replica.first_sample >= 0 &&
+bool is_sound(const hal::Replica& replica, std::uint32_t kind, const hal::Capabilities& capabilities) {
+  if (!hal::is_well_formed(replica) || !capabilities.systems.contains(replica.system)) return false;
+  const gnss::Signal& signal = gnss::signal_of(replica.system);
+  return kind != (signal.has_pilot() ? kScan : kShifts) && replica.first_sample >= 0 &&
          replica.first_sample < std::int64_t{1} << 54 && replica.code_phase_chips >= 0 &&
-         replica.code_phase_chips <= gnss::kCodeChips && std::abs(replica.doppler_hz) < hal::kSampleRateHz &&
-         std::isfinite(replica.carrier_cycles);
+         replica.code_phase_chips <= signal.tiered_period_ms() * gnss::kChipsPerMs;
+}
+
+std::vector<std::complex<float>> prompts_and_fills(hal::Correlator& correlator,
+                                                   std::span<const hal::Replica> pilots, int shifts) {
+  std::vector<std::complex<float>> answer(pilots.size() * shifts);
+  std::vector<float> fills(pilots.size());
+  correlator.correlate_shifts(pilots, shifts, answer, fills);
+  answer.insert(answer.end(), fills.begin(), fills.end());
+  return answer;
 }
 
 }  // namespace
@@ -83,7 +98,11 @@ void CorrelatorServer::serve(hal::Correlator& correlator) {
     const ssize_t size = call.receive(socket_, std::as_writable_bytes(std::span(buffer)));
     if (size < 0) return;
     const auto replicas = std::span(buffer).first(size / sizeof(hal::Replica));
-    if (!std::all_of(replicas.begin(), replicas.end(), is_sound)) continue;
+    const hal::Capabilities capabilities = correlator.capabilities();
+    const auto sound = [&](const hal::Replica& replica) {
+      return is_sound(replica, call.header.kind, capabilities);
+    };
+    if (!std::ranges::all_of(replicas, sound)) continue;
     if (call.header.kind == kCorrelate) {
       std::vector<hal::BlockGrid> grids(replicas.size());
       correlator.correlate(replicas, grids);
@@ -92,6 +111,12 @@ void CorrelatorServer::serve(hal::Correlator& correlator) {
       hal::LagProfile sum{};
       correlator.scan(replicas, sum);
       call.send(socket_, std::as_bytes(std::span(sum)));
+    } else if (call.header.kind == kShifts &&
+               std::max<std::size_t>(replicas.size(), 1) * call.header.shifts <= kMaxPrompts) {
+      const auto answer = prompts_and_fills(correlator, replicas, static_cast<int>(call.header.shifts));
+      call.send(socket_, std::as_bytes(std::span(answer)));
+    } else if (call.header.kind == kCapabilities) {
+      call.send(socket_, std::as_bytes(std::span(&capabilities, 1)));
     }
   }
 }
@@ -101,6 +126,13 @@ RemoteCorrelator::RemoteCorrelator(const os::Endpoint& server, hal::Hardware& cl
   if (::connect(socket_.get(), server.address(), server.size()) != 0) {
     os::fail("cannot reach the correlator " + server.text());
   }
+}
+
+hal::Capabilities RemoteCorrelator::capabilities() const {
+  hal::Capabilities answer;
+  if (!capabilities_ && call(kCapabilities, {}, std::as_writable_bytes(std::span(&answer, 1))))
+    capabilities_ = answer;
+  return capabilities_.value_or(hal::Capabilities());
 }
 
 std::int64_t RemoteCorrelator::end_sample() { return clock_.now() / kNsPerMs * hal::kSamplesPerMs; }
@@ -115,6 +147,21 @@ void RemoteCorrelator::correlate(std::span<const hal::Replica> replicas, std::sp
   }
 }
 
+void RemoteCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                                        std::span<std::complex<float>> prompts, std::span<float> fills) {
+  const std::size_t most = std::min(kMaxReplicas, kMaxPrompts / std::max(shifts, 1));
+  if (most == 0) return Correlator::correlate_shifts(pilots, shifts, prompts, fills);
+  std::ranges::fill(prompts, 0);
+  std::ranges::fill(fills, 0);
+  for (std::size_t at = 0; at < pilots.size(); at += most) {
+    const std::size_t count = std::min(most, pilots.size() - at);
+    std::vector<std::complex<float>> answer(count * (shifts + 1));
+    if (!call(kShifts, pilots.subspan(at, count), std::as_writable_bytes(std::span(answer)), shifts)) return;
+    std::copy_n(answer.begin(), count * shifts, prompts.subspan(at * shifts).begin());
+    for (std::size_t r = 0; r < count; ++r) fills[at + r] = answer[count * shifts + r].real();
+  }
+}
+
 void RemoteCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
   for (std::size_t at = 0; at < replicas.size(); at += kMaxReplicas) {
     hal::LagProfile part;
@@ -125,8 +172,8 @@ void RemoteCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProf
 }
 
 bool RemoteCorrelator::call(std::uint32_t kind, std::span<const hal::Replica> replicas,
-                            std::span<std::byte> answer) {
-  Datagram request{{kind, ++sequence_}};
+                            std::span<std::byte> answer, int shifts) const {
+  Datagram request{{kind, ++sequence_, static_cast<std::uint32_t>(shifts)}};
   if (!request.send(socket_, std::as_bytes(replicas))) return false;
   const std::int64_t deadline_ns = os::monotonic_ns() + kPatienceNs;
   for (std::int64_t left_ns = kPatienceNs; left_ns > 0; left_ns = deadline_ns - os::monotonic_ns()) {

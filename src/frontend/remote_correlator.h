@@ -30,16 +30,22 @@ class RemoteCorrelator final : public hal::Correlator {
  public:
   RemoteCorrelator(const os::Endpoint& server, hal::Hardware& clock);
 
+  // GPS alone until the server has answered.
+  hal::Capabilities capabilities() const override;
   std::int64_t end_sample() override;
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills) override;
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
 
  private:
-  bool call(std::uint32_t kind, std::span<const hal::Replica> replicas, std::span<std::byte> answer);
+  bool call(std::uint32_t kind, std::span<const hal::Replica> replicas, std::span<std::byte> answer,
+            int shifts = 0) const;
 
   os::Descriptor socket_;
   hal::Hardware& clock_;
-  std::uint32_t sequence_ = 0;
+  mutable std::uint32_t sequence_ = 0;
+  mutable std::optional<hal::Capabilities> capabilities_;
 };
 
 }  // namespace canopy::frontend

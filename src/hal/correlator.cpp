@@ -4,6 +4,12 @@
 
 namespace canopy::hal {
 
+bool is_well_formed(const Replica& replica) {
+  return gnss::index_of(replica.system) < gnss::kSystems.size() && replica.prn >= 1 &&
+         replica.prn <= gnss::signal_of(replica.system).max_prn && std::isfinite(replica.code_phase_chips) &&
+         std::isfinite(replica.carrier_cycles) && std::abs(replica.doppler_hz) <= kSampleRateHz / 2;
+}
+
 void Correlator::correlate_shifts(std::span<const Replica> pilots, int shifts,
                                   std::span<std::complex<float>> prompts, std::span<float> fills) {
   const float quarter_scale = 1 / std::sqrt(static_cast<float>(kQuarters));

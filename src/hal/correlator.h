@@ -47,6 +47,9 @@ struct Replica {
   gnss::SatelliteId id() const { return {system, prn}; }
 };
 
+// Whether it names a satellite, and its numbers are finite and its Doppler inside the band.
+bool is_well_formed(const Replica& replica);
+
 // cells[q][k] correlates quarter q with the replica's code advanced by (k - kPromptTap) * kTapChips.
 // A pilot fills only the middle kPilotTaps, and they are kPilotTapChips apart.
 // The noise in it has variance fill[q]: the share of the quarter's samples that the front end delivered.
@@ -61,7 +64,8 @@ using LagProfile = std::array<float, kSamplesPerMs>;
 
 // The band that a pilot is correlated in. GPS is always correlated in the narrow one.
 enum class Band : std::uint8_t { kNarrow, kWide };
-constexpr double width_hz(Band band) { return band == Band::kWide ? 2 * kSampleRateHz : kSampleRateHz; }
+constexpr int samples_per_ms(Band band) { return band == Band::kWide ? 2 * kSamplesPerMs : kSamplesPerMs; }
+constexpr double width_hz(Band band) { return samples_per_ms(band) * 1000.0; }
 
 struct Capabilities {
   gnss::SystemSet systems{gnss::System::kGps};  // those that it has codes for

@@ -18,9 +18,14 @@ struct Caller final : hal::Correlator {
   Caller(const Stage& stage, std::shared_ptr<Rig> shared)
       : clock(stage.clock), rig(std::move(shared)), drawn(stage.world, rig->id) {}
 
+  hal::Capabilities capabilities() const override { return drawn.capabilities(); }
   std::int64_t end_sample() override { return at_present().end_sample(); }
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
     at_present().correlate(replicas, grids);
+  }
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills) override {
+    at_present().correlate_shifts(pilots, shifts, prompts, fills);
   }
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override {
     at_present().scan(replicas, sum);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "dsp/polyphase.h"
 #include "os/file.h"
 #include "recording/sigmf.h"
 
@@ -71,6 +72,8 @@ double Format::band_hz() const {
   if (type.complex) return rate_hz / 2 - std::abs(if_hz);
   return is_mirrored() ? rate_hz / 2 : std::abs(std::remainder(if_hz, rate_hz / 2));
 }
+
+hal::Band Format::band() const { return dsp::nearest_band(2 * band_hz()); }
 
 Description describe(const fs::path& path, const FormatOptions& options, const Warn& warn) {
   const std::optional<fs::path> metadata = find_metadata(path);

@@ -8,6 +8,7 @@
 
 #include "gnss/geodesy.h"
 #include "gnss/time.h"
+#include "hal/correlator.h"
 #include "recording/sample_type.h"
 
 namespace canopy::recording {
@@ -25,6 +26,8 @@ struct Format {
   bool is_mirrored() const;
   // How far the samples reach on both sides of L1.
   double band_hz() const;
+  // The band that keeps the most of that, without adding much that is empty.
+  hal::Band band() const;
 };
 
 struct Description {

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "dsp/float_kernels.h"
-#include "dsp/frame_ring.h"
+#include "dsp/kernels/float_kernels.h"
 
 namespace canopy::recording {
 namespace {
@@ -11,11 +10,6 @@ namespace {
 constexpr std::size_t kRun = 512;
 // The gain drops at once, against pulses, and rises by this much power a frame, so a gap's edge stays quiet.
 constexpr float kRelease = 0.9F;
-
-// Without the library's care for infinities, which would keep the compiler from using vectors.
-std::complex<float> times(std::complex<float> a, std::complex<float> b) {
-  return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
-}
 
 // Four values at a time: I, Q, I, Q or four real ones. The mean is taken about the first sample, which makes
 // it exact for values that are all alike, so that a dead front end comes out as zeros.
@@ -32,14 +26,14 @@ std::complex<float> mean_of(std::span<const float> values, bool complex) {
 
 }  // namespace
 
-Downconverter::Downconverter(const Format& format, double lead_samples)
+Downconverter::Downconverter(const Format& format, hal::Band band, double lead_samples)
     : format_(format),
-      filter_(format.rate_hz),
+      filter_(format.rate_hz, band),
       cycles_per_sample_(std::remainder(format.if_hz / format.rate_hz, 1.0) *
                          (format.invert_q && !format.type.complex ? 1 : -1)),
       in_(filter_.reach()),
       position_(filter_.reach() + lead_samples),
-      out_(hal::kSamplesPerMs) {
+      out_(hal::samples_per_ms(band)) {
   for (std::size_t n = 0; n < kRun; ++n) {
     turns_.emplace_back(dsp::phasor(static_cast<double>(n) * cycles_per_sample_));
   }
@@ -50,11 +44,11 @@ std::size_t Downconverter::missing(double end) const {
 }
 
 std::size_t Downconverter::needed() const {
-  return missing(position_ + (hal::kSamplesPerMs - 1) * filter_.step() + 1);
+  return missing(position_ + (samples_per_frame() - 1) * filter_.step() + 1);
 }
 
 std::size_t Downconverter::wanted() const {
-  return missing(position_ + hal::kSamplesPerMs * filter_.step() + 1 + filter_.reach());
+  return missing(position_ + samples_per_frame() * filter_.step() + 1 + filter_.reach());
 }
 
 void Downconverter::push(std::span<const float> values) {
@@ -79,7 +73,8 @@ void Downconverter::mix(std::span<Complex> samples) {
   while (!samples.empty()) {
     const std::size_t count = std::min(samples.size(), kRun);
     const Complex start(dsp::phasor(cycles_));
-    for (std::size_t n = 0; n < count; ++n) samples[n] = times(samples[n], times(start, turns_[n]));
+    for (std::size_t n = 0; n < count; ++n)
+      samples[n] = dsp::product(samples[n], dsp::product(start, turns_[n]));
     cycles_ = std::remainder(cycles_ + static_cast<double>(count) * cycles_per_sample_, 1.0);
     samples = samples.subspan(count);
   }
@@ -87,16 +82,17 @@ void Downconverter::mix(std::span<Complex> samples) {
 
 void Downconverter::keep(Wideband& wideband) const {
   if (wideband.samples.empty()) {
-    wideband.samples_per_core_sample = filter_.step();
+    wideband.samples_per_core_sample = format_.rate_hz / hal::kSampleRateHz;
     wideband.lead_samples = position_ - std::floor(position_);
     wideband.band_hz = format_.band_hz();
   }
   const auto at = [&](double position) { return in_.begin() + static_cast<std::ptrdiff_t>(position); };
   wideband.samples.insert(wideband.samples.end(), at(position_),
-                          at(position_ + hal::kSamplesPerMs * filter_.step()));
+                          at(position_ + samples_per_frame() * filter_.step()));
 }
 
 bool Downconverter::pull(FrameView frame, Wideband* wideband) {
+  if (frame.size() != out_.size()) throw std::invalid_argument("the frame is not of the band's size");
   in_.resize(in_.size() + wanted());
   if (wideband != nullptr) keep(*wideband);
   // The end of the last push belongs to the next frame, and its start to this one.
@@ -107,18 +103,13 @@ bool Downconverter::pull(FrameView frame, Wideband* wideband) {
   } else {
     filter_.resample(in_, position_, out_);
   }
-  position_ += hal::kSamplesPerMs * filter_.step();
+  position_ += samples_per_frame() * filter_.step();
   const auto used = static_cast<std::ptrdiff_t>(position_) - filter_.reach();
   in_.erase(in_.begin(), in_.begin() + used);
   position_ -= static_cast<double>(used);
 
-  dsp::FloatFrame planes;
-  for (std::size_t n = 0; n < out_.size(); ++n) {
-    planes.re[n] = out_[n].real();
-    planes.im[n] = out_[n].imag();
-  }
-  if (alive) power_ = std::max(dsp::summarise_power(planes).mean, kRelease * power_);
-  dsp::to_samples(planes, alive && std::isnormal(power_) ? dsp::gain_for(power_) : 0, frame);
+  if (alive) power_ = std::max(dsp::mean_power(out_), kRelease * power_);
+  dsp::to_samples(out_, alive && std::isnormal(power_) ? dsp::gain_for(power_) : 0, frame);
   return alive;
 }
 

@@ -8,7 +8,8 @@
 
 namespace canopy::recording {
 
-using FrameView = std::span<hal::Sample, hal::kSamplesPerMs>;
+// One millisecond in the band that was asked for.
+using FrameView = std::span<hal::Sample>;
 
 // Baseband at the front end's own rate, for a run of frames.
 struct Wideband {
@@ -22,7 +23,9 @@ struct Wideband {
 class Downconverter {
  public:
   // With `lead_samples`, the first frame starts that much later.
-  explicit Downconverter(const Format& format, double lead_samples = 0);
+  Downconverter(const Format& format, hal::Band band, double lead_samples = 0);
+
+  int samples_per_frame() const { return static_cast<int>(out_.size()); }
 
   // The samples that must still be pushed before the next frame can be pulled.
   std::size_t wanted() const;

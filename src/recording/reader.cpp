@@ -21,18 +21,19 @@ std::FILE* open_file(const std::filesystem::path& path) {
 
 }  // namespace
 
-Reader::Reader(const Description& description, Warn warn)
-    : Reader(description, open_file(description.data), std::move(warn)) {}
+Reader::Reader(const Description& description, Warn warn, hal::Band band)
+    : Reader(description, open_file(description.data), std::move(warn), band) {}
 
-Reader::Reader(const Description& description, ByteView bytes, Warn warn)
+Reader::Reader(const Description& description, ByteView bytes, Warn warn, hal::Band band)
     : Reader(description, fmemopen(const_cast<std::uint8_t*>(bytes.data()), bytes.size(), "rb"),
-             std::move(warn)) {}
+             std::move(warn), band) {}
 
-Reader::Reader(const Description& description, std::FILE* file, Warn warn)
+Reader::Reader(const Description& description, std::FILE* file, Warn warn, hal::Band band)
     : description_(description),
       warn_(std::move(warn)),
       file_(file, std::fclose),
-      downconverter_(description.format) {
+      band_(band),
+      downconverter_(description.format, band) {
   if (!file_) os::fail(description.data.string());
   skip_bytes(description.first_byte);
 }
@@ -63,10 +64,10 @@ void Reader::skip_to(std::int64_t frame) {
   const std::uint64_t byte = static_cast<std::uint64_t>(sample / 8) * format.type.bits_per_sample();
   if (byte > bytes_read_) {
     skip_bytes(byte - std::exchange(bytes_read_, byte));
-    downconverter_ = Downconverter(format, std::fmod(sample, 8));
+    downconverter_ = Downconverter(format, band_, std::fmod(sample, 8));
     next_frame_ = frame;
   }
-  std::array<hal::Sample, hal::kSamplesPerMs> unused;
+  std::vector<hal::Sample> unused(samples_per_frame());
   while (next_frame_ < frame && read_frame(unused)) {
   }
 }

@@ -1,4 +1,4 @@
-// Reads a recording or a live pipe, one millisecond at a time, as baseband at the core's rate.
+// Reads a recording or a live pipe, one millisecond at a time, as baseband in one of the core's bands.
 #pragma once
 
 #include <cstdio>
@@ -12,9 +12,11 @@ class Reader {
  public:
   // `warn` hears of a format that looks wrong, a silent front end, and a file that ends inside a sample.
   // Opening a named pipe waits for its writer. Throws InputError.
-  Reader(const Description& description, Warn warn);
+  Reader(const Description& description, Warn warn, hal::Band band = hal::Band::kNarrow);
   // Reads `bytes`, which must outlive the reader. `description.data` only names them in messages.
-  Reader(const Description& description, ByteView bytes, Warn warn);
+  Reader(const Description& description, ByteView bytes, Warn warn, hal::Band band = hal::Band::kNarrow);
+
+  int samples_per_frame() const { return downconverter_.samples_per_frame(); }
 
   // Waits for the next millisecond. False at the end. A silent millisecond comes out as zeros.
   // Throws InputError if reading fails, or if the samples are not numbers.
@@ -27,7 +29,7 @@ class Reader {
   bool is_silent() const;
 
  private:
-  Reader(const Description& description, std::FILE* file, Warn warn);
+  Reader(const Description& description, std::FILE* file, Warn warn, hal::Band band);
 
   std::string named(std::string_view cause) const;
   void skip_bytes(std::uint64_t count);
@@ -38,6 +40,7 @@ class Reader {
   Description description_;
   Warn warn_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  hal::Band band_;
   Downconverter downconverter_;
   Bytes bytes_;
   std::vector<float> values_;

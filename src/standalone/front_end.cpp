@@ -20,7 +20,7 @@ LocalNs played_ns(const Settings& settings) {
 FrontEnd::FrontEnd(Settings settings, Warn warn)
     : settings_(std::move(settings)),
       warn_(std::move(warn)),
-      feeder_(hal::kSamplesPerMs),
+      feeder_(hal::samples_per_ms(settings_.samples.format.band())),
       oscillator_(feeder_),
       first_(std::max<LocalNs>(played_ns(settings_), 0)),
       assistant_(settings_, warn_, feeder_, first_),

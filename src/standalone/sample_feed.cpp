@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <cstring>
+#include <algorithm>
 
 #include "recording/reader.h"
 #include "standalone/arrival_clock.h"
@@ -15,13 +15,13 @@ constexpr std::int64_t kNapFrames = 80;
 constexpr std::int64_t kMostFramesBehind = 1000;
 constexpr std::int64_t kLastDeadlineFrames = 300;
 
-using Frame = std::array<hal::Sample, hal::kSamplesPerMs>;
+using Frame = std::vector<hal::Sample>;
 
 // A silent front end's frames count as lost, which is how the device's status comes to say so.
 void deliver(frontend::Feeder& feeder, const recording::Reader& reader, const Frame& frame,
              std::int64_t index) {
   if (reader.is_silent()) return;
-  std::memcpy(feeder.begin_frame(index).data(), frame.data(), sizeof frame);
+  std::ranges::copy(frame, feeder.begin_frame(index).begin());
   feeder.commit_frame(index);
 }
 
@@ -29,8 +29,8 @@ void deliver(frontend::Feeder& feeder, const recording::Reader& reader, const Fr
 
 void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
   const auto present = [&] { return (os::monotonic_ns() - origin_ns) / kNsPerMs; };
-  recording::Reader reader(settings.samples, warn);
-  Frame frame;
+  recording::Reader reader(settings.samples, warn, settings.samples.format.band());
+  Frame frame(reader.samples_per_frame());
   bool any = false;
   while (!stop.stop_requested()) {
     if (reader.next_frame() >= present() + frontend::kMaxFramesAhead) {
@@ -52,9 +52,9 @@ void SampleFeed::play(std::int64_t origin_ns, const std::stop_token& stop) {
 }
 
 void SampleFeed::follow(const std::stop_token& stop) {
-  recording::Reader reader(settings.samples, warn);
+  recording::Reader reader(settings.samples, warn, settings.samples.format.band());
   ArrivalClock clock;
-  Frame frame;
+  Frame frame(reader.samples_per_frame());
   for (std::int64_t expected = 0; !stop.stop_requested() && reader.read_frame(frame);) {
     const std::int64_t index = clock.arrive(os::monotonic_ns());
     oscillator.set_origin(clock.origin_ns());

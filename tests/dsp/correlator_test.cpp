@@ -1,7 +1,5 @@
-#include <gtest/gtest.h>
-#include <hwy/targets.h>
-
-#include "dsp/fft.h"
+#include "dsp/kernels/fft.h"
+#include "instruction_sets.h"
 #include "measure.h"
 
 namespace canopy::synthetic {
@@ -11,10 +9,6 @@ constexpr int kMs = hal::kSamplesPerMs;
 constexpr hal::Replica kTruth{
     .prn = 7, .code_phase_chips = 1022.61, .doppler_hz = -6543.2, .carrier_cycles = 0.3};
 
-class EachInstructionSet : public testing::TestWithParam<std::int64_t> {
-  void SetUp() override { hwy::SetSupportedTargetsForTest(GetParam()); }
-  void TearDown() override { hwy::SetSupportedTargetsForTest(0); }
-};
 INSTANTIATE_TEST_SUITE_P(Dsp, EachInstructionSet, testing::ValuesIn(hwy::SupportedAndGeneratedTargets()),
                          [](const auto& target) { return hwy::TargetName(target.param); });
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "dsp/sample_correlator.h"
-#include "synthetic.h"
+#include "synthetic_pilot.h"
 
 namespace canopy::synthetic {
 
@@ -37,7 +37,7 @@ inline double noise_floor(hal::SampleSource& source, int blocks) {
 
 // From the coherent mean of the prompts in every whole block from this millisecond on.
 inline double measured_cn0_dbhz(hal::SampleSource& source, const hal::Replica& truth, int from_ms = 0) {
-  dsp::SampleCorrelator correlator(source);
+  dsp::SampleCorrelator correlator(source, random_book());
   std::complex<double> sum = 0;
   int quarters = 0;
   for (std::int64_t at = from_ms * hal::kSamplesPerMs + 77;

@@ -55,7 +55,7 @@ TEST(Resampler, KeepsTheCodePhase) {
 TEST(Resampler, LosesWhatTheSourceLost) {
   Recording recording(noise(10 * 4000, 2), 4000);
   recording.lost = {4};
-  dsp::Resampler resampler(recording);
+  dsp::Resampler resampler(recording, hal::Band::kNarrow);
   EXPECT_EQ(resampler.end_frame(), 9);
   EXPECT_EQ(resampler.frame(3).size(), hal::kSamplesPerMs);
   EXPECT_TRUE(resampler.frame(4).empty());

@@ -7,6 +7,7 @@
 #include <set>
 #include <unsupported/Eigen/FFT>
 
+#include "gnss/codes.h"
 #include "hal/correlator.h"
 #include "hal/samples.h"
 
@@ -60,7 +61,9 @@ inline hal::Replica from_sample(hal::Replica replica, std::int64_t sample) {
   const double time_s = static_cast<double>(sample - replica.first_sample) / hal::kSampleRateHz;
   const double chips = time_s * gnss::kChipRateHz * (1 + replica.doppler_hz / gnss::kCarrierHz);
   replica.first_sample = sample;
-  replica.code_phase_chips = std::fmod(replica.code_phase_chips + chips, gnss::kCodeChips);
+  replica.code_phase_chips =
+      std::fmod(replica.code_phase_chips + chips,
+                gnss::signal_of(replica.system).tiered_period_ms() * gnss::kChipsPerMs);
   replica.carrier_cycles += time_s * replica.doppler_hz;
   return replica;
 }
@@ -82,10 +85,10 @@ inline void add_satellite(Wave& wave, const hal::Replica& replica, double cn0_db
   for (std::size_t n = 0; n < wave.size(); ++n) wave[n] += amplitude * expected(code, replica, n / rate_hz);
 }
 
-inline void add_tone(Wave& wave, double power_db, double frequency_hz, std::size_t from = 0) {
+inline void add_tone(Wave& wave, double power_db, double frequency_hz, std::size_t from = 0,
+                     double rate_hz = hal::kSampleRateHz) {
   const double amplitude = std::pow(10, power_db / 20);
-  for (std::size_t n = from; n < wave.size(); ++n)
-    wave[n] += amplitude * turn(n * frequency_hz / hal::kSampleRateHz);
+  for (std::size_t n = from; n < wave.size(); ++n) wave[n] += amplitude * turn(n * frequency_hz / rate_hz);
 }
 
 // A whole recording, scaled once to the front end's usual level.

@@ -3,7 +3,7 @@
 
 #include <random>
 
-#include "dsp/frame_ring.h"
+#include "dsp/kernels/float_kernels.h"
 #include "real_signals.h"
 
 namespace canopy::snapshot {

@@ -3,7 +3,7 @@
 
 #include <complex>
 
-#include "dsp/buffers.h"
+#include "dsp/kernels/buffers.h"
 #include "hal/samples.h"
 
 namespace canopy::dsp {

@@ -1,54 +1,16 @@
-#include "dsp/integer_kernels.h"
+#include "dsp/kernels/integer_kernels.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "dsp/integer_kernels.cpp"
+#define HWY_TARGET_INCLUDE "dsp/kernels/integer_kernels.cpp"
 #include <hwy/foreach_target.h>
 // Must follow foreach_target.h.
-#include <hwy/highway.h>
+#include "dsp/kernels/integer-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
-namespace hn = hwy::HWY_NAMESPACE;
 
-using Shorts = hn::CappedTag<std::int16_t, kChunk>;
-using Words = hn::RebindToUnsigned<Shorts>;
-using Ints = hn::Repartition<std::int32_t, Shorts>;
 using Floats = hn::Repartition<float, Shorts>;
 using HalfShorts = hn::Rebind<std::int16_t, Ints>;
-
-// For each pair of bytes, the dot product of the unsigned `a` with the signed `b`. Highway 1.0 lacks it.
-HWY_INLINE hn::Vec<Shorts> dot_bytes(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  return {_mm512_maddubs_epi16(a.raw, b.raw)};
-#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
-  return {_mm256_maddubs_epi16(a.raw, b.raw)};
-#else
-  const Shorts d;
-  const auto low = hn::And(a, hn::Set(d, 255));
-  const auto high = hn::BitCast(d, hn::ShiftRight<8>(hn::BitCast(Words(), a)));
-  return hn::Add(hn::Mul(low, hn::ShiftRight<8>(hn::ShiftLeft<8>(b))), hn::Mul(high, hn::ShiftRight<8>(b)));
-#endif
-}
-
-HWY_INLINE hn::Vec<Shorts> byte_pairs(int low, int high) {
-  return hn::Set(Shorts(), static_cast<std::int16_t>(high * 256 + (low & 255)));
-}
-
-// Adds a * b, lane by lane, to some lane of `sum`.
-HWY_INLINE void add_products(hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Ints>& sum) {
-  auto rest = hn::Zero(Ints());
-  sum = hn::ReorderWidenMulAccumulate(Ints(), a, b, sum, rest);
-  sum = hn::Add(sum, rest);
-}
-
-// Left alone, the compiler repeats an unaligned load for each use, and each straddles two cache lines.
-HWY_INLINE hn::Vec<Shorts> load_once(const std::int16_t* from) {
-  auto value = hn::LoadU(Shorts(), from);
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
-  asm("" : "+v"(value.raw));
-#endif
-  return value;
-}
 
 HWY_INLINE float total(hn::Vec<Ints> sum) {
   return hn::GetLane(hn::SumOfLanes(Floats(), hn::ConvertTo(Floats(), sum)));

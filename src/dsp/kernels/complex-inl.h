@@ -10,7 +10,7 @@
 
 #include <complex>
 
-#include "dsp/buffers.h"
+#include "dsp/kernels/buffers.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)

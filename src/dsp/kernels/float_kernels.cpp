@@ -1,21 +1,16 @@
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/float_kernels.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "dsp/float_kernels.cpp"
+#define HWY_TARGET_INCLUDE "dsp/kernels/float_kernels.cpp"
 #include <hwy/foreach_target.h>
 // Must follow foreach_target.h.
-#include "dsp/complex-inl.h"
+#include "dsp/kernels/complex-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 
 using Ints = hn::RebindToSigned<Floats>;
 using Shorts = hn::Rebind<std::int16_t, Floats>;
-
-// Without the standard product's recovery from infinities, which keeps it from being inlined.
-HWY_INLINE std::complex<double> product(std::complex<double> a, std::complex<double> b) {
-  return {a.real() * b.real() - a.imag() * b.imag(), a.real() * b.imag() + a.imag() * b.real()};
-}
 
 // Each value is one float product of two phasors kept in double, so that errors do not build up.
 void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int from, int to) {
@@ -84,6 +79,25 @@ void to_samples(const FloatFrame& frame, float gain, hal::Sample* out) {
     hn::StoreU(hn::BitCast(bytes, hn::DemoteTo(Shorts(), pairs)), bytes,
                reinterpret_cast<std::int8_t*>(out + n));
   }
+}
+
+void to_bytes(const float* values, int count, float gain, std::int8_t* out) {
+  const hn::Rebind<std::int8_t, Floats> bytes;
+  for (int n = 0; n < count; n += kLanes) {
+    hn::StoreU(hn::DemoteTo(bytes, clip_to_byte(hn::LoadU(Floats(), values + n), gain)), bytes, out + n);
+  }
+}
+
+float sum_of_squares(const float* values, int count) {
+  const Floats d;
+  hn::Vec<Floats> sums[4] = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
+  for (int n = 0; n < count; n += 4 * kLanes) {
+    for (int k = 0; k < 4; ++k) {
+      const auto value = hn::LoadU(d, values + n + k * kLanes);
+      sums[k] = hn::MulAdd(value, value, sums[k]);
+    }
+  }
+  return total(hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3])));
 }
 
 void remove_envelope(const FloatFrame& carrier, FloatFrame& frame, float shaping, Envelope& envelope) {
@@ -160,6 +174,8 @@ HWY_EXPORT(summarise_power);
 HWY_EXPORT(add_power);
 HWY_EXPORT(to_floats);
 HWY_EXPORT(to_samples);
+HWY_EXPORT(to_bytes);
+HWY_EXPORT(sum_of_squares);
 HWY_EXPORT(remove_envelope);
 HWY_EXPORT(filter);
 
@@ -185,6 +201,18 @@ void to_floats(std::span<const hal::Sample, kFrame> samples, FloatFrame& out) {
 
 void to_samples(const FloatFrame& frame, float gain, std::span<hal::Sample, kFrame> out) {
   HWY_DYNAMIC_DISPATCH(to_samples)(frame, gain, out.data());
+}
+
+void to_samples(std::span<const std::complex<float>> values, float gain, std::span<hal::Sample> out) {
+  HWY_DYNAMIC_DISPATCH(to_bytes)
+  (reinterpret_cast<const float*>(values.data()), 2 * static_cast<int>(values.size()), gain,
+   reinterpret_cast<std::int8_t*>(out.data()));
+}
+
+float mean_power(std::span<const std::complex<float>> values) {
+  const auto count = static_cast<int>(values.size());
+  return HWY_DYNAMIC_DISPATCH(sum_of_squares)(reinterpret_cast<const float*>(values.data()), 2 * count) /
+         static_cast<float>(count);
 }
 
 Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat) {

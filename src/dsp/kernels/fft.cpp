@@ -1,14 +1,14 @@
 // The frame is read as 32 rows of 64. Its columns are transformed, it is twiddled and transposed, and its
 // columns are transformed again. Every butterfly thus works on whole rows, at any vector width.
-#include "dsp/fft.h"
+#include "dsp/kernels/fft.h"
 
-#include "dsp/float_kernels.h"
+#include "dsp/kernels/float_kernels.h"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "dsp/fft.cpp"
+#define HWY_TARGET_INCLUDE "dsp/kernels/fft.cpp"
 #include <hwy/foreach_target.h>
 // Must follow foreach_target.h.
-#include "dsp/complex-inl.h"
+#include "dsp/kernels/complex-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)

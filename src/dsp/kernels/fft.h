@@ -1,7 +1,7 @@
 // The Fourier transform of one frame.
 #pragma once
 
-#include "dsp/buffers.h"
+#include "dsp/kernels/buffers.h"
 
 namespace canopy::dsp {
 

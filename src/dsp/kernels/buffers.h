@@ -8,6 +8,10 @@
 namespace canopy::dsp {
 
 inline constexpr int kFrame = hal::kSamplesPerMs;
+inline constexpr int kWideFrame = hal::samples_per_ms(hal::Band::kWide);
+// Half of the band's width, in cycles a chip.
+constexpr double band_edge(hal::Band band) { return hal::width_hz(band) / 2 / gnss::kChipRateHz; }
+
 // The kernels work on multiples of this many values: the widest vector of 16-bit lanes that they use.
 inline constexpr int kChunk = 32;
 

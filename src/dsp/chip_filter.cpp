@@ -1,0 +1,88 @@
+#include "dsp/chip_filter.h"
+
+#include <algorithm>
+
+namespace canopy::dsp {
+namespace {
+
+using Taps = FirTaps<kChipPhases>;
+
+// In a wide band a chip's tails die within a sample or two. A narrow one cuts its spectrum off near the peak,
+// so they are long, and leaving them out past this many taps loses 0.1 dB.
+constexpr int kWidePairs = 6;
+constexpr int kNarrowPairs = Taps::kMostPairs;
+
+// The chip as it looks through an ideal filter of the band, this far from its middle.
+double chip_wave(double chips, hal::Band band) {
+  constexpr int kLines = 48;
+  double sum = 0;
+  for (int line = 0; line < kLines; ++line) {
+    const double frequency = (line + 0.5) / kLines * band_edge(band);
+    sum -= boc_spectrum(frequency) * std::sin(2 * kPi * frequency * chips);
+  }
+  return sum;
+}
+
+// The largest scale at which these taps, once rounded, are within the kernel's limits.
+double largest_scale(std::span<const double> taps) {
+  double weight = 0;
+  double pair_weight = 0;
+  for (std::size_t k = 0; k < taps.size(); k += 2) {
+    weight += std::abs(taps[k]) + std::abs(taps[k + 1]);
+    pair_weight = std::max(pair_weight, std::abs(taps[k]) + std::abs(taps[k + 1]));
+  }
+  return std::min((Taps::kMostWeight - Taps::kMostPairs) / weight, (Taps::kMostPairWeight - 1) / pair_weight);
+}
+
+// A millisecond has 1023 chips and 1024 strides of samples, so the chips slide against the samples. Each
+// chunk has the taps of its middle chip, which smears the peak evenly by 1/64 of a chip each way.
+ChipTaps make_taps(hal::Band band) {
+  const int stride = hal::samples_per_ms(band) / kFirLength;
+  const int pairs = band == hal::Band::kWide ? kWidePairs : kNarrowPairs;
+  const double samples_per_chip = static_cast<double>(hal::samples_per_ms(band)) / gnss::kChipsPerMs;
+  ChipTaps result;
+  std::vector<std::vector<double>> exact;  // by chunk, then by phase
+  double scale = std::numeric_limits<double>::infinity();
+  for (std::size_t chunk = 0; chunk < result.chunks.size(); ++chunk) {
+    const double slide =
+        (static_cast<double>(chunk * kChunk) + (kChunk - 1) / 2.0) * (samples_per_chip - stride);
+    const int first_pair = static_cast<int>(std::lround((slide + samples_per_chip / 2 - pairs + 0.5) / 2));
+    result.chunks[chunk].first_pair = first_pair;
+    for (int phase = 0; phase < kChipPhases; ++phase) {
+      std::vector<double>& taps = exact.emplace_back();
+      for (int sample = 2 * first_pair; sample < 2 * (first_pair + pairs); ++sample) {
+        taps.push_back(chip_wave((sample - slide) / samples_per_chip - (phase + 0.5) / kChipPhases, band));
+      }
+      scale = std::min(scale, largest_scale(taps));
+    }
+  }
+  double power = 0;
+  for (std::size_t k = 0; k < exact.size(); ++k) {
+    std::vector<int> taps;
+    for (const double tap : exact[k]) {
+      taps.push_back(static_cast<int>(std::lround(scale * tap)));
+      power += square(taps.back()) / static_cast<double>(exact.size());
+    }
+    result.chunks[k / kChipPhases].set(static_cast<int>(k % kChipPhases), taps);
+  }
+  result.gain = static_cast<std::int16_t>(32768 * kFilteredRms / (hal::kSampleRms * std::sqrt(power)));
+  return result;
+}
+
+}  // namespace
+
+double boc_spectrum(double cycles_per_chip) {
+  const double angle = kPi * cycles_per_chip / 2;
+  return angle == 0 ? 0 : square(std::sin(angle)) / angle;
+}
+
+const ChipTaps& chip_taps(hal::Band band) {
+  if (band == hal::Band::kWide) {
+    static const ChipTaps wide = make_taps(hal::Band::kWide);
+    return wide;
+  }
+  static const ChipTaps narrow = make_taps(hal::Band::kNarrow);
+  return narrow;
+}
+
+}  // namespace canopy::dsp

@@ -1,0 +1,27 @@
+// Presents a wide front end as a narrow one, for GPS.
+#pragma once
+
+#include "dsp/frame_ring.h"
+
+namespace canopy::dsp {
+
+// Frame m covers the same millisecond as the source's, with no delay. Its view lasts until a frame kFrames
+// from it is asked for.
+class Decimator final : public hal::SampleSource {
+ public:
+  // More than a device works on in one step. An older frame is filtered again.
+  static constexpr int kFrames = 128;
+
+  // The source's frames have kWideFrame samples.
+  explicit Decimator(hal::SampleSource& source) : source_(source), ring_(kFrames, kFrame) {}
+
+  int samples_per_frame() const override { return kFrame; }
+  std::int64_t end_frame() override { return source_.end_frame(); }
+  std::span<const hal::Sample> frame(std::int64_t index) override;
+
+ private:
+  hal::SampleSource& source_;
+  FrameRing ring_;
+};
+
+}  // namespace canopy::dsp

@@ -1,0 +1,29 @@
+// Correlates samples with GPS C/A codes, which repeat so soon that the samples can be folded first.
+#pragma once
+
+#include <memory>
+
+#include "dsp/code_replica.h"
+#include "dsp/folder.h"
+
+namespace canopy::dsp {
+
+class GpsCorrelator {
+ public:
+  // The source's frames have kFrame samples.
+  explicit GpsCorrelator(hal::SampleSource& source) : folder_(source) {}
+
+  hal::BlockGrid correlate(const hal::Replica& replica);
+  void scan(const hal::Replica& replica, hal::LagProfile& sum);
+
+ private:
+  const CodeReplica& begin_block(const hal::Replica& replica);
+  std::array<std::complex<float>, hal::kTaps> correlate_folded(const CodeReplica& code, double advance) const;
+
+  Folder folder_;
+  FloatFrame lags_;
+  FloatFrame spectrum_;
+  std::array<std::unique_ptr<CodeReplica>, gnss::kMaxPrn> codes_;  // made when first used
+};
+
+}  // namespace canopy::dsp

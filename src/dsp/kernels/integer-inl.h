@@ -1,0 +1,97 @@
+// Products of vectors of small integers. Highway includes this once for each instruction set.
+#if defined(CANOPY_DSP_INTEGER_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef CANOPY_DSP_INTEGER_INL_H
+#undef CANOPY_DSP_INTEGER_INL_H
+#else
+#define CANOPY_DSP_INTEGER_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include "dsp/kernels/buffers.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
+namespace hn = hwy::HWY_NAMESPACE;
+
+using Shorts = hn::CappedTag<std::int16_t, kChunk>;
+using Words = hn::RebindToUnsigned<Shorts>;
+using Chars = hn::Repartition<std::int8_t, Shorts>;
+using Ints = hn::Repartition<std::int32_t, Shorts>;
+inline constexpr int kShorts = hn::MaxLanes(Shorts());
+
+// For each pair of bytes, the dot product of the unsigned `a` with the signed `b`, which must fit 16 bits.
+// Highway 1.0 lacks it.
+HWY_INLINE hn::Vec<Shorts> dot_bytes(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return {_mm512_maddubs_epi16(a.raw, b.raw)};
+#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
+  return {_mm256_maddubs_epi16(a.raw, b.raw)};
+#elif HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
+  return {_mm_maddubs_epi16(a.raw, b.raw)};
+#else
+  const Shorts d;
+  const auto low = hn::And(a, hn::Set(d, 255));
+  const auto high = hn::BitCast(d, hn::ShiftRight<8>(hn::BitCast(Words(), a)));
+  return hn::Add(hn::Mul(low, hn::ShiftRight<8>(hn::ShiftLeft<8>(b))), hn::Mul(high, hn::ShiftRight<8>(b)));
+#endif
+}
+
+HWY_INLINE hn::Vec<Shorts> byte_pairs(int low, int high) {
+  return hn::Set(Shorts(), static_cast<std::int16_t>(high * 256 + (low & 255)));
+}
+
+// Adds a * b, lane by lane, to some lane of `sum`.
+HWY_INLINE void add_products(hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Ints>& sum) {
+  auto rest = hn::Zero(Ints());
+  sum = hn::ReorderWidenMulAccumulate(Ints(), a, b, sum, rest);
+  sum = hn::Add(sum, rest);
+}
+
+// Has the same sum as `values`.
+HWY_INLINE hn::Vec<Ints> widened(hn::Vec<Shorts> values) {
+  auto sum = hn::Zero(Ints());
+  add_products(values, hn::Set(Shorts(), 1), sum);
+  return sum;
+}
+
+// Keeps a value in a register. Left alone, the compiler repeats an unaligned load for each use, and each
+// straddles two cache lines.
+HWY_INLINE hn::Vec<Shorts> pinned(hn::Vec<Shorts> value) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  asm("" : "+v"(value.raw));
+#endif
+  return value;
+}
+
+HWY_INLINE hn::Vec<Shorts> load_once(const std::int16_t* from) { return pinned(hn::LoadU(Shorts(), from)); }
+
+HWY_INLINE hn::Vec<Shorts> load_bytes(const std::int8_t* from) {
+  return hn::BitCast(Shorts(), hn::LoadU(Chars(), from));
+}
+
+// Adds the halves of a vector together until four lanes are left.
+template <typename Tag>
+HWY_INLINE hn::Vec<hn::FixedTag<std::int32_t, 4>> add_to_four(Tag /*lanes*/, hn::Vec<Tag> values) {
+  if constexpr (hn::MaxLanes(Tag()) == 4) {
+    return values;
+  } else {
+    const hn::Half<Tag> half;
+    return add_to_four(half, hn::Add(hn::LowerHalf(half, values), hn::UpperHalf(half, values)));
+  }
+}
+
+// The sums of four vectors' lanes, for about the cost of one.
+HWY_INLINE void store_totals(hn::Vec<Ints> a, hn::Vec<Ints> b, hn::Vec<Ints> c, hn::Vec<Ints> d,
+                             std::int32_t* out) {
+  const Ints ints;
+  const auto merge = [&](hn::Vec<Ints> x, hn::Vec<Ints> y) {
+    return hn::Add(hn::InterleaveLower(ints, x, y), hn::InterleaveUpper(ints, x, y));
+  };
+  hn::StoreU(add_to_four(ints, merge(merge(a, c), merge(b, d))), hn::FixedTag<std::int32_t, 4>(), out);
+}
+
+}  // namespace canopy::dsp::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,0 +1,225 @@
+#include "dsp/pilot_correlator.h"
+
+#include "dsp/chip_filter.h"
+#include "dsp/kernels/float_kernels.h"
+#include "dsp/normalise.h"
+#include "dsp/tap_interpolator.h"
+
+namespace canopy::dsp {
+namespace {
+
+using Complex = std::complex<float>;
+
+constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
+constexpr double kFrameS = 1e-3;
+// Five quarter chips span the five taps at any code phase, and give them to 0.5% of the peak.
+constexpr int kLattice = hal::kPilotTaps;
+// Between calls, carriers are kept until there are more than this: two for each satellite of a full sky.
+constexpr std::size_t kMostCarriers = 64;
+
+// The lattice is in order of time, which is against the code's advance. The peak is even, so that is all one.
+template <int Lattice, int Taps>
+const TapInterpolator<Lattice, Taps>& interpolator(hal::Band band) {
+  const auto make = [](hal::Band of) {
+    return TapInterpolator<Lattice, Taps>({.spectrum = boc_spectrum,
+                                           .band_edge = band_edge(of),
+                                           .lattice_chips = 1.0 / kChipPhases,
+                                           .tap_chips = hal::kPilotTapChips,
+                                           .rounding = 1 / (12 * square(kFilteredRms))});
+  };
+  static const std::array both = {make(hal::Band::kNarrow), make(hal::Band::kWide)};
+  return both[band == hal::Band::kWide ? 1 : 0];
+}
+
+}  // namespace
+
+// One replica's work. Its code runs at the nominal rate within a quarter, and is right at the quarter's
+// middle.
+struct PilotCorrelator::Block {
+  std::size_t index = 0;  // of the replica
+  std::int64_t first_frame = 0;
+  const PilotCode* code = nullptr;
+  const PilotCarrier* carrier = nullptr;
+  double first_chips = 0;  // the code phase as the first frame starts
+  double slip_chips = 0;   // in a millisecond
+  double carrier_hz = 0;
+  std::complex<double> unturn;  // undoes the carrier's phase at quarter chip 0 of the present frame
+  std::complex<double> unturn_step;
+
+  // The present frame's value 0 is for this chip of this period of the primary code.
+  int period = 0;
+  int chip = 0;
+  double prompt = 0;  // where that chip's middle lies, in quarter chips: from -2.5 to 1.5
+
+  // Over the frames that were delivered.
+  std::array<Complex, kLattice> lattice{};
+  float noise = 0;
+  int frames = 0;
+  int ms_sum = 0;
+
+  void begin_frame(int ms) {
+    if (ms > 0) unturn = product(unturn, unturn_step);
+    if (ms % hal::kMsPerQuarter != 0) {
+      chip += gnss::kChipsPerMs;
+      if (chip < code->primary_chips()) return;
+      chip -= code->primary_chips();
+      ++period;
+      return;
+    }
+    const double chips = first_chips + ms * gnss::kChipsPerMs + (ms + hal::kMsPerQuarter / 2.0) * slip_chips;
+    const auto whole = static_cast<int>(chips);
+    period = whole / code->primary_chips();
+    chip = whole % code->primary_chips();
+    prompt = kChipPhases * (whole + 0.5 - chips) - 0.5;
+  }
+
+  // The first quarter chip of a lattice with this many taps, and the prompt's offset from its middle.
+  std::pair<int, double> place(int taps) const {
+    const double first = prompt - (taps - 1) / 2.0;
+    const int nearest = std::min(static_cast<int>(std::floor(first + 0.5)), kChipPhases - taps);
+    return {nearest, first - nearest};
+  }
+
+  // Undoes the carrier's turn from quarter chip 0 to this one, to first order.
+  Complex unturn_at(int quarter_chip) const {
+    return {1, static_cast<float>(-2 * kPi * carrier_hz * quarter_chip / (kChipPhases * gnss::kChipRateHz))};
+  }
+};
+
+PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book)
+    : source_(source), band_(band), book_(std::move(book)) {}
+
+std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<const hal::Replica> replicas) {
+  if (carriers_.size() > kMostCarriers) carriers_.clear();
+  std::vector<Block> blocks;
+  blocks.reserve(replicas.size());
+  for (std::size_t r = 0; r < replicas.size(); ++r) {
+    const hal::Replica& replica = replicas[r];
+    const gnss::Signal& signal = gnss::signal_of(replica.system);
+    if (!signal.has_pilot()) continue;
+    Block& block = blocks.emplace_back();
+    block.index = r;
+    const std::int64_t into_frame = replica.first_sample & (kFrame - 1);
+    block.first_frame = (replica.first_sample - into_frame) / kFrame;
+    block.code = &codes_.try_emplace(replica.id(), book_, replica.id()).first->second;
+    block.carrier_hz = replica.doppler_hz;
+    const long steps = std::lround(block.carrier_hz / PilotCarrier::kStepHz);
+    block.carrier =
+        &carriers_.try_emplace(steps, static_cast<double>(steps) * PilotCarrier::kStepHz).first->second;
+
+    const double start_s = static_cast<double>(-into_frame) / hal::kSampleRateHz;
+    const double period_chips = signal.tiered_period_ms() * gnss::kChipsPerMs;
+    block.slip_chips = gnss::kChipsPerMs * replica.doppler_hz / gnss::kCarrierHz;
+    // Two periods on, so that the phase stays positive.
+    block.first_chips = std::fmod(replica.code_phase_chips, period_chips) + 2 * period_chips +
+                        start_s / kFrameS * (gnss::kChipsPerMs + block.slip_chips);
+    const double middle_s = start_s + (PilotCarrier::kMiddle + 0.5 / kChipPhases) / gnss::kChipRateHz;
+    block.unturn = block.carrier->correction * phasor(-replica.carrier_cycles - block.carrier_hz * middle_s);
+    block.unturn_step = phasor(-block.carrier_hz * kFrameS);
+  }
+  if (!std::ranges::is_sorted(blocks, {}, &Block::first_frame))
+    std::ranges::sort(blocks, {}, &Block::first_frame);
+  return blocks;
+}
+
+// Calls visit(block, ms, delivered) for each millisecond of each block, with that frame in `filtered_`.
+template <typename Visit>
+void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
+  for (std::int64_t frame = std::numeric_limits<std::int64_t>::min(); !blocks.empty(); ++frame) {
+    frame = std::max(frame, blocks.front().first_frame);
+    const std::span<const hal::Sample> samples = source_.frame(frame);
+    const bool arrived = std::ssize(samples) == hal::samples_per_ms(band_);
+    if (arrived) filter_chips(samples, chip_taps(band_), filtered_);
+    for (Block& block : blocks) {
+      if (block.first_frame > frame) break;
+      const auto ms = static_cast<int>(frame - block.first_frame);
+      block.begin_frame(ms);
+      visit(block, ms, arrived && filtered_.energy > 0);
+    }
+    while (!blocks.empty() && frame - blocks.front().first_frame == kBlockMs - 1) blocks = blocks.subspan(1);
+  }
+}
+
+void PilotCorrelator::add_frame(Block& block, int ms) const {
+  const PilotCode& code = *block.code;
+  const float sign = code.sign(block.period);
+  const bool flipped = code.wraps(block.chip) && code.sign(block.period + 1) != sign;
+  const auto taps = correlate_chips<kLattice>(filtered_, block.place(kLattice).first,
+                                              code.from(block.chip, flipped), block.carrier->values);
+  const Complex unturn = sign * Complex(block.unturn);
+  for (int k = 0; k < kLattice; ++k) block.lattice[k] += product(taps[k], unturn);
+  // A long code is as good as random, so the noise in a correlation is the energy of the values in it.
+  block.noise += filtered_.energy;
+  ++block.frames;
+  block.ms_sum += ms % hal::kMsPerQuarter;
+}
+
+void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& grid) const {
+  if (block.frames == 0) return;
+  auto [first, offset] = block.place(kLattice);
+  // A gap moves the middle of the signal, where the code has slipped a little more or less.
+  const double moved_ms = static_cast<double>(block.ms_sum) / block.frames - (hal::kMsPerQuarter - 1) / 2.0;
+  offset -= kChipPhases * moved_ms * block.slip_chips;
+  for (int k = 0; k < kLattice; ++k) block.lattice[k] = product(block.lattice[k], block.unturn_at(first + k));
+  auto taps = interpolator<kLattice, hal::kPilotTaps>(band_)(block.lattice, offset);
+  std::ranges::reverse(taps);
+  fill_quarter(grid, quarter, taps, static_cast<float>(block.frames) / hal::kMsPerQuarter, block.noise,
+               1.0F / static_cast<float>(block.frames * gnss::kChipsPerMs));
+  block.lattice = {};
+  block.noise = 0;
+  block.frames = block.ms_sum = 0;
+}
+
+void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+  std::vector<Block> blocks = begin_blocks(replicas);
+  for (const Block& block : blocks) grids[block.index] = {};
+  sweep(blocks, [&](Block& block, int ms, bool delivered) {
+    if (delivered) add_frame(block, ms);
+    if ((ms + 1) % hal::kMsPerQuarter == 0)
+      finish_quarter(block, ms / hal::kMsPerQuarter, grids[block.index]);
+  });
+}
+
+// Shifts that are a primary period apart meet the same chips, and differ only in the secondary code's signs.
+void PilotCorrelator::add_shifts(Block& block, std::span<Complex> prompts) const {
+  const PilotCode& code = *block.code;
+  const std::pair<int, double> place = block.place(2);
+  const auto prompt = [&](int chip, bool flipped) {
+    auto taps = correlate_chips<2>(filtered_, place.first, code.from(chip, flipped), block.carrier->values);
+    for (int k = 0; k < 2; ++k) taps[k] = product(taps[k], block.unturn_at(place.first + k));
+    return product(interpolator<2, 1>(band_)(taps, place.second)[0], Complex(block.unturn));
+  };
+  const std::size_t period_ms = code.primary_chips() / gnss::kChipsPerMs;
+  for (std::size_t first = 0; first < std::min(period_ms, prompts.size()); ++first) {
+    const int chips = block.chip + static_cast<int>(first) * gnss::kChipsPerMs;
+    const int chip = chips % code.primary_chips();
+    const Complex plain = prompt(chip, false);
+    // The part that lies in the next period.
+    const Complex next = code.wraps(chip) ? (plain - prompt(chip, true)) / 2.0F : 0;
+    int period = block.period + chips / code.primary_chips();
+    float sign = code.sign(period);
+    for (std::size_t shift = first; shift < prompts.size(); shift += period_ms) {
+      const float next_sign = code.sign(++period);
+      prompts[shift] += sign * (plain - next) + next_sign * next;
+      sign = next_sign;
+    }
+  }
+  block.noise += filtered_.energy;
+  ++block.frames;
+}
+
+void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                                       std::span<Complex> prompts, std::span<float> fills) {
+  std::vector<Block> blocks = begin_blocks(pilots);
+  std::fill_n(prompts.begin(), pilots.size() * shifts, 0);
+  sweep(blocks, [&](Block& block, int ms, bool delivered) {
+    const std::span<Complex> own = prompts.subspan(block.index * shifts, shifts);
+    if (delivered) add_shifts(block, own);
+    if (ms < kBlockMs - 1) return;
+    const float fill = fills[block.index] = static_cast<float>(block.frames) / kBlockMs;
+    const float scale = block.frames > 0 ? std::sqrt(fill / block.noise) : 0;
+    for (Complex& prompt : own) prompt *= scale;
+  });
+}
+
+}  // namespace canopy::dsp

@@ -1,0 +1,41 @@
+// Correlates samples with BOC(1,1) pilots, whose codes are too long to fold.
+//
+// Each frame passes once through the chip's matched filter. While it is in the cache, every replica that
+// covers it is correlated at one value a chip, on a lattice of quarter chips.
+#pragma once
+
+#include <map>
+
+#include "dsp/pilot_replica.h"
+
+namespace canopy::dsp {
+
+class PilotCorrelator {
+ public:
+  // The source's frames are those of the band.
+  PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book);
+
+  // As hal::Correlator's. The first leaves the grids of replicas without a pilot alone.
+  void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids);
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills);
+
+ private:
+  struct Block;
+
+  std::vector<Block> begin_blocks(std::span<const hal::Replica> replicas);
+  template <typename Visit>
+  void sweep(std::span<Block> blocks, const Visit& visit);
+  void add_frame(Block& block, int ms) const;
+  void finish_quarter(Block& block, int quarter, hal::BlockGrid& grid) const;
+  void add_shifts(Block& block, std::span<std::complex<float>> prompts) const;
+
+  ChipFrame filtered_;
+  hal::SampleSource& source_;
+  hal::Band band_;
+  gnss::CodeBook book_;
+  std::map<gnss::SatelliteId, PilotCode> codes_;  // made when first used
+  std::map<long, PilotCarrier> carriers_;         // by their steps of frequency
+};
+
+}  // namespace canopy::dsp
