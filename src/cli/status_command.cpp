@@ -21,7 +21,7 @@ void print_status(const Request& request) {
   } else {
     for (const auto& [name, value] : status.items()) {
       const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-      if (!text.empty()) fmt::print("{:<24}{}\n", name, text);
+      if (!text.empty() && !value.empty()) fmt::print("{:<28}{}\n", name, text);
     }
   }
   if (status.at("has_fix") == 0) throw CLI::RuntimeError(1);

@@ -1,6 +1,7 @@
 // A port whose every client gets the same text. It never waits for one.
 #pragma once
 
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -8,23 +9,43 @@
 
 namespace canopy::daemon {
 
+struct ClientCounts {
+  std::uint64_t connected = 0;
+  std::uint64_t dropped = 0;  // for falling behind
+};
+
 class Broadcaster {
  public:
   static constexpr std::size_t kMaxClients = 32;
+  // A client is disconnected if it has had text waiting for this long. That lets it poll once a second, and
+  // leaves a stalled one with two epochs at most.
+  static constexpr std::int64_t kMostLagNs = 1'500'000'000;
 
   // Throws InputError.
-  explicit Broadcaster(const os::Endpoint& endpoint) : listener_(os::listen_stream(endpoint)) {}
+  explicit Broadcaster(const os::Endpoint& endpoint, std::function<std::int64_t()> now_ns = os::monotonic_ns)
+      : listener_(os::listen_stream(endpoint)), now_ns_(std::move(now_ns)) {}
 
   // Readable when accept() has something to do.
   int fd() const { return listener_.get(); }
   void accept();
-  // A client whose socket has no room is so far behind that all it holds is stale, and is disconnected.
   void send(std::string_view text);
-  std::size_t clients() const { return clients_.size(); }
+  // A client that cannot be sent `text` by the deadline (os::monotonic_ns) gets `late_text` in its place.
+  void send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text);
+  ClientCounts counts() const { return {clients_.size(), dropped_}; }
 
  private:
+  struct Client {
+    os::Descriptor socket;
+    std::int64_t waiting_since_ns = 0;  // when it was last sent text with none unread
+  };
+
+  // `send_to` returns whether the socket took the whole text.
+  void serve(const std::function<bool(const os::Descriptor&)>& send_to);
+
   os::Descriptor listener_;
-  std::vector<os::Descriptor> clients_;
+  std::function<std::int64_t()> now_ns_;
+  std::vector<Client> clients_;
+  std::uint64_t dropped_ = 0;
 };
 
 }  // namespace canopy::daemon

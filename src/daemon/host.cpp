@@ -2,6 +2,10 @@
 
 #include <sodium.h>
 
+#include <csignal>
+
+#include "daemon/diagnosis.h"
+#include "daemon/input_monitor.h"
 #include "daemon/key_file.h"
 #include "daemon/note.h"
 #include "daemon/publisher.h"
@@ -19,7 +23,7 @@ namespace {
 
 // The longest sleep, so that a jump of the oscillator or a closed front end is noticed.
 constexpr std::int64_t kMaxSleepNs = 250 * kNsPerMs;
-constexpr std::int64_t kReportPeriodNs = 2 * kNsPerSecond;
+constexpr std::int64_t kReviewPeriodNs = 2 * kNsPerSecond;
 // A solo device opens nothing to the network.
 constexpr const char* kUnusedPort = "127.0.0.1:0";
 
@@ -62,19 +66,22 @@ class Host {
  private:
   bool is_over() const;
   void sleep_until(LocalNs next);
-  void watch_front_end();
-  void report_changes();
+  void take_signal();
+  void reload();
+  void review();
   Status status();
 
   const Options& options_;
-  os::Descriptor stop_signals_ = stop_signals();
+  Signals signals_{SIGINT, SIGTERM, SIGHUP};
   Poller poller_;
   Bell log_settled_;
   device::Settings settings_;
-  store::FolderDisk disk_;  // its lock comes before anything that another daemon could notice
+  store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
+  std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
   store::ThreadedLog log_;
   std::unique_ptr<standalone::FrontEnd> standalone_;
   frontend::Receiver front_end_;
+  InputMonitor inputs_;
   std::unique_ptr<hal::Correlator> correlator_;
   UdpNetwork network_;
   Publisher publisher_;
@@ -84,9 +91,9 @@ class Host {
 
   bool stopping_ = false;
   bool step_now_ = false;
-  std::int64_t end_frame_ = 0;
-  std::int64_t frame_seen_ns_ = os::monotonic_ns();
-  std::int64_t reported_ns_ = os::monotonic_ns();
+  Diagnosis diagnosis_;
+  std::int64_t started_ns_ = os::monotonic_ns();
+  std::int64_t reviewed_ns_ = started_ns_;
   std::string reported_;
 };
 
@@ -94,20 +101,22 @@ Host::Host(const Options& options)
     : options_(options),
       settings_(settings_of(options)),
       disk_(options.data, store::FolderDisk::Access::kWrite),
+      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(os::Endpoint(options.nmea))),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       standalone_(open_standalone(options, log_)),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
+      inputs_(front_end_, options.correlator.empty()),
       correlator_(open_correlator(options, front_end_)),
       network_(os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
                [this](DeviceId id) { return front_end_.address_of(id); }),
-      publisher_(options, front_end_, poller_),
+      publisher_(options, front_end_, poller_, nmea_port_.get()),
       status_port_(status_endpoint(options.data), poller_, [this] { return status(); }),
-      device_(settings_, {front_end_, *correlator_, network_, log_, publisher_}) {
+      device_(settings_, {inputs_, *correlator_, network_, log_, publisher_}) {
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
   }
   front_end_.announce(network_.address());
-  poller_.watch(stop_signals_.get(), [this] { stopping_ = true; });
+  poller_.watch(signals_.fd(), [this] { take_signal(); });
   poller_.watch(log_settled_.fd(), [this] {
     log_settled_.silence();
     step_now_ = true;
@@ -119,8 +128,8 @@ void Host::run() {
     const LocalNs next = device_.step();
     network_.flush();
     publisher_.flush();
-    watch_front_end();
-    if (!options_.quiet) report_changes();
+    inputs_.count_frames();
+    review();
     sleep_until(next);
   }
 }
@@ -136,17 +145,24 @@ void Host::sleep_until(LocalNs next) {
   } while (!stopping_ && !std::exchange(step_now_, false) && os::monotonic_ns() < wake_ns);
 }
 
-void Host::watch_front_end() {
-  const std::int64_t end = front_end_.end_frame();
-  if (std::exchange(end_frame_, end) != end || !options_.correlator.empty())
-    frame_seen_ns_ = os::monotonic_ns();
+void Host::take_signal() {
+  const int number = signals_.take();
+  if (number == SIGHUP) reload();
+  stopping_ = stopping_ || number == SIGINT || number == SIGTERM;
 }
 
-void Host::report_changes() {
-  if (os::monotonic_ns() - reported_ns_ < kReportPeriodNs) return;
-  reported_ns_ = os::monotonic_ns();
-  std::string summary = status_summary(status());
-  if (summary != reported_) note(summary);
+void Host::reload() {
+  note("SIGHUP: looking for changed files");
+  if (standalone_) standalone_->reload();
+}
+
+void Host::review() {
+  if (os::monotonic_ns() - reviewed_ns_ < kReviewPeriodNs) return;
+  reviewed_ns_ = os::monotonic_ns();
+  const Status present = status();
+  diagnosis_.record(present, static_cast<double>(reviewed_ns_ - started_ns_) / kNsPerSecond);
+  std::string summary = status_summary(present);
+  if (summary != reported_ && !options_.quiet) note(summary);
   reported_ = std::move(summary);
 }
 
@@ -154,10 +170,15 @@ Status Host::status() {
   Status status;
   status.device = options_.id;
   status.health = device_.health();
-  status.sample_age_s = static_cast<double>(os::monotonic_ns() - frame_seen_ns_) / kNsPerSecond;
+  status.solo = options_.solo;
+  status.systems = correlator_->capabilities().systems;
   status.log_failing = log_.failing();
   status.send_errors = network_.send_errors();
   publisher_.describe(status);
+  status.inputs =
+      inputs_.inputs(status.last && why_no_fix(status) == hal::Reason::kNone ? &*status.last : nullptr);
+  if (standalone_) status.inputs.lost_sample_ms += standalone_->slipped_ms();
+  status.problems = diagnosis_.problems(status);
   return status;
 }
 

@@ -5,7 +5,8 @@
 
 namespace canopy::daemon {
 
-// Returns after SIGINT or SIGTERM, or when the front end closes. Throws InputError.
+// Returns after SIGINT or SIGTERM, or when the front end closes. SIGHUP makes it read changed files at once.
+// Throws InputError.
 void run_device(const Options& options);
 
 }  // namespace canopy::daemon

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -45,15 +46,18 @@ void Bell::silence() const {
   ::eventfd_read(fd(), &count);
 }
 
-os::Descriptor stop_signals() {
+Signals::Signals(std::initializer_list<int> numbers) {
   sigset_t signals;
   ::sigemptyset(&signals);
-  ::sigaddset(&signals, SIGINT);
-  ::sigaddset(&signals, SIGTERM);
+  for (const int number : numbers) ::sigaddset(&signals, number);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  os::Descriptor readable(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
-  if (!readable) os::fail("cannot watch for signals");
-  return readable;
+  pending_ = os::Descriptor(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  if (!pending_) os::fail("cannot watch for signals");
+}
+
+int Signals::take() const {
+  signalfd_siginfo signal{};
+  return ::read(fd(), &signal, sizeof signal) == sizeof signal ? static_cast<int>(signal.ssi_signo) : 0;
 }
 
 }  // namespace canopy::daemon

@@ -35,7 +35,16 @@ class Bell {
   os::Descriptor event_;
 };
 
-// Readable after SIGINT or SIGTERM. Call it before any thread starts.
-os::Descriptor stop_signals();
+// Readable after any of these signals, which then have no other effect. Make it before any thread starts.
+class Signals {
+ public:
+  explicit Signals(std::initializer_list<int> numbers);
+  int fd() const { return pending_.get(); }
+  // The number of one that has come, or zero.
+  int take() const;
+
+ private:
+  os::Descriptor pending_;
+};
 
 }  // namespace canopy::daemon

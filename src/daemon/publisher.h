@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/broadcaster.h"
+#include "daemon/nmea_port.h"
 #include "daemon/options.h"
 #include "daemon/poller.h"
 #include "daemon/status.h"
@@ -12,33 +13,37 @@ namespace canopy::daemon {
 
 class Publisher final : public hal::OutputSink {
  public:
-  // Throws InputError.
-  Publisher(const Options& options, frontend::Receiver& clock, Poller& poller);
+  // `nmea` may be null. Throws InputError.
+  Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea);
 
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override;
   // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
   void flush();
 
-  // Fills in the latest output and the count of clients.
+  // Fills in the latest output and the counts of clients.
   void describe(Status& status) const;
 
  private:
+  struct HeldFix {
+    hal::Output output;
+    LocalNs due = 0;
+  };
+
   void release();
   void publish_in_time(const hal::Output& output, LocalNs due);
   void publish(const hal::Output& output, LocalNs due);
 
   frontend::Receiver& clock_;
+  hal::Reason clock_went_back_;
   Broadcaster json_port_;
-  std::string json_;
-  std::optional<Broadcaster> nmea_port_;
-  std::string nmea_;
+  std::string missed_lines_;
+  NmeaPort* nmea_;
   std::optional<LastOutput> last_;
   std::int64_t last_at_ns_ = 0;
   std::filesystem::path audit_;
   bool audit_failing_ = false;
-  std::optional<std::pair<hal::Output, LocalNs>>
-      held_;  // a fix and its deadline, until its alignment is written
+  std::optional<HeldFix> held_;  // until its alignment is written
 };
 
 }  // namespace canopy::daemon

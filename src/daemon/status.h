@@ -11,30 +11,62 @@ namespace canopy::daemon {
 // The latest output, without its position: anyone who can reach the metrics may read this.
 struct LastOutput {
   Epoch epoch = 0;
-  hal::Status status = hal::Status::kNoFix;
-  std::string reason;
+  LocalNs due = 0;
+  hal::Reason reason = hal::Reason::kNone;
   double bound_h_m = 0;
   double confidence = 0;
+  std::array<int, gnss::kSystems.size()> satellites{};  // of each system
+};
+
+LastOutput last_output(const hal::Output& output, LocalNs due);
+
+// What the hardware has delivered.
+struct Inputs {
+  double sample_age_s = 0;  // since the newest sample
+  std::uint64_t lost_sample_ms = 0;
+  std::uint64_t rangings = 0;
+  // Until most of the satellites that have an ephemeris have lost it. Nothing without assistance.
+  std::optional<double> ephemeris_left_s;
+  // The assistance's time less that of the latest fix, and the error that the assistance admits to.
+  std::optional<double> time_error_s;
+  double time_limit_s = 0;
+};
+
+// What lies behind missing or poor fixes, the most basic first. docs/status.md lists them.
+enum class Problem {
+  kLogFailing,
+  kSamplesLost,
+  kNotCertified,
+  kWrongKey,
+  kPeersSilent,
+  kNoRanging,
+  kRangingDisagrees,
+  kEphemerisExpiring,
+  kTimeWrong,
 };
 
 struct Status {
   DeviceId device = 0;
+  bool solo = false;
+  gnss::SystemSet systems;
   device::Health health;
+  Inputs inputs;
   std::optional<LastOutput> last;
   double output_age_s = 0;
-  double sample_age_s = 0;  // since the newest sample
   bool log_failing = false;
   std::size_t clients = 0;
+  std::uint64_t clients_dropped = 0;
   std::uint64_t send_errors = 0;
+  std::vector<Problem> problems;  // from a Diagnosis
 };
 
-// Empty if the device has a fix. A silent front end comes first, since it explains everything else.
-std::string why_no_fix(const Status& status);
+// kNone if the device has a fix. A silent front end comes first, since it explains everything else.
+hal::Reason why_no_fix(const Status& status);
 
 // One line, which stays the same while nothing changes that a person would care about.
 std::string status_summary(const Status& status);
 std::string status_json(const Status& status);
-// Prometheus's text format.
+// Prometheus's text format. Every label's value is from a fixed list.
 std::string status_metrics(const Status& status);
 
 }  // namespace canopy::daemon

@@ -58,11 +58,13 @@ void StatusPort::read(int fd) {
 }
 
 std::string StatusPort::answer(std::string_view request) const {
-  if (request.starts_with("GET /metrics ")) {
+  constexpr std::string_view kMethod = "GET ";
+  const std::string_view target = request.starts_with(kMethod) ? request.substr(kMethod.size()) : "";
+  const std::string_view path = target.substr(0, target.find_first_of(" ?"));
+  if (path == "/metrics") {
     return response("200 OK", "text/plain; version=0.0.4; charset=utf-8", status_metrics(status_()));
   }
-  if (request.starts_with("GET /status "))
-    return response("200 OK", "application/json", status_json(status_()));
+  if (path == "/status") return response("200 OK", "application/json", status_json(status_()));
   return response("404 Not Found", "text/plain", "Try GET /metrics or GET /status\n");
 }
 

@@ -30,6 +30,7 @@ constexpr auto kReasons = std::to_array<ReasonText>({
     {kSkipped, "skipped", "the device skipped this epoch"},
     {kSilent, "silent", "no output by the deadline: the device is paused, overloaded or unsure of the time"},
     {kDown, "down", "the device is down"},
+    {kNoSamples, "no_samples", "the front end is silent: no samples are arriving"},
 });
 
 ReasonText text_of(Reason reason) {

@@ -16,7 +16,6 @@ enum class Reason {
   kNoEphemeris,
   kSearching,
   kFindingTime,
-  kClockJump,
   kNoGrid,
   kWeakSignal,
   kSatellitesDisagree,
@@ -26,16 +25,20 @@ enum class Reason {
   kNoGeometry,
   kBoundTooWide,
   kLogFailing,
-  kSamplesLost,
 
   // With either status.
   kStarting,
+  kClockJump,
+  kSamplesLost,
 
   // With `missed`.
   kLate,
   kSkipped,
   kSilent,
   kDown,
+
+  // In a status alone.
+  kNoSamples,
 };
 
 struct ReasonText {

@@ -11,6 +11,9 @@ constexpr std::int64_t kLeastLossNs = 20 * kNsPerMs;
 constexpr std::int64_t kMostBacklogNs = 5 * kNsPerSecond;
 constexpr std::int64_t kMostGainInWindowNs = ArrivalClock::kWindowNs / 50;
 constexpr int kMostFastWindows = 2;
+// The earliest origin of this many windows is good to about a millisecond, and 100 ppm adds under one more.
+constexpr std::ptrdiff_t kSlipWindows = 3;
+constexpr std::int64_t kLeastSlipNs = 3 * kNsPerMs;
 
 }  // namespace
 
@@ -42,10 +45,22 @@ void ArrivalClock::end_window(std::int64_t host_ns) {
   } else {
     origin_ns_ += least_delay_ns_;
   }
+  count_slip();
   fast_windows_ = gained_ns_ > kMostGainInWindowNs ? fast_windows_ + 1 : 0;
   gained_ns_ = 0;
   window_start_ns_ = host_ns;
   least_delay_ns_ = std::numeric_limits<std::int64_t>::max();
+}
+
+void ArrivalClock::count_slip() {
+  origins_ns_.push_back(origin_ns_);
+  if (std::ssize(origins_ns_) < 2 * kSlipWindows) return;
+  const auto middle = origins_ns_.begin() + kSlipWindows;
+  const std::int64_t slip_ns =
+      *std::min_element(middle, origins_ns_.end()) - *std::min_element(origins_ns_.begin(), middle);
+  const bool slipped = slip_ns >= kLeastSlipNs;
+  if (slipped) slipped_ms_ += (slip_ns + kNsPerMs / 2) / kNsPerMs;
+  origins_ns_.erase(origins_ns_.begin(), slipped ? middle : origins_ns_.begin() + 1);
 }
 
 }  // namespace canopy::standalone

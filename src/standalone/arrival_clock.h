@@ -2,6 +2,8 @@
 // earliest arrivals tell the truth.
 #pragma once
 
+#include <deque>
+
 #include "base/types.h"
 
 namespace canopy::standalone {
@@ -15,9 +17,13 @@ class ArrivalClock {
   std::int64_t arrive(std::int64_t host_ns);
   // When frame 0 began.
   std::int64_t origin_ns() const { return origin_ns_; }
+  // Losses that are too small to tell from jitter at once show as a lasting delay, some windows later. They
+  // are counted here, and frame 0 moves by as much.
+  std::uint64_t slipped_ms() const { return slipped_ms_; }
 
  private:
   void end_window(std::int64_t host_ns);
+  void count_slip();
 
   std::int64_t next_ = 0;
   std::int64_t origin_ns_ = 0;
@@ -26,6 +32,8 @@ class ArrivalClock {
   std::int64_t least_delay_ns_ = 0;
   std::int64_t gained_ns_ = 0;
   int fast_windows_ = 0;
+  std::deque<std::int64_t> origins_ns_;  // at the ends of the last windows
+  std::uint64_t slipped_ms_ = 0;
 };
 
 }  // namespace canopy::standalone

@@ -43,6 +43,7 @@ gnss::GpsTime Assistant::time_at(LocalNs now) const {
 void Assistant::renew_navigation(gnss::GpsTime time) {
   std::error_code shown_by_the_read;
   const auto file_time = std::filesystem::last_write_time(settings_.navigation, shown_by_the_read);
+  if (reload_.exchange(false)) file_time_.reset();
   if (std::exchange(file_time_, file_time) != file_time) {
     file_ = gnss::read_navigation(settings_.navigation);
     chosen_for_.reset();
@@ -67,7 +68,7 @@ void Assistant::run(const Oscillator& oscillator, const std::stop_token& stop) {
     feeder_.set_assistance({now, time, s.time_limit_s + drift_s, s.position, s.position_limit_m,
                             s.frequency_ppm, s.frequency_limit_ppm, s.link_kbit_s});
     try {
-      if (now - file_checked >= kFileCheckNs) {
+      if (reload_ || now - file_checked >= kFileCheckNs) {
         file_checked = now;
         renew_navigation(time);
       }

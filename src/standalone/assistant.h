@@ -18,6 +18,8 @@ class Assistant {
   gnss::GpsTime time_at(LocalNs now) const;
   // Throws InputError if the file has become unreadable or stale. The records given before stay in force.
   void renew_navigation(gnss::GpsTime time);
+  // From any thread: read the file at the next renewal, whether or not it seems to have changed.
+  void request_reload() { reload_ = true; }
 
  private:
   const Settings& settings_;
@@ -26,6 +28,7 @@ class Assistant {
   gnss::NavigationData file_;
   std::optional<std::filesystem::file_time_type> file_time_;
   std::optional<gnss::GpsTime> chosen_for_;
+  std::atomic<bool> reload_ = false;
 };
 
 double wall_clock_unix_s();

@@ -30,7 +30,7 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
   const std::int64_t origin_ns = os::monotonic_ns() - played_ns(settings_);
   if (!settings_.live()) oscillator_.set_origin(origin_ns);
   sample_worker_ = std::make_unique<Worker>([this, origin_ns](const std::stop_token& stop) {
-    SampleFeed feed{settings_, warn_, feeder_, oscillator_};
+    SampleFeed feed{settings_, warn_, feeder_, oscillator_, slipped_ms_};
     settings_.live() ? feed.follow(stop) : feed.play(origin_ns, stop);
   });
   assistance_worker_ =

@@ -19,6 +19,10 @@ class FrontEnd {
   Epoch first_epoch() const { return first_epoch_; }
   // Whether a recording has been played to its end. Throws InputError if the input has failed.
   bool finished() const;
+  // Reads the navigation file again within a second.
+  void reload() { assistant_.request_reload(); }
+  // Live samples that were lost in pieces too small to be placed as gaps.
+  std::uint64_t slipped_ms() const { return slipped_ms_; }
 
  private:
   Settings settings_;
@@ -29,6 +33,7 @@ class FrontEnd {
   Assistant assistant_;
   Epoch first_epoch_;
   SensorFeed sensors_;
+  std::atomic<std::uint64_t> slipped_ms_ = 0;
   std::unique_ptr<Worker> sample_worker_;
   std::unique_ptr<Worker> assistance_worker_;
   std::unique_ptr<Worker> sensor_worker_;

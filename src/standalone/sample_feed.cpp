@@ -58,6 +58,7 @@ void SampleFeed::follow(const std::stop_token& stop) {
   for (std::int64_t expected = 0; !stop.stop_requested() && reader.read_frame(frame);) {
     const std::int64_t index = clock.arrive(os::monotonic_ns());
     oscillator.set_origin(clock.origin_ns());
+    slipped_ms = clock.slipped_ms();
     if (index != expected) {
       const std::string cause =
           fmt::format("{} ms of samples never arrived: the radio overflowed, or --rate or --format is wrong",

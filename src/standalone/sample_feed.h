@@ -19,6 +19,7 @@ struct SampleFeed {
   const Warn& warn;
   frontend::Feeder& feeder;
   Oscillator& oscillator;
+  std::atomic<std::uint64_t>& slipped_ms;  // as ArrivalClock counts them
 };
 
 }  // namespace canopy::standalone

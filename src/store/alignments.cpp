@@ -1,8 +1,10 @@
 #include "store/alignments.h"
 
-#include <fstream>
+#include <fcntl.h>
+#include <unistd.h>
 
 #include "base/bytes.h"
+#include "os/descriptor.h"
 #include "os/file.h"
 #include "store/format.h"
 
@@ -11,7 +13,35 @@ namespace canopy::store {
 namespace fs = std::filesystem;
 
 namespace {
+
 constexpr std::size_t kMaxFileBytes = std::size_t{2} << 30;
+
+bool append(const fs::path& file, Tag tag, Epoch epoch, ByteView content) {
+  Bytes body;
+  ByteWriter writer(body);
+  writer.put(epoch);
+  writer.put_bytes(content);
+  const Bytes frame = encode_frame(tag, body);
+
+  std::error_code shown_by_the_write;
+  fs::create_directories(file.parent_path(), shown_by_the_write);
+  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  return out && ::write(out.get(), frame.data(), frame.size()) == std::ssize(frame);
+}
+
+std::optional<Bytes> find(const fs::path& file, Tag wanted, Epoch epoch) {
+  const std::string frames = os::read_file(file, kMaxFileBytes);
+  std::optional<Bytes> found;
+  scan_frames({reinterpret_cast<const std::uint8_t*>(frames.data()), frames.size()},
+              [&](Tag tag, ByteView body) {
+                ByteReader in(body);
+                if (found || tag != wanted || in.get<Epoch>() != epoch) return;
+                const ByteView content = in.get_bytes(in.remaining());
+                found.emplace(content.begin(), content.end());
+              });
+  return found;
+}
+
 }  // namespace
 
 fs::path alignment_path(const fs::path& run, DeviceId device) {
@@ -19,31 +49,23 @@ fs::path alignment_path(const fs::path& run, DeviceId device) {
 }
 
 bool append_alignment(const fs::path& file, Epoch epoch, ByteView alignment) {
-  Bytes body;
-  ByteWriter writer(body);
-  writer.put(epoch);
-  writer.put_bytes(alignment);
-  const Bytes frame = encode_frame(Tag::kAlignment, body);
-
-  std::error_code shown_by_the_write;
-  fs::create_directories(file.parent_path(), shown_by_the_write);
-  std::ofstream out(file, std::ios::binary | std::ios::app);
-  out.write(reinterpret_cast<const char*>(frame.data()), static_cast<std::streamsize>(frame.size()));
-  out.close();
-  return out.good();
+  return append(file, Tag::kAlignment, epoch, alignment);
 }
 
 std::optional<Bytes> find_alignment(const fs::path& file, Epoch epoch) {
-  const std::string content = os::read_file(file, kMaxFileBytes);
-  std::optional<Bytes> found;
-  scan_frames({reinterpret_cast<const std::uint8_t*>(content.data()), content.size()},
-              [&](Tag tag, ByteView body) {
-                ByteReader in(body);
-                if (found || tag != Tag::kAlignment || in.get<Epoch>() != epoch) return;
-                const ByteView alignment = in.get_bytes(in.remaining());
-                found.emplace(alignment.begin(), alignment.end());
-              });
-  return found;
+  return find(file, Tag::kAlignment, epoch);
+}
+
+bool append_answer(const fs::path& file, Epoch epoch, const Answer& answer) {
+  const std::string text = answer.version + '\n' + answer.json_line;
+  return append(file, Tag::kAnswer, epoch, Bytes(text.begin(), text.end()));
+}
+
+std::optional<Answer> find_answer(const fs::path& file, Epoch epoch) {
+  const std::optional<Bytes> text = find(file, Tag::kAnswer, epoch);
+  if (!text) return {};
+  const auto newline = std::ranges::find(*text, '\n');
+  return Answer{{text->begin(), newline}, {newline + (newline == text->end() ? 0 : 1), text->end()}};
 }
 
 }  // namespace canopy::store

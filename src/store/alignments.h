@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string>
 
 #include "base/types.h"
 
@@ -11,10 +12,19 @@ namespace canopy::store {
 // audit/<device>.alignments: outside the device's folder, which events may erase.
 std::filesystem::path alignment_path(const std::filesystem::path& run, DeviceId device);
 
-// Appends to the file, creating it and its folder if need be. Waits for the disk, but does not sync.
+// Appends to the file, creating it and its folder if need be, for its owner alone to read. Waits for the
+// disk, but does not sync.
 bool append_alignment(const std::filesystem::path& file, Epoch epoch, ByteView alignment);
 
 // The first one kept for `epoch`. Throws InputError if the file cannot be read.
 std::optional<Bytes> find_alignment(const std::filesystem::path& file, Epoch epoch);
+
+// What canopyd made of an alignment, so that a daemon started by hand can be replayed from this file alone.
+struct Answer {
+  std::string version;  // of the build
+  std::string json_line;
+};
+bool append_answer(const std::filesystem::path& file, Epoch epoch, const Answer& answer);
+std::optional<Answer> find_answer(const std::filesystem::path& file, Epoch epoch);
 
 }  // namespace canopy::store

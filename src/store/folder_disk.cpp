@@ -40,6 +40,11 @@ FolderDisk::FolderDisk(fs::path folder, Access access) : path_(std::move(folder)
     if (errno == EWOULDBLOCK) throw InputError("another canopyd is using the folder " + path_.string());
     os::fail("cannot lock the folder " + path_.string());
   }
+  // The log is a track of where the device has been. A folder like /tmp, which is meant to be shared, stays
+  // so.
+  struct stat status {};
+  if (::fstat(folder_.get(), &status) == 0 && (status.st_mode & S_ISVTX) == 0)
+    ::fchmod(folder_.get(), S_IRWXU);
 }
 
 std::vector<std::string> FolderDisk::list() const {
@@ -67,7 +72,7 @@ bool FolderDisk::create(const std::string& name) {
   }
   unsynced_parents_.clear();
   file_ =
-      os::Descriptor(::openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640));
+      os::Descriptor(::openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   return file_ && ::fsync(folder_.get()) == 0;
 }
 

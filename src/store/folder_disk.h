@@ -12,7 +12,8 @@ class FolderDisk final : public Disk {
  public:
   enum class Access { kRead, kWrite };
 
-  // To write, it creates the folder and locks it until the process ends. Throws InputError.
+  // To write, it creates the folder, closes it to other users, and locks it until the process ends. Throws
+  // InputError.
   FolderDisk(std::filesystem::path folder, Access access);
 
   std::vector<std::string> list() const override;

@@ -24,7 +24,9 @@ struct Frame {
 std::optional<Frame> frame_at(ByteView bytes) {
   ByteReader in(bytes);
   const auto tag = static_cast<Tag>(in.get<std::uint32_t>());
-  if (tag != Tag::kHeader && tag != Tag::kGpsGrid && tag != Tag::kGrid && tag != Tag::kAlignment) return {};
+  if (tag != Tag::kHeader && tag != Tag::kGpsGrid && tag != Tag::kGrid && tag != Tag::kAlignment &&
+      tag != Tag::kAnswer)
+    return {};
   const ByteView body = in.get_bytes(in.get<std::uint32_t>());
   const std::size_t covered = bytes.size() - in.remaining();
   const auto stored = in.get<std::uint32_t>();

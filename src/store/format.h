@@ -18,7 +18,8 @@ enum class Tag : std::uint32_t {
   kHeader = 0x59504E43,
   kGpsGrid = 0x44495247,  // of format 1
   kGrid = 0x32445247,
-  kAlignment = 0x4E474C41
+  kAlignment = 0x4E474C41,
+  kAnswer = 0x52534E41
 };
 
 Bytes encode_frame(Tag tag, ByteView body);

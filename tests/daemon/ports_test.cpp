@@ -4,6 +4,7 @@
 #include "daemon/status_port.h"
 #include "daemon/support.h"
 #include "daemon/udp_network.h"
+#include "os/deadline_message.h"
 #include "store/alignments.h"
 #include "support/outputs.h"
 
@@ -49,7 +50,7 @@ TEST_F(Ports, ClientThatNeverReadsIsDroppedAndCostsOthersNothing) {
     port.send(line);
     ASSERT_EQ(drain(reader), line);
   }
-  EXPECT_EQ(port.clients(), 1);
+  EXPECT_EQ(port.counts().connected, 1);
 }
 
 TEST_F(Ports, ClientsAreLimitedButThoseThatLeftMakeRoom) {
@@ -57,56 +58,101 @@ TEST_F(Ports, ClientsAreLimitedButThoseThatLeftMakeRoom) {
   poller_.watch(port.fd(), [&] { port.accept(); });
   std::vector<os::Descriptor> clients(Broadcaster::kMaxClients + 5);
   for (os::Descriptor& client : clients) client = connect();
-  EXPECT_EQ(port.clients(), Broadcaster::kMaxClients);
+  EXPECT_EQ(port.counts().connected, Broadcaster::kMaxClients);
   clients.clear();
   const os::Descriptor newcomer = connect();
   port.send("hello");
   EXPECT_EQ(drain(newcomer), "hello");
 }
 
+TEST_F(Ports, ReaderThatStallsIsDroppedWithTwoEpochsAtMost) {
+  for (const std::string& name : {endpoint_.text(), own_address(10111)}) {
+    std::int64_t now_ns = 0;
+    Broadcaster port(os::Endpoint(name), [&] { return now_ns; });
+    const os::Descriptor stalled = os::connect_stream(os::Endpoint(name));
+    const os::Descriptor polling = os::connect_stream(os::Endpoint(name));
+    ASSERT_TRUE(eventually([&] { return port.accept(), port.counts().connected == 2; }));
+    for (const char* epoch : {"1", "2", "3", "4"}) {
+      now_ns += kNsPerSecond;
+      port.send(epoch);
+      ASSERT_TRUE(eventually([&] { return drain(polling) == epoch; })) << name;
+    }
+    EXPECT_EQ(drain(stalled), "12") << name;
+    EXPECT_EQ(port.counts().connected, 1);
+    EXPECT_EQ(port.counts().dropped, 1);
+  }
+}
+
+TEST_F(Ports, MessageWhoseSenderPausesPastItsDeadlineIsNotSent) {
+  const os::Descriptor listener = os::listen_stream(endpoint_);
+  const os::Descriptor reader = os::connect_stream(endpoint_);
+  const os::Descriptor writer = os::accept_stream(listener);
+  EXPECT_EQ(os::DeadlineMessage("early", os::monotonic_ns() + 100 * kNsPerSecond).send(writer), 5);
+  os::DeadlineMessage message("late", os::monotonic_ns() + 20 * kNsPerMs);
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(message.send(writer), 0);
+  EXPECT_EQ(drain(reader), "early");
+}
+
 TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
+  const std::int64_t start_ns = os::monotonic_ns();
+  constexpr LocalNs kFarOff = 100 * kNsPerSecond;
   frontend::Feeder feeder(1);
-  feeder.set_clock(5000, 0);
-  frontend::Receiver clock(feeder.path(), [] { return 6000; });
+  feeder.set_clock(start_ns, 0);
+  frontend::Receiver clock(feeder.path(), [&] { return start_ns + 1000; });
   Options options;
   options.listen = endpoint_.text();
-  options.nmea = dir_ / "nmea";
-  Publisher publisher(options, clock, poller_);
-  const os::Descriptor nmea = os::connect_stream(os::Endpoint(options.nmea));
+  const os::Endpoint nmea_endpoint(dir_ / "nmea");
+  NmeaPort nmea_port(nmea_endpoint);
+  Publisher publisher(options, clock, poller_, &nmea_port);
+  const os::Descriptor nmea = os::connect_stream(nmea_endpoint);
+  ASSERT_TRUE(eventually([&] { return nmea_port.counts().connected == 1; }));
   const os::Descriptor json = connect();
+  const auto next_sentences = [&] {
+    std::string text;
+    eventually([&] { return !(text = drain(nmea)).empty(); });
+    return text;
+  };
 
-  publisher.emit(testing::some_fix(1), 1000);
+  publisher.emit(testing::some_fix(1), kFarOff);
   const client::Line line = client::parse_json(drain(json));
   EXPECT_EQ(line.output.status, hal::Status::kFix);
-  EXPECT_EQ(line.due_monotonic_ns, 6000);
-  EXPECT_THAT(drain(nmea), HasSubstr("4736.00000"));
+  EXPECT_EQ(line.due_monotonic_ns, start_ns + kFarOff);
+  EXPECT_THAT(next_sentences(), HasSubstr("4736.00000"));
 
-  publisher.emit(testing::some_fix(2), 999);
-  publisher.flush();
-  EXPECT_EQ(client::parse_json(drain(json)).output.status, hal::Status::kMissed);
-  EXPECT_THAT(drain(nmea), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
+  // The first is late by the device's clock. The second passes that test, as if the pause came just after it.
+  for (const LocalNs due : {999, 1000}) {
+    publisher.emit(testing::some_fix(due), due);
+    publisher.flush();
+    EXPECT_EQ(client::parse_json(drain(json)).output.reason_code, hal::Reason::kLate);
+    if (due == 999) {
+      EXPECT_THAT(next_sentences(), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
+    }
+  }
+  EXPECT_THAT(next_sentences(), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
 }
 
 TEST_F(Ports, AuditedFixWaitsForItsAlignment) {
   frontend::Feeder feeder(1);
-  feeder.set_clock(0, 0);
-  frontend::Receiver clock(feeder.path(), [] { return 0; });
+  feeder.set_clock(os::monotonic_ns(), 0);
+  frontend::Receiver clock(feeder.path());
   Options options;
   options.listen = endpoint_.text();
   options.audit = dir_ / "audit/7.alignments";
-  Publisher publisher(options, clock, poller_);
+  Publisher publisher(options, clock, poller_, nullptr);
   const os::Descriptor json = connect();
 
-  publisher.emit(testing::some_fix(1), 1000);
+  publisher.emit(testing::some_fix(1), 100 * kNsPerSecond);
   EXPECT_EQ(drain(json), "");
   publisher.keep_alignment(1, Bytes(9, 1));
   EXPECT_EQ(client::parse_json(drain(json)).output.status, hal::Status::kFix);
   EXPECT_EQ(store::find_alignment(options.audit, 1), Bytes(9, 1));
+  EXPECT_EQ(std::filesystem::status(options.audit).permissions(), std::filesystem::perms{0600});
 }
 
 TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
   Status status;
-  status.last = {5, hal::Status::kNoFix, "a \"weak\"\nsky", 0, 0};
+  status.last = {5, 0, hal::Reason::kWeakSignal};
   const StatusPort port(endpoint_, poller_, [&] { return status; });
   std::vector<os::Descriptor> idle(40);
   for (os::Descriptor& visitor : idle) visitor = connect();
@@ -119,17 +165,10 @@ TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
     return drain(socket);
   };
   EXPECT_THAT(ask({"GET /met", "rics HTTP/1.1\r\nHost: x\r\n", "\r\n"}),
-              HasSubstr(R"(reason="a \"weak\"\nsky")"));
+              HasSubstr(R"(reason_code="weak_signal")"));
+  EXPECT_THAT(ask({"GET /metrics?x=1 HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(ask({"GET /other HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 404"));
   EXPECT_EQ(ask({std::string(20'000, 'x'), "\r\n\r\n"}), "");
-}
-
-TEST(Status, OldFixIsNoFix) {
-  Status status;
-  status.last = {5, hal::Status::kFix, "", 30, 0.9};
-  EXPECT_EQ(why_no_fix(status), "");
-  status.output_age_s = 5;
-  EXPECT_THAT(status_metrics(status), AllOf(HasSubstr("\ncanopy_has_fix 0\n"), Not(HasSubstr("bound_h"))));
 }
 
 TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {

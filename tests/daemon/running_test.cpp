@@ -59,6 +59,10 @@ TEST_F(Daemons, PausedOrKilledOneIsMissedAndComesBack) {
   EXPECT_EQ(second.status, 2);
   EXPECT_THAT(second.err, HasSubstr("another canopyd is using the folder"));
 
+  daemon->signal(SIGHUP);
+  ASSERT_TRUE(daemon->prints("SIGHUP"));
+  ASSERT_TRUE(await(1, 1, is_fix));
+
   daemon->signal(SIGSTOP);
   ASSERT_TRUE(await(1, 2, is_missed));
   daemon->signal(SIGCONT);
@@ -80,6 +84,10 @@ TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
   EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();
   EXPECT_EQ(watcher.ending(), "exit code 0");
   EXPECT_THAT(watcher.printed(), HasSubstr(R"({"device":"1","epoch":13933152)"));
+  EXPECT_EQ(std::filesystem::status(file(1, ".data")).permissions(), std::filesystem::perms::owner_all);
+  for (const auto& segment : std::filesystem::directory_iterator(file(1, ".data"))) {
+    EXPECT_EQ(segment.status().permissions(), std::filesystem::perms{0600});
+  }
   const testing::Outcome again = testing::run_program(playing(1) + Words{"--solo"});
   EXPECT_EQ(again.status, 2);
   EXPECT_THAT(again.err, HasSubstr("already holds this recording's epochs"));
@@ -157,15 +165,21 @@ TEST_F(LiveDaemon, SaysThatItsFrontEndIsSilentAndStillStops) {
   EXPECT_EQ(daemon.ending(), "exit code 0");
 }
 
-// The last report of this class in what gpspipe has printed that holds `member`.
-nlohmann::json last_report(const std::string& printed, const std::string& kind, const std::string& member) {
-  nlohmann::json found;
+// The reports of this class in what gpspipe has printed that hold `member`.
+std::vector<nlohmann::json> reports(const std::string& printed, const std::string& kind,
+                                    const std::string& member) {
+  std::vector<nlohmann::json> found;
   std::istringstream lines(printed);
   for (std::string line; std::getline(lines, line) && !lines.eof();) {
     const auto report = nlohmann::json::parse(line, nullptr, false);
-    if (report.contains(member) && report.value("class", "") == kind) found = report;
+    if (report.contains(member) && report.value("class", "") == kind) found.push_back(report);
   }
   return found;
+}
+
+nlohmann::json last_report(const std::string& printed, const std::string& kind, const std::string& member) {
+  const std::vector<nlohmann::json> found = reports(printed, kind, member);
+  return found.empty() ? nlohmann::json::object() : found.back();
 }
 
 TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
@@ -186,7 +200,10 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   const nlohmann::json place = last_report(printed, "TPV", "altHAE");
   ASSERT_EQ(place.value("mode", 0), 3) << printed;
   const Epoch epoch = gnss::parse_utc(place["time"]).seconds - 1;
-  const hal::Fix& fix = outputs_[1].at(epoch - outputs_[1].front().epoch).fix;
+  const auto fix_of = [&](const nlohmann::json& report) {
+    return outputs_[1].at(gnss::parse_utc(report["time"]).seconds - 1 - outputs_[1].front().epoch).fix;
+  };
+  const hal::Fix fix = fix_of(place);
   EXPECT_NEAR(place["lat"], fix.position.lat_deg, 2e-7);
   EXPECT_NEAR(place["lon"], fix.position.lon_deg, 2e-7);
   EXPECT_NEAR(place["altHAE"], fix.position.height_m, 0.01);
@@ -203,11 +220,24 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   EXPECT_TRUE(!seen.empty() && std::ranges::any_of(outputs_[1], is_seen)) << printed;
   EXPECT_GT(last_report(printed, "GST", "lat").at("lat"), 0);
 
+  // While the daemon is still paused, gpsd must drop the position.
   daemon.signal(SIGSTOP);
   ASSERT_TRUE(await(1, 3, std::not_fn(is_fix)));
-  const std::size_t before = gpspipe.printed().size();
+  EXPECT_TRUE(
+      eventually([&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0) == 1; }));
   daemon.signal(SIGCONT);
-  EXPECT_TRUE(eventually([&] { return gpspipe.printed().find("\"mode\":1", before) != std::string::npos; }));
+  ASSERT_TRUE(await(1, 3, is_fix));
+
+  const std::vector<nlohmann::json> places = reports(gpspipe.printed(), "TPV", "altHAE");
+  ASSERT_TRUE(await(1, 1, is_fix));
+  for (const nlohmann::json& report : places) {
+    const double bound_m = fix_of(report).bound_h_m;
+    EXPECT_GE(report.value("eph", 0.0), bound_m - 0.01) << report;
+    EXPECT_GE(report.value("epx", bound_m), bound_m - 0.01) << report;
+  }
+  daemon.signal(SIGKILL);
+  EXPECT_TRUE(
+      eventually([&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0) == 1; }));
 }
 
 }  // namespace

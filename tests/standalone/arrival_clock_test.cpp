@@ -41,6 +41,7 @@ TEST(ArrivalClock, FollowsADriftingRadioThroughJitter) {
     Radio radio;
     radio.run(1800, 1 + ppm * 1e-6);
     EXPECT_EQ(radio.skipped(), 0);
+    EXPECT_EQ(radio.clock.slipped_ms(), 0);
     EXPECT_NEAR(radio.error_ms(), 0, 6);
   }
 }
@@ -63,6 +64,15 @@ TEST(ArrivalClock, LostSamplesBecomeAGapSoTheClockStaysTrue) {
     EXPECT_NEAR(static_cast<double>(radio.skipped()), lost_ms, 6);
     EXPECT_NEAR(radio.error_ms(), 0, 6);
   }
+}
+
+TEST(ArrivalClock, LossTooSmallForAGapIsStillCountedOnce) {
+  Radio radio;
+  radio.run(21);
+  radio.taken_ns += 4 * kNsPerMs;
+  radio.run(60);
+  EXPECT_EQ(radio.skipped(), 0);
+  EXPECT_NEAR(static_cast<double>(radio.clock.slipped_ms()), 4, 1);
 }
 
 TEST(ArrivalClock, BacklogAtTheStartIsAllowed) {

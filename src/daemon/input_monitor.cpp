@@ -1,0 +1,64 @@
+#include "daemon/input_monitor.h"
+
+#include <algorithm>
+
+#include "device/pace.h"
+
+namespace canopy::daemon {
+namespace {
+
+// Any sample source holds these. After a longer pause of this process, older frames say nothing of the radio.
+constexpr std::int64_t kMostFramesChecked = 300;
+
+}  // namespace
+
+hal::Readings InputMonitor::poll() {
+  hal::Readings readings = front_end_.poll();
+  rangings_ += readings.ranging.size();
+  if (readings.assistance) assistance_ = readings.assistance;
+  if (readings.navigation) navigation_ = readings.navigation;
+  return readings;
+}
+
+void InputMonitor::count_frames() {
+  const std::int64_t end = front_end_.end_frame();
+  if (!has_samples_ || end != end_frame_.value_or(0)) frame_seen_ns_ = os::monotonic_ns();
+  if (!has_samples_ || end <= 0) return;
+  for (std::int64_t k = std::max(end_frame_.value_or(end), end - kMostFramesChecked); k < end; ++k) {
+    if (front_end_.frame(k).empty()) ++lost_frames_;
+  }
+  front_end_.take_overrun();  // nothing was computed from those frames
+  end_frame_ = end;
+}
+
+gnss::GpsTime InputMonitor::assisted_time(LocalNs local) const {
+  return assistance_ ? assistance_->time + static_cast<double>(local - assistance_->at) / kNsPerSecond
+                     : gnss::GpsTime{};
+}
+
+Inputs InputMonitor::inputs(const LastOutput* fix) const {
+  Inputs inputs;
+  inputs.sample_age_s = static_cast<double>(os::monotonic_ns() - frame_seen_ns_) / kNsPerSecond;
+  inputs.lost_sample_ms = lost_frames_;
+  inputs.rangings = rangings_;
+  if (!assistance_) return inputs;
+  inputs.time_limit_s = assistance_->time_limit_s;
+  inputs.ephemeris_left_s = navigation_ ? ephemeris_left_s(*navigation_, assistance_->time) : 0;
+  if (fix != nullptr)
+    inputs.time_error_s = assisted_time(fix->due) - gnss::GpsTime{fix->epoch, 0} - device::kDeadlineS;
+  return inputs;
+}
+
+double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time) {
+  std::array<double, gnss::kSatelliteIndices> left_s{};
+  for (const gnss::Ephemeris& record : navigation.ephemerides) {
+    if (record.prn < 1 || record.prn > gnss::kPrnsPerSystem) continue;
+    double& most_s = left_s[record.id().index()];
+    most_s = std::max(most_s, record.toe - time + gnss::kEphemerisValidS);
+  }
+  std::ranges::sort(left_s, std::greater{});
+  const auto valid = std::ranges::count_if(left_s, [](double seconds) { return seconds > 0; });
+  return left_s[valid / 2];
+}
+
+}  // namespace canopy::daemon

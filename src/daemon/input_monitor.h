@@ -1,0 +1,40 @@
+// The front end as the device sees it, with a record of what it has delivered.
+#pragma once
+
+#include "daemon/status.h"
+#include "frontend/receiver.h"
+
+namespace canopy::daemon {
+
+class InputMonitor final : public hal::Hardware {
+ public:
+  // A front end that correlates by itself has no samples to watch.
+  InputMonitor(frontend::Receiver& front_end, bool has_samples)
+      : front_end_(front_end), has_samples_(has_samples) {}
+
+  LocalNs now() override { return front_end_.now(); }
+  hal::Readings poll() override;
+  void request_ranging(DeviceId peer) override { front_end_.request_ranging(peer); }
+
+  // Call after each step of the device.
+  void count_frames();
+  // `fix` is the latest output, or null unless that is a fix of the present.
+  Inputs inputs(const LastOutput* fix) const;
+
+ private:
+  gnss::GpsTime assisted_time(LocalNs local) const;
+
+  frontend::Receiver& front_end_;
+  bool has_samples_;
+  std::optional<std::int64_t> end_frame_;  // once one has come
+  std::int64_t frame_seen_ns_ = os::monotonic_ns();
+  std::uint64_t lost_frames_ = 0;
+  std::uint64_t rangings_ = 0;
+  std::optional<hal::Assistance> assistance_;
+  std::shared_ptr<const gnss::NavigationData> navigation_;
+};
+
+// Seconds from `time` until half of the satellites that have a valid record then have none.
+double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time);
+
+}  // namespace canopy::daemon
