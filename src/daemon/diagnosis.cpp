@@ -15,7 +15,7 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
     {kPeersSilent, "peers_silent", "no neighbour has answered"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
-    {kRangingDisagrees, "ranging_disagrees", "most ranging results disagree with one another"},
+    {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are near their end: renew the navigation data"},
     {kTimeWrong, "time_wrong", "the assistance's time is further from the signal's than its limit"},
@@ -25,9 +25,6 @@ constexpr auto kTexts = std::to_array<ProblemText>({
 constexpr double kEphemerisWarningS = 1800;
 // A fix's deadline, from which the signal's time is read, lies this much early at most.
 constexpr double kTimeReadingErrorS = 0.05;
-// A sound radio has a blocked path to some of its peers, but not to most.
-constexpr double kMostRejectedShare = 0.5;
-constexpr std::uint64_t kLeastRangingsToJudge = 8;
 
 }  // namespace
 
@@ -47,7 +44,6 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const bool refused = link.unauthentic > before.health.link.unauthentic;
   const bool has_had_neighbours = !now.solo && before.health.neighbours > 0 && now.health.neighbours > 0;
   const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
-  const std::uint64_t rejected = now.health.rangings_rejected - before.health.rangings_rejected;
 
   std::vector<Problem> found;
   const auto add_if = [&](bool present, Problem problem) {
@@ -58,9 +54,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(!heard && refused, kWrongKey);
   add_if(has_had_neighbours && !heard && !refused, kPeersSilent);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);
-  add_if(rangings >= kLeastRangingsToJudge &&
-             static_cast<double>(rejected) > kMostRejectedShare * static_cast<double>(rangings),
-         kRangingDisagrees);
+  add_if(now.health.ranging == neighbourhood::RangingState::kDisagrees, kRangingDisagrees);
   add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);
   add_if(std::abs(now.inputs.time_error_s.value_or(0)) > now.inputs.time_limit_s + kTimeReadingErrorS,
          kTimeWrong);

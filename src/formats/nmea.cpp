@@ -95,11 +95,12 @@ class FixWriter {
   void write(const std::string& time, const std::tm& date) {
     const std::string place =
         angle(fix_.position.lat_deg, 2, 'N', 'S') + "," + angle(fix_.position.lon_deg, 3, 'E', 'W');
-    sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_.velocity_enu_m_s),
-             date);
     // With no geoid model, the ellipsoid stands in for it: altitude plus separation is still the true height.
     sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{:.2f},M,0.0,M,,", talker_, time, place,
              fix_.satellites.size(), dilution_.horizontal, fix_.position.height_m);
+    // After GGA, or gpsd would take its horizontal error from the dilution of the epoch before.
+    sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_.velocity_enu_m_s),
+             date);
     for (const gnss::System system : gnss::kSystems) write_used(system);
     for (const gnss::System system : gnss::kSystems) write_sky(system);
     write_errors(time);
@@ -172,8 +173,8 @@ void append_nmea(std::string& out, const hal::Output& output) {
   const std::tm utc = utc_of_fix(output.epoch);
   const std::string time = fmt::format("{:%H%M%S}.00", utc);
   if (output.status == hal::Status::kFix) return FixWriter(out, output.fix).write(time, utc);
-  sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, utc);
   sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
+  sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, utc);
   sentence(out, "GPGSA,A,1,,,,,,,,,,,,,,,");
   // gpsd reports at every sentence that has ever ended an epoch. Were that not always GBS, it would report
   // each later fix before it had read the bounds.

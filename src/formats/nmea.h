@@ -7,7 +7,7 @@
 
 namespace canopy::formats {
 
-// A fix is RMC, GGA, GSA, GSV, GST and GBS. Any other epoch is RMC, GGA, GSA and GBS, marked invalid.
+// A fix is GGA, RMC, GSA, GSV, GST and GBS. Any other epoch is GGA, RMC, GSA and GBS, marked invalid.
 // A fix from GPS alone has the talker GP. With other systems it has GN, and the ids of NMEA 4.11.
 void append_nmea(std::string& out, const hal::Output& output);
 

@@ -60,11 +60,8 @@ void SampleFeed::follow(const std::stop_token& stop) {
     oscillator.set_origin(clock.origin_ns());
     slipped_ms = clock.slipped_ms();
     if (index != expected) {
-      const std::string cause =
-          fmt::format("{} ms of samples never arrived: the radio overflowed, or --rate or --format is wrong",
-                      index - expected);
-      if (!settings.sensors.empty()) throw InputError(cause + ". The sensors' timestamps no longer fit them");
-      warn(cause);
+      warn(fmt::format("{} ms of samples never arrived: the radio overflowed, or --rate or --format is wrong",
+                       index - expected));
     }
     deliver(feeder, reader, frame, index);
     expected = index + 1;

@@ -46,9 +46,12 @@ TEST_F(Diagnosing, NewDeviceIsGivenTimeToHearAndToRange) {
 TEST_F(Diagnosing, RangingThatStopsOrDisagreesIsNamedUntilItMends) {
   EXPECT_THAT(after(100, sound), IsEmpty());
   EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.accepted; }), ElementsAre(Problem::kNoRanging));
-  EXPECT_THAT(after(12, [](Status& s) { sound(s), s.health.rangings_rejected += 6; }),
-              ElementsAre(Problem::kRangingDisagrees));
-  EXPECT_THAT(after(12, [](Status& s) { sound(s), s.health.rangings_rejected += 2; }), IsEmpty());
+  EXPECT_THAT(
+      after(12, [](Status& s) { sound(s), s.health.ranging = neighbourhood::RangingState::kDisagrees; }),
+      ElementsAre(Problem::kRangingDisagrees));
+  EXPECT_THAT(
+      after(12, [](Status& s) { sound(s), s.health.ranging = neighbourhood::RangingState::kDistances; }),
+      IsEmpty());
 }
 
 TEST_F(Diagnosing, KeyThatBecomesWrongIsNamedButAStrangerIsNot) {

@@ -33,8 +33,8 @@ std::vector<std::string> sentences(const hal::Output& output) {
 
 TEST(Nmea, Fix) {
   EXPECT_THAT(sentences(some_fix(kSomeEpoch)),
-              ElementsAre("GPRMC,080000.00,A,4736.00000,N,12220.40000,W,2.75,315.0,010324,,,A",
-                          "GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.7,20.50,M,0.0,M,,",
+              ElementsAre("GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.7,20.50,M,0.0,M,,",
+                          "GPRMC,080000.00,A,4736.00000,N,12220.40000,W,2.75,315.0,010324,,,A",
                           "GPGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1",
                           "GPGSV,2,1,05,02,80,010,18,07,30,000,15,13,25,120,19,21,20,240,16",
                           "GPGSV,2,2,05,32,10,000,18", "GPGST,080000.00,,,,,4.00,3.00,6.50",
@@ -45,14 +45,14 @@ TEST(Nmea, MissedEpochIsInvalidAndHasNoPosition) {
   hal::Output output = some_fix(kSomeEpoch);
   output.status = hal::Status::kMissed;
   EXPECT_THAT(sentences(output),
-              ElementsAre("GPRMC,080000.00,V,,,,,,,010324,,,N", "GPGGA,080000.00,,,,,0,00,,,,,,,",
+              ElementsAre("GPGGA,080000.00,,,,,0,00,,,,,,,", "GPRMC,080000.00,V,,,,,,,010324,,,N",
                           "GPGSA,A,1,,,,,,,,,,,,,,,", "GPGBS,080000.00,,,,,,,"));
 }
 
 TEST(Nmea, EachSystemHasItsOwnSatelliteSentences) {
   EXPECT_THAT(
       sentences(testing::fix_of_three_systems(kSomeEpoch)),
-      ElementsAre(StartsWith("GNRMC,"), StartsWith("GNGGA,080000.00,4736.00000,N,12220.40000,W,1,07,"),
+      ElementsAre(StartsWith("GNGGA,080000.00,4736.00000,N,12220.40000,W,1,07,"), StartsWith("GNRMC,"),
                   "GNGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1,1", "GNGSA,A,3,11,,,,,,,,,,,,3.1,1.7,2.1,3",
                   "GNGSA,A,3,45,,,,,,,,,,,,3.1,1.7,2.1,4", StartsWith("GPGSV,2,1,05,"),
                   "GPGSV,2,2,05,32,10,000,18,1", "GAGSV,1,1,01,11,45,090,16,7", "GBGSV,1,1,01,45,55,200,14,3",
@@ -68,17 +68,17 @@ TEST(Nmea, ThirteenthSatelliteOfASystemIsListedAsUsed) {
 TEST(Nmea, UnmeasuredSpeedAndCourseAreEmpty) {
   hal::Output output = some_fix(kSomeEpoch);
   output.fix.velocity_enu_m_s.setZero();
-  EXPECT_EQ(sentences(output)[0], "GPRMC,080000.00,A,4736.00000,N,12220.40000,W,,,010324,,,A");
+  EXPECT_EQ(sentences(output)[1], "GPRMC,080000.00,A,4736.00000,N,12220.40000,W,,,010324,,,A");
 }
 
 TEST(Nmea, MinutesCarryIntoDegreesSouthAndEast) {
   hal::Output output = some_fix(kSomeEpoch);
   output.fix.position = {-8.99999999999, 0.5, -1234.5};
-  EXPECT_THAT(sentences(output)[1], HasSubstr(",0900.00000,S,00030.00000,E,"));
+  EXPECT_THAT(sentences(output)[0], HasSubstr(",0900.00000,S,00030.00000,E,"));
 }
 
 TEST(Nmea, DateIsUtcAcrossMidnight) {
-  EXPECT_THAT(sentences(some_fix(kSomeEpoch - 8 * 3600 - 1))[0],
+  EXPECT_THAT(sentences(some_fix(kSomeEpoch - 8 * 3600 - 1))[1],
               AllOf(StartsWith("GPRMC,235959.00"), HasSubstr(",290224,")));
 }
 
