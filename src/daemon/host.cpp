@@ -40,7 +40,7 @@ device::Settings settings_of(const Options& options) {
 }
 
 std::unique_ptr<hal::Correlator> open_correlator(const Options& options, frontend::Receiver& front_end) {
-  if (options.correlator.empty()) return std::make_unique<StreamCorrelator>(front_end);
+  if (options.correlator.empty()) return std::make_unique<StreamCorrelator>(front_end, options.systems.codes);
   return std::make_unique<frontend::RemoteCorrelator>(os::Endpoint(options.correlator), front_end);
 }
 
@@ -105,7 +105,7 @@ Host::Host(const Options& options)
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       standalone_(open_standalone(options, log_)),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
-      inputs_(front_end_, options.correlator.empty()),
+      inputs_(front_end_, options.systems, options.correlator.empty()),
       correlator_(open_correlator(options, front_end_)),
       network_(os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
                [this](DeviceId id) { return front_end_.address_of(id); }),
@@ -171,7 +171,10 @@ Status Host::status() {
   status.device = options_.id;
   status.health = device_.health();
   status.solo = options_.solo;
-  status.systems = correlator_->capabilities().systems;
+  for (const gnss::System system : gnss::kSystems) {
+    if (options_.systems.used.contains(system) && correlator_->capabilities().systems.contains(system))
+      status.systems.insert(system);
+  }
   status.log_failing = log_.failing();
   status.send_errors = network_.send_errors();
   publisher_.describe(status);

@@ -16,7 +16,10 @@ hal::Readings InputMonitor::poll() {
   hal::Readings readings = front_end_.poll();
   rangings_ += readings.ranging.size();
   if (readings.assistance) assistance_ = readings.assistance;
-  if (readings.navigation) navigation_ = readings.navigation;
+  if (readings.navigation) {
+    navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*readings.navigation));
+    readings.navigation = navigation_;
+  }
   return readings;
 }
 

@@ -1,16 +1,18 @@
-// The front end as the device sees it, with a record of what it has delivered.
+// The front end as the device sees it, less the systems that are not used, with a record of what it has
+// delivered.
 #pragma once
 
 #include "daemon/status.h"
 #include "frontend/receiver.h"
+#include "standalone/systems.h"
 
 namespace canopy::daemon {
 
 class InputMonitor final : public hal::Hardware {
  public:
   // A front end that correlates by itself has no samples to watch.
-  InputMonitor(frontend::Receiver& front_end, bool has_samples)
-      : front_end_(front_end), has_samples_(has_samples) {}
+  InputMonitor(frontend::Receiver& front_end, standalone::Systems systems, bool has_samples)
+      : front_end_(front_end), systems_(std::move(systems)), has_samples_(has_samples) {}
 
   LocalNs now() override { return front_end_.now(); }
   hal::Readings poll() override;
@@ -25,6 +27,7 @@ class InputMonitor final : public hal::Hardware {
   gnss::GpsTime assisted_time(LocalNs local) const;
 
   frontend::Receiver& front_end_;
+  standalone::Systems systems_;
   bool has_samples_;
   std::optional<std::int64_t> end_frame_;  // once one has come
   std::int64_t frame_seen_ns_ = os::monotonic_ns();

@@ -14,7 +14,7 @@
 namespace canopy::daemon {
 namespace {
 
-// The options of a device that reads its own samples, as they were typed.
+// The options that need more than parsing, as they were typed.
 struct Typed {
   std::filesystem::path samples;
   recording::FormatOptions format;
@@ -22,6 +22,8 @@ struct Typed {
   std::vector<double> position;
   std::vector<std::string> peers;
   standalone::Settings settings;
+  std::vector<std::string> systems;
+  std::filesystem::path galileo_codes;
 };
 
 template <typename T>
@@ -57,6 +59,23 @@ void add_device_options(CLI::App& app, Options& o) {
   app.option_defaults()->group("A front end in another process");
   add_path(app, "--frontend", o.frontend, "Its shared memory");
   app.add_option("--correlator", o.correlator, "Its correlator, in place of samples");
+}
+
+void add_signal_options(CLI::App& app, Typed& typed) {
+  app.option_defaults()->group("Signals");
+  app.add_option("--systems", typed.systems, "Any of G (GPS), E (Galileo) and C (BeiDou). Default: all")
+      ->delimiter(',');
+  add_path(app, "--galileo-codes", typed.galileo_codes,
+           "The table of Galileo's codes. Without it, Galileo is not used");
+}
+
+// A front end that correlates by itself has its own codes.
+standalone::Systems systems_of(const Typed& typed, const Options& options) {
+  if (!options.correlator.empty()) return {standalone::parse_systems(typed.systems), {}};
+  return standalone::choose_systems(typed.systems, typed.galileo_codes, "--galileo-codes",
+                                    [&](const std::string& text) {
+                                      if (!options.quiet) note(text);
+                                    });
 }
 
 void add_standalone_options(CLI::App& app, Typed& typed) {
@@ -112,7 +131,7 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   if (s.live() && (s.play_at_unix_s || std::filesystem::is_regular_file(s.samples.data))) {
     throw InputError("a recording needs --time: the UTC of its first sample, like 2024-03-01T08:00:00Z");
   }
-  if (s.navigation.empty()) throw InputError("--navigation is required: a RINEX file of GPS ephemerides");
+  if (s.navigation.empty()) throw InputError("--navigation is required: a RINEX navigation file");
   s.position = rough_position(typed, s.samples);
   s.peers = other_peers(typed, options.id);
   if (!options.solo && s.sensors.empty())
@@ -129,6 +148,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   app.set_version_flag("--version", built_version());
   add_config_option(app);
   add_device_options(app, options);
+  add_signal_options(app, typed);
   add_standalone_options(app, typed);
   read_numbers_as_typed(app);
   try {
@@ -145,6 +165,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   if (typed.samples.empty() == options.frontend.empty())
     throw InputError("give either --samples or --frontend");
   if (!typed.samples.empty()) options.standalone = resolve(typed, options);
+  options.systems = systems_of(typed, options);
   return options;
 }
 

@@ -3,6 +3,7 @@
 
 #include "client/client.h"
 #include "standalone/settings.h"
+#include "standalone/systems.h"
 
 namespace canopy::daemon {
 
@@ -14,6 +15,7 @@ struct Options {
   std::string frontend;
   std::string correlator;
   std::optional<standalone::Settings> standalone;  // in place of `frontend`
+  standalone::Systems systems;
   std::string udp = "0.0.0.0:4710";
   std::string listen = client::kDefaultEndpoint;
   std::string nmea;

@@ -1,5 +1,7 @@
 #include "standalone/assistant.h"
 
+#include <map>
+
 #include "gnss/rinex.h"
 #include "standalone/worker.h"
 
@@ -12,12 +14,17 @@ constexpr LocalNs kBacklogDrainsNs = 300 * kNsPerMs;
 constexpr double kChoiceLastsS = 600;
 // Each side of the present. It takes in the neighbouring records, by which the device vets each one.
 constexpr double kRecordSpanS = 6 * 3600;
+// Galileo has a record every ten minutes, which must not crowd out the other systems.
+constexpr std::size_t kMostRecordsOfSatellite = 7;
 
 gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTime time) {
   gnss::NavigationData near = data;
   const auto distance_s = [&](const gnss::Ephemeris& record) { return std::abs(record.toe - time); };
   std::erase_if(near.ephemerides, [&](const auto& record) { return distance_s(record) > kRecordSpanS; });
   std::ranges::stable_sort(near.ephemerides, {}, distance_s);
+  std::map<gnss::SatelliteId, std::size_t> kept;
+  std::erase_if(near.ephemerides,
+                [&](const auto& record) { return ++kept[record.id()] > kMostRecordsOfSatellite; });
   near.ephemerides.resize(std::min(near.ephemerides.size(), frontend::kMaxEphemerides));
   return near;
 }

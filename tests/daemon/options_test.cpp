@@ -1,5 +1,7 @@
 #include "daemon/options.h"
 
+#include <random>
+
 #include "daemon/key_file.h"
 #include "daemon/support.h"
 #include "support/refusal.h"
@@ -73,6 +75,29 @@ TEST(Programs, ReadSeedsAsDecimalAndShareOneVersion) {
   EXPECT_EQ(testing::run_program({CANOPY_BIN_DIR "/canopyd", "--version"}).out, version);
 }
 
+TEST(Options, GalileoIsUsedOnlyWithItsCodes) {
+  using gnss::System;
+  const Words words{"--id", "1", "--data", "d", "--solo", "--frontend", "f"};
+  ::testing::internal::CaptureStderr();
+  EXPECT_EQ(parse(words).systems.used, (gnss::SystemSet{System::kGps, System::kBeidou}));
+  EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("using GPS and BeiDou"));
+  EXPECT_EQ(parse(words + Words{"--systems", "G"}).systems.used, gnss::SystemSet{System::kGps});
+  EXPECT_THAT(refusal([&] { parse(words + Words{"--systems", "G,E"}); }), HasSubstr("--galileo-codes"));
+
+  const gnss::Signal& e1 = gnss::signal_of(System::kGalileo);
+  std::mt19937 random(1);
+  gnss::GalileoTable table;
+  for (int prn = 1; prn <= e1.max_prn; ++prn) {
+    for (auto* codes : {&table.data, &table.pilot})
+      codes->emplace_back(e1.code_chips, [&](int) { return random() % 2; });
+  }
+  const testing::Scratch dir;
+  const Options options =
+      parse(words + Words{"--galileo-codes", dir.write("codes.txt", gnss::to_text(table))});
+  EXPECT_EQ(options.systems.used, gnss::SystemSet::all());
+  EXPECT_EQ(options.systems.codes.systems(), gnss::SystemSet::all());
+}
+
 TEST(Options, ShippedConfigFileIsValid) {
   const std::string shipped = CANOPY_SOURCE_DIR "/packaging/canopyd.toml";
   const Options options = parse({"--config", shipped, "--data", "d", "--key", "k", "--samples", "-"});
@@ -107,6 +132,7 @@ TEST_F(Daemons, BadInputIsRefusedWithItsCause) {
        "holds no samples"},
       {playing(1) + Words{"--time", "2024-03-09T08:00:00Z"}, "1.rnx"},
       {playing(1) + Words{"--time-limit-s", "nan"}, "--time-limit-s"},
+      {playing(1) + Words{"--systems", "G,R"}, "'R' is not a system"},
       {playing(1) + Words{"--start-at", "5"}, "Unix seconds"},
       {playing(1) + Words{"--key", dir_.write("short.key", "abcd\n")}, "64 hexadecimal digits"},
       {playing(1) + Words{"--peers", "2=4712,2=4713"}, "device 2 twice"},

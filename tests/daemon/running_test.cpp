@@ -231,6 +231,7 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   const std::vector<nlohmann::json> places = reports(gpspipe.printed(), "TPV", "altHAE");
   ASSERT_TRUE(await(1, 1, is_fix));
   for (const nlohmann::json& report : places) {
+    if (!report.contains("time")) continue;  // gpsd has yet to read a date
     const double bound_m = fix_of(report).bound_h_m;
     EXPECT_GE(report.value("eph", 0.0), bound_m - 0.01) << report;
     EXPECT_GE(report.value("epx", bound_m), bound_m - 0.01) << report;

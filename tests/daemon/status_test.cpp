@@ -99,13 +99,25 @@ TEST(InputMonitor, CountsTheFramesThatADriverLeftOut) {
   frontend::Feeder feeder(1);
   feeder.set_clock(0, 0);
   frontend::Receiver receiver(feeder.path(), [] { return kNsPerSecond; });
-  InputMonitor monitor(receiver, true);
+  InputMonitor monitor(receiver, {}, true);
   for (const std::int64_t frame : {100, 101, 106, 107}) {
     feeder.begin_frame(frame);
     feeder.commit_frame(frame);
     monitor.count_frames();
   }
   EXPECT_EQ(monitor.inputs(nullptr).lost_sample_ms, 4);
+}
+
+TEST(InputMonitor, PassesOnOnlyTheChosenSystems) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver receiver(feeder.path());
+  gnss::NavigationData navigation;
+  for (const gnss::System system : gnss::kSystems) navigation.ephemerides.emplace_back().system = system;
+  feeder.set_navigation(navigation);
+  InputMonitor monitor(receiver, {{gnss::System::kBeidou}, {}}, true);
+  EXPECT_THAT(monitor.poll().navigation->ephemerides,
+              ElementsAre(::testing::Field(&gnss::Ephemeris::system, gnss::System::kBeidou)));
 }
 
 TEST(InputMonitor, EphemeridesLastUntilHalfOfTheSatellitesHaveNone) {
