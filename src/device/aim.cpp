@@ -1,5 +1,7 @@
 #include "device/aim.h"
 
+#include <Eigen/Cholesky>
+
 namespace canopy::device {
 namespace {
 
@@ -7,20 +9,33 @@ namespace {
 constexpr int kTrialEpochs = 4;
 constexpr int kCoastEpochs = 20;
 constexpr Epoch kDistrustEpochs = 20;
-// A change in the assistance by this share of its limit is more than wander.
+
+// A change in the assistance by this share of its limit is more than wander. So is a faster change of its
+// time than this, unless it is small enough to be jitter.
 constexpr double kStepShare = 0.15;
-constexpr double kLeastTimeStepS = 2e-3;
-// So is a faster change of its time than this, unless it is small enough to be jitter.
 constexpr double kWanderSharePerS = 0.04;
 constexpr double kJitterS = 0.01;
-// A new reference that is this near in time keeps the whole milliseconds that the signal has shown.
+constexpr double kLeastTimeStepS = 2e-3;
+// The assistance's frequency gives the ramp while the signal does not.
+constexpr double kAssistedRampGain = 0.5;
+
+// A new reference that is this near in time keeps the whole milliseconds of the old one.
 constexpr std::int64_t kSameTimeMs = 45;
+// One whose code is further off than this, and than the oscillator can have drifted, shows a step.
 constexpr double kSteadyClockM = 150;
+
+// A slower ride is within the Doppler of a walker's echoes. The faster is past the envelope's 100 m/s.
 constexpr double kLeastCarriedMS = 2;
-constexpr double kMostCarriedMS = 50;
+constexpr double kMostCarriedMS = 130;
+// A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
+constexpr double kWanderM2 = 40 * 40;
 
 double seconds_ahead(const hal::Assistance& assistance, const Reference& reference) {
   return (assistance.time - reference.middle_time()) - reference.since_middle_s(assistance.at);
+}
+
+double seconds_ahead(const Reference& a, const Reference& b) {
+  return static_cast<double>(a.epoch - b.epoch) - b.since_middle_s(a.middle);
 }
 
 double most_wander_s(double limit_s, double elapsed_s) {
@@ -28,14 +43,27 @@ double most_wander_s(double limit_s, double elapsed_s) {
   return std::max(std::min(wander_s, kStepShare * limit_s), kLeastTimeStepS);
 }
 
-// The part of a range within `reach_s` of `centre_s`, or all of it if they contradict each other.
-TimeRange narrowed(const TimeRange& range, double centre_s, double reach_s) {
-  const TimeRange part{std::max(range.least_s, centre_s - reach_s),
-                       std::min(range.most_s, centre_s + reach_s)};
-  return part.least_s <= part.most_s ? part : range;
+Vec3 time_coupling_m_s(const Sky& sky, std::span<const std::size_t> used) {
+  Mat3 normal = 1e-3 * Mat3::Identity();
+  Vec3 right = Vec3::Zero();
+  for (const std::size_t s : used) {
+    const Vec3 gradient(sky[s].direction.x(), sky[s].direction.y(), 1);
+    normal += gradient * gradient.transpose();
+    right += gradient * sky[s].rate_m_s;
+  }
+  return normal.llt().solve(right);
 }
 
 }  // namespace
+
+Epoch Aim::epoch_at(LocalNs local) const {
+  const Reference& now = present_clock();
+  return now.epoch + static_cast<Epoch>(std::floor(now.since_middle_s(local) + kMiddleS));
+}
+
+Reference Aim::assisted(Epoch epoch) const {
+  return assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(clock(epoch).middle)));
+}
 
 void Aim::assist(const hal::Assistance& assistance) {
   const double clock_rate = assistance.frequency_ppm * 1e-6;
@@ -49,160 +77,175 @@ void Aim::assist(const hal::Assistance& assistance) {
   assisted_.clock_rate = clock_rate;
   assisted_.ecef = gnss::to_ecef(assistance.position);
   assistance_ = assistance;
+  brief_time_solver();
 }
 
-// The assistance's errors change slowly, so a step in it is a step of the oscillator.
+// The assistance's errors change slowly, so a step in it is a step of the oscillator or a fault of its own.
 void Aim::follow_oscillator(const hal::Assistance& assistance) {
-  assisted_ = assisted_.for_epoch(assistance.time.seconds);
-  const double least_step_s = most_wander_s(assistance.time_limit_s, assistance.time - assistance_.time);
+  const double elapsed_s = static_cast<double>(assistance.at - assistance_.at) * 1e-9;
+  assisted_ = assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(assistance.at)));
+  const double least_step_s = most_wander_s(assistance.time_limit_s, elapsed_s);
   const double ahead_s = seconds_ahead(assistance, assisted_);
   const double step_s = ahead_s - seconds_ahead(assistance_, assisted_);
-  if (std::abs(ahead_s) > least_step_s) assisted_.advance_clock(std::round(ahead_s * 1e3) * 1e-3);
-  std::shift_right(changes_s_.begin(), changes_s_.end(), 1);
-  changes_s_.front() = std::abs(step_s) > least_step_s ? changes_s_[1] : step_s;
-  if (!reference_) return;
-  if (std::abs(step_s) > least_step_s) {
-    reference_->advance_clock(std::round(step_s * 1e3) * 1e-3);
-    forget_time();
+  if (std::abs(ahead_s) > least_step_s) {
+    const double whole_s = std::round(ahead_s);
+    const double jump_s = std::round(ahead_s * 1e3) * 1e-3;
+    assisted_.epoch += static_cast<Epoch>(whole_s);
+    assisted_.advance_clock(jump_s - whole_s);
+    if (&present_clock() == &assisted_) time_.shift(jump_s);
   }
-  const double change_ppm = assistance.frequency_ppm - assistance_.frequency_ppm;
-  const bool blind = quiet_epochs_ > 0 || assistance.time - assistance_.time > 2;
-  if (blind || std::abs(change_ppm) > kStepShare * assistance.frequency_limit_ppm) {
-    reference_->clock_rate += change_ppm * 1e-6;
+  const bool stepped = std::abs(step_s) > least_step_s;
+  if (stepped && &present_clock() != &assisted_) {
+    const double followed_s = static_cast<double>(time_.note_step(step_s, epoch_at(assistance.at))) * 1e-3;
+    for (std::optional<Reference>* each : {&reference_, &held_}) {
+      if (*each) (*each)->advance_clock(followed_s);
+    }
+  }
+
+  const double change = (assistance.frequency_ppm - assistance_.frequency_ppm) * 1e-6;
+  const double surprise = change - assisted_.clock_ramp * elapsed_s;
+  const bool jumped = std::abs(surprise) * 1e6 > kStepShare * assistance.frequency_limit_ppm;
+  // The first few changes cannot be told from a ramp.
+  if (elapsed_s > 0.5 && std::abs(change) < kMostClockRamp * elapsed_s)
+    assisted_.clock_ramp += kAssistedRampGain * surprise / elapsed_s;
+  const bool blind = quiet_epochs_ > 0 || elapsed_s > 2;
+  for (std::optional<Reference>* each : {&reference_, &held_}) {
+    if (!*each || !(blind || jumped || !reference_)) continue;
+    (*each)->clock_rate += change - (*each)->clock_ramp * std::clamp(elapsed_s, 0.0, kMostRampedS);
+    if (blind) (*each)->clock_ramp = assisted_.clock_ramp;
   }
 }
 
-void Aim::forget_time() {
-  timing_ = {};
-  timed_ = false;
-  coarse_centre_s_ = 0;
-}
-
-TimeRange Aim::assisted_range() const {
-  const double ahead_s = seconds_ahead(assistance_, reference_.value_or(assisted_));
-  return {ahead_s - assistance_.time_limit_s, ahead_s + assistance_.time_limit_s};
-}
-
-TimeRange Aim::open_range() const {
-  return reference_ ? narrowed(assisted_range(), coarse_centre_s_, kCoarseTimeS) : assisted_range();
-}
-
-TimeRange Aim::known_range() const {
-  const std::optional<double> within_s = timing_.certain_within_s();
-  // Vague assistance can hide a step of every clock, so peers' word is then not enough.
-  const bool known = within_s && (timing_.is_confirmed() || !is_vague());
-  return known ? narrowed(assisted_range(), 0, *within_s) : assisted_range();
-}
-
-TimeRange Aim::sure_range() const { return timing_.is_confirmed() ? known_range() : assisted_range(); }
-
-// The most that vague assistance has left its smooth wander since the subframe that confirmed the time. The
-// bound reaches three times a limit on the time, so a half is enough.
-double Aim::possible_step_s() const {
-  const std::optional<Epoch> confirmed_at = timing_.confirmed_at();
-  if (!is_vague() || !confirmed_at || !reference_) return 0;
-  const Epoch count = std::min<Epoch>(reference_->epoch - *confirmed_at + 2, std::ssize(changes_s_) - 1);
-  double step_s = 0;
-  for (Epoch k = 0; k < count; ++k) step_s = std::max(step_s, std::abs(changes_s_[k] - changes_s_[k + 1]));
-  return step_s / 2;
+void Aim::brief_time_solver() {
+  const double ahead_s = seconds_ahead(assistance_, present_clock());
+  const double limit_s = assistance_.time_limit_s;
+  time_.assist({ahead_s - limit_s, ahead_s + limit_s}, most_wander_s(limit_s, 1));
 }
 
 TimeRange Aim::time_range() const {
-  if (!knows_time()) return open_range();
-  const TimeRange known = known_range();
-  const double step_s = possible_step_s();
-  return {std::min(known.least_s, -step_s), std::max(known.most_s, step_s)};
+  return knows_time() ? time_.range().value_or(TimeRange{}) : TimeRange{-kCoarseTimeS, kCoarseTimeS};
+}
+
+// Changes the clock, and keeps what is known of the time relative to it.
+void Aim::set_reference(const std::optional<Reference>& reference) {
+  const Reference before = present_clock();
+  reference_ = reference;
+  time_.shift(seconds_ahead(present_clock(), before));
+  brief_time_solver();
+  clock_model_.restart();
+  time_coupling_m_s_.setZero();
+  proven_ = false;
+  quiet_epochs_ = 0;
 }
 
 void Aim::replace(Reference reference) {
-  const auto [ahead_ms, rest_m] = split_time(reference.since_middle_s(clock(reference.epoch).middle));
-  if (reference_ && timed_ && std::abs(ahead_ms) <= kSameTimeMs) {
+  const Reference& before = present_clock();
+  const auto [ahead_ms, rest_m] = split_time(seconds_ahead(reference, before));
+  const double unseen_s = held_ ? static_cast<double>(before.epoch - held_at_) : 0;
+  const double drift_m =
+      assistance_.frequency_limit_ppm * 1e-6 * kLightSpeed * std::max(unseen_s - 1, 0.0) / 2;
+  if (held_ && std::abs(ahead_ms) <= kSameTimeMs)
     reference.advance_clock(static_cast<double>(-ahead_ms) * 1e-3);
-    // The oscillator has stepped, perhaps by whole milliseconds too.
-    if (std::abs(rest_m) > kSteadyClockM) timing_.doubt();
-  } else {
-    forget_time();
-  }
-  reference_ = reference;
-  proven_ = false;
-  quiet_epochs_ = 0;
+  const Epoch epoch = before.epoch;
+  // The oscillator has stepped, perhaps by whole milliseconds too.
+  if (std::abs(rest_m) > kSteadyClockM + drift_m) time_.doubt(epoch);
+  if (std::abs(rest_m) > kSteadyClockM && !time_.range()) time_.forget_evidence();
+  set_reference(reference.for_epoch(epoch));
   sources_.clear();
 }
 
 void Aim::try_found(const Reference& reference) {
   replace(reference);
   standing_ = Standing::kFound;
-  carried_m_s_.setZero();
+  carried_m_s_ = reference.velocity_m_s - assisted_.velocity_m_s;
 }
 
 void Aim::follow(const Lead& lead) {
-  replace(lead.reference);
+  // Each device has an oscillator and a tuner of its own.
+  Reference reference = lead.reference;
+  reference.clock_ramp = present_clock().clock_ramp;
+  reference.carrier_offset_hz = present_clock().carrier_offset_hz;
+  replace(reference);
   standing_ = Standing::kFollowing;
   carried_m_s_ = lead.carried_m_s;
   sources_ = lead.sources;
 }
 
 void Aim::settle_time(std::span<const PeerTime> peers) {
-  if (!reference_) return;
-  const double shift_s = static_cast<double>(timing_.decide(peers, open_range(), reference_->epoch)) * 1e-3;
-  reference_->advance_clock(shift_s);
-  coarse_centre_s_ = timing_.certain_within_s() ? 0 : coarse_centre_s_ - shift_s;
+  if (reference_) retime(time_.decide(peers, reference_->epoch));
 }
 
-void Aim::observe_time(std::span<const Track> tracks, const Grid& grid) {
-  if (reference_ && split_time(reference_->since_middle_s(grid.reference.middle)).whole_ms == 0) {
-    timing_.observe(tracks, grid);
-  }
+// The reference was steered to suit its old time, so its place and clock move too.
+void Aim::retime(std::int64_t ms) {
+  if (ms == 0 || !reference_) return;
+  const double seconds = static_cast<double>(ms) * 1e-3;
+  const Vec3 change_m = time_coupling_m_s_ * seconds;
+  reference_ = reference_->moved({change_m.x(), change_m.y(), 0});
+  reference_->advance_clock(seconds + change_m.z() / kLightSpeed);
 }
 
-void Aim::steer(const Solution& solution, bool confirmed) {
-  // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the
-  // peak.
-  constexpr double kWanderM2 = 40 * 40;
+void Aim::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   if (!reference_) return;
+  // The time moves only by whole milliseconds, so the place and clock take up what the solution puts in it.
+  time_coupling_m_s_ = time_coupling_m_s(sky, solution.used);
+  const Vec3 taken_m = time_coupling_m_s_ * solution.time_s;
   const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
-  reference_ = reference_->moved(gain * solution.position_m);
-  reference_->advance_clock(gain * solution.clock_m / kLightSpeed);
-  reference_->clock_rate += std::sqrt(gain) * solution.clock_rate;
-  coarse_centre_s_ = solution.time_s;
+  reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
+  clock_model_.correct({solution.clock_m - taken_m.z(), solution.clock_rate, gain}, *reference_);
+  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s}, reference_->epoch));
+
   carried_m_s_ += solution.velocity_m_s;
   if (carried_m_s_.norm() < kLeastCarriedMS || carried_m_s_.norm() > kMostCarriedMS) carried_m_s_.setZero();
   standing_ = confirmed ? Standing::kConfirmed : Standing::kFound;
   proven_ = proven_ || confirmed;
-  timed_ = timed_ || confirmed;
+  if (proven_) assisted_.carrier_offset_hz = reference_->carrier_offset_hz;
+  if (knows_time() || (!held_ && time_.range())) hold_clock();
   quiet_epochs_ = 0;
   sources_.clear();
+}
+
+void Aim::hold_clock() {
+  held_ = present_clock();
+  held_at_ = held_->epoch;
 }
 
 void Aim::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
+  if (!held_ && time_.range()) hold_clock();
   if (proven_ || quiet_epochs_ > 1) standing_ = Standing::kFollowing;
-  if (quiet_epochs_ > 1) carried_m_s_.setZero();
   if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();
 }
 
 void Aim::abandon() {
-  if (distrusted_.empty()) forgive_at_ = assisted_.epoch + kDistrustEpochs;
+  if (distrusted_.empty()) forgive_at_ = present_clock().epoch + kDistrustEpochs;
   distrusted_.insert(sources_.begin(), sources_.end());
-  reference_.reset();
+  if (knows_time() && proven_) held_ = reference_;
+  set_reference(std::nullopt);
+  time_.forget_evidence();
   standing_ = Standing::kFollowing;
-  proven_ = false;
-  forget_time();
+  carried_m_s_.setZero();
 }
 
 void Aim::retune(double clock_rate) {
   if (reference_) reference_->clock_rate = clock_rate;
 }
 
+void Aim::correct_carrier(double error_hz, double sigma_hz) {
+  if (reference_) ClockModel::correct_carrier(error_hz, sigma_hz, *reference_);
+}
+
 void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {
-  if (assisted_.epoch >= forgive_at_) distrusted_.clear();
+  if (epoch >= forgive_at_) distrusted_.clear();
   assisted_.velocity_m_s = velocity_m_s;
-  if (is_vague()) timing_.expire(epoch);
-  if (!reference_) return;
+  if (!reference_ || quiet_epochs_ > 0) time_.widen(assistance_.frequency_limit_ppm * 1e-6);
+  if (!reference_) {
+    if (held_) held_ = held_->predicted(epoch);
+    return;
+  }
   const Vec2 total_m_s = velocity_m_s + carried_m_s_;
-  const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, 0, 2));
-  reference_ = reference_->for_epoch(epoch).moved({travel_m.x(), travel_m.y(), 0});
+  const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, -1, 60));
+  reference_ = reference_->predicted(epoch).moved({travel_m.x(), travel_m.y(), 0});
   reference_->velocity_m_s = total_m_s;
   reference_ = rounded(*reference_);
 }

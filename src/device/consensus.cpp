@@ -64,9 +64,10 @@ std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const
   return lead;
 }
 
-std::vector<PeerTime> time_votes(const Pool& pool, const Reference& reference) {
+std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
+                                 const Reference& reference) {
   std::vector<PeerTime> votes;
-  for (const NamedGrid* named : pool.grids) {
+  for (const NamedGrid* named : grids) {
     if (named->id.device == pool.suspects.self) continue;
     const auto relative = relative_to(pool, named->id.device);
     if (!relative) continue;

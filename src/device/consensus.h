@@ -4,7 +4,7 @@
 #include <set>
 
 #include "device/fuse.h"
-#include "device/timing.h"
+#include "device/time_vote.h"
 
 namespace canopy::device {
 
@@ -24,7 +24,8 @@ std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const
 // milliseconds count only by how far the satellites move in them.
 double distance_m(const Reference& a, const Reference& b);
 
-// The time votes of the peers in the pool that look near `reference`.
-std::vector<PeerTime> time_votes(const Pool& pool, const Reference& reference);
+// The time votes of the peers that look near `reference`.
+std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
+                                 const Reference& reference);
 
 }  // namespace canopy::device

@@ -23,13 +23,13 @@ constexpr double kGiveUpS = 0.5;
 constexpr double kMostNamingDoubtS = 0.6;
 // A step that comes later than this may be a leap of the oscillator.
 constexpr double kLeapS = 0.2;
-constexpr double kLeastSlackS = 0.1;
 
 // Leaves room for probes from all sides, beside the link's own greetings.
 constexpr double kKbitSPerProbe = 12;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
+constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 
 enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
@@ -72,7 +72,10 @@ class Device::Core {
     outlet_.count_into(health);
     const bool locked = navigator_.aim().standing() == Standing::kConfirmed;
     health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";
-    if (phase_ == Phase::kWaiting) health.reason = hal::reason_sentence(hal::Reason::kNoAssistance);
+    if (phase_ == Phase::kWaiting) {
+      health.reason_code = hal::Reason::kNoAssistance;
+      health.reason = hal::reason_sentence(health.reason_code);
+    }
     health.neighbours = static_cast<int>(navigator_.neighbours());
     health.grids_gated = navigator_.grids_gated();
     health.link = link_.counters();
@@ -82,13 +85,10 @@ class Device::Core {
  private:
   LocalNs now() const { return ports_.hardware.now(); }
 
-  // By the assistance, which does not jump when the signal is found.
-  gnss::GpsTime assisted_time(LocalNs local) const {
-    const hal::Assistance& assistance = navigator_.aim().assistance();
-    return assistance.time + static_cast<double>(local - assistance.at) * 1e-9;
-  }
   link::LinkTime link_time() const {
-    return {now(), assisted_time(now()), navigator_.aim().assistance().time_limit_s};
+    const Aim& aim = navigator_.aim();
+    const Reference clock = aim.knows_time() ? aim.clock(clock_.epoch) : aim.assisted(clock_.epoch);
+    return {now(), clock.middle_time() + clock.since_middle_s(now()), aim.assistance().time_limit_s};
   }
 
   void take_readings() {
@@ -134,15 +134,14 @@ class Device::Core {
 
   void open_epoch() {
     const Aim& aim = navigator_.aim();
-    const Epoch near = aim.assistance().time.seconds;
-    const double since_s = aim.clock(near).since_middle_s(now()) + kMiddleS;
-    const Epoch epoch = near + static_cast<Epoch>(std::floor(since_s - 0.02));
+    const Epoch epoch = aim.epoch_at(now() - kOpenAfterNs);
     clock_ = aim.clock(epoch);
     to_s_ = pace_.window_s(ledger_.lag_s(), navigator_.neighbours() == 0);
-    navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0);
+    navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
+                     ports_.correlator.capabilities());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
-    fuse_at_ = clock_.local_at(pace_.fuse_s(aim.sure_range()));
+    fuse_at_ = clock_.local_at(pace_.fuse_s(aim.time().range().value_or(TimeRange{})));
     prepared_ = false;
     sheet_plan_ = navigator_.plan_sheets(link_.peers().size());
     sharing_ = sheet_plan_.turns > 0 ? Sharing::kDue : Sharing::kDone;
@@ -163,6 +162,7 @@ class Device::Core {
     ballot_ = std::move(slices.ballot);
     has_grid_ = slices.grid.has_value();
     logged_ = slices.grid && can_name_epoch() && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
+    if (slices.grid && !can_name_epoch()) ballot_ = encode_provisional(clock_.epoch, slices.grid->payload);
     phase_ = Phase::kLogging;
   }
 
@@ -185,21 +185,23 @@ class Device::Core {
   bool can_name_epoch() const {
     const Aim& aim = navigator_.aim();
     const bool moved = std::abs(aim.clock(clock_.epoch).since_middle_s(clock_.middle)) > Aim::kMostFixDoubtS;
-    return !may_have_leapt() && !moved && aim.time_range().limit_s() <= kMostNamingDoubtS;
+    const std::optional<TimeRange>& range = aim.time().range();
+    return !may_have_leapt() && !moved && range && range->limit_s() <= kMostNamingDoubtS;
   }
 
   std::optional<link::SharedGrid> durable_grid() {
     return logged_ ? ledger_.durable(clock_.epoch, now()) : std::nullopt;
   }
 
-  // An earlier run logged its last grid before this one started. Its idea of the time was then at most twice
-  // the assistance's limit and an unnoticed leap ahead of the truth, and this one's assistance is at most
-  // once that limit behind.
-  Epoch oldest_unused_epoch() const {
-    const double limit_s = navigator_.aim().assistance().time_limit_s;
-    return (assisted_time(started_) + std::max(3 * limit_s, kLeastSlackS) + kLeapS - kShortestWindowS)
-               .seconds +
-           1;
+  // An earlier run logged its last grid before this one started, and not before the shortest window had
+  // passed by a clock that was at most its doubt and an unnoticed leap ahead. The signal's time says when
+  // that was.
+  Epoch oldest_unused_epoch() {
+    const Aim& aim = navigator_.aim();
+    const double slack_s = aim.time_range().limit_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
+    if (!oldest_unused_)
+      oldest_unused_ = aim.epoch_at(std::min(started_, now()) + std::llround(slack_s * 1e9)) + 1;
+    return *oldest_unused_;
   }
 
   void publish() {
@@ -217,7 +219,8 @@ class Device::Core {
   void finish_epoch() {
     const LocalNs deadline = clock_.local_at(kDeadlineS);
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
-      outlet_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
+      if (outlet_.has_sent() && navigator_.aim().knows_time())
+        outlet_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
       navigator_.set_list_is_late(link_.hears_unlisted(now()));
       deliver(navigator_.answer(inbox_, durable_grid().has_value(), heard_));
@@ -232,12 +235,15 @@ class Device::Core {
   void deliver(Navigator::Answer answer) {
     const Aim& aim = navigator_.aim();
     const Reference clock = aim.clock(clock_.epoch);
-    const TimeRange range = aim.sure_range();
     if (answer.output.status == hal::Status::kFix && (started_ > clock.local_at(0) || may_have_leapt())) {
       const hal::Reason reason = may_have_leapt() ? hal::Reason::kClockJump : hal::Reason::kStarting;
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
     }
     health_.reason = answer.output.reason;
+    health_.reason_code = answer.output.reason_code;
+    // Assistance can be wrong by any amount, so only the signal names an epoch.
+    if (!aim.time().range()) return;
+    const TimeRange range = *aim.time().range();
     const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
     // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the
     // client.
@@ -281,6 +287,7 @@ class Device::Core {
   Outlet outlet_;
   Health health_;
   LocalNs next_step_ = started_;
+  std::optional<Epoch> oldest_unused_;
   LocalNs leapt_at_ = 0;
   LocalNs range_at_ = 0;
   std::uint64_t rangings_ = 0;

@@ -35,6 +35,7 @@ struct Ports {
 struct Health {
   std::string state;   // "waiting", "searching" or "locked"
   std::string reason;  // why the last epoch had no fix, or empty
+  hal::Reason reason_code{};
   int neighbours = 0;
   int peers = 0;
   int satellites = 0;

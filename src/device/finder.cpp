@@ -16,6 +16,7 @@ void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navi
                    std::size_t neighbours, bool led, double to_s) {
   round_.reset();
   result_.reset();
+  pilot_search_.reset();
   if (resting_ || (led && lost_epochs_ < kPatienceEpochs)) return;
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
   if (std::uniform_real_distribution<>(0, static_cast<double>(neighbours))(random_) > searchers) return;
@@ -27,13 +28,22 @@ void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navi
     centre.clock_rate = clock_rate;
   }
   centre = rounded(centre);
+  const double from_s = centre.since_middle_s(aim.clock(epoch).middle);
   round_.emplace(centre, sky_at(navigation, centre),
                  planner_.next(aim.assistance().frequency_limit_ppm, rounds_ % kQuickEvery == 0),
-                 SearchLimits{aim.assistance().position_limit_m, aim.assistance().time_limit_s}, to_s);
+                 SearchLimits{aim.assistance().position_limit_m, aim.assistance().time_limit_s}, from_s,
+                 from_s + to_s);
   ++rounds_;
 }
 
+void Finder::begin_time_search(const Aim& aim, const Sky& sky, double to_s) {
+  const int reach_ms = aim.time().pilot_search_reach_ms();
+  if (reach_ms > 0 && aim.reference() && (aim.quiet_epochs() == 0 || !aim.proven()))
+    pilot_search_.emplace(*aim.reference(), sky, reach_ms, to_s);
+}
+
 void Finder::advance(hal::Correlator& correlator) {
+  if (pilot_search_) pilot_search_->advance(correlator);
   if (round_) round_->advance(correlator);
 }
 

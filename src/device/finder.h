@@ -14,6 +14,9 @@ class Finder {
   // look.
   void begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, std::size_t neighbours,
              bool led, double to_s);
+  // Starts a search of the secondary codes at the reference, whose sky this is, if the time needs one.
+  void begin_time_search(const Aim& aim, const Sky& sky, double to_s);
+  PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
   void advance(hal::Correlator& correlator);
   // Ends the round, and returns the ballot for peers, or nothing.
   Bytes finish();
@@ -28,6 +31,7 @@ class Finder {
   std::mt19937_64 random_;
   std::optional<SearchRound> round_;
   std::optional<SearchResult> result_;
+  std::optional<PilotSearch> pilot_search_;
   Poll poll_;
   int lost_epochs_ = 0;
   int rounds_ = 0;

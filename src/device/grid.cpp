@@ -41,8 +41,6 @@ float value_of(unsigned code) {
 
 constexpr LogScale kStepScale{0.04, 4, 6};
 constexpr LogScale kLevelScale{0.02, 3, 6};
-constexpr LogScale kEdgeScale{0.01, 12, 8};
-constexpr LogScale kMarginScale{0.05, 24, 8};
 // A coherent GPS slice has its looks over the grid's, and its gain. A grid's pilots share one of each.
 constexpr LogScale kLooksScale{1, 4, 4};
 constexpr LogScale kGainScale{1, 3.4, 4};
@@ -230,12 +228,9 @@ Bytes encode_grid(const Grid& grid) {
   ByteWriter out(bytes);
   const bool coherent = std::ranges::any_of(gps, [](const Slice& slice) { return slice.gain > 1; });
   out.put(static_cast<std::uint8_t>(kFormat << 4U | (coherent ? kCoherentFlag : 0) |
-                                    (grid.time.checked ? 4U : 0U) | static_cast<unsigned>(grid.standing)));
+                                    static_cast<unsigned>(grid.standing)));
   write_reference(out, grid.reference);
-  out.put(saturate<std::int8_t>(std::arg(grid.time.edge) / kPi * 127));
-  out.put(static_cast<std::uint8_t>(kEdgeScale.nearest(std::abs(grid.time.edge))));
-  out.put(saturate<std::int8_t>(grid.time.frame_bits));
-  out.put(static_cast<std::uint8_t>(kMarginScale.nearest(grid.time.frame_margin)));
+  write_time_vote(out, grid.time);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   const double looks = looks_code * kLooksStep;
   out.put(looks_code);
@@ -255,12 +250,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   if (head >> 4U != kFormat || (head & 3U) > static_cast<unsigned>(Standing::kConfirmed)) return std::nullopt;
   Grid grid;
   grid.standing = static_cast<Standing>(head & 3U);
-  grid.time.checked = (head & 4U) != 0;
   grid.reference = read_reference(in, epoch);
-  const double edge_phase = in.get<std::int8_t>() * kPi / 127;
-  grid.time.edge = std::polar(kEdgeScale.value(in.get<std::uint8_t>()), edge_phase);
-  grid.time.frame_bits = int{in.get<std::int8_t>()};
-  grid.time.frame_margin = kMarginScale.value(in.get<std::uint8_t>());
+  grid.time = read_time_vote(in);
   grid.looks = in.get<std::uint8_t>() * kLooksStep;
   const std::optional<gnss::SatelliteSet> satellites = read_satellites(in);
   if (!satellites || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include "device/reference.h"
 #include "device/shape.h"
+#include "device/time_vote.h"
 
 namespace canopy::device {
 
@@ -37,15 +38,6 @@ enum class Standing : std::uint8_t {
   kFollowing,  // coasted, or taken from a peer and not yet confirmed
   kFound,      // its own search or signal says so
   kConfirmed,  // the last epoch's signal was there, from enough devices
-};
-
-// The sender's own evidence of how far GPS time is from its reference, in whole code periods.
-struct TimeVote {
-  // Its phase is the error within a data bit, a whole turn for 20 ms; its length is the inverse variance.
-  std::complex<double> edge;
-  int frame_bits = 0;       // the likeliest error in whole bits
-  double frame_margin = 0;  // its log-likelihood over the next best
-  bool checked = false;     // whether a whole start of a subframe has been seen where the vote puts it
 };
 
 struct Grid {

@@ -4,6 +4,20 @@
 #include "device/poll.h"
 
 namespace canopy::device {
+namespace {
+
+// A ballot starts with another byte.
+constexpr std::uint8_t kProvisionalFormat = 0x80;
+
+}  // namespace
+
+Bytes encode_provisional(Epoch epoch, ByteView payload) {
+  Bytes bytes{kProvisionalFormat};
+  ByteWriter out(bytes);
+  out.put(static_cast<std::uint32_t>(epoch));
+  out.put_bytes(payload);
+  return bytes;
+}
 
 std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared) {
   std::optional<Grid> grid = decode_grid(shared.payload, shared.epoch);
@@ -12,25 +26,35 @@ std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shar
   return NamedGrid{{sender, shared.epoch, shared.part}, std::move(*grid), level};
 }
 
+void Inbox::add_grid(DeviceId sender, const link::SharedGrid& shared, bool provisional) {
+  const auto held = grids_.find(sender);
+  if (grids_.size() >= kMostSenders || (held != grids_.end() && held->second.id.epoch >= shared.epoch))
+    return;
+  if (auto named = open_grid(sender, shared)) {
+    named->provisional = provisional;
+    grids_.insert_or_assign(sender, std::move(*named));
+  }
+}
+
 void Inbox::add(const link::Received& received) {
   if (received.from == self_) return;
   const link::Message& message = received.message;
-  if (message.grid && grids_.size() < kMostSenders) {
-    const auto held = grids_.find(received.from);
-    if (held == grids_.end() || held->second.id.epoch < message.grid->epoch) {
-      if (auto named = open_grid(received.from, *message.grid))
-        grids_.insert_or_assign(received.from, std::move(*named));
-    }
-  }
-  if (!message.votes.empty() && ballots_.size() < kMostSenders) {
+  if (message.grid) add_grid(received.from, *message.grid, false);
+  if (ByteReader in(message.votes); in.get<std::uint8_t>() == kProvisionalFormat) {
+    const Epoch epoch = in.get<std::uint32_t>();
+    const ByteView payload = in.get_bytes(in.remaining());
+    add_grid(received.from, {epoch, 'a', {payload.begin(), payload.end()}}, true);
+  } else if (!message.votes.empty() && ballots_.size() < kMostSenders) {
     if (auto ballot = decode_ballot(message.votes))
       ballots_.insert_or_assign(received.from, std::move(*ballot));
   }
 }
 
-std::vector<const NamedGrid*> Inbox::grids_of(Epoch epoch) const {
+std::vector<const NamedGrid*> Inbox::grids_of(Epoch epoch, bool provisional_too) const {
   std::vector<const NamedGrid*> grids = all_grids();
-  std::erase_if(grids, [&](const NamedGrid* named) { return named->id.epoch != epoch; });
+  std::erase_if(grids, [&](const NamedGrid* named) {
+    return named->id.epoch != epoch || (named->provisional && !provisional_too);
+  });
   return grids;
 }
 

@@ -14,7 +14,12 @@ struct NamedGrid {
   hal::GridId id;
   Grid grid;
   double loudness = 0;
+  // Its sender could not name the epoch, so it is in no log. It may show where to look, but enters no fix.
+  bool provisional = false;
 };
+
+// A provisional grid, as it travels in link::Message::votes.
+Bytes encode_provisional(Epoch epoch, ByteView payload);
 
 // Nothing if the payload is malformed.
 std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared);
@@ -28,13 +33,15 @@ class Inbox {
   void add(const link::Received& received);
 
   // The grids that may enter this epoch's sum, in order of sender.
-  std::vector<const NamedGrid*> grids_of(Epoch epoch) const;
+  std::vector<const NamedGrid*> grids_of(Epoch epoch, bool provisional_too = false) const;
   // Whatever their epoch. These may only say where to look.
   std::vector<const NamedGrid*> all_grids() const;
   const std::map<DeviceId, Ballot>& ballots() const { return ballots_; }
   void clear();
 
  private:
+  void add_grid(DeviceId sender, const link::SharedGrid& shared, bool provisional);
+
   DeviceId self_;
   std::map<DeviceId, NamedGrid> grids_;
   std::map<DeviceId, Ballot> ballots_;

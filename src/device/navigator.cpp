@@ -42,11 +42,13 @@ void Navigator::add_readings(const hal::Readings& readings) {
 }
 
 const Sky& Navigator::sky(const Reference& reference) {
-  if (!sky_ || !same_view(sky_->first, reference)) sky_ = {reference, sky_at(navigation_, reference)};
+  if (!sky_ || !same_view(sky_->first, reference))
+    sky_ = {reference, sky_at(navigation_, reference, capabilities_.systems)};
   return sky_->second;
 }
 
-void Navigator::begin(Epoch epoch, double to_s) {
+void Navigator::begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities) {
+  capabilities_ = capabilities;
   epoch_ = epoch;
   to_s_ = to_s;
   window_.reset();
@@ -57,6 +59,7 @@ void Navigator::begin(Epoch epoch, double to_s) {
     window_.emplace(*reference, sky(*reference), to_s);
   deepener_.begin(epoch, aim_.reference());
   finder_.begin(epoch, aim_, navigation_, neighbours_, led_, to_s);
+  if (window_) finder_.begin_time_search(aim_, sky(window_->reference()), to_s);
 }
 
 void Navigator::advance(hal::Correlator& correlator) {
@@ -73,7 +76,10 @@ Navigator::Slices Navigator::slice() {
   levels_.apply(grid);
   if (settings_.coherent) deepener_.deepen(*window_, grid);
   grid.standing = aim_.standing();
-  grid.time = aim_.time_vote();
+  grid.time = aim_.observe_time(window_->tracks(), grid, finder_.time_evidence());
+  std::erase_if(grid.slices, [&](const Slice& slice) { return !aim_.time().shows(slice.id.system); });
+  if (grid.slices.empty()) return slices;
+  grid.band = capabilities_.band;
   slices.grid = {epoch_,           'a', satellites_in(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),
                  encode_grid(grid)};
   // The device sums its own grid as peers will decode it, so that a replay from the logs gives the same fix.
@@ -98,7 +104,7 @@ Pool Navigator::pool() const {
 
 Fusion Navigator::fuse_at_aim() {
   if (!aim_.reference()) return no_fusion(hal::Reason::kSearching);
-  aim_.settle_time(time_votes(pool(), aim_.clock(epoch_)));
+  aim_.settle_time(time_votes(pool(), voters_, aim_.clock(epoch_)));
   const Reference reference = aim_.clock(epoch_);
   if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);
@@ -151,7 +157,7 @@ hal::Reason Navigator::doubt(const Fusion& fusion) const {
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
   const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
-  if (!aim_.knows_time() || moved) return hal::Reason::kFindingTime;
+  if (!aim_.knows_time() || moved || provisional_) return hal::Reason::kFindingTime;
   const bool stated =
       std::isfinite(fusion.fix->bound_v_m + fusion.fix->confidence + fusion.fix->sigma_enu_m.sum());
   if (!stated || !(fusion.fix->bound_h_m <= kWidestBoundM)) return hal::Reason::kBoundTooWide;
@@ -162,7 +168,10 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   const Reference clock = aim_.clock(epoch_);
   instant_ = clock.middle;
   grids_ = inbox.grids_of(epoch_);
-  if (own_ && own_is_durable) grids_.push_back(&*own_);
+  voters_ = inbox.grids_of(epoch_, true);
+  provisional_ = !aim_.knows_time() && 2 * (grids_.size() + (own_is_durable ? 1 : 0)) <= voters_.size();
+  if (provisional_) grids_ = voters_;
+  if (own_ && (own_is_durable || provisional_)) grids_.push_back(&*own_);
   const Sky& seen = sky(clock);
   neighbourhood_.solve(
       instant_, clock.local_at(1),
@@ -207,14 +216,11 @@ void Navigator::close(const Inbox& inbox) {
   const bool own_is_aimed =
       window_ && aim_.reference() && distance_m(window_->reference(), aim_.clock(epoch_)) <= kFollowBeyondM;
   if (fusion_.solution) {
-    if (own_ && own_is_aimed) {
-      aim_.observe_time(window_->tracks(), own_->grid);
-      levels_.learn(own_->grid);
-    }
+    if (own_ && own_is_aimed) levels_.learn(own_->grid);
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
     if (confirmed && own_ && fusion_.own_grid_agrees)
       self_trust_.vouch(*own_, fusion_.is_placed ? fusion_.corroboration.firm() : Testimony{});
-    aim_.steer(*fusion_.solution, confirmed);
+    aim_.steer(*fusion_.solution, sky(aim_.clock(epoch_)), confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.rest();
   } else {

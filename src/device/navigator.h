@@ -23,7 +23,7 @@ class Navigator {
 
   // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'
   // grids.
-  void begin(Epoch epoch, double to_s);
+  void begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities);
   void advance(hal::Correlator& correlator);
 
   // Coherent fusion.
@@ -60,6 +60,7 @@ class Navigator {
   Settings settings_;
   neighbourhood::Neighbourhood& neighbourhood_;
   gnss::NavigationData navigation_;
+  hal::Capabilities capabilities_;
   bool assisted_ = false;
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
@@ -85,6 +86,8 @@ class Navigator {
   std::optional<Window> window_;
   std::optional<NamedGrid> own_;
   std::vector<const NamedGrid*> grids_;
+  std::vector<const NamedGrid*> voters_;  // peers' grids, provisional ones too
+  bool provisional_ = false;              // such grids are among grids_
   Fusion fusion_;
 };
 

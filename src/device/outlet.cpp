@@ -29,13 +29,17 @@ void Outlet::send(const hal::Output& output, LocalNs due) {
      : output.status == hal::Status::kNoFix ? counts_.no_fixes
                                             : counts_.missed);
   counts_.reason = output.reason;
+  counts_.reason_code = output.reason_code;
   counts_.peers = output.fix.peers;
   counts_.satellites = static_cast<int>(output.fix.satellites.size());
   sink_.emit(output, due);
 }
 
 void Outlet::count_into(Health& health) const {
-  if (health.reason.empty()) health.reason = counts_.reason;
+  if (health.reason.empty()) {
+    health.reason = counts_.reason;
+    health.reason_code = counts_.reason_code;
+  }
   health.peers = counts_.peers;
   health.satellites = counts_.satellites;
   health.fixes = counts_.fixes;

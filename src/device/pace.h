@@ -2,7 +2,7 @@
 // Times are in seconds from the start of the window.
 #pragma once
 
-#include "device/timing.h"
+#include "device/time_solver.h"
 
 namespace canopy::device {
 

@@ -238,6 +238,9 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS)
     cover_step(normals.with_loose_time(kUnseenStepS / priors.time_limit_s), rows, fit, exclusions > 1,
                solution);
+  const Fit free = normals.with_loose_time(10 / priors.time_limit_s).solve();
+  solution.free_time_s = free.state[4] * priors.time_limit_s;
+  solution.free_time_sigma_s = std::sqrt(free.overbound(4, 4)) * priors.time_limit_s;
   solve_motion(sky, images, solution);
   return solution;
 }

@@ -16,6 +16,8 @@ struct Solution {
   Vec3 position_m = Vec3::Zero();  // east, north, up
   double clock_m = 0;              // GPS time past the reference's, within a code period
   double time_s = 0;               // the same in whole periods, as far as the satellites' motion shows it
+  double free_time_s = 0;          // the same with no prior, and its overbound
+  double free_time_sigma_s = 1;
   Mat3 expected_m2 = Mat3::Zero();
 
   // The solution without one satellite. Whichever satellite is wrong, one of these is free of it.

@@ -29,6 +29,16 @@ Reference Reference::for_epoch(Epoch other) const {
   return result;
 }
 
+Reference Reference::predicted(Epoch other) const {
+  const double change =
+      clock_ramp * std::clamp(static_cast<double>(other - epoch), -kMostRampedS, kMostRampedS);
+  Reference result = *this;
+  result.clock_rate += change / 2;
+  result = result.for_epoch(other);
+  result.clock_rate += change / 2;
+  return result;
+}
+
 Reference Reference::moved(const Vec3& enu_m) const {
   Reference result = *this;
   result.ecef += local_frame(ecef).transpose() * enu_m;
@@ -69,7 +79,10 @@ Reference rounded(const Reference& reference) {
   ByteWriter out(bytes);
   write_reference(out, reference);
   ByteReader in(bytes);
-  return read_reference(in, reference.epoch);
+  Reference result = read_reference(in, reference.epoch);
+  result.clock_ramp = reference.clock_ramp;
+  result.carrier_offset_hz = reference.carrier_offset_hz;
+  return result;
 }
 
 }  // namespace canopy::device

@@ -10,12 +10,20 @@ namespace canopy::device {
 inline constexpr double kMiddleS = 0.43;
 inline constexpr double kMiddleToFixS = 1 - kMiddleS;
 
+// The fastest change of an oscillator's rate that is followed, in each second, and how long it is taken to
+// last.
+inline constexpr double kMostClockRamp = 25e-9;
+inline constexpr double kMostRampedS = 3;
+
 struct Reference {
   Epoch epoch = 0;
   LocalNs middle = 0;     // the oscillator's reading at GPS time epoch + kMiddleS
   double clock_rate = 0;  // 1e-6 if the oscillator is 1 ppm fast
   Vec3 ecef = Vec3::Zero();
   Vec2 velocity_m_s = Vec2::Zero();  // east, north
+  // These two shape the replicas' carrier alone, and peers do not need them.
+  double clock_ramp = 0;         // the change of clock_rate in a second
+  double carrier_offset_hz = 0;  // what the tuner adds to the Doppler shift that the sample clock gives
 
   gnss::GpsTime middle_time() const { return {epoch, kMiddleS}; }
   // The oscillator's reading `window_s` seconds into the window.
@@ -28,6 +36,8 @@ struct Reference {
   }
   // The same clock and place, named for another epoch.
   Reference for_epoch(Epoch other) const;
+  // The same, with the ramp carried on to that epoch.
+  Reference predicted(Epoch other) const;
   // Moved east, north and up.
   Reference moved(const Vec3& enu_m) const;
   // The other's place minus this one: east, north and up.

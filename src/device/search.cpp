@@ -22,6 +22,7 @@ constexpr double kFarawaySigmas = 7.3;
 constexpr double kFarawayLead = 1.2;
 // Assistance may be this far off while it claims to be near.
 constexpr double kLeastFarawayM = 10'500;
+constexpr double kLeastFarawayS = 2.5;
 
 }  // namespace
 
@@ -62,19 +63,19 @@ SearchPlan SearchPlanner::next(double frequency_limit_ppm, bool quick) {
 }
 
 SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
-                         double to_s)
+                         double from_s, double to_s)
     : sky_(std::move(sky)), limits_(limits), quick_(plan.quick), result_{std::nullopt, {centre, {}}} {
   const auto count = static_cast<double>(plan.guesses.size());
   const double blocks = std::clamp(std::floor(kQuickBlocks / count), 1.0, kMostQuickBlocks);
-  const double span_s = std::min(quick_ ? (blocks + 1) * gnss::kBitS : to_s, to_s);
+  const double span_s = std::min(quick_ ? (blocks + 1) * gnss::kBitS : to_s - from_s, to_s - from_s);
   for (const Guess& guess : plan.guesses) {
     // Staggered, so that the work is spread over the second.
-    const double from_s = (to_s - span_s) * static_cast<double>(trials_.size()) / count;
+    const double start_s = from_s + (to_s - from_s - span_s) * static_cast<double>(trials_.size()) / count;
     const Reference reference = corrected(centre, guess, {});
     trials_.push_back({guess, {}, {}});
     for (const Satellite& satellite : sky_) {
       Lane& lane = trials_.back().lanes.emplace_back();
-      for (const BitBlock& block : bit_blocks(satellite, reference, from_s, from_s + span_s))
+      for (const BitBlock& block : bit_blocks(satellite, reference, start_s, start_s + span_s))
         lane.replicas.push_back(block.replica);
     }
   }
@@ -104,7 +105,8 @@ void SearchRound::judge(Trial& trial) {
   if (!quick_) result_.ballot.lists.push_back({trial.guess, collective.candidates(Ballot::kCandidates)});
 
   Detection detection = collective.nearby();
-  const auto far = collective.faraway(std::max(1.05 * limits_.position_m, kLeastFarawayM), limits_.time_s);
+  const auto far = collective.faraway(std::max(1.05 * limits_.position_m, kLeastFarawayM),
+                                      std::max(limits_.time_s, kLeastFarawayS));
   if (far && far->sigmas > std::max(kFarawaySigmas, detection.sigmas + kFarawayLead)) detection = *far;
   if (const double power = collective.power(detection);
       detection.sigmas > kNearbySigmas && power > best_power_) {

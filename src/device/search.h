@@ -59,7 +59,7 @@ class SearchPlanner {
 class SearchRound {
  public:
   SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
-              double to_s);
+              double from_s, double to_s);
 
   // Scans the blocks whose samples have arrived, and judges each guess as soon as it has all of its own.
   void advance(hal::Correlator& correlator);

@@ -72,10 +72,14 @@ std::vector<BitBlock> bit_blocks(const Satellite& satellite, const Reference& re
   // `samples` counts from the middle one. The result is the block's start in local seconds from the middle.
   const auto add_block = [&](int number, std::int64_t samples) {
     const double start_s = static_cast<double>(samples) / hal::kSampleRateHz - middle_past_sample_s;
-    const double cycles = start_s * doppler_hz;
+    // The carrier's frequency is that of the block's middle, and its phase is right there.
+    const double centre_s = start_s + gnss::kBitS / 2;
+    const double ramp_hz_s = -reference.clock_ramp * gnss::kCarrierHz;
+    const double extra_hz = reference.carrier_offset_hz + ramp_hz_s * centre_s;
+    const double cycles = start_s * (doppler_hz + extra_hz) - ramp_hz_s * square(centre_s) / 2;
     blocks.push_back({number,
-                      {satellite.id.prn, middle_sample + samples, 0, doppler_hz, cycles - std::floor(cycles),
-                       satellite.id.system}});
+                      {satellite.id.prn, middle_sample + samples, 0, doppler_hz + extra_hz,
+                       cycles - std::floor(cycles), satellite.id.system}});
     return start_s;
   };
   blocks.reserve(static_cast<std::size_t>(std::max(0.0, to_s - from_s) / gnss::kBitS) + 1);

@@ -26,18 +26,18 @@ TEST(Shape, ShiftingMovesThePeakByTheShift) {
 }
 
 TEST(Grid, KeepsEveryCellWithinHalfAStep) {
-  Grid grid{some_reference(), Standing::kConfirmed, {{3, -4}, -2, 12}, 42, {}};
+  Grid grid{some_reference(), Standing::kConfirmed, {TimeStatus::kDoubted, {3, -4}, {}, {-2, 12}}, 42, {}};
   for (int prn = 1; prn <= 12; ++prn)
     grid.slices.push_back({{gnss::System::kGps, prn}, peak_at(9.0 * prn, 0.05 * (1 << prn)), {}, 1, 0});
   const Bytes payload = encode_grid(grid);
-  EXPECT_LE(payload.size(), 123U);
+  EXPECT_LE(payload.size(), 125U);
 
   const Grid read = decode_grid(payload, kEpoch).value_or(Grid{});
   ASSERT_EQ(read.slices.size(), 12U);
   EXPECT_EQ(read.reference.middle, grid.reference.middle);
   EXPECT_EQ(read.reference.ecef, grid.reference.ecef);
   EXPECT_EQ(read.standing, Standing::kConfirmed);
-  EXPECT_EQ(read.time.frame_bits, -2);
+  EXPECT_EQ(read.time.proposal.error_ms, -2);
   for (std::size_t s = 0; s < 12; ++s) {
     EXPECT_LE((read.slices[s].taps - grid.slices[s].taps).cwiseAbs().maxCoeff(), 0.501 * read.slices[s].step);
   }

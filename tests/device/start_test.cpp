@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
-#include "device/timing.h"
 #include "simulation/simulate.h"
 
 namespace canopy::device {
@@ -43,29 +42,6 @@ TEST(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
                            true);
   EXPECT_GT(verdict.tally.available.value(), 0.95);
   EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 5);
-}
-
-constexpr TimeRange kCoarse{-0.28, 0.28};
-
-TEST(Timing, VotesThatHaveNotSeenASubframeStartNeverMakeItCertain) {
-  Timing timing;
-  std::vector<PeerTime> peers(40, {{{100, 0}, 0, 10, false}, 0});
-  EXPECT_EQ(timing.decide(peers, kCoarse, 602), 0);
-  EXPECT_FALSE(timing.certain_within_s());
-  for (PeerTime& peer : peers) peer.vote.checked = true;
-  timing.decide(peers, kCoarse, 602);
-  EXPECT_TRUE(timing.certain_within_s());
-  EXPECT_FALSE(timing.is_confirmed());
-}
-
-TEST(Timing, TheLastSubframeOverturnsACertainty) {
-  Timing timing;
-  timing.decide(std::vector<PeerTime>(40, {{{100, 0}, 0, 40, true}, 0}), kCoarse, 600);
-  ASSERT_TRUE(timing.certain_within_s());
-  const std::vector<PeerTime> stepped(40, {{{100, 0}, 5, 0.5, false}, 0});
-  EXPECT_EQ(timing.decide(stepped, kCoarse, 600), 0);
-  EXPECT_EQ(timing.decide(stepped, kCoarse, 601), 100);
-  EXPECT_FALSE(timing.certain_within_s());
 }
 
 }  // namespace

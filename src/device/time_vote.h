@@ -1,0 +1,50 @@
+// What a device tells its peers about the whole milliseconds of GPS time, which the C/A code cannot show.
+#pragma once
+
+#include <array>
+#include <complex>
+
+#include "base/bytes.h"
+#include "gnss/satellite.h"
+
+namespace canopy::device {
+
+// The time error is what must be added to a reference's time to give GPS time. The satellites' motion brings
+// it within this reach, and the signal's slower codes are searched over it.
+inline constexpr int kTimeReachMs = 400;
+
+enum class TimeStatus : std::uint8_t {
+  kUnknown,    // the sender has not solved the time, or only has its peers' word
+  kDoubted,    // it had, and has since seen a sign of a step
+  kConfirmed,  // the signal has confirmed it
+};
+
+// A time error, and the log-likelihood ratio by which the sender's own signal favours it.
+struct TimeProposal {
+  int error_ms = 0;
+  double weight = 0;
+};
+
+// A vote holds the sender's own evidence only, so pooling votes counts nothing twice.
+struct TimeVote {
+  TimeStatus status = TimeStatus::kUnknown;
+  // Its phase is the error within a data bit, a whole turn for 20 ms; its length is the inverse variance.
+  std::complex<double> bit_edge;
+  // For each system, how far its pilots stood above noise in this epoch, in standard deviations.
+  std::array<double, gnss::kSystems.size()> pilot_sigmas{};
+  // From the start of a subframe or else from the search of the secondary codes.
+  TimeProposal proposal;
+  bool from_subframe = false;
+};
+
+inline constexpr std::size_t kTimeVoteBytes = 6;
+void write_time_vote(ByteWriter& out, const TimeVote& vote);
+TimeVote read_time_vote(ByteReader& in);
+
+// A peer's vote, and how many milliseconds its reference's time is ahead of this device's.
+struct PeerTime {
+  TimeVote vote;
+  std::int64_t ahead_ms = 0;
+};
+
+}  // namespace canopy::device
