@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 
 #include "gnss/orbit.h"
 #include "gnss/signal.h"
@@ -9,29 +10,70 @@
 namespace canopy::gnss {
 namespace {
 
-// Records this close overlap in validity, and sound ones then agree to a few metres.
-constexpr double kOverlapS = 4 * 3600 + 60;
+// How a system's records are fitted and sent.
+struct RecordRules {
+  double early_s;       // a record fits the orbit from this long before its toe,
+  double late_s;        // to this long after it
+  double sent_ahead_s;  // it is on the air from this long before its toe
+  double usual_accuracy_m;
+  // The largest values that its message can carry.
+  double af0, af1, af2, tgd;
+};
+// GPS centres its fits on toe. Against precise orbits, Galileo's are 2 m off an hour before it and 11 m two
+// hours before, and BeiDou's 4 m at two hours.
+constexpr std::array<RecordRules, kSystems.size()> kRules = {{
+    {kEphemerisValidS, kEphemerisValidS, 7200, 2, 1e-3, 3.8e-9, 3.6e-15, 6e-8},
+    {1800, kEphemerisValidS, 0, 3.12, 0.0625, 1.5e-8, 5.6e-17, 1.2e-7},
+    {3600, kEphemerisValidS, 0, 2, 1e-3, 1.9e-9, 1.4e-17, 1.2e-7},
+}};
+
+constexpr const RecordRules& rules_of(const Ephemeris& record) { return kRules[index_of(record.system)]; }
+
+// Sound records whose fits overlap agree to a few metres.
 constexpr double kOverlapToleranceM = 30;
 // Records farther apart are extrapolated, so they only reveal another satellite's orbit or clock.
 constexpr double kDistantS = 24 * 3600;
 constexpr double kDistantToleranceM = 20e3;
 constexpr std::ptrdiff_t kMostWitnesses = 16;  // on each side
 
-// The ranges that the broadcast message can carry, narrowed to orbits that GPS uses. False for not-a-number.
-bool is_gps_orbit(const Ephemeris& eph) {
-  const auto within = [](double limit, std::initializer_list<double> values) {
-    return std::ranges::all_of(values, [limit](double value) { return std::abs(value) <= limit; });
-  };
-  return eph.prn >= 1 && eph.prn <= kMaxPrn && eph.e >= 0 && eph.e <= 0.05 &&
-         within(60, {eph.sqrt_a - 5153.6}) && within(15 * kRadPerDeg, {eph.i0 - 55 * kRadPerDeg}) &&
-         within(1e3, {eph.omega0, eph.omega, eph.m0}) && within(1024, {eph.crc, eph.crs}) &&
+bool within(double limit, std::initializer_list<double> values) {
+  return std::ranges::all_of(values, [limit](double value) { return std::abs(value) <= limit; });
+}
+
+bool has_signal(SatelliteId satellite) {
+  // BeiDou's lower numbers are its second generation, and its highest are geostationary. Neither sends B1C.
+  constexpr int kFirstB1cPrn = 19;
+  constexpr int kLastB1cPrn = 58;
+  if (satellite.system == System::kBeidou)
+    return satellite.prn >= kFirstB1cPrn && satellite.prn <= kLastB1cPrn;
+  return satellite.system <= kSystems.back() && satellite.prn >= 1 &&
+         satellite.prn <= signal_of(satellite).max_prn;
+}
+
+bool has_size_of_its_system(const Ephemeris& eph) {
+  constexpr double kToleranceRootM = 60;
+  const auto near = [&](double sqrt_a) { return within(kToleranceRootM, {eph.sqrt_a - sqrt_a}); };
+  if (eph.system == System::kGps) return near(5153.6);
+  return eph.system == System::kGalileo ? near(5440.6) : near(5282.6) || near(6493.4);
+}
+
+// The ranges that the broadcast message can carry, narrowed to orbits that the system uses. False for
+// not-a-number.
+bool is_orbit(const Ephemeris& eph) {
+  const RecordRules& rules = rules_of(eph);
+  return eph.e >= 0 && eph.e <= 0.05 && has_size_of_its_system(eph) &&
+         within(15 * kRadPerDeg, {eph.i0 - 55 * kRadPerDeg}) &&
+         within(1e3, {eph.omega0, eph.omega, eph.m0}) && within(2048, {eph.crc, eph.crs}) &&
          within(6.2e-5, {eph.cuc, eph.cus, eph.cic, eph.cis}) && within(3e-6, {eph.omega_dot}) &&
-         within(1.2e-8, {eph.delta_n, eph.idot}) && within(1e-3, {eph.af0}) && within(3.8e-9, {eph.af1}) &&
-         within(3.6e-15, {eph.af2}) && within(6e-8, {eph.tgd}) && within(kDistantS, {eph.toc - eph.toe});
+         within(1.2e-8, {eph.delta_n, eph.idot}) && within(8, {eph.a_dot}) &&
+         within(1e-10, {eph.delta_n_dot}) && within(rules.af0, {eph.af0}) && within(rules.af1, {eph.af1}) &&
+         within(rules.af2, {eph.af2}) && within(rules.tgd, {eph.tgd}) &&
+         within(kDistantS, {eph.toc - eph.toe});
 }
 
 double disagreement_m(const Ephemeris& a, const Ephemeris& b) {
-  const GpsTime midway = a.toe + (b.toe - a.toe) / 2;
+  // The middle of the stretch that both fit.
+  const GpsTime midway = a.toe + (b.toe - a.toe + rules_of(a).late_s - rules_of(a).early_s) / 2;
   const SatelliteState state_a = satellite_state(a, midway);
   const SatelliteState state_b = satellite_state(b, midway);
   return (state_a.position - state_b.position).norm() +
@@ -40,8 +82,7 @@ double disagreement_m(const Ephemeris& a, const Ephemeris& b) {
 
 // Merged files repeat a record once for each station that heard it, and copies must not outvote anything.
 bool is_copy(const Ephemeris& a, const Ephemeris& b) {
-  return a.prn == b.prn && a.toe == b.toe && a.iode == b.iode && a.health == b.health &&
-         disagreement_m(a, b) < 0.1;
+  return a.toe == b.toe && a.iode == b.iode && usable(a) == usable(b) && disagreement_m(a, b) < 0.1;
 }
 
 struct Votes {
@@ -67,42 +108,100 @@ Votes poll_records(const Ephemeris& eph, std::span<const Ephemeris> records, dou
 
 // A record counts as its own witness, and loses a tie.
 bool is_contradicted(const Ephemeris& eph, std::span<const Ephemeris> records) {
-  Votes votes = poll_records(eph, records, kOverlapS, kOverlapToleranceM);
+  constexpr double kMarginS = 1140;  // keeps the comparison inside both fits
+  const double overlap_s = rules_of(eph).early_s + rules_of(eph).late_s - kMarginS;
+  Votes votes = poll_records(eph, records, overlap_s, kOverlapToleranceM);
   if (votes.agree + votes.disagree == 0) votes = poll_records(eph, records, kDistantS, kDistantToleranceM);
   return votes.disagree > votes.agree;
 }
 
+// One satellite's record for one instant.
+class Selection {
+ public:
+  void offer(const Ephemeris& record, GpsTime time) {
+    const double age_s = time - record.toe;
+    const RecordRules& rules = rules_of(record);
+    if (age_s < -rules.early_s || age_s > rules.late_s) return;
+    if (usable(record) && (nearest_ == nullptr || std::abs(age_s) <= std::abs(time - nearest_->toe))) {
+      nearest_ = &record;
+    }
+    if (usable(record)) return;
+    warning_s_ = std::min(warning_s_, std::abs(age_s));
+    if (age_s >= -rules.sent_ahead_s) latest_warning_ = std::max(latest_warning_, record.toe);
+  }
+
+  // A warning counts if it is the nearest record, or if it was sent after that.
+  const Ephemeris* record(GpsTime time) const {
+    if (nearest_ == nullptr) return nullptr;
+    return warning_s_ <= std::abs(time - nearest_->toe) || latest_warning_ >= nearest_->toe ? nullptr
+                                                                                            : nearest_;
+  }
+
+ private:
+  const Ephemeris* nearest_ = nullptr;       // of the usable ones
+  double warning_s_ = 2 * kEphemerisValidS;  // from the nearest record that is not usable
+  GpsTime latest_warning_;
+};
+
 }  // namespace
 
+double excess_sigma_m(const Ephemeris& record) {
+  return std::sqrt(std::max(0.0, square(record.accuracy_m) - square(rules_of(record).usual_accuracy_m)));
+}
+
 NavigationData vetted(const NavigationData& data) {
-  std::array<std::vector<Ephemeris>, kMaxPrn> by_satellite;
-  for (const Ephemeris& eph : data.ephemerides) {
-    if (is_gps_orbit(eph)) by_satellite[eph.prn - 1].push_back(eph);
-  }
   NavigationData result = data;
   result.ephemerides.clear();
-  for (std::vector<Ephemeris>& records : by_satellite) {
+  std::map<SatelliteId, std::vector<Ephemeris>> by_satellite;
+  for (const Ephemeris& eph : data.ephemerides) {
+    if (!has_signal(eph.id())) continue;
+    if (is_orbit(eph)) {
+      by_satellite[eph.id()].push_back(eph);
+    } else if (!usable(eph)) {
+      result.ephemerides.push_back(eph);
+    }
+  }
+  for (auto& [satellite, records] : by_satellite) {
     std::ranges::stable_sort(records, {}, &Ephemeris::toe);
     records.erase(std::unique(records.begin(), records.end(), is_copy), records.end());
     for (const Ephemeris& eph : records) {
-      if (eph.health == 0 && !is_contradicted(eph, records)) result.ephemerides.push_back(eph);
+      if (!usable(eph) || !is_contradicted(eph, records)) result.ephemerides.push_back(eph);
     }
   }
   return result;
 }
 
-const Ephemeris* select_ephemeris(const NavigationData& data, int prn, GpsTime time) {
-  const Ephemeris* best = nullptr;
-  double best_age_s = kEphemerisValidS;
+const Ephemeris* select_ephemeris(const NavigationData& data, SatelliteId satellite, GpsTime time) {
+  Selection selection;
   for (const Ephemeris& eph : data.ephemerides) {
-    if (eph.prn != prn || eph.health != 0) continue;
-    const double age_s = std::abs(time - eph.toe);
-    if (age_s <= best_age_s) {
-      best = &eph;
-      best_age_s = age_s;
-    }
+    if (eph.id() == satellite && has_signal(satellite)) selection.offer(eph, time);
   }
-  return best;
+  return selection.record(time);
+}
+
+const Ephemeris* select_ephemeris(const NavigationData& data, int prn, GpsTime time) {
+  return select_ephemeris(data, {System::kGps, prn}, time);
+}
+
+std::vector<const Ephemeris*> select_ephemerides(const NavigationData& data, GpsTime time) {
+  std::array<Selection, kSatelliteIndices> selections;
+  for (const Ephemeris& eph : data.ephemerides) {
+    if (has_signal(eph.id())) selections[eph.id().index()].offer(eph, time);
+  }
+  std::vector<const Ephemeris*> records;
+  for (const Selection& selection : selections) {
+    if (const Ephemeris* record = selection.record(time)) records.push_back(record);
+  }
+  return records;
+}
+
+// A count below the table's is a stale header, unless the file announces the step down.
+int unlisted_leap_seconds(const NavigationData& data, GpsTime time) {
+  const int listed = leap_seconds_at(time);
+  if (time < last_listed_leap()) return 0;
+  if (data.next_leap && *data.next_leap > last_listed_leap() && time >= *data.next_leap)
+    return data.next_leap_seconds - listed;
+  return std::max(0, data.leap_seconds - listed);
 }
 
 }  // namespace canopy::gnss

@@ -1,7 +1,9 @@
-// Broadcast navigation data, with the names and units of IS-GPS-200. Angles are in radians.
+// Broadcast navigation data, with the names and units of IS-GPS-200. Angles are in radians, and every time
+// is GPS time, whatever the system.
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "gnss/satellite.h"
@@ -13,7 +15,7 @@ struct Ephemeris {
   int prn = 0;
   int iode = 0;
   int iodc = 0;
-  int health = 0;
+  int health = 0;  // zero if the signal on L1 is sound
   GpsTime toe;
   GpsTime toc;
   double af0 = 0, af1 = 0, af2 = 0, tgd = 0;
@@ -21,6 +23,9 @@ struct Ephemeris {
   double delta_n = 0, omega_dot = 0, idot = 0;
   double cuc = 0, cus = 0, crc = 0, crs = 0, cic = 0, cis = 0;
   System system = System::kGps;
+  // The range error that the system predicts, 1 sigma: URA or SISA. Zero if the record does not say.
+  double accuracy_m = 0;
+  double a_dot = 0, delta_n_dot = 0;  // only BeiDou's CNV1 message has these
 
   SatelliteId id() const { return {system, prn}; }
 };
@@ -34,15 +39,41 @@ struct NavigationData {
   std::vector<Ephemeris> ephemerides;  // any number for each satellite, right or wrong
   Klobuchar ionosphere;
   int leap_seconds = 18;
+  // A leap second that is announced: the count from `next_leap` on.
+  int next_leap_seconds = 0;
+  std::optional<GpsTime> next_leap{};
 };
 
-// Without records that are unhealthy, not a GPS orbit, or contradicted by their satellite's other records.
+// A record that predicts a larger range error is not used. GPS's "at your own risk" and Galileo's "no
+// accuracy prediction" both lie beyond it.
+inline constexpr double kWorstAccuracyM = 48;
+inline constexpr double kNoAccuracyPredictionM = 8192;
+
+inline bool usable(const Ephemeris& record) {
+  return record.health == 0 && record.accuracy_m <= kWorstAccuracyM;
+}
+
+// The range error, 1 sigma, that a record predicts beyond what its system's records usually do. Its square
+// adds to a range's variance.
+double excess_sigma_m(const Ephemeris& record);
+
+// Without usable records that are no orbit of their system, or that others contradict. The records that are
+// not usable stay, because they say when their satellite must be left out.
 NavigationData vetted(const NavigationData& data);
 
-// A record fits the orbit for two hours each side of its toe. The extra minutes let a run cross that edge.
+// No record is used further than this from its toe. The extra minutes let a run cross the edge of two hours.
 inline constexpr double kEphemerisValidS = 7200 + 600;
 
-// The healthy record whose toe is nearest to `time`, or null if none is valid then.
+// The valid record whose toe is nearest to `time`. Null if there is none, or if the satellite's present word
+// is that it must not be used: an earlier record never stands in.
+const Ephemeris* select_ephemeris(const NavigationData& data, SatelliteId satellite, GpsTime time);
+// For a GPS satellite.
 const Ephemeris* select_ephemeris(const NavigationData& data, int prn, GpsTime time);
+// select_ephemeris for every satellite that has a record then, in order, in one pass.
+std::vector<const Ephemeris*> select_ephemerides(const NavigationData& data, GpsTime time);
+
+// The leap seconds that `data` knows at `time` and the table of gnss/time.h does not. Add them to a GPS time
+// that was read from UTC, and take them from one before it is written as UTC.
+int unlisted_leap_seconds(const NavigationData& data, GpsTime time);
 
 }  // namespace canopy::gnss

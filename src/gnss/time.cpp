@@ -33,6 +33,8 @@ GpsTime gps_from_unix(double unix_s) {
   return {utc.seconds - kGpsOriginUnix + leaps, utc.fraction};
 }
 
+GpsTime last_listed_leap() { return gps_from_unix(kLeapsUnix.back()); }
+
 double unix_from_gps(GpsTime time) {
   return static_cast<double>(time.seconds + kGpsOriginUnix - leap_seconds_at(time)) + time.fraction;
 }

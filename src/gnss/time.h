@@ -31,6 +31,8 @@ struct GpsTime {
 
 // GPS time minus UTC, from the table of leap seconds.
 int leap_seconds_at(GpsTime time);
+// When the table's last leap second ended.
+GpsTime last_listed_leap();
 GpsTime gps_from_unix(double unix_s);
 double unix_from_gps(GpsTime time);
 

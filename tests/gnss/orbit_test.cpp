@@ -60,7 +60,7 @@ Ephemeris reissued(Ephemeris eph, double later_s) {
 std::vector<double> kept_hours(std::vector<Ephemeris> records) {
   std::vector<double> hours;
   for (const Ephemeris& eph : vetted({std::move(records), {}, 18}).ephemerides) {
-    hours.push_back((eph.toe - made_up().toe) / 3600);
+    if (usable(eph)) hours.push_back((eph.toe - made_up().toe) / 3600);
   }
   return hours;
 }
@@ -122,10 +122,14 @@ using RealOrbits = testing::NeedsOutsideData;
 
 TEST_F(RealOrbits, AgreeWithThePreciseOnesOnceTheWrongRecordIsVettedOut) {
   const NavigationData data = read_navigation(testing::outside_data("nav/brdc1820.10n"));
-  EXPECT_GT(orbit_errors_m(data).maxCoeff(), 1e7);
+  NavigationData flagged_healthy = data;
+  std::erase_if(flagged_healthy.ephemerides, std::not_fn(usable));
+  EXPECT_GT(orbit_errors_m(flagged_healthy).maxCoeff(), 1e7);
 
   const NavigationData sound = vetted(data);
-  EXPECT_EQ(std::ranges::count(sound.ephemerides, 1, &Ephemeris::prn), 0);
+  EXPECT_EQ(std::ranges::count_if(sound.ephemerides,
+                                  [](const Ephemeris& eph) { return eph.prn == 1 && usable(eph); }),
+            0);
   const Eigen::ArrayXd errors_m = orbit_errors_m(sound);
   const double rms_m = std::sqrt(errors_m.square().mean());
   RecordProperty("rms_m", std::to_string(rms_m));

@@ -124,7 +124,7 @@ TEST(Rinex, RefusesFilesPastItsLimits) {
   std::string text = sample(3);
   const std::string record = text.substr(text.find("G07"));
   for (std::size_t i = 0; i < kMaxRinexRecords; ++i) text += record;
-  EXPECT_THAT(parse_error(text), HasSubstr("limit of 20000 GPS records"));
+  EXPECT_THAT(parse_error(text), HasSubstr("limit of 100000 records"));
 }
 
 using RealRinex = testing::NeedsOutsideData;
@@ -136,10 +136,10 @@ TEST_F(RealRinex, ReadsEveryGpsRecordOfEachVersion) {
         std::tuple("nav/KMS300DNK_R_20221591000_01H_MN.rnx", 30, 18),
         std::tuple("iq/snapper_w00_nav.rnx", 10, 18)}) {
     const NavigationData data = read_navigation(testing::outside_data(name));
-    EXPECT_EQ(data.ephemerides.size(), records) << name;
+    EXPECT_EQ(std::ranges::count(data.ephemerides, System::kGps, &Ephemeris::system), records) << name;
     EXPECT_EQ(data.leap_seconds, leap_seconds) << name;
-    const auto healthy = std::ranges::count(data.ephemerides, 0, &Ephemeris::health);
-    EXPECT_GE(std::ssize(vetted(data).ephemerides), healthy - 1) << name;
+    EXPECT_GE(std::ranges::count(vetted(data).ephemerides, System::kGps, &Ephemeris::system), records - 1)
+        << name;
   }
 }
 

@@ -1,0 +1,121 @@
+#include "gnss/rinex_lines.h"
+
+#include <fmt/format.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "gnss/rinex.h"
+#include "os/file.h"
+
+namespace canopy::gnss {
+namespace {
+
+constexpr std::size_t kFieldWidth = 19;
+
+std::string_view trimmed(std::string_view text) {
+  constexpr std::string_view kSpace = " \t\r";
+  text.remove_prefix(std::min(text.find_first_not_of(kSpace), text.size()));
+  return text.substr(0, text.find_last_not_of(kSpace) + 1);
+}
+
+}  // namespace
+
+// zlib passes a file that is not gzipped through as it is.
+std::string read_rinex_text(const std::filesystem::path& path) {
+  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(path.c_str(), "rb"), gzclose);
+  if (!file) throw InputError(fmt::format("{}: {}", path.string(), std::strerror(errno)));
+  const auto check_size = [&](std::uintmax_t bytes) {
+    if (bytes <= kMaxRinexBytes) return;
+    throw InputError(fmt::format("{}: over the limit of {} MiB", path.string(), kMaxRinexBytes >> 20));
+  };
+  if (std::filesystem::is_regular_file(path)) check_size(std::filesystem::file_size(path));
+  std::string text;
+  std::vector<char> chunk(1 << 16);
+  for (int count = 0; (count = gzread(file.get(), chunk.data(), chunk.size())) > 0;) {
+    text.append(chunk.data(), count);
+    check_size(text.size());
+  }
+  int status = Z_OK;
+  const char* message = gzerror(file.get(), &status);
+  if (status == Z_BUF_ERROR) throw InputError(fmt::format("{}: the gzip file is cut off", path.string()));
+  if (status != Z_OK) throw InputError(message);
+  return text;
+}
+
+RinexLines::RinexLines(std::string_view text, std::string_view name)
+    : rest_(os::without_byte_order_mark(text)), name_(name) {}
+
+void RinexLines::fail(std::string_view cause) const {
+  throw InputError(fmt::format("{}:{}: {}", name_, line_number_, cause));
+}
+
+bool RinexLines::next() {
+  while (!rest_.empty()) {
+    const auto end =
+        std::ranges::find_if(rest_, [](char letter) { return letter == '\n' || letter == '\r'; });
+    line_ = {rest_.begin(), end};
+    line_is_whole_ = line_.size() < rest_.size();
+    rest_.remove_prefix(line_.size());
+    if (rest_.starts_with('\r')) rest_.remove_prefix(1);
+    if (rest_.starts_with('\n')) rest_.remove_prefix(1);
+    ++line_number_;
+
+    if (!trimmed(line_).empty()) return true;
+  }
+  return false;
+}
+
+void RinexLines::continue_record() {
+  if (!next()) fail("the file is cut off inside a record");
+  if (!line_.starts_with("   ")) fail("the record above is cut off: it has too few lines");
+}
+
+std::string_view RinexLines::columns(std::size_t first, std::size_t width) const {
+  return line_.substr(std::min(first, line_.size()), width);
+}
+
+std::string_view RinexLines::word(std::size_t first, std::size_t width) const {
+  return trimmed(columns(first, width));
+}
+
+// A Fortran field: blank is zero, D is an exponent, and an exponent of three digits has no letter.
+double RinexLines::number(std::size_t first, std::size_t width) const {
+  const std::string_view field = word(first, width);
+  if (field.empty()) return 0;
+  std::string text(field.substr(field.starts_with('+') ? 1 : 0));
+  std::ranges::replace_if(
+      text, [](char letter) { return letter == 'D' || letter == 'd' || letter == 'e'; }, 'E');
+  const std::size_t sign = text.find_first_of("+-", 1);
+  if (sign != std::string::npos && sign + 4 == text.size() && text[sign - 1] != 'E') text.insert(sign, "E");
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  const bool underflows = error == std::errc::result_out_of_range && text.find("E-") != std::string::npos;
+  if ((error != std::errc() && !underflows) || end != text.data() + text.size() || !std::isfinite(value)) {
+    fail(fmt::format("expected a number in columns {} to {}, found \"{}\"", first + 1, first + width, field));
+  }
+  return value;
+}
+
+int RinexLines::bounded(double value, int low, int high, std::string_view what) const {
+  if (value < low || value > high) fail(fmt::format("{} is {}, outside {} to {}", what, value, low, high));
+  return static_cast<int>(value);
+}
+
+// Numbers are right-justified, so a short line has lost digits.
+std::array<double, 4> RinexLines::fields(std::size_t indent, std::size_t required,
+                                         std::size_t skipped) const {
+  const bool ends_in_a_field =
+      !line_is_whole_ && !line_.ends_with(' ') && (line_.size() - indent) % kFieldWidth != 0;
+  if (line_.size() < indent + required * kFieldWidth || ends_in_a_field) fail("the line is cut off");
+  std::array<double, 4> values{};
+  for (std::size_t i = skipped; i < values.size(); ++i)
+    values[i] = number(indent + i * kFieldWidth, kFieldWidth);
+  return values;
+}
+
+}  // namespace canopy::gnss
