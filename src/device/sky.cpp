@@ -37,16 +37,15 @@ Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference, g
   const Mat3 to_enu = gnss::enu_from_ecef(place);
   const gnss::GpsTime time = reference.middle_time();
   Sky sky;
-  for (const gnss::SatelliteId id : gnss::satellites_of(systems)) {
-    const gnss::Ephemeris* ephemeris = gnss::select_ephemeris(navigation, id.prn, time);
-    if (ephemeris == nullptr) continue;
+  for (const gnss::Ephemeris* ephemeris : gnss::select_ephemerides(navigation, time)) {
+    if (!systems.contains(ephemeris->system)) continue;
     const gnss::Sight sight = gnss::sight(*ephemeris, reference.ecef, time);
     const Vec3 direction = to_enu * sight.direction;
     if (!(direction.z() >= std::sin(kLeastElevationDeg * kRadPerDeg))) continue;
     const double ionosphere_m = gnss::ionosphere_delay_m(navigation.ionosphere, place, direction, time);
-    sky.push_back({id, direction,
+    sky.push_back({ephemeris->id(), direction,
                    sight.pseudorange_m + ionosphere_m + gnss::troposphere_delay_m(place, direction),
-                   sight.rate_m_s, ionosphere_m});
+                   sight.rate_m_s, ionosphere_m, gnss::excess_sigma_m(*ephemeris)});
   }
   keep_highest(sky, false, kMaxGpsSatellites);
   keep_highest(sky, true, kMaxPilots);

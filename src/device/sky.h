@@ -19,6 +19,7 @@ struct Satellite {
   double pseudorange_m = 0;       // with the modelled atmosphere
   double rate_m_s = 0;
   double ionosphere_m = 0;
+  double excess_sigma_m = 0;  // of its range, where its record predicts a worse error than is usual
 };
 
 // The highest satellites, as many as a grid has room for, in order of id.
