@@ -14,12 +14,8 @@ using nlohmann::json;
 
 constexpr std::size_t kMaxListed = 20;
 
-// Names and reasons come from files, and must not steer the terminal.
 std::string text(const json& value) {
-  std::string shown = value.is_string() ? value.get<std::string>() : value.dump();
-  std::ranges::replace_if(
-      shown, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
-  return shown;
+  return printable(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
 std::string decimal(const json& value, int digits = 1) {
@@ -167,6 +163,21 @@ std::string promises(const json& all) {
 }
 
 }  // namespace
+
+std::string printable(std::string text) {
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  return text;
+}
+
+std::vector<std::string> broken_lines(const Tally& tally) {
+  std::vector<std::string> lines;
+  for (const auto& [promise, found] : tally.broken) {
+    const std::string example = found.examples.empty() ? "" : found.examples.front();
+    lines.push_back(printable(fmt::format("{} ({} times): {}", promise, found.count, example)));
+  }
+  return lines;
+}
 
 std::string describe(const Tally& tally) {
   const json all = figures(tally);

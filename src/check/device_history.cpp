@@ -141,6 +141,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
   second.confidence = output.confidence;
   second.bound_h_m = output.bound_h_m;
   second.bound_v_m = output.bound_v_m;
+  second.hypothesis = output.bound_h_hypothesis;
   second.error_h_m = error->horizontal_m;
   second.error_v_m = error->vertical_m;
   if (second.eligible) {

@@ -29,6 +29,7 @@ struct Second {
   double cn0_dbhz = 0;  // the median of the truth's satellites
   double peer_power = 0;
   std::string reason = "no line";  // its code, if there is no fix
+  std::string hypothesis;          // that set bound_h_m
 };
 
 using Seconds = std::map<Epoch, Second>;

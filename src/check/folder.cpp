@@ -112,7 +112,8 @@ std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const
 }
 
 Summary check_folder(const RunFolder& folder, double warm_up_s,
-                     const std::function<void(const DeviceRecords&)>& observe) {
+                     const std::function<void(const DeviceRecords&)>& observe,
+                     const SecondsObserver& observe_seconds) {
   Checker checker(folder.run(), warm_up_s);
   read_ahead(
       folder.devices(), [&](DeviceId device) { return read_device(folder, device); },
@@ -123,7 +124,7 @@ Summary check_folder(const RunFolder& folder, double warm_up_s,
         for (TruthLine& truth : records.truth) checker.add_truth(std::move(truth));
         for (OutputLine& output : records.outputs) checker.add_output(std::move(output));
       });
-  Summary summary = checker.finish();
+  Summary summary = checker.finish(observe_seconds);
   // A folder that has lost its files must not pass for a faultless run. One machine of many may be idle.
   if (summary.tally.device_seconds == 0 && summary.run.complete && summary.run.hosts.size() <= 1) {
     throw InputError(

@@ -37,7 +37,8 @@ struct DeviceRecords {
 
 // `observe` is shown each device's records in turn.
 Summary check_folder(const RunFolder& folder, double warm_up_s = kWarmUpS,
-                     const std::function<void(const DeviceRecords&)>& observe = {});
+                     const std::function<void(const DeviceRecords&)>& observe = {},
+                     const SecondsObserver& observe_seconds = {});
 inline Summary check_folder(const std::filesystem::path& path, double warm_up_s = kWarmUpS) {
   return check_folder(RunFolder(path), warm_up_s);
 }

@@ -162,6 +162,7 @@ OutputLine parse_output(std::string_view line) {
     output.place = place;
   output.bound_h_m = number("bound_h_m");
   output.bound_v_m = number("bound_v_m");
+  output.bound_h_hypothesis = text("bound_h_hypothesis");
   output.confidence = number("confidence");
   output.satellites = list<Object>(object, "satellites", parse_satellite);
   return output;

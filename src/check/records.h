@@ -68,6 +68,7 @@ struct OutputLine {
   std::optional<Place> place;
   double bound_h_m = 0;
   double bound_v_m = 0;
+  std::string bound_h_hypothesis;
   double confidence = 0;
   std::vector<SatelliteLine> satellites;
 };

@@ -38,6 +38,10 @@ inline Verdict conclude(const Summary& only_machine) { return conclude({&only_ma
 // The figures as `canopy check` prints them. A bare tally, as of many runs, has no label of its own.
 std::string describe(const Verdict& verdict);
 std::string describe(const Tally& tally);
+// One line for each broken promise, with its first example.
+std::vector<std::string> broken_lines(const Tally& tally);
+// Names and reasons come from files, and must not steer the terminal.
+std::string printable(std::string text);
 nlohmann::json figures(const Verdict& verdict);
 nlohmann::json figures(const Tally& tally);
 

@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   // In the order of the help text.
   add_run_command(app);
   add_check_command(app);
+  add_plan_command(app);
   add_sweep_command(app);
   add_report_command(app);
   add_replay_command(app);

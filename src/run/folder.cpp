@@ -14,12 +14,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void make_folder(const fs::path& path) {
-  std::error_code error;
-  fs::create_directories(path, error);
-  if (error) throw InputError(fmt::format("cannot create the folder {}: {}", path.string(), error.message()));
-}
-
 os::Descriptor write_file(const fs::path& file, int flags, std::string_view text) {
   const auto open_file = [&] { return open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0644); };
   os::Descriptor out(open_file());
@@ -93,6 +87,12 @@ fs::path Folder::next_archive(DeviceId id) const {
   int k = 0;
   while (fs::exists(archive(k))) ++k;
   return archive(k);
+}
+
+void make_folder(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (error) throw InputError(fmt::format("cannot create the folder {}: {}", path.string(), error.message()));
 }
 
 void append_to_file(const fs::path& file, std::string_view text) { write_file(file, O_APPEND, text); }

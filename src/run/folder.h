@@ -10,6 +10,9 @@
 
 namespace canopy::run {
 
+// With its parents. Throws InputError.
+void make_folder(const std::filesystem::path& path);
+
 // Every method throws InputError if the disk refuses.
 class Folder {
  public:

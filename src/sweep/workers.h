@@ -18,6 +18,9 @@ struct JobResult {
   double cpu_s = 0;
 };
 
+// The cores that this process may run on.
+int usable_cores();
+
 // For a program with one thread and no other children.
 class Workers {
  public:

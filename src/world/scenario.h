@@ -169,10 +169,20 @@ struct Scenario {
 // The default for the scenario's systems: the subcarriers of Galileo and BeiDou need twice GPS's band.
 int usual_sample_rate_hz(const Scenario& scenario);
 
+// A value that replaces the file's. The key is a path such as "link.kbit_s". "venue.devices" is that key of
+// every venue and "venue.hall.devices" of one; "event.fade.db" is that key of every event of the kind.
+struct Change {
+  std::string key;
+  std::string value;  // in TOML
+};
+// One change for each value of "KEY=VALUE,VALUE,...". Throws InputError.
+std::vector<Change> parse_changes(std::string_view text);
+
 // Both throw InputError with the file, line and key. `path` names the text in errors, and the files that it
 // names are relative to its folder.
-Scenario load_scenario(const std::filesystem::path& path);
-Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path = "scenario");
+Scenario load_scenario(const std::filesystem::path& path, std::span<const Change> changes = {});
+Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path = "scenario",
+                        std::span<const Change> changes = {});
 
 // Every key with its value, defaults included, in the shape of the file.
 nlohmann::json to_json(const Scenario& scenario);

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <set>
 
+#include "world/scenario_changes.h"
 #include "world/scenario_keys.h"
 
 namespace canopy::world {
@@ -24,15 +25,15 @@ class TableReader final : public Table {
   [[noreturn]] void fail(std::string_view key, std::string_view problem) const {
     const toml::node* node = table_.get(key);
     const auto line = (node != nullptr ? node->source() : table_.source()).begin.line;
-    throw InputError(fmt::format("{}, line {}: {} {}", file_, line, quoted(key), problem));
+    throw InputError(fmt::format("{}: {} {}", where(line), quoted(key), problem));
   }
 
   // An unknown key goes before a missing one, which is most often the same key misspelt.
   void finish() const {
     for (const auto& [key, node] : table_) {
       if (std::ranges::find(known_, key.str()) != known_.end()) continue;
-      throw InputError(fmt::format("{}, line {}: unknown key {}; the keys here are {}", file_,
-                                   key.source().begin.line, quoted(key.str()), fmt::join(known_, ", ")));
+      throw InputError(fmt::format("{}: unknown key {}; the keys here are {}", where(key.source().begin.line),
+                                   quoted(key.str()), fmt::join(known_, ", ")));
     }
     if (!missing_.empty()) fail(missing_, "is missing");
   }
@@ -157,6 +158,11 @@ class TableReader final : public Table {
   }
 
  private:
+  // A value that a change has set is on no line.
+  std::string where(toml::source_index line) const {
+    return line == 0 ? file_ + ", as changed" : fmt::format("{}, line {}", file_, line);
+  }
+
   std::string quoted(std::string_view key) const {
     return fmt::format("'{}{}{}'", name_, name_.empty() ? "" : ".", key);
   }
@@ -262,12 +268,14 @@ toml::table parse_toml(std::string_view text, const std::string& file) {
 
 }  // namespace
 
-Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path) {
+Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path,
+                        std::span<const Change> changes) {
   const std::string file = path.string();
   if (toml.size() > kMaxScenarioBytes) {
     throw InputError(fmt::format("{}: a scenario may have at most {} bytes", file, kMaxScenarioBytes));
   }
-  const toml::table root = parse_toml(toml, file);
+  toml::table root = parse_toml(toml, file);
+  for (const Change& change : changes) apply_change(change, root);
   TableReader reader(root, file, "");
   Scenario scenario;
   visit_settings(reader, scenario);
@@ -286,7 +294,7 @@ Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path
   return scenario;
 }
 
-Scenario load_scenario(const std::filesystem::path& path) {
+Scenario load_scenario(const std::filesystem::path& path, std::span<const Change> changes) {
   std::ifstream file(path, std::ios::binary);
   std::string text(kMaxScenarioBytes + 1, '\0');
   file.read(text.data(), static_cast<std::streamsize>(text.size()));
@@ -294,7 +302,7 @@ Scenario load_scenario(const std::filesystem::path& path) {
     throw InputError(fmt::format("cannot read the scenario {}: {}", path.string(), std::strerror(errno)));
   }
   text.resize(static_cast<std::size_t>(file.gcount()));
-  return parse_scenario(text, path);
+  return parse_scenario(text, path, changes);
 }
 
 }  // namespace canopy::world

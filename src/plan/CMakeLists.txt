@@ -1,0 +1,1 @@
+canopy_library(plan canopy_sweep canopy_realtime)

@@ -1,0 +1,148 @@
+#include "plan/figures.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "check/promises.h"
+
+namespace canopy::plan {
+namespace {
+
+std::string limit_of(const check::Second& second) {
+  if (!second.fix) return "no fix: " + second.reason;
+  if (second.bound_h_m > check::kGoodBoundM)
+    return fmt::format("bound over {} m{}{}", check::kGoodBoundM, second.hypothesis.empty() ? "" : ": ",
+                       second.hypothesis);
+  return second.error_h_m > check::kGoodErrorM ? fmt::format("error over {} m", check::kGoodErrorM)
+                                               : "late or outside its bound";
+}
+
+class Counts {
+ public:
+  void add(const check::Second& second) {
+    good_.add(second.good);
+    available_.add(second.available);
+    error_h_m_.add(second.error_h_m);
+    error_v_m_.add(second.error_v_m);
+    if (!second.good) ++limits_[limit_of(second)];
+    if (!second.fix) return;
+    bound_h_m_.add(second.bound_h_m);
+    bound_v_m_.add(second.bound_v_m);
+  }
+
+  Figures figures() const {
+    Figures figures{{{"good_fix_rate", good_.value()},
+                     {"availability", available_.value()},
+                     {"error_p50_m", error_h_m_.percentile(50)},
+                     {"error_p95_m", error_h_m_.percentile(95)},
+                     {"bound_h_m", bound_h_m_.percentile(50)},
+                     {"height_m", error_v_m_.percentile(check::kHeightPercentile)},
+                     {"bound_v_m", bound_v_m_.percentile(50)}},
+                    limits_};
+    for (auto& [cause, share] : figures.limits) share /= static_cast<double>(good_.of);
+    return figures;
+  }
+
+ private:
+  check::Rate good_;
+  check::Rate available_;
+  check::Histogram error_h_m_;
+  check::Histogram error_v_m_;
+  check::Histogram bound_h_m_;
+  check::Histogram bound_v_m_;
+  std::map<std::string, double> limits_;
+};
+
+std::vector<double> sorted_values(std::span<const Figures> skies, const std::string& key) {
+  std::vector<double> values;
+  for (const Figures& sky : skies) {
+    if (sky.values.contains(key)) values.push_back(sky[key]);
+  }
+  std::ranges::sort(values);
+  return values;
+}
+
+}  // namespace
+
+double Figures::operator[](const std::string& key) const {
+  return values.contains(key) ? values.at(key) : std::numeric_limits<double>::quiet_NaN();
+}
+
+FiguresByVenue measure(const world::World& world, const check::Verdict& verdict,
+                       const sweep::SecondsByDevice& seconds) {
+  std::map<std::string, Counts> counts{{"", {}}};
+  for (const auto& [id, of_device] : seconds) {
+    for (Counts* sum : {&counts[""], &counts[world.device(id).venue().name]}) {
+      for (const auto& [epoch, second] : of_device) {
+        if (second.eligible) sum->add(second);
+      }
+    }
+  }
+  FiguresByVenue by_venue;
+  for (const auto& [venue, counted] : counts) by_venue[venue] = counted.figures();
+  const check::Tally& tally = verdict.tally;
+  by_venue[""].values.insert({{"code_phase_p95_m", tally.code_phase_m.percentile(95)},
+                              {"doppler_p95_hz", tally.doppler_hz.percentile(95)},
+                              {"first_fix_p95_s", tally.first_fix_s.percentile(95)},
+                              {"cluster_start_s", verdict.cluster_start_s},
+                              {"link_kbit_s", tally.link_kbit_s.value},
+                              {"fixes", static_cast<double>(tally.fixes)},
+                              {"violations", static_cast<double>(tally.violations)},
+                              {"breaches", static_cast<double>(tally.breaches())}});
+  for (auto& [venue, figures] : by_venue)
+    std::erase_if(figures.values, [](const auto& entry) { return std::isnan(entry.second); });
+  return by_venue;
+}
+
+Figures over_skies(std::span<const Figures> skies) {
+  Figures all;
+  for (const Figure& figure : kFigures) {
+    const std::vector<double> values = sorted_values(skies, figure.key);
+    if (values.empty()) continue;
+    const double sum = std::accumulate(values.begin(), values.end(), 0.0);
+    const double median = (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+    all.values[figure.key] =
+        figure.kind == Figure::kMeasure
+            ? median
+            : sum / (figure.kind == Figure::kRate ? static_cast<double>(values.size()) : 1);
+  }
+  const std::vector<double> good = sorted_values(skies, "good_fix_rate");
+  if (!good.empty()) all.values["worst_good_fix_rate"] = good.front();
+  for (const Figures& sky : skies) {
+    for (const auto& [cause, share] : sky.limits)
+      all.limits[cause] += share / static_cast<double>(good.size());
+  }
+  return all;
+}
+
+std::string main_limits(const Figures& figures) {
+  constexpr std::size_t kShown = 2;
+  constexpr double kLeastShare = 0.0005;
+  std::vector<std::pair<std::string, double>> limits(figures.limits.begin(), figures.limits.end());
+  std::ranges::stable_sort(limits, std::greater(), [](const auto& limit) { return limit.second; });
+  std::vector<std::string> texts;
+  for (const auto& [cause, share] : limits) {
+    if (share >= kLeastShare && texts.size() < kShown)
+      texts.push_back(fmt::format("{} ({:.1f}%)", cause, 100 * share));
+  }
+  return fmt::format("{}", fmt::join(texts, "; "));
+}
+
+// JSON has no infinity.
+void to_json(nlohmann::json& json, const Figures& figures) {
+  json = {{"limits", figures.limits}};
+  for (const auto& [key, value] : figures.values)
+    json[key] = std::isinf(value) ? nlohmann::json("inf") : nlohmann::json(value);
+}
+
+void from_json(const nlohmann::json& json, Figures& figures) {
+  json.at("limits").get_to(figures.limits);
+  for (const auto& [key, value] : json.items()) {
+    if (key != "limits") figures.values[key] = value.is_string() ? check::kInfinity : value.get<double>();
+  }
+}
+
+}  // namespace canopy::plan

@@ -1,0 +1,59 @@
+// The figures of a venue or of a whole scenario, under one sky and over many.
+#pragma once
+
+#include <array>
+
+#include "check/verdict.h"
+#include "sweep/alone.h"
+
+namespace canopy::plan {
+
+struct Figure {
+  enum Kind { kRate, kMeasure, kCount };  // over skies: the mean, the median and the sum
+  const char* key;
+  const char* heading;
+  Kind kind;
+  bool of_venue;  // otherwise only the whole scenario has it
+};
+
+inline constexpr std::array<Figure, 15> kFigures{{
+    {"good_fix_rate", "good", Figure::kRate, true},
+    {"availability", "available", Figure::kRate, true},
+    {"error_p50_m", "error p50", Figure::kMeasure, true},
+    {"error_p95_m", "error p95", Figure::kMeasure, true},
+    {"bound_h_m", "bound", Figure::kMeasure, true},
+    {"height_m", "height", Figure::kMeasure, true},
+    {"bound_v_m", "v. bound", Figure::kMeasure, true},
+    {"code_phase_p95_m", "code p95", Figure::kMeasure, false},
+    {"doppler_p95_hz", "Doppler p95", Figure::kMeasure, false},
+    {"first_fix_p95_s", "first fix p95", Figure::kMeasure, false},
+    {"cluster_start_s", "start", Figure::kMeasure, false},
+    {"link_kbit_s", "kbit/s", Figure::kMeasure, false},
+    {"fixes", "fixes", Figure::kCount, false},
+    {"violations", "violations", Figure::kCount, false},
+    {"breaches", "broken", Figure::kCount, false},
+}};
+
+struct Figures {
+  std::map<std::string, double> values;  // by key; one that could not be measured is absent
+  std::map<std::string, double> limits;  // the share of eligible seconds that each cause kept from being good
+
+  // Not-a-number if it is absent.
+  double operator[](const std::string& key) const;
+};
+
+// By the venue's name. The whole scenario has the empty name, which no venue can have.
+using FiguresByVenue = std::map<std::string, Figures>;
+
+FiguresByVenue measure(const world::World& world, const check::Verdict& verdict,
+                       const sweep::SecondsByDevice& seconds);
+// Adds "worst_good_fix_rate".
+Figures over_skies(std::span<const Figures> skies);
+
+// The largest of the limits, as in "error over 15 m (4.2%)".
+std::string main_limits(const Figures& figures);
+
+void to_json(nlohmann::json& json, const Figures& figures);
+void from_json(const nlohmann::json& json, Figures& figures);
+
+}  // namespace canopy::plan

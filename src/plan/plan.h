@@ -1,0 +1,52 @@
+// Runs scenarios over skies, beside --solo, for every combination of the values that the user varies.
+#pragma once
+
+#include "plan/figures.h"
+#include "plan/skies.h"
+#include "run/options.h"
+
+namespace canopy::plan {
+
+inline constexpr std::size_t kMaxRuns = 100'000;
+
+struct Request {
+  std::vector<std::filesystem::path> scenarios;
+  std::vector<std::string> sets;  // each "KEY=VALUE,VALUE,..."
+  int skies = kUsualSkies;
+  int first_sky = 1;
+  bool keep_origin = false;
+  bool solo = true;  // run each sky a second time, without links
+  bool real_time = false;
+  run::Options options;
+  int jobs = 1;
+};
+
+// What one sky gave.
+struct Sky {
+  int number = 0;
+  FiguresByVenue pooled;
+  FiguresByVenue solo;
+  std::vector<std::string> faults;  // broken promises, or why it did not finish
+};
+
+// One scenario with one combination of values.
+struct Case {
+  std::string scenario;
+  std::string changes;  // as in "venue.devices=5 link.loss=0.1"
+  std::vector<std::string> venues;
+  std::vector<Sky> skies;
+
+  // Over skies. An empty name is the whole scenario.
+  Figures figures(const std::string& venue, FiguresByVenue Sky::*mode) const;
+};
+
+// `progress` is told how many skies are done, and of how many. Bad input is refused before anything runs.
+std::vector<Case> run_plan(const Request& request,
+                           const std::function<void(std::size_t, std::size_t)>& progress);
+
+// What the first scenario runs under one sky, with the first value of each key.
+world::Scenario scenario_of(const Request& request, int sky);
+
+bool passed(std::span<const Case> cases);
+
+}  // namespace canopy::plan

@@ -1,0 +1,131 @@
+#include "plan/tables.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace canopy::plan {
+namespace {
+
+const char* signal_name(const Request& request) {
+  return request.options.signal == run::Signal::kSamples ? "samples" : "correlator";
+}
+
+std::string cell(double value, Figure::Kind kind) {
+  if (std::isnan(value)) return "-";
+  if (kind == Figure::kRate) return fmt::format("{:.2f}%", 100 * value);
+  return fmt::format("{:.{}f}", value, kind == Figure::kCount ? 0 : 1);
+}
+
+Table make_table(const Request& request, std::span<const Case> cases, const std::string& venue) {
+  const bool whole = venue.empty();
+  std::vector<Figure> columns{kFigures[0], {"worst_good_fix_rate", "worst sky", Figure::kRate, true}};
+  std::ranges::copy_if(std::span(kFigures).subspan(1), std::back_inserter(columns),
+                       [&](const Figure& figure) { return figure.of_venue != whole; });
+
+  Table table{
+      cases.front().scenario + (whole ? ", as a whole" : ", venue " + venue), venue, cases, {{"", ""}}};
+  for (const Figure& column : columns) table.rows[0].emplace_back(column.heading);
+  table.rows[0].emplace_back(whole ? "" : "limited by");
+  for (const Case& one : cases) {
+    for (const auto mode : {&Sky::pooled, &Sky::solo}) {
+      if (mode == &Sky::solo && !request.solo) continue;
+      const Figures figures = one.figures(venue, mode);
+      std::vector<std::string> row{mode == &Sky::solo ? "" : one.changes,
+                                   mode == &Sky::solo ? "solo" : "pooled"};
+      for (const Figure& column : columns) row.push_back(cell(figures[column.key], column.kind));
+      row.push_back(whole ? "" : main_limits(figures));
+      table.rows.push_back(std::move(row));
+    }
+  }
+  return table;
+}
+
+// The names and the limits stand to the left, and the numbers to the right.
+std::string aligned(const Table& table) {
+  std::vector<std::size_t> widths(table.rows[0].size());
+  for (const auto& row : table.rows) {
+    for (std::size_t k = 0; k + 1 < row.size(); ++k) widths[k] = std::max(widths[k], row[k].size());
+  }
+  std::string out = "\n" + check::printable(table.title) + "\n";
+  for (const auto& row : table.rows) {
+    std::string line;
+    for (std::size_t k = 0; k < row.size(); ++k) {
+      if (widths[k] == 0 && row[k].empty()) continue;
+      line += k < 2 ? fmt::format("  {:<{}}", row[k], widths[k]) : fmt::format("  {:>{}}", row[k], widths[k]);
+    }
+    out += check::printable(line) + "\n";
+  }
+  return out;
+}
+
+}  // namespace
+
+std::string label(const Request& request) {
+  return fmt::format(
+      "Skies {} to {}, {}, {} time{}. Rates are the mean over skies, and other figures the median, in "
+      "metres, hertz and seconds.",
+      request.first_sky, request.first_sky + request.skies - 1, signal_name(request),
+      request.real_time ? "real" : "virtual", request.options.coherent ? "" : ", noncoherent");
+}
+
+std::vector<Table> make_tables(const Request& request, std::span<const Case> cases) {
+  std::vector<Table> tables;
+  const std::size_t each = cases.size() / request.scenarios.size();
+  for (; !cases.empty(); cases = cases.subspan(each)) {
+    for (const std::string& venue : cases.front().venues)
+      tables.push_back(make_table(request, cases.first(each), venue));
+    tables.push_back(make_table(request, cases.first(each), ""));
+  }
+  return tables;
+}
+
+std::vector<std::string> fault_lines(std::span<const Case> cases) {
+  std::vector<std::string> lines;
+  for (const Case& one : cases) {
+    for (const Sky& sky : one.skies) {
+      for (const std::string& fault : sky.faults) {
+        lines.push_back(fmt::format("{}{}{}, sky {}: {}", one.scenario, one.changes.empty() ? "" : " ",
+                                    one.changes, sky.number, fault));
+      }
+    }
+  }
+  return lines;
+}
+
+std::string describe(const Request& request, std::span<const Case> cases) {
+  std::string out = label(request) + "\n";
+  for (const Table& table : make_tables(request, cases)) out += aligned(table);
+  out += passed(cases) ? "\nNo promise was broken.\n" : "\n";
+  for (const std::string& line : fault_lines(cases))
+    out += fmt::format("BROKEN {}\n", check::printable(line));
+  return out;
+}
+
+std::string format_json(const Request& request, std::span<const Case> cases) {
+  using nlohmann::json;
+  json all = {{"signal", signal_name(request)},
+              {"time", request.real_time ? "real" : "virtual"},
+              {"coherent", request.options.coherent},
+              {"passed", passed(cases)}};
+  for (const Case& one : cases) {
+    const auto modes = [&](const std::string& venue) {
+      json both = {{"pooled", one.figures(venue, &Sky::pooled)}};
+      if (request.solo) both["solo"] = one.figures(venue, &Sky::solo);
+      return both;
+    };
+    json entry = modes("");
+    entry.update({{"scenario", one.scenario}, {"changes", one.changes}});
+    for (const std::string& venue : one.venues) entry["venues"][venue] = modes(venue);
+    for (const Sky& sky : one.skies) {
+      json& added = entry["skies"].emplace_back(json{{"sky", sky.number}, {"faults", sky.faults}});
+      if (sky.pooled.contains("")) added["pooled"] = sky.pooled.at("");
+      if (sky.solo.contains("")) added["solo"] = sky.solo.at("");
+    }
+    all["cases"].push_back(std::move(entry));
+  }
+  return all.dump(1, ' ', false, json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace canopy::plan

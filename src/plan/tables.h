@@ -1,0 +1,26 @@
+// A plan's results as tables, and as JSON.
+#pragma once
+
+#include "plan/plan.h"
+
+namespace canopy::plan {
+
+struct Table {
+  std::string title;
+  std::string venue;                           // empty for the whole scenario
+  std::span<const Case> cases;                 // of one scenario
+  std::vector<std::vector<std::string>> rows;  // the headings first
+};
+
+// Says how the figures were taken.
+std::string label(const Request& request);
+// For each scenario, a table for each venue and one for the whole.
+std::vector<Table> make_tables(const Request& request, std::span<const Case> cases);
+// Each broken promise, with the case and the sky.
+std::vector<std::string> fault_lines(std::span<const Case> cases);
+
+// For a terminal.
+std::string describe(const Request& request, std::span<const Case> cases);
+std::string format_json(const Request& request, std::span<const Case> cases);
+
+}  // namespace canopy::plan

@@ -1,0 +1,1 @@
+canopy_test(plan canopy_plan)

@@ -1,0 +1,105 @@
+#include "plan/plan.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "plan/page.h"
+#include "plan/tables.h"
+#include "support/scratch.h"
+
+namespace canopy::plan {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+world::Scenario changed(const std::string& set) {
+  return world::parse_scenario(
+      "[[venue]]\n[[venue]]\nname = 'b.1'\n[[event]]\nkind = 'fade'\ndb = 3\n[[event]]", "s.toml",
+      std::vector{world::parse_changes(set).back()});
+}
+
+TEST(Changes, ReachAnyKey) {
+  EXPECT_EQ(changed("duration_s=5,7").duration_s, 7);
+  EXPECT_EQ(changed("link.loss=0.1").link.loss, 0.1);
+  EXPECT_EQ(changed("venue.devices=9").venues[1].devices.low, 9);
+  EXPECT_EQ(changed("venue.central.cn0_dbhz=[1,2],[3,4]").venues[0].cn0_dbhz.high, 4);
+  EXPECT_EQ(changed("venue.b.1.floors=7").venues[1].floors, 7);
+  EXPECT_EQ(changed("venue.b.1.floors=7").venues[0].floors, 2);
+  EXPECT_EQ(changed("event.fade.db=8").events[0].db, 8);
+  EXPECT_EQ(changed("systems=['G'],['G','E']").sample_rate_hz, 4096000);
+}
+
+TEST(Changes, SayWhatIsWrong) {
+  for (const auto& [set, says] :
+       std::map<std::string, std::string>{{"venue.devices", "not of the form"},
+                                          {"venue.devices=", "not of the form"},
+                                          {"venue.name=hall", "text in quotes"},
+                                          {"venue.mall.devices=3", "has no venue.mall"},
+                                          {"venue.people=3", "as changed: unknown key 'venue.people'"},
+                                          {"lnk.loss=0", "unknown key 'lnk'"},
+                                          {"link.loss=2", "as changed: 'link.loss' is 2"}}) {
+    EXPECT_THAT([&set = set] { changed(set); }, ::testing::ThrowsMessage<InputError>(HasSubstr(says))) << set;
+  }
+}
+
+TEST(Skies, SixteenHaveTheirOwnCitiesAndHoursInBothHemispheres) {
+  std::set<double> latitudes_deg;
+  std::set<std::int64_t> starts;
+  for (int number = 5; number < 5 + kUsualSkies; ++number) {
+    const world::Scenario scenario = under_sky({}, number, false);
+    EXPECT_EQ(scenario.seed, number);
+    latitudes_deg.insert(scenario.origin.lat_deg);
+    starts.insert(scenario.start_unix_s % 86400);
+  }
+  EXPECT_EQ(latitudes_deg.size(), kUsualSkies);
+  EXPECT_EQ(starts.size(), kUsualSkies);
+  EXPECT_LT(*latitudes_deg.begin(), -50);
+  EXPECT_GT(*latitudes_deg.rbegin(), 59);
+  EXPECT_EQ(under_sky({}, 1, true).origin.lat_deg, world::Scenario{}.origin.lat_deg);
+}
+
+TEST(OverSkies, RatesAreTheMeanAndTheRestTheMedian) {
+  const std::vector<Figures> skies{
+      {{{"good_fix_rate", 1}, {"error_p95_m", 4}, {"fixes", 10}}, {}},
+      {{{"good_fix_rate", 1}, {"error_p95_m", 6}, {"fixes", 10}}, {}},
+      {{{"good_fix_rate", 0.1}, {"error_p95_m", check::kInfinity}, {"fixes", 1}}, {{"dark", 0.9}}}};
+  const Figures all = over_skies(skies);
+  EXPECT_DOUBLE_EQ(all["good_fix_rate"], 0.7);
+  EXPECT_EQ(all["worst_good_fix_rate"], 0.1);
+  EXPECT_EQ(all["error_p95_m"], 6);
+  EXPECT_EQ(all["fixes"], 21);
+  EXPECT_EQ(main_limits(all), "dark (30.0%)");
+}
+
+TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
+  const testing::Scratch scratch;
+  std::ofstream(scratch / "site.toml")
+      << "duration_s = 36\n[[venue]]\nname = '<street>'\ndevices = 1\nchurn_per_min = 0\n"
+         "[[venue]]\nname = 'tunnel'\ndevices = 1\neast_m = 5000\ncn0_dbhz = -20\nchurn_per_min = 0\n";
+  Request request;
+  request.scenarios = {scratch / "site.toml"};
+  request.sets = {"venue.<street>.cn0_dbhz=-20,45"};
+  request.skies = request.jobs = 2;
+  request.options.signal = run::Signal::kCorrelator;
+  std::size_t done = 0;
+  const std::vector<Case> cases = run_plan(request, [&](std::size_t now, std::size_t) { done = now; });
+  EXPECT_EQ(done, 4);
+
+  const nlohmann::json json = nlohmann::json::parse(format_json(request, cases));
+  EXPECT_EQ(json["passed"], true);
+  EXPECT_EQ(json["cases"][0]["pooled"]["availability"], 0);
+  EXPECT_EQ(json["cases"][1]["pooled"]["availability"], 0.5);
+  EXPECT_EQ(json["cases"][1]["venues"]["<street>"]["solo"]["availability"], 1);
+  EXPECT_EQ(json["cases"][1]["venues"]["tunnel"]["pooled"]["error_p50_m"], "inf");
+  EXPECT_THAT(describe(request, cases), HasSubstr("no fix: "));
+  EXPECT_THAT(
+      format_page(request, cases),
+      ::testing::AllOf(HasSubstr("<circle"), HasSubstr("&#60;street&#62;"), Not(HasSubstr("<street>"))));
+}
+
+}  // namespace
+}  // namespace canopy::plan
