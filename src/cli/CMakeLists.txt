@@ -3,7 +3,7 @@ add_executable(canopy ${sources})
 target_link_libraries(canopy PRIVATE CLI11::CLI11 canopy_base)
 
 # What the commands need, one line for each.
-target_link_libraries(canopy PRIVATE canopy_check canopy_sweep canopy_plan)
+target_link_libraries(canopy PRIVATE canopy_check canopy_sweep canopy_hunt canopy_plan)
 target_link_libraries(canopy PRIVATE canopy_capture)
 target_link_libraries(canopy PRIVATE canopy_simulation canopy_realtime)
 target_link_libraries(canopy PRIVATE canopy_daemon nlohmann_json::nlohmann_json)

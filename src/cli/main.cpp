@@ -17,6 +17,7 @@ void add_commands(CLI::App& app) {
   add_check_command(app);
   add_plan_command(app);
   add_sweep_command(app);
+  add_hunt_command(app);
   add_report_command(app);
   add_replay_command(app);
   add_generate_command(app);

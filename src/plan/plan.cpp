@@ -80,7 +80,7 @@ Sky run_sky(const Request& request, const world::Scenario& scenario, int number)
   const auto run_once = [&](bool solo, sweep::SecondsByDevice& seconds) {
     run::Options options = request.options;
     options.solo = solo;
-    const auto keep = [&](DeviceId id, const check::Seconds& of_device) { seconds[id] = of_device; };
+    const check::SecondsObserver keep = sweep::keep_in(seconds);
     return check::conclude(request.real_time ? run_in_real_time(world, options, keep)
                                              : simulation::simulate_and_check(world, options, keep));
   };

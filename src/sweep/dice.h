@@ -31,7 +31,10 @@ class Dice {
   int pick(std::initializer_list<int> weights) {
     int total = 0;
     for (const int weight : weights) total += weight;
-    int lot = integer(0, total - 1);
+    return holder_of(integer(0, total - 1), weights);
+  }
+  // Which of the weights, laid end to end, holds `lot`.
+  static int holder_of(int lot, std::initializer_list<int> weights) {
     int index = 0;
     for (const int weight : weights) {
       lot -= weight;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "world/envelope.h"
+
 namespace canopy::sweep {
 namespace {
 
@@ -125,6 +127,8 @@ Event random_event(Dice& dice, const world::Scenario& scenario, EventKind kind, 
   event.share = dice.chance(0.35) ? 1 : dice.uniform(0.03, 0.95);
   const world::Venue& venue = scenario.venues[dice.integer(0, static_cast<int>(scenario.venues.size()) - 1)];
   if (kind == EventKind::kCrowd || dice.chance(0.2)) event.venue = venue.name;
+  if (kind == EventKind::kReflection)
+    event.satellites = dice.integer(1, world::envelope_limits(scenario.systems).reflections);
   draw_extra_keys(dice, std::max(1, static_cast<int>(venue.devices.high)), event);
   return event;
 }

@@ -4,6 +4,7 @@
 
 #include "gnss/time.h"
 #include "sweep/random_events.h"
+#include "world/envelope.h"
 
 namespace canopy::sweep {
 namespace {
@@ -36,7 +37,7 @@ void draw_place_and_time(Dice& dice, Scenario& scenario) {
   scenario.start_unix_s = std::llround(gnss::unix_from_gps(start));
 }
 
-void draw_hardware(Dice& dice, Scenario& scenario) {
+void draw_hardware(Dice& dice, const world::EnvelopeLimits& limits, Scenario& scenario) {
   if (dice.chance(0.35)) scenario.link.range_m = dice.scale(25, 400);
   if (dice.chance(0.15)) scenario.link.kbit_s = dice.scale(40, 1000);
   if (dice.chance(0.25)) scenario.link.loss = dice.uniform(0, 0.3);
@@ -44,12 +45,16 @@ void draw_hardware(Dice& dice, Scenario& scenario) {
   if (dice.chance(0.15)) scenario.link.delay_ms = {5, dice.scale(20, 700)};
   if (dice.chance(0.15)) scenario.clock = {{-10, 10}, {-5, 5}};
   if (dice.chance(0.1)) scenario.sample_rate_hz = std::array{2046000, 2600000, 4000000}[dice.integer(0, 2)];
-  scenario.ranging.sigma_m = dice.up_to_limit(1, 0.1, 2);
-  scenario.ranging.blocked_excess_m = dice.up_to_limit(4, 0, 8);
+  scenario.ranging.sigma_m = dice.up_to_limit(1, 0.1, limits.ranging_sigma_m);
+  scenario.ranging.blocked_excess_m = dice.up_to_limit(4, 0, limits.blocked_excess_m);
   if (dice.chance(0.5)) scenario.ranging.blocked = dice.uniform(0, 1);
   if (dice.chance(0.15)) scenario.assist.position_m = dice.scale(30, 3000);
   if (dice.chance(0.15)) scenario.assist.time_ms = dice.scale(1, 2000);
   if (dice.chance(0.1)) scenario.assist.frequency_ppm = dice.scale(0.02, 0.3);
+  scenario.ranging.timestamps = dice.chance(0.75);
+  if (dice.chance(0.15)) scenario.ranging.range_m = dice.scale(20, 200);
+  scenario.link.multicast = dice.chance(0.25);
+  if (dice.chance(scenario.link.multicast ? 0.7 : 0.05)) scenario.link.air_mbit_s = dice.scale(2, 54);
 }
 
 Interval draw_cn0(Dice& dice) {
@@ -60,12 +65,12 @@ Interval draw_cn0(Dice& dice) {
 }
 
 // Everything but the venue's place and shape.
-Venue draw_conditions(Dice& dice) {
+Venue draw_conditions(Dice& dice, const world::EnvelopeLimits& limits) {
   Venue venue;
   venue.cn0_dbhz = draw_cn0(dice);
-  venue.rician_k_db = dice.up_to_limit(3, 12, 0);
-  venue.echo_delay_m = dice.up_to_limit(15, 2, 30);
-  venue.shared_excess_m = dice.up_to_limit(3, 0, 4);
+  venue.rician_k_db = dice.up_to_limit(3, 12, limits.least_rician_k_db);
+  venue.echo_delay_m = dice.up_to_limit(15, 2, limits.echo_delay_m);
+  venue.shared_excess_m = dice.up_to_limit(3, 0, limits.shared_excess_m);
   if (dice.chance(0.3)) {
     const int from_deg = dice.integer(0, 359);
     venue.sky_blocked_deg = {static_cast<double>(from_deg), std::fmod(from_deg + dice.integer(30, 190), 360)};
@@ -93,8 +98,8 @@ std::vector<Venue> line_of(Dice& dice, Venue venue, int devices) {
   return venues;
 }
 
-std::vector<Venue> draw_venues(Dice& dice, Shape shape, int devices) {
-  Venue venue = draw_conditions(dice);
+std::vector<Venue> draw_venues(Dice& dice, const world::EnvelopeLimits& limits, Shape shape, int devices) {
+  Venue venue = draw_conditions(dice, limits);
   venue.devices.low = venue.devices.high = devices;
   venue.radius_m = dice.uniform(20, 200);
   venue.floors = dice.integer(1, 4);
@@ -134,13 +139,13 @@ std::vector<Venue> draw_venues(Dice& dice, Shape shape, int devices) {
 }
 
 // Independent draws would reach all five limits together in one scenario of 400.
-void go_to_corner(Scenario& scenario) {
-  scenario.ranging.sigma_m = 2;
-  scenario.ranging.blocked_excess_m = 8;
+void go_to_corner(const world::EnvelopeLimits& limits, Scenario& scenario) {
+  scenario.ranging.sigma_m = limits.ranging_sigma_m;
+  scenario.ranging.blocked_excess_m = limits.blocked_excess_m;
   for (Venue& venue : scenario.venues) {
-    venue.rician_k_db = 0;
-    venue.echo_delay_m = 30;
-    venue.shared_excess_m = 4;
+    venue.rician_k_db = limits.least_rician_k_db;
+    venue.echo_delay_m = limits.echo_delay_m;
+    venue.shared_excess_m = limits.shared_excess_m;
   }
 }
 
@@ -153,23 +158,33 @@ std::string signal_class(const Venue& venue) {
 
 }  // namespace
 
+std::string systems_kind(gnss::SystemSet systems) { return fmt::format("systems: {}", systems.size()); }
+
 std::vector<std::string> kinds_of(const Scenario& scenario) {
   const Venue& venue = scenario.venues.front();
   std::vector<std::string> kinds{"shape " + venue.name.substr(0, venue.name.find_first_of("0123456789")),
-                                 signal_class(venue)};
+                                 signal_class(venue), systems_kind(scenario.systems)};
   if (venue.sky_blocked_deg.low != venue.sky_blocked_deg.high) kinds.emplace_back("with a blocked sky");
   if (venue.walking == 0) kinds.emplace_back("with nobody walking");
   if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
-  if (venue.rician_k_db == 0 && venue.echo_delay_m == 30 && venue.shared_excess_m == 4) {
+  if (!scenario.ranging.timestamps) kinds.emplace_back("with distances alone");
+  if (scenario.link.multicast) kinds.emplace_back("with multicast");
+  const world::EnvelopeLimits limits = world::envelope_limits(scenario.systems);
+  if (venue.rician_k_db == limits.least_rician_k_db && venue.echo_delay_m == limits.echo_delay_m &&
+      venue.shared_excess_m == limits.shared_excess_m) {
     kinds.emplace_back("with the worst echoes");
   }
   return kinds;
 }
 
-Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::EventKind> focus) {
+Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::EventKind> focus,
+                         gnss::SystemSet systems) {
   Dice dice(world::Key(seed).with("sweep"));
   Scenario scenario;
   scenario.seed = seed;
+  scenario.systems = systems;
+  scenario.sample_rate_hz = world::usual_sample_rate_hz(scenario);
+  const world::EnvelopeLimits limits = world::envelope_limits(systems);
 
   const auto shape = static_cast<Shape>(dice.pick({34, 15, 17, 10, 13, 8, 3}));
   const double usual_devices = shape == kInterchange ? dice.uniform(90, 200) : dice.uniform(8, 70);
@@ -179,10 +194,10 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   const double typical_devices = std::sqrt(devices * 42 * shrink);
   scenario.duration_s = std::clamp(std::round(size / typical_devices), kShortestS, 3600.0);
 
-  scenario.venues = draw_venues(dice, shape, devices);
+  scenario.venues = draw_venues(dice, limits, shape, devices);
   draw_place_and_time(dice, scenario);
-  draw_hardware(dice, scenario);
-  if (dice.chance(0.12)) go_to_corner(scenario);
+  draw_hardware(dice, limits, scenario);
+  if (dice.chance(0.12)) go_to_corner(limits, scenario);
   scenario.events = focus.empty() ? random_events(dice, scenario) : focused_events(dice, scenario, focus);
   return scenario;
 }

@@ -12,9 +12,11 @@ inline constexpr int kDefaultSize = 7000;
 // `size` is about the mean number of device-seconds. The scenario's own seed is `seed` too.
 // With a `focus`, every storm of faults has those kinds in it.
 world::Scenario random_scenario(std::uint64_t seed, int size = kDefaultSize,
-                                std::span<const world::EventKind> focus = {});
+                                std::span<const world::EventKind> focus = {},
+                                gnss::SystemSet systems = {gnss::System::kGps});
 
 // The rows of a sweep's table that a random scenario counts in, such as "shape tower".
 std::vector<std::string> kinds_of(const world::Scenario& scenario);
+std::string systems_kind(gnss::SystemSet systems);
 
 }  // namespace canopy::sweep

@@ -33,18 +33,26 @@ std::string shell_word(const std::string& text) {
 
 }  // namespace
 
+gnss::SystemSet systems_of(std::string_view choice, std::uint64_t seed) {
+  const bool three = choice == "both" ? world::Key(seed).with("systems").chance(0.5) : choice == "three";
+  return three ? gnss::SystemSet::all() : gnss::SystemSet{gnss::System::kGps};
+}
+
 world::Scenario scenario_of(const Setup& setup, std::uint64_t seed) {
   if (!setup.near_file.empty())
     return variation_of(world::parse_scenario(setup.near_toml, setup.near_file), seed);
   std::vector<world::EventKind> focus(setup.focus.size());
   std::ranges::transform(setup.focus, focus.begin(), kind_named);
-  return random_scenario(seed, setup.size, focus);
+  return random_scenario(seed, setup.size, focus, systems_of(setup.systems, seed));
 }
 
 std::string scenario_options(const Setup& setup) {
   std::string options;
-  if (setup.size != kDefaultSize) options += fmt::format(" --size {}", setup.size);
-  if (!setup.focus.empty()) options += fmt::format(" --focus {}", fmt::join(setup.focus, ","));
+  if (setup.size != kDefaultSize || setup.steps > 0) options += fmt::format(" --size {}", setup.size);
+  if (setup.steps > 0) options += fmt::format(" --steps {}", setup.steps);
+  if (setup.systems != Setup{}.systems) options += " --systems " + setup.systems;
+  if (!setup.focus.empty())
+    options += fmt::format(" --{} {}", setup.steps > 0 ? "threats" : "focus", fmt::join(setup.focus, ","));
   if (!setup.near_file.empty()) options += " --near " + shell_word(setup.near_file);
   return options;
 }

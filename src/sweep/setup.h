@@ -10,14 +10,19 @@ struct Setup {
   std::string signal = "correlator";  // or "samples"
   int size = kDefaultSize;
   bool audit = true;
-  std::vector<std::string> focus{};  // kinds of fault that every storm has
+  std::vector<std::string> focus{};  // kinds of fault that every storm has; in a hunt, the threats to aim at
   std::string near_file{};           // if set, each seed is a variation of this scenario,
   std::string near_toml{};           // which read like this when the sweep began
+  std::string systems = "both";      // "one", "three", or "both" for either by the seed
+  bool solo = true;                  // a sweep also runs each scenario with --solo, and compares
+  int steps = 0;                     // if not 0, this is a hunt, and each seed runs up to so many scenarios
   friend bool operator==(const Setup&, const Setup&) = default;
 };
 
 // Throws InputError for an unknown kind of fault or a scenario that does not parse.
 world::Scenario scenario_of(const Setup& setup, std::uint64_t seed);
+
+gnss::SystemSet systems_of(std::string_view choice, std::uint64_t seed);
 
 // The options, each after a space, that make the command choose the same scenarios.
 std::string scenario_options(const Setup& setup);

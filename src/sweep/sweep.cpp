@@ -4,6 +4,7 @@
 
 #include "check/verdict.h"
 #include "simulation/simulate.h"
+#include "sweep/alone.h"
 #include "sweep/workers.h"
 
 namespace canopy::sweep {
@@ -24,21 +25,39 @@ std::uint64_t cluster_epochs(const world::Population& population, const check::S
   return fixed.size();
 }
 
-Totals run_scenario(const Setup& setup, std::uint64_t seed) {
+}  // namespace
+
+check::Tally judge(const world::World& world, const Setup& setup, bool solo) {
   run::Options options;
   options.signal = setup.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
   options.audit = setup.audit;
-  const world::World world(scenario_of(setup, seed));
-  const check::Summary summary = simulation::simulate_and_check(world, options);
+  SecondsByDevice pooled;
+  const check::Summary summary = simulation::simulate_and_check(world, options, keep_in(pooled));
   check::Tally tally = check::conclude(summary).tally;
   tally.cluster_epochs = cluster_epochs(world.population(), summary);
-  return totals_of(setup, seed, tally);
-}
+  if (!solo) return tally;
 
-}  // namespace
+  options.solo = true;
+  SecondsByDevice alone;
+  simulation::simulate_and_check(world, options, keep_in(alone));
+  check_never_worse(world, pooled, alone, tally);
+  return tally;
+}
 
 Totals run_sweep(const Plan& plan, const Observer& observer) {
   scenario_of(plan.setup, plan.first_seed);  // A bad setup is refused here, not by each worker.
+  const auto work = [&](std::uint64_t seed) {
+    const world::World world(scenario_of(plan.setup, seed));
+    Totals totals;
+    totals.setup = plan.setup;
+    totals.add(seed, world, judge(world, plan.setup, plan.setup.solo), kinds_of(world.scenario()));
+    return totals;
+  };
+  return run_seeds(plan, work, observer);
+}
+
+Totals run_seeds(const Plan& plan, const std::function<Totals(std::uint64_t)>& work,
+                 const Observer& observer) {
   const auto start = std::chrono::steady_clock::now();
   std::uint64_t started = 0;
   const auto may_start = [&] {
@@ -48,11 +67,12 @@ Totals run_sweep(const Plan& plan, const Observer& observer) {
 
   Totals totals;
   totals.setup = plan.setup;
-  Workers workers(kLeastCpuLimitS + static_cast<int>(kCpuLimitPerDeviceSecondS * plan.setup.size));
+  Workers workers((kLeastCpuLimitS + static_cast<int>(kCpuLimitPerDeviceSecondS * plan.setup.size)) *
+                  std::max(1, plan.setup.steps));
   while (true) {
     for (; static_cast<int>(workers.running()) < plan.jobs && may_start(); ++started) {
       const std::uint64_t seed = plan.first_seed + started;
-      workers.start(seed, [&] { return format_totals(run_scenario(plan.setup, seed)); });
+      workers.start(seed, [&] { return format_totals(work(seed)); });
     }
     if (workers.running() == 0) return totals;
     const JobResult result = workers.next();

@@ -16,8 +16,15 @@ struct Plan {
   double time_limit_s = check::kInfinity;
 };
 
-// Called as each scenario ends, with its own totals and those so far.
+// Called as each seed ends, with its own totals and those so far.
 using Observer = std::function<void(const Totals& scenario, const Totals& so_far)>;
+
+// Runs one scenario. With `solo` it runs it again without links, and holds the first run to that.
+check::Tally judge(const world::World& world, const Setup& setup, bool solo);
+
+// Calls `work` for each seed of the plan, in a process of its own.
+Totals run_seeds(const Plan& plan, const std::function<Totals(std::uint64_t)>& work,
+                 const Observer& observer);
 
 Totals run_sweep(const Plan& plan, const Observer& observer);
 

@@ -3,24 +3,24 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
-#include <fstream>
 #include <nlohmann/json.hpp>
-#include <sstream>
 
 #include "check/summary.h"
 #include "check/verdict.h"
+#include "os/file.h"
+#include "run/folder.h"
 #include "sweep/circumstances.h"
 
 namespace canopy::sweep {
 
 using nlohmann::json;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, signal, size, audit, focus, near_file, near_toml)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, seed, what)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CloseCall, seed, error_over_bound, circumstances)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindTotals, scenarios, violations, eligible, good, available, fixes,
-                                   within_15_m, confidence_sum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, signal, size, audit, focus, near_file, near_toml,
+                                                systems, solo, steps)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Failure, seed, what, toml)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CloseCall, seed, error_over_bound, circumstances, toml)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(KindTotals, scenarios, violations, eligible, good, available,
+                                                fixes, within_15_m, confidence_sum, worst)
 
 namespace {
 
@@ -37,6 +37,7 @@ void keep_first(std::vector<T>& kept, const std::vector<T>& more, std::size_t li
 
 KindTotals kind_totals(const check::Tally& tally) {
   KindTotals kind{1, tally.violations, tally.good.of, tally.good.hits, tally.available.hits};
+  kind.worst = tally.error_over_bound.value;
   for (const check::ConfidenceTenth& tenth : tally.calibration) {
     kind.fixes += tenth.within_15_m.of;
     kind.within_15_m += tenth.within_15_m.hits;
@@ -47,18 +48,18 @@ KindTotals kind_totals(const check::Tally& tally) {
 
 std::string describe_kinds(const std::map<std::string, KindTotals>& by_kind) {
   const auto row = [](const auto&... cells) {
-    return fmt::format("  {:<24}{:>10}{:>11}{:>8}{:>11}{:>12}{:>13}\n", cells...);
+    return fmt::format("  {:<24}{:>10}{:>11}{:>7}{:>8}{:>11}{:>12}{:>13}\n", cells...);
   };
   const auto percent = [](auto part, std::uint64_t whole) {
     if (whole == 0) return std::string("-");
     return fmt::format("{:.1f}%", 100 * static_cast<double>(part) / static_cast<double>(whole));
   };
   std::string out = "\nBy kind of scenario\n";
-  out += row("", "scenarios", "violations", "good", "available", "confidence", "within 15 m");
+  out += row("", "scenarios", "violations", "worst", "good", "available", "confidence", "within 15 m");
   for (const auto& [name, kind] : by_kind) {
-    out += row(name, kind.scenarios, kind.violations, percent(kind.good, kind.eligible),
-               percent(kind.available, kind.eligible), percent(kind.confidence_sum, kind.fixes),
-               percent(kind.within_15_m, kind.fixes));
+    out += row(name, kind.scenarios, kind.violations, fmt::format("{:.2f}", kind.worst),
+               percent(kind.good, kind.eligible), percent(kind.available, kind.eligible),
+               percent(kind.confidence_sum, kind.fixes), percent(kind.within_15_m, kind.fixes));
   }
   return out;
 }
@@ -74,17 +75,18 @@ void KindTotals::merge(const KindTotals& other) {
   fixes += other.fixes;
   within_15_m += other.within_15_m;
   confidence_sum += other.confidence_sum;
+  worst = std::max(worst, other.worst);
 }
 
 void Totals::merge(const Totals& other) {
-  if (setup != other.setup)
-    throw InputError("these sweeps differ in their signal, size, audit, focus or starting scenario");
+  if (setup != other.setup) throw InputError("these sweeps differ in their options, or one is a hunt");
   for (const std::uint64_t seed : other.seeds) {
     if (seeds.contains(seed)) throw InputError(fmt::format("seed {} would count twice", seed));
   }
   seeds.insert(other.seeds.begin(), other.seeds.end());
   tally.merge(other.tally);
   for (const auto& [name, kind] : other.by_kind) by_kind[name].merge(kind);
+  scenarios += other.scenarios;
   failed += other.failed;
   cpu_s += other.cpu_s;
   keep_first(failures, other.failures, kMaxFailures, &Failure::seed);
@@ -92,48 +94,49 @@ void Totals::merge(const Totals& other) {
              [](const CloseCall& call) { return std::pair(-call.error_over_bound, call.seed); });
 }
 
-Totals totals_of(const Setup& setup, std::uint64_t seed, const check::Tally& tally) {
-  Totals totals;
-  totals.setup = setup;
-  totals.seeds = {seed};
-  totals.tally = tally;
-  const world::World world(scenario_of(setup, seed));
-  for (const std::string& name : kinds_of(world.scenario())) totals.by_kind[name] = kind_totals(tally);
-  const check::Worst& worst = tally.error_over_bound;
-  if (worst.value > 0) {
-    totals.close_calls = {{seed, worst.value, circumstances(world, worst.device, worst.epoch)}};
+void Totals::add(std::uint64_t seed, const world::World& world, const check::Tally& found,
+                 const std::vector<std::string>& kinds) {
+  seeds = {seed};
+  ++scenarios;
+  tally.merge(found);
+  for (const std::string& name : kinds) by_kind[name].merge(kind_totals(found));
+  const check::Worst& worst = found.error_over_bound;
+  if (worst.value > (close_calls.empty() ? 0 : close_calls.front().error_over_bound)) {
+    close_calls = {
+        {seed, worst.value, circumstances(world, worst.device, worst.epoch), to_toml(world.scenario())}};
   }
-  if (tally.breaches() == 0) return totals;
-  std::vector<std::string> lines;
-  for (const auto& [promise, found] : tally.broken) {
-    const std::string example = found.examples.empty() ? "" : found.examples.front();
-    lines.push_back(fmt::format("{} ({} times): {}", promise, found.count, example));
-  }
-  if (tally.violations > 0 && !totals.close_calls.empty()) {
+  // A violation takes the place of any lesser failure.
+  if (found.breaches() == 0 || (failed > 0 && found.violations == 0)) return;
+  std::vector<std::string> lines = check::broken_lines(found);
+  if (found.violations > 0 && worst.value > 0) {
     lines.push_back(fmt::format("the worst is {:.2f} times its bound: {}", worst.value,
-                                totals.close_calls.front().circumstances));
+                                circumstances(world, worst.device, worst.epoch)));
   }
-  totals.failed = 1;
-  totals.failures = {{seed, fmt::format("{}", fmt::join(lines, "\n    "))}};
-  return totals;
+  failed = 1;
+  failures = {{seed, fmt::format("{}", fmt::join(lines, "\n    ")), to_toml(world.scenario())}};
 }
 
 Totals totals_of_crash(const Setup& setup, std::uint64_t seed, std::string what) {
-  Totals totals = totals_of(setup, seed, {});
-  totals.failed = 1;
+  Totals totals;
+  totals.setup = setup;
+  totals.seeds = {seed};
+  totals.scenarios = totals.failed = 1;
   totals.failures = {{seed, std::move(what)}};
   return totals;
 }
 
 std::string repeat_command(const Setup& setup, std::uint64_t seed) {
-  return fmt::format("canopy sweep --first-seed {} --count 1 --signal {}{}{}", seed, setup.signal,
-                     scenario_options(setup), setup.audit ? "" : " --no-audit");
+  return fmt::format("canopy {} --first-seed {} --count 1 --signal {}{}{}{}",
+                     setup.steps > 0 ? "hunt" : "sweep", seed, setup.signal, scenario_options(setup),
+                     setup.audit ? "" : " --no-audit", setup.solo ? "" : " --no-solo");
 }
 
 std::string describe(const Setup& setup, const Failure& failure) {
-  return fmt::format(
-      "FAILED seed {0}: {1}\n    repeat: {2}\n    its scenario file: canopy sweep --print {0}{3}\n",
-      failure.seed, failure.what, repeat_command(setup, failure.seed), scenario_options(setup));
+  const std::string file = setup.steps > 0 ? ""
+                                           : fmt::format("    its scenario file: canopy sweep --print {}{}\n",
+                                                         failure.seed, scenario_options(setup));
+  return fmt::format("FAILED seed {}: {}\n    repeat: {}\n{}", failure.seed, failure.what,
+                     repeat_command(setup, failure.seed), file);
 }
 
 std::string describe(const Totals& totals) {
@@ -141,14 +144,14 @@ std::string describe(const Totals& totals) {
   std::string out = fmt::format(
       "{} scenarios, {} signal, {:.0f} CPU-seconds: {} fixes ({} covered) in {} independent cluster-epochs, "
       "{} violations\n\n",
-      totals.seeds.size(), totals.setup.signal, totals.cpu_s, tally.fixes,
-      tally.fixes - tally.uncovered_fixes, tally.cluster_epochs, tally.violations);
+      totals.scenarios, totals.setup.signal, totals.cpu_s, tally.fixes, tally.fixes - tally.uncovered_fixes,
+      tally.cluster_epochs, tally.violations);
   out += check::describe(tally) + describe_kinds(totals.by_kind);
   if (!totals.close_calls.empty()) out += "\nLargest error over bound\n";
   for (const CloseCall& call : totals.close_calls) {
     out += fmt::format("  {:.2f}  seed {}, {}\n", call.error_over_bound, call.seed, call.circumstances);
   }
-  out += fmt::format("\n{} of {} scenarios failed\n", totals.failed, totals.seeds.size());
+  out += fmt::format("\n{} of {} seeds failed\n", totals.failed, totals.seeds.size());
   for (std::size_t k = 0; k < std::min(totals.failures.size(), kFailuresShown); ++k) {
     out += describe(totals.setup, totals.failures[k]);
   }
@@ -160,6 +163,7 @@ std::string format_totals(const Totals& totals) {
   const json object = {{"sweep_format", kFormatVersion},
                        {"setup", totals.setup},
                        {"seeds", totals.seeds},
+                       {"scenarios", totals.scenarios},
                        {"tally", check::tally_to_json(totals.tally)},
                        {"by_kind", totals.by_kind},
                        {"failed", totals.failed},
@@ -178,6 +182,7 @@ Totals parse_totals(std::string_view text) {
     Totals totals;
     object.at("setup").get_to(totals.setup);
     object.at("seeds").get_to(totals.seeds);
+    totals.scenarios = object.value("scenarios", totals.seeds.size());
     totals.tally = check::tally_from_json(object.at("tally"));
     object.at("by_kind").get_to(totals.by_kind);
     object.at("failed").get_to(totals.failed);
@@ -191,28 +196,13 @@ Totals parse_totals(std::string_view text) {
 }
 
 void write_totals(const Totals& totals, const std::filesystem::path& file) {
-  const std::filesystem::path draft = file.string() + ".part";
-  std::ofstream out(draft);
-  out << format_totals(totals);
-  out.close();
-  if (!out || std::rename(draft.c_str(), file.c_str()) != 0) {
-    const std::string cause = std::strerror(errno);
-    std::remove(draft.c_str());
-    throw InputError(fmt::format("cannot write {}: {}", file.string(), cause));
-  }
+  run::replace_file(file, format_totals(totals));
 }
 
 Totals read_totals(const std::filesystem::path& file) {
+  const std::string text = os::read_file(file, kMaxFileBytes);
   try {
-    std::error_code error;
-    const std::uintmax_t bytes = std::filesystem::file_size(file, error);
-    if (error) throw InputError(error.message());
-    if (bytes > kMaxFileBytes) throw InputError(fmt::format("it has more than {} bytes", kMaxFileBytes));
-    const std::ifstream in(file);
-    if (!in) throw InputError(std::strerror(errno));
-    std::ostringstream text;
-    text << in.rdbuf();
-    return parse_totals(text.str());
+    return parse_totals(text);
   } catch (const InputError& error) {
     throw InputError(fmt::format("cannot read {}: {}", file.string(), error.what()));
   }

@@ -6,12 +6,14 @@
 
 #include "check/tally.h"
 #include "sweep/setup.h"
+#include "world/world.h"
 
 namespace canopy::sweep {
 
 struct Failure {
   std::uint64_t seed = 0;
   std::string what;
+  std::string toml{};  // its scenario, unless it crashed
 };
 
 // A scenario's largest ratio of error to bound.
@@ -19,6 +21,7 @@ struct CloseCall {
   std::uint64_t seed = 0;
   double error_over_bound = 0;
   std::string circumstances;
+  std::string toml{};
 };
 
 // The counts of the scenarios of one kind.
@@ -31,6 +34,7 @@ struct KindTotals {
   std::uint64_t fixes = 0;
   std::uint64_t within_15_m = 0;
   double confidence_sum = 0;
+  double worst = 0;  // error over bound
 
   void merge(const KindTotals& other);
 };
@@ -40,20 +44,23 @@ struct Totals {
   static constexpr std::size_t kMaxCloseCalls = 10;
 
   Setup setup;
-  std::set<std::uint64_t> seeds;  // every scenario that was run, failed ones too
+  std::set<std::uint64_t> seeds;  // all that were run, failed ones too
+  std::uint64_t scenarios = 0;    // a hunt runs several for each seed
   check::Tally tally;
   std::map<std::string, KindTotals> by_kind;
-  std::uint64_t failed = 0;
+  std::uint64_t failed = 0;            // seeds
   std::vector<Failure> failures;       // those of the lowest seeds
   std::vector<CloseCall> close_calls;  // the closest first
   double cpu_s = 0;
 
+  // Counts one more scenario of the one seed that these totals are of, in the table's rows `kinds`.
+  void add(std::uint64_t seed, const world::World& world, const check::Tally& found,
+           const std::vector<std::string>& kinds);
   // Throws InputError if the setups differ, or if a seed would count twice.
   void merge(const Totals& other);
 };
 
-// The totals of one scenario that ran to its end, and of one that did not.
-Totals totals_of(const Setup& setup, std::uint64_t seed, const check::Tally& tally);
+// The totals of a seed that did not run to its end.
 Totals totals_of_crash(const Setup& setup, std::uint64_t seed, std::string what);
 
 // The command that runs just this seed again.

@@ -24,13 +24,14 @@ void vary(Dice& dice, Event& event) {
   nudge(dice, event.sync_ms, 5000);
   nudge(dice, event.jump_us, 2e6);
   nudge(dice, event.jump_ppm, 2);
-  nudge(dice, event.db, 99);
+  nudge(dice, event.db, event.kind == world::EventKind::kFade ? 99 : 30);
   nudge(dice, event.gap_ms, 900);
   nudge(dice, event.excess_m, 5000);
   nudge(dice, event.jn_db, 30);
   nudge(dice, event.position_m, 10000);
   nudge(dice, event.offset_m, 5000);
-  nudge(dice, event.speed_m_s, 30);
+  nudge(dice, event.speed_m_s, 100);
+  nudge(dice, event.time_s, 1e6);
 }
 
 void vary_faults(Dice& dice, world::Scenario& scenario) {

@@ -24,7 +24,7 @@ TEST(RandomScenario, ItsPrintedFormIsTheSameScenario) {
 
 TEST(RandomScenario, EveryPairOfFaultsOverlapsSomewhere) {
   std::set<std::pair<world::EventKind, world::EventKind>> pairs;
-  for (std::uint64_t seed = 0; seed < 500; ++seed) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     const std::vector<world::Event> events = random_scenario(seed).events;
     for (std::size_t later = 0; later < events.size(); ++later) {
       for (std::size_t earlier = 0; earlier < later; ++earlier) {
@@ -83,7 +83,7 @@ TEST(Near, VariationsDifferLoadAndKeepTheEnvelopesSettings) {
 }
 
 TEST(Totals, OpenWithoutTheKeysOfFocusAndNear) {
-  nlohmann::json stored = nlohmann::json::parse(format_totals(totals_of({}, 4, {})));
+  nlohmann::json stored = nlohmann::json::parse(format_totals(totals_of_crash({}, 4, "gone")));
   stored["setup"] = {{"signal", "samples"}, {"size", 500}, {"audit", true}};
   EXPECT_EQ(parse_totals(stored.dump()).setup, (sweep::Setup{.signal = "samples", .size = 500}));
 }
@@ -102,9 +102,12 @@ TEST(Circumstances, NameTheFaultsOfTheDeviceAndOfItsNeighbours) {
 Totals example(std::uint64_t seed, double ratio) {
   check::Tally tally;
   tally.fixes = 10;
-  tally.error_over_bound = {ratio, 1, world::World(random_scenario(seed)).first_epoch() + 2};
+  const world::World world(random_scenario(seed));
+  tally.error_over_bound = {ratio, 1, world.first_epoch() + 2};
   if (ratio > 1) tally.breach("bounds", "too far");
-  return totals_of(Plan{}.setup, seed, tally);
+  Totals totals;
+  totals.add(seed, world, tally, kinds_of(world.scenario()));
+  return totals;
 }
 
 TEST(Totals, AddUpThroughTheirFilesAndNameTheFailingSeed) {

@@ -1,0 +1,1 @@
+canopy_library(hunt canopy_sweep)

@@ -1,0 +1,93 @@
+#include "hunt/threats.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "hunt/faults.h"
+#include "hunt/setting.h"
+
+namespace canopy::hunt {
+namespace {
+
+struct Threat {
+  std::string_view name;
+  void (Faults::*add)();
+  bool needs_ten;  // the envelope covers it only among ten sound neighbours
+};
+
+constexpr std::array<Threat, 11> kThreats{{
+    {"noise", &Faults::nothing, false},
+    {"satellites", &Faults::reflections, false},
+    {"interference", &Faults::interference, false},
+    {"liars", &Faults::liars, true},
+    {"repeater", &Faults::repeater, true},
+    {"ranges", &Faults::ranges, true},
+    {"time", &Faults::time, false},
+    {"barometer", &Faults::barometer, false},
+    {"ride", &Faults::ride, false},
+    {"assistance", &Faults::assistance, false},
+    {kAlone, &Faults::nothing, false},
+}};
+
+Shape draw_shape(Genome& genome, const Threat& threat, bool small) {
+  const int few = threat.needs_ten ? 0 : 15;
+  const int alone = threat.name == kAlone ? 0 : few;
+  return static_cast<Shape>(genome.pick("shape", {35, 10, 6, 8, 10, small ? 0 : 8, 8, few, alone}));
+}
+
+// From the first instant, during the cold start, or once all has settled; and briefly, or to the end.
+world::Interval draw_span(Genome& genome, double duration_s) {
+  constexpr std::array<world::Interval, 3> kStartsS{{{0, 0}, {1, 10}, {11, 30}}};
+  const world::Interval starts_s = kStartsS[genome.pick("onset class", {3, 1, 6})];
+  const double from_s =
+      std::min(genome.uniform("onset", starts_s.low, starts_s.high), std::round(duration_s * 0.6));
+  const double rest_s = duration_s - from_s;
+  return {from_s,
+          from_s + (genome.chance("lasts to the end", 0.7) ? rest_s : genome.scale("lasts", 0.5, rest_s))};
+}
+
+}  // namespace
+
+std::vector<std::string> threat_names() {
+  std::vector<std::string> names;
+  for (const Threat& threat : kThreats) names.emplace_back(threat.name);
+  return names;
+}
+
+void require_threat(std::string_view name) {
+  if (std::ranges::find(kThreats, name, &Threat::name) == kThreats.end())
+    throw InputError(
+        fmt::format("\"{}\" is not a threat; the threats are {}", name, fmt::join(threat_names(), ", ")));
+}
+
+world::Scenario aimed_scenario(std::string_view name, Genome& genome, gnss::SystemSet systems, int size) {
+  require_threat(name);
+  const auto* threat = std::ranges::find(kThreats, name, &Threat::name);
+  const bool minutes = genome.chance("lasts minutes", 0.12);
+  world::Scenario scenario = draw_setting(genome, draw_shape(genome, *threat, minutes), systems, minutes);
+  double devices = 0;
+  for (const world::Venue& venue : scenario.venues) devices += venue.devices.high * venue.copies;
+  const double shortest_s = name == kAlone ? 50 : 16;
+  scenario.duration_s = minutes ? std::round(genome.scale("minutes", 120, 600))
+                                : std::clamp(std::round(size / devices), shortest_s, 600.0);
+  // A device that fixes well by itself has the most to lose.
+  if (name == kAlone) {
+    const double level_dbhz = genome.integer("solo level", 22, 42);
+    scenario.venues.back().cn0_dbhz = {level_dbhz, level_dbhz + 5};
+    const double hall_dbhz = genome.integer("weak hall level", -15, 20);
+    if (genome.chance("has weak hall", 0.6)) scenario.venues.front().cn0_dbhz = {hall_dbhz, hall_dbhz + 5};
+  }
+
+  Faults faults(genome, scenario, draw_span(genome, scenario.duration_s));
+  (faults.*threat->add)();
+  if (genome.chance("has second threat", 0.3)) {
+    const Threat& second = kThreats[genome.integer("second threat", 0, kThreats.size() - 1)];
+    if (second.add != threat->add) (faults.*second.add)();
+  }
+  const int covers = genome.pick("covers", {5, 3, 2});
+  for (int k = 0; k < covers; ++k) faults.cover(fmt::format("cover {}", k));
+  return scenario;
+}
+
+}  // namespace canopy::hunt

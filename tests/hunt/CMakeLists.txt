@@ -1,0 +1,1 @@
+canopy_test(hunt canopy_hunt)
