@@ -23,10 +23,13 @@ constexpr double kAssistedRampGain = 0.5;
 constexpr std::int64_t kSameTimeMs = 45;
 // One whose code is further off than this, and than the oscillator can have drifted, shows a step.
 constexpr double kSteadyClockM = 150;
+constexpr double kDriftMS = 15;
 
 // A slower ride is within the Doppler of a walker's echoes. The faster is past the envelope's 100 m/s.
 constexpr double kLeastCarriedMS = 2;
 constexpr double kMostCarriedMS = 130;
+// A search at rest still finds a slower one.
+constexpr double kLeastRideMS = 6;
 // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
 constexpr double kWanderM2 = 40 * 40;
 
@@ -65,6 +68,13 @@ Reference Aim::assisted(Epoch epoch) const {
   return assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(clock(epoch).middle)));
 }
 
+Vec2 Aim::assisted_ride_m_s() const {
+  const Vec2 ride_m_s = (assisted_m_s_[0] + assisted_m_s_[1]) / 2 - assisted_.velocity_m_s;
+  const bool steady = (assisted_m_s_[0] - assisted_m_s_[1]).norm() < kLeastRideMS;
+  return steady && ride_m_s.norm() > kLeastRideMS && ride_m_s.norm() < kMostCarriedMS ? ride_m_s
+                                                                                      : Vec2::Zero();
+}
+
 void Aim::assist(const hal::Assistance& assistance) {
   const double clock_rate = assistance.frequency_ppm * 1e-6;
   if (!is_valid(assisted_)) {
@@ -73,6 +83,10 @@ void Aim::assist(const hal::Assistance& assistance) {
         assistance.at + std::llround((kMiddleS - assistance.time.fraction) * (1 + clock_rate) * 1e9);
   } else {
     follow_oscillator(assistance);
+    Reference there = assisted_;
+    there.ecef = gnss::to_ecef(assistance.position);
+    const double elapsed_s = std::max(static_cast<double>(assistance.at - assistance_.at) * 1e-9, 0.5);
+    assisted_m_s_ = {assisted_.offset_to(there).head<2>() / elapsed_s, assisted_m_s_[0]};
   }
   assisted_.clock_rate = clock_rate;
   assisted_.ecef = gnss::to_ecef(assistance.position);
@@ -142,8 +156,7 @@ void Aim::replace(Reference reference) {
   const Reference& before = present_clock();
   const auto [ahead_ms, rest_m] = split_time(seconds_ahead(reference, before));
   const double unseen_s = held_ ? static_cast<double>(before.epoch - held_at_) : 0;
-  const double drift_m =
-      assistance_.frequency_limit_ppm * 1e-6 * kLightSpeed * std::max(unseen_s - 1, 0.0) / 2;
+  const double drift_m = kDriftMS * std::max(unseen_s - 1, 0.0);
   if (held_ && std::abs(ahead_ms) <= kSameTimeMs)
     reference.advance_clock(static_cast<double>(-ahead_ms) * 1e-3);
   const Epoch epoch = before.epoch;
@@ -231,8 +244,8 @@ void Aim::retune(double clock_rate) {
   if (reference_) reference_->clock_rate = clock_rate;
 }
 
-void Aim::correct_carrier(double error_hz, double sigma_hz) {
-  if (reference_) ClockModel::correct_carrier(error_hz, sigma_hz, *reference_);
+void Aim::set_carrier_offset(double hz) {
+  if (reference_) reference_->carrier_offset_hz = hz;
 }
 
 void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {

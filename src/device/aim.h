@@ -18,6 +18,8 @@ class Aim {
   // The assistance's place, time and frequency, on a clock that runs on without its wander. It is named for
   // the epoch that the assistance takes `epoch` of the device's own clock to be.
   Reference assisted(Epoch epoch) const;
+  // The velocity of the assistance's place, if that has lately moved steadily and faster than a walk.
+  Vec2 assisted_ride_m_s() const;
 
   const std::optional<Reference>& reference() const { return reference_; }
   Standing standing() const { return standing_; }
@@ -51,8 +53,7 @@ class Aim {
   void steer(const Solution& solution, const Sky& sky, bool confirmed);
   void coast();
   void retune(double clock_rate);
-  // This device's own carrier lay this far above where the solution puts it.
-  void correct_carrier(double error_hz, double sigma_hz);
+  void set_carrier_offset(double hz);
 
   // Moves on to an epoch, in which the device walks at this velocity.
   void roll(Epoch epoch, const Vec2& velocity_m_s);
@@ -69,6 +70,7 @@ class Aim {
 
   hal::Assistance assistance_;
   Reference assisted_;
+  std::array<Vec2, 2> assisted_m_s_{Vec2::Zero(), Vec2::Zero()};  // over the last two renewals
   std::optional<Reference> reference_;
   std::optional<Reference> held_;  // the last reference that knew the time
   Epoch held_at_ = 0;

@@ -22,11 +22,6 @@ constexpr double kDivergenceSigmas = 4;
 constexpr std::size_t kLeastDivergences = 3;
 constexpr std::size_t kMostDivergences = 20;
 
-// Echoes hold a walker's own Doppler off by a few hertz.
-constexpr double kCarrierScatterHz = 3;
-constexpr double kCarrierSigmas = 4;
-constexpr double kCarrierGain = 0.2;
-
 }  // namespace
 
 void separate_carrier(double hz, Reference& reference) {
@@ -79,15 +74,6 @@ void ClockModel::follow_divergence(Reference& reference) {
     separate_carrier(-middle_m_s / gnss::kWavelengthM, reference);
   }
   divergences_m_s_.clear();
-}
-
-void ClockModel::correct_carrier(double error_hz, double sigma_hz, Reference& reference) {
-  const double variance = square(sigma_hz) + square(kCarrierScatterHz);
-  if (square(error_hz) > square(kCarrierSigmas) * variance) {
-    reference.carrier_offset_hz += error_hz;
-  } else if (reference.carrier_offset_hz != 0) {
-    reference.carrier_offset_hz += kCarrierGain * square(kCarrierScatterHz) / variance * error_hz;
-  }
 }
 
 }  // namespace canopy::device

@@ -19,8 +19,6 @@ class ClockModel {
   // The reference has been replaced, so its next error says nothing of the ramp or the carrier.
   void restart();
   void correct(const ClockError& error, Reference& reference);
-  // This device's own slices showed the carrier this far above where the pooled solution puts it.
-  static void correct_carrier(double error_hz, double sigma_hz, Reference& reference);
 
  private:
   void follow_divergence(Reference& reference);

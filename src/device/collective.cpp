@@ -9,7 +9,6 @@ namespace canopy::device {
 namespace {
 
 constexpr double kLatticeStepM = 150;
-// Above this a satellite's score grows only slowly, so that no one or two can make a detection.
 constexpr float kCompressAbove = 4;
 constexpr double kMostRateMS = 850;
 
@@ -21,13 +20,10 @@ Eigen::ArrayXf normalise(const hal::LagProfile& profile) {
   Eigen::ArrayXf lags = Eigen::Map<const Eigen::ArrayXf>(profile.data(), hal::kSamplesPerMs);
   lags -= lags.mean();
   lags /= std::sqrt(lags.square().mean() + 1e-12F);
-  const auto compress = [](float z) {
-    return z > kCompressAbove ? kCompressAbove + std::log1p(z - kCompressAbove) : z;
-  };
   Eigen::ArrayXf scores(2 * kClockCells);
   for (int k = 0; k < hal::kSamplesPerMs; ++k) {
-    scores[2 * k] = compress(lags[k]);
-    scores[2 * k + 1] = compress((lags[k] + lags[(k + 1) % hal::kSamplesPerMs]) * kBetween);
+    scores[2 * k] = compressed_score(lags[k]);
+    scores[2 * k + 1] = compressed_score((lags[k] + lags[(k + 1) % hal::kSamplesPerMs]) * kBetween);
   }
   scores.tail(kClockCells) = scores.head(kClockCells);
   return scores;
@@ -41,6 +37,16 @@ int highest_near(const Eigen::ArrayXf& scores, int centre, int reach) {
 }
 
 }  // namespace
+
+float compressed_score(float sigmas) {
+  return sigmas > kCompressAbove ? kCompressAbove + std::log1p(sigmas - kCompressAbove) : sigmas;
+}
+
+// A sum of powers has a longer tail than a Gaussian. Its cube root does not (Wilson and Hilferty).
+double gaussian_sigmas(double sigmas, double looks) {
+  const double root = std::sqrt(looks);
+  return 3 * root * (std::cbrt(1 + sigmas / root) - 1 + 1 / (9 * looks));
+}
 
 Vec2 lattice_point(int index) {
   static constexpr std::array<std::array<int, 2>, kLatticePoints> kSteps{{{0, 0},
@@ -89,18 +95,20 @@ double Collective::sum_at(const Detection& detection) const {
   return sum;
 }
 
-// A sum of powers has a longer tail than a Gaussian. Its cube root does not (Wilson and Hilferty).
 double Collective::sigmas_of(double sum) const {
-  const double root = std::sqrt(looks_);
-  return 3 * root *
-         (std::cbrt(1 + sum / std::sqrt(static_cast<double>(sky_.size())) / root) - 1 + 1 / (9 * looks_));
+  return gaussian_sigmas(sum / std::sqrt(static_cast<double>(sky_.size())), looks_);
+}
+
+std::pair<int, int> Collective::lags_of(std::size_t satellite, const Detection& detection) const {
+  const int at = cell(satellite, detection);
+  return {at / 2, wrapped(at + 1) / 2};
 }
 
 double Collective::power(const Detection& detection) const {
   double sum = 0;
   for (std::size_t s = 0; s < sky_.size(); ++s) {
-    const int at = cell(s, detection);
-    sum += profiles_[s][at / 2] + profiles_[s][wrapped(at + 1) / 2];
+    const auto [early, late] = lags_of(s, detection);
+    sum += profiles_[s][early] + profiles_[s][late];
   }
   return sum / (2 * looks_);
 }

@@ -32,6 +32,12 @@ struct Candidate {
 // Cells in the upper half are late signals.
 double clock_of_cell_m(int cell);
 
+// A satellite's score in standard deviations, which grows only slowly once it is clear, so that no one or two
+// satellites can make a detection.
+float compressed_score(float sigmas);
+// The Gaussian deviations that noise passes as rarely as a sum of `looks` powers passes these.
+double gaussian_sigmas(double sigmas, double looks);
+
 class Collective {
  public:
   // `profiles` are in the order of the sky, each the sum of about `blocks` blocks.
@@ -44,6 +50,8 @@ class Collective {
   std::optional<Detection> faraway(double position_limit_m, double time_limit_s) const;
   // The satellites' total power at a detection, uncompressed: it tells a main lobe from a sidelobe.
   double power(const Detection& detection) const;
+  // The lags on each side of a satellite's peak at a detection.
+  std::pair<int, int> lags_of(std::size_t satellite, const Detection& detection) const;
 
  private:
   struct Peak {

@@ -28,6 +28,8 @@ std::vector<Lead> leads_of(const Pool& pool, std::span<const NamedGrid* const> g
                      standing,
                      carried_m_s.norm() > kLeastCarriedMS ? carried_m_s : Vec2::Zero(),
                      {named.id.device}});
+    leads.back().reference.velocity_m_s =
+        pool.neighbourhood.own_motion().velocity_m_s + leads.back().carried_m_s;
   }
   return leads;
 }
@@ -40,6 +42,7 @@ double distance_m(const Reference& a, const Reference& b) {
   const double late_s = a.since_middle_s(b.middle) - static_cast<double>(b.epoch - a.epoch);
   return std::sqrt((a.ecef - b.ecef).squaredNorm() / 2 + square(split_time(late_s).rest_m) +
                    square(late_s * kTypicalRateMS) +
+                   ((a.velocity_m_s - b.velocity_m_s) / gnss::kWavelengthM * kMetresPerHz).squaredNorm() / 2 +
                    square((a.clock_rate - b.clock_rate) * gnss::kCarrierHz * kMetresPerHz));
 }
 

@@ -1,41 +1,63 @@
-// Runs the cold start: decides when to search and how, and pools the cluster's ballots.
+// Decides which searches a device runs in each epoch, and turns what they and peers' ballots find into
+// trials.
 #pragma once
 
 #include "device/aim.h"
+#include "device/carrier_monitor.h"
+#include "device/doppler_search.h"
 #include "device/poll.h"
 
 namespace canopy::device {
 
 class Finder {
  public:
-  explicit Finder(std::uint64_t entropy) : planner_(entropy), random_(~entropy) {}
+  explicit Finder(std::uint64_t entropy)
+      : planner_(entropy), random_(~entropy), phase_(static_cast<unsigned>(random_())) {}
 
-  // Starts a round for this epoch if the device needs one. `led` says that confirmed peers show where to
+  // Starts this epoch's cold search if the device needs one. `led` says that confirmed peers show where to
   // look.
   void begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, std::size_t neighbours,
              bool led, double to_s);
-  // Starts a search of the secondary codes at the reference, whose sky this is, if the time needs one.
-  void begin_time_search(const Aim& aim, const Sky& sky, double to_s);
-  PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
+  // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
+  void begin_at_reference(const Aim& aim, const Sky& sky, double to_s);
   void advance(hal::Correlator& correlator);
-  // Ends the round, and returns the ballot for peers, or nothing.
+  // Ends the searches, and returns the ballot for peers, or nothing.
   Bytes finish();
-  // After an epoch without signal: where this device's round, or else everyone's ballots, say to look.
+  PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
+
+  // After an epoch without signal: where this device's searches, or else everyone's ballots, say to look.
   std::optional<Reference> conclude(const Aim& aim, Epoch epoch, const Pool& pool,
                                     const std::map<DeviceId, Ballot>& ballots);
-  // After an epoch with signal.
-  void rest();
+  // After an epoch whose solution the aim has been steered by. `own` is null unless it was aimed there.
+  void follow_up(Aim& aim, const Solution& solution, const Grid* own,
+                 std::span<const NamedGrid* const> grids);
 
  private:
+  enum class Warm : std::uint8_t { kNone, kVelocity, kCarrier };
+
+  Warm choose_warm_search(const Aim& aim);
+  void begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, double to_s);
+  Reference with_tuner_offset(Reference found, const Aim& aim) const;
+
   SearchPlanner planner_;
   std::mt19937_64 random_;
-  std::optional<SearchRound> round_;
-  std::optional<SearchResult> result_;
-  std::optional<PilotSearch> pilot_search_;
+  unsigned phase_;  // so that a cluster's devices take turns at each kind of search
   Poll poll_;
+  CarrierMonitor carrier_;
   int lost_epochs_ = 0;
   int rounds_ = 0;
+  int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool resting_ = false;
+  std::size_t usual_satellites_ = 0;
+  bool lost_satellites_ = false;
+
+  // Of the open epoch.
+  Warm warm_ = Warm::kNone;
+  bool is_second_look_ = false;
+  std::optional<SearchRound> round_;
+  std::optional<SearchResult> result_;
+  std::optional<DopplerSearch> doppler_search_;
+  std::optional<PilotSearch> pilot_search_;
 };
 
 }  // namespace canopy::device

@@ -59,7 +59,7 @@ void Navigator::begin(Epoch epoch, double to_s, const hal::Capabilities& capabil
     window_.emplace(*reference, sky(*reference), to_s);
   deepener_.begin(epoch, aim_.reference());
   finder_.begin(epoch, aim_, navigation_, neighbours_, led_, to_s);
-  if (window_) finder_.begin_time_search(aim_, sky(window_->reference()), to_s);
+  if (window_) finder_.begin_at_reference(aim_, sky(window_->reference()), to_s);
 }
 
 void Navigator::advance(hal::Correlator& correlator) {
@@ -84,6 +84,7 @@ Navigator::Slices Navigator::slice() {
                  encode_grid(grid)};
   // The device sums its own grid as peers will decode it, so that a replay from the logs gives the same fix.
   own_ = open_grid(settings_.id, {epoch_, slices.grid->part, slices.grid->payload});
+  if (own_) own_->grid.reference = grid.reference;  // with what the wire leaves out
   if (!own_) slices.grid.reset();
   return slices;
 }
@@ -222,7 +223,7 @@ void Navigator::close(const Inbox& inbox) {
       self_trust_.vouch(*own_, fusion_.is_placed ? fusion_.corroboration.firm() : Testimony{});
     aim_.steer(*fusion_.solution, sky(aim_.clock(epoch_)), confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
-    finder_.rest();
+    finder_.follow_up(aim_, *fusion_.solution, own_ && own_is_aimed ? &own_->grid : nullptr, grids_);
   } else {
     if (const auto offset_hz = own_is_aimed ? common_offset_hz(window_->tracks()) : std::nullopt;
         offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz) {

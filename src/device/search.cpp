@@ -6,11 +6,6 @@
 namespace canopy::device {
 namespace {
 
-// A 20 ms sum loses 0.6 dB on average between guesses this far apart.
-constexpr int kStepHz = 35;
-// Covers 10 ppm either way.
-constexpr int kMostSteps = 900;
-constexpr int kHalfBitMs = 10;
 // For each satellite: in a whole quick round, and in one of its guesses.
 constexpr double kQuickBlocks = 100;
 constexpr double kMostQuickBlocks = 20;
@@ -20,9 +15,8 @@ constexpr double kNearbySigmas = 5.7;
 constexpr double kFarawaySigmas = 7.3;
 // Two or three strong satellites can make a false detection nearby, which the true one far away must beat.
 constexpr double kFarawayLead = 1.2;
-// Assistance may be this far off while it claims to be near.
-constexpr double kLeastFarawayM = 10'500;
-constexpr double kLeastFarawayS = 2.5;
+// Slower than this, one guess of the frequency shows most satellites.
+constexpr double kLeastMotionMS = 8;
 
 }  // namespace
 
@@ -35,36 +29,9 @@ Reference corrected(const Reference& centre, const Guess& guess, const Detection
   return result;
 }
 
-SearchPlan SearchPlanner::next(double frequency_limit_ppm, bool quick) {
-  const double limit_hz = frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
-  const int steps = std::clamp(static_cast<int>(std::ceil(2 * limit_hz / kStepHz - 0.1)), 1, kMostSteps);
-  SearchPlan plan{{}, quick};
-  const auto guess = [&](int step, int edge_ms) {
-    return Guess{(2 * step - steps + 1) * kStepHz / 2, edge_ms};
-  };
-  if (quick) {
-    const auto edge_ms = static_cast<int>(random_() % 20) - kHalfBitMs;
-    for (int step = 0; step < steps; ++step) plan.guesses.push_back(guess(step, edge_ms));
-    return plan;
-  }
-  while (plan.guesses.size() < Ballot::kMostLists) {
-    if (deck_.empty()) {
-      const auto edge_ms = static_cast<int>(random_() % kHalfBitMs);
-      for (int step = 0; step < steps; ++step) {
-        deck_.push_back(guess(step, edge_ms));
-        deck_.push_back(guess(step, edge_ms - kHalfBitMs));
-      }
-      std::ranges::shuffle(deck_, random_);
-    }
-    plan.guesses.push_back(deck_.back());
-    deck_.pop_back();
-  }
-  return plan;
-}
-
 SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& plan, const SearchLimits& limits,
                          double from_s, double to_s)
-    : sky_(std::move(sky)), limits_(limits), quick_(plan.quick), result_{std::nullopt, {centre, {}}} {
+    : sky_(std::move(sky)), limits_(limits), quick_(plan.quick), result_{std::nullopt, 0, {centre, {}}} {
   const auto count = static_cast<double>(plan.guesses.size());
   const double blocks = std::clamp(std::floor(kQuickBlocks / count), 1.0, kMostQuickBlocks);
   const double span_s = std::min(quick_ ? (blocks + 1) * gnss::kBitS : to_s - from_s, to_s - from_s);
@@ -98,25 +65,44 @@ void SearchRound::advance(hal::Correlator& correlator) {
   }
 }
 
+std::optional<Detection> SearchRound::detect(const Collective& collective) const {
+  const Detection near = collective.nearby();
+  const auto far = collective.faraway(limits_.position_m, limits_.time_s);
+  if (far && far->sigmas > std::max(kFarawaySigmas, near.sigmas + kFarawayLead)) return far;
+  return near.sigmas > kNearbySigmas ? std::optional(near) : std::nullopt;
+}
+
 void SearchRound::judge(Trial& trial) {
   const std::vector<hal::LagProfile> profiles = std::exchange(trial.profiles, {});
   if (profiles.empty()) return;
-  const Collective collective(sky_, profiles, std::max(1.0, static_cast<double>(trial.lanes.front().done)));
-  if (!quick_) result_.ballot.lists.push_back({trial.guess, collective.candidates(Ballot::kCandidates)});
-
-  Detection detection = collective.nearby();
-  const auto far = collective.faraway(std::max(1.05 * limits_.position_m, kLeastFarawayM),
-                                      std::max(limits_.time_s, kLeastFarawayS));
-  if (far && far->sigmas > std::max(kFarawaySigmas, detection.sigmas + kFarawayLead)) detection = *far;
-  if (const double power = collective.power(detection);
-      detection.sigmas > kNearbySigmas && power > best_power_) {
-    best_power_ = power;
-    result_.found = corrected(result_.ballot.centre, trial.guess, detection);
+  blocks_ = std::max(1.0, static_cast<double>(trial.lanes.front().done));
+  const Collective collective(sky_, profiles, blocks_);
+  if (quick_) {
+    peaks_.add(profiles, trial.guess.oscillator_hz);
+  } else {
+    result_.ballot.lists.push_back({trial.guess, collective.candidates(Ballot::kCandidates)});
   }
+  const std::optional<Detection> detection = detect(collective);
+  if (!detection || collective.power(*detection) <= best_power_) return;
+  best_power_ = collective.power(*detection);
+  result_.found = corrected(result_.ballot.centre, trial.guess, *detection);
+  result_.sigmas = detection->sigmas;
+}
+
+void SearchRound::judge_motion() {
+  const Collective collective(sky_, peaks_.profiles(), blocks_);
+  const std::optional<Detection> detection = detect(collective);
+  const auto motion = detection ? peaks_.fit(sky_, collective, *detection, blocks_) : std::nullopt;
+  if (!motion || motion->power <= best_power_ || motion->velocity_m_s.norm() < kLeastMotionMS) return;
+  const Guess guess{static_cast<int>(std::lround(motion->oscillator_hz)), trials_.front().guess.edge_ms};
+  result_.found = corrected(result_.ballot.centre, guess, *detection);
+  result_.found->velocity_m_s += motion->velocity_m_s;
+  result_.sigmas = detection->sigmas;
 }
 
 SearchResult SearchRound::finish() {
   for (Trial& trial : trials_) judge(trial);
+  if (!peaks_.profiles().empty()) judge_motion();
   return result_;
 }
 

@@ -72,7 +72,9 @@ WorldChannel::WorldChannel(const world::World& world, DeviceId device)
 void WorldChannel::place_edge(std::int64_t index, Edge& edge) const {
   edge.index = index;
   edge.time_s = device_.oscillator().true_s(index * kMsPerSlot * kNsPerMs);
-  edge.clock_bias_s = device_.oscillator().bias_s(edge.time_s);
+  // As the mixer has it: it shapes carriers alone.
+  edge.clock_bias_s = device_.oscillator().bias_s(edge.time_s) -
+                      device_.oscillator().carrier_offset_hz() * edge.time_s / gnss::kCarrierHz;
   // A train carries its reflectors along, so only walking turns the echoes.
   edge.walked = device_.walk(edge.time_s).position - entry_position_;
   const world::Antenna antenna = device_.antenna(edge.time_s);

@@ -61,7 +61,7 @@ double Oscillator::Piece::frequency_at(double time_s) const {
 
 Oscillator::Oscillator(Key key, const ClockSettings& settings, double from_s, double to_s,
                        std::vector<ClockJump> jumps)
-    : noise_(key.with("noise")) {
+    : noise_(key.with("noise")), carrier_offset_hz_(key.with("tuner").uniform(settings.carrier_offset_hz)) {
   Random random(key.with("ramps"));
   origin_ns_ = static_cast<LocalNs>(random.uniform(1e6, 1e9)) * kNsPerMs;
   const double first_bias_s = random.uniform(0, 1e-3);

@@ -25,6 +25,8 @@ class Oscillator {
   double bias_s(double time_s) const;
   // The derivative of bias_s: positive if the oscillator runs fast.
   double frequency_error(double time_s) const;
+  // What the tuner adds to every carrier, beyond what the oscillator's error gives.
+  double carrier_offset_hz() const { return carrier_offset_hz_; }
 
   // Rounded to the nearest nanosecond.
   LocalNs local_ns(double time_s) const;
@@ -49,6 +51,7 @@ class Oscillator {
   double solve(double reading_s) const;
 
   Key noise_;
+  double carrier_offset_hz_;
   LocalNs origin_ns_ = 0;
   std::vector<Piece> pieces_;
   double most_ahead_s_ = 0;  // the largest bias at the end of a piece

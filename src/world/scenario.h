@@ -46,6 +46,7 @@ struct LinkChange {
 struct ClockSettings {
   Interval offset_ppm{-2, 2};
   Interval ramp_ppb_s{-2, 2};
+  Interval carrier_offset_hz{0, 0};  // of the tuner, apart from the sample clock
 };
 
 struct RangingSettings {

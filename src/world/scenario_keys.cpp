@@ -168,6 +168,7 @@ void visit_settings(Table& table, Scenario& scenario) {
   table.table("clock", [&](Table& clock) {
     clock.draw("offset_ppm", scenario.clock.offset_ppm, {-100, 100}, false);
     clock.draw("ramp_ppb_s", scenario.clock.ramp_ppb_s, {-100, 100}, false);
+    clock.draw("carrier_offset_hz", scenario.clock.carrier_offset_hz, {-5000, 5000}, false);
   });
   table.table("ranging", [&](Table& ranging) {
     ranging.real("sigma_m", scenario.ranging.sigma_m, {0, 1000}, kOptional);

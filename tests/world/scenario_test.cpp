@@ -23,7 +23,7 @@ TEST(Scenario, DefaultsAreTheDocumentedOnes) {
     "origin": {"lat_deg": 47.60, "lon_deg": -122.34, "height_m": 20}, "sample_rate_hz": 2048000,
     "link": {"kbit_s": 300, "range_m": 300, "delay_ms": [50, 300], "loss": 0.02, "duplicate": 0.005,
              "multicast": false},
-    "clock": {"offset_ppm": [-2, 2], "ramp_ppb_s": [-2, 2]},
+    "clock": {"offset_ppm": [-2, 2], "ramp_ppb_s": [-2, 2], "carrier_offset_hz": [0, 0]},
     "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true},
     "assist": {"position_m": 300, "time_ms": 20, "frequency_ppm": 0.1},
     "venue": [{"name": "central", "east_m": 0, "north_m": 0, "radius_m": 120, "floors": 2, "devices": [40, 40],
