@@ -15,28 +15,30 @@ const std::string kStrong = always("strong_satellite", "satellites = 3\ncn0_dbhz
 const std::string kJammed = always("jammer", "jn_db = 10\noffset_hz = 3000");
 const std::string kOpenSky = "cn0_dbhz = [40, 45]";
 
-// With twelve satellites in view.
-world::Scenario full_sky(const std::string& keys) {
-  world::Scenario scenario = venue(1, keys);
-  while (world::World(scenario).sky(0).prns().size() != 12) scenario.start_unix_s += 600;
+// With twelve satellites in view of GPS alone, or 28 of all systems.
+world::Scenario full_sky(const std::string& keys, bool all_systems = false) {
+  world::Scenario scenario = all_systems ? venue(1, keys, kAllSystems) : venue(1, keys);
+  while (world::World(scenario).sky(0).satellites().size() != (all_systems ? 28 : 12))
+    scenario.start_unix_s += 600;
   return scenario;
 }
 
 // The argument picks the instruction set: 0 is the best that the CPU has.
-void samples(benchmark::State& state, const std::string& keys) {
+void samples(benchmark::State& state, const std::string& keys, bool all_systems = false,
+             double alias_share = kAliasShare) {
   const std::vector<std::int64_t> targets = hwy::SupportedAndGeneratedTargets();
   const std::int64_t target = targets[std::min<std::size_t>(state.range(0), targets.size() - 1)];
   hwy::SetSupportedTargetsForTest(target);
   state.SetLabel(hwy::TargetName(target));
-  const world::World world(full_sky(keys));
-  IqGenerator generator(world, 1);
+  const world::World world(full_sky(keys, all_systems));
+  IqGenerator generator(world, 1, alias_share);
   std::vector<hal::Sample> frame(generator.samples_per_frame());
   int second = 0;
   for ([[maybe_unused]] auto _ : state) {
     const std::int64_t first = slot_at(world.device(1), second++ % kSeconds) * kMsPerSlot;
     for (int ms = 0; ms < 1000; ++ms) benchmark::DoNotOptimize(generator.fill(first + ms, frame));
   }
-  state.counters["satellites"] = static_cast<double>(world.sky(0).prns().size());
+  state.counters["satellites"] = static_cast<double>(world.sky(0).satellites().size());
   hwy::SetSupportedTargetsForTest(0);
 }
 
@@ -58,11 +60,11 @@ LocalNs after(const hal::Replica& replica) {
   return hal::time_of_sample(replica.first_sample) + 50 * kNsPerMs;
 }
 
-void correlations(benchmark::State& state, const std::string& keys) {
-  const world::World world(full_sky(keys));
+void correlations(benchmark::State& state, const std::string& keys, bool all_systems = false) {
+  const world::World world(full_sky(keys, all_systems));
   const auto replicas = matched_replicas(world);
   SimulatedCorrelator correlator(world, 1);
-  std::vector<hal::BlockGrid> grids(gnss::kMaxPrn);
+  std::vector<hal::BlockGrid> grids(gnss::kSatelliteIndices);
   int second = 0;
   for ([[maybe_unused]] auto _ : state) {
     for (const auto& each :
@@ -87,6 +89,11 @@ void scan(benchmark::State& state, const std::string& keys) {
 
 BENCHMARK_CAPTURE(samples, indoors, "")->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(samples, jammed, kJammed)->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(samples, open_sky, kOpenSky)->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(samples, three_systems, "", true)->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(samples, three_systems_every_sample, "", true, 0)->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(samples, three_systems_open_sky, kOpenSky, true)->Arg(0)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(correlations, three_systems, "", true)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(correlations, indoors, "")->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(correlations, strong, kStrong)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(correlations, jammed, kJammed)->Unit(benchmark::kMillisecond);

@@ -29,7 +29,7 @@ void build_sky(benchmark::State& state) {
   const World world(metro(40, 1));
   while (state.KeepRunning()) {
     const Sky sky(world.scenario(), world.flown_navigation(), world.gps_time(0), world.population().sites[0]);
-    benchmark::DoNotOptimize(sky.prns().size());
+    benchmark::DoNotOptimize(sky.satellites().size());
   }
 }
 BENCHMARK(build_sky)->Unit(benchmark::kMillisecond);

@@ -91,7 +91,7 @@ std::string metadata(const world::World& world, DeviceId id, double start_s) {
       {"core:sample_rate", world.scenario().sample_rate_hz},
       {"core:recorder", "canopy generate"},
       {"core:description",
-       fmt::format("Simulated GPS L1 C/A: device {}, seed {}", id, world.scenario().seed)},
+       fmt::format("Simulated signals on L1: device {}, seed {}", id, world.scenario().seed)},
       {"core:geolocation",
        {{"type", "Point"}, {"coordinates", {place.lon_deg, place.lat_deg, place.height_m}}}},
       {"core:extensions", Json::array({{{"name", "canopy"}, {"version", "1.0.0"}, {"optional", true}}})},
@@ -125,7 +125,8 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   const world::Oscillator& oscillator = world.device(request.device).oscillator();
   const std::int64_t first_frame = first_frame_of(world.device(request.device), span_s.low);
   const std::int64_t frames = std::llround((span_s.high - span_s.low) * 1000);
-  generator::IqGenerator generator(world, request.device);
+  // Other programs may do more with a recording than correlate it, so every signal is on every sample.
+  generator::IqGenerator generator(world, request.device, 0);
   require_room(request.stem,
                static_cast<double>(frames * generator.samples_per_frame() * sizeof(hal::Sample)));
 
@@ -141,7 +142,11 @@ double write_recording(const world::World& world, const RecordingRequest& reques
        ++second) {
     truth.write(check::format_truth(run::truth_line(world, {}, request.device, second, 0)));
   }
+  std::optional<NewFile> codes;
+  if (const gnss::GalileoTable* table = world.codes().galileo())
+    codes.emplace(request.stem, ".galileo.txt").write(gnss::to_text(*table));
   write_samples(generator, first_frame, frames, data);
+  if (codes) codes->keep();
   for (NewFile* file : {&data, &navigation, &truth, &sensors, &meta}) file->keep();
   return static_cast<double>(frames) / 1000;
 }

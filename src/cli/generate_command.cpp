@@ -11,6 +11,7 @@ struct GenerateOptions {
   std::filesystem::path scenario;
   std::optional<std::uint64_t> seed;
   std::optional<double> rate_hz;
+  std::filesystem::path galileo_codes;
   capture::RecordingRequest request;
 };
 
@@ -18,12 +19,15 @@ void generate(const GenerateOptions& options) {
   world::Scenario scenario = world::load_scenario(options.scenario);
   scenario.seed = options.seed.value_or(scenario.seed);
   if (options.rate_hz) scenario.sample_rate_hz = static_cast<int>(std::lround(*options.rate_hz));
+  if (!options.galileo_codes.empty()) scenario.galileo_codes = options.galileo_codes;
+  const bool galileo = scenario.systems.contains(gnss::System::kGalileo);
   capture::RecordingRequest request = options.request;
   if (request.stem.extension().string().starts_with(".sigmf")) request.stem.replace_extension();
   if (!request.stem.has_filename()) throw InputError("--out needs a name for the files, not a folder");
   const double seconds = capture::write_recording(world::World(std::move(scenario)), request);
-  fmt::print("Wrote {:g} s of device {}: {}.sigmf-data, .sigmf-meta, .rnx, .sensors.jsonl and .truth.jsonl\n",
-             seconds, request.device, request.stem.string());
+  fmt::print(
+      "Wrote {:g} s of device {}: {}.sigmf-data, .sigmf-meta, .rnx, {}.sensors.jsonl and .truth.jsonl\n",
+      seconds, request.device, request.stem.string(), galileo ? ".galileo.txt, " : "");
 }
 
 }  // namespace
@@ -39,6 +43,8 @@ void add_generate_command(CLI::App& app) {
   command->add_option("--seconds", request.seconds, "How long (default: until the device leaves)");
   command->add_option("--rate", options->rate_hz, "Replaces the scenario's sample rate, in Hz")
       ->check(CLI::Range(generator::kMinSampleRateHz * 1.0, generator::kMaxSampleRateHz * 1.0));
+  command->add_option("--galileo-codes", options->galileo_codes,
+                      "A table of Galileo's codes, in place of the scenario's");
   command->add_option("--seed", options->seed, "Replaces the scenario's seed");
   command->callback([options] { generate(*options); });
 }

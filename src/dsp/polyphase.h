@@ -10,12 +10,6 @@
 
 namespace canopy::dsp {
 
-// The core's band that is nearer to a front end's, which is this wide around L1.
-constexpr hal::Band nearest_band(double width_hz) {
-  const double between_hz = (hal::width_hz(hal::Band::kNarrow) + hal::width_hz(hal::Band::kWide)) / 2;
-  return width_hz < between_hz ? hal::Band::kNarrow : hal::Band::kWide;
-}
-
 // A low-pass filter to the narrower of the two bands, with unit gain and no delay, read at any position.
 // It keeps no signal between calls.
 class Polyphase {

@@ -22,7 +22,7 @@ std::unique_ptr<Resampler> resampler_if_needed(hal::SampleSource& source, hal::B
 
 struct SampleCorrelator::Stages {
   Stages(hal::SampleSource& source, const gnss::CodeBook& codes)
-      : capabilities{codes.systems(), nearest_band(source.samples_per_frame() * 1000.0)},
+      : capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
         resampler(resampler_if_needed(source, capabilities.band)),
         clean(resampler ? *resampler : source),
         decimator(clean),

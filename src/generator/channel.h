@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "gnss/signal.h"
+#include "gnss/codes.h"
 
 namespace canopy::generator {
 
@@ -12,7 +12,16 @@ namespace canopy::generator {
 inline constexpr int kMsPerSlot = 20;
 inline constexpr double kSlotS = kMsPerSlot * 1e-3;
 inline constexpr int kRays = 4;  // the direct path, then the echoes
-inline constexpr double kChipsPerBit = gnss::kBitS * gnss::kChipRateHz;
+// Enough of the shortest symbols for a slot, and for what is read a little before and after it.
+inline constexpr int kSymbolsPerSlot = 10;
+
+using Symbols = std::array<std::int8_t, kSymbolsPerSlot>;
+inline constexpr Symbols kSteadySymbols{1, 1, 1, 1, 1, 1, 1, 1, 1, 1};
+
+// A symbol of the data channel lasts as long as a chip of the pilot's secondary code.
+constexpr int chips_per_symbol(gnss::System system) {
+  return gnss::signal_of(system).symbol_ms * gnss::kChipsPerMs;
+}
 
 // At t seconds into the slot: amplitude * exp(2 pi i (cycles + t * frequency_hz)).
 struct Wave {
@@ -28,16 +37,17 @@ struct Ray {
 
 // One satellite's signal.
 struct Arrival {
-  int prn = 0;
-  double power_hz = 0;    // the sum over its rays; 0 if nothing arrives
-  double code_chips = 0;  // of the direct path at the slot's start, counted from the start of bits[1]
+  gnss::SatelliteId id;
+  double power_hz = 0;      // the sum over its rays, data and pilot together; 0 if nothing arrives
+  std::int64_t symbol = 0;  // the one on the air at the slot's start, counted in its system's time
+  double code_chips = 0;    // of the direct path at the slot's start, counted from the start of that symbol
   double chip_rate_hz = gnss::kChipRateHz;
-  std::array<std::int8_t, 4> bits{1, 1, 1, 1};
+  Symbols data = kSteadySymbols;  // element 1 is that symbol
   std::array<Ray, kRays> rays{};
 
   double chips_at(double time_s) const { return code_chips + time_s * chip_rate_hz; }
-  // The element of `bits` that is on the air at a code position.
-  static int bit_index(double chips) { return static_cast<int>(chips / kChipsPerBit + 1); }
+  // The element of `data` that is on the air at a code position.
+  int symbol_index(double chips) const { return static_cast<int>(chips / chips_per_symbol(id.system) + 1); }
 };
 
 struct Slot {
@@ -51,6 +61,9 @@ class Channel {
   virtual ~Channel() = default;
   // The front end's sample rate, which is also its bandwidth.
   virtual int sample_rate_hz() const = 0;
+  // Those of every slot's arrivals, in their order.
+  virtual std::vector<gnss::SatelliteId> satellites() const = 0;
+  virtual const gnss::CodeBook& codes() const = 0;
   // Slot `index` starts at index * kMsPerSlot local milliseconds. The result depends on nothing else.
   virtual void describe(std::int64_t index, Slot& slot) = 0;
 };

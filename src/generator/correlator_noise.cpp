@@ -1,15 +1,12 @@
 #include "generator/correlator_noise.h"
 
-#include <Eigen/Eigenvalues>
-
 #include "generator/noise.h"
 #include "generator/peak_shape.h"
 
 namespace canopy::generator {
 namespace {
 
-// The taps oversample the band twice, so the last principal component has no power to speak of.
-constexpr int kComponents = hal::kTaps - 1;
+constexpr int kComponents = PeakShape::NoiseMixing::RowsAtCompileTime;
 constexpr int kParts = 2 * hal::kQuarters;  // real and imaginary
 // From this many blocks on, their summed noise power is drawn at once.
 constexpr int kManyBlocks = 4;
@@ -17,21 +14,6 @@ constexpr int kLags = hal::kSamplesPerMs;
 
 using Field = Eigen::Array<float, kLags, 1>;
 using Filter = std::array<float, 3>;  // the centre tap, then those on both sides
-
-// Turns independent values into the real or the imaginary parts of the taps.
-const Eigen::Matrix<float, kComponents, hal::kTaps>& tap_mixing() {
-  static const Eigen::Matrix<float, kComponents, hal::kTaps> kMixing = [] {
-    Eigen::MatrixXd covariance(hal::kTaps, hal::kTaps);
-    for (int a = 0; a < hal::kTaps; ++a) {
-      for (int b = 0; b < hal::kTaps; ++b) covariance(a, b) = noise_correlation((a - b) * hal::kTapChips) / 2;
-    }
-    const Eigen::SelfAdjointEigenSolver<Eigen::MatrixXd> solver(covariance);
-    const Eigen::MatrixXd factor =
-        solver.eigenvectors() * solver.eigenvalues().cwiseAbs().cwiseSqrt().asDiagonal();
-    return Eigen::MatrixXf(factor.rightCols(kComponents).transpose().cast<float>());
-  }();
-  return kMixing;
-}
 
 // The symmetric filter that gives white noise the correlation `wanted` at 0, 1 and 2 lags.
 Filter filter_for(const Vec3& wanted) {
@@ -47,7 +29,8 @@ Filter filter_for(const Vec3& wanted) {
 }
 
 Vec3 lag_correlation() {
-  return {1, noise_correlation(hal::kLagChips), noise_correlation(2 * hal::kLagChips)};
+  const PeakShape& shape = PeakShape::of_gps();
+  return {1, shape.noise_correlation(hal::kLagChips), shape.noise_correlation(2 * hal::kLagChips)};
 }
 
 // Normal values of unit variance around the circle of lags.
@@ -77,10 +60,10 @@ Field draw_summed_power(world::Key key, int blocks, float variance) {
 
 }  // namespace
 
-void draw_grid_noise(world::Key key, const Block& block, hal::BlockGrid& grid) {
+void draw_grid_noise(world::Key key, const PeakShape& shape, const Block& block, hal::BlockGrid& grid) {
   Eigen::Matrix<float, kParts, kComponents> white;
   fill_normal(key, {white.data(), kParts * kComponents});
-  const Eigen::Matrix<float, kParts, hal::kTaps> parts = white.lazyProduct(tap_mixing());
+  const Eigen::Matrix<float, kParts, hal::kTaps> parts = white.lazyProduct(shape.noise_mixing());
   for (int q = 0; q < hal::kQuarters; ++q) {
     const float sigma = std::sqrt(block[q].fill);
     grid.fill[q] = block[q].fill;

@@ -1,13 +1,14 @@
 // Thermal noise as it appears after the correlator.
 #pragma once
 
-#include "generator/response.h"
+#include "generator/block.h"
+#include "generator/peak_shape.h"
 #include "world/random.h"
 
 namespace canopy::generator {
 
 // Sets the cells to noise alone, correlated between taps, and sets `fill`.
-void draw_grid_noise(world::Key key, const Block& block, hal::BlockGrid& grid);
+void draw_grid_noise(world::Key key, const PeakShape& shape, const Block& block, hal::BlockGrid& grid);
 
 // Adds to `sum`, at each lag, the summed power of `blocks` correlations, each with noise of this variance.
 // `energy` is what the sum would be without noise. Neighbouring lags are correlated.

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "generator/channel.h"
+#include "generator/mixer.h"
 #include "hal/samples.h"
 #include "world/world.h"
 
@@ -11,14 +11,16 @@ namespace canopy::generator {
 
 inline constexpr int kMinSampleRateHz = 2'000'000;
 inline constexpr int kMaxSampleRateHz = 25'000'000;
+// What one weak code's aliases may take of the thermal noise's power: see mixer.h.
+inline constexpr double kAliasShare = 1e-3;
 
 // A frame depends only on the seed, the device and its index, so frames can be skipped or made again. They
 // are cheapest in order, and many at a time for one device. For one thread at a time.
 class IqGenerator {
  public:
   // The world must outlive it. Throws InputError unless the rate is a multiple of 1 kHz within the limits.
-  IqGenerator(const world::World& world, DeviceId device);
-  IqGenerator(std::unique_ptr<Channel> channel, world::Key noise);
+  IqGenerator(const world::World& world, DeviceId device, double alias_share = kAliasShare);
+  IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, double alias_share = kAliasShare);
 
   int samples_per_frame() const { return samples_per_frame_; }
 
@@ -27,13 +29,19 @@ class IqGenerator {
   bool fill(std::int64_t index, std::span<hal::Sample> out);
 
  private:
+  void enter_slot(std::int64_t index);
+  void make_burst(std::int64_t index);
+
   std::unique_ptr<Channel> channel_;
   world::Key noise_;
   int samples_per_frame_;
   std::int64_t slot_index_ = -1;
-  Slot slot_;
+  std::unique_ptr<Slot> slot_;  // stays in place for the mixer when this moves
+  Mixer mixer_;
+  double unit_ = 1;  // the amplitude that gain control turns into 1, before jammers
+  int comb_chunks_;
   std::int64_t burst_index_ = -1;
-  std::vector<hal::Sample> burst_;
+  std::vector<hal::Sample> burst_;  // one comb after another
 };
 
 }  // namespace canopy::generator

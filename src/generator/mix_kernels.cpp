@@ -39,72 +39,62 @@ HWY_INLINE Pair times(const Pair& a, const Pair& b) {
 }
 
 HWY_INLINE void add_to(std::int16_t* at, Vector value) {
-  hn::Store(hn::Add(hn::Load(Tag(), at), value), Tag(), at);
+  hn::Store(hn::SaturatedAdd(hn::Load(Tag(), at), value), Tag(), at);
 }
 
 void add_waveform(const Waveform& waveform, std::span<Chunk> chunks) {
+  const hn::Rebind<std::int8_t, Tag> bytes;
+  const std::array<const std::int8_t*, kRays> codes = waveform.codes;
   std::array<Pair, kRays> ray_gains;
-  std::array<const std::int16_t*, kRays> codes{};
-  for (int ray = 0; ray < kRays; ++ray) {
-    ray_gains[ray] = splat(waveform.rays[ray].gain);
-    codes[ray] = waveform.rays[ray].code;
-  }
-  std::array<Pair, kBurstFrames> frame_gains;
-  for (int frame = 0; frame < kBurstFrames; ++frame) frame_gains[frame] = splat(waveform.frame_gains[frame]);
-  const Pair step = splat(waveform.carrier_step);
-  const int period = waveform.period;
+  for (int ray = 0; ray < kRays; ++ray) ray_gains[ray] = splat(waveform.ray_gains[ray]);
+  const Pair step = splat(waveform.carrier->step);
+  const Vector first_edge = splat(waveform.edges[0]);
+  const Vector second_edge = splat(waveform.edges[1]);
+  const Vector first_gain = splat(waveform.gains[0]);
+  const Vector second_gain = splat(waveform.gains[1]);
+  const Vector third_gain = splat(waveform.gains[2]);
 
   for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
-    Pair carrier{hn::LoadU(Tag(), &waveform.carrier_re[lane]), hn::LoadU(Tag(), &waveform.carrier_im[lane])};
-    std::array<int, kRays> at{};
-    for (int ray = 0; ray < kRays; ++ray) at[ray] = waveform.rays[ray].first;
+    Pair carrier{hn::Load(Tag(), &waveform.carrier->first.i[lane]),
+                 hn::Load(Tag(), &waveform.carrier->first.q[lane])};
+    Vector index = hn::Iota(Tag(), lane);
+    std::size_t at = lane;
     for (Chunk& chunk : chunks) {
       Pair baseband{splat(0), splat(0)};
 #pragma GCC unroll 4
       for (int ray = 0; ray < kRays; ++ray) {
-        const Vector code = hn::LoadU(Tag(), codes[ray] + at[ray] + lane);
-        baseband = {hn::Add(baseband.re, times(code, ray_gains[ray].re)),
-                    hn::Add(baseband.im, times(code, ray_gains[ray].im))};
-        at[ray] += kChunkSamples;
-        if (at[ray] >= period) at[ray] -= period;
+        const Vector code = hn::PromoteTo(Tag(), hn::LoadU(bytes, codes[ray] + at));
+        baseband = {hn::Add(baseband.re, hn::Mul(code, ray_gains[ray].re)),
+                    hn::Add(baseband.im, hn::Mul(code, ray_gains[ray].im))};
       }
       const Pair wave = times(baseband, carrier);
+      const Vector gain = hn::IfThenElse(hn::Lt(index, first_edge), first_gain,
+                                         hn::IfThenElse(hn::Lt(index, second_edge), second_gain, third_gain));
+      add_to(&chunk.i[lane], times(wave.re, gain));
+      add_to(&chunk.q[lane], times(wave.im, gain));
       carrier = times(carrier, step);
-#pragma GCC unroll 5
-      for (int frame = 0; frame < kBurstFrames; ++frame) {
-        const Pair value = times(wave, frame_gains[frame]);
-        add_to(&chunk.planes[2 * frame][lane], value.re);
-        add_to(&chunk.planes[2 * frame + 1][lane], value.im);
-      }
+      index = hn::Add(index, splat(kChunkSamples));
+      at += kChunkSamples;
     }
   }
 }
 
-// Each byte of a random word is the top of one uniform value.
-HWY_INLINE Vector two_uniforms(const std::int16_t* random) {
-  const Vector bits = hn::LoadU(Tag(), random);
-  return hn::Add(hn::ShiftRight<2>(bits), hn::ShiftRight<2>(hn::ShiftLeft<8>(bits)));
-}
-
-// The noise is a sum of four uniform values, bent by a cubic until its kurtosis is that of a normal value.
-void add_noise(std::span<const std::uint64_t> random, std::int16_t signal_gain, float sigma,
-               std::span<Chunk> chunks) {
-  constexpr int kSumMean = -65;
-  constexpr float kCubic = 0.0185F;
-  constexpr float kBentSigma = 0.28725F;  // of full scale
-  const Vector linear = splat(static_cast<int>(std::lround(sigma / kBentSigma * (1 - 3 * kCubic))));
-  const Vector cubic = splat(static_cast<int>(std::lround(sigma / kBentSigma * 12 * kCubic)));
-  const Vector gain = splat(signal_gain);
-  const auto* bits = reinterpret_cast<const std::int16_t*>(random.data());
-  for (Chunk& chunk : chunks) {
-    for (Lanes& plane : chunk.planes) {
-      for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
-        const Vector uniforms = hn::Add(two_uniforms(bits + lane), two_uniforms(bits + kChunkSamples + lane));
-        const Vector sum = hn::SaturatedSub(uniforms, splat(kSumMean));
-        const Vector noise = times(sum, hn::Add(linear, times(cubic, times(sum, sum))));
-        hn::Store(hn::SaturatedAdd(times(hn::Load(Tag(), &plane[lane]), gain), noise), Tag(), &plane[lane]);
-      }
-      bits += 2 * kChunkSamples;
+void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks) {
+  constexpr std::size_t kChunksPerSignWord = 8;  // each takes two of its 16 bits
+  const Vector gain = splat(noise.gain);
+  const auto* sign_words = reinterpret_cast<const std::int16_t*>(noise.signs);
+  for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
+    Vector signs = splat(0);
+    const auto next = [&](const std::int16_t* magnitudes) HWY_ATTR {
+      const Vector negative = hn::ShiftRight<15>(signs);
+      signs = hn::Add(signs, signs);
+      return hn::Sub(hn::Xor(times(hn::LoadU(Tag(), magnitudes), gain), negative), negative);
+    };
+    for (std::size_t k = 0; k < chunks.size(); ++k) {
+      if (k % kChunksPerSignWord == 0)
+        signs = hn::LoadU(Tag(), sign_words + k / kChunksPerSignWord * kChunkSamples + lane);
+      hn::Store(next(noise.i_magnitudes + k * kChunkSamples + lane), Tag(), &chunks[k].i[lane]);
+      hn::Store(next(noise.q_magnitudes + k * kChunkSamples + lane), Tag(), &chunks[k].q[lane]);
     }
   }
 }
@@ -117,14 +107,12 @@ HWY_INLINE Vector rounded(const std::int16_t* fine) {
   return hn::Min(hn::Max(hn::ShiftRight<kFineBits>(hn::SaturatedAdd(value, half)), splat(-127)), splat(127));
 }
 
-void quantise(std::span<const Chunk> chunks, hal::Sample* out, std::size_t frame_stride) {
+void quantise(std::span<const Chunk> chunks, hal::Sample* out) {
   for (const Chunk& chunk : chunks) {
-    for (int frame = 0; frame < kBurstFrames; ++frame) {
-      for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
-        const Vector i = hn::And(rounded(&chunk.planes[2 * frame][lane]), splat(0xFF));
-        const Vector q = hn::ShiftLeft<8>(rounded(&chunk.planes[2 * frame + 1][lane]));
-        hn::StoreU(hn::Or(i, q), Tag(), reinterpret_cast<std::int16_t*>(out + frame * frame_stride + lane));
-      }
+    for (int lane = 0; lane < kChunkSamples; lane += kLanes) {
+      const Vector i = hn::And(rounded(&chunk.i[lane]), splat(0xFF));
+      const Vector q = hn::ShiftLeft<8>(rounded(&chunk.q[lane]));
+      hn::StoreU(hn::Or(i, q), Tag(), reinterpret_cast<std::int16_t*>(out + lane));
     }
     out += kChunkSamples;
   }
@@ -137,22 +125,19 @@ HWY_AFTER_NAMESPACE();
 namespace canopy::generator {
 
 HWY_EXPORT(add_waveform);
-HWY_EXPORT(add_noise);
+HWY_EXPORT(set_noise);
 HWY_EXPORT(quantise);
 
 void add_waveform(const Waveform& waveform, std::span<Chunk> chunks) {
   HWY_DYNAMIC_DISPATCH(add_waveform)(waveform, chunks);
 }
 
-void add_noise(std::span<const std::uint64_t> random, std::int16_t signal_gain, float sigma,
-               std::span<Chunk> chunks) {
-  if (random.size() < chunks.size() * kRandomWordsPerChunk)
-    throw std::invalid_argument("too few random bits");
-  HWY_DYNAMIC_DISPATCH(add_noise)(random, signal_gain, sigma, chunks);
+void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks) {
+  HWY_DYNAMIC_DISPATCH(set_noise)(noise, chunks);
 }
 
-void quantise(std::span<const Chunk> chunks, hal::Sample* out, std::size_t frame_stride) {
-  HWY_DYNAMIC_DISPATCH(quantise)(chunks, out, frame_stride);
+void quantise(std::span<const Chunk> chunks, hal::Sample* out) {
+  HWY_DYNAMIC_DISPATCH(quantise)(chunks, out);
 }
 
 }  // namespace canopy::generator

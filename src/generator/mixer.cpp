@@ -1,198 +1,158 @@
 #include "generator/mixer.h"
 
-#include <Eigen/Core>
 #include <algorithm>
 
-#include "generator/code_tables.h"
+#include "generator/tones.h"
 
 namespace canopy::generator {
 namespace {
 
-static_assert(SampledCode::kPadding >= kChunkSamples);
+constexpr double kBurstS = kBurstFrames * 1e-3;
+// The rays' gains add up to at most this, so that their sum with an 8-bit code fits in 16 bits.
+constexpr float kRayGainSum = 250;
+// Beyond any Doppler shift that a receiver searches.
+constexpr double kLeastAliasDistanceKhz = 30;
+// A band-limited code has no trace of the chip rate's higher multiples.
+constexpr int kChipRateMultiples = 4;
 
-constexpr double kFrameS = 1e-3;
-constexpr double kBurstS = kBurstFrames * kFrameS;
-// Leaves room for the rounding in the carrier's recurrence.
-constexpr float kCarrierLevel = 0.99F;
+// A ray's carrier is that of the pilot, if there is one. The data channel opposes it on E1, and is a quarter
+// of a turn behind it on B1C.
+constexpr std::array<Complex, gnss::kSystems.size()> kDataPhase = {{{1, 0}, {-1, 0}, {0, -1}}};
 
-std::int16_t to_fixed(float value) {
-  const float scaled = std::clamp(value * 32768, -32767.0F, 32767.0F);
-  return static_cast<std::int16_t>(scaled + std::copysign(0.5F, scaled));
-}
-
-Fixed to_fixed(Complex value) { return {to_fixed(value.real()), to_fixed(value.imag())}; }
-
-Complex exact_phasor(double cycles) {
-  return std::polar(1.0F, static_cast<float>(2 * kPi * (cycles - static_cast<std::int64_t>(cycles))));
-}
-
-using FloatLanes = Eigen::Array<float, kChunkSamples, 1>;
-
-// A carrier over one chunk, from a phase of zero.
-struct Ramp {
-  FloatLanes re;
-  FloatLanes im;
-  Complex step;  // to the next chunk
-
-  Ramp(double amplitude, double cycles_per_sample) {
-    std::complex<double> turn = std::polar(1.0, 2 * kPi * cycles_per_sample);
-    re[0] = static_cast<float>(amplitude);
-    im[0] = 0;
-#pragma GCC unroll 5
-    for (int known = 1; known < kChunkSamples; known *= 2) {
-      step = Complex(turn);
-      for (int lane = 0; lane < known; ++lane) {
-        re[known + lane] = step.real() * re[lane] - step.imag() * im[lane];
-        im[known + lane] = step.real() * im[lane] + step.imag() * re[lane];
-      }
-      turn = {square(turn.real()) - square(turn.imag()), 2 * turn.real() * turn.imag()};
-    }
-    step = Complex(turn);
-  }
-};
-
-void store_rounded(const FloatLanes& values, Lanes& out) {
-  // Truncation rounds down only what is positive.
-  const FloatLanes positive = values.max(-32767).min(32767) + 32768.5F;
-  for (int lane = 0; lane < kChunkSamples; ++lane) {
-    out[lane] = static_cast<std::int16_t>(static_cast<int>(positive[lane]) - 32768);
-  }
-}
-
-double summed_amplitude(const Arrival& arrival) {
-  double sum = 0;
-  for (const Ray& ray : arrival.rays) sum += ray.carrier.amplitude;
-  return sum;
-}
-
-// One satellite's part in one burst.
-class SatelliteMixer {
- public:
-  SatelliteMixer(const Burst& burst, const Arrival& arrival, double full_scale)
-      : burst_(burst),
-        arrival_(arrival),
-        carrier_(arrival.rays[0].carrier),
-        sample_s_(kFrameS / burst.samples_per_frame),
-        gain_(summed_amplitude(arrival) * SampledCode::kFullScale / (full_scale * kCarrierLevel)) {
-    set_rays();
-    const Ramp ramp(kCarrierLevel * 32768, carrier_.frequency_hz * sample_s_);
-    store_rounded(ramp.re, waveform_.carrier_re);
-    store_rounded(ramp.im, waveform_.carrier_im);
-    waveform_.carrier_step = to_fixed(ramp.step);
-    find_bit_edge();
-  }
-
-  void add_to(std::span<Chunk> chunks) {
-    const auto count = static_cast<int>(chunks.size());
-    const int edge = edge_frame_ < kBurstFrames ? edge_chunk_ : 0;
-    for (int from = 0; from < count;) {
-      const int to = std::min(from + kMaxChunksInRun, from < edge ? std::min(edge, count) : count);
-      set_frame_gains(from);
-      add_waveform(waveform_, chunks.subspan(from, to - from));
-      for (Waveform::CodeRay& ray : waveform_.rays) {
-        ray.first = (ray.first + (to - from) * kChunkSamples) % waveform_.period;
-      }
-      from = to;
-    }
-  }
-
- private:
-  void set_rays() {
-    const SampledCode& code = SampledCode::of(arrival_.prn, burst_.samples_per_frame);
-    const double middle_s = burst_.start_s + kBurstS / 2;
-    // At the start of a frame, if the code ran at the nominal rate and were right in the burst's middle.
-    const double periods = (arrival_.chips_at(middle_s) - kBurstS / 2 * gnss::kChipRateHz) / gnss::kCodeChips;
-    const int steps = burst_.samples_per_frame * SampledCode::kPhases;
-    const double total = summed_amplitude(arrival_);
-    waveform_.period = burst_.samples_per_frame;
-    for (int k = 0; k < kRays; ++k) {
-      const Ray& ray = arrival_.rays[k];
-      const double position = periods - ray.delay_chips / gnss::kCodeChips;
-      const int step = static_cast<int>((position - std::floor(position)) * steps + burst_.dither) % steps;
-      const double cycles = ray.carrier.cycles - carrier_.cycles +
-                            (ray.carrier.frequency_hz - carrier_.frequency_hz) * middle_s;
-      waveform_.rays[k] = {code.row(step % SampledCode::kPhases), step / SampledCode::kPhases,
-                           to_fixed(static_cast<float>(ray.carrier.amplitude / total) * phasor(cycles))};
-    }
-  }
-
-  void find_bit_edge() {
-    const double chips = arrival_.chips_at(burst_.start_s);
-    const int bit = Arrival::bit_index(chips);
-    before_ = arrival_.bits[bit];
-    after_ = arrival_.bits[bit + 1];
-    if (before_ == after_) return;
-    const double edge_frames = (bit * kChipsPerBit - chips) / arrival_.chip_rate_hz / kFrameS;
-    edge_frame_ = static_cast<int>(edge_frames);
-    edge_chunk_ =
-        static_cast<int>(std::lround((edge_frames - edge_frame_) * waveform_.period / kChunkSamples));
-  }
-
-  void set_frame_gains(int chunk) {
-    for (int frame = 0; frame < kBurstFrames; ++frame) {
-      const double time_s = burst_.start_s + frame * kFrameS + chunk * kChunkSamples * sample_s_;
-      const bool early = frame < edge_frame_ || (frame == edge_frame_ && chunk < edge_chunk_);
-      waveform_.frame_gains[frame] = to_fixed(gain_ * (early ? before_ : after_) *
-                                              phasor(carrier_.cycles + carrier_.frequency_hz * time_s));
-    }
-  }
-
-  const Burst& burst_;
-  const Arrival& arrival_;
-  const Wave& carrier_;
-  double sample_s_;
-  float gain_;
-  Waveform waveform_;
-  float before_ = 1;
-  float after_ = 1;
-  int edge_frame_ = kBurstFrames;  // where the data bit flips, if that is in this burst
-  int edge_chunk_ = 0;
-};
-
-FloatLanes to_floats(const Lanes& lanes) {
-  return Eigen::Map<const Eigen::Array<std::int16_t, kChunkSamples, 1>>(lanes.data()).cast<float>();
-}
+std::int16_t nearest(float value) { return static_cast<std::int16_t>(value + std::copysign(0.5F, value)); }
 
 }  // namespace
 
-double satellites_peak(const Slot& slot) {
-  double sum = 0;
-  for (const Arrival& arrival : slot.arrivals) sum += summed_amplitude(arrival);
-  return sum * SampledCode::kFullScale / kCarrierLevel;
+int combs_for(int samples_per_frame) {
+  const auto suits = [&](int combs) {
+    const double spacing_khz = static_cast<double>(samples_per_frame) / combs;
+    for (int multiple = 1; multiple <= kChipRateMultiples; ++multiple) {
+      const double alias = std::round(multiple * gnss::kChipsPerMs / spacing_khz);
+      if (alias < combs &&
+          std::abs(alias * spacing_khz - multiple * gnss::kChipsPerMs) < kLeastAliasDistanceKhz)
+        return false;
+    }
+    return samples_per_frame % combs != 0;
+  };
+  // Primes that divide no code's period in milliseconds.
+  for (const int combs : {13, 11, 17, 7, 19, 23, 3}) {
+    if (suits(combs)) return combs;
+  }
+  return 1;
 }
 
-void add_satellites(const Burst& burst, double full_scale, std::span<Chunk> chunks) {
-  for (const Arrival& arrival : burst.slot.arrivals) {
-    if (arrival.power_hz > 0) SatelliteMixer(burst, arrival, full_scale).add_to(chunks);
+Mixer::Mixer(const Channel& channel, double alias_share)
+    : samples_per_frame_(channel.sample_rate_hz() / 1000),
+      sample_s_(1.0 / channel.sample_rate_hz()),
+      combs_(combs_for(samples_per_frame_)),
+      alias_share_(alias_share) {
+  for (const gnss::SatelliteId id : channel.satellites()) {
+    const gnss::Signal& signal = gnss::signal_of(id);
+    const auto add = [&](gnss::Component component, gnss::Code secondary, Complex share) {
+      const SampledCode& code = SampledCode::of(channel.codes().primary(id, component), signal.modulation,
+                                                samples_per_frame_, combs_);
+      sources_.push_back({carriers_.size(), &code, std::move(secondary), share});
+    };
+    add(gnss::Component::kData, {},
+        kDataPhase[index_of(id.system)] * static_cast<float>(std::sqrt(signal.data_share)));
+    if (signal.has_pilot()) {
+      add(gnss::Component::kPilot, channel.codes().secondary(id),
+          static_cast<float>(std::sqrt(signal.pilot_share)));
+    }
+    carriers_.emplace_back();
   }
 }
 
-void add_jammers(const Burst& burst, float gain, double unit, std::span<Chunk> chunks) {
-  const double sample_s = kFrameS / burst.samples_per_frame;
-  const std::vector<Wave>& jammers = burst.slot.jammers;
-  std::vector<Ramp> ramps;
-  ramps.reserve(jammers.size());
-  for (const Wave& jammer : jammers)
-    ramps.emplace_back(jammer.amplitude / unit, jammer.frequency_hz * sample_s);
-  std::vector<Complex> turns(jammers.size());
-  for (int frame = 0; frame < kBurstFrames; ++frame) {
-    for (std::size_t k = 0; k < jammers.size(); ++k) {
-      turns[k] =
-          exact_phasor(jammers[k].cycles + jammers[k].frequency_hz * (burst.start_s + frame * kFrameS));
-    }
-    for (Chunk& chunk : chunks) {
-      Lanes& i = chunk.planes[2 * frame];
-      Lanes& q = chunk.planes[2 * frame + 1];
-      FloatLanes re = gain * to_floats(i);
-      FloatLanes im = gain * to_floats(q);
-      for (std::size_t k = 0; k < jammers.size(); ++k) {
-        re += turns[k].real() * ramps[k].re - turns[k].imag() * ramps[k].im;
-        im += turns[k].real() * ramps[k].im + turns[k].imag() * ramps[k].re;
-        turns[k] = multiply(turns[k], ramps[k].step);
-      }
-      store_rounded(re, i);
-      store_rounded(im, q);
-    }
+void Mixer::enter_slot(const Slot& slot, double unit) {
+  slot_ = &slot;
+  for (std::size_t k = 0; k < carriers_.size(); ++k) {
+    carriers_[k] = fixed_carrier(slot.arrivals.at(k).rays[0].carrier.frequency_hz * sample_s_ * combs_);
+  }
+  alias_power_ = 0;
+  for (Source& source : sources_) {
+    const Arrival& arrival = slot.arrivals[source.arrival];
+    const double power = arrival.power_hz * std::norm(source.share) * source.code->power() * sample_s_;
+    source.combs = power > 0 ? static_cast<int>(std::ceil(combs_ * (power / (power + alias_share_)))) : 0;
+    if (source.combs == 0) continue;
+    const double boost = static_cast<double>(combs_) / source.combs;
+    alias_power_ += (boost - 1) * power;
+
+    double summed_amplitude = 0;
+    for (const Ray& ray : arrival.rays) summed_amplitude += ray.carrier.amplitude;
+    // The product of a ray's gain and the source's, for a ray of amplitude 1.
+    const double scale = boost * 32768 / (unit * SampledCode::kUnit * kCarrierLevel);
+    const double least_gain = scale * summed_amplitude * std::sqrt(std::norm(source.share)) / kRayGainSum;
+    source.gain = static_cast<std::int16_t>(std::clamp(std::ceil(least_gain), 1.0, 32767.0));
+    source.ray_scale = static_cast<float>(scale / std::max<double>(source.gain, least_gain));
+  }
+}
+
+void Mixer::place(Source& source, double dither) const {
+  const Arrival& arrival = slot_->arrivals[source.arrival];
+  const double middle_s = start_s_ + kBurstS / 2;
+  const double first_chips = arrival.chips_at(middle_s) - kBurstS / 2 * gnss::kChipRateHz;
+  const double periods_per_chip = 1.0 / gnss::signal_of(arrival.id).code_chips;
+  const auto steps = static_cast<double>(source.code->steps_per_period());
+  for (int k = 0; k < kRays; ++k) {
+    const Ray& ray = arrival.rays[k];
+    const double periods = (first_chips - ray.delay_chips) * periods_per_chip;
+    source.steps[k] = static_cast<std::int64_t>((periods - std::floor(periods)) * steps + dither);
+    // An echo's own Doppler shift counts up to the burst's middle. The direct path's is in the carrier.
+    const double cycles =
+        ray.carrier.cycles + (ray.carrier.frequency_hz - arrival.rays[0].carrier.frequency_hz) * middle_s;
+    source.ray_gains[k] =
+        static_cast<float>(ray.carrier.amplitude) * source.ray_scale * multiply(source.share, phasor(cycles));
+  }
+
+  // Echoes are too little late to move a symbol's edge, but a reflection may not be.
+  const int symbol_chips = chips_per_symbol(arrival.id.system);
+  const double chips = first_chips - std::min<double>(arrival.rays[0].delay_chips, symbol_chips / 2.0);
+  const int first = arrival.symbol_index(chips);
+  for (int k = 0; k < std::ssize(source.symbols); ++k) {
+    const int size = source.secondary.size();
+    source.symbols[k] =
+        size == 0 ? arrival.data[first + k]
+                  : source.secondary[static_cast<int>((arrival.symbol + size + first + k - 1) % size)];
+  }
+  for (int k = 0; k < std::ssize(source.edge_samples); ++k) {
+    source.edge_samples[k] =
+        ((first + k) * symbol_chips - chips) * (samples_per_frame_ * (1.0 / gnss::kChipsPerMs));
+  }
+}
+
+void Mixer::enter_burst(double start_s, double dither, world::Key key) {
+  start_s_ = start_s;
+  world::Random random(key);
+  for (Source& source : sources_) {
+    source.first_comb = random.integer(0, combs_ - 1);
+    if (source.combs > 0) place(source, dither);
+  }
+}
+
+Waveform Mixer::waveform_of(const Source& source, int first) const {
+  Waveform waveform;
+  waveform.carrier = &carriers_[source.arrival];
+  const Complex turn =
+      phasor(slot_->arrivals[source.arrival].rays[0].carrier.frequency_hz * (start_s_ + first * sample_s_));
+  for (int k = 0; k < kRays; ++k) {
+    waveform.codes[k] = source.code->from(source.steps[k] + first * source.code->steps_per_sample());
+    const Complex gain = multiply(source.ray_gains[k], turn);
+    waveform.ray_gains[k] = {nearest(gain.real()), nearest(gain.imag())};
+  }
+  for (std::size_t k = 0; k < waveform.gains.size(); ++k)
+    waveform.gains[k] = static_cast<std::int16_t>(source.gain * source.symbols[k]);
+  for (std::size_t k = 0; k < waveform.edges.size(); ++k) {
+    waveform.edges[k] =
+        static_cast<std::int16_t>(std::clamp((source.edge_samples[k] - first) / combs_ + 1, 0.0, 32767.0));
+  }
+  return waveform;
+}
+
+void Mixer::add_to(int first, std::span<Chunk> chunks) const {
+  const int comb = first % combs_;
+  for (const Source& source : sources_) {
+    const int after_first = comb - source.first_comb + (comb < source.first_comb ? combs_ : 0);
+    if (after_first < source.combs) add_waveform(waveform_of(source, first), chunks);
   }
 }
 

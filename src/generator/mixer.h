@@ -1,28 +1,71 @@
-// The analogue signal of one burst of frames.
+// The satellites' part of the analogue signal.
 //
-// The code repeats every millisecond, so each satellite's waveform is built once for a burst, as it is in the
-// burst's middle, and added to each frame with that frame's carrier phase and data bit.
+// A burst's samples are dealt in turn to a dozen or so combs, as in a polyphase filter. A strong signal is
+// drawn on all of them. A weak one is drawn on a few, at an amplitude that makes up for the rest. Every
+// correlation then has the right mean, and what the gaps add are aliases, spread over the band, which stand
+// in for a small share of the thermal noise.
 #pragma once
 
-#include "generator/mix_kernels.h"
+#include "generator/phasor.h"
+#include "generator/sampled_code.h"
+#include "world/random.h"
 
 namespace canopy::generator {
 
-struct Burst {
-  const Slot& slot;
-  double start_s = 0;  // from the slot's start
-  int samples_per_frame = 0;
-  double dither =
-      0.5;  // in [0, 1): added to code positions, in steps of the code tables, before rounding down
+// Over a burst each code is held at its nominal rate, and is right in the middle.
+inline constexpr int kBurstFrames = 5;
+
+// A number of combs that keeps every alias away from the multiples of the chip rate, where it would look like
+// the signal at another Doppler shift.
+int combs_for(int samples_per_frame);
+
+class Mixer {
+ public:
+  // The aliases of one code have at most `alias_share` of the thermal noise's power. Zero draws every sample.
+  Mixer(const Channel& channel, double alias_share);
+
+  int combs() const { return combs_; }
+  // A value of 1 will stand for an amplitude of `unit`. The slot must last until the next call.
+  void enter_slot(const Slot& slot, double unit);
+  // The power of all the aliases, over that of the thermal noise.
+  double alias_power() const { return alias_power_; }
+  // `dither`, in [0, 1), is added to code positions, in steps of the code tables, before rounding down.
+  void enter_burst(double start_s, double dither, world::Key key);
+  // Adds every satellite to the burst's samples first, first + combs(), and so on, up to kMaxChunksInRun
+  // chunks.
+  void add_to(int first, std::span<Chunk> chunks) const;
+
+ private:
+  // The data channel or the pilot of one satellite.
+  struct Source {
+    std::size_t arrival = 0;
+    const SampledCode* code = nullptr;
+    gnss::Code secondary{};  // empty for a data channel
+    Complex share;           // of the amplitude, with the channel's phase
+    // For the slot.
+    int combs = 0;  // that it is drawn on
+    std::int16_t gain = 0;
+    float ray_scale = 0;
+    // For the burst.
+    int first_comb = 0;
+    std::array<std::int64_t, kRays> steps{};
+    std::array<Complex, kRays> ray_gains{};
+    std::array<std::int8_t, 3> symbols{};
+    std::array<double, 2> edge_samples{};
+  };
+
+  void place(Source& source, double dither) const;
+  Waveform waveform_of(const Source& source, int first) const;
+
+  int samples_per_frame_;
+  double sample_s_;
+  int combs_;
+  double alias_share_;
+  std::vector<Source> sources_;
+  const Slot* slot_ = nullptr;
+  std::vector<FixedCarrier> carriers_;  // of each arrival, along a comb
+  double alias_power_ = 0;
+  double start_s_ = 0;
 };
-
-// The sum of the largest amplitudes that the satellites can have.
-double satellites_peak(const Slot& slot);
-
-// Adds every satellite, with 32768 standing for an amplitude of `full_scale`.
-void add_satellites(const Burst& burst, double full_scale, std::span<Chunk> chunks);
-
-// Each value becomes value * gain + the jammers, for which 1 stands for an amplitude of `unit`.
-void add_jammers(const Burst& burst, float gain, double unit, std::span<Chunk> chunks);
 
 }  // namespace canopy::generator

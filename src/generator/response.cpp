@@ -9,94 +9,16 @@ namespace canopy::generator {
 namespace {
 
 constexpr double kLineHz = 1 / gnss::kCodePeriodS;
-// A satellite below 26 dB-Hz leaks at most 2 dB-Hz into another code, and typically -4 dB-Hz.
-constexpr double kLeakFloorHz = 400;
 // The correlator cancels a carrier in the samples once it can see it, which is from about this C/N0.
 constexpr double kCancelledToneHz = 1200;
 // The mean power that a code of unit power leaves in another's correlation, through the sampled band.
 constexpr float kMeanLeak = 0.72F / gnss::kCodeChips;
-// A bit edge this near a quarter's end changes it by under 0.4%.
-constexpr double kEdgeSlackS = 1e-5;
-
-// A stretch of a quarter with no gap and no bit edge, in seconds from the quarter's start.
-struct Stretch {
-  double middle_s;
-  double length_s;
-  float sign;
-};
-
-class Stretches {
- public:
-  // `arrival` is null for a signal without data.
-  Stretches(const Quarter& quarter, const Arrival* arrival) {
-    if (arrival != nullptr) {
-      const double chips = arrival->chips_at(quarter.start_s + kEdgeSlackS);
-      const int bit = Arrival::bit_index(chips);
-      edge_s_ = kEdgeSlackS + (bit * kChipsPerBit - chips) * (1 / gnss::kChipRateHz);
-      before_ = arrival->bits[bit];
-      after_ = edge_s_ < kQuarterS - kEdgeSlackS ? arrival->bits[bit + 1] : before_;
-    }
-    if (quarter.lost == 0) {
-      add(0, kQuarterS);
-      return;
-    }
-    for (int frame = 0; frame <= hal::kMsPerQuarter; ++frame) {
-      const double from_s = (frame - quarter.first_ms) * 1e-3;
-      if ((quarter.lost >> frame & 1) == 0) add(std::max(0.0, from_s), std::min(kQuarterS, from_s + 1e-3));
-    }
-  }
-
-  // The quarter's correlation with a wave that is given relative to the replica, from the quarter's start.
-  Complex integrate(const Wave& wave) const {
-    Complex sum = 0;
-    for (const Stretch& stretch : std::span(stretches_.data(), count_)) {
-      const auto weight = static_cast<float>(stretch.length_s * wave.amplitude);
-      sum += weight * stretch.sign * sinc(wave.frequency_hz * stretch.length_s) *
-             phasor(wave.cycles + wave.frequency_hz * stretch.middle_s);
-    }
-    return sum;
-  }
-
- private:
-  void add(double from_s, double to_s) {
-    const double split_s = before_ == after_ ? to_s : std::min(std::max(edge_s_, from_s), to_s);
-    if (split_s > from_s) stretches_[count_++] = {(from_s + split_s) / 2, split_s - from_s, before_};
-    if (to_s > split_s) stretches_[count_++] = {(split_s + to_s) / 2, to_s - split_s, after_};
-  }
-
-  double edge_s_ = kQuarterS;
-  float before_ = 1;
-  float after_ = 1;
-  std::array<Stretch, hal::kMsPerQuarter + 2> stretches_;
-  std::size_t count_ = 0;
-};
-
-double replica_chips(const hal::Replica& replica, double time_s) {
-  return replica.code_phase_chips +
-         time_s * gnss::kChipRateHz * (1 + replica.doppler_hz * (1 / gnss::kCarrierHz));
-}
-
-// A wave of quarter q's slot as the replica sees it, scaled so that its integral is in the grid's units.
-Wave relative(const Wave& wave, const hal::Replica& replica, const Block& block, int q) {
-  return {wave.amplitude * block[q].gain * (1 / std::sqrt(kQuarterS)),
-          wave.cycles + wave.frequency_hz * block[q].start_s - replica.carrier_cycles -
-              replica.doppler_hz * q * kQuarterS,
-          wave.frequency_hz - replica.doppler_hz};
-}
 
 // The wave that is left after a line of a code's spectrum, which is at `chips` at the quarter's start.
 Wave without_line(Wave wave, int line, double chips, double chip_rate_hz) {
   wave.cycles -= line * chips / gnss::kCodeChips;
   wave.frequency_hz -= line * chip_rate_hz / gnss::kCodeChips;
   return wave;
-}
-
-// A quarter near the block's middle in which the satellite arrives.
-std::optional<int> lit_quarter(const Block& block, std::size_t which) {
-  for (const int q : {1, 3, 0}) {
-    if (block[q].slot->arrivals[which].power_hz > 0) return q;
-  }
-  return std::nullopt;
 }
 
 // How far the replica is ahead of the direct path in the middle of the block, as judged from quarter q.
@@ -134,7 +56,7 @@ void add_leak(const hal::Replica& replica, const Block& block, std::size_t which
   Term& term = terms.emplace_back();
   term.kind = Term::Kind::kLeak;
   term.lag_chips = direct_lag(replica, block, *lit, seen) + seen.rays[0].delay_chips;
-  term.leak = code_leak(seen.prn, replica.prn, line);
+  term.leak = code_leak(seen.id.prn, replica.prn, line);
   for (int q = 0; q < hal::kQuarters; ++q) {
     const Arrival& arrival = block[q].slot->arrivals[which];
     const Stretches stretches(block[q], &arrival);
@@ -151,7 +73,8 @@ void add_tones(const hal::Replica& replica, const Block& block, int q, std::vect
   const double chips = replica_chips(replica, q * kQuarterS);
   const double chip_rate_hz = replica_chips(replica, 1) - replica.code_phase_chips;
   for (const Wave& jammer : block[q].slot->jammers) {
-    if (square(jammer.amplitude) > kCancelledToneHz) continue;
+    if (square(jammer.amplitude) > kCancelledToneHz || std::abs(jammer.frequency_hz) > hal::kSampleRateHz / 2)
+      continue;
     const Wave wave = relative(jammer, replica, block, q);
     // The other lines of the code are at least 500 Hz away, where a quarter lets under 2% through.
     const auto line = static_cast<int>(std::lround(wave.frequency_hz / kLineHz));
@@ -174,7 +97,7 @@ std::array<Complex, hal::kTaps> leak_taps(const Term& term) {
   Taps im = Taps::Zero();
   for (auto chip = static_cast<int>(positive - kReachChips) + 1; chip < positive + kReachChips; ++chip) {
     const Complex value = (*term.leak)[chip % gnss::kCodeChips];
-    const Taps shape = peak_taps(positive - chip);
+    const Taps shape = PeakShape::of_gps().taps(positive - chip);
     re += value.real() * shape;
     im += value.imag() * shape;
   }
@@ -199,7 +122,8 @@ void find_terms(const hal::Replica& replica, const Block& block, std::vector<Ter
   const std::vector<Arrival>& first = block.front().slot->arrivals;
   const std::vector<Arrival>& last = block.back().slot->arrivals;
   for (std::size_t which = 0; which < first.size(); ++which) {
-    if (first[which].prn == replica.prn) add_peaks(replica, block, which, terms);
+    if (first[which].id.system != gnss::System::kGps) continue;
+    if (first[which].id == replica.id()) add_peaks(replica, block, which, terms);
     if (std::max(first[which].power_hz, last[which].power_hz) > kLeakFloorHz)
       add_leak(replica, block, which, terms);
   }
@@ -210,7 +134,7 @@ void find_terms(const hal::Replica& replica, const Block& block, std::vector<Ter
 
 void add_to_grid(const Term& term, hal::BlockGrid& grid) {
   if (term.kind == Term::Kind::kPeak) {
-    const Taps shape = peak_taps(term.lag_chips);
+    const Taps shape = PeakShape::of_gps().taps(term.lag_chips);
     for (int q = 0; q < hal::kQuarters; ++q) {
       const Complex gain = term.gain[q];
       for (int tap = 0; tap < hal::kTaps; ++tap) grid.cells[q][tap] += gain * shape[tap];

@@ -1,23 +1,10 @@
-// The noise-free part of a correlation: what each signal in the channel leaves in a replica's block.
+// The noise-free part of a correlation: what each signal in the channel leaves in a GPS replica's block.
 #pragma once
 
-#include "generator/channel.h"
-#include "generator/code_tables.h"
-#include "hal/correlator.h"
+#include "generator/block.h"
+#include "generator/code_spectrum.h"
 
 namespace canopy::generator {
-
-inline constexpr double kQuarterS = hal::kMsPerQuarter * 1e-3;
-
-struct Quarter {
-  const Slot* slot = nullptr;  // the one that holds its middle
-  double start_s = 0;          // from the start of that slot
-  double first_ms = 0;         // where in its first frame it starts, in [0, 1)
-  std::uint32_t lost = 0;      // bit k: the kth frame that it touches is lost
-  float fill = 1;
-  float gain = 1;  // of amplitudes, for the noise that rounding adds
-};
-using Block = std::array<Quarter, hal::kQuarters>;
 
 // One signal's part: in quarter q, with the replica advanced by x chips, gain[q] * profile(lag_chips + x).
 struct Term {

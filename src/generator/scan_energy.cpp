@@ -46,7 +46,8 @@ void ScanEnergy::add_peak(std::span<const Term> terms, float scale) {
   const auto to = static_cast<int>(std::ceil((kPeakReachChips - early->lag_chips) / hal::kLagChips));
   for (int lag = from; lag < to; ++lag) {
     Complex sum = 0;
-    for (const Term& ray : rays) sum += block_gain(ray) * peak_at(ray.lag_chips + lag * hal::kLagChips);
+    for (const Term& ray : rays)
+      sum += block_gain(ray) * PeakShape::of_gps().at(ray.lag_chips + lag * hal::kLagChips);
     energy_[lag & (kLags - 1)] += scale * std::norm(sum);
   }
 }
@@ -70,7 +71,7 @@ void ScanEnergy::add_leak(const Leak& leak) {
       std::array<Complex, kLagsInRun / 2 + kWeights> near;
       for (int k = 0; k < std::ssize(near); ++k) near[k] = (*leak.values)[(chip + k) % gnss::kCodeChips];
       std::array<float, kWeights> weights{};
-      for (int k = 0; k < kWeights; ++k) weights[k] = peak_at(chips - chip - k);
+      for (int k = 0; k < kWeights; ++k) weights[k] = PeakShape::of_gps().at(chips - chip - k);
       for (int step = 0; step < kLagsInRun / 2; ++step) {
         Complex sum = 0;
         for (int k = 0; k < kWeights; ++k) sum += weights[k] * near[step + k];

@@ -1,5 +1,6 @@
 #include "generator/simulated_correlator.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "generator/correlator_noise.h"
@@ -15,8 +16,17 @@ constexpr int kHeldMs = 400;
 // Rounding to whole numbers, over the power that gain control holds.
 constexpr double kQuantisationShare = 1 / (12 * square(hal::kSampleRms));
 
-float gain_of(const Slot& slot, int sample_rate_hz) {
-  return static_cast<float>(1 / std::sqrt(1 + kQuantisationShare * power_over_noise(slot, sample_rate_hz)));
+// Long codes leave nothing that repeats in another's correlation, so they count as noise. What one GPS code
+// leaves in another does repeat, and is a Term.
+float gain_of(const Slot& slot, int sample_rate_hz, const PeakShape& replica) {
+  double noise = 1 + kQuantisationShare * power_over_noise(slot, sample_rate_hz);
+  for (const Arrival& arrival : slot.arrivals) {
+    const gnss::Signal& signal = gnss::signal_of(arrival.id);
+    if (!signal.has_pilot() && &replica == &PeakShape::of_gps()) continue;
+    noise +=
+        arrival.power_hz * (signal.data_share + signal.pilot_share) * replica.separation_s(signal.modulation);
+  }
+  return static_cast<float>(1 / std::sqrt(noise));
 }
 
 float fill_of(const Quarter& quarter) {
@@ -28,12 +38,13 @@ float fill_of(const Quarter& quarter) {
   return static_cast<float>(1 - lost_ms / hal::kMsPerQuarter);
 }
 
-void validate(const hal::Replica& replica) {
-  if (replica.prn < 1 || replica.prn > gnss::kMaxPrn || !std::isfinite(replica.code_phase_chips) ||
-      !std::isfinite(replica.carrier_cycles) || !(std::abs(replica.doppler_hz) <= hal::kSampleRateHz / 2)) {
-    throw std::invalid_argument("a replica has no such satellite, phase or Doppler");
-  }
+float fill_of(const Block& block) {
+  float fill = 0;
+  for (const Quarter& quarter : block) fill += quarter.fill / hal::kQuarters;
+  return fill;
 }
+
+bool is_pilot(const hal::Replica& replica) { return gnss::signal_of(replica.system).has_pilot(); }
 
 // The correlator divides by the noise that it measures, of which strong satellites and jammers are parts.
 void normalise(std::span<const Term> terms, hal::BlockGrid& grid) {
@@ -53,6 +64,8 @@ void normalise(std::span<const Term> terms, hal::BlockGrid& grid) {
 
 SimulatedCorrelator::SimulatedCorrelator(const world::World& world, DeviceId device, double same_noise_hz)
     : channel_(world, device),
+      capabilities_{world.scenario().systems, hal::nearest_band(channel_.sample_rate_hz())},
+      pilot_shape_(PeakShape::of_pilot(capabilities_.band)),
       noise_(world.key("correlator noise").with(device)),
       same_noise_hz_(same_noise_hz) {}
 
@@ -60,13 +73,28 @@ const SimulatedCorrelator::HeldSlot& SimulatedCorrelator::slot(std::int64_t inde
   HeldSlot& held = slots_[static_cast<std::size_t>(index) % slots_.size()];
   if (held.index != index) {
     channel_.describe(index, held.slot);
-    held.gain = gain_of(held.slot, channel_.sample_rate_hz());
+    held.gps_gain = gain_of(held.slot, channel_.sample_rate_hz(), PeakShape::of_gps());
+    held.pilot_gain = gain_of(held.slot, channel_.sample_rate_hz(), pilot_shape_);
     held.index = index;
   }
   return held;
 }
 
-Block SimulatedCorrelator::block_at(std::int64_t first_sample) {
+void SimulatedCorrelator::validate(const hal::Replica& replica) const {
+  constexpr double kMostChips = 1e9;  // past every tiered period
+  if (!hal::is_well_formed(replica) || !capabilities_.systems.contains(replica.system) ||
+      std::abs(replica.code_phase_chips) > kMostChips) {
+    throw std::invalid_argument("a replica has no such satellite, phase or Doppler");
+  }
+}
+
+PilotResponse& SimulatedCorrelator::pilot(gnss::SatelliteId satellite) {
+  return pilots_.try_emplace(satellite, channel_.codes(), satellite, pilot_shape_).first->second;
+}
+
+Block SimulatedCorrelator::block_of(const hal::Replica& replica) {
+  validate(replica);
+  const std::int64_t first_sample = replica.first_sample;
   // A block that starts before the oscillator did counts as lost.
   const std::int64_t start = std::max<std::int64_t>(first_sample, 0);
   const std::int64_t first_slot = start / kSamplesPerSlot;
@@ -89,7 +117,7 @@ Block SimulatedCorrelator::block_at(std::int64_t first_sample) {
     const int which = (at + kSamplesPerQuarter / 2) / kSamplesPerSlot;
     const int frames = hal::kMsPerQuarter + (at % hal::kSamplesPerMs != 0 ? 1 : 0);
     quarter.slot = &held[which]->slot;
-    quarter.gain = held[which]->gain;
+    quarter.gain = is_pilot(replica) ? held[which]->pilot_gain : held[which]->gps_gain;
     quarter.start_s = (at - which * kSamplesPerSlot) * (1 / hal::kSampleRateHz);
     quarter.first_ms = static_cast<double>(at % hal::kSamplesPerMs) / hal::kSamplesPerMs;
     quarter.lost = static_cast<std::uint32_t>(lost >> (at / hal::kSamplesPerMs)) & ((1U << frames) - 1);
@@ -100,19 +128,42 @@ Block SimulatedCorrelator::block_at(std::int64_t first_sample) {
 }
 
 world::Key SimulatedCorrelator::noise_key(const hal::Replica& replica) const {
-  return noise_.with(replica.first_sample / hal::kSamplesPerMs * 64 + replica.prn)
-      .with(static_cast<std::int64_t>(replica.doppler_hz / same_noise_hz_));
+  const world::Key key =
+      noise_.with(replica.first_sample / hal::kSamplesPerMs * gnss::kPrnsPerSystem + replica.prn)
+          .with(static_cast<std::int64_t>(replica.doppler_hz / same_noise_hz_));
+  if (!is_pilot(replica)) return key;
+  // Another millisecond of a long code is another code.
+  return key.with(replica.id()).with(static_cast<std::int64_t>(replica.code_phase_chips / gnss::kChipsPerMs));
 }
 
 void SimulatedCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
   if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");
   for (std::size_t k = 0; k < replicas.size(); ++k) {
-    validate(replicas[k]);
-    const Block block = block_at(replicas[k].first_sample);
-    draw_grid_noise(noise_key(replicas[k]), block, grids[k]);
+    const Block block = block_of(replicas[k]);
+    if (is_pilot(replicas[k])) {
+      draw_grid_noise(noise_key(replicas[k]), pilot_shape_, block, grids[k]);
+      pilot(replicas[k].id()).add_to_grid(replicas[k], block, grids[k]);
+      continue;
+    }
+    draw_grid_noise(noise_key(replicas[k]), PeakShape::of_gps(), block, grids[k]);
     find_terms(replicas[k], block, terms_);
     for (const Term& term : terms_) add_to_grid(term, grids[k]);
     normalise(terms_, grids[k]);
+  }
+}
+
+void SimulatedCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                                           std::span<std::complex<float>> prompts, std::span<float> fills) {
+  if (shifts < 0 || prompts.size() < pilots.size() * shifts || fills.size() < pilots.size() ||
+      !std::ranges::all_of(pilots, is_pilot)) {
+    throw std::invalid_argument("shifts are for pilots, and each needs room for its result");
+  }
+  for (std::size_t k = 0; k < pilots.size(); ++k) {
+    const Block block = block_of(pilots[k]);
+    fills[k] = fill_of(block);
+    pilot(pilots[k].id())
+        .draw_shifts(pilots[k], block, noise_key(pilots[k]).with("shifts"),
+                     prompts.subspan(k * shifts, shifts));
   }
 }
 
@@ -123,10 +174,9 @@ void SimulatedCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagP
   float total_fill = 0;
   float noise = 0;
   for (const hal::Replica& replica : replicas) {
-    validate(replica);
-    const Block block = block_at(replica.first_sample);
-    float fill = 0;
-    for (const Quarter& quarter : block) fill += quarter.fill / hal::kQuarters;
+    const Block block = block_of(replica);
+    if (is_pilot(replica)) throw std::invalid_argument("only GPS replicas are scanned");
+    const float fill = fill_of(block);
     if (fill == 0) continue;
     ++blocks;
     total_fill += fill;

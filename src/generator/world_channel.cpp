@@ -43,8 +43,9 @@ void find_dropouts(world::Key key, std::int64_t second, std::vector<world::Inter
 
 }  // namespace
 
-double shared_excess_m(const world::World& world, const world::Device& device, int prn, double time_s) {
-  const world::Key key = world.key("shared excess").with(device.site().index).with(prn);
+double shared_excess_m(const world::World& world, const world::Device& device, gnss::SatelliteId satellite,
+                       double time_s) {
+  const world::Key key = world.key("shared excess").with(device.site().index).with(satellite);
   return device.venue().shared_excess_m *
          std::min(5.0, wander_exponential(key, time_s, kSharedExcessPeriodS));
 }
@@ -56,10 +57,12 @@ WorldChannel::WorldChannel(const world::World& world, DeviceId device)
   const double echo_power = 1 / (1 + std::pow(10, device_.venue().rician_k_db / 10));
   direct_share_ = std::sqrt(1 - echo_power);
   echo_share_ = std::sqrt(echo_power / (kRays - 1));
-  for (const int prn : device_.sky().prns()) {
+  for (const gnss::SatelliteId id : device_.sky().satellites()) {
     Satellite& satellite = satellites_.emplace_back();
-    satellite.prn = prn;
-    satellite.key = world.key("channel").with(device).with(prn);
+    satellite.id = id;
+    satellite.data_key = world.key("data symbols").with(id);
+    satellite.delay_m = device_.signal_delay_m(id.system);
+    satellite.key = world.key("channel").with(device).with(id);
     satellite.cycles = satellite.key.with("phase").uniform();
     for (std::size_t k = 0; k < satellite.echoes.size(); ++k) {
       const world::Key key = satellite.key.with("echo").with(k);
@@ -81,15 +84,15 @@ void WorldChannel::place_edge(std::int64_t index, Edge& edge) const {
   const world::Sky& sky = device_.sky();
   edge.paths.resize(satellites_.size());
   for (std::size_t k = 0; k < satellites_.size(); ++k) {
-    edge.paths[k] = sky.path(satellites_[k].prn, edge.time_s, antenna);
-    edge.paths[k].pseudorange_m += antenna.relay_m;
+    edge.paths[k] = sky.path(satellites_[k].id, edge.time_s, antenna);
+    edge.paths[k].pseudorange_m += antenna.relay_m + satellites_[k].delay_m;
   }
 }
 
 void WorldChannel::enter_conditions(double time_s) {
   conditions_ = device_.signal_conditions(time_s);
   for (Satellite& satellite : satellites_) {
-    satellite.amplitude = amplitude_of_db(conditions_.cn0_dbhz.at(satellite.prn));
+    satellite.amplitude = amplitude_of_db(conditions_.cn0_dbhz.at(satellite.id.index()));
   }
 }
 
@@ -97,7 +100,7 @@ WorldChannel::Slow WorldChannel::slow_at(const Satellite& satellite, double time
   Slow slow;
   slow.shadowing =
       amplitude_of_db(kShadowingDb * wander(satellite.key.with("shadowing"), time_s, kShadowingPeriodS));
-  slow.delay_chips.fill(shared_excess_m(world_, device_, satellite.prn, time_s) / gnss::kChipM);
+  slow.delay_chips.fill(shared_excess_m(world_, device_, satellite.id, time_s) / gnss::kChipM);
   for (int ray = 1; ray < kRays; ++ray) {
     slow.delay_chips[ray] +=
         device_.venue().echo_delay_m / gnss::kChipM *
@@ -109,7 +112,7 @@ WorldChannel::Slow WorldChannel::slow_at(const Satellite& satellite, double time
 void WorldChannel::enter_second(std::int64_t second) {
   const auto time_s = static_cast<double>(second);
   for (Satellite& satellite : satellites_) {
-    satellite.visible = device_.sky().visible(satellite.prn, time_s + 0.5);
+    satellite.visible = device_.sky().visible(satellite.id, time_s + 0.5);
     satellite.slow[0] = second - 1 == second_ ? satellite.slow[1] : slow_at(satellite, time_s);
     satellite.slow[1] = slow_at(satellite, time_s + 1);
     find_dropouts(satellite.key.with("dropout"), second, satellite.dropouts_s);
@@ -117,14 +120,27 @@ void WorldChannel::enter_second(std::int64_t second) {
   second_ = second;
 }
 
-std::int8_t WorldChannel::data_bit(Satellite& satellite, std::int64_t gps_bit) const {
+std::int8_t WorldChannel::lnav_bit(Satellite& satellite, std::int64_t gps_bit) const {
   const std::int64_t index = gps_bit / gnss::kBitsPerSubframe;
   const auto held = static_cast<std::size_t>(index & 1);
   if (satellite.subframe_index[held] != index) {
-    satellite.subframes[held] = lnav_subframe(world_.flown_navigation(), satellite.prn, index);
+    satellite.subframes[held] = lnav_subframe(world_.flown_navigation(), satellite.id.prn, index);
     satellite.subframe_index[held] = index;
   }
   return satellite.subframes[held][gps_bit % gnss::kBitsPerSubframe] ? -1 : 1;
+}
+
+// GPS sends its real message, which devices may predict. The others' symbols are random.
+void WorldChannel::fill_data(Satellite& satellite, Arrival& arrival) const {
+  const std::int64_t first = arrival.symbol - 1;
+  if (satellite.id.system == gnss::System::kGps) {
+    constexpr int kBitsNearSlot = 4;
+    for (int k = 0; k < kBitsNearSlot; ++k) arrival.data[k] = lnav_bit(satellite, first + k);
+    return;
+  }
+  const auto word = [&](std::int64_t index) { return satellite.data_key.with(index).bits() >> 32; };
+  const std::uint64_t bits = (word(first / 32) | word(first / 32 + 1) << 32) >> first % 32;
+  for (int k = 0; k < kSymbolsPerSlot; ++k) arrival.data[k] = (bits >> k & 1) != 0 ? -1 : 1;
 }
 
 void WorldChannel::describe_arrival(std::size_t which, double middle_s, Arrival& arrival) {
@@ -138,18 +154,19 @@ void WorldChannel::describe_arrival(std::size_t which, double middle_s, Arrival&
     return middle_s >= dropout.low && middle_s < dropout.high;
   });
   if (!satellite.visible || dropped || !(std::abs(rate - 1) < kMaxRateError)) {
-    arrival = {.prn = satellite.prn};
+    arrival = {.id = satellite.id};
     return;
   }
 
-  const double sent_bits = sent_s * gnss::kBitsPerSecond;
-  const auto bit = static_cast<std::int64_t>(std::floor(sent_bits));
-  arrival.prn = satellite.prn;
-  arrival.code_chips = (sent_bits - static_cast<double>(bit)) * kChipsPerBit;
+  const gnss::Signal& signal = gnss::signal_of(satellite.id);
+  const int symbols_per_second = 1000 / signal.symbol_ms;
+  const double sent_symbols = sent_s * symbols_per_second;
+  const auto symbol = static_cast<std::int64_t>(std::floor(sent_symbols));
+  arrival.id = satellite.id;
+  arrival.symbol = (world_.first_epoch() - signal.behind_gps_s) * symbols_per_second + symbol;
+  arrival.code_chips = (sent_symbols - static_cast<double>(symbol)) * chips_per_symbol(satellite.id.system);
   arrival.chip_rate_hz = gnss::kChipRateHz * rate;
-  for (int k = 0; k < std::ssize(arrival.bits); ++k) {
-    arrival.bits[k] = data_bit(satellite, world_.first_epoch() * gnss::kBitsPerSecond + bit + k - 1);
-  }
+  fill_data(satellite, arrival);
 
   const auto carrier_cycles = [&](const Edge& edge, const world::DirectPath& path) {
     return satellite.cycles - edge.clock_bias_s * gnss::kCarrierHz -
@@ -172,7 +189,7 @@ void WorldChannel::describe_arrival(std::size_t which, double middle_s, Arrival&
     arrival.rays[ray].carrier = wave_between(amplitude * echo_share_, turned(start_, from), turned(end_, to));
     arrival.rays[ray].carrier.frequency_hz += direct.frequency_hz;
   }
-  const double reflection_chips = conditions_.reflection_m[satellite.prn] * (1 / gnss::kChipM);
+  const double reflection_chips = conditions_.reflection_m[satellite.id.index()] * (1 / gnss::kChipM);
   for (int ray = 0; ray < kRays; ++ray) {
     arrival.rays[ray].delay_chips = reflection_chips + blend(early.delay_chips[ray], late.delay_chips[ray]);
   }

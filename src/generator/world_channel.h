@@ -17,7 +17,8 @@ inline constexpr double kDropoutsPerSecond = 1.0 / 60;
 inline constexpr world::Interval kDropoutS{0.1, 3};
 
 // How much longer every path of a satellite is, for all the devices of a site.
-double shared_excess_m(const world::World& world, const world::Device& device, int prn, double time_s);
+double shared_excess_m(const world::World& world, const world::Device& device, gnss::SatelliteId satellite,
+                       double time_s);
 
 class WorldChannel final : public Channel {
  public:
@@ -25,6 +26,8 @@ class WorldChannel final : public Channel {
   WorldChannel(const world::World& world, DeviceId device);
 
   int sample_rate_hz() const override { return world_.scenario().sample_rate_hz; }
+  std::vector<gnss::SatelliteId> satellites() const override { return device_.sky().satellites(); }
+  const gnss::CodeBook& codes() const override { return world_.codes(); }
   void describe(std::int64_t index, Slot& slot) override;
 
  private:
@@ -49,8 +52,10 @@ class WorldChannel final : public Channel {
     std::array<double, kRays> delay_chips{};
   };
   struct Satellite {
-    int prn = 0;
+    gnss::SatelliteId id;
     world::Key key;
+    world::Key data_key;  // the same for all devices
+    double delay_m = 0;   // in the device's radio
     double cycles = 0;
     std::array<Echo, kRays - 1> echoes;
     double amplitude = 0;  // under the present conditions, before shadowing
@@ -65,7 +70,8 @@ class WorldChannel final : public Channel {
   void enter_conditions(double time_s);
   void enter_second(std::int64_t second);
   Slow slow_at(const Satellite& satellite, double time_s) const;
-  std::int8_t data_bit(Satellite& satellite, std::int64_t gps_bit) const;
+  std::int8_t lnav_bit(Satellite& satellite, std::int64_t gps_bit) const;
+  void fill_data(Satellite& satellite, Arrival& arrival) const;
   void describe_arrival(std::size_t which, double middle_s, Arrival& arrival);
   void describe_interference(Slot& slot) const;
 

@@ -81,12 +81,15 @@ Code weil_code(int prime, Weil weil, int chips) {
 }  // namespace
 
 CodeBook::CodeBook(GalileoTable galileo)
-    : galileo_(std::make_shared<const GalileoTable>(std::move(galileo))) {}
+    : systems_(SystemSet::all()), galileo_(std::make_shared<const GalileoTable>(std::move(galileo))) {}
 
-SystemSet CodeBook::systems() const {
-  SystemSet systems = SystemSet::all();
-  if (!galileo_) systems.erase(System::kGalileo);
-  return systems;
+CodeBook CodeBook::only(SystemSet wanted) const {
+  CodeBook book = *this;
+  for (const System system : kSystems) {
+    if (!wanted.contains(system)) book.systems_.erase(system);
+  }
+  if (!wanted.contains(System::kGalileo)) book.galileo_.reset();
+  return book;
 }
 
 bool CodeBook::has(SatelliteId satellite) const {

@@ -63,7 +63,10 @@ class CodeBook {
   // Galileo too.
   explicit CodeBook(GalileoTable galileo);
 
-  SystemSet systems() const;
+  // Without the systems that are not in `wanted`.
+  CodeBook only(SystemSet wanted) const;
+
+  SystemSet systems() const { return systems_; }
   bool has(SatelliteId satellite) const;
   // Null without Galileo.
   const GalileoTable* galileo() const { return galileo_.get(); }
@@ -76,6 +79,7 @@ class CodeBook {
  private:
   void require(SatelliteId satellite) const;
 
+  SystemSet systems_{System::kGps, System::kBeidou};
   std::shared_ptr<const GalileoTable> galileo_;
 };
 

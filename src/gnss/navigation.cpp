@@ -145,6 +145,8 @@ class Selection {
 
 }  // namespace
 
+double usual_accuracy_m(System system) { return kRules[index_of(system)].usual_accuracy_m; }
+
 double excess_sigma_m(const Ephemeris& record) {
   return std::sqrt(std::max(0.0, square(record.accuracy_m) - square(rules_of(record).usual_accuracy_m)));
 }

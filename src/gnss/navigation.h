@@ -53,6 +53,9 @@ inline bool usable(const Ephemeris& record) {
   return record.health == 0 && record.accuracy_m <= kWorstAccuracyM;
 }
 
+// What nearly all of a system's records predict.
+double usual_accuracy_m(System system);
+
 // The range error, 1 sigma, that a record predicts beyond what its system's records usually do. Its square
 // adds to a range's variance.
 double excess_sigma_m(const Ephemeris& record);

@@ -67,6 +67,12 @@ enum class Band : std::uint8_t { kNarrow, kWide };
 constexpr int samples_per_ms(Band band) { return band == Band::kWide ? 2 * kSamplesPerMs : kSamplesPerMs; }
 constexpr double width_hz(Band band) { return samples_per_ms(band) * 1000.0; }
 
+// The core's band that is nearer to a front end's, which is this wide around L1.
+constexpr Band nearest_band(double front_end_hz) {
+  const double between_hz = (width_hz(Band::kNarrow) + width_hz(Band::kWide)) / 2;
+  return front_end_hz < between_hz ? Band::kNarrow : Band::kWide;
+}
+
 struct Capabilities {
   gnss::SystemSet systems{gnss::System::kGps};  // those that it has codes for
   Band band = Band::kNarrow;

@@ -123,6 +123,10 @@ class Machine::State {
     setup_.key_file = folder.work() / "network.key";
     fs::remove(setup_.key_file);
     daemon::write_key_file(setup_.key_file, run::network_key(stage_.world));
+    if (const gnss::GalileoTable* table = stage_.world.codes().galileo()) {
+      setup_.galileo_codes = folder.work() / "galileo_codes.txt";
+      run::replace_file(setup_.galileo_codes, gnss::to_text(*table));
+    }
     setup_.messages_file = folder.work() / "canopyd.log";
     setup_.messages =
         os::Descriptor(open(setup_.messages_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));

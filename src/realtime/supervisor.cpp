@@ -1,6 +1,6 @@
 #include "realtime/supervisor.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <csignal>
 
@@ -157,6 +157,12 @@ std::vector<std::string> Supervisor::command_line(const Rig& rig, std::uint32_t 
   add("--frontend", rig.feeder.path());
   add("--listen", rig.endpoint);
   add("--udp", fmt::format("127.1.{}.{}:0", ip >> 8 & 0xFF, ip & 0xFF));
+  std::vector<char> letters;
+  for (const gnss::System system : gnss::kSystems) {
+    if (stage_.world.scenario().systems.contains(system)) letters.push_back(gnss::signal_of(system).letter);
+  }
+  add("--systems", fmt::to_string(fmt::join(letters, ",")));
+  if (!setup_.galileo_codes.empty()) add("--galileo-codes", setup_.galileo_codes);
   if (rig.correlator) add("--correlator", rig.correlator->endpoint());
   if (stage_.options.audit) add("--audit", store::alignment_path(stage_.folder.path(), rig.id));
   if (stage_.options.solo) words.emplace_back("--solo");

@@ -17,6 +17,7 @@ inline constexpr double kPrepareS = 1;
 struct DaemonSetup {
   std::filesystem::path program;
   std::filesystem::path key_file;
+  std::filesystem::path galileo_codes;  // empty without Galileo
   std::filesystem::path messages_file;
   os::Descriptor messages;
 };

@@ -73,7 +73,7 @@ double Format::band_hz() const {
   return is_mirrored() ? rate_hz / 2 : std::abs(std::remainder(if_hz, rate_hz / 2));
 }
 
-hal::Band Format::band() const { return dsp::nearest_band(2 * band_hz()); }
+hal::Band Format::band() const { return hal::nearest_band(2 * band_hz()); }
 
 Description describe(const fs::path& path, const FormatOptions& options, const Warn& warn) {
   const std::optional<fs::path> metadata = find_metadata(path);

@@ -54,8 +54,11 @@ check::TruthLine truth_line(const world::World& world, const Options& options, D
   if (second == span.first) line.before = place_at(second);
   if (second + 1 == span.end) line.after = place_at(second + 2);
   for (const world::TrueSatellite& satellite : truth.satellites) {
-    line.satellites.push_back(
-        {satellite.prn, satellite.code_phase_chips, satellite.doppler_hz, satellite.cn0_dbhz});
+    line.satellites.push_back({.prn = satellite.id.prn,
+                               .code_phase_chips = satellite.code_phase_chips,
+                               .doppler_hz = satellite.doppler_hz,
+                               .cn0_dbhz = satellite.cn0_dbhz,
+                               .system = satellite.id.system});
   }
   return line;
 }

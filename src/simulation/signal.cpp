@@ -20,7 +20,9 @@ class DrawnSignal final : public Signal {
 class SampledSignal final : public Signal, private hal::SampleSource {
  public:
   SampledSignal(const world::World& world, DeviceId id)
-      : generator_(world, id), ring_(kHeldFrames * generator_.samples_per_frame()), correlator_(*this) {}
+      : generator_(world, id),
+        ring_(kHeldFrames * generator_.samples_per_frame()),
+        correlator_(*this, world.codes()) {}
   void set_now(LocalNs now) override { end_frame_ = std::max(end_frame_, now / kNsPerMs); }
   hal::Correlator& correlator() override { return correlator_; }
 

@@ -15,13 +15,13 @@ struct Jammer {
 };
 
 struct SignalConditions {
-  // By PRN: the mean total power, after strong_satellite, fade, liar and repeater, before shadowing and
-  // dropouts.
-  std::array<double, gnss::kMaxPrn + 1> cn0_dbhz{};
-  // By PRN: every path of the satellite is this much longer.
-  std::array<double, gnss::kMaxPrn + 1> reflection_m{};
-  std::uint32_t strong = 0;     // bit prn - 1: it comes through a window
-  std::uint32_t reflected = 0;  // bit prn - 1
+  // By SatelliteId::index(), for those in the sky: the mean total power, after strong_satellite, fade, liar
+  // and repeater, before shadowing and dropouts.
+  std::array<double, gnss::kSatelliteIndices> cn0_dbhz{};
+  // Likewise: every path of the satellite is this much longer.
+  std::array<double, gnss::kSatelliteIndices> reflection_m{};
+  gnss::SatelliteSet strong;  // these come through a window
+  gnss::SatelliteSet reflected;
   double fade_db = 0;
   double gain_db = 0;        // of a liar or repeater
   bool sample_gaps = false;  // if so, ask Device::sample_dropped

@@ -11,6 +11,8 @@ namespace {
 
 // Runners work a little past the end, to finish the last epoch.
 constexpr double kOverrunS = 5;
+constexpr double kBeidouWeakerDb = 1.5;
+constexpr double kSignalDelaySigmaM = 1;
 
 double last_s(const World& world, const Member& member) {
   return std::min(member.leave_s, world.scenario().duration_s) + kOverrunS;
@@ -50,14 +52,12 @@ void apply_signal_event(const World& world, int index, int site, SignalCondition
   if (event.kind == EventKind::kJammer) conditions.jammers.push_back({index, event.jn_db, event.offset_hz});
   const bool strong = event.kind == EventKind::kStrongSatellite;
   if (!strong && event.kind != EventKind::kReflection) return;
-  const std::uint32_t satellites = world.event_satellites(index, site);
-  (strong ? conditions.strong : conditions.reflected) |= satellites;
-  for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) {
-    if ((satellites >> (prn - 1) & 1) == 0) continue;
+  for (const gnss::SatelliteId satellite : world.event_satellites(index, site).ids()) {
+    (strong ? conditions.strong : conditions.reflected).insert(satellite);
     if (strong) {
-      conditions.cn0_dbhz[prn] = event.cn0_dbhz;
+      conditions.cn0_dbhz[satellite.index()] = event.cn0_dbhz;
     } else {
-      conditions.reflection_m[prn] += event.excess_m;
+      conditions.reflection_m[satellite.index()] += event.excess_m;
     }
   }
 }
@@ -112,13 +112,21 @@ Antenna Device::antenna(double time_s) const {
   return {{offset, Vec3::Zero()}, own.position.norm()};
 }
 
-double Device::drawn_cn0_dbhz(int prn) const { return key_.with("cn0").with(prn).uniform(venue_.cn0_dbhz); }
+double Device::drawn_cn0_dbhz(gnss::SatelliteId satellite) const {
+  return key_.with("cn0").with(satellite).uniform(venue_.cn0_dbhz) -
+         (satellite.system == gnss::System::kBeidou ? kBeidouWeakerDb : 0);
+}
+
+double Device::signal_delay_m(gnss::System system) const {
+  return kSignalDelaySigmaM * key_.with("signal delay").with(gnss::index_of(system)).normal();
+}
 
 SignalConditions Device::signal_conditions(double time_s) const {
   SignalConditions conditions;
   conditions.until_s = std::numeric_limits<double>::infinity();
   conditions.from_s = -conditions.until_s;
-  for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) conditions.cn0_dbhz[prn] = drawn_cn0_dbhz(prn);
+  for (const gnss::SatelliteId satellite : sky().satellites())
+    conditions.cn0_dbhz[satellite.index()] = drawn_cn0_dbhz(satellite);
   for (const int index : member_.events) {
     const Event& event = world_.scenario().events[index];
     for (const double edge_s : {event.at_s, event.end_s()}) {
@@ -134,8 +142,8 @@ SignalConditions Device::signal_conditions(double time_s) const {
 double Device::median_cn0_dbhz(double time_s) const {
   const SignalConditions conditions = signal_conditions(time_s);
   std::vector<double> levels_dbhz;
-  for (const int prn : sky().prns()) {
-    if (sky().visible(prn, time_s)) levels_dbhz.push_back(conditions.cn0_dbhz[prn]);
+  for (const gnss::SatelliteId satellite : sky().satellites()) {
+    if (sky().visible(satellite, time_s)) levels_dbhz.push_back(conditions.cn0_dbhz[satellite.index()]);
   }
   if (levels_dbhz.empty()) return -std::numeric_limits<double>::infinity();
   std::ranges::sort(levels_dbhz);

@@ -48,7 +48,9 @@ class Device {
   Antenna antenna(double time_s) const;
 
   // The draw from the venue's cn0_dbhz, before any event.
-  double drawn_cn0_dbhz(int prn) const;
+  double drawn_cn0_dbhz(gnss::SatelliteId satellite) const;
+  // How much its radio delays one system's signals.
+  double signal_delay_m(gnss::System system) const;
   SignalConditions signal_conditions(double time_s) const;
   // Over the satellites that are not blocked, after every event and before shadowing.
   double median_cn0_dbhz(double time_s) const;

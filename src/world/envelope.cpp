@@ -1,7 +1,6 @@
 #include "world/envelope.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "world/witnesses.h"
 
@@ -26,19 +25,20 @@ bool settings_covered(const Venue& venue, const RangingSettings& ranging, const 
 int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
                          double time_s) {
   std::vector<std::pair<int, int>> seen;  // event and site
-  std::uint32_t satellites = 0;
+  gnss::SatelliteSet satellites;
   const auto add = [&](const Member& member) {
     for (const int index : member.events) {
       const Event& event = world.scenario().events[index];
       if (event.kind != EventKind::kReflection || !event.active(time_s)) continue;
       if (std::ranges::find(seen, std::pair(index, member.site)) != seen.end()) continue;
       seen.emplace_back(index, member.site);
-      satellites |= world.event_satellites(index, member.site);
+      for (const gnss::SatelliteId each : world.event_satellites(index, member.site).ids())
+        satellites.insert(each);
     }
   };
   add(world.member(id));
   for (const DeviceId other : neighbours) add(world.member(other));
-  return std::popcount(satellites);
+  return static_cast<int>(satellites.size());
 }
 
 // The repeaters in force whose own devices give them away to this one.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/types.h"
+#include "gnss/satellite.h"
 
 namespace canopy::world {
 
@@ -17,7 +18,7 @@ struct Interval {
   double high = 0;
 };
 
-// A path from the seed to one use of randomness: Key(seed).with("dropout").with(device).with(prn).
+// A path from the seed to one use of randomness: Key(seed).with("dropout").with(device).with(satellite).
 class Key {
  public:
   constexpr explicit Key(std::uint64_t seed = 0) : bits_(mix(seed + kGolden)) {}
@@ -26,6 +27,7 @@ class Key {
   constexpr Key with(T index) const {
     return Key(bits_ + static_cast<std::uint64_t>(index) * kGolden);
   }
+  constexpr Key with(gnss::SatelliteId satellite) const { return with(satellite.index() + 1); }
   constexpr Key with(std::string_view label) const {
     std::uint64_t hash = 0xcbf29ce484222325;  // FNV-1a
     for (const char letter : label) hash = (hash ^ static_cast<std::uint8_t>(letter)) * 0x100000001b3;

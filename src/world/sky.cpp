@@ -12,6 +12,8 @@ namespace {
 constexpr double kKnotS = 8;
 constexpr double kMarginS = 3 * kKnotS;  // of knots before the start and after the end
 constexpr double kOrbitClockSigmaM = 0.6;
+constexpr double kSystemOffsetSigmaM = 3;
+constexpr double kTroposphereSigma = 0.05;  // of the standard atmosphere's delay
 constexpr Interval kIonosphereFactor{0.7, 1.3};
 // Two records of one satellite differ by about a metre. A real orbit has no such step, so it fades out.
 constexpr double kRecordChangeS = 300;
@@ -22,6 +24,11 @@ constexpr double kSurveyClimbDeg = 5;
 enum KnotPart { kPseudorange, kIonosphere, kDistance, kDirection };
 using Knot = Eigen::Matrix<double, 6, 1>;
 
+double system_offset_m(Key key, gnss::System system) {
+  if (system == gnss::System::kGps) return 0;
+  return kSystemOffsetSigmaM * key.with("system offset").with(gnss::index_of(system)).normal();
+}
+
 struct Surveyor {
   const Scenario& scenario;
   const gnss::NavigationData& flown;
@@ -29,12 +36,12 @@ struct Surveyor {
   const Site& site;
 
   // A record under which the satellite comes near the mask during the run, or null if it never does.
-  const gnss::Ephemeris* first_record_in_view(int prn) const {
+  const gnss::Ephemeris* first_record_in_view(gnss::SatelliteId id) const {
     const double lowest = std::sin((scenario.elevation_mask_deg - kSurveyClimbDeg) * kRadPerDeg);
     const int steps = static_cast<int>(std::ceil(scenario.duration_s / kSurveyStepS));
     for (int step = 0; step <= steps; ++step) {
       const gnss::GpsTime time = start + scenario.duration_s * step / steps;
-      const gnss::Ephemeris* record = gnss::select_ephemeris(flown, prn, time);
+      const gnss::Ephemeris* record = gnss::select_ephemeris(flown, id, time);
       if (record == nullptr) continue;
       const Vec3 direction = gnss::sight(*record, site.centre_ecef, time).direction;
       if ((site.enu_from_ecef * direction).z() > lowest) return record;
@@ -49,8 +56,10 @@ struct Surveyor {
     const double ionosphere_m = key.uniform(kIonosphereFactor) *
                                 gnss::ionosphere_delay_m(flown.ionosphere, site.centre, direction, time);
     const double pseudorange_m = sight.pseudorange_m + ionosphere_m +
-                                 gnss::troposphere_delay_m(site.centre, direction) +
-                                 kOrbitClockSigmaM * key.with(record.prn).normal();
+                                 (1 + kTroposphereSigma * key.with("troposphere").normal()) *
+                                     gnss::troposphere_delay_m(site.centre, direction) +
+                                 kOrbitClockSigmaM * key.with(record.id()).normal() +
+                                 system_offset_m(key, record.system);
     Knot result;
     result << pseudorange_m, ionosphere_m, sight.pseudorange_m + record.af0 * kLightSpeed, direction;
     return result;
@@ -61,7 +70,7 @@ struct Surveyor {
     double step_m = 0;
     for (std::size_t k = 0; k < result.size(); ++k) {
       const gnss::GpsTime time = start + (static_cast<double>(k) * kKnotS - kMarginS);
-      const gnss::Ephemeris* next = gnss::select_ephemeris(flown, record->prn, time);
+      const gnss::Ephemeris* next = gnss::select_ephemeris(flown, record->id(), time);
       if (next != nullptr && next != record) {
         if (k > 0) step_m += knot(*record, time)[kPseudorange] - knot(*next, time)[kPseudorange];
         record = next;
@@ -73,46 +82,45 @@ struct Surveyor {
     return result;
   }
 
-  bool visible(int prn, double time_s, const Vec3& direction) const {
+  bool visible(gnss::SatelliteId id, double time_s, const Vec3& direction) const {
     if (direction.z() < std::sin(scenario.elevation_mask_deg * kRadPerDeg)) return false;
     const Interval sector = scenario.venues[site.venue].sky_blocked_deg;
     const auto clockwise = [](double deg) { return deg - 360 * std::floor(deg / 360); };
     const double span_deg = sector.high - sector.low;
     const double azimuth_deg = std::atan2(direction.x(), direction.y()) / kRadPerDeg;
     if (span_deg >= 360 || clockwise(azimuth_deg - sector.low) < clockwise(span_deg)) return false;
-    return gnss::select_ephemeris(flown, prn, start + time_s) != nullptr;
+    return gnss::select_ephemeris(flown, id, start + time_s) != nullptr;
   }
 };
 
 }  // namespace
 
 Sky::Sky(const Scenario& scenario, const gnss::NavigationData& flown, gnss::GpsTime start, const Site& site)
-    : tracks_(gnss::kMaxPrn + 1) {
+    : tracks_(gnss::kSatelliteIndices) {
   const Surveyor surveyor{scenario, flown, start, site};
-  for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) {
-    const gnss::Ephemeris* record = surveyor.first_record_in_view(prn);
+  for (const gnss::SatelliteId id : gnss::satellites_of(scenario.systems)) {
+    const gnss::Ephemeris* record = surveyor.first_record_in_view(id);
     if (record == nullptr) continue;
-    Track& track = tracks_[prn];
+    Track& track = tracks_[id.index()];
     track.knots = surveyor.knots(record);
     for (int second = -static_cast<int>(kKnotS); second < scenario.duration_s + kKnotS; ++second) {
       const auto time_s = static_cast<double>(second);
-      if (!surveyor.visible(prn, time_s, path(prn, time_s, {}).direction)) continue;
+      if (!surveyor.visible(id, time_s, path(id, time_s, {}).direction)) continue;
       if (track.visible_s.empty() || track.visible_s.back().high != time_s)
         track.visible_s.push_back({time_s, 0});
       track.visible_s.back().high = time_s + 1;
     }
-    if (!track.visible_s.empty()) prns_.push_back(prn);
+    if (!track.visible_s.empty()) satellites_.push_back(id);
   }
 }
 
-bool Sky::visible(int prn, double time_s) const {
-  if (prn < 1 || prn > gnss::kMaxPrn) return false;
-  return std::ranges::any_of(tracks_[prn].visible_s,
+bool Sky::visible(gnss::SatelliteId id, double time_s) const {
+  return std::ranges::any_of(tracks_.at(id.index()).visible_s,
                              [&](Interval span) { return time_s >= span.low && time_s < span.high; });
 }
 
-DirectPath Sky::path(int prn, double time_s, const Motion& antenna) const {
-  const std::vector<Knot>& knots = tracks_.at(prn).knots;
+DirectPath Sky::path(gnss::SatelliteId id, double time_s, const Motion& antenna) const {
+  const std::vector<Knot>& knots = tracks_.at(id.index()).knots;
   if (knots.empty()) throw std::logic_error("the path of a satellite that never rises");
   const double position = (time_s + kMarginS) / kKnotS;
   const double whole = std::clamp(std::floor(position), 1.0, static_cast<double>(knots.size() - 3));

@@ -9,7 +9,8 @@ namespace canopy::world {
 
 struct DirectPath {
   // The code that arrives at GPS time t left when the satellite's clock read t - pseudorange_m / c. It holds
-  // the satellite's clock, the atmosphere and the orbit error, but no receiver clock, echo or excess path.
+  // the satellite's clock, its system's offset, the atmosphere and the orbit error, but no receiver clock,
+  // echo or excess path.
   double pseudorange_m = 0;
   double rate_m_s = 0;
   double ionosphere_m = 0;         // the carrier's path is pseudorange_m - 2 * ionosphere_m
@@ -22,11 +23,11 @@ class Sky {
   Sky(const Scenario& scenario, const gnss::NavigationData& flown, gnss::GpsTime start, const Site& site);
 
   // The satellites that are visible at some time of the run, in order.
-  const std::vector<int>& prns() const { return prns_; }
+  const std::vector<gnss::SatelliteId>& satellites() const { return satellites_; }
   // Above the mask and outside the blocked sector. Otherwise there is no signal at all.
-  bool visible(int prn, double time_s) const;
-  // Smooth in time, and about 30 ns a call. `prn` must be one of prns().
-  DirectPath path(int prn, double time_s, const Motion& antenna) const;
+  bool visible(gnss::SatelliteId satellite, double time_s) const;
+  // Smooth in time, and about 30 ns a call. It must be one of satellites().
+  DirectPath path(gnss::SatelliteId satellite, double time_s, const Motion& antenna) const;
 
  private:
   // At the site's centre: pseudorange, ionosphere, distance, and the direction's three parts.
@@ -36,8 +37,8 @@ class Sky {
     std::vector<Interval> visible_s;
   };
 
-  std::vector<int> prns_;
-  std::vector<Track> tracks_;  // by PRN
+  std::vector<gnss::SatelliteId> satellites_;
+  std::vector<Track> tracks_;  // by SatelliteId::index()
 };
 
 }  // namespace canopy::world

@@ -26,14 +26,15 @@ std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) 
   const Motion last = device.motion(from_s + 1);
   const SignalConditions conditions = device.signal_conditions(from_s + 0.5);
   std::vector<TrueSatellite> satellites;
-  satellites.reserve(sky.prns().size());
-  for (const int prn : sky.prns()) {
-    if (!sky.visible(prn, from_s)) continue;
-    const double pseudorange_m = sky.path(prn, from_s + 1, last).pseudorange_m;
-    const double change_m = pseudorange_m - sky.path(prn, from_s, first).pseudorange_m;
-    const double periods = -pseudorange_m / (gnss::kChipM * gnss::kCodeChips);
-    satellites.push_back({prn, (periods - std::floor(periods)) * gnss::kCodeChips,
-                          -change_m / gnss::kWavelengthM, conditions.cn0_dbhz[prn]});
+  satellites.reserve(sky.satellites().size());
+  for (const gnss::SatelliteId id : sky.satellites()) {
+    if (!sky.visible(id, from_s)) continue;
+    const double pseudorange_m = sky.path(id, from_s + 1, last).pseudorange_m;
+    const double change_m = pseudorange_m - sky.path(id, from_s, first).pseudorange_m;
+    const int code_chips = gnss::signal_of(id).code_chips;
+    const double periods = -pseudorange_m / (gnss::kChipM * code_chips);
+    satellites.push_back({id, (periods - std::floor(periods)) * code_chips, -change_m / gnss::kWavelengthM,
+                          conditions.cn0_dbhz[id.index()]});
   }
   return satellites;
 }

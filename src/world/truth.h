@@ -6,7 +6,7 @@
 namespace canopy::world {
 
 struct TrueSatellite {
-  int prn = 0;
+  gnss::SatelliteId id;
   double code_phase_chips = 0;
   double doppler_hz = 0;
   double cn0_dbhz = 0;

@@ -32,18 +32,25 @@ World::World(Scenario scenario)
   const gnss::GpsTime from = gps_time(0);
   const gnss::GpsTime to = gps_time(scenario_.duration_s);
   if (scenario_.navigation.empty()) {
-    flown_ = built_in_constellation(from, to);
+    flown_ = built_in_constellation(from, to, scenario_.systems);
     broadcast_ = std::make_shared<const gnss::NavigationData>(flown_);
   } else {
     gnss::NavigationData raw = gnss::read_navigation(scenario_.navigation);
+    first_epoch_ += gnss::unlisted_leap_seconds(raw, from);
+    std::erase_if(raw.ephemerides,
+                  [&](const gnss::Ephemeris& record) { return !scenario_.systems.contains(record.system); });
     const gnss::NavigationData right = gnss::vetted(raw);
     const int steps = static_cast<int>(std::ceil(scenario_.duration_s / kCoverageStepS));
     for (int step = 0; step <= steps; ++step) {
-      gnss::require_coverage(right, gps_time(scenario_.duration_s * step / steps), scenario_.navigation);
+      gnss::require_coverage(right, gps_time(scenario_.duration_s * step / steps), scenario_.navigation,
+                             scenario_.systems);
     }
     flown_ = trimmed(right, from, to);
     broadcast_ = std::make_shared<const gnss::NavigationData>(trimmed(std::move(raw), from, to));
   }
+  codes_ =
+      (scenario_.galileo_codes.empty() ? built_in_codes() : gnss::read_galileo_codes(scenario_.galileo_codes))
+          .only(scenario_.systems);
   population_ = populate(scenario_);
   devices_ = std::vector<Lazy<Device>>(population_.members.size());
   skies_ = std::vector<Lazy<Sky>>(population_.sites.size());
@@ -67,17 +74,17 @@ const WitnessRecord& World::witness_record(DeviceId id) const {
 }
 
 // Every site ranks the satellites alike, so neighbouring sites pick the same ones if they see them.
-std::uint32_t World::event_satellites(int event, int site) const {
+gnss::SatelliteSet World::event_satellites(int event, int site) const {
   const Event& source = scenario_.events.at(event);
   const Sky& above = sky(site);
   const Key lots = key("event satellites").with(event);
-  std::vector<int> prns = above.prns();
-  std::erase_if(prns, [&](int prn) { return !above.visible(prn, source.at_s); });
-  std::ranges::sort(prns, {}, [&](int prn) { return lots.with(prn).bits(); });
-  prns.resize(std::min<std::size_t>(prns.size(), source.satellites));
-  std::uint32_t mask = 0;
-  for (const int prn : prns) mask |= 1U << (prn - 1);
-  return mask;
+  std::vector<gnss::SatelliteId> ranked = above.satellites();
+  std::erase_if(ranked, [&](gnss::SatelliteId id) { return !above.visible(id, source.at_s); });
+  std::ranges::sort(ranked, {}, [&](gnss::SatelliteId id) { return lots.with(id).bits(); });
+  ranked.resize(std::min<std::size_t>(ranked.size(), source.satellites));
+  gnss::SatelliteSet picked;
+  for (const gnss::SatelliteId id : ranked) picked.insert(id);
+  return picked;
 }
 
 Vec3 World::event_direction(int event) const {

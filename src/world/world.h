@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "gnss/codes.h"
 #include "gnss/navigation.h"
 #include "world/device.h"
 #include "world/scenario.h"
@@ -17,7 +18,7 @@ namespace canopy::world {
 // first asked for, and lasts as long as the world.
 class World {
  public:
-  // Throws InputError if the navigation file is unreadable or does not cover the run.
+  // Throws InputError if a file of orbits or codes is unreadable, or the orbits do not cover the run.
   explicit World(Scenario scenario);
   World(const World&) = delete;
   World& operator=(const World&) = delete;
@@ -29,6 +30,8 @@ class World {
   // The epoch whose window starts at true time 0.
   Epoch first_epoch() const { return first_epoch_; }
   gnss::GpsTime gps_time(double time_s) const { return gnss::GpsTime{first_epoch_, 0} + time_s; }
+  // The codes that the satellites send. Devices are handed the same.
+  const gnss::CodeBook& codes() const { return codes_; }
   // The orbits that the satellites fly and transmit.
   const gnss::NavigationData& flown_navigation() const { return flown_; }
   // What devices are handed: the same, with any wrong records still in.
@@ -43,8 +46,8 @@ class World {
   const Sky& sky(int site) const;
   const WitnessRecord& witness_record(DeviceId id) const;
 
-  // The satellites that a strong_satellite or reflection event picks at a site: bit prn - 1.
-  std::uint32_t event_satellites(int event, int site) const;
+  // The satellites that a strong_satellite or reflection event picks at a site, from all systems.
+  gnss::SatelliteSet event_satellites(int event, int site) const;
   // The horizontal unit vector along which a liar or bad_assist event moves all its devices.
   Vec3 event_direction(int event) const;
 
@@ -81,6 +84,7 @@ class World {
   Epoch first_epoch_ = 0;
   std::shared_ptr<const gnss::NavigationData> broadcast_;
   gnss::NavigationData flown_;
+  gnss::CodeBook codes_;
   Population population_;
   bool link_events_ = false;
   mutable std::vector<Lazy<Device>> devices_;

@@ -108,7 +108,7 @@ TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
       {{"--device", "2"}, "no device 2"},
       {{"--from", "100", "--seconds", "30"}, "not from 100 s to 130 s"},
       {{"--seconds", "-1"}, "at least a millisecond"},
-      {{"--seconds", "nan"}, "is in the scenario from"},
+      {{"--seconds", "nan"}, "is not a number"},
       {{"--rate", "2048001"}, "multiple of 1000"},
       {{"--rate", "1e12"}, "--rate"}};
   for (const auto& [words, cause] : requests) {

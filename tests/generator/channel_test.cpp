@@ -1,8 +1,6 @@
 // The channel against the world's model and against its truth lines.
 #include <gtest/gtest.h>
 
-#include <bit>
-
 #include "support.h"
 #include "world/truth.h"
 
@@ -17,18 +15,21 @@ Slot slot_of(const world::World& world, DeviceId id, double time_s) {
   return slot;
 }
 
-// How much longer than in the truth line each direct path is at the end of a second, by PRN.
-std::map<int, double> excess_over_truth_m(const world::World& world, DeviceId id, int second) {
+// How much longer than in the truth line each direct path is at the end of a second, beyond
+// the delay in the device's radio.
+std::map<gnss::SatelliteId, double> excess_over_truth_m(const world::World& world, DeviceId id, int second) {
   const LocalNs local = world.device(id).oscillator().local_ns(second + 1);
   const double into_slot_s = static_cast<double>(local % (kMsPerSlot * kNsPerMs)) * 1e-9;
   const std::vector<world::TrueSatellite> truth = world::truth_at(world, id, second, 0).satellites;
-  std::map<int, double> excess_m;
+  std::map<gnss::SatelliteId, double> excess_m;
   for (const Arrival& arrival : slot_of(world, id, second + 1).arrivals) {
-    const auto satellite = std::ranges::find(truth, arrival.prn, &world::TrueSatellite::prn);
+    const auto satellite = std::ranges::find(truth, arrival.id, &world::TrueSatellite::id);
     if (arrival.power_hz == 0 || satellite == truth.end()) continue;
     const double chips = arrival.chips_at(into_slot_s) - arrival.rays[0].delay_chips;
-    excess_m[arrival.prn] =
-        std::remainder(satellite->code_phase_chips - chips, gnss::kCodeChips) * gnss::kChipM;
+    excess_m[arrival.id] =
+        std::remainder(satellite->code_phase_chips - chips, gnss::signal_of(arrival.id).code_chips) *
+            gnss::kChipM -
+        world.device(id).signal_delay_m(arrival.id.system);
   }
   EXPECT_GE(excess_m.size(), 6);
   return excess_m;
@@ -36,23 +37,25 @@ std::map<int, double> excess_over_truth_m(const world::World& world, DeviceId id
 
 TEST(Channel, CodePhaseIsTheTruthsThroughClockJumpsAndRides) {
   const world::World world(
-      venue(5, kClean + always("carry", "speed_m_s = 15") +
-                   "[[event]]\nkind = 'clock_jump'\nat_s = 30\njump_us = -730\njump_ppm = 1"));
+      venue(5,
+            kClean + always("carry", "speed_m_s = 15") +
+                "[[event]]\nkind = 'clock_jump'\nat_s = 30\njump_us = -730\njump_ppm = 1",
+            kAllSystems));
   for (DeviceId id = 1; id <= 5; ++id) {
     for (const int second : {0, 28, 31, 110}) {
-      for (const auto& [prn, excess_m] : excess_over_truth_m(world, id, second))
+      for (const auto& [satellite, excess_m] : excess_over_truth_m(world, id, second))
         EXPECT_NEAR(excess_m, 0, 0.2);
     }
   }
 }
 
 TEST(Channel, DopplerIsTheTruthsLessTheOscillators) {
-  const world::World world(venue(3, "walking = 0"));
+  const world::World world(venue(3, "walking = 0", kAllSystems));
   for (DeviceId id = 1; id <= 3; ++id) {
     const double oscillator_hz = world.device(id).oscillator().frequency_error(20.5) * gnss::kCarrierHz;
     const std::vector<Arrival> arrivals = slot_of(world, id, 20.5).arrivals;
     for (const world::TrueSatellite& satellite : world::truth_at(world, id, 20, 0).satellites) {
-      const Arrival& arrival = *std::ranges::find(arrivals, satellite.prn, &Arrival::prn);
+      const Arrival& arrival = *std::ranges::find(arrivals, satellite.id, &Arrival::id);
       if (arrival.power_hz == 0) continue;
       const double doppler_hz = arrival.rays[0].carrier.frequency_hz;
       EXPECT_NEAR(doppler_hz, satellite.doppler_hz - oscillator_hz, 0.3);
@@ -62,19 +65,21 @@ TEST(Channel, DopplerIsTheTruthsLessTheOscillators) {
 }
 
 TEST(Channel, ReflectionDelaysOnlyItsSatellites) {
-  const world::World world(venue(1, kClean + always("reflection", "satellites = 2\nexcess_m = 80")));
-  const std::uint32_t reflected = world.event_satellites(0, 0);
-  ASSERT_EQ(std::popcount(reflected), 2);
-  for (const auto& [prn, excess_m] : excess_over_truth_m(world, 1, 10)) {
-    EXPECT_NEAR(excess_m, (reflected >> (prn - 1) & 1) != 0 ? 80 : 0, 0.2);
+  const world::World world(
+      venue(1, kClean + always("reflection", "satellites = 2\nexcess_m = 80"), kAllSystems));
+  const gnss::SatelliteSet reflected = world.event_satellites(0, 0);
+  ASSERT_EQ(reflected.size(), 2);
+  for (const auto& [satellite, excess_m] : excess_over_truth_m(world, 1, 10)) {
+    EXPECT_NEAR(excess_m, reflected.contains(satellite) ? 80 : 0, 0.2);
   }
 }
 
 TEST(Channel, LiarHearsAnotherPlaceLouder) {
   const world::World sound(venue(1, kClean));
   const world::World lying(venue(1, kClean + always("liar", "offset_m = 100")));
-  for (const auto& [prn, excess_m] : excess_over_truth_m(lying, 1, 10)) {
-    EXPECT_NEAR(excess_m, -100 * lying.event_direction(0).dot(lying.sky(0).path(prn, 11, {}).direction), 0.2);
+  for (const auto& [satellite, excess_m] : excess_over_truth_m(lying, 1, 10)) {
+    EXPECT_NEAR(excess_m, -100 * lying.event_direction(0).dot(lying.sky(0).path(satellite, 11, {}).direction),
+                0.2);
   }
   EXPECT_NEAR(to_db(slot_of(lying, 1, 10).arrivals[0].power_hz / slot_of(sound, 1, 10).arrivals[0].power_hz),
               20, 0.01);
@@ -89,10 +94,10 @@ TEST(Channel, PowerEchoesAndDropoutsFollowTheModel) {
   for (DeviceId id = 1; id <= 300; ++id) {
     for (const double time_s : {5.0, 45.0, 85.0}) {
       for (const Arrival& arrival : slot_of(world, id, time_s).arrivals) {
-        if (!world.sky(0).visible(arrival.prn, time_s)) continue;
+        if (!world.sky(0).visible(arrival.id, time_s)) continue;
         dropped.add(arrival.power_hz == 0 ? 1 : 0);
         if (arrival.power_hz == 0) continue;
-        shadowing_db.add(to_db(arrival.power_hz) - world.device(id).drawn_cn0_dbhz(arrival.prn));
+        shadowing_db.add(to_db(arrival.power_hz) - world.device(id).drawn_cn0_dbhz(arrival.id));
         const Ray& direct = arrival.rays[0];
         double echo_power_hz = 0;
         for (const Ray& echo : std::span(arrival.rays).subspan(1)) {

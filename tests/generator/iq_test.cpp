@@ -14,49 +14,70 @@ constexpr int kRateHz = 2'048'000;
 
 Value turn(double cycles) { return std::polar(1.0, 2 * kPi * cycles); }
 
-// The code from its Fourier series, up to half the sample rate.
+// A code from its Fourier series, up to half the sample rate. Each chip is taken as two halves.
 class PlainCode {
  public:
-  PlainCode(int prn, int samples_per_period) {
-    const auto& chips = gnss::ca_code(prn);
-    for (int line = 0; 2 * line < samples_per_period; ++line) {
-      const double angle = kPi * line / gnss::kCodeChips;
+  PlainCode(gnss::SatelliteId id, gnss::Component component, int samples_per_ms)
+      : chips_(gnss::signal_of(id).code_chips) {
+    const gnss::Code code = world::built_in_codes().primary(id, component);
+    if (code.size() == 0) return;
+    const double second_half = gnss::signal_of(id).modulation == gnss::Modulation::kBoc11 ? -1 : 1;
+    for (int line = 0; 2 * line < samples_per_ms * gnss::signal_of(id).code_period_ms(); ++line) {
+      const Value step = turn(-line / chips_);
       Value sum;
-      for (int k = 0; k < gnss::kCodeChips; ++k)
-        sum += double(chips[k]) * turn(-line * (k + 0.5) / gnss::kCodeChips);
-      lines_.push_back(sum * (line == 0 ? 1 : 2 * std::sin(angle) / angle) / double(gnss::kCodeChips));
+      for (int k = code.size() - 1; k >= 0; --k) sum = sum * step + double(code[k]);
+      const double angle = kPi * line / chips_ / 2;
+      const Value halves = turn(-line * 0.25 / chips_) + second_half * turn(-line * 0.75 / chips_);
+      lines_.push_back(sum * halves * (line == 0 ? 0.5 : std::sin(angle) / angle) / chips_);
     }
   }
   double at(double chips) const {
-    const Value step = turn(chips / gnss::kCodeChips);
+    const Value step = turn(chips / chips_);
     Value sum;
     for (auto line = lines_.rbegin(); line != lines_.rend(); ++line) sum = sum * step + *line;
     return sum.real();
   }
 
  private:
+  double chips_;
   std::vector<Value> lines_;
 };
 
-// The first `frames` of a steady channel's one satellite, sample by sample, in double precision.
-std::vector<Value> plain_signal(const Arrival& arrival, int rate_hz, int frames) {
-  const PlainCode code(arrival.prn, rate_hz / 1000);
-  std::vector<Value> signal(rate_hz / 1000 * frames);
-  for (std::size_t k = 0; k < signal.size(); ++k) {
+// Every `stride`th sample of the first `frames` of a steady channel's one satellite, in double precision, as
+// the interface documents give it.
+std::vector<Value> plain_signal(const Arrival& arrival, int rate_hz, int frames, int stride = 1) {
+  const gnss::Signal& kind = gnss::signal_of(arrival.id);
+  const PlainCode data(arrival.id, gnss::Component::kData, rate_hz / 1000);
+  const PlainCode pilot(arrival.id, gnss::Component::kPilot, rate_hz / 1000);
+  const gnss::Code secondary = world::built_in_codes().secondary(arrival.id);
+  const Value data_gain =
+      std::sqrt(kind.data_share) * std::array{Value(1), Value(-1), Value(0, -1)}[index_of(arrival.id.system)];
+  std::vector<Value> signal;
+  for (int k = 0; k < rate_hz / 1000 * frames; k += stride) {
     const double time_s = static_cast<double>(k) / rate_hz;
     const double chips = arrival.chips_at(time_s);
-    const double bit = static_cast<int>(chips / kChipsPerBit) % 2 == 0 ? 1 : -1;
+    const int symbol = static_cast<int>(chips / chips_per_symbol(arrival.id.system));
+    Value& sample = signal.emplace_back();
     for (const Ray& ray : arrival.rays) {
       if (ray.carrier.amplitude == 0) continue;
-      signal[k] += bit * ray.carrier.amplitude * code.at(chips - ray.delay_chips) *
-                   turn(ray.carrier.cycles + ray.carrier.frequency_hz * time_s);
+      Value both = (symbol % 2 == 0 ? 1.0 : -1.0) * data_gain * data.at(chips - ray.delay_chips);
+      if (kind.has_pilot())
+        both += std::sqrt(kind.pilot_share) *
+                (secondary[symbol % secondary.size()] * pilot.at(chips - ray.delay_chips));
+      sample += both * ray.carrier.amplitude * turn(ray.carrier.cycles + ray.carrier.frequency_hz * time_s);
     }
   }
   return signal;
 }
 
-IqGenerator steady_generator(const Slot& slot, int rate_hz) {
-  return {std::make_unique<SteadyChannel>(slot, rate_hz), world::Key(7)};
+std::vector<Value> every(int stride, const std::vector<Value>& samples) {
+  std::vector<Value> kept;
+  for (std::size_t k = 0; k < samples.size(); k += stride) kept.push_back(samples[k]);
+  return kept;
+}
+
+IqGenerator steady_generator(const Slot& slot, int rate_hz, double alias_share = kAliasShare) {
+  return {std::make_unique<SteadyChannel>(slot, rate_hz), world::Key(7), alias_share};
 }
 
 std::vector<Value> generate(IqGenerator generator, std::int64_t first, int frames) {
@@ -88,23 +109,86 @@ Split split(std::span<const Value> samples, std::span<const Value> signal) {
   return result;
 }
 
-Arrival with_echoes(double cn0_dbhz) {
-  Arrival arrival = clean_arrival(19, cn0_dbhz, 12345.678, -4321);
+Arrival with_echoes(gnss::SatelliteId id, double cn0_dbhz) {
+  Arrival arrival = clean_arrival(id, cn0_dbhz, 12345.678, -4321);
   const double amplitude = arrival.rays[0].carrier.amplitude / 2;
   for (int k = 0; k < kRays; ++k) arrival.rays[k] = {{amplitude, 0.13 * k, -4321.0 + 2 * k}, 0.01 + 0.21 * k};
   return arrival;
 }
 
 TEST(Iq, FollowsThePlainWaveform) {
-  for (const int rate_hz : {kRateHz, 2'600'000, 4'001'000}) {
-    // Thermal noise is some 50 dB down, so what is left is the generator's own error. Most of that is from
-    // the bit edge, which can be 16 samples off.
-    const Arrival arrival = with_echoes(115);
-    const Split found = split(generate(steady_generator({.arrivals = {arrival}}, rate_hz), 0, 10),
-                              plain_signal(arrival, rate_hz, 10));
-    EXPECT_NEAR(std::arg(found.gain), 0, 0.01) << rate_hz;
-    EXPECT_LT(to_db(found.rest_power / (std::norm(found.gain) * found.signal_power)), -23) << rate_hz;
+  constexpr int kStride = 61;
+  for (const auto& [id, rate_hz] :
+       std::vector<std::pair<gnss::SatelliteId, int>>{{gps(19), kRateHz},
+                                                      {gps(19), 2'600'000},
+                                                      {gps(19), 4'001'000},
+                                                      {gps(19), 16'368'000},
+                                                      {{gnss::System::kGalileo, 11}, 4'092'000},
+                                                      {{gnss::System::kGalileo, 11}, kRateHz},
+                                                      {{gnss::System::kBeidou, 23}, 4'096'000}}) {
+    // Thermal noise is some 45 dB down, so what is left is the generator's own error.
+    const Arrival arrival = with_echoes(id, 115);
+    const Split found =
+        split(every(kStride, generate(steady_generator({.arrivals = {arrival}}, rate_hz), 0, 22)),
+              plain_signal(arrival, rate_hz, 22, kStride));
+    SCOPED_TRACE(to_string(id) + " at " + std::to_string(rate_hz));
+    EXPECT_NEAR(std::arg(found.gain), 0, 0.01);
+    EXPECT_LT(to_db(found.rest_power / (std::norm(found.gain) * found.signal_power)), -23);
   }
+}
+
+// The two runs have the same thermal noise, to scale, so what is left of one after the other is aliases.
+TEST(Iq, AWeakSignalOnFewCombsHasNoImageAtAnotherDopplerShift) {
+  constexpr int kFrames = 200;
+  constexpr int kWideHz = 4'096'000;
+  for (const gnss::System system : gnss::kSystems) {
+    const auto samples_of = [&](double cn0_dbhz, double alias_share) {
+      return generate(
+          steady_generator({.arrivals = {with_echoes({system, 20}, cn0_dbhz)}}, kWideHz, alias_share), 0,
+          kFrames);
+    };
+    const std::vector<Value> noise = samples_of(-100, 0);
+    const std::vector<Value> signal = samples_of(115, 0);
+    // By 50 microseconds, the product with the signal, less the thermal noise.
+    const auto products = [&](const std::vector<Value>& samples) {
+      std::vector<Value> sums(samples.size() / 200);
+      const Value noise_gain = split(samples, noise).gain;
+      for (std::size_t k = 0; k < samples.size(); ++k)
+        sums[k / 200] += (samples[k] - noise_gain * noise[k]) * std::conj(signal[k]);
+      return sums;
+    };
+    const auto at_hz = [&](const std::vector<Value>& sums, int offset_hz) {
+      Value sum;
+      for (auto each = sums.rbegin(); each != sums.rend(); ++each)
+        sum = sum * turn(offset_hz * 200.0 / kWideHz) + *each;
+      return sum;
+    };
+    const std::vector<Value> whole = products(samples_of(22, 0));
+    const std::vector<Value> thinned = products(samples_of(22, kAliasShare));
+    ASSERT_NE(whole, thinned);
+    for (int offset_hz = -10'000; offset_hz <= 10'000; offset_hz += 5) {
+      ASSERT_LT(std::abs(at_hz(thinned, offset_hz) - at_hz(whole, offset_hz)),
+                0.04 * std::abs(at_hz(whole, 0)))
+          << offset_hz;
+    }
+  }
+}
+
+TEST(Iq, AliasesLeaveTheTotalNoiseAsItIs) {
+  const world::World world(venue(1, "cn0_dbhz = [28, 33]", kAllSystems));
+  const std::int64_t first = slot_at(world.device(1), 9) * kMsPerSlot;
+  const auto power = [&](double alias_share) {
+    Moments moments;
+    for (const Value& sample : generate(IqGenerator(world, 1, alias_share), first, 100))
+      moments.add(std::norm(sample));
+    return moments.mean();
+  };
+  EXPECT_NEAR(power(kAliasShare) / power(0), 1, 0.01);  // they are 4% of it
+}
+
+TEST(Iq, NearlyEveryRateHasCombs) {
+  for (const int usual : {2000, 2046, 2048, 4000, 4092, 4096, 5000, 8184, 10000, 16368, 25000})
+    EXPECT_GE(combs_for(usual), 7) << usual;
 }
 
 // The generator's noise depends on the key alone, so taking away a run without the satellite leaves the
@@ -113,9 +197,9 @@ TEST(Iq, CarrierToNoiseRatioIsCalibrated) {
   constexpr int kFrames = 60;
   for (const int rate_hz : {kRateHz, 2'600'000}) {
     const std::vector<Value> noise = generate(steady_generator({}, rate_hz), 0, kFrames);
-    const std::vector<Value> signal = plain_signal(clean_arrival(5, 0, 777.7, 2500), rate_hz, kFrames);
+    const std::vector<Value> signal = plain_signal(clean_arrival(gps(5), 0, 777.7, 2500), rate_hz, kFrames);
     for (const double cn0_dbhz : {10.0, 20.0, 30.0, 45.0}) {
-      const Slot slot{.arrivals = {clean_arrival(5, cn0_dbhz, 777.7, 2500)}};
+      const Slot slot{.arrivals = {clean_arrival(gps(5), cn0_dbhz, 777.7, 2500)}};
       std::vector<Value> samples = generate(steady_generator(slot, rate_hz), 0, kFrames);
       const double density = split(samples, signal).rest_power / rate_hz;
       const Value noise_gain = split(samples, noise).gain;
@@ -135,7 +219,7 @@ TEST(Iq, NoiseIsWhiteAndNormal) {
   EXPECT_NEAR(parts.mean(), 0, 0.003);
   EXPECT_NEAR(parts.variance(), 1, 0.005);
   EXPECT_NEAR(parts.raw(4), 3, 0.03);
-  for (const std::size_t lag : {0, 1, 2, 4, 32, 64, 256, 2048, 10240}) {
+  for (const std::size_t lag : {0, 1, 2, 4, 13, 32, 64, 256, 2048, 10240}) {
     Value plain;
     Value conjugate;
     for (std::size_t k = lag; k < samples.size(); ++k) {
@@ -162,7 +246,9 @@ TEST(Iq, GainControlHoldsAJammerAtItsRatioToTheNoise) {
 }
 
 TEST(Iq, EveryInstructionSetGivesTheSameSamples) {
-  const Slot slot{.arrivals = {with_echoes(60), clean_arrival(3, 20, 5, 100)}};
+  const Slot slot{.arrivals = {clean_arrival(gps(3), 20, 5, 100),
+                               with_echoes({gnss::System::kGalileo, 2}, 60),
+                               clean_arrival({gnss::System::kGalileo, 3}, 20, 5, 100)}};
   const std::vector<Value> best = generate(steady_generator(slot, 2'600'000), 0, 25);
   for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
@@ -172,7 +258,7 @@ TEST(Iq, EveryInstructionSetGivesTheSameSamples) {
 }
 
 TEST(Iq, FramesDoNotDependOnWhatWasMadeBefore) {
-  const world::World world(venue(2));
+  const world::World world(venue(2, "", kAllSystems));
   const std::int64_t first = slot_at(world.device(1), 9.5) * kMsPerSlot;
   const std::vector<Value> all = generate(IqGenerator(world, 1), first, 1100);
   const std::vector<Value> last = generate(IqGenerator(world, 1), first + 1093, 7);

@@ -110,7 +110,8 @@ TEST(Events, OverlapsAddUpAndTheLaterValueWins) {
                                   event("disk", "at_s = 61\nfull = true")));
   const Device& device = world.device(1);
   const SignalConditions signal = device.signal_conditions(66);
-  EXPECT_DOUBLE_EQ(signal.cn0_dbhz[5], device.drawn_cn0_dbhz(5) - 7);
+  const gnss::SatelliteId satellite = device.sky().satellites().front();
+  EXPECT_DOUBLE_EQ(signal.cn0_dbhz[satellite.index()], device.drawn_cn0_dbhz(satellite) - 7);
   EXPECT_EQ(signal.from_s, 65);
   EXPECT_EQ(signal.until_s, 70);
   EXPECT_EQ(world.link_settings(1, 2, 66).loss, 0.5);
@@ -124,12 +125,12 @@ TEST(Events, PickVisibleSatellitesAlikeForAllTheirDevices) {
   const World world(steady(
       2, event("strong_satellite", "satellites = 2\ncn0_dbhz = 44") + event("reflection", "excess_m = 80")));
   const SignalConditions signal = world.device(1).signal_conditions(61);
-  EXPECT_EQ(std::popcount(signal.strong), 2);
-  EXPECT_EQ(std::popcount(signal.reflected), 1);
-  EXPECT_EQ(signal.cn0_dbhz[std::countr_zero(signal.strong) + 1], 44);
-  const int reflected = std::countr_zero(signal.reflected) + 1;
+  EXPECT_EQ(signal.strong.size(), 2);
+  EXPECT_EQ(signal.reflected.size(), 1);
+  EXPECT_EQ(signal.cn0_dbhz[signal.strong.ids().at(0).index()], 44);
+  const gnss::SatelliteId reflected = signal.reflected.ids().at(0);
   EXPECT_TRUE(world.sky(0).visible(reflected, 61));
-  EXPECT_EQ(world.device(2).signal_conditions(61).reflection_m[reflected], 80);
+  EXPECT_EQ(world.device(2).signal_conditions(61).reflection_m[reflected.index()], 80);
 }
 
 TEST(Events, CarryMovesTheDeviceAndLiarOnlyItsAntenna) {
@@ -139,7 +140,9 @@ TEST(Events, CarryMovesTheDeviceAndLiarOnlyItsAntenna) {
   EXPECT_NEAR(device.motion(65).velocity.x() - device.walk(65).velocity.x(), 15, 1e-9);
   EXPECT_NEAR((device.antenna(65).position - device.motion(65).position).norm(), 120, 1e-9);
   EXPECT_EQ(device.antenna(70).position, device.motion(70).position);
-  EXPECT_DOUBLE_EQ(device.signal_conditions(65).cn0_dbhz[3], device.drawn_cn0_dbhz(3) + 20);
+  const gnss::SatelliteId satellite = device.sky().satellites().front();
+  EXPECT_DOUBLE_EQ(device.signal_conditions(65).cn0_dbhz[satellite.index()],
+                   device.drawn_cn0_dbhz(satellite) + 20);
 }
 
 TEST(Events, SampleGapsDropTheirMillisecondsEachSecond) {

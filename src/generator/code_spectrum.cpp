@@ -1,11 +1,7 @@
-#include "generator/code_tables.h"
+#include "generator/code_spectrum.h"
 
-#include <map>
-#include <mutex>
 #include <unordered_map>
 #include <unsupported/Eigen/FFT>
-
-#include "base/bytes.h"
 
 namespace canopy::generator {
 namespace {
@@ -62,35 +58,6 @@ std::shared_ptr<const CodeCorrelation> code_leak(int signal_prn, int replica_prn
   if (const auto found = held.find(key); found != held.end()) return found->second;
   if (held.size() >= kMaxLeaksHeld) held.clear();
   return held[key] = std::make_shared<const CodeCorrelation>(compute_leak(signal_prn, replica_prn, line));
-}
-
-const SampledCode& SampledCode::of(int prn, int samples_per_period) {
-  // Spares the threads a shared lock for each satellite in each burst.
-  thread_local std::array<const SampledCode*, gnss::kMaxPrn + 1> last{};
-  const SampledCode*& code = last.at(prn);
-  if (code != nullptr && code->stride_ == samples_per_period + kPadding) return *code;
-  static std::mutex mutex;
-  static std::map<std::pair<int, int>, SampledCode> codes;
-  const std::scoped_lock lock(mutex);
-  code = &codes.try_emplace({prn, samples_per_period}, prn, samples_per_period).first->second;
-  return *code;
-}
-
-SampledCode::SampledCode(int prn, int samples_per_period)
-    : stride_(samples_per_period + kPadding), values_(stride_ * kPhases) {
-  const int fine_samples = samples_per_period * kPhases;
-  std::vector<Complex> lines(fine_samples);
-  const int last_line = (samples_per_period - 1) / 2;
-  for (int line = -last_line; line <= last_line; ++line)
-    lines[wrap(line, fine_samples)] = code_line(prn, line);
-  std::vector<Complex> fine;
-  Eigen::FFT<float>(Eigen::FFT<float>::impl_type(), Eigen::FFT<float>::Unscaled).inv(fine, lines);
-  for (int phase = 0; phase < kPhases; ++phase) {
-    for (std::ptrdiff_t k = 0; k < stride_; ++k) {
-      values_[phase * stride_ + k] =
-          saturate<std::int16_t>(fine[(k * kPhases + phase) % fine_samples].real() * 32768 / kFullScale);
-    }
-  }
 }
 
 }  // namespace canopy::generator

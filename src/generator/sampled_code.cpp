@@ -1,0 +1,85 @@
+#include "generator/sampled_code.h"
+
+#include <bit>
+#include <map>
+#include <mutex>
+#include <unsupported/Eigen/FFT>
+
+#include "base/bytes.h"
+#include "generator/phasor.h"
+
+namespace canopy::generator {
+namespace {
+
+constexpr int kLeastStepsPerMs = 32768;
+// With this many points to a sample, a cubic through them is good to 0.1% at the band's edge.
+constexpr int kOversampling = 6;
+
+// What a chip's shape does to the frequency at which a chip lasts `cycles`.
+Complex chip_response(gnss::Modulation modulation, double cycles) {
+  if (cycles == 0) return modulation == gnss::Modulation::kBpsk ? 1 : 0;
+  const double angle = kPi * cycles;
+  const std::complex<double> delay = std::polar(1.0, -angle);
+  if (modulation == gnss::Modulation::kBpsk) return Complex(std::sin(angle) / angle * delay);
+  return Complex(std::complex<double>(0, square(std::sin(angle / 2)) / (angle / 2)) * delay);
+}
+
+// One period of the band-limited code, at a number of points that suits the transform whatever the rate.
+std::vector<float> band_limited(const gnss::Code& code, gnss::Modulation modulation, int period_samples) {
+  using Fft = Eigen::FFT<float>;
+  thread_local Fft fft(Fft::impl_type(), static_cast<Fft::Flag>(Fft::Unscaled | Fft::HalfSpectrum));
+  std::vector<Complex> chips(code.size());
+  for (int chip = 0; chip < code.size(); ++chip) chips[chip] = static_cast<float>(code[chip]) / code.size();
+  std::vector<Complex> spectrum(chips.size());
+  fft.fwd(spectrum.data(), chips.data(), code.size());
+
+  std::vector<float> points(std::bit_ceil(static_cast<unsigned>(period_samples * kOversampling)));
+  std::vector<Complex> lines(points.size() / 2 + 1);
+  for (int line = 0; 2 * line < period_samples; ++line) {
+    lines[line] =
+        spectrum[line % code.size()] * chip_response(modulation, static_cast<double>(line) / code.size());
+  }
+  fft.inv(points.data(), lines.data(), std::ssize(points));
+  return points;
+}
+
+float cubic_at(const std::vector<float>& points, double position) {
+  const auto whole = static_cast<std::size_t>(position);
+  const auto x = static_cast<float>(position - static_cast<double>(whole));
+  const auto at = [&](int offset) { return points[(whole + offset) & (points.size() - 1)]; };
+  const float second = (at(1) + at(-1)) / 2 - at(0);
+  const float third = (at(2) - at(-1) + 3 * (at(0) - at(1))) / 6;
+  return at(0) + x * (at(1) - at(0) - second - third + x * (second + x * third));
+}
+
+}  // namespace
+
+const SampledCode& SampledCode::of(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms,
+                                   int stride) {
+  static std::mutex mutex;
+  static std::map<std::tuple<std::vector<std::uint64_t>, gnss::Modulation, int, int>, SampledCode> tables;
+  const std::scoped_lock lock(mutex);
+  return tables
+      .try_emplace({{code.words().begin(), code.words().end()}, modulation, samples_per_ms, stride}, code,
+                   modulation, samples_per_ms, stride)
+      .first->second;
+}
+
+SampledCode::SampledCode(const gnss::Code& code, gnss::Modulation modulation, int samples_per_ms, int stride)
+    : period_(code.size() / gnss::kChipsPerMs * samples_per_ms),
+      phases_((kLeastStepsPerMs + samples_per_ms - 1) / samples_per_ms),
+      values_(phases_ * row_size()) {
+  while (inverse_stride_ * stride % period_ != 1) ++inverse_stride_;
+  const std::vector<float> points = band_limited(code, modulation, period_);
+  for (const float point : points) power_ += square(point) / static_cast<double>(points.size());
+  const double points_per_step = static_cast<double>(points.size()) / static_cast<double>(steps_per_period());
+  for (int k = 0; k < row_size(); ++k) {
+    const int sample = k * stride % period_;
+    for (int phase = 0; phase < phases_; ++phase) {
+      values_[phase * row_size() + k] =
+          saturate<std::int8_t>(kUnit * cubic_at(points, (sample * phases_ + phase) * points_per_step));
+    }
+  }
+}
+
+}  // namespace canopy::generator

@@ -1,0 +1,14 @@
+// The front end's thermal noise.
+#pragma once
+
+#include "generator/mix_kernels.h"
+#include "world/random.h"
+
+namespace canopy::generator {
+
+// Sets at most kMaxChunksInRun chunks to white normal noise of standard deviation `sigma`, which is under
+// 4096. Magnitudes are a random stretch of a table, and every sign is drawn afresh, so no two values are
+// correlated.
+void set_thermal_noise(world::Key key, double sigma, std::span<Chunk> chunks);
+
+}  // namespace canopy::generator
