@@ -23,6 +23,8 @@ class Aim {
 
   const std::optional<Reference>& reference() const { return reference_; }
   Standing standing() const { return standing_; }
+  // Whether the reference came from peers, and has yet to show a signal.
+  bool is_following() const { return !sources_.empty(); }
   // Whether a fix has ever been made from this reference.
   bool proven() const { return proven_; }
   // Epochs since the signal was last solved there.

@@ -10,6 +10,11 @@ constexpr double kFarM = 300;
 // Slower than this, a peer's unexplained velocity is the error of its sensors.
 constexpr double kLeastCarriedMS = 5;
 
+Vec2 carried_m_s(const NamedGrid& named, const neighbourhood::Relative& relative) {
+  const Vec2 unexplained_m_s = named.grid.reference.velocity_m_s - relative.velocity_m_s;
+  return unexplained_m_s.norm() > kLeastCarriedMS ? unexplained_m_s : Vec2::Zero();
+}
+
 std::vector<Lead> leads_of(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
                            Standing standing, const std::set<DeviceId>& distrusted) {
   std::vector<double> levels;
@@ -22,14 +27,13 @@ std::vector<Lead> leads_of(const Pool& pool, std::span<const NamedGrid* const> g
     if (named.grid.standing != standing || named.loudness > limit || distrusted.contains(named.id.device))
       continue;
     const auto relative = relative_to(pool, named.id.device);
-    if (!relative || !(relative->clock_sigma_m < kFarM)) continue;
-    const Vec2 carried_m_s = named.grid.reference.velocity_m_s - relative->velocity_m_s;
-    leads.push_back({inherit(named.grid.reference, *relative, pool.instant, epoch),
-                     standing,
-                     carried_m_s.norm() > kLeastCarriedMS ? carried_m_s : Vec2::Zero(),
-                     {named.id.device}});
-    leads.back().reference.velocity_m_s =
-        pool.neighbourhood.own_motion().velocity_m_s + leads.back().carried_m_s;
+    if (!relative || !relative->clock_known || !(relative->clock_sigma_m < kFarM)) continue;
+    Lead lead{inherit(named.grid.reference, *relative, pool.instant, epoch),
+              standing,
+              carried_m_s(named, *relative),
+              {named.id.device}};
+    lead.reference.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s + lead.carried_m_s;
+    leads.push_back(std::move(lead));
   }
   return leads;
 }
@@ -67,13 +71,31 @@ std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const
   return lead;
 }
 
+std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch) {
+  std::vector<Reference> places;
+  for (const NamedGrid* named : grids) {
+    const auto relative = pool.neighbourhood.relative(named->id.device);
+    if (named->grid.standing != Standing::kConfirmed || !relative || relative->clock_known) continue;
+    places.push_back(inherit(named->grid.reference, *relative, pool.instant, epoch));
+    places.back().velocity_m_s =
+        pool.neighbourhood.own_motion().velocity_m_s + carried_m_s(*named, *relative);
+    if (places.size() == kMostAsked) break;
+  }
+  if (places.empty()) return std::nullopt;
+  return *std::ranges::min_element(places, {}, [&](const Reference& place) {
+    double sum_m = 0;
+    for (const Reference& other : places) sum_m += std::min((place.ecef - other.ecef).norm(), kFarM);
+    return sum_m;
+  });
+}
+
 std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
                                  const Reference& reference) {
   std::vector<PeerTime> votes;
   for (const NamedGrid* named : grids) {
     if (named->id.device == pool.suspects.self) continue;
     const auto relative = relative_to(pool, named->id.device);
-    if (!relative) continue;
+    if (!relative || !relative->clock_known) continue;
     const Alignment alignment =
         align(reference, named->grid.reference, *relative, pool.instant, Vec2::Zero());
     if (!(std::abs(alignment.clock_m) < kFarM && std::abs(alignment.late_s) < 1)) continue;

@@ -20,6 +20,10 @@ struct Lead {
 std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
                               const std::set<DeviceId>& distrusted);
 
+// Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's
+// delay, and its clock rate means nothing.
+std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch);
+
 // How far apart two references look along the code axis, with Doppler counted at 4 m for each hertz. Whole
 // milliseconds count only by how far the satellites move in them.
 double distance_m(const Reference& a, const Reference& b);

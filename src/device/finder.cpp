@@ -16,6 +16,10 @@ constexpr double kHeldRateHz = 160;
 constexpr double kLeastFarawayM = 10'500;
 constexpr double kLeastFarawayS = 2.5;
 constexpr double kFarthestS = 20;
+// Without clocks, peers give the time to within this, and a device that must find its own tries so many
+// guesses.
+constexpr double kPeersTimeS = 0.5;
+constexpr std::size_t kUnaidedGuesses = 9;
 // After so many rounds without a find, one deep round in a few also allows for a tuner's offset.
 constexpr int kNarrowRounds = 8;
 constexpr unsigned kWideOneIn = 4;
@@ -44,7 +48,7 @@ void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navi
   warm_ = is_second_look_ ? Warm::kNone : choose_warm_search(aim);
   if (resting_ || warm_ != Warm::kNone || to_s == 0 || (led && lost_epochs_ < kPatienceEpochs)) return;
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
-  if (is_second_look_ ||
+  if (is_second_look_ || unaided_ ||
       std::uniform_real_distribution<>(0, static_cast<double>(neighbours))(random_) <= searchers)
     begin_round(epoch, aim, navigation, to_s);
 }
@@ -55,6 +59,9 @@ Finder::Warm Finder::choose_warm_search(const Aim& aim) {
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
     return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
   }
+  // Peers give their clock, but not the offset of this device's tuner.
+  if (!aim.proven() && aim.is_following() && aim.quiet_epochs() == 1 && phase_ % 2 == leads_tried_++ % 2)
+    return Warm::kCarrier;
   return resting_ && carrier_.wants_search() ? Warm::kCarrier : Warm::kNone;
 }
 
@@ -70,6 +77,14 @@ void Finder::begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData
     // The oscillator's frequency may have stepped too.
     if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
     if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;
+  } else if (place_) {
+    const Reference there =
+        place_->for_epoch(place_->epoch + std::llround(place_->since_middle_s(centre.middle)));
+    const bool same_time = std::abs(static_cast<double>(there.epoch - centre.epoch) +
+                                    there.since_middle_s(centre.middle)) < kPeersTimeS;
+    if (!same_time) std::tie(centre.epoch, centre.middle) = std::tuple(there.epoch, there.middle);
+    centre.ecef = there.ecef;
+    centre.velocity_m_s = there.velocity_m_s;
   } else if (rounds_ % 2 == 1 || random_() % 2 == 0) {
     centre.velocity_m_s += aim.assisted_ride_m_s();
   }
@@ -82,7 +97,9 @@ void Finder::begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData
     plan = planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0));
   } else {
     const bool wide = rounds_ > kNarrowRounds && random_() % kWideOneIn == 0;
-    plan = planner_.deep(limit_hz + (wide ? kMostCarrierOffsetHz : 0));
+    plan =
+        planner_.deep(limit_hz + (wide ? kMostCarrierOffsetHz : 0),
+                      place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Ballot::kMostLists);
   }
   const bool farthest = rounds_ > kQuickEvery && random_() % 2 == 0;
   const SearchLimits limits{std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
@@ -138,18 +155,25 @@ Reference Finder::with_tuner_offset(Reference found, const Aim& aim) const {
   return found;
 }
 
-std::optional<Reference> Finder::conclude(const Aim& aim, Epoch epoch, const Pool& pool,
-                                          const std::map<DeviceId, Ballot>& ballots) {
+std::optional<Reference> Finder::conclude(const Aim& aim, Epoch epoch, const Pool& pool, const Inbox& inbox) {
   resting_ = false;
   lost_satellites_ = false;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
+  unaided_ = pool.neighbourhood.ranging_state() == neighbourhood::RangingState::kDistances;
+  place_ = find_place(pool, inbox.all_grids(), epoch);
   poll_.begin(aim.assisted(epoch));
   if (result_) poll_.add(result_->ballot, {}, pool.instant);
-  for (const auto& [sender, ballot] : ballots) {
+  for (const auto& [sender, ballot] : inbox.ballots()) {
     if (const auto relative = relative_to(pool, sender); relative && relative->clock_known)
       poll_.add(ballot, *relative, pool.instant);
   }
   if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
+  if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
+      hz && aim.reference()) {
+    Reference retuned = *aim.reference();
+    retuned.carrier_offset_hz = *hz;
+    return retuned;
+  }
   if (result_ && result_->found) {
     if (!is_second_look_ && result_->sigmas > kStrongSigmas) second_looks_ = kSecondLooks;
     return with_tuner_offset(*result_->found, aim);

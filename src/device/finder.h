@@ -26,8 +26,7 @@ class Finder {
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
 
   // After an epoch without signal: where this device's searches, or else everyone's ballots, say to look.
-  std::optional<Reference> conclude(const Aim& aim, Epoch epoch, const Pool& pool,
-                                    const std::map<DeviceId, Ballot>& ballots);
+  std::optional<Reference> conclude(const Aim& aim, Epoch epoch, const Pool& pool, const Inbox& inbox);
   // After an epoch whose solution the aim has been steered by. `own` is null unless it was aimed there.
   void follow_up(Aim& aim, const Solution& solution, const Grid* own,
                  std::span<const NamedGrid* const> grids);
@@ -46,8 +45,11 @@ class Finder {
   CarrierMonitor carrier_;
   int lost_epochs_ = 0;
   int rounds_ = 0;
+  unsigned leads_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool resting_ = false;
+  bool unaided_ = false;            // no peer's find could give this device its clock
+  std::optional<Reference> place_;  // what such peers can give
   std::size_t usual_satellites_ = 0;
   bool lost_satellites_ = false;
 

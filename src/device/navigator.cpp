@@ -230,7 +230,7 @@ void Navigator::close(const Inbox& inbox) {
       aim_.retune(window_->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
     }
     aim_.coast();
-    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox.ballots())) {
+    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox)) {
       // A repeater can be anywhere, and a fade can hide its power.
       doubt_if_elsewhere(*found);
       aim_.try_found(*found);

@@ -48,7 +48,8 @@ Bytes encode_ballot(const Ballot& ballot) {
   ByteWriter out(bytes);
   out.put(static_cast<std::uint32_t>(ballot.centre.epoch));
   write_reference(out, ballot.centre);
-  for (const Ballot::List& list : ballot.lists) {
+  for (const Ballot::List& list :
+       std::span(ballot.lists).first(std::min(ballot.lists.size(), Ballot::kMostLists))) {
     out.put(static_cast<std::int16_t>(list.guess.oscillator_hz));
     out.put(static_cast<std::int8_t>(list.guess.edge_ms));
     for (const Candidate& c : list.candidates)

@@ -10,7 +10,7 @@ Reference corrected(const Reference& centre, const Guess& guess, const Detection
 
 // The best cells of each guess, for peers to pool.
 struct Ballot {
-  static constexpr std::size_t kMostLists = kDeepGuesses;
+  static constexpr std::size_t kMostLists = 3;  // that go to peers
   static constexpr std::size_t kCandidates = 13;
   struct List {
     Guess guess;

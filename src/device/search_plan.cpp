@@ -41,7 +41,7 @@ SearchPlan SearchPlanner::quick(double limit_hz) {
   return plan;
 }
 
-SearchPlan SearchPlanner::deep(double limit_hz) {
+SearchPlan SearchPlanner::deep(double limit_hz, std::size_t guesses) {
   const int steps = std::min(steps_within(limit_hz), kMostQuickSteps);
   if (std::ranges::find(decks_, steps, &Deck::steps) == decks_.end()) {
     if (decks_.size() == kMostDecks) decks_.erase(decks_.begin());
@@ -49,7 +49,7 @@ SearchPlan SearchPlanner::deep(double limit_hz) {
   }
   std::vector<Guess>& deck = std::ranges::find(decks_, steps, &Deck::steps)->guesses;
   SearchPlan plan;
-  while (plan.guesses.size() < kDeepGuesses) {
+  while (plan.guesses.size() < guesses) {
     if (deck.empty()) {
       const auto edge_ms = static_cast<int>(random_() % (kBitMs / 2));
       for (int step = 0; step < steps; ++step) {

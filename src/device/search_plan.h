@@ -14,7 +14,6 @@ struct Guess {
 
 // A 20 ms sum loses 0.6 dB on average between guesses this far apart.
 inline constexpr int kGuessStepHz = 35;
-inline constexpr std::size_t kDeepGuesses = 3;
 
 // A quick round shares the window between all frequencies, so that a strong signal is found on its main lobe.
 // A deep one gives a few guesses all of it. Both cost about the same.
@@ -32,7 +31,7 @@ class SearchPlanner {
   // `limit_hz` is the doubt in the centre's frequency. A range that is too wide for one quick round is swept
   // from its middle outwards.
   SearchPlan quick(double limit_hz);
-  SearchPlan deep(double limit_hz);
+  SearchPlan deep(double limit_hz, std::size_t guesses);
   // Whether deep rounds would take minutes to try every guess.
   static bool is_too_wide_for_deep(double limit_hz);
 

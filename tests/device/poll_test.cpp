@@ -49,7 +49,7 @@ TEST(Search, DealsEveryGuessBeforeAnyAgain) {
   SearchPlanner planner(1);
   std::set<std::pair<int, int>> seen;
   for (int round = 0; round < 6; ++round) {
-    for (const Guess& guess : planner.deep(157).guesses) seen.emplace(guess.oscillator_hz, guess.edge_ms);
+    for (const Guess& guess : planner.deep(157, 3).guesses) seen.emplace(guess.oscillator_hz, guess.edge_ms);
   }
   EXPECT_EQ(seen.size(), 18U);
   EXPECT_LE(seen.begin()->first, -140);
