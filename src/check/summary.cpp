@@ -9,6 +9,7 @@
 
 #include "check/formats.h"
 #include "check/promises.h"
+#include "os/file.h"
 
 namespace canopy::check {
 
@@ -94,15 +95,23 @@ std::string read_gzipped(const std::filesystem::path& file) {
   return text;
 }
 
-void write_gzipped(const Summary& summary, const std::filesystem::path& file) {
+std::string gzipped(const Summary& summary) {
   json object = summary;
   object["canopy_summary"] = kFormatVersion;
-  const std::string text = object.dump(-1, ' ', false, json::error_handler_t::replace);
-  gzFile out = gzopen(file.c_str(), "wb9f");
-  const bool written = out != nullptr && gzfwrite(text.data(), text.size(), 1, out) == 1;
-  if (gzclose(out) != Z_OK || !written) {
-    throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
-  }
+  std::string text = object.dump(-1, ' ', false, json::error_handler_t::replace);
+  constexpr int kGzipWindow = MAX_WBITS + 16;
+  z_stream stream{};
+  if (deflateInit2(&stream, Z_BEST_COMPRESSION, Z_DEFLATED, kGzipWindow, MAX_MEM_LEVEL, Z_FILTERED) != Z_OK)
+    throw std::bad_alloc();
+  std::string packed(deflateBound(&stream, text.size()), '\0');
+  stream.next_in = reinterpret_cast<Bytef*>(text.data());
+  stream.avail_in = static_cast<uInt>(text.size());
+  stream.next_out = reinterpret_cast<Bytef*>(packed.data());
+  stream.avail_out = static_cast<uInt>(packed.size());
+  deflate(&stream, Z_FINISH);  // It cannot fail with that much room.
+  packed.resize(stream.total_out);
+  deflateEnd(&stream);
+  return packed;
 }
 
 // Every machine ranks the senders alike, so the samples that they keep overlap as far as they can.
@@ -127,14 +136,14 @@ json tally_to_json(const Tally& tally) { return tally; }
 Tally tally_from_json(const json& object) { return object.get<Tally>(); }
 
 void write_summary(const Summary& summary, const std::filesystem::path& file) {
-  write_gzipped(summary, file);
+  std::string packed = gzipped(summary);
   Summary sample = summary;
   for (const double share_of_senders : {0.8, 0.6, 0.4, 0.2, 0.1, 0.03, 0.0}) {
-    if (!std::filesystem::is_regular_file(file) || std::filesystem::file_size(file) <= kMaxSummaryBytes)
-      return;
+    if (packed.size() <= kMaxSummaryBytes) break;
     keep_evidence_of(share_of_senders, sample);
-    write_gzipped(sample, file);
+    packed = gzipped(sample);
   }
+  os::replace_file(file, packed);
 }
 
 Summary read_summary(const std::filesystem::path& file) {

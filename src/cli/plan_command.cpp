@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "cli/commands.h"
+#include "os/file.h"
 #include "plan/page.h"
 #include "plan/tables.h"
 #include "run/folder.h"
@@ -58,8 +59,8 @@ void run_plan(Arguments& arguments) {
   });
   fmt::print("{}", arguments.json ? format_json(request, cases) : describe(request, cases));
   if (!arguments.out.empty()) {
-    run::replace_file(arguments.out / "plan.json", format_json(request, cases));
-    run::replace_file(arguments.out / "plan.html", format_page(request, cases));
+    os::replace_file(arguments.out / "plan.json", format_json(request, cases));
+    os::replace_file(arguments.out / "plan.html", format_page(request, cases));
     if (!arguments.json) fmt::print("The plots are in {}\n", (arguments.out / "plan.html").string());
   }
   if (!passed(cases)) throw CLI::RuntimeError(1);

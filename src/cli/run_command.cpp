@@ -6,6 +6,7 @@
 #include "check/verdict.h"
 #include "cli/commands.h"
 #include "realtime/session.h"
+#include "simulation/memory.h"
 #include "simulation/simulate.h"
 
 namespace canopy::cli {
@@ -57,6 +58,7 @@ void run_scenario(Arguments& arguments) {
   world::Scenario scenario = world::load_scenario(arguments.scenario);
   scenario.seed = arguments.seed.value_or(scenario.seed);
   const world::World world(std::move(scenario));
+  if (arguments.virtual_time) simulation::require_memory(world, arguments.options);
   run::Manifest manifest(world, arguments.options, arguments.scenario.stem(), built_commit());
   run::Folder folder(arguments.out);
 

@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "hunt/hunt.h"
 #include "hunt/threats.h"
+#include "os/file.h"
 #include "run/folder.h"
 #include "sweep/workers.h"
 
@@ -87,7 +88,7 @@ void run_sweep(Arguments& arguments) {
 // Its first lines say what it showed.
 void write_scenario(const fs::path& file, std::string note, const std::string& toml) {
   for (std::size_t end = 0; (end = note.find('\n', end)) != std::string::npos;) note.insert(++end, "#");
-  run::replace_file(file, fmt::format("# {}\n{}", note, toml));
+  os::replace_file(file, fmt::format("# {}\n{}", note, toml));
 }
 
 void run_hunt(Arguments& arguments) {
@@ -108,7 +109,7 @@ void run_hunt(Arguments& arguments) {
   const auto work = [&](std::uint64_t seed) {
     const fs::path running = arguments.out / fmt::format("unfinished-{}.toml", seed);
     sweep::Totals totals = hunt::climb(setup, seed, [&](const world::World& world, bool solo) {
-      run::replace_file(running, to_toml(world.scenario()));
+      os::replace_file(running, to_toml(world.scenario()));
       return sweep::judge(world, setup, solo);
     });
     fs::remove(running);

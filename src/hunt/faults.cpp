@@ -107,6 +107,12 @@ void Faults::repeater() {
   Event repeater = event(EventKind::kRepeater, "repeater", {4, 3, 1, 1});
   repeater.offset_m = genome_.scale("repeater offset", 10, 1500);
   repeater.db = genome_.uniform("repeater gain", -3, 25);
+  // Over more than the room, the envelope covers it only where strong devices stand far apart.
+  world::Venue& hall = scenario_.venues.front();
+  if (repeater.venue != kRoom) {
+    hall.radius_m = std::max(hall.radius_m, genome_.uniform("repeater reach", 90, 140));
+    repeater.db = std::max(repeater.db, std::ceil(25 - hall.cn0_dbhz.low));
+  }
   add(repeater);
 }
 

@@ -38,7 +38,7 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
   for (int step = 0, failed = 0; step < setup.steps && failed <= patience(best_ratio) && best_ratio <= 1;
        ++step) {
     Genome genome = step == 0 ? best : best.mutated(key.with(step));
-    const world::World world(aimed_scenario(threat, genome, systems, setup.size));
+    const world::World world(aimed_scenario(threat, threats_of(setup), genome, systems, setup.size));
     // A mutation that changes nothing would count the same fixes twice.
     if (!tried.insert(to_toml(world.scenario())).second) continue;
     const check::Tally tally = judge(world, threat == kAlone);

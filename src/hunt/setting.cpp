@@ -125,10 +125,10 @@ std::vector<Venue> draw_hall(Genome& genome, Shape shape, Venue hall, int device
 }
 
 Venue draw_room(Genome& genome, Shape shape, Venue room, int hall_devices, double link_range_m) {
-  enum { kDeaf, kWeak, kUsual, kStrong };
+  // Deaf, weak, usual and strong. A single device must be strong to fix at all.
   constexpr std::array<Interval, 4> kLevelsDbhz{{{-10, 3}, {3, 14}, {14, 24}, {24, 42}}};
   const Interval levels =
-      kLevelsDbhz[shape == Shape::kAlone ? kStrong : genome.pick("room class", {2, 2, 4, 3})];
+      kLevelsDbhz[shape == Shape::kSingle ? kLevelsDbhz.size() - 1 : genome.pick("room class", {2, 2, 4, 3})];
   room.name = kRoom;
   room.cn0_dbhz = levels_dbhz(genome.uniform("room level", levels.low, levels.high));
   room.devices.low = room.devices.high =
@@ -154,7 +154,7 @@ Scenario draw_setting(Genome& genome, Shape shape, gnss::SystemSet systems, bool
   draw_radios(genome, scenario);
   if (shape == Shape::kFarRoom) scenario.link.range_m = genome.scale("far range", 600, 12000);
   const Venue building = draw_building(genome, systems);
-  const int hall_devices = shape == Shape::kAlone ? 0 : draw_hall_devices(genome, shape, small);
+  const int hall_devices = shape == Shape::kSingle ? 0 : draw_hall_devices(genome, shape, small);
   if (hall_devices > 0) scenario.venues = draw_hall(genome, shape, building, hall_devices);
   scenario.venues.push_back(draw_room(genome, shape, building, hall_devices, scenario.link.range_m));
   return scenario;

@@ -11,7 +11,7 @@ namespace canopy::hunt {
 inline constexpr const char* kHall = "hall";
 inline constexpr const char* kRoom = "room";
 
-enum class Shape { kHall, kHuddle, kTower, kLattice, kLine, kCrowd, kFarRoom, kFew, kAlone };
+enum class Shape { kOpen, kHuddle, kTower, kLattice, kLine, kCrowd, kFarRoom, kFew, kSingle };
 
 // A scenario with no events, inside the envelope. With `small`, it has so few devices that it can run for
 // minutes.

@@ -61,7 +61,8 @@ void require_threat(std::string_view name) {
         fmt::format("\"{}\" is not a threat; the threats are {}", name, fmt::join(threat_names(), ", ")));
 }
 
-world::Scenario aimed_scenario(std::string_view name, Genome& genome, gnss::SystemSet systems, int size) {
+world::Scenario aimed_scenario(std::string_view name, std::span<const std::string> others, Genome& genome,
+                               gnss::SystemSet systems, int size) {
   require_threat(name);
   const auto* threat = std::ranges::find(kThreats, name, &Threat::name);
   const bool minutes = genome.chance("lasts minutes", 0.12);
@@ -82,7 +83,9 @@ world::Scenario aimed_scenario(std::string_view name, Genome& genome, gnss::Syst
   Faults faults(genome, scenario, draw_span(genome, scenario.duration_s));
   (faults.*threat->add)();
   if (genome.chance("has second threat", 0.3)) {
-    const Threat& second = kThreats[genome.integer("second threat", 0, kThreats.size() - 1)];
+    const Threat& second = *std::ranges::find(
+        kThreats, others[genome.integer("second threat", 0, static_cast<int>(others.size()) - 1)],
+        &Threat::name);
     if (second.add != threat->add) (faults.*second.add)();
   }
   const int covers = genome.pick("covers", {5, 3, 2});

@@ -17,7 +17,9 @@ std::vector<std::string> threat_names();
 // Throws InputError unless it is one of those.
 void require_threat(std::string_view name);
 
-// `size` is about the most device-seconds that it has, unless its fault lasts for minutes.
-world::Scenario aimed_scenario(std::string_view threat, Genome& genome, gnss::SystemSet systems, int size);
+// `size` is about the most device-seconds that it has, unless its fault lasts for minutes. One of the
+// `others` may join the threat.
+world::Scenario aimed_scenario(std::string_view threat, std::span<const std::string> others, Genome& genome,
+                               gnss::SystemSet systems, int size);
 
 }  // namespace canopy::hunt

@@ -32,4 +32,25 @@ void write_file(const std::filesystem::path& file, ByteView bytes) {
   if (!out) fail("cannot write " + file.string());
 }
 
+void replace_file(const std::filesystem::path& file, std::string_view content) {
+  const ByteView bytes(reinterpret_cast<const std::uint8_t*>(content.data()), content.size());
+  std::error_code error;
+  if (std::filesystem::is_other(file, error)) return write_file(file, bytes);
+  const std::filesystem::path target =
+      std::filesystem::is_symlink(file, error) ? std::filesystem::weakly_canonical(file, error) : file;
+  const std::string draft = fmt::format("{}.{}.part", target.string(), getpid());
+  const Descriptor out(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+  while (out && !content.empty()) {
+    const ssize_t count = ::write(out.get(), content.data(), content.size());
+    if (count <= 0) break;
+    content.remove_prefix(count);
+  }
+  if (out && content.empty() && fdatasync(out.get()) == 0 && rename(draft.c_str(), target.c_str()) == 0)
+    return;
+  const int cause = errno;
+  unlink(draft.c_str());
+  errno = cause;
+  fail("cannot write " + file.string());
+}
+
 }  // namespace canopy::os

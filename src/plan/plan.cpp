@@ -6,6 +6,7 @@
 
 #include "check/folder.h"
 #include "realtime/session.h"
+#include "simulation/memory.h"
 #include "simulation/simulate.h"
 #include "sweep/workers.h"
 
@@ -120,6 +121,7 @@ std::vector<Case> run_plan(const Request& request,
   for (const std::filesystem::path& file : request.scenarios) {
     for (const Changes& changes : combinations(request)) {
       const world::World world(world::load_scenario(file, changes));
+      if (!request.real_time) simulation::require_memory(world, request.options);
       scenarios.push_back(world.scenario());
       Case& added = cases.emplace_back(Case{file.stem(), "", {}, std::vector<Sky>(request.skies)});
       for (const auto& [key, value] : changes)

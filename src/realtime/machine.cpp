@@ -8,6 +8,7 @@
 #include <set>
 
 #include "daemon/key_file.h"
+#include "os/file.h"
 #include "realtime/host.h"
 #include "realtime/recorder.h"
 #include "realtime/rejoin.h"
@@ -125,7 +126,8 @@ class Machine::State {
     daemon::write_key_file(setup_.key_file, run::network_key(stage_.world));
     if (const gnss::GalileoTable* table = stage_.world.codes().galileo()) {
       setup_.galileo_codes = folder.work() / "galileo_codes.txt";
-      run::replace_file(setup_.galileo_codes, gnss::to_text(*table));
+      run::make_folder(setup_.galileo_codes.parent_path());
+      os::replace_file(setup_.galileo_codes, gnss::to_text(*table));
     }
     setup_.messages_file = folder.work() / "canopyd.log";
     setup_.messages =

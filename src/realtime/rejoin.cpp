@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "os/file.h"
+
 namespace canopy::realtime {
 namespace {
 
@@ -24,7 +26,8 @@ void repair(const fs::path& file) {
 
 void save_checkpoint(const run::Folder& folder, Epoch epoch) {
   folder.sync();
-  run::replace_file(checkpoint_file(folder), std::to_string(epoch) + "\n");
+  run::make_folder(checkpoint_file(folder).parent_path());
+  os::replace_file(checkpoint_file(folder), std::to_string(epoch) + "\n");
 }
 
 std::optional<Epoch> read_checkpoint(const run::Folder& folder) {

@@ -129,7 +129,7 @@ void Relay::serve_sensors(Station& station, double now_s) {
   Rig& rig = *station.rig;
   const world::Oscillator& oscillator = rig.truth.oscillator();
   station.sensors_due_s = now_s + kSensorTurnS;
-  rig.set_clock(stage_.clock, now_s);
+  rig.set_clock(stage_, now_s);
   for (const frontend::RangingRequest& request : rig.feeder.take_ranging_requests()) {
     const double asked_s = std::clamp(oscillator.true_s(request.at), rig.enter_s, now_s);
     if (auto exchange = station.radio.request_ranging(request.peer, asked_s)) {

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "run/clocks.h"
 #include "run/plan.h"
 
 namespace canopy::realtime {
@@ -29,13 +30,13 @@ Rig::Rig(const Stage& stage, DeviceId device)
       feeder(stage.world.scenario().sample_rate_hz / 1000) {
   if (stage.options.signal == run::Signal::kCorrelator)
     correlator = std::make_unique<frontend::CorrelatorServer>();
-  set_clock(stage.clock, enter_s);
+  set_clock(stage, enter_s);
 }
 
-void Rig::set_clock(const Clock& clock, double time_s) {
-  const world::Oscillator& oscillator = truth.oscillator();
-  feeder.set_clock(clock.monotonic_ns(time_s), oscillator.local_ns(time_s),
-                   oscillator.frequency_error(time_s) * 1e6);
+void Rig::set_clock(const Stage& stage, double time_s) {
+  const frontend::ClockReading reading =
+      run::read_oscillator(stage.world, truth, time_s, stage.clock.monotonic_ns(time_s));
+  feeder.set_clock(reading.monotonic_ns, reading.local, reading.rate_ppm);
 }
 
 }  // namespace canopy::realtime

@@ -29,7 +29,7 @@ struct Rig {
   Rig(const Stage& stage, DeviceId device);
 
   // Tells the daemon what its oscillator reads. For one thread at a time.
-  void set_clock(const Clock& clock, double time_s);
+  void set_clock(const Stage& stage, double time_s);
 
   const DeviceId id;
   const world::Device& truth;

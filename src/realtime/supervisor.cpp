@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "run/clocks.h"
 #include "store/alignments.h"
 
 namespace canopy::realtime {
@@ -102,7 +103,7 @@ void Supervisor::act(Ward& ward, const run::Action& action) {
 void Supervisor::start(Ward& ward, double at_s) {
   Rig& rig = *ward.rig;
   const std::uint32_t ip = kFirstDaemonIp + ward.starts++;
-  rig.disk.set_clock_step_s(run::clock_step_s(stage_.world, rig.id, at_s));
+  rig.disk.set_clock_step_s(run::wall_clock_error_s(stage_.world, rig.truth, at_s));
   ward.daemon.emplace(command_line(rig, ip), rig.disk.environment(), setup_.messages);
   ward.started_s = stage_.clock.now_s();
   rig.daemon_ip = ip;

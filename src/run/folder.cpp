@@ -8,27 +8,12 @@
 #include <fstream>
 
 #include "check/formats.h"
+#include "os/file.h"
 
 namespace canopy::run {
 namespace {
 
 namespace fs = std::filesystem;
-
-os::Descriptor write_file(const fs::path& file, int flags, std::string_view text) {
-  const auto open_file = [&] { return open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0644); };
-  os::Descriptor out(open_file());
-  if (!out && errno == ENOENT) {
-    make_folder(file.parent_path());
-    out = os::Descriptor(open_file());
-  }
-  if (!out) os::fail("cannot write " + file.string());
-  while (!text.empty()) {
-    const ssize_t written = write(out.get(), text.data(), text.size());
-    if (written <= 0) os::fail("cannot write " + file.string());
-    text.remove_prefix(written);
-  }
-  return out;
-}
 
 std::optional<nlohmann::json> read_run(const fs::path& file) {
   std::ifstream in(file);
@@ -69,7 +54,8 @@ void Folder::clear() {
 }
 
 void Folder::write_run(const nlohmann::json& run) const {
-  replace_file(path_ / "run.json", run.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+  os::replace_file(path_ / "run.json",
+                   run.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
   if (fsync(lock_.get()) != 0) os::fail("cannot sync " + path_.string());
 }
 
@@ -95,13 +81,18 @@ void make_folder(const fs::path& path) {
   if (error) throw InputError(fmt::format("cannot create the folder {}: {}", path.string(), error.message()));
 }
 
-void append_to_file(const fs::path& file, std::string_view text) { write_file(file, O_APPEND, text); }
-
-void replace_file(const fs::path& file, std::string_view text) {
-  const fs::path draft = file.string() + ".new";
-  const os::Descriptor out = write_file(draft, O_TRUNC, text);
-  if (fdatasync(out.get()) != 0 || rename(draft.c_str(), file.c_str()) != 0) {
-    os::fail("cannot write " + file.string());
+void append_to_file(const fs::path& file, std::string_view text) {
+  const auto open_file = [&] { return open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_APPEND, 0644); };
+  os::Descriptor out(open_file());
+  if (!out && errno == ENOENT) {
+    make_folder(file.parent_path());
+    out = os::Descriptor(open_file());
+  }
+  if (!out) os::fail("cannot write " + file.string());
+  while (!text.empty()) {
+    const ssize_t written = write(out.get(), text.data(), text.size());
+    if (written <= 0) os::fail("cannot write " + file.string());
+    text.remove_prefix(written);
   }
 }
 

@@ -44,9 +44,7 @@ class Folder {
   std::optional<nlohmann::json> earlier_run_;
 };
 
-// Both create the file's folder if need be.
+// Creates the file's folder if need be.
 void append_to_file(const std::filesystem::path& file, std::string_view text);
-// After a power cut the file has its old content or the new.
-void replace_file(const std::filesystem::path& file, std::string_view text);
 
 }  // namespace canopy::run

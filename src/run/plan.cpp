@@ -67,15 +67,6 @@ double departure_s(const world::World& world, DeviceId id) {
   return std::min(world.member(id).leave_s, world.scenario().duration_s + kOverrunS);
 }
 
-double clock_step_s(const world::World& world, DeviceId id, double time_s) {
-  double step_s = 0;
-  for (const int index : world.member(id).events) {
-    const world::Event& event = world.scenario().events[index];
-    if (event.kind == EventKind::kKill && event.at_s <= time_s) step_s += event.clock_step_s;
-  }
-  return step_s;
-}
-
 double least_delay_s(const world::Scenario& scenario) {
   double least_ms = scenario.link.delay_ms.low;
   for (const world::Event& event : scenario.events) {

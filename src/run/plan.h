@@ -29,9 +29,6 @@ std::vector<Action> plan_actions(const world::World& world, DeviceId id, double 
 // When the device leaves, or else when the run stops.
 double departure_s(const world::World& world, DeviceId id);
 
-// How far the kill events so far have stepped the device's wall clock.
-double clock_step_s(const world::World& world, DeviceId id, double time_s);
-
 // The shortest delay that any datagram of the scenario can have.
 double least_delay_s(const world::Scenario& scenario);
 

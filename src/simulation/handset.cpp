@@ -4,6 +4,9 @@
 #include <cmath>
 #include <limits>
 
+#include "run/clocks.h"
+#include "simulation/wall_clock.h"
+
 namespace canopy::simulation {
 namespace {
 
@@ -56,8 +59,7 @@ double Handset::find_next_s() const {
 }
 
 void Handset::read_oscillator() {
-  const world::Oscillator& oscillator = truth_.oscillator();
-  reading_ = {to_ns(now_s_), oscillator.local_ns(now_s_), oscillator.frequency_error(now_s_) * 1e6};
+  reading_ = run::read_oscillator(world_, truth_, now_s_, to_ns(now_s_));
   clock_.follow(reading_, reading_.monotonic_ns);
 }
 
@@ -132,6 +134,9 @@ void Handset::act(const run::Action& action) {
 void Handset::start() {
   radio_.sensors().restart(now_s_);
   clock_ = {};
+  wall_clock_at_zero_ns_ =
+      world_.scenario().start_unix_s * kNsPerSecond + to_ns(run::wall_clock_error_s(world_, truth_, now_s_));
+  const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   read_oscillator();
   const device::Settings settings{.id = id_,
                                   .key = key_,
@@ -170,7 +175,8 @@ void Handset::set_disk() {
 
 void Handset::step(Process& process) {
   read_oscillator();
-  process.signal->set_now(reading_.local);
+  process.signal->set_now(truth_.oscillator().local_ns(now_s_));
+  const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   advance_log(process);
   const LocalNs wanted = process.core.step();
   advance_log(process);

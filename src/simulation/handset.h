@@ -81,7 +81,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   double next_s_ = 0;
   double audited_s_ = 0;  // audit records must not go back in time
   frontend::ClockReading reading_{};
-  frontend::HostClock clock_;  // of the process
+  frontend::HostClock clock_;               // of the process
+  std::int64_t wall_clock_at_zero_ns_ = 0;  // likewise
   run::Radio radio_;
   std::vector<run::Transmission> outbox_;
   Bytes received_;

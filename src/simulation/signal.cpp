@@ -27,8 +27,6 @@ class SampledSignal final : public Signal, private hal::SampleSource {
   hal::Correlator& correlator() override { return correlator_; }
 
  private:
-  static constexpr std::int64_t kHeldFrames = 400;
-
   struct Slot {
     std::int64_t frame = -1;
     bool delivered = false;

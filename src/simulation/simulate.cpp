@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "simulation/handset.h"
+#include "simulation/memory.h"
 #include "simulation/workers.h"
 
 namespace canopy::simulation {
@@ -92,7 +93,7 @@ class Simulation {
 }  // namespace
 
 bool simulate(const world::World& world, const run::Options& options, int threads, const run::Folder& folder,
-              run::Progress& progress) {
+              run::Progress& progress) try {
   Simulation simulation(world, options, threads,
                         [&](DeviceId id) { return keep_in_folder(folder, id, progress); });
   while (simulation.run_round()) {
@@ -103,10 +104,13 @@ bool simulate(const world::World& world, const run::Options& options, int thread
     }
   }
   return true;
+} catch (const std::bad_alloc&) {
+  refuse_for_memory(world);
 }
 
 check::Summary simulate_and_check(const world::World& world, const run::Options& options,
-                                  const check::SecondsObserver& observe) {
+                                  const check::SecondsObserver& observe) try {
+  require_memory(world, options);
   check::RunInfo info = run::run_info(world, options);
   info.virtual_time = true;
   check::Checker checker(std::move(info));
@@ -114,6 +118,8 @@ check::Summary simulate_and_check(const world::World& world, const run::Options&
   while (simulation.run_round()) {
   }
   return checker.finish(observe);
+} catch (const std::bad_alloc&) {
+  refuse_for_memory(world);
 }
 
 }  // namespace canopy::simulation

@@ -31,9 +31,11 @@ std::string circumstances(const world::World& world, DeviceId id, Epoch epoch) {
     const auto others = std::ranges::count_if(
         neighbours, [&](DeviceId other) { return world.device(other).drawn_by(index); });
     if (others == 0 && !device.drawn_by(index)) continue;
-    text +=
+    const std::string fault =
         fmt::format("; {} ({}{})", name_of(event.kind),
                     device.drawn_by(index) ? "own" : fmt::format("{} others", others), phase(event, from_s));
+    // A ramp is many events alike.
+    if (text.find(fault) == std::string::npos) text += fault;
   }
   return text;
 }

@@ -8,7 +8,6 @@
 #include "check/summary.h"
 #include "check/verdict.h"
 #include "os/file.h"
-#include "run/folder.h"
 #include "sweep/circumstances.h"
 
 namespace canopy::sweep {
@@ -196,7 +195,7 @@ Totals parse_totals(std::string_view text) {
 }
 
 void write_totals(const Totals& totals, const std::filesystem::path& file) {
-  run::replace_file(file, format_totals(totals));
+  os::replace_file(file, format_totals(totals));
 }
 
 Totals read_totals(const std::filesystem::path& file) {

@@ -122,6 +122,12 @@ LocalNs stamp(const World& world, const Device& device, double exchange_s, doubl
 
 }  // namespace
 
+double assisted_frequency_ppm(const World& world, const Device& device, double time_s) {
+  return 1e6 * device.oscillator().frequency_error(time_s) +
+         world.scenario().assist.frequency_ppm *
+             AssistError(world.key("assisted frequency"), device, time_s).scalar();
+}
+
 hal::Assistance read_assistance(const World& world, const Device& device, double time_s) {
   const AssistSettings& limits = world.scenario().assist;
   hal::Assistance assistance;
@@ -135,9 +141,7 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   }
   assistance.position = assisted_position(world, device, time_s);
   assistance.position_limit_m = limits.position_m;
-  assistance.frequency_ppm =
-      1e6 * device.oscillator().frequency_error(time_s) +
-      limits.frequency_ppm * AssistError(world.key("assisted frequency"), device, time_s).scalar();
+  assistance.frequency_ppm = assisted_frequency_ppm(world, device, time_s);
   assistance.frequency_limit_ppm = limits.frequency_ppm;
   assistance.link_kbit_s = world.link_settings(device.id(), device.id(), time_s).kbit_s;
   return assistance;

@@ -8,6 +8,7 @@ namespace canopy::world {
 
 inline constexpr double kMotionPeriodS = 0.1;
 
+double assisted_frequency_ppm(const World& world, const Device& device, double time_s);
 hal::Assistance read_assistance(const World& world, const Device& device, double time_s);
 
 // `noise` must be a new key for each reading.

@@ -17,7 +17,8 @@ void for_each_scenario(int seeds, const Look& look) {
   for (const std::string& threat : threat_names()) {
     for (int seed = 0; seed < seeds; ++seed) {
       Genome genome(world::Key(seed).with(threat));
-      look(threat, aimed_scenario(threat, genome, sweep::systems_of("both", seed), kDefaultSize));
+      look(threat,
+           aimed_scenario(threat, threat_names(), genome, sweep::systems_of("both", seed), kDefaultSize));
     }
   }
 }

@@ -68,13 +68,5 @@ TEST(Plan, AMachineThatComesLateStartsInTheConditionsOfThatInstant) {
   EXPECT_THAT(steps("", 101), testing::IsEmpty());
 }
 
-TEST(Plan, ClockStepsAddUp) {
-  const world::World world(with_events(R"({kind = "kill", at_s = 10, for_s = 1, clock_step_s = 3600},
-                                          {kind = "kill", at_s = 20, for_s = 1, clock_step_s = -15})"));
-  EXPECT_EQ(clock_step_s(world, 1, 0), 0);
-  EXPECT_EQ(clock_step_s(world, 1, 11), 3600);
-  EXPECT_EQ(clock_step_s(world, 1, 21), 3585);
-}
-
 }  // namespace
 }  // namespace canopy::run

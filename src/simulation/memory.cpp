@@ -1,0 +1,62 @@
+#include "simulation/memory.h"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "hal/samples.h"
+#include "simulation/signal.h"
+
+namespace canopy::simulation {
+namespace {
+
+// A little less than a device with no peers takes, so that no run that would fit is refused.
+constexpr double kLeastDeviceBytes = 500e3;
+
+constexpr std::string_view kAdvice =
+    "use fewer devices, or share a run in real time between machines with --hosts";
+
+int most_at_once(const world::World& world) {
+  std::vector<std::pair<double, int>> changes;
+  for (const world::Member& member : world.population().members) {
+    changes.emplace_back(member.enter_s, 1);
+    changes.emplace_back(member.leave_s, -1);
+  }
+  std::ranges::sort(changes);
+  int present = 0;
+  int most = 0;
+  for (const auto& [time_s, change] : changes) most = std::max(most, present += change);
+  return most;
+}
+
+}  // namespace
+
+double usable_memory_bytes() {
+  double bytes = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * static_cast<double>(sysconf(_SC_PAGESIZE));
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0)
+    bytes = std::min(bytes, static_cast<double>(limit.rlim_cur));
+  if (double limit = 0; std::ifstream("/sys/fs/cgroup/memory.max") >> limit) bytes = std::min(bytes, limit);
+  return bytes;
+}
+
+void require_memory(const world::World& world, const run::Options& options, double usable_bytes) {
+  const double held_samples =
+      options.signal == run::Signal::kSamples ? kHeldFrames * 1e-3 * world.scenario().sample_rate_hz : 0;
+  const int devices = most_at_once(world);
+  const double needed_bytes = devices * (kLeastDeviceBytes + held_samples * sizeof(hal::Sample));
+  if (needed_bytes <= usable_bytes) return;
+  throw InputError(fmt::format(
+      "{} devices at once need at least {:.1f} GB of memory in virtual time, and there are {:.1f}: {}{}",
+      devices, needed_bytes / 1e9, usable_bytes / 1e9, held_samples > 0 ? "try --signal correlator, " : "",
+      kAdvice));
+}
+
+void refuse_for_memory(const world::World& world) {
+  throw InputError(fmt::format("{} devices at once do not fit in {:.1f} GB of memory in virtual time: {}",
+                               most_at_once(world), usable_memory_bytes() / 1e9, kAdvice));
+}
+
+}  // namespace canopy::simulation

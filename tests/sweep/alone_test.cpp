@@ -1,0 +1,65 @@
+// Each way of being worse than alone is planted in a copy of made-up seconds.
+#include "sweep/alone.h"
+
+#include <gtest/gtest.h>
+
+namespace canopy::sweep {
+namespace {
+
+constexpr const char* kDeafPeers = "cn0_dbhz = 0\n";
+constexpr const char* kWitnesses = "cn0_dbhz = 20\n";
+
+// Four devices have a fix in every second alone. `spoil` changes a second of the pooled run.
+template <typename Spoil>
+bool is_worse(const std::string& rest, const Spoil& spoil) {
+  const world::World world(world::parse_scenario("[[venue]]\ndevices = 4\nchurn_per_min = 0\n" + rest));
+  SecondsByDevice solo;
+  SecondsByDevice pooled;
+  for (DeviceId id = 1; id <= 4; ++id) {
+    for (int time_s = 0; time_s < 120; ++time_s) {
+      check::Second& second = solo[id][world.first_epoch() + time_s];
+      second.running = second.covered = second.fix = true;
+      second.error_h_m = 5;
+      second.bound_h_m = 40;
+      spoil(time_s, pooled[id][world.first_epoch() + time_s] = second);
+    }
+  }
+  check::Tally tally;
+  check_never_worse(world, pooled, solo, tally);
+  return tally.breaches() > 0;
+}
+
+auto refuses(int from_s, int to_s) {
+  return [=](int time_s, check::Second& second) { second.fix = time_s < from_s || time_s >= to_s; };
+}
+
+TEST(NeverWorse, OwesTheSoloFixesAfterTwentySeconds) {
+  EXPECT_FALSE(is_worse(kDeafPeers, refuses(0, 20)));
+  EXPECT_TRUE(is_worse(kDeafPeers, refuses(0, 35)));
+  EXPECT_TRUE(is_worse(kWitnesses, refuses(60, 80)));
+}
+
+TEST(NeverWorse, OwesTheSoloError) {
+  EXPECT_TRUE(is_worse(kWitnesses, [](int, check::Second& second) { second.error_h_m = 8; }));
+}
+
+TEST(NeverWorse, MayWidenItsBoundOnlyAmongWitnesses) {
+  const auto widen = [](int, check::Second& second) { second.bound_h_m = 60; };
+  EXPECT_TRUE(is_worse(kDeafPeers, widen));
+  EXPECT_FALSE(is_worse(kWitnesses, widen));
+}
+
+TEST(NeverWorse, MayRefuseOnlyWhileTheDisksOfWitnessesFail) {
+  const std::string full = "[[event]]\nkind = 'disk'\nfull = true\nfor_s = 30";
+  EXPECT_FALSE(is_worse(kWitnesses + full, refuses(60, 93)));
+  EXPECT_TRUE(is_worse(kWitnesses + full, refuses(60, 110)));
+  EXPECT_TRUE(is_worse(kDeafPeers + full, refuses(60, 93)));
+}
+
+TEST(NeverWorse, OwesNothingOnceALiarHasDrawnIt) {
+  EXPECT_FALSE(
+      is_worse(std::string(kDeafPeers) + "[[event]]\nkind = 'liar'\noffset_m = 50", refuses(60, 120)));
+}
+
+}  // namespace
+}  // namespace canopy::sweep
