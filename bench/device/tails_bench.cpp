@@ -51,7 +51,7 @@ void hold_fixes(int devices, double level, int trials) {
         std::uniform_real_distribution<>(0, 10 * sigma_m)(random);
     for (int i = 0; i < devices; ++i) cluster.add(level);
     const Gated gated = gate(cluster.all(), cluster.sky);
-    const auto fix = has_signal(gated.joint) ? cluster.fix(gated.kept) : std::nullopt;
+    const auto fix = cluster.fix(gated.kept);
     if (!fix || !(fix->bound_h_m <= kWidestBoundM)) continue;
     ratios.push_back(cluster.error_m(*fix) / fix->bound_h_m);
     bounds.push_back(fix->bound_h_m);

@@ -4,6 +4,7 @@
 #include <Eigen/Geometry>
 
 #include "device/gate.h"
+#include "device/sum.h"
 
 namespace canopy::limit {
 namespace {
@@ -129,7 +130,7 @@ Estimate solve(const View& view, const device::Joint& joint) {
       device::solve_position(view.sky, joint.images, view.priors);
   if (!solution) return {};
   return {(solution->position_m - view.right_answer_m).head<2>().norm(),
-          device::bound_error(*solution, {}).horizontal_m};
+          device::bound_error(*solution).horizontal_m};
 }
 
 Estimate as_device(const View& view) {

@@ -93,7 +93,7 @@ std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* co
                                  const Reference& reference) {
   std::vector<PeerTime> votes;
   for (const NamedGrid* named : grids) {
-    if (named->id.device == pool.suspects.self) continue;
+    if (named->id.device == pool.self) continue;
     const auto relative = relative_to(pool, named->id.device);
     if (!relative || !relative->clock_known) continue;
     const Alignment alignment =

@@ -24,9 +24,6 @@ constexpr double kMostNamingDoubtS = 0.6;
 // A step that comes later than this may be a leap of the oscillator.
 constexpr double kLeapS = 0.2;
 
-// Leaves room for probes from all sides, beside the link's own greetings.
-constexpr double kKbitSPerProbe = 12;
-
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
@@ -111,7 +108,7 @@ class Device::Core {
         neighbourhood_.add_report(received.from, received.message.report, time.local);
       if (received.message.grid) time_grid(received.message.grid->epoch);
       inbox_.add(received);
-      ++heard_;
+      navigator_.hear(received);
     }
   }
 
@@ -122,13 +119,11 @@ class Device::Core {
   }
 
   void range() {
-    const bool alone = link_.peers().empty();
-    const int affordable = static_cast<int>(navigator_.aim().assistance().link_kbit_s / kKbitSPerProbe);
-    const int rate = alone ? std::clamp(affordable, 1, hal::kRangingsPerSecond) : link_.rangings_per_second();
+    const int rate = link_.rangings_per_second();
     if (now() < range_at_ || rate == 0) return;
-    DeviceId peer = ++rangings_ % 2 == 0 || alone ? navigator_.next_probe() : 0;
-    if (peer == 0 && !alone) peer = neighbourhood_.next_ranging_target(link_.peers(), now());
-    if (peer != 0 && (affordable > 0 || !alone)) ports_.hardware.request_ranging(peer);
+    if (const DeviceId peer =
+            link_.peers().empty() ? 0 : neighbourhood_.next_ranging_target(link_.peers(), now()))
+      ports_.hardware.request_ranging(peer);
     range_at_ = now() + kIdleStepNs * hal::kRangingsPerSecond / rate;
   }
 
@@ -212,6 +207,7 @@ class Device::Core {
     if (settings_.solo || now() > fuse_at_) return;
     if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
     if (!message.grid) message.votes = std::move(ballot_);
+    message.withholds_grid = !message.grid && navigator_.is_witness();
     message.report = neighbourhood_.make_report(now());
     link_.publish(message, link_time());
   }
@@ -222,13 +218,11 @@ class Device::Core {
       if (outlet_.has_sent() && navigator_.aim().knows_time())
         outlet_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
-      navigator_.set_list_is_late(link_.hears_unlisted(now()));
-      deliver(navigator_.answer(inbox_, durable_grid().has_value(), heard_));
+      deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.hears_unlisted(now())));
       pace_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
     }
     inbox_.clear();
-    heard_ = 0;
     open_epoch();
   }
 
@@ -290,7 +284,6 @@ class Device::Core {
   std::optional<Epoch> oldest_unused_;
   LocalNs leapt_at_ = 0;
   LocalNs range_at_ = 0;
-  std::uint64_t rangings_ = 0;
   Pace pace_;
 
   // Of the open epoch.
@@ -305,7 +298,6 @@ class Device::Core {
   bool has_grid_ = false;
   bool logged_ = false;
   Bytes ballot_;
-  std::size_t heard_ = 0;
 };
 
 Device::Device(const Settings& settings, const Ports& ports)

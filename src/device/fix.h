@@ -1,9 +1,17 @@
-// From a set of grids to a fix. Pure, so that a replay gives the same answer.
+// From sums of grids to a fix. Pure, so that a replay gives the same answer.
 #pragma once
 
-#include "device/position.h"
+#include "device/sum.h"
+#include "integrity/bound.h"
 
 namespace canopy::device {
+
+// The error of the step from where a sum's grids were taken to this device at the fix's instant.
+struct Geometry {
+  Mat2 expected_m2 = Mat2::Zero();
+  integrity::Allowance allowance;
+  double ride_m = 0;  // how far a ride that no range has shown can take this device from the others
+};
 
 // Everything besides the grids and their alignments that a fix depends on.
 struct Setting {
@@ -13,19 +21,42 @@ struct Setting {
   Priors priors;
   Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
-  neighbourhood::GeometryError geometry;
+  Geometry geometry;                 // of the pool
+  Geometry own_geometry;
+
+  // From the integrity monitor's memory.
+  std::size_t wrong_peers = 0;
+  integrity::OwnDoubt doubt;
+  Vec3 own_place_m = Vec3::Zero();  // where the own grid puts the device, even if it may not be named
+  double own_level_m = integrity::kUnbounded;
+  double usual_power = 1;
+  double own_usual_power = 1;
   double most_confidence = 1;
-  double least_bound_m = 0;
+};
+
+// At least one of the two sums is there.
+struct Sums {
+  std::optional<Sum> own;
+  std::optional<Sum> pool;
+  std::vector<const Contribution*> dissenting;  // left out of the pool, but they may be the sound ones
+
+  // Each grid once: the pool's, the dissenting, and then the device's own.
+  std::vector<const Contribution*> grids() const;
+};
+
+struct Verdict {
+  hal::Fix fix;  // its bounds may be infinite
+  integrity::Bound bound;
+  bool by_own = false;       // the position is that of the own grid alone
+  bool is_disputed = false;  // it lies outside the own grid's region
 };
 
 // A wider bound than this is of no use.
 inline constexpr double kWidestBoundM = 1400;
 
-// `joint` is the sum of `contributions`, and `solution` is solved from it.
-hal::Fix make_fix(const Setting& setting, Contributions contributions, const Joint& joint,
-                  const Solution& solution);
+Verdict make_fix(const Setting& setting, const Sums& sums);
 
 // The setting and the alignments, for an audit.
-Bytes record_alignment(const Setting& setting, Contributions contributions);
+Bytes record_alignment(const Setting& setting, const Sums& sums);
 
 }  // namespace canopy::device

@@ -2,18 +2,16 @@
 
 #include <Eigen/LU>
 
+#include "device/gate.h"
+
 namespace canopy::device {
 namespace {
 
 // A grid whose window lies further than this from the device's own is of another stretch of time.
 constexpr double kMostWindowMismatchS = 0.045;
 constexpr double kMostAlignmentSigmaM = 60;
-// With a wider bound than this, the device's own grid alone may do better.
-constexpr double kTrySoloAboveM = 60;
-constexpr double kOwnReachM = 60;
-// No wider doubt about a turn is kept: it is that of a layout that has yet to settle.
-constexpr double kMostKeptTurnM = 170;
-constexpr std::size_t kFewGrids = 3;
+// Enough, with the barometer, to say where to look.
+constexpr std::size_t kLeastToSteer = 3;
 
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
   std::vector<Contribution> contributions;
@@ -26,85 +24,10 @@ std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference
     if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
       continue;
     contributions.push_back(shift_grid(named->id, named->grid, alignment, sky));
+    contributions.back().witness = pool.monitor.witness(named->id.device);
     if (std::ranges::none_of(contributions.back().slices, &ShiftedSlice::usable)) contributions.pop_back();
   }
   return contributions;
-}
-
-Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
-  const neighbourhood::OwnMotion own = pool.neighbourhood.own_motion();
-  Setting setting{
-      pool.suspects.self, reference, sky, {std::nullopt, time_limit_s}, own.velocity_m_s + pool.carried_m_s,
-      own.travel_m,       {}};
-  setting.travel_m.head<2>() += pool.carried_m_s * kMiddleToFixS;
-  if (own.height_m) setting.priors.up_m = *own.height_m - gnss::to_geodetic(reference.ecef).height_m;
-  return setting;
-}
-
-// The device's own grid needs no geometry. If it clearly puts the device elsewhere than its peers' grids do,
-// the geometry may be wrong in a way that it cannot see, and the bound must reach both places.
-bool heed_own_grid(const Pool& pool, Contributions peers, const Solution& pooled, Setting& setting,
-                   Fusion& fusion) {
-  constexpr double kDoubtfulChi2 = 8;
-  constexpr double kClearChi2 = 20;
-  constexpr double kOwnSigmas = 4;
-  constexpr double kRepeaterRatio = 3;
-  // More often than not it is the one grid that is wrong, through echoes that stand still.
-  constexpr double kContradictedConfidence = 0.65;
-  if (pool.own == nullptr) return false;
-  // Only a repeater's power disqualifies the witness.
-  const auto as_loud = std::ranges::count_if(
-      peers, [&](const Contribution* peer) { return kRepeaterRatio * peer->loudness > pool.own->loudness; });
-  if (!pool.suspects.self_is_sound && 2 * as_loud < std::ssize(peers)) return false;
-  // On its own axes, since its peaks may lie outside the slices around the pooled reference.
-  const Contribution own = shift_grid(pool.own->id, pool.own->grid, {}, setting.sky);
-  const Contribution* const only = &own;
-  const Joint joint = join({&only, 1}, setting.sky.size());
-  const Vec3 origin_m = setting.reference.offset_to(pool.own->grid.reference);
-  const Priors priors{pooled.position_m.z() - origin_m.z(), setting.priors.time_limit_s};
-  const auto alone = has_signal(joint) ? solve_position(setting.sky, joint.images, priors) : std::nullopt;
-  if (!alone) return false;
-  const Vec2 apart_m = (origin_m + alone->position_m - pooled.position_m).head<2>();
-  const Mat2 own_m2 = alone->expected_m2.topLeftCorner<2, 2>();
-  const double chi2 = apart_m.dot((own_m2 + setting.geometry.expected_m2).inverse() * apart_m);
-  const double own_sigma_m = std::sqrt(own_m2.trace() / 2);
-  if (chi2 >= kDoubtfulChi2) fusion.own_place_m = apart_m.norm() + kOwnSigmas / 2 * own_sigma_m;
-  if (chi2 < kClearChi2) return false;
-  setting.geometry.ambiguity_m += apart_m.norm() + kOwnSigmas * own_sigma_m;
-  setting.most_confidence = kContradictedConfidence;
-  return true;
-}
-
-// Five satellites leave too little over to tell a new lock from a false one, unless no peak could be noise.
-bool proves_lock(const Joint& joint, const Solution& solution) {
-  constexpr double kClearDeflection = 8;
-  const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
-  if (solution.excluded_prn == 0 && std::ranges::all_of(solution.used, clear)) return true;
-  // A search can line up any three true peaks at a false place, and a fourth if that is a reflection, so the
-  // others must show the signal without them.
-  constexpr std::size_t kFitted = 4;
-  constexpr double kLeastSigmas = 6;
-  std::vector<double> deflections;
-  for (std::size_t s = 0; s < joint.images.size(); ++s) {
-    // A peak that was left out speaks against this place.
-    const JointImage& image = joint.images[s];
-    const bool excluded = image.readable && std::ranges::find(solution.used, s) == solution.used.end();
-    if (image.noise_sigma > 0 && !excluded) deflections.push_back(image.deflection);
-  }
-  std::ranges::sort(deflections, std::greater{});
-  return solution.used.size() > kLeastSatellites &&
-         sigmas_over_noise(std::span(deflections).subspan(kFitted)) > kLeastSigmas;
-}
-
-// The layout takes the majority to be at rest, but the signal may come from the few that it leaves behind.
-double parting_m_s(const Pool& pool, std::span<const neighbourhood::Share> shares) {
-  const Vec2 own_m_s = pool.neighbourhood.own_motion().velocity_m_s;
-  double mean_m_s = 0;
-  for (const neighbourhood::Share& share : shares) {
-    if (const auto peer = pool.neighbourhood.relative(share.device))
-      mean_m_s += share.weight * (peer->velocity_m_s - own_m_s).norm();
-  }
-  return mean_m_s;
 }
 
 // The layout remembers east and north as they were at earlier references. Near a pole they turn as the
@@ -120,91 +43,71 @@ double polar_swing_m(const Pool& pool, const Reference& reference,
   return lever_m.norm() * kStepM / std::max(reference.ecef.head<2>().norm(), kStepM / 2);
 }
 
-// A repeater that is nearer than this is within the bound of a fix from one grid.
-bool is_placed(const neighbourhood::GeometryError& geometry) {
-  constexpr double kMostM = 90;
-  constexpr double kSigmas = 3;
-  return geometry.ambiguity_m + kSigmas * std::sqrt(geometry.overbound_m2.trace()) < kMostM;
-}
-
 bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
-// `heard` counts the devices that the candidates were picked from, or is zero if none of them is surely
-// sound.
-Fusion fuse_candidates(const Pool& pool, Setting setting, Contributions candidates, std::size_t heard) {
-  Fusion fusion;
-  const Gated gated = gate(candidates, setting.sky);
-  fusion.gated = candidates.size() - gated.kept.size();
-  if (!has_signal(gated.joint)) {
-    fusion.reason = hal::Reason::kWeakSignal;
-    return fusion;
-  }
-  fusion.solution = solve_position(setting.sky, gated.joint.images, setting.priors);
-  if (!fusion.solution) {
-    fusion.reason = hal::Reason::kSatellitesDisagree;
-    return fusion;
-  }
+Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum) {
   std::vector<neighbourhood::Share> shares;
-  for (std::size_t i = 0; i < gated.kept.size(); ++i) {
-    shares.push_back({gated.kept[i]->id.device, gated.joint.shares[i]});
-    // Far from its reference, the few slices that remain of the grid prove nothing.
-    if (shares.back().device == setting.self)
-      fusion.own_grid_agrees = gated.kept[i]->alignment.position_m.head<2>().norm() < kOwnReachM;
+  shares.reserve(sum.grids.size());
+  for (std::size_t i = 0; i < sum.grids.size(); ++i)
+    shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
+  const neighbourhood::GeometryError error = pool.neighbourhood.geometry_error(shares);
+  const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
+  const double bias_m =
+      is_known ? error.ambiguity_m + polar_swing_m(pool, reference, shares) : integrity::kUnbounded;
+  const double ride_m =
+      std::max(20 + error.ambiguity_m + 2 * std::sqrt(error.overbound_m2.trace()), 1.7 * error.sideways_m);
+  return {error.expected_m2, {error.overbound_m2, bias_m, square(error.vertical_sigma_m), 0}, ride_m};
+}
+
+// The own grid needs no geometry but the device's own way to the fix's instant, which its sensors give.
+Geometry own_geometry(const Setting& setting) {
+  constexpr double kReckoningShare = 0.2;
+  constexpr double kClimbSigmaM = 0.5;
+  const Mat2 travel_m2 = square(kReckoningShare * setting.travel_m.head<2>().norm()) * Mat2::Identity();
+  return {travel_m2, {travel_m2, 0, square(kClimbSigmaM), std::abs(setting.travel_m.z())}, 0};
+}
+
+Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
+  const neighbourhood::OwnMotion own = pool.neighbourhood.own_motion();
+  Setting setting;
+  setting.self = pool.self;
+  setting.reference = reference;
+  setting.sky = sky;
+  setting.priors.time_limit_s = time_limit_s;
+  if (own.height_m) {
+    setting.priors.up_m = *own.height_m - gnss::to_geodetic(reference.ecef).height_m;
+    setting.priors.least_satellites = kLeastToSteer;
   }
-  const Corroboration seen = corroborate(candidates, gated, setting.sky, pool.suspects, heard);
-  fusion.corroboration = seen;
-  if (heard == 0 || !(seen.by_self || seen.by_peers.holds_among(pool.suspects.neighbours))) {
-    fusion.reason = hal::Reason::kUnconfirmed;
-    return fusion;
+  setting.velocity_m_s = own.velocity_m_s + pool.carried_m_s;
+  setting.travel_m = own.travel_m;
+  setting.own_geometry = own_geometry(setting);
+  setting.travel_m.head<2>() += pool.carried_m_s * kMiddleToFixS;
+  pool.monitor.brief(setting);
+  return setting;
+}
+
+// Wrong devices that outweigh the rest have the sound ones gated out. Those count as dissenting unless the
+// witnesses in the sum would outnumber them two to one without all who could be wrong.
+std::vector<const Contribution*> dissenting(Contributions candidates, const Gated& gated,
+                                            const Setting& setting) {
+  std::vector<const Contribution*> others;
+  double margin = -static_cast<double>(setting.wrong_peers);
+  for (const Contribution* candidate : candidates) {
+    const bool is_kept = std::ranges::find(gated.kept, candidate) != gated.kept.end();
+    if (!is_kept) others.push_back(candidate);
+    if (candidate->id.device != setting.self)
+      margin += is_kept ? candidate->witness : -2 * candidate->witness;
   }
-  const bool parting = parting_m_s(pool, shares) > kFasterThanWalkingMS;
-  if ((parting || pool.mooring.is_adrift()) && shares.size() + (fusion.own_grid_agrees ? 0 : 1) > 1) {
-    fusion.sighting = sight(gated, setting.self);
-    fusion.sighting.parting = parting;
-    if (!fusion.own_grid_agrees || !fusion.sighting.by_self) {
-      // To steer by it would keep the device from searching for its own signal.
-      fusion.solution.reset();
-      fusion.reason = hal::Reason::kSearching;
-      return fusion;
-    }
-  }
-  setting.geometry = pool.neighbourhood.geometry_error(shares);
-  fusion.agreement_is_blind = setting.geometry.may_follow_own_signal;
-  if (!is_covariance(setting.geometry.overbound_m2) || !is_covariance(setting.geometry.expected_m2)) {
-    fusion.reason = hal::Reason::kNoGeometry;
-    return fusion;
-  }
-  setting.geometry.ambiguity_m += polar_swing_m(pool, setting.reference, shares);
-  fusion.is_placed = is_placed(setting.geometry) && !fusion.agreement_is_blind;
-  fusion.own_grid_contradicts =
-      !fusion.own_grid_agrees && heed_own_grid(pool, gated.kept, *fusion.solution, setting, fusion);
-  // A layout that has turned to suit a repeater stays so, though the doubt about it may dip for an epoch.
-  // A newcomer's doubt is only that of its first few ranges.
-  if (fusion.agreement_is_blind && fusion.own_grid_agrees && !pool.suspects.self_is_sound &&
-      pool.recent.is_full())
-    fusion.own_place_m = std::min(setting.geometry.ambiguity_m, kMostKeptTurnM);
-  setting.least_bound_m =
-      std::max({seen.least_bound_m, fusion.own_place_m, pool.recent.own_place_m(setting.reference.epoch),
-                pool.pickup.least_bound_m(*fusion.solution, setting.geometry)});
-  const bool liars_may_lead = seen.reach_m > 0 || !seen.by_peers.holds_among(pool.suspects.neighbours);
-  if (liars_may_lead && most_liars(pool.suspects.neighbours) > 0) {
-    const Reference place = setting.reference.moved(fusion.solution->position_m);
-    setting.least_bound_m = std::max(setting.least_bound_m, pool.anchor.least_bound_m(place));
-  }
-  setting.most_confidence = std::min(setting.most_confidence,
-                                     pool.recent.most_confidence(setting.reference.epoch, gated.kept.size()));
-  fusion.proves_lock = proves_lock(gated.joint, *fusion.solution);
-  fusion.fix = make_fix(setting, gated.kept, gated.joint, *fusion.solution);
-  if (pool.audit) fusion.alignment = record_alignment(setting, gated.kept);
-  return fusion;
+  if (margin > 0) others.clear();
+  return others;
 }
 
 }  // namespace
 
 std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId device) {
-  if (device != pool.suspects.self) {
+  if (device != pool.self) {
     const std::optional<neighbourhood::Relative> relative = pool.neighbourhood.relative(device);
     return relative && relative->clock_known ? relative : std::nullopt;
   }
@@ -216,30 +119,60 @@ std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId de
 Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
   const std::vector<Contribution> contributions = shift_all(pool, reference, sky);
   if (contributions.empty()) return no_fusion(hal::Reason::kNoGrid);
+  Setting setting = make_setting(pool, reference, sky, time_limit_s);
   std::vector<const Contribution*> candidates;
-  const Contribution* own = nullptr;
+  Sums sums;
   for (const Contribution& contribution : contributions) {
     candidates.push_back(&contribution);
-    if (contribution.id.device == pool.suspects.self) own = &contribution;
+    if (contribution.id.device == pool.self)
+      sums.own = solve_sum({&candidates.back(), 1}, sky, setting.priors);
   }
-  const std::optional<double> limit = loudness_limit(candidates, pool.suspects);
-  if (limit) std::erase_if(candidates, [&](const Contribution* c) { return c->loudness > *limit; });
 
-  const Setting setting = make_setting(pool, reference, sky, time_limit_s);
-  Fusion pooled = fuse_candidates(pool, setting, candidates, limit ? contributions.size() : 0);
-  pooled.gated += contributions.size() - candidates.size();
-  const auto bound_m = [](const Fusion& fusion) {
-    return fusion.fix && fusion.fix->bound_h_m <= kWidestBoundM ? fusion.fix->bound_h_m : 2 * kWidestBoundM;
-  };
-  // If peers place the device elsewhere, a repeater may have been on for a moment, or under a fade.
-  const bool disputed = pooled.solution && (!pooled.own_grid_agrees || pooled.agreement_is_blind) &&
-                        contributions.size() > kFewGrids;
-  if (own == nullptr || contributions.size() == 1 || !pool.suspects.self_is_sound || disputed ||
-      bound_m(pooled) <= kTrySoloAboveM) {
-    return pooled;
+  Fusion fusion;
+  Gated gated = gate(candidates, sky);
+  fusion.gated = candidates.size() - gated.kept.size();
+  fusion.reason = has_signal(gated.joint) ? hal::Reason::kSatellitesDisagree : hal::Reason::kWeakSignal;
+  if (std::ranges::any_of(gated.kept, [&](const Contribution* c) { return c->id.device != pool.self; }))
+    sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
+  if (!sums.own && !sums.pool) return fusion;
+  if (sums.pool) {
+    sums.dissenting = dissenting(candidates, gated, setting);
+    setting.geometry = geometry_of(pool, reference, *sums.pool);
+    fusion.powers = powers_of(sums.pool->joint);
   }
-  Fusion solo = fuse_candidates(pool, setting, {&own, 1}, 1);
-  return bound_m(solo) < bound_m(pooled) || (solo.solution && !pooled.solution) ? solo : pooled;
+
+  Verdict verdict = make_fix(setting, sums);
+  const integrity::Bound bound = verdict.bound;
+  // Peers that have neither placed the fix nor narrowed its bound are not named.
+  if (verdict.by_own && sums.pool && !setting.doubt.is_open) {
+    Sums alone{sums.own, std::nullopt, {}};
+    if (Verdict solo = make_fix(setting, alone); solo.fix.bound_h_m <= verdict.fix.bound_h_m) {
+      verdict = std::move(solo);
+      sums = std::move(alone);
+    }
+  }
+  const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
+  fusion.solution = sum.solution;
+  fusion.proves_lock = proves_lock(sum);
+  fusion.supported = bound.is_supported;
+  fusion.is_disputed = verdict.is_disputed;
+  if (bound.by_peers_level_m < kWidestBoundM)
+    fusion.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0};
+  if (sum.solution.used.size() < kLeastSatellites ||
+      !(verdict.fix.bound_h_m <= kWidestBoundM && verdict.fix.bound_v_m < integrity::kUnbounded)) {
+    fusion.reason =
+        sum.solution.used.size() < kLeastSatellites                 ? hal::Reason::kWeakSignal
+        : !verdict.bound.levels.is_bounded() && !bound.is_supported ? hal::Reason::kUnconfirmed
+        : verdict.bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal && !fusion.by_peers
+            ? hal::Reason::kOwnSignalSuspect
+            : hal::Reason::kBoundTooWide;
+    return fusion;
+  }
+  setting.most_confidence = pool.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
+  verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
+  fusion.fix = std::move(verdict.fix);
+  if (pool.audit) fusion.alignment = record_alignment(setting, sums);
+  return fusion;
 }
 
 }  // namespace canopy::device

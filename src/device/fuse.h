@@ -1,13 +1,7 @@
 // One epoch's fusion: from the grids at hand to a fix, or to the reason why there is none.
 #pragma once
 
-#include "device/anchor.h"
-#include "device/fix.h"
-#include "device/inbox.h"
-#include "device/mooring.h"
-#include "device/pickup.h"
-#include "device/recent.h"
-#include "device/witness.h"
+#include "device/monitor.h"
 
 namespace canopy::device {
 
@@ -16,14 +10,10 @@ struct Pool {
   const neighbourhood::Neighbourhood& neighbourhood;
   LocalNs instant = 0;  // for which the neighbourhood was solved
   std::span<const NamedGrid* const> grids;
-  const NamedGrid* own = nullptr;  // a witness, whether or not it is among them
-  Suspects suspects;
+  DeviceId self = 0;
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
-  const Recent& recent;
-  const Mooring& mooring;
-  const Pickup& pickup;
-  const Anchor& anchor;
+  const Monitor& monitor;
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
@@ -31,20 +21,17 @@ std::optional<neighbourhood::Relative> relative_to(const Pool& pool, DeviceId de
 
 struct Fusion {
   std::optional<Solution> solution;  // if there was signal: enough to say where to look next
-  std::optional<hal::Fix> fix;       // if enough sound devices saw that signal
-  hal::Reason reason{};              // if they did not
+  std::optional<hal::Fix> fix;       // if its error can be bounded
+  hal::Reason reason{};              // if it cannot
   Bytes alignment;                   // of the fix, for an audit
-  bool own_grid_agrees = false;      // the gate kept it, and it was aimed near the reference
-  bool own_grid_contradicts = false;
-  bool agreement_is_blind = false;  // the own grid may have placed the peers
-  double own_place_m = 0;           // how far off the device may be, by a doubt about its place that lasts
+  bool supported = false;            // devices that cannot all be wrong show the signal
   bool proves_lock = false;
-  Corroboration corroboration{};
-  // Whether the layout leaves no room for a repeater's place. Where it does, the own grid has put the device
-  // there, and peers who agree with that say nothing of it.
-  bool is_placed = false;
-  Sighting sighting{};  // only while adrift
+  bool is_disputed = false;  // the own grid puts the device elsewhere
   std::size_t gated = 0;
+
+  // For the monitor.
+  std::optional<integrity::Place> by_peers{};
+  std::vector<integrity::Power> powers{};  // of the pool
 };
 
 inline Fusion no_fusion(hal::Reason reason) { return {std::nullopt, std::nullopt, reason, {}}; }

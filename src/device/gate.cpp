@@ -1,8 +1,7 @@
 #include "device/gate.h"
 
 #include <Eigen/Cholesky>
-
-#include "device/statistics.h"
+#include <algorithm>
 
 namespace canopy::device {
 namespace {
@@ -13,19 +12,13 @@ constexpr int kMostPasses = 5;
 // Two devices that disagree cannot tell which is wrong.
 constexpr std::size_t kLeastToGate = 3;
 
+// For each device, the chi-square of the test that its signal is elsewhere in east, north or clock. It needs
+// no knowledge of the power.
 std::vector<double> misfits(Contributions contributions, const Sky& sky, const Joint& joint) {
-  std::vector<double> result;
-  for (const Pull& pull : pulls(contributions, sky, joint)) result.push_back(pull.misfit());
-  return result;
-}
-
-}  // namespace
-
-double Pull::misfit() const { return score.dot(covariance.ldlt().solve(score)); }
-
-std::vector<Pull> pulls(Contributions contributions, const Sky& sky, const Joint& joint) {
-  std::vector<Pull> result(contributions.size());
-  const double scatter_m2 = std::min(joint.scatter_m2, 4 * kTypicalScatterM2);
+  std::vector<Vec3> scores(contributions.size(), Vec3::Zero());
+  std::vector<Mat3> covariances(contributions.size(), 1e-12 * Mat3::Identity());
+  // Wrong devices raise the measured scatter, and must not hide in it.
+  const double scatter_m2 = std::min(joint.scatter_m2.expected, square(venue_limits(sky).echo_scatter_m) / 2);
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!joint.images[s].readable) continue;
     const Prober prober(joint.images[s]);
@@ -36,35 +29,23 @@ std::vector<Pull> pulls(Contributions contributions, const Sky& sky, const Joint
       if (!slice.usable) continue;
       const Probe probe = prober(*contributions[i], s);
       const double variance = probe.noise_variance + probe.scatter_gain * scatter_m2;
-      const double weight = slice.level / variance;
-      Pull& pull = result[i];
-      pull.score += weight * probe.slope * gradient;
-      pull.covariance += square(weight) * variance * outer;
-      pull.response += weight * 2 * slice.shape->sharpness() * slice.level * outer;
-      pull.power += weight * probe.power;
-      pull.level += weight * slice.level;
+      const double weight = slice.level * slice.shape->sharpness() / gps_shape().sharpness() / variance;
+      scores[i] += weight * probe.slope * gradient;
+      covariances[i] += square(weight) * variance * outer;
     }
   }
+  std::vector<double> result;
+  result.reserve(contributions.size());
+  for (std::size_t i = 0; i < contributions.size(); ++i)
+    result.push_back(scores[i].dot(covariances[i].ldlt().solve(scores[i])));
   return result;
 }
 
-std::optional<double> loudness_limit(Contributions contributions, const Suspects& suspects) {
-  std::vector<double> levels;
-  std::optional<double> sound;
-  for (const Contribution* contribution : contributions) {
-    levels.push_back(contribution->loudness);
-    if (contribution->id.device == suspects.self && suspects.self_is_sound) sound = contribution->loudness;
-  }
-  if (const std::size_t liars = suspects.among(levels.size()); levels.size() > liars) {
-    sound =
-        std::max(sound.value_or(0), ranked(levels, std::min(levels.size() - 1 - liars, levels.size() / 2)));
-  }
-  if (!sound) return std::nullopt;
-  return kLoudRatio * std::max(*sound, 0.1);
-}
+}  // namespace
 
 Gated gate(Contributions contributions, const Sky& sky) {
-  Gated gated{{contributions.begin(), contributions.end()}, join(contributions, sky.size())};
+  Gated gated{{contributions.begin(), contributions.end()},
+              join(contributions, sky.size(), venue_limits(sky))};
   if (contributions.size() < kLeastToGate) return gated;
   for (int pass = 0; pass < kMostPasses; ++pass) {
     // Wrong devices pull the sum towards them and make sound ones look wrong, so the worst go first and
@@ -82,18 +63,9 @@ Gated gate(Contributions contributions, const Sky& sky) {
     }
     if (kept == gated.kept) break;
     gated.kept = std::move(kept);
-    gated.joint = join(gated.kept, sky.size());
+    gated.joint = join(gated.kept, sky.size(), venue_limits(sky));
   }
   return gated;
-}
-
-bool has_signal(const Joint& joint) {
-  constexpr double kLeastSigmas = 7;
-  std::vector<double> deflections;
-  for (const JointImage& image : joint.images) {
-    if (image.noise_sigma > 0) deflections.push_back(image.deflection);
-  }
-  return sigmas_over_noise(deflections) > kLeastSigmas;
 }
 
 }  // namespace canopy::device

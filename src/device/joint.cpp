@@ -7,35 +7,40 @@ namespace {
 
 // No device counts for more than this many typical ones.
 constexpr double kMostInformationRatio = 4;
-// Scatter at the edge of the envelope: echoes as strong as the direct path and 30 m behind it, at rest.
-constexpr double kWorstScatterM2 = 22 * 22;
-constexpr double kLeastDeflection = 2.5;
 // Echoes turn at up to 7 Hz for a walker, and dead reckoning is off by about 1 Hz.
 constexpr double kDopplerScatterHz2 = 3 * 3;
 
-void weigh(Contributions contributions, std::size_t s, Joint& joint) {
+double information_of(const Contribution& contribution, std::size_t s) {
+  const ShiftedSlice& slice = contribution.slices[s];
+  return information(*slice.shape, slice.level, slice.looks,
+                     kTypicalScatterM2 + square(contribution.alignment.sigma_m), slice.gain);
+}
+
+// An empty image, with the weights of its slices in `joint`.
+JointImage weigh(Contributions contributions, std::size_t s, Joint& joint) {
+  JointImage image;
   std::vector<double> informations;
+  informations.reserve(contributions.size());
   for (std::size_t i = 0; i < contributions.size(); ++i) {
-    const Contribution& c = *contributions[i];
-    if (!c.slices[s].usable) continue;
-    informations.push_back(information(*c.slices[s].shape, c.slices[s].level, c.slices[s].looks,
-                                       kTypicalScatterM2 + square(c.alignment.sigma_m), c.slices[s].gain));
+    if (!contributions[i]->slices[s].usable) continue;
+    informations.push_back(information_of(*contributions[i], s));
     joint.weights[i][s] = static_cast<float>(informations.back());
   }
-  if (informations.empty()) return;
-  const double most = kMostInformationRatio * ranked(informations, informations.size() / 2);
-  double total = 0;
+  if (informations.empty()) return image;
+  image.most_information = kMostInformationRatio * ranked(informations, informations.size() / 2);
   for (std::size_t i = 0; i < contributions.size(); ++i) {
     float& weight = joint.weights[i][s];
     if (weight == 0) continue;
-    weight = static_cast<float>(std::min<double>(weight, most) / contributions[i]->slices[s].level);
-    total += weight;
+    weight = static_cast<float>(std::min<double>(weight, image.most_information) /
+                                contributions[i]->slices[s].level);
+    image.total_weight += weight;
   }
-  for (auto& weights : joint.weights) weights[s] = static_cast<float>(weights[s] / total);
+  for (auto& weights : joint.weights) weights[s] = static_cast<float>(weights[s] / image.total_weight);
+  return image;
 }
 
-JointImage sum_image(Contributions contributions, std::size_t s, const Joint& joint) {
-  JointImage image;
+JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
+  JointImage image = weigh(contributions, s, joint);
   std::complex<float> turn;
   double noise = 0;
   double turn_noise = 0;
@@ -59,8 +64,8 @@ JointImage sum_image(Contributions contributions, std::size_t s, const Joint& jo
   const double floor = std::max(0.0, image.taps.minCoeff() - image.noise_sigma);
   image.power = image.shape->value_weights(image.advance_m).dot(image.taps) - floor;
   image.deflection = image.power / (image.noise_sigma * (1 + floor));
-  image.readable =
-      image.deflection >= kLeastDeflection && std::abs(image.advance_m) <= image.shape->readable_reach_m();
+  image.readable = image.deflection >= integrity::kLeastDeflection &&
+                   std::abs(image.advance_m) <= image.shape->readable_reach_m();
   const double rad_per_hz = 2 * kPi * kHalfBlockS;
   image.doppler_hz = std::arg(turn) / rad_per_hz;
   image.doppler_hz2 = turn_noise / square(rad_per_hz * std::max(image.power / 2, 1e-6)) +
@@ -111,15 +116,15 @@ class ScatterMeter {
         3 * square(weight * kept * (probe.noise_variance + probe.scatter_gain * 2 * kTypicalScatterM2));
   }
 
-  Variance result() const {
-    if (!(gain_ > 0)) return {kTypicalScatterM2, kWorstScatterM2};
+  Variance result(double worst_m2) const {
+    if (!(gain_ > 0)) return {kTypicalScatterM2, worst_m2};
     const double measured = excess_ / gain_;
     const double variance = excess_variance_ / square(gain_);
     const double trust = square(kTypicalScatterM2) / (square(kTypicalScatterM2) + variance);
     const double expected = std::max(kTypicalScatterM2 + trust * (measured - kTypicalScatterM2), 4.0);
     const double sigma = std::sqrt(variance) * std::max(1.0, measured / (2 * kTypicalScatterM2));
     return {expected, std::max(expected, std::min(std::max(measured, 0.0) + 3 * sigma,
-                                                  std::max(kWorstScatterM2, 1.3 * expected)))};
+                                                  std::max(worst_m2, 1.3 * expected)))};
   }
 
  private:
@@ -187,8 +192,7 @@ double common_second_peak_m2(std::span<const JointImage> images) {
 Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
                           double twins_m2) {
   const double bend2 = square(curvature(image));
-  // Noise that lifts a peak also makes it look more precise than it is, and may be all there is to it.
-  const double weakness = 1 + 1.2 / image.deflection + 4 / square(image.deflection);
+  const double weakness = integrity::weak_peak_factor(image.deflection);
   // Interpolation is less exact towards the ends of the image.
   const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / image.shape->tap_m()) +
                           std::max(second_peak_m2(image), twins_m2);
@@ -244,17 +248,28 @@ Probe Prober::operator()(const Contribution& contribution, std::size_t satellite
   return probe;
 }
 
-Joint join(Contributions contributions, std::size_t satellites) {
+double weight_in(const JointImage& image, const Contribution& contribution, std::size_t satellite) {
+  const ShiftedSlice& slice = contribution.slices[satellite];
+  if (!slice.usable) return 0;
+  return std::min(information_of(contribution, satellite), image.most_information) / slice.level /
+         image.total_weight;
+}
+
+const integrity::VenueLimits& venue_limits(const Sky& sky) {
+  gnss::SystemSet systems;
+  for (const Satellite& satellite : sky) systems.insert(satellite.id.system);
+  return integrity::venue_limits(systems);
+}
+
+Joint join(Contributions contributions, std::size_t satellites, const integrity::VenueLimits& limits) {
   Joint joint;
   joint.weights.resize(contributions.size());
   joint.shares.resize(contributions.size());
   std::vector<SlopeVariance> slopes(satellites);
   ScatterMeter meter;
   double total_share = 0;
-  for (std::size_t s = 0; s < satellites; ++s) {
-    weigh(contributions, s, joint);
-    joint.images.push_back(sum_image(contributions, s, joint));
-  }
+  joint.images.reserve(satellites);
+  for (std::size_t s = 0; s < satellites; ++s) joint.images.push_back(sum_image(contributions, s, joint));
   drop_faint(joint.images);
   for (std::size_t s = 0; s < satellites; ++s) {
     const JointImage& image = joint.images[s];
@@ -275,8 +290,8 @@ Joint join(Contributions contributions, std::size_t satellites) {
       total_share += share;
     }
   }
-  const Variance scatter_m2 = meter.result();
-  joint.scatter_m2 = scatter_m2.expected;
+  const Variance scatter_m2 = meter.result(square(limits.echo_scatter_m));
+  joint.scatter_m2 = scatter_m2;
   const double twins_m2 = common_second_peak_m2(joint.images);
   for (std::size_t s = 0; s < satellites; ++s) {
     JointImage& image = joint.images[s];

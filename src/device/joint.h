@@ -2,16 +2,13 @@
 #pragma once
 
 #include "device/align.h"
+#include "integrity/peers.h"
 
 namespace canopy::device {
 
 using Contributions = std::span<const Contribution* const>;
 
-// A variance as it is expected to be, and one that covers the tails anywhere in the integrity envelope.
-struct Variance {
-  double expected = 0;
-  double overbound = 0;
-};
+using integrity::Variance;
 
 // One satellite's joint image, and its peak.
 struct JointImage {
@@ -26,6 +23,8 @@ struct JointImage {
   Variance advance_m2;  // from noise, echoes and misalignment: all that differs between devices
   double doppler_hz = 0;
   double doppler_hz2 = 0;
+  double most_information = 0;  // that any one slice counts for
+  double total_weight = 0;
 };
 
 struct Joint {
@@ -33,10 +32,17 @@ struct Joint {
   std::vector<std::array<float, kMaxSatellites>>
       weights;                 // for each contribution; each satellite's add up to 1
   std::vector<double> shares;  // of each contribution in the position
-  double scatter_m2 = 0;       // how far one device's peak strays from the others', beyond noise
+  Variance scatter_m2;         // how far one device's peak strays from the others', beyond noise
 };
 
-Joint join(Contributions contributions, std::size_t satellites);
+Joint join(Contributions contributions, std::size_t satellites,
+           const integrity::VenueLimits& limits = integrity::kOneSystem);
+
+// The weight that a slice has in an image, or would have if it were in the sum.
+double weight_in(const JointImage& image, const Contribution& contribution, std::size_t satellite);
+
+// The column of the envelope for a device that looks for these satellites.
+const integrity::VenueLimits& venue_limits(const Sky& sky);
 
 // How far these peaks, taken together, stand above what noise alone would give.
 double sigmas_over_noise(std::span<const double> deflections);

@@ -11,27 +11,17 @@ constexpr double kRetuneBeyondHz = 25;
 
 bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epoch && a.ecef == b.ecef; }
 
-// Whether the signal is further from where it was sought than noise would put it.
-bool has_leapt(const Solution& solution) {
-  constexpr double kSigmas = 5;
-  constexpr double kLeastM = 40;
-  constexpr double kMostM = 130;
-  const double sigma_m = std::sqrt(solution.expected_m2.topLeftCorner<2, 2>().trace() / 2);
-  return solution.position_m.head<2>().norm() > std::clamp(kSigmas * sigma_m, kLeastM, kMostM);
-}
-
 }  // namespace
 
 Navigator::Navigator(const Settings& settings, neighbourhood::Neighbourhood& neighbourhood)
-    : settings_(settings),
-      neighbourhood_(neighbourhood),
-      finder_(settings.entropy),
-      self_trust_(std::mt19937_64(settings.entropy)()) {}
+    : settings_(settings), neighbourhood_(neighbourhood), finder_(settings.entropy) {}
 
 void Navigator::add_readings(const hal::Readings& readings) {
   if (readings.navigation) navigation_ = gnss::vetted(*readings.navigation);
-  if (readings.neighbours && !settings_.solo) neighbours_ = readings.neighbours->size();
-  if (!settings_.solo) self_trust_.add_readings(readings);
+  if (readings.neighbours && !settings_.solo) {
+    neighbours_ = readings.neighbours->size();
+    monitor_.list(*readings.neighbours);
+  }
   if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
   if (readings.assistance) {
     hal::Assistance assistance = *readings.assistance;
@@ -54,7 +44,6 @@ void Navigator::begin(Epoch epoch, double to_s, const hal::Capabilities& capabil
   window_.reset();
   own_.reset();
   aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
-  anchor_.roll(epoch, neighbourhood_.own_motion().velocity_m_s + aim_.carried_m_s());
   if (const auto& reference = aim_.reference(); reference && to_s > 0)
     window_.emplace(*reference, sky(*reference), to_s);
   deepener_.begin(epoch, aim_.reference());
@@ -90,17 +79,7 @@ Navigator::Slices Navigator::slice() {
 }
 
 Pool Navigator::pool() const {
-  return {neighbourhood_,
-          instant_,
-          grids_,
-          own_ ? &*own_ : nullptr,
-          {settings_.id, self_trust_.neighbours(), self_trust_.is_sound()},
-          aim_.carried_m_s(),
-          settings_.audit,
-          recent_,
-          mooring_,
-          pickup_,
-          anchor_};
+  return {neighbourhood_, instant_, grids_, settings_.id, aim_.carried_m_s(), settings_.audit, monitor_};
 }
 
 Fusion Navigator::fuse_at_aim() {
@@ -109,19 +88,7 @@ Fusion Navigator::fuse_at_aim() {
   const Reference reference = aim_.clock(epoch_);
   if (std::abs(reference.since_middle_s(instant_)) > Aim::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);
-  const auto fuse_now = [&] { return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s()); };
-  Fusion fusion = fuse_now();
-  if (!fusion.solution || !has_leapt(*fusion.solution)) return fusion;
-  // A repeater that starts under a fade shows only by moving the signal.
-  const bool was_sound = self_trust_.is_sound();
-  self_trust_.doubt();
-  const bool stands =
-      was_sound == self_trust_.is_sound() || fusion.corroboration.by_peers.holds_among(neighbours_);
-  return stands ? fusion : fuse_now();
-}
-
-void Navigator::doubt_if_elsewhere(const Reference& next) {
-  if (!aim_.reference() || aim_.reference()->offset_to(next).norm() > kFollowBeyondM) self_trust_.doubt();
+  return fuse(pool(), reference, sky(reference), aim_.time_range().limit_s());
 }
 
 Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
@@ -131,17 +98,13 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
       lead && (!aim_.reference() || distance_m(aim_.clock(epoch_), lead->reference) > kFollowBeyondM);
   if (!differs || !(led_ || aim_.standing() == Standing::kFollowing)) return fuse_at_aim();
 
-  // More devices than could be lying, this one among them, outweigh a lead: that rests on geometry.
   const bool has_own_view = aim_.standing() != Standing::kFollowing;
   Fusion own_view = has_own_view ? fuse_at_aim() : Fusion{};
-  if (own_view.fix && own_view.own_grid_agrees && own_view.corroboration.firm().holds_among(neighbours_))
-    return own_view;
+  if (own_view.fix && (own_view.by_peers || monitor_.trusts_own_signal())) return own_view;
   const Aim before = aim_;
-  // The peers that lead there may share this device's repeater.
-  doubt_if_elsewhere(lead->reference);
   aim_.follow(*lead);
   Fusion followed = fuse_at_aim();
-  if (followed.fix || !has_own_view) return followed;
+  if (!has_own_view || (followed.fix && (followed.by_peers || !own_view.fix))) return followed;
   aim_ = before;
   return own_view;
 }
@@ -150,22 +113,17 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 hal::Reason Navigator::doubt(const Fusion& fusion) const {
   if (sky_ && sky_->second.size() < kLeastSatellites) return hal::Reason::kNoEphemeris;
   if (!fusion.fix) return fusion.reason;
-  if (!self_trust_.has_company(fusion.fix->peers, fusion.corroboration.by_peers))
-    return hal::Reason::kUnconfirmed;
-  if (list_is_late_ && !self_trust_.stands_among_more()) return hal::Reason::kUnconfirmed;
-  if (mooring_.is_new() && !fusion.own_grid_agrees) return hal::Reason::kStarting;
   if (!aim_.proven() && !fusion.proves_lock) return hal::Reason::kSatellitesDisagree;
   // The neighbourhood was solved for the middle of the window as the device had it before this epoch's
   // evidence.
   const bool moved = std::abs(aim_.clock(epoch_).since_middle_s(instant_)) > Aim::kMostFixDoubtS;
   if (!aim_.knows_time() || moved || provisional_) return hal::Reason::kFindingTime;
-  const bool stated =
-      std::isfinite(fusion.fix->bound_v_m + fusion.fix->confidence + fusion.fix->sigma_enu_m.sum());
-  if (!stated || !(fusion.fix->bound_h_m <= kWidestBoundM)) return hal::Reason::kBoundTooWide;
+  if (!std::isfinite(fusion.fix->confidence + fusion.fix->sigma_enu_m.sum()))
+    return hal::Reason::kBoundTooWide;
   return hal::Reason::kNone;
 }
 
-Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std::size_t heard) {
+Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, bool list_is_late) {
   const Reference clock = aim_.clock(epoch_);
   instant_ = clock.middle;
   grids_ = inbox.grids_of(epoch_);
@@ -177,13 +135,15 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{},
-      {static_cast<std::ptrdiff_t>(self_trust_.neighbours()), self_trust_.is_vouched()});
-  self_trust_.assess(own_ ? &*own_ : nullptr, inbox.all_grids(), heard);
-
-  pickup_.observe(own_ ? &own_->grid : nullptr);
-  mooring_.begin(neighbourhood_.own_motion().velocity_m_s.norm());
+      {static_cast<std::ptrdiff_t>(neighbours_), monitor_.trusts_own_signal()});
+  monitor_.begin(epoch_, inbox.all_grids(), {aim_.assistance().link_kbit_s, list_is_late},
+                 neighbourhood_.own_motion().velocity_m_s + aim_.carried_m_s());
+  if (own_ && aim_.knows_time()) {
+    const Reference& looked = own_->grid.reference;
+    monitor_.observe(*own_, sky(looked),
+                     aim_.time_range().limit_s() + std::abs(looked.since_middle_s(instant_)));
+  }
   fusion_ = fuse_with_lead(inbox);
-  mooring_.end(fusion_.sighting);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
   if (const hal::Reason reason = doubt(fusion_); reason != hal::Reason::kNone) {
@@ -194,33 +154,29 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, std
   answer.output.status = hal::Status::kFix;
   answer.output.fix = *fusion_.fix;
   answer.alignment = std::move(fusion_.alignment);
-  if (fusion_.is_placed && fusion_.corroboration.firm().holds_among(self_trust_.neighbours()))
-    anchor_.drop(aim_.clock(epoch_).moved(fusion_.solution->position_m));
-  recent_.add(epoch_, *fusion_.fix, fusion_.own_place_m);
+  monitor_.note(*fusion_.fix);
   return answer;
 }
 
 void Navigator::close(const Inbox& inbox) {
-  const bool outvoted =
-      own_ && !fusion_.own_grid_agrees && fusion_.corroboration.by_peers.holds_among(neighbours_);
+  monitor_.learn(aim_.knows_time() ? fusion_.by_peers : std::nullopt, fusion_.powers);
   // To look where the peers say would blind the only witness against them.
-  if (fusion_.own_grid_contradicts && own_) {
+  if (fusion_.is_disputed && own_) {
     aim_.follow({own_->grid.reference, Standing::kFollowing, aim_.carried_m_s(), {}});
     grids_ = {&*own_};
     fusion_ = fuse_at_aim();
   }
   // A grid that is not durable may still show where to look.
-  if (!fusion_.solution && own_ && aim_.reference() && std::ranges::find(grids_, &*own_) == grids_.end()) {
+  if (!fusion_.supported && own_ && aim_.reference() && std::ranges::find(grids_, &*own_) == grids_.end()) {
     grids_.push_back(&*own_);
     fusion_ = fuse_at_aim();
   }
   const bool own_is_aimed =
       window_ && aim_.reference() && distance_m(window_->reference(), aim_.clock(epoch_)) <= kFollowBeyondM;
-  if (fusion_.solution) {
+  // A signal that only possible liars show must not end the search for the true one.
+  if (fusion_.solution && fusion_.supported) {
     if (own_ && own_is_aimed) levels_.learn(own_->grid);
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
-    if (confirmed && own_ && fusion_.own_grid_agrees)
-      self_trust_.vouch(*own_, fusion_.is_placed ? fusion_.corroboration.firm() : Testimony{});
     aim_.steer(*fusion_.solution, sky(aim_.clock(epoch_)), confirmed);
     if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.follow_up(aim_, *fusion_.solution, own_ && own_is_aimed ? &own_->grid : nullptr, grids_);
@@ -230,13 +186,8 @@ void Navigator::close(const Inbox& inbox) {
       aim_.retune(window_->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
     }
     aim_.coast();
-    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox)) {
-      // A repeater can be anywhere, and a fade can hide its power.
-      doubt_if_elsewhere(*found);
-      aim_.try_found(*found);
-    }
+    if (const auto found = finder_.conclude(aim_, epoch_, pool(), inbox)) aim_.try_found(*found);
   }
-  if (outvoted) self_trust_.doubt();
   grids_.clear();
 }
 

@@ -4,7 +4,6 @@
 #include "device/deepener.h"
 #include "device/device.h"
 #include "device/finder.h"
-#include "device/self_trust.h"
 #include "device/sheet_policy.h"
 
 namespace canopy::device {
@@ -17,8 +16,10 @@ class Navigator {
   bool assisted() const { return assisted_; }
   const Aim& aim() const { return aim_; }
   std::size_t neighbours() const { return neighbours_; }
-  DeviceId next_probe() { return self_trust_.next_probe(); }
-  void set_list_is_late(bool late) { list_is_late_ = late; }
+  // Any message from a peer.
+  void hear(const link::Received& received) { monitor_.hear(received); }
+  // Whether the open epoch's grid holds enough signal to make this device a witness.
+  bool is_witness() const { return own_ && Monitor::is_witness(own_->grid); }
   std::uint64_t grids_gated() const { return grids_gated_; }
 
   // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'
@@ -43,16 +44,15 @@ class Navigator {
     hal::Output output;
     Bytes alignment;
   };
-  // `own_is_durable` says whether a fix may name the device's own grid. `heard` counts the peers that sent
-  // anything.
-  Answer answer(const Inbox& inbox, bool own_is_durable, std::size_t heard);
+  // `own_is_durable` says whether a fix may name the device's own grid. The neighbour list is late if a
+  // device that is not in it has just been heard.
+  Answer answer(const Inbox& inbox, bool own_is_durable, bool list_is_late);
   // The work after the answer, which has no deadline.
   void close(const Inbox& inbox);
 
  private:
   Pool pool() const;
   Fusion fuse_at_aim();
-  void doubt_if_elsewhere(const Reference& next);
   Fusion fuse_with_lead(const Inbox& inbox);
   hal::Reason doubt(const Fusion& fusion) const;
   const Sky& sky(const Reference& reference);
@@ -64,19 +64,14 @@ class Navigator {
   bool assisted_ = false;
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
-  bool list_is_late_ = false;
   std::uint64_t grids_gated_ = 0;
   Aim aim_;
   Finder finder_;
   Levels levels_;
   Deepener deepener_;
   SheetPolicy sheet_policy_;
-  SelfTrust self_trust_;
+  Monitor monitor_;
   bool led_ = false;
-  Recent recent_;
-  Mooring mooring_;
-  Pickup pickup_;
-  Anchor anchor_;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.

@@ -1,170 +1,139 @@
 #include "device/position.h"
 
-#include <Eigen/Cholesky>
 #include <Eigen/LU>
+
+#include "device/statistics.h"
 
 namespace canopy::device {
 namespace {
 
-// East, north, up, clock and whole milliseconds of time, the last in units of its own limit.
-constexpr int kStates = 5;
-using State = Eigen::Matrix<double, kStates, 1>;
-using Square = Eigen::Matrix<double, kStates, kStates>;
-
-// What a venue's devices share on each satellite, so that pooling cannot average it away: an excess path with
-// a mean of 3 m (4 m at the edge of the envelope, with a tail that is heavier than a Gaussian's), the error
-// of the orbit, and that of the troposphere towards the horizon.
-constexpr Variance kSharedExcessM2{3.0 * 3.0, 4.5 * 4.5};
-constexpr double kOrbitM2 = 0.6 * 0.6;
-constexpr double kTroposphereM = 0.12;
-// The broadcast model is within this share of the true ionospheric delay.
-constexpr double kIonosphereShare = 0.3;
-constexpr double kBarometerM2 = 8.2 * 8.2;
-constexpr double kNoBarometerM2 = 1e4 * 1e4;
-// The time error is uniform within its limit, at worst.
-constexpr double kTimeVariance = 1.0 / 3;
-
-// Standard deviations that a Gaussian passes with a probability of 5e-8: on one axis, and in the plane along
-// the major axis of a circular error. Horizontal and vertical together then risk 1e-7.
-constexpr double kLineSigmas = 5.45;
-constexpr double kPlaneSigmas = 5.8;
-
-// A step of the oscillator by whole milliseconds keeps the signal and moves the satellites, and one of up to
-// this much can go unseen for a while. At under one fix in 10,000, its solution needs fewer deviations.
-constexpr double kUnseenStepS = 0.2;
-constexpr double kStepSigmas = 3.3;
+using integrity::kTime;
+using integrity::kUp;
+using integrity::Range;
+using integrity::State;
+using integrity::StateMatrix;
 
 constexpr double kConfidenceRadiusM = 15;
+// A range or a barometer that lies this many deviations from what the others say is left out.
 constexpr double kExclusionSigmas = 4;
-constexpr int kMostExclusions = 2;
+// The median of a squared Gaussian.
+constexpr double kMedianSquare = 0.455;
 
-struct Row {
-  std::size_t satellite;
-  State gradient;
-  double advance_m;
-  Variance m2;
-  double ionosphere_m;
+// The ranges that are in the fit, and where each is in the sky.
+struct Rows {
+  std::vector<Range> ranges;
+  std::vector<std::size_t> satellites;
 
-  // Between the best weight for accuracy and the best for a small bound.
-  double weight() const { return 2 / (m2.expected + m2.overbound); }
+  void erase(std::size_t i) {
+    ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(i));
+    satellites.erase(satellites.begin() + static_cast<std::ptrdiff_t>(i));
+  }
 };
 
-struct Fit {
-  State state;
-  Square inverse;  // of the weighted normal matrix
-  Square expected;
-  Square overbound;
-  State ionosphere;
-};
-
-// Sums of the rows' products, from which one row can be taken out again.
-class Normals {
- public:
-  explicit Normals(const Priors& priors) {
-    const double height_weight = 1 / (priors.up_m ? kBarometerM2 : kNoBarometerM2);
-    // The weak terms keep a degenerate sky solvable; its bound then comes out huge.
-    normal_.diagonal() << 1e-9, 1e-9, height_weight, 1e-9, 1 / kTimeVariance;
-    expected_ = overbound_ = normal_;
-    right_[2] = priors.up_m.value_or(0) * height_weight;
-  }
-
-  void add(const Row& row, double sign) {
-    const double weight = row.weight();
-    const Square outer = sign * weight * row.gradient * row.gradient.transpose();
-    normal_ += outer;
-    expected_ += outer * weight * row.m2.expected;
-    overbound_ += outer * weight * row.m2.overbound;
-    right_ += sign * weight * row.advance_m * row.gradient;
-    ionosphere_ += sign * weight * row.ionosphere_m * row.gradient;
-  }
-
-  Fit solve() const {
-    const Square inverse = normal_.llt().solve(Square::Identity());
-    return {inverse * right_, inverse, inverse * expected_ * inverse, inverse * overbound_ * inverse,
-            kIonosphereShare * inverse * ionosphere_};
-  }
-
-  Fit solve_without(const Row& row) const {
-    Normals rest = *this;
-    rest.add(row, -1);
-    return rest.solve();
-  }
-
-  // With a doubt of `ratio` times the limit on the time.
-  Normals with_loose_time(double ratio) const {
-    Normals loose = *this;
-    const double change = (1 / square(ratio) - 1) / kTimeVariance;
-    for (Square* sum : {&loose.normal_, &loose.expected_, &loose.overbound_}) (*sum)(4, 4) += change;
-    return loose;
-  }
-
- private:
-  Square normal_ = Square::Zero();
-  Square expected_;
-  Square overbound_;
-  State right_ = State::Zero();
-  State ionosphere_ = State::Zero();
-};
-
-std::vector<Row> make_rows(const Sky& sky, std::span<const JointImage> images, const Priors& priors) {
-  std::vector<Row> rows;
+Rows make_rows(const Sky& sky, std::span<const JointImage> images) {
+  const double excess_limit_m = venue_limits(sky).shared_excess_m;
+  Rows rows;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!images[s].readable) continue;
-    State gradient;
-    gradient << sky[s].direction, 1, -sky[s].rate_m_s * priors.time_limit_s;
-    const double common_m2 = kOrbitM2 + square(kTroposphereM / sky[s].direction.z());
-    rows.push_back({s,
-                    gradient,
-                    images[s].advance_m,
-                    {images[s].advance_m2.expected + kSharedExcessM2.expected + common_m2,
-                     images[s].advance_m2.overbound + kSharedExcessM2.overbound + common_m2},
-                    sky[s].ionosphere_m});
+    const Satellite& satellite = sky[s];
+    rows.ranges.push_back(
+        {satellite.id.system, satellite.direction, satellite.rate_m_s, satellite.ionosphere_m,
+         images[s].advance_m, images[s].advance_m2,
+         integrity::shared_variance(excess_limit_m, satellite.excess_sigma_m, satellite.direction.z())});
+    rows.satellites.push_back(s);
   }
   return rows;
 }
 
-// How many standard deviations a row lies from what the others predict.
-double outlier_sigmas(const Row& row, const Fit& fit) {
-  const double variance = 1 / row.weight() - row.gradient.dot(fit.inverse * row.gradient);
-  return std::abs(row.advance_m - row.gradient.dot(fit.state)) / std::sqrt(std::max(variance, 1e-6));
-}
+// The weighted fit that is expected to be the most accurate.
+struct Fit {
+  State state;
+  StateMatrix covariance;
+  State ionosphere;
+};
 
-// Adds the solutions that are right if the whole milliseconds have stepped, alone or beside a wrong
-// satellite. The rarer the case, the fewer deviations it needs, until its own time hints at a step, or one is
-// `suspected` because more satellites misfit than may be wrong.
-void cover_step(const Normals& loose, std::span<const Row> rows, const Fit& fit, bool suspected,
-                Solution& solution) {
-  constexpr double kHintSigmas = 2;
-  // Two faults count only if they explain this much more than any one wrong satellite does.
-  constexpr double kSecondFaultChi2 = 9;
-  const auto hints = [&](const Fit& subset) {
-    return suspected || square(subset.state[4]) > square(kHintSigmas) * subset.overbound(4, 4);
-  };
-  const auto add = [&](const Fit& subset, double sigmas) {
-    solution.subsets.push_back({(subset.state - fit.state).head<3>(),
-                                square(sigmas / kLineSigmas) * subset.overbound.topLeftCorner<3, 3>(),
-                                subset.ionosphere.head<3>()});
-  };
-  double lone_chi2 = 0;
-  for (const Row& row : rows) lone_chi2 = std::max(lone_chi2, square(outlier_sigmas(row, fit)));
-  const Fit stepped = loose.solve();
-  add(stepped, hints(stepped) ? kLineSigmas : kStepSigmas);
-  for (const Row& row : rows) {
-    const Fit subset = loose.solve_without(row);
-    const double chi2 =
-        square(outlier_sigmas(row, stepped)) + square(stepped.state[4]) / stepped.inverse(4, 4);
-    if (suspected || (hints(subset) && chi2 > lone_chi2 + kSecondFaultChi2)) add(subset, kStepSigmas);
+Fit fit_ranges(std::span<const Range> ranges, double time_limit_s, const Priors* barometer) {
+  StateMatrix normal = integrity::prior_information(integrity::kSystemOffsetM2.expected);
+  normal(kTime, kTime) += 1 / integrity::time_variance_ms2(time_limit_s);
+  State right = State::Zero();
+  State ionosphere = State::Zero();
+  if (barometer != nullptr && barometer->up_m) {
+    normal(kUp, kUp) += 1 / square(barometer->up_sigma_m);
+    right[kUp] = *barometer->up_m / square(barometer->up_sigma_m);
   }
+  for (const Range& range : ranges) {
+    const State row = integrity::gradient(range);
+    const State weighted = row / range.expected_m2();
+    normal.noalias() += weighted * row.transpose();
+    right += weighted * range.advance_m;
+    ionosphere += weighted * integrity::kIonosphereShare * range.ionosphere_m;
+  }
+  const StateMatrix covariance = integrity::inverse(normal);
+  return {covariance * right, covariance, covariance * ionosphere};
 }
 
-double major_variance(const Mat2& covariance) {
-  return covariance.trace() / 2 + std::hypot((covariance(0, 0) - covariance(1, 1)) / 2, covariance(0, 1));
+// The squared deviations by which each range lies from what the others predict.
+std::vector<double> misfits(std::span<const Range> ranges, const Fit& fit) {
+  std::vector<double> squares;
+  squares.reserve(ranges.size());
+  for (const Range& range : ranges) {
+    const State row = integrity::gradient(range);
+    const double variance = range.expected_m2() - row.dot(fit.covariance * row);
+    squares.push_back(square(range.advance_m - row.dot(fit.state)) / std::max(variance, 1e-6));
+  }
+  return squares;
+}
+
+// How many times the expected variance the ranges show, as far as the envelope allows it.
+double harshness(std::span<const Range> ranges, std::vector<double> squares) {
+  double most = 0;
+  for (const Range& range : ranges) most += range.overbound_m2() / range.expected_m2();
+  return std::clamp(median(squares) / kMedianSquare, 1.0,
+                    std::max(most / static_cast<double>(ranges.size()), 1.0));
+}
+
+// Leaves out the worst range until the rest agree. False if that takes too many.
+bool exclude_outliers(Rows& rows, const Priors& priors, std::size_t most) {
+  for (std::size_t excluded = 0; rows.ranges.size() >= priors.least_satellites; ++excluded) {
+    const std::vector<double> squares =
+        misfits(rows.ranges, fit_ranges(rows.ranges, priors.time_limit_s, nullptr));
+    const auto worst = static_cast<std::size_t>(std::ranges::max_element(squares) - squares.begin());
+    const Range& range = rows.ranges[worst];
+    // Between the expected variance and the envelope's, unless the others show the venue to be harsher.
+    const double scale =
+        std::max(harshness(rows.ranges, squares), std::min(range.overbound_m2() / range.expected_m2(), 2.0));
+    if (squares[worst] <= square(kExclusionSigmas) * scale) return true;
+    if (excluded == most || rows.ranges.size() <= kLeastSatellites) break;
+    rows.erase(worst);
+  }
+  return false;
+}
+
+// A peak that is noise, or a side peak, is one more wrong range that a fix can do without.
+std::optional<Rows> consistent_rows(const Sky& sky, const Rows& all, const Priors& priors) {
+  const std::size_t most =
+      std::max<std::size_t>(venue_limits(sky).wrong_satellites + 1, all.ranges.size() / 5);
+  if (Rows rows = all; exclude_outliers(rows, priors, most)) return rows;
+  std::optional<Rows> best;
+  for (const gnss::System wrong : gnss::kSystems) {
+    Rows rows = all;
+    for (std::size_t i = rows.ranges.size(); i-- > 0;)
+      if (rows.ranges[i].system == wrong) rows.erase(i);
+    // Of two systems that disagree, neither can be called the right one.
+    const bool has_two_systems =
+        !rows.ranges.empty() && rows.ranges.front().system != rows.ranges.back().system;
+    if (!has_two_systems || rows.ranges.size() == all.ranges.size() ||
+        !exclude_outliers(rows, priors, most / 2))
+      continue;
+    if (best) return std::nullopt;
+    best = std::move(rows);
+  }
+  return best;
 }
 
 // Doppler gives the oscillator's rate, and any motion that all devices share without their sensors noticing.
 void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& solution) {
   constexpr double kLeastSigmas = 4;
-  constexpr double kMostSpeedMS = 30;
   const auto gradient = [&](std::size_t s) {
     return Vec3(sky[s].direction.x() / gnss::kWavelengthM, sky[s].direction.y() / gnss::kWavelengthM, 1);
   };
@@ -174,7 +143,8 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
   // A satellite far off in Doppler is seen through a sidelobe and reads wrong, so large residuals lose
   // weight.
   for (int pass = 0; pass < 4; ++pass) {
-    normal = Vec3(1 / square(kMostSpeedMS), 1 / square(kMostSpeedMS), 0).asDiagonal();
+    normal = Vec3(1 / square(integrity::kEnvelope.ride_m_s), 1 / square(integrity::kEnvelope.ride_m_s), 0)
+                 .asDiagonal();
     right.setZero();
     for (const std::size_t s : solution.used) {
       const double residual = pass == 0 ? 0 : images[s].doppler_hz - gradient(s).dot(state);
@@ -186,11 +156,11 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
   }
   const Mat2 covariance = normal.inverse().topLeftCorner<2, 2>();
   const Vec2 velocity = state.head<2>();
-  solution.velocity_doubt_m_s = kLineSigmas * std::sqrt(major_variance(covariance));
+  solution.velocity_m2_s2 = covariance;
   if (velocity.dot(covariance.inverse() * velocity) > square(kLeastSigmas)) {
     solution.velocity_m_s = velocity;
   } else {
-    solution.velocity_doubt_m_s += velocity.norm();
+    solution.ignored_m_s = velocity.norm();
     state = Vec3(0, 0, right.z() / normal(2, 2));
   }
   solution.clock_rate = -state.z() / gnss::kCarrierHz;
@@ -198,56 +168,9 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
     solution.residuals_hz.push_back(images[s].doppler_hz - gradient(s).dot(state));
 }
 
-}  // namespace
-
-std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
-                                       const Priors& priors) {
-  std::vector<Row> rows = make_rows(sky, images, priors);
-  Normals normals(priors);
-  for (const Row& row : rows) normals.add(row, 1);
-
-  Solution solution;
-  Fit fit;
-  int exclusions = 0;
-  for (;; ++exclusions) {
-    if (rows.size() < kLeastSatellites) return std::nullopt;
-    fit = normals.solve();
-    const auto worst =
-        std::ranges::max_element(rows, {}, [&](const Row& row) { return outlier_sigmas(row, fit); });
-    if (outlier_sigmas(*worst, fit) <= kExclusionSigmas) break;
-    if (exclusions == kMostExclusions) return std::nullopt;
-    if (exclusions == 0) solution.excluded_prn = sky[worst->satellite].id.prn;
-    normals.add(*worst, -1);
-    rows.erase(worst);
-  }
-  if (!fit.state.allFinite()) return std::nullopt;
-
-  solution.position_m = fit.state.head<3>();
-  solution.clock_m = fit.state[3];
-  solution.time_s = fit.state[4] * priors.time_limit_s;
-  solution.expected_m2 =
-      (fit.expected + fit.ionosphere * fit.ionosphere.transpose() / 3).topLeftCorner<3, 3>();
-  // An exclusion may have been the wrong one, so the satellites that remain are all still suspects.
-  for (const Row& row : rows) {
-    const Fit subset = normals.solve_without(row);
-    solution.subsets.push_back({(subset.state - fit.state).head<3>(), subset.overbound.topLeftCorner<3, 3>(),
-                                subset.ionosphere.head<3>()});
-    solution.used.push_back(row.satellite);
-    solution.residuals_m.push_back(row.advance_m - row.gradient.dot(fit.state));
-  }
-  if (priors.time_limit_s > 0 && priors.time_limit_s < kUnseenStepS)
-    cover_step(normals.with_loose_time(kUnseenStepS / priors.time_limit_s), rows, fit, exclusions > 1,
-               solution);
-  const Fit free = normals.with_loose_time(10 / priors.time_limit_s).solve();
-  solution.free_time_s = free.state[4] * priors.time_limit_s;
-  solution.free_time_sigma_s = std::sqrt(free.overbound(4, 4)) * priors.time_limit_s;
-  solve_motion(sky, images, solution);
-  return solution;
-}
-
 double probability_within(const Mat2& covariance_m2, double radius_m) {
   constexpr int kAngles = 8;
-  const double major = major_variance(covariance_m2);
+  const double major = integrity::major_variance(covariance_m2);
   const double minor = covariance_m2.trace() - major;
   double sum = 0;
   for (int i = 0; i < kAngles; ++i) {
@@ -257,44 +180,75 @@ double probability_within(const Mat2& covariance_m2, double radius_m) {
   return sum / kAngles;
 }
 
-Bounds bound_error(const Solution& solution, const neighbourhood::GeometryError& geometry) {
-  const double travel_m2 = square(solution.velocity_doubt_m_s * kMiddleToFixS / kLineSigmas);
-  Bounds bounds;
-  for (const Solution::Subset& subset : solution.subsets) {
-    const Mat2 plane_m2 =
-        subset.overbound_m2.topLeftCorner<2, 2>() + geometry.overbound_m2 + travel_m2 * Mat2::Identity();
-    const double major = major_variance(plane_m2);
-    const double roundness = (plane_m2.trace() - major) / major;
-    const double sigmas = kLineSigmas + (kPlaneSigmas - kLineSigmas) * roundness;
-    const Vec2 separation = subset.separation_m.head<2>();
-    const Vec2 ionosphere = subset.ionosphere_m.head<2>();
-    const double horizontal_m = std::max((separation + ionosphere).norm(), (separation - ionosphere).norm()) +
-                                sigmas * std::sqrt(major);
-    const double vertical_m =
-        std::abs(subset.separation_m.z()) + std::abs(subset.ionosphere_m.z()) +
-        kLineSigmas * std::sqrt(subset.overbound_m2(2, 2) + square(geometry.vertical_sigma_m));
-    // Written so that not-a-number spreads to the bound, which then fails every limit.
-    if (!(horizontal_m <= bounds.horizontal_m) && !std::isnan(bounds.horizontal_m))
-      bounds.horizontal_m = horizontal_m;
-    bounds.vertical_m = std::max(bounds.vertical_m, vertical_m);
-  }
-  bounds.horizontal_m += geometry.ambiguity_m;
+}  // namespace
 
+std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
+                                       const Priors& priors) {
+  constexpr double kFreeTimeS = 10;
+  const Rows all = make_rows(sky, images);
+  std::optional<Rows> rows = consistent_rows(sky, all, priors);
+  if (!rows) return std::nullopt;
+  Fit fit = fit_ranges(rows->ranges, priors.time_limit_s, nullptr);
+  const double scale = harshness(rows->ranges, misfits(rows->ranges, fit));
+
+  Solution solution;
+  solution.signal_up_m = fit.state[kUp];
+  solution.signal_up_sigma_m = std::sqrt(scale * fit.covariance(kUp, kUp) + square(fit.ionosphere[kUp]) / 3);
+  const bool barometer_fits =
+      priors.up_m && std::abs(*priors.up_m - solution.signal_up_m) <
+                         kExclusionSigmas * std::hypot(priors.up_sigma_m, solution.signal_up_sigma_m);
+  const Priors* const barometer = barometer_fits ? &priors : nullptr;
+  if (barometer_fits) fit = fit_ranges(rows->ranges, priors.time_limit_s, barometer);
+  if (!fit.state.allFinite()) return std::nullopt;
+
+  solution.position_m = fit.state.head<3>();
+  solution.clock_m = fit.state[integrity::kClock];
+  solution.time_s = fit.state[kTime] * 1e-3;
+  const Fit free = fit_ranges(rows->ranges, kFreeTimeS, barometer);
+  solution.free_time_s = free.state[kTime] * 1e-3;
+  solution.free_time_sigma_s = std::sqrt(2 * scale * free.covariance(kTime, kTime)) * 1e-3;
+  // The median of few residuals is noisy, so it counts by their number.
+  const double freedom = std::max(static_cast<double>(rows->ranges.size()) - kTime, 0.0);
+  const double likely_scale = std::lerp(1.0, scale, freedom / (freedom + 10));
+  solution.expected_m2 =
+      (likely_scale * fit.covariance + fit.ionosphere * fit.ionosphere.transpose() / 3).topLeftCorner<3, 3>();
+  for (const Range& range : rows->ranges)
+    solution.residuals_m.push_back(range.advance_m - integrity::gradient(range).dot(fit.state));
+  for (const std::size_t s : all.satellites)
+    if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);
+  solution.used = std::move(rows->satellites);
+  solution.ranges = std::move(rows->ranges);
+  solution.time_limit_s = priors.time_limit_s;
+  solution.wrong_satellites = venue_limits(sky).wrong_satellites;
+  solve_motion(sky, images, solution);
+  return solution;
+}
+
+Accuracy expected_accuracy(const Solution& solution, const Mat2& geometry_m2) {
   Mat3 expected_m2 = solution.expected_m2;
-  expected_m2.topLeftCorner<2, 2>() += geometry.expected_m2;
+  expected_m2.topLeftCorner<2, 2>() += geometry_m2;
   // The variance is itself an estimate, so errors are more often small, and more often large, than a
-  // Gaussian's.
-  // An open geometry is also right by luck more often than its variance suggests.
+  // Gaussian's. An open geometry is also right by luck more often than its variance suggests.
   constexpr double kLuckyShare = 0.12;
+  Accuracy accuracy{0, expected_m2.diagonal().cwiseSqrt()};
   for (const double scale : {0.55, 1.45}) {
     const auto within = [&](const Mat3& m2) {
       return probability_within(scale * m2.topLeftCorner<2, 2>(), kConfidenceRadiusM);
     };
-    bounds.confidence +=
+    accuracy.confidence +=
         ((1 - kLuckyShare) * within(expected_m2) + kLuckyShare * within(solution.expected_m2)) / 2;
   }
-  bounds.sigma_m = expected_m2.diagonal().cwiseSqrt();
-  return bounds;
+  return accuracy;
+}
+
+Bounds bound_error(const Solution& solution) {
+  const integrity::Levels levels =
+      integrity::separate(solution.ranges,
+                          {solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}})
+          .levels;
+  const Accuracy accuracy = expected_accuracy(solution, Mat2::Zero());
+  return {levels.horizontal.metres, levels.vertical.metres,   accuracy.confidence,
+          accuracy.sigma_m,         levels.horizontal.set_by, levels.vertical.set_by};
 }
 
 }  // namespace canopy::device

@@ -7,11 +7,20 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 1;
+constexpr std::uint8_t kFormat = 2;
+
+// What a grid was to the fix.
+struct Use {
+  hal::GridId id;
+  Alignment alignment;
+  double witness = 0;
+  bool is_pooled = false;
+  bool dissents = false;
+};
 
 struct Record {
   Setting setting;
-  std::vector<std::pair<hal::GridId, Alignment>> grids;
+  std::vector<Use> uses;
 };
 
 // Names each field once, for writing and for reading.
@@ -20,19 +29,27 @@ void visit_record(Archive& archive, Record& record) {
   const auto fields = [&](auto&... values) { (archive.field(values), ...); };
   Setting& setting = record.setting;
   Reference& reference = setting.reference;
+  Priors& priors = setting.priors;
   fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
-         reference.velocity_m_s, setting.velocity_m_s, setting.travel_m, setting.priors.time_limit_s);
-  double up_m = setting.priors.up_m.value_or(NAN);
-  fields(up_m, setting.geometry.expected_m2, setting.geometry.overbound_m2, setting.geometry.ambiguity_m,
-         setting.geometry.vertical_sigma_m, setting.most_confidence, setting.least_bound_m);
-  if (!std::isnan(up_m)) setting.priors.up_m = up_m;
+         reference.velocity_m_s, setting.velocity_m_s, setting.travel_m);
+  double up_m = priors.up_m.value_or(NAN);
+  fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites);
+  if (!std::isnan(up_m)) priors.up_m = up_m;
+  for (Geometry* g : {&setting.geometry, &setting.own_geometry}) {
+    fields(g->expected_m2, g->allowance.plane_m2, g->allowance.plane_m, g->allowance.up_m2, g->allowance.up_m,
+           g->ride_m);
+  }
+  integrity::OwnDoubt& doubt = setting.doubt;
+  fields(setting.wrong_peers, doubt.is_open, doubt.spare_witnesses, doubt.reach_m, doubt.is_displaced,
+         setting.own_place_m, setting.own_level_m, setting.usual_power, setting.own_usual_power,
+         setting.most_confidence);
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)
-    fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m);
-  archive.length(record.grids);
-  for (auto& [id, a] : record.grids) {
+    fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);
+  archive.length(record.uses);
+  for (auto& [id, a, witness, is_pooled, dissents] : record.uses) {
     fields(id.device, id.epoch, id.part, a.position_m, a.clock_m, a.late_s, a.velocity_m_s, a.clock_rate,
-           a.sigma_m);
+           a.sigma_m, witness, is_pooled, dissents);
   }
 }
 
@@ -40,7 +57,7 @@ struct Writer {
   ByteWriter out;
   template <typename T>
   void field(T& value) {
-    if constexpr (std::is_enum_v<T>) {
+    if constexpr (std::is_enum_v<T> || std::is_same_v<T, bool>) {
       out.put(static_cast<std::uint8_t>(value));
     } else if constexpr (std::is_arithmetic_v<T>) {
       out.put(value);
@@ -60,6 +77,8 @@ struct Reader {
   void field(T& value) {
     if constexpr (std::is_enum_v<T>) {
       value = static_cast<T>(in.get<std::uint8_t>() % gnss::kSystems.size());
+    } else if constexpr (std::is_same_v<T, bool>) {
+      value = in.get<std::uint8_t>() != 0;
     } else if constexpr (std::is_arithmetic_v<T>) {
       value = in.get<T>();
     } else {
@@ -83,25 +102,32 @@ class Replay {
     if (!reader.in.ok() || reader.in.remaining() != 0 || setting().sky.size() > kMaxSatellites) {
       throw InputError("the alignment record is damaged");
     }
-    if (!std::ranges::is_permutation(grids, record_.grids, {}, {},
-                                     &std::pair<hal::GridId, Alignment>::first)) {
+    if (!std::ranges::is_permutation(grids, record_.uses, {}, {}, &Use::id)) {
       throw InputError("the alignment was recorded for other grids than the fix names");
     }
-    contributions_.reserve(record_.grids.size());
-    for (const auto& [id, shift] : record_.grids) {
+    contributions_.reserve(record_.uses.size());
+    for (const Use& use : record_.uses) {
+      const hal::GridId& id = use.id;
       const std::optional<Grid> grid = decode_grid(lookup(id), id.epoch);
       if (!grid) throw InputError(fmt::format("grid {}/{}/{} is malformed", id.device, id.epoch, id.part));
-      all_.push_back(&contributions_.emplace_back(shift_grid(id, *grid, shift, setting().sky)));
+      Contribution& contribution =
+          contributions_.emplace_back(shift_grid(id, *grid, use.alignment, setting().sky));
+      contribution.witness = use.witness;
+      if (use.is_pooled) pooled.push_back(&contribution);
+      if (use.dissents) dissenting.push_back(&contribution);
+      if (id.device == setting().self) own.push_back(&contribution);
     }
   }
 
   const Setting& setting() const { return record_.setting; }
-  Contributions all() const { return all_; }
+
+  std::vector<const Contribution*> pooled;
+  std::vector<const Contribution*> dissenting;
+  std::vector<const Contribution*> own;
 
  private:
   Record record_;
   std::vector<Contribution> contributions_;
-  std::vector<const Contribution*> all_;
 };
 
 std::vector<double> sample_image(const JointImage& image, std::span<const double> delays_m) {
@@ -114,9 +140,13 @@ std::vector<double> sample_image(const JointImage& image, std::span<const double
 
 }  // namespace
 
-Bytes record_alignment(const Setting& setting, Contributions contributions) {
+Bytes record_alignment(const Setting& setting, const Sums& sums) {
   Record record{setting, {}};
-  for (const Contribution* c : contributions) record.grids.emplace_back(c->id, c->alignment);
+  for (const Contribution* grid : sums.grids()) {
+    record.uses.push_back({grid->id, grid->alignment, grid->witness,
+                           sums.pool && std::ranges::count(sums.pool->grids, grid) > 0,
+                           std::ranges::count(sums.dissenting, grid) > 0});
+  }
   Bytes bytes{kFormat};
   Writer writer{ByteWriter(bytes)};
   visit_record(writer, record);
@@ -127,10 +157,10 @@ std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::G
                                       const GridLookup& lookup) {
   const Replay replay(alignment, grids, lookup);
   const Setting& setting = replay.setting();
-  const Joint joint = join(replay.all(), setting.sky.size());
-  const std::optional<Solution> solution = solve_position(setting.sky, joint.images, setting.priors);
-  if (!solution) return std::nullopt;
-  return make_fix(setting, replay.all(), joint, *solution);
+  const Sums sums{solve_sum(replay.own, setting.sky, setting.priors),
+                  solve_sum(replay.pooled, setting.sky, setting.priors), replay.dissenting};
+  if (!sums.own && !sums.pool) return std::nullopt;
+  return make_fix(setting, sums).fix;
 }
 
 std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal::GridId> grids,
@@ -138,11 +168,8 @@ std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal:
   constexpr int kPointsPerTap = 5;
   const Replay replay(alignment, grids, lookup);
   const Setting& setting = replay.setting();
-  std::vector<const Contribution*> own;
-  std::ranges::copy_if(replay.all(), std::back_inserter(own),
-                       [&](const Contribution* c) { return c->id.device == setting.self; });
-  const Joint solo = join(own, setting.sky.size());
-  const Joint joint = join(replay.all(), setting.sky.size());
+  const Joint solo = join(replay.own, setting.sky.size());
+  const Joint joint = replay.pooled.empty() ? solo : join(replay.pooled, setting.sky.size());
   std::vector<double> delays_m;
   for (int i = -hal::kPromptTap * kPointsPerTap; i <= hal::kPromptTap * kPointsPerTap; ++i) {
     delays_m.push_back(i * kTapM / kPointsPerTap);

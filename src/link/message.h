@@ -19,8 +19,9 @@ struct SharedGrid {
 // The link carries these without reading them. Each is at most 255 bytes, and may be absent.
 struct Message {
   std::optional<SharedGrid> grid;
-  Bytes report;  // raw ranging and sensor measurements
-  Bytes votes;   // cold-start candidates
+  Bytes report;                 // raw ranging and sensor measurements
+  Bytes votes;                  // cold-start candidates
+  bool withholds_grid = false;  // the sender has signal, but no grid that it may publish
 };
 
 struct Received {

@@ -42,9 +42,10 @@ std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found
   guess.late_s = limits.late_s + error_s;
   guess.clock_m += solution->clock_m;
   guess.clock_rate += solution->clock_rate;
-  // The fix is for the instant of the signal, so no motion comes into its bound.
-  solution->velocity_doubt_m_s = 0;
-  Fit fit{guess, device::bound_error(*solution, {}), {}, solution->excluded_prn};
+  Fit fit{guess,
+          device::bound_error(*solution),
+          {},
+          solution->excluded.empty() ? 0 : solution->excluded.front().prn};
   for (const std::size_t s : solution->used) fit.used_prns.push_back(view.sky()[s].id.prn);
   return fit;
 }

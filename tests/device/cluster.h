@@ -73,15 +73,23 @@ class Cluster {
     return pointers;
   }
 
-  Setting setting() const {
-    return {1, some_reference(), sky, {truth_m.z(), 0}, Vec2::Zero(), Vec3::Zero(), {}};
+  // For a device that is none of these, among `neighbours`.
+  Setting setting(std::size_t neighbours = 0) const {
+    Setting setting;
+    setting.reference = some_reference();
+    setting.sky = sky;
+    setting.priors.up_m = truth_m.z();
+    setting.wrong_peers = neighbours / integrity::kEnvelope.neighbours_per_wrong;
+    return setting;
   }
 
-  std::optional<hal::Fix> fix(Contributions contributions) const {
-    const Joint joint = join(contributions, sky.size());
-    const auto solution = solve_position(sky, joint.images, setting().priors);
-    if (!solution) return std::nullopt;
-    return make_fix(setting(), contributions, joint, *solution);
+  Sums sums(Contributions contributions) const {
+    return {std::nullopt, solve_sum(contributions, sky, setting().priors), {}};
+  }
+
+  std::optional<hal::Fix> fix(Contributions contributions, std::size_t neighbours = 0) const {
+    const Sums found = sums(contributions);
+    return found.pool ? std::optional(make_fix(setting(neighbours), found).fix) : std::nullopt;
   }
 
   double error_m(const hal::Fix& found) const {

@@ -1,15 +1,15 @@
 #include <gtest/gtest.h>
 
 #include "cluster.h"
+#include "device/gate.h"
 #include "device/recent.h"
 #include "device/replay.h"
-#include "device/witness.h"
 
 namespace canopy::device {
 namespace {
 
-hal::Fix fix_of(const Cluster& cluster, Contributions contributions) {
-  const std::optional<hal::Fix> fix = cluster.fix(contributions);
+hal::Fix fix_of(const Cluster& cluster, Contributions contributions, std::size_t neighbours = 0) {
+  const std::optional<hal::Fix> fix = cluster.fix(contributions, neighbours);
   EXPECT_TRUE(fix);
   return fix.value_or(hal::Fix{});
 }
@@ -67,60 +67,46 @@ TEST(Gate, LeavesOutMisalignedPeersAndKeepsTheRest) {
   EXPECT_GT(cluster.error_m(fix_of(cluster, cluster.all())), 10);
 }
 
-TEST(Gate, RepeatersAreTooLoud) {
-  Cluster cluster(5);
-  cluster.add_scattered(8, 1);
-  cluster.add_scattered(2, 100);
-  const double limit = loudness_limit(cluster.all(), {1, 10, false}).value_or(0);
-  for (const Contribution* c : cluster.all()) EXPECT_EQ(c->loudness > limit, c->id.device > 8);
-}
-
-Corroboration corroboration(const Cluster& cluster, std::size_t neighbours) {
-  const std::vector<const Contribution*> all = cluster.all();
-  return corroborate(all, gate(all, cluster.sky), cluster.sky, {99, neighbours, false}, all.size());
-}
-
-TEST(Gate, PeersWhoCouldAllBeLiarsProveNothing) {
+TEST(Peers, ThoseWhoCouldAllBeLiarsProveNothing) {
   Cluster cluster(6);
   cluster.add_scattered(8, 100);
-  const Suspects suspects{99, 40, false};
-  EXPECT_FALSE(loudness_limit(cluster.all(), suspects));
-  const Testimony testimony = corroboration(cluster, 40).by_peers;
-  EXPECT_FALSE(testimony.holds_among(40));
-  EXPECT_TRUE(testimony.holds_among(39));
+  EXPECT_GT(fix_of(cluster, cluster.all(), 40).bound_h_m, kWidestBoundM);
+  EXPECT_LT(fix_of(cluster, cluster.all(), 39).bound_h_m, 250);
 }
 
-TEST(Gate, PeersWhoHearOnlyNoiseAddNothingToTheLiars) {
+TEST(Peers, ThoseWhoHearOnlyNoiseAddNothingToTheLiars) {
   Cluster cluster(6);
-  cluster.add_scattered(2, 1);
+  cluster.add_scattered(2, 10);
   cluster.add_scattered(10, 0);
-  const Testimony testimony = corroboration(cluster, 12).by_peers;
-  EXPECT_FALSE(testimony.holds_among(10));
+  EXPECT_GT(fix_of(cluster, cluster.all(), 12).bound_h_m, kWidestBoundM);
 }
 
-TEST(Gate, PeersWhoLookElsewhereAreNoWitnesses) {
-  Cluster cluster(6);
-  for (int i = 0; i < 8; ++i) cluster.add(10, {150, 0, 0});
-  const Gated gated = gate(cluster.all(), cluster.sky);
-  ASSERT_TRUE(has_signal(gated.joint));
-  EXPECT_FALSE(corroboration(cluster, 8).by_peers.holds_among(8));
+TEST(Peers, ThoseWhoseSignalIsElsewhereAreNoWitnesses) {
+  for (const double offset_m : {150, 300, 430, 800}) {
+    Cluster cluster(6);
+    cluster.add_scattered(4, 10);
+    for (int i = 0; i < 16; ++i) cluster.add(1, Vec3::Zero(), {offset_m, 0, 0});
+    const std::optional<hal::Fix> fix = cluster.fix(cluster.all(), 20);
+    cluster.truth_m = {offset_m, 0, 0};
+    EXPECT_TRUE(!fix || fix->bound_h_m > cluster.error_m(*fix)) << offset_m;
+  }
 }
 
-TEST(Gate, TheBoundReachesThePlaceOfPeersWhomLiarsOutweigh) {
+TEST(Peers, TheBoundReachesThePlaceOfThoseWhomLiarsOutweigh) {
   Cluster cluster(6);
   for (int i = 0; i < 7; ++i) cluster.add(4, Vec3::Zero(), {80, 0, 0});
   cluster.add_scattered(5, 0.7);
-  const Corroboration seen = corroboration(cluster, 35);
-  EXPECT_GT(seen.least_bound_m, 80);
-  EXPECT_LT(seen.least_bound_m, 200);
-  EXPECT_FALSE(seen.firm().holds_among(35));
+  const hal::Fix fix = fix_of(cluster, cluster.all(), 35);
+  EXPECT_GT(cluster.error_m(fix), fix_of(cluster, cluster.all()).bound_h_m);
+  EXPECT_GT(fix.bound_h_m, cluster.error_m(fix));
+  EXPECT_LT(fix.bound_h_m, 200);
+  EXPECT_EQ(fix.bound_h_hypothesis, "peers");
 }
 
-TEST(Gate, EqualPeersWidenNothing) {
+TEST(Peers, EqualPeersWidenTheBoundLittle) {
   Cluster cluster(6);
-  cluster.add_scattered(10, 1);
-  EXPECT_EQ(corroboration(cluster, 30).least_bound_m, 0);
-  EXPECT_TRUE(corroboration(cluster, 10).firm().holds_among(10));
+  cluster.add_scattered(30, 1);
+  EXPECT_LT(fix_of(cluster, cluster.all(), 30).bound_h_m, 1.3 * fix_of(cluster, cluster.all()).bound_h_m);
 }
 
 TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
@@ -141,8 +127,8 @@ TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
 TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
   Cluster cluster(7);
   cluster.add_scattered(10, 1);
-  const hal::Fix fix = fix_of(cluster, cluster.all());
-  const Bytes alignment = record_alignment(cluster.setting(), cluster.all());
+  const hal::Fix fix = fix_of(cluster, cluster.all(), 10);
+  const Bytes alignment = record_alignment(cluster.setting(10), cluster.sums(cluster.all()));
   const auto lookup = [&](const hal::GridId& id) { return cluster.payloads.at(id.device - 1); };
   const hal::Fix again = recompute_fix(alignment, fix.grids, lookup).value_or(hal::Fix{});
   EXPECT_EQ(again.position.lat_deg, fix.position.lat_deg);

@@ -1,0 +1,1 @@
+canopy_library(integrity canopy_gnss)

@@ -1,0 +1,64 @@
+#include "integrity/bound.h"
+
+namespace canopy::integrity {
+namespace {
+
+Question question_for(const Source& source, const Evidence& evidence) {
+  return {evidence.fix_m, evidence.time_limit_s, evidence.wrong_satellites, source.allowance};
+}
+
+// By the pool, whichever of the suspects are wrong. `all` is with none wrong.
+Separation bound_pool(const Evidence& evidence, const Levels& all, const Suspects& suspects) {
+  if (!evidence.pool || !all.is_bounded() || (suspects.peers == 0 && !suspects.self)) return {all};
+  Separation separation = separate_peers(evidence.pool->ranges, evidence.influence, suspects,
+                                         question_for(*evidence.pool, evidence));
+  separation.levels.cover(all);
+  return separation;
+}
+
+// The own grid's levels, moved by as much as its signal can be off: what is remembered, or a step too small
+// to have been seen.
+Levels bound_displaced(const Levels& alone, double reach_m) {
+  const double off_m = std::max(reach_m, alone.horizontal.metres / 2);
+  return {{alone.horizontal.metres + off_m, Threat::kOwnSignal},
+          {alone.vertical.metres + off_m, Threat::kOwnSignal}};
+}
+
+}  // namespace
+
+Levels bound_alone(const Source& source, const Evidence& evidence) {
+  Separation separation = separate(source.ranges, question_for(source, evidence));
+  separation.levels.horizontal.cover({source.ride_m + separation.beside_ride_m, Threat::kRide});
+  return separation.levels;
+}
+
+Bound bound(const Evidence& evidence) {
+  const Levels none = Levels::unbounded(Threat::kPeers);
+  const Levels alone = evidence.own ? bound_alone(*evidence.own, evidence) : none;
+  const Levels all = evidence.pool ? bound_alone(*evidence.pool, evidence) : none;
+  const OwnDoubt& doubt = evidence.doubt;
+
+  const Separation by_peers =
+      doubt.is_open ? bound_pool(evidence, all, {evidence.wrong_peers, true, doubt.spare_witnesses})
+                    : Separation{none};
+
+  // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
+  const bool is_implied =
+      by_peers.levels.is_bounded() && doubt.spare_witnesses >= static_cast<double>(evidence.wrong_peers);
+  Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {evidence.wrong_peers}).levels};
+  result.levels.narrow(alone);
+  result.is_supported = result.levels.is_bounded() || !all.is_bounded();
+  if (!doubt.is_open) return result;
+
+  // It is a repeater's.
+  Levels displaced = by_peers.levels;
+  displaced.narrow(bound_displaced(alone, doubt.reach_m));
+  result.levels.cover(displaced);
+  const double level_m = by_peers.levels.horizontal.metres;
+  result.by_peers_m = by_peers.centre_m;
+  result.by_peers_level_m =
+      std::max(level_m - (by_peers.centre_m - evidence.fix_m).head<2>().norm(), level_m / 2);
+  return result;
+}
+
+}  // namespace canopy::integrity

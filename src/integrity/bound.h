@@ -1,0 +1,42 @@
+// The bounds of one fix: the farthest that any hypothesis puts the truth, of those that the evidence has not
+// excluded.
+#pragma once
+
+#include "integrity/own_signal.h"
+#include "integrity/peers.h"
+
+namespace canopy::integrity {
+
+// The ranges of one sum of grids, and what comes on top of their errors.
+struct Source {
+  std::vector<Range> ranges;
+  Allowance allowance;
+  double ride_m = 0;  // how far a ride can have taken the device unseen
+};
+
+struct Evidence {
+  Vec3 fix_m = Vec3::Zero();
+  double time_limit_s = 0;
+  int wrong_satellites = 1;
+  std::optional<Source> own;   // the own grid alone, which needs no peer and no geometry
+  std::optional<Source> pool;  // all grids
+  Influence influence;         // on the pool
+  std::size_t wrong_peers = 0;
+  OwnDoubt doubt;
+};
+
+struct Bound {
+  Levels levels;
+  // False if the pool's signal is there only while devices that could all be wrong are in it.
+  bool is_supported = false;
+  // Where peers alone put the device, if the own signal is in doubt, and how far from there it can be.
+  Vec3 by_peers_m = Vec3::Zero();
+  double by_peers_level_m = kUnbounded;
+};
+
+// The levels of the own grid, about `fix_m`, if the own signal is sound.
+Levels bound_alone(const Source& own, const Evidence& evidence);
+
+Bound bound(const Evidence& evidence);
+
+}  // namespace canopy::integrity

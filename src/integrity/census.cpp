@@ -1,0 +1,114 @@
+#include "integrity/census.h"
+
+#include <algorithm>
+
+#include "integrity/threats.h"
+
+namespace canopy::integrity {
+namespace {
+
+// Between the three witnesses that allow a wider bound and the ten that demand it, with room for the noise of
+// the count and for lost messages.
+constexpr double kNeededWitnesses = 5.5;
+// In a small sample of a crowd, one peer who disagrees stands for many.
+constexpr double kLeastNeeded = 0.8;
+constexpr double kLeastNeededShare = 0.1;
+// What a peer costs on the link, both ways.
+constexpr double kKbitSPerPeer = 5;
+constexpr double kMemoryGrids = 8;
+// The inquiry starts with the first epoch, and its answer goes out at the end of the next.
+constexpr int kFirstInquiryEpochs = kEnvelope.first_inquiry_s - 3;
+constexpr std::size_t kMostNeighbours = 4096;
+
+double real(std::size_t count) { return static_cast<double>(count); }
+
+}  // namespace
+
+// Noise must not make witnesses of the deaf, so one deviation is taken off.
+double Census::Neighbour::witness() const {
+  if (withholds_grid) return 1;
+  static const double witness_hz = std::pow(10, kEnvelope.witness_cn0_dbhz / 10);
+  return grids > 0 ? std::clamp((cn0_hz - std::sqrt(variance_hz2 / grids)) / witness_hz, 0.0, 1.0) : 0;
+}
+
+void Census::list(std::span<const DeviceId> neighbours) {
+  for (auto& [id, neighbour] : neighbours_) neighbour.is_listed = false;
+  for (const DeviceId id : neighbours.first(std::min(neighbours.size(), kMostNeighbours)))
+    neighbours_[id].is_listed = true;
+}
+
+void Census::hear(DeviceId peer, bool withholds_grid) {
+  if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(peer)) return;
+  Neighbour& neighbour = neighbours_[peer];
+  neighbour.silent_epochs = 0;
+  neighbour.withholds_grid = withholds_grid;
+}
+
+void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz) {
+  const auto found = neighbours_.find(peer);
+  if (found == neighbours_.end()) return;
+  Neighbour& neighbour = found->second;
+  // A change that noise cannot explain starts the mean again.
+  const bool changed = std::abs(cn0_hz - neighbour.cn0_hz) > 4 * sigma_hz;
+  neighbour.grids = changed ? 1 : std::min(neighbour.grids + 1, kMemoryGrids);
+  neighbour.cn0_hz += (cn0_hz - neighbour.cn0_hz) / neighbour.grids;
+  neighbour.variance_hz2 = square(sigma_hz);
+}
+
+double Census::witness(DeviceId peer) const {
+  const auto found = neighbours_.find(peer);
+  return found == neighbours_.end() ? 0 : found->second.witness();
+}
+
+Witnesses Census::count(double link_kbit_s, bool list_is_late) {
+  const auto is_heard = [](const Neighbour& neighbour) {
+    return neighbour.silent_epochs && *neighbour.silent_epochs < kEnvelope.later_inquiry_s;
+  };
+  std::erase_if(neighbours_,
+                [&](const auto& entry) { return !entry.second.is_listed && !is_heard(entry.second); });
+  Witnesses witnesses;
+  std::size_t heard = 0;
+  std::size_t voices = 0;  // that are new
+  std::size_t unheard = 0;
+  std::size_t newly_listed = 0;
+  for (auto& [id, neighbour] : neighbours_) {
+    if (is_heard(neighbour)) {
+      ++heard;
+      voices += neighbour.heard_epochs == 0 ? 1 : 0;
+      const double witness = neighbour.witness();
+      witnesses.known += witness;
+      witnesses.withholding += neighbour.withholds_grid ? 1 : 0;
+      if (neighbour.heard_epochs++ < kFirstInquiryEpochs) witnesses.undecided += 1 - witness;
+    } else {
+      ++unheard;
+      newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
+    }
+    if (neighbour.silent_epochs) ++*neighbour.silent_epochs;
+    ++neighbour.known_epochs;
+  }
+  // The first few voices after a silence may be followed by everybody's.
+  reopened_epochs_ = 3 * voices > heard ? kEnvelope.later_inquiry_s : std::max(reopened_epochs_ - 1, 0);
+  const bool inquiring = epochs_ < kFirstInquiryEpochs || reopened_epochs_ > 0;
+  epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
+  witnesses.undecided += real(inquiring ? unheard : newly_listed);
+
+  witnesses.neighbours = neighbours_.size();
+  witnesses.is_crowd = witnesses.neighbours >= kEnvelope.sound_neighbours;
+  witnesses.wrong_peers = most_wrong_peers(witnesses.neighbours, heard);
+  // A link with room for more peers hears all who are in reach. A full one hears a sample.
+  const double sampled = std::max(real(heard), link_kbit_s / kKbitSPerPeer) /
+                         real(std::max<std::size_t>(witnesses.neighbours, 1));
+  witnesses.needed =
+      std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
+               kNeededWitnesses);
+  if (link_kbit_s < kEnvelope.witness_kbit_s && !inquiring) witnesses.needed = kNeededWitnesses;
+  // A small group that hears a stranger may have met a crowd of any size.
+  if (list_is_late && !witnesses.is_crowd) {
+    witnesses.is_crowd = true;
+    witnesses.wrong_peers = heard;
+    witnesses.undecided += real(kEnvelope.sound_neighbours);
+  }
+  return witnesses;
+}
+
+}  // namespace canopy::integrity

@@ -1,0 +1,58 @@
+// Who the neighbours are as witnesses: who is heard, and how much signal each has.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/types.h"
+
+namespace canopy::integrity {
+
+// What the census says in one epoch. Witnesses are counted as the envelope counts them.
+struct Witnesses {
+  std::size_t neighbours = 0;
+  std::size_t wrong_peers = 0;  // the most among those who are heard
+  bool is_crowd = false;        // the envelope can cover this device under a repeater
+  double known = 0;             // with signal, whether or not their grids have come
+  double withholding = 0;       // those of them whose logs fail
+  double undecided = 0;         // new neighbours, who may yet find a signal
+  double needed = 0;            // with fewer, this device's own signal is outside the envelope or sound
+
+  // How many of them could be wrong, and still leave enough to tell against this device's signal.
+  double spare() const { return known + undecided - needed; }
+  bool can_object() const { return is_crowd && spare() >= 0; }
+};
+
+class Census {
+ public:
+  void list(std::span<const DeviceId> neighbours);
+  // A message has come.
+  void hear(DeviceId peer, bool withholds_grid);
+  // Its grid has this mean C/N0, in Hz, where its sender looked.
+  void measure(DeviceId peer, double cn0_hz, double sigma_hz);
+
+  // Ends an epoch, on a link with this budget. The list is late if a stranger has been heard.
+  Witnesses count(double link_kbit_s, bool list_is_late);
+  // From 0 to 1.
+  double witness(DeviceId peer) const;
+
+ private:
+  struct Neighbour {
+    bool is_listed = false;
+    int known_epochs = 0;  // since it was listed or first heard
+    std::optional<int> silent_epochs;
+    int heard_epochs = 0;  // in which it counted as heard
+    bool withholds_grid = false;
+    double cn0_hz = 0;
+    double variance_hz2 = 0;
+    double grids = 0;
+
+    double witness() const;
+  };
+
+  std::map<DeviceId, Neighbour> neighbours_;
+  int epochs_ = 0;
+  int reopened_epochs_ = 0;  // for which the unheard may be witnesses again
+};
+
+}  // namespace canopy::integrity

@@ -1,0 +1,58 @@
+// Protection levels: how far from a fix the truth can be under a hypothesis.
+#pragma once
+
+#include <limits>
+
+#include "base/types.h"
+#include "integrity/threats.h"
+
+namespace canopy::integrity {
+
+inline constexpr double kUnbounded = std::numeric_limits<double>::infinity();
+
+struct Level {
+  double metres = 0;
+  Threat set_by = Threat::kSatellites;
+
+  // Not-a-number counts as no bound at all.
+  void cover(const Level& other) {
+    if (!(other.metres <= metres)) *this = {other.metres >= 0 ? other.metres : kUnbounded, other.set_by};
+  }
+  void narrow(const Level& other) {
+    if (other.metres < metres) *this = other;
+  }
+};
+
+struct Levels {
+  Level horizontal;
+  Level vertical;
+
+  static Levels unbounded(Threat threat) { return {{kUnbounded, threat}, {kUnbounded, threat}}; }
+  bool is_bounded() const { return horizontal.metres < kUnbounded && vertical.metres < kUnbounded; }
+
+  // Either hypothesis may be the true one.
+  void cover(const Levels& other) {
+    horizontal.cover(other.horizontal);
+    vertical.cover(other.vertical);
+  }
+  // Both hold under the same hypothesis.
+  void narrow(const Levels& other) {
+    horizontal.narrow(other.horizontal);
+    vertical.narrow(other.vertical);
+  }
+  Levels named(Threat threat) const { return {{horizontal.metres, threat}, {vertical.metres, threat}}; }
+};
+
+// Errors that come on top of the ranges': a Gaussian that covers their tails, and a bias of either sign.
+struct Allowance {
+  Mat2 plane_m2 = Mat2::Zero();
+  double plane_m = 0;
+  double up_m2 = 0;
+  double up_m = 0;
+};
+
+inline double major_variance(const Mat2& m2) {
+  return m2.trace() / 2 + std::sqrt(square((m2(0, 0) - m2(1, 1)) / 2) + square(m2(0, 1)));
+}
+
+}  // namespace canopy::integrity

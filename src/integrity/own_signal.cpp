@@ -1,0 +1,87 @@
+#include "integrity/own_signal.h"
+
+#include "gnss/geodesy.h"
+
+namespace canopy::integrity {
+namespace {
+
+// Half of the own grid's level is left to its noise. A step of more than the other half is a jump.
+constexpr double kStepShare = 0.5;
+// Dead reckoning errs by this share of the way: three deviations of a heading that is good to 10 degrees.
+constexpr double kReckoningShare = 0.5;
+// The track follows the signal this slowly, so that a few small steps add up to a jump.
+constexpr double kTrackGain = 0.3;
+// Doppler shows a vehicle from this speed on.
+constexpr double kRidingMS = 3;
+
+Mat3 enu_at(const Vec3& ecef) { return gnss::enu_from_ecef(gnss::to_geodetic(ecef)); }
+
+}  // namespace
+
+Vec2 OwnSignal::from_track_m(const Vec3& ecef) const {
+  return (enu_at(track_->ecef) * (ecef - track_->ecef)).head<2>();
+}
+
+void OwnSignal::move_track(const Vec2& step_m) {
+  track_->ecef += enu_at(track_->ecef).topRows<2>().transpose() * step_m;
+}
+
+void OwnSignal::advance(double elapsed_s, const Vec2& travel_m) {
+  if (!track_) return;
+  move_track(travel_m);
+  unseen_s_ += elapsed_s;
+  walked_m_ += travel_m.norm();
+}
+
+void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
+  if (!track_) track_ = own;
+  const Vec2 step_m = from_track_m(own.ecef);
+  const double noise_m = kStepShare * std::max(own.level_m, track_->level_m) + kReckoningShare * walked_m_;
+  const bool stepped = step_m.norm() > noise_m;
+  if (stepped) {
+    const bool vehicle_could = step_m.norm() < noise_m + kEnvelope.ride_m_s * unseen_s_;
+    const bool vehicle_seen = std::max(own.speed_m_s, track_->speed_m_s) > kRidingMS;
+    const bool covered =
+        witnesses.can_object() || (witnesses.is_crowd && step_m.norm() + noise_m >= kEnvelope.least_jump_m);
+    if ((displacement_m_ + step_m).norm() <= noise_m) {
+      displacement_m_.setZero();
+    } else if (!vehicle_could || (covered && !vehicle_seen)) {
+      displacement_m_ += step_m;
+    } else {
+      confirmed_within_m_ += step_m.norm();
+    }
+  }
+  const double gain = stepped ? 1 : std::max(kTrackGain, 1 - 1 / unseen_s_);
+  move_track(gain * step_m);
+  track_->level_m = std::lerp(track_->level_m, own.level_m, gain);
+  track_->speed_m_s = own.speed_m_s;
+  unseen_s_ = walked_m_ = 0;
+}
+
+void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) {
+  if (!own) {
+    // The own signal is too weak to place. It is taken to keep its distance from the truth.
+    if (track_ && track_->level_m + walked_m_ < by_peers.level_m) return;
+    track_ = by_peers;
+    move_track(displacement_m_);
+    unseen_s_ = walked_m_ = 0;
+    return;
+  }
+  const Vec2 gap_m = from_track_m(own->ecef) - from_track_m(by_peers.ecef);
+  confirmed_within_m_ = gap_m.norm() + by_peers.level_m;
+  if (gap_m.norm() > kStepShare * std::max(own->level_m, by_peers.level_m)) {
+    displacement_m_ = gap_m;
+  } else if ((displacement_m_ - gap_m).norm() > by_peers.level_m || by_peers.level_m < own->level_m) {
+    displacement_m_.setZero();
+  }
+}
+
+OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
+  if (!displacement_m_.isZero()) return {true, kUnbounded, displacement_m_.norm(), true};
+  if (!witnesses.can_object()) return {};
+  // Witnesses who cannot publish might be objecting, and the memory is then out of date.
+  return {true, witnesses.spare(),
+          witnesses.withholding < witnesses.needed ? confirmed_within_m_ : kUnbounded};
+}
+
+}  // namespace canopy::integrity

@@ -1,0 +1,49 @@
+// The one memory of the integrity monitor: how far this device's own signal is from its true place, as far as
+// jumps of that signal and the word of peers have shown. Only such evidence changes it, and time does not.
+#pragma once
+
+#include <optional>
+
+#include "integrity/census.h"
+#include "integrity/level.h"
+
+namespace canopy::integrity {
+
+// Where a signal puts the device.
+struct Place {
+  Vec3 ecef = Vec3::Zero();
+  double level_m = 0;    // horizontal
+  double speed_m_s = 0;  // that its Doppler shows and no sensor does
+};
+
+// What the hypothesis that the own signal is a repeater's amounts to in one epoch.
+struct OwnDoubt {
+  bool is_open = false;
+  double spare_witnesses = kUnbounded;  // as many as this may be wrong beside it
+  double reach_m = kUnbounded;          // how far off the signal can be, by memory
+  bool is_displaced = false;            // it has jumped, or peers have contradicted it
+};
+
+class OwnSignal {
+ public:
+  // Starts an epoch, `elapsed_s` after the last, with what the device has sensed of its way since.
+  void advance(double elapsed_s, const Vec2& travel_m);
+  // By the own grid alone.
+  void observe(const Place& own, const Witnesses& witnesses);
+  // By peers, whichever of them are wrong. `own` is what was observed in this epoch.
+  void compare(const Place& by_peers, const std::optional<Place>& own);
+
+  OwnDoubt doubt(const Witnesses& witnesses) const;
+
+ private:
+  Vec2 from_track_m(const Vec3& ecef) const;
+  void move_track(const Vec2& step_m);
+
+  std::optional<Place> track_;  // of the own signal
+  double unseen_s_ = 0;         // since anything placed it
+  double walked_m_ = 0;         // in that time
+  Vec2 displacement_m_ = Vec2::Zero();
+  double confirmed_within_m_ = kUnbounded;
+};
+
+}  // namespace canopy::integrity

@@ -1,0 +1,129 @@
+#include "integrity/peers.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "gnss/signal.h"
+
+namespace canopy::integrity {
+namespace {
+
+// A set that pulls between two of these directions pulls at most 8% harder than along the nearer.
+constexpr int kDirections = 8;
+// One step of Newton's method reaches this far down a peak's side.
+constexpr double kMostStepM = 0.5 * gnss::kChipM;
+// The peaks were picked where the sum is highest, which lends even noise about 3 deviations.
+constexpr double kPresenceSigmas = 6;
+// So that one or two strong satellites cannot stand for the rest.
+constexpr double kMostDeflection = 4.5;
+
+// The ranges that the devices with a weight of 1 would give without the others. None if they show no signal.
+std::vector<Range> ranges_of(std::span<const Range> ranges, const Influence& influence,
+                             const Eigen::VectorXd& kept) {
+  const Eigen::ArrayXd power = influence.power.matrix() * kept;
+  const Eigen::ArrayXd pull_m = influence.pull_m.matrix() * kept;
+  const Eigen::ArrayXd noise = influence.noise.matrix() * kept;
+  const Eigen::ArrayXd variance = influence.variance.matrix() * kept;
+  std::vector<Range> rest;
+  rest.reserve(ranges.size());
+  double presence = 0;
+  for (Eigen::Index s = 0; s < power.size(); ++s) {
+    if (!(noise[s] > 0)) continue;
+    const double deflection = influence.deflection[s] * power[s] / std::sqrt(noise[s]);
+    presence += std::min(deflection, kMostDeflection);
+    const double step_m = pull_m[s] / power[s];
+    // A peak that the whole sum only just shows is not lost for leaving a few devices out.
+    const double least = std::min(kLeastDeflection, 0.6 * influence.deflection[s]);
+    if (!(deflection >= least && std::abs(step_m) <= kMostStepM)) continue;
+    Range& range = rest.emplace_back(ranges[static_cast<std::size_t>(s)]);
+    const double growth = variance[s] / square(power[s]);
+    const double weaker = weak_peak_factor(deflection) / weak_peak_factor(influence.deflection[s]);
+    range.advance_m += step_m;
+    range.own_m2.expected *= growth;
+    // The step's own error grows as the cube of its length.
+    range.own_m2.overbound = range.own_m2.overbound * growth * square(std::max(weaker, 1.0)) +
+                             square(step_m * square(step_m / kMostStepM));
+  }
+  if (!(presence > kPresenceSigmas * std::sqrt(static_cast<double>(ranges.size())))) rest.clear();
+  return rest;
+}
+
+// What each device does to the position.
+struct Pulls {
+  Eigen::Matrix3Xd position_m;
+  Eigen::VectorXd share;
+  Vec3 own_sigma_m;  // of the part of the position's error that pooling averages
+};
+
+Pulls pulls_of(std::span<const Range> ranges, const Influence& influence, double time_limit_s) {
+  Eigen::Matrix<double, kStates, Eigen::Dynamic> weighted(kStates, ranges.size());
+  Eigen::VectorXd weights(ranges.size());
+  Eigen::VectorXd own_m2(ranges.size());
+  StateMatrix normal = prior_information();
+  normal(kTime, kTime) += 1 / time_variance_ms2(time_limit_s);
+  for (Eigen::Index s = 0; s < weights.size(); ++s) {
+    const Range& range = ranges[static_cast<std::size_t>(s)];
+    weights[s] = 1 / range.overbound_m2();
+    own_m2[s] = range.own_m2.overbound;
+    weighted.col(s) = weights[s] * gradient(range);
+    normal += weighted.col(s) * gradient(range).transpose();
+  }
+  const Eigen::Matrix3Xd gains = inverse(normal).topRows<3>().lazyProduct(weighted);
+  return {gains.lazyProduct(influence.pull_m.matrix()),
+          influence.power.matrix().transpose() * weights / weights.sum(),
+          (gains.cwiseAbs2() * own_m2).cwiseSqrt()};
+}
+
+// Leaves out the suspects that do the most `harm`.
+Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influence, Suspects suspects) {
+  std::vector<Eigen::Index> order(influence.devices.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, std::greater{}, [&](Eigen::Index i) { return harm[i]; });
+  Eigen::VectorXd kept = Eigen::VectorXd::Ones(harm.size());
+  for (const Eigen::Index i : order) {
+    const Influence::Device& device = influence.devices[static_cast<std::size_t>(i)];
+    if (device.is_self) {
+      kept[i] = suspects.self ? 0 : 1;
+    } else if (suspects.peers > 0 && harm[i] > 0 && device.witness <= suspects.witnesses) {
+      kept[i] = 0;
+      --suspects.peers;
+      suspects.witnesses -= device.witness;
+    }
+  }
+  return kept;
+}
+
+}  // namespace
+
+Separation separate_peers(std::span<const Range> ranges, const Influence& influence, const Suspects& suspects,
+                          const Question& question) {
+  // Leaving out a small share of the weight widens the deviation by half of that share.
+  const double widening = std::sqrt(-2 * std::log(kLastingRisk)) / 2;
+  const Threat threat = suspects.self ? Threat::kOwnSignal : Threat::kPeers;
+  const Pulls pulls = pulls_of(ranges, influence, question.time_limit_s);
+  // Wrong devices that outweigh the rest have the peaks where they want them, and need not pull.
+  std::vector<Eigen::VectorXd> harms{pulls.share};
+  const auto add = [&](const Vec3& direction) {
+    const double sigma_m = direction.cwiseProduct(pulls.own_sigma_m).norm();
+    harms.emplace_back(pulls.position_m.transpose() * direction + widening * sigma_m * pulls.share);
+  };
+  for (int k = 0; k < kDirections; ++k)
+    add({std::cos(2 * kPi * k / kDirections), std::sin(2 * kPi * k / kDirections), 0});
+  add(Vec3::UnitZ());
+  add(-Vec3::UnitZ());
+
+  Separation worst;
+  std::vector<Eigen::VectorXd> tried;
+  for (const Eigen::VectorXd& harm : harms) {
+    const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
+    if (std::ranges::find(tried, kept) != tried.end()) continue;
+    const Separation rest = separate(ranges_of(ranges, influence, kept), question);
+    if (tried.empty()) worst.centre_m = rest.centre_m;
+    tried.push_back(kept);
+    worst.levels.cover(rest.levels.named(threat));
+    if (!worst.levels.is_bounded()) break;
+  }
+  return worst;
+}
+
+}  // namespace canopy::integrity

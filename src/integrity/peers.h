@@ -1,0 +1,43 @@
+// The hypotheses that some of the pooled devices are wrong. No set is enumerated: each device's part in the
+// joint peaks is linearised, and the sets that pull hardest in each direction are left out in turn.
+#pragma once
+
+#include "integrity/separation.h"
+
+namespace canopy::integrity {
+
+// Each device's part in each joint peak, with a row for each range and a column for each device. The devices
+// that are in the sum have shares that add up to 1.
+struct Influence {
+  struct Device {
+    bool is_self = false;
+    double witness = 0;  // how much of a witness it is, from 0 to 1
+  };
+  std::vector<Device> devices;
+  Eigen::ArrayXd deflection;  // of each joint peak: its power over the noise's deviation
+  Eigen::ArrayXXd power;      // its share of the peak's power
+  Eigen::ArrayXXd pull_m;     // how far it draws the peak
+  Eigen::ArrayXXd noise;      // its share of the image's noise variance
+  Eigen::ArrayXXd variance;   // its share of the peak's variance
+};
+
+// Which devices may be wrong together.
+struct Suspects {
+  std::size_t peers = 0;
+  bool self = false;
+  double witnesses = kUnbounded;  // those peers are no more witnesses than this
+};
+
+// The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. The centre
+// is the solution without the heaviest.
+Separation separate_peers(std::span<const Range> ranges, const Influence& influence, const Suspects& suspects,
+                          const Question& question);
+
+// Noise that lifts a peak also makes it look more precise than it is. This scales the deviation of a peak
+// with this deflection to cover that.
+inline double weak_peak_factor(double deflection) { return 1 + 1.2 / deflection + 4 / square(deflection); }
+
+// A lower peak is not read.
+inline constexpr double kLeastDeflection = 2.5;
+
+}  // namespace canopy::integrity

@@ -1,0 +1,55 @@
+// One satellite's range, and the linear model that ties ranges to a place and a time.
+#pragma once
+
+#include <Eigen/Cholesky>
+
+#include "base/types.h"
+#include "integrity/threats.h"
+
+namespace canopy::integrity {
+
+// A variance as it is expected to be, and one that covers the tails anywhere in the envelope.
+struct Variance {
+  double expected = 0;
+  double overbound = 0;
+};
+
+struct Range {
+  gnss::System system = gnss::System::kGps;
+  Vec3 direction = Vec3::Zero();  // to the satellite: east, north, up
+  double rate_m_s = 0;
+  double ionosphere_m = 0;  // as modelled
+  double advance_m = 0;     // how much shorter it is than at the reference
+  Variance own_m2;          // of what differs between devices: noise, echoes and misalignment
+  Variance shared_m2;       // of what pooling cannot average away
+
+  double expected_m2() const { return own_m2.expected + shared_m2.expected; }
+  double overbound_m2() const { return own_m2.overbound + shared_m2.overbound; }
+};
+
+// The excess path, the orbit, whose record may add `record_m` to the usual error, and the troposphere.
+Variance shared_variance(double excess_limit_m, double record_m, double sin_elevation);
+
+// The broadcast model is within this share of the true ionospheric delay.
+inline constexpr double kIonosphereShare = 0.3;
+
+// East, north, up and clock in metres, whole milliseconds of time, and each further system's offset from GPS.
+inline constexpr int kUp = 2;
+inline constexpr int kClock = 3;
+inline constexpr int kTime = 4;
+inline constexpr int kStates = kTime + static_cast<int>(gnss::kSystems.size());
+using State = Eigen::Matrix<double, kStates, 1>;
+using StateMatrix = Eigen::Matrix<double, kStates, kStates>;
+
+State gradient(const Range& range);
+// The deviation of a system's offset. The systems' times differ by 3 m and a receiver delays each by 1 m
+// more. Echoes also delay a wide peak more than a narrow one.
+inline constexpr Variance kSystemOffsetM2{4 * 4, 12 * 12};
+// What is known of the states before any range, the time aside.
+StateMatrix prior_information(double system_offset_m2 = kSystemOffsetM2.overbound);
+// Of a time that is within `limit_s`.
+double time_variance_ms2(double limit_s);
+
+inline StateMatrix inverse(const StateMatrix& normal) { return normal.llt().solve(StateMatrix::Identity()); }
+
+}  // namespace canopy::integrity

@@ -1,0 +1,31 @@
+// A vehicle that starts or stops moves most satellites out of their Doppler cells, and their power is missing
+// from then on. So the share of the usual power that a window holds is the share of it that came before.
+#pragma once
+
+#include <span>
+
+namespace canopy::integrity {
+
+// One satellite's peak.
+struct Power {
+  double found = 0;
+  double expected = 0;  // from earlier epochs
+  double sigma = 0;     // of the noise
+};
+
+class PowerMonitor {
+ public:
+  // The found power over the expected, which hidden satellites keep under 1.
+  double usual() const { return usual_; }
+  void learn(std::span<const Power> powers);
+
+ private:
+  double usual_ = 1;
+  double epochs_ = 0;
+};
+
+// For how long before the fix a ride can have gone unseen. The images hold the first `window_s` of the epoch,
+// from this many devices.
+double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices);
+
+}  // namespace canopy::integrity

@@ -1,0 +1,27 @@
+// Solution separation over satellites and time, after Blanch and others, "Baseline advanced RAIM user
+// algorithm and possible improvements" (2015). Each hypothesis has a solution that is free of its fault.
+#pragma once
+
+#include "integrity/level.h"
+#include "integrity/range.h"
+
+namespace canopy::integrity {
+
+struct Question {
+  Vec3 fix_m = Vec3::Zero();  // the place to bound the error of, from the reference
+  double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
+  int wrong_satellites = 1;   // 1 or 2
+  Allowance allowance;
+};
+
+struct Separation {
+  Levels levels;
+  // The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride.
+  double beside_ride_m = 0;
+  Vec3 centre_m = Vec3::Zero();  // the solution that fits best
+};
+
+// Covers the threats from satellites, from one whole system and from a step of the time.
+Separation separate(std::span<const Range> ranges, const Question& question);
+
+}  // namespace canopy::integrity

@@ -1,0 +1,97 @@
+// The threat model: what can be wrong, how much of it at once, and each threat's share of the risk.
+// docs/integrity.md derives the bounds from this file.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "gnss/satellite.h"
+
+namespace canopy::integrity {
+
+// The most that a venue can do to the satellites' ranges.
+struct VenueLimits {
+  int wrong_satellites;    // at one time, by any amount
+  double echo_scatter_m;   // deviation of one standing device's peak, under the strongest and latest echoes
+  double shared_excess_m;  // mean of the excess path that all devices share on a satellite
+};
+// Echoes as strong as the direct path and 30 m behind it.
+inline constexpr VenueLimits kOneSystem{1, 22, 4};
+// Echoes with no direct path to speak of, 50 m behind it.
+inline constexpr VenueLimits kSeveralSystems{2, 48, 10};
+
+constexpr const VenueLimits& venue_limits(gnss::SystemSet systems) {
+  return systems.size() > 1 ? kSeveralSystems : kOneSystem;
+}
+
+// The limits that hold with any number of systems.
+struct Envelope {
+  // One neighbour in this many may be under a repeater, range wrongly or forge its messages.
+  std::size_t neighbours_per_wrong = 5;
+  // A device that is under a repeater itself has this many sound neighbours, and one of two things to go by:
+  // they are witnesses, or its signal has jumped.
+  std::size_t sound_neighbours = 10;
+  double witness_cn0_dbhz = 10;  // weaker neighbours count in proportion to their power
+  double witness_kbit_s = 30;
+  double least_jump_m = 400;
+  // A sound device may take this long to learn that it has no witnesses: at its start, and after a change.
+  int first_inquiry_s = 20;
+  int later_inquiry_s = 3;
+  // A repeater over any number of devices shows when those this far apart receive the same signal.
+  double repeater_baseline_m = 70;
+  // A vehicle reaches this speed at once, and no motion sensor notices.
+  double ride_m_s = 100;
+};
+inline constexpr Envelope kEnvelope;
+
+enum class Threat : std::uint8_t {
+  kSatellites,
+  kPeers,
+  kOwnSignal,
+  kGeometry,
+  kSystem,
+  kTimeStep,
+  kTimeStepAndSatellite,
+  kRide,
+};
+
+// A threat with a prior of 1 may last for any time, beside all others of its kind. Exactly one combination
+// of those is true, so they need not divide their risk: each is bounded at all of it. A rare threat adds a
+// share of its own, and its prior is for one fix.
+struct ThreatRow {
+  std::string_view name;  // in outputs
+  double prior;
+  double risk;  // on each of the two bounds
+};
+inline constexpr double kLastingRisk = 3e-8;
+inline constexpr double kRareRisk = 4e-9;
+// That more of the peers heard are wrong than most_wrong_peers() allows for.
+inline constexpr double kSampleRisk = 8e-9;
+
+// In the order of Threat. The barometer has no row, because no bound rests on it.
+inline constexpr std::array<ThreatRow, 8> kThreats = {{
+    // Reflections, side peaks, false peaks or wrong orbits, on VenueLimits::wrong_satellites.
+    {"satellites", 1, kLastingRisk},
+    // The worst fifth of the neighbours, beside those satellites.
+    {"peers", 1, kLastingRisk},
+    // This device's own signal is a repeater's, beside those peers and satellites.
+    {"own_signal", 1, kLastingRisk},
+    // The ranges misplace this device among its peers.
+    {"geometry", 1, kLastingRisk},
+    // Every satellite of one system is wrong. The prior is of the order that ARAIM takes for a constellation.
+    {"system", 1e-5, kRareRisk},
+    // The oscillator has stepped by whole milliseconds, which keeps the signal and moves every satellite.
+    {"time_step", 1e-4, kRareRisk},
+    // Both at once. The prior is under the risk, so this counts only when the ranges speak for it.
+    {"time_step_and_satellite", 2e-9, kRareRisk},
+    // A vehicle starts or stops so late in the window that the signal hardly shows it.
+    {"ride", 1e-4, kRareRisk},
+}};
+static_assert(2 * (kLastingRisk + 4 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
+
+constexpr const ThreatRow& row_of(Threat threat) { return kThreats[static_cast<std::size_t>(threat)]; }
+
+// How many of `heard` peers can be wrong, if the link drew them by lot from `neighbours`.
+std::size_t most_wrong_peers(std::size_t neighbours, std::size_t heard);
+
+}  // namespace canopy::integrity
