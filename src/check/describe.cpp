@@ -192,6 +192,7 @@ std::string describe(const Verdict& verdict) {
       fmt::format("{}, seed {}, {} s: {}, {} time{}{}{}\n", text(run.name), run.seed, run.duration_s,
                   text(run.signal), text(all["time"]), run.solo ? ", solo" : "", run.audit ? ", audited" : "",
                   run.hosts.size() > 1 ? fmt::format(", {} machines", run.hosts.size()) : "");
+  if (!run.scored) out += "No truth was given, so no error is known and no bound is checked.\n";
   out += headline(all);
   out += row("half had a fix after", decimal(all["cluster_start_s"], 0) + " s");
   out += row("devices per core", fmt::format("{} in all; canopyd {}, world {}", decimal(cores["together"]),

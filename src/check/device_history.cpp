@@ -169,6 +169,7 @@ void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine&
     tenth.within_15_m.add(error_h_m <= kGoodErrorM);
     tenth.confidence_sum += fix.confidence;
   }
+  if (truth.satellites.empty()) return;  // a survey gives only the place
   for (const SatelliteLine& read : fix.satellites) {
     const auto real = std::ranges::find(truth.satellites, read.id(), &SatelliteLine::id);
     const bool absent = real == truth.satellites.end();

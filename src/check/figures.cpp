@@ -99,6 +99,16 @@ json events(const Verdict& verdict) {
   return list;
 }
 
+// Without truth, nothing that rests on an error is known.
+void drop_errors(json& all) {
+  for (const char* key : {"good_fix_rate", "height_m"}) all[key] = nullptr;
+  for (const char* key : {"error_h_m", "error_v_m"}) all[key] = percentiles({});
+  for (const char* key : {"calibration", "good_by_cluster_size", "worst_venues"}) all[key] = json::array();
+  for (const char* key : {"good_during_events", "good_outside_events"}) all[key] = rate({});
+  all["good_by_venue"] = json::object();
+  all["uncovered_fixes"] = 0;
+}
+
 }  // namespace
 
 json figures(const Tally& tally) {
@@ -169,6 +179,8 @@ json figures(const Verdict& verdict) {
         {{"canopyd", number(share(run.cpu.device_seconds, run.cpu.canopyd_s))},
          {"world", number(share(run.cpu.device_seconds, run.cpu.world_s))},
          {"together", number(share(run.cpu.device_seconds, run.cpu.canopyd_s + run.cpu.world_s))}}}});
+  object["scored"] = run.scored;
+  if (!run.scored) drop_errors(object);
   return object;
 }
 

@@ -122,6 +122,7 @@ struct RunInfo {
   bool virtual_time = false;
   bool solo = false;
   bool audit = false;
+  bool scored = true;        // false for recordings without truth: their truth lines hold their own fixes
   bool reason_codes = true;  // false in the folders of version 0.1
   Epoch start_epoch = 0;     // the GPS second at which the run starts
   double duration_s = 0;

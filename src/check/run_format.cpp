@@ -58,6 +58,7 @@ RunInfo read_run(const json& object) {
   options.at("virtual").get_to(run.virtual_time);
   options.at("solo").get_to(run.solo);
   options.at("audit").get_to(run.audit);
+  run.scored = object.value("scored", true);
   run.reason_codes = object.value("reason_codes", false);
   run.start_epoch = epoch(object, "start_epoch");
   run.duration_s = within(object, "duration_s", 0.0, kMaxDurationS);
@@ -83,6 +84,7 @@ json run_to_json(const RunInfo& run) {
           {"seed", run.seed},
           {"options",
            {{"signal", run.signal}, {"virtual", run.virtual_time}, {"solo", run.solo}, {"audit", run.audit}}},
+          {"scored", run.scored},
           {"reason_codes", run.reason_codes},
           {"start_epoch", run.start_epoch},
           {"duration_s", run.duration_s},

@@ -7,7 +7,11 @@
 
 namespace canopy::cli {
 
+// The exit code after the user has stopped a run.
+inline constexpr int kInterrupted = 130;
+
 void add_run_command(CLI::App& app);
+void add_pool_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 void add_plan_command(CLI::App& app);
 void add_sweep_command(CLI::App& app);

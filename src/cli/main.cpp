@@ -14,6 +14,7 @@ constexpr int kFailure = 3;
 void add_commands(CLI::App& app) {
   // In the order of the help text.
   add_run_command(app);
+  add_pool_command(app);
   add_check_command(app);
   add_plan_command(app);
   add_sweep_command(app);

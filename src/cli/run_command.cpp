@@ -12,8 +12,6 @@
 namespace canopy::cli {
 namespace {
 
-constexpr int kInterrupted = 130;
-
 struct Arguments {
   std::filesystem::path scenario;
   std::filesystem::path out;

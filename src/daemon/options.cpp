@@ -31,11 +31,12 @@ CLI::Option* add_path(CLI::App& app, const char* name, T& path, const char* help
   return app.add_option(name, path, help)->type_name(kPathType);
 }
 
-void add_number(CLI::App& app, const char* name, double& value, double least, double most, const char* help) {
-  app.add_option(name, value, help)->capture_default_str()->check([least, most](const std::string& text) {
-    const double number = std::strtod(text.c_str(), nullptr);
-    return number >= least && number <= most ? "" : fmt::format("{} is not from {} to {}", text, least, most);
-  });
+void add_number(CLI::App& app, const standalone::NumberSetting& setting, standalone::Settings& settings) {
+  std::string name = fmt::format("--{}", setting.key);
+  std::ranges::replace(name, '_', '-');
+  app.add_option(name, settings.*setting.member, setting.help)
+      ->capture_default_str()
+      ->check(CLI::Range(setting.least, setting.most).description(""));
 }
 
 void add_device_options(CLI::App& app, Options& o) {
@@ -86,14 +87,10 @@ void add_standalone_options(CLI::App& app, Typed& typed) {
   app.add_option("--position", typed.position, "Rough latitude, longitude and height: 47.6,-122.3,20")
       ->delimiter(',')
       ->expected(3);
-  add_number(app, "--position-limit-m", s.position_limit_m, 1, 30'000, "How far off that may be");
   app.add_option("--time", typed.time, "UTC of a recording's first sample. Without one, samples are live");
-  add_number(app, "--time-limit-s", s.time_limit_s, 0.001, 10, "How far off that, or the wall clock, may be");
-  add_number(app, "--frequency-ppm", s.frequency_ppm, -200, 200, "The oscillator's error, positive if fast");
-  add_number(app, "--frequency-limit-ppm", s.frequency_limit_ppm, 0.001, 10, "How far off that may be");
+  for (const standalone::NumberSetting& setting : standalone::kNumberSettings) add_number(app, setting, s);
   app.add_option("--start-at", s.play_at_unix_s, "Play a recording's first sample at this Unix time");
   app.add_option("--peers", typed.peers, "Neighbours, each like 7=192.0.2.7:4710")->delimiter(',');
-  add_number(app, "--link-kbit-s", s.link_kbit_s, 1, 100'000, "The budget for bytes sent plus received");
   add_path(app, "--sensors", s.sensors, "Ranging, neighbours, motion and height: a file or a named pipe");
   add_path(app, "--ranging-requests", s.ranging_requests, "Where requests for ranging are written");
   recording::add_format_options(app, typed.format);

@@ -108,8 +108,8 @@ hal::Reason why_no_fix(const Status& status) {
   if (status.inputs.sample_age_s > kSilentAfterS) return hal::Reason::kNoSamples;
   if (status.last && status.output_age_s < kStaleAfterS) return status.last->reason;
   // A device gives no output for an epoch that it cannot name.
-  if (status.health.state == "waiting") return hal::Reason::kNoAssistance;
-  return status.health.state == "locked" ? hal::Reason::kFindingTime : hal::Reason::kSearching;
+  return status.health.reason_code == hal::Reason::kNone ? hal::Reason::kSearching
+                                                         : status.health.reason_code;
 }
 
 std::string status_summary(const Status& status) {

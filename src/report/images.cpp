@@ -80,7 +80,8 @@ void add_frame(const check::RunFolder& home, const hal::Output& output, Payloads
 
 json correlation_images(std::span<const check::RunFolder> machines, DeviceId device) {
   json images = {{"device", device}, {"frames", json::array()}, {"note", "This device had no fix."}};
-  if (!machines.front().run().audit) {
+  if (!machines.front().run().audit &&
+      !std::filesystem::exists(store::alignment_path(machines.front().path(), device))) {
     images["note"] = "The images are recomputed from what --audit keeps, and this run was made without it.";
     return images;
   }

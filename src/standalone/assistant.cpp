@@ -17,6 +17,8 @@ constexpr double kRecordSpanS = 6 * 3600;
 // Galileo has a record every ten minutes, which must not crowd out the other systems.
 constexpr std::size_t kMostRecordsOfSatellite = 7;
 
+}  // namespace
+
 gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTime time) {
   gnss::NavigationData near = data;
   const auto distance_s = [&](const gnss::Ephemeris& record) { return std::abs(record.toe - time); };
@@ -29,7 +31,21 @@ gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTim
   return near;
 }
 
-}  // namespace
+hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& navigation, LocalNs now) {
+  const double elapsed_s = static_cast<double>(now) / kNsPerSecond;
+  const gnss::GpsTime by_table = s.samples.start ? *s.samples.start + elapsed_s / (1 + s.frequency_ppm * 1e-6)
+                                                 : gnss::gps_from_unix(wall_clock_unix_s());
+  // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
+  const double drift_s = s.live() ? 0 : elapsed_s * s.frequency_limit_ppm * 1e-6;
+  return {now,
+          by_table + gnss::unlisted_leap_seconds(navigation, by_table),
+          s.time_limit_s + drift_s,
+          s.position,
+          s.position_limit_m,
+          s.frequency_ppm,
+          s.frequency_limit_ppm,
+          s.link_kbit_s};
+}
 
 double wall_clock_unix_s() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -40,12 +56,7 @@ Assistant::Assistant(const Settings& settings, const Warn& warn, frontend::Feede
   renew_navigation(time_at(first));
 }
 
-gnss::GpsTime Assistant::time_at(LocalNs now) const {
-  if (const auto& start = settings_.samples.start) {
-    return *start + static_cast<double>(now) / kNsPerSecond / (1 + settings_.frequency_ppm * 1e-6);
-  }
-  return gnss::gps_from_unix(wall_clock_unix_s());
-}
+gnss::GpsTime Assistant::time_at(LocalNs now) const { return assistance_at(settings_, file_, now).time; }
 
 void Assistant::renew_navigation(gnss::GpsTime time) {
   std::error_code shown_by_the_read;
@@ -67,17 +78,12 @@ void Assistant::run(const Oscillator& oscillator, const std::stop_token& stop) {
   LocalNs file_checked = 0;
   while (!stop.stop_requested()) {
     const LocalNs now = oscillator.now().value_or(0);
-    const Settings& s = settings_;
-    // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
-    const double drift_s =
-        s.live() ? 0 : static_cast<double>(now) / kNsPerSecond * s.frequency_limit_ppm * 1e-6;
-    const gnss::GpsTime time = time_at(now);
-    feeder_.set_assistance({now, time, s.time_limit_s + drift_s, s.position, s.position_limit_m,
-                            s.frequency_ppm, s.frequency_limit_ppm, s.link_kbit_s});
+    const hal::Assistance assistance = assistance_at(settings_, file_, now);
+    feeder_.set_assistance(assistance);
     try {
       if (reload_ || now - file_checked >= kFileCheckNs) {
         file_checked = now;
-        renew_navigation(time);
+        renew_navigation(assistance.time);
       }
     } catch (const InputError& error) {
       warn_(error.what());

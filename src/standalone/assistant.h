@@ -31,6 +31,11 @@ class Assistant {
   std::atomic<bool> reload_ = false;
 };
 
+// For live samples, `now` must be the present. `navigation` may know of a new leap second.
+hal::Assistance assistance_at(const Settings& settings, const gnss::NavigationData& navigation, LocalNs now);
+// The records that a device needs for the next ten minutes or more, and no more than a front end can hold.
+gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTime time);
+
 double wall_clock_unix_s();
 
 }  // namespace canopy::standalone

@@ -1,6 +1,8 @@
 // What a device needs when its samples come from a file or a pipe.
 #pragma once
 
+#include <array>
+
 #include "frontend/neighbour.h"
 #include "recording/description.h"
 
@@ -24,5 +26,22 @@ struct Settings {
 
   bool live() const { return !samples.start; }
 };
+
+// The numbers among them that a user gives, on canopyd's command line or in a trial.
+struct NumberSetting {
+  const char* key;
+  double Settings::*member;
+  double least;
+  double most;
+  const char* help;
+};
+
+inline constexpr auto kNumberSettings = std::to_array<NumberSetting>({
+    {"position_limit_m", &Settings::position_limit_m, 1, 30'000, "How far off the rough position may be"},
+    {"time_limit_s", &Settings::time_limit_s, 0.001, 10, "How far off --time, or the wall clock, may be"},
+    {"frequency_ppm", &Settings::frequency_ppm, -200, 200, "The oscillator's error, positive if fast"},
+    {"frequency_limit_ppm", &Settings::frequency_limit_ppm, 0.001, 50, "How far off that may be"},
+    {"link_kbit_s", &Settings::link_kbit_s, 1, 100'000, "The budget for bytes sent plus received"},
+});
 
 }  // namespace canopy::standalone

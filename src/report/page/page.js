@@ -15,6 +15,7 @@ function writeHeader() {
   byId("verdict").textContent =
     (figures.breaches ? `Breaches of a promise: ${figures.breaches}.` : "No promise was broken.") +
     (missing ? ` ${missing} of ${figures.machines} machines are missing, and could not be checked.` : "") +
+    (figures.scored ? "" : " No truth was given: errors are unknown, and colours follow the bounds alone.") +
     (figures.eligible_seconds ? "" : " The run is too short for rates and errors, which count from 30 s.");
   for (const [promise, { count, examples }] of Object.entries(figures.broken)) {
     add(byId("breaches"), "li", {}, `${promise} (${count}): ${examples[0]}`);

@@ -1,0 +1,1 @@
+canopy_library(pool canopy_simulation canopy_standalone PkgConfig::toml)

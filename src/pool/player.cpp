@@ -1,0 +1,93 @@
+#include "pool/player.h"
+
+#include "device/pace.h"
+
+namespace canopy::pool {
+namespace {
+
+// The last window's output is due within this of the recording's end.
+constexpr LocalNs kOverrunNs = 300 * kNsPerMs;
+// A deadline lies early by the device's doubt about the time, so a smaller offset may be no error at all.
+constexpr double kLeastMoveS = 0.03;
+
+// The datagrams never leave this process, so nothing is secret, and a trial gives the same outputs every
+// time.
+device::Settings settings_of(const Receiver& receiver, bool solo) {
+  return {.id = receiver.id, .entropy = receiver.id, .solo = solo, .audit = true};
+}
+
+}  // namespace
+
+Player::Player(const Trial& trial, const Receiver& receiver, bool solo, const run::Folder& folder,
+               run::Progress& progress)
+    : receiver_(receiver),
+      start_(receiver.start()),
+      samples_(receiver.settings.samples, [&progress](const std::string& text) { progress.say(text); }),
+      hardware_(trial, receiver),
+      correlator_(samples_, trial.systems.codes),
+      log_(disk_, receiver.id),
+      keeper_(simulation::keep_in_folder(folder, receiver.id, progress)),
+      results_(trial, receiver, keeper_->records()),
+      device_(settings_of(receiver, solo), {hardware_, correlator_, *this, log_, *this}) {}
+
+bool Player::finished() const {
+  const std::optional<LocalNs> length_ns = samples_.length_ns();
+  return length_ns && next_step_ > *length_ns + kOverrunNs;
+}
+
+void Player::advance(gnss::GpsTime until) {
+  while (!finished() && until - time_of(next_step_) > 0) {
+    const LocalNs now = next_step_;
+    hardware_.set_now(now);
+    samples_.advance(now);
+    log_.advance(now);
+    const LocalNs wanted = device_.step();
+    log_.advance(now);
+    next_step_ = std::max(std::min(wanted, log_.next_event_ns().value_or(wanted)), now) + 1;
+  }
+  if (samples_.length_ns() == 0)
+    throw InputError(receiver_.settings.samples.data.string() + " holds no samples");
+  keeper_->tidy();
+}
+
+void Player::count_on_link(std::size_t datagram_bytes) {
+  results_.count_link_bytes(hardware_.now() / kNsPerSecond, datagram_bytes + hal::kIpUdpHeaderBytes);
+}
+
+void Player::send(DeviceId to, ByteView datagram) {
+  count_on_link(datagram.size());
+  sent_.push_back({to, {datagram.begin(), datagram.end()}});
+}
+
+void Player::deliver(Bytes datagram) {
+  count_on_link(datagram.size());
+  arrived_.push_back(std::move(datagram));
+}
+
+ByteView Player::receive() {
+  if (arrived_.empty()) return {};
+  received_ = std::move(arrived_.front());
+  arrived_.pop_front();
+  return received_;
+}
+
+void Player::emit(const hal::Output& output, LocalNs due) {
+  const double late_s = time_of(due) - gnss::GpsTime{output.epoch, 0} - device::kDeadlineS;
+  if (std::abs(late_s) > kLeastMoveS) start_ = start_ - late_s;
+  first_epoch_ = first_epoch_.value_or(std::min(epochs().first, output.epoch));
+  const double latency_s = device::kDeadlineS - 1 - static_cast<double>(due - hardware_.now()) / kNsPerSecond;
+  results_.add(output, latency_s * 1000, *first_epoch_);
+}
+
+EpochSpan Player::epochs() const {
+  const Epoch first = first_epoch_.value_or(start_.seconds + 1);
+  const LocalNs played_ns = samples_.length_ns().value_or(next_step_);
+  return {first, std::max(first, time_of(played_ns).seconds)};
+}
+
+void Player::close(int receivers) {
+  results_.finish(epochs(), receivers);
+  keeper_->close(disk_);
+}
+
+}  // namespace canopy::pool

@@ -1,0 +1,74 @@
+// One receiver's recording, played through the device's core with no real clock.
+#pragma once
+
+#include <deque>
+
+#include "device/device.h"
+#include "dsp/sample_correlator.h"
+#include "pool/recorded_hardware.h"
+#include "pool/recorded_samples.h"
+#include "pool/results.h"
+#include "store/simulated_log.h"
+
+namespace canopy::pool {
+
+struct Datagram {
+  DeviceId to = 0;
+  Bytes bytes;
+};
+
+// Players share one timeline, in GPS time. A recording is placed on it by its stated start, and moved
+// whenever the device's own time shows that to be wrong. That changes only when it meets its peers: the
+// device sees an unbroken count of samples. A player touches no other, so each may advance on a thread of its
+// own.
+class Player final : private hal::Network, private hal::OutputSink {
+ public:
+  // Throws InputError.
+  Player(const Trial& trial, const Receiver& receiver, bool solo, const run::Folder& folder,
+         run::Progress& progress);
+
+  DeviceId id() const { return receiver_.id; }
+  // Of the first sample, on the timeline.
+  gnss::GpsTime start() const { return start_; }
+  bool is_playing(gnss::GpsTime time) const { return time - start_ >= 0 && !finished(); }
+  bool finished() const;
+  bool has_named_an_epoch() const { return first_epoch_.has_value(); }
+  void advance(gnss::GpsTime until);
+
+  void set_neighbours(std::vector<DeviceId> neighbours) { hardware_.set_neighbours(std::move(neighbours)); }
+  std::vector<Datagram> take_sent() { return std::exchange(sent_, {}); }
+  void deliver(Bytes datagram);
+
+  // The whole epochs that it has played.
+  EpochSpan epochs() const;
+  // Writes the rest of its part of the folder.
+  void close(int receivers);
+
+ private:
+  void send(DeviceId to, ByteView datagram) override;
+  void flush() override {}
+  ByteView receive() override;
+  void emit(const hal::Output& output, LocalNs due) override;
+  void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
+
+  gnss::GpsTime time_of(LocalNs local) const { return start_ + static_cast<double>(local) / kNsPerSecond; }
+  void count_on_link(std::size_t datagram_bytes);
+
+  const Receiver& receiver_;
+  gnss::GpsTime start_;
+  std::optional<Epoch> first_epoch_;  // once the device has named one
+  LocalNs next_step_ = 0;
+  RecordedSamples samples_;
+  RecordedHardware hardware_;
+  dsp::SampleCorrelator correlator_;
+  store::SimulatedDisk disk_;
+  store::SimulatedLog log_;
+  std::unique_ptr<simulation::Keeper> keeper_;
+  Results results_;
+  std::vector<Datagram> sent_;
+  std::deque<Bytes> arrived_;
+  Bytes received_;
+  device::Device device_;
+};
+
+}  // namespace canopy::pool

@@ -1,0 +1,165 @@
+#include "pool/pool.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "check/formats.h"
+#include "pool/player.h"
+#include "simulation/workers.h"
+
+namespace canopy::pool {
+namespace {
+
+// Datagrams change hands between rounds, so this is the link's longest delay.
+constexpr double kRoundS = 0.1;
+
+using Players = std::map<DeviceId, std::unique_ptr<Player>>;
+
+gnss::GpsTime first_start(const Trial& trial) {
+  return std::ranges::min(trial.receivers, {}, &Receiver::start).start();
+}
+
+double stated_duration_s(const Trial& trial) {
+  const gnss::GpsTime first = first_start(trial);
+  double duration_s = 0;
+  for (const Receiver& receiver : trial.receivers) {
+    const recording::Description& samples = receiver.settings.samples;
+    const std::uint64_t file_bytes = std::filesystem::file_size(samples.data);
+    const std::uint64_t bytes =
+        std::min(file_bytes - std::min(file_bytes, samples.first_byte), samples.most_bytes);
+    const double length_s =
+        static_cast<double>(bytes) * 8 / samples.format.type.bits_per_sample() / samples.format.rate_hz;
+    duration_s = std::max(duration_s, receiver.start() - first + length_s);
+  }
+  return duration_s;
+}
+
+check::RunInfo run_info(const Trial& trial, const Options& options) {
+  check::RunInfo info;
+  info.name = trial.name;
+  info.signal = "recordings";
+  info.virtual_time = true;
+  info.solo = options.solo;
+  info.scored = trial.receivers.front().has_truth();
+  info.start_epoch = first_start(trial).seconds;
+  info.duration_s = stated_duration_s(trial);
+  info.kbit_s = 0;
+  for (const Receiver& receiver : trial.receivers)
+    info.kbit_s = std::max(info.kbit_s, receiver.settings.link_kbit_s);
+  info.complete = false;
+  return info;
+}
+
+void write_run(const run::Folder& folder, const check::RunInfo& info, const Trial& trial,
+               const Options& options) {
+  nlohmann::json json = check::run_to_json(info);
+  json["commit"] = options.commit;
+  for (const Receiver& receiver : trial.receivers) {
+    json["scenario"]["recordings"][std::to_string(receiver.id)] =
+        std::filesystem::absolute(receiver.settings.samples.data).string();
+  }
+  folder.write_run(json);
+}
+
+class Timeline {
+ public:
+  Timeline(Players& players, gnss::GpsTime start, int threads)
+      : players_(players), now_(start), workers_(threads) {}
+
+  gnss::GpsTime now() const { return now_; }
+  std::size_t playing() const { return playing_.size(); }
+  std::size_t most_playing() const { return most_playing_; }
+  bool finished() const {
+    return std::ranges::all_of(players_, [](const auto& entry) { return entry.second->finished(); });
+  }
+
+  void run_round() {
+    now_ = now_ + kRoundS;
+    list_neighbours();
+    workers_.for_each(playing_.size(), [&](std::size_t k) { playing_[k]->advance(now_); });
+    for (Player* sender : playing_) {
+      for (Datagram& datagram : sender->take_sent()) {
+        const auto to = std::ranges::find(playing_, datagram.to, &Player::id);
+        if (to != playing_.end()) (*to)->deliver(std::move(datagram.bytes));
+      }
+    }
+  }
+
+ private:
+  void list_neighbours() {
+    std::vector<Player*> playing;
+    for (const auto& [id, player] : players_) {
+      if (player->is_playing(now_)) playing.push_back(player.get());
+    }
+    if (playing == playing_) return;
+    playing_ = std::move(playing);
+    most_playing_ = std::max(most_playing_, playing_.size());
+    for (Player* player : playing_) {
+      std::vector<DeviceId> others;
+      for (const Player* other : playing_) {
+        if (other != player) others.push_back(other->id());
+      }
+      player->set_neighbours(std::move(others));
+    }
+  }
+
+  Players& players_;
+  gnss::GpsTime now_;
+  std::vector<Player*> playing_;
+  std::size_t most_playing_ = 0;
+  simulation::Workers workers_;
+};
+
+// What keeps a receiver from pooling is seldom plain from the figures.
+void explain(const Receiver& receiver, const Player& player, run::Progress& progress) {
+  const double moved_s = player.start() - receiver.start();
+  if (!player.has_named_an_epoch()) {
+    progress.say(
+        fmt::format("receiver {} never found the signal and the time: check its `time`, `position`, format "
+                    "and `frequency_limit_ppm`, and try `canopy acquire` on it",
+                    receiver.id));
+  } else if (std::abs(moved_s) > receiver.settings.time_limit_s) {
+    progress.say(fmt::format(
+        "receiver {}'s signal is {:.2f} s {} than its start time says: that is wrong, or samples were lost",
+        receiver.id, std::abs(moved_s), moved_s > 0 ? "later" : "earlier"));
+  }
+}
+
+}  // namespace
+
+bool pool_recordings(const Trial& trial, const Options& options, run::Folder& folder) {
+  check::RunInfo info = run_info(trial, options);
+  run::Progress progress(info.duration_s, options.quiet);
+  Players players;
+  for (const Receiver& receiver : trial.receivers) {
+    players[receiver.id] = std::make_unique<Player>(trial, receiver, options.solo, folder, progress);
+  }
+  folder.clear();
+  write_run(folder, info, trial, options);
+
+  const gnss::GpsTime start = first_start(trial);
+  Timeline timeline(players, start, options.threads);
+  while (!timeline.finished() && !run::stop_requested()) {
+    timeline.run_round();
+    progress.show(timeline.now() - start, timeline.playing());
+  }
+  info.complete = timeline.finished();
+  if (info.complete && players.size() > 1 && timeline.most_playing() < 2) {
+    progress.say("no two recordings overlap in time, so nothing was pooled: check their start times");
+  }
+
+  EpochSpan all = players.begin()->second->epochs();
+  for (const Receiver& receiver : trial.receivers) {
+    Player& player = *players.at(receiver.id);
+    if (info.complete) explain(receiver, player, progress);
+    player.close(static_cast<int>(players.size()));
+    all = {std::min(all.first, player.epochs().first), std::max(all.end, player.epochs().end)};
+  }
+  info.start_epoch = all.first;
+  info.duration_s = static_cast<double>(all.end - all.first);
+  write_run(folder, info, trial, options);
+  return info.complete;
+}
+
+}  // namespace canopy::pool

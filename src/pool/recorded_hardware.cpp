@@ -1,0 +1,87 @@
+#include "pool/recorded_hardware.h"
+
+#include <fmt/core.h>
+
+#include "os/descriptor.h"
+#include "os/file.h"
+#include "standalone/assistant.h"
+
+namespace canopy::pool {
+namespace {
+
+constexpr LocalNs kMotionPeriodNs = 100 * kNsPerMs;
+constexpr LocalNs kNavigationPeriodNs = 600 * kNsPerSecond;
+
+}  // namespace
+
+RecordedHardware::RecordedHardware(const Trial& trial, const Receiver& receiver)
+    : trial_(trial), receiver_(receiver) {
+  const std::filesystem::path& file = receiver.settings.sensors;
+  if (file.empty()) return;
+  log_.open(file, std::ios::binary);
+  if (!log_) os::fail("cannot read " + file.string());
+  next_line_ = read_line();
+  if (!next_line_) throw InputError(file.string() + " holds no readings");
+}
+
+hal::Readings RecordedHardware::poll() {
+  add_assistance();
+  receiver_.settings.sensors.empty() ? add_standing_readings() : add_logged_readings();
+  return std::exchange(pending_, {});
+}
+
+void RecordedHardware::request_ranging(DeviceId peer) {
+  if (const auto distance_m = trial_.distances.between(receiver_.id, peer)) {
+    pending_.ranging.push_back({.peer = peer, .sent = now_, .distance_m = distance_m});
+  }
+}
+
+void RecordedHardware::add_assistance() {
+  if (now_ < next_assistance_) return;
+  next_assistance_ = now_ + kNsPerSecond;
+  pending_.assistance = standalone::assistance_at(receiver_.settings, trial_.navigation, now_);
+  if (now_ < next_navigation_) return;
+  next_navigation_ = now_ + kNavigationPeriodNs;
+  pending_.navigation = std::make_shared<const gnss::NavigationData>(
+      standalone::records_near(trial_.navigation, pending_.assistance->time));
+}
+
+// A surveyed antenna stands still, and its surveyed height serves as a barometer whose only error is the
+// common one.
+void RecordedHardware::add_standing_readings() {
+  if (!receiver_.up_m && !trial_.distances.includes(receiver_.id)) return;
+  for (; next_motion_ <= now_; next_motion_ += kMotionPeriodNs) {
+    pending_.motion.push_back({next_motion_, 0, 0});
+    if (receiver_.up_m && next_motion_ % kNsPerSecond == 0) {
+      pending_.barometer.push_back({next_motion_, receiver_.settings.position.height_m + *receiver_.up_m});
+    }
+  }
+}
+
+// Lists of neighbours are passed over: every receiver that is recording is one.
+void RecordedHardware::add_logged_readings() {
+  for (; next_line_ && next_line_->at <= now_; next_line_ = read_line()) {
+    const auto* reading = &next_line_->reading;
+    if (const auto* motion = std::get_if<hal::MotionSample>(reading)) pending_.motion.push_back(*motion);
+    if (const auto* height = std::get_if<hal::BarometerSample>(reading))
+      pending_.barometer.push_back(*height);
+    if (const auto* ranging = std::get_if<hal::RangingResult>(reading)) pending_.ranging.push_back(*ranging);
+  }
+}
+
+std::optional<standalone::SensorLine> RecordedHardware::read_line() {
+  const std::string file = receiver_.settings.sensors;
+  for (std::string text; std::getline(log_, text);) {
+    ++line_number_;
+    if (text.empty() || text == "\r") continue;
+    try {
+      return standalone::parse_sensor_line(os::without_byte_order_mark(text));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}:{}: {}", file, line_number_, error.what()));
+    }
+  }
+  if (log_.bad()) os::fail("cannot read " + file);
+  return {};
+}
+
+}  // namespace canopy::pool

@@ -1,0 +1,42 @@
+// A receiver's assistance and sensors, made from the trial's survey and its sensor log.
+#pragma once
+
+#include <fstream>
+
+#include "pool/trial.h"
+#include "standalone/sensor_line.h"
+
+namespace canopy::pool {
+
+class RecordedHardware final : public hal::Hardware {
+ public:
+  // Throws InputError.
+  RecordedHardware(const Trial& trial, const Receiver& receiver);
+
+  void set_now(LocalNs now) { now_ = now; }
+  void set_neighbours(std::vector<DeviceId> neighbours) { pending_.neighbours = std::move(neighbours); }
+
+  LocalNs now() override { return now_; }
+  // Throws InputError for a bad line of the sensor log.
+  hal::Readings poll() override;
+  void request_ranging(DeviceId peer) override;
+
+ private:
+  void add_assistance();
+  void add_logged_readings();
+  void add_standing_readings();
+  std::optional<standalone::SensorLine> read_line();
+
+  const Trial& trial_;
+  const Receiver& receiver_;
+  LocalNs now_ = 0;
+  hal::Readings pending_;
+  LocalNs next_assistance_ = 0;
+  LocalNs next_navigation_ = 0;
+  LocalNs next_motion_ = 0;
+  std::ifstream log_;
+  std::size_t line_number_ = 0;
+  std::optional<standalone::SensorLine> next_line_;
+};
+
+}  // namespace canopy::pool

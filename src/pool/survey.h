@@ -1,0 +1,16 @@
+// The files of a trial that say where its antennas were. Both readers throw InputError, naming the line.
+#pragma once
+
+#include "pool/trial.h"
+
+namespace canopy::pool {
+
+// CSV with the header `from,to,distance_m`. Every id is one of `receivers`.
+Distances read_distances(const std::filesystem::path& file, std::span<const Receiver> receivers);
+
+// JSON Lines with `epoch`, `lat_deg`, `lon_deg` and `height_m`, as `canopy generate` writes them.
+std::map<Epoch, gnss::Geodetic> read_track(const std::filesystem::path& file);
+
+bool is_on_earth(const gnss::Geodetic& place);
+
+}  // namespace canopy::pool

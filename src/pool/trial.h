@@ -1,0 +1,50 @@
+// A field trial: several receivers' recordings, and what is known of where they stood. docs/trial.md
+// describes the file.
+#pragma once
+
+#include <map>
+
+#include "standalone/settings.h"
+#include "standalone/systems.h"
+
+namespace canopy::pool {
+
+inline constexpr std::size_t kMaxReceivers = 256;
+
+struct Receiver {
+  DeviceId id = 0;
+  standalone::Settings settings;  // as for a canopyd that plays the recording; it has a start time
+  std::optional<Vec3> offset_m;   // surveyed: east, north and up from the trial's origin
+  std::optional<double> up_m;     // of the offset, or known by itself
+  // For scoring. No device sees these.
+  std::optional<gnss::Geodetic> true_place;
+  std::map<Epoch, gnss::Geodetic> true_track;
+
+  gnss::GpsTime start() const { return settings.samples.start.value_or(gnss::GpsTime{}); }
+  bool has_truth() const { return true_place || !true_track.empty(); }
+};
+
+// Measured once, for the whole trial.
+class Distances {
+ public:
+  // False if the pair has another already.
+  bool add(DeviceId a, DeviceId b, double distance_m);
+  std::optional<double> between(DeviceId a, DeviceId b) const;
+  bool includes(DeviceId id) const;
+
+ private:
+  std::map<std::pair<DeviceId, DeviceId>, double> metres_;
+};
+
+struct Trial {
+  std::string name;
+  std::vector<Receiver> receivers;  // all have truth, or none has
+  Distances distances;
+  standalone::Systems systems;
+  gnss::NavigationData navigation;
+};
+
+// Reads every file but the samples and the sensor logs. Throws InputError, naming the file and the line.
+Trial read_trial(const std::filesystem::path& file, const recording::Warn& warn);
+
+}  // namespace canopy::pool

@@ -1,0 +1,2 @@
+canopy_test(pool canopy_pool)
+add_dependencies(pool_test canopy)

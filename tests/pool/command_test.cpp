@@ -1,0 +1,106 @@
+// `canopy pool` on generated recordings, and the other commands on its folder.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/output_file.h"
+#include "gnss/time.h"
+#include "support/program.h"
+
+namespace canopy::pool {
+namespace {
+
+using nlohmann::json;
+using ::testing::HasSubstr;
+using testing::run_canopy;
+
+class Pooling : public ::testing::Test {
+ protected:
+  static constexpr int kReceivers = 3;
+
+  // Receiver k starts `k * stagger_s` into the scenario.
+  void generate(double stagger_s) {
+    const auto scenario = dir_.write(
+        "site.toml",
+        "duration_s = 24\nsystems = ['G']\n[clock]\noffset_ppm = [-0.03, 0.03]\n[[venue]]\nname = 'site'\n"
+        "devices = 3\nradius_m = 30\nwalking = 0\nchurn_per_min = 0\ncn0_dbhz = [33, 36]\n");
+    for (int id = 1; id <= kReceivers; ++id) {
+      const std::string name = std::to_string(id);
+      ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / name, "--device", name, "--from",
+                            std::to_string(id * stagger_s), "--rate", id == 2 ? "2.4e6" : "2.048e6"})
+                    .status,
+                0);
+    }
+  }
+
+  gnss::Geodetic true_place(int id) const {
+    const std::string lines = testing::read_text(dir_ / fmt::format("{}.truth.jsonl", id));
+    const json first = json::parse(lines.substr(0, lines.find('\n')));
+    return {first["lat_deg"], first["lon_deg"], first["height_m"]};
+  }
+  std::string offset_line(int id) const {
+    const Vec3 offset_m =
+        gnss::enu_from_ecef(true_place(1)) * (gnss::to_ecef(true_place(id)) - gnss::to_ecef(true_place(1)));
+    return fmt::format("offset_m = [{:.2f}]\n", fmt::join(offset_m, ", "));
+  }
+
+  testing::Outcome pool(const std::string& top, const std::function<std::string(int)>& keys,
+                        const char* jobs = "2") {
+    std::string trial = "navigation = '1.rnx'\nposition_limit_m = 400\nfrequency_limit_ppm = 0.05\n" + top;
+    for (int id = 1; id <= kReceivers; ++id)
+      trial += fmt::format("[[receiver]]\nsamples = '{}.sigmf-meta'\n{}", id, keys(id));
+    return run_canopy({"pool", dir_.write("trial.toml", trial), "--out", run_, "-j", jobs});
+  }
+  json figures() const { return json::parse(run_canopy({"check", run_, "--json", "--from", "0"}).out); }
+  std::vector<Epoch> pooled_epochs(int id) const {
+    std::vector<Epoch> epochs;
+    client::read_outputs(run_ / fmt::format("outputs/{}.jsonl", id), [&](const hal::Output& output) {
+      if (output.fix.peers == kReceivers - 1) epochs.push_back(output.epoch);
+    });
+    return epochs;
+  }
+
+  testing::Scratch dir_;
+  std::filesystem::path run_ = dir_ / "run";
+};
+
+TEST_F(Pooling, SurveyedRecordingsThatStartApartPoolThoughOneStartTimeIsWrong) {
+  generate(1.3);
+  const gnss::Geodetic origin = true_place(1);
+  const testing::Outcome outcome =
+      pool(fmt::format("true_origin = [{}, {}, {}]\n", origin.lat_deg, origin.lon_deg, origin.height_m),
+           [&](int id) { return offset_line(id) + (id == 1 ? "time = 2024-03-01T08:00:02.3Z\n" : ""); });
+  ASSERT_EQ(outcome.status, 0) << outcome.err << outcome.out;
+  EXPECT_THAT(outcome.err, HasSubstr("receiver 1's signal is 1.0"));
+  for (int id = 1; id <= kReceivers; ++id) ASSERT_GE(pooled_epochs(id).size(), 3) << id << outcome.out;
+  EXPECT_LT(figures()["error_h_m"]["p50"], 15);
+
+  EXPECT_EQ(run_canopy({"replay", run_, "1", std::to_string(pooled_epochs(1).back())}).status, 0);
+  EXPECT_EQ(run_canopy({"report", run_}).status, 0);
+  EXPECT_THAT(run_canopy({"export", "nmea", run_, "--device", "2"}).out, HasSubstr(",A,4"));
+}
+
+TEST_F(Pooling, SensorLogsPoolAlikeOnAnyCoresAndAreNotScoredWithoutTruth) {
+  generate(0);
+  const auto sensors = [](int id) { return fmt::format("sensors = '{}.sensors.jsonl'\n", id); };
+  const testing::Outcome outcome = pool("", sensors);
+  ASSERT_EQ(outcome.status, 0) << outcome.err << outcome.out;
+  EXPECT_THAT(outcome.out, HasSubstr("No truth was given"));
+  EXPECT_GE(pooled_epochs(1).size(), 3);
+  EXPECT_TRUE(figures()["good_fix_rate"].is_null());
+  EXPECT_GT(figures()["availability"], 0.5);
+  EXPECT_EQ(run_canopy({"report", run_}).status, 0);
+
+  const std::string outputs = testing::read_text(run_ / "outputs/1.jsonl");
+  ASSERT_EQ(pool("", sensors, "1").status, 0);
+  EXPECT_EQ(testing::read_text(run_ / "outputs/1.jsonl"), outputs);
+
+  const testing::Outcome misplaced =
+      pool("", [&](int id) { return sensors(id) + "truth = [47.61, -122.34, 20]\n"; });
+  EXPECT_EQ(misplaced.status, 1);
+  EXPECT_GT(figures()["violations"], 0);
+}
+
+}  // namespace
+}  // namespace canopy::pool

@@ -1,0 +1,104 @@
+#include "pool/trial.h"
+
+#include <gmock/gmock.h>
+
+#include "support/program.h"
+#include "support/refusal.h"
+
+namespace canopy::pool {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::refusal;
+
+class TrialFile : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    const auto scenario = dir_.write("site.toml", "[[venue]]\nname = 'site'\ndevices = 2\n");
+    for (const char* id : {"1", "2"}) {
+      ASSERT_EQ(
+          testing::run_canopy({"generate", scenario, "--out", dir_ / id, "--device", id, "--seconds", "0.01"})
+              .status,
+          0);
+    }
+  }
+
+  // Line 1 is the navigation, and each of the three pieces of text follows one fixed line or two.
+  Trial read(const std::string& top, const std::string& first = "", const std::string& second = "") {
+    const std::string text = "navigation = '1.rnx'\n" + top + "\n[[receiver]]\nsamples = '1.sigmf-meta'\n" +
+                             first + "\n[[receiver]]\nsamples = '2.sigmf-meta'\n" + second;
+    return read_trial(dir_.write("t.toml", text),
+                      [&](const std::string& warning) { warnings_ += warning + "\n"; });
+  }
+  Trial read_with_distances(const std::string& csv) {
+    dir_.write("d.csv", csv);
+    return read("distances = 'd.csv'");
+  }
+
+  testing::Scratch dir_;
+  std::string warnings_;
+};
+
+TEST_F(TrialFile, OffsetsGiveDistancesHeightsAndTruth) {
+  const Trial trial =
+      read("true_origin = [47.6, -122.34, 20]\nfrequency_limit_ppm = 5", "offset_m = [0, 0, 0]",
+           "id = 7\noffset_m = [3, 4, 12]\nfrequency_limit_ppm = 0.5\ntime = 2024-03-01T08:00:02.5Z");
+  EXPECT_EQ(trial.distances.between(7, 1), 13);
+  const Receiver& second = trial.receivers.at(1);
+  EXPECT_EQ(second.up_m, 12);
+  EXPECT_NEAR(second.true_place.value_or(gnss::Geodetic{}).height_m, 32, 0.001);
+  EXPECT_NEAR(second.true_place.value_or(gnss::Geodetic{}).lat_deg, 47.600036, 1e-6);
+  EXPECT_EQ(second.start(), gnss::parse_utc("2024-03-01T08:00:02.5Z"));
+  EXPECT_EQ(second.settings.frequency_limit_ppm, 0.5);
+  EXPECT_EQ(trial.receivers[0].settings.frequency_limit_ppm, 5);
+  EXPECT_THAT(warnings_, AllOf(HasSubstr("using GPS and BeiDou"), Not(HasSubstr("cannot pool"))));
+}
+
+TEST_F(TrialFile, ReceiverWithNoGeometryIsWarnedOf) {
+  read("");
+  EXPECT_THAT(warnings_, HasSubstr("receiver 2 has no `offset_m`, distance or `sensors`"));
+}
+
+TEST_F(TrialFile, FaultsNameTheirLineAndKey) {
+  const std::pair<std::array<const char*, 3>, const char*> cases[] = {
+      {{"navigaton = 'x'", "", ""}, "t.toml:2: `navigaton` is an unknown key"},
+      {{"", "offset_m = [1, 2]", ""}, "t.toml:5: `offset_m` must be [east, north, up]"},
+      {{"", "offset_m = [1, 2, nan]", ""}, "`offset_m` must be"},
+      {{"", "time = 2024-03-01T08:00:00", ""}, "`time` must be a time with its zone"},
+      {{"", "", "time = 2024-03-01T09:00:00Z"}, "check its date and zone"},
+      {{"", "", "id = 1"}, "t.toml:8: `id` 1 is taken"},
+      {{"", "truth = [47.6, -122.34, 20]", ""}, "for every receiver, or for none"},
+      {{"", "truth = [-122.34, 47.6, 20]", ""}, "must be [latitude, longitude, height]"},
+      {{"", "", "[[receiver]]\nsamples = '1.sigmf-data'"}, "would be summed twice"},
+      {{"", "", "[[receiver]]\nsamples = 'absent.bin'"}, "absent.bin"},
+      {{"time_limit_s = '1'", "", ""}, "`time_limit_s` must be a number"},
+      {{"systems = ['G', 'E']", "", ""}, "give `galileo_codes`"}};
+  for (const auto& fault : cases) {
+    EXPECT_THAT(refusal([&] { read(fault.first[0], fault.first[1], fault.first[2]); }),
+                HasSubstr(fault.second));
+  }
+}
+
+TEST_F(TrialFile, DistancesAsASpreadsheetSavesThem) {
+  const Trial trial = read_with_distances(
+      "\xEF\xBB\xBF\"from\",\"to\",\"distance_m\",\r\n,,\r\n2, 1, 12.5,\r\n1,2,12.50\r\n1,1,0");
+  EXPECT_EQ(trial.distances.between(1, 2), 12.5);
+}
+
+TEST_F(TrialFile, DistancesThatCouldBeMisreadAreRefused) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"1,2,12,5", "d.csv:2: a row is two ids and a distance with a decimal point"},
+      {"1,2,12.5 ft", "'12.5 ft' is not a number of metres"},
+      {"1,2,-3", "-3 m cannot be"},
+      {"1,3,12", "no receiver 3"},
+      {"1,2,12\n2,1,13", "d.csv:3: receivers 2 and 1 have another distance"}};
+  for (const auto& fault : cases) {
+    EXPECT_THAT(refusal([&] { read_with_distances(std::string("from,to,distance_m\n") + fault.first); }),
+                HasSubstr(fault.second));
+  }
+  EXPECT_THAT(refusal([&] { read_with_distances("from;to;distance_m\n1;2;12,5"); }),
+              HasSubstr("with commas"));
+}
+
+}  // namespace
+}  // namespace canopy::pool
