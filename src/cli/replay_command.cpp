@@ -1,5 +1,8 @@
 #include <fmt/core.h>
 
+#include <fstream>
+#include <nlohmann/json.hpp>
+
 #include "cli/commands.h"
 #include "client/json.h"
 #include "client/output_file.h"
@@ -13,13 +16,30 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Request {
-  fs::path run;
+  fs::path run;  // or the --audit file of a daemon that was started by hand
   DeviceId device = 0;
   Epoch epoch = 0;
   std::vector<fs::path> other_machines;
+  std::vector<fs::path> logs;
+
+  bool by_hand() const { return fs::is_regular_file(run); }
+  fs::path audit_file() const { return by_hand() ? run : store::alignment_path(run, device); }
 };
 
+hal::Output audited_fix(const Request& request) {
+  const std::optional<store::Answer> answer = store::find_answer(request.run, request.epoch);
+  if (!answer)
+    throw InputError(fmt::format("{} is not an --audit file with a fix for epoch {}", request.run.string(),
+                                 request.epoch));
+  hal::Output output = client::parse_json(answer->json_line).output;
+  if (output.device != request.device)
+    throw InputError(fmt::format("{} is of device {}", request.run.string(), output.device));
+  if (request.logs.empty()) throw InputError("give --logs: the data folders of the device and its peers");
+  return output;
+}
+
 hal::Output recorded_fix(const Request& request) {
+  if (request.by_hand()) return audited_fix(request);
   const fs::path file = request.run / "outputs" / fmt::format("{}.jsonl", request.device);
   std::optional<hal::Output> found;
   client::read_outputs(file, [&](const hal::Output& output) {
@@ -34,11 +54,25 @@ hal::Output recorded_fix(const Request& request) {
 }
 
 Bytes recorded_alignment(const Request& request) {
-  const fs::path file = store::alignment_path(request.run, request.device);
+  const fs::path file = request.audit_file();
   if (!fs::exists(file)) throw InputError(file.string() + " is missing. Only a run with --audit keeps it");
   const std::optional<Bytes> alignment = store::find_alignment(file, request.epoch);
   if (!alignment) throw InputError(fmt::format("{} has nothing for epoch {}", file.string(), request.epoch));
   return *alignment;
+}
+
+// The build that made the fix, if it is known and is not this one.
+std::optional<std::string> other_build(const Request& request) {
+  std::string build;
+  if (fs::is_regular_file(request.audit_file())) {
+    build = store::find_answer(request.audit_file(), request.epoch).value_or(store::Answer{}).version;
+  }
+  if (build.empty() && !request.by_hand()) {
+    const auto run = nlohmann::json::parse(std::ifstream(request.run / "run.json"), nullptr, false);
+    if (run.contains("commit") && run["commit"].is_string()) build = run["commit"];
+  }
+  if (build.empty() || build == daemon::built_version() || build == built_commit()) return {};
+  return nlohmann::json(build).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 
 std::string json_of(const hal::Output& output) {
@@ -53,10 +87,14 @@ void replay(const Request& request) {
   std::vector<fs::path> runs = request.other_machines;
   runs.push_back(request.run);
   const std::optional<hal::Fix> fix =
-      device::recompute_fix(recorded_alignment(request), recorded.fix.grids,
-                            [&](const hal::GridId& id) { return store::find_payload(runs, id); });
+      device::recompute_fix(recorded_alignment(request), recorded.fix.grids, [&](const hal::GridId& id) {
+        return request.logs.empty() ? store::find_payload(runs, id)
+                                    : store::find_payload_in_logs(request.logs, id);
+      });
   if (!fix) throw InputError("the grids give no fix");
-  const std::string recomputed = json_of({request.device, request.epoch, hal::Status::kFix, "", *fix});
+  hal::Output output = recorded;
+  output.fix = *fix;
+  const std::string recomputed = json_of(output);
   fmt::print("{}", recomputed);
   if (json_of(client::parse_json(recomputed).output) != json_of(recorded)) {
     throw InputError("that differs from the recorded fix:\n" + json_of(recorded));
@@ -69,12 +107,20 @@ void replay(const Request& request) {
 void add_replay_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("replay", "Recompute a fix from the logged grids that it names");
   const auto request = std::make_shared<Request>();
-  command->add_option("DIR", request->run, "The folder of a run with --audit")->required();
+  command->add_option("DIR", request->run, "The folder of a run with --audit, or one daemon's --audit file")
+      ->required();
   command->add_option("DEVICE", request->device, "The device's id")->required();
   command->add_option("EPOCH", request->epoch, "The fix's epoch")->required();
   command->add_option("--with", request->other_machines, "The folders of the run's other machines");
+  command->add_option("--logs", request->logs, "The data folders of daemons that were started by hand");
   command->callback([request] {
     try {
+      if (const auto build = other_build(*request)) {
+        fmt::print(stderr,
+                   "canopy: the fix was made by build {}, and this is {}. Two builds may differ: replay with "
+                   "that one\n",
+                   *build, daemon::built_version());
+      }
       replay(*request);
     } catch (const InputError& error) {
       fmt::print(stderr, "canopy: not reproduced: {}\n", error.what());

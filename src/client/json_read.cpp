@@ -13,6 +13,7 @@ using Object = simdjson::dom::object;
 
 // The year 2265. It keeps arithmetic on epochs in nanoseconds from overflowing.
 constexpr Epoch kMaxEpoch = 9'000'000'000;
+constexpr std::int64_t kMaxLeapSeconds = 1000;
 constexpr std::int64_t kMaxMonotonicNs = std::int64_t{1} << 61;
 
 [[noreturn]] void refuse(std::string_view name) {
@@ -133,6 +134,9 @@ Line parse_line(Object object) {
     output.reason_code =
         hal::parse_reason(optional_member<std::string_view>(object, "reason_code").value_or(""));
   }
+  output.unlisted_leap_seconds =
+      static_cast<int>(in_range(optional_member<std::int64_t>(object, "unlisted_leap_seconds").value_or(0),
+                                -kMaxLeapSeconds, kMaxLeapSeconds, "unlisted_leap_seconds"));
   line.latency_ms = optional_member<double>(object, "latency_ms");
   if (const auto due_ns = optional_member<std::int64_t>(object, "due_monotonic_ns")) {
     line.due_monotonic_ns = in_range(*due_ns, -kMaxMonotonicNs, kMaxMonotonicNs, "due_monotonic_ns");

@@ -144,6 +144,8 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
   out += R"(,"status":")";
   out += status_name(output.status);
   out += '"';
+  if (output.unlisted_leap_seconds != 0)
+    out += fmt::format(R"(,"unlisted_leap_seconds":{})", output.unlisted_leap_seconds);
   if (latency_ms) put_member<3>(out, R"(,"latency_ms":)", *latency_ms);
   if (due_monotonic_ns) {
     out += R"(,"due_monotonic_ns":)";

@@ -25,6 +25,7 @@ void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
 void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int64_t now_ns) {
   if (device_ == kAnyDevice) device_ = output.device;
   if (output.device != device_) return;
+  unlisted_leap_seconds_ = output.unlisted_leap_seconds;
   // Even an output that comes too late to be used says when the next is due.
   anchor_epoch_ = output.epoch;
   anchor_due_ns_ = due_ns;
@@ -54,7 +55,9 @@ std::optional<std::int64_t> Sequencer::next_deadline_ns() const {
 
 void Sequencer::miss(hal::Reason reason) {
   guessing_ = false;
-  handler_(hal::missed(device_, (*next_)++, reason));
+  hal::Output output = hal::missed(device_, (*next_)++, reason);
+  output.unlisted_leap_seconds = unlisted_leap_seconds_;
+  handler_(output);
 }
 
 std::int64_t Sequencer::due_ns(Epoch epoch) const {

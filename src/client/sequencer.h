@@ -39,6 +39,7 @@ class Sequencer {
   DeviceId device_;
   Handler handler_;
   bool connected_ = true;
+  int unlisted_leap_seconds_ = 0;  // of the latest output, for the lines that are made here
   std::optional<Epoch> next_;
   bool guessing_ = false;  // next_ is from expect(), and no line has been written
   Epoch anchor_epoch_ = 0;

@@ -128,6 +128,7 @@ void Host::run() {
     const LocalNs next = device_.step();
     network_.flush();
     publisher_.flush();
+    publisher_.set_unlisted_leap_seconds(inputs_.unlisted_leap_seconds());
     inputs_.count_frames();
     review();
     sleep_until(next);

@@ -34,6 +34,10 @@ void InputMonitor::count_frames() {
   end_frame_ = end;
 }
 
+int InputMonitor::unlisted_leap_seconds() const {
+  return navigation_ && assistance_ ? gnss::unlisted_leap_seconds(*navigation_, assistance_->time) : 0;
+}
+
 gnss::GpsTime InputMonitor::assisted_time(LocalNs local) const {
   return assistance_ ? assistance_->time + static_cast<double>(local - assistance_->at) / kNsPerSecond
                      : gnss::GpsTime{};

@@ -20,6 +20,7 @@ class InputMonitor final : public hal::Hardware {
 
   // Call after each step of the device.
   void count_frames();
+  int unlisted_leap_seconds() const;
   // `fix` is the latest output, or null unless that is a fix of the present.
   Inputs inputs(const LastOutput* fix) const;
 

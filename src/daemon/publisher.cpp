@@ -6,15 +6,6 @@
 #include "store/alignments.h"
 
 namespace canopy::daemon {
-namespace {
-
-std::string json_line(const hal::Output& output, std::optional<std::int64_t> deadline_ns = {}) {
-  std::string line;
-  client::append_json(line, output, {}, deadline_ns);
-  return line;
-}
-
-}  // namespace
 
 Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea)
     : clock_(clock),
@@ -24,6 +15,13 @@ Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& 
       nmea_(nmea),
       audit_(options.audit) {
   poller.watch(json_port_.fd(), [this] { json_port_.accept(); });
+}
+
+std::string Publisher::json_line(hal::Output output, std::optional<std::int64_t> deadline_ns) const {
+  output.unlisted_leap_seconds = unlisted_leap_seconds_;
+  std::string line;
+  client::append_json(line, output, {}, deadline_ns);
+  return line;
 }
 
 // In an audit, a client must not get a fix that a SIGKILL could still leave without its alignment.

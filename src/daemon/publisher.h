@@ -21,6 +21,7 @@ class Publisher final : public hal::OutputSink {
   // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
   void flush();
 
+  void set_unlisted_leap_seconds(int seconds) { unlisted_leap_seconds_ = seconds; }
   // Fills in the latest output and the counts of clients.
   void describe(Status& status) const;
 
@@ -30,6 +31,7 @@ class Publisher final : public hal::OutputSink {
     LocalNs due = 0;
   };
 
+  std::string json_line(hal::Output output, std::optional<std::int64_t> deadline_ns = {}) const;
   void release();
   void publish_in_time(const hal::Output& output, LocalNs due);
   void publish(const hal::Output& output, LocalNs due);
@@ -39,6 +41,7 @@ class Publisher final : public hal::OutputSink {
   Broadcaster json_port_;
   std::string missed_lines_;
   NmeaPort* nmea_;
+  int unlisted_leap_seconds_ = 0;
   std::optional<LastOutput> last_;
   std::int64_t last_at_ns_ = 0;
   std::filesystem::path audit_;

@@ -14,7 +14,10 @@ std::tm date_of(std::int64_t seconds_since_1980) {
 
 }  // namespace
 
-std::tm utc_of_fix(Epoch epoch) { return date_of(epoch + 1 - gnss::leap_seconds_at({epoch + 1, 0})); }
+std::tm utc_of_fix(const hal::Output& output) {
+  const Epoch end = output.epoch + 1;
+  return date_of(end - gnss::leap_seconds_at({end, 0}) - output.unlisted_leap_seconds);
+}
 
 std::tm gps_date_of_fix(Epoch epoch) { return date_of(epoch + 1); }
 

@@ -3,11 +3,11 @@
 
 #include <ctime>
 
-#include "base/types.h"
+#include "hal/output.h"
 
 namespace canopy::formats {
 
-std::tm utc_of_fix(Epoch epoch);
+std::tm utc_of_fix(const hal::Output& output);
 // On the GPS time scale, which has no leap seconds.
 std::tm gps_date_of_fix(Epoch epoch);
 

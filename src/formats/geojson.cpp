@@ -28,7 +28,7 @@ void GeoJsonWriter::append(std::string& out, const hal::Output& output) {
   out += fmt::format(
       R"({{"type":"Point","coordinates":{}}},"properties":{{"device":"{}","epoch":{},)"
       R"("time":"{:%Y-%m-%dT%H:%M:%S}Z","peers":{},"bound_h_m":{},"bound_v_m":{},"confidence":{}}}}})",
-      stretch_.back(), output.device, output.epoch, utc_of_fix(output.epoch), fix.peers, fix.bound_h_m,
+      stretch_.back(), output.device, output.epoch, utc_of_fix(output), fix.peers, fix.bound_h_m,
       fix.bound_v_m, fix.confidence);
 }
 

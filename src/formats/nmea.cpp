@@ -170,7 +170,7 @@ class FixWriter {
 }  // namespace
 
 void append_nmea(std::string& out, const hal::Output& output) {
-  const std::tm utc = utc_of_fix(output.epoch);
+  const std::tm utc = utc_of_fix(output);
   const std::string time = fmt::format("{:%H%M%S}.00", utc);
   if (output.status == hal::Status::kFix) return FixWriter(out, output.fix).write(time, utc);
   sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);

@@ -48,6 +48,8 @@ struct BarometerSample {
   double height_m = 0;  // above the ellipsoid
   // Where the venue has a reference barometer: the height that it reads, less its surveyed height.
   std::optional<double> reference_error_m = std::nullopt;
+  // The height counts from a datum that the neighbours share but that is not known, as in a local survey.
+  bool relative_only = false;
 };
 
 // Everything new since the last poll.

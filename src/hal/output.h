@@ -63,6 +63,8 @@ struct Output {
   std::string reason;  // unless it is a fix
   Fix fix;             // only if it is one
   Reason reason_code = Reason::kNone;
+  // Added by the host: leap seconds that its navigation data knows, and the table of gnss/time.h does not.
+  int unlisted_leap_seconds = 0;
 };
 
 // Outputs without a position, each with its reason's sentence.

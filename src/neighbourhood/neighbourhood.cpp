@@ -34,6 +34,7 @@ struct Neighbourhood::State {
   StampCheck stamp_check;
   Schedule schedule;
   bool has_peers = false;
+  bool height_is_relative = false;
   double longest_range_m = 0;  // between the places of a pair that has been ranged
 
   // As of the last solve, since slots can change hands after it.
@@ -99,6 +100,7 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
     if (to_ranging(result)) state_->schedule.note_answer(result.peer);
   }
   if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
+  if (!readings.barometer.empty()) state_->height_is_relative = readings.barometer.back().relative_only;
 }
 
 DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers, LocalNs /*now*/) {
@@ -145,7 +147,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
   state.motion.travel_m.head<2>() =
       self.walked_m(fix_instant) - self.walked_m(instant) + drift_m_s * state.travel_s;
-  state.motion.height_m = self.height_m;
+  state.motion.height_m = state.height_is_relative ? std::nullopt : self.height_m;
 }
 
 std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {

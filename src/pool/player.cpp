@@ -20,7 +20,8 @@ device::Settings settings_of(const Receiver& receiver, bool solo) {
 
 Player::Player(const Trial& trial, const Receiver& receiver, bool solo, const run::Folder& folder,
                run::Progress& progress)
-    : receiver_(receiver),
+    : navigation_(trial.navigation),
+      receiver_(receiver),
       start_(receiver.start()),
       samples_(receiver.settings.samples, [&progress](const std::string& text) { progress.say(text); }),
       hardware_(trial, receiver),
@@ -76,7 +77,9 @@ void Player::emit(const hal::Output& output, LocalNs due) {
   if (std::abs(late_s) > kLeastMoveS) start_ = start_ - late_s;
   first_epoch_ = first_epoch_.value_or(std::min(epochs().first, output.epoch));
   const double latency_s = device::kDeadlineS - 1 - static_cast<double>(due - hardware_.now()) / kNsPerSecond;
-  results_.add(output, latency_s * 1000, *first_epoch_);
+  hal::Output dated = output;
+  dated.unlisted_leap_seconds = gnss::unlisted_leap_seconds(navigation_, {output.epoch, 0});
+  results_.add(dated, latency_s * 1000, *first_epoch_);
 }
 
 EpochSpan Player::epochs() const {

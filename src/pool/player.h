@@ -54,6 +54,7 @@ class Player final : private hal::Network, private hal::OutputSink {
   gnss::GpsTime time_of(LocalNs local) const { return start_ + static_cast<double>(local) / kNsPerSecond; }
   void count_on_link(std::size_t datagram_bytes);
 
+  const gnss::NavigationData& navigation_;
   const Receiver& receiver_;
   gnss::GpsTime start_;
   std::optional<Epoch> first_epoch_;  // once the device has named one

@@ -46,14 +46,16 @@ void RecordedHardware::add_assistance() {
       standalone::records_near(trial_.navigation, pending_.assistance->time));
 }
 
-// A surveyed antenna stands still, and its surveyed height serves as a barometer whose only error is the
-// common one.
+// A surveyed antenna stands still. Its height tells it from its peers', and is no more absolute than the
+// rough position.
 void RecordedHardware::add_standing_readings() {
   if (!receiver_.up_m && !trial_.distances.includes(receiver_.id)) return;
   for (; next_motion_ <= now_; next_motion_ += kMotionPeriodNs) {
     pending_.motion.push_back({next_motion_, 0, 0});
     if (receiver_.up_m && next_motion_ % kNsPerSecond == 0) {
-      pending_.barometer.push_back({next_motion_, receiver_.settings.position.height_m + *receiver_.up_m});
+      pending_.barometer.push_back({.at = next_motion_,
+                                    .height_m = receiver_.settings.position.height_m + *receiver_.up_m,
+                                    .relative_only = true});
     }
   }
 }

@@ -48,15 +48,22 @@ std::vector<fs::path> log_folders(const fs::path& run, DeviceId device) {
 }
 
 Bytes find_payload(std::span<const fs::path> runs, const hal::GridId& id) {
+  std::vector<fs::path> folders;
+  for (const fs::path& run : runs)
+    std::ranges::copy(log_folders(run, id.device), std::back_inserter(folders));
+  return find_payload_in_logs(folders, id);
+}
+
+Bytes find_payload_in_logs(std::span<const fs::path> folders, const hal::GridId& id) {
   const std::string name = fmt::format("{}/{}/{}", id.device, id.epoch, id.part);
   std::optional<Bytes> found;
-  for (const fs::path& run : runs) {
-    for (const fs::path& folder : log_folders(run, id.device)) {
-      for (hal::GridRecord& grid : read_log(folder).grids) {
-        if (grid.epoch != id.epoch || grid.part != id.part) continue;
-        if (found && *found != grid.payload) throw InputError("two different grids were logged as " + name);
-        found = std::move(grid.payload);
-      }
+  for (const fs::path& folder : folders) {
+    LogContent log = read_log(folder);
+    if (log.device != 0 && log.device != id.device) continue;
+    for (hal::GridRecord& grid : log.grids) {
+      if (grid.epoch != id.epoch || grid.part != id.part) continue;
+      if (found && *found != grid.payload) throw InputError("two different grids were logged as " + name);
+      found = std::move(grid.payload);
     }
   }
   if (!found) throw InputError("grid " + name + " is not in its sender's log");

@@ -29,5 +29,7 @@ std::vector<std::filesystem::path> log_folders(const std::filesystem::path& run,
 // A grid as its sender logged it, from the folders of a run's machines. Throws InputError if no log holds it,
 // or if two hold different grids of that id.
 Bytes find_payload(std::span<const std::filesystem::path> runs, const hal::GridId& id);
+// The same from data folders, each of any device.
+Bytes find_payload_in_logs(std::span<const std::filesystem::path> folders, const hal::GridId& id);
 
 }  // namespace canopy::store

@@ -60,6 +60,14 @@ TEST_F(Replay, FailsIfTheFixMovedByACentimetre) {
   expect_failure("differs");
 }
 
+TEST_F(Replay, NamesAnotherBuild) {
+  EXPECT_THAT(replay(fixes_.back().epoch).err, Not(HasSubstr("build")));
+  auto run = nlohmann::json::parse(testing::read_text(run_ / "run.json"));
+  run["commit"] = "bd4a0de12345";
+  dir_.write("run/run.json", run.dump());
+  EXPECT_THAT(replay(fixes_.back().epoch).err, HasSubstr("made by build \"bd4a0de12345\""));
+}
+
 TEST_F(Replay, FailsIfTheFixHidesAGrid) {
   fixes_.back().fix.grids.pop_back();
   rewrite_last_fix();

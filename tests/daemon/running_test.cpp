@@ -14,6 +14,7 @@ namespace canopy::daemon {
 namespace {
 
 using ::testing::HasSubstr;
+using ::testing::StartsWith;
 
 Words start_at(double from_now_s) {
   return {"--start-at", std::to_string(standalone::wall_clock_unix_s() + from_now_s)};
@@ -27,7 +28,9 @@ TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
   std::deque<Running> daemons;
   for (int id = 1; id <= 4; ++id) {
     const Words key = id == 4 ? Words{"--key", dir_ / "other.key"} : Words{};
-    daemons.emplace_back(playing(id) + key + Words{"--sensors", file(id, ".sensors.jsonl")} + shared);
+    daemons.emplace_back(playing(id) + key +
+                         Words{"--sensors", file(id, ".sensors.jsonl"), "--audit", file(id, ".audit")} +
+                         shared);
     watch(id);
   }
   for (int id = 1; id <= 3; ++id) {
@@ -42,6 +45,12 @@ TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
       }
     }
   }
+  const auto pooled =
+      std::ranges::find_if(outputs_[1], [](const hal::Output& output) { return output.fix.peers == 2; });
+  const Words replay{"replay",         file(1, ".audit"), "1", std::to_string(pooled->epoch), "--logs",
+                     file(3, ".data"), file(1, ".data")};
+  EXPECT_THAT(testing::run_canopy(replay).err, HasSubstr("is not in its sender's log"));
+  EXPECT_THAT(testing::run_canopy(replay + Words{file(2, ".data")}).err, StartsWith("The same fix"));
   EXPECT_THAT(status(4).value("hint", ""), HasSubstr("another key"));
   for (Running& daemon : daemons) daemon.signal(SIGTERM);
   for (Running& daemon : daemons) EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();

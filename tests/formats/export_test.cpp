@@ -48,6 +48,13 @@ TEST_F(Export, GeoJsonTrackBreaksAtGapsAndAtTheAntimeridian) {
   EXPECT_EQ(features[8]["geometry"]["type"], "Point");
 }
 
+TEST_F(Export, UtcAllowsForALeapSecondNewerThanTheRelease) {
+  hal::Output output = some_fix(kSomeEpoch);
+  output.unlisted_leap_seconds = 1;
+  record({output});
+  EXPECT_THAT(run_canopy({"export", "nmea", run_.path()}).out, HasSubstr("RMC,075959.00,"));
+}
+
 TEST_F(Export, DeviceWithNoFix) {
   record({no_fix(1)});
   EXPECT_TRUE(

@@ -19,6 +19,15 @@ std::string navigation_at(const std::string& utc) {
   return capture::to_rinex(*world.broadcast_navigation());
 }
 
+TEST(Assistant, TimeAllowsForALeapSecondThatOnlyTheFileKnows) {
+  Settings settings;
+  const gnss::GpsTime start = gnss::parse_utc("2031-03-01T08:00:00Z");
+  settings.samples.start = start;
+  gnss::NavigationData navigation;
+  navigation.leap_seconds = gnss::leap_seconds_at(start) + 1;
+  EXPECT_EQ(assistance_at(settings, navigation, 0).time, start + 1);
+}
+
 TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   const testing::Scratch dir;
   auto replace = [&, version = 0](const std::string& text) mutable {
