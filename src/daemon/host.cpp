@@ -47,7 +47,7 @@ std::unique_ptr<hal::Correlator> open_correlator(const Options& options, fronten
 // Playing a recording again would reuse its epochs, which the device refuses one by one.
 std::unique_ptr<standalone::FrontEnd> open_standalone(const Options& options, const hal::GridLog& log) {
   constexpr Epoch kFirstChecked = 3;
-  constexpr Epoch kLastChecked = 60;
+  constexpr Epoch kLastChecked = 3600;
   if (!options.standalone) return nullptr;
   auto front_end = std::make_unique<standalone::FrontEnd>(*options.standalone, note);
   for (Epoch ahead = kFirstChecked; !options.standalone->live() && ahead <= kLastChecked; ++ahead) {

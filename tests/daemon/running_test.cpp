@@ -87,7 +87,7 @@ TEST_F(Daemons, PausedOrKilledOneIsMissedAndComesBack) {
 }
 
 TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
-  generate(1, 8);
+  generate(1, 14);
   Running daemon(playing(1) + Words{"--solo"});
   Running watcher({kCanopy, "watch", file(1, ".socket"), "--epochs", "2"});
   EXPECT_EQ(daemon.ending(), "exit code 0") << daemon.printed();

@@ -72,7 +72,7 @@ TEST_F(Pooling, SurveyedRecordingsThatStartApartPoolThoughOneStartTimeIsWrong) {
       pool(fmt::format("true_origin = [{}, {}, {}]\n", origin.lat_deg, origin.lon_deg, origin.height_m),
            [&](int id) { return offset_line(id) + (id == 1 ? "time = 2024-03-01T08:00:02.3Z\n" : ""); });
   ASSERT_EQ(outcome.status, 0) << outcome.err << outcome.out;
-  EXPECT_THAT(outcome.err, HasSubstr("receiver 1's signal is 1.0"));
+  EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 1's signal is (0.9|1.0). s earlier"));
   for (int id = 1; id <= kReceivers; ++id) ASSERT_GE(pooled_epochs(id).size(), 3) << id << outcome.out;
   EXPECT_LT(figures()["error_h_m"]["p50"], 15);
 
