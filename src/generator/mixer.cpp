@@ -35,7 +35,7 @@ int combs_for(int samples_per_frame) {
     return samples_per_frame % combs != 0;
   };
   // Primes that divide no code's period in milliseconds.
-  for (const int combs : {13, 11, 17, 7, 19, 23, 3}) {
+  for (const int combs : {23, 19, 17, 13, 11, 7, 3}) {
     if (suits(combs)) return combs;
   }
   return 1;

@@ -1,6 +1,6 @@
 // The satellites' part of the analogue signal.
 //
-// A burst's samples are dealt in turn to a dozen or so combs, as in a polyphase filter. A strong signal is
+// A burst's samples are dealt in turn to some twenty combs, as in a polyphase filter. A strong signal is
 // drawn on all of them. A weak one is drawn on a few, at an amplitude that makes up for the rest. Every
 // correlation then has the right mean, and what the gaps add are aliases, spread over the band, which stand
 // in for a small share of the thermal noise.

@@ -117,13 +117,18 @@ void PilotResponse::add_to_grid(const hal::Replica& replica, const Block& block,
   const bool strong = overlap.arrival->power_hz > kLeakFloorHz;
   if (overlap.ahead_ms == 0 && (!strong || std::abs(overlap.ahead_chips[0]) < kPeakReachChips)) {
     std::array<Taps, kRays> peaks;
-    for (int ray = 0; ray < kRays; ++ray)
-      peaks[ray] = static_cast<float>(std::sqrt(signal_.pilot_share)) * shape_.taps(overlap.ahead_chips[ray]);
+    for (int ray = 0; ray < kRays; ++ray) peaks[ray] = shape_.taps(overlap.ahead_chips[ray]);
     for (int q = 0; q < hal::kQuarters; ++q) {
       const Stretches stretches(block[q], nullptr);
       const Arrival& arrival = block[q].slot->arrivals[overlap.which];
+      // The quarter's gain counts every arrival as noise, but the correlator takes its own peak out again.
+      const double own_noise =
+          arrival.power_hz * signal_.pilot_share * shape_.separation_s(signal_.modulation);
+      const auto share =
+          static_cast<float>(std::sqrt(signal_.pilot_share / (1 - own_noise * square(block[q].gain))));
       for (int ray = 0; ray < kRays; ++ray) {
-        const Complex gain = stretches.integrate(relative(arrival.rays[ray].carrier, replica, block, q));
+        const Complex gain =
+            share * stretches.integrate(relative(arrival.rays[ray].carrier, replica, block, q));
         for (int tap = hal::kFirstPilotTap; tap < hal::kFirstPilotTap + hal::kPilotTaps; ++tap)
           grid.cells[q][tap] += gain * peaks[ray][tap];
       }

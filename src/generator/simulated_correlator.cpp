@@ -15,6 +15,10 @@ constexpr int kSamplesPerSlot = hal::kSamplesPerMs * kMsPerSlot;
 constexpr int kHeldMs = 400;
 // Rounding to whole numbers, over the power that gain control holds.
 constexpr double kQuantisationShare = 1 / (12 * square(hal::kSampleRms));
+// A peak above this, in a quarter's noise, is no noise.
+constexpr float kClearPeak = 16;
+// The share of a GPS peak's power that its satellite adds to the measured noise.
+constexpr float kPeakShareOfNoise = 0.8F / gnss::kCodeChips;
 
 // Long codes leave nothing that repeats in another's correlation, so they count as noise. What one GPS code
 // leaves in another does repeat, and is a Term.
@@ -46,7 +50,8 @@ float fill_of(const Block& block) {
 
 bool is_pilot(const hal::Replica& replica) { return gnss::signal_of(replica.system).has_pilot(); }
 
-// The correlator divides by the noise that it measures, of which strong satellites and jammers are parts.
+// The correlator divides by the noise that it measures, of which strong satellites and jammers are parts. It
+// takes the share of a clear peak out again.
 void normalise(std::span<const Term> terms, hal::BlockGrid& grid) {
   std::array<float, hal::kQuarters> excess{};
   for (const Term& term : terms) {
@@ -55,6 +60,9 @@ void normalise(std::span<const Term> terms, hal::BlockGrid& grid) {
   }
   for (int q = 0; q < hal::kQuarters; ++q) {
     if (excess[q] == 0) continue;
+    float peak = 0;
+    for (const Complex& cell : grid.cells[q]) peak = std::max(peak, std::norm(cell));
+    excess[q] = std::max(0.0F, excess[q] - kPeakShareOfNoise * std::max(0.0F, peak - kClearPeak));
     const float scale = std::sqrt(grid.fill[q] / (grid.fill[q] + excess[q]));
     for (Complex& cell : grid.cells[q]) cell *= scale;
   }

@@ -3,11 +3,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "capture/recording_writer.h"
+#include "capture/rinex_writer.h"
 #include "dsp/sample_correlator.h"
 #include "gnss/orbit.h"
 #include "gnss/rinex.h"
 #include "recording/reader.h"
 #include "support/program.h"
+#include "world/constellation.h"
 #include "world/world.h"
 
 namespace canopy::capture {
@@ -90,7 +93,7 @@ TEST(Generate, NavigationFileGivesTheWorldsOrbits) {
   for (const gnss::Ephemeris& record : sent.ephemerides) {
     const gnss::GpsTime time = record.toe + 1000;
     const gnss::SatelliteState state =
-        gnss::satellite_state(*gnss::select_ephemeris(read, record.prn, time), time);
+        gnss::satellite_state(*gnss::select_ephemeris(read, record.id(), time), time);
     EXPECT_LT((state.position - gnss::satellite_state(record, time).position).norm(), 1e-3);
     EXPECT_NEAR(state.clock_s, gnss::satellite_state(record, time).clock_s, 1e-13);
   }
@@ -100,9 +103,43 @@ TEST(Generate, NavigationFileGivesTheWorldsOrbits) {
   }
 }
 
+TEST(Generate, WritesEverySystemsOrbitsAndTheCodesThatItUsed) {
+  const Scratch scratch;
+  const auto scenario = scratch.write("all.toml", "systems = ['G', 'E', 'C']\n[[venue]]\ndevices = 1");
+  const world::World world(world::load_scenario(scenario));
+  write_recording(world, {.from_s = 0, .seconds = 0.001, .stem = scratch / "sky"});
+  EXPECT_EQ(*gnss::read_galileo_codes(scratch / "sky.galileo.txt").galileo(), *world.codes().galileo());
+  EXPECT_EQ(gnss::read_navigation(scratch / "sky.rnx").ephemerides.size(),
+            world.broadcast_navigation()->ephemerides.size());
+}
+
+TEST(RinexWriter, KeepsEveryMessageOfEverySystem) {
+  const gnss::GpsTime start{2304 * gnss::kSecondsPerWeek, 0};
+  for (const double a_dot : {0.0, 0.05}) {
+    gnss::NavigationData data = world::built_in_constellation(start - 100, start, gnss::SystemSet::all());
+    data.ephemerides.back().a_dot = a_dot;
+    data.ephemerides.front().accuracy_m = 16;
+    data.next_leap_seconds = 19;
+    data.next_leap = start + 19;
+    const gnss::NavigationData read = gnss::parse_navigation(to_rinex(data), "nav");
+    ASSERT_EQ(read.ephemerides.size(), data.ephemerides.size());
+    for (std::size_t k = 0; k < data.ephemerides.size(); ++k) {
+      const gnss::SatelliteState sent = gnss::satellite_state(data.ephemerides[k], start);
+      const gnss::SatelliteState state = gnss::satellite_state(read.ephemerides[k], start);
+      EXPECT_EQ(read.ephemerides[k].id(), data.ephemerides[k].id());
+      EXPECT_LT((state.position - sent.position).norm(), 1e-3);
+      EXPECT_NEAR(state.clock_s, sent.clock_s, 1e-13);
+    }
+    EXPECT_EQ(read.ephemerides.front().accuracy_m, 16);
+    EXPECT_EQ(read.next_leap, data.next_leap);
+    EXPECT_NEAR(read.ionosphere.beta[3] / data.ionosphere.beta[3], 1, 1e-4);
+  }
+}
+
 TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
   const Scratch scratch;
   ASSERT_EQ(generate(scratch / "sky", {"--seconds", "0.01"}).status, 0);
+  const auto files_before = std::distance(std::filesystem::directory_iterator(scratch.path()), {});
   const std::string before = read_text(scratch / "sky.sigmf-data");
   const std::vector<std::pair<std::vector<std::string>, std::string>> requests{
       {{"--device", "2"}, "no device 2"},
@@ -118,7 +155,7 @@ TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
   }
   EXPECT_THAT(generate(scratch / "absent/sky", {}).err, HasSubstr("absent/sky.sigmf-data: No such file"));
   EXPECT_TRUE(read_text(scratch / "sky.sigmf-data") == before);
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), 5);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), files_before);
 }
 
 }  // namespace

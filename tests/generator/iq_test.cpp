@@ -219,7 +219,7 @@ TEST(Iq, NoiseIsWhiteAndNormal) {
   EXPECT_NEAR(parts.mean(), 0, 0.003);
   EXPECT_NEAR(parts.variance(), 1, 0.005);
   EXPECT_NEAR(parts.raw(4), 3, 0.03);
-  for (const std::size_t lag : {0, 1, 2, 4, 13, 32, 64, 256, 2048, 10240}) {
+  for (const std::size_t lag : {0, 1, 2, 4, 23, 32, 64, 256, 2048, 10240}) {
     Value plain;
     Value conjugate;
     for (std::size_t k = lag; k < samples.size(); ++k) {

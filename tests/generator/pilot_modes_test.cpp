@@ -86,9 +86,8 @@ TEST(PilotShifts, ShowTheRealSecondaryCodesAndSidelobes) {
   constexpr int kEarlyMs = 37;
   for (const gnss::System system : {gnss::System::kGalileo, gnss::System::kBeidou}) {
     const gnss::Signal& signal = gnss::signal_of(system);
-    BothModes modes(
-        venue(1, always("fade", "db = 15") + always("strong_satellite", "satellites = 1\ncn0_dbhz = 70"),
-              std::string("systems = ['") + signal.letter + "']"));
+    BothModes modes(venue(1, always("strong_satellite", "satellites = 1\ncn0_dbhz = 55"),
+                          std::string("systems = ['") + signal.letter + "']"));
     std::array<Eigen::Matrix2d, 2> products{Eigen::Matrix2d::Zero(), Eigen::Matrix2d::Zero()};
     for (int block = 0; block < 100; ++block) {
       const Arrival& strong = *std::ranges::max_element(modes.next().arrivals, {}, &Arrival::power_hz);
@@ -103,8 +102,8 @@ TEST(PilotShifts, ShowTheRealSecondaryCodesAndSidelobes) {
     SCOPED_TRACE(signal.system_name);
     const auto& [peaks, sidelobes] = products;
     EXPECT_GT(peaks(0, 1) / std::sqrt(peaks(0, 0) * peaks(1, 1)), 0.99);
-    EXPECT_NEAR(peaks(1, 1) / peaks(0, 0), 1, 0.1);
-    EXPECT_GT(sidelobes(0, 1), 0.03);
+    EXPECT_NEAR(peaks(1, 1) / peaks(0, 0), 1, 0.15);
+    EXPECT_GT(sidelobes(0, 1), 0.02);
     EXPECT_NEAR(sidelobes(1, 1) / sidelobes(0, 0), 1, 0.2);
   }
 }

@@ -1,1 +1,1 @@
-canopy_test(gnss canopy_gnss)
+canopy_test(gnss canopy_gnss ${CMAKE_DL_LIBS})

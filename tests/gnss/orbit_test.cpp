@@ -2,11 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
-
 #include "gnss/geodesy.h"
 #include "gnss/rinex.h"
-#include "support/data.h"
+#include "precise.h"
 
 namespace canopy::gnss {
 namespace {
@@ -16,7 +14,9 @@ Ephemeris made_up() {
 }
 
 TEST(Orbit, RatesAreTheDerivativesOfTheValues) {
-  const Ephemeris eph = made_up();
+  Ephemeris eph = made_up();
+  eph.a_dot = 0.05;
+  eph.delta_n_dot = 2e-13;
   for (const double since_s : {-7000.0, 0.0, 3333.3}) {
     const GpsTime time = eph.toe + since_s;
     const SatelliteState before = satellite_state(eph, time - 0.5);
@@ -86,34 +86,51 @@ TEST(Vetting, DropsWhatIsUnhealthyOrNoGpsOrbit) {
   for (const Ephemeris& eph : records) EXPECT_THAT(kept_hours({eph}), ::testing::IsEmpty());
 }
 
-struct Precise {
-  GpsTime time;
-  int prn = 0;
-  Vec3 position;
-};
-
-// The file has a record every 15 minutes, from the start of 2010-07-01 in GPS time.
-std::vector<Precise> read_precise() {
-  std::ifstream file(testing::outside_data("nav/igs15904.sp3"));
-  std::vector<Precise> records;
-  GpsTime time{1590 * kSecondsPerWeek + 345600 - 900, 0};
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with("* ")) time.seconds += 900;
-    if (!line.starts_with("PG")) continue;
-    Precise& record = records.emplace_back(Precise{time, 0, Vec3::Zero()});
-    std::istringstream(line.substr(2)) >> record.prn >> record.position.x() >> record.position.y() >>
-        record.position.z();
-    record.position *= 1000;
-  }
-  return records;
+std::vector<Ephemeris> every_two_hours() {
+  return {made_up(), reissued(made_up(), 7200), reissued(made_up(), 14400)};
 }
 
-Eigen::ArrayXd orbit_errors_m(const NavigationData& data) {
+// The toe, in hours, of the record that is used at each whole hour and a minute from the first; -1 for none.
+std::vector<double> hours_used(std::vector<Ephemeris> records) {
+  const NavigationData data = vetted({std::move(records), {}, 18});
+  std::vector<double> hours;
+  for (int hour = 0; hour <= 5; ++hour) {
+    const GpsTime time = made_up().toe + 3600 * hour + 60;
+    const Ephemeris* record = select_ephemeris(data, made_up().id(), time);
+    EXPECT_EQ(select_ephemerides(data, time),
+              record != nullptr ? std::vector{record} : std::vector<const Ephemeris*>());
+    hours.push_back(record != nullptr ? (record->toe - made_up().toe) / 3600 : -1);
+  }
+  return hours;
+}
+
+TEST(Selection, NoOtherRecordStandsInWhileOneThatIsUnusableIsOnTheAir) {
+  EXPECT_THAT(hours_used(every_two_hours()), ::testing::ElementsAre(0, 2, 2, 4, 4, 4));
+  for (const int fault : {0, 1, 2}) {
+    std::vector<Ephemeris> records = every_two_hours();
+    if (fault != 1) records[1].health = 63;
+    if (fault == 1) records[1].accuracy_m = kNoAccuracyPredictionM;
+    if (fault == 2) records[1].sqrt_a = 0;
+    EXPECT_THAT(hours_used(records), ::testing::ElementsAre(-1, -1, -1, 4, 4, 4)) << fault;
+  }
+}
+
+TEST(Selection, APoorRecordIsUsedWithItsSigma) {
+  Ephemeris record = made_up();
+  EXPECT_EQ(excess_sigma_m(record), 0);
+  record.accuracy_m = 16;
+  EXPECT_NEAR(excess_sigma_m(record), 15.9, 0.1);
+  EXPECT_EQ(hours_used({record}).front(), 0);
+}
+
+Eigen::ArrayXd orbit_errors_m(const NavigationData& data, const char* precise_file = "nav/igs15904.sp3",
+                              System system = System::kGps) {
   std::vector<double> errors;
-  for (const Precise& precise : read_precise()) {
-    if (const Ephemeris* eph = select_ephemeris(data, precise.prn, precise.time)) {
+  for (const Precise& precise : read_precise(precise_file)) {
+    const Ephemeris* eph =
+        precise.id.system == system ? select_ephemeris(data, precise.id, precise.time) : nullptr;
+    if (eph != nullptr)
       errors.push_back((satellite_state(*eph, precise.time).position - precise.position).norm());
-    }
   }
   return Eigen::Map<Eigen::ArrayXd>(errors.data(), std::ssize(errors));
 }
@@ -137,6 +154,30 @@ TEST_F(RealOrbits, AgreeWithThePreciseOnesOnceTheWrongRecordIsVettedOut) {
   EXPECT_EQ(errors_m.size(), 30 * 96);
   EXPECT_LT(rms_m, 2.0);
   EXPECT_LT(errors_m.maxCoeff(), 6.0);
+}
+
+TEST_F(RealOrbits, OfEverySystemAgreeWithThePreciseOnes) {
+  const NavigationData data =
+      vetted(read_navigation(testing::outside_data("nav/MOJN00DNK_R_20201770000_01D_MN.rnx")));
+  for (const auto& [system, rms_m] :
+       {std::pair(System::kGps, 1.40), {System::kGalileo, 0.91}, {System::kBeidou, 1.24}}) {
+    const Eigen::ArrayXd errors_m = orbit_errors_m(data, "nav/Sta21114.sp3", system);
+    EXPECT_GT(errors_m.size(), 900);
+    EXPECT_NEAR(std::sqrt(errors_m.square().mean()), rms_m, 0.02);
+    EXPECT_LT(errors_m.maxCoeff(), 5);
+  }
+}
+
+TEST_F(RealOrbits, FromBeidousOwnMessageAgreeButForOneWrongRecord) {
+  constexpr const char* kPrecise = "nav/COD0MGXFIN_20232230000_01D_05M_ORB.SP3";
+  NavigationData data = vetted(read_navigation(testing::outside_data("nav/NAV223.23p")));
+  EXPECT_GT(orbit_errors_m(data, kPrecise, System::kBeidou).maxCoeff(), 1e7);
+  std::erase_if(data.ephemerides, [](const Ephemeris& eph) {
+    return eph.id() == SatelliteId{System::kBeidou, 20};
+  });
+  const Eigen::ArrayXd errors_m = orbit_errors_m(data, kPrecise, System::kBeidou);
+  EXPECT_GT(errors_m.size(), 500);
+  EXPECT_NEAR(std::sqrt(errors_m.square().mean()), 1.29, 0.02);
 }
 
 }  // namespace

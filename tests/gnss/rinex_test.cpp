@@ -98,6 +98,47 @@ TEST(Rinex, NamesTheLineAndTheCause) {
   EXPECT_THAT(parse_error("<html>Please log in</html>"), HasSubstr("not RINEX"));
 }
 
+TEST_P(RinexVersion, ReadsFilesThatWereJoined) {
+  EXPECT_EQ(parse_navigation(text + sample(3) + text, "nav").ephemerides.size(), 3);
+}
+
+TEST(Rinex, ReadsExponentsOfThreeDigits) {
+  const std::string text = replaced(sample(3), "-2.500000000000E-12 0.000000000000E\\+00",
+                                    "-0.250000000000-011 0.499063314480-369");
+  ASSERT_NE(text, sample(3));
+  expect_the_sample(parse_navigation(text, "nav"));
+}
+
+TEST(Rinex, SaysToUncompressAZFile) {
+  EXPECT_THAT(parse_error("\x1F\x9D\x90 "), HasSubstr("uncompress it first"));
+}
+
+TEST(Rinex, ReadsTheAccuracy) {
+  const auto with_accuracy = [](const char* field) {
+    return parse_navigation(replaced(sample(3), " 2.000000000000E\\+00 0.0", field), "nav").ephemerides.at(0);
+  };
+  EXPECT_EQ(with_accuracy(" 1.130000000000E+01 0.0").accuracy_m, 11.3);
+  EXPECT_FALSE(usable(with_accuracy(" 8.192000000000E+03 0.0")));
+  EXPECT_FALSE(usable(with_accuracy("-1.000000000000E+00 0.0")));
+}
+
+TEST(Rinex, TheHeaderCanTellOfALeapSecondThatTheTableLacks) {
+  const auto unlisted = [](std::string fields, GpsTime time) {
+    fields.resize(60, ' ');
+    const std::string text = replaced(replaced(sample(3), ".*LEAP SECONDS *\n", ""), " {60}END OF HEADER",
+                                      (fields + "LEAP SECONDS\n$&").c_str());
+    return unlisted_leap_seconds(parse_navigation(text, "nav"), time);
+  };
+  EXPECT_EQ(unlisted("    18", kToe), 0);
+  EXPECT_EQ(unlisted("    19", kToe), 1);
+  EXPECT_EQ(unlisted("    17", kToe), 0);
+  EXPECT_EQ(unlisted("    17    18  1929     7", kToe), 0);
+  const GpsTime midnight{2304 * kSecondsPerWeek + 18, 0};
+  EXPECT_EQ(unlisted("    18    19  2303     7", midnight - 1), 0);
+  EXPECT_EQ(unlisted("    18    19  2303     7", midnight + 1), 1);
+  EXPECT_EQ(unlisted("    18    17  2303     7", midnight), -1);
+}
+
 TEST(Rinex, AToeJustAcrossTheWeekStaysBesideItsToc) {
   const std::string text =
       replaced(replaced(sample(3), "G07 2024 03 01 08 00 00", "G07 2024 03 02 23 59 44"), "4\\.608", "0.000");
@@ -140,6 +181,17 @@ TEST_F(RealRinex, ReadsEveryGpsRecordOfEachVersion) {
     EXPECT_EQ(data.leap_seconds, leap_seconds) << name;
     EXPECT_GE(std::ranges::count(vetted(data).ephemerides, System::kGps, &Ephemeris::system), records - 1)
         << name;
+  }
+}
+
+TEST_F(RealRinex, ReadsTheMessagesThatServeL1) {
+  for (const auto& [name, galileo, beidou] :
+       {std::tuple("nav/MOJN00DNK_R_20201770000_01D_MN.rnx", 821, 344),
+        std::tuple("nav/KMS300DNK_R_20221591000_01H_MN.rnx", 55, 33), std::tuple("nav/NAV223.23p", 127, 70),
+        std::tuple("iq/snapper_w00_nav.rnx", 14, 8)}) {
+    const NavigationData data = read_navigation(testing::outside_data(name));
+    EXPECT_EQ(std::ranges::count(data.ephemerides, System::kGalileo, &Ephemeris::system), galileo) << name;
+    EXPECT_EQ(std::ranges::count(data.ephemerides, System::kBeidou, &Ephemeris::system), beidou) << name;
   }
 }
 
