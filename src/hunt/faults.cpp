@@ -154,6 +154,8 @@ void Faults::ride() {
                                ? genome_.uniform("ride speed", 30, world::kMaxCarryMS)
                                : genome_.scale("ride speed", 0.5, 30);
   carry.speed_m_s = genome_.chance("ride is east", 0.5) ? speed_m_s : -speed_m_s;
+  // There and back, so that a series of rides stays in reach.
+  if (scenario_.events.size() % 2 == 1) carry.speed_m_s = -carry.speed_m_s;
   if (genome_.chance("ride is smooth", 0.4)) carry.accel_m_s2 = genome_.scale("ride acceleration", 0.02, 10);
   add(carry);
 }

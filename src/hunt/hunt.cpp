@@ -2,15 +2,41 @@
 
 #include <algorithm>
 
-#include "check/promises.h"
 #include "hunt/threats.h"
 
 namespace canopy::hunt {
 namespace {
 
-// Most scenarios give a third of the bound, whatever is changed. The nearer a climb has come, the more failed
-// mutations it is worth.
-int patience(double best) { return static_cast<int>(std::clamp(30 * (best - 0.4), 1.0, 15.0)); }
+// Noise alone takes the worst fix of any scenario to about 0.4 of its bound, which hides a fault that has
+// only begun to work. So the score adds the largest share of a bound that is taken by error beyond what noise
+// explains.
+double score(const check::Tally& tally) {
+  constexpr double kNoiseM = 20;
+  const auto metres = [](int cell) { return std::pow(10, (cell + 0.5) / check::kPlotCellsPerDecade); };
+  double beyond_noise = 0;
+  for (const auto& [cell, count] : tally.plot)
+    beyond_noise = std::max(beyond_noise, (metres(cell.second) - kNoiseM) / metres(cell.first));
+  return tally.error_over_bound.value + beyond_noise;
+}
+
+// The higher a climb has come, the more failed mutations it is worth. Most end after two.
+int patience(double best_score) { return static_cast<int>(std::clamp(20 * (best_score - 0.65), 1.0, 15.0)); }
+
+// A scenario of minutes costs as much as ten others, so it runs in full only if its start has fixes.
+check::Tally judge_unless_barren(const world::World& world, bool solo, int size, const Judge& judge) {
+  constexpr double kTrialS = 30;
+  constexpr double kLeastFixesPerSecond = 0.25;
+  if (world.scenario().duration_s * world.device_count() < 2 * size ||
+      world.scenario().duration_s < 3 * kTrialS)
+    return judge(world, solo);
+  world::Scenario start = world.scenario();
+  start.duration_s = kTrialS;
+  const check::Tally trial = judge(world::World(start), false);
+  if (static_cast<double>(trial.fixes) < kLeastFixesPerSecond * static_cast<double>(trial.device_seconds) &&
+      trial.breaches() == 0)
+    return trial;
+  return judge(world, solo);
+}
 
 std::vector<std::string> threats_of(const sweep::Setup& setup) {
   return setup.focus.empty() ? threat_names() : setup.focus;
@@ -33,22 +59,22 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
   totals.seeds = {seed};
 
   Genome best(key);
-  double best_ratio = -1;
+  double best_score = -1;
   std::set<std::string> tried;
-  for (int step = 0, failed = 0; step < setup.steps && failed <= patience(best_ratio) && best_ratio <= 1;
-       ++step) {
+  for (int step = 0, failed = 0;
+       step < setup.steps && failed <= patience(best_score) && totals.tally.violations == 0; ++step) {
     Genome genome = step == 0 ? best : best.mutated(key.with(step));
     const world::World world(aimed_scenario(threat, threats_of(setup), genome, systems, setup.size));
     // A mutation that changes nothing would count the same fixes twice.
     if (!tried.insert(to_toml(world.scenario())).second) continue;
-    const check::Tally tally = judge(world, threat == kAlone);
+    const check::Tally tally = judge_unless_barren(world, threat == kAlone, setup.size, judge);
     totals.add(seed, world, tally, {"threat " + threat, sweep::systems_kind(systems)});
-    if (tally.error_over_bound.value <= best_ratio) {
+    if (score(tally) <= best_score) {
       ++failed;
       continue;
     }
     best = std::move(genome);
-    best_ratio = tally.error_over_bound.value;
+    best_score = score(tally);
     failed = 0;
   }
   return totals;

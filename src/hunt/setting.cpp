@@ -18,12 +18,12 @@ void draw_sky(Genome& genome, Scenario& scenario) {
   scenario.seed = genome.integer("people", 0, 999'999);
   scenario.start_unix_s = kFirstUnixS + genome.integer("start", 0, 900'000'000);
   scenario.origin.lat_deg = genome.uniform("latitude", -88, 88);
-  if (genome.chance("has high mask", 0.2)) scenario.elevation_mask_deg = genome.uniform("mask", 7, 25);
+  if (genome.chance("has high mask", 0.1)) scenario.elevation_mask_deg = genome.uniform("mask", 7, 25);
 }
 
 void draw_link(Genome& genome, world::LinkSettings& link) {
   enum { kUsual, kThin, kStarved, kLossy, kSlow, kShort };
-  switch (genome.pick("link", {50, 15, 12, 10, 7, 6})) {
+  switch (genome.pick("link", {60, 14, 10, 7, 5, 4})) {
     case kThin:
       link.kbit_s = genome.scale("thin link", 30, 100);
       break;
@@ -48,6 +48,10 @@ void draw_radios(Genome& genome, Scenario& scenario) {
   enum { kIdeal, kDistanceOnly, kSharedAir, kHandsets };
   const int radios = genome.pick("radios", {60, 15, 10, 15});
   scenario.ranging.timestamps = radios == kIdeal || radios == kSharedAir;
+  if (radios == kIdeal && genome.chance("has mixed radios", 0.15)) {
+    scenario.ranging.distance_only = genome.uniform("distance only", 0, 0.7);
+    scenario.ranging.foreign_timestamps = genome.uniform("foreign timestamps", 0, 0.3);
+  }
   if (radios == kSharedAir || radios == kHandsets) {
     scenario.link.multicast = genome.chance("multicast", 0.8);
     scenario.link.air_mbit_s = 6;
@@ -62,6 +66,7 @@ void draw_radios(Genome& genome, Scenario& scenario) {
   scenario.ranging.blocked_excess_m = genome.up_to("blocked excess", 0, limits.blocked_excess_m);
   scenario.ranging.blocked = genome.uniform("blocked", 0, 1);
   if (genome.chance("has cheap clocks", 0.1)) scenario.clock = {{-20, 20}, {-10, 10}};
+  if (genome.chance("has cheap tuners", 0.1)) scenario.clock.carrier_offset_hz = {-500, 500};
 }
 
 Interval levels_dbhz(double low) { return {low, low + 5}; }
@@ -73,7 +78,7 @@ Venue draw_building(Genome& genome, gnss::SystemSet systems) {
   venue.rician_k_db = genome.up_to("rician", 8, limits.least_rician_k_db);
   venue.echo_delay_m = genome.up_to("echo delay", 5, limits.echo_delay_m);
   venue.shared_excess_m = genome.up_to("shared excess", 0, limits.shared_excess_m);
-  if (genome.chance("has blocked sky", 0.25)) {
+  if (genome.chance("has blocked sky", 0.15)) {
     const double from_deg = genome.integer("blocked from", 0, 359);
     venue.sky_blocked_deg = {from_deg, from_deg + genome.integer("blocked span", 40, 190)};
   }
@@ -109,7 +114,7 @@ std::vector<Venue> draw_hall(Genome& genome, Shape shape, Venue hall, int device
   hall.devices.low = hall.devices.high = devices;
   // The level at which the hall can just fix falls with its size.
   const double least_dbhz = std::max(3.0, std::round(25 - 7 * std::log10(devices)));
-  hall.cn0_dbhz = levels_dbhz(least_dbhz + genome.scale("hall level", 3, 28) - 4);
+  hall.cn0_dbhz = levels_dbhz(least_dbhz + genome.scale("hall level", 5, 28) - 4);
   hall.floors = shape == Shape::kTower ? genome.integer("floors", 6, 40) : genome.integer("floors", 1, 3);
   if (shape == Shape::kLine) return line_of(genome, hall);
   const bool narrow = shape == Shape::kHuddle || shape == Shape::kTower;

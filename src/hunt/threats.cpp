@@ -33,7 +33,8 @@ constexpr std::array<Threat, 11> kThreats{{
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {
   const int few = threat.needs_ten ? 0 : 15;
   const int alone = threat.name == kAlone ? 0 : few;
-  return static_cast<Shape>(genome.pick("shape", {35, 10, 6, 8, 10, small ? 0 : 8, 8, few, alone}));
+  return static_cast<Shape>(
+      genome.pick("shape", {35, 10, 6, 8, 10, small ? 0 : 8, threat.needs_ten ? 8 : 15, few, alone}));
 }
 
 // From the first instant, during the cold start, or once all has settled; and briefly, or to the end.
@@ -45,6 +46,22 @@ world::Interval draw_span(Genome& genome, double duration_s) {
   const double rest_s = duration_s - from_s;
   return {from_s,
           from_s + (genome.chance("lasts to the end", 0.7) ? rest_s : genome.scale("lasts", 0.5, rest_s))};
+}
+
+// Many wrong fixes come as a fault starts or ends, and each spell draws its own devices, direction and
+// instant.
+std::vector<world::Interval> draw_spells(Genome& genome, world::Interval span_s) {
+  constexpr int kMostSpells = 25;
+  if (genome.chance("is one spell", 0.6)) return {span_s};
+  const double period_s = genome.scale("spell period", 4, 25);
+  const double for_s = (period_s - 1) * genome.uniform("spell share", 0.15, 0.85);
+  std::vector<world::Interval> spells_s;
+  for (int k = 0; k < kMostSpells && span_s.low + k * period_s < span_s.high; ++k) {
+    const double from_s =
+        std::round(100 * (span_s.low + k * period_s + (k == 0 ? 0 : world::Key(k).uniform()))) / 100;
+    spells_s.push_back({from_s, from_s + for_s});
+  }
+  return spells_s;
 }
 
 }  // namespace
@@ -80,8 +97,10 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     if (genome.chance("has weak hall", 0.6)) scenario.venues.front().cn0_dbhz = {hall_dbhz, hall_dbhz + 5};
   }
 
-  Faults faults(genome, scenario, draw_span(genome, scenario.duration_s));
-  (faults.*threat->add)();
+  const world::Interval span_s = draw_span(genome, scenario.duration_s);
+  for (const world::Interval spell_s : draw_spells(genome, span_s))
+    (Faults(genome, scenario, spell_s).*threat->add)();
+  Faults faults(genome, scenario, span_s);
   if (genome.chance("has second threat", 0.3)) {
     const Threat& second = *std::ranges::find(
         kThreats, others[genome.integer("second threat", 0, static_cast<int>(others.size()) - 1)],

@@ -53,6 +53,9 @@ void draw_hardware(Dice& dice, const world::EnvelopeLimits& limits, Scenario& sc
   if (dice.chance(0.1)) scenario.assist.frequency_ppm = dice.scale(0.02, 0.3);
   scenario.ranging.timestamps = dice.chance(0.75);
   if (dice.chance(0.15)) scenario.ranging.range_m = dice.scale(20, 200);
+  if (dice.chance(0.1)) scenario.ranging.distance_only = dice.uniform(0, 1);
+  if (dice.chance(0.05)) scenario.ranging.foreign_timestamps = dice.uniform(0, 0.5);
+  if (dice.chance(0.1)) scenario.clock.carrier_offset_hz = {-500, 500};
   scenario.link.multicast = dice.chance(0.25);
   if (dice.chance(scenario.link.multicast ? 0.7 : 0.05)) scenario.link.air_mbit_s = dice.scale(2, 54);
 }

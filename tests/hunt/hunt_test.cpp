@@ -66,6 +66,10 @@ check::Tally planted_flaw(const world::World& world, bool /*solo*/) {
   check::Tally tally;
   tally.fixes = 10;
   tally.error_over_bound = {0.7 + 0.3 * nearness / 2.75, 1, world.first_epoch()};
+  const auto cell = [](double metres) {
+    return static_cast<int>(check::kPlotCellsPerDecade * std::log10(metres));
+  };
+  tally.plot[{cell(200), cell(200 * tally.error_over_bound.value)}] = 1;
   if (tally.error_over_bound.value > 1) {
     tally.violations = 1;
     tally.breach("bounds", "planted");
@@ -82,10 +86,10 @@ sweep::Totals hunted(int steps, int seeds) {
 }
 
 TEST(Climb, FindsAPlantedFlawMoreOftenThanAsManyBlindDraws) {
-  const sweep::Totals climbed = hunted(200, 30);
+  const sweep::Totals climbed = hunted(200, 15);
   const sweep::Totals blind = hunted(1, static_cast<int>(climbed.scenarios));
   EXPECT_EQ(climbed.tally.fixes, 10 * climbed.scenarios);
-  EXPECT_GT(climbed.failed, blind.failed);
+  EXPECT_GT(climbed.failed, 2 * blind.failed);
   ASSERT_FALSE(climbed.failures.empty());
   const sweep::Failure& failure = climbed.failures.front();
   EXPECT_EQ(planted_flaw(world::World(world::parse_scenario(failure.toml)), false).violations, 1);

@@ -24,10 +24,11 @@ TEST(Scenario, DefaultsAreTheDocumentedOnes) {
     "link": {"kbit_s": 300, "range_m": 300, "delay_ms": [50, 300], "loss": 0.02, "duplicate": 0.005,
              "multicast": false},
     "clock": {"offset_ppm": [-2, 2], "ramp_ppb_s": [-2, 2], "carrier_offset_hz": [0, 0]},
-    "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true},
+    "ranging": {"sigma_m": 1, "blocked": 0.3, "blocked_excess_m": 4, "timestamps": true,
+                "distance_only": 0, "foreign_timestamps": 0},
     "assist": {"position_m": 300, "time_ms": 20, "frequency_ppm": 0.1},
     "venue": [{"name": "central", "east_m": 0, "north_m": 0, "radius_m": 120, "floors": 2, "devices": [40, 40],
-               "height_m": 0,
+               "height_m": 0, "reference_pressure": false,
                "copies": 1, "spacing_m": 1000, "cn0_dbhz": [15, 20], "rician_k_db": 3, "echo_delay_m": 15,
                "shared_excess_m": 3, "sky_blocked_deg": [0, 0], "walking": 0.6, "churn_per_min": 0.1}],
     "event": [{"at_s": 60, "for_s": 10, "kind": "kill", "share": 1, "disk": "keep", "clock_step_s": 0}]})");
