@@ -56,20 +56,22 @@ std::vector<Outcomes> run_seeds(const Case& example, const Options& options) {
 void print_header() {
   fmt::print(
       "{:16} {:>6} | {:>5} {:>5} {:>6} | {:>5} {:>5} {:>5} {:>4} | {:>5} {:>5} {:>5} | {:>5} {:>5} | {:>5} "
-      "{:>5} | {:>5}\n",
+      "{:>5} | {:>5} | {:>5} {:>5} {:>5} causes\n",
       "case", "pooled", "e50", "e95", "stated", "b50", "b95", "e/b", "over", "clk95", "/sig", "wrong",
-      "ppb95", "/sig", "off95", "vel95", "ms");
+      "ppb95", "/sig", "off95", "vel95", "ms", "amb", "ride", "bv");
 }
 
 // Errors and bounds leave out the first seconds of a process. Their worst ratio and the wrong clocks do not.
 void print_row(const std::string& name, const Outcomes& outcomes, double least_age_s) {
   std::vector<double> errors, expected, bounds, clocks, clock_ratios, rates, rate_ratios, offsets, velocities;
   double worst = 0, cpu_s = 0, heard = 1e-9;
+  std::vector<double> ambiguities, rides, verticals;
+  std::array<int, 6> causes{};
   int over = 0, wrong_clocks = 0;
   for (const Outcome& outcome : outcomes) {
     cpu_s += outcome.cpu_s / static_cast<double>(outcomes.size());
     if (outcome.covered && !outcome.pooled.empty()) {
-      const double ratio = std::max(outcome.horizontal_m() / outcome.bound_m,
+      const double ratio = std::max(outcome.horizontal_m() / outcome.allowed_m(),
                                     std::abs(outcome.error_m.z()) / outcome.vertical_bound_m);
       worst = std::max(worst, ratio);
       over += ratio <= 1 ? 0 : 1;
@@ -81,6 +83,10 @@ void print_row(const std::string& name, const Outcomes& outcomes, double least_a
     errors.push_back(outcome.horizontal_m());
     expected.push_back(outcome.expected_m);
     bounds.push_back(outcome.bound_m);
+    ambiguities.push_back(outcome.ambiguity_m);
+    rides.push_back(outcome.ride_m);
+    verticals.push_back(outcome.vertical_bound_m);
+    ++causes[static_cast<int>(outcome.cause)];
     for (const PeerError& peer : outcome.pooled) {
       clocks.push_back(std::abs(peer.clock_m));
       clock_ratios.push_back(clocks.back() / peer.clock_sigma_m);
@@ -92,11 +98,12 @@ void print_row(const std::string& name, const Outcomes& outcomes, double least_a
   }
   fmt::print(
       "{:16} {:6.3f} | {:5.2f} {:5.1f} {:6.2f} | {:5.1f} {:5.1f} {:5.2f} {:4} | {:5.2f} {:5.2f} {:5} | "
-      "{:5.1f} {:5.2f} | {:5.1f} {:5.2f} | {:5.2f}\n",
+      "{:5.1f} {:5.2f} | {:5.1f} {:5.2f} | {:5.2f} | {:5.1f} {:5.1f} {:5.1f} {}\n",
       name, static_cast<double>(clocks.size()) / heard, quantile(errors, 0.5), quantile(errors, 0.95),
       quantile(expected, 0.5), quantile(bounds, 0.5), quantile(bounds, 0.95), worst, over,
       quantile(clocks, 0.95), quantile(clock_ratios, 0.95), wrong_clocks, quantile(rates, 0.95),
-      quantile(rate_ratios, 0.95), quantile(offsets, 0.95), quantile(velocities, 0.95), 1e3 * cpu_s);
+      quantile(rate_ratios, 0.95), quantile(offsets, 0.95), quantile(velocities, 0.95), 1e3 * cpu_s,
+      quantile(ambiguities, 0.5), quantile(rides, 0.5), quantile(verticals, 0.5), fmt::join(causes, "/"));
   std::fflush(stdout);
 }
 
@@ -107,13 +114,15 @@ void report(const Case& example, const Options& options) {
     all.insert(all.end(), runs[i].begin(), runs[i].end());
     for (const Outcome& outcome : runs[i]) {
       if (!outcome.covered || outcome.pooled.empty() ||
-          outcome.horizontal_m() < options.list_above * outcome.bound_m)
+          (outcome.horizontal_m() < options.list_above * outcome.allowed_m() &&
+           std::abs(outcome.error_m.z()) < options.list_above * outcome.vertical_bound_m))
         continue;
       fmt::print(
           "  seed {} device {} second {}: {} of {} peers, error {:.1f} m, stated {:.1f}, bound {:.1f}, "
-          "ambiguity {:.1f}, age {:.0f} s{}\n",
+          "ambiguity {:.1f}, ride {:.1f}, {}, height {:.1f} of {:.1f}, age {:.0f} s{}\n",
           options.first_seed + i, outcome.device, outcome.second, outcome.pooled.size(), outcome.heard,
-          outcome.horizontal_m(), outcome.expected_m, outcome.bound_m, outcome.ambiguity_m, outcome.age_s,
+          outcome.horizontal_m(), outcome.expected_m, outcome.bound_m, outcome.ambiguity_m, outcome.ride_m,
+          name_of(outcome.cause), outcome.error_m.z(), outcome.vertical_bound_m, outcome.age_s,
           outcome.ranges_badly ? ", ranges badly" : "");
     }
   }

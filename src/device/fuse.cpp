@@ -52,13 +52,16 @@ Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& su
   shares.reserve(sum.grids.size());
   for (std::size_t i = 0; i < sum.grids.size(); ++i)
     shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
-  const neighbourhood::GeometryError error = pool.neighbourhood.geometry_error(shares);
+  const integrity::Witnesses& witnesses = pool.monitor.witnesses();
+  const neighbourhood::GeometryError error = pool.neighbourhood.geometry_error(
+      shares, {static_cast<int>(witnesses.wrong_peers), witnesses.is_crowd, !pool.monitor.trusts_own_signal(),
+               integrity::kEnvelope.ride_m_s});
   const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
   const double bias_m =
       is_known ? error.ambiguity_m + polar_swing_m(pool, reference, shares) : integrity::kUnbounded;
-  const double ride_m =
-      std::max(20 + error.ambiguity_m + 2 * std::sqrt(error.overbound_m2.trace()), 1.7 * error.sideways_m);
-  return {error.expected_m2, {error.overbound_m2, bias_m, square(error.vertical_sigma_m), 0}, ride_m};
+  return {error.expected_m2,
+          {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
+          error.ride_m};
 }
 
 // The own grid needs no geometry but the device's own way to the fix's instant, which its sensors give.
@@ -78,6 +81,7 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
   setting.priors.time_limit_s = time_limit_s;
   if (own.height_m) {
     setting.priors.up_m = *own.height_m - gnss::to_geodetic(reference.ecef).height_m;
+    setting.priors.up_sigma_m = own.height_sigma_m;
     setting.priors.least_satellites = kLeastToSteer;
   }
   setting.velocity_m_s = own.velocity_m_s + pool.carried_m_s;

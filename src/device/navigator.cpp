@@ -134,8 +134,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   const Sky& seen = sky(clock);
   neighbourhood_.solve(
       instant_, clock.local_at(1),
-      aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{},
-      {static_cast<std::ptrdiff_t>(neighbours_), monitor_.trusts_own_signal()});
+      aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<neighbourhood::SkyPosition>{});
   monitor_.begin(epoch_, inbox.all_grids(), {aim_.assistance().link_kbit_s, list_is_late},
                  neighbourhood_.own_motion().velocity_m_s + aim_.carried_m_s());
   if (own_ && aim_.knows_time()) {
@@ -153,6 +152,10 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   }
   answer.output.status = hal::Status::kFix;
   answer.output.fix = *fusion_.fix;
+  const Solution& solution = *fusion_.solution;
+  neighbourhood_.observe_height(
+      fusion_.fix->position.height_m - solution.position_m.z() + solution.signal_up_m,
+      solution.signal_up_sigma_m);
   answer.alignment = std::move(fusion_.alignment);
   monitor_.note(*fusion_.fix);
   return answer;

@@ -1,8 +1,9 @@
 #include "neighbourhood/neighbourhood.h"
 
-#include "neighbourhood/error_budget.h"
-#include "neighbourhood/schedule.h"
-#include "neighbourhood/stamp_check.h"
+#include "neighbourhood/bound/geometry_error.h"
+#include "neighbourhood/clocks/stamp_check.h"
+#include "neighbourhood/heights.h"
+#include "neighbourhood/measurements/schedule.h"
 
 namespace canopy::neighbourhood {
 namespace {
@@ -29,13 +30,14 @@ struct Neighbourhood::State {
 
   Survey survey;
   Clocks clocks;
-  Shape shape;
+  RelativeHeights heights;
+  BarometerBias barometer_bias;
+  LayoutTracker tracker;
   Orientation orientation;
   StampCheck stamp_check;
   Schedule schedule;
   bool has_peers = false;
   bool height_is_relative = false;
-  double longest_range_m = 0;  // between the places of a pair that has been ranged
 
   // As of the last solve, since slots can change hands after it.
   BySlot<DeviceId> ids{};
@@ -47,7 +49,7 @@ struct Neighbourhood::State {
 Vec2 Neighbourhood::State::velocity_m_s(int slot, LocalNs instant) const {
   const Node& node = survey.node(slot);
   return node.track.velocity_m_s(instant + node.time_base_ns(), kSignalS) +
-         orientation.bearing().mean * shape.plain_drift_m_s(slot);
+         orientation.rotation().mean * tracker.plain_drift_m_s(slot);
 }
 
 std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant) const {
@@ -68,18 +70,19 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
   }
   relative.velocity_m_s = velocity_m_s(slot, instant);
 
-  const std::optional<double>& own_height_m = survey.node(kSelf).height_m;
-  if (node.height_m && own_height_m) relative.offset_m.z() = *node.height_m - *own_height_m;
-  const Standing& standing = shape.standing(slot);
-  relative.offset_sigma_m = std::min(standing.reach_m, kFarM);
-  if (!shape.layout().places[slot].placed || shape.adjustment() == nullptr) return relative;
+  const std::optional<double>& own_height_m = heights.heights_m()[kSelf];
+  const std::optional<double>& height_m = heights.heights_m()[slot];
+  if (height_m && own_height_m) relative.offset_m.z() = *height_m - *own_height_m;
+  const PlaceQuality& quality = tracker.quality(slot);
+  relative.offset_sigma_m = std::min(quality.reach_m, kFarM);
+  if (!tracker.layout().places[slot].placed || tracker.adjustment() == nullptr) return relative;
 
-  const Standing& own = shape.standing(kSelf);
-  const Vec2 offset_m = shape.layout().places[slot].position_m - shape.layout().places[kSelf].position_m;
-  relative.offset_m.head<2>() = orientation.bearing().mean * offset_m;
-  const double variance_m2 = standing.variance_m2 + own.variance_m2 +
-                             square(standing.rival_m + own.rival_m) / 8 +
-                             orientation.bearing().covariance_m2(offset_m).trace();
+  const Vec2 offset_m = tracker.layout().places[slot].position_m - tracker.layout().places[kSelf].position_m;
+  relative.offset_m.head<2>() = orientation.rotation().mean * offset_m;
+  const BySlot<Minima>& minima = tracker.findings().minima;
+  const double ambiguity_m = minima[slot].with_sky.distance_m + minima[kSelf].with_sky.distance_m;
+  const double variance_m2 = quality.variance_m2 + tracker.quality(kSelf).variance_m2 +
+                             square(ambiguity_m) / 8 + orientation.rotation().covariance_m2(offset_m).trace();
   relative.offset_sigma_m = std::min(relative.offset_sigma_m, std::sqrt(variance_m2 / 2));
   return relative;
 }
@@ -89,9 +92,9 @@ Neighbourhood::~Neighbourhood() = default;
 
 bool Neighbourhood::State::is_near(DeviceId peer) const {
   const std::optional<int> slot = survey.slot_of(peer);
-  const BySlot<Place>& places = shape.layout().places;
+  const BySlot<Place>& places = tracker.layout().places;
   return slot && places[*slot].placed && places[kSelf].placed &&
-         (places[*slot].position_m - places[kSelf].position_m).norm() <= longest_range_m;
+         (places[*slot].position_m - places[kSelf].position_m).norm() <= tracker.longest_range_m();
 }
 
 void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
@@ -117,37 +120,39 @@ bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now) {
   return true;
 }
 
-void Neighbourhood::prepare(LocalNs /*now*/) { state_->shape.challenge(); }
+void Neighbourhood::prepare(LocalNs /*now*/) { state_->tracker.rebuild_if_due(); }
 
-void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky,
-                          const Witnesses& witnesses) {
+void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky) {
   State& state = *state_;
   const Survey::Renewed renewed = state.survey.advance(instant);
   state.clocks.solve(state.survey, renewed.clocks, instant);
   state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
-  const Hints hints = by_slot(sky, state.survey);
-  state.shape.solve(state.survey, renewed.devices, state.clocks.noise(),
-                    state.orientation.bearing().mean.transpose(), hints, instant);
-  state.orientation.solve(state.survey, state.shape, hints, instant, witnesses);
-  state.longest_range_m = 0;
-  for (const Range& range : state.shape.graph().ranges()) {
-    const BySlot<Place>& places = state.shape.layout().places;
-    if (!places[range.from].placed || !places[range.to].placed) continue;
-    const double apart_m = (places[range.to].position_m - places[range.from].position_m).norm();
-    state.longest_range_m = std::max(state.longest_range_m, std::min(apart_m, range.range_m));
-  }
+  state.heights.solve(state.survey, renewed.devices);
+  state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
+  state.tracker.solve(state.survey,
+                      {renewed.devices, state.clocks.noise(), state.heights.heights_m(),
+                       state.orientation.rotation().mean.transpose(), by_slot(sky, state.survey)},
+                      instant);
+  state.orientation.solve(state.survey, state.tracker, instant);
 
   for (int slot = 0; slot < kSlots; ++slot) {
     state.ids[slot] = state.survey.node(slot).id;
     if (slot != kSelf) state.relatives[slot] = state.describe(slot, instant);
   }
   const Node& self = state.survey.node(kSelf);
-  const Vec2 drift_m_s = state.orientation.bearing().mean * state.shape.plain_drift_m_s(kSelf);
+  const Vec2 drift_m_s = state.orientation.rotation().mean * state.tracker.plain_drift_m_s(kSelf);
   state.travel_s = seconds(fix_instant - instant);
   state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
   state.motion.travel_m.head<2>() =
       self.walked_m(fix_instant) - self.walked_m(instant) + drift_m_s * state.travel_s;
-  state.motion.height_m = state.height_is_relative ? std::nullopt : self.height_m;
+  const BarometerBias::Estimate bias = state.barometer_bias.estimate();
+  state.motion.height_m = state.height_is_relative ? std::nullopt : state.heights.heights_m()[kSelf];
+  if (state.motion.height_m) *state.motion.height_m -= bias.bias_m;
+  state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM));
+}
+
+void Neighbourhood::observe_height(double height_m, double sigma_m) {
+  state_->barometer_bias.observe(height_m, sigma_m);
 }
 
 std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {
@@ -162,7 +167,7 @@ RangingState Neighbourhood::ranging_state() const {
   const State& state = *state_;
   if (!state.has_peers) return RangingState::kAlone;
   if (state.schedule.unanswered() > kMostUnanswered) return RangingState::kNone;
-  if (state.shape.layout().places[kSelf].biased || state.shape.standing(kSelf).suspicion.lost()) {
+  if (state.tracker.layout().places[kSelf].biased || state.tracker.findings().tests[kSelf].lost()) {
     return RangingState::kDisagrees;
   }
   const bool timed =
@@ -170,17 +175,23 @@ RangingState Neighbourhood::ranging_state() const {
   return timed ? RangingState::kTimestamps : RangingState::kDistances;
 }
 
-GeometryError Neighbourhood::geometry_error(std::span<const Share> shares) const {
-  Pool pool;
+GeometryError Neighbourhood::geometry_error(std::span<const Share> shares, const Faults& faults) const {
+  Weights weights;
   for (const Share& share : shares) {
     const auto found = std::ranges::find(state_->ids, share.device);
     const bool known = share.device != 0 && found != state_->ids.end();
     if (share.device == state_->survey.node(kSelf).id) continue;
-    (known ? pool.weights[found - state_->ids.begin()] : pool.stranger_weight) += share.weight;
+    (known ? weights.peers[found - state_->ids.begin()] : weights.strangers) += share.weight;
   }
-  pool.travel_s = state_->travel_s;
-  pool.walked_m = state_->motion.travel_m.norm();
-  return budget_error(pool, state_->shape, state_->orientation.bearing());
+  weights.travel_s = state_->travel_s;
+  weights.walked_m = state_->motion.travel_m.norm();
+  return bound_geometry(weights, faults, state_->tracker, state_->orientation, state_->heights.heights_m());
+}
+
+std::string_view name_of(GeometryCause cause) {
+  constexpr std::array<std::string_view, 6> kNames{"ranges",       "rotation",      "mirror_image",
+                                                   "other_layout", "sky_disagrees", "reach"};
+  return kNames.at(static_cast<std::size_t>(cause));
 }
 
 }  // namespace canopy::neighbourhood

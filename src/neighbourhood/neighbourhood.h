@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <string_view>
 
 #include "hal/hardware.h"
 
@@ -29,8 +30,9 @@ struct Relative {
 struct OwnMotion {
   Vec2 velocity_m_s = Vec2::Zero();  // at the solved instant, in the same sense as Relative::velocity_m_s
   Vec3 travel_m = Vec3::Zero();      // from the solved instant to the fix's
-  // By its barometer, whose bias is also in the height of every Relative::offset_m.
+  // By its barometer, less the bias that has been learned. The sigma holds unless the barometer is wrong.
   std::optional<double> height_m;
+  double height_sigma_m = 0;
 };
 
 // Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch
@@ -50,24 +52,39 @@ struct Share {
   double weight = 0;    // the weights add up to 1
 };
 
+// What may be wrong, from the threat model. Blocked pairs and wrong barometers are always allowed for.
+struct Faults {
+  int peers = 0;            // whose ranges are too long and whose sky positions are wrong, by any amount
+  bool own_ranges = false;  // the same of this device
+  bool own_signal = false;
+  double ride_m_s = 0;  // at which any devices may start or stop, unnoticed by their sensors
+};
+
+// The largest term of a bound.
+enum class GeometryCause : std::uint8_t {
+  kRanges,
+  kRotation,
+  kMirrorImage,
+  kOtherLayout,
+  kSkyDisagrees,
+  kReach
+};
+std::string_view name_of(GeometryCause cause);
+
 // The error that relative geometry adds to a fix pooled with given shares: that of
 // travel_m - sum(weight * offset_m).
 struct GeometryError {
-  Mat2 expected_m2 = Mat2::Zero();   // its honest horizontal covariance
-  Mat2 overbound_m2 = Mat2::Zero();  // a Gaussian whose tails cover it to 1e-7, with ambiguity_m added
-  double ambiguity_m = 0;            // what mirror images, flexing and undetected faults could add
-  double vertical_sigma_m = 0;       // covers its tails to 1e-7
-  // How far a ride could take this device about its peers, if ranges take that for a turn of the whole
-  // layout.
-  double sideways_m = 0;
-  // This device's own signal may have turned the layout to suit it, so peers who agree prove nothing.
-  bool may_follow_own_signal = false;
-};
-
-// A fifth of the listed neighbours may be under a repeater, however few are heard.
-struct Witnesses {
-  std::ptrdiff_t listed = 0;
-  bool vouch_for_self = false;
+  Mat2 expected_m2 = Mat2::Zero();  // its honest horizontal covariance
+  Mat2 overbound_m2 =
+      Mat2::Zero();  // a Gaussian that covers its tails under the faults, with ambiguity_m added
+  double ambiguity_m = 0;
+  // The same for the height.
+  double vertical_sigma_m = 0;
+  double vertical_bias_m = 0;
+  // A hypothesis of its own: the whole error, if a ride has begun or ended too lately for the layout to have
+  // followed it. Ranges never show a ride of the whole cluster.
+  double ride_m = 0;
+  GeometryCause cause = GeometryCause::kRanges;
 };
 
 enum class RangingState : std::uint8_t {
@@ -102,14 +119,15 @@ class Neighbourhood {
   // Called once a second, when the peers' reports are in. `instant` is the middle of the shared signal, about
   // 750 ms ago, and `fix_instant` is 570 ms after it. Both can jump by seconds when the device finds the
   // time.
-  void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky,
-             const Witnesses& witnesses = {});
+  void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky);
+  // The height at the solved instant by the satellites alone, from which the barometer's bias is learned.
+  void observe_height(double height_m, double sigma_m);
 
   // The results of the last solve(). A peer that has not been heard lately has none.
   std::optional<Relative> relative(DeviceId peer) const;
   OwnMotion own_motion() const;
   RangingState ranging_state() const;
-  GeometryError geometry_error(std::span<const Share> shares) const;
+  GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const;
 
  private:
   struct State;

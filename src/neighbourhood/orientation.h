@@ -1,23 +1,35 @@
 // Settles how the layout's frame lies on the ground, from sky positions and from dead reckoning.
 #pragma once
 
-#include "neighbourhood/bearing.h"
-#include "neighbourhood/neighbourhood.h"
-#include "neighbourhood/shape.h"
-#include "neighbourhood/turn_fit.h"
+#include "neighbourhood/layout/tracker.h"
+#include "neighbourhood/math/rotation_fit.h"
+#include "neighbourhood/rotation.h"
 
 namespace canopy::neighbourhood {
 
+// The evidence of the last seconds, device by device.
+struct RotationEvidence {
+  static constexpr std::size_t kSky = 0;    // each device's mean place, and its mean sky position
+  static constexpr std::size_t kSteps = 1;  // its way in the frame, and its dead-reckoned way
+  std::array<MatchGroup, 2> groups;
+  // The most that the frame can have turned since, by motion that no sensor noticed.
+  double slip_rad = kPi;
+
+  // With more slip, devices have moved unexplained by a good part of the layout's width, and may have crossed
+  // it.
+  bool keeps_hand() const { return slip_rad < 0.5; }
+};
+
 class Orientation {
  public:
-  void solve(const Survey& survey, const Shape& shape, const Hints& sky, LocalNs instant,
-             const Witnesses& witnesses);
-  const Bearing& bearing() const { return bearing_; }
+  void solve(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
+  const Rotation& rotation() const { return rotation_; }
+  const RotationEvidence& evidence() const { return evidence_; }
 
  private:
-  // Running means of one device's position in the frame and as another source sees it. The turn is linear, so
-  // it takes one mean to the other however the device has moved.
-  struct Trail {
+  // Running means of one device's position in the frame and as another source sees it. The rotation is
+  // linear, so it takes one mean to the other however the device has moved.
+  struct Means {
     Vec2 frame_m = Vec2::Zero();
     Vec2 seen_m = Vec2::Zero();
     double weight = 0;
@@ -27,20 +39,17 @@ class Orientation {
     void fade(double factor);
   };
 
-  MatchGroup take_sky(const Shape& shape, const Hints& sky);
-  MatchGroup sky_matches(const Shape& shape, const SlotSet& slots) const;
-  MatchGroup take_steps(const Survey& survey, const Shape& shape, LocalNs instant);
-  void decide(std::span<const MatchGroup> groups);
-  void guard_against_shear(const TurnFit& fit, double shear_rad);
-  void guard_against_flip(std::span<const MatchGroup> fresh, const TurnFit& fit, const Layout& layout);
-  bool has_strayed(const Shape& shape);
+  void forget_if_contradicted(const MatchGroup& fresh);
+  void take_sky(const MatchGroup& fresh);
+  MatchGroup sky_matches(const LayoutTracker& tracker) const;
+  MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
+  void decide();
 
-  std::int64_t narrow_epochs_ = 0;
-  std::ptrdiff_t narrow_count_ = 0;  // of devices, when it was last narrow
-  BySlot<Trail> sky_trails_;
-  BySlot<Trail> step_trails_;
-  double slipped_rad_ = 0;  // by the frame, since the evidence was gathered
-  Bearing bearing_;
+  BySlot<Means> sky_means_;
+  BySlot<Means> step_means_;
+  double fresh_variance_rad2_ = 1e4;  // of the angle by one epoch's sky
+  RotationEvidence evidence_;
+  Rotation rotation_;
 };
 
 }  // namespace canopy::neighbourhood

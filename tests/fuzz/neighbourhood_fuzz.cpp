@@ -3,8 +3,8 @@
 #include <cstdlib>
 
 #include "base/bytes.h"
+#include "neighbourhood/measurements/report.h"
 #include "neighbourhood/neighbourhood.h"
-#include "neighbourhood/report.h"
 
 namespace {
 
@@ -44,7 +44,7 @@ void solve_and_check(Neighbourhood& neighbourhood, ByteReader& reader, LocalNs n
       std::abort();
     }
   }
-  const GeometryError error = neighbourhood.geometry_error(shares);
+  const GeometryError error = neighbourhood.geometry_error(shares, {2, true, true, 100});
   if (!std::isfinite(error.expected_m2.sum() + error.overbound_m2.sum() + error.ambiguity_m)) std::abort();
   if (!neighbourhood.own_motion().travel_m.allFinite()) std::abort();
   neighbourhood.prepare(now);

@@ -36,6 +36,7 @@ inline std::vector<Case> cases() {
   const std::string harsh = "[ranging]\nsigma_m = 2\nblocked = 0.7\nblocked_excess_m = 8\n";
   return {
       {"station", venue(40)},
+      {"station_3", venue(40), 7},
       {"station_20", venue(20)},
       {"station_60", venue(60)},
       {"deep", venue(60), 35},
@@ -87,6 +88,9 @@ inline std::vector<Case> cases() {
       {"bad_ranging_25", venue(40) + event("bad_ranging", 0.18, "excess_m = 25")},
       {"bad_ranging_200", venue(20) + event("bad_ranging", 0.15, "excess_m = 200")},
       {"bad_ranging_far", venue(50, "radius_m = 22") + event("bad_ranging", 0.15, "excess_m = 345"), 0},
+      {"bad_barometer", venue(40) + event("bad_barometer", 0.3, "offset_m = 200")},
+      {"bad_barometer_20", venue(20) + event("bad_barometer", 0.5, "offset_m = -20")},
+      {"carry_train", venue(30) + event("carry", 0.3, "speed_m_s = 100")},
       {"liars", venue(20) + event("liar", 0.15, "offset_m = 60")},
       {"cheap_clocks", "[clock]\noffset_ppm = [-6, 6]\nramp_ppb_s = [-8, 8]\n" + venue(40)},
       {"wide_clocks", "[clock]\noffset_ppm = [-50, 50]\n" + venue(40)},

@@ -54,7 +54,7 @@ TEST_P(EveryCase, StaysInsideItsBounds) {
   for (const Outcome& outcome : run(GetParam(), 1)) {
     if (!outcome.covered || outcome.pooled.empty()) continue;
     ++pooled;
-    EXPECT_LE(outcome.horizontal_m(), outcome.bound_m)
+    EXPECT_LE(outcome.horizontal_m(), outcome.allowed_m())
         << "device " << outcome.device << " at " << outcome.second;
     EXPECT_LE(std::abs(outcome.error_m.z()), outcome.vertical_bound_m);
   }

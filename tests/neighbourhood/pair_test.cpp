@@ -57,7 +57,7 @@ TEST_F(Pair, OwnsUpToAnUnknownDirection) {
   const Relative relative = run(0, 5);
   EXPECT_LT(relative.offset_m.norm(), 1);
   EXPECT_NEAR(relative.offset_sigma_m, 30 / std::sqrt(2), 2);
-  const GeometryError error = own_.geometry_error(std::array<Share, 2>{{{1, 0.5}, {2, 0.5}}});
+  const GeometryError error = own_.geometry_error(std::array<Share, 2>{{{1, 0.5}, {2, 0.5}}}, {});
   EXPECT_GE(error.ambiguity_m, 15);
   EXPECT_LE(error.ambiguity_m, 25);
 }
@@ -107,8 +107,8 @@ TEST_F(Pair, RefusesMalformedReportsAndItsOwn) {
 
 TEST_F(Pair, CannotBoundAShareOfAStranger) {
   run(0, 3);
-  EXPECT_GT(own_.geometry_error(std::array<Share, 2>{{{1, 0.9}, {99, 0.1}}}).ambiguity_m, 1000);
-  EXPECT_EQ(own_.geometry_error(std::array<Share, 1>{{{1, 1}}}).ambiguity_m, 0);
+  EXPECT_GT(own_.geometry_error(std::array<Share, 2>{{{1, 0.9}, {99, 0.1}}}, {}).ambiguity_m, 1000);
+  EXPECT_EQ(own_.geometry_error(std::array<Share, 1>{{{1, 1}}}, {}).ambiguity_m, 0);
 }
 
 }  // namespace

@@ -6,11 +6,11 @@
 #include <numeric>
 #include <set>
 
-#include "neighbourhood/changes.h"
-#include "neighbourhood/cholesky.h"
-#include "neighbourhood/schedule.h"
-#include "neighbourhood/track.h"
-#include "neighbourhood/turn_fit.h"
+#include "neighbourhood/math/cholesky.h"
+#include "neighbourhood/math/rotation_fit.h"
+#include "neighbourhood/measurements/changes.h"
+#include "neighbourhood/measurements/schedule.h"
+#include "neighbourhood/measurements/track.h"
 #include "world/random.h"
 
 namespace canopy::neighbourhood {
@@ -90,7 +90,7 @@ TEST(Changes, BlamesTheDevicesThatTheFailuresShare) {
   for (const Change& change : changes) EXPECT_EQ(change.first_failed_at, 100 + change.slot);
 }
 
-TEST(TurnFit, FindsAMirrorImageThoughAFifthAreKilometresOff) {
+TEST(RotationFit, FindsAMirrorImageThoughAFifthAreKilometresOff) {
   world::Random random{world::Key(2)};
   const Mat2 truth = Eigen::Rotation2Dd(2.1).toRotationMatrix() * Vec2(1, -1).asDiagonal();
   std::array<MatchGroup, 1> groups;
@@ -99,7 +99,7 @@ TEST(TurnFit, FindsAMirrorImageThoughAFifthAreKilometresOff) {
     const Vec2 error_m = Vec2{10 * random.normal(), 10 * random.normal()} + Vec2(i < 6 ? 3000 : 0, 0);
     groups[0].push_back({source_m, truth * source_m + Vec2(500, -200) + error_m, 100});
   }
-  const TurnFit fit = fit_either_turn(groups);
+  const RotationFit fit = fit_either_hand(groups);
   EXPECT_LT((fit.matrix - truth).norm(), 0.1);
   EXPECT_LT((fit.shifts_m[0] - Vec2(500, -200)).norm(), 8);
   EXPECT_NEAR(1 / std::sqrt(fit.concentration), 10 / (85 * std::sqrt(24)), 0.01);

@@ -1,4 +1,4 @@
-#include "neighbourhood/report.h"
+#include "neighbourhood/measurements/report.h"
 
 #include <gtest/gtest.h>
 

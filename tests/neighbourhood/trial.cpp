@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "neighbourhood/math/planar.h"
 #include "neighbourhood/neighbourhood.h"
-#include "neighbourhood/planar.h"
 #include "world/envelope.h"
 #include "world/sensor_feed.h"
 
@@ -220,6 +220,13 @@ class Run {
     return 1e-3 + square(world_.key("weight").with(id).uniform());
   }
 
+  // As the integrity envelope has them.
+  Faults faults_of(const Phone& phone, double time_s) const {
+    const auto neighbours = static_cast<int>(world_.neighbours(phone.device.id(), time_s).size());
+    const bool own = neighbours >= 10;
+    return {std::min(neighbours, static_cast<int>(phone.peers.size())) / 5, own, own, 100};
+  }
+
   void pool(const Phone& phone, std::span<const DeviceId> heard, Outcome& outcome) const {
     const double middle_s = outcome.second + kMiddleS;
     std::vector<Share> shares{{phone.device.id(), weight_of(phone.device.id(), middle_s)}};
@@ -248,14 +255,18 @@ class Run {
     for (const Share& share : shares) total += share.weight;
     for (Share& share : shares) share.weight /= total;
     outcome.cpu_s -= cpu_now_s();
-    const GeometryError stated = phone.process->geometry_error(shares);
+    const GeometryError stated = phone.process->geometry_error(shares, faults_of(phone, middle_s));
     outcome.cpu_s += cpu_now_s();
     outcome.error_m = phone.process->own_motion().travel_m -
                       enu_m(phone, phone.device.ecef(outcome.second + 1), middle_s) - sum_m / total;
     outcome.expected_m = std::sqrt(stated.expected_m2.trace());
     outcome.ambiguity_m = stated.ambiguity_m;
     outcome.bound_m = kBoundSigmas * std::sqrt(major_variance(stated.overbound_m2)) + stated.ambiguity_m;
-    outcome.vertical_bound_m = kBoundSigmas * stated.vertical_sigma_m;
+    outcome.vertical_bound_m = kBoundSigmas * stated.vertical_sigma_m + stated.vertical_bias_m;
+    outcome.ride_m = stated.ride_m;
+    outcome.cause = stated.cause;
+    outcome.rides =
+        std::ranges::count(world_.scenario().events, world::EventKind::kCarry, &world::Event::kind) > 0;
   }
 
   const Trial& trial_;

@@ -44,8 +44,13 @@ struct Outcome {
   double bound_m = 0;     // at a risk of 1e-7
   double ambiguity_m = 0;
   double vertical_bound_m = 0;
+  double ride_m = 0;
+  bool rides = false;  // whether anyone in the scenario is ever carried
+  GeometryCause cause = GeometryCause::kRanges;
   double cpu_s = 0;
 
+  // Only a scenario with a ride may draw on that hypothesis.
+  double allowed_m() const { return rides ? std::max(bound_m, ride_m) : bound_m; }
   double horizontal_m() const { return error_m.head<2>().norm(); }
 };
 

@@ -1,0 +1,167 @@
+#include "neighbourhood/bound/separation.h"
+
+#include <Eigen/Eigenvalues>
+
+#include "neighbourhood/layout/consistency.h"
+
+namespace canopy::neighbourhood {
+namespace {
+
+// Pairs that may be blocked by any amount at once. With the envelope's 15 m, a fourth that also bears on the
+// lever would have to be several times that too long while the other three are.
+constexpr std::size_t kWorstPairs = 3;
+constexpr int kDirections = 16;
+// A device is no farther from its place than across the circle of its shortest range.
+constexpr double kCircleRanges = 2;
+
+// What one suspect's measurements do to the lever.
+struct Influence {
+  int index = 0;  // a slot, or a pair
+  Vec2 pull_m = Vec2::Zero();
+  Mat2 variance_m2 = Mat2::Zero();
+  double growth_m = 0;  // of the bound in one direction, to first order, if they are left out
+};
+
+struct Influences {
+  std::vector<Influence> peers;
+  std::vector<Influence> pairs;
+};
+
+// This device's own faults, and the limits that hold whatever is measured.
+Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
+  Hypothesis hypothesis{sky, {}};
+  layout.places[kSelf].biased |= problem.faults.own_ranges;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!layout.places[slot].placed) continue;
+    hypothesis.bias_sigma_m[slot] =
+        kCircleRanges * problem.tracker.findings().tests[slot].shortest_m / kSigmas;
+    // All may be wrong the same way, so the weights must not average these down.
+    const double weight = std::max(std::abs(problem.lever.coefficients[slot]), square(1.0 / kSlots));
+    hypothesis.offset_sigma_m[slot] =
+        kCircleRanges * problem.tracker.quality(slot).reach_m / kSigmas / std::sqrt(weight);
+  }
+  return hypothesis;
+}
+
+Influences influences_of(const Problem& problem, const Adjustment& adjustment,
+                         const Adjustment::Response& response, const SkyPlaces& sky) {
+  const std::span<const Range> ranges = problem.graph().ranges();
+  Influences result{{}, std::vector<Influence>(problem.graph().pairs())};
+  BySlot<Vec2> bias_gains;
+  bias_gains.fill(Vec2::Zero());
+  for (std::size_t i = 0; i < ranges.size(); ++i) {
+    if (!adjustment.uses(i)) continue;
+    const Vec2 gain = adjustment.gain(response, problem.graph(), i);
+    Influence& pair = result.pairs[ranges[i].pair];
+    pair.index = ranges[i].pair;
+    pair.pull_m += gain * adjustment.residual_m(i);
+    pair.variance_m2 += adjustment.variance_m2(i) * gain * gain.transpose();
+    bias_gains[ranges[i].from] += gain;
+    bias_gains[ranges[i].to] += gain;
+  }
+  for (int slot = 1; slot < kSlots; ++slot) {
+    const Place& place = problem.layout().places[slot];
+    if (!place.placed) continue;
+    const FaultTest& test = problem.tracker.findings().tests[slot];
+    const Vec2& gain = bias_gains[slot];
+    Influence& peer = result.peers.emplace_back(
+        Influence{slot, gain * std::sqrt(test.bias_chi2 * test.bias_variance_m2),
+                  kRangeOverbound * test.bias_variance_m2 * gain * gain.transpose()});
+    if (const std::optional<SkyPlace>& seen = sky[slot]) {
+      const Mat2 sky_gain = adjustment.sky_gain(response, slot);
+      peer.pull_m += sky_gain * (seen->position_m - place.position_m);
+      peer.variance_m2 += seen->variance_m2 * sky_gain * sky_gain.transpose();
+    }
+  }
+  return result;
+}
+
+// Brings to the front the `count` whose absence would widen the bound most along `direction`. Returns by how
+// much.
+double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& direction, double sigma_m) {
+  for (Influence& influence : influences) {
+    influence.growth_m = -direction.dot(influence.pull_m) +
+                         kSigmas * direction.dot(influence.variance_m2 * direction) / (2 * sigma_m);
+  }
+  const auto worst = std::span(influences).first(std::min(count, influences.size()));
+  std::partial_sort(influences.begin(), influences.begin() + std::ssize(worst), influences.end(),
+                    [](const Influence& a, const Influence& b) { return a.growth_m > b.growth_m; });
+  double sum_m = 0;
+  for (const Influence& influence : worst) sum_m += influence.growth_m;
+  return sum_m;
+}
+
+// Sets need no enumeration: in each direction the worst is the one whose members are worst one by one.
+void leave_out_worst(const Problem& problem, const Adjustment::Response& response, Influences influences,
+                     Hypothesis& hypothesis, Layout& layout) {
+  const auto peers = std::min<std::size_t>(std::max(problem.faults.peers, 0), influences.peers.size());
+  const auto pairs = std::min(kWorstPairs, influences.pairs.size());
+  const auto level_m = [&](int step) {
+    const Vec2 direction(std::cos(2 * kPi * step / kDirections), std::sin(2 * kPi * step / kDirections));
+    const double sigma_m = std::sqrt(direction.dot(response.covariance_m2 * direction) + 1e-9);
+    return direction.dot(response.step_m) + kSigmas * sigma_m +
+           rank(influences.peers, peers, direction, sigma_m) +
+           rank(influences.pairs, pairs, direction, sigma_m);
+  };
+  std::array<double, kDirections> levels_m{};
+  for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(step);
+  level_m(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin()));
+  for (const Influence& peer : std::span(influences.peers).first(peers)) {
+    layout.places[peer.index].biased = true;
+    hypothesis.sky[peer.index].reset();
+  }
+  for (const Influence& pair : std::span(influences.pairs).first(pairs))
+    hypothesis.pairs_left_out.push_back(pair.index);
+}
+
+// Of an error that the sky places on one side of the layout share.
+double venue_variance_m2(const Problem& problem, const Adjustment& adjustment,
+                         const Adjustment::Response& response, const SkyPlaces& sky) {
+  Eigen::SelfAdjointEigenSolver<Mat2> axes;
+  axes.computeDirect(extent_m2(problem.layout(), true));
+  const Vec2 middle_m = middle_of(problem.layout());
+  double most = 0;
+  for (const int axis : {0, 1}) {
+    Mat2 gain = Mat2::Zero();
+    for (int slot = 0; slot < kSlots; ++slot) {
+      if (sky[slot] &&
+          axes.eigenvectors().col(axis).dot(problem.layout().places[slot].position_m - middle_m) > 0) {
+        gain += adjustment.sky_gain(response, slot);
+      }
+    }
+    most = std::max(most, major_variance(gain * gain.transpose()));
+  }
+  return square(kVenueSkySigmaM) * most;
+}
+
+}  // namespace
+
+std::optional<Separation> separate(const Problem& problem, const SkyPlaces& sky) {
+  const SlotSet anchors = anchors_of(problem.graph(), problem.layout());
+  Layout layout = problem.layout();
+  Hypothesis hypothesis = first_hypothesis(problem, sky, layout);
+  {
+    const Adjustment whole(problem.graph(), layout, anchors, &hypothesis);
+    if (!whole.ok()) return std::nullopt;
+    // Where the sky is faint its rotation would hide which ranges matter, and memory takes its place.
+    const Adjustment::Response in_frame = whole.respond(problem.lever);
+    const Adjustment::Response on_ground = whole.respond(problem.lever, problem.lever_m);
+    const double remembered_m2 = in_frame.covariance_m2.trace() + square(kSigmas / 2) *
+                                                                      problem.rotation.variance_rad2 *
+                                                                      problem.lever_m.squaredNorm();
+    const Adjustment::Response& response =
+        on_ground.covariance_m2.trace() < remembered_m2 ? on_ground : in_frame;
+    leave_out_worst(problem, response, influences_of(problem, whole, response, sky), hypothesis, layout);
+  }
+  const Adjustment rest(problem.graph(), layout, anchors, &hypothesis);
+  if (!rest.ok()) return std::nullopt;
+  const auto term_of = [&](const Adjustment::Response& response) {
+    return Separation::Estimate{
+        problem.lever_m + response.step_m,
+        major_variance(response.covariance_m2) + venue_variance_m2(problem, rest, response, hypothesis.sky)};
+  };
+  return Separation{term_of(rest.respond(problem.lever)),
+                    term_of(rest.respond(problem.lever, problem.lever_m))};
+}
+
+}  // namespace canopy::neighbourhood
