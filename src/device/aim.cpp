@@ -26,8 +26,11 @@ constexpr double kSteadyClockM = 150;
 constexpr double kDriftMS = 15;
 
 // A slower ride is within the Doppler of a walker's echoes. The faster is past the envelope's 100 m/s.
-constexpr double kLeastCarriedMS = 2;
+constexpr double kLeastCarriedMS = 1.2;
 constexpr double kMostCarriedMS = 130;
+// Pilots need the velocity to within 1 m/s, so a train's acceleration is followed.
+constexpr double kAccelerationGain = 0.5;
+constexpr double kMostAccelerationMS2 = 3;
 // A search at rest still finds a slower one.
 constexpr double kLeastRideMS = 6;
 // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
@@ -148,6 +151,7 @@ void Aim::set_reference(const std::optional<Reference>& reference) {
   brief_time_solver();
   clock_model_.restart();
   time_coupling_m_s_.setZero();
+  acceleration_m_s2_.setZero();
   proven_ = false;
   quiet_epochs_ = 0;
 }
@@ -207,14 +211,24 @@ void Aim::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   clock_model_.correct({solution.clock_m - taken_m.z(), solution.clock_rate, gain}, *reference_);
   retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s}, reference_->epoch));
 
-  carried_m_s_ += solution.velocity_m_s;
-  if (carried_m_s_.norm() < kLeastCarriedMS || carried_m_s_.norm() > kMostCarriedMS) carried_m_s_.setZero();
+  follow_ride(solution.velocity_m_s);
   standing_ = confirmed ? Standing::kConfirmed : Standing::kFound;
   proven_ = proven_ || confirmed;
   if (proven_) assisted_.carrier_offset_hz = reference_->carrier_offset_hz;
   if (knows_time() || (!held_ && time_.range())) hold_clock();
   quiet_epochs_ = 0;
   sources_.clear();
+}
+
+void Aim::follow_ride(const Vec2& error_m_s) {
+  carried_m_s_ += error_m_s;
+  if (proven_ && quiet_epochs_ == 0 && error_m_s.norm() < 2 * kMostAccelerationMS2)
+    acceleration_m_s2_ += kAccelerationGain * error_m_s;
+  if (acceleration_m_s2_.norm() > kMostAccelerationMS2) acceleration_m_s2_ *= kMostAccelerationMS2 / acceleration_m_s2_.norm();
+  if (carried_m_s_.norm() < kLeastCarriedMS || carried_m_s_.norm() > kMostCarriedMS) {
+    carried_m_s_.setZero();
+    acceleration_m_s2_.setZero();
+  }
 }
 
 void Aim::hold_clock() {
@@ -225,6 +239,7 @@ void Aim::hold_clock() {
 void Aim::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
+  acceleration_m_s2_.setZero();
   if (!held_ && time_.range()) hold_clock();
   if (proven_ || quiet_epochs_ > 1) standing_ = Standing::kFollowing;
   if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();
@@ -256,6 +271,7 @@ void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {
     if (held_) held_ = held_->predicted(epoch);
     return;
   }
+  carried_m_s_ += acceleration_m_s2_;
   const Vec2 total_m_s = velocity_m_s + carried_m_s_;
   const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, -1, 60));
   reference_ = reference_->predicted(epoch).moved({travel_m.x(), travel_m.y(), 0});

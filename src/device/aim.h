@@ -67,6 +67,7 @@ class Aim {
   void set_reference(const std::optional<Reference>& reference);
   void replace(Reference reference);
   void retime(std::int64_t ms);
+  void follow_ride(const Vec2& error_m_s);
   void hold_clock();
   void abandon();
 
@@ -80,6 +81,7 @@ class Aim {
   bool proven_ = false;
   int quiet_epochs_ = 0;
   Vec2 carried_m_s_ = Vec2::Zero();
+  Vec2 acceleration_m_s2_ = Vec2::Zero();
   ClockModel clock_model_;
   TimeSolver time_;
   // The change of east, north and clock that best makes up for each second of time, in metres.

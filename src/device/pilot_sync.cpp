@@ -1,5 +1,7 @@
 #include "device/pilot_sync.h"
 
+#include "device/collective.h"
+
 namespace canopy::device {
 namespace {
 
@@ -15,36 +17,73 @@ constexpr double kChanceShare = 0.2;
 constexpr double kChanceSigmas = 5;
 constexpr double kClearPowerSigmas = 2.5;
 
-}  // namespace
+// One satellite's sums.
+struct Products {
+  std::array<std::complex<double>, kLags> sums{};
+  std::array<double, kLags> squares{};  // of the products' sizes
+  double pairs = 0;
+  double power = 0;  // of a block, above the noise
+  double looks = 0;
+};
 
-double pilot_sigmas(std::span<const Track> tracks, gnss::System system) {
+Products multiply(const Track& track) {
+  Products products;
+  for (std::size_t b = 0; b < track.blocks.size(); ++b) {
+    const Block& block = track.blocks[b];
+    products.power += std::norm(block.taps[hal::kPromptTap]) - block.fill;
+    products.looks += block.fill;
+    for (std::size_t lag = 1; lag <= std::min(kLags, b); ++lag) {
+      const Block& earlier = track.blocks[b - lag];
+      const std::complex<double> product = std::conj(earlier.taps[hal::kPromptTap]) * block.taps[hal::kPromptTap];
+      products.sums[lag - 1] += product;
+      products.squares[lag - 1] += std::norm(product);
+      products.pairs += earlier.fill * block.fill;
+    }
+  }
+  products.power /= std::max(products.looks, 1.0);
+  return products;
+}
+
+// The most sensitive test, while the frequency is right.
+double in_phase_sigmas(std::span<const Products> satellites) {
   double sum = 0;
   double variance = 0;
   double chance_variance = 0;
+  for (const Products& each : satellites) {
+    const double clear = std::max(each.power - kClearPowerSigmas / std::sqrt(each.looks), 0.0);
+    sum += ((each.sums[0] + each.sums[1]).real() - kChanceShare * each.pairs * each.power) / (1 + clear);
+    variance += each.pairs / 2 + square(kChanceShare * each.pairs) / each.looks;
+    chance_variance += each.pairs * square(clear / (1 + clear));
+  }
+  return (sum - kChanceSigmas * std::sqrt(chance_variance)) / std::sqrt(variance);
+}
+
+// A test that holds as a train pulls away, and each satellite's frequency goes its own way. Random signs give
+// each sum the power of its terms together, and no one satellite can decide.
+double any_phase_sigmas(std::span<const Products> satellites) {
+  constexpr double kMostPower = 10;
+  double sum = 0;
+  for (const Products& each : satellites) {
+    for (std::size_t lag = 0; lag < kLags; ++lag)
+      sum += std::min(std::norm(each.sums[lag]) / (each.squares[lag] + 1e-9), kMostPower) - 1;
+  }
+  const auto terms = static_cast<double>(kLags * satellites.size());
+  return gaussian_sigmas(sum / std::sqrt(terms), terms) - kChanceSigmas;
+}
+
+}  // namespace
+
+double pilot_sigmas(std::span<const Track> tracks, gnss::System system) {
+  std::vector<Products> satellites;
   for (const Track& track : tracks) {
     if (track.id.system != system) continue;
-    double products = 0;
-    double pairs = 0;
-    double power = 0;
-    double looks = 0;
-    for (std::size_t b = 0; b < track.blocks.size(); ++b) {
-      const Block& block = track.blocks[b];
-      power += std::norm(block.taps[hal::kPromptTap]) - block.fill;
-      looks += block.fill;
-      for (std::size_t lag = 1; lag <= std::min(kLags, b); ++lag) {
-        const Block& earlier = track.blocks[b - lag];
-        products += (std::conj(earlier.taps[hal::kPromptTap]) * block.taps[hal::kPromptTap]).real();
-        pairs += earlier.fill * block.fill;
-      }
-    }
-    if (looks < 1) continue;
-    power /= looks;
-    const double clear = std::max(power - kClearPowerSigmas / std::sqrt(looks), 0.0);
-    sum += (products - kChanceShare * pairs * power) / (1 + clear);
-    variance += pairs / 2 + square(kChanceShare * pairs) / looks;
-    chance_variance += pairs * square(clear / (1 + clear));
+    if (const Products products = multiply(track); products.pairs >= 1) satellites.push_back(products);
   }
-  return variance > 0 ? (sum - kChanceSigmas * std::sqrt(chance_variance)) / std::sqrt(variance) : 0;
+  if (satellites.empty()) return 0;
+  const double in_phase = in_phase_sigmas(satellites);
+  // Galileo's wrong times repeat in every satellite and every 100 ms, which the second test takes for a pilot.
+  if (gnss::signal_of(system).tiered_period_ms() < kTimeReachMs) return in_phase;
+  return std::max(in_phase, any_phase_sigmas(satellites));
 }
 
 double PilotEvidence::log_likelihood(int error_ms) const {

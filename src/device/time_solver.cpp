@@ -265,13 +265,8 @@ double TimeSolver::edge_sigma_ms() const {
 std::optional<std::int64_t> TimeSolver::heed_peers(std::span<const PeerTime> peers, Epoch epoch) {
   const std::optional<std::int64_t> ahead_ms = confirmed_peers_ahead_ms(peers);
   if (!ahead_ms) return std::nullopt;
-  const bool agrees = std::abs(seconds(*ahead_ms)) <= kSubframeDoubtS;
   if (is_known()) {
-    // Peers without a bit edge of their own are pinned by their pilots.
-    if (agrees)
-      return edge_sigma_ms() > kMostEdgeSigmaMs && !is_exact() ? move(*ahead_ms)
-                                                               : std::optional<std::int64_t>();
-    if (!is_exact()) doubt(epoch);
+    if (std::abs(seconds(*ahead_ms)) > kSubframeDoubtS && !is_exact()) doubt(epoch);
     return std::nullopt;
   }
   // Peers who share a step may not have seen it yet.
@@ -295,7 +290,9 @@ std::int64_t TimeSolver::refine(std::span<const PeerTime> peers) {
     return move(ms);
   const double edge_ms = std::arg(pooled_edge_) / kEdgeRadPerMs;
   const double sigma_ms = edge_sigma_ms();
-  if (sigma_ms > kMostEdgeSigmaMs || std::abs(edge_ms) <= std::max(kLeastEdgeMoveMs, sigma_ms)) return 0;
+  // Peers whom their pilots pin give no bit edge.
+  if (sigma_ms > kMostEdgeSigmaMs) return is_known() ? move(confirmed_peers_ahead_ms(peers).value_or(0)) : 0;
+  if (std::abs(edge_ms) <= std::max(kLeastEdgeMoveMs, sigma_ms)) return 0;
   // The edge corrects the time within its range, and so leaves that range as wide as it was.
   const std::optional<TimeRange> range = range_;
   const bool was_known = is_known();
