@@ -224,7 +224,8 @@ void Aim::follow_ride(const Vec2& error_m_s) {
   carried_m_s_ += error_m_s;
   if (proven_ && quiet_epochs_ == 0 && error_m_s.norm() < 2 * kMostAccelerationMS2)
     acceleration_m_s2_ += kAccelerationGain * error_m_s;
-  if (acceleration_m_s2_.norm() > kMostAccelerationMS2) acceleration_m_s2_ *= kMostAccelerationMS2 / acceleration_m_s2_.norm();
+  if (acceleration_m_s2_.norm() > kMostAccelerationMS2)
+    acceleration_m_s2_ *= kMostAccelerationMS2 / acceleration_m_s2_.norm();
   if (carried_m_s_.norm() < kLeastCarriedMS || carried_m_s_.norm() > kMostCarriedMS) {
     carried_m_s_.setZero();
     acceleration_m_s2_.setZero();

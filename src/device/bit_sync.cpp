@@ -31,14 +31,6 @@ int fixed_bit(std::int64_t subframe, int index) {
 constexpr Epoch kSubframeEpochs = 3;
 Epoch place_in_subframe(Epoch epoch) { return (epoch + 1) % kSubframeS; }
 
-// The 20 ms sums that start in each quarter of the block before `next`.
-std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next) {
-  std::array<std::complex<float>, hal::kQuarters> sums{block.taps[hal::kPromptTap]};
-  for (int q = 1; q < hal::kQuarters; ++q)
-    sums[q] = sums[q - 1] + next.quarters[q - 1] - block.quarters[q - 1];
-  return sums;
-}
-
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
 // over four starts points at the edge.
 std::complex<double> edge_evidence(const Track& track, double level) {
@@ -52,6 +44,13 @@ std::complex<double> edge_evidence(const Track& track, double level) {
 }
 
 }  // namespace
+
+std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next) {
+  std::array<std::complex<float>, hal::kQuarters> sums{block.taps[hal::kPromptTap]};
+  for (int q = 1; q < hal::kQuarters; ++q)
+    sums[q] = sums[q - 1] + next.quarters[q - 1] - block.quarters[q - 1];
+  return sums;
+}
 
 int known_bit_change(std::int64_t bit) {
   const auto value = [](std::int64_t number) {

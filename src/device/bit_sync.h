@@ -39,6 +39,9 @@ class BitSync {
   Epoch seen_to_ = 0;
 };
 
+// The 20 ms sums that start in each quarter of the block before `next`.
+std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next);
+
 // +1 if the data bit with this number, counted from the start of GPS time, is known to equal the one before
 // it, -1 if known to differ, and 0 if that depends on the message.
 int known_bit_change(std::int64_t bit);

@@ -34,7 +34,8 @@ Products multiply(const Track& track) {
     products.looks += block.fill;
     for (std::size_t lag = 1; lag <= std::min(kLags, b); ++lag) {
       const Block& earlier = track.blocks[b - lag];
-      const std::complex<double> product = std::conj(earlier.taps[hal::kPromptTap]) * block.taps[hal::kPromptTap];
+      const std::complex<double> product =
+          std::conj(earlier.taps[hal::kPromptTap]) * block.taps[hal::kPromptTap];
       products.sums[lag - 1] += product;
       products.squares[lag - 1] += std::norm(product);
       products.pairs += earlier.fill * block.fill;
@@ -81,7 +82,8 @@ double pilot_sigmas(std::span<const Track> tracks, gnss::System system) {
   }
   if (satellites.empty()) return 0;
   const double in_phase = in_phase_sigmas(satellites);
-  // Galileo's wrong times repeat in every satellite and every 100 ms, which the second test takes for a pilot.
+  // Galileo's wrong times repeat in every satellite and every 100 ms, which the second test takes for a
+  // pilot.
   if (gnss::signal_of(system).tiered_period_ms() < kTimeReachMs) return in_phase;
   return std::max(in_phase, any_phase_sigmas(satellites));
 }

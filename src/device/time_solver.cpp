@@ -120,6 +120,7 @@ void TimeSolver::forget_evidence() {
   pooled_edge_ = {};
   pilots_ = {};
   pilot_searches_ = 0;
+  motion_.reset();
 }
 
 void TimeSolver::widen(double seconds) {
@@ -137,6 +138,8 @@ void TimeSolver::shift(double seconds) {
   pooled_edge_ *= std::polar(1.0, -static_cast<double>(ms) * kEdgeRadPerMs);
   locks_ = {};
   vote_ = {};
+  words_ = {};
+  if (motion_) motion_->error_s -= seconds;
   motion_baseline_s_.reset();
 }
 
@@ -175,6 +178,7 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
   }
   bits_.observe(tracks, grid);
   vote_.bit_edge = bits_.bit_edge();
+  words_ = find_words(tracks, voted_at_, std::arg(vote_.bit_edge) / kEdgeRadPerMs);
   // The pilots' proposal is the better one where it is certain.
   if (const auto subframe = bits_.subframe(voted_at_);
       subframe && (is_exact() || vote_.proposal.weight < kCertain)) {
@@ -206,6 +210,7 @@ std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
   check_pilots(peers, epoch);
   if (is_pinned()) return 0;
   pooled_edge_ = pool_bit_edge(vote_, peers);
+  if (const auto ms = check_words(epoch)) return *ms;
   if (const auto ms = check_subframe(peers, epoch)) return *ms;
   if (const auto ms = heed_peers(peers, epoch)) return *ms;
   return refine(peers);
@@ -239,12 +244,31 @@ std::optional<std::int64_t> TimeSolver::check_subframe(std::span<const PeerTime>
   if (best.score - best.runner_up < kCertain) return std::nullopt;
   subframe_tally_.clear();
 
-  const std::int64_t ms = sharpened(best.error_ms);
+  // The scores mean nothing if the true time is out of their reach.
+  if (motion_ && std::abs(motion_->error_s - seconds(best.error_ms)) >
+                     kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2))
+    return std::nullopt;
+  return accept_bits(best.error_ms, BitSync::subframe_evidence_from(epoch), epoch);
+}
+
+std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
+  const WordSync words = std::exchange(words_, {});
+  if (voted_at_ != epoch) return std::nullopt;
+  if (words.refutes) doubt(epoch);
+  if (!words.error_ms) return std::nullopt;
+  const double error_s = seconds(*words.error_ms);
+  const bool is_alone = motion_ && seconds(kWordMs) - std::abs(motion_->error_s - error_s) >
+                                       kMotionDoubtSigmas * motion_->sigma_s + seconds(kWordMs / 4);
+  return is_alone ? std::optional(accept_bits(*words.error_ms, epoch, epoch)) : std::nullopt;
+}
+
+std::int64_t TimeSolver::accept_bits(int error_ms, Epoch evidence_from, Epoch epoch) {
+  const std::int64_t ms = sharpened(error_ms);
   const auto fits = [&](double error_s) { return std::abs(seconds(ms) - error_s) <= kSubframeDoubtS; };
-  // After a step that nothing else showed, more may follow. A second subframe must find the time unmoved.
-  const bool steady = !std::exchange(had_subframe_, true) || fits(0) || fits(pending_steps_s());
+  // After a step that nothing else showed, more may follow, so later bits must find the time unmoved.
+  const bool steady = !std::exchange(had_bits_, true) || fits(0) || fits(pending_steps_s());
   move(ms);
-  establish(kSubframeDoubtS, BitSync::subframe_evidence_from(epoch), true);
+  establish(kSubframeDoubtS, evidence_from, true);
   if (!steady) doubt(epoch);
   return ms;
 }
@@ -302,6 +326,7 @@ std::int64_t TimeSolver::refine(std::span<const PeerTime> peers) {
 }
 
 std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
+  motion_ = coarse;
   if (is_pinned()) return 0;
   const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;
   // A step of the assistance that the satellites did not follow was not the oscillator's.

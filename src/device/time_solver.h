@@ -4,6 +4,7 @@
 
 #include "device/bit_sync.h"
 #include "device/pilot_sync.h"
+#include "device/word_sync.h"
 
 namespace canopy::device {
 
@@ -73,6 +74,8 @@ class TimeSolver {
   TimeProposal propose_from_pilots() const;
   void check_pilots(std::span<const PeerTime> peers, Epoch epoch);
   std::optional<std::int64_t> check_subframe(std::span<const PeerTime> peers, Epoch epoch);
+  std::optional<std::int64_t> check_words(Epoch epoch);
+  std::int64_t accept_bits(int error_ms, Epoch evidence_from, Epoch epoch);
   std::optional<std::int64_t> heed_peers(std::span<const PeerTime> peers, Epoch epoch);
   std::int64_t refine(std::span<const PeerTime> peers);
   std::int64_t sharpened(int error_ms) const;
@@ -83,12 +86,13 @@ class TimeSolver {
 
   std::optional<TimeRange> range_;
   std::optional<Epoch> doubted_since_;
-  bool by_signal_ = false;     // and not by peers' word
-  bool had_subframe_ = false;  // one has given the time, so a later one that differs shows a step
-  std::vector<Step> steps_;    // of the assistance, since the evidence that established the time
+  bool by_signal_ = false;   // and not by peers' word
+  bool had_bits_ = false;    // data bits have given the time, so later ones that differ show a step
+  std::vector<Step> steps_;  // of the assistance, since the evidence that established the time
   std::optional<Step> last_step_;
   TimeRange assisted_;
   double hidden_step_s_ = 0;
+  std::optional<CoarseTime> motion_;  // the latest
   std::optional<double> motion_baseline_s_;
 
   BitSync bits_;
@@ -97,6 +101,7 @@ class TimeSolver {
   PilotEvidence pilots_;
   int pilot_searches_ = 0;  // epochs since the pilots last showed
   std::array<PilotLock, gnss::kSystems.size()> locks_;
+  WordSync words_;
   TimeVote vote_;
   Epoch voted_at_ = 0;
   Epoch decided_at_ = 0;

@@ -1,7 +1,6 @@
 #include "generator/lnav.h"
 
-#include <bit>
-
+#include "gnss/parity.h"
 #include "world/random.h"
 
 namespace canopy::generator {
@@ -9,7 +8,7 @@ namespace {
 
 constexpr int kWords = 10;
 constexpr int kDataBits = 24;
-constexpr int kWordBits = 30;
+constexpr int kWordBits = gnss::kLnavWordBits;
 constexpr int kSubframesPerFrame = 5;
 constexpr int kPages = 25;
 constexpr double kEarthGravity = 3.986005e14;
@@ -134,22 +133,11 @@ void put_almanac(Fields& fields, const gnss::Ephemeris& record) {
   fields.put(af0, 3);
 }
 
-// The 30 bits on the air, given the word sent before.
-std::uint32_t encode_word(std::uint32_t data, std::uint32_t previous) {
-  // Over the previous word's last two bits, then the 24 data bits, then six zeros.
-  constexpr std::array<std::uint32_t, 6> kParityMasks{0xBB1F3480, 0x5D8F9A40, 0xAEC7CD00,
-                                                      0x5763E680, 0x6BB1F340, 0x8B7A89C0};
-  const std::uint32_t covered = previous << kWordBits | data << 6;
-  std::uint32_t word = (previous & 1) != 0 ? data ^ 0xFFFFFF : data;
-  for (const std::uint32_t mask : kParityMasks) word = word << 1 | (std::popcount(covered & mask) & 1);
-  return word;
-}
-
 // Words 2 and 10 spend their last two data bits on making the word end in two zeros.
 std::uint32_t encode_closing_word(std::uint32_t data, std::uint32_t previous) {
   std::uint32_t word = 0;
   for (std::uint32_t spare = 0; spare < 4; ++spare) {
-    word = encode_word((data & ~3U) | spare, previous);
+    word = gnss::lnav_word((data & ~3U) | spare, previous);
     if ((word & 3) == 0) break;
   }
   return word;
@@ -160,7 +148,8 @@ Subframe encode(const Fields& fields) {
   std::uint32_t word = 0;
   for (int index = 0; index < kWords; ++index) {
     const bool closing = index == 1 || index == kWords - 1;
-    word = closing ? encode_closing_word(fields.word(index), word) : encode_word(fields.word(index), word);
+    word =
+        closing ? encode_closing_word(fields.word(index), word) : gnss::lnav_word(fields.word(index), word);
     for (int bit = 0; bit < kWordBits; ++bit) {
       bits[index * kWordBits + bit] = (word >> (kWordBits - 1 - bit) & 1) != 0;
     }
