@@ -9,9 +9,9 @@ namespace canopy::hunt {
 namespace {
 
 // A scenario reads about forty genes, and a handful of them matter to any one fault.
-constexpr int kMostMutations = 6;
-constexpr double kRedrawChance = 0.35;
-constexpr double kStepSigma = 0.15;
+constexpr int kMostMutations = 12;
+constexpr double kRedrawChance = 0.2;
+constexpr double kStepSigma = 0.2;
 
 }  // namespace
 
@@ -45,19 +45,28 @@ double Genome::up_to(const std::string& name, double mild, double limit) {
   return sweep::Dice::rounded(std::lerp(mild, limit, std::min(1.0, 2 * gene(name))));
 }
 
-Genome Genome::mutated(world::Key key) const {
+Genome Genome::moved_by(std::map<std::string, double> steps) const {
   Genome child(key_);
   child.inherited_ = read_;
   child.inherited_.insert(inherited_.begin(), inherited_.end());
+  for (const auto& [name, step] : steps) {
+    child.inherited_[name] = std::clamp(child.inherited_[name] + step, 0.0, std::nextafter(1.0, 0.0));
+  }
+  child.steps_ = std::move(steps);
+  return child;
+}
+
+Genome Genome::mutated(world::Key key) const {
   world::Random random(key);
+  std::map<std::string, double> steps;
   for (int left = random.integer(1, kMostMutations); left > 0; --left) {
     const auto& [name, value] =
         *std::next(read_.begin(), random.integer(0, static_cast<int>(read_.size()) - 1));
-    const double moved =
-        random.chance(kRedrawChance) ? random.uniform() : value + kStepSigma * random.normal();
-    child.inherited_[name] = std::clamp(moved, 0.0, std::nextafter(1.0, 0.0));
+    steps[name] = random.chance(kRedrawChance) ? random.uniform() - value : kStepSigma * random.normal();
   }
-  return child;
+  return moved_by(std::move(steps));
 }
+
+Genome Genome::pushed_on() const { return moved_by(steps_); }
 
 }  // namespace canopy::hunt

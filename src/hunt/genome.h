@@ -28,11 +28,16 @@ class Genome {
 
   // A copy with a few of the genes that have been read from this one moved a little, or drawn again.
   Genome mutated(world::Key key) const;
+  // A copy in which the mutation that made this one goes as far again.
+  Genome pushed_on() const;
 
  private:
   double gene(const std::string& name);
 
+  Genome moved_by(std::map<std::string, double> steps) const;
+
   world::Key key_;
+  std::map<std::string, double> steps_;  // from its parent
   std::map<std::string, double> inherited_;
   std::map<std::string, double> read_;
 };

@@ -1,6 +1,7 @@
 #include "hunt/hunt.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "hunt/threats.h"
 
@@ -60,10 +61,13 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
 
   Genome best(key);
   double best_score = -1;
+  bool rose = false;
   std::set<std::string> tried;
   for (int step = 0, failed = 0;
        step < setup.steps && failed <= patience(best_score) && totals.tally.violations == 0; ++step) {
-    Genome genome = step == 0 ? best : best.mutated(key.with(step));
+    Genome genome = step == 0                    ? best
+                    : std::exchange(rose, false) ? best.pushed_on()
+                                                 : best.mutated(key.with(step));
     const world::World world(aimed_scenario(threat, threats_of(setup), genome, systems, setup.size));
     // A mutation that changes nothing would count the same fixes twice.
     if (!tried.insert(to_toml(world.scenario())).second) continue;
@@ -76,6 +80,7 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
     best = std::move(genome);
     best_score = score(tally);
     failed = 0;
+    rose = step > 0;
   }
   return totals;
 }

@@ -86,7 +86,7 @@ sweep::Totals hunted(int steps, int seeds) {
 }
 
 TEST(Climb, FindsAPlantedFlawMoreOftenThanAsManyBlindDraws) {
-  const sweep::Totals climbed = hunted(200, 15);
+  const sweep::Totals climbed = hunted(200, 20);
   const sweep::Totals blind = hunted(1, static_cast<int>(climbed.scenarios));
   EXPECT_EQ(climbed.tally.fixes, 10 * climbed.scenarios);
   EXPECT_GT(climbed.failed, 2 * blind.failed);
