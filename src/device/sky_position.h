@@ -7,7 +7,7 @@
 
 namespace canopy::device {
 
-// East and north of `origin`. Only grids of ordinary power whose senders have found the signal give a
+// East and north of `origin`. Only grids whose senders have found the signal, and that still hold it, give a
 // position.
 std::vector<neighbourhood::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
                                                       const Reference& origin, const Sky& sky);

@@ -16,6 +16,8 @@ inline constexpr double kExcessM = 2;
 inline constexpr double kHeightShareSigma = 0.3;
 // The error of a dead-reckoned step on each axis, as a share of its length.
 inline constexpr double kStepError = 0.14;
+// The estimate allows for one wrong peer in this many, as the integrity envelope does.
+inline constexpr int kPeersPerWrong = 5;
 // Faults are rare, so a fit that needs one must gain this much by it.
 inline constexpr double kFaultLoss = 6;
 // Blocked pairs are common, so no one pair can hold more than this against a place.

@@ -15,8 +15,6 @@ namespace {
 constexpr int kLeastTies = 5;
 // A nearer one lies in the same valley of the loss, where the linear analysis holds.
 constexpr double kOtherMinimumM = 2 * kSamePlaceM;
-// One peer in this many may be in a wrong place, as in the integrity envelope.
-constexpr int kPeersPerWrong = 5;
 
 struct Minimum {
   Place place;

@@ -26,6 +26,12 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) 
     if (place && place->variance_m2 > std::max(square(kFaintRatio) * *quartile, square(kFaintSkyM)))
       place.reset();
   }
+  // The best fifth may be under a repeater, whose power must not let them outweigh the rest.
+  const auto fifth = variances_m2.begin() + std::ssize(variances_m2) / kPeersPerWrong;
+  std::nth_element(variances_m2.begin(), fifth, variances_m2.end());
+  for (std::optional<SkyPlace>& place : sky) {
+    if (place) place->variance_m2 = std::max(place->variance_m2, *fifth);
+  }
   return sky;
 }
 
