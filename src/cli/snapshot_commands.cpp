@@ -9,6 +9,7 @@
 #include "snapshot/search.h"
 #include "snapshot/series.h"
 #include "snapshot/solver.h"
+#include "standalone/systems.h"
 
 namespace canopy::cli {
 namespace {
@@ -24,6 +25,8 @@ struct Options {
   std::filesystem::path navigation;
   std::vector<double> near;
   std::string time;
+  std::vector<std::string> systems;
+  std::filesystem::path galileo_codes;
 };
 
 void warn(const std::string& message) { fmt::print(stderr, "canopy: {}\n", message); }
@@ -41,10 +44,18 @@ double rounded(double value, int decimals) {
   return std::round(value * std::pow(10, decimals)) / std::pow(10, decimals);
 }
 
-Json satellite_json(int prn, double code_phase_chips, double doppler_hz, double cn0_dbhz) {
-  return {{"id", gnss::satellite_id(prn)},
+double code_start_ms(gnss::SatelliteId id, double code_phase_chips) {
+  return (gnss::signal_of(id).code_chips - code_phase_chips) / gnss::kChipsPerMs;
+}
+
+standalone::Systems systems_of(const Options& options) {
+  return standalone::choose_systems(options.systems, options.galileo_codes, "--galileo-codes", warn);
+}
+
+Json satellite_json(gnss::SatelliteId id, double code_phase_chips, double doppler_hz, double cn0_dbhz) {
+  return {{"id", gnss::to_string(id)},
           {"code_phase_chips", rounded(code_phase_chips, 4)},
-          {"code_start_ms", rounded(1 - code_phase_chips / gnss::kCodeChips, 7)},
+          {"code_start_ms", rounded(code_start_ms(id, code_phase_chips), 7)},
           {"doppler_hz", rounded(doppler_hz, 1)},
           {"cn0_dbhz", rounded(cn0_dbhz, 1)}};
 }
@@ -63,6 +74,13 @@ void add_shared_options(CLI::App& command, Options& options) {
   command.add_option("--ppm", options.assistance.frequency_limit_ppm, "How far the oscillator may be off")
       ->check(within(0, 100))
       ->capture_default_str();
+  command
+      .add_option("--systems", options.systems,
+                  "G for GPS, E for Galileo, C for BeiDou (default: all that have codes)")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--galileo-codes", options.galileo_codes,
+                     "The table of Galileo's codes. Without it, Galileo is not used");
   command.add_flag("--json", options.json, "Print JSON Lines");
   recording::add_format_options(command, options.series.format);
 }
@@ -73,8 +91,11 @@ void acquire(const Options& options) {
   const std::string name = series.description().data.string();
   if (signal->is_silent())
     throw InputError(name + ": the front end is silent: every sample has the same value");
+  const standalone::Systems systems = systems_of(options);
+  snapshot::Searcher searcher(systems.codes);
+  searcher.open(*signal);
   const std::vector<snapshot::Measurement> found =
-      snapshot::acquire(*signal, options.assistance.frequency_limit_ppm);
+      searcher.acquire(systems.used, options.assistance.frequency_limit_ppm);
   if (found.empty()) {
     warn(
         fmt::format("{}: no satellite in {} ms. Check --format (real or IQ?), --rate, --if and --invert-q, "
@@ -87,33 +108,43 @@ void acquire(const Options& options) {
     warn("these samples are real, with L1 on its own image, so Doppler is given without its sign");
   if (!options.json) fmt::print("satellite  code phase, chips  code starts, ms  Doppler, Hz  C/N0, dB-Hz\n");
   for (const snapshot::Measurement& measurement : found) {
-    const auto [prn, chips, signed_hz] = measurement.signal;
+    const auto [id, chips, signed_hz] = measurement.signal;
     const double doppler_hz = mirrored ? std::abs(signed_hz) : signed_hz;
     if (options.json) {
-      fmt::print("{}\n", satellite_json(prn, chips, doppler_hz, measurement.cn0_dbhz).dump());
+      fmt::print("{}\n", satellite_json(id, chips, doppler_hz, measurement.cn0_dbhz).dump());
     } else {
-      fmt::print("{:9}  {:17.3f}  {:15.6f}  {:11.0f}  {:11.1f}\n", gnss::satellite_id(prn), chips,
-                 1 - chips / gnss::kCodeChips, doppler_hz, measurement.cn0_dbhz);
+      fmt::print("{:9}  {:17.3f}  {:15.6f}  {:11.0f}  {:11.1f}\n", gnss::to_string(id), chips,
+                 code_start_ms(id, chips), doppler_hz, measurement.cn0_dbhz);
     }
   }
 }
 
-Json result_json(const std::string& time, const snapshot::Result& result) {
-  if (!result.fix) return {{"time", time}, {"status", "no_fix"}, {"reason", result.reason}};
+// It is also an output line of device 1, which `canopy export` reads. Its epoch ends at the nearest second.
+Json result_json(const std::string& time, gnss::GpsTime start, const snapshot::Result& result) {
+  Json line = {{"time", time}, {"device", "1"}, {"epoch", (start - 0.5).seconds}};
+  if (!result.fix) {
+    line.update({{"status", "no_fix"},
+                 {"reason", result.reason},
+                 {"reason_code", hal::reason_code(result.reason_code)}});
+    return line;
+  }
   const hal::Fix& fix = *result.fix;
   Json satellites = Json::array();
   for (const hal::SatelliteReading& s : fix.satellites) {
-    satellites.push_back(satellite_json(s.prn, s.code_phase_chips, s.doppler_hz, s.cn0_dbhz));
+    satellites.push_back(satellite_json(s.id(), s.code_phase_chips, s.doppler_hz, s.cn0_dbhz));
   }
-  return {{"time", time},
-          {"status", "fix"},
-          {"lat_deg", rounded(fix.position.lat_deg, 7)},
-          {"lon_deg", rounded(fix.position.lon_deg, 7)},
-          {"height_m", rounded(fix.position.height_m, 2)},
-          {"bound_h_m", std::ceil(fix.bound_h_m)},
-          {"bound_v_m", std::ceil(fix.bound_v_m)},
-          {"confidence", rounded(fix.confidence, 3)},
-          {"satellites", satellites}};
+  line.update({{"status", "fix"},
+               {"mode", "solo"},
+               {"peers", 0},
+               {"grids", Json::array()},
+               {"lat_deg", rounded(fix.position.lat_deg, 7)},
+               {"lon_deg", rounded(fix.position.lon_deg, 7)},
+               {"height_m", rounded(fix.position.height_m, 2)},
+               {"bound_h_m", std::ceil(fix.bound_h_m)},
+               {"bound_v_m", std::ceil(fix.bound_v_m)},
+               {"confidence", rounded(fix.confidence, 3)},
+               {"satellites", satellites}});
+  return line;
 }
 
 std::string result_row(const std::string& time, const snapshot::Result& result) {
@@ -143,21 +174,23 @@ void solve(Options options) {
   if (!description.start)
     throw InputError("the recording names no time: give --time, as in 2021-11-22T12:40:00Z");
   options.assistance.position = rough_position(options, description);
-  options.assistance.mirrored = description.format.is_mirrored();
-  options.assistance.navigation = gnss::vetted(gnss::read_navigation(options.navigation));
+  const standalone::Systems systems = systems_of(options);
+  options.assistance.codes = systems.codes;
+  options.assistance.navigation = systems.keep_used(gnss::vetted(gnss::read_navigation(options.navigation)));
   snapshot::Solver solver(options.assistance);
 
   int count = 0;
   int fixes = 0;
   for (snapshot::Series::Item item = series.next(); item.snapshot; item = series.next()) {
-    const gnss::GpsTime start = *description.start + item.offset_s;
-    gnss::require_coverage(options.assistance.navigation, start, options.navigation);
+    const gnss::GpsTime stamp = *description.start + item.offset_s;
+    const gnss::GpsTime start = stamp + gnss::unlisted_leap_seconds(options.assistance.navigation, stamp);
+    gnss::require_coverage(options.assistance.navigation, start, options.navigation, systems.used);
     const snapshot::Result result = solver.solve(*item.snapshot, start);
     if (count++ == 0 && !options.json) {
       fmt::print("{:24}    latitude    longitude  height, m  bound h, m  bound v, m  satellites\n", "time");
     }
-    const std::string time = gnss::utc_text(start);
-    fmt::print("{}\n", options.json ? result_json(time, result).dump() : result_row(time, result));
+    const std::string time = gnss::utc_text(stamp);
+    fmt::print("{}\n", options.json ? result_json(time, start, result).dump() : result_row(time, result));
     std::fflush(stdout);
     fixes += result.fix ? 1 : 0;
   }

@@ -1,6 +1,7 @@
 #include "dsp/chip_filter.h"
 
 #include <algorithm>
+#include <mutex>
 
 namespace canopy::dsp {
 namespace {
@@ -12,13 +13,18 @@ using Taps = FirTaps<kChipPhases>;
 constexpr int kWidePairs = 6;
 constexpr int kNarrowPairs = Taps::kMostPairs;
 
+// Of the filtered noise. Rounding then loses 0.006 dB, and clipping starts at four times this.
+constexpr double kFilteredRms = ChipFrame::kMostValue / 4.0;
+
 // The chip as it looks through an ideal filter of the band, this far from its middle.
-double chip_wave(double chips, hal::Band band) {
+double chip_wave(double chips, gnss::Modulation modulation, hal::Band band) {
   constexpr int kLines = 48;
   double sum = 0;
   for (int line = 0; line < kLines; ++line) {
     const double frequency = (line + 0.5) / kLines * band_edge(band);
-    sum -= boc_spectrum(frequency) * std::sin(2 * kPi * frequency * chips);
+    const double angle = 2 * kPi * frequency * chips;
+    sum += chip_spectrum(modulation, frequency) *
+           (modulation == gnss::Modulation::kBpsk ? std::cos(angle) : -std::sin(angle));
   }
   return sum;
 }
@@ -36,7 +42,7 @@ double largest_scale(std::span<const double> taps) {
 
 // A millisecond has 1023 chips and 1024 strides of samples, so the chips slide against the samples. Each
 // chunk has the taps of its middle chip, which smears the peak evenly by 1/64 of a chip each way.
-ChipTaps make_taps(hal::Band band) {
+ChipTaps make_taps(gnss::Modulation modulation, hal::Band band) {
   const int stride = hal::samples_per_ms(band) / kFirLength;
   const int pairs = band == hal::Band::kWide ? kWidePairs : kNarrowPairs;
   const double samples_per_chip = static_cast<double>(hal::samples_per_ms(band)) / gnss::kChipsPerMs;
@@ -51,7 +57,8 @@ ChipTaps make_taps(hal::Band band) {
     for (int phase = 0; phase < kChipPhases; ++phase) {
       std::vector<double>& taps = exact.emplace_back();
       for (int sample = 2 * first_pair; sample < 2 * (first_pair + pairs); ++sample) {
-        taps.push_back(chip_wave((sample - slide) / samples_per_chip - (phase + 0.5) / kChipPhases, band));
+        taps.push_back(
+            chip_wave((sample - slide) / samples_per_chip - (phase + 0.5) / kChipPhases, modulation, band));
       }
       scale = std::min(scale, largest_scale(taps));
     }
@@ -71,18 +78,26 @@ ChipTaps make_taps(hal::Band band) {
 
 }  // namespace
 
-double boc_spectrum(double cycles_per_chip) {
-  const double angle = kPi * cycles_per_chip / 2;
-  return angle == 0 ? 0 : square(std::sin(angle)) / angle;
+double chip_spectrum(gnss::Modulation modulation, double cycles_per_chip) {
+  const double angle = kPi * cycles_per_chip;
+  if (modulation == gnss::Modulation::kBpsk) return angle == 0 ? 1 : std::sin(angle) / angle;
+  return angle == 0 ? 0 : 2 * square(std::sin(angle / 2)) / angle;
 }
 
-const ChipTaps& chip_taps(hal::Band band) {
-  if (band == hal::Band::kWide) {
-    static const ChipTaps wide = make_taps(hal::Band::kWide);
-    return wide;
-  }
-  static const ChipTaps narrow = make_taps(hal::Band::kNarrow);
-  return narrow;
+const ChipTaps& chip_taps(gnss::Modulation modulation, hal::Band band) {
+  static std::array<std::once_flag, 4> made;
+  static std::array<ChipTaps, 4> all;
+  const std::size_t k = 2 * static_cast<std::size_t>(modulation) + static_cast<std::size_t>(band);
+  std::call_once(made[k], [&] { all[k] = make_taps(modulation, band); });
+  return all[k];
+}
+
+TapGeometry quarter_chip_geometry(gnss::Modulation modulation, hal::Band band, double tap_chips) {
+  return {.spectrum = std::bind_front(chip_spectrum, modulation),
+          .band_edge = band_edge(band),
+          .lattice_chips = 1.0 / kChipPhases,
+          .tap_chips = tap_chips,
+          .rounding = 1 / (12 * square(kFilteredRms))};
 }
 
 }  // namespace canopy::dsp

@@ -1,18 +1,19 @@
-// The matched filter of one BOC(1,1) chip. All pilots share it, and then need only one value a chip.
+// The matched filter of one chip. All codes with that chip share it, and then need only one value a chip.
 #pragma once
 
 #include "dsp/kernels/fir_kernels.h"
+#include "dsp/tap_interpolator.h"
 
 namespace canopy::dsp {
 
-// Of the filtered noise. Rounding then loses 0.006 dB, and clipping starts at four times this.
-inline constexpr double kFilteredRms = ChipFrame::kMostValue / 4.0;
-
-// The amplitude spectrum of a BOC(1,1) chip, at a frequency in cycles a chip. The chip is odd about its
-// middle.
-double boc_spectrum(double cycles_per_chip);
+// A chip's amplitude spectrum about its middle. A BOC(1,1) chip is odd, and so is this.
+double chip_spectrum(gnss::Modulation modulation, double cycles_per_chip);
 
 // Value n of phase p is then for a chip whose middle is n + (p + 0.5) / kChipPhases chips into the frame.
-const ChipTaps& chip_taps(hal::Band band);
+const ChipTaps& chip_taps(gnss::Modulation modulation, hal::Band band);
+
+// Gives taps this far apart from a lattice of quarter chips. Both are in order of time, which is against the
+// code's advance.
+TapGeometry quarter_chip_geometry(gnss::Modulation modulation, hal::Band band, double tap_chips);
 
 }  // namespace canopy::dsp

@@ -2,6 +2,7 @@
 
 #include <unsupported/Eigen/FFT>
 
+#include "dsp/chip_filter.h"
 #include "dsp/kernels/fft.h"
 #include "dsp/kernels/float_kernels.h"
 
@@ -22,9 +23,10 @@ FloatFrame conjugate_series(int prn) {
   double power = 0;
   for (int harmonic = -kTopHarmonic; harmonic <= kTopHarmonic; ++harmonic) {
     // Chip k lasts from k to k + 1, so its centre is half a chip late.
-    series[bin_of(harmonic)] = lines[(harmonic + gnss::kCodeChips) % gnss::kCodeChips] *
-                               bpsk_spectrum(static_cast<double>(harmonic) / gnss::kCodeChips) *
-                               phasor(-0.5 * harmonic / gnss::kCodeChips);
+    series[bin_of(harmonic)] =
+        lines[(harmonic + gnss::kCodeChips) % gnss::kCodeChips] *
+        chip_spectrum(gnss::Modulation::kBpsk, static_cast<double>(harmonic) / gnss::kCodeChips) *
+        phasor(-0.5 * harmonic / gnss::kCodeChips);
     power += std::norm(series[bin_of(harmonic)]);
   }
   FloatFrame conjugate;
@@ -37,11 +39,6 @@ FloatFrame conjugate_series(int prn) {
 }
 
 }  // namespace
-
-double bpsk_spectrum(double cycles_per_chip) {
-  const double angle = kPi * cycles_per_chip;
-  return angle == 0 ? 1 : std::sin(angle) / angle;
-}
 
 CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
   FloatFrame work;

@@ -32,9 +32,6 @@ class CodeReplica {
   float peak_share_of_lags_ = 0;
 };
 
-// The amplitude of one chip's spectrum at a frequency in cycles a chip.
-double bpsk_spectrum(double cycles_per_chip);
-
 // The factors by which a conjugate spectrum changes when its code is advanced by this many samples.
 void fill_advance(double samples, FloatFrame& out);
 

@@ -1,5 +1,6 @@
 #include "dsp/gps_correlator.h"
 
+#include "dsp/chip_filter.h"
 #include "dsp/kernels/fft.h"
 #include "dsp/kernels/float_kernels.h"
 #include "dsp/normalise.h"
@@ -31,7 +32,7 @@ const CodeReplica& GpsCorrelator::begin_block(const hal::Replica& replica) {
 std::array<std::complex<float>, hal::kTaps> GpsCorrelator::correlate_folded(const CodeReplica& code,
                                                                             double advance) const {
   static const TapInterpolator<kLatticeTaps, hal::kTaps> interpolate(
-      {.spectrum = bpsk_spectrum,
+      {.spectrum = std::bind_front(chip_spectrum, gnss::Modulation::kBpsk),
        .band_edge = band_edge(hal::Band::kNarrow),
        .lattice_chips = hal::kTapChips,
        .tap_chips = hal::kTapChips,

@@ -11,21 +11,17 @@ namespace {
 using Complex = std::complex<float>;
 
 constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
+constexpr gnss::Modulation kModulation = gnss::Modulation::kBoc11;
 constexpr double kFrameS = 1e-3;
 // Five quarter chips span the five taps at any code phase, and give them to 0.5% of the peak.
 constexpr int kLattice = hal::kPilotTaps;
 // Between calls, carriers are kept until there are more than this: two for each satellite of a full sky.
 constexpr std::size_t kMostCarriers = 64;
 
-// The lattice is in order of time, which is against the code's advance. The peak is even, so that is all one.
 template <int Lattice, int Taps>
 const TapInterpolator<Lattice, Taps>& interpolator(hal::Band band) {
   const auto make = [](hal::Band of) {
-    return TapInterpolator<Lattice, Taps>({.spectrum = boc_spectrum,
-                                           .band_edge = band_edge(of),
-                                           .lattice_chips = 1.0 / kChipPhases,
-                                           .tap_chips = hal::kPilotTapChips,
-                                           .rounding = 1 / (12 * square(kFilteredRms))});
+    return TapInterpolator<Lattice, Taps>(quarter_chip_geometry(kModulation, of, hal::kPilotTapChips));
   };
   static const std::array both = {make(hal::Band::kNarrow), make(hal::Band::kWide)};
   return both[band == hal::Band::kWide ? 1 : 0];
@@ -38,18 +34,15 @@ const TapInterpolator<Lattice, Taps>& interpolator(hal::Band band) {
 struct PilotCorrelator::Block {
   std::size_t index = 0;  // of the replica
   std::int64_t first_frame = 0;
-  const PilotCode* code = nullptr;
-  const PilotCarrier* carrier = nullptr;
+  const ChipCode* code = nullptr;
+  const TunedCarrier* carrier = nullptr;
   double first_chips = 0;  // the code phase as the first frame starts
   double slip_chips = 0;   // in a millisecond
   double carrier_hz = 0;
   std::complex<double> unturn;  // undoes the carrier's phase at quarter chip 0 of the present frame
   std::complex<double> unturn_step;
 
-  // The present frame's value 0 is for this chip of this period of the primary code.
-  int period = 0;
-  int chip = 0;
-  double prompt = 0;  // where that chip's middle lies, in quarter chips: from -2.5 to 1.5
+  ChipPlace place;  // in the present frame
 
   // Over the frames that were delivered.
   std::array<Complex, kLattice> lattice{};
@@ -59,35 +52,25 @@ struct PilotCorrelator::Block {
 
   void begin_frame(int ms) {
     if (ms > 0) unturn = product(unturn, unturn_step);
-    if (ms % hal::kMsPerQuarter != 0) {
-      chip += gnss::kChipsPerMs;
-      if (chip < code->primary_chips()) return;
-      chip -= code->primary_chips();
-      ++period;
-      return;
+    if (ms % hal::kMsPerQuarter == 0) {
+      place = ChipPlace::at(
+          first_chips + ms * gnss::kChipsPerMs + (ms + hal::kMsPerQuarter / 2.0) * slip_chips, *code);
+    } else if ((place.chip += gnss::kChipsPerMs) >= code->primary_chips()) {
+      place.chip -= code->primary_chips();
+      ++place.period;
     }
-    const double chips = first_chips + ms * gnss::kChipsPerMs + (ms + hal::kMsPerQuarter / 2.0) * slip_chips;
-    const auto whole = static_cast<int>(chips);
-    period = whole / code->primary_chips();
-    chip = whole % code->primary_chips();
-    prompt = kChipPhases * (whole + 0.5 - chips) - 0.5;
-  }
-
-  // The first quarter chip of a lattice with this many taps, and the prompt's offset from its middle.
-  std::pair<int, double> place(int taps) const {
-    const double first = prompt - (taps - 1) / 2.0;
-    const int nearest = std::min(static_cast<int>(std::floor(first + 0.5)), kChipPhases - taps);
-    return {nearest, first - nearest};
-  }
-
-  // Undoes the carrier's turn from quarter chip 0 to this one, to first order.
-  Complex unturn_at(int quarter_chip) const {
-    return {1, static_cast<float>(-2 * kPi * carrier_hz * quarter_chip / (kChipPhases * gnss::kChipRateHz))};
   }
 };
 
 PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book)
     : source_(source), band_(band), book_(std::move(book)) {}
+
+const ChipCode& PilotCorrelator::code_of(gnss::SatelliteId satellite) {
+  if (const auto held = codes_.find(satellite); held != codes_.end()) return held->second;
+  return codes_
+      .try_emplace(satellite, book_.primary(satellite, gnss::Component::kPilot), book_.secondary(satellite))
+      .first->second;
+}
 
 std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<const hal::Replica> replicas) {
   if (carriers_.size() > kMostCarriers) carriers_.clear();
@@ -101,11 +84,11 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
     block.index = r;
     const std::int64_t into_frame = replica.first_sample & (kFrame - 1);
     block.first_frame = (replica.first_sample - into_frame) / kFrame;
-    block.code = &codes_.try_emplace(replica.id(), book_, replica.id()).first->second;
+    block.code = &code_of(replica.id());
     block.carrier_hz = replica.doppler_hz;
-    const long steps = std::lround(block.carrier_hz / PilotCarrier::kStepHz);
+    const long steps = std::lround(block.carrier_hz / TunedCarrier::kStepHz);
     block.carrier =
-        &carriers_.try_emplace(steps, static_cast<double>(steps) * PilotCarrier::kStepHz).first->second;
+        &carriers_.try_emplace(steps, static_cast<double>(steps) * TunedCarrier::kStepHz).first->second;
 
     const double start_s = static_cast<double>(-into_frame) / hal::kSampleRateHz;
     const double period_chips = signal.tiered_period_ms() * gnss::kChipsPerMs;
@@ -113,7 +96,7 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
     // Two periods on, so that the phase stays positive.
     block.first_chips = std::fmod(replica.code_phase_chips, period_chips) + 2 * period_chips +
                         start_s / kFrameS * (gnss::kChipsPerMs + block.slip_chips);
-    const double middle_s = start_s + (PilotCarrier::kMiddle + 0.5 / kChipPhases) / gnss::kChipRateHz;
+    const double middle_s = start_s + (TunedCarrier::kMiddle + 0.5 / kChipPhases) / gnss::kChipRateHz;
     block.unturn = block.carrier->correction * phasor(-replica.carrier_cycles - block.carrier_hz * middle_s);
     block.unturn_step = phasor(-block.carrier_hz * kFrameS);
   }
@@ -129,7 +112,7 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
     frame = std::max(frame, blocks.front().first_frame);
     const std::span<const hal::Sample> samples = source_.frame(frame);
     const bool arrived = std::ssize(samples) == hal::samples_per_ms(band_);
-    if (arrived) filter_chips(samples, chip_taps(band_), filtered_);
+    if (arrived) filter_chips(samples, chip_taps(kModulation, band_), filtered_);
     for (Block& block : blocks) {
       if (block.first_frame > frame) break;
       const auto ms = static_cast<int>(frame - block.first_frame);
@@ -141,11 +124,11 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
 }
 
 void PilotCorrelator::add_frame(Block& block, int ms) const {
-  const PilotCode& code = *block.code;
-  const float sign = code.sign(block.period);
-  const bool flipped = code.wraps(block.chip) && code.sign(block.period + 1) != sign;
-  const auto taps = correlate_chips<kLattice>(filtered_, block.place(kLattice).first,
-                                              code.from(block.chip, flipped), block.carrier->values);
+  const ChipCode& code = *block.code;
+  const float sign = code.sign(block.place.period);
+  const bool flipped = code.wraps(block.place.chip) && code.sign(block.place.period + 1) != sign;
+  const auto taps = correlate_chips<kLattice>(filtered_, block.place.lattice(kLattice).first,
+                                              code.from(block.place.chip, flipped), block.carrier->values);
   const Complex unturn = sign * Complex(block.unturn);
   for (int k = 0; k < kLattice; ++k) block.lattice[k] += product(taps[k], unturn);
   // A long code is as good as random, so the noise in a correlation is the energy of the values in it.
@@ -156,11 +139,12 @@ void PilotCorrelator::add_frame(Block& block, int ms) const {
 
 void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& grid) const {
   if (block.frames == 0) return;
-  auto [first, offset] = block.place(kLattice);
+  auto [first, offset] = block.place.lattice(kLattice);
   // A gap moves the middle of the signal, where the code has slipped a little more or less.
   const double moved_ms = static_cast<double>(block.ms_sum) / block.frames - (hal::kMsPerQuarter - 1) / 2.0;
   offset -= kChipPhases * moved_ms * block.slip_chips;
-  for (int k = 0; k < kLattice; ++k) block.lattice[k] = product(block.lattice[k], block.unturn_at(first + k));
+  for (int k = 0; k < kLattice; ++k)
+    block.lattice[k] = product(block.lattice[k], unturn_to(first + k, block.carrier_hz));
   auto taps = interpolator<kLattice, hal::kPilotTaps>(band_)(block.lattice, offset);
   std::ranges::reverse(taps);
   fill_quarter(grid, quarter, taps, static_cast<float>(block.frames) / hal::kMsPerQuarter, block.noise,
@@ -182,21 +166,21 @@ void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::spa
 
 // Shifts that are a primary period apart meet the same chips, and differ only in the secondary code's signs.
 void PilotCorrelator::add_shifts(Block& block, std::span<Complex> prompts) const {
-  const PilotCode& code = *block.code;
-  const std::pair<int, double> place = block.place(2);
+  const ChipCode& code = *block.code;
+  const std::pair<int, double> place = block.place.lattice(2);
   const auto prompt = [&](int chip, bool flipped) {
     auto taps = correlate_chips<2>(filtered_, place.first, code.from(chip, flipped), block.carrier->values);
-    for (int k = 0; k < 2; ++k) taps[k] = product(taps[k], block.unturn_at(place.first + k));
+    for (int k = 0; k < 2; ++k) taps[k] = product(taps[k], unturn_to(place.first + k, block.carrier_hz));
     return product(interpolator<2, 1>(band_)(taps, place.second)[0], Complex(block.unturn));
   };
   const std::size_t period_ms = code.primary_chips() / gnss::kChipsPerMs;
   for (std::size_t first = 0; first < std::min(period_ms, prompts.size()); ++first) {
-    const int chips = block.chip + static_cast<int>(first) * gnss::kChipsPerMs;
+    const int chips = block.place.chip + static_cast<int>(first) * gnss::kChipsPerMs;
     const int chip = chips % code.primary_chips();
     const Complex plain = prompt(chip, false);
     // The part that lies in the next period.
     const Complex next = code.wraps(chip) ? (plain - prompt(chip, true)) / 2.0F : 0;
-    int period = block.period + chips / code.primary_chips();
+    int period = block.place.period + chips / code.primary_chips();
     float sign = code.sign(period);
     for (std::size_t shift = first; shift < prompts.size(); shift += period_ms) {
       const float next_sign = code.sign(++period);

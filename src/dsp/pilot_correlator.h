@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "dsp/pilot_replica.h"
+#include "dsp/chip_replica.h"
 
 namespace canopy::dsp {
 
@@ -23,6 +23,7 @@ class PilotCorrelator {
  private:
   struct Block;
 
+  const ChipCode& code_of(gnss::SatelliteId satellite);
   std::vector<Block> begin_blocks(std::span<const hal::Replica> replicas);
   template <typename Visit>
   void sweep(std::span<Block> blocks, const Visit& visit);
@@ -34,8 +35,8 @@ class PilotCorrelator {
   hal::SampleSource& source_;
   hal::Band band_;
   gnss::CodeBook book_;
-  std::map<gnss::SatelliteId, PilotCode> codes_;  // made when first used
-  std::map<long, PilotCarrier> carriers_;         // by their steps of frequency
+  std::map<gnss::SatelliteId, ChipCode> codes_;  // made when first used
+  std::map<long, TunedCarrier> carriers_;        // by their steps of frequency
 };
 
 }  // namespace canopy::dsp

@@ -20,7 +20,7 @@ struct TapGeometry {
 };
 
 // The weights are the least-squares ones for anything with the chip's spectrum, as both signal and noise
-// have. They keep the noise's power. Both kinds of tap are in order of the code's advance.
+// have. They keep the noise's power. Both kinds of tap run the same way along the code.
 template <int Lattice, int Taps>
 class TapInterpolator {
  public:

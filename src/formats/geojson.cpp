@@ -17,7 +17,8 @@ void GeoJsonWriter::append(std::string& out, const hal::Output& output) {
   const hal::Fix& fix = output.fix;
   if (output.device != device_) end_track(out);
   // A line across a gap would claim positions that nobody measured, and none may cross the antimeridian.
-  if (output.epoch != last_epoch_ + 1 || std::abs(fix.position.lon_deg - last_lon_deg_) > 180) end_stretch();
+  const bool follows = output.epoch == last_epoch_ || output.epoch == last_epoch_ + 1;
+  if (!follows || std::abs(fix.position.lon_deg - last_lon_deg_) > 180) end_stretch();
   device_ = output.device;
   last_epoch_ = output.epoch;
   last_lon_deg_ = fix.position.lon_deg;

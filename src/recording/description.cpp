@@ -14,15 +14,18 @@ namespace fs = std::filesystem;
 // Doppler and the oscillator's offset together stay within this.
 constexpr double kMirrorHz = 50e3;
 
+constexpr std::array<std::string_view, 8> kArchives = {".sigmf", ".gz",  ".z",   ".zip",
+                                                       ".xz",    ".bz2", ".zst", ".tar"};
+
 bool is_file(const fs::path& path) {
   std::error_code ignored;
   return fs::is_regular_file(path, ignored);
 }
 
 std::optional<fs::path> find_metadata(const fs::path& path) {
-  if (path.extension() == ".sigmf-meta") return path;
-  const fs::path beside = fs::path(path).replace_extension(".sigmf-meta");
-  if (path.extension() == ".sigmf-data" && is_file(beside)) return beside;
+  if (extension_of(path) == ".sigmf-meta") return path;
+  const fs::path beside = sigmf_sibling(path, "meta");
+  if (extension_of(path) == ".sigmf-data" && is_file(beside)) return beside;
   const fs::path with_stem = path.string() + ".sigmf-meta";
   if (!is_file(path) && is_file(with_stem)) return with_stem;
   return std::nullopt;
@@ -33,7 +36,7 @@ Description describe_raw(const fs::path& path, const FormatOptions& options) {
   if (path != "-" && !fs::exists(fs::status(path, error))) {
     throw InputError(fmt::format("{}: {}", path.string(), error.message()));
   }
-  if (path.extension() == ".sigmf" || path.extension() == ".gz") {
+  if (std::ranges::count(kArchives, extension_of(path)) > 0) {
     throw InputError(fmt::format("{}: an archive: unpack it, or pipe the samples in", path.string()));
   }
   if (options.type.empty()) {
@@ -64,13 +67,19 @@ void validate(const Format& format, const fs::path& path) {
 
 }  // namespace
 
-bool Format::is_mirrored() const {
-  return !type.complex && std::abs(std::remainder(if_hz, rate_hz / 2)) < kMirrorHz;
+std::string extension_of(const fs::path& path) {
+  std::string extension = path.extension().string();
+  for (char& letter : extension) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  return extension;
 }
+
+double Format::mirror_hz() const { return std::abs(std::remainder(if_hz, rate_hz / 2)); }
+
+bool Format::is_mirrored() const { return !type.complex && mirror_hz() < kMirrorHz; }
 
 double Format::band_hz() const {
   if (type.complex) return rate_hz / 2 - std::abs(if_hz);
-  return is_mirrored() ? rate_hz / 2 : std::abs(std::remainder(if_hz, rate_hz / 2));
+  return is_mirrored() ? rate_hz / 2 : mirror_hz();
 }
 
 hal::Band Format::band() const { return hal::nearest_band(2 * band_hz()); }

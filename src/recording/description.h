@@ -24,6 +24,8 @@ struct Format {
 
   // Whether the samples are real and L1 aliases onto its own image, which hides the sign of Doppler.
   bool is_mirrored() const;
+  // The size of the Doppler at which a real signal and its image meet.
+  double mirror_hz() const;
   // How far the samples reach on both sides of L1.
   double band_hz() const;
   // The band that keeps the most of that, without adding much that is empty.
@@ -50,6 +52,9 @@ struct FormatOptions {
 
 // Told of a fault in the input that does not stop the reading.
 using Warn = std::function<void(const std::string&)>;
+
+// In lower case, as some file systems and people do not keep it.
+std::string extension_of(const std::filesystem::path& path);
 
 // `path` is either file of a SigMF pair, their common stem, a raw file, a pipe, or "-". Throws InputError.
 Description describe(const std::filesystem::path& path, const FormatOptions& options, const Warn& warn);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 namespace canopy::recording {
 namespace {
@@ -33,20 +34,52 @@ double integer_cost(std::span<const float> values, int bits) {
 bool are_floats(std::span<const float> values) {
   const auto sane = [](float value) { return std::abs(value) < kLargestValue && std::abs(value) > 1e-12F; };
   return std::ranges::all_of(values, [&](float value) { return value == 0 || sane(value); }) &&
-         std::ranges::count_if(values, sane) > std::ssize(values) / 2;
+         std::ranges::any_of(values, sane);
 }
 
 }  // namespace
 
+ByteView without_padding(ByteView bytes) {
+  constexpr std::size_t kLargestSample = 16;
+  const auto is_zero = [](ByteView some) { return std::ranges::count(some, 0) == std::ssize(some); };
+  bytes = bytes.first(bytes.size() / kLargestSample * kLargestSample);
+  while (!bytes.empty() && is_zero(bytes.first(kLargestSample))) bytes = bytes.subspan(kLargestSample);
+  while (!bytes.empty() && is_zero(bytes.last(kLargestSample)))
+    bytes = bytes.first(bytes.size() - kLargestSample);
+  return bytes;
+}
+
+double clipped_share(const SampleType& type, ByteView bytes) {
+  // Noise that is clipped this often has lost 0.1 dB.
+  constexpr double kLeastShare = 0.1;
+  // A front end with one or two bits may well use the ends of the range.
+  constexpr std::size_t kLeastLevels = 16;
+  if (type.coding == SampleType::Coding::kFloat || type.bits < 8) return 0;
+  std::vector<float> values;
+  decode(type, bytes, values);
+  const float top = std::ldexp(1.0F, type.bits - 1) - 1;
+  // The high bytes of small, wider values are at the ends too, but only in their own places.
+  std::array<double, 4> shares{};
+  double beside = 0;
+  for (std::size_t n = 0; n < values.size(); ++n) {
+    const float size = std::abs(values[n]);
+    if (size >= top) shares[n % 4] += 4 / static_cast<double>(values.size());
+    if (size == top - 1) beside += 1 / static_cast<double>(values.size());
+  }
+  const double share = std::reduce(shares.begin(), shares.end()) / 4;
+  if (std::ranges::min(shares) < std::max(kLeastShare, 0.7 * share) || share < 10 * beside) return 0;
+  return std::set(values.begin(), values.end()).size() >= kLeastLevels ? share : 0;
+}
+
 std::optional<SampleType> likelier_type(const SampleType& declared, ByteView bytes) {
-  constexpr std::size_t kLeastBytes = 256;
-  if (bytes.size() < kLeastBytes) return std::nullopt;
+  if (bytes.size() < kLeastDiagnosedBytes) return std::nullopt;
   std::vector<float> values;
   const auto cost = [&](const SampleType& type) {
     decode(type, bytes, values);
     if (type.coding == SampleType::Coding::kFloat) return are_floats(values) ? -kNoPattern : kNoPattern;
     // Packed samples cannot be told from noise, but bytes with room to spare are not packed.
-    return type.bits < 8 ? kNoPattern - 1 : integer_cost(values, type.bits);
+    if (type.bits < 4) return kNoPattern - 1;
+    return std::min(integer_cost(values, type.bits), type.bits < 8 ? kNoPattern - 1 : kNoPattern);
   };
   double least = cost(declared) - kMargin;
   std::optional<SampleType> best;

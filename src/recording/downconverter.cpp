@@ -80,21 +80,9 @@ void Downconverter::mix(std::span<Complex> samples) {
   }
 }
 
-void Downconverter::keep(Wideband& wideband) const {
-  if (wideband.samples.empty()) {
-    wideband.samples_per_core_sample = format_.rate_hz / hal::kSampleRateHz;
-    wideband.lead_samples = position_ - std::floor(position_);
-    wideband.band_hz = format_.band_hz();
-  }
-  const auto at = [&](double position) { return in_.begin() + static_cast<std::ptrdiff_t>(position); };
-  wideband.samples.insert(wideband.samples.end(), at(position_),
-                          at(position_ + samples_per_frame() * filter_.step()));
-}
-
-bool Downconverter::pull(FrameView frame, Wideband* wideband) {
+bool Downconverter::pull(FrameView frame) {
   if (frame.size() != out_.size()) throw std::invalid_argument("the frame is not of the band's size");
   in_.resize(in_.size() + wanted());
-  if (wideband != nullptr) keep(*wideband);
   // The end of the last push belongs to the next frame, and its start to this one.
   const auto own = std::span(in_).subspan(2 * filter_.reach() + 16).first(kRun);
   const bool alive = std::ranges::any_of(own, [](Complex sample) { return sample != Complex(); });

@@ -11,14 +11,6 @@ namespace canopy::recording {
 // One millisecond in the band that was asked for.
 using FrameView = std::span<hal::Sample>;
 
-// Baseband at the front end's own rate, for a run of frames.
-struct Wideband {
-  std::vector<std::complex<float>> samples;
-  double samples_per_core_sample = 1;
-  double lead_samples = 0;  // from the first of them to the start of the first frame
-  double band_hz = 0;
-};
-
 // The first frame starts at the instant of the first sample: the filter has no delay.
 class Downconverter {
  public:
@@ -35,14 +27,12 @@ class Downconverter {
   // Takes out the mean of what it is given, so give it about a millisecond at a time.
   void push(std::span<const float> values);
   // False if the samples are all alike. The frame is then all zeros, which the correlator takes as lost.
-  // It appends the same millisecond to `wideband`, unless that is null.
-  bool pull(FrameView frame, Wideband* wideband);
+  bool pull(FrameView frame);
 
  private:
   using Complex = std::complex<float>;
 
   std::size_t missing(double end) const;
-  void keep(Wideband& wideband) const;
   void mix(std::span<Complex> samples);
 
   Format format_;

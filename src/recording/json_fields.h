@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/types.h"
+#include "gnss/time.h"
 
 namespace canopy::recording {
 
@@ -42,6 +43,15 @@ inline std::optional<std::string> text_at(const Json& object, const char* key) {
   if (!value.is_string())
     throw InputError(fmt::format("{} must be a string, not {}", key, value.type_name()));
   return value.get<std::string>();
+}
+
+// These formats define their times as UTC, so one without a zone is not ambiguous.
+inline std::optional<gnss::GpsTime> time_at(const Json& object, const char* key) {
+  const std::optional<std::string> text = text_at(object, key);
+  if (!text) return std::nullopt;
+  const bool has_zone =
+      text->find_first_of("Zz+-", std::string_view("2021-11-22").size()) != std::string::npos;
+  return gnss::parse_utc(has_zone ? *text : *text + "Z");
 }
 
 // Empty if `object` lacks the key.

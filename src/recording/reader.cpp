@@ -78,8 +78,15 @@ void Reader::check_format() {
       type.coding != SampleType::Coding::kFloat ||
       std::ranges::all_of(values_, [](float value) { return std::abs(value) < kLargestValue; });
   if (are_numbers && format_checked_) return;
-  format_checked_ = std::ranges::any_of(bytes_, [](std::uint8_t byte) { return byte != 0; });
-  const std::optional<SampleType> likelier = likelier_type(type, bytes_);
+  const ByteView bytes = without_padding(bytes_);
+  format_checked_ = bytes.size() >= kLeastDiagnosedBytes;
+  if (const double share = clipped_share(type, bytes); format_checked_ && share > 0) {
+    warn_(named(
+        fmt::format("the samples are clipped: {:.0f}% are at the ends of {}'s range. Lower the radio's gain",
+                    100 * share, type_name(type))));
+    return;
+  }
+  const std::optional<SampleType> likelier = likelier_type(type, bytes);
   const std::string hint = likelier ? fmt::format(". They look like {}", type_name(*likelier)) : "";
   if (!are_numbers) {
     throw InputError(
@@ -106,10 +113,10 @@ void Reader::take_samples(std::size_t count) {
   downconverter_.push(values_);
 }
 
-bool Reader::read_frame(FrameView frame, Wideband* wideband) {
+bool Reader::read_frame(FrameView frame) {
   take_samples(downconverter_.wanted());
   if (downconverter_.needed() > 0) return false;
-  silent_frames_ = downconverter_.pull(frame, wideband) ? 0 : silent_frames_ + 1;
+  silent_frames_ = downconverter_.pull(frame) ? 0 : silent_frames_ + 1;
   ++next_frame_;
   if (silent_frames_ == kSilentFrames) {
     warn_(named(fmt::format("the front end is silent: every sample since {} ms has had the same value",

@@ -10,17 +10,19 @@ namespace canopy::recording {
 
 class Reader {
  public:
-  // `warn` hears of a format that looks wrong, a silent front end, and a file that ends inside a sample.
-  // Opening a named pipe waits for its writer. Throws InputError.
+  // `warn` hears of a format that looks wrong, clipping, a silent front end, and a file that ends inside a
+  // sample. Opening a named pipe waits for its writer. Throws InputError.
   Reader(const Description& description, Warn warn, hal::Band band = hal::Band::kNarrow);
   // Reads `bytes`, which must outlive the reader. `description.data` only names them in messages.
   Reader(const Description& description, ByteView bytes, Warn warn, hal::Band band = hal::Band::kNarrow);
 
+  const Format& format() const { return description_.format; }
+  hal::Band band() const { return band_; }
   int samples_per_frame() const { return downconverter_.samples_per_frame(); }
 
   // Waits for the next millisecond. False at the end. A silent millisecond comes out as zeros.
   // Throws InputError if reading fails, or if the samples are not numbers.
-  bool read_frame(FrameView frame, Wideband* wideband = nullptr);
+  bool read_frame(FrameView frame);
   // Goes on from this millisecond, which must not have been read. It drops the carrier's phase.
   void skip_to(std::int64_t frame);
 

@@ -12,11 +12,14 @@ namespace {
 using Coding = SampleType::Coding;
 
 std::vector<SampleType> all_types() {
-  constexpr std::array<std::pair<Coding, int>, 13> kValues = {{{Coding::kSigned, 1},
+  constexpr std::array<std::pair<Coding, int>, 16> kValues = {{{Coding::kSigned, 1},
                                                                {Coding::kUnsigned, 1},
                                                                {Coding::kSigned, 2},
                                                                {Coding::kUnsigned, 2},
                                                                {Coding::kSignMagnitude, 2},
+                                                               {Coding::kSigned, 4},
+                                                               {Coding::kUnsigned, 4},
+                                                               {Coding::kSignMagnitude, 4},
                                                                {Coding::kSigned, 8},
                                                                {Coding::kUnsigned, 8},
                                                                {Coding::kSigned, 16},
@@ -35,24 +38,22 @@ std::vector<SampleType> all_types() {
   return types;
 }
 
-// The level of each code of one or two bits. The levels are odd, so that they lie evenly about zero.
-std::array<float, 4> packed_levels(const SampleType& type) {
-  if (type.bits == 1) {
-    return type.coding == Coding::kSigned ? std::array<float, 4>{1, -1} : std::array<float, 4>{-1, 1};
-  }
-  if (type.coding == Coding::kSigned) return {1, 3, -3, -1};
-  if (type.coding == Coding::kUnsigned) return {-3, -1, 1, 3};
-  return {1, 3, -1, -3};
+// The levels of packed codes are odd, so that they lie evenly about zero.
+float packed_level(const SampleType& type, int code) {
+  const int half = 1 << (type.bits - 1);
+  if (type.coding == Coding::kSignMagnitude)
+    return static_cast<float>((code < half ? 1 : -1) * (2 * (code % half) + 1));
+  return static_cast<float>(2 * ((type.coding == Coding::kSigned ? code ^ half : code) - half) + 1);
 }
 
 template <int Bits>
 void decode_packed(const SampleType& type, ByteView bytes, std::span<float> values) {
   constexpr int kPerByte = 8 / Bits;
-  const std::array<float, 4> levels = packed_levels(type);
   std::array<std::array<float, kPerByte>, 256> table{};
   for (int byte = 0; byte < 256; ++byte) {
     for (int k = 0; k < kPerByte; ++k) {
-      table[byte][type.big_endian ? kPerByte - 1 - k : k] = levels[byte >> Bits * k & ((1 << Bits) - 1)];
+      table[byte][type.big_endian ? kPerByte - 1 - k : k] =
+          packed_level(type, byte >> Bits * k & ((1 << Bits) - 1));
     }
   }
   for (std::size_t i = 0; i < bytes.size(); ++i) std::ranges::copy(table[bytes[i]], &values[i * kPerByte]);
@@ -94,13 +95,16 @@ std::string type_name(const SampleType& type) {
 
 SampleType parse_sample_type(std::string_view name) {
   for (const SampleType& type : all_types()) {
-    // Little-endian goes without saying, and some writers give single bytes an order too.
+    // Little-endian goes without saying, but front ends with 4 bits put the first value in the high half.
+    // Some writers give single bytes an order too.
     const std::string full = type_name(type);
-    if (name == full || std::string(name) + "_le" == full || name == full + "_le") return type;
+    if (name == full || std::string(name) + (type.bits == 4 ? "_be" : "_le") == full || name == full + "_le")
+      return type;
   }
   throw InputError(fmt::format(
       "\"{}\" is no sample format. Give c (IQ) or r (real), then i8, u8, i16, u16, i32, u32, f32 or f64, or "
-      "for packed bits i1, u1, i2, u2 or s2, then _le or _be: for example ci8, cu8, ci16_le or cf32_le",
+      "for packed bits i1, u1, i2, u2, s2, i4, u4 or s4, then _le or _be: for example ci8, cu8, ci16_le or "
+      "cf32_le",
       name.substr(0, 40)));
 }
 
@@ -115,6 +119,8 @@ void decode(const SampleType& type, ByteView bytes, std::vector<float>& values) 
       return decode_packed<1>(type, bytes, values);
     case 2:
       return decode_packed<2>(type, bytes, values);
+    case 4:
+      return decode_packed<4>(type, bytes, values);
     case 8:
       return decode_integers<std::int8_t>(type, bytes, values);
     case 16:

@@ -19,9 +19,14 @@ std::uint64_t count_at(const Json& object, const char* key, double otherwise = 0
   return static_cast<std::uint64_t>(count);
 }
 
-std::optional<gnss::GpsTime> time_of(const Json& capture) {
-  const std::optional<std::string> text = text_at(capture, "core:datetime");
-  return text ? std::optional(gnss::parse_utc(*text)) : std::nullopt;
+std::optional<gnss::GpsTime> time_of(const Json& capture) { return time_at(capture, "core:datetime"); }
+
+// Sample indices are absolute, and the data file starts at core:offset. Some writers count from the file's
+// start all the same, which shows in a first capture that lies before it.
+std::uint64_t first_index(const Json& root) {
+  const std::uint64_t offset = count_at(member(root, "global"), "core:offset");
+  const std::span<const Json> captures = list_at(root, "captures");
+  return !captures.empty() && count_at(captures.front(), "core:sample_start") < offset ? 0 : offset;
 }
 
 // A GeoJSON point: longitude, latitude and perhaps height.
@@ -53,11 +58,13 @@ std::uint64_t bytes_of(std::uint64_t samples, const Description& description) {
   return samples * description.format.type.bits_per_sample() / 8;
 }
 
-void read_captures(std::span<const Json> captures, Description& description, const Warn& warn) {
+void read_captures(const Json& root, Description& description, const Warn& warn) {
+  const std::span<const Json> captures = list_at(root, "captures");
   if (captures.empty()) return;
   const Json& first = captures.front();
   const std::uint64_t first_sample = count_at(first, "core:sample_start");
-  description.first_byte = count_at(first, "core:header_bytes") + bytes_of(first_sample, description);
+  description.first_byte =
+      count_at(first, "core:header_bytes") + bytes_of(first_sample - first_index(root), description);
   description.format.if_hz = gnss::kCarrierHz - number_at(first, "core:frequency").value_or(gnss::kCarrierHz);
   description.start = time_of(first);
   if (const std::optional<gnss::Geodetic> place = place_of(first)) description.position = place;
@@ -87,7 +94,7 @@ void check_length(const Json& root, Description& description, const Warn& warn) 
           std::max(described, count_at(part, "core:sample_start") + count_at(part, "core:sample_count"));
     }
   }
-  described -= std::min(described, count_at(member(root, "global"), "core:offset"));
+  described -= std::min(described, first_index(root));
   if (bytes_of(described, description) > size) {
     warn(fmt::format("it describes {} samples, but {} is cut off after {} bytes", described,
                      description.data.filename().string(), size));
@@ -103,17 +110,25 @@ Description read_root(const Json& root, const fs::path& path, const Warn& warn) 
   }
   Description description;
   const std::optional<std::string> dataset = text_at(global, "core:dataset");
-  description.data = dataset ? path.parent_path() / fs::path(*dataset).filename()
-                             : fs::path(path).replace_extension(".sigmf-data");
+  description.data =
+      dataset ? path.parent_path() / fs::path(*dataset).filename() : sigmf_sibling(path, "data");
   description.format.type = parse_sample_type(*type);
   description.format.rate_hz = number_at(global, "core:sample_rate").value_or(0);
   description.position = place_of(global);
-  read_captures(list_at(root, "captures"), description, warn);
+  read_captures(root, description, warn);
   check_length(root, description, warn);
   return description;
 }
 
 }  // namespace
+
+fs::path sigmf_sibling(const fs::path& path, std::string_view kind) {
+  std::string extension = ".sigmf-" + std::string(kind);
+  if (path.extension().string().starts_with(".SIGMF")) {
+    for (char& letter : extension) letter = static_cast<char>(std::toupper(letter));
+  }
+  return fs::path(path).replace_extension(extension);
+}
 
 Description parse_sigmf(std::string_view text, const fs::path& path, const Warn& warn) {
   const auto named = [&](std::string_view cause) { return fmt::format("{}: {}", path.string(), cause); };

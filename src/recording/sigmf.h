@@ -7,6 +7,9 @@ namespace canopy::recording {
 
 inline constexpr std::size_t kMaxSigmfBytes = 16 << 20;
 
+// The other file of a pair, whose `kind` is "meta" or "data". Its extension is in the case of this one's.
+std::filesystem::path sigmf_sibling(const std::filesystem::path& path, std::string_view kind);
+
 // `text` is the content of the file `path`. The rate is zero if the file gives none. Throws InputError.
 Description parse_sigmf(std::string_view text, const std::filesystem::path& path, const Warn& warn);
 

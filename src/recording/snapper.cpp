@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kSnapshotBytes = 6138;
 
 SnapperSnapshot read_snapshot(const Json& entry) {
-  const std::optional<std::string> time = text_at(entry, "timestamp");
+  const std::optional<gnss::GpsTime> time = time_at(entry, "timestamp");
   const std::optional<std::string> data = text_at(entry, "data");
   if (!time || !data) throw InputError("it needs a timestamp and data");
   Bytes bytes(data->size() + 1);
@@ -21,7 +21,7 @@ SnapperSnapshot read_snapshot(const Json& entry) {
   }
   if (size < kSnapshotBytes)
     throw InputError(fmt::format("its data is cut off: {} bytes of {}", size, kSnapshotBytes));
-  return {gnss::parse_utc(*time), Bytes(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(size))};
+  return {*time, Bytes(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(size))};
 }
 
 }  // namespace

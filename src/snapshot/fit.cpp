@@ -42,11 +42,9 @@ std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found
   guess.late_s = limits.late_s + error_s;
   guess.clock_m += solution->clock_m;
   guess.clock_rate += solution->clock_rate;
-  Fit fit{guess,
-          device::bound_error(*solution),
-          {},
-          solution->excluded.empty() ? 0 : solution->excluded.front().prn};
-  for (const std::size_t s : solution->used) fit.used_prns.push_back(view.sky()[s].id.prn);
+  guess.velocity_m_s += solution->velocity_m_s;
+  Fit fit{guess, device::bound_error(*solution), {}, solution->excluded};
+  for (const std::size_t s : solution->used) fit.used.push_back(view.sky()[s].id);
   return fit;
 }
 
@@ -55,7 +53,7 @@ std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found
 std::optional<Fit> fit_position(const View& view, std::span<const Measurement> found, const Limits& limits) {
   std::optional<Fit> fit;
   for (const double slack_m : kSlackM) {
-    fit = fit_once(fit ? view.with(fit->guess) : view, found, limits, slack_m);
+    fit = fit_once((fit ? view.with(fit->guess) : view).showing(found), found, limits, slack_m);
     if (!fit) break;
   }
   return fit;

@@ -15,8 +15,8 @@ struct Limits {
 struct Fit {
   Guess guess;
   device::Bounds bounds;
-  std::vector<int> used_prns;
-  int excluded_prn = 0;
+  std::vector<gnss::SatelliteId> used;
+  std::vector<gnss::SatelliteId> excluded;
 };
 
 // Nothing if the measurements are too few, or contradict each other or the limits.

@@ -1,113 +1,72 @@
 #include "snapshot/measure.h"
 
-#include <utility>
-
-#include "snapshot/sidelobes.h"
-
 namespace canopy::snapshot {
 namespace {
 
-constexpr int kBitMs = hal::kMsPerQuarter * hal::kQuarters;
-constexpr double kDopplerStepHz = 2;
+constexpr int kPrompt = kFineTaps / 2;
+// Doppler is tried in steps of this share of the main lobe's half width, which lose at most 0.4 dB.
+constexpr double kDopplerStep = 1.0 / 3;
 // Cutting the signal in one more place must gain this much power, in units of the noise.
 constexpr double kCutPenalty = 3;
+// What an oscillator's noise and a walker's steps leave.
 constexpr double kDopplerFloorHz2 = 3 * 3;
+// The code phase has settled once a step is smaller than this.
+constexpr double kSettledM = 1;
+constexpr int kMostClimbs = 4;
+// Above 44 dB-Hz a C/A code's own lines may have been cut out with the spurs, and no spur matters beside it.
+constexpr double kLinesShowHz = 25e3;
 
-// One data bit, or the part of it that the snapshot holds. Noise has variance 1 in the sum of its quarters.
-struct Bit {
-  Eigen::Matrix<std::complex<float>, hal::kTaps, hal::kQuarters> cells;
-  double fill = 0;
-};
-
-std::int64_t edge_before_start(const Signal& signal, int edge_ms) {
-  const auto code_start = std::llround((gnss::kCodeChips - signal.code_phase_at(0)) / hal::kLagChips);
-  return code_start + (edge_ms - kBitMs) * hal::kSamplesPerMs;
-}
-
-std::vector<Bit> correlate_bits(Snapshot& snapshot, const Signal& signal, std::int64_t edge) {
-  std::vector<hal::Replica> replicas;
-  for (std::int64_t first = edge; first < snapshot.samples(); first += hal::kSamplesPerBlock) {
-    replicas.push_back(signal.replica(first));
-  }
-  std::vector<hal::BlockGrid> grids(replicas.size());
-  snapshot.correlator().correlate(replicas, grids);
-
-  std::vector<Bit> bits;
-  for (const hal::BlockGrid& grid : grids) {
-    Bit bit;
-    for (int q = 0; q < hal::kQuarters; ++q) {
-      bit.fill += grid.fill[q] / hal::kQuarters;
-      for (int k = 0; k < hal::kTaps; ++k) bit.cells(k, q) = grid.cells[q][k];
-    }
-    // The correlator cannot measure the noise in less than a code period.
-    if (bit.fill < 0.99 / kBitMs) continue;
-    bit.cells /= static_cast<float>(std::sqrt(bit.fill * hal::kQuarters));
-    bits.push_back(bit);
-  }
-  return bits;
-}
-
-// The sum over the bits of their power above the noise, `offset_hz` from the replica.
-device::Taps excess_power(std::span<const Bit> bits, double offset_hz) {
-  const auto step = std::polar(1.0F, static_cast<float>(-2 * kPi * offset_hz * hal::kMsPerQuarter * 1e-3));
-  const Eigen::Vector4cf turns(1, step, step * step, step * step * step);
-  device::Taps sum = device::Taps::Zero();
-  for (const Bit& bit : bits) sum.array() += (bit.cells * turns).array().abs2() - 1;
-  return sum;
-}
-
-struct Hypothesis {
-  std::int64_t edge = 0;
+struct Cell {
+  double advance_m = 0;
   double offset_hz = 0;
+  int first_period = 0;
   double score = -std::numeric_limits<double>::infinity();
 };
 
-void try_edge(Snapshot& snapshot, const Signal& signal, const Doubt& doubt, std::int64_t edge,
-              Hypothesis& best) {
-  const std::vector<Bit> bits = correlate_bits(snapshot, signal, edge);
-  const int taps = std::min(static_cast<int>(doubt.code_m / device::kTapM), hal::kPromptTap);
-  const int steps = static_cast<int>(doubt.doppler_hz / kDopplerStepHz);
-  for (int step = -steps; step <= steps; ++step) {
-    const device::Taps power = excess_power(bits, step * kDopplerStepHz);
-    const double score = power.segment(hal::kPromptTap - taps, 2 * taps + 1).maxCoeff() -
-                         (kCutPenalty - 1) * static_cast<double>(bits.size());
-    if (score > best.score) best = {edge, step * kDopplerStepHz, score};
+Cell best_cell(const Snapshot& snapshot, const Channels& channels, const Signal& guess, Reach reach) {
+  const double step_hz = kDopplerStep / coherent_s(snapshot, guess.id);
+  const auto steps = static_cast<int>(std::lround(reach.doppler_hz / step_hz));
+  const auto taps = static_cast<int>(std::lround(reach.code_m / kFineTapM));
+  const int tiles = (taps + kPrompt) / kFineTaps;
+  Cell best;
+  for (int middle = -tiles * kFineTaps; middle <= tiles * kFineTaps; middle += kFineTaps) {
+    Signal moved = guess;
+    moved.code_phase_chips += middle * kFineTapM / gnss::kChipM;
+    Pieces pieces(snapshot.chips(gnss::signal_of(guess.id).modulation), snapshot.band(), channels, moved);
+    for (int step = -steps; step <= steps; ++step) {
+      pieces.retune(step * step_hz);
+      // Starts past the end of a short snapshot are all the same.
+      for (int first = 0; first < std::min(pieces.periods_per_symbol(), snapshot.ms() + 1); ++first) {
+        const SymbolPowers powers = pieces.powers(first);
+        for (int k = std::max(-kPrompt, -taps - middle); k <= std::min(kPrompt, taps - middle); ++k) {
+          const double score = powers.power[kPrompt + k] - kCutPenalty * powers.symbols;
+          if (score > best.score) best = {(middle + k) * kFineTapM, step * step_hz, first, score};
+        }
+      }
+    }
   }
+  return best;
 }
 
-// One device's slice, read as the device reads a sum of many.
-device::JointImage read_peak(const device::Taps& excess, int looks) {
-  device::Contribution own{};
-  own.looks = looks;
-  own.slices[0].usable = true;
-  own.slices[0].looks = static_cast<float>(looks);
-  own.slices[0].taps = excess / looks;
-  own.slices[0].level = std::max(own.slices[0].taps.maxCoeff(), 1.0F);
-  own.loudness = own.slices[0].level;
-  return device::join(std::array{&std::as_const(own)}, 1).images[0];
-}
-
-Measurement summarise(const Signal& signal, std::span<const Bit> bits) {
-  Measurement result{.signal = signal, .image = {}};
-  if (bits.empty()) return result;
-  const int looks = static_cast<int>(bits.size());
-  result.image = read_peak(excess_power(bits, 0), looks);
-  result.signal.advance(std::exchange(result.image.advance_m, 0));
-
-  double length_s = 0;
-  double spread_s3 = 0;
-  for (const Bit& bit : bits) {
-    length_s += bit.fill * gnss::kBitS;
-    spread_s3 += std::pow(bit.fill * gnss::kBitS, 3);
-  }
-  const double excess = std::max(result.image.power * looks, 1e-3);
-  result.cn0_dbhz = 10 * std::log10(excess / length_s);
-  result.false_alarm = noise_tail(excess, looks);
-  result.image.doppler_hz2 = 6 * length_s / (square(2 * kPi) * spread_s3 * excess) + kDopplerFloorHz2;
-  return result;
+// Where a parabola through three powers peaks, in steps from the middle one, and at most one.
+double vertex(double before, double middle, double after) {
+  const double bend = 2 * middle - before - after;
+  return bend > 0 ? std::clamp((after - before) / (2 * bend), -1.0, 1.0) : 0;
 }
 
 }  // namespace
+
+double coherent_s(const Snapshot& snapshot, gnss::SatelliteId satellite) {
+  return std::min(gnss::signal_of(satellite).symbol_ms, snapshot.ms()) * 1e-3;
+}
+
+// The climb ends on the very top of a peak of noise, which gives it about twice the chances in each
+// direction.
+double cells_within(const Snapshot& snapshot, gnss::SatelliteId satellite, Reach reach) {
+  const double sharpness = snapshot.sharpness(gnss::signal_of(satellite).modulation);
+  return (2 + 4 * reach.code_m * std::sqrt(sharpness)) *
+         (2 + 4 * reach.doppler_hz * coherent_s(snapshot, satellite));
+}
 
 double noise_tail(double excess, int looks) {
   const double power = std::max(excess + looks, 0.0);
@@ -120,25 +79,56 @@ double noise_tail(double excess, int looks) {
   return sum;
 }
 
-Measurement measure(Snapshot& snapshot, Signal guess, Doubt doubt) {
-  Hypothesis best;
-  // Edges past the end of a short snapshot are all the same.
-  for (int edge_ms = 0; edge_ms < std::min(kBitMs, snapshot.ms() + 1); ++edge_ms) {
-    try_edge(snapshot, guess, doubt, edge_before_start(guess, edge_ms), best);
+Measurement measure(const Snapshot& snapshot, const Channels& channels, Signal guess, Reach reach) {
+  const gnss::Signal& kind = gnss::signal_of(guess.id);
+  guess.advance(0);
+  const Cell cell = best_cell(snapshot, channels, guess, reach);
+  // The phase is not wrapped until the end, so that the periods keep their numbers.
+  Signal signal{guess.id, guess.code_phase_chips + cell.advance_m / gnss::kChipM,
+                guess.doppler_hz + cell.offset_hz};
+  const double step_hz = kDopplerStep / coherent_s(snapshot, guess.id) / 2;
+  SymbolPowers powers;
+  for (int climb = 0; climb < kMostClimbs; ++climb) {
+    Pieces pieces(snapshot.chips(kind.modulation), snapshot.band(), channels, signal);
+    const auto at = [&](double offset_hz) {
+      pieces.retune(offset_hz);
+      return pieces.powers(cell.first_period);
+    };
+    const double offset_hz =
+        step_hz * vertex(at(-step_hz).power[kPrompt], at(0).power[kPrompt], at(step_hz).power[kPrompt]);
+    powers = at(offset_hz);
+    const double advance_m =
+        kFineTapM * vertex(powers.power[kPrompt - 1], powers.power[kPrompt], powers.power[kPrompt + 1]);
+    signal.doppler_hz += offset_hz;
+    signal.code_phase_chips += advance_m / gnss::kChipM;
+    if (std::abs(advance_m) < kSettledM && std::abs(offset_hz) < step_hz / 2) break;
   }
-  // A second look, centred on the peak, is free of the first one's errors of interpolation.
-  guess.doppler_hz += best.offset_hz;
-  guess = summarise(guess, correlate_bits(snapshot, guess, best.edge)).signal;
-  Hypothesis closer;
-  try_edge(snapshot, guess, {0, doubt.doppler_hz / 2}, best.edge, closer);
-  guess.doppler_hz += closer.offset_hz;
-  Measurement result = summarise(guess, correlate_bits(snapshot, guess, best.edge));
-  result.edge_sample = best.edge;
-  if (result.image.readable) {
-    const double power = std::pow(10, result.cn0_dbhz / 10) * snapshot.ms() * 1e-3;
-    const MainLobe main{result.signal, best.edge, power, std::sqrt(result.image.advance_m2.expected)};
-    result.signal.advance(sidelobe_advance_m(snapshot.wideband(), main));
+  Measurement result{.signal = signal};
+  result.signal.advance(0);
+  if (powers.symbols == 0) return result;
+
+  const int edge_period =
+      cell.first_period > 0 ? cell.first_period - kind.symbol_ms / kind.code_period_ms() : 0;
+  result.edge_sample =
+      std::llround((edge_period * kind.code_chips - guess.code_phase_chips) / hal::kLagChips);
+  double excess = std::max<double>(powers.excess()[kPrompt], 1e-3);
+  const double gain = snapshot.noise_gain(signal.doppler_hz, coherent_s(snapshot, guess.id));
+  result.false_alarm = noise_tail(excess / gain, powers.symbols);
+  result.deflection = excess / gain / std::sqrt(powers.symbols);
+  // A strong signal is a part of the noise that was measured.
+  const double length_s = powers.length_s / static_cast<double>(channels.size());
+  if (!kind.has_pilot() && !snapshot.uncut_chips().empty() && excess > kLinesShowHz * length_s) {
+    excess = Pieces(snapshot.uncut_chips(), snapshot.band(), channels, signal)
+                 .powers(cell.first_period)
+                 .excess()[kPrompt];
   }
+  result.excess = excess / std::max(1 - excess / (length_s * gnss::kChipRateHz), 0.05);
+  result.cn0_dbhz = 10 * std::log10(result.excess / length_s);
+  // The Cramer-Rao bounds, with the loss from squaring each symbol.
+  const double information = square(result.excess) / (result.excess + powers.symbols);
+  result.code_m2 = 1 / (2 * snapshot.sharpness(kind.modulation) * information);
+  result.doppler_hz2 =
+      6 * powers.length_s / (square(2 * kPi) * powers.spread_s3 * information) + kDopplerFloorHz2;
   return result;
 }
 

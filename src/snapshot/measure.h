@@ -1,29 +1,35 @@
 // Reads one satellite's peak precisely, from a guess that is near it.
 #pragma once
 
-#include "device/joint.h"
-#include "snapshot/snapshot.h"
+#include "snapshot/pieces.h"
 
 namespace canopy::snapshot {
 
 struct Measurement {
   Signal signal;
-  std::int64_t edge_sample = 0;  // where a data bit starts, at or before the first sample
-  double cn0_dbhz = 0;
-  double false_alarm = 1;    // the probability that noise alone gives this much power in one cell
-  device::JointImage image;  // centred on `signal`
+  std::int64_t edge_sample = 0;  // where a symbol starts, at or before the first sample
+  double cn0_dbhz = 0;           // of all its channels, within the band
+  double excess = 0;             // its power over the noise's, summed over the symbols
+  double deflection = 0;         // that over the noise's deviation
+  double false_alarm = 1;        // the probability that noise alone gives this much power in one cell
+  double code_m2 = 0;            // variances, from noise
+  double doppler_hz2 = 0;
+  double grid_m2 = 0;  // what samples that are locked to the chips add to the first
 };
 
 // How far the guess may be off.
-struct Doubt {
+struct Reach {
   double code_m = 0;
   double doppler_hz = 0;
 };
-// A bit edge inside a block of the search moves its peak in Doppler.
-inline constexpr Doubt kAfterSearch{150, 75};
 
-// Finds the edges of the data bits, and integrates each bit coherently.
-Measurement measure(Snapshot& snapshot, Signal guess, Doubt doubt);
+// Finds where the symbols start, integrates each coherently, and climbs to the highest power within reach.
+Measurement measure(const Snapshot& snapshot, const Channels& channels, Signal guess, Reach reach);
+
+// The longest time that a signal is integrated coherently for.
+double coherent_s(const Snapshot& snapshot, gnss::SatelliteId satellite);
+// About how many chances noise has in a search this wide.
+double cells_within(const Snapshot& snapshot, gnss::SatelliteId satellite, Reach reach);
 
 // The probability that the power of `looks` blocks of noise adds up to `excess` above its mean.
 double noise_tail(double excess, int looks);

@@ -1,67 +1,195 @@
 #include "snapshot/search.h"
 
 #include <algorithm>
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "dsp/gps_correlator.h"
 
 namespace canopy::snapshot {
 namespace {
 
 // For all satellites together.
 constexpr double kAcquireFalseAlarm = 1e-4;
+// More would only wait for memory.
+constexpr unsigned kMostThreads = 16;
 // Bins this many to the inverse of a block's length lose 0.6 dB on average.
 constexpr double kBinsPerLobe = 1.5;
-// Codes leak into each other at least 21 dB down, in lines 1 kHz apart. Two such leaks may add up.
+// A scan may have found a sidelobe in Doppler, or been misled by a bit's edge inside a block.
+constexpr Reach kAfterScan{150, 500};
+// A search may have found a side peak of the subcarrier, 0.55 chips from the true one.
+constexpr Reach kAfterPilotSearch{210, 150};
+// Interference that lasts from block to block has longer tails than noise, but its highest peaks are all
+// alike. A satellite's peak has this many times the power of the highest at any other code phase.
+constexpr float kLeastLead = 1.5;
+constexpr int kPeakLags = 3;
+// C/A codes leak into each other at least 21 dB down, in lines 1 kHz apart. Two such leaks may add up.
 constexpr double kMostLeakDb = -17;
 constexpr double kLeakReachHz = 80;
+// Any code leaks into a longer one at least 24 dB down, but at any Doppler.
+constexpr double kMostLongLeakDb = -21;
+
+bool has_pilot(gnss::SatelliteId satellite) { return gnss::signal_of(satellite).has_pilot(); }
+
+std::optional<Measurement> if_above_noise(const Measurement& found, double cells, double false_alarm) {
+  return found.false_alarm * cells < false_alarm ? std::optional(found) : std::nullopt;
+}
 
 }  // namespace
 
-std::optional<Measurement> search(Snapshot& snapshot, int prn, double centre_hz, double reach_hz,
-                                  double false_alarm) {
-  const int blocks = std::max(static_cast<int>(snapshot.samples() / hal::kSamplesPerBlock), 1);
-  const double fill = std::min(static_cast<double>(snapshot.samples()) / hal::kSamplesPerBlock, 1.0);
-  const double bin_hz = 1 / (kBinsPerLobe * fill * gnss::kBitS);
+// The device's GPS correlator, on whichever snapshot is open.
+class Searcher::Scanner final : public hal::SampleSource {
+ public:
+  int samples_per_frame() const override { return hal::kSamplesPerMs; }
+  std::int64_t end_frame() override { return frames->end_frame(); }
+  std::span<const hal::Sample> frame(std::int64_t index) override { return frames->frame(index); }
+
+  hal::SampleSource* frames = nullptr;
+  dsp::GpsCorrelator correlator{*this};
+};
+
+Searcher::Searcher(gnss::CodeBook book) : book_(std::move(book)), scanner_(std::make_unique<Scanner>()) {}
+
+Searcher::~Searcher() = default;
+
+void Searcher::open(Snapshot& snapshot) {
+  snapshot_ = &snapshot;
+  scanner_->frames = &snapshot.narrow();
+  pilot_searches_.clear();
+}
+
+const Channels& Searcher::channels(gnss::SatelliteId satellite) {
+  if (const auto held = channels_.find(satellite); held != channels_.end()) return held->second;
+  return channels_[satellite] = channels_of(book_, satellite);
+}
+
+const PilotSearch& Searcher::pilot_search(gnss::System system) {
+  if (const auto held = pilot_searches_.find(system); held != pilot_searches_.end()) return held->second;
+  return pilot_searches_.try_emplace(system, *snapshot_, system).first->second;
+}
+
+std::optional<Signal> Searcher::scan_gps(gnss::SatelliteId satellite, double centre_hz, double reach_hz,
+                                         double false_alarm) {
+  const int blocks = std::max(static_cast<int>(snapshot_->samples() / hal::kSamplesPerBlock), 1);
+  const double fill = std::min(static_cast<double>(snapshot_->samples()) / hal::kSamplesPerBlock, 1.0);
+  const double bin_hz = 1 / (kBinsPerLobe * coherent_s(*snapshot_, satellite));
   const int reach = static_cast<int>(std::ceil(reach_hz / bin_hz));
 
+  using Lags = Eigen::Array<float, hal::kSamplesPerMs, 1>;
+  Lags highest = Lags::Zero();  // over all Dopplers
   Signal best;
   float best_power = 0;
-  std::vector<hal::Replica> replicas(blocks);
   for (int bin = -reach; bin <= reach; ++bin) {
-    const Signal signal{prn, 0, centre_hz + bin * bin_hz};
-    for (int block = 0; block < blocks; ++block)
-      replicas[block] = signal.replica(block * hal::kSamplesPerBlock);
+    const Signal signal{satellite, 0, centre_hz + bin * bin_hz};
     hal::LagProfile profile{};
-    snapshot.correlator().scan(replicas, profile);
-    const auto* peak = std::ranges::max_element(profile);
-    if (*peak <= best_power) continue;
-    best_power = *peak;
-    best = {prn, static_cast<double>(peak - profile.data()) * hal::kLagChips, signal.doppler_hz};
+    for (int block = 0; block < blocks; ++block)
+      scanner_->correlator.scan(signal.replica(block * hal::kSamplesPerBlock), profile);
+    const auto gain =
+        static_cast<float>(snapshot_->noise_gain(signal.doppler_hz, coherent_s(*snapshot_, satellite)));
+    highest = highest.max(Lags::Map(profile.data()) / gain);
+    if (const float power = highest.maxCoeff(); power > best_power) {
+      best_power = power;
+      best = signal;
+    }
   }
+  int lag = 0;
+  highest.maxCoeff(&lag);
+  best.code_phase_chips = lag * hal::kLagChips;
+  for (int near = lag - kPeakLags; near <= lag + kPeakLags; ++near)
+    highest[near & (hal::kSamplesPerMs - 1)] = 0;
   const double cells = (2.0 * reach + 1) * hal::kSamplesPerMs;
-  if (!(cells * noise_tail(best_power / fill, blocks) < false_alarm)) return std::nullopt;
-  return measure(snapshot, best, kAfterSearch);
+  const bool stands_out = cells * noise_tail(best_power / fill, blocks) < false_alarm &&
+                          best_power > kLeastLead * highest.maxCoeff();
+  return stands_out ? std::optional(best) : std::nullopt;
+}
+
+std::optional<Measurement> Searcher::search(gnss::SatelliteId satellite, double centre_hz, double reach_hz,
+                                            double false_alarm) {
+  if (!has_pilot(satellite)) {
+    const std::optional<Signal> peak = scan_gps(satellite, centre_hz, reach_hz, false_alarm);
+    if (!peak) return std::nullopt;
+    return measure(*snapshot_, channels(satellite), *peak, kAfterScan);
+  }
+  const Signal peak = pilot_search(satellite.system).highest_peak(book_, satellite, centre_hz, reach_hz);
+  const Reach whole{gnss::signal_of(satellite).code_chips * gnss::kChipM / 2, reach_hz};
+  return if_above_noise(measure(*snapshot_, channels(satellite), peak, kAfterPilotSearch),
+                        cells_within(*snapshot_, satellite, whole), false_alarm);
+}
+
+std::optional<Measurement> Searcher::confirm(const Signal& expected, Reach reach, double false_alarm) {
+  const int period_ms = gnss::signal_of(expected.id).code_period_ms();
+  Measurement best;
+  for (int ms = 0; ms < period_ms; ++ms) {
+    Signal signal = expected;
+    signal.code_phase_chips += ms * gnss::kChipsPerMs;
+    const Measurement found = measure(*snapshot_, channels(expected.id), signal, reach);
+    if (found.excess > best.excess) best = found;
+  }
+  return if_above_noise(best, period_ms * cells_within(*snapshot_, expected.id, reach), false_alarm);
+}
+
+std::vector<Measurement> Searcher::acquire(gnss::SystemSet systems, double limit_ppm) {
+  const std::vector<gnss::SatelliteId> all = gnss::satellites_of(systems);
+  const double false_alarm = kAcquireFalseAlarm / static_cast<double>(all.size());
+  const double oscillator_hz = limit_ppm * 1e-6 * gnss::kCarrierHz;
+  std::vector<std::optional<Measurement>> results(all.size());
+  // Each GPS satellite that is found tells that the oscillator is within its Doppler's reach.
+  double lowest_hz = -oscillator_hz;
+  double highest_hz = oscillator_hz;
+  // Such samples have the same power at opposite Dopplers.
+  const bool is_even = snapshot_->format().is_mirrored() && snapshot_->format().mirror_hz() < 1;
+  const auto search_for = [&](std::size_t s) {
+    const double to_hz = std::max(lowest_hz, highest_hz) + kOrbitDopplerHz;
+    const double from_hz = is_even ? 0 : std::min(lowest_hz, highest_hz) - kOrbitDopplerHz;
+    results[s] = search(all[s], (from_hz + to_hz) / 2, (to_hz - from_hz) / 2, false_alarm);
+  };
+  std::vector<std::size_t> pilots;
+  for (std::size_t s = 0; s < all.size(); ++s) {
+    if (has_pilot(all[s])) {
+      // Made now, so that the threads only read.
+      channels(all[s]);
+      pilot_search(all[s].system);
+      pilots.push_back(s);
+    } else {
+      search_for(s);
+    }
+  }
+  const auto found = [&] {
+    std::vector<Measurement> some;
+    for (const std::optional<Measurement>& result : results) {
+      if (result) some.push_back(*result);
+    }
+    drop_cross_correlations(some);
+    return some;
+  };
+  if (!snapshot_->format().is_mirrored()) {
+    for (const Measurement& gps : found()) {
+      lowest_hz = std::max(lowest_hz, gps.signal.doppler_hz - kOrbitDopplerHz);
+      highest_hz = std::min(highest_hz, gps.signal.doppler_hz + kOrbitDopplerHz);
+    }
+  }
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t k = next++; k < pilots.size(); k = next++) search_for(pilots[k]);
+  };
+  std::vector<std::future<void>> workers(std::clamp(std::thread::hardware_concurrency(), 1U, kMostThreads));
+  for (std::future<void>& worker : workers) worker = std::async(std::launch::async, work);
+  for (std::future<void>& worker : workers) worker.get();
+  return found();
 }
 
 void drop_cross_correlations(std::vector<Measurement>& measurements) {
   const std::vector<Measurement> all = measurements;
   std::erase_if(measurements, [&](const Measurement& weak) {
     return std::ranges::any_of(all, [&](const Measurement& strong) {
+      if (has_pilot(weak.signal.id)) return weak.cn0_dbhz < strong.cn0_dbhz + kMostLongLeakDb;
       const double apart_hz =
           std::remainder(weak.signal.doppler_hz - strong.signal.doppler_hz, 1 / gnss::kCodePeriodS);
-      return weak.cn0_dbhz < strong.cn0_dbhz + kMostLeakDb && std::abs(apart_hz) < kLeakReachHz;
+      return !has_pilot(strong.signal.id) && weak.cn0_dbhz < strong.cn0_dbhz + kMostLeakDb &&
+             std::abs(apart_hz) < kLeakReachHz;
     });
   });
-}
-
-std::vector<Measurement> acquire(Snapshot& snapshot, double limit_ppm) {
-  const double reach_hz = kOrbitDopplerHz + limit_ppm * 1e-6 * gnss::kCarrierHz;
-  std::vector<Measurement> found;
-  for (int prn = 1; prn <= gnss::kMaxPrn; ++prn) {
-    if (const auto measurement = search(snapshot, prn, 0, reach_hz, kAcquireFalseAlarm / gnss::kMaxPrn)) {
-      found.push_back(*measurement);
-    }
-  }
-  drop_cross_correlations(found);
-  return found;
 }
 
 }  // namespace canopy::snapshot

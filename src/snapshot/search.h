@@ -1,20 +1,50 @@
 // Looks for satellites over every code phase and a range of Doppler.
 #pragma once
 
+#include <map>
+
 #include "snapshot/measure.h"
+#include "snapshot/pilot_search.h"
 
 namespace canopy::snapshot {
 
-// The most Doppler that a satellite's motion gives.
+// The most Doppler that a satellite's motion gives, with a receiver's at 100 m/s.
 inline constexpr double kOrbitDopplerHz = 5000;
 
-// The satellite's highest peak within `reach_hz` of `centre_hz`, if noise alone would make one as high with
-// a probability under `false_alarm`.
-std::optional<Measurement> search(Snapshot& snapshot, int prn, double centre_hz, double reach_hz,
-                                  double false_alarm);
+// Keeps what takes long to make, from one snapshot to the next.
+class Searcher {
+ public:
+  explicit Searcher(gnss::CodeBook book = {});
+  ~Searcher();
 
-// Every satellite that is there, in order of PRN, from an oscillator that is off by up to `limit_ppm`.
-std::vector<Measurement> acquire(Snapshot& snapshot, double limit_ppm);
+  // Turns to a snapshot, which must outlive its searches.
+  void open(Snapshot& snapshot);
+
+  // The satellite's highest peak within `reach_hz` of `centre_hz`, if noise alone would make one as high with
+  // a probability under `false_alarm`.
+  std::optional<Measurement> search(gnss::SatelliteId satellite, double centre_hz, double reach_hz,
+                                    double false_alarm);
+  // The same where the code phase is known too, within a millisecond.
+  std::optional<Measurement> confirm(const Signal& expected, Reach reach, double false_alarm);
+
+  // Every satellite of these systems that is there, in order, from an oscillator that is off by up to
+  // `limit_ppm`. It uses several cores.
+  std::vector<Measurement> acquire(gnss::SystemSet systems, double limit_ppm);
+
+ private:
+  class Scanner;
+
+  const Channels& channels(gnss::SatelliteId satellite);
+  const PilotSearch& pilot_search(gnss::System system);
+  std::optional<Signal> scan_gps(gnss::SatelliteId satellite, double centre_hz, double reach_hz,
+                                 double false_alarm);
+
+  gnss::CodeBook book_;
+  std::unique_ptr<Scanner> scanner_;
+  std::map<gnss::SatelliteId, Channels> channels_;
+  Snapshot* snapshot_ = nullptr;
+  std::map<gnss::System, PilotSearch> pilot_searches_;  // of that snapshot
+};
 
 // Drops the peaks that a much stronger satellite's code could have made.
 void drop_cross_correlations(std::vector<Measurement>& measurements);

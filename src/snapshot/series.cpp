@@ -8,7 +8,7 @@ namespace canopy::snapshot {
 
 Series::Series(SeriesOptions options, recording::Warn warn)
     : options_(std::move(options)), warn_(std::move(warn)) {
-  if (options_.path.extension() == ".json") {
+  if (recording::extension_of(options_.path) == ".json") {
     listed_ =
         recording::parse_snapper(os::read_file(options_.path, recording::kMaxSnapperBytes), options_.path);
     description_.data = options_.path;
@@ -16,7 +16,7 @@ Series::Series(SeriesOptions options, recording::Warn warn)
     description_.start = listed_.front().time;
   } else {
     description_ = recording::describe(options_.path, options_.format, warn_);
-    stream_.emplace(description_, warn_);
+    stream_.emplace(description_, warn_, description_.format.band());
   }
   if (options_.start) description_.start = options_.start;
 }
@@ -34,7 +34,7 @@ Series::Item Series::next_listed() {
     const recording::SnapperSnapshot& entry = listed_[position_++];
     const double offset_s = entry.time - listed_.front().time;
     if (options_.skip_s > 0 && offset_s < options_.skip_s) continue;
-    recording::Reader reader(description_, entry.bytes, warn_);
+    recording::Reader reader(description_, entry.bytes, warn_, description_.format.band());
     return {std::make_unique<Snapshot>(reader, options_.ms), offset_s};
   }
   return {};

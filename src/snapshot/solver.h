@@ -2,7 +2,8 @@
 // errors of the oscillator and the time stamps. No position is smoothed.
 #pragma once
 
-#include "snapshot/view.h"
+#include "snapshot/fit.h"
+#include "snapshot/search.h"
 
 namespace canopy::snapshot {
 
@@ -10,18 +11,19 @@ namespace canopy::snapshot {
 inline constexpr double kMostTimeErrorS = 60;
 
 struct Assistance {
-  gnss::NavigationData navigation;  // vetted
-  gnss::Geodetic position;          // within 50 km
-  std::optional<double> height_m;   // as well as a barometer gives it
+  gnss::NavigationData navigation;  // vetted, and only of systems that `codes` has
+  gnss::CodeBook codes;
+  gnss::Geodetic position;         // within 50 km
+  std::optional<double> height_m;  // as well as a barometer gives it
   double time_limit_s = 10;
   double frequency_limit_ppm = 3;
-  bool mirrored = false;  // the recording hides the sign of Doppler
 };
 
 // For the middle of its snapshot.
 struct Result {
   std::optional<hal::Fix> fix;
-  std::string reason;  // if there is none
+  hal::Reason reason_code = hal::Reason::kNone;  // these two if there is none
+  std::string reason{};
 };
 
 class Solver {
@@ -32,9 +34,17 @@ class Solver {
   Result solve(Snapshot& snapshot, gnss::GpsTime start);
 
  private:
-  std::vector<Measurement> search_signals(Snapshot& snapshot, const View& view);
+  using Measurements = std::vector<Measurement>;
+
+  void search_near(const View& view, bool pilots, Measurements& found);
+  void search_all_dopplers(const View& view, Measurements& found);
+  void add_expected(const View& view, double doubt_m, Measurements& found);
+  void tidy(const View& view, Measurements& found) const;
+  void use_learnt_time(const View& view, const Measurements& found, Fit& fit);
 
   Assistance assistance_;
+  Searcher searcher_;
+  const Snapshot* snapshot_ = nullptr;
   Guess guess_;
   bool knows_clock_rate_ = false;
   std::vector<double> lates_s_;  // that the last fixes gave

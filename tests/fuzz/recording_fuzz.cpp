@@ -22,8 +22,7 @@ void read_as_samples(ByteView input) {
   Reader reader(description, bytes, ignore);
   reader.skip_to(input[3] / 64);
   std::array<hal::Sample, hal::kSamplesPerMs> frame;
-  Wideband wideband;
-  while (reader.next_frame() < 5 && reader.read_frame(frame, &wideband)) {
+  while (reader.next_frame() < 5 && reader.read_frame(frame)) {
   }
 }
 

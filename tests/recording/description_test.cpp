@@ -50,6 +50,29 @@ TEST_F(Describing, ReadsSigmfByAnyOfItsNamesWithABomAndCrlf) {
   EXPECT_THAT(warnings, ::testing::IsEmpty());
 }
 
+TEST_F(Describing, ReadsNamesInCapitalsAndATimeWithoutItsZone) {
+  scratch.write("B.SIGMF-META", std::regex_replace(metadata, std::regex("Z\""), "\""));
+  const Description description = described("B.SIGMF-DATA");
+  EXPECT_EQ(description.data, scratch / "B.SIGMF-DATA");
+  EXPECT_EQ(description.start, gnss::parse_utc("2024-03-01T08:00:00.25Z"));
+  EXPECT_EQ(extension_of("walk.JSON"), ".json");
+}
+
+TEST_F(Describing, SampleIndicesCountFromTheOffset) {
+  const auto first_byte = [&](int offset, int sample_start) {
+    scratch.write("a.sigmf-meta",
+                  R"({"global": {"core:datatype": "ci8", "core:sample_rate": 4e6, "core:offset": )" +
+                      std::to_string(offset) + R"(}, "captures": [{"core:sample_start": )" +
+                      std::to_string(sample_start) + "}]}");
+    return described("a").first_byte;
+  };
+  EXPECT_EQ(first_byte(2048000, 2048000), 0);
+  EXPECT_EQ(first_byte(2048000, 2048010), 20);
+  EXPECT_EQ(first_byte(2048000, 0), 0);
+  EXPECT_EQ(first_byte(0, 10), 20);
+  EXPECT_THAT(warnings, ::testing::IsEmpty());
+}
+
 TEST_F(Describing, OptionsOverrideSigmf) {
   options.if_hz = 0;
   options.type = "cu8";

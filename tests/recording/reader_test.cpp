@@ -40,6 +40,9 @@ TEST(SampleType, DecodesEachCodingAndOrder) {
   EXPECT_THAT(decoded("ri2_be", {0b00'01'10'11}), ElementsAre(1, 3, -3, -1));
   EXPECT_THAT(decoded("ru2_be", {0b00'01'10'11}), ElementsAre(-3, -1, 1, 3));
   EXPECT_THAT(decoded("rs2_le", {0b00'01'10'11}), ElementsAre(-3, -1, 3, 1));
+  EXPECT_THAT(decoded("ci4", {0x7f, 0x80}), ElementsAre(15, -1, -15, 1));
+  EXPECT_THAT(decoded("cu4_le", {0x7f}), ElementsAre(15, -1));
+  EXPECT_THAT(decoded("rs4", {0x2a}), ElementsAre(5, -5));
   EXPECT_THAT(testing::refusal([] { parse_sample_type("int8"); }),
               AllOf(HasSubstr("int8"), HasSubstr("ci8")));
 }
@@ -172,6 +175,27 @@ TEST_F(Reading, NamesTheFormatThatTheBytesLookLike) {
             AllOf(HasSubstr("made: wrong sample format"), HasSubstr(std::string("look like ") + real)));
       }
     }
+  }
+}
+
+TEST_F(Reading, ALateStartIsNoWrongFormat) {
+  for (const char* type : {"cf32", "ci16", "cu8"}) {
+    for (const double silent_ms : {0.7, 0.999, 2.0, 2.003}) {
+      Bytes bytes = recorded(type, 8);
+      std::fill_n(bytes.begin(), static_cast<std::size_t>(silent_ms / 8 * bytes.size()) / 8 * 8, 0);
+      EXPECT_EQ(read_as(type, bytes).size(), 8);
+      EXPECT_THAT(warnings, IsEmpty()) << type << " " << silent_ms;
+    }
+  }
+}
+
+TEST_F(Reading, NamesClippingAndNoOtherFormat) {
+  for (const double gain : {100, 1000}) {
+    Bytes bytes;
+    for (const double value : tone_in_noise(description.format, 4))
+      bytes.push_back(saturate<std::uint8_t>(gain * value + 128));
+    EXPECT_EQ(read_as("cu8", bytes).size(), 4);
+    EXPECT_THAT(warnings, ElementsAre(HasSubstr("clipped"))) << gain;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "gnss/codes.h"
 #include "gnss/geodesy.h"
 #include "support/program.h"
 
@@ -27,13 +28,13 @@ Vec3 ecef_of(const json& line) { return gnss::to_ecef({line["lat_deg"], line["lo
 class SnapshotCommands : public ::testing::Test {
  protected:
   // One device that stands under an open sky. Returns its truth.
-  json generate(const std::string& rate, const std::string& events = "",
-                const std::string& cn0 = "[42, 45]") {
-    const auto scenario =
-        scratch.write("open.toml",
-                      "duration_s = 5\n[[venue]]\nname = \"open\"\ndevices = 1\nwalking = 0\n"
-                      "rician_k_db = 40\nshared_excess_m = 0\ncn0_dbhz = " +
-                          cn0 + "\n" + events);
+  json generate(const std::string& rate, const std::string& events = "", const std::string& cn0 = "[42, 45]",
+                const std::string& systems = R"(["G"])") {
+    const auto scenario = scratch.write(
+        "open.toml", "systems = " + systems +
+                         "\nduration_s = 5\n[[venue]]\nname = \"open\"\ndevices = 1\nwalking = 0\n"
+                         "rician_k_db = 40\nshared_excess_m = 0\ncn0_dbhz = " +
+                         cn0 + "\n" + events);
     EXPECT_EQ(run_canopy({"generate", scenario, "--out", name, "--rate", rate, "--seconds", "1.1"}).status,
               0);
     return lines_of(testing::read_text(name + ".truth.jsonl")).at(0);
@@ -78,7 +79,7 @@ TEST_F(SnapshotCommands, AWideRecordingIsGoodToMetres) {
   EXPECT_LT(worst_error_m(generate("5e6"), {"--every", "0.5"}, 3), 6);
 }
 
-TEST_F(SnapshotCommands, AJammerDoesNotGetInByTheSidelobes) {
+TEST_F(SnapshotCommands, AJammerInTheSidelobesCostsLittle) {
   const json truth =
       generate("5e6", "[[event]]\nat_s = 0\nfor_s = 5\nkind = \"jammer\"\njn_db = 25\noffset_hz = 1500100\n");
   EXPECT_LT(worst_error_m(truth, {"--every", "0.5"}, 3), 15);
@@ -91,6 +92,105 @@ TEST_F(SnapshotCommands, AVeryStrongSatelliteMakesNoGhosts) {
   const std::vector<json> found = lines_of(run_canopy({"acquire", name, "--json", "--ppm", "2"}).out);
   ASSERT_EQ(found.size(), 1);
   EXPECT_NEAR(found[0]["cn0_dbhz"].get<double>(), 55, 4);
+}
+
+TEST_F(SnapshotCommands, ThreeSystemsAreUsedInEitherBandAndGalileoOnlyWithItsCodes) {
+  for (const auto& [rate, within_m] : {std::pair("4.096e6", 4), {"2.048e6", 7}}) {
+    const json truth = generate(rate, "", "[42, 45]", R"(["G", "E", "C"])");
+    const std::vector<std::string> options = {"--ms", "24", "--galileo-codes", name + ".galileo.txt"};
+    EXPECT_LT(worst_error_m(truth, options, 2), within_m) << rate;
+    EXPECT_GE(lines_of(solve(options).out).at(0)["satellites"].size() + 2, truth["satellites"].size())
+        << rate;
+  }
+  const Outcome without = solve({"--ms", "12"});
+  EXPECT_THAT(without.err, HasSubstr("using GPS and BeiDou"));
+  EXPECT_THAT(without.out,
+              ::testing::AllOf(HasSubstr(R"("id":"C)"), ::testing::Not(HasSubstr(R"("id":"E)"))));
+}
+
+TEST_F(SnapshotCommands, SolvesWithoutGps) {
+  const json truth = generate("4.096e6", "", "[42, 45]", R"(["E", "C"])");
+  EXPECT_LT(worst_error_m(truth, {"--ms", "12", "--galileo-codes", name + ".galileo.txt"}, 2), 8);
+}
+
+TEST_F(SnapshotCommands, AFastReceiverGetsTheDopplersThatAcquireFinds) {
+  for (const std::string speed : {"80", "100"}) {
+    generate("2.048e6", "[[event]]\nat_s = 0\nfor_s = 5\nkind = \"carry\"\nspeed_m_s = " + speed + "\n");
+    for (const std::string skip : {"0.1", "0.9"}) {
+      std::map<std::string, double> acquired;
+      for (const json& line : lines_of(
+               run_canopy({"acquire", name, "--json", "--ppm", "2", "--systems", "G", "--skip", skip}).out)) {
+        acquired[line["id"]] = line["doppler_hz"];
+      }
+      const json fix = lines_of(solve({"--skip", "0.1", "--every", "0.8"}).out).at(skip == "0.1" ? 0 : 1);
+      ASSERT_EQ(fix["satellites"].size(), acquired.size());
+      for (const json& satellite : fix["satellites"])
+        EXPECT_NEAR(satellite["doppler_hz"].get<double>(), acquired[satellite["id"]], 5);
+    }
+  }
+}
+
+// The satellites of a generated recording again, as square chips with two samples in each.
+TEST_F(SnapshotCommands, ChipsLockedToTheSamplesLowerTheConfidence) {
+  constexpr double kRateHz = 2 * gnss::kChipRateHz;
+  const json truth = generate("2.046e6");
+  const json filtered = lines_of(solve({"--ms", "20"}).out).at(0);
+  EXPECT_GT(filtered["confidence"], 0.5);
+  std::mt19937 random(1);
+  std::normal_distribution<float> noise;
+  std::vector<std::complex<float>> samples(21 * 2046);
+  for (std::complex<float>& sample : samples) sample = {noise(random), noise(random)};
+  for (const json& satellite : filtered["satellites"]) {
+    const auto id = gnss::parse_satellite(satellite["id"].get<std::string>()).value_or(gnss::SatelliteId{});
+    const gnss::Code code = gnss::CodeBook().primary(id, gnss::Component::kData);
+    const double doppler_hz = satellite["doppler_hz"];
+    for (std::size_t n = 0; n < samples.size(); ++n) {
+      const double chips =
+          satellite["code_phase_chips"].get<double>() + n * 0.5 * (1 + doppler_hz / gnss::kCarrierHz);
+      samples[n] += std::complex<float>(std::polar(0.17, 2 * kPi * doppler_hz * n / kRateHz) *
+                                        (1.0 * code[static_cast<int>(chips) % code.size()]));
+    }
+  }
+  scratch.write("made.sigmf-data",
+                std::string(reinterpret_cast<const char*>(samples.data()), 8 * samples.size()));
+  const json square = lines_of(solve({"--ms", "20", "--format", "cf32"}).out).at(0);
+  EXPECT_LT(square["confidence"], 0.15);
+  EXPECT_LT(worst_error_m(truth, {"--ms", "20", "--format", "cf32"}, 1), square["bound_h_m"]);
+}
+
+TEST_F(SnapshotCommands, ACombOfSpursIsNoSatellite) {
+  constexpr double kRateHz = 4e6;
+  // Lines that stand well out of the snapshot's spectrum, and many more that hardly do.
+  for (const auto& [spacing_hz, spurs, power] : {std::tuple(8000, 121, 0.25), {1000, 1500, 0.2}}) {
+    std::mt19937 random(1);
+    std::normal_distribution<double> noise(0, std::sqrt(0.5));
+    std::vector<std::complex<double>> period(4000);
+    for (int k = -spurs / 2; k < spurs - spurs / 2; ++k) {
+      const double phase = 10 * noise(random);
+      for (std::size_t n = 0; n < period.size(); ++n)
+        period[n] += std::polar(std::sqrt(power / spurs), phase + 2 * kPi * k * spacing_hz * n / kRateHz);
+    }
+    std::vector<std::complex<float>> samples(61 * period.size());
+    for (std::size_t n = 0; n < samples.size(); ++n) {
+      samples[n] = period[n % period.size()] * std::polar(1.0, 2 * kPi * 137 * n / kRateHz) +
+                   std::complex(noise(random), noise(random));
+    }
+    const auto file = scratch.write(
+        "spurs", std::string(reinterpret_cast<const char*>(samples.data()), 8 * samples.size()));
+    const Outcome outcome =
+        run_canopy({"acquire", file, "--format", "cf32", "--rate", "4e6", "--ppm", "0", "--systems", "G"});
+    EXPECT_EQ(outcome.out, "") << spacing_hz;
+    EXPECT_EQ(outcome.status, 1);
+  }
+}
+
+TEST_F(SnapshotCommands, ItsLinesExportAsATrack) {
+  generate("2.048e6");
+  const auto lines = scratch.write("lines.jsonl", solve({"--ms", "12", "--every", "0.5"}).out);
+  const json features = json::parse(run_canopy({"export", "geojson", lines}).out)["features"];
+  ASSERT_EQ(features.size(), 4);
+  EXPECT_EQ(features[2]["properties"]["time"], "2024-03-01T08:00:01Z");
+  EXPECT_EQ(features[3]["geometry"]["coordinates"][0].size(), 3);
 }
 
 TEST_F(SnapshotCommands, NamesNoiseSilenceAndACutOffFile) {

@@ -3,7 +3,9 @@
 
 #include <random>
 
+#include "device/joint.h"
 #include "dsp/kernels/float_kernels.h"
+#include "dsp/sample_correlator.h"
 #include "real_signals.h"
 
 namespace canopy::snapshot {
@@ -27,19 +29,19 @@ struct Clock {
   double rate = 0;
 
   Signal sees(const Signal& signal) const {
-    return {signal.prn, signal.code_phase_at(offset),
+    return {signal.id, signal.code_phase_at(offset),
             (gnss::kCarrierHz + signal.doppler_hz) / (1 + rate) - gnss::kCarrierHz};
   }
 };
 
 class MadeDevice : public hal::SampleSource {
  public:
-  MadeDevice(const recording::Wideband& wideband, const Clock& clock, double loss_db, Random& random)
+  MadeDevice(std::span<const std::complex<float>> wideband, const Clock& clock, double loss_db,
+             Random& random)
       : samples_(std::size_t{kMs} * hal::kSamplesPerMs) {
-    const dsp::Polyphase filter(wideband.samples_per_core_sample * hal::kSampleRateHz / (1 + clock.rate));
+    const dsp::Polyphase filter(hal::width_hz(hal::Band::kWide) / (1 + clock.rate));
     std::vector<std::complex<float>> signal(samples_.size());
-    filter.resample(wideband.samples, wideband.lead_samples + clock.offset * wideband.samples_per_core_sample,
-                    signal);
+    filter.resample(wideband, 2 * clock.offset, signal);
     const Eigen::Map<Eigen::VectorXcf> all(signal.data(), std::ssize(signal));
     std::complex<double> gain =
         std::polar(dsp::gain_for(all.cwiseAbs2().mean()) * std::pow(10, -loss_db / 20), uniform(random, kPi));
@@ -101,14 +103,16 @@ class RealPooling : public testing::NeedsOutsideData {
     real = long_recording();
     recording::Reader start = real.open();
     Snapshot snapshot(start, kMostMs);
+    Searcher searcher;
+    searcher.open(snapshot);
     for (const Listed& listed : real.listed) {
-      clean.push_back(search(snapshot, listed.prn, listed.doppler_hz, 50, 1).value_or(Measurement{}));
+      clean.push_back(searcher.search(listed.id(), listed.doppler_hz, 50, 1).value_or(Measurement{}));
       assisted.push_back(clean.back().signal);
       assisted.back().advance(uniform(random, kAssistanceM));
     }
     recording::Reader reader = real.open();
-    for (std::array<hal::Sample, hal::kSamplesPerMs> frame; reader.read_frame(frame, &wideband);) {
-    }
+    for (const hal::Sample sample : HeldFrames::read(reader, kMs + 3).samples)
+      wideband.emplace_back(sample.i, sample.q);
     blind.resize(clean.size());
   }
 
@@ -123,7 +127,7 @@ class RealPooling : public testing::NeedsOutsideData {
     device::Contribution& grid = grids.emplace_back();
     for (std::size_t s = 0; s < clean.size(); ++s) {
       hal::LagProfile own{};
-      correlator.scan(bit_replicas({assisted[s].prn, 0, assisted[s].doppler_hz}, clean[s].edge_sample, known),
+      correlator.scan(bit_replicas({assisted[s].id, 0, assisted[s].doppler_hz}, clean[s].edge_sample, known),
                       own);
       found_alone += std::abs(real.listed[s].error_m(peak_chips(own))) < gnss::kChipM / 2 ? 1 : 0;
       std::ranges::transform(own, blind[s], blind[s].begin(), std::plus());
@@ -131,6 +135,7 @@ class RealPooling : public testing::NeedsOutsideData {
       const std::vector<hal::Replica> replicas = bit_replicas(assisted[s], clean[s].edge_sample, known);
       grid.looks = static_cast<double>(replicas.size());
       grid.slices[s].usable = true;
+      grid.slices[s].shape = &device::gps_shape();
       grid.slices[s].looks = static_cast<float>(grid.looks);
       grid.slices[s].taps = mean_power(correlator, replicas);
       grid.slices[s].level = 0.3F;
@@ -153,7 +158,7 @@ class RealPooling : public testing::NeedsOutsideData {
   // --gtest_random_seed=N --gtest_shuffle tries other draws.
   Random random{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))};
   RealRecording real;
-  recording::Wideband wideband;
+  std::vector<std::complex<float>> wideband;
   std::vector<Measurement> clean;
   std::vector<Signal> assisted;
   std::vector<device::Contribution> grids;
@@ -172,7 +177,7 @@ TEST_F(RealPooling, FortyDevicesRecoverCodePhasesThatOneCannot) {
     });
     const bool found_blind = std::abs(real.listed[s].error_m(peak_chips(blind[s]))) < gnss::kChipM / 2;
     fmt::print("{}: pooled error {:.1f} m, found blind {}, devices that read it alone {}\n",
-               gnss::satellite_id(real.listed[s].prn), pooled_m[s], found_blind, alone);
+               gnss::to_string(real.listed[s].id()), pooled_m[s], found_blind, alone);
     // The two satellites under 8 dB-Hz are at the limit of 40 devices in half a second.
     if (clean[s].cn0_dbhz < 43) continue;
     EXPECT_LE(pooled_m[s], kListedWithinM);

@@ -11,6 +11,7 @@ struct Listed {
   double code_start_ms = 0;  // good to 0.0002
   double doppler_hz = 0;     // good to 50
 
+  gnss::SatelliteId id() const { return {gnss::System::kGps, prn}; }
   double error_m(double code_phase_chips) const {
     return std::remainder(code_phase_chips + code_start_ms * gnss::kCodeChips, gnss::kCodeChips) *
            gnss::kChipM;
@@ -23,9 +24,11 @@ struct RealRecording {
   std::vector<Listed> listed;
 
   recording::Reader open() const {
-    return {description, [](const std::string& warning) { ADD_FAILURE() << warning; }};
+    return {description, [](const std::string& warning) { ADD_FAILURE() << warning; }, hal::Band::kWide};
   }
 };
+
+inline std::filesystem::path galileo_codes() { return testing::outside_data("codes/galileo_e1.txt"); }
 
 inline RealRecording long_recording() {
   return {recording::describe(testing::outside_data("iq/L1_20211202_084700_4MHz_IQ.bin"),

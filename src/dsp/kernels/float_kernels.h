@@ -24,6 +24,12 @@ void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int 
 // a[n] *= b[n].
 void multiply(FloatFrame& a, const FloatFrame& b);
 
+// out[n] = (re[n] + i im[n]) * b[n].
+void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame& out);
+
+// (a[n], b[n]) = (a[n] + b[n], (a[n] - b[n]) * root).
+void butterfly(FloatFrame& a, FloatFrame& b, std::complex<float> root);
+
 struct PowerSummary {
   float mean = 0;
   float peak = 0;
@@ -32,6 +38,9 @@ PowerSummary summarise_power(const FloatFrame& frame);
 
 // sum[n] += scale * |frame[n]|^2 + offset.
 void add_power(const FloatFrame& frame, float scale, float offset, std::span<float, kFrame> sum);
+
+// sum[n] += the larger of |a[n]|^2 and |b[n]|^2. Returns the largest sum.
+float add_larger_power(const FloatFrame& a, const FloatFrame& b, std::span<float, kFrame> sum);
 
 void to_floats(std::span<const hal::Sample, kFrame> samples, FloatFrame& out);
 // The gain that brings a complex signal of this mean power to hal::kSampleRms.

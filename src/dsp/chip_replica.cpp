@@ -1,20 +1,19 @@
-#include "dsp/pilot_replica.h"
+#include "dsp/chip_replica.h"
 
 #include "dsp/kernels/float_kernels.h"
 
 namespace canopy::dsp {
 
-PilotCode::PilotCode(const gnss::CodeBook& book, gnss::SatelliteId satellite)
-    : primary_chips_(gnss::signal_of(satellite).code_chips), secondary_(book.secondary(satellite)) {
-  const gnss::Code primary = book.primary(satellite, gnss::Component::kPilot);
-  chips_.resize(primary_chips_ + kFirLength);
-  for (int n = 0; n < std::ssize(chips_); ++n)
-    chips_[n] = primary.bit(n % primary_chips_) ? kNegativeChip : 0;
-  flipped_.assign(chips_.end() - 2 * kFirLength, chips_.end());
-  for (std::int8_t& chip : std::span(flipped_).last(kFirLength)) chip ^= kNegativeChip;
+ChipCode::ChipCode(const gnss::Code& primary, gnss::Code secondary)
+    : primary_chips_(primary.size()), secondary_(std::move(secondary)) {
+  const auto value = [&](int chip, bool flipped) -> std::int8_t {
+    return primary.bit((chip + 2 * primary_chips_) % primary_chips_) != flipped ? kNegativeChip : 0;
+  };
+  for (int chip = 0; chip < primary_chips_ + kFirLength; ++chip) chips_.push_back(value(chip, false));
+  for (int chip = -kFirLength; chip < kFirLength; ++chip) flipped_.push_back(value(chip, chip >= 0));
 }
 
-PilotCarrier::PilotCarrier(double frequency_hz) {
+TunedCarrier::TunedCarrier(double frequency_hz) {
   // It may pass the largest value by less than half a step.
   constexpr float kAmplitude = kCarrierMiddle + 0.25F;
   const double step_cycles = frequency_hz / gnss::kChipRateHz;

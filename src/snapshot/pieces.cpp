@@ -1,0 +1,112 @@
+#include "snapshot/pieces.h"
+
+#include "dsp/chip_filter.h"
+#include "dsp/kernels/float_kernels.h"
+
+namespace canopy::snapshot {
+namespace {
+
+constexpr int kLattice = hal::kPilotTaps;
+using Interpolator = dsp::TapInterpolator<kLattice, kFineTaps>;
+
+// A shorter part of a symbol brings as much noise as a whole one, and hardly any signal.
+constexpr double kLeastSymbolMs = 0.5;
+
+const Interpolator& interpolator(gnss::Modulation modulation, hal::Band band) {
+  static const std::vector<Interpolator> all = [] {
+    std::vector<Interpolator> made;
+    for (const gnss::Modulation of : {gnss::Modulation::kBpsk, gnss::Modulation::kBoc11}) {
+      for (const hal::Band in : {hal::Band::kNarrow, hal::Band::kWide}) {
+        made.emplace_back(dsp::quarter_chip_geometry(of, in, kFineTapM / gnss::kChipM));
+      }
+    }
+    return made;
+  }();
+  return all[2 * static_cast<std::size_t>(modulation) + static_cast<std::size_t>(band)];
+}
+
+}  // namespace
+
+Channels channels_of(const gnss::CodeBook& book, gnss::SatelliteId satellite) {
+  Channels channels;
+  channels.emplace_back(book.primary(satellite, gnss::Component::kData));
+  if (gnss::signal_of(satellite).has_pilot())
+    channels.emplace_back(book.primary(satellite, gnss::Component::kPilot));
+  return channels;
+}
+
+Pieces::Pieces(std::span<const dsp::ChipFrame> frames, hal::Band band, const Channels& channels,
+               const Signal& signal)
+    : periods_per_symbol_(gnss::signal_of(signal.id).symbol_ms / gnss::signal_of(signal.id).code_period_ms()),
+      pieces_(channels.size()) {
+  const Interpolator& interpolate = interpolator(gnss::signal_of(signal.id).modulation, band);
+  const dsp::TunedCarrier carrier(signal.doppler_hz);
+  const double slip_chips = gnss::kChipsPerMs * signal.doppler_hz / gnss::kCarrierHz;
+  for (int ms = 0; ms < std::ssize(frames); ++ms) {
+    const dsp::ChipFrame& frame = frames[ms];
+    if (frame.energy <= 0) continue;
+    // One period on, so that the phase stays positive.
+    const int period_chips = channels.front().primary_chips();
+    const auto place = dsp::ChipPlace::at(
+        signal.code_phase_chips + period_chips + ms * gnss::kChipsPerMs + (ms + 0.5) * slip_chips,
+        channels.front());
+    const std::pair<int, double> lattice = place.lattice(kLattice);
+    const std::complex<float> unturn(carrier.correction * dsp::phasor(-signal.doppler_hz * ms * 1e-3));
+    for (std::size_t c = 0; c < channels.size(); ++c) {
+      const auto correlate = [&](bool flipped) -> Taps {
+        auto taps = dsp::correlate_chips<kLattice>(frame, lattice.first,
+                                                   channels[c].from(place.chip, flipped), carrier.values);
+        for (int k = 0; k < kLattice; ++k)
+          taps[k] = dsp::product(taps[k], dsp::unturn_to(lattice.first + k, signal.doppler_hz));
+        return Taps::Map(interpolate(taps, lattice.second).data()).reverse() * unturn;
+      };
+      const auto add = [&](int period, float from, float to, const Taps& taps) {
+        pieces_[c].push_back(
+            {period, to - from, (ms + (from + to) / 2.0) * 1e-3, (to - from) * frame.energy, taps});
+      };
+      const Taps whole = correlate(false);
+      const float edge = static_cast<float>(period_chips - place.chip) / gnss::kChipsPerMs;
+      const Taps next = edge < 1 ? Taps((whole - correlate(true)) / 2) : Taps::Zero();
+      add(place.period, 0, std::min(edge, 1.0F), whole - next);
+      if (edge < 1) add(place.period + 1, edge, 1, next);
+    }
+  }
+  retune(0);
+}
+
+// Periods count from the one before that of the first sample.
+void Pieces::retune(double offset_hz) {
+  totals_.resize(pieces_.size());
+  for (std::size_t c = 0; c < pieces_.size(); ++c) {
+    std::vector<Total>& totals = totals_[c];
+    totals.assign(1, {});
+    for (const Piece& piece : pieces_[c]) {
+      while (std::ssize(totals) < piece.period + 2) totals.push_back(Total(totals.back()));
+      const std::complex<float> turn =
+          std::polar(1.0F, static_cast<float>(-2 * kPi * offset_hz * piece.middle_s));
+      for (int k = 0; k < kFineTaps; ++k) totals.back().taps[k] += dsp::product(piece.taps[k], turn);
+      totals.back().noise += piece.noise;
+      totals.back().ms += piece.ms;
+    }
+  }
+}
+
+SymbolPowers Pieces::powers(int first_period) const {
+  SymbolPowers sum;
+  for (const std::vector<Total>& totals : totals_) {
+    const int periods = static_cast<int>(totals.size()) - 1;
+    for (int from = first_period + 1 - periods_per_symbol_; from < periods; from += periods_per_symbol_) {
+      const Total& before = totals[std::max(from, 0)];
+      const Total& after = totals[std::min(from + periods_per_symbol_, periods)];
+      const double ms = after.ms - before.ms;
+      if (ms < kLeastSymbolMs) continue;
+      sum.power += (after.taps - before.taps).abs2() / static_cast<float>(after.noise - before.noise);
+      ++sum.symbols;
+      sum.length_s += ms * 1e-3;
+      sum.spread_s3 += ms * ms * ms * 1e-9;
+    }
+  }
+  return sum;
+}
+
+}  // namespace canopy::snapshot
