@@ -3,7 +3,8 @@
 
 By default it judges GPS by its fixes, and exits 1 unless their median error in three dimensions is at most 5 m.
 With --galileo-codes it judges Galileo's pilots by their code phase and Doppler shift, since the generator's
-Galileo symbols carry no orbit. It then exits 1 unless every satellite is tracked to within 5 m and 2 Hz.
+Galileo symbols carry no orbit. It then exits 1 unless five satellites are tracked for 10 s, and all of those
+to within 5 m and 2 Hz. A satellite may set, or be lost in a dropout.
 """
 
 import argparse
@@ -22,6 +23,8 @@ ROOT = Path(__file__).resolve().parent.parent
 RATE_HZ = 2_600_000
 LIMIT_M = 5
 LIMIT_HZ = 2
+LEAST_TRACKED_S = 10
+LEAST_SATELLITES = 5
 METRES_PER_DEGREE = 111_200
 FIX = re.compile(r"Lat = (\S+) \[deg\], Long = (\S+) \[deg\], Height = (\S+) \[m\]")
 
@@ -211,14 +214,15 @@ def judge_galileo(args: argparse.Namespace, seed: int, folder: Path) -> bool:
     settings = write_settings(GALILEO | channels, GALILEO_RATE_HZ, folder)
     output = run(["gnss-sdr", "-c", settings, "-s", "sky.sigmf-data", "--log_dir=."], folder)
     synchronised = set(re.findall(r"secondary code locked .* PRN (E\d+)", output))
-    passed = True
+    verdicts = []
     for satellite, errors in tracking_errors(folder).items():
         error_m, error_hz = map(statistics.median, zip(*errors)) if errors else (math.inf, math.inf)
         secondary = "found" if satellite in synchronised else "not found"
         print(f"seed {seed}, {satellite}: {len(errors)} s tracked, secondary code {secondary},", end=" ")
         print(f"median error {error_m:.1f} m and {error_hz:.2f} Hz", flush=True)
-        passed &= satellite in synchronised and abs(error_m) <= LIMIT_M and abs(error_hz) <= LIMIT_HZ
-    return passed
+        if len(errors) >= LEAST_TRACKED_S:
+            verdicts.append(satellite in synchronised and abs(error_m) <= LIMIT_M and abs(error_hz) <= LIMIT_HZ)
+    return len(verdicts) >= LEAST_SATELLITES and all(verdicts)
 
 
 def main() -> int:

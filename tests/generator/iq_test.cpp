@@ -117,7 +117,6 @@ Arrival with_echoes(gnss::SatelliteId id, double cn0_dbhz) {
 }
 
 TEST(Iq, FollowsThePlainWaveform) {
-  constexpr int kStride = 61;
   for (const auto& [id, rate_hz] :
        std::vector<std::pair<gnss::SatelliteId, int>>{{gps(19), kRateHz},
                                                       {gps(19), 2'600'000},
@@ -128,9 +127,11 @@ TEST(Iq, FollowsThePlainWaveform) {
                                                       {{gnss::System::kBeidou, 23}, 4'096'000}}) {
     // Thermal noise is some 45 dB down, so what is left is the generator's own error.
     const Arrival arrival = with_echoes(id, 115);
+    // The plain waveform costs a term for each line of the code, so the long ones are spot-checked.
+    const int stride = rate_hz / 1000 * gnss::signal_of(id).code_period_ms() < 5000 ? 3 : 71;
     const Split found =
-        split(every(kStride, generate(steady_generator({.arrivals = {arrival}}, rate_hz), 0, 22)),
-              plain_signal(arrival, rate_hz, 22, kStride));
+        split(every(stride, generate(steady_generator({.arrivals = {arrival}}, rate_hz), 0, 22)),
+              plain_signal(arrival, rate_hz, 22, stride));
     SCOPED_TRACE(to_string(id) + " at " + std::to_string(rate_hz));
     EXPECT_NEAR(std::arg(found.gain), 0, 0.01);
     EXPECT_LT(to_db(found.rest_power / (std::norm(found.gain) * found.signal_power)), -23);
