@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Has GNSS-SDR track `canopy generate`'s samples, and holds what it finds against the truth.
 
-By default it judges GPS by its fixes, and exits 1 unless their median error in three dimensions is at most 5 m.
-With --galileo-codes it judges Galileo's pilots by their code phase and Doppler shift, since the generator's
-Galileo symbols carry no orbit. It then exits 1 unless five satellites are tracked for 10 s, and all of those
-to within 5 m and 2 Hz. A satellite may set, or be lost in a dropout.
+By default it judges GPS, and exits 1 unless the median error of its fixes is at most 5 m in three dimensions.
+With --galileo-codes it judges Galileo's pilots by code phase and Doppler, since their symbols carry no orbit.
+It then exits 1 unless five satellites are tracked for 10 s, and all of those to within 5 m and 2 Hz.
+The others may set, or be lost in a dropout.
 """
 
 import argparse
@@ -90,7 +90,7 @@ GPS: Settings = {
     },
 }
 
-# It is told which satellites are in view, and follows a pilot only once it has found the secondary code in it.
+# It is told which satellites are in view. It follows a pilot only once it has found its secondary code.
 GALILEO: Settings = {
     "Acquisition_1B": {
         "implementation": "Galileo_E1_PCPS_Ambiguous_Acquisition",
@@ -168,7 +168,7 @@ def describe(errors: list[tuple[float, float]]) -> str:
 
 
 def tracked_periods(folder: Path) -> dict[str, list[tuple[float, float]]]:
-    """For each satellite, the second at which each code period started and its Doppler shift, once settled."""
+    """For each satellite, the start and the Doppler shift of each code period, once the loops settle."""
     periods: dict[str, list[tuple[float, float]]] = {}
     for dump in folder.glob("tracking*.dat"):
         data = dump.read_bytes()
@@ -185,7 +185,7 @@ def tracked_periods(folder: Path) -> dict[str, list[tuple[float, float]]]:
 
 
 def tracking_errors(folder: Path) -> dict[str, list[tuple[float, float]]]:
-    """For each Galileo satellite in the sky, the error in metres and in hertz of each second that was tracked."""
+    """For each Galileo satellite in the sky, the error in metres and hertz of each tracked second."""
     meta = json.loads((folder / "sky.sigmf-meta").read_text())["global"]
     periods = tracked_periods(folder)
     errors: dict[str, list[tuple[float, float]]] = {}
@@ -216,12 +216,14 @@ def judge_galileo(args: argparse.Namespace, seed: int, folder: Path) -> bool:
     synchronised = set(re.findall(r"secondary code locked .* PRN (E\d+)", output))
     verdicts = []
     for satellite, errors in tracking_errors(folder).items():
-        error_m, error_hz = map(statistics.median, zip(*errors)) if errors else (math.inf, math.inf)
+        error_m = statistics.median([error[0] for error in errors] or [math.inf])
+        error_hz = statistics.median([error[1] for error in errors] or [math.inf])
         secondary = "found" if satellite in synchronised else "not found"
         print(f"seed {seed}, {satellite}: {len(errors)} s tracked, secondary code {secondary},", end=" ")
         print(f"median error {error_m:.1f} m and {error_hz:.2f} Hz", flush=True)
         if len(errors) >= LEAST_TRACKED_S:
-            verdicts.append(satellite in synchronised and abs(error_m) <= LIMIT_M and abs(error_hz) <= LIMIT_HZ)
+            is_close = abs(error_m) <= LIMIT_M and abs(error_hz) <= LIMIT_HZ
+            verdicts.append(is_close and satellite in synchronised)
     return len(verdicts) >= LEAST_SATELLITES and all(verdicts)
 
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "generator/thermal_noise.h"
 #include "generator/tones.h"
@@ -30,8 +29,6 @@ double unit_amplitude(double power, int sample_rate_hz) {
   return std::sqrt(power * sample_rate_hz / 2) / kFineRms;
 }
 
-int divide_up(int count, int size) { return (count + size - 1) / size; }
-
 }  // namespace
 
 IqGenerator::IqGenerator(const world::World& world, DeviceId device, double alias_share)
@@ -44,8 +41,7 @@ IqGenerator::IqGenerator(std::unique_ptr<Channel> channel, world::Key noise, dou
       samples_per_frame_(samples_per_ms(channel_->sample_rate_hz())),
       slot_(std::make_unique<Slot>()),
       mixer_(*channel_, alias_share),
-      comb_chunks_(divide_up(samples_per_frame_ * kBurstFrames, mixer_.combs() * kChunkSamples)),
-      burst_(comb_chunks_ * kChunkSamples * mixer_.combs()) {}
+      burst_(mixer_.combs().room()) {}
 
 void IqGenerator::enter_slot(std::int64_t index) {
   slot_index_ = index;
@@ -59,7 +55,7 @@ void IqGenerator::enter_slot(std::int64_t index) {
 void IqGenerator::make_burst(std::int64_t index) {
   burst_index_ = index;
   const int rate_hz = channel_->sample_rate_hz();
-  const int combs = mixer_.combs();
+  const Combs& combs = mixer_.combs();
   const world::Key key = noise_.with(index);
   const double start_s = static_cast<double>(index * kBurstFrames % kMsPerSlot) * 1e-3;
   // Steps of the golden ratio cover the interval evenly, so the code tables' rounding averages out fast.
@@ -68,22 +64,23 @@ void IqGenerator::make_burst(std::int64_t index) {
   const double sigma = std::sqrt(std::max(0.0, 1 - mixer_.alias_power()) * rate_hz / 2) / unit_;
   const double jammed_unit = unit_amplitude(power_over_noise(*slot_, rate_hz), rate_hz);
 
+  thread_local std::vector<hal::Sample> by_comb;
+  by_comb.resize(combs.room());
   std::array<Chunk, kMaxChunksInRun> room;
-  for (int comb = 0; comb < combs; ++comb) {
-    for (int chunk = 0; chunk < comb_chunks_; chunk += kMaxChunksInRun) {
-      const std::span<Chunk> run(room.data(), std::min(kMaxChunksInRun, comb_chunks_ - chunk));
-      const int first = comb + chunk * kChunkSamples * combs;
-      set_thermal_noise(key.with(first), sigma, run);
-      mixer_.add_to(first, run);
-      // Jammers come in last, so that a strong one cannot push the satellites below a Chunk's resolution.
-      if (!slot_->jammers.empty()) {
-        add_jammers(slot_->jammers, start_s + static_cast<double>(first) / rate_hz,
-                    static_cast<double>(combs) / rate_hz, static_cast<float>(unit_ / jammed_unit),
-                    jammed_unit, run);
-      }
-      quantise(run, &burst_[(comb * comb_chunks_ + chunk) * kChunkSamples]);
+  for (std::size_t k = 0; k < combs.runs().size(); ++k) {
+    const Combs::Run& run = combs.runs()[k];
+    const std::span<Chunk> chunks(room.data(), run.chunks);
+    set_thermal_noise(key.with(run.first), sigma, chunks);
+    mixer_.add_to(k, chunks);
+    // Jammers come in last, so that a strong one cannot push the satellites below a Chunk's resolution.
+    if (!slot_->jammers.empty()) {
+      add_jammers(slot_->jammers, start_s + static_cast<double>(run.first) / rate_hz,
+                  static_cast<double>(combs.count()) / rate_hz, static_cast<float>(unit_ / jammed_unit),
+                  jammed_unit, chunks);
     }
+    quantise(chunks, &by_comb[run.place]);
   }
+  combs.interleave(by_comb, burst_);
 }
 
 bool IqGenerator::fill(std::int64_t index, std::span<hal::Sample> out) {
@@ -91,17 +88,7 @@ bool IqGenerator::fill(std::int64_t index, std::span<hal::Sample> out) {
   if (slot_index_ != index / kMsPerSlot) enter_slot(index / kMsPerSlot);
   if ((slot_->dropped_ms >> index % kMsPerSlot & 1) != 0) return false;
   if (burst_index_ != index / kBurstFrames) make_burst(index / kBurstFrames);
-
-  const int combs = mixer_.combs();
-  const int first = static_cast<int>(index % kBurstFrames) * samples_per_frame_;
-  for (int offset = 0; offset < combs; ++offset) {
-    const hal::Sample* from =
-        &burst_[(first + offset) % combs * comb_chunks_ * kChunkSamples + (first + offset) / combs];
-    const int count = divide_up(samples_per_frame_ - offset, combs);
-    hal::Sample* to = out.data() + offset;
-#pragma GCC unroll 8
-    for (int k = 0; k < count; ++k, to += combs) std::memcpy(to, from + k, sizeof(hal::Sample));
-  }
+  std::copy_n(burst_.begin() + index % kBurstFrames * samples_per_frame_, out.size(), out.begin());
   return true;
 }
 

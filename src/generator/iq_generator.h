@@ -39,9 +39,8 @@ class IqGenerator {
   std::unique_ptr<Slot> slot_;  // stays in place for the mixer when this moves
   Mixer mixer_;
   double unit_ = 1;  // the amplitude that gain control turns into 1, before jammers
-  int comb_chunks_;
   std::int64_t burst_index_ = -1;
-  std::vector<hal::Sample> burst_;  // one comb after another
+  std::vector<hal::Sample> burst_;
 };
 
 }  // namespace canopy::generator

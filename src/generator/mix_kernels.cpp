@@ -4,6 +4,7 @@
 #define HWY_TARGET_INCLUDE "generator/mix_kernels.cpp"
 #include <hwy/foreach_target.h>
 // This must come after foreach_target.h.
+#include <hwy/cache_control.h>
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
@@ -42,9 +43,10 @@ HWY_INLINE void add_to(std::int16_t* at, Vector value) {
   hn::Store(hn::SaturatedAdd(hn::Load(Tag(), at), value), Tag(), at);
 }
 
-void add_waveform(const Waveform& waveform, std::span<Chunk> chunks) {
+void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chunk> chunks) {
   const hn::Rebind<std::int8_t, Tag> bytes;
   const std::array<const std::int8_t*, kRays> codes = waveform.codes;
+  const std::array<const std::int8_t*, kRays> next_codes = next.codes;
   std::array<Pair, kRays> ray_gains;
   for (int ray = 0; ray < kRays; ++ray) ray_gains[ray] = splat(waveform.ray_gains[ray]);
   const Pair step = splat(waveform.carrier->step);
@@ -63,6 +65,7 @@ void add_waveform(const Waveform& waveform, std::span<Chunk> chunks) {
       Pair baseband{splat(0), splat(0)};
 #pragma GCC unroll 4
       for (int ray = 0; ray < kRays; ++ray) {
+        hwy::Prefetch(next_codes[ray] + at);
         const Vector code = hn::PromoteTo(Tag(), hn::LoadU(bytes, codes[ray] + at));
         baseband = {hn::Add(baseband.re, hn::Mul(code, ray_gains[ray].re)),
                     hn::Add(baseband.im, hn::Mul(code, ray_gains[ray].im))};
@@ -128,8 +131,8 @@ HWY_EXPORT(add_waveform);
 HWY_EXPORT(set_noise);
 HWY_EXPORT(quantise);
 
-void add_waveform(const Waveform& waveform, std::span<Chunk> chunks) {
-  HWY_DYNAMIC_DISPATCH(add_waveform)(waveform, chunks);
+void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chunk> chunks) {
+  HWY_DYNAMIC_DISPATCH(add_waveform)(waveform, next, chunks);
 }
 
 void set_noise(const NoiseDraw& noise, std::span<Chunk> chunks) {

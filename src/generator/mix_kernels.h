@@ -46,8 +46,9 @@ struct Waveform {
   std::array<std::int16_t, 2> edges{};
 };
 
-// For at most kMaxChunksInRun chunks.
-void add_waveform(const Waveform& waveform, std::span<Chunk> chunks);
+// For at most kMaxChunksInRun chunks. Meanwhile it fetches the codes of `next`, which are too short a stretch
+// for the processor to foresee.
+void add_waveform(const Waveform& waveform, const Waveform& next, std::span<Chunk> chunks);
 
 // Sets each value to +-magnitude * gain / 32768. `signs` has a bit for each value, and `magnitudes` a value.
 struct NoiseDraw {

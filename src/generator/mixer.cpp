@@ -1,6 +1,7 @@
 #include "generator/mixer.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "generator/tones.h"
 
@@ -10,10 +11,6 @@ namespace {
 constexpr double kBurstS = kBurstFrames * 1e-3;
 // The rays' gains add up to at most this, so that their sum with an 8-bit code fits in 16 bits.
 constexpr float kRayGainSum = 250;
-// Beyond any Doppler shift that a receiver searches.
-constexpr double kLeastAliasDistanceKhz = 30;
-// A band-limited code has no trace of the chip rate's higher multiples.
-constexpr int kChipRateMultiples = 4;
 
 // A ray's carrier is that of the pilot, if there is one. The data channel opposes it on E1, and is a quarter
 // of a turn behind it on B1C.
@@ -23,34 +20,16 @@ std::int16_t nearest(float value) { return static_cast<std::int16_t>(value + std
 
 }  // namespace
 
-int combs_for(int samples_per_frame) {
-  const auto suits = [&](int combs) {
-    const double spacing_khz = static_cast<double>(samples_per_frame) / combs;
-    for (int multiple = 1; multiple <= kChipRateMultiples; ++multiple) {
-      const double alias = std::round(multiple * gnss::kChipsPerMs / spacing_khz);
-      if (alias < combs &&
-          std::abs(alias * spacing_khz - multiple * gnss::kChipsPerMs) < kLeastAliasDistanceKhz)
-        return false;
-    }
-    return samples_per_frame % combs != 0;
-  };
-  // Primes that divide no code's period in milliseconds.
-  for (const int combs : {23, 19, 17, 13, 11, 7, 3}) {
-    if (suits(combs)) return combs;
-  }
-  return 1;
-}
-
 Mixer::Mixer(const Channel& channel, double alias_share)
     : samples_per_frame_(channel.sample_rate_hz() / 1000),
       sample_s_(1.0 / channel.sample_rate_hz()),
-      combs_(combs_for(samples_per_frame_)),
+      combs_(samples_per_frame_),
       alias_share_(alias_share) {
   for (const gnss::SatelliteId id : channel.satellites()) {
     const gnss::Signal& signal = gnss::signal_of(id);
     const auto add = [&](gnss::Component component, gnss::Code secondary, Complex share) {
       const SampledCode& code = SampledCode::of(channel.codes().primary(id, component), signal.modulation,
-                                                samples_per_frame_, combs_);
+                                                samples_per_frame_, combs_.count());
       sources_.push_back({carriers_.size(), &code, std::move(secondary), share});
     };
     add(gnss::Component::kData, {},
@@ -66,15 +45,17 @@ Mixer::Mixer(const Channel& channel, double alias_share)
 void Mixer::enter_slot(const Slot& slot, double unit) {
   slot_ = &slot;
   for (std::size_t k = 0; k < carriers_.size(); ++k) {
-    carriers_[k] = fixed_carrier(slot.arrivals.at(k).rays[0].carrier.frequency_hz * sample_s_ * combs_);
+    carriers_[k] =
+        fixed_carrier(slot.arrivals.at(k).rays[0].carrier.frequency_hz * sample_s_ * combs_.count());
   }
   alias_power_ = 0;
   for (Source& source : sources_) {
     const Arrival& arrival = slot.arrivals[source.arrival];
     const double power = arrival.power_hz * std::norm(source.share) * source.code->power() * sample_s_;
-    source.combs = power > 0 ? static_cast<int>(std::ceil(combs_ * (power / (power + alias_share_)))) : 0;
+    source.combs =
+        power > 0 ? static_cast<int>(std::ceil(combs_.count() * (power / (power + alias_share_)))) : 0;
     if (source.combs == 0) continue;
-    const double boost = static_cast<double>(combs_) / source.combs;
+    const double boost = static_cast<double>(combs_.count()) / source.combs;
     alias_power_ += (boost - 1) * power;
 
     double summed_amplitude = 0;
@@ -124,9 +105,27 @@ void Mixer::enter_burst(double start_s, double dither, world::Key key) {
   start_s_ = start_s;
   world::Random random(key);
   for (Source& source : sources_) {
-    source.first_comb = random.integer(0, combs_ - 1);
+    source.first_comb = random.integer(0, combs_.count() - 1);
     if (source.combs > 0) place(source, dither);
   }
+
+  // A counting sort puts each source's waveforms with their runs.
+  const std::size_t runs = combs_.runs().size();
+  const std::size_t runs_per_comb = runs / combs_.count();
+  const auto for_each_run = [&](const auto& visit) {
+    for (const Source& source : sources_) {
+      std::size_t run = source.first_comb * runs_per_comb;
+      for (std::size_t k = 0; k < source.combs * runs_per_comb; ++k, ++run)
+        visit(source, run < runs ? run : run - runs);
+    }
+  };
+  first_waveforms_.assign(runs + 1, 0);
+  for_each_run([&](const Source&, std::size_t run) { ++first_waveforms_[run]; });
+  std::partial_sum(first_waveforms_.begin(), first_waveforms_.end(), first_waveforms_.begin());
+  waveforms_.resize(first_waveforms_.back());
+  for_each_run([&](const Source& source, std::size_t run) {
+    waveforms_[--first_waveforms_[run]] = waveform_of(source, combs_.runs()[run].first);
+  });
 }
 
 Waveform Mixer::waveform_of(const Source& source, int first) const {
@@ -142,17 +141,15 @@ Waveform Mixer::waveform_of(const Source& source, int first) const {
   for (std::size_t k = 0; k < waveform.gains.size(); ++k)
     waveform.gains[k] = static_cast<std::int16_t>(source.gain * source.symbols[k]);
   for (std::size_t k = 0; k < waveform.edges.size(); ++k) {
-    waveform.edges[k] =
-        static_cast<std::int16_t>(std::clamp((source.edge_samples[k] - first) / combs_ + 1, 0.0, 32767.0));
+    waveform.edges[k] = static_cast<std::int16_t>(
+        std::clamp((source.edge_samples[k] - first) / combs_.count() + 1, 0.0, 32767.0));
   }
   return waveform;
 }
 
-void Mixer::add_to(int first, std::span<Chunk> chunks) const {
-  const int comb = first % combs_;
-  for (const Source& source : sources_) {
-    const int after_first = comb - source.first_comb + (comb < source.first_comb ? combs_ : 0);
-    if (after_first < source.combs) add_waveform(waveform_of(source, first), chunks);
+void Mixer::add_to(std::size_t run, std::span<Chunk> chunks) const {
+  for (std::size_t k = first_waveforms_[run]; k < first_waveforms_[run + 1]; ++k) {
+    add_waveform(waveforms_[k], waveforms_[std::min(k + 1, waveforms_.size() - 1)], chunks);
   }
 }
 

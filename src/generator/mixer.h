@@ -1,39 +1,31 @@
 // The satellites' part of the analogue signal.
 //
-// A burst's samples are dealt in turn to some twenty combs, as in a polyphase filter. A strong signal is
-// drawn on all of them. A weak one is drawn on a few, at an amplitude that makes up for the rest. Every
-// correlation then has the right mean, and what the gaps add are aliases, spread over the band, which stand
-// in for a small share of the thermal noise.
+// A strong signal is drawn on all of a burst's combs. A weak one is drawn on a few, at an amplitude that
+// makes up for the rest. Every correlation then has the right mean, and what the gaps add are aliases, spread
+// over the band, which stand in for a small share of the thermal noise.
 #pragma once
 
+#include "generator/combs.h"
 #include "generator/phasor.h"
 #include "generator/sampled_code.h"
 #include "world/random.h"
 
 namespace canopy::generator {
 
-// Over a burst each code is held at its nominal rate, and is right in the middle.
-inline constexpr int kBurstFrames = 5;
-
-// A number of combs that keeps every alias away from the multiples of the chip rate, where it would look like
-// the signal at another Doppler shift.
-int combs_for(int samples_per_frame);
-
 class Mixer {
  public:
   // The aliases of one code have at most `alias_share` of the thermal noise's power. Zero draws every sample.
   Mixer(const Channel& channel, double alias_share);
 
-  int combs() const { return combs_; }
+  const Combs& combs() const { return combs_; }
   // A value of 1 will stand for an amplitude of `unit`. The slot must last until the next call.
   void enter_slot(const Slot& slot, double unit);
   // The power of all the aliases, over that of the thermal noise.
   double alias_power() const { return alias_power_; }
   // `dither`, in [0, 1), is added to code positions, in steps of the code tables, before rounding down.
   void enter_burst(double start_s, double dither, world::Key key);
-  // Adds every satellite to the burst's samples first, first + combs(), and so on, up to kMaxChunksInRun
-  // chunks.
-  void add_to(int first, std::span<Chunk> chunks) const;
+  // Adds every satellite to one of Combs::runs().
+  void add_to(std::size_t run, std::span<Chunk> chunks) const;
 
  private:
   // The data channel or the pilot of one satellite.
@@ -59,13 +51,15 @@ class Mixer {
 
   int samples_per_frame_;
   double sample_s_;
-  int combs_;
+  Combs combs_;
   double alias_share_;
   std::vector<Source> sources_;
   const Slot* slot_ = nullptr;
   std::vector<FixedCarrier> carriers_;  // of each arrival, along a comb
   double alias_power_ = 0;
   double start_s_ = 0;
+  std::vector<Waveform> waveforms_;           // of the burst, by run
+  std::vector<std::size_t> first_waveforms_;  // of each run, and then their count
 };
 
 }  // namespace canopy::generator

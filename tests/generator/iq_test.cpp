@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
-#include <cstring>
+#include <set>
 
 #include "generator/noise.h"
 #include "support.h"
@@ -187,9 +187,30 @@ TEST(Iq, AliasesLeaveTheTotalNoiseAsItIs) {
   EXPECT_NEAR(power(kAliasShare) / power(0), 1, 0.01);  // they are 4% of it
 }
 
-TEST(Iq, NearlyEveryRateHasCombs) {
+TEST(Combs, InterleaveEverySampleOnceWhateverTheirCount) {
+  std::set<int> counts;
+  for (int samples_per_frame = 2000; samples_per_frame <= 25000; ++samples_per_frame) {
+    const Combs combs(samples_per_frame);
+    if (!counts.insert(combs.count()).second) continue;
+    std::vector<hal::Sample> by_comb(combs.room());
+    std::vector<hal::Sample> by_time(combs.room());
+    const auto label = [](int index) {
+      return hal::Sample{static_cast<std::int8_t>(index), static_cast<std::int8_t>(index >> 8)};
+    };
+    for (const Combs::Run& run : combs.runs()) {
+      for (int k = 0; k < run.chunks * kChunkSamples; ++k)
+        by_comb[run.place + k] = label(run.first + k * combs.count());
+    }
+    combs.interleave(by_comb, by_time);
+    for (int k = 0; k < samples_per_frame * kBurstFrames; ++k)
+      ASSERT_TRUE(by_time[k].i == label(k).i && by_time[k].q == label(k).q) << combs.count();
+  }
+  EXPECT_GE(counts.size(), 6);
+}
+
+TEST(Combs, AreManyAtTheUsualRates) {
   for (const int usual : {2000, 2046, 2048, 4000, 4092, 4096, 5000, 8184, 10000, 16368, 25000})
-    EXPECT_GE(combs_for(usual), 7) << usual;
+    EXPECT_GE(Combs(usual).count(), 7) << usual;
 }
 
 // The generator's noise depends on the key alone, so taking away a run without the satellite leaves the
