@@ -42,7 +42,7 @@ double own_ride_m(const Problem& problem) {
     for (const int i : problem.graph().at(kSelf)) {
       const Range& range = problem.graph().ranges()[i];
       if (!layout.holds(range)) continue;
-      const double limit_m = problem.faults.ride_m_s * std::abs(problem.lever.after_s - range.dt_s) +
+      const double limit_m = problem.faults.ride_m_s * std::max(0.0, problem.lever.after_s - range.dt_s) +
                              leeway_m(range, layout, direction);
       const int peer = range.other(kSelf);
       if (peer != least.second) second_m = std::min(second_m, std::max(limit_m, least.first));

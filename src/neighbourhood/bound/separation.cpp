@@ -10,7 +10,11 @@ namespace {
 // Pairs that may be blocked by any amount at once. With the envelope's 15 m, a fourth that also bears on the
 // lever would have to be several times that too long while the other three are.
 constexpr std::size_t kWorstPairs = 3;
-constexpr int kDirections = 16;
+// Only those that bear most on the lever are tried in every direction.
+constexpr std::size_t kRankedPairs = 48;
+constexpr int kDirections = 12;
+// With this correlation, a bias accounts for half of the variance in a direction.
+constexpr double kFollowsBias = 0.7;
 // A device is no farther from its place than across the circle of its shortest range.
 constexpr double kCircleRanges = 2;
 
@@ -19,7 +23,8 @@ struct Influence {
   int index = 0;  // a slot, or a pair
   Vec2 pull_m = Vec2::Zero();
   Mat2 variance_m2 = Mat2::Zero();
-  double growth_m = 0;  // of the bound in one direction, to first order, if they are left out
+  Vec2 gain = Vec2::Zero();  // of a pair: by a metre of excess
+  double growth_m = 0;       // of the bound in one direction, to first order, if they are left out
 };
 
 struct Influences {
@@ -54,10 +59,16 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
     const Vec2 gain = adjustment.gain(response, problem.graph(), i);
     Influence& pair = result.pairs[ranges[i].pair];
     pair.index = ranges[i].pair;
+    pair.gain += gain;
     pair.pull_m += gain * adjustment.residual_m(i);
     pair.variance_m2 += adjustment.variance_m2(i) * gain * gain.transpose();
     bias_gains[ranges[i].from] += gain;
     bias_gains[ranges[i].to] += gain;
+  }
+  if (result.pairs.size() > kRankedPairs) {
+    std::ranges::nth_element(result.pairs, result.pairs.begin() + kRankedPairs, std::greater(),
+                             [](const Influence& pair) { return pair.variance_m2.trace(); });
+    result.pairs.resize(kRankedPairs);
   }
   for (int slot = 1; slot < kSlots; ++slot) {
     const Place& place = problem.layout().places[slot];
@@ -80,6 +91,9 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
 // much.
 double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& direction, double sigma_m) {
   for (Influence& influence : influences) {
+    // An excess is never negative, so it can hide the truth on one side only.
+    influence.growth_m = 0;
+    if (direction.dot(influence.gain) > 0) continue;
     influence.growth_m = -direction.dot(influence.pull_m) +
                          kSigmas * direction.dot(influence.variance_m2 * direction) / (2 * sigma_m);
   }
@@ -91,14 +105,17 @@ double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& d
   return sum_m;
 }
 
+// `own_bias_m` is how far the lever moves with one deviation of this device's bias.
 // Sets need no enumeration: in each direction the worst is the one whose members are worst one by one.
-void leave_out_worst(const Problem& problem, const Adjustment::Response& response, Influences influences,
-                     Hypothesis& hypothesis, Layout& layout) {
+void leave_out_worst(const Problem& problem, const Adjustment::Response& response, const Vec2& own_bias_m,
+                     Influences influences, Hypothesis& hypothesis, Layout& layout) {
   const auto peers = std::min<std::size_t>(std::max(problem.faults.peers, 0), influences.peers.size());
   const auto pairs = std::min(kWorstPairs, influences.pairs.size());
   const auto level_m = [&](int step) {
     const Vec2 direction(std::cos(2 * kPi * step / kDirections), std::sin(2 * kPi * step / kDirections));
     const double sigma_m = std::sqrt(direction.dot(response.covariance_m2 * direction) + 1e-9);
+    // Nor is a bias, so the side that this device reaches by a negative one is no more open than without it.
+    if (direction.dot(own_bias_m) < -kFollowsBias * sigma_m) return 0.0;
     return direction.dot(response.step_m) + kSigmas * sigma_m +
            rank(influences.peers, peers, direction, sigma_m) +
            rank(influences.pairs, pairs, direction, sigma_m);
@@ -110,8 +127,9 @@ void leave_out_worst(const Problem& problem, const Adjustment::Response& respons
     layout.places[peer.index].biased = true;
     hypothesis.sky[peer.index].reset();
   }
-  for (const Influence& pair : std::span(influences.pairs).first(pairs))
-    hypothesis.pairs_left_out.push_back(pair.index);
+  for (const Influence& pair : std::span(influences.pairs).first(pairs)) {
+    if (pair.growth_m > 0) hypothesis.pairs_left_out.push_back(pair.index);
+  }
 }
 
 // Of an error that the sky places on one side of the layout share.
@@ -151,7 +169,13 @@ std::optional<Separation> separate(const Problem& problem, const SkyPlaces& sky)
                                                                       problem.lever_m.squaredNorm();
     const Adjustment::Response& response =
         on_ground.covariance_m2.trace() < remembered_m2 ? on_ground : in_frame;
-    leave_out_worst(problem, response, influences_of(problem, whole, response, sky), hypothesis, layout);
+    const double bias_sigma_m =
+        std::sqrt(kRangeOverbound * problem.tracker.findings().tests[kSelf].bias_variance_m2);
+    const Vec2 own_bias_m = problem.layout().places[kSelf].biased
+                                ? Vec2::Zero()
+                                : Vec2(whole.bias_covariance_m2(response, kSelf) / bias_sigma_m);
+    leave_out_worst(problem, response, own_bias_m, influences_of(problem, whole, response, sky), hypothesis,
+                    layout);
   }
   const Adjustment rest(problem.graph(), layout, anchors, &hypothesis);
   if (!rest.ok()) return std::nullopt;

@@ -15,9 +15,9 @@ struct Reading {
 
 // A signal gives the time only within a millisecond.
 bool agree(const Reading& a, const Reading& b) {
-  const double apart_ns = std::remainder(static_cast<double>((a.middle - b.middle) % kNsPerMs), kNsPerMs);
-  return std::abs(apart_ns) * 1e-9 * kLightSpeed <
-         kEchoesM + kSigmas * std::sqrt(a.variance_m2 + b.variance_m2);
+  const LocalNs rest_ns = std::abs(a.middle - b.middle) % kNsPerMs;
+  const auto apart_ns = static_cast<double>(std::min(rest_ns, kNsPerMs - rest_ns));
+  return apart_ns * 1e-9 * kLightSpeed < kEchoesM + kSigmas * std::sqrt(a.variance_m2 + b.variance_m2);
 }
 
 }  // namespace

@@ -233,6 +233,10 @@ Vec2 Adjustment::gain(const Response& response, const RangeGraph& graph, std::si
   return rows_[range].weight * sum;
 }
 
+Vec2 Adjustment::bias_covariance_m2(const Response& response, int slot) const {
+  return columns_.bias[slot] < 0 ? Vec2::Zero() : Vec2(response.columns.row(columns_.bias[slot]));
+}
+
 Mat2 Adjustment::sky_gain(const Response& response, int slot) const {
   const SkyRow& row = sky_rows_[slot];
   const Mat2 transposed = response.columns.middleRows<2>(columns_.position[slot]) +

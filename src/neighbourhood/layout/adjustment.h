@@ -51,6 +51,9 @@ class Adjustment {
   Vec2 gain(const Response& response, const RangeGraph& graph, std::size_t range) const;
   Mat2 sky_gain(const Response& response, int slot) const;
 
+  // Of that lever with a device's bias. Zero if it has none.
+  Vec2 bias_covariance_m2(const Response& response, int slot) const;
+
   // The variance of each range as it was weighed.
   double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
   double residual_m(std::size_t range) const { return rows_[range].residual_m; }
