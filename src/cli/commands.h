@@ -25,7 +25,7 @@ void add_replay_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_watch_command(CLI::App& app);
 void add_status_command(CLI::App& app);
-void add_keygen_command(CLI::App& app);
+void add_keys_commands(CLI::App& app);
 
 using daemon::built_commit;
 

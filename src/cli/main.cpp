@@ -28,7 +28,7 @@ void add_commands(CLI::App& app) {
   add_export_command(app);
   add_watch_command(app);
   add_status_command(app);
-  add_keygen_command(app);
+  add_keys_commands(app);
 }
 
 int run(int argc, char** argv) {

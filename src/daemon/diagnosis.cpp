@@ -41,7 +41,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const Status before = full ? history_.front().second : Status{};
   const link::LinkCounters& link = now.health.link;
   const bool heard = link.accepted > before.health.link.accepted;
-  const bool refused = link.unauthentic > before.health.link.unauthentic;
+  const bool refused =
+      link.unauthentic + link.uncertified > before.health.link.unauthentic + before.health.link.uncertified;
   const bool has_had_neighbours = !now.solo && before.health.neighbours > 0 && now.health.neighbours > 0;
   const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
 
@@ -51,7 +52,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   };
   add_if(now.log_failing, kLogFailing);
   add_if(now.inputs.lost_sample_ms > before.inputs.lost_sample_ms, kSamplesLost);
-  add_if(!heard && refused, kWrongKey);
+  add_if(!link.certified, kNotCertified);
+  add_if(link.certified && !heard && refused, kWrongKey);
   add_if(has_had_neighbours && !heard && !refused, kPeersSilent);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);
   add_if(now.health.ranging == neighbourhood::RangingState::kDisagrees, kRangingDisagrees);

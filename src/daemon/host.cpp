@@ -6,7 +6,7 @@
 
 #include "daemon/diagnosis.h"
 #include "daemon/input_monitor.h"
-#include "daemon/key_file.h"
+#include "daemon/key_watcher.h"
 #include "daemon/note.h"
 #include "daemon/publisher.h"
 #include "daemon/status_port.h"
@@ -27,11 +27,11 @@ constexpr std::int64_t kReviewPeriodNs = 2 * kNsPerSecond;
 // A solo device opens nothing to the network.
 constexpr const char* kUnusedPort = "127.0.0.1:0";
 
-device::Settings settings_of(const Options& options) {
+device::Settings settings_of(const Options& options, const link::Keyring& keyring) {
   device::Settings settings;
   settings.id = options.id;
-  settings.key = random_key();
-  if (!options.key.empty()) settings.key = read_key_file(options.key);
+  if (!options.solo) settings.keyring = keyring;
+  link::start_sodium();
   ::randombytes_buf(&settings.entropy, sizeof settings.entropy);
   settings.solo = options.solo;
   settings.audit = !options.audit.empty();
@@ -75,7 +75,7 @@ class Host {
   Signals signals_{SIGINT, SIGTERM, SIGHUP};
   Poller poller_;
   Bell log_settled_;
-  device::Settings settings_;
+  KeyWatcher keys_;
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
   std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
   store::ThreadedLog log_;
@@ -99,7 +99,7 @@ class Host {
 
 Host::Host(const Options& options)
     : options_(options),
-      settings_(settings_of(options)),
+      keys_(options.id, options.key, options.members, note),
       disk_(options.data, store::FolderDisk::Access::kWrite),
       nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(os::Endpoint(options.nmea))),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
@@ -107,11 +107,14 @@ Host::Host(const Options& options)
       front_end_(standalone_ ? standalone_->path() : options.frontend),
       inputs_(front_end_, options.systems, options.correlator.empty()),
       correlator_(open_correlator(options, front_end_)),
-      network_(os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
-               [this](DeviceId id) { return front_end_.address_of(id); }),
+      network_(
+          os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
+          {[this](DeviceId id) { return front_end_.address_of(id); }, [this] { return front_end_.link(); },
+           [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); }},
+          options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get()),
       status_port_(status_endpoint(options.data), poller_, [this] { return status(); }),
-      device_(settings_, {inputs_, *correlator_, network_, log_, publisher_}) {
+      device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, publisher_}) {
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
   }
@@ -129,6 +132,7 @@ void Host::run() {
     network_.flush();
     publisher_.flush();
     publisher_.set_unlisted_leap_seconds(inputs_.unlisted_leap_seconds());
+    if (keys_.poll(os::monotonic_ns())) device_.set_keyring(keys_.keyring());
     inputs_.count_frames();
     review();
     sleep_until(next);
@@ -153,6 +157,7 @@ void Host::take_signal() {
 }
 
 void Host::reload() {
+  keys_.reload();
   note("SIGHUP: looking for changed files");
   if (standalone_) standalone_->reload();
 }

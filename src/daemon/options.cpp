@@ -45,7 +45,8 @@ void add_device_options(CLI::App& app, Options& o) {
       ->required()
       ->check(CLI::Range(DeviceId{1}, std::numeric_limits<DeviceId>::max()).description(""));
   add_path(app, "--data", o.data, "The folder of its log")->required();
-  add_path(app, "--key", o.key, "The network's key, from `canopy keygen`");
+  add_path(app, "--key", o.key, "This device's key, from `canopy keys certify`");
+  add_path(app, "--members", o.members, "The operator's member list. Default: `members` beside the key");
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
   app.add_flag("--coherent,!--no-coherent", o.coherent, "Allow coherent fusion (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
@@ -56,6 +57,14 @@ void add_device_options(CLI::App& app, Options& o) {
   app.add_option("--listen", o.listen, "Outputs as JSON Lines")->capture_default_str();
   app.add_option("--nmea", o.nmea, "Outputs as NMEA 0183");
   app.add_option("--metrics", o.metrics, "Prometheus metrics over HTTP");
+
+  app.option_defaults()->group("The link");
+  app.add_option("--multicast", o.multicast.interface, "Find peers and multicast to them on this interface");
+  app.add_option("--multicast-port", o.multicast.port, "The same on all devices. The family is that of --udp")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 65535).description(""));
+  app.add_option("--air-mbit-s", o.multicast.air_mbit_s, "The rate of a channel that neighbours share")
+      ->check(CLI::Range(0.001, 1e5).description(""));
 
   app.option_defaults()->group("A front end in another process");
   add_path(app, "--frontend", o.frontend, "Its shared memory");
@@ -131,6 +140,11 @@ standalone::Settings resolve(const Typed& typed, const Options& options) {
   if (s.navigation.empty()) throw InputError("--navigation is required: a RINEX navigation file");
   s.position = rough_position(typed, s.samples);
   s.peers = other_peers(typed, options.id);
+  for (const frontend::Neighbour& peer : s.peers) {
+    if (!peer.address.ipv6 || options.solo || os::parse_udp_address(options.udp).ipv6) continue;
+    throw InputError(
+        fmt::format("device {} has an IPv6 address, so --udp needs one too, like [::]:4710", peer.id));
+  }
   if (!options.solo && s.sensors.empty())
     note("without ranging from --sensors, no peer's signal can be pooled");
   return s;
@@ -157,8 +171,9 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
     throw InputError(error.what());
   }
   if (!options.solo && options.key.empty()) {
-    throw InputError("--key is required, unless --solo. `canopy keygen` makes one");
+    throw InputError("--key is required, unless --solo. `canopy keys certify` or `canopy keygen` makes one");
   }
+  if (options.solo) options.multicast.interface.clear();
   if (typed.samples.empty() == options.frontend.empty())
     throw InputError("give either --samples or --frontend");
   if (!typed.samples.empty()) options.standalone = resolve(typed, options);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "daemon/multicast_socket.h"
 #include "standalone/settings.h"
 #include "standalone/systems.h"
 
@@ -11,12 +12,14 @@ struct Options {
   DeviceId id = 0;
   std::filesystem::path data;
   std::filesystem::path key;
+  std::filesystem::path members;
   std::filesystem::path audit;
   std::string frontend;
   std::string correlator;
   std::optional<standalone::Settings> standalone;  // in place of `frontend`
   standalone::Systems systems;
   std::string udp = "0.0.0.0:4710";
+  MulticastSettings multicast;
   std::string listen = client::kDefaultEndpoint;
   std::string nmea;
   std::string metrics;

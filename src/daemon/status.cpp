@@ -52,8 +52,9 @@ std::vector<Figure> figures(const Status& status) {
       {"accepted_total", health.link.accepted, "Datagrams accepted"},
       {"unauthentic_total", health.link.unauthentic,
        "Datagrams dropped as forged, or sealed with another key"},
+      {"uncertified_total", health.link.uncertified, "Datagrams dropped as from a device that is no member"},
       {"repeated_total", health.link.repeated, "Datagrams dropped as seen before"},
-      {"stale_total", health.link.stale, "Datagrams dropped as old, or from a peer with another time"},
+      {"stale_total", health.link.stale, "Datagrams dropped as old"},
       {"over_limit_total", health.link.over_limit, "Datagrams dropped as past their sender's limit"}};
   if (const auto left_s = status.inputs.ephemeris_left_s) {
     list.push_back(

@@ -1,10 +1,16 @@
 #include "daemon/udp_network.h"
 
-#include <algorithm>
+#include <bit>
 
 namespace canopy::daemon {
+namespace {
 
-UdpNetwork::Batch::Batch() {
+// Of empty or oversized datagrams, in one call of receive().
+constexpr int kMostBatchesSkipped = 4;
+
+}  // namespace
+
+UdpNetwork::Incoming::Incoming() {
   for (std::size_t k = 0; k < kCapacity; ++k) {
     pieces[k] = {bytes[k].data(), bytes[k].size()};
     headers[k].msg_hdr.msg_iov = &pieces[k];
@@ -12,46 +18,88 @@ UdpNetwork::Batch::Batch() {
   }
 }
 
-UdpNetwork::UdpNetwork(const os::UdpAddress& local, AddressBook address_of)
-    : socket_(os::bind_udp(local)), address_of_(std::move(address_of)) {
-  for (std::size_t k = 0; k < Batch::kCapacity; ++k) {
-    out_.headers[k].msg_hdr.msg_name = &destinations_[k];
-    out_.headers[k].msg_hdr.msg_namelen = sizeof(sockaddr_in);
-  }
+UdpNetwork::UdpNetwork(const os::UdpAddress& local, Radio radio, const MulticastSettings& multicast)
+    : ipv6_(local.ipv6.has_value()),
+      air_mbit_s_(multicast.air_mbit_s),
+      socket_(os::bind_udp(local)),
+      radio_(std::move(radio)) {
+  if (!multicast.interface.empty()) multicast_.emplace(multicast, ipv6_);
+}
+
+hal::LinkOffer UdpNetwork::offer() {
+  hal::LinkOffer offer = radio_.link ? radio_.link().offer : hal::LinkOffer{};
+  if (multicast_) offer.multicast = offer.needs_discovery = true;
+  if (air_mbit_s_ > 0) offer.air_mbit_s = air_mbit_s_;
+  if (ipv6_) offer.header_bytes = hal::kIpv6UdpHeaderBytes;
+  return offer;
+}
+
+void UdpNetwork::queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram) {
+  if (datagram.size() > hal::kMaxDatagramBytes) return;
+  out_bytes_.insert(out_bytes_.end(), prefix.begin(), prefix.end());
+  out_bytes_.insert(out_bytes_.end(), datagram.begin(), datagram.end());
+  out_.push_back({os::SocketAddress(to, ipv6_), out_bytes_.size()});
 }
 
 void UdpNetwork::send(DeviceId to, ByteView datagram) {
-  const std::optional<os::UdpAddress> address = address_of_(to);
-  if (!address || datagram.size() > hal::kMaxDatagramBytes) return;
-  if (out_.size == Batch::kCapacity) flush();
-  destinations_[out_.size] = os::to_sockaddr(*address);
-  std::ranges::copy(datagram, out_.bytes[out_.size].begin());
-  out_.pieces[out_.size++].iov_len = datagram.size();
+  if (const std::optional<os::UdpAddress> address = radio_.address_of(to)) queue(*address, {}, datagram);
+}
+
+void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {
+  if (multicast_) {
+    const os::SocketAddress to(multicast_->address_of(group), ipv6_);
+    if (::sendto(multicast_->descriptor().get(), datagram.data(), datagram.size(), 0, to.get(), to.size()) <
+        0) {
+      ++send_errors_;
+    }
+  } else if (radio_.link) {
+    queue(radio_.link().address, std::bit_cast<std::array<std::uint8_t, sizeof group>>(group), datagram);
+  }
+}
+
+void UdpNetwork::set_groups(std::span<const hal::GroupId> groups) {
+  if (multicast_) {
+    if (!multicast_->set_groups(groups)) ++send_errors_;
+  } else if (radio_.set_groups) {
+    radio_.set_groups(groups);
+  }
 }
 
 // The kernel stops at a datagram that it cannot send, which must not cost the other peers theirs.
 void UdpNetwork::flush() {
-  for (std::size_t next = 0; next < out_.size;) {
-    const int sent = ::sendmmsg(socket_.get(), &out_.headers[next], out_.size - next, 0);
+  if (out_.empty()) return;
+  std::vector<iovec> pieces(out_.size());
+  std::vector<mmsghdr> headers(out_.size());
+  for (std::size_t k = 0, begin = 0; k < out_.size(); begin = out_[k++].end) {
+    pieces[k] = {out_bytes_.data() + begin, out_[k].end - begin};
+    headers[k].msg_hdr = {out_[k].to.get(), out_[k].to.size(), &pieces[k], 1, nullptr, 0, 0};
+  }
+  for (std::size_t next = 0; next < headers.size();) {
+    const int sent = ::sendmmsg(socket_.get(), &headers[next], headers.size() - next, 0);
     if (sent <= 0) ++send_errors_;
     next += std::max(sent, 1);
   }
-  out_.size = 0;
+  out_.clear();
+  out_bytes_.clear();
 }
 
 ByteView UdpNetwork::receive() {
-  for (bool may_read = true;;) {
+  const std::size_t sockets = multicast_ ? 2 : 1;
+  for (int reads = 0;; ++reads) {
     while (next_in_ < in_.size) {
       const std::size_t k = next_in_++;
       const mmsghdr& header = in_.headers[k];
       const bool whole = (header.msg_hdr.msg_flags & MSG_TRUNC) == 0;
       if (whole && header.msg_len > 0) return {in_.bytes[k].data(), header.msg_len};
     }
-    if (std::exchange(drained_, false) || !std::exchange(may_read, false)) return {};
-    in_.size = std::max(::recvmmsg(socket_.get(), in_.headers.data(), Batch::kCapacity, 0, nullptr), 0);
+    if (drained_ == sockets || reads == kMostBatchesSkipped) break;
+    const os::Descriptor& socket = multicast_ && drained_ == 0 ? multicast_->descriptor() : socket_;
+    in_.size = std::max(::recvmmsg(socket.get(), in_.headers.data(), Incoming::kCapacity, 0, nullptr), 0);
     next_in_ = 0;
-    drained_ = in_.size < Batch::kCapacity;
+    if (in_.size < Incoming::kCapacity) ++drained_;
   }
+  drained_ = 0;
+  return {};
 }
 
 }  // namespace canopy::daemon

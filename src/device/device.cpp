@@ -41,7 +41,9 @@ class Device::Core {
         ports_(ports),
         started_(ports.hardware.now()),
         stagger_(static_cast<LocalNs>(std::mt19937_64(settings.entropy)() % kMostStaggerNs)),
-        link_(settings.id, settings.key, settings.entropy, ports.network),
+        link_(settings.id,
+              settings.keyring ? *settings.keyring : link::shared_keyring(settings.key, settings.id),
+              settings.entropy, ports.network),
         neighbourhood_(settings.id),
         navigator_(settings, neighbourhood_),
         inbox_(settings.id),
@@ -79,6 +81,8 @@ class Device::Core {
     return health;
   }
 
+  void set_keyring(const link::Keyring& keyring) { link_.set_keyring(keyring); }
+
  private:
   LocalNs now() const { return ports_.hardware.now(); }
 
@@ -89,10 +93,11 @@ class Device::Core {
   }
 
   void take_readings() {
-    const hal::Readings readings = ports_.hardware.poll();
+    hal::Readings readings = ports_.hardware.poll();
+    if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
+    readings.neighbours = link_.take_neighbours();
     navigator_.add_readings(readings);
     neighbourhood_.add_readings(readings, now());
-    if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     if (navigator_.assisted())
       link_.set_budget(navigator_.aim().assistance().link_kbit_s, sheet_plan_.most_rangings);
   }
@@ -305,5 +310,6 @@ Device::Device(const Settings& settings, const Ports& ports)
 Device::~Device() = default;
 LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
+void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
 
 }  // namespace canopy::device

@@ -16,11 +16,12 @@ namespace canopy::device {
 
 struct Settings {
   DeviceId id = 0;
-  link::NetworkKey key{};
+  link::NetworkKey key{};     // used only without `keyring`: every device then holds the operator's key
   std::uint64_t entropy = 0;  // fresh for each start of the process
   bool solo = false;          // no datagrams and no ranging
   bool audit = false;         // keep each fix's alignment
   bool coherent = true;       // may choose coherent fusion
+  std::optional<link::Keyring> keyring{};  // from link::MemberList
 };
 
 struct Ports {
@@ -60,6 +61,8 @@ class Device {
   LocalNs step();
 
   Health health() const;
+  // After a revocation or a roll of the keys.
+  void set_keyring(const link::Keyring& keyring);
 
  private:
   class Core;

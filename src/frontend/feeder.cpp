@@ -104,6 +104,19 @@ void Feeder::set_neighbours(std::span<const Neighbour> neighbours) {
   });
 }
 
+void Feeder::set_link(const RadioLink& link) {
+  layout_.link.write([&](RadioLink& block) { block = link; });
+}
+
+std::optional<std::vector<hal::GroupId>> Feeder::take_groups() {
+  std::vector<hal::GroupId> groups;
+  const bool fresh = layout_.groups.read(groups_seen_, [&](const GroupBlock& block) {
+    groups.assign(block.groups.begin(),
+                  block.groups.begin() + std::min<std::size_t>(block.count, hal::kMaxGroups));
+  });
+  return fresh ? std::optional(std::move(groups)) : std::nullopt;
+}
+
 void Feeder::push(const hal::MotionSample& sample) { layout_.motion.push(sample); }
 
 void Feeder::push(const hal::BarometerSample& sample) { layout_.barometer.push(sample); }

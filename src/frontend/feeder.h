@@ -48,6 +48,7 @@ class Feeder {
   void set_navigation(const gnss::NavigationData& navigation);  // at most kMaxEphemerides
   void set_assistance(const hal::Assistance& assistance);       // after the clock, and after any jump of it
   void set_neighbours(std::span<const Neighbour> neighbours);   // the first kMaxNeighbours
+  void set_link(const RadioLink& link);
 
   // These may be pushed early: canopyd sees each once its oscillator reads `at`, or `arrives`.
   void push(const hal::MotionSample& sample);
@@ -56,6 +57,8 @@ class Feeder {
 
   // The requests since the last call. The limit of 8 a second is the feeder's to enforce.
   std::vector<RangingRequest> take_ranging_requests();
+  // The multicast groups that canopyd has joined, if they have changed since the last call.
+  std::optional<std::vector<hal::GroupId>> take_groups();
   // Where the latest canopyd receives datagrams, as it would say in its beacon. Port 0 until one has started.
   os::UdpAddress daemon_address() const;
 
@@ -68,6 +71,7 @@ class Feeder {
   std::string path_;
   int samples_per_frame_;
   std::uint64_t requests_taken_ = 0;
+  std::uint64_t groups_seen_ = 0;
 };
 
 }  // namespace canopy::frontend

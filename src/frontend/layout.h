@@ -30,6 +30,11 @@ struct NeighbourBlock {
   std::array<Neighbour, kMaxNeighbours> neighbours;
 };
 
+struct GroupBlock {
+  std::uint32_t count;
+  std::array<hal::GroupId, hal::kMaxGroups> groups;
+};
+
 struct ArrivingRanging {
   LocalNs at;
   hal::RangingResult result;
@@ -44,6 +49,7 @@ struct alignas(4096) Layout {
   // Written by canopyd.
   std::atomic<std::uint64_t> daemon_address;  // the IPv4 address above the low 16 bits, which are the port
   Ring<RangingRequest, 64> ranging_requests;
+  Slot<GroupBlock> groups;
 
   std::atomic<std::int64_t> end_frame;
   std::atomic<std::int64_t> newest_begun;  // the frame that is being written, or was last
@@ -55,6 +61,7 @@ struct alignas(4096) Layout {
   Ring<hal::MotionSample, 128> motion;
   Ring<hal::BarometerSample, 128> barometer;
   Ring<ArrivingRanging, 128> ranging;
+  Slot<RadioLink> link;
   Slot<NeighbourBlock> neighbours;
   Slot<NavigationBlock> navigation;
 

@@ -127,6 +127,19 @@ std::optional<os::UdpAddress> Receiver::address_of(DeviceId neighbour) const {
 
 void Receiver::request_ranging(DeviceId peer) { layout_.ranging_requests.push({peer, now()}); }
 
+const RadioLink& Receiver::link() {
+  RadioLink copy;
+  if (layout_.link.read(link_seen_, [&](const RadioLink& block) { copy = block; })) link_ = copy;
+  return link_;
+}
+
+void Receiver::set_groups(std::span<const hal::GroupId> groups) {
+  layout_.groups.write([&](GroupBlock& block) {
+    block.count = std::min(groups.size(), hal::kMaxGroups);
+    std::copy_n(groups.begin(), block.count, block.groups.begin());
+  });
+}
+
 void Receiver::announce(const os::UdpAddress& address) {
   layout_.daemon_address = std::uint64_t{address.ip} << 16 | address.port;
 }

@@ -34,6 +34,9 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);
+  // What the feeder last said of its radio. It offers nothing until then.
+  const RadioLink& link();
+  void set_groups(std::span<const hal::GroupId> groups);
   bool closed() const { return layout_.closed != 0; }
 
  private:
@@ -61,6 +64,8 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   std::uint64_t assistance_seen_ = 0;
   std::uint64_t neighbours_seen_ = 0;
   std::uint64_t navigation_seen_ = 0;
+  std::uint64_t link_seen_ = 0;
+  RadioLink link_;
   Early<hal::MotionSample> motion_;
   Early<hal::BarometerSample> barometer_;
   Early<ArrivingRanging> ranging_;

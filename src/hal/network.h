@@ -1,4 +1,4 @@
-// Unicast datagrams to and from neighbours. Neither call blocks.
+// Datagrams to and from neighbours, singly or by multicast. No call blocks.
 #pragma once
 
 #include "base/types.h"
@@ -7,8 +7,30 @@ namespace canopy::hal {
 
 inline constexpr std::size_t kMaxDatagramBytes = 1200;
 inline constexpr std::size_t kIpUdpHeaderBytes = 28;
+inline constexpr std::size_t kIpv6UdpHeaderBytes = 48;
 inline constexpr std::size_t kRangingBytes = 100;
 inline constexpr int kRangingsPerSecond = 8;
+
+// A multicast group. Each device sends to the group that has its own id.
+using GroupId = DeviceId;
+// Where devices announce themselves on a link that does not list neighbours.
+inline constexpr GroupId kDiscoveryGroup = 0;
+inline constexpr std::size_t kMaxGroups = 128;
+
+// On a shared channel each datagram takes this long beside its bytes, for contention and the preamble.
+inline constexpr double kAirOverheadS = 0.2e-3;
+
+// What the link can do. It may change at any time.
+struct LinkOffer {
+  bool multicast = false;
+  bool needs_discovery = false;  // with multicast: the hardware's list of neighbours may be incomplete
+  double air_mbit_s = 0;         // of the channel that neighbours share, or 0 if they share none
+  std::size_t header_bytes = kIpUdpHeaderBytes;
+
+  // The time for which a datagram holds a shared channel. `bytes` include the headers.
+  double air_s(double bytes) const { return air_mbit_s > 0 ? kAirOverheadS + 8e-6 * bytes / air_mbit_s : 0; }
+  friend bool operator==(const LinkOffer&, const LinkOffer&) = default;
+};
 
 class Network {
  public:
@@ -18,6 +40,12 @@ class Network {
   virtual void flush() = 0;
   // The next datagram that has arrived, from anyone at all, or empty. The view lasts until the next call.
   virtual ByteView receive() = 0;
+
+  // A network that has only unicast need not override these.
+  virtual LinkOffer offer() { return {}; }
+  virtual void send_to_group(GroupId /*group*/, ByteView /*datagram*/) {}
+  // Replaces the groups whose datagrams arrive: at most kMaxGroups, in increasing order.
+  virtual void set_groups(std::span<const GroupId> /*groups*/) {}
 };
 
 }  // namespace canopy::hal

@@ -17,8 +17,11 @@ class Budget {
   int rangings_per_second() const { return rangings_; }
   double probes_per_second() const { return probes_per_second_; }
 
-  // The sum of the grants that peers may still hold, in bytes a second.
-  void note_granted(LocalNs now, int bytes_s) { granted_.note(now, bytes_s); }
+  // The sum of the rates of the groups that the device has joined, in bytes a second.
+  void set_subscribed(int bytes_s) { subscribed_ = bytes_s; }
+  int subscribed() const { return subscribed_; }
+  // The sum of the grants that peers may still hold, likewise. Call at every step.
+  void note_granted(LocalNs now, int bytes_s) { granted_.note(now, bytes_s + subscribed_); }
   // Bytes sent, and bytes received that no grant covers.
   void charge(LocalNs now, int bytes) { charged_.add(now, bytes); }
   // What may still be sent now, if every peer uses its whole grant.
@@ -27,6 +30,7 @@ class Budget {
  private:
   double bytes_s_ = 0;
   int capacity_ = 0;
+  int subscribed_ = 0;
   int rangings_ = 0;
   double probes_per_second_ = 0;
   int window_bytes_ = 0;

@@ -8,6 +8,7 @@
 
 namespace canopy::link {
 
+// The operator's secret, from which every other key of a network follows.
 using NetworkKey = std::array<std::uint8_t, 32>;
 
 struct SharedGrid {
@@ -29,8 +30,9 @@ struct Received {
   Message message;
 };
 
-// For an auditor that holds the key: the content of a datagram addressed to `to`, or nothing if it is not
-// authentic. A greeting has an empty message. It applies no test of freshness.
+// For an auditor that holds the operator's key: the content of a datagram that reached `to` before any roll
+// of the keys, or nothing if it is not authentic. A greeting has an empty message. It applies no test of
+// freshness.
 std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram);
 
 }  // namespace canopy::link

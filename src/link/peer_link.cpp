@@ -1,120 +1,76 @@
-// A device sends messages only under a grant from their receiver, and grants no more than it can afford.
-// docs/link.md describes the exchange.
+// Admits datagrams, and divides the budget between multicast and unicast. docs/link.md describes the
+// exchange.
 #include "link/peer_link.h"
 
+#include <string_view>
 #include <utility>
 
-#include "link/budget.h"
-#include "link/roster.h"
+#include "link/discovery.h"
+#include "link/multicast.h"
+#include "link/unicast.h"
 
 namespace canopy::link {
 namespace {
 
 constexpr int kMaxDatagramsPerPoll = 1024;
+// About 15 ms, and more than a second's multicasts.
+constexpr std::uint64_t kMaxPublicKeyOperationsPerPoll = 192;
 constexpr double kSenderDatagramsPerSecond = 6;
-constexpr double kMaxAgeS = 6;      // beyond both ends' doubt of the time
 constexpr double kUsualAgeS = 1.4;  // a stamp is rounded down to its second, and then travels
-constexpr double kMaxTimeLimitS = 600;
-
-// Just under five seconds, so that a steady message a second counts five times despite jitter. A locked
-// device sends well before the end of a second, so six of its messages in five whole seconds do count six.
-constexpr LocalNs kWindowNs = 4930 * kNsPerMs;
-// For a device that may be sending right at the edge of a second.
-constexpr LocalNs kUnsureWindowNs = 5010 * kNsPerMs;
-constexpr double kUnsureLimitS = 0.1;
-
-constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
-constexpr LocalNs kLateMessageNs = 1250 * kNsPerMs;
-constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
-constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
-constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
-constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+constexpr double kMostOverdueS = 4.6;
+constexpr LocalNs kForgetNs = 15 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
 constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
 // An unlisted device that has been silent for this long may have left and come back.
 constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
-constexpr int kMaxExtraGrant = 160;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
+// Joined while multicast seems not to work, to see when it does.
+constexpr std::size_t kGroupsOnTrial = 2;
 
-LocalNs to_ns(double seconds) { return static_cast<LocalNs>(seconds * kNsPerSecond); }
-double doubt_s(const LinkTime& now) { return 2 * std::clamp(now.limit_s, 0.0, kMaxTimeLimitS); }
-std::uint32_t stamp(const LinkTime& now) { return static_cast<std::uint32_t>(now.gps.seconds); }
+static_assert(PeerLink::kMaxPeers < hal::kMaxGroups);
 
-// So many epochs of every five. Up to two are never those in which the peer has its turns.
-bool has_turn(DeviceId self, DeviceId peer, Epoch epoch, int turns) {
-  return (epoch + self + peer + (self < peer ? 0 : turns)) % kWindowSeconds < turns;
-}
-
-// The message whole, and then ever less of it for a peer whose grant is used up.
-std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
-  std::vector<Bytes> bodies = {encode_message(message, second)};
-  if (message.grid || !message.report.empty()) {
-    message.votes.clear();
-    bodies.push_back(encode_message(message, second));
-  }
-  if (message.grid) {
-    message.report.clear();
-    bodies.push_back(encode_message(message, second));
-  }
-  return bodies;
+// Tells a message from its copy that came the other way, while a link changes between unicast and multicast.
+std::size_t hash_of(const Message& message, std::uint32_t second) {
+  const ByteView content = message.report.empty() && message.grid ? message.grid->payload : message.report;
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(content.data()), content.size()}) +
+         second;
 }
 
 }  // namespace
 
 struct PeerLink::State {
-  DeviceId self;
-  NetworkKey key;
-  hal::Network& network;
-  std::uint64_t session;
-  std::uint32_t counter = 0;
+  Endpoint end;
+  Unicast unicast{end};
+  Multicast multicast{end};
+  Discovery discovery;
 
-  Roster roster;
-  Budget budget;
-  LinkCounters counters;
+  std::vector<DeviceId> listed_by_hardware;
+  std::vector<DeviceId> neighbours;
+  bool neighbours_are_new = false;
   std::vector<DeviceId> peers;
   int rangings_per_second = 0;
-
-  ByteMeter<8> offered;
-  RecentPeaks<20> offered_peaks;
-  RecentPeaks<3> rationed_peaks;  // the mean cost on a link of what publish_to_some sends
-  int demand = kTypicalDemand;
-  int granted_total = 0;
-  int extra_grant = 0;
-  int room = 0;  // for this call's sends
-
-  bool plan_is_old = true;
-  LocalNs planned_at = kLongAgo;
+  std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   LocalNs tidied_at = kLongAgo;
-  TokenBucket probes;
-  std::optional<LocalNs> started_at;
-  LocalNs healed_at = kLongAgo;
   DeviceId unlisted = 0;  // the last that was heard
   LocalNs unlisted_at = kLongAgo;
 
-  State(DeviceId id, const NetworkKey& network_key, std::uint64_t nonce_seed, hal::Network& port)
-      : self(id),
-        key(network_key),
-        network(port),
-        session((nonce_seed ^ nonce_seed >> 48) & kSessionMask),
-        roster(id) {}
+  State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
+      : end(id, keyring, nonce_seed, port), discovery(nonce_seed) {}
 
-  std::optional<Received> accept(ByteView datagram, const LinkTime& now);
-  void take_terms(Contact& contact, const Envelope& envelope, LocalNs until, LocalNs now);
-  void probe_afresh(LocalNs now);
-  void plan(const LinkTime& now);
-  void update_demand(LocalNs now);
-  bool is_paying_for_greetings(LocalNs now) const;
-  bool send_granted(Contact& contact, ByteView body, const LinkTime& now, LocalNs window_ns);
-  int grant_for(Contact& contact, LocalNs now) const;
-  bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);
+  bool discovers() const { return end.offer.multicast && end.offer.needs_discovery; }
+  bool is_of_interest(const Sealed& sealed, LocalNs now);
+  std::optional<Received> accept(ByteView datagram, double waited_s, const LinkTime& now);
   void note_heard(Contact& contact, LocalNs now);
-  void greet(const LinkTime& now);
-  void probe(const LinkTime& now);
+  void merge_neighbours();
+  void replan();
+  void plan(const LinkTime& now);
+  void list_peers(LocalNs now);
 };
 
 // A list that goes on lacking a device is not late: it leaves that one out.
 void PeerLink::State::note_heard(Contact& contact, LocalNs now) {
+  if (discovers()) discovery.hear(contact.id, now);
   if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
   contact.heard_at = now;
   if (contact.listed) return;
@@ -124,20 +80,45 @@ void PeerLink::State::note_heard(Contact& contact, LocalNs now) {
   unlisted_at = now;
 }
 
-std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTime& now) {
+// A signature is dear to check. A host also hands over its own multicasts, and those of other programs'
+// groups.
+bool PeerLink::State::is_of_interest(const Sealed& sealed, LocalNs now) {
+  const Envelope& envelope = sealed.envelope;
+  if (envelope.cast == Cast::kUnicast) return true;
+  if (envelope.from == end.self) return false;
+  const Contact* contact = end.roster.find(envelope.from);
+  if (contact != nullptr && contact->group.joined) {
+    if (sealed.has_message() || !discovers() || !contact->group.is_heard(now)) return true;
+  }
+  return discovers() && !sealed.has_message() && discovery.is_news(envelope.from, now);
+}
+
+std::optional<Received> PeerLink::State::accept(ByteView datagram, double waited_s, const LinkTime& now) {
   const auto reject = [](std::uint64_t& count) {
     ++count;
     return std::nullopt;
   };
-  std::optional<Opened> opened = unseal(key, self, datagram);
-  if (!opened) return reject(counters.unauthentic);
+  LinkCounters& counters = end.counters;
+  const std::optional<Sealed> sealed = split(datagram);
+  if (!sealed) return reject(counters.unauthentic);
+  if (!is_of_interest(*sealed, now.local)) return std::nullopt;
+  std::optional<Opened> opened = end.sealer.open(*sealed);
+  if (!opened) {
+    const bool outsider = end.sealer.has_keys() && !end.sealer.is_member(sealed->envelope.from, stamp(now));
+    return reject(outsider ? counters.uncertified : counters.unauthentic);
+  }
   const Envelope& envelope = opened->envelope;
+  // Datagrams wait while the process is paused. Otherwise an old stamp only shows that a clock is wrong.
   const double age_s = now.gps - gnss::GpsTime{envelope.second, 0};
-  if (std::abs(age_s) > kMaxAgeS + doubt_s(now)) return reject(counters.stale);
-  Contact* contact = roster.find_or_add(envelope.from);
+  const double overdue_s = std::max(std::min(age_s - doubt_s(now), waited_s) - kUsualAgeS, 0.0);
+  if (overdue_s > kMostOverdueS || end.sealer.is_retired(envelope.second, stamp(now))) {
+    return reject(counters.stale);
+  }
+  Contact* contact = end.roster.find_or_add(envelope.from);
   if (contact == nullptr) return reject(counters.over_limit);
 
-  const ReplayGuard::Verdict verdict = contact->guard.admit(envelope);
+  const ReplayGuard::Verdict verdict =
+      contact->guard.admit(envelope, now.local - contact->heard_at > kLeaseNs);
   if (verdict == ReplayGuard::Verdict::kRepeated) return reject(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kOldSession) return reject(counters.stale);
   note_heard(*contact, now.local);
@@ -151,266 +132,179 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, const LinkTim
   contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
   if (!contact->allowance.take()) return reject(counters.over_limit);
 
-  if (contact->granted.highest(now.local) == 0) {
-    budget.charge(now.local, static_cast<int>(kUnaskedWeight * (datagram.size() + hal::kIpUdpHeaderBytes)));
-  }
-  if (envelope.counter >= contact->terms_counter) {
-    const double overdue_s = std::max(age_s - kUsualAgeS - doubt_s(now), 0.0);
-    take_terms(*contact, envelope, now.local + kLeaseNs - to_ns(overdue_s), now.local);
+  if (envelope.cast == Cast::kMulticast) {
+    if (envelope.terms.ranging == 0) discovery.hear_newcomer();
+    if (contact->group.joined && envelope.terms.demand > 0)
+      multicast.take_terms(*contact, envelope, now.local);
+  } else {
+    if (contact->granted.highest(now.local) == 0) {
+      const auto bytes = static_cast<double>(datagram.size() + end.offer.header_bytes);
+      end.budget.charge(now.local, static_cast<int>(kUnaskedWeight * bytes));
+    }
+    unicast.take_terms(*contact, envelope, overdue_s, now);
+    // Only the echo tells a datagram from one that was delivered before this process started.
+    if (opened->message && envelope.echo != (end.session & kEchoMask)) return reject(counters.stale);
   }
   if (!opened->message) return std::nullopt;
-  // Only the echo tells a datagram from one that was delivered before this process started.
-  if (envelope.echo != (session & kEchoMask)) return reject(counters.stale);
+  if (contact->group.joined && contact->granted.highest(now.local) > 0) {
+    const std::size_t hash = hash_of(*opened->message, envelope.second);
+    if (std::exchange(contact->message_hash, hash) == hash) return reject(counters.repeated);
+  }
   ++counters.accepted;
   return Received{envelope.from, std::move(*opened->message)};
 }
 
-void PeerLink::State::take_terms(Contact& contact, const Envelope& envelope, LocalNs until, LocalNs now) {
-  const Terms& terms = envelope.terms;
-  const bool was_silent =
-      terms.hearing &&
-      (contact.unanswered > 1 || (contact.terms.wanted && now > contact.terms_until + kNsPerSecond));
-  const bool answer_is_on_its_way = contact.told.hearing && now - contact.sent_at < kRoundTripNs;
-  if (contact.chosen != terms.wanted || contact.terms.hearing != terms.hearing) plan_is_old = true;
-  if (!contact.chosen || (!terms.hearing && !answer_is_on_its_way)) contact.owed_answer = true;
-  if (!terms.wanted) contact.owed_answer = false;
-  contact.deaf_since = terms.hearing ? std::nullopt : std::optional(contact.deaf_since.value_or(now));
-  contact.terms = terms;
-  contact.terms_counter = envelope.counter;
-  contact.terms_until = until;
-  contact.next_probe = terms.wanted ? now : now + kRefusedBackoffNs;
-  if (terms.hearing) contact.unanswered = 0;
-  if (was_silent && now - healed_at >= kHealPeriodNs) probe_afresh(now);
-}
-
-// One silent neighbour that answers suggests that a partition has ended, so the others get a try at once.
-void PeerLink::State::probe_afresh(LocalNs now) {
-  healed_at = now;
-  plan_is_old = true;
-  probes.set(std::max(probes.available(), roster.free_places()));
-  for (Contact* contact : roster.listed()) {
-    if (contact->willing(now) || !contact->silent()) continue;
-    contact->unanswered = std::min(contact->unanswered, 1);
-    contact->next_probe = kLongAgo;
+void PeerLink::State::merge_neighbours() {
+  neighbours = listed_by_hardware;
+  if (discovers()) {
+    const std::vector<DeviceId> found = discovery.found();
+    neighbours.insert(neighbours.end(), found.begin(), found.end());
+    std::ranges::sort(neighbours);
+    neighbours.erase(std::unique(neighbours.begin(), neighbours.end()), neighbours.end());
   }
+  neighbours_are_new = true;
+  end.roster.set_neighbours(neighbours);
+  replan();
 }
 
+void PeerLink::State::replan() {
+  unicast.replan();
+  multicast.replan();
+}
+
+// Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
+// places.
 void PeerLink::State::plan(const LinkTime& now) {
-  if (now.local - planned_at >= kNsPerSecond) plan_is_old = true;
-  if (plan_is_old) {
-    plan_is_old = false;
-    planned_at = now.local;
-    roster.choose(now.local, budget.capacity(), demand, kMaxPeers);
-    if (now.local - tidied_at >= kTidyPeriodNs) {
-      tidied_at = now.local;
-      // Until then a datagram of theirs could still pass as fresh, so its counter must be remembered.
-      roster.forget(now.local, now.local - to_ns(2 * (kMaxAgeS + doubt_s(now)) + 1));
-    }
-    granted_total = roster.granted_total(now.local);
-
-    // Room that no neighbour needs lets peers' messages grow without asking first.
-    const int links = static_cast<int>(std::clamp<std::size_t>(roster.listed().size(), 1, kMaxPeers));
-    extra_grant = std::clamp((budget.capacity() / links - 2 * demand) / 2, 0, kMaxExtraGrant);
-
-    peers.clear();
-    int ranging_steps = 0;
-    for (const Contact* contact : roster.chosen()) {
-      if (!contact->terms.hearing) continue;
-      peers.push_back(contact->id);
-      ranging_steps += contact->terms.ranging;
-    }
-    std::ranges::sort(peers);
-    const int offered_rangings = std::max((ranging_steps + kRangingSteps / 2) / kRangingSteps, 1);
-    rangings_per_second = peers.empty() ? 0 : std::min(offered_rangings, budget.rangings_per_second());
-  }
-  budget.note_granted(now.local, granted_total);
-}
-
-void PeerLink::State::update_demand(LocalNs now) {
-  const int peak = std::max(offered_peaks.highest(now) + rationed_peaks.highest(now), kTypicalDemand);
-  const int steps = (std::min(peak, kMaxRateBytes) + kRateStepBytes - 1) / kRateStepBytes;
-  if (demand != steps * kRateStepBytes) plan_is_old = true;
-  demand = steps * kRateStepBytes;
-}
-
-// A process knows nothing of the bytes that the one before it used. Where the budget is tight, a second
-// without a message pays for the greetings.
-bool PeerLink::State::is_paying_for_greetings(LocalNs now) const {
-  const bool tight = 3 * demand * static_cast<int>(roster.listed().size()) > budget.capacity();
-  return tight && now - started_at.value_or(now) < kNsPerSecond;
-}
-
-int PeerLink::State::grant_for(Contact& contact, LocalNs now) const {
-  // A grant that is not heard cannot be used, and would keep room from peers that do hear.
-  if (contact.willing(now) && now - contact.deaf_since.value_or(now) > kLeaseNs) return 0;
-  const int held = contact.granted.highest(now);
-  const int sending = static_cast<int>(roster.chosen().size()) * demand;
-  int free = budget.capacity() - sending - granted_total;
-  // A probe's grant comes from places that are still empty, and leaves room to send to them too.
-  if (!contact.chosen) free = std::min(free - demand, budget.capacity() / 2 - granted_total);
-  const int grant = std::min({contact.demand() + extra_grant, held + std::max(free, 0), kMaxRateBytes});
-  return grant < kTypicalDemand ? 0 : grant - grant % kRateStepBytes;
-}
-
-bool PeerLink::State::send(Contact& contact, bool wanted, ByteView body, const LinkTime& now) {
-  const int bytes = wire_bytes(self, body.size());
-  if (bytes > room) return false;
-  room -= bytes;
-  budget.charge(now.local, bytes);
-
-  const int links = std::max(static_cast<int>(roster.chosen().size()), 1);
-  const Terms terms{.wanted = wanted,
-                    .hearing = now.local - contact.heard_at < kLeaseNs,
-                    .rank = contact.rank,
-                    .demand = demand,
-                    .grant = wanted ? grant_for(contact, now.local) : 0,
-                    .ranging = (budget.rangings_per_second() * kRangingSteps + links - 1) / links};
-  granted_total += std::max(terms.grant - contact.granted.highest(now.local), 0);
-  budget.note_granted(now.local, granted_total);
-  contact.granted.note(now.local, terms.grant);
-  contact.told = terms;
-  contact.sent_at = now.local;
-  contact.sent_message = !body.empty();
-  contact.owed_answer = false;
-
-  counter = (counter + 1) & kCounterMask;
-  // A new session keeps nonces unique. Its low bits stay, so that peers' echoes stay good.
-  if (counter == 0) session = (session + kEchoMask + 1) & kSessionMask;
-  const auto echo = static_cast<std::uint32_t>(contact.guard.session() & kEchoMask);
-  network.send(contact.id, seal(key, contact.id, {self, session, counter, stamp(now), echo, terms}, body));
-  ++counters.sent;
-  return true;
-}
-
-bool PeerLink::State::send_granted(Contact& contact, ByteView body, const LinkTime& now, LocalNs window_ns) {
-  const int bytes = wire_bytes(self, body.size());
-  const int allowed = kWindowSeconds * contact.terms.grant - contact.used.since(now.local - window_ns);
-  if (!contact.willing(now.local) || bytes > allowed || !send(contact, true, body, now)) return false;
-  contact.used.add(now.local, bytes);
-  return true;
-}
-
-// Answers and refusals, and the renewal of terms while there is no message to carry them.
-void PeerLink::State::greet(const LinkTime& now) {
-  // The first terms outlast the wait for the first message.
-  const bool renewing = now.local - started_at.value_or(kLongAgo) > kFirstRenewalNs;
-  for (Contact* contact : roster.candidates()) {
-    if (!contact->chosen && !contact->owed_answer) continue;
-    if (!contact->willing(now.local)) {
-      contact->owed_answer = false;
-    } else if (contact->owed_answer) {
-      const bool wanted = contact->chosen || (!contact->terms.hearing && roster.is_welcome(*contact));
-      const bool knows =
-          contact->chosen && contact->terms.hearing && contact->told.hearing && contact->told.grant > 0;
-      if (knows && now.local - contact->sent_at < kRoundTripNs) {
-        contact->owed_answer = false;
-      } else {
-        send(*contact, wanted, {}, now);
-      }
-    } else if (renewing && (contact->terms.hearing || contact->terms.grant > 0)) {
-      const LocalNs period = contact->sent_message ? kLateMessageNs : kGreetingPeriodNs;
-      if (now.local - contact->sent_at >= period) send(*contact, true, {}, now);
-    }
+  const int capacity = end.budget.capacity() - (discovers() ? Discovery::load(end.budget.capacity()) : 0);
+  const bool multicasting = multicast.works(now.local);
+  const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
+  unicast.allow({capacity - kept, kMaxPeers / 2, multicasting});
+  bool changed = unicast.plan(now.local);
+  if (changed) multicast.replan();
+  // What unicast has yet to grant counts too, or multicast would never make room for it.
+  const int unicast_load = std::max(unicast.load(), capacity - kept - end.roster.spare_bytes_s());
+  const std::size_t most_groups = multicasting ? kMaxPeers - end.roster.chosen().size() : kGroupsOnTrial;
+  changed |= multicast.plan(now.local, capacity - unicast_load, most_groups);
+  if (!changed) return;
+  end.counters.multicast = multicasting;
+  list_peers(now.local);
+  if (now.local - tidied_at >= kTidyPeriodNs) {
+    tidied_at = now.local;
+    end.roster.forget(now.local, now.local - kForgetNs);
   }
 }
 
-// Greets neighbours that have not asked. They cannot allow for it, so it is rationed.
-void PeerLink::State::probe(const LinkTime& now) {
-  if (!started_at && !roster.listed().empty() && roster.free_places() > 0) {
-    started_at = now.local;
-    probes.set(roster.free_places());
+// A device answers about as many ranging exchanges as it asks for, so long as those that ask it ask no more
+// often than it does. Hence a multicast peer with a smaller budget than most is left to do the asking.
+void PeerLink::State::list_peers(LocalNs now) {
+  std::vector<int> rates;
+  for (const Contact* contact : end.roster.subscriptions()) {
+    if (contact->group.is_heard(now)) rates.push_back(contact->group.rangings);
   }
-  probes.refill(now.local, budget.probes_per_second(), std::max(budget.probes_per_second(), 1.0));
-  if (probes.available() == 0) return;
-  // However many neighbours miss one device, it gets about twice as many probes as each of them sends.
-  const double interval_s = static_cast<double>(std::min(roster.listed().size(), kMaxPeers)) /
-                            std::max(2 * budget.probes_per_second(), 0.1);
-  for (Contact* contact : roster.probe_targets(now.local, probes.available())) {
-    if (!send(*contact, true, {}, now)) break;
-    probes.take();
-    contact->next_probe = now.local + to_ns(contact->unanswered == 0 ? 1 : std::max(interval_s, 1.0));
-    contact->unanswered = std::min(contact->unanswered + 1, kMaxRank);
+  std::ranges::sort(rates);
+  const int rate = rates.empty() ? 0 : std::min(rates[rates.size() / 2], end.budget.rangings_per_second());
+  peers.clear();
+  for (const Contact* contact : end.roster.subscriptions()) {
+    if (contact->group.is_heard(now) && contact->group.rangings >= rate) peers.push_back(contact->id);
   }
+  int steps = peers.empty() ? 0 : rate * kRangingSteps;
+  for (const Contact* contact : end.roster.chosen()) {
+    if (!contact->terms.hearing) continue;
+    peers.push_back(contact->id);
+    steps += contact->terms.ranging;
+  }
+  std::ranges::sort(peers);
+  peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
+  const int offered = std::max((steps + kRangingSteps / 2) / kRangingSteps, 1);
+  // In a crowd that starts at once, all would ask the few that have spoken.
+  const bool unknown = discovers() && !discovery.has_spoken() && end.roster.chosen().empty();
+  rangings_per_second = peers.empty() || unknown ? 0 : std::min(offered, end.budget.rangings_per_second());
 }
 
-PeerLink::PeerLink(DeviceId self, const NetworkKey& key, std::uint64_t nonce_seed, hal::Network& network)
-    : state_(std::make_unique<State>(self, key, nonce_seed, network)) {}
+PeerLink::PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network)
+    : state_(std::make_unique<State>(self, keyring, nonce_seed, network)) {
+  state_->end.counters.certified = !keyring.empty();
+}
 
 PeerLink::~PeerLink() = default;
 
-void PeerLink::set_neighbours(std::span<const DeviceId> neighbours) {
-  state_->roster.set_neighbours(neighbours);
-  state_->plan_is_old = true;
+void PeerLink::set_keyring(const Keyring& keyring) {
+  state_->end.sealer.set_keyring(keyring);
+  state_->end.counters.certified = !keyring.empty();
 }
 
-void PeerLink::set_budget(double kbit_s, int most_rangings) {
-  const int before = state_->budget.capacity();
-  state_->budget.set(kbit_s, most_rangings);
-  if (state_->budget.capacity() != before) state_->plan_is_old = true;
+void PeerLink::set_neighbours(std::span<const DeviceId> neighbours) {
+  state_->listed_by_hardware.assign(neighbours.begin(), neighbours.end());
+  state_->merge_neighbours();
 }
+
+std::optional<std::vector<DeviceId>> PeerLink::take_neighbours() {
+  return std::exchange(state_->neighbours_are_new, false) ? std::optional(state_->neighbours) : std::nullopt;
+}
+
+void PeerLink::set_budget(double kbit_s, int most_rangings) { state_->end.budget.set(kbit_s, most_rangings); }
 
 std::vector<Received> PeerLink::poll(const LinkTime& now) {
   State& state = *state_;
+  Endpoint& end = state.end;
+  if (const hal::LinkOffer offer = end.network.offer(); offer != end.offer) {
+    const bool discovered = state.discovers();
+    end.offer = offer;
+    state.replan();
+    if (discovered) state.merge_neighbours();
+  }
   std::vector<Received> messages;
-  for (int i = 0; i < kMaxDatagramsPerPoll; ++i) {
-    const ByteView datagram = state.network.receive();
-    if (datagram.empty()) break;
-    if (std::optional<Received> received = state.accept(datagram, now))
+  const double waited_s = static_cast<double>(now.local - state.drained_at.value_or(now.local)) * 1e-9;
+  const std::uint64_t last_operation = end.sealer.public_key_operations() + kMaxPublicKeyOperationsPerPoll;
+  for (int i = 0; i < kMaxDatagramsPerPoll && end.sealer.public_key_operations() < last_operation; ++i) {
+    const ByteView datagram = end.network.receive();
+    if (datagram.empty()) {
+      state.drained_at = now.local;
+      break;
+    }
+    if (std::optional<Received> received = state.accept(datagram, waited_s, now))
       messages.push_back(std::move(*received));
   }
+  const std::uint64_t sent_before = end.counters.sent;
+  if (state.discovers()) {
+    const bool first = !state.discovery.has_spoken();
+    if (state.discovery.tick(now.local, end.wire_bytes(Cast::kMulticast, 0), end.budget.capacity())) {
+      state.multicast.send_beacon(first, now);
+    }
+    if (state.discovery.take_changed()) state.merge_neighbours();
+  }
   state.plan(now);
-  state.room = state.budget.room(now.local, kWindowNs);
-  const std::uint64_t sent_before = state.counters.sent;
-  state.greet(now);
-  state.probe(now);
-  if (state.counters.sent != sent_before) state.network.flush();
+  state.unicast.greet(now);
+  if (end.counters.sent != sent_before) end.network.flush();
   return messages;
 }
 
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
   const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
-  state.offered.add(now.local, wire_bytes(state.self, bodies.front().size()));
-  state.offered_peaks.note(now.local, state.offered.since(now.local - kNsPerSecond * 3 / 4));
-  state.update_demand(now.local);
+  state.multicast.publish(bodies, now);
+  state.unicast.offer(bodies.front().size(), now.local);
   state.plan(now);
-  if (state.is_paying_for_greetings(now.local)) return;
-
-  const bool unsure = !message.grid && now.limit_s > kUnsureLimitS;
-  const LocalNs window_ns = unsure ? kUnsureWindowNs : kWindowNs;
-  state.room = state.budget.room(now.local, window_ns);
-  for (Contact* contact : state.roster.chosen()) {
-    for (const Bytes& body : bodies) {
-      if (state.send_granted(*contact, body, now, window_ns)) break;
-    }
-  }
-  state.network.flush();
+  state.unicast.publish(bodies, message.grid.has_value(), now);
+  state.end.network.flush();
 }
 
 void PeerLink::publish_to_some(const SharedGrid& grid, int turns, const LinkTime& now) {
   State& state = *state_;
   const Bytes body = encode_message({grid, {}, {}}, stamp(now));
-  const int window_bytes = turns * wire_bytes(state.self, body.size());
-  state.rationed_peaks.note(now.local, (window_bytes + kWindowSeconds - 1) / kWindowSeconds);
-  state.update_demand(now.local);
+  state.multicast.publish_in_turns(body, grid.epoch, turns, now);
+  state.unicast.offer_in_turns(body.size(), turns, now.local);
   state.plan(now);
-  if (state.is_paying_for_greetings(now.local)) return;
-
-  state.room = state.budget.room(now.local, kWindowNs);
-  for (Contact* contact : state.roster.chosen()) {
-    if (contact->terms.grant < state.demand || !has_turn(state.self, contact->id, grid.epoch, turns))
-      continue;
-    state.send_granted(*contact, body, now, kWindowNs);
-  }
-  state.network.flush();
+  state.unicast.publish_in_turns(body, grid.epoch, turns, now);
+  state.end.network.flush();
 }
 
 std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
-const LinkCounters& PeerLink::counters() const { return state_->counters; }
+const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
 
 bool PeerLink::hears_unlisted(LocalNs now) const {
-  const auto listed = state_->roster.listed();
+  const auto listed = state_->end.roster.listed();
   return now - state_->unlisted_at < kOldestListNs &&
          std::ranges::find(listed, state_->unlisted, &Contact::id) == listed.end();
 }

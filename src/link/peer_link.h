@@ -5,33 +5,40 @@
 
 #include "gnss/time.h"
 #include "hal/network.h"
-#include "link/message.h"
+#include "link/keys.h"
 
 namespace canopy::link {
 
 struct LinkCounters {
   std::uint64_t sent = 0;
   std::uint64_t accepted = 0;
-  std::uint64_t unauthentic = 0;
+  std::uint64_t unauthentic = 0;  // damaged, or sealed with keys that this device does not hold
+  std::uint64_t uncertified = 0;  // under an id that is not in the member list
   std::uint64_t repeated = 0;
   std::uint64_t stale = 0;
   std::uint64_t over_limit = 0;
+  bool certified = true;   // this device is in its member list
+  bool multicast = false;  // the link offers it, and it works
 };
 
 // The present, as well as the device knows it.
 struct LinkTime {
   LocalNs local = 0;
-  gnss::GpsTime gps;  // from assistance, so it does not jump when the signal is found
+  gnss::GpsTime gps;  // links hold however wrong it is, except around a roll of the keys
   double limit_s = 0;
 };
 
 class PeerLink {
  public:
   // `nonce_seed` is fresh randomness for each start of the process.
-  PeerLink(DeviceId self, const NetworkKey& key, std::uint64_t nonce_seed, hal::Network& network);
+  PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network);
   ~PeerLink();
 
+  // After a revocation or a roll. Links with those that remain members go on.
+  void set_keyring(const Keyring& keyring);
   void set_neighbours(std::span<const DeviceId> neighbours);
+  // If either has changed since the last call: those of set_neighbours(), and those found by their beacons.
+  std::optional<std::vector<DeviceId>> take_neighbours();
   // For bytes sent plus bytes received, with headers and ranging.
   void set_budget(double kbit_s, int most_rangings = hal::kRangingsPerSecond);
 
@@ -54,7 +61,7 @@ class PeerLink {
   bool hears_unlisted(LocalNs now) const;
   const LinkCounters& counters() const;
 
-  static constexpr std::size_t kMaxPeers = 63;
+  static constexpr std::size_t kMaxPeers = 127;
 
  private:
   struct State;

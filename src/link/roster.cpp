@@ -5,13 +5,8 @@
 namespace canopy::link {
 namespace {
 
-// In ranks. It keeps a link from flapping as neighbours come and go.
-constexpr int kIncumbentBonus = 6;
 // A neighbour that cannot hear this device never displaces one that can.
 constexpr int kDeafPenalty = 10'000;
-// A new peer is of no use until its clock and place are known, so a crowd replaces the old ones gradually.
-constexpr double kEvictionsPerSecond = 2;
-constexpr double kEvictionBurst = 4;
 
 // The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
 std::uint32_t ring_position(DeviceId id) {
@@ -48,9 +43,8 @@ void Roster::set_neighbours(std::span<const DeviceId> neighbours) {
   listed_.clear();
   for (const auto& [distance, id] : by_distance) {
     // However full the table is, so that made-up senders cannot keep a neighbour out.
-    Contact* contact = &contacts_[id];
+    Contact* contact = &add(id);
     if (contact->listed) continue;
-    contact->id = id;
     contact->listed = true;
     contact->unlisted_since.reset();
     contact->rank = static_cast<int>(listed_.size());
@@ -58,32 +52,50 @@ void Roster::set_neighbours(std::span<const DeviceId> neighbours) {
   }
 }
 
+Contact* Roster::find(DeviceId id) {
+  const auto found = contacts_.find(id);
+  return found == contacts_.end() ? nullptr : &found->second;
+}
+
 Contact* Roster::find_or_add(DeviceId id) {
-  if (const auto found = contacts_.find(id); found != contacts_.end()) return &found->second;
+  if (Contact* known = find(id)) return known;
   if (contacts_.size() >= kMaxContacts) return nullptr;
-  Contact& contact = contacts_[id];
+  return &add(id);
+}
+
+Contact& Roster::add(DeviceId id) {
+  const auto [entry, is_new] = contacts_.try_emplace(id);
+  Contact& contact = entry->second;
+  if (!is_new) return contact;
   contact.id = id;
-  return &contact;
+  const auto known = std::ranges::find(forgotten_, id, &std::pair<DeviceId, ReplayGuard>::first);
+  if (known != forgotten_.end()) {
+    contact.guard = known->second;
+    forgotten_.erase(known);
+  }
+  return contact;
 }
 
 void Roster::forget(LocalNs now, LocalNs heard_before) {
   for (auto entry = contacts_.begin(); entry != contacts_.end();) {
     Contact& contact = entry->second;
-    const bool idle = !contact.listed && !contact.chosen && contact.heard_at < heard_before &&
-                      contact.granted.highest(now) == 0;
+    const bool idle = !contact.listed && !contact.chosen && !contact.group.joined &&
+                      contact.heard_at < heard_before && contact.granted.highest(now) == 0;
+    if (idle && contact.guard.has_admitted()) forgotten_.emplace_back(contact.id, contact.guard);
+    if (forgotten_.size() > kMaxContacts) forgotten_.pop_front();
     entry = idle ? contacts_.erase(entry) : std::next(entry);
   }
 }
 
 void Roster::take(Contact& contact, int own_demand) {
-  spare_bytes_s_ -= own_demand + contact.demand();
+  spare_bytes_s_ -= own_demand + contact.demand(own_demand);
   contact.chosen = true;
   chosen_.insert(std::ranges::upper_bound(chosen_, standing(&contact), {}, standing), &contact);
 }
 
 void Roster::drop_worst(int own_demand) {
   Contact& worst = *chosen_.back();
-  spare_bytes_s_ += own_demand + worst.demand();
+  spare_bytes_s_ += own_demand + worst.demand(own_demand);
   worst.chosen = false;
   worst.owed_answer = true;
   chosen_.pop_back();
@@ -105,13 +117,13 @@ void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_p
       challengers.push_back(contact);
     }
   }
-  while (spare_bytes_s_ < 0) drop_worst(own_demand);
+  while (!chosen_.empty() && (spare_bytes_s_ < 0 || chosen_.size() > max_peers)) drop_worst(own_demand);
 
   evictions_.refill(now, kEvictionsPerSecond, kEvictionBurst);
   std::ranges::stable_sort(challengers, {}, standing);
   for (Contact* contact : challengers) {
     const auto fits = [&] {
-      return own_demand + contact->demand() <= spare_bytes_s_ && chosen_.size() < max_peers;
+      return own_demand + contact->demand(own_demand) <= spare_bytes_s_ && chosen_.size() < max_peers;
     };
     while (!fits() && !chosen_.empty() && standing(contact) < standing(chosen_.back()) &&
            (!chosen_.back()->terms.hearing || evictions_.take())) {
@@ -121,8 +133,7 @@ void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_p
     if (contact->chosen && contact->told.grant == 0) contact->owed_answer = true;
   }
 
-  free_places_ =
-      std::min(spare_bytes_s_ / (own_demand + kTypicalDemand), static_cast<int>(max_peers - chosen_.size()));
+  free_places_ = std::min(spare_bytes_s_ / (2 * own_demand), static_cast<int>(max_peers - chosen_.size()));
   const bool can_evict = !chosen_.empty() && (evictions_.available() > 0 || !chosen_.back()->terms.hearing);
   cut_ = can_evict ? standing(chosen_.back()) : 0;
 }

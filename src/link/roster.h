@@ -1,6 +1,7 @@
 // What a device knows of each neighbour, and which of them it takes as peers.
 #pragma once
 
+#include <deque>
 #include <unordered_map>
 
 #include "link/meters.h"
@@ -13,6 +14,23 @@ inline constexpr int kTypicalDemand = 264;
 // Terms hold this long after they arrive: two lost messages in a row break nothing.
 inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
 inline constexpr double kSenderBurst = 12;
+// In ranks. It keeps a link from flapping as neighbours come and go.
+inline constexpr int kIncumbentBonus = 6;
+// A new peer is of no use until its clock and place are known, so a crowd replaces the old ones gradually.
+inline constexpr double kEvictionsPerSecond = 2;
+inline constexpr double kEvictionBurst = 4;
+
+// Of a neighbour's multicast group.
+struct Subscription {
+  bool joined = false;
+  LocalNs joined_at = kLongAgo;
+  LocalNs heard_at = kLongAgo;
+  LocalNs silent_at = kLongAgo;  // when it was left for its silence
+  int demand = 0;                // as last stated
+  int rangings = 0;              // a second, that the neighbour can answer
+
+  bool is_heard(LocalNs now) const { return now - heard_at < kLeaseNs; }
+};
 
 struct Contact {
   DeviceId id = 0;
@@ -23,7 +41,10 @@ struct Contact {
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
   LocalNs heard_at = kLongAgo;
   std::optional<LocalNs> unlisted_since;  // when it was first heard without being listed
-  Terms terms;                            // its latest
+  std::size_t message_hash = 0;           // of the last that was handed on
+  Subscription group;
+
+  Terms terms;  // its latest, by unicast
   std::uint32_t terms_counter = 0;
   LocalNs terms_until = kLongAgo;
   std::optional<LocalNs> deaf_since;  // since when its terms have said that it does not hear this device
@@ -41,7 +62,10 @@ struct Contact {
   bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }
   // Of one that is not willing: it has not refused, but neither does it answer.
   bool silent() const { return unanswered > 0 || terms.wanted; }
-  int demand() const { return std::max(terms.demand, kTypicalDemand); }
+  // One that has not said yet is taken to be like this device.
+  int demand(int own_demand) const {
+    return terms.demand > 0 ? std::max(terms.demand, kTypicalDemand) : own_demand;
+  }
   // Lower is better, and both ends of a link work out the same value. Taking the better of the two ranks
   // lets a device with few neighbours into the peer sets of devices with many.
   int priority() const { return terms.rank < kMaxRank ? std::min(rank, terms.rank) : rank; }
@@ -55,9 +79,10 @@ class Roster {
   explicit Roster(DeviceId self) : self_(self) {}
 
   void set_neighbours(std::span<const DeviceId> neighbours);
+  Contact* find(DeviceId id);
   // Null if the table is full of others that cannot be forgotten yet.
   Contact* find_or_add(DeviceId id);
-  // Drops those that are not listed, hold no grant and were last heard before `heard_before`.
+  // Drops those that are not listed or joined, hold no grant and were last heard before `heard_before`.
   void forget(LocalNs now, LocalNs heard_before);
 
   // Moves towards the best of the willing that fit in `capacity` bytes a second.
@@ -68,7 +93,10 @@ class Roster {
   std::span<Contact* const> candidates() const { return candidates_; }
   // Nearest on the ring first.
   std::span<Contact* const> listed() const { return listed_; }
+  // Those whose groups are joined. Multicast keeps it.
+  std::vector<Contact*>& subscriptions() { return subscriptions_; }
   int free_places() const { return free_places_; }
+  int spare_bytes_s() const { return spare_bytes_s_; }
   // Whether it would be chosen if it heard this device and were willing.
   bool is_welcome(const Contact& contact) const;
   // The best `count` of the neighbours that are due a probe.
@@ -76,15 +104,19 @@ class Roster {
   int granted_total(LocalNs now);
 
  private:
+  Contact& add(DeviceId id);
   void take(Contact& contact, int own_demand);
   void drop_worst(int own_demand);
 
   DeviceId self_;
   std::unordered_map<DeviceId, Contact> contacts_;
+  // What stops replays of the last kMaxContacts devices that were forgotten, oldest first.
+  std::deque<std::pair<DeviceId, ReplayGuard>> forgotten_;
   std::vector<DeviceId> neighbours_;  // as last given
   std::vector<Contact*> listed_;
   std::vector<Contact*> chosen_;
   std::vector<Contact*> candidates_;
+  std::vector<Contact*> subscriptions_;
   LocalNs next_probe_ = kLongAgo;  // none is due before then, unless the choice changes
   TokenBucket evictions_;
   int spare_bytes_s_ = 0;

@@ -1,34 +1,33 @@
 #include "link/wire.h"
 
-#include <sodium.h>
+#include <utility>
 
-#include "base/bytes.h"
 #include "hal/network.h"
 
 namespace canopy::link {
 namespace {
 
-using Nonce = std::array<std::uint8_t, crypto_aead_xchacha20poly1305_ietf_NPUBBYTES>;
-
-// Part of the nonce, so that a datagram of another version is simply not authentic.
-constexpr std::uint32_t kProtocolVersion = 1;
-constexpr std::size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
-constexpr std::size_t kSessionBytes = 6;
-constexpr std::size_t kCounterBytes = 3;
-constexpr std::size_t kEchoBytes = 3;
-constexpr std::size_t kSealedHeaderBytes = 4 + kEchoBytes + 4;
+constexpr std::size_t kClearBytesAfterSender = 4 + 3 + 4;
 constexpr std::size_t kMaxFieldBytes = 255;
+// In place of a grid's part letter.
+constexpr char kNoGrid = 0;
+constexpr char kWithheld = 1;
 constexpr std::uint8_t kWantedBit = 0x80;
 constexpr std::uint8_t kHearingBit = 0x40;
 
-void put_low_bytes(ByteWriter& out, std::uint64_t value, std::size_t count) {
-  for (std::size_t i = 0; i < count; ++i) out.put(static_cast<std::uint8_t>(value >> 8 * i));
+std::size_t secret_header_bytes(Cast cast) { return cast == Cast::kUnicast ? 3 + 4 : 2; }
+std::size_t proof_bytes(Cast cast) { return cast == Cast::kUnicast ? kTagBytes : kSignatureBytes; }
+
+// 23 bits of a number, and a flag above them.
+void put_flagged(ByteWriter& out, std::uint32_t value, bool flag) {
+  out.put(static_cast<std::uint16_t>(value));
+  out.put(static_cast<std::uint8_t>((value >> 16 & 0x7f) | (flag ? 0x80 : 0)));
 }
 
-std::uint64_t get_low_bytes(ByteReader& in, std::size_t count) {
-  std::uint64_t value = 0;
-  for (std::size_t i = 0; i < count; ++i) value |= std::uint64_t{in.get<std::uint8_t>()} << 8 * i;
-  return value;
+std::pair<std::uint32_t, bool> get_flagged(ByteReader& in) {
+  const std::uint32_t low = in.get<std::uint16_t>();
+  const std::uint32_t high = in.get<std::uint8_t>();
+  return {low | (high & 0x7f) << 16, high >= 0x80};
 }
 
 void put_varint(ByteWriter& out, std::uint32_t value) {
@@ -59,7 +58,9 @@ Bytes get_field(ByteReader& in) { return copy_of(in.get_bytes(in.get<std::uint8_
 
 std::optional<Message> decode_message(ByteReader& in, std::uint32_t second) {
   Message message;
-  if (const auto part = in.get<char>(); part != 0) {
+  if (const auto part = in.get<char>(); part == kWithheld) {
+    message.withholds_grid = true;
+  } else if (part != kNoGrid) {
     const std::uint32_t epoch = second + unzigzag(get_varint(in));
     message.grid = SharedGrid{epoch, part, get_field(in)};
   }
@@ -87,22 +88,6 @@ Terms get_terms(ByteReader& in) {
           .ranging = in.get<std::uint8_t>()};
 }
 
-Nonce make_nonce(DeviceId to, const Envelope& envelope) {
-  const std::array<std::uint32_t, 6> words = {kProtocolVersion,
-                                              envelope.from,
-                                              to,
-                                              static_cast<std::uint32_t>(envelope.session),
-                                              static_cast<std::uint32_t>(envelope.session >> 32),
-                                              envelope.counter};
-  return std::bit_cast<Nonce>(words);
-}
-
-// Lets libsodium choose its vector code.
-void start_sodium() {
-  static const bool started = sodium_init() >= 0;
-  if (!started) throw std::runtime_error("libsodium could not start");
-}
-
 }  // namespace
 
 Bytes encode_message(const Message& message, std::uint32_t second) {
@@ -112,7 +97,7 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   }
   Bytes body;
   ByteWriter out(body);
-  out.put(message.grid ? message.grid->part : '\0');
+  out.put(message.grid ? message.grid->part : message.withholds_grid ? kWithheld : kNoGrid);
   if (message.grid) {
     put_varint(out, zigzag(static_cast<std::uint32_t>(message.grid->epoch) - second));
     put_field(out, message.grid->payload);
@@ -122,53 +107,70 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   return body;
 }
 
-Bytes seal(const NetworkKey& key, DeviceId to, const Envelope& envelope, ByteView body) {
-  start_sodium();
-  Bytes datagram;
-  datagram.reserve(wire_bytes(envelope.from, body.size()));
-  ByteWriter out(datagram);
-  put_varint(out, envelope.from);
-  put_low_bytes(out, envelope.session, kSessionBytes);
-  put_low_bytes(out, envelope.counter, kCounterBytes);
-  const std::size_t clear_bytes = datagram.size();
-  out.put(envelope.second);
-  put_low_bytes(out, envelope.echo, kEchoBytes);
-  put_terms(out, envelope.terms);
-  out.put_bytes(body);
-
-  const std::size_t secret_bytes = datagram.size() - clear_bytes;
-  datagram.resize(datagram.size() + kTagBytes);
-  std::uint8_t* secret = datagram.data() + clear_bytes;
-  crypto_aead_xchacha20poly1305_ietf_encrypt(secret, nullptr, secret, secret_bytes, datagram.data(),
-                                             clear_bytes, nullptr, make_nonce(to, envelope).data(),
-                                             key.data());
-  return datagram;
+std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
+  std::vector<Bytes> bodies = {encode_message(message, second)};
+  if (message.grid || !message.report.empty()) {
+    message.votes.clear();
+    bodies.push_back(encode_message(message, second));
+  }
+  if (message.grid) {
+    message.report.clear();
+    bodies.push_back(encode_message(message, second));
+  }
+  return bodies;
 }
 
-std::optional<Opened> unseal(const NetworkKey& key, DeviceId to, ByteView datagram) {
-  start_sodium();
-  if (datagram.size() > hal::kMaxDatagramBytes) return std::nullopt;
-  Opened opened;
-  Envelope& envelope = opened.envelope;
-  ByteReader clear(datagram);
-  envelope.from = get_varint(clear);
-  envelope.session = get_low_bytes(clear, kSessionBytes);
-  envelope.counter = static_cast<std::uint32_t>(get_low_bytes(clear, kCounterBytes));
-  if (envelope.from == 0 || envelope.from == to || clear.remaining() < kSealedHeaderBytes + kTagBytes) {
-    return std::nullopt;
-  }
+void put_clear_part(ByteWriter& out, const Envelope& envelope) {
+  put_varint(out, envelope.from);
+  out.put(envelope.session);
+  put_flagged(out, envelope.counter, envelope.cast == Cast::kMulticast);
+  out.put(envelope.second);
+}
 
-  const ByteView secret = datagram.last(clear.remaining());
-  std::array<std::uint8_t, hal::kMaxDatagramBytes> plain;
-  if (crypto_aead_xchacha20poly1305_ietf_decrypt(plain.data(), nullptr, nullptr, secret.data(), secret.size(),
-                                                 datagram.data(), datagram.size() - secret.size(),
-                                                 make_nonce(to, envelope).data(), key.data()) != 0) {
+void put_secret_part(ByteWriter& out, const Envelope& envelope, ByteView body) {
+  if (envelope.cast == Cast::kUnicast) {
+    put_flagged(out, envelope.echo, envelope.terms.multicasting);
+    put_terms(out, envelope.terms);
+  } else {
+    out.put(saturate<std::uint8_t>(envelope.terms.demand / kRateStepBytes));
+    out.put(saturate<std::uint8_t>(envelope.terms.ranging));
+  }
+  out.put_bytes(body);
+}
+
+bool Sealed::has_message() const { return secret.size() > secret_header_bytes(envelope.cast); }
+
+std::optional<Sealed> split(ByteView datagram) {
+  ByteReader in(datagram);
+  Envelope envelope;
+  envelope.from = get_varint(in);
+  envelope.session = in.get<std::uint32_t>();
+  const auto [counter, multicast] = get_flagged(in);
+  envelope.counter = counter;
+  envelope.cast = multicast ? Cast::kMulticast : Cast::kUnicast;
+  envelope.second = in.get<std::uint32_t>();
+  const std::size_t proof = proof_bytes(envelope.cast);
+  if (envelope.from == 0 || datagram.size() > hal::kMaxDatagramBytes ||
+      in.remaining() < secret_header_bytes(envelope.cast) + proof) {
     return std::nullopt;
   }
-  ByteReader in(ByteView(plain).first(secret.size() - kTagBytes));
-  envelope.second = in.get<std::uint32_t>();
-  envelope.echo = static_cast<std::uint32_t>(get_low_bytes(in, kEchoBytes));
-  envelope.terms = get_terms(in);
+  const ByteView clear = datagram.first(datagram.size() - in.remaining());
+  return Sealed{envelope, clear, in.get_bytes(in.remaining() - proof), datagram.last(proof)};
+}
+
+std::optional<Opened> decode(const Envelope& clear, ByteView secret) {
+  Opened opened{clear, std::nullopt};
+  Envelope& envelope = opened.envelope;
+  ByteReader in(secret);
+  if (envelope.cast == Cast::kUnicast) {
+    const auto [echo, multicasting] = get_flagged(in);
+    envelope.echo = echo;
+    envelope.terms = get_terms(in);
+    envelope.terms.multicasting = multicasting;
+  } else {
+    envelope.terms.demand = in.get<std::uint8_t>() * kRateStepBytes;
+    envelope.terms.ranging = in.get<std::uint8_t>();
+  }
   if (in.remaining() > 0) {
     opened.message = decode_message(in, envelope.second);
     if (!opened.message) return std::nullopt;
@@ -176,16 +178,10 @@ std::optional<Opened> unseal(const NetworkKey& key, DeviceId to, ByteView datagr
   return opened;
 }
 
-int wire_bytes(DeviceId from, std::size_t body_bytes) {
+int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes) {
   const std::size_t id_bytes = (std::bit_width(from | 1) + 6) / 7;
-  return static_cast<int>(hal::kIpUdpHeaderBytes + id_bytes + kSessionBytes + kCounterBytes +
-                          kSealedHeaderBytes + body_bytes + kTagBytes);
-}
-
-std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram) {
-  std::optional<Opened> opened = unseal(key, to, datagram);
-  if (!opened) return std::nullopt;
-  return Received{opened->envelope.from, std::move(opened->message).value_or(Message{})};
+  return static_cast<int>(id_bytes + kClearBytesAfterSender + secret_header_bytes(cast) + body_bytes +
+                          proof_bytes(cast));
 }
 
 }  // namespace canopy::link

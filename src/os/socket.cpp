@@ -2,9 +2,12 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <net/if.h>
+#include <netdb.h>
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <bit>
 #include <charconv>
 #include <cstring>
 #include <filesystem>
@@ -27,7 +30,47 @@ bool is_abandoned_path(const Endpoint& endpoint) {
   return ::connect(probe.get(), endpoint.address(), endpoint.size()) != 0 && errno == ECONNREFUSED;
 }
 
+using Ipv6Bytes = std::array<std::uint8_t, 16>;
+
+UdpAddress from_ipv6(const sockaddr_in6& address) {
+  return {0, ntohs(address.sin6_port), std::bit_cast<Ipv6Bytes>(address.sin6_addr), address.sin6_scope_id};
+}
+
+UdpAddress parse_ipv6(const std::string& host, std::uint16_t port) {
+  addrinfo wanted{};
+  wanted.ai_family = AF_INET6;
+  wanted.ai_flags = AI_NUMERICHOST;
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, &wanted, &found) != 0) {
+    throw InputError(fmt::format("'{}' is not an IPv6 address, or names no interface of this host", host));
+  }
+  sockaddr_in6 address{};
+  std::memcpy(&address, found->ai_addr, sizeof address);
+  ::freeaddrinfo(found);
+  if (IN6_IS_ADDR_LINKLOCAL(&address.sin6_addr) && address.sin6_scope_id == 0) {
+    throw InputError(fmt::format("the link-local address '{0}' needs its interface, like {0}%wlan0", host));
+  }
+  address.sin6_port = htons(port);
+  return from_ipv6(address);
+}
+
+bool set_option(const Descriptor& socket, int level, int name, int value) {
+  return ::setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
+}
+
 }  // namespace
+
+SocketAddress::SocketAddress(const UdpAddress& address, bool for_ipv6_socket) {
+  const sockaddr_in ipv4 = to_sockaddr(address);
+  if (!address.ipv6 && !for_ipv6_socket) {
+    std::memcpy(&storage_, &ipv4, sizeof ipv4);
+    return;
+  }
+  Ipv6Bytes mapped = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+  std::memcpy(mapped.data() + 12, &ipv4.sin_addr, sizeof ipv4.sin_addr);
+  storage_ = {AF_INET6, ipv4.sin_port, 0, std::bit_cast<in6_addr>(address.ipv6.value_or(mapped)),
+              address.scope};
+}
 
 UdpAddress parse_udp_address(const std::string& text) {
   const std::size_t colon = text.rfind(':');
@@ -36,11 +79,13 @@ UdpAddress parse_udp_address(const std::string& text) {
   const std::string digits = text.substr(colon == std::string::npos ? 0 : colon + 1);
   std::uint16_t port = 0;
   const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), port);
+  const bool has_port = error == std::errc() && end == digits.data() + digits.size();
+  if (has_port && host.starts_with('[') && host.ends_with(']'))
+    return parse_ipv6(host.substr(1, host.size() - 2), port);
   in_addr ip{};
-  if (error != std::errc() || end != digits.data() + digits.size() ||
-      ::inet_pton(AF_INET, host.c_str(), &ip) != 1) {
-    throw InputError(
-        fmt::format("'{}' is not a port, or an IPv4 address and port like 192.0.2.1:4710", text));
+  if (!has_port || ::inet_pton(AF_INET, host.c_str(), &ip) != 1) {
+    throw InputError(fmt::format(
+        "'{}' is not a port, or an address and port like 192.0.2.1:4710 or [fe80::1%wlan0]:4710", text));
   }
   return {ntohl(ip.s_addr), port};
 }
@@ -54,35 +99,46 @@ sockaddr_in to_sockaddr(const UdpAddress& address) {
 }
 
 std::string to_text(const UdpAddress& address) {
+  if (address.ipv6) {
+    const SocketAddress kernel(address);
+    std::array<char, INET6_ADDRSTRLEN + IF_NAMESIZE> host{};
+    ::getnameinfo(kernel.get(), kernel.size(), host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+    return fmt::format("[{}]:{}", host.data(), address.port);
+  }
   const std::uint32_t ip = address.ip;
   return fmt::format("{}.{}.{}.{}:{}", ip >> 24, ip >> 16 & 255, ip >> 8 & 255, ip & 255, address.port);
 }
 
-Descriptor bind_udp(const UdpAddress& address) {
-  Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in local = to_sockaddr(address);
+Descriptor bind_udp(const UdpAddress& address, PortUse use) {
+  const SocketAddress local(address);
+  Descriptor socket(::socket(local.get()->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // Room for a crowd's greetings between two steps. The kernel may grant less.
-  const int buffer_bytes = 512 << 10;
-  if (!socket || ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes) != 0 ||
-      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0) {
+  constexpr int kBufferBytes = 512 << 10;
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes) ||
+      !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kShared ? 1 : 0) ||
+      (address.ipv6 && !set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+      ::bind(socket.get(), local.get(), local.size()) != 0) {
     fail("cannot receive datagrams on " + to_text(address));
   }
   return socket;
 }
 
 UdpAddress bound_address(const Descriptor& socket) {
-  sockaddr_in address{};
+  sockaddr_in6 address{};
   socklen_t size = sizeof address;
   if (::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) fail("getsockname");
-  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
+  if (address.sin6_family == AF_INET6) return from_ipv6(address);
+  sockaddr_in ipv4{};
+  std::memcpy(&ipv4, &address, sizeof ipv4);
+  return {ntohl(ipv4.sin_addr.s_addr), ntohs(ipv4.sin_port)};
 }
 
 Endpoint::Endpoint(const std::string& text) : text_(text) {
   const bool abstract = text.starts_with('@');
   if (!abstract && text.find('/') == std::string::npos) {
-    const sockaddr_in address = to_sockaddr(parse_udp_address(text));
-    size_ = sizeof address;
-    std::memcpy(&storage_, &address, size_);
+    const SocketAddress address(parse_udp_address(text));
+    size_ = address.size();
+    std::memcpy(&storage_, address.get(), size_);
     return;
   }
   sockaddr_un address{};
@@ -97,7 +153,9 @@ Endpoint::Endpoint(const std::string& text) : text_(text) {
 }
 
 bool Endpoint::is_local() const {
-  return family() == AF_UNIX || parse_udp_address(text_).ip >> 24 == IN_LOOPBACKNET;
+  if (family() == AF_UNIX) return true;
+  const UdpAddress address = parse_udp_address(text_);
+  return address.ipv6 == std::bit_cast<Ipv6Bytes>(in6addr_loopback) || address.ip >> 24 == IN_LOOPBACKNET;
 }
 
 Descriptor listen_stream(const Endpoint& endpoint) {

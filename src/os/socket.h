@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -11,23 +12,47 @@
 
 namespace canopy::os {
 
-// An IPv4 address and a port, both in host byte order.
+// An IP address and a port. The numbers are in host byte order.
 struct UdpAddress {
-  std::uint32_t ip = 0;
+  std::uint32_t ip = 0;  // unless it has `ipv6`
   std::uint32_t port = 0;
-  friend bool operator==(const UdpAddress&, const UdpAddress&) = default;
+  std::optional<std::array<std::uint8_t, 16>> ipv6{};
+  std::uint32_t scope = 0;  // the interface of a link-local IPv6 address
+
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted <=>.
+  friend auto operator<=>(const UdpAddress&, const UdpAddress&) = default;
 };
 
-// From "192.0.2.1:4710", or a bare port on loopback. Throws InputError.
+// An address as the kernel takes it.
+class SocketAddress {
+ public:
+  // For an IPv6 socket, an IPv4 address is given in its mapped form.
+  explicit SocketAddress(const UdpAddress& address, bool for_ipv6_socket = false);
+
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage_); }
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage_); }
+  socklen_t size() const {
+    return storage_.sin6_family == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in);
+  }
+
+ private:
+  sockaddr_in6 storage_{};
+};
+
+enum class PortUse { kExclusive, kShared };
+
+// From "192.0.2.1:4710", "[2001:db8::1]:4710", "[fe80::1%wlan0]:4710", or a bare port on loopback. Throws
+// InputError.
 UdpAddress parse_udp_address(const std::string& text);
+// Of an IPv4 address.
 sockaddr_in to_sockaddr(const UdpAddress& address);
 std::string to_text(const UdpAddress& address);
-// Throws InputError.
-Descriptor bind_udp(const UdpAddress& address);
+// A socket on "[::]" serves IPv4 too. Throws InputError.
+Descriptor bind_udp(const UdpAddress& address, PortUse use = PortUse::kExclusive);
 UdpAddress bound_address(const Descriptor& socket);
 
-// "192.0.2.1:4710", a bare port on loopback, a Unix socket's path (with a slash), or "@name" for an abstract
-// Unix socket.
+// An IP address as parse_udp_address takes it, a Unix socket's path (with a slash), or "@name" for an
+// abstract Unix socket.
 class Endpoint {
  public:
   // Throws InputError.

@@ -13,6 +13,7 @@
 #include "realtime/recorder.h"
 #include "realtime/rejoin.h"
 #include "realtime/relay.h"
+#include "run/keys.h"
 
 namespace canopy::realtime {
 namespace {
@@ -50,6 +51,7 @@ class Machine::State {
       : clock_(settings.start_unix_s),
         stage_{world, options, folder, clock_, progress, settings.from_s, !settings.hosts.empty()},
         threads_(settings.threads),
+        host_index_(settings.host_index),
         placement_(world.population(), std::max<int>(1, std::ssize(settings.hosts))),
         devices_(most_at_once(world, placement_.devices_on(settings.host_index))),
         lane_count_(std::clamp((devices_ + kDevicesPerLane - 1) / kDevicesPerLane, 1, threads_)),
@@ -121,9 +123,10 @@ class Machine::State {
     const run::Folder& folder = stage_.folder;
     fs::create_directories(folder.work());
     fs::create_directories(folder.device(0).parent_path());
-    setup_.key_file = folder.work() / "network.key";
-    fs::remove(setup_.key_file);
-    daemon::write_key_file(setup_.key_file, run::network_key(stage_.world));
+    setup_.key_folder = folder.work() / "keys";
+    fs::create_directories(setup_.key_folder);
+    daemon::write_member_list(setup_.key_folder / daemon::kMemberListName,
+                              run::member_list_for(stage_.world, placement_.devices_on(host_index_)));
     if (const gnss::GalileoTable* table = stage_.world.codes().galileo()) {
       setup_.galileo_codes = folder.work() / "galileo_codes.txt";
       run::make_folder(setup_.galileo_codes.parent_path());
@@ -192,6 +195,7 @@ class Machine::State {
   const Clock clock_;
   const Stage stage_;
   const int threads_;
+  const int host_index_;
   const Placement placement_;
   const int devices_;
   const int lane_count_;

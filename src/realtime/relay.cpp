@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+#include "run/keys.h"
+
 namespace canopy::realtime {
 namespace {
 
@@ -15,7 +18,7 @@ constexpr double kSensorTurnS = 0.02;
 // By then every datagram that was sent in a window has been counted at both ends.
 constexpr double kTruthDelayS = 1.5;
 constexpr double kLingerS = 0.1;
-// Device k's address is this plus k: 127.64.0.0 and up.
+// Device k's address is this plus k: 127.64.0.0 and up. With k = 0 it is the radio's own, for multicasts.
 constexpr std::uint32_t kNeighbourIp = 0x7F400000;
 constexpr int kSenderBufferBytes = 1 << 20;
 
@@ -38,6 +41,8 @@ void feed(frontend::Feeder& feeder, const hal::Readings& readings, std::uint32_t
 Relay::Station::Station(const Stage& stage, std::shared_ptr<Rig> shared)
     : rig(std::move(shared)),
       radio(stage.world, rig->id, stage.options.solo),
+      auditor(rig->id, stage.options.audit ? link::shared_keyring(run::network_key(stage.world), rig->id)
+                                           : link::Keyring()),
       socket(open_loopback_catcher()),
       port(os::bound_address(socket).port),
       truth_due(world::truth_seconds(stage.world, rig->id)),
@@ -49,7 +54,6 @@ Relay::Relay(const Stage& stage, Router& router, int lane)
     : stage_(stage),
       router_(router),
       inbox_(router.inbox(lane)),
-      key_(run::network_key(stage.world)),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       sender_(open_udp({INADDR_LOOPBACK, 0}, kSenderBufferBytes)) {
   if (!epoll_) os::fail("epoll_create1");
@@ -58,10 +62,7 @@ Relay::Relay(const Stage& stage, Router& router, int lane)
 bool Relay::turn() {
   for (const std::shared_ptr<Rig>& rig : newcomers_.take()) admit(rig);
   collect_sent();
-  for (run::Transmission& transmission : inbox_.take()) {
-    const auto station = stations_.find(transmission.to);
-    if (station != stations_.end()) station->second.radio.accept(std::move(transmission));
-  }
+  for (run::Transmission& transmission : inbox_.take()) hand_over(std::move(transmission));
   const double now_s = stage_.clock.now_s();
   for (auto& [id, station] : stations_) deliver(station, now_s);
   send_all(sender_, arrived_);
@@ -111,8 +112,20 @@ void Relay::collect_sent(Station& station, std::int64_t wall_minus_monotonic_ns)
     const double stamp_s = stage_.clock.time_s(datagram.wall_ns - wall_minus_monotonic_ns);
     station.sent_s = std::min(now_s, std::max(station.sent_s, stamp_s));
     const DeviceId to = datagram.to_ip - kNeighbourIp;
-    audit(*station.rig, AuditKind::kSent, to, datagram.bytes, station.sent_s);
-    router_.route(station.radio.send(to, datagram.bytes, station.sent_s));
+    ByteReader in(datagram.bytes);
+    const hal::GroupId group = to == 0 ? in.get<hal::GroupId>() : 0;
+    const ByteView content = in.get_bytes(in.remaining());
+    audit(station, AuditKind::kSent, to, content, station.sent_s);
+    router_.route(to == 0 ? station.radio.send_to_group(group, content, station.sent_s)
+                          : station.radio.send(to, content, station.sent_s));
+  }
+}
+
+void Relay::hand_over(run::Transmission transmission) {
+  if (transmission.multicast) {
+    for (auto& [id, station] : stations_) station.radio.overhear(transmission);
+  } else if (const auto station = stations_.find(transmission.to); station != stations_.end()) {
+    station->second.radio.accept(std::move(transmission));
   }
 }
 
@@ -120,7 +133,7 @@ void Relay::deliver(Station& station, double now_s) {
   while (std::optional<run::Arrival> arrival = station.radio.take_arrival(now_s)) {
     const os::UdpAddress daemon = station.rig->feeder.daemon_address();
     if (daemon.port == 0 || daemon.ip != station.rig->daemon_ip) continue;
-    audit(*station.rig, AuditKind::kDelivered, arrival->from, arrival->datagram, now_s);
+    audit(station, AuditKind::kDelivered, arrival->from, arrival->datagram, now_s);
     arrived_.push_back({os::to_sockaddr(daemon), std::move(arrival->datagram)});
   }
 }
@@ -130,6 +143,7 @@ void Relay::serve_sensors(Station& station, double now_s) {
   const world::Oscillator& oscillator = rig.truth.oscillator();
   station.sensors_due_s = now_s + kSensorTurnS;
   rig.set_clock(stage_, now_s);
+  serve_link(station, now_s);
   for (const frontend::RangingRequest& request : rig.feeder.take_ranging_requests()) {
     const double asked_s = std::clamp(oscillator.true_s(request.at), rig.enter_s, now_s);
     if (auto exchange = station.radio.request_ranging(request.peer, asked_s)) {
@@ -140,6 +154,17 @@ void Relay::serve_sensors(Station& station, double now_s) {
   // The world does not know of real power cuts and partitions.
   std::erase_if(readings.ranging, [&](const auto& result) { return !router_.hears(result.peer, now_s); });
   feed(rig.feeder, readings, station.port, oscillator.local_ns(now_s));
+}
+
+// A process that ends leaves its groups.
+void Relay::serve_link(Station& station, double now_s) {
+  frontend::Feeder& feeder = station.rig->feeder;
+  feeder.set_link({station.radio.offer(now_s), {kNeighbourIp, station.port}});
+  if (const auto groups = feeder.take_groups()) {
+    station.radio.set_groups(*groups);
+    station.joined_ip = feeder.daemon_address().ip;
+  }
+  if (station.joined_ip != station.rig->daemon_ip) station.radio.set_groups({});
 }
 
 void Relay::write_truth(Station& station, double until_s) {
@@ -159,10 +184,11 @@ void Relay::audit_syncs(Station& station) {
   }
 }
 
-void Relay::audit(Rig& rig, AuditKind kind, DeviceId peer, ByteView datagram, double time_s) {
+void Relay::audit(Station& station, AuditKind kind, DeviceId peer, ByteView datagram, double time_s) {
   if (!stage_.options.audit) return;
+  const Rig& rig = *station.rig;
   const auto [from, to] = kind == AuditKind::kSent ? std::pair(rig.id, peer) : std::pair(peer, rig.id);
-  if (const auto record = run::datagram_record(kind, key_, from, to, datagram, time_s)) {
+  if (const auto record = run::datagram_record(kind, station.auditor, from, to, datagram, time_s)) {
     rig.records->add_audit(*record);
   }
 }

@@ -28,26 +28,30 @@ class Relay {
 
     std::shared_ptr<Rig> rig;
     run::Radio radio;
+    link::Sealer auditor;
     os::Descriptor socket;
     std::uint32_t port;
     world::SecondSpan truth_due;
     double sensors_due_s;
-    double sent_s = 0;  // of the latest datagram
+    std::uint32_t joined_ip = 0;  // of the daemon whose groups the radio has
+    double sent_s = 0;            // of the latest datagram
   };
 
   void admit(const std::shared_ptr<Rig>& rig);
   void collect_sent();
   void collect_sent(Station& station, std::int64_t wall_minus_monotonic_ns);
+  void hand_over(run::Transmission transmission);
   void deliver(Station& station, double now_s);
   void serve_sensors(Station& station, double now_s);
+  void serve_link(Station& station, double now_s);
   void write_truth(Station& station, double until_s);
   void audit_syncs(Station& station);
-  void audit(Rig& rig, check::AuditRecord::Kind kind, DeviceId peer, ByteView datagram, double time_s);
+  void audit(Station& station, check::AuditRecord::Kind kind, DeviceId peer, ByteView datagram,
+             double time_s);
 
   const Stage& stage_;
   Router& router_;
   Mailbox<run::Transmission>& inbox_;
-  const link::NetworkKey key_;
   Mailbox<std::shared_ptr<Rig>> newcomers_;
   std::unordered_map<DeviceId, Station> stations_;
   os::Descriptor epoll_;

@@ -1,6 +1,7 @@
 // Takes each transmission to the relay that serves its addressee, on this machine or another.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "realtime/mesh.h"
@@ -20,7 +21,7 @@ class Router {
   Mailbox<run::Transmission>& inbox(int lane) { return lanes_[lane].inbox; }
 
   void route(run::Transmission transmission);
-  // Drops what is not for a device of this machine.
+  // Drops what is not for a device of this machine. A multicast goes to every lane near its sender.
   void deliver(run::Transmission transmission);
   // False if the device's machine has gone silent.
   bool hears(DeviceId id, double now_s) const;
@@ -31,12 +32,21 @@ class Router {
     Mailbox<run::Transmission> inbox;
   };
 
+  // Those that serve a device which can ever be in range of a site's.
+  struct Audience {
+    std::set<int> machines;
+    std::set<Lane*> lanes;
+  };
+
+  const Audience* audience_of(DeviceId sender) const;
+
   const world::World& world_;
   const Placement& placement_;
   const int machine_;
   Mesh* mesh_ = nullptr;
   std::vector<Lane> lanes_;
   std::unordered_map<DeviceId, Lane*> lane_of_;
+  std::unordered_map<int, Audience> audiences_;  // by site
 };
 
 }  // namespace canopy::realtime

@@ -17,7 +17,7 @@ using nlohmann::json;
 constexpr std::size_t kMaxHosts = 10000;
 constexpr double kLongestWaitS = 86400;
 // Of the packets between machines and of the placement. Machines that differ in it ignore each other.
-constexpr int kMeshVersion = 1;
+constexpr int kMeshVersion = 2;
 
 std::uint64_t run_hash(const run::Manifest& manifest, const Share& share, double start_unix_s) {
   json run = manifest.to_json();

@@ -4,7 +4,9 @@
 
 #include <csignal>
 
+#include "daemon/key_file.h"
 #include "run/clocks.h"
+#include "run/keys.h"
 #include "store/alignments.h"
 
 namespace canopy::realtime {
@@ -59,6 +61,7 @@ void Supervisor::prepare(DeviceId id) {
   const std::vector<run::Action> plan = run::plan_actions(stage_.world, id, stage_.from_s);
   if (plan.empty()) return;
   for (const run::Action& action : plan) agenda_.insert({{action.at_s, action.kind}, {id, action}});
+  daemon::write_device_keys(key_file(id), std::array{run::device_key(stage_.world, id)});
   wards_[id].rig = std::make_shared<Rig>(stage_, id);
   hooks_.prepared(wards_[id].rig);
 }
@@ -154,7 +157,7 @@ std::vector<std::string> Supervisor::command_line(const Rig& rig, std::uint32_t 
   };
   add("--id", std::to_string(rig.id));
   add("--data", stage_.folder.device(rig.id));
-  add("--key", setup_.key_file);
+  add("--key", key_file(rig.id));
   add("--frontend", rig.feeder.path());
   add("--listen", rig.endpoint);
   add("--udp", fmt::format("127.1.{}.{}:0", ip >> 8 & 0xFF, ip & 0xFF));
@@ -170,6 +173,8 @@ std::vector<std::string> Supervisor::command_line(const Rig& rig, std::uint32_t 
   if (!stage_.options.coherent) words.emplace_back("--no-coherent");
   return words;
 }
+
+fs::path Supervisor::key_file(DeviceId id) const { return setup_.key_folder / fmt::format("{}.key", id); }
 
 fs::path Supervisor::snapshot(DeviceId id, int event) const {
   return stage_.folder.work() / fmt::format("old-{}-{}", id, event);

@@ -16,7 +16,7 @@ inline constexpr double kPrepareS = 1;
 // How every daemon of the run is started.
 struct DaemonSetup {
   std::filesystem::path program;
-  std::filesystem::path key_file;
+  std::filesystem::path key_folder;  // holds the member list
   std::filesystem::path galileo_codes;  // empty without Galileo
   std::filesystem::path messages_file;
   os::Descriptor messages;
@@ -63,6 +63,7 @@ class Supervisor {
   void damage(Rig& rig, int event) const;
   void notice_crashes();
   std::vector<std::string> command_line(const Rig& rig, std::uint32_t ip) const;
+  std::filesystem::path key_file(DeviceId id) const;
   std::filesystem::path snapshot(DeviceId id, int event) const;
 
   const Stage& stage_;

@@ -24,6 +24,22 @@ Transmission Radio::send(DeviceId to, ByteView datagram, double time_s) {
           .datagram = transit.copies > 0 ? Bytes(datagram.begin(), datagram.end()) : Bytes()};
 }
 
+Transmission Radio::send_to_group(hal::GroupId group, ByteView datagram, double time_s) {
+  const std::optional<double> leaves_s = link_.send_to_group(datagram.size(), time_s);
+  return {.from = id_,
+          .to = group,
+          .multicast = true,
+          .sent_s = time_s,
+          .transit = leaves_s ? world::Transit{1, {*leaves_s, 0}} : world::Transit{},
+          .size = datagram.size(),
+          .datagram = leaves_s ? Bytes(datagram.begin(), datagram.end()) : Bytes()};
+}
+
+void Radio::set_groups(std::span<const hal::GroupId> groups) {
+  groups_.assign(groups.begin(), groups.end());
+  std::ranges::sort(groups_);
+}
+
 std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s) {
   if (!sensors_.request_ranging(peer, time_s)) return std::nullopt;
   return Transmission{
@@ -36,10 +52,22 @@ void Radio::accept(Transmission transmission) {
     return;
   }
   link_.count_addressed(transmission.size, transmission.sent_s);
-  if (transmission.datagram.empty()) return;
-  const world::Transit& transit = transmission.transit;
-  if (transit.copies > 1) expect({transit.arrival_s[1], transmission.from, transmission.datagram});
-  expect({transit.arrival_s[0], transmission.from, std::move(transmission.datagram)});
+  expect_copies(transmission.from, transmission.transit, std::move(transmission.datagram));
+}
+
+void Radio::overhear(const Transmission& transmission) {
+  if (!std::ranges::binary_search(groups_, transmission.to)) return;
+  const world::Transit& sent = transmission.transit;
+  const std::optional<double> leaves_s = sent.copies > 0 ? std::optional(sent.arrival_s[0]) : std::nullopt;
+  const world::Transit transit =
+      link_.hear_group(transmission.from, transmission.size, transmission.sent_s, leaves_s);
+  expect_copies(transmission.from, transit, transmission.datagram);
+}
+
+void Radio::expect_copies(DeviceId from, const world::Transit& transit, Bytes datagram) {
+  if (transit.copies == 0 || datagram.empty()) return;
+  if (transit.copies > 1) expect({transit.arrival_s[1], from, datagram});
+  expect({transit.arrival_s[0], from, std::move(datagram)});
 }
 
 void Radio::expect(Arrival arrival) {

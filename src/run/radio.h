@@ -8,8 +8,10 @@ namespace canopy::run {
 // All that the far end needs to know of one transmission, on this machine or another.
 struct Transmission {
   DeviceId from = 0;
-  DeviceId to = 0;
+  DeviceId to = 0;  // or the group
   bool ranging = false;
+  // Each member draws its own fate. `transit` has one copy, which arrives when it leaves the sender, or none.
+  bool multicast = false;
   double sent_s = 0;
   world::Transit transit;
   std::size_t size = 0;  // of the datagram
@@ -28,11 +30,16 @@ class Radio {
   Radio(const world::World& world, DeviceId id, bool solo);
 
   Transmission send(DeviceId to, ByteView datagram, double time_s);
+  Transmission send_to_group(hal::GroupId group, ByteView datagram, double time_s);
+  void set_groups(std::span<const hal::GroupId> groups);
+  hal::LinkOffer offer(double time_s) const { return link_.offer(time_s); }
   // Nothing if the request did not go on the air.
   std::optional<Transmission> request_ranging(DeviceId peer, double time_s);
 
   // Takes what another radio's send() or request_ranging() returned.
   void accept(Transmission transmission);
+  // Takes what any radio's send_to_group() returned. It may be for a group that this one has not joined.
+  void overhear(const Transmission& transmission);
   // The next datagram that has arrived by `time_s` and fits the budget.
   std::optional<Arrival> take_arrival(double time_s);
 
@@ -41,11 +48,13 @@ class Radio {
 
  private:
   void expect(Arrival arrival);
+  void expect_copies(DeviceId from, const world::Transit& transit, Bytes datagram);
 
   DeviceId id_;
   world::LinkEnd link_;
   world::SensorFeed sensors_;
-  std::vector<Arrival> in_flight_;  // a heap, earliest first
+  std::vector<hal::GroupId> groups_;  // sorted
+  std::vector<Arrival> in_flight_;    // a heap, earliest first
 };
 
 }  // namespace canopy::run

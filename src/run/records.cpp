@@ -72,13 +72,6 @@ FirstOutput first_output(const world::World& world, double from_s) {
   return {world.first_epoch() + static_cast<Epoch>(second), second + 1.25};
 }
 
-link::NetworkKey network_key(const world::World& world) {
-  link::NetworkKey key{};
-  world::Random random(world.key("network key"));
-  for (std::uint8_t& byte : key) byte = static_cast<std::uint8_t>(random.next().bits());
-  return key;
-}
-
 check::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s) {
   return {.device = id,
           .kind = check::AuditRecord::Kind::kSynced,
@@ -87,18 +80,18 @@ check::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, doubl
           .hash = check::payload_hash(grid.payload)};
 }
 
-std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, const link::NetworkKey& key,
+std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, link::Sealer& sealer,
                                                   DeviceId from, DeviceId to, ByteView datagram,
                                                   double time_s) {
-  const std::optional<link::Received> opened = link::open_datagram(key, to, datagram);
-  if (!opened || !opened->message.grid) return std::nullopt;
-  const link::SharedGrid& grid = *opened->message.grid;
   const bool sent = kind == check::AuditRecord::Kind::kSent;
+  const std::optional<link::Opened> opened = sealer.read(sent ? to : from, datagram);
+  if (!opened || !opened->message || !opened->message->grid) return std::nullopt;
+  const link::SharedGrid& grid = *opened->message->grid;
   return check::AuditRecord{.device = sent ? from : to,
                             .kind = kind,
                             .time_s = time_s,
                             .peer = sent ? to : from,
-                            .grid = {opened->from, grid.epoch, std::string(1, grid.part)},
+                            .grid = {opened->envelope.from, grid.epoch, std::string(1, grid.part)},
                             .hash = check::payload_hash(grid.payload)};
 }
 

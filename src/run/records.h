@@ -2,7 +2,7 @@
 #pragma once
 
 #include "check/records.h"
-#include "link/message.h"
+#include "link/sealer.h"
 #include "run/options.h"
 #include "world/world.h"
 
@@ -32,13 +32,11 @@ struct FirstOutput {
 };
 FirstOutput first_output(const world::World& world, double from_s);
 
-// It follows from the seed, so that the machines of a run agree on it without talking.
-link::NetworkKey network_key(const world::World& world);
-
 check::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s);
 
-// A datagram from `from` to `to`, as seen at one of its ends. Nothing unless it carries a grid.
-std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, const link::NetworkKey& key,
+// A datagram from `from` to `to`, as seen at the end whose keys `sealer` has. A multicast is sent to 0.
+// Nothing unless it carries a grid.
+std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, link::Sealer& sealer,
                                                   DeviceId from, DeviceId to, ByteView datagram,
                                                   double time_s);
 

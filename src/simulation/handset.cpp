@@ -33,12 +33,13 @@ Handset::Process::Process(Handset& handset, const device::Settings& settings)
       step_s(handset.now_s_) {}
 
 Handset::Handset(const world::World& world, DeviceId id, const run::Options& options,
-                 std::unique_ptr<Keeper> keeper)
+                 const link::MemberList& members, std::unique_ptr<Keeper> keeper)
     : world_(world),
       truth_(world.device(id)),
       id_(id),
       options_(options),
-      key_(run::network_key(world)),
+      keyring_(members.keyring(std::array{run::device_key(world, id)})),
+      auditor_(id, options.audit ? keyring_ : link::Keyring()),
       keeper_(std::move(keeper)),
       plan_(run::plan_actions(world, id)),
       truth_due_(world::truth_seconds(world, id)),
@@ -108,6 +109,7 @@ void Handset::act(const run::Action& action) {
       break;
     case Kind::kKill:
       process_.reset();
+      radio_.set_groups({});
       client_.set_connected(false);
       break;
     case Kind::kDamage:
@@ -139,11 +141,11 @@ void Handset::start() {
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   read_oscillator();
   const device::Settings settings{.id = id_,
-                                  .key = key_,
                                   .entropy = world_.key("entropy").with(id_).with(starts_++).bits(),
                                   .solo = options_.solo,
                                   .audit = options_.audit,
-                                  .coherent = options_.coherent};
+                                  .coherent = options_.coherent,
+                                  .keyring = keyring_};
   process_ = std::make_unique<Process>(*this, settings);
   client_.set_connected(true);
   set_disk();
@@ -202,7 +204,7 @@ void Handset::write_truth(double until_s) {
 
 void Handset::audit(AuditKind kind, DeviceId from, DeviceId to, ByteView datagram, double time_s) {
   if (!options_.audit) return;
-  if (const auto record = run::datagram_record(kind, key_, from, to, datagram, time_s)) {
+  if (const auto record = run::datagram_record(kind, auditor_, from, to, datagram, time_s)) {
     keeper_->records().add_audit(*record);
   }
 }
@@ -214,6 +216,11 @@ void Handset::request_ranging(DeviceId peer) {
 void Handset::send(DeviceId to, ByteView datagram) {
   audit(AuditKind::kSent, id_, to, datagram, now_s_);
   outbox_.push_back(radio_.send(to, datagram, now_s_));
+}
+
+void Handset::send_to_group(hal::GroupId group, ByteView datagram) {
+  audit(AuditKind::kSent, id_, 0, datagram, now_s_);
+  outbox_.push_back(radio_.send_to_group(group, datagram, now_s_));
 }
 
 ByteView Handset::receive() {

@@ -7,6 +7,7 @@
 #include "client/sequencer.h"
 #include "device/device.h"
 #include "frontend/host_clock.h"
+#include "run/keys.h"
 #include "run/plan.h"
 #include "run/radio.h"
 #include "simulation/keeper.h"
@@ -20,7 +21,7 @@ namespace canopy::simulation {
 class Handset final : private hal::Hardware, private hal::Network, private hal::OutputSink {
  public:
   Handset(const world::World& world, DeviceId id, const run::Options& options,
-          std::unique_ptr<Keeper> keeper);
+          const link::MemberList& members, std::unique_ptr<Keeper> keeper);
 
   DeviceId id() const { return id_; }
   // When it next has something to do. Infinite once it has left.
@@ -33,6 +34,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   // What it has sent since the caller last emptied this.
   std::vector<run::Transmission>& outbox() { return outbox_; }
   void accept(run::Transmission transmission) { radio_.accept(std::move(transmission)); }
+  void overhear(const run::Transmission& transmission) { radio_.overhear(transmission); }
 
  private:
   struct Process {
@@ -52,6 +54,9 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void send(DeviceId to, ByteView datagram) override;
   void flush() override {}
   ByteView receive() override;
+  hal::LinkOffer offer() override { return radio_.offer(now_s_); }
+  void send_to_group(hal::GroupId group, ByteView datagram) override;
+  void set_groups(std::span<const hal::GroupId> groups) override { radio_.set_groups(groups); }
   void emit(const hal::Output& output, LocalNs due) override;
   void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
 
@@ -71,7 +76,8 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   const world::Device& truth_;
   const DeviceId id_;
   const run::Options options_;
-  const link::NetworkKey key_;
+  const link::Keyring keyring_;
+  link::Sealer auditor_;
   std::unique_ptr<Keeper> keeper_;
   const std::vector<run::Action> plan_;
   std::size_t next_action_ = 0;

@@ -17,6 +17,12 @@ constexpr double kLongestRoundS = 0.1;
 
 using KeeperFactory = std::function<std::unique_ptr<Keeper>(DeviceId)>;
 
+std::vector<DeviceId> all_devices(const world::World& world) {
+  std::vector<DeviceId> ids(world.device_count());
+  std::iota(ids.rbegin(), ids.rend(), 1);
+  return ids;
+}
+
 // Time moves in rounds no longer than the least link delay. Nothing sent in a round can arrive in it, so its
 // devices are independent, and their datagrams change hands between rounds, in a fixed order.
 class Simulation {
@@ -26,10 +32,10 @@ class Simulation {
         options_(options),
         make_keeper_(std::move(make_keeper)),
         round_s_(std::clamp(run::least_delay_s(world.scenario()), kShortestRoundS, kLongestRoundS)),
-        waiting_(world.device_count()),
+        waiting_(all_devices(world)),
+        members_(run::member_list_for(world, waiting_)),
         handsets_(world.device_count() + 1),
         workers_(threads) {
-    std::iota(waiting_.rbegin(), waiting_.rend(), 1);
     std::ranges::stable_sort(waiting_, std::greater(), [&](DeviceId id) { return world.member(id).enter_s; });
   }
 
@@ -65,7 +71,7 @@ class Simulation {
   void admit_newcomers() {
     for (; !waiting_.empty() && world_.member(waiting_.back()).enter_s < now_s_; waiting_.pop_back()) {
       const DeviceId id = waiting_.back();
-      handsets_[id] = std::make_unique<Handset>(world_, id, options_, make_keeper_(id));
+      handsets_[id] = std::make_unique<Handset>(world_, id, options_, members_, make_keeper_(id));
       present_.push_back(handsets_[id].get());
     }
   }
@@ -73,9 +79,22 @@ class Simulation {
   void route(std::vector<run::Transmission>& outbox) {
     for (run::Transmission& transmission : outbox) {
       const DeviceId to = transmission.to;
-      if (to < handsets_.size() && handsets_[to]) handsets_[to]->accept(std::move(transmission));
+      if (transmission.multicast) {
+        spread(transmission);
+      } else if (to < handsets_.size() && handsets_[to]) {
+        handsets_[to]->accept(std::move(transmission));
+      }
     }
     outbox.clear();
+  }
+
+  void spread(const run::Transmission& transmission) {
+    const std::vector<world::Site>& sites = world_.population().sites;
+    for (const int site : sites[world_.member(transmission.from).site].nearby) {
+      for (DeviceId id = sites[site].first_device; id < sites[site].end_device; ++id) {
+        if (handsets_[id]) handsets_[id]->overhear(transmission);
+      }
+    }
   }
 
   const world::World& world_;
@@ -83,7 +102,8 @@ class Simulation {
   const KeeperFactory make_keeper_;
   const double round_s_;
   double now_s_ = 0;
-  std::vector<DeviceId> waiting_;                   // the next to enter is last
+  std::vector<DeviceId> waiting_;  // the next to enter is last
+  const link::MemberList members_;
   std::vector<std::unique_ptr<Handset>> handsets_;  // by id
   std::vector<Handset*> present_;
   std::vector<Handset*> busy_;

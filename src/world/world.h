@@ -55,6 +55,9 @@ class World {
   LinkSettings link_settings(DeviceId a, DeviceId b, double time_s) const;
   // The others that are present and within link range, in order, whether or not they run or can be reached.
   std::vector<DeviceId> neighbours(DeviceId id, double time_s) const;
+  bool in_range(DeviceId a, DeviceId b, double time_s) const {
+    return in_range(device(a), device(a).ecef(time_s), b, time_s);
+  }
   // Whether both are present and in range, and no partition or isolation stops what `from` sends.
   bool reaches(DeviceId from, DeviceId to, double time_s) const;
 

@@ -151,7 +151,7 @@ TEST(Keygen, MakesAPrivateKeyAndNeverReplacesOne) {
   const testing::Scratch dir;
   ASSERT_EQ(testing::run_canopy({"keygen", dir / "a"}).status, 0);
   ASSERT_EQ(testing::run_canopy({"keygen", dir / "b"}).status, 0);
-  const link::NetworkKey key = read_key_file(dir / "a");
+  const link::NetworkKey key = std::get<link::NetworkKey>(read_key_file(dir / "a"));
   EXPECT_NE(key, read_key_file(dir / "b"));
   EXPECT_EQ(std::filesystem::status(dir / "a").permissions(), perms::owner_read | perms::owner_write);
   EXPECT_EQ(testing::run_canopy({"keygen", dir / "a"}).status, 2);

@@ -173,10 +173,10 @@ TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
 
 TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {
   UdpNetwork receiver(os::parse_udp_address("0"), {});
-  UdpNetwork sender(os::parse_udp_address("0"), [&](DeviceId id) -> std::optional<os::UdpAddress> {
-    if (id == 3) return {};
-    return id == 1 ? receiver.address() : os::parse_udp_address("0");
-  });
+  UdpNetwork sender(os::parse_udp_address("0"), {[&](DeviceId id) -> std::optional<os::UdpAddress> {
+                      if (id == 3) return {};
+                      return id == 1 ? receiver.address() : os::parse_udp_address("0");
+                    }});
   const os::Descriptor stranger = os::bind_udp(os::parse_udp_address("0"));
   const sockaddr_in to = os::to_sockaddr(receiver.address());
   for (const std::size_t size : {std::size_t{0}, hal::kMaxDatagramBytes + 1}) {

@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 #include "link/peer_link.h"
-#include "link/wire.h"
+#include "link/sealer.h"
 
 namespace canopy::link {
 namespace {
@@ -15,19 +15,38 @@ constexpr std::uint32_t kStartSecond = 1'400'000'000;
 constexpr DeviceId kSelf = 1;
 constexpr int kBudgetKbitS = 30;
 
+constexpr DeviceId kDevices = 32;
+
+Sealer& sealer_of(DeviceId id) {
+  static std::map<DeviceId, Sealer> sealers;
+  if (!sealers.contains(id)) sealers.try_emplace(id, id, shared_keyring(kKey, id));
+  return sealers.at(id);
+}
+
+bool opens(DeviceId to, ByteView datagram) {
+  const std::optional<Sealed> sealed = split(datagram);
+  return sealed && sealer_of(to).open(*sealed);
+}
+
 struct Port : hal::Network {
+  hal::LinkOffer offered;
   Bytes arriving;
   Bytes current;
   int second = 0;
   std::map<int, std::size_t> window_bytes;  // by the window's last second
 
   void send(DeviceId to, ByteView datagram) override {
-    if (!unseal(kKey, to, datagram)) std::abort();
+    if (!opens(to, datagram)) std::abort();
     for (int last = second; last < second + 4; ++last) {
       window_bytes[last] += datagram.size() + hal::kIpUdpHeaderBytes;
       if (window_bytes[last] > 5 * kBudgetKbitS * 125) std::abort();
     }
   }
+  void send_to_group(hal::GroupId /*group*/, ByteView datagram) override { send(kSelf + 1, datagram); }
+  void set_groups(std::span<const hal::GroupId> groups) override {
+    if (groups.size() > hal::kMaxGroups || !std::ranges::is_sorted(groups)) std::abort();
+  }
+  hal::LinkOffer offer() override { return offered; }
   void flush() override {}
   ByteView receive() override {
     current = std::exchange(arriving, {});
@@ -37,15 +56,19 @@ struct Port : hal::Network {
 
 Bytes member_datagram(ByteReader& in, int second) {
   const auto byte = [&] { return in.get<std::uint8_t>(); };
-  const Envelope envelope{byte() % 32U, byte(),
-                          byte(),       kStartSecond + second + in.get<std::int8_t>() / 8,
-                          byte() % 2U,  {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte()}};
-  return seal(kKey, kSelf, envelope, in.get_bytes(byte()));
+  const Envelope envelope{byte() % kDevices,
+                          byte(),
+                          byte(),
+                          kStartSecond + second + in.get<std::int8_t>() / 8,
+                          byte() % 2U,
+                          {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte(), byte() > 127},
+                          byte() > 127 ? Cast::kMulticast : Cast::kUnicast};
+  return sealer_of(envelope.from).seal(kSelf, envelope, in.get_bytes(byte()));
 }
 
 void drive(ByteView input) {
   Port port;
-  PeerLink link(kSelf, kKey, 0, port);
+  PeerLink link(kSelf, shared_keyring(kKey, kSelf), 0, port);
   link.set_budget(kBudgetKbitS);
   ByteReader in(input);
   for (int ms = 0; in.remaining() > 0; ms += 4 * in.get<std::uint8_t>()) {
@@ -55,12 +78,14 @@ void drive(ByteView input) {
     const SharedGrid grid{now.gps.seconds, 'a', Bytes(action)};
     if (action % 8 == 0) {
       std::vector<DeviceId> neighbours;
-      for (const std::uint8_t id : in.get_bytes(action / 8)) neighbours.push_back(id % 32);
+      for (const std::uint8_t id : in.get_bytes(action / 8)) neighbours.push_back(id % kDevices);
       link.set_neighbours(neighbours);
     } else if (action % 8 == 1) {
       link.publish({grid, Bytes(action), {}}, now);
     } else if (action % 8 == 2) {
       link.publish_to_some(grid, 2, now);
+    } else if (action % 32 == 3) {
+      port.offered = {(action & 32) != 0, (action & 64) != 0, action >= 128 ? 6.0 : 0.0};
     } else {
       port.arriving = member_datagram(in, port.second);
     }
@@ -73,7 +98,7 @@ void drive(ByteView input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace canopy::link;
-  if (unseal(kKey, kSelf, {data, size})) std::abort();
+  if (opens(kSelf, {data, size})) std::abort();
   drive({data, size});
   return 0;
 }

@@ -1,6 +1,7 @@
 #include "mock_cluster.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace canopy::link::testing {
 namespace {
@@ -13,6 +14,21 @@ constexpr int kSecondPartTick = 4;
 
 }  // namespace
 
+DeviceKey device_key(DeviceId id, const NetworkKey& key) {
+  return {id, issuer_of(key).public_key(), device_secret(key, id)};
+}
+
+Membership membership_of(DeviceId count) {
+  Membership membership{1, {{.issuer = issuer_of(kKey).public_key()}}, std::vector<DeviceId>(count), {}};
+  std::iota(membership.members.begin(), membership.members.end(), 1);
+  return membership;
+}
+
+Keyring certified(DeviceId id) {
+  static const MemberList list(sign_member_list(membership_of(700), {&kKey, 1}));
+  return list.keyring(std::array{device_key(id)});
+}
+
 ByteView MockCluster::Node::receive() {
   if (arriving.empty() || arriving.begin()->first > cluster->tick_) return {};
   current = std::move(arriving.extract(arriving.begin()).mapped());
@@ -24,6 +40,9 @@ std::vector<MockCluster::Node*> MockCluster::add(int count, double east_m, doubl
   for (int i = 0; i < count; ++i) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>());
     node.cluster = this;
+    node.offered = offer;
+    node.listed = !offer.needs_discovery;
+    node.kbit_s = kbit_s;
     node.id = static_cast<DeviceId>(nodes_.size());
     const double angle = 2 * kPi * uniform();
     node.place = Vec2(east_m, 0) + radius_m * std::sqrt(uniform()) * Vec2(std::cos(angle), std::sin(angle));
@@ -34,16 +53,31 @@ std::vector<MockCluster::Node*> MockCluster::add(int count, double east_m, doubl
 }
 
 void MockCluster::start(Node& node) {
-  node.link = std::make_unique<PeerLink>(node.id, kKey, random_(), node);
+  node.link = std::make_unique<PeerLink>(node.id, keyring_of(node.id), random_(), node);
   node.arriving.clear();
+  node.groups.clear();
   node.list_tick = -1;
 }
 
 void MockCluster::carry(Node& from, DeviceId to, ByteView datagram) {
-  Node& target = node(to);
-  for (Node* end : {&from, &target}) {
-    end->load_bytes[second()] += static_cast<int>(datagram.size() + hal::kIpUdpHeaderBytes);
+  from.load_bytes[second()] += static_cast<int>(datagram.size() + from.offered.header_bytes);
+  deliver(from, node(to), datagram);
+}
+
+void MockCluster::spread(Node& from, hal::GroupId group, ByteView datagram) {
+  from.load_bytes[second()] += static_cast<int>(datagram.size() + from.offered.header_bytes);
+  if (filters_multicast) return;
+  for (const auto& target : nodes_) {
+    const bool member =
+        target->link && target->offered.multicast && std::ranges::binary_search(target->groups, group);
+    if (member && target.get() != &from && (target->place - from.place).norm() <= kRangeM) {
+      deliver(from, *target, datagram);
+    }
   }
+}
+
+void MockCluster::deliver(Node& from, Node& target, ByteView datagram) {
+  target.load_bytes[second()] += static_cast<int>(datagram.size() + from.offered.header_bytes);
   const bool reaches = from.side == target.side || (one_way && from.side == 0);
   if (!reaches || !target.link || uniform() < loss) return;
   for (int copies = uniform() < 0.02 ? 2 : 1; copies > 0; --copies) {
@@ -66,7 +100,8 @@ void MockCluster::step(Node& node) {
     if (node.list_tick < 0) node.list_tick = static_cast<int>(random_() % kListPeriodTicks);
     std::vector<DeviceId> neighbours;
     for (const auto& other : nodes_) {
-      if (other->present && other->id != node.id && (other->place - node.place).norm() <= kRangeM) {
+      if (node.listed && other->present && other->id != node.id &&
+          (other->place - node.place).norm() <= kRangeM) {
         neighbours.push_back(other->id);
       }
     }
@@ -74,8 +109,8 @@ void MockCluster::step(Node& node) {
   }
   node.link->set_budget(node.kbit_s);
 
-  const LinkTime now{(tick_ + node.id) * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0.07} + 0.1 * tick_,
-                     0.02};
+  const LinkTime now{(tick_ + node.id) * 100 * kNsPerMs,
+                     gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), 0.02};
   for (const Received& received : node.link->poll(now)) {
     const std::optional<SharedGrid>& grid = received.message.grid;
     if (grid && grid->part == 'p') node.rationed[grid->epoch - kStartSecond].insert(received.from);
@@ -83,14 +118,15 @@ void MockCluster::step(Node& node) {
     if (!node.grids[grid->epoch - kStartSecond].insert(received.from).second) ++node.repeated_grids;
   }
   range(node);
+  const Epoch epoch = kStartSecond + second();
   if (!node.publishing) return;
   if (tick_ % kTicksPerSecond == kPublishTick) {
     const std::size_t report_bytes = 95 - report_spread + random_() % (2 * report_spread + 1);
-    node.link->publish({SharedGrid{now.gps.seconds, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
+    node.link->publish({SharedGrid{epoch, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
   } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
-    node.link->publish({SharedGrid{now.gps.seconds, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
+    node.link->publish({SharedGrid{epoch, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
   } else if (tick_ % kTicksPerSecond == kRationedTick && rationed_bytes > 0) {
-    node.link->publish_to_some({now.gps.seconds, 'p', Bytes(rationed_bytes)}, 2, now);
+    node.link->publish_to_some({epoch, 'p', Bytes(rationed_bytes)}, 2, now);
   }
 }
 

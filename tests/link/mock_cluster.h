@@ -6,12 +6,18 @@
 #include <random>
 #include <set>
 
+#include "link/member_list.h"
 #include "link/peer_link.h"
 
 namespace canopy::link::testing {
 
 inline constexpr NetworkKey kKey = {1, 2, 3};
 inline constexpr std::int64_t kStartSecond = 1'393'315'200;
+
+// From a list, signed with kKey, whose members are 1 to 700.
+Keyring certified(DeviceId id);
+DeviceKey device_key(DeviceId id, const NetworkKey& key = kKey);
+Membership membership_of(DeviceId count);
 
 class MockCluster {
  public:
@@ -20,6 +26,10 @@ class MockCluster {
     DeviceId id = 0;
     Vec2 place = Vec2::Zero();
     double kbit_s = 300;
+    hal::LinkOffer offered;
+    std::vector<hal::GroupId> groups;
+    bool listed = true;  // the hardware lists its neighbours
+    double clock_error_s = 0;
     bool present = true;
     bool publishing = true;
     int side = 0;
@@ -37,6 +47,13 @@ class MockCluster {
     void send(DeviceId to, ByteView datagram) override { cluster->carry(*this, to, datagram); }
     void flush() override {}
     ByteView receive() override;
+    hal::LinkOffer offer() override { return offered; }
+    void send_to_group(hal::GroupId group, ByteView datagram) override {
+      cluster->spread(*this, group, datagram);
+    }
+    void set_groups(std::span<const hal::GroupId> joined) override {
+      groups.assign(joined.begin(), joined.end());
+    }
   };
 
   explicit MockCluster(std::uint64_t seed) : random_(seed) {}
@@ -54,6 +71,10 @@ class MockCluster {
   std::vector<int> grid_counts();
   std::int64_t second() const { return tick_ / kTicksPerSecond; }
 
+  hal::LinkOffer offer;  // of devices that are added from now on
+  double kbit_s = 300;   // likewise
+  bool filters_multicast = false;
+  std::function<Keyring(DeviceId)> keyring_of = certified;
   double loss = 0.02;
   bool one_way = false;  // side 1 still hears side 0
   int grid_bytes = 125;
@@ -65,6 +86,8 @@ class MockCluster {
   static constexpr int kTicksPerSecond = 10;
 
   void carry(Node& from, DeviceId to, ByteView datagram);
+  void spread(Node& from, hal::GroupId group, ByteView datagram);
+  void deliver(Node& from, Node& target, ByteView datagram);
   void step(Node& node);
   void range(Node& node);
   double uniform() { return std::uniform_real_distribution<double>()(random_); }

@@ -1,0 +1,108 @@
+#include <fmt/core.h>
+
+#include <ctime>
+
+#include "cli/commands.h"
+#include "daemon/key_folder.h"
+#include "gnss/time.h"
+
+namespace canopy::cli {
+namespace {
+
+using daemon::KeyFolder;
+
+// Time for the new list to reach every device.
+constexpr std::uint32_t kRollLeadS = 86400;
+
+struct Arguments {
+  std::filesystem::path path;
+  std::vector<std::string> ids;
+  std::string at;
+  bool operator_key = false;
+};
+
+std::uint32_t gps_second(const gnss::GpsTime& time) {
+  if (time.seconds <= 0 || time.seconds > std::numeric_limits<std::uint32_t>::max()) {
+    throw InputError("the time must be from 1980 to 2116");
+  }
+  return static_cast<std::uint32_t>(time.seconds);
+}
+
+std::uint32_t now_second() {
+  return gps_second(gnss::gps_from_unix(static_cast<double>(std::time(nullptr))));
+}
+std::string utc(std::uint32_t second) { return gnss::utc_text({second, 0}); }
+
+void show(const link::Membership& membership) {
+  fmt::print("revision {}: {} members, {} revoked\n", membership.revision, membership.members.size(),
+             membership.revoked.size());
+  for (const link::Generation& generation : membership.generations) {
+    fmt::print("generation {}{}\n", generation.number,
+               generation.from_second == 0 ? "" : " from " + utc(generation.from_second));
+  }
+}
+
+void certify(const Arguments& arguments) {
+  const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
+  KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
+  folder.certify(ids);
+  show(folder.membership());
+  fmt::print("Give each device its own file from {}, and every device {}.\n", folder.devices().string(),
+             folder.member_list().string());
+}
+
+void revoke(const Arguments& arguments) {
+  const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
+  KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
+  folder.revoke(ids);
+  show(folder.membership());
+  fmt::print("Copy {} to every device. A revoked device can read multicasts until `canopy keys roll`.\n",
+             folder.member_list().string());
+}
+
+void roll(const Arguments& arguments) {
+  const std::uint32_t from =
+      arguments.at.empty() ? now_second() + kRollLeadS : gps_second(gnss::parse_utc(arguments.at));
+  KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
+  folder.roll(from, arguments.operator_key);
+  show(folder.membership());
+  fmt::print("Before {}, copy {} to every device{}.\n", utc(from), folder.member_list().string(),
+             arguments.operator_key ? ", with its new file from " + folder.devices().string() : "");
+}
+
+void show_file(const Arguments& arguments) {
+  const bool is_folder = std::filesystem::is_directory(arguments.path);
+  show(daemon::read_member_list(is_folder ? arguments.path / daemon::kMemberListName : arguments.path)
+           .membership());
+}
+
+}  // namespace
+
+void add_keys_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App* keys = app.add_subcommand("keys", "Certify and revoke devices, and roll a network's keys");
+  keys->require_subcommand(1);
+  const auto add = [&](const char* name, const char* help, void (*action)(const Arguments&)) {
+    CLI::App* command = keys->add_subcommand(name, help);
+    command->add_option("FOLDER", arguments->path, "The operator's folder")->required();
+    command->callback([arguments, action] { action(*arguments); });
+    return command;
+  };
+  for (CLI::App* command : {add("certify", "Give devices their keys, and sign the member list", certify),
+                            add("revoke", "Take devices off the member list", revoke)}) {
+    command->add_option("IDS", arguments->ids, "Ids and ranges, like 7 or 1-40000")
+        ->required()
+        ->delimiter(',');
+  }
+  CLI::App* rolling = add("roll", "Replace the keys that seal datagrams, at a set time", roll);
+  rolling->add_option("--at", arguments->at, "UTC, like 2024-03-01T08:00:00Z. Default: in 24 hours");
+  rolling->add_flag("--operator-key", arguments->operator_key,
+                    "Also replace it, and so every device's key file");
+  add("show", "Describe a member list, or the one in a folder", show_file);
+
+  CLI::App* keygen = app.add_subcommand("keygen", "Make one key for a few devices that trust each other");
+  keygen->add_option("FILE", arguments->path, "A new file, which only its owner may read")->required();
+  keygen->callback([arguments] { daemon::write_key_file(arguments->path, link::random_secret()); });
+}
+
+}  // namespace canopy::cli

@@ -1,0 +1,47 @@
+// IP multicast on one interface, over IPv4 or link-local IPv6. Datagrams do not leave the local link.
+#pragma once
+
+#include <set>
+
+#include "hal/network.h"
+#include "os/socket.h"
+
+namespace canopy::daemon {
+
+inline constexpr std::uint16_t kDefaultMulticastPort = 4711;
+
+struct MulticastSettings {
+  std::string interface;  // empty for no IP multicast
+  std::uint16_t port = kDefaultMulticastPort;
+  double air_mbit_s = 0;
+};
+
+class MulticastSocket {
+ public:
+  // Several may share a port on one host. Throws InputError.
+  MulticastSocket(const MulticastSettings& settings, bool ipv6);
+
+  const os::Descriptor& descriptor() const { return socket_; }
+  os::UdpAddress address_of(hal::GroupId group) const;
+  // False if the kernel refused one.
+  bool set_groups(std::span<const hal::GroupId> groups);
+
+ private:
+  // Linux lets a socket join only 20 groups, but delivers to any socket on the port what another has joined.
+  // So sockets that receive nothing hold the memberships.
+  struct Holder {
+    os::Descriptor socket;
+    std::set<os::UdpAddress> groups;
+  };
+
+  bool join(const os::UdpAddress& group);
+  bool change(const Holder& holder, int option, const os::UdpAddress& group) const;
+
+  bool ipv6_;
+  unsigned interface_;
+  std::uint16_t port_;
+  os::Descriptor socket_;
+  std::vector<Holder> holders_;
+};
+
+}  // namespace canopy::daemon

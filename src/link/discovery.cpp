@@ -1,0 +1,66 @@
+#include "link/discovery.h"
+
+#include "link/roster.h"
+
+namespace canopy::link {
+namespace {
+
+// A dozen beacons a second: a newcomer to a station of 60 knows all in about five.
+constexpr int kBeaconBytesS = 1250;
+constexpr int kMostOfCapacity = 10;  // as a divisor
+// Waits are drawn from half a period to one and a half, so this allows for two lost beacons.
+constexpr int kPeriodsRemembered = 5;
+// First beacons come on top of load(), out of the budget's margin.
+constexpr double kNewcomersShare = 0.8;
+// In periods. With it, the number that have spoken triples in a link's delay.
+constexpr double kLongestFirstWait = 1.7;
+constexpr double kLargestCrowd = 600;
+
+}  // namespace
+
+int Discovery::load(int capacity) { return std::min(kBeaconBytesS, capacity / kMostOfCapacity); }
+
+void Discovery::hear(DeviceId id, LocalNs now) {
+  if (heard_at_.size() >= Roster::kMaxListed && !heard_at_.contains(id)) return;
+  changed_ |= heard_at_.insert_or_assign(id, now).second;
+}
+
+bool Discovery::is_news(DeviceId id, LocalNs now) const {
+  const auto known = heard_at_.find(id);
+  return known == heard_at_.end() || now - known->second > std::max(period_ / 2, kLeaseNs / 2);
+}
+
+bool Discovery::tick(LocalNs now, int beacon_bytes, int capacity) {
+  const auto devices = static_cast<LocalNs>(heard_at_.size() + 1);
+  period_ = std::max(kNsPerSecond, devices * beacon_bytes * kNsPerSecond / std::max(load(capacity), 1));
+  if (now - tidied_at_ >= kNsPerSecond) {
+    tidied_at_ = now;
+    const LocalNs oldest = now - kPeriodsRemembered * period_;
+    changed_ |= std::erase_if(heard_at_, [&](const auto& entry) { return entry.second < oldest; }) > 0;
+  }
+  const auto draw = [&] { return std::uniform_real_distribution<double>()(random_); };
+  if (!waiting_since_) {
+    waiting_since_ = now;
+    // Few draw a short first wait, so that a crowd that starts at once is heard before most of it has spoken.
+    wait_ = kLongestFirstWait * std::log1p(draw() * kLargestCrowd) / std::log1p(kLargestCrowd);
+  }
+  // The wait stretches as devices are heard. A newcomer waits only for other newcomers.
+  const double period_s =
+      has_spoken_
+          ? static_cast<double>(period_) * 1e-9
+          : std::max(1.0, newcomers_ * beacon_bytes / (kNewcomersShare * std::max(load(capacity), 1)));
+  if (static_cast<double>(now - *waiting_since_) * 1e-9 < wait_ * period_s) return false;
+  has_spoken_ = true;
+  waiting_since_ = now;
+  wait_ = 0.5 + draw();
+  return true;
+}
+
+std::vector<DeviceId> Discovery::found() const {
+  std::vector<DeviceId> ids;
+  ids.reserve(heard_at_.size());
+  for (const auto& [id, at] : heard_at_) ids.push_back(id);
+  return ids;
+}
+
+}  // namespace canopy::link

@@ -1,0 +1,47 @@
+// Finds neighbours on a link whose hardware lists none. Each device sends beacons to one group, the more
+// seldom the more devices it hears, so that the group's load is the same in any crowd (as in RFC 3550,
+// section 6.3).
+#pragma once
+
+#include <map>
+#include <optional>
+#include <random>
+#include <utility>
+
+#include "link/meters.h"
+
+namespace canopy::link {
+
+class Discovery {
+ public:
+  explicit Discovery(std::uint64_t seed) : random_(static_cast<std::uint32_t>(seed >> 16)) {}
+
+  // The bytes a second to set aside for all beacons, out of a budget's capacity.
+  static int load(int capacity);
+
+  // Any authentic datagram shows that its sender is there.
+  void hear(DeviceId id, LocalNs now);
+  // A device's first beacon.
+  void hear_newcomer() { ++newcomers_; }
+  bool has_spoken() const { return has_spoken_; }
+  // Whether a beacon of that device would tell anything, and so is worth verifying.
+  bool is_news(DeviceId id, LocalNs now) const;
+  // Call at every step. Forgets those that have gone, and says whether a beacon is due.
+  bool tick(LocalNs now, int beacon_bytes, int capacity);
+
+  std::vector<DeviceId> found() const;
+  bool take_changed() { return std::exchange(changed_, false); }
+
+ private:
+  std::minstd_rand random_;
+  std::map<DeviceId, LocalNs> heard_at_;
+  int newcomers_ = 0;
+  bool has_spoken_ = false;
+  bool changed_ = false;
+  std::optional<LocalNs> waiting_since_;
+  double wait_ = 0;  // in periods
+  LocalNs period_ = kNsPerSecond;
+  LocalNs tidied_at_ = kLongAgo;
+};
+
+}  // namespace canopy::link

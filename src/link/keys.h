@@ -1,0 +1,66 @@
+// The keys of a network, and how each follows from the operator's. docs/keys.md describes them.
+#pragma once
+
+#include <functional>
+
+#include "link/message.h"
+
+namespace canopy::link {
+
+using Secret = std::array<std::uint8_t, 32>;
+using PublicKey = std::array<std::uint8_t, 32>;  // Ed25519
+using Signature = std::array<std::uint8_t, 64>;
+
+// Lets libsodium choose its vector code. Throws std::runtime_error if it cannot start.
+void start_sodium();
+Secret random_secret();
+
+// An Ed25519 key pair.
+class Signer {
+ public:
+  explicit Signer(const Secret& seed);
+
+  Signature sign(ByteView message) const;
+  const PublicKey& public_key() const { return public_key_; }
+  // The X25519 secret that belongs to the same identity.
+  Secret exchange_secret() const;
+
+ private:
+  PublicKey public_key_{};
+  std::array<std::uint8_t, 64> secret_key_{};
+};
+
+bool is_signed(const PublicKey& signer, ByteView message, ByteView signature);
+
+// What the operator hands to one device, once.
+struct DeviceKey {
+  DeviceId id = 0;
+  PublicKey issuer{};  // signs the member lists that the device believes
+  Secret secret{};
+};
+
+Signer issuer_of(const NetworkKey& key);
+Secret device_secret(const NetworkKey& key, DeviceId id);
+// The network's keys come in generations, numbered from 0, which have nothing in common. A roll starts the
+// next.
+Secret group_key(const NetworkKey& key, std::uint32_t generation);
+Signer identity_of(const Secret& device_secret, std::uint32_t generation);
+// Hides the group key in the device's entry of the member list.
+Secret wrapping_key(const Secret& device_secret, std::uint32_t generation);
+
+// What one device holds of one generation.
+struct Credentials {
+  std::uint32_t from_second = 0;  // of GPS time. They hold until the next generation's
+  Signer identity;
+  Secret group_key{};  // encrypts multicasts
+  // Nothing for a device that is no member.
+  std::function<std::optional<PublicKey>(DeviceId)> public_key_of;
+};
+
+// Oldest first. A device with none is no member, and can exchange nothing.
+using Keyring = std::vector<Credentials>;
+
+// Generation 0 for a device that holds the operator's key itself. It takes every id for a member's.
+Keyring shared_keyring(const NetworkKey& key, DeviceId self);
+
+}  // namespace canopy::link

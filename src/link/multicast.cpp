@@ -1,0 +1,201 @@
+#include "link/multicast.h"
+
+namespace canopy::link {
+namespace {
+
+// A grid of three systems and a report, signed. A sender that has stated nothing yet may send this much.
+constexpr int kFirstDemand = 400;
+// Such a grid alone. No device states less, so the first grid after a tunnel needs no notice.
+constexpr int kLeastDemand = 304;
+// A stated rate has reached its receivers, and they have made room, after this long.
+constexpr LocalNs kNoticeNs = 700 * kNsPerMs;
+constexpr std::size_t kStatementsKept = 4;
+// A sender may pass its stated rate by this much in a window: a satellite or two that have risen. A hundred
+// that do so at once fit in the budget's margin.
+constexpr int kGrowthBytes = 16;
+// A rate that was heard longer ago than this may have been raised in a datagram that was lost.
+constexpr LocalNs kFreshNs = 1500 * kNsPerMs;
+// Multicast is taken not to work once no joined group has been heard for this long. It outlasts a pause or a
+// restart of a few seconds of a device's only neighbour.
+constexpr LocalNs kDeadLinkNs = 5 * kNsPerSecond;
+// A neighbour that was silent competes by its rank again after this long.
+constexpr LocalNs kRetryNs = 20 * kNsPerSecond;
+
+bool is_silent(const Contact& contact, LocalNs now) {
+  const Subscription& group = contact.group;
+  if (group.joined) return now - std::max(group.joined_at, group.heard_at) > kLeaseNs;
+  return now - group.silent_at < kRetryNs;
+}
+
+// Lower is better. The silent come last and take turns: the one that was tried longest ago is next.
+std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now) {
+  if (is_silent(contact, now)) return {contact.group.joined ? now : contact.group.silent_at, contact.rank};
+  return {kLongAgo, contact.rank - (contact.group.joined ? kIncumbentBonus : 0)};
+}
+
+// Back to the start of the earliest five whole seconds that the present may lie in.
+LocalNs window_start(const LinkTime& now) {
+  const double limit_s = doubt_s(now) / 2;
+  const double into_second_s = (now.gps - limit_s).fraction;
+  return now.local - to_ns(std::min(kWindowSeconds - 1 + into_second_s + 2 * limit_s, kWindowSeconds + 0.01));
+}
+
+}  // namespace
+
+void Multicast::take_terms(Contact& contact, const Envelope& envelope, LocalNs now) {
+  Subscription& group = contact.group;
+  if (envelope.terms.demand > cost(contact, now) || !group.is_heard(now)) plan_is_old_ = true;
+  heard_at_ = now;
+  group.heard_at = now;
+  group.silent_at = kLongAgo;
+  group.demand = envelope.terms.demand;
+  group.rangings = envelope.terms.ranging;
+}
+
+bool Multicast::works(LocalNs now) const {
+  return end_.offer.multicast && now - std::max(heard_at_, listening_since_.value_or(now)) < kDeadLinkNs;
+}
+
+int Multicast::cost(const Contact& contact, LocalNs now) const {
+  const Subscription& group = contact.group;
+  if (now - group.heard_at < kFreshNs) return group.demand;
+  return std::max(group.is_heard(now) ? group.demand : kFirstDemand, typical_demand_);
+}
+
+// Neighbours' messages grow together, as when all leave a cold start.
+void Multicast::update_typical_demand(LocalNs now) {
+  int sum = demand_;
+  int count = 1;
+  for (const Contact* contact : end_.roster.subscriptions()) {
+    if (now - contact->group.heard_at >= kFreshNs) continue;
+    sum += contact->group.demand;
+    ++count;
+  }
+  typical_demand_ = sum / count;
+}
+
+bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
+  if (!plan_is_old_ && bytes_s == planned_bytes_s_ && now - planned_at_ < kNsPerSecond) return false;
+  plan_is_old_ = false;
+  planned_at_ = now;
+  planned_bytes_s_ = bytes_s;
+  const bool offered = end_.offer.multicast;
+  const int sending = offered ? std::max(demand_, kFirstDemand) : 0;
+  update_typical_demand(now);
+  choose(now, bytes_s - sending, offered ? most_groups : 0);
+
+  int subscribed = 0;
+  useful_load_ = sending;
+  for (const Contact* contact : end_.roster.subscriptions()) {
+    subscribed += cost(*contact, now);
+    if (!is_silent(*contact, now)) useful_load_ += cost(*contact, now);
+  }
+  end_.budget.set_subscribed(subscribed);
+  listening_since_ = subscribed > 0 ? std::optional(listening_since_.value_or(now)) : std::nullopt;
+  join_groups();
+  return true;
+}
+
+void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
+  std::vector<Contact*>& joined = end_.roster.subscriptions();
+  const auto order = [now](const Contact* contact) { return preference(*contact, now); };
+  int spare = bytes_s;
+  const auto leave_worst = [&] {
+    Contact& worst = *joined.back();
+    if (is_silent(worst, now)) worst.group.silent_at = now;
+    spare += cost(worst, now);
+    released_.add(now, cost(worst, now));
+    worst.group.joined = false;
+    joined.pop_back();
+  };
+  std::ranges::sort(joined, {},
+                    [&](const Contact* contact) { return std::pair(!contact->listed, order(contact)); });
+  for (const Contact* contact : joined) spare -= cost(*contact, now);
+  while (!joined.empty() && (!joined.back()->listed || spare < 0 || joined.size() > most_groups))
+    leave_worst();
+  if (most_groups == 0) return;
+
+  std::vector<Contact*> challengers;
+  std::ranges::copy_if(end_.roster.listed(), std::back_inserter(challengers),
+                       [](const Contact* contact) { return !contact->group.joined; });
+  std::ranges::stable_sort(challengers, {}, order);
+  evictions_.refill(now, kEvictionsPerSecond, kEvictionBurst);
+  std::size_t waiting = 0;
+  for (Contact* contact : challengers) {
+    const auto fits = [&] { return cost(*contact, now) <= spare && joined.size() + waiting < most_groups; };
+    while (!fits() && !joined.empty() && order(contact) < order(joined.back()) &&
+           (is_silent(*joined.back(), now) || evictions_.take())) {
+      leave_worst();
+    }
+    if (!fits()) break;
+    spare -= cost(*contact, now);
+    // A group that was just left may have been paid for in this second already.
+    if (spare < released_.since(now - kNsPerSecond)) {
+      ++waiting;
+      continue;
+    }
+    contact->group.joined = true;
+    contact->group.joined_at = now;
+    joined.insert(std::ranges::upper_bound(joined, order(contact), {}, order), contact);
+  }
+}
+
+void Multicast::join_groups() {
+  std::vector<hal::GroupId> groups;
+  if (end_.offer.multicast && end_.offer.needs_discovery) groups.push_back(hal::kDiscoveryGroup);
+  for (const Contact* contact : end_.roster.subscriptions()) groups.push_back(contact->id);
+  std::ranges::sort(groups);
+  if (groups == groups_) return;
+  groups_ = std::move(groups);
+  end_.network.set_groups(groups_);
+}
+
+void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
+  offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()));
+  demand_ = std::max(offered_.bytes_s(now.local), kLeastDemand);
+  if (!end_.offer.multicast) return;
+  for (const Bytes& body : bodies) {
+    if (send_within_rate(body, now)) return;
+  }
+  // At least the new rate must get out.
+  send_within_rate({}, now);
+}
+
+void Multicast::publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now) {
+  offered_.offer_in_turns(now.local, end_.wire_bytes(Cast::kMulticast, body.size()), turns);
+  demand_ = std::max(offered_.bytes_s(now.local), kLeastDemand);
+  // Only under a rate that covers the messages of publish() too.
+  const bool covered = end_.offer.multicast && demand_ <= notified_demand(now.local) + kGrowthBytes;
+  if (covered && (epoch + end_.self) % kWindowSeconds < turns) send_within_rate(body, now);
+}
+
+int Multicast::notified_demand(LocalNs now) const {
+  // The lowest of what has been stated lately, and of what stood before that.
+  int lowest = kMaxRateBytes;
+  for (auto statement = stated_.rbegin(); statement != stated_.rend(); ++statement) {
+    lowest = std::min(lowest, statement->second);
+    if (now - statement->first >= kNoticeNs) return lowest;
+  }
+  return std::min(lowest, kFirstDemand);
+}
+
+bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
+  const int bytes = end_.wire_bytes(Cast::kMulticast, body.size());
+  const int rate = std::min(notified_demand(now.local), end_.budget.capacity());
+  if (used_.since(window_start(now)) + bytes > kWindowSeconds * rate + kGrowthBytes) return false;
+  used_.add(now.local, bytes);
+  stated_.emplace_back(now.local, demand_);
+  if (stated_.size() > kStatementsKept) stated_.erase(stated_.begin());
+  send(end_.self, {.demand = demand_, .ranging = end_.budget.rangings_per_second()}, body, now);
+  return true;
+}
+
+void Multicast::send(hal::GroupId group, const Terms& terms, ByteView body, const LinkTime& now) {
+  const Bytes datagram = end_.sealer.seal(group, end_.next_envelope(Cast::kMulticast, terms, now), body);
+  if (datagram.empty()) return;
+  end_.budget.charge(now.local, end_.wire_bytes(Cast::kMulticast, body.size()));
+  end_.network.send_to_group(group, datagram);
+  ++end_.counters.sent;
+}
+
+}  // namespace canopy::link

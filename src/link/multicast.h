@@ -1,0 +1,60 @@
+// Each device sends to a group of its own and states its rate. A receiver joins as many groups as it can
+// afford, so nothing reaches it unasked.
+#pragma once
+
+#include "link/demand.h"
+#include "link/endpoint.h"
+
+namespace canopy::link {
+
+class Multicast {
+ public:
+  explicit Multicast(Endpoint& endpoint) : end_(endpoint) {}
+
+  // From an authentic, fresh datagram of a group that it has joined.
+  void take_terms(Contact& contact, const Envelope& envelope, LocalNs now);
+  // Whether the link offers multicast and delivers it. An access point may filter it.
+  bool works(LocalNs now) const;
+  void replan() { plan_is_old_ = true; }
+  // Chooses the groups to join, if that is due. True if it was. `bytes_s` includes what this device sends.
+  bool plan(LocalNs now, int bytes_s, std::size_t most_groups);
+  // The bytes a second, sent and received, that do not go to silent groups.
+  int useful_load() const { return useful_load_; }
+
+  // Sends the first of `bodies` that the stated rate covers.
+  void publish(std::span<const Bytes> bodies, const LinkTime& now);
+  void publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now);
+  // It states no rate, and the first offers no ranging either.
+  void send_beacon(bool first, const LinkTime& now) {
+    send(hal::kDiscoveryGroup, {.ranging = first ? 0 : 1}, {}, now);
+  }
+
+ private:
+  void choose(LocalNs now, int bytes_s, std::size_t most_groups);
+  int cost(const Contact& contact, LocalNs now) const;
+  void update_typical_demand(LocalNs now);
+  void join_groups();
+  // The rate that receivers have had time to allow for.
+  int notified_demand(LocalNs now) const;
+  bool send_within_rate(ByteView body, const LinkTime& now);
+  void send(hal::GroupId group, const Terms& terms, ByteView body, const LinkTime& now);
+
+  Endpoint& end_;
+  Demand offered_;
+  int demand_ = 0;
+  std::vector<std::pair<LocalNs, int>> stated_;  // the last few rates that it sent, and when
+  ByteMeter<16> used_;
+  int typical_demand_ = 0;  // of the neighbours
+
+  bool plan_is_old_ = true;
+  LocalNs planned_at_ = kLongAgo;
+  int planned_bytes_s_ = 0;
+  std::optional<LocalNs> listening_since_;
+  LocalNs heard_at_ = kLongAgo;
+  TokenBucket evictions_;
+  ByteMeter<8> released_;
+  int useful_load_ = 0;
+  std::vector<hal::GroupId> groups_;
+};
+
+}  // namespace canopy::link

@@ -1,0 +1,69 @@
+// Links with single peers. A device sends messages only under a grant from their receiver, and grants no more
+// than it can afford.
+#pragma once
+
+#include "link/demand.h"
+#include "link/endpoint.h"
+
+namespace canopy::link {
+
+class Unicast {
+ public:
+  // What multicast leaves to these links.
+  struct Allowance {
+    int bytes_s = 0;
+    std::size_t peers = 0;
+    bool multicasting = false;  // then it seeks no link, and serves only neighbours that have no multicast
+
+    friend bool operator==(const Allowance&, const Allowance&) = default;
+  };
+
+  explicit Unicast(Endpoint& endpoint) : end_(endpoint) {}
+
+  // From an authentic, new datagram that has waited `overdue_s` longer than is usual.
+  void take_terms(Contact& contact, const Envelope& envelope, double overdue_s, const LinkTime& now);
+  void allow(const Allowance& allowance);
+  void replan() { plan_is_old_ = true; }
+  // Chooses peers if that is due. True if it was.
+  bool plan(LocalNs now);
+  // Answers, renewals and probes.
+  void greet(const LinkTime& now);
+
+  // Both are followed by plan(), and then by the matching send.
+  void offer(std::size_t body_bytes, LocalNs now);
+  void offer_in_turns(std::size_t body_bytes, int turns, LocalNs now);
+  // Each peer gets the first of `bodies` that its grant covers.
+  void publish(std::span<const Bytes> bodies, bool has_grid, const LinkTime& now);
+  void publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now);
+
+  // The bytes a second that its links take, both ways.
+  int load() const { return sending() + granted_total_; }
+
+ private:
+  int sending() const { return static_cast<int>(end_.roster.chosen().size()) * demand_; }
+  std::size_t most_peers() const;
+  void probe_afresh(LocalNs now);
+  void update_demand(LocalNs now);
+  bool is_paying_for_greetings(LocalNs now) const;
+  int grant_for(Contact& contact, LocalNs now) const;
+  bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);
+  bool send_granted(Contact& contact, ByteView body, const LinkTime& now, LocalNs window_ns);
+  void answer(const LinkTime& now);
+  void probe(const LinkTime& now);
+
+  Endpoint& end_;
+  Allowance allowance_;
+  Demand offered_;
+  int demand_ = kTypicalDemand;
+  int granted_total_ = 0;
+  int extra_grant_ = 0;
+  int room_ = 0;  // for this call's sends
+
+  bool plan_is_old_ = true;
+  LocalNs planned_at_ = kLongAgo;
+  TokenBucket probes_;
+  std::optional<LocalNs> started_at_;
+  LocalNs healed_at_ = kLongAgo;
+};
+
+}  // namespace canopy::link

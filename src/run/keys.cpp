@@ -1,0 +1,37 @@
+#include "run/keys.h"
+
+#include <set>
+
+namespace canopy::run {
+
+link::NetworkKey network_key(const world::World& world) {
+  link::NetworkKey key{};
+  world::Random random(world.key("network key"));
+  for (std::uint8_t& byte : key) byte = static_cast<std::uint8_t>(random.next().bits());
+  return key;
+}
+
+link::DeviceKey device_key(const world::World& world, DeviceId id) {
+  const link::NetworkKey key = network_key(world);
+  return {id, link::issuer_of(key).public_key(), link::device_secret(key, id)};
+}
+
+Bytes member_list_for(const world::World& world, std::span<const DeviceId> devices) {
+  const std::vector<world::Site>& sites = world.population().sites;
+  std::set<int> near;
+  for (const DeviceId id : devices) {
+    const std::vector<int>& nearby = sites[world.member(id).site].nearby;
+    near.insert(nearby.begin(), nearby.end());
+  }
+  const link::NetworkKey key = network_key(world);
+  link::Membership membership;
+  membership.generations = {{.issuer = link::issuer_of(key).public_key()}};
+  for (const int site : near) {
+    for (DeviceId id = sites[site].first_device; id < sites[site].end_device; ++id)
+      membership.members.push_back(id);
+  }
+  std::ranges::sort(membership.members);
+  return link::sign_member_list(membership, {&key, 1});
+}
+
+}  // namespace canopy::run

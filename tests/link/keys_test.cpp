@@ -1,0 +1,127 @@
+// The member list, and revocations and rolls among running devices.
+#include <gtest/gtest.h>
+
+#include "mock_cluster.h"
+
+namespace canopy::link::testing {
+namespace {
+
+Bytes sign(const Membership& membership) {
+  return sign_member_list(membership, std::array{kKey, NetworkKey{4}});
+}
+
+TEST(MemberList, EveryChangedByteAndEveryCutIsRefused) {
+  Membership membership = membership_of(3);
+  membership.revoked = {9};
+  membership.generations.push_back({1, 5, issuer_of(NetworkKey{4}).public_key()});
+  const Bytes list = sign(membership);
+  EXPECT_EQ(MemberList(list).membership().revoked, membership.revoked);
+  for (std::size_t k = 0; k < list.size(); ++k) {
+    Bytes changed = list;
+    changed[k] ^= 1U << k % 8;
+    EXPECT_THROW(MemberList{changed}, InputError) << k;
+    EXPECT_THROW(MemberList(ByteView(list).first(k)), InputError) << k;
+  }
+}
+
+TEST(MemberList, GivesKeysOnlyToListedDevicesOfItsOwnOperator) {
+  const MemberList list(sign(membership_of(3)));
+  const Keyring keyring = list.keyring(std::array{device_key(2)});
+  ASSERT_EQ(keyring.size(), 1);
+  EXPECT_EQ(keyring[0].group_key, group_key(kKey, 0));
+  EXPECT_EQ(keyring[0].public_key_of(2), keyring[0].identity.public_key());
+  EXPECT_FALSE(keyring[0].public_key_of(4));
+  EXPECT_TRUE(list.keyring(std::array{device_key(4)}).empty());
+  EXPECT_TRUE(list.keyring(std::array{device_key(2, NetworkKey{9})}).empty());
+  DeviceKey renamed = device_key(2);
+  renamed.id = 3;
+  EXPECT_THROW(list.keyring(std::array{renamed}), InputError);
+}
+
+class LinkKeys : public ::testing::TestWithParam<bool> {
+ protected:
+  static constexpr DeviceId kDevices = 12;
+
+  LinkKeys() {
+    cluster.loss = 0;
+    cluster.offer.multicast = GetParam();
+  }
+  // The list reaches one device after another, over more than a second.
+  void hand_out(const Membership& membership, DeviceId first = 1) {
+    const MemberList list(sign(membership));
+    for (DeviceId id = first; id <= kDevices; ++id) {
+      cluster.node(id).link->set_keyring(
+          list.keyring(std::array{device_key(id), device_key(id, NetworkKey{4})}));
+      cluster.run(0.1);
+    }
+  }
+  // Among the devices from `first` on, every grid since the start has reached every other.
+  void expect_no_grid_lost(DeviceId first) {
+    for (DeviceId id = first; id <= kDevices; ++id) {
+      for (std::int64_t second = 2; second < cluster.second() - 1; ++second) {
+        const std::set<DeviceId>& senders = cluster.node(id).grids[second];
+        EXPECT_EQ(std::distance(senders.lower_bound(first), senders.end()), kDevices - first)
+            << id << " " << second;
+      }
+    }
+  }
+  void expect_first_cut_off(std::int64_t second) {
+    EXPECT_TRUE(cluster.node(1).grids[second].empty());
+    for (DeviceId id = 2; id <= kDevices; ++id)
+      EXPECT_FALSE(cluster.node(id).grids[second].contains(1)) << id;
+  }
+
+  MockCluster cluster{1};
+};
+
+TEST_P(LinkKeys, ARevokedDeviceIsNoLongerHeardAndTheOthersLoseNothing) {
+  cluster.add(kDevices);
+  cluster.run(3);
+  Membership membership = membership_of(kDevices);
+  membership.members.erase(membership.members.begin());
+  hand_out(membership, 2);
+  cluster.run(3);
+  for (DeviceId id = 2; id <= kDevices; ++id) {
+    EXPECT_FALSE(cluster.node(id).grids[4].contains(1));
+    EXPECT_GT(cluster.node(id).link->counters().uncertified, 0);
+  }
+  membership.generations.push_back({1, kStartSecond + 10, membership.generations[0].issuer});
+  hand_out(membership, 2);
+  cluster.run(5);
+  expect_first_cut_off(11);
+  expect_no_grid_lost(2);
+}
+
+TEST_P(LinkKeys, ARollToANewOperatorsKeyLosesNothingThoughClocksDiffer) {
+  for (MockCluster::Node* node : cluster.add(kDevices)) node->clock_error_s = node->id % 4;
+  cluster.run(3);
+  Membership membership = membership_of(kDevices);
+  membership.generations.push_back({1, kStartSecond + 9, issuer_of(NetworkKey{4}).public_key()});
+  hand_out(membership);
+  cluster.run(9);
+  expect_no_grid_lost(1);
+}
+
+TEST_P(LinkKeys, OldKeysStopWorkingSoonAfterARollWhateverTheirStamps) {
+  cluster.add(kDevices).front()->clock_error_s = -1000;
+  cluster.run(3);
+  Membership membership = membership_of(kDevices);
+  membership.generations.push_back({1, kStartSecond - 700, membership.generations[0].issuer});
+  hand_out(membership, 2);
+  cluster.run(8);
+  expect_first_cut_off(10);
+}
+
+TEST_P(LinkKeys, DevicesMoveFromASharedKeyToTheirOwnOneByOne) {
+  cluster.keyring_of = [](DeviceId id) { return shared_keyring(kKey, id); };
+  cluster.add(kDevices);
+  cluster.run(3);
+  hand_out(membership_of(kDevices));
+  cluster.run(3);
+  expect_no_grid_lost(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(UnicastAndMulticast, LinkKeys, ::testing::Bool());
+
+}  // namespace
+}  // namespace canopy::link::testing

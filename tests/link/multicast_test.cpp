@@ -1,0 +1,179 @@
+// Who hears whom by multicast, and at what load.
+#include <gtest/gtest.h>
+
+#include "mock_cluster.h"
+
+namespace canopy::link::testing {
+namespace {
+
+using Node = MockCluster::Node;
+
+class LinkMulticast : public ::testing::Test {
+ protected:
+  LinkMulticast() {
+    cluster.offer.multicast = true;
+    cluster.grid_bytes = 180;
+  }
+  void TearDown() override {
+    EXPECT_LE(cluster.peak_load(held_from_second), 1.0);
+    for (const Node* node : cluster.running()) EXPECT_EQ(node->repeated_grids, 0);
+    RecordProperty("peak_load", std::to_string(cluster.peak_load(held_from_second)));
+    RecordProperty("fewest_grids", fewest());
+    RecordProperty("median_grids", median());
+  }
+  int fewest() { return cluster.grid_counts().front(); }
+  int median() { return cluster.grid_counts()[cluster.running().size() / 2]; }
+
+  MockCluster cluster{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))};
+  std::int64_t held_from_second = 0;
+};
+
+// Signatures are slow to check, so most of these use a third of the usual budget.
+class ThinMulticast : public LinkMulticast {
+ protected:
+  ThinMulticast() { cluster.kbit_s = 100; }
+  static constexpr int kPlaces = 24;
+};
+
+TEST_F(LinkMulticast, SixtyDevicesAllHearEachOtherInTheirFirstSecondWithOneDatagramEach) {
+  cluster.loss = 0;
+  cluster.add(60);
+  cluster.run(1.2);
+  for (int second = 0; second < 5; ++second) {
+    EXPECT_EQ(fewest(), 59) << second;
+    cluster.run(1);
+  }
+  EXPECT_EQ(cluster.node(1).link->counters().sent, 6);
+  EXPECT_EQ(cluster.node(1).link->peers().size(), 59);
+  EXPECT_EQ(cluster.node(1).link->rangings_per_second(), 8);
+}
+
+TEST_F(ThinMulticast, SixHundredNeighbours) {
+  cluster.add(600);
+  cluster.run(6.2);
+  EXPECT_GE(fewest(), kPlaces - 4);
+}
+
+TEST_F(ThinMulticast, ACrowdCostsThoseAlreadyThereFewGrids) {
+  cluster.add(30);
+  cluster.run(6.2);
+  for (int i = 0; i < 50; ++i) {
+    cluster.add(2);
+    cluster.run(0.1);
+    EXPECT_GE(cluster.node(1).grids[cluster.second() - 2].size(), kPlaces - 7);
+  }
+  cluster.run(3);
+  EXPECT_GE(fewest(), kPlaces - 7);
+}
+
+TEST_F(ThinMulticast, SilentGroupsGiveWayInAPartition) {
+  const std::vector<Node*> nodes = cluster.add(60);
+  cluster.run(4.2);
+  for (int i = 0; i < 30; ++i) nodes[i]->side = 1;
+  cluster.run(18);
+  EXPECT_GE(median(), kPlaces - 4);
+  for (Node* node : nodes) node->side = 0;
+  cluster.run(3);
+  EXPECT_GE(fewest(), kPlaces - 7);
+}
+
+TEST_F(ThinMulticast, MessagesThatGrowAllAtOnceUnderHeavyLossCostNoGridAndHoldTheBudget) {
+  cluster.grid_bytes = 20;
+  cluster.loss = 0.5;
+  cluster.add(50);
+  cluster.run(8.2);
+  cluster.grid_bytes = 190;
+  for (int second = 0; second < 8; ++second) {
+    cluster.run(1);
+    EXPECT_GE(median(), 8) << second;
+  }
+}
+
+TEST_F(ThinMulticast, RationedGridsGoOutInTwoEpochsOfFive) {
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(18);
+  cluster.run(2.2);
+  cluster.rationed_bytes = 90;
+  for (int second = 0; second < 10; ++second) {
+    cluster.run(1);
+    EXPECT_EQ(fewest(), 17) << second;
+  }
+  std::size_t heard = 0;
+  for (std::int64_t epoch = 6; epoch < 11; ++epoch) heard += nodes[0]->rationed[epoch].size();
+  EXPECT_EQ(heard, 2 * 17);
+}
+
+TEST_F(ThinMulticast, UnequalBudgetsAndLongerHeaders) {
+  cluster.offer.header_bytes = hal::kIpv6UdpHeaderBytes;
+  for (Node* node : cluster.add(45)) node->kbit_s = std::array{30, 100, 300}[node->id % 3];
+  cluster.run(12.2);
+  EXPECT_GE(fewest(), 4);
+}
+
+TEST_F(ThinMulticast, DevicesWithoutMulticastStillGetPeers) {
+  const std::vector<Node*> nodes = cluster.add(36);
+  cluster.offer.multicast = false;
+  const std::vector<Node*> others = cluster.add(4);
+  cluster.run(12.2);
+  for (Node* node : others) EXPECT_GE(node->grids[10].size(), 10);
+  for (Node* node : nodes) EXPECT_GE(node->grids[10].size(), 15);
+}
+
+TEST_F(ThinMulticast, TheLinkFollowsWhatIsOfferedWithoutRepeatingAGrid) {
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(10);
+  cluster.run(4.2);
+  for (Node* node : nodes) node->offered.multicast = false;
+  cluster.run(2);
+  EXPECT_EQ(fewest(), 9);
+  for (Node* node : nodes) node->offered.multicast = true;
+  for (int second = 0; second < 8; ++second) {
+    cluster.run(1);
+    EXPECT_EQ(fewest(), 9) << second;
+  }
+  const std::uint64_t sent = nodes[0]->link->counters().sent;
+  cluster.run(3);
+  EXPECT_EQ(nodes[0]->link->counters().sent, sent + 3);
+}
+
+TEST_F(ThinMulticast, FallsBackToUnicastWhereMulticastIsFiltered) {
+  cluster.loss = 0;
+  cluster.filters_multicast = true;
+  cluster.add(10);
+  cluster.run(7.2);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_EQ(fewest(), 9) << second;
+    cluster.run(1);
+  }
+  EXPECT_FALSE(cluster.node(1).link->counters().multicast);
+}
+
+TEST_F(LinkMulticast, DevicesFindEachOtherWithoutAListAndForgetThoseThatLeave) {
+  cluster.loss = 0;
+  cluster.offer.needs_discovery = true;
+  const std::vector<Node*> nodes = cluster.add(12);
+  cluster.run(4.2);
+  EXPECT_EQ(fewest(), 11);
+  EXPECT_EQ(nodes[0]->link->take_neighbours().value_or(std::vector<DeviceId>()).size(), 11);
+  nodes[5]->link.reset();
+  cluster.run(8);
+  EXPECT_EQ(nodes[0]->link->take_neighbours().value_or(std::vector<DeviceId>()).size(), 10);
+}
+
+TEST_F(ThinMulticast, ACrowdThatStartsAtOnceWithoutAListHoldsTheBudget) {
+  cluster.offer.needs_discovery = true;
+  cluster.add(300);
+  cluster.run(7.2);
+  EXPECT_GE(median(), kPlaces - 6);
+}
+
+TEST_F(LinkMulticast, OnASharedChannelWithoutMulticastADeviceKeepsFewPeers) {
+  cluster.offer = {.air_mbit_s = 6};
+  cluster.add(60);
+  cluster.run(10.2);
+  for (Node* node : cluster.running()) EXPECT_LE(node->link->peers().size(), 9);
+  EXPECT_GE(median(), 7);
+}
+
+}  // namespace
+}  // namespace canopy::link::testing
