@@ -7,6 +7,7 @@
 #include "check/device_history.h"
 #include "check/line_rules.h"
 #include "check/promises.h"
+#include "check/sequence_rules.h"
 
 namespace canopy::check {
 namespace {
@@ -17,6 +18,15 @@ Fingerprint fingerprint(std::uint64_t hash) { return static_cast<Fingerprint>(ha
 
 bool overlap(const LoggedGrid& a, const LoggedGrid& b) {
   return a.satellites.intersects(b.satellites) && a.from_ms < b.to_ms && b.from_ms < a.to_ms;
+}
+
+// A forger makes no promise of what it sends. A grid leaves within two seconds of its window's start.
+bool may_be_forged(const RunInfo& run, const GridName& grid) {
+  const auto from_s = static_cast<double>(grid.epoch - run.start_epoch);
+  return std::ranges::any_of(run.events, [&](const EventInfo& event) {
+    return event.kind == "forge" && from_s + 2 > event.at_s && from_s < event.at_s + event.for_s &&
+           drew(event, grid.device);
+  });
 }
 
 void verify_part(DeviceId sender, const std::string& part, const UsedGrids& used, const SenderLog& log,
@@ -138,6 +148,7 @@ void Provenance::add_output(const OutputLine& output) {
     Use& use = senders_[grid.device].used.try_emplace(grid, Use{output.device, {}}).first->second;
     if (!run_.audit || grid.device == output.device) continue;
     const auto hash = delivered_hash(output, grid);
+    if (may_be_forged(run_, grid)) continue;
     if (hash && use.hash && hash != use.hash) {
       breach_at(tally_, promise::kSameContent, output.device, output.epoch,
                 fmt::format("{} reached another device with other content", to_string(grid)));

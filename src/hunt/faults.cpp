@@ -103,6 +103,19 @@ void Faults::liars() {
   add_quiet(liar, world::kRepeaterGainDb, "liar");
 }
 
+void Faults::forgers() {
+  Event forge = for_a_fifth(EventKind::kForge, "forge");
+  forge.grids = static_cast<world::Forgery>(genome_.pick("forged grids", {1, 4, 4, 2, 2, 1, 1}));
+  forge.reports = static_cast<world::Forgery>(genome_.pick("forged reports", {4, 2, 3, 2, 1, 1, 1}));
+  forge.offset_m = genome_.scale("forge offset", 5, 1500);
+  forge.time_s = genome_.signed_scale("forge time", 1e-8, 1);
+  forge.speed_m_s = genome_.signed_scale("forge speed", 0.5, 100);
+  forge.db = genome_.uniform("forge gain", -10, 30);
+  forge.precision = genome_.scale("forge precision", 0.5, 10);
+  forge.two_faced = genome_.chance("forge is two-faced", 0.2);
+  add(forge);
+}
+
 void Faults::repeater() {
   Event repeater = event(EventKind::kRepeater, "repeater", {4, 3, 1, 1});
   repeater.offset_m = genome_.scale("repeater offset", 10, 1500);

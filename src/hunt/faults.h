@@ -16,6 +16,7 @@ class Faults {
   void reflections();
   void interference();
   void liars();
+  void forgers();
   void repeater();
   void ranges();
   void time();

@@ -16,11 +16,12 @@ struct Threat {
   bool needs_ten;  // the envelope covers it only among ten sound neighbours
 };
 
-constexpr std::array<Threat, 11> kThreats{{
+constexpr std::array<Threat, 12> kThreats{{
     {"noise", &Faults::nothing, false},
     {"satellites", &Faults::reflections, false},
     {"interference", &Faults::interference, false},
     {"liars", &Faults::liars, true},
+    {"forgers", &Faults::forgers, true},
     {"repeater", &Faults::repeater, true},
     {"ranges", &Faults::ranges, true},
     {"time", &Faults::time, false},

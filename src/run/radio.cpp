@@ -12,19 +12,21 @@ bool later(const Arrival& a, const Arrival& b) { return a.at_s > b.at_s; }
 }  // namespace
 
 Radio::Radio(const world::World& world, DeviceId id, bool solo)
-    : id_(id), link_(world, id), sensors_(world, id, link_, solo) {}
+    : id_(id), forger_(world, id), link_(world, id), sensors_(world, id, link_, solo) {}
 
-Transmission Radio::send(DeviceId to, ByteView datagram, double time_s) {
+Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
+  Bytes datagram = forger_.alter(to, honest, time_s);
   const world::Transit transit = link_.send(to, datagram.size(), time_s);
   return {.from = id_,
           .to = to,
           .sent_s = time_s,
           .transit = transit,
           .size = datagram.size(),
-          .datagram = transit.copies > 0 ? Bytes(datagram.begin(), datagram.end()) : Bytes()};
+          .datagram = transit.copies > 0 ? std::move(datagram) : Bytes()};
 }
 
-Transmission Radio::send_to_group(hal::GroupId group, ByteView datagram, double time_s) {
+Transmission Radio::send_to_group(hal::GroupId group, ByteView honest, double time_s) {
+  Bytes datagram = forger_.alter(0, honest, time_s);
   const std::optional<double> leaves_s = link_.send_to_group(datagram.size(), time_s);
   return {.from = id_,
           .to = group,
@@ -32,7 +34,7 @@ Transmission Radio::send_to_group(hal::GroupId group, ByteView datagram, double 
           .sent_s = time_s,
           .transit = leaves_s ? world::Transit{1, {*leaves_s, 0}} : world::Transit{},
           .size = datagram.size(),
-          .datagram = leaves_s ? Bytes(datagram.begin(), datagram.end()) : Bytes()};
+          .datagram = leaves_s ? std::move(datagram) : Bytes()};
 }
 
 void Radio::set_groups(std::span<const hal::GroupId> groups) {

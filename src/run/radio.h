@@ -1,6 +1,7 @@
 // One device's radio and sensors, outside its process: what it puts on the air, and what is on its way to it.
 #pragma once
 
+#include "run/forger.h"
 #include "world/sensor_feed.h"
 
 namespace canopy::run {
@@ -29,8 +30,9 @@ class Radio {
  public:
   Radio(const world::World& world, DeviceId id, bool solo);
 
-  Transmission send(DeviceId to, ByteView datagram, double time_s);
-  Transmission send_to_group(hal::GroupId group, ByteView datagram, double time_s);
+  // `honest` is the datagram as the device made it.
+  Transmission send(DeviceId to, ByteView honest, double time_s);
+  Transmission send_to_group(hal::GroupId group, ByteView honest, double time_s);
   void set_groups(std::span<const hal::GroupId> groups);
   hal::LinkOffer offer(double time_s) const { return link_.offer(time_s); }
   // Nothing if the request did not go on the air.
@@ -51,6 +53,7 @@ class Radio {
   void expect_copies(DeviceId from, const world::Transit& transit, Bytes datagram);
 
   DeviceId id_;
+  Forger forger_;
   world::LinkEnd link_;
   world::SensorFeed sensors_;
   std::vector<hal::GroupId> groups_;  // sorted

@@ -103,6 +103,17 @@ void draw_extra_keys(Dice& dice, int most_devices, Event& event) {
       event.share = wrong_share(dice);
       event.offset_m = dice.scale(10, dice.chance(0.8) ? 400 : 5000);
       break;
+    case EventKind::kForge:
+      event.share = wrong_share(dice);
+      event.grids = static_cast<world::Forgery>(dice.pick({1, 4, 4, 2, 2, 1, 1}));
+      event.reports = static_cast<world::Forgery>(dice.pick({4, 2, 3, 2, 1, 1, 1}));
+      event.offset_m = dice.scale(5, dice.chance(0.8) ? 400 : 5000);
+      event.time_s = dice.signed_scale(1e-8, 1);
+      event.speed_m_s = dice.signed_scale(0.5, 100);
+      event.db = dice.uniform(-10, 30);
+      event.precision = dice.scale(0.5, 10);
+      event.two_faced = dice.chance(0.2);
+      break;
     case EventKind::kCarry:
       event.speed_m_s = dice.signed_scale(0.5, 100);
       if (dice.chance(0.6)) event.accel_m_s2 = dice.scale(0.02, 5);

@@ -64,9 +64,11 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
   const auto wrong = [&](const Device& drawn) {
     return hidden_move(drawn) || drawn.latest_event(EventKind::kBadRanging, time_s);
   };
-  if (5 * std::ranges::count_if(neighbours, [&](DeviceId id) { return wrong(world.device(id)); }) >
-      std::ssize(neighbours))
-    return false;
+  // A forger's own inputs are true.
+  const auto misleads = [&](DeviceId id) {
+    return wrong(world.device(id)) || world.device(id).latest_event(EventKind::kForge, time_s);
+  };
+  if (5 * std::ranges::count_if(neighbours, misleads) > std::ssize(neighbours)) return false;
   if (!wrong(device)) return true;
   const auto sound_in_reach = std::ranges::count_if(neighbours, [&](DeviceId id) {
     return sound(world.device(id), time_s) && in_reach(world, device, world.device(id), time_s);
@@ -100,7 +102,7 @@ bool covered_at(const World& world, const Device& device, const Rules& rules, do
                           : carry_speed_m_s(world, device, time_s) > kMaxCarryMS)
     return false;
   constexpr std::array kOfNeighbours{EventKind::kReflection, EventKind::kLiar, EventKind::kRepeater,
-                                     EventKind::kBadRanging};
+                                     EventKind::kBadRanging, EventKind::kForge};
   if (std::ranges::none_of(kOfNeighbours, in_force)) return true;
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
   return reflected_satellites(world, device.id(), neighbours, time_s) <= rules.limits.reflections &&

@@ -105,11 +105,15 @@ enum class EventKind {
   kRepeater,
   kCarry,
   kCrowd,
+  kForge,
 };
-inline constexpr int kEventKinds = static_cast<int>(EventKind::kCrowd) + 1;
+inline constexpr int kEventKinds = static_cast<int>(EventKind::kForge) + 1;
 
 // What a `kill` does to the device's folder.
 enum class DiskDamage { kKeep, kTorn, kOld, kEmpty };
+
+// What a `forge` makes of its devices' grids, or of their reports. docs/scenarios.md describes each.
+enum class Forgery { kHonest, kShifted, kMoved, kScattered, kLate, kNoise, kGarbage };
 
 // As scenario files spell them.
 std::string_view name_of(EventKind kind);
@@ -144,6 +148,10 @@ struct Event {
   double speed_m_s = 0;                 // carry
   std::optional<double> accel_m_s2;     // carry; if not set, the speed changes at once
   int devices = 0;                      // crowd
+  Forgery grids = Forgery::kShifted;    // forge, which also has offset_m, time_s, db and speed_m_s
+  Forgery reports = Forgery::kHonest;   // forge
+  double precision = 1;                 // forge
+  bool two_faced = false;               // forge
 
   double end_s() const { return at_s + for_s; }
   bool active(double now_s) const { return now_s >= at_s && now_s < end_s(); }

@@ -18,7 +18,9 @@ constexpr Interval kPlaceM{-5e5, 5e5};
 constexpr std::array<std::string_view, kEventKinds> kKindNames = {
     "kill",          "pause",      "partition",        "isolate",    "link",   "disk",        "clock_jump",
     "fade",          "sample_gap", "strong_satellite", "reflection", "jammer", "bad_ranging", "bad_assist",
-    "bad_barometer", "liar",       "repeater",         "carry",      "crowd"};
+    "bad_barometer", "liar",       "repeater",         "carry",      "crowd",  "forge"};
+constexpr std::array<std::string_view, 7> kForgeryNames = {"honest", "shifted", "moved",  "scattered",
+                                                           "late",   "noise",   "garbage"};
 constexpr std::array<std::string_view, 4> kDamageNames = {"keep", "torn", "old", "empty"};
 
 template <typename Enum>
@@ -133,6 +135,16 @@ void visit_extra_keys(Table& table, Event& event) {
     case EventKind::kCarry:
       table.real("speed_m_s", event.speed_m_s, {-300, 300}, kRequired);
       visit_optional(table, "accel_m_s2", event.accel_m_s2, {1e-4, 1e4});
+      break;
+    case EventKind::kForge:
+      visit_enum(table, "grids", event.grids, kForgeryNames);
+      visit_enum(table, "reports", event.reports, kForgeryNames);
+      table.real("offset_m", event.offset_m, {0, 1e5}, kOptional);
+      table.real("time_s", event.time_s, {-1e3, 1e3}, kOptional);
+      table.real("speed_m_s", event.speed_m_s, {-300, 300}, kOptional);
+      table.real("db", event.db, {-100, 100}, kOptional);
+      table.real("precision", event.precision, {0.01, 100}, kOptional);
+      table.flag("two_faced", event.two_faced);
       break;
     case EventKind::kCrowd:
       table.whole("devices", event.devices, {0, kMaxDevicesInVenue}, kRequired);

@@ -79,7 +79,8 @@ bool any_stand_apart(std::span<const Vec3> places, int count) {
 }  // namespace
 
 bool sound(const Device& device, double time_s) {
-  return !device.latest_event(time_s, moves_signal) && !device.latest_event(EventKind::kBadRanging, time_s);
+  return !device.latest_event(time_s, moves_signal) && !device.latest_event(EventKind::kBadRanging, time_s) &&
+         !device.latest_event(EventKind::kForge, time_s);
 }
 
 bool in_reach(const World& world, const Device& device, const Device& other, double time_s) {

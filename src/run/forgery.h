@@ -1,0 +1,21 @@
+// What a member that has altered its software might send in place of its true grids and reports.
+#pragma once
+
+#include "link/message.h"
+#include "world/world.h"
+
+namespace canopy::run {
+
+// One `forge` event, as one of its devices tells it to one receiver.
+struct Lie {
+  const world::World& world;
+  int event = 0;
+  DeviceId forger = 0;
+  double time_s = 0;
+  double sign = 1;  // a two-faced forger tells half of its peers the opposite
+};
+
+// The result is as long as `message`, so the forger stays within its budget.
+link::Message forge(const Lie& lie, link::Message message);
+
+}  // namespace canopy::run
