@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the last commit twice, from a git URL and from its Debian packages, in a scratch folder. With the
-# sources gone, each installation must run the station scenario and build the example.
+# sources gone, each installation must run the station scenario and build the examples.
 set -euo pipefail
 root=$(dirname "$(dirname "$(realpath "$0")")")
 source "$root/tools/prepare.sh"
@@ -23,30 +23,29 @@ rm -rf source
 grep -q "^ExecStart=$scratch/from-git/bin/canopyd" from-git/lib/systemd/system/canopyd.service
 grep -q '^ExecStart=/usr/bin/canopyd' from-deb/usr/lib/systemd/system/canopyd.service
 
-# The example needs only the client, so this links the other libraries.
-mkdir port
-cat >port/CMakeLists.txt <<'END'
+# A project that was written for release 0.1 still finds the package.
+mkdir old
+cat >old/CMakeLists.txt <<'END'
 cmake_minimum_required(VERSION 3.25)
-project(Port CXX)
+project(Old CXX)
 find_package(Canopy 0.1 REQUIRED)
-add_executable(port port.cpp)
-target_link_libraries(port Canopy::device Canopy::dsp Canopy::store)
+add_executable(driver driver.cpp)
+target_link_libraries(driver Canopy::frontend)
 END
-cat >port/port.cpp <<'END'
-#include "device/device.h"
-#include "dsp/sample_correlator.h"
-#include "store/threaded_log.h"
-auto step = &canopy::device::Device::step;
-auto append = &canopy::store::ThreadedLog::append;
-int main() {}
+cat >old/driver.cpp <<'END'
+#include <frontend/feeder.h>
+int main() { canopy::frontend::Feeder feeder(2048); }
 END
+printf '[[venue]]\nname = "window"\ndevices = 1\ncn0_dbhz = [33, 38]\n' >window.toml
 
 try_installation() {
   local project prefix=$scratch/$1 work=$scratch/${1%%/*}-work
-  for project in "$prefix/share/doc/canopy/examples/client" port; do
+  for project in "$prefix"/share/doc/canopy/examples/* old; do
     cmake -S "$project" -B "$work/${project##*/}" -G Ninja -DCMAKE_PREFIX_PATH="$prefix"
     cmake --build "$work/${project##*/}"
   done
+  "$prefix/bin/canopy" generate window.toml --out "$work/sky" --seconds 20 --rate 2048000
+  "$work/device/embed" "$work/sky.sigmf-data" "$work/sky.rnx" 2024-03-01T08:00:00Z 47.6 -122.34 "$work/log" | grep within
   "$prefix/bin/canopy" run "$prefix/share/canopy/scenarios/station.toml" --out "$work/run"
   "$prefix/bin/canopy" report "$work/run"
   # A run without a single fix breaks no promise, so passing the check is not enough.

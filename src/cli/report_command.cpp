@@ -1,9 +1,7 @@
 #include <fmt/format.h>
 
-#include <cstring>
-#include <fstream>
-
 #include "cli/commands.h"
+#include "os/file.h"
 #include "report/report.h"
 
 namespace canopy::cli {
@@ -19,10 +17,7 @@ void run_report(const ReportOptions& options) {
   const std::string page = report::make_page(options.folders, options.device);
   const std::filesystem::path file =
       options.out.empty() ? options.folders.front() / "report.html" : options.out;
-  std::ofstream out(file, std::ios::binary);
-  if (!(out << page << std::flush)) {
-    throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
-  }
+  os::replace_file(file, page);
   fmt::print("Open the report in a browser: {}\n", std::filesystem::absolute(file).string());
 }
 

@@ -11,6 +11,7 @@ foreach(case "canopyd;world;world" "canopy_neighbourhood;generator;world" "canop
 endforeach()
 
 # The examples are built against an installation by tools/test_install.sh, and here so that the linter sees them.
-file(GLOB examples CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/*/*.cpp)
-add_library(examples OBJECT ${examples})
-target_link_libraries(examples PRIVATE Canopy::client)
+add_library(client_example OBJECT ${PROJECT_SOURCE_DIR}/examples/client/where.cpp)
+target_link_libraries(client_example PRIVATE Canopy::client)
+add_executable(device_example ${PROJECT_SOURCE_DIR}/examples/device/embed.cpp)
+target_link_libraries(device_example PRIVATE Canopy::device Canopy::dsp Canopy::store)

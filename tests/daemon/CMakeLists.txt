@@ -1,2 +1,2 @@
 canopy_test(daemon canopy_daemon canopy_realtime)
-add_dependencies(daemon_test canopy canopyd)
+add_dependencies(daemon_test canopy canopyd device_example)

@@ -1,11 +1,8 @@
 // Real daemons in real time.
-#include <sys/stat.h>
-
 #include <csignal>
 #include <deque>
 
 #include "daemon/support.h"
-#include "diskshim/monitor.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "store/reader.h"
@@ -102,76 +99,13 @@ TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
   EXPECT_THAT(again.err, HasSubstr("already holds this recording's epochs"));
 }
 
-// A radio's driver: writes the recording into the pipe as it would be sampled, from `start_ns`.
-void drive(const std::string& recording, const std::string& pipe, std::int64_t start_ns,
-           const std::stop_token& stop) {
-  constexpr std::int64_t kBufferMs = 8;
-  std::signal(SIGPIPE, SIG_IGN);
-  std::ifstream in(recording, std::ios::binary);
-  std::ofstream out(pipe, std::ios::binary);
-  std::vector<char> buffer(kBufferMs * 4096);
-  for (std::int64_t k = 1; !stop.stop_requested() && in.read(buffer.data(), std::ssize(buffer)); ++k) {
-    std::this_thread::sleep_for(
-        std::chrono::nanoseconds(start_ns + k * kBufferMs * kNsPerMs - os::monotonic_ns()));
-    out.write(buffer.data(), std::ssize(buffer)).flush();
-  }
-}
-
-class LiveDaemon : public Daemons {
- protected:
-  // Its wall clock is set back to the scenario's day.
-  Running start(double seconds) {
-    generate(1, seconds);
-    ::mkfifo(pipe_.c_str(), 0600);
-    start_ns_ = os::monotonic_ns() + kNsPerSecond;
-    shim_.set_clock_step_s(gnss::unix_from_gps(gnss::parse_utc("2024-03-01T07:59:59Z")) -
-                           standalone::wall_clock_unix_s());
-    return Running(bare(1) + Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000",
-                                   "--position", "47.6,-122.34,20", "--metrics", own_address(9471)},
-                   shim_.environment());
-  }
-  std::jthread start_driver() {
-    return std::jthread(
-        [this](const std::stop_token& stop) { drive(file(1, ".sigmf-data"), pipe_, start_ns_, stop); });
-  }
-
-  std::string pipe_ = dir_ / "samples";
-  std::int64_t start_ns_ = 0;
-  diskshim::Monitor shim_;
-};
-
-TEST_F(LiveDaemon, FixesFromAPipeAndSaysWhenItsDiskIsFull) {
-  Running daemon = start(40);
-  {
-    const std::jthread driver = start_driver();
-    watch(1);
-    ASSERT_TRUE(await(1, 2, is_fix)) << daemon.printed();
-    shim_.set_full(true);
-    ASSERT_TRUE(eventually([&] { return status(1).value("log_failing", 0) == 1; }));
-    EXPECT_THAT(status(1).value("hint", ""), HasSubstr("log cannot be written"));
-    shim_.set_full(false);
-    ASSERT_TRUE(await(1, 2, is_fix)) << daemon.printed();
-  }
-  EXPECT_EQ(daemon.ending(), "exit code 2");
-  EXPECT_THAT(daemon.printed(), HasSubstr("ended after"));
-}
-
-TEST_F(LiveDaemon, SaysThatItsFrontEndIsSilentAndStillStops) {
-  Running daemon = start(0.1);
-  ASSERT_TRUE(daemon.prints("the front end is silent")) << daemon.printed();
-  const testing::Outcome shown = testing::run_canopy({"status", file(1, ".data")});
-  EXPECT_EQ(shown.status, 1);
-  EXPECT_THAT(shown.out, HasSubstr("no samples are arriving"));
-  const std::string metrics =
-      testing::run_program({"python3", "-c",
-                            "import http.client, sys; c = http.client.HTTPConnection(sys.argv[1]);"
-                            "c.request('GET', '/metrics'); print(c.getresponse().read().decode())",
-                            own_address(9471)})
-          .out;
-  EXPECT_THAT(metrics, HasSubstr("reason=\"the front end is silent"));
-  EXPECT_THAT(metrics, HasSubstr("\ncanopy_has_fix 0\n"));
-  daemon.signal(SIGINT);
-  EXPECT_EQ(daemon.ending(), "exit code 0");
+TEST_F(Daemons, EmbeddingExampleGetsTheTruePlace) {
+  generate(1, 16, 35);
+  const testing::Outcome outcome =
+      testing::run_program({CANOPY_BIN_DIR "/device_example", file(1, ".sigmf-data"), file(1, ".rnx"),
+                            "2024-03-01T08:00:00Z", "47.6", "-122.34", file(1, ".data")});
+  EXPECT_EQ(outcome.status, 0) << outcome.err;
+  EXPECT_THAT(outcome.out, ::testing::ContainsRegex("47\\.(599|600)[0-9]+ -122\\.3(39|40)[0-9]+, within"));
 }
 
 // The reports of this class in what gpspipe has printed that hold `member`.

@@ -75,7 +75,7 @@ class Daemons : public ::testing::Test {
     for (int id = 1; id <= devices; ++id) {
       const testing::Outcome outcome =
           testing::run_canopy({"generate", scenario, "--out", file(id, ""), "--device", std::to_string(id),
-                               "--seconds", std::to_string(seconds)});
+                               "--seconds", std::to_string(seconds), "--rate", "2048000"});
       ASSERT_EQ(outcome.status, 0) << outcome.err;
     }
     ASSERT_EQ(testing::run_canopy({"keygen", dir_ / "network.key"}).status, 0);
