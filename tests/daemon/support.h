@@ -65,6 +65,16 @@ class Daemons : public ::testing::Test {
   static constexpr const char* kCanopy = CANOPY_BIN_DIR "/canopy";
   static constexpr const char* kCanopyd = CANOPY_BIN_DIR "/canopyd";
 
+  void TearDown() override {
+    if (!HasFailure()) return;
+    for (const auto& [id, outputs] : outputs_) {
+      fmt::print("device {}:", id);
+      for (const hal::Output& output : outputs)
+        fmt::print(" {}", is_fix(output) ? "fix" : hal::reason_code(output.reason_code));
+      fmt::print("\n");
+    }
+  }
+
   // Recordings 1, 2, ..., with the key and the config file that the devices share.
   void generate(int devices, double seconds, int cn0_dbhz = 28) {
     const auto scenario = dir_.write(
