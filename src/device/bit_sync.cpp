@@ -3,8 +3,8 @@
 namespace canopy::device {
 namespace {
 
-constexpr int kMsPerBit = hal::kMsPerQuarter * hal::kQuarters;
-constexpr int kReachBits = kTimeReachMs / kMsPerBit;
+constexpr int kBitMs = hal::kMsPerQuarter * hal::kQuarters;
+constexpr int kReachBits = kTimeReachMs / kBitMs;
 constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
 
 constexpr double kEdgeMemory = 0.97;  // for each epoch
@@ -50,6 +50,12 @@ std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& bloc
   for (int q = 1; q < hal::kQuarters; ++q)
     sums[q] = sums[q - 1] + next.quarters[q - 1] - block.quarters[q - 1];
   return sums;
+}
+
+double edge_prior(std::complex<double> edge, int error_ms) {
+  // The edge's model is rough, and must not rule out a time that other evidence shows clearly.
+  constexpr double kLeast = -8;
+  return std::max((edge * std::polar(1.0, -error_ms * kEdgeRadPerMs)).real() - std::abs(edge), kLeast);
 }
 
 int known_bit_change(std::int64_t bit) {
@@ -114,17 +120,28 @@ void BitSync::observe_subframe(const Track& track, double level, Epoch epoch) {
   for (int q = 0; q < hal::kQuarters; ++q) {
     for (int bits = -kReachBits; bits <= kReachBits; ++bits) {
       for (int near_ms = -kHalfQuarterMs; near_ms <= kHalfQuarterMs; ++near_ms)
-        subframe_.add(bits * kMsPerBit - q * hal::kMsPerQuarter + near_ms, scores[q][bits + kReachBits]);
+        subframe_.add(bits * kBitMs - q * hal::kMsPerQuarter + near_ms, scores[q][bits + kReachBits]);
     }
   }
 }
 
-std::optional<TimeProposal> BitSync::subframe(Epoch epoch) const {
+std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> pooled_edge) const {
   // Before each time has had its turn at the known bits, one that a few other bits happen to fit would win.
   if (!ends_subframe_start(epoch) || seen_to_ != epoch || seen_from_ == epoch) return std::nullopt;
-  const TimeScores::Best best = subframe_.best(kSubframeResolutionMs);
-  // To be the least bad of all proves nothing: the bits must also fit better than random ones would.
-  return TimeProposal{best.error_ms, std::max(best.score - std::max(best.runner_up, 0.0), 0.0)};
+  TimeScores posterior;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    posterior.add(ms, subframe_.at(ms) + edge_prior(pooled_edge, ms));
+  const TimeScores::Best best = posterior.best(kSubframeResolutionMs);
+  double near = 0;
+  double elsewhere = 1e-30;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    (std::abs(ms - best.error_ms) <= kBitMs / 2 ? near : elsewhere) +=
+        std::exp(posterior.at(ms) - best.score);
+  // How much likelier this vote is if it is right than if any one other bit is. To be the least bad of all
+  // proves nothing, so the bits must also fit better than random ones would.
+  const double weight =
+      std::min(std::log(near / elsewhere * 2 * kReachBits), subframe_.at(best.error_ms) + 1);
+  return TimeProposal{best.error_ms, std::max(weight, 0.0)};
 }
 
 bool BitSync::ends_subframe_start(Epoch epoch) { return place_in_subframe(epoch) == kSubframeEpochs - 1; }

@@ -9,6 +9,9 @@ namespace canopy::device {
 // The phase of TimeVote::bit_edge for each millisecond of time error.
 inline constexpr double kEdgeRadPerMs = 2 * kPi / (gnss::kBitS * 1e3);
 
+// The log-likelihood that a pooled bit edge gives a time error, relative to the best.
+double edge_prior(std::complex<double> edge, int error_ms);
+
 // Scores of time errors that are closer than this rest on the same bits.
 inline constexpr int kSubframeResolutionMs = 15;
 
@@ -23,7 +26,7 @@ class BitSync {
   // As in TimeVote::bit_edge, over the last half minute.
   std::complex<double> bit_edge() const { return edge_; }
   // The best fit to the known bits of a subframe's start, if that ended in this epoch and was seen whole.
-  std::optional<TimeProposal> subframe(Epoch epoch) const;
+  std::optional<TimeProposal> subframe(Epoch epoch, std::complex<double> pooled_edge) const;
 
   // Whether subframes are voted on in this epoch.
   static bool ends_subframe_start(Epoch epoch);

@@ -160,9 +160,9 @@ class Device::Core {
     if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
     Navigator::Slices slices = navigator_.slice();
     ballot_ = std::move(slices.ballot);
-    has_grid_ = slices.grid.has_value();
-    logged_ = slices.grid && can_name_epoch() && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
-    if (slices.grid && !can_name_epoch()) ballot_ = encode_provisional(clock_.epoch, slices.grid->payload);
+    has_grid_ = slices.grid && can_name_epoch();
+    logged_ = has_grid_ && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
+    if (slices.grid && !has_grid_) ballot_ = encode_provisional(clock_.epoch, slices.grid->payload);
     phase_ = Phase::kLogging;
   }
 

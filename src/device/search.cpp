@@ -10,9 +10,10 @@ namespace {
 constexpr double kQuickBlocks = 100;
 constexpr double kMostQuickBlocks = 20;
 
-// A round tries about 1e5 cells nearby and 1e10 far away. Each raises a false alarm once in 1,000 rounds.
+// A round tries about 1e5 cells nearby and 1e10 to 1e11 far away. Noise passes the first once in 1,000
+// rounds, and the second far less often, since a false time holds up a whole cluster.
 constexpr double kNearbySigmas = 5.7;
-constexpr double kFarawaySigmas = 7.3;
+constexpr double kFarawaySigmas = 7.8;
 // Two or three strong satellites can make a false detection nearby, which the true one far away must beat.
 constexpr double kFarawayLead = 1.2;
 // Slower than this, one guess of the frequency shows most satellites.

@@ -30,10 +30,11 @@ constexpr int kSearchEvery = 8;
 // A subframe places the time within a bit, and the pooled bit edge then does better.
 constexpr double kSubframeDoubtS = 0.012;
 constexpr int kSubframeSpreadMs = 7;
+constexpr double kRunnerUpFactor = 1.5;
 constexpr double kMostEdgeSigmaMs = 3;
 constexpr double kLeastEdgeMoveMs = 0.6;
 // Devices pool only if their windows are within 45 ms, so a cluster without the time keeps to one guess.
-constexpr std::int64_t kMostApartMs = 20;
+constexpr std::int64_t kMostApartMs = 9;
 
 // A peer has seen its own assistance, and ranging has shown any step, this long after a doubt began.
 constexpr Epoch kPeerDelayEpochs = 2;
@@ -180,7 +181,7 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
   vote_.bit_edge = bits_.bit_edge();
   words_ = find_words(tracks, voted_at_, std::arg(vote_.bit_edge) / kEdgeRadPerMs);
   // The pilots' proposal is the better one where it is certain.
-  if (const auto subframe = bits_.subframe(voted_at_);
+  if (const auto subframe = bits_.subframe(voted_at_, pooled_edge_);
       subframe && (is_exact() || vote_.proposal.weight < kCertain)) {
     vote_.proposal = *subframe;
     vote_.from_subframe = true;
@@ -189,15 +190,12 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
 }
 
 TimeProposal TimeSolver::propose_from_pilots() const {
-  // The edge's model is rough, and must not rule out a time that the pilots show clearly.
-  constexpr double kMostEdgePenalty = 8;
   const TimeRange likely = range_ && is_known() ? *range_ : assisted_;
   TimeScores posterior;
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms) {
-    const double edge = std::abs(pooled_edge_) * (1 - std::cos(std::arg(pooled_edge_) - ms * kEdgeRadPerMs));
     const bool is_likely = seconds(ms + 1) >= likely.least_s && seconds(ms - 1) <= likely.most_s;
     posterior.add(
-        ms, pilots_.log_likelihood(ms) - std::min(edge, kMostEdgePenalty) + (is_likely ? kAssistedPrior : 0));
+        ms, pilots_.log_likelihood(ms) + edge_prior(pooled_edge_, ms) + (is_likely ? kAssistedPrior : 0));
   }
   const int error_ms = posterior.best(1).error_ms;
   return {error_ms, pilots_.log_likelihood(error_ms)};
@@ -241,7 +239,8 @@ std::optional<std::int64_t> TimeSolver::check_subframe(std::span<const PeerTime>
   if (!BitSync::ends_subframe_start(epoch)) return std::nullopt;
   add_proposals(vote_, peers, true, kSubframeSpreadMs, subframe_tally_);
   const TimeScores::Best best = subframe_tally_.best(kSubframeResolutionMs);
-  if (best.score - best.runner_up < kCertain) return std::nullopt;
+  // All devices see the same bits, so a wrong time that they happen to fit gathers votes in proportion too.
+  if (best.score - kRunnerUpFactor * best.runner_up < kCertain) return std::nullopt;
   subframe_tally_.clear();
 
   // The scores mean nothing if the true time is out of their reach.
