@@ -109,3 +109,31 @@ signal, and neither is fusion, so neither was built.
 With nobody walking, on samples, the ratio was 0.75 on ten new seeds and start times, and 0.73 on ten more after the
 last changes. The goal of 0.7 is missed. The late third of the window cannot be wiped, the sheets cost a sixth of the
 peers, and the excess path that the venue shares is the same either way.
+
+## Removed, once there were pilots
+
+A sheet held the same signal as its sender's grid, and shaped the slices of every device that heard it. So a fix rested
+on sheets that it did not name, and on sheets that its device had never received. The contract asks that every grid
+whose signal enters a fix is named, and that the parts of an epoch are disjoint. We saw three ways to meet that.
+
+| Option | Why not |
+|---|---|
+| Log the sheet with its satellites, and name it | It overlaps the grid, so one stretch of signal would have two ids. A grid would also have to list the 10 to 48 senders whose sheets it used: 20 to 96 bytes. |
+| Let a fifth of the devices send sheets in place of grids | Disjoint, but the lists remain, and those devices lose their own grid, which is their only witness against the rest. Not built. |
+| Rebuild the bits from the ephemeris | It covers three subframes of five, so two seconds in five would have the plain bound. Not built. |
+
+So we measured what sheets were still worth. The design notes expected much: known GPS bits lifted their cautious model
+from 21% to 78% good at 5 to 10 dB-Hz. Six skies of 80 s each, correlator signal, with the bound of bd4a0de:
+
+| Scenario | Systems | Good with / without, % | Median error, m | Median bound, m |
+|---|---|---|---|---|
+| `abyss` | Three | 97.9 / 98.6 | 4.5 / 4.5 | 52.1 / 50.4 |
+| `deep` | Three | 99.9 / 99.9 | 2.5 / 2.4 | 31.3 / 31.0 |
+| `abyss` | GPS | 0.0 / 0.3 | 12.5 / 12.7 | 123 / 128 |
+| `deep` | GPS | 99.3 / 98.3 | 4.6 / 5.1 | 45.3 / 49.3 |
+
+With three systems sheets lose: a pilot measures the delay six times as sharply, so GPS holds little of the information
+with or without its bits, and the sheets' bytes cost peers. With GPS alone they are worth a tenth of the bound in `deep`.
+The runs are short, and sheets take some 20 s to start, so this understates their gain in `abyss`, which was a quarter of
+the error and never reached a good fix. We removed them, with 1,200 lines, a second sync in each epoch and 2 ms of CPU.
+The last commit that has them is the parent of the one that added this section.

@@ -19,7 +19,6 @@ ROOT = Path(__file__).resolve().parent.parent
 COLOURS = {1: "#555555", 20: "#e69f00", 60: "#0072b2", 200: "#009e73"}
 STYLES: dict[str, dict[str, object]] = {
     "limit": {"linestyle": "--", "linewidth": 1},
-    "bits": {"linestyle": ":", "linewidth": 1.3},
     "device": {"marker": "o", "markersize": 3},
 }
 ERRORS_READ_M = (5, 7, 10, 12, 15, 20)
@@ -53,14 +52,14 @@ def needed_dbhz(curve: list[Point], error_m: float) -> float:
 
 
 def readings(curves: Curves) -> str:
-    gaps = "Gain | Gain over the solo limit | Loss to the limit | Loss to the limit with data bits"
-    lines = [f"| Median error | Solo needs | 60 devices need | {gaps} |", "|---" * 7 + "|"]
+    gaps = "Gain | Gain over the solo limit | Loss to the limit"
+    lines = [f"| Median error | Solo needs | 60 devices need | {gaps} |", "|---" * 6 + "|"]
     for error_m in ERRORS_READ_M:
         needs = {key: needed_dbhz(curve, error_m) for key, curve in curves.items()}
         solo, pooled = needs["device", 1], needs["device", 60]
         levels = [f"{value:.1f} dB-Hz" for value in (solo, pooled)]
         gains = [solo - pooled, needs["limit", 1] - pooled]
-        losses = [pooled - needs["limit", 60], pooled - needs["bits", 60]]
+        losses = [pooled - needs["limit", 60]]
         cells = ["" if "nan" in text else text for text in levels + [f"{db:.1f} dB" for db in gains + losses]]
         lines.append(f"| {error_m} m | {' | '.join(cells)} |")
     return "\n".join(lines)
@@ -76,7 +75,6 @@ def draw(curves: Curves, path: Path) -> None:
         errors.plot(levels, [point.median_m for point in curve], label=label, **style)
         availability.plot(levels, [100 * point.availability for point in curve], **style)
     errors.plot([], [], "k--", linewidth=1, label="truth-fed limit")
-    errors.plot([], [], color=COLOURS[60], label="60, handed the data bits too", **STYLES["bits"])
     errors.set(yscale="log", ylim=(1.5, 100), ylabel="Median horizontal error (m)")
     errors.set_yticks([2, 3, 5, 10, 20, 30, 50, 100], labels=["2", "3", "5", "10", "20", "30", "50", "100"])
     errors.minorticks_off()

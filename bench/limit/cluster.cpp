@@ -1,7 +1,6 @@
 #include "cluster.h"
 
 #include "device/sky_position.h"
-#include "known_bits.h"
 #include "world/sensors.h"
 
 namespace canopy::limit {
@@ -63,7 +62,6 @@ void Cluster::correlate(DeviceId id) {
   device::Grid grid = device::slice_tracks(reference, window.tracks());
   grid.standing = device::Standing::kConfirmed;
   member.levels.apply(grid);
-  if (handicaps_.known_bits) integrate_with_known_bits(world_.flown_navigation(), window, grid);
   if (handicaps_.quantisation)
     grid = device::decode_grid(device::encode_grid(grid), reference.epoch).value_or(device::Grid{});
   member.levels.learn(grid);

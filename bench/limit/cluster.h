@@ -15,7 +15,6 @@ struct Handicaps {
   bool lateness = false;      // grids cover only what can be sent in time, and the link loses some
   bool quantisation = false;  // grids pass through the wire format
   bool doppler = false;       // replicas follow the last epoch's oscillator and dead reckoning
-  bool known_bits = false;    // a gift, not a handicap: the data bits are handed over too
   // Wider bins keep the noise the same when `doppler` changes the replicas.
   double same_noise_hz = generator::SimulatedCorrelator::kSameNoiseHz;
 };

@@ -23,8 +23,7 @@ std::string rows_of(Effort effort, const Setup& setup) {
   const Score real = score_devices(effort, setup);
   std::string rows = row("limit", limit[0], limit[1].available) + row("device", real, real.available);
   if (setup.devices != kSizeWithBits) return rows;
-  const std::vector<Score> coherent = score(effort, setup, {.known_bits = true}, {likeliest, as_device});
-  return rows + row("bits", coherent[0], coherent[1].available);
+  return rows;
 }
 
 }  // namespace

@@ -57,9 +57,7 @@ void print_setup(const Effort& effort, const Setup& setup) {
   row("Doppler", in_one_noise(true), yardstick.loss_db(in_one_noise(false)));
   row("the device's estimator", ideal[1]);
   row("all five", score(effort, setup, kAll, {as_device})[0]);
-  row("the whole device, noncoherent", score_devices(effort, setup, false));
   row("the whole device", score_devices(effort, setup));
-  row("truth-fed, with the data bits", score(effort, setup, {.known_bits = true}, {likeliest})[0]);
 }
 
 }  // namespace

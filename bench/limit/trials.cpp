@@ -74,12 +74,12 @@ std::vector<Score> score(const Effort& effort, const Setup& setup, const Handica
   return scores;
 }
 
-Score score_devices(const Effort& effort, const Setup& setup, bool coherent) {
+Score score_devices(const Effort& effort, const Setup& setup) {
   check::Tally tally;
   std::mutex mutex;
   for_each_world(effort, setup, [&](const world::World& world) {
-    const check::Summary summary = simulation::simulate_and_check(
-        world, {.signal = run::Signal::kCorrelator, .solo = setup.solo(), .coherent = coherent});
+    const check::Summary summary =
+        simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = setup.solo()});
     const std::scoped_lock lock(mutex);
     tally.merge(summary.tally);
     for (const auto& [promise, breaches] : summary.tally.broken) {

@@ -39,6 +39,6 @@ std::vector<Score> score(const Effort& effort, const Setup& setup, const Handica
                          const std::vector<Estimator>& estimators);
 
 // The whole device, started cold in the same worlds, in virtual time.
-Score score_devices(const Effort& effort, const Setup& setup, bool coherent = true);
+Score score_devices(const Effort& effort, const Setup& setup);
 
 }  // namespace canopy::limit

@@ -106,7 +106,7 @@ void add_run_command(CLI::App& app) {
   command->add_flag("--audit", arguments->options.audit, "Record each grid's way, and what replay needs");
   command->add_flag("--twin-rule", arguments->options.twin_rule,
                     "Also count as covered all that version 0.1 did");
-  command->add_flag("--noncoherent", arguments->noncoherent, "Devices never choose coherent fusion");
+  command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate pilots past 20 ms");
   command->add_option("--signal", arguments->signal, "IQ samples, or correlator outputs drawn directly")
       ->check(CLI::IsMember({"samples", "correlator"}))
       ->capture_default_str();

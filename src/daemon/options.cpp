@@ -48,7 +48,7 @@ void add_device_options(CLI::App& app, Options& o) {
   add_path(app, "--key", o.key, "This device's key, from `canopy keys certify`");
   add_path(app, "--members", o.members, "The operator's member list. Default: `members` beside the key");
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
-  app.add_flag("--coherent,!--no-coherent", o.coherent, "Allow coherent fusion (the default)");
+  app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate pilots past 20 ms (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");
   app.add_flag("--quiet", o.quiet, "Do not report changes of state");
 

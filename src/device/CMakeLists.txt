@@ -1,1 +1,1 @@
-canopy_library(device canopy_hal canopy_coherent canopy_integrity canopy_link canopy_neighbourhood)
+canopy_library(device canopy_hal canopy_integrity canopy_link canopy_neighbourhood)

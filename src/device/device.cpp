@@ -11,8 +11,6 @@
 namespace canopy::device {
 namespace {
 
-// Few copies of a later sheet would arrive before peers make their slices.
-constexpr double kLatestSheetS = 0.72;
 constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // The correlator holds 0.3 s, so a window that is opened later has lost its start.
@@ -30,7 +28,6 @@ constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 
 enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
-enum class Sharing { kDue, kLogging, kDone };  // of the sheet
 
 }  // namespace
 
@@ -48,7 +45,6 @@ class Device::Core {
         navigator_(settings, neighbourhood_),
         inbox_(settings.id),
         ledger_(ports.log),
-        sheet_ledger_(ports.log),
         outlet_(settings.id, ports.outputs) {}
 
   LocalNs step() {
@@ -98,17 +94,12 @@ class Device::Core {
     readings.neighbours = link_.take_neighbours();
     navigator_.add_readings(readings);
     neighbourhood_.add_readings(readings, now());
-    if (navigator_.assisted())
-      link_.set_budget(navigator_.aim().assistance().link_kbit_s, sheet_plan_.most_rangings);
+    if (navigator_.assisted()) link_.set_budget(navigator_.aim().assistance().link_kbit_s);
   }
 
   void listen() {
     const link::LinkTime time = link_time();
     for (const link::Received& received : link_.poll(time)) {
-      if (received.message.grid && received.message.grid->part == kSheetPart) {
-        navigator_.hear(received.from, *received.message.grid);
-        continue;
-      }
       if (!received.message.report.empty())
         neighbourhood_.add_report(received.from, received.message.report, time.local);
       if (received.message.grid) time_grid(received.message.grid->epoch);
@@ -143,8 +134,6 @@ class Device::Core {
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
     fuse_at_ = clock_.local_at(pace_.fuse_s(aim.time().range().value_or(TimeRange{})));
     prepared_ = false;
-    sheet_plan_ = navigator_.plan_sheets(link_.peers().size());
-    sharing_ = sheet_plan_.turns > 0 ? Sharing::kDue : Sharing::kDone;
     phase_ = Phase::kCorrelating;
   }
 
@@ -152,7 +141,6 @@ class Device::Core {
     const bool arrived =
         ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s_)) + 1;
     navigator_.advance(ports_.correlator);
-    share_sheet();
     if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
       neighbourhood_.prepare(now());
       prepared_ = true;
@@ -164,19 +152,6 @@ class Device::Core {
     logged_ = has_grid_ && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
     if (slices.grid && !has_grid_) ballot_ = encode_provisional(clock_.epoch, slices.grid->payload);
     phase_ = Phase::kLogging;
-  }
-
-  void share_sheet() {
-    if (now() > clock_.local_at(kLatestSheetS)) sharing_ = Sharing::kDone;
-    if (sharing_ == Sharing::kDue && now() >= clock_.local_at(coherent::kSheetReadyS)) {
-      const auto sheet = can_name_epoch() ? navigator_.sheet() : std::nullopt;
-      const bool logged = sheet && sheet_ledger_.submit(*sheet, oldest_unused_epoch(), now());
-      sharing_ = logged ? Sharing::kLogging : Sharing::kDone;
-    }
-    if (sharing_ != Sharing::kLogging || sheet_ledger_.pending(clock_.epoch)) return;
-    if (const auto sheet = sheet_ledger_.durable(clock_.epoch, now()))
-      link_.publish_to_some(*sheet, sheet_plan_.turns, link_time());
-    sharing_ = Sharing::kDone;
   }
 
   // A long pause and a leap of the oscillator look alike until newer assistance comes.
@@ -262,7 +237,6 @@ class Device::Core {
     const LocalNs present = now();
     LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
     if (phase_ == Phase::kCorrelating) {
-      if (sharing_ == Sharing::kDue) next = std::min(next, clock_.local_at(coherent::kSheetReadyS));
       const LocalNs cutoff = clock_.local_at(to_s_ + kFrontEndDelayS);
       next = std::min(next, present < work_from_ ? work_from_
                             : present < cutoff   ? cutoff
@@ -282,7 +256,6 @@ class Device::Core {
   Navigator navigator_;
   Inbox inbox_;
   Ledger ledger_;
-  Ledger sheet_ledger_;
   Outlet outlet_;
   Health health_;
   LocalNs next_step_ = started_;
@@ -298,8 +271,6 @@ class Device::Core {
   LocalNs work_from_ = 0;
   LocalNs fuse_at_ = 0;
   bool prepared_ = false;
-  SheetPlan sheet_plan_;
-  Sharing sharing_ = Sharing::kDone;
   bool has_grid_ = false;
   bool logged_ = false;
   Bytes ballot_;

@@ -20,7 +20,7 @@ struct Settings {
   std::uint64_t entropy = 0;  // fresh for each start of the process
   bool solo = false;          // no datagrams and no ranging
   bool audit = false;         // keep each fix's alignment
-  bool coherent = true;       // may choose coherent fusion
+  bool coherent = true;       // integrates pilots past 20 ms
   std::optional<link::Keyring> keyring{};  // from link::MemberList
 };
 

@@ -35,7 +35,7 @@ hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImag
 
 // Whether most of the weight is in slices that were integrated over several data bits.
 bool is_coherent(Contributions contributions, const Joint& joint) {
-  constexpr float kLeastGain = 2;
+  constexpr float kLeastGain = 1.5;
   double balance = 0;
   for (std::size_t i = 0; i < contributions.size(); ++i) {
     for (std::size_t s = 0; s < joint.images.size(); ++s) {

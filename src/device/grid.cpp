@@ -9,7 +9,6 @@ namespace canopy::device {
 namespace {
 
 constexpr unsigned kFormat = 2;
-constexpr unsigned kCoherentFlag = 8;
 // The lowest level of a cell, in standard deviations below the noise floor.
 constexpr double kFloorSigmas = 2.6;
 constexpr double kLooksStep = 0.25;
@@ -41,7 +40,7 @@ float value_of(unsigned code) {
 
 constexpr LogScale kStepScale{0.04, 4, 6};
 constexpr LogScale kLevelScale{0.02, 3, 6};
-// A coherent GPS slice has its looks over the grid's, and its gain. A grid's pilots share one of each.
+// A grid's pilots share their looks, which are given over the grid's, and their gain.
 constexpr LogScale kLooksScale{1, 4, 4};
 constexpr LogScale kGainScale{1, 3.4, 4};
 constexpr LogScale kPilotStepScale{0.012, 2, 5};
@@ -151,6 +150,7 @@ void write_gps_slice(ByteWriter& out, const Slice& slice, double lowest) {
 
 void read_gps_slice(ByteReader& in, double blocks, Slice& slice) {
   Word word(in, kGpsSliceBytes);
+  slice.looks = static_cast<float>(blocks);
   slice.step = value_of<kStepScale>(word.take(kStepScale.bits));
   slice.level = value_of<kLevelScale>(word.take(kLevelScale.bits));
   const float lowest = lowest_cell(slice.looks);
@@ -226,20 +226,14 @@ Bytes encode_grid(const Grid& grid) {
   const std::span<const Slice> gps(grid.slices.begin(), first_pilot);
   Bytes bytes;
   ByteWriter out(bytes);
-  const bool coherent = std::ranges::any_of(gps, [](const Slice& slice) { return slice.gain > 1; });
-  out.put(static_cast<std::uint8_t>(kFormat << 4U | (coherent ? kCoherentFlag : 0) |
-                                    static_cast<unsigned>(grid.standing)));
+  out.put(static_cast<std::uint8_t>(kFormat << 4U | static_cast<unsigned>(grid.standing)));
   write_reference(out, grid.reference);
   write_time_vote(out, grid.time);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   const double looks = looks_code * kLooksStep;
   out.put(looks_code);
   write_satellites(out, satellites_in(grid));
-  for (const Slice& slice : gps) {
-    const Coherence coherence = coherent ? Coherence::of(slice.looks / looks, slice.gain) : Coherence{};
-    if (coherent) out.put(coherence.code);
-    write_gps_slice(out, slice, lowest_cell(coherence.looks(looks)));
-  }
+  for (const Slice& slice : gps) write_gps_slice(out, slice, lowest_cell(looks));
   if (first_pilot != grid.slices.end()) write_pilots(out, {first_pilot, grid.slices.end()}, grid.band, looks);
   return bytes;
 }
@@ -258,12 +252,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.slices.reserve(satellites->size());
   for (const gnss::SatelliteId id : satellites->ids()) grid.slices.emplace_back().id = id;
   const auto first_pilot = std::ranges::find_if(grid.slices, is_pilot);
-  for (Slice& slice : std::span(grid.slices.begin(), first_pilot)) {
-    const Coherence coherence{(head & kCoherentFlag) != 0 ? in.get<std::uint8_t>() : std::uint8_t{0}};
-    slice.looks = coherence.looks(grid.looks);
-    slice.gain = coherence.gain();
-    read_gps_slice(in, grid.looks, slice);
-  }
+  for (Slice& slice : std::span(grid.slices.begin(), first_pilot)) read_gps_slice(in, grid.looks, slice);
   if (first_pilot != grid.slices.end())
     grid.band = read_pilots(in, grid.looks, {first_pilot, grid.slices.end()});
   if (!in.ok() || in.remaining() != 0) return std::nullopt;

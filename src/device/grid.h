@@ -27,7 +27,7 @@ struct Slice {
   float level = 0;  // the power expected from earlier epochs, so a weight that this epoch's noise cannot bias
   float step = 0;   // of the quantiser; set by decoding
   // Noise alone has a variance of 1 / looks at each tap. Beside a peak of power p, the variance of the slope
-  // is 1 + gain * p times what it is without. Both rise when blocks are integrated past their data bits.
+  // is 1 + gain * p times what it is without. Both rise when a pilot's blocks are integrated together.
   float looks = 0;
   float gain = 1;
   float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding

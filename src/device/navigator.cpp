@@ -46,7 +46,6 @@ void Navigator::begin(Epoch epoch, double to_s, const hal::Capabilities& capabil
   aim_.roll(epoch, neighbourhood_.own_motion().velocity_m_s);
   if (const auto& reference = aim_.reference(); reference && to_s > 0)
     window_.emplace(*reference, sky(*reference), to_s);
-  deepener_.begin(epoch, aim_.reference());
   finder_.begin(epoch, aim_, navigation_, neighbours_, led_, to_s);
   if (window_) finder_.begin_at_reference(aim_, sky(window_->reference()), to_s);
 }
@@ -63,7 +62,7 @@ Navigator::Slices Navigator::slice() {
   Grid grid = slice_tracks(window_->reference(), window_->tracks());
   if (grid.slices.empty()) return slices;
   levels_.apply(grid);
-  if (settings_.coherent) deepener_.deepen(*window_, grid);
+  if (settings_.coherent) pilots_.integrate(window_->tracks(), grid);
   grid.standing = aim_.standing();
   grid.time = aim_.observe_time(window_->tracks(), grid, finder_.time_evidence());
   std::erase_if(grid.slices, [&](const Slice& slice) { return !aim_.time().shows(slice.id.system); });
@@ -181,7 +180,6 @@ void Navigator::close(const Inbox& inbox) {
     if (own_ && own_is_aimed) levels_.learn(own_->grid);
     const bool confirmed = fusion_.fix && (aim_.proven() || fusion_.proves_lock);
     aim_.steer(*fusion_.solution, sky(aim_.clock(epoch_)), confirmed);
-    if (confirmed) sheet_policy_.observe(survey(grids_), deepener_.heard());
     finder_.follow_up(aim_, *fusion_.solution, own_ && own_is_aimed ? &own_->grid : nullptr, grids_);
   } else {
     if (const auto offset_hz = own_is_aimed ? common_offset_hz(window_->tracks()) : std::nullopt;

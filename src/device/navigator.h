@@ -1,10 +1,9 @@
 // What a device does in one epoch, without the clock that says when: look, slice, fuse, and aim again.
 #pragma once
 
-#include "device/deepener.h"
 #include "device/device.h"
 #include "device/finder.h"
-#include "device/sheet_policy.h"
+#include "device/pilot_integration.h"
 
 namespace canopy::device {
 
@@ -26,13 +25,6 @@ class Navigator {
   // grids.
   void begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities);
   void advance(hal::Correlator& correlator);
-
-  // Coherent fusion.
-  SheetPlan plan_sheets(std::size_t peers) {
-    return settings_.coherent && aim_.proven() ? sheet_policy_.plan(epoch_, peers, neighbours_) : SheetPlan{};
-  }
-  std::optional<hal::GridRecord> sheet() const { return window_ ? deepener_.sheet(*window_) : std::nullopt; }
-  void hear(DeviceId sender, const link::SharedGrid& sheet) { deepener_.hear(sender, sheet); }
 
   struct Slices {
     std::optional<hal::GridRecord> grid;
@@ -68,8 +60,7 @@ class Navigator {
   Aim aim_;
   Finder finder_;
   Levels levels_;
-  Deepener deepener_;
-  SheetPolicy sheet_policy_;
+  PilotIntegrator pilots_;
   Monitor monitor_;
   bool led_ = false;
   std::optional<std::pair<Reference, Sky>> sky_;

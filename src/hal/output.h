@@ -35,7 +35,7 @@ struct SatelliteReading {
 
 struct Fix {
   int peers = 0;          // other devices whose grids were used; none is solo mode
-  bool coherent = false;  // data bits from the pooled coherent sum let most grids integrate past 20 ms
+  bool coherent = false;  // most of the weight is in pilots that were integrated past 20 ms
   std::vector<GridId> grids;
   gnss::Geodetic position;
   double bound_h_m = 0;

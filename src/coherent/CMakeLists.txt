@@ -1,1 +1,0 @@
-canopy_library(coherent canopy_hal)

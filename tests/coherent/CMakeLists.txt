@@ -1,1 +1,0 @@
-canopy_test(coherent canopy_coherent)
