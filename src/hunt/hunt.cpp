@@ -32,7 +32,7 @@ check::Tally judge_unless_barren(const world::World& world, bool solo, int size,
     return judge(world, solo);
   world::Scenario start = world.scenario();
   start.duration_s = kTrialS;
-  const check::Tally trial = judge(world::World(start), false);
+  check::Tally trial = judge(world::World(start), false);
   if (static_cast<double>(trial.fixes) < kLeastFixesPerSecond * static_cast<double>(trial.device_seconds) &&
       trial.breaches() == 0)
     return trial;

@@ -69,6 +69,7 @@ std::vector<world::Interval> draw_spells(Genome& genome, world::Interval span_s)
 
 std::vector<std::string> threat_names() {
   std::vector<std::string> names;
+  names.reserve(kThreats.size());
   for (const Threat& threat : kThreats) names.emplace_back(threat.name);
   return names;
 }

@@ -1,5 +1,6 @@
 #include "simulation/memory.h"
 
+#include <execinfo.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -43,6 +44,10 @@ double usable_memory_bytes() {
 }
 
 void require_memory(const world::World& world, const run::Options& options, double usable_bytes) {
+  // The C library loads its unwinder on first use, and aborts if there is no memory left for that by then.
+  void* frame = nullptr;
+  backtrace(&frame, 1);
+
   const double held_samples =
       options.signal == run::Signal::kSamples ? kHeldFrames * 1e-3 * world.scenario().sample_rate_hz : 0;
   const int devices = most_at_once(world);
