@@ -30,7 +30,9 @@ struct Setting {
   Vec3 own_place_m = Vec3::Zero();  // where the own grid puts the device, even if it may not be named
   double own_level_m = integrity::kUnbounded;
   double usual_power = 1;
-  double own_usual_power = 1;
+  double own_unseen_s = 1;  // for how long before the fix the own window leaves a ride open
+  integrity::Misfit earlier;
+  integrity::Misfit own_earlier;
   double most_confidence = 1;
 };
 

@@ -88,7 +88,7 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
   setting.travel_m = own.travel_m;
   setting.own_geometry = own_geometry(setting);
   setting.travel_m.head<2>() += pool.carried_m_s * kMiddleToFixS;
-  pool.monitor.brief(setting);
+
   return setting;
 }
 
@@ -139,11 +139,14 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   if (std::ranges::any_of(gated.kept, [&](const Contribution* c) { return c->id.device != pool.self; }))
     sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
   if (!sums.own && !sums.pool) return fusion;
+  pool.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
     setting.geometry = geometry_of(pool, reference, *sums.pool);
-    fusion.powers = powers_of(sums.pool->joint);
+    fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
+
+  fusion.findings.time_limit_s = time_limit_s;
 
   Verdict verdict = make_fix(setting, sums);
   const integrity::Bound bound = verdict.bound;
@@ -161,13 +164,13 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   fusion.supported = bound.is_supported;
   fusion.is_disputed = verdict.is_disputed;
   if (bound.by_peers_level_m < kWidestBoundM)
-    fusion.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0};
+    fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0};
   if (sum.solution.used.size() < kLeastSatellites ||
       !(verdict.fix.bound_h_m <= kWidestBoundM && verdict.fix.bound_v_m < integrity::kUnbounded)) {
     fusion.reason =
         sum.solution.used.size() < kLeastSatellites                 ? hal::Reason::kWeakSignal
         : !verdict.bound.levels.is_bounded() && !bound.is_supported ? hal::Reason::kUnconfirmed
-        : verdict.bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal && !fusion.by_peers
+        : verdict.bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal && !fusion.findings.by_peers
             ? hal::Reason::kOwnSignalSuspect
             : hal::Reason::kBoundTooWide;
     return fusion;

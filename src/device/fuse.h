@@ -29,9 +29,7 @@ struct Fusion {
   bool is_disputed = false;  // the own grid puts the device elsewhere
   std::size_t gated = 0;
 
-  // For the monitor.
-  std::optional<integrity::Place> by_peers{};
-  std::vector<integrity::Power> powers{};  // of the pool
+  Monitor::Findings findings{};
 };
 
 inline Fusion no_fusion(hal::Reason reason) { return {std::nullopt, std::nullopt, reason, {}}; }

@@ -5,6 +5,8 @@
 #include "device/fix.h"
 #include "device/inbox.h"
 #include "device/recent.h"
+#include "device/window.h"
+#include "integrity/harshness.h"
 
 namespace canopy::device {
 
@@ -21,13 +23,13 @@ class Monitor {
   void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const Link& link,
              const Vec2& velocity_m_s);
   // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
-  void observe(const NamedGrid& own, const Sky& sky, double time_limit_s);
+  void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s);
 
   // Whether a grid holds enough signal for its sender to count as a witness.
   static bool is_witness(const Grid& grid);
 
   // Fills in what a fix takes from memory.
-  void brief(Setting& setting) const;
+  void brief(Setting& setting, const Sums& sums) const;
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
@@ -36,22 +38,31 @@ class Monitor {
     return recent_.most_confidence(epoch, grids);
   }
 
-  // Ends the epoch, with what its fusion found.
-  void learn(const std::optional<integrity::Place>& by_peers, std::span<const integrity::Power> powers);
+  // What an epoch's fusion found.
+  struct Findings {
+    std::optional<integrity::Place> by_peers;
+    std::vector<integrity::Power> powers;  // of the pool
+    std::vector<integrity::Range> ranges;
+    double time_limit_s = 0;
+  };
+  // Ends the epoch.
+  void learn(const Findings& findings);
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
 
  private:
   integrity::Census census_;
   integrity::OwnSignal own_signal_;
   integrity::PowerMonitor power_;
-  integrity::PowerMonitor own_power_;
+  integrity::Harshness harshness_;
+  integrity::Harshness own_harshness_;
   Recent recent_;
 
   // Of the open epoch.
   Epoch epoch_ = 0;
   integrity::Witnesses witnesses_;
   std::optional<integrity::Place> own_;
-  std::vector<integrity::Power> own_powers_;
+  double own_unseen_s_ = 1;
+  std::vector<integrity::Range> own_ranges_;
 };
 
 }  // namespace canopy::device

@@ -99,11 +99,11 @@ Fusion Navigator::fuse_with_lead(const Inbox& inbox) {
 
   const bool has_own_view = aim_.standing() != Standing::kFollowing;
   Fusion own_view = has_own_view ? fuse_at_aim() : Fusion{};
-  if (own_view.fix && (own_view.by_peers || monitor_.trusts_own_signal())) return own_view;
+  if (own_view.fix && (own_view.findings.by_peers || monitor_.trusts_own_signal())) return own_view;
   const Aim before = aim_;
   aim_.follow(*lead);
   Fusion followed = fuse_at_aim();
-  if (!has_own_view || (followed.fix && (followed.by_peers || !own_view.fix))) return followed;
+  if (!has_own_view || (followed.fix && (followed.findings.by_peers || !own_view.fix))) return followed;
   aim_ = before;
   return own_view;
 }
@@ -138,7 +138,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
                  neighbourhood_.own_motion().velocity_m_s + aim_.carried_m_s());
   if (own_ && aim_.knows_time()) {
     const Reference& looked = own_->grid.reference;
-    monitor_.observe(*own_, sky(looked),
+    monitor_.observe(*own_, window_->tracks(), sky(looked),
                      aim_.time_range().limit_s() + std::abs(looked.since_middle_s(instant_)));
   }
   fusion_ = fuse_with_lead(inbox);
@@ -161,7 +161,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
 }
 
 void Navigator::close(const Inbox& inbox) {
-  monitor_.learn(aim_.knows_time() ? fusion_.by_peers : std::nullopt, fusion_.powers);
+  if (aim_.knows_time()) monitor_.learn(fusion_.findings);
   // To look where the peers say would blind the only witness against them.
   if (fusion_.is_disputed && own_) {
     aim_.follow({own_->grid.reference, Standing::kFollowing, aim_.carried_m_s(), {}});

@@ -4,7 +4,7 @@ namespace canopy::integrity {
 namespace {
 
 Question question_for(const Source& source, const Evidence& evidence) {
-  return {evidence.fix_m, evidence.time_limit_s, evidence.wrong_satellites, source.allowance};
+  return {evidence.fix_m, evidence.time_limit_s, evidence.wrong_satellites, source.allowance, source.earlier};
 }
 
 // By the pool, whichever of the suspects are wrong. `all` is with none wrong.
@@ -18,10 +18,13 @@ Separation bound_pool(const Evidence& evidence, const Levels& all, const Suspect
 
 // The own grid's levels, moved by as much as its signal can be off: what is remembered, or a step too small
 // to have been seen.
-Levels bound_displaced(const Levels& alone, double reach_m) {
-  const double off_m = std::max(reach_m, alone.horizontal.metres / 2);
-  return {{alone.horizontal.metres + off_m, Threat::kOwnSignal},
-          {alone.vertical.metres + off_m, Threat::kOwnSignal}};
+Levels bound_displaced(const Levels& alone, const OwnDoubt& doubt) {
+  const auto widened = [&](const Level& level) {
+    const double unseen_m = level.metres + alone.horizontal.metres / 2;
+    return Level{std::max(unseen_m, doubt.offset_m + std::hypot(level.metres, doubt.offset_level_m)),
+                 Threat::kOwnSignal};
+  };
+  return {widened(alone.horizontal), widened(alone.vertical)};
 }
 
 }  // namespace
@@ -52,7 +55,7 @@ Bound bound(const Evidence& evidence) {
 
   // It is a repeater's.
   Levels displaced = by_peers.levels;
-  displaced.narrow(bound_displaced(alone, doubt.reach_m));
+  displaced.narrow(bound_displaced(alone, doubt));
   result.levels.cover(displaced);
   const double level_m = by_peers.levels.horizontal.metres;
   result.by_peers_m = by_peers.centre_m;

@@ -12,6 +12,7 @@ struct Source {
   std::vector<Range> ranges;
   Allowance allowance;
   double ride_m = 0;  // how far a ride can have taken the device unseen
+  Misfit earlier{};
 };
 
 struct Evidence {

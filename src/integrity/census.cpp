@@ -74,7 +74,7 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
   for (auto& [id, neighbour] : neighbours_) {
     if (is_heard(neighbour)) {
       ++heard;
-      voices += neighbour.heard_epochs == 0 ? 1 : 0;
+      voices += neighbour.was_heard ? 0 : 1;
       const double witness = neighbour.witness();
       witnesses.known += witness;
       witnesses.withholding += neighbour.withholds_grid ? 1 : 0;
@@ -83,11 +83,12 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
+    neighbour.was_heard = is_heard(neighbour);
     if (neighbour.silent_epochs) ++*neighbour.silent_epochs;
     ++neighbour.known_epochs;
   }
   // The first few voices after a silence may be followed by everybody's.
-  reopened_epochs_ = 3 * voices > heard ? kEnvelope.later_inquiry_s : std::max(reopened_epochs_ - 1, 0);
+  reopened_epochs_ = 2 * voices > heard ? kEnvelope.later_inquiry_s : std::max(reopened_epochs_ - 1, 0);
   const bool inquiring = epochs_ < kFirstInquiryEpochs || reopened_epochs_ > 0;
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
   witnesses.undecided += real(inquiring ? unheard : newly_listed);
@@ -101,7 +102,8 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
   witnesses.needed =
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
-  if (link_kbit_s < kEnvelope.witness_kbit_s && !inquiring) witnesses.needed = kNeededWitnesses;
+  if (link_kbit_s < kEnvelope.witness_kbit_s && epochs_ == kFirstInquiryEpochs)
+    witnesses.known = witnesses.undecided = 0;
   // A small group that hears a stranger may have met a crowd of any size.
   if (list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;

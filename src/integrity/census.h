@@ -42,6 +42,7 @@ class Census {
     int known_epochs = 0;  // since it was listed or first heard
     std::optional<int> silent_epochs;
     int heard_epochs = 0;  // in which it counted as heard
+    bool was_heard = false;
     bool withholds_grid = false;
     double cn0_hz = 0;
     double variance_hz2 = 0;

@@ -11,6 +11,8 @@ constexpr double kStepShare = 0.5;
 constexpr double kReckoningShare = 0.5;
 // The track follows the signal this slowly, so that a few small steps add up to a jump.
 constexpr double kTrackGain = 0.3;
+// Comparisons with peers average their noise, but not the pull of the wrong ones.
+constexpr double kMostComparisons = 8;
 // Doppler shows a vehicle from this speed on.
 constexpr double kRidingMS = 3;
 
@@ -41,15 +43,12 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
   if (stepped) {
     const bool vehicle_could = step_m.norm() < noise_m + kEnvelope.ride_m_s * unseen_s_;
     const bool vehicle_seen = std::max(own.speed_m_s, track_->speed_m_s) > kRidingMS;
-    const bool covered =
-        witnesses.can_object() || (witnesses.is_crowd && step_m.norm() + noise_m >= kEnvelope.least_jump_m);
     if ((displacement_m_ + step_m).norm() <= noise_m) {
       displacement_m_.setZero();
-    } else if (!vehicle_could || (covered && !vehicle_seen)) {
+    } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
       displacement_m_ += step_m;
-    } else {
-      confirmed_within_m_ += step_m.norm();
     }
+    comparisons_ = {};
   }
   const double gain = stepped ? 1 : std::max(kTrackGain, 1 - 1 / unseen_s_);
   move_track(gain * step_m);
@@ -68,7 +67,9 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
     return;
   }
   const Vec2 gap_m = from_track_m(own->ecef) - from_track_m(by_peers.ecef);
-  confirmed_within_m_ = gap_m.norm() + by_peers.level_m;
+  const double weight = 1 / square(by_peers.level_m);
+  comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
+  comparisons_.gap_m += (gap_m - comparisons_.gap_m) * weight / comparisons_.weight;
   if (gap_m.norm() > kStepShare * std::max(own->level_m, by_peers.level_m)) {
     displacement_m_ = gap_m;
   } else if ((displacement_m_ - gap_m).norm() > by_peers.level_m || by_peers.level_m < own->level_m) {
@@ -77,11 +78,12 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
 }
 
 OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
-  if (!displacement_m_.isZero()) return {true, kUnbounded, displacement_m_.norm(), true};
+  if (!displacement_m_.isZero()) return {true, true, kUnbounded, displacement_m_.norm(), 0};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
-  return {true, witnesses.spare(),
-          witnesses.withholding < witnesses.needed ? confirmed_within_m_ : kUnbounded};
+  const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;
+  return {true, false, witnesses.spare(), comparisons_.gap_m.norm(),
+          is_tested ? 1 / std::sqrt(comparisons_.weight) : kUnbounded};
 }
 
 }  // namespace canopy::integrity

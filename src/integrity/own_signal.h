@@ -19,9 +19,11 @@ struct Place {
 // What the hypothesis that the own signal is a repeater's amounts to in one epoch.
 struct OwnDoubt {
   bool is_open = false;
-  double spare_witnesses = kUnbounded;  // as many as this may be wrong beside it
-  double reach_m = kUnbounded;          // how far off the signal can be, by memory
   bool is_displaced = false;            // it has jumped, or peers have contradicted it
+  double spare_witnesses = kUnbounded;  // as many as this may be wrong beside it
+  // How far off the signal is by memory, and the level of that.
+  double offset_m = 0;
+  double offset_level_m = kUnbounded;
 };
 
 class OwnSignal {
@@ -36,6 +38,12 @@ class OwnSignal {
   OwnDoubt doubt(const Witnesses& witnesses) const;
 
  private:
+  // The mean gap between the own signal and the peers' since its last jump.
+  struct Comparisons {
+    Vec2 gap_m = Vec2::Zero();
+    double weight = 0;  // the sum of the inverse squared levels
+  };
+
   Vec2 from_track_m(const Vec3& ecef) const;
   void move_track(const Vec2& step_m);
 
@@ -43,7 +51,7 @@ class OwnSignal {
   double unseen_s_ = 0;         // since anything placed it
   double walked_m_ = 0;         // in that time
   Vec2 displacement_m_ = Vec2::Zero();
-  double confirmed_within_m_ = kUnbounded;
+  Comparisons comparisons_;
 };
 
 }  // namespace canopy::integrity

@@ -46,6 +46,29 @@ double unseen_ride_s(std::span<const Power> powers, double usual, double window_
   return 1 - window_s * std::clamp((share - kKeptShare) / (1 - kKeptShare), 0.0, 1.0);
 }
 
+// Goes back from the window's end until the blocks hold more power than any ride could have left.
+double unseen_ride_s(std::span<const BlockPowers> satellites, double block_s) {
+  constexpr double kMostKeptShare = 0.3;
+  constexpr double kPresenceSigmas = 3.5;
+  std::size_t blocks = 0;
+  for (const BlockPowers& satellite : satellites) blocks = std::max(blocks, satellite.powers.size());
+  double sum = 0;
+  double variance = 0;
+  while (blocks-- > 0) {
+    for (const BlockPowers& satellite : satellites) {
+      if (blocks >= satellite.powers.size()) continue;
+      const double fill = satellite.fills[blocks];
+      const double ride_power = fill + kMostKeptShare * satellite.usual * square(fill);
+      const double weight = satellite.usual / square(1 + kMostKeptShare * satellite.usual);
+      sum += weight *
+             (std::min<double>(satellite.powers[blocks], kMostRise * (3 + satellite.usual)) - ride_power);
+      variance += square(weight * ride_power);
+    }
+    if (sum > kPresenceSigmas * std::sqrt(variance)) return 1 - static_cast<double>(blocks) * block_s;
+  }
+  return 1;
+}
+
 void PowerMonitor::learn(std::span<const Power> powers) {
   constexpr double kLeastUsual = 0.5;
   epochs_ = std::min(epochs_ + 1, kMemoryEpochs);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 namespace canopy::integrity {
 
@@ -27,5 +28,15 @@ class PowerMonitor {
 // For how long before the fix a ride can have gone unseen. The images hold the first `window_s` of the epoch,
 // from this many devices.
 double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices);
+
+// One satellite's power in each block of the own window, over a noise of 1.
+struct BlockPowers {
+  double usual = 0;  // in a full block
+  std::vector<float> powers;
+  std::vector<float> fills;  // the share of each block that held samples
+};
+
+// The same from one device's blocks, which show when the signal was last there. They are `block_s` long.
+double unseen_ride_s(std::span<const BlockPowers> satellites, double block_s);
 
 }  // namespace canopy::integrity

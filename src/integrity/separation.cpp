@@ -14,6 +14,8 @@ constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // However small the residuals, the errors are taken to be this many times their expected variance.
 constexpr double kLeastOverExpected = 1.3;
+// A region that also measures the variance is left this many times as often as one that knows it.
+constexpr double kUnknownVarianceCost = 3;
 
 // A weighted fit that is free of some of the measurements.
 struct Subset {
@@ -88,36 +90,56 @@ class Fit {
 };
 
 // Squared deviations that an error passes with a given risk.
-struct Quantiles {
-  Quantiles(double risk, int freedom) {
-    // A circular Gaussian passes r with probability exp(-r^2 / 2). On a line that is divided by Mills's
-    // ratio.
-    plane = -2 * std::log(risk);
-    line = std::max(plane - std::log(kPi / 2 * std::max(plane - 3, 1.0)), 0.0);
-    // The same when the variance is measured from the residuals: Fisher's distribution.
-    measured = freedom > 0 ? std::expm1(plane / freedom) / plane : kUnbounded;
+class Quantiles {
+ public:
+  // A circular Gaussian passes r with probability exp(-r^2 / 2). On a line that is divided by Mills's ratio.
+  Quantiles(double risk, double freedom)
+      : plane_(-2 * std::log(risk)),
+        line_(std::max(plane_ - std::log(kPi / 2 * std::max(plane_ - 3, 1.0)), 0.0)),
+        freedom_(freedom),
+        growth_(std::exp(plane_ / std::max(freedom, 0.1))) {}
+
+  double line() const { return line_; }
+  // Along the major axis of an ellipse, from a line at a roundness of 0 to a circle at 1.
+  double ellipse(double roundness) const { return std::lerp(line_, plane_, roundness); }
+
+  // The share of the envelope's variance that residuals with this chi-square leave possible. The region is
+  // that of the likelihood ratio over the position and the variance together. It is Fisher's where the
+  // envelope's limit is far, and the envelope's own where the residuals are as large as it allows.
+  double share(double chi2) const {
+    const double measured = chi2 / freedom_;
+    if (!(freedom_ > 0 && measured < 1)) return 1;
+    if (measured * growth_ <= 1) return chi2 * (growth_ - 1) / plane_;
+    return 1 - freedom_ * (measured - 1 - std::log(measured)) / plane_;
   }
 
-  double plane;
-  double line;
-  double measured;  // times the chi-square, the share of the overbound that the residuals leave possible
+ private:
+  double plane_;
+  double line_;
+  double freedom_;
+  double growth_;
 };
 
 class Leveller {
  public:
-  Leveller(std::span<const Range> ranges, const Question& question) : question_(question) {
+  Leveller(std::span<const Range> ranges, const Question& question, const Subset& best)
+      : question_(question) {
     for (const Range& range : ranges) expected_share_ += range.expected_m2() / range.overbound_m2();
     expected_share_ /= static_cast<double>(ranges.size());
+    // Ranges that fit no hypothesis are worse than the envelope allows, and their misfit is then the scale.
+    least_share_ = std::max(std::min(kLeastOverExpected * expected_share_, 1.0),
+                            best.chi2 / std::max(best.freedom, 1) / 2);
   }
 
-  // Ranges that fit no hypothesis are worse than the envelope allows, and their misfit is then the scale.
-  void heed_misfit(const Subset& best) {
-    most_share_ = std::max(1.0, best.chi2 / std::max(best.freedom, 1) / 2);
+  Quantiles quantiles(double risk, const Subset& subset) const {
+    return {risk / kUnknownVarianceCost, subset.freedom + question_.earlier.freedom};
   }
 
   Levels operator()(const Subset& subset, const Quantiles& quantiles, Threat threat) const {
-    const double measured = subset.freedom > 0 ? quantiles.measured * subset.chi2 : kUnbounded;
-    const double share = std::min(std::max(measured, kLeastOverExpected * expected_share_), most_share_);
+    // Earlier residuals add certainty, but cannot speak for a venue that has grown harsher.
+    const double earlier_chi2 = std::max(
+        question_.earlier.chi2, subset.chi2 / std::max(subset.freedom, 1) * question_.earlier.freedom / 2);
+    const double share = std::max(quantiles.share(subset.chi2 + earlier_chi2), least_share_);
     const Allowance& allowance = question_.allowance;
     const Mat2 plane_m2 = share * subset.m2.topLeftCorner<2, 2>() + allowance.plane_m2;
     const double major = major_variance(plane_m2);
@@ -125,10 +147,9 @@ class Leveller {
     const Vec3 apart_m = subset.position_m - question_.fix_m;
     const double bias_m2 = apart_m.head<2>().squaredNorm() + subset.ionosphere_m.head<2>().squaredNorm() +
                            2 * std::abs(apart_m.head<2>().dot(subset.ionosphere_m.head<2>()));
-    const double horizontal_m =
-        std::sqrt(bias_m2) + std::sqrt(major * std::lerp(quantiles.line, quantiles.plane, roundness));
+    const double horizontal_m = std::sqrt(bias_m2) + std::sqrt(major * quantiles.ellipse(roundness));
     const double vertical_m = std::abs(apart_m.z()) + std::abs(subset.ionosphere_m.z()) +
-                              std::sqrt(quantiles.line * (share * subset.m2(kUp, kUp) + allowance.up_m2));
+                              std::sqrt(quantiles.line() * (share * subset.m2(kUp, kUp) + allowance.up_m2));
     return {{horizontal_m + allowance.plane_m, threat}, {vertical_m + allowance.up_m, threat}};
   }
 
@@ -138,13 +159,13 @@ class Leveller {
     const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
     const double chance = std::min(row_of(threat).prior * std::exp(std::max(evidence, 0.0)), 1.0);
     if (chance <= row_of(threat).risk) return {};
-    return (*this)(subset, Quantiles(row_of(threat).risk / chance, subset.freedom), threat);
+    return (*this)(subset, quantiles(row_of(threat).risk / chance, subset), threat);
   }
 
  private:
   const Question& question_;
   double expected_share_ = 0;
-  double most_share_ = 1;
+  double least_share_ = 0;
 };
 
 std::vector<Subset> without_satellites(const Fit& fit, int wrong) {
@@ -185,17 +206,19 @@ Levels cover_systems(std::span<const Range> ranges, const Fit& fit, double time_
 
 }  // namespace
 
+Misfit misfit_of(std::span<const Range> ranges, double time_limit_s) {
+  const Subset all = Fit(ranges, time_limit_s).all();
+  return all.freedom > 0 ? Misfit{all.chi2, static_cast<double>(all.freedom)} : Misfit{};
+}
+
 Separation separate(std::span<const Range> ranges, const Question& question) {
   if (std::ssize(ranges) < kTime + question.wrong_satellites)
     return {Levels::unbounded(Threat::kSatellites), kUnbounded};
   const Fit fit(ranges, question.time_limit_s);
   const std::vector<Subset> subsets = without_satellites(fit, question.wrong_satellites);
   const Subset& best = *std::ranges::min_element(subsets, {}, &Subset::chi2);
-  Leveller leveller(ranges, question);
-  leveller.heed_misfit(best);
-
-  // The envelope's variance and the measured one each take half of the risk.
-  const Quantiles quantiles(row_of(Threat::kSatellites).risk / 2, best.freedom);
+  const Leveller leveller(ranges, question, best);
+  const Quantiles quantiles = leveller.quantiles(row_of(Threat::kSatellites).risk, best);
   Levels levels;
   for (const Subset& subset : subsets) levels.cover(leveller(subset, quantiles, Threat::kSatellites));
   levels.cover(cover_time_step(fit, best, leveller));

@@ -7,11 +7,19 @@
 
 namespace canopy::integrity {
 
+// How far ranges lie from their fit: the chi-square under the envelope's variances, and its degrees of
+// freedom.
+struct Misfit {
+  double chi2 = 0;
+  double freedom = 0;
+};
+
 struct Question {
   Vec3 fix_m = Vec3::Zero();  // the place to bound the error of, from the reference
   double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
   int wrong_satellites = 1;   // 1 or 2
   Allowance allowance;
+  Misfit earlier{};  // independent residuals from the same venue
 };
 
 struct Separation {
@@ -20,6 +28,8 @@ struct Separation {
   double beside_ride_m = 0;
   Vec3 centre_m = Vec3::Zero();  // the solution that fits best
 };
+
+Misfit misfit_of(std::span<const Range> ranges, double time_limit_s);
 
 // Covers the threats from satellites, from one whole system and from a step of the time.
 Separation separate(std::span<const Range> ranges, const Question& question);

@@ -1,0 +1,45 @@
+#include "integrity/harshness.h"
+
+namespace canopy::integrity {
+namespace {
+
+// Excess paths and standing echoes wander over about this many epochs, which then count as one.
+constexpr double kWanderEpochs = 60;
+// A device moves on to other halls, so the residuals of about this many are kept.
+constexpr double kMemoryEpochs = 300;
+// A sum whose variances have changed by this factor is made of other devices or other signal.
+constexpr double kMostChange = 1.5;
+constexpr double kUnlikeMemoryEpochs = 3;
+
+double typical_overbound_m2(std::span<const Range> ranges) {
+  double information = 0;
+  for (const Range& range : ranges) information += 1 / range.overbound_m2();
+  return static_cast<double>(ranges.size()) / information;
+}
+
+}  // namespace
+
+bool Harshness::is_like(std::span<const Range> ranges) const {
+  const double ratio = typical_overbound_m2(ranges) / overbound_m2_;
+  return ratio < kMostChange && ratio > 1 / kMostChange;
+}
+
+void Harshness::learn(std::span<const Range> ranges, double time_limit_s) {
+  const Misfit misfit = misfit_of(ranges, time_limit_s);
+  if (misfit.freedom == 0) return;
+  // A short spell of other ranges is passed over. A long one takes the memory's place.
+  const bool like = is_like(ranges);
+  const double kept = 1 - 1 / (like ? kMemoryEpochs : kUnlikeMemoryEpochs);
+  misfit_ = {kept * misfit_.chi2, kept * misfit_.freedom};
+  if (!like && misfit_.freedom > 1) return;
+  if (!like) misfit_ = {};
+  overbound_m2_ = std::lerp(overbound_m2_, typical_overbound_m2(ranges), like ? 1 / kWanderEpochs : 1);
+  misfit_.chi2 += misfit.chi2 / kWanderEpochs;
+  misfit_.freedom += misfit.freedom / kWanderEpochs;
+}
+
+Misfit Harshness::earlier(std::span<const Range> ranges) const {
+  return is_like(ranges) ? misfit_ : Misfit{};
+}
+
+}  // namespace canopy::integrity
