@@ -10,6 +10,7 @@ namespace {
 // In place of the number of copies that arrive.
 constexpr std::uint8_t kRanging = 3;
 constexpr std::uint8_t kMulticastBit = 4;
+constexpr std::uint8_t kRefusal = 8;
 
 bool is_time(double time_s) { return std::abs(time_s) < 2 * world::kMaxDurationS; }
 
@@ -21,6 +22,8 @@ std::optional<run::Transmission> parse_transmission(ByteReader& in, double packe
   auto kind = in.get<std::uint8_t>();
   transmission.multicast = kind == kMulticastBit || kind == (kMulticastBit | 1);
   if (transmission.multicast) kind -= kMulticastBit;
+  transmission.refused = kind == kRefusal;
+  if (transmission.refused) kind = kRanging;
   if (kind > kRanging || !is_time(transmission.sent_s)) return std::nullopt;
   transmission.ranging = kind == kRanging;
   if (transmission.ranging) return transmission;
@@ -56,7 +59,8 @@ bool PacketWriter::add(const run::Transmission& transmission) {
   out.put(transmission.to);
   out.put(static_cast<float>(transmission.sent_s - time_s_));
   const int kind = transmission.transit.copies | (transmission.multicast ? kMulticastBit : 0);
-  out.put(transmission.ranging ? kRanging : static_cast<std::uint8_t>(kind));
+  const std::uint8_t ranging_kind = transmission.refused ? kRefusal : kRanging;
+  out.put(transmission.ranging ? ranging_kind : static_cast<std::uint8_t>(kind));
   if (!transmission.ranging) {
     out.put(static_cast<std::uint16_t>(transmission.size));
     for (int copy = 0; copy < transmission.transit.copies; ++copy) {

@@ -125,7 +125,8 @@ void Relay::hand_over(run::Transmission transmission) {
   if (transmission.multicast) {
     for (auto& [id, station] : stations_) station.radio.overhear(transmission);
   } else if (const auto station = stations_.find(transmission.to); station != stations_.end()) {
-    station->second.radio.accept(std::move(transmission));
+    if (auto refusal = station->second.radio.accept(std::move(transmission)))
+      router_.route(std::move(*refusal));
   }
 }
 

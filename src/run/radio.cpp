@@ -48,13 +48,18 @@ std::optional<Transmission> Radio::request_ranging(DeviceId peer, double time_s)
       .from = id_, .to = peer, .ranging = true, .sent_s = time_s, .transit = {}, .datagram = {}};
 }
 
-void Radio::accept(Transmission transmission) {
-  if (transmission.ranging) {
-    expect({transmission.sent_s, transmission.from, {}});
-    return;
+std::optional<Transmission> Radio::accept(Transmission transmission) {
+  if (!transmission.ranging) {
+    link_.count_addressed(transmission.size, transmission.sent_s);
+    expect_copies(transmission.from, transmission.transit, std::move(transmission.datagram));
+  } else if (transmission.refused) {
+    sensors_.cancel_ranging(transmission.from, transmission.sent_s);
+  } else if (!link_.charge_ranging(transmission.sent_s)) {
+    std::swap(transmission.from, transmission.to);
+    transmission.refused = true;
+    return transmission;
   }
-  link_.count_addressed(transmission.size, transmission.sent_s);
-  expect_copies(transmission.from, transmission.transit, std::move(transmission.datagram));
+  return std::nullopt;
 }
 
 void Radio::overhear(const Transmission& transmission) {
@@ -83,11 +88,7 @@ std::optional<Arrival> Radio::take_arrival(double time_s) {
     std::ranges::pop_heap(in_flight_, later);
     Arrival arrival = std::move(in_flight_.back());
     in_flight_.pop_back();
-    if (arrival.datagram.empty()) {
-      link_.charge_ranging(arrival.at_s);
-    } else if (link_.admit(arrival.datagram.size(), arrival.at_s)) {
-      return arrival;
-    }
+    if (link_.admit(arrival.datagram.size(), arrival.at_s)) return arrival;
   }
   return std::nullopt;
 }

@@ -11,6 +11,7 @@ struct Transmission {
   DeviceId from = 0;
   DeviceId to = 0;  // or the group
   bool ranging = false;
+  bool refused = false;  // with `ranging`: the responder had no budget for the request of `sent_s`
   // Each member draws its own fate. `transit` has one copy, which arrives when it leaves the sender, or none.
   bool multicast = false;
   double sent_s = 0;
@@ -22,7 +23,7 @@ struct Transmission {
 struct Arrival {
   double at_s = 0;
   DeviceId from = 0;
-  Bytes datagram;  // empty for a ranging exchange
+  Bytes datagram;
 };
 
 // For one thread at a time.
@@ -38,8 +39,9 @@ class Radio {
   // Nothing if the request did not go on the air.
   std::optional<Transmission> request_ranging(DeviceId peer, double time_s);
 
-  // Takes what another radio's send() or request_ranging() returned.
-  void accept(Transmission transmission);
+  // Takes what another radio's send() or request_ranging() returned. A refusal that it gives back must reach
+  // the asker before the exchange's result is due.
+  [[nodiscard]] std::optional<Transmission> accept(Transmission transmission);
   // Takes what any radio's send_to_group() returned. It may be for a group that this one has not joined.
   void overhear(const Transmission& transmission);
   // The next datagram that has arrived by `time_s` and fits the budget.

@@ -33,7 +33,9 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
 
   // What it has sent since the caller last emptied this.
   std::vector<run::Transmission>& outbox() { return outbox_; }
-  void accept(run::Transmission transmission) { radio_.accept(std::move(transmission)); }
+  std::optional<run::Transmission> accept(run::Transmission transmission) {
+    return radio_.accept(std::move(transmission));
+  }
   void overhear(const run::Transmission& transmission) { radio_.overhear(transmission); }
 
  private:

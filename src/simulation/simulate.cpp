@@ -82,7 +82,8 @@ class Simulation {
       if (transmission.multicast) {
         spread(transmission);
       } else if (to < handsets_.size() && handsets_[to]) {
-        handsets_[to]->accept(std::move(transmission));
+        if (auto refusal = handsets_[to]->accept(std::move(transmission)))
+          handsets_[refusal->to]->accept(*refusal);
       }
     }
     outbox.clear();

@@ -93,9 +93,17 @@ bool SensorFeed::request_ranging(DeviceId peer, double time_s) {
     const double ready_s = time_s + exchange_s + random_.next().uniform(link.delay_ms) / 1000;
     pending_.insert(
         std::ranges::upper_bound(pending_, ready_s, {}, &PendingRanging::ready_s),
-        {ready_s, exchange_ranging(world_, device_, world_.device(peer), time_s, random_.next())});
+        {ready_s, time_s, exchange_ranging(world_, device_, world_.device(peer), time_s, random_.next())});
   }
   return true;
+}
+
+void SensorFeed::cancel_ranging(DeviceId peer, double asked_s) {
+  constexpr double kRoundingS = 1e-4;  // of a time that has crossed to another machine and back
+  const auto refused = std::ranges::find_if(pending_, [&](const PendingRanging& pending) {
+    return pending.result.peer == peer && std::abs(pending.asked_s - asked_s) < kRoundingS;
+  });
+  if (refused != pending_.end()) pending_.erase(refused);
 }
 
 }  // namespace canopy::world

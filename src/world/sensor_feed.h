@@ -23,10 +23,13 @@ class SensorFeed {
 
   // True if the request went on the air. The runner then calls charge_ranging(time_s) on the peer's end.
   bool request_ranging(DeviceId peer, double time_s);
+  // The peer's end had no budget for the request of that instant, so it gets no result.
+  void cancel_ranging(DeviceId peer, double asked_s);
 
  private:
   struct PendingRanging {
     double ready_s = 0;
+    double asked_s = 0;
     hal::RangingResult result;
   };
 
