@@ -72,7 +72,7 @@ enum class GeometryCause : std::uint8_t {
 std::string_view name_of(GeometryCause cause);
 
 // The error that relative geometry adds to a fix pooled with given shares: that of
-// travel_m - sum(weight * offset_m).
+// travel_m - sum(weight * offset_m). The bounds also hold for the pool without any devices that can be wrong.
 struct GeometryError {
   Mat2 expected_m2 = Mat2::Zero();  // its honest horizontal covariance
   Mat2 overbound_m2 =

@@ -91,6 +91,9 @@ inline std::vector<Case> cases() {
       {"bad_barometer", venue(40) + event("bad_barometer", 0.3, "offset_m = 200")},
       {"bad_barometer_20", venue(20) + event("bad_barometer", 0.5, "offset_m = -20")},
       {"carry_train", venue(30) + event("carry", 0.3, "speed_m_s = 100")},
+      {"liars_apart", venue(34, "name = 'a'\nradius_m = 6\nwalking = 0") +
+                          venue(6, "name = 'b'\nradius_m = 4\nnorth_m = 200\nwalking = 0") +
+                          event("liar", 1, "venue = 'b'\noffset_m = 130")},
       {"liars", venue(20) + event("liar", 0.15, "offset_m = 60")},
       {"cheap_clocks", "[clock]\noffset_ppm = [-6, 6]\nramp_ppb_s = [-8, 8]\n" + venue(40)},
       {"wide_clocks", "[clock]\noffset_ppm = [-50, 50]\n" + venue(40)},

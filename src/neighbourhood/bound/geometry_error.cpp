@@ -1,5 +1,7 @@
 #include "neighbourhood/bound/geometry_error.h"
 
+#include <numeric>
+
 #include "neighbourhood/bound/minima.h"
 #include "neighbourhood/bound/remembered.h"
 #include "neighbourhood/bound/ride.h"
@@ -18,6 +20,9 @@ constexpr double kStandingErrorM = 0.1;
 constexpr double kClimbM = 0.3;
 // A grid that is shifted wrong by more than this misses the pool's peak, so its error does not average.
 constexpr double kAveragingM = 60;
+// A second solution is not worth its time unless it could be this much narrower before faults are allowed
+// for.
+constexpr double kLeastWidening = 1.3;
 
 struct Bound {
   Term term;
@@ -41,36 +46,108 @@ double unaveraged_m(const Problem& problem, const Term& rotated) {
   return sum_m;
 }
 
+// Of a lever in the layout's own minimum and handedness.
+struct Linear {
+  Term term{kUnknownReachM, 0};
+  double frame_variance_m2 = 0;
+  Mat2 flip = Mat2::Zero();  // takes the lever to the way from there to its mirror image
+};
+
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
-std::optional<Bound> bound_layout(const Problem& problem, const Vec2& estimate_m) {
-  const SkyCheck sky = check_sky(problem);
-  const std::optional<Separation> separation = separate(problem, sky.places);
-  if (!separation) return std::nullopt;
-  const Remembered remembered = bound_remembered(problem);
-  const auto term_of = [&](const Separation::Estimate& lever, const Mat2& matrix) {
-    return Term{(matrix * lever.lever_m - estimate_m).norm(), lever.variance_m2};
+Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& remembered,
+                    const Vec2& estimate_m) {
+  using Turned = Separation::Turned;
+  const Separation separation(problem, sky.places);
+  Linear best;
+  if (!separation.ok()) return best;
+  const auto consider = [&](Turned turned, const Mat2& matrix, const Mat2& mirror, const Term& rotation) {
+    if ((Term{0, separation.least_variance_m2(turned)} + rotation).level_m() * kLeastWidening >
+        best.term.level_m())
+      return;
+    const std::optional<Separation::Estimate> rest = separation.without_worst(turned);
+    if (!rest) return;
+    const Term term = Term{(matrix * rest->lever_m - estimate_m).norm(), rest->variance_m2} + rotation;
+    if (term.level_m() < best.term.level_m()) best = {term, rest->frame_variance_m2, mirror - matrix};
   };
-  const Term by_sky = term_of(separation->on_ground, sky.matrix);
-  const Term by_memory = term_of(separation->in_frame, problem.rotation.best) + remembered.term;
-  const bool fresh = by_sky.level_m() < by_memory.level_m();
-  Term linear = fresh ? by_sky : by_memory;
-  const double shape_m = kSigmas * std::sqrt(separation->in_frame.variance_m2);
-  const Term rotated{0, std::max(0.0, linear.variance_m2 - separation->in_frame.variance_m2)};
-  linear.offset_m += unaveraged_m(problem, rotated);
+  consider(Turned::kNo, problem.rotation.best, problem.rotation.mirror, remembered);
+  consider(Turned::kBySky, sky.matrix, sky.mirror, {});
+  return best;
+}
 
+Bound bound_layout(const Problem& problem, const Vec2& estimate_m) {
+  const SkyCheck sky = check_sky(problem);
+  const Remembered remembered = bound_remembered(problem);
+  const Linear linear = bound_linear(problem, sky, remembered.term, estimate_m);
+  const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};
   Ambiguity mirror;
-  const Mat2 flip = fresh ? sky.mirror - sky.matrix : problem.rotation.mirror - problem.rotation.best;
-  mirror.include((flip * problem.lever_m).norm(), std::max(sky.mirror_loss, remembered.mirror_loss));
+  mirror.include((linear.flip * problem.lever_m).norm(), std::max(sky.mirror_loss, remembered.mirror_loss));
   const Term minima = Term::of(other_minima(problem));
-
   const std::array<std::pair<double, GeometryCause>, 5> causes{
-      {{shape_m, GeometryCause::kRanges},
+      {{Term{0, linear.frame_variance_m2}.level_m(), GeometryCause::kRanges},
        {rotated.level_m(), GeometryCause::kRotation},
        {Term::of(mirror).level_m(), GeometryCause::kMirrorImage},
        {minima.level_m(), GeometryCause::kOtherLayout},
        {sky.contradiction_m, GeometryCause::kSkyDisagrees}}};
-  return Bound{linear + Term::of(mirror) + minima + Term{sky.contradiction_m, 0},
-               std::ranges::max(causes).second};
+  return {
+      linear.term + Term::of(mirror) + minima + Term{sky.contradiction_m + unaveraged_m(problem, rotated), 0},
+      std::ranges::max(causes).second};
+}
+
+// Of the peers that have a place.
+Lever lever_of(const Weights& weights, const Layout& layout) {
+  Lever lever{{}, weights.travel_s};
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (!layout.places[slot].placed) continue;
+    lever.coefficients[slot] = -weights.peers[slot];
+    lever.coefficients[kSelf] += weights.peers[slot];
+  }
+  return lever;
+}
+
+// If some grids are wrong, the fix rests on the others, and on the way to them. That way is longest when the
+// wrong ones lie on this device's side of the pool.
+Weights sound_weights(const Weights& weights, const Faults& faults, const Layout& layout) {
+  const Vec2 lever_m = lever_of(weights, layout).in(layout);
+  std::vector<int> slots;
+  double own = 1 - weights.strangers;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    own -= weights.peers[slot];
+    if (weights.peers[slot] > 0 && layout.places[slot].placed) slots.push_back(slot);
+  }
+  if (slots.empty()) return weights;
+  std::ranges::sort(slots, std::greater(),
+                    [&](int slot) { return lever_m.dot(layout.places[slot].position_m); });
+  Weights sound = weights;
+  for (const int slot :
+       std::span(slots).first(std::clamp<std::ptrdiff_t>(faults.peers, 0, std::ssize(slots) - 1))) {
+    sound.peers[slot] = 0;
+  }
+  const double kept = std::reduce(sound.peers.begin(), sound.peers.end()) + sound.strangers +
+                      (faults.own_signal ? 0 : std::max(own, 0.0));
+  for (double& weight : sound.peers) weight /= kept;
+  sound.strangers /= kept;
+  return sound;
+}
+
+// The lever as a fix has it, on the ground.
+Vec2 estimate_of(const Problem& problem) {
+  Vec2 sum_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    sum_m +=
+        problem.lever.coefficients[slot] * (problem.layout().places[slot].position_m +
+                                            problem.lever.after_s * problem.tracker.plain_drift_m_s(slot));
+  }
+  return problem.rotation.mean * sum_m;
+}
+
+// Whatever the layout says, no peer is beyond its reach.
+double weighted_reach_m(const Weights& weights, const LayoutTracker& tracker, bool of_placed) {
+  double sum_m = of_placed ? 0 : weights.strangers * kUnknownReachM;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (tracker.layout().places[slot].placed == of_placed)
+      sum_m += weights.peers[slot] * reach_of(tracker, slot);
+  }
+  return sum_m;
 }
 
 Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
@@ -109,42 +186,30 @@ void bound_height(const Weights& weights, const LayoutTracker& tracker,
 GeometryError bound_geometry(const Weights& weights, const Faults& faults, const LayoutTracker& tracker,
                              const Orientation& orientation, const BySlot<std::optional<double>>& heights_m) {
   const Layout& layout = tracker.layout();
-  Problem problem{tracker, orientation.rotation(), orientation.evidence(),
-                  faults,  {{}, weights.travel_s}, {}};
-  Vec2 used_m = Vec2::Zero();  // the lever as the fix has it, in the frame
-  double placed_reach_m = 0;
-  double unplaced_reach_m = weights.strangers * kUnknownReachM;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    const double weight = weights.peers[slot];
-    if (weight == 0) continue;
-    const bool placed = layout.places[slot].placed && layout.places[kSelf].placed;
-    (placed ? placed_reach_m : unplaced_reach_m) += weight * reach_of(tracker, slot);
-    if (!placed) continue;
-    problem.lever.coefficients[slot] = -weight;
-    problem.lever.coefficients[kSelf] += weight;
-    used_m += weight * (layout.places[kSelf].position_m - layout.places[slot].position_m +
-                        (tracker.plain_drift_m_s(kSelf) - tracker.plain_drift_m_s(slot)) * weights.travel_s);
-  }
-  problem.lever_m = problem.lever.in(layout);
-  const Vec2 estimate_m = problem.rotation.mean * used_m;
-
-  // Whatever the layout says, no peer is beyond its reach.
-  Bound bound{{placed_reach_m + estimate_m.norm(), 0}, GeometryCause::kReach};
+  const auto problem_of = [&](const Weights& of) {
+    const Lever lever = lever_of(of, layout);
+    return Problem{tracker, orientation.rotation(), orientation.evidence(), faults, lever, lever.in(layout)};
+  };
+  const Weights sound = sound_weights(weights, faults, layout);
+  const Problem problem = problem_of(sound);
+  const Vec2 estimate_m = estimate_of(problem);
+  Bound bound{{weighted_reach_m(sound, tracker, true) + estimate_m.norm(), 0}, GeometryCause::kReach};
   GeometryError error;
-  if (problem.lever.coefficients[kSelf] > 0) {
-    const auto fitted = tracker.fits() ? bound_layout(problem, estimate_m) : std::nullopt;
-    if (fitted && fitted->term.level_m() < bound.term.level_m()) bound = *fitted;
-    error.expected_m2 = expected_m2(problem, *tracker.adjustment());
+  if (layout.places[kSelf].placed && problem.lever.coefficients[kSelf] > 0) {
+    const Bound fitted = tracker.fits() ? bound_layout(problem, estimate_m) : bound;
+    if (fitted.term.level_m() < bound.term.level_m()) bound = fitted;
+    error.expected_m2 = expected_m2(problem_of(weights), *tracker.adjustment());
     if (!(error.expected_m2.trace() < square(bound.term.level_m()))) {
       error.expected_m2 = square(bound.term.level_m()) / 2 * Mat2::Identity();
     }
     error.ride_m = std::min(unseen_ride_m(problem), kUnknownReachM);
   }
   const double travel_m2 = square(kStepError * weights.walked_m) + square(kStandingErrorM);
-  error.expected_m2 += (travel_m2 + square(unplaced_reach_m) / 4) * Mat2::Identity();
+  const double unplaced_m = weighted_reach_m(sound, tracker, false);
+  error.expected_m2 += (travel_m2 + square(weighted_reach_m(weights, tracker, false)) / 4) * Mat2::Identity();
   error.overbound_m2 = (bound.term.variance_m2 + travel_m2) * Mat2::Identity();
-  error.ambiguity_m = bound.term.offset_m + unplaced_reach_m;
-  error.cause = unplaced_reach_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause;
+  error.ambiguity_m = bound.term.offset_m + unplaced_m;
+  error.cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause;
   bound_height(weights, tracker, heights_m, error);
   return error;
 }

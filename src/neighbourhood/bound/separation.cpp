@@ -154,38 +154,42 @@ double venue_variance_m2(const Problem& problem, const Adjustment& adjustment,
 
 }  // namespace
 
-std::optional<Separation> separate(const Problem& problem, const SkyPlaces& sky) {
-  const SlotSet anchors = anchors_of(problem.graph(), problem.layout());
-  Layout layout = problem.layout();
-  Hypothesis hypothesis = first_hypothesis(problem, sky, layout);
-  {
-    const Adjustment whole(problem.graph(), layout, anchors, &hypothesis);
-    if (!whole.ok()) return std::nullopt;
-    // Where the sky is faint its rotation would hide which ranges matter, and memory takes its place.
-    const Adjustment::Response in_frame = whole.respond(problem.lever);
-    const Adjustment::Response on_ground = whole.respond(problem.lever, problem.lever_m);
-    const double remembered_m2 = in_frame.covariance_m2.trace() + square(kSigmas / 2) *
-                                                                      problem.rotation.variance_rad2 *
-                                                                      problem.lever_m.squaredNorm();
-    const Adjustment::Response& response =
-        on_ground.covariance_m2.trace() < remembered_m2 ? on_ground : in_frame;
-    const double bias_sigma_m =
-        std::sqrt(kRangeOverbound * problem.tracker.findings().tests[kSelf].bias_variance_m2);
-    const Vec2 own_bias_m = problem.layout().places[kSelf].biased
-                                ? Vec2::Zero()
-                                : Vec2(whole.bias_covariance_m2(response, kSelf) / bias_sigma_m);
-    leave_out_worst(problem, response, own_bias_m, influences_of(problem, whole, response, sky), hypothesis,
-                    layout);
-  }
-  const Adjustment rest(problem.graph(), layout, anchors, &hypothesis);
+Separation::Separation(const Problem& problem, const SkyPlaces& sky)
+    : problem_(problem),
+      anchors_(anchors_of(problem.graph(), problem.layout())),
+      layout_(problem.layout()),
+      hypothesis_(first_hypothesis(problem, sky, layout_)),
+      whole_(problem.graph(), layout_, anchors_, &hypothesis_) {}
+
+Adjustment::Response Separation::respond(const Adjustment& adjustment, Turned turned) const {
+  return adjustment.respond(problem_.lever, turned == Turned::kBySky ? problem_.lever_m : Vec2::Zero());
+}
+
+double Separation::least_variance_m2(Turned turned) const {
+  const Adjustment::Response response = respond(whole_, turned);
+  return major_variance(response.covariance_m2) +
+         venue_variance_m2(problem_, whole_, response, hypothesis_.sky);
+}
+
+std::optional<Separation::Estimate> Separation::without_worst(Turned turned) const {
+  const Adjustment::Response first = respond(whole_, turned);
+  const double bias_sigma_m =
+      std::sqrt(kRangeOverbound * problem_.tracker.findings().tests[kSelf].bias_variance_m2);
+  const Vec2 own_bias_m = problem_.layout().places[kSelf].biased
+                              ? Vec2::Zero()
+                              : Vec2(whole_.bias_covariance_m2(first, kSelf) / bias_sigma_m);
+  Layout layout = layout_;
+  Hypothesis hypothesis = hypothesis_;
+  leave_out_worst(problem_, first, own_bias_m, influences_of(problem_, whole_, first, hypothesis.sky),
+                  hypothesis, layout);
+  const Adjustment rest(problem_.graph(), layout, anchors_, &hypothesis);
   if (!rest.ok()) return std::nullopt;
-  const auto term_of = [&](const Adjustment::Response& response) {
-    return Separation::Estimate{
-        problem.lever_m + response.step_m,
-        major_variance(response.covariance_m2) + venue_variance_m2(problem, rest, response, hypothesis.sky)};
-  };
-  return Separation{term_of(rest.respond(problem.lever)),
-                    term_of(rest.respond(problem.lever, problem.lever_m))};
+  const Adjustment::Response response = respond(rest, turned);
+  const double variance_m2 =
+      major_variance(response.covariance_m2) + venue_variance_m2(problem_, rest, response, hypothesis.sky);
+  return Estimate{
+      problem_.lever_m + response.step_m, variance_m2,
+      turned == Turned::kNo ? variance_m2 : major_variance(respond(rest, Turned::kNo).covariance_m2)};
 }
 
 }  // namespace canopy::neighbourhood

@@ -5,17 +5,34 @@
 
 namespace canopy::neighbourhood {
 
-struct Separation {
+class Separation {
+ public:
+  // `sky` is in the frame.
+  Separation(const Problem& problem, const SkyPlaces& sky);
+
+  // False if the normal equations are singular.
+  bool ok() const { return whole_.ok(); }
+
+  // Whether the lever stays in the frame, or this epoch's sky turns it.
+  enum class Turned : std::uint8_t { kNo, kBySky };
+  // In the worst direction, with no peer or pair left out.
+  double least_variance_m2(Turned turned) const;
+
   struct Estimate {
     Vec2 lever_m;
-    double variance_m2;  // in the worst direction
+    double variance_m2;        // in the worst direction
+    double frame_variance_m2;  // the part that is not the rotation's
   };
-  // Of the lever in the frame, and of the lever as this epoch's sky turns it.
-  Estimate in_frame;
-  Estimate on_ground;
-};
+  std::optional<Estimate> without_worst(Turned turned) const;
 
-// `sky` is in the frame. Nothing if the normal equations are singular.
-std::optional<Separation> separate(const Problem& problem, const SkyPlaces& sky);
+ private:
+  Adjustment::Response respond(const Adjustment& adjustment, Turned turned) const;
+
+  const Problem& problem_;
+  SlotSet anchors_;
+  Layout layout_;  // with the freedoms that this device's own faults need
+  Hypothesis hypothesis_;
+  Adjustment whole_;
+};
 
 }  // namespace canopy::neighbourhood
