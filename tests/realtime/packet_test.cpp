@@ -19,7 +19,9 @@ run::Transmission datagram(int copies, std::size_t size) {
 TEST(Packet, CarriesEveryKindOfTransmission) {
   run::Transmission ranging = datagram(0, 0);
   ranging.ranging = true;
-  const std::vector sent{datagram(1, 250), datagram(2, 3), datagram(0, 2000), ranging};
+  run::Transmission refusal = ranging;
+  refusal.refused = true;
+  const std::vector sent{datagram(1, 250), datagram(2, 3), datagram(0, 2000), ranging, refusal};
   PacketWriter writer({99, 5, 80000.26});
   for (const run::Transmission& transmission : sent) ASSERT_TRUE(writer.add(transmission));
 
@@ -29,9 +31,10 @@ TEST(Packet, CarriesEveryKindOfTransmission) {
   ASSERT_EQ(packet.transmissions.size(), sent.size());
   for (std::size_t k = 0; k < sent.size(); ++k) {
     const run::Transmission& got = packet.transmissions[k];
-    EXPECT_EQ(std::tie(got.from, got.to, got.ranging, got.size, got.datagram, got.transit.copies),
-              std::tie(sent[k].from, sent[k].to, sent[k].ranging, sent[k].size, sent[k].datagram,
-                       sent[k].transit.copies));
+    EXPECT_EQ(
+        std::tie(got.from, got.to, got.ranging, got.refused, got.size, got.datagram, got.transit.copies),
+        std::tie(sent[k].from, sent[k].to, sent[k].ranging, sent[k].refused, sent[k].size, sent[k].datagram,
+                 sent[k].transit.copies));
     EXPECT_NEAR(got.sent_s, sent[k].sent_s, 1e-6);
     for (int copy = 0; copy < got.transit.copies; ++copy) {
       EXPECT_NEAR(got.transit.arrival_s.at(copy), sent[k].transit.arrival_s.at(copy), 1e-6);
