@@ -1,4 +1,5 @@
-# Every folder under src/, tests/ and bench/ is one target, made of the .cpp files in it.
+# Every folder with a CMakeLists.txt under src/, tests/ and bench/ is one target. A module's headers are included
+# by its own name, without its layer's: "link/message.h" is in src/receiver.
 
 add_compile_options(-Wall -Wextra -Wshadow -fno-math-errno)
 # GCC 12 sees an overlap in every "text" + std::string.
@@ -6,7 +7,8 @@ add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 
 function(canopy_add_folders)
   foreach(root ${ARGN})
-    file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/*/CMakeLists.txt)
+    file(GLOB lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${root}/*/CMakeLists.txt
+                                      ${PROJECT_SOURCE_DIR}/${root}/*/*/CMakeLists.txt)
     foreach(list ${lists})
       get_filename_component(folder ${list} DIRECTORY)
       add_subdirectory(${folder})
@@ -14,10 +16,11 @@ function(canopy_add_folders)
   endforeach()
 endfunction()
 
-# canopy_library(NAME [LIBRARIES...]) makes canopy_NAME from every .cpp here but main.cpp.
+# canopy_library(NAME [LIBRARIES...]) makes canopy_NAME from every .cpp here and below, but for programs and preloaded libraries.
 function(canopy_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "/(main|preload/[^/]*)\\.cpp$")
+  get_filename_component(layer ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
   if(sources)
     add_library(canopy_${name} STATIC ${sources})
     set(scope PUBLIC)
@@ -25,9 +28,9 @@ function(canopy_library name)
     add_library(canopy_${name} INTERFACE)
     set(scope INTERFACE)
   endif()
-  target_include_directories(canopy_${name} ${scope} $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
-                                                     $<INSTALL_INTERFACE:include/canopy>)
+  target_include_directories(canopy_${name} ${scope} $<BUILD_INTERFACE:${layer}> $<INSTALL_INTERFACE:include/canopy>)
   target_compile_features(canopy_${name} ${scope} cxx_std_20)
+  set_property(GLOBAL APPEND PROPERTY CANOPY_MODULES ${name})
   add_library(Canopy::${name} ALIAS canopy_${name})
   target_link_libraries(canopy_${name} ${scope} ${ARGN})
 endfunction()

@@ -1,5 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(canopy ${sources})
+target_include_directories(canopy PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(canopy PRIVATE CLI11::CLI11 canopy_base)
 
 # What the commands need, one line for each.

@@ -3,7 +3,7 @@
 #include <ctime>
 
 #include "cli/commands.h"
-#include "daemon/key_folder.h"
+#include "daemon/keys/key_folder.h"
 #include "gnss/time.h"
 
 namespace canopy::cli {

@@ -6,7 +6,7 @@
 #include "cli/commands.h"
 #include "client/json.h"
 #include "client/output_file.h"
-#include "device/replay.h"
+#include "positioning/replay.h"
 #include "store/alignments.h"
 #include "store/reader.h"
 

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "daemon/status_port.h"
+#include "daemon/ports/status_port.h"
 
 namespace canopy::cli {
 namespace {

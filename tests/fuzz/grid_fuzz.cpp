@@ -1,9 +1,9 @@
 // A member's grid and ballot, from the bytes to the sum and the poll.
-#include "../device/cluster.h"
-#include "device/gate.h"
-#include "device/inbox.h"
-#include "device/poll.h"
-#include "device/sky_position.h"
+#include "acquisition/poll.h"
+#include "fusion/gate.h"
+#include "fusion/sky_position.h"
+#include "sharing/inbox.h"
+#include "support/cluster.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace canopy::device;

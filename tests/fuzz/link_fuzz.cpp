@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "link/identity/sealer.h"
 #include "link/peer_link.h"
-#include "link/sealer.h"
 
 namespace canopy::link {
 namespace {

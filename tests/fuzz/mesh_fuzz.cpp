@@ -1,7 +1,7 @@
 // What another machine of a run sends. Whatever parses must take the same room when written again.
 #include <cstdlib>
 
-#include "realtime/packet.h"
+#include "realtime/network/packet.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace canopy::realtime;

@@ -3,13 +3,13 @@
 #include <cstdlib>
 
 #include "base/bytes.h"
-#include "neighbourhood/measurements/report.h"
-#include "neighbourhood/neighbourhood.h"
+#include "relative_nav/measurements/report.h"
+#include "relative_nav/neighbourhood.h"
 
 namespace {
 
 using namespace canopy;
-using namespace canopy::neighbourhood;
+using namespace canopy::relative_nav;
 
 constexpr DeviceId kDevices = 12;
 

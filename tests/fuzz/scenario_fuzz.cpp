@@ -1,7 +1,7 @@
 // A scenario file is refused with an InputError, or gives a world that can answer for any of its devices.
 #include <cstdlib>
 
-#include "world/sensor_feed.h"
+#include "world/hardware/sensor_feed.h"
 #include "world/truth.h"
 
 namespace canopy::world {

@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "check/fix_error.h"
 #include "check/folder.h"
+#include "check/rules/fix_error.h"
 #include "check/verdict.h"
 #include "support/program.h"
 

@@ -1,1 +1,0 @@
-canopy_library(device canopy_hal canopy_integrity canopy_link canopy_neighbourhood)

@@ -1,5 +1,0 @@
-canopy_library(dsp canopy_hal hwy::hwy)
-file(GLOB kernels CONFIGURE_DEPENDS kernels/*.cpp)
-target_sources(canopy_dsp PRIVATE ${kernels})
-# The kernels need 128-bit vectors, so the last resort is Highway's emulation of them, not its one-lane target.
-target_compile_definitions(canopy_dsp PUBLIC HWY_BROKEN_EMU128=0)

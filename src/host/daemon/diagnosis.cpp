@@ -1,0 +1,66 @@
+#include "daemon/diagnosis.h"
+
+#include <algorithm>
+
+namespace canopy::daemon {
+namespace {
+
+using enum Problem;
+
+constexpr auto kTexts = std::to_array<ProblemText>({
+    {kLogFailing, "log_failing", "the log cannot be written, so no grid is published"},
+    {kSamplesLost, "samples_lost", "samples are being lost: the radio or its pipe overflows"},
+    {kNotCertified, "not_certified",
+     "this device's identity is revoked, or is not in the network's member list"},
+    {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
+    {kPeersSilent, "peers_silent", "no neighbour has answered"},
+    {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
+    {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
+    {kEphemerisExpiring, "ephemeris_expiring",
+     "the ephemerides are near their end: renew the navigation data"},
+    {kTimeWrong, "time_wrong", "the assistance's time is further from the signal's than its limit"},
+});
+
+// Long enough for someone to fetch a new file; records are broadcast at least two hours before they end.
+constexpr double kEphemerisWarningS = 1800;
+// A fix's deadline, from which the signal's time is read, lies this much early at most.
+constexpr double kTimeReadingErrorS = 0.05;
+
+}  // namespace
+
+std::span<const ProblemText> problem_texts() { return kTexts; }
+
+void Diagnosis::record(const Status& status, double age_s) {
+  history_.emplace_back(age_s, status);
+  while (history_.size() > 1 && age_s - history_[1].first >= kWindowS) history_.pop_front();
+}
+
+std::vector<Problem> Diagnosis::problems(const Status& now) const {
+  // That something has not happened counts only once it has had a whole window to happen.
+  const bool full = !history_.empty() && history_.back().first - history_.front().first >= kWindowS;
+  const Status before = full ? history_.front().second : Status{};
+  const link::LinkCounters& link = now.health.link;
+  const bool heard = link.accepted > before.health.link.accepted;
+  const bool refused =
+      link.unauthentic + link.uncertified > before.health.link.unauthentic + before.health.link.uncertified;
+  const bool has_had_neighbours = !now.solo && before.health.neighbours > 0 && now.health.neighbours > 0;
+  const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
+
+  std::vector<Problem> found;
+  const auto add_if = [&](bool present, Problem problem) {
+    if (present) found.push_back(problem);
+  };
+  add_if(now.log_failing, kLogFailing);
+  add_if(now.inputs.lost_sample_ms > before.inputs.lost_sample_ms, kSamplesLost);
+  add_if(!link.certified, kNotCertified);
+  add_if(link.certified && !heard && refused, kWrongKey);
+  add_if(has_had_neighbours && !heard && !refused, kPeersSilent);
+  add_if(has_had_neighbours && rangings == 0, kNoRanging);
+  add_if(now.health.ranging == relative_nav::RangingState::kDisagrees, kRangingDisagrees);
+  add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);
+  add_if(std::abs(now.inputs.time_error_s.value_or(0)) > now.inputs.time_limit_s + kTimeReadingErrorS,
+         kTimeWrong);
+  return found;
+}
+
+}  // namespace canopy::daemon

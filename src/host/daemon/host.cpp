@@ -1,0 +1,198 @@
+#include "daemon/host.h"
+
+#include <sodium.h>
+
+#include <csignal>
+
+#include "daemon/diagnosis.h"
+#include "daemon/input_monitor.h"
+#include "daemon/keys/key_watcher.h"
+#include "daemon/note.h"
+#include "daemon/ports/publisher.h"
+#include "daemon/ports/status_port.h"
+#include "daemon/ports/udp_network.h"
+#include "daemon/stream_correlator.h"
+#include "device/device.h"
+#include "frontend/remote_correlator.h"
+#include "standalone/front_end.h"
+#include "store/folder_disk.h"
+#include "store/threaded_log.h"
+
+namespace canopy::daemon {
+namespace {
+
+// The longest sleep, so that a jump of the oscillator or a closed front end is noticed.
+constexpr std::int64_t kMaxSleepNs = 250 * kNsPerMs;
+constexpr std::int64_t kReviewPeriodNs = 2 * kNsPerSecond;
+// A solo device opens nothing to the network.
+constexpr const char* kUnusedPort = "127.0.0.1:0";
+
+device::Settings settings_of(const Options& options, const link::Keyring& keyring) {
+  device::Settings settings;
+  settings.id = options.id;
+  if (!options.solo) settings.keyring = keyring;
+  link::start_sodium();
+  ::randombytes_buf(&settings.entropy, sizeof settings.entropy);
+  settings.solo = options.solo;
+  settings.audit = !options.audit.empty();
+  settings.coherent = options.coherent;
+  return settings;
+}
+
+std::unique_ptr<hal::Correlator> open_correlator(const Options& options, frontend::Receiver& front_end) {
+  if (options.correlator.empty()) return std::make_unique<StreamCorrelator>(front_end, options.systems.codes);
+  return std::make_unique<frontend::RemoteCorrelator>(os::Endpoint(options.correlator), front_end);
+}
+
+// Playing a recording again would reuse its epochs, which the device refuses one by one.
+std::unique_ptr<standalone::FrontEnd> open_standalone(const Options& options, const hal::GridLog& log) {
+  constexpr Epoch kFirstChecked = 3;
+  constexpr Epoch kLastChecked = 3600;
+  if (!options.standalone) return nullptr;
+  auto front_end = std::make_unique<standalone::FrontEnd>(*options.standalone, note);
+  for (Epoch ahead = kFirstChecked; !options.standalone->live() && ahead <= kLastChecked; ++ahead) {
+    if (!log.held_at_open(front_end->first_epoch() + ahead)) continue;
+    throw InputError("the log in " + options.data.string() +
+                     " already holds this recording's epochs, and no epoch is used twice. Give a new --data");
+  }
+  return front_end;
+}
+
+class Host {
+ public:
+  explicit Host(const Options& options);
+  void run();
+
+ private:
+  bool is_over() const;
+  void sleep_until(LocalNs next);
+  void take_signal();
+  void reload();
+  void review();
+  Status status();
+
+  const Options& options_;
+  Signals signals_{SIGINT, SIGTERM, SIGHUP};
+  Poller poller_;
+  Bell log_settled_;
+  KeyWatcher keys_;
+  store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
+  std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
+  store::ThreadedLog log_;
+  std::unique_ptr<standalone::FrontEnd> standalone_;
+  frontend::Receiver front_end_;
+  InputMonitor inputs_;
+  std::unique_ptr<hal::Correlator> correlator_;
+  UdpNetwork network_;
+  Publisher publisher_;
+  StatusPort status_port_;
+  std::optional<StatusPort> metrics_port_;
+  device::Device device_;
+
+  bool stopping_ = false;
+  bool step_now_ = false;
+  Diagnosis diagnosis_;
+  std::int64_t started_ns_ = os::monotonic_ns();
+  std::int64_t reviewed_ns_ = started_ns_;
+  std::string reported_;
+};
+
+Host::Host(const Options& options)
+    : options_(options),
+      keys_(options.id, options.key, options.members, note),
+      disk_(options.data, store::FolderDisk::Access::kWrite),
+      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(os::Endpoint(options.nmea))),
+      log_(disk_, options.id, [this] { log_settled_.ring(); }),
+      standalone_(open_standalone(options, log_)),
+      front_end_(standalone_ ? standalone_->path() : options.frontend),
+      inputs_(front_end_, options.systems, options.correlator.empty()),
+      correlator_(open_correlator(options, front_end_)),
+      network_(
+          os::parse_udp_address(options.solo ? kUnusedPort : options.udp),
+          {[this](DeviceId id) { return front_end_.address_of(id); }, [this] { return front_end_.link(); },
+           [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); }},
+          options.multicast),
+      publisher_(options, front_end_, poller_, nmea_port_.get()),
+      status_port_(status_endpoint(options.data), poller_, [this] { return status(); }),
+      device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, publisher_}) {
+  if (!options.metrics.empty()) {
+    metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
+  }
+  front_end_.announce(network_.address());
+  poller_.watch(signals_.fd(), [this] { take_signal(); });
+  poller_.watch(log_settled_.fd(), [this] {
+    log_settled_.silence();
+    step_now_ = true;
+  });
+}
+
+void Host::run() {
+  while (!is_over()) {
+    const LocalNs next = device_.step();
+    network_.flush();
+    publisher_.flush();
+    publisher_.set_unlisted_leap_seconds(inputs_.unlisted_leap_seconds());
+    if (keys_.poll(os::monotonic_ns())) device_.set_keyring(keys_.keyring());
+    inputs_.count_frames();
+    review();
+    sleep_until(next);
+  }
+}
+
+bool Host::is_over() const {
+  return stopping_ || front_end_.closed() || (standalone_ && standalone_->finished());
+}
+
+void Host::sleep_until(LocalNs next) {
+  const std::int64_t wake_ns = std::min(front_end_.host_time_ns(next) + 1, os::monotonic_ns() + kMaxSleepNs);
+  do {
+    poller_.wait_until(wake_ns);
+  } while (!stopping_ && !std::exchange(step_now_, false) && os::monotonic_ns() < wake_ns);
+}
+
+void Host::take_signal() {
+  const int number = signals_.take();
+  if (number == SIGHUP) reload();
+  stopping_ = stopping_ || number == SIGINT || number == SIGTERM;
+}
+
+void Host::reload() {
+  keys_.reload();
+  note("SIGHUP: looking for changed files");
+  if (standalone_) standalone_->reload();
+}
+
+void Host::review() {
+  if (os::monotonic_ns() - reviewed_ns_ < kReviewPeriodNs) return;
+  reviewed_ns_ = os::monotonic_ns();
+  const Status present = status();
+  diagnosis_.record(present, static_cast<double>(reviewed_ns_ - started_ns_) / kNsPerSecond);
+  std::string summary = status_summary(present);
+  if (summary != reported_ && !options_.quiet) note(summary);
+  reported_ = std::move(summary);
+}
+
+Status Host::status() {
+  Status status;
+  status.device = options_.id;
+  status.health = device_.health();
+  status.solo = options_.solo;
+  for (const gnss::System system : gnss::kSystems) {
+    if (options_.systems.used.contains(system) && correlator_->capabilities().systems.contains(system))
+      status.systems.insert(system);
+  }
+  status.log_failing = log_.failing();
+  status.send_errors = network_.send_errors();
+  publisher_.describe(status);
+  status.inputs =
+      inputs_.inputs(status.last && why_no_fix(status) == hal::Reason::kNone ? &*status.last : nullptr);
+  if (standalone_) status.inputs.lost_sample_ms += standalone_->slipped_ms();
+  status.problems = diagnosis_.problems(status);
+  return status;
+}
+
+}  // namespace
+
+void run_device(const Options& options) { std::make_unique<Host>(options)->run(); }
+
+}  // namespace canopy::daemon

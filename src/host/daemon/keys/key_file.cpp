@@ -1,0 +1,121 @@
+#include "daemon/keys/key_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "os/descriptor.h"
+#include "os/file.h"
+
+namespace canopy::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDeviceKeyWord = "canopy-device-key";
+constexpr std::size_t kMaxKeyFileBytes = 4096;
+constexpr mode_t kOwnerAlone = 0600;
+constexpr mode_t kEveryone = 0644;
+
+enum class Sync { kNo, kYes };
+
+void create_file(const fs::path& file, std::string_view content, mode_t mode, Sync sync) {
+  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
+  if (!out || ::write(out.get(), content.data(), content.size()) != std::ssize(content) ||
+      (sync == Sync::kYes && ::fsync(out.get()) != 0)) {
+    os::fail("cannot write " + file.string());
+  }
+}
+
+// A daemon may read the file at any moment, and a secret must have its mode from its first byte.
+void replace_file(const fs::path& file, std::string_view content, mode_t mode, Sync sync) {
+  const fs::path fresh = file.string() + ".new";
+  ::unlink(fresh.c_str());
+  create_file(fresh, content, mode, sync);
+  if (::rename(fresh.c_str(), file.c_str()) != 0) os::fail("cannot write " + file.string());
+}
+
+std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+// Nothing unless the text is a whole number of keys, and at least one.
+std::optional<std::vector<link::Secret>> from_hex(std::string_view text) {
+  std::vector<link::Secret> keys(text.size() / (2 * sizeof(link::Secret)) + 1);
+  std::size_t size = 0;
+  if (::sodium_hex2bin(keys.front().data(), keys.size() * sizeof(link::Secret), text.data(), text.size(),
+                       " \t\r\n", &size, nullptr) != 0 ||
+      size == 0 || size % sizeof(link::Secret) != 0) {
+    return std::nullopt;
+  }
+  keys.resize(size / sizeof(link::Secret));
+  return keys;
+}
+
+std::string read_text(const fs::path& file) {
+  return std::string(os::without_byte_order_mark(os::read_file(file, kMaxKeyFileBytes)));
+}
+
+std::vector<link::DeviceKey> parse_device_keys(const std::string& text, const fs::path& file) {
+  std::vector<link::DeviceKey> keys;
+  std::istringstream in(text);
+  for (std::string word, issuer, secret; in >> word;) {
+    DeviceId id = 0;
+    in >> id >> issuer >> secret;
+    const auto halves = in ? from_hex(issuer + secret) : std::nullopt;
+    if (word != kDeviceKeyWord || id == 0 || !halves || halves->size() != 2) {
+      throw InputError(file.string() + " is not a whole device key. `canopy keys certify` writes it again");
+    }
+    keys.push_back({id, halves->front(), halves->back()});
+  }
+  return keys;
+}
+
+}  // namespace
+
+void write_key_file(const fs::path& file, const link::NetworkKey& key) {
+  create_file(file, to_hex(key) + "\n", kOwnerAlone, Sync::kYes);
+}
+
+void write_operator_keys(const fs::path& file, std::span<const link::NetworkKey> keys) {
+  std::string text;
+  for (const link::NetworkKey& key : keys) text += to_hex(key) + "\n";
+  replace_file(file, text, kOwnerAlone, Sync::kYes);
+}
+
+std::vector<link::NetworkKey> read_operator_keys(const fs::path& file) {
+  if (auto keys = from_hex(read_text(file))) return std::move(*keys);
+  throw InputError(file.string() + " does not hold an operator's key of 64 hexadecimal digits");
+}
+
+void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> keys) {
+  std::string text;
+  for (const link::DeviceKey& key : keys) {
+    text += fmt::format("{} {} {} {}\n", kDeviceKeyWord, key.id, to_hex(key.issuer), to_hex(key.secret));
+  }
+  replace_file(file, text, kOwnerAlone, Sync::kNo);
+}
+
+std::variant<std::vector<link::DeviceKey>, link::NetworkKey> read_key_file(const fs::path& file) {
+  const std::string text = read_text(file);
+  if (text.starts_with(kDeviceKeyWord)) return parse_device_keys(text, file);
+  if (const auto keys = from_hex(text); keys && keys->size() == 1) return keys->front();
+  throw InputError(file.string() +
+                   " holds neither a device's key from `canopy keys certify` nor 64 hexadecimal digits");
+}
+
+void write_member_list(const fs::path& file, ByteView bytes) {
+  replace_file(file, {reinterpret_cast<const char*>(bytes.data()), bytes.size()}, kEveryone, Sync::kYes);
+}
+
+link::MemberList read_member_list(const fs::path& file) {
+  const std::string bytes = os::read_file(file, link::kMaxMemberListBytes);
+  try {
+    return link::MemberList({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+  } catch (const InputError& error) {
+    throw InputError(file.string() + ": " + error.what());
+  }
+}
+
+}  // namespace canopy::daemon

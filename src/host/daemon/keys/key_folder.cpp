@@ -1,0 +1,158 @@
+#include "daemon/keys/key_folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace canopy::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A generation that was replaced this long ago is left out of the next list.
+constexpr std::uint32_t kReplacedKeptS = 86400;
+
+void make_private_folder(const fs::path& folder) {
+  if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) os::fail("cannot make " + folder.string());
+}
+
+std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b) {
+  std::vector<DeviceId> both;
+  std::ranges::set_union(a, b, std::back_inserter(both));
+  return both;
+}
+
+[[noreturn]] void refuse_count() {
+  throw InputError(fmt::format("a network has at most {} ids, the revoked included", link::kMaxMembers));
+}
+
+}  // namespace
+
+KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
+    : folder_(std::move(folder)), now_second_(now_second) {
+  if (open == Open::kOrCreate) make_private_folder(folder_);
+  lock_ = os::Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock_ || ::flock(lock_.get(), LOCK_EX) != 0) os::fail("cannot open " + folder_.string());
+  const bool has_list = fs::exists(member_list());
+  if (!has_list && open == Open::kExisting) {
+    throw InputError(folder_.string() + " holds no member list. `canopy keys certify` makes one");
+  }
+  // A list made afresh would forget who was revoked, and running daemons would refuse it as old.
+  if (!has_list && fs::exists(devices())) {
+    throw InputError(member_list().string() + " is missing. Copy the latest back from any device");
+  }
+  if (!has_list && !fs::exists(operator_file())) write_key_file(operator_file(), link::random_secret());
+  keys_ = read_operator_keys(operator_file());
+  if (!has_list) {
+    membership_.generations = {{.issuer = link::issuer_of(keys_.back()).public_key()}};
+    return;
+  }
+  membership_ = read_member_list(member_list()).membership();
+  std::vector<link::Generation>& generations = membership_.generations;
+  if (generations.size() > 1 && generations.back().from_second + std::int64_t{kReplacedKeptS} < now_second) {
+    generations.erase(generations.begin());
+  }
+}
+
+std::vector<link::NetworkKey> KeyFolder::keys_in_use() const {
+  std::vector<link::NetworkKey> used;
+  for (const link::Generation& generation : membership_.generations) {
+    const link::NetworkKey& key = link::key_of(generation, keys_);
+    if (used.empty() || used.back() != key) used.push_back(key);
+  }
+  return used;
+}
+
+void KeyFolder::write_device_files(std::span<const DeviceId> ids) const {
+  const std::vector<link::NetworkKey> keys = keys_in_use();
+  std::vector<link::DeviceKey> device_keys;
+  for (const link::NetworkKey& key : keys)
+    device_keys.push_back({.issuer = link::issuer_of(key).public_key()});
+  make_private_folder(devices());
+  for (const DeviceId id : ids) {
+    for (std::size_t k = 0; k < keys.size(); ++k) {
+      device_keys[k] = {id, device_keys[k].issuer, link::device_secret(keys[k], id)};
+    }
+    write_device_keys(device_file(id), device_keys);
+  }
+  if (::syncfs(lock_.get()) != 0) os::fail("cannot write " + devices().string());
+}
+
+void KeyFolder::save() {
+  ++membership_.revision;
+  write_member_list(member_list(), link::sign_member_list(membership_, keys_));
+}
+
+void KeyFolder::certify(std::span<const DeviceId> ids) {
+  for (const DeviceId id : ids) {
+    if (!std::ranges::binary_search(membership_.revoked, id)) continue;
+    throw InputError(
+        fmt::format("device {} is revoked, and its key would be the same again. Give it a new id", id));
+  }
+  std::vector<DeviceId> members = united(membership_.members, ids);
+  if (members.size() + membership_.revoked.size() > link::kMaxMembers) refuse_count();
+  if (members != membership_.members) {
+    membership_.members = std::move(members);
+    save();
+  }
+  write_device_files(ids);
+}
+
+void KeyFolder::revoke(std::span<const DeviceId> ids) {
+  const std::vector<DeviceId> known = united(membership_.members, membership_.revoked);
+  for (const DeviceId id : ids) {
+    if (!std::ranges::binary_search(known, id))
+      throw InputError(fmt::format("device {} was never certified", id));
+  }
+  membership_.revoked = united(membership_.revoked, ids);
+  std::erase_if(membership_.members, [&](DeviceId id) { return std::ranges::binary_search(ids, id); });
+  save();
+  for (const DeviceId id : ids) ::unlink(device_file(id).c_str());
+}
+
+void KeyFolder::roll(std::uint32_t from_second, bool new_operator_key) {
+  std::vector<link::Generation>& generations = membership_.generations;
+  link::Generation next = generations.back();
+  const link::Generation current = next.from_second <= now_second_ ? next : generations.front();
+  if (from_second <= current.from_second) throw InputError("the new keys must start after those in use did");
+  ++next.number;
+  next.from_second = from_second;
+  if (new_operator_key) {
+    keys_ = keys_in_use();
+    keys_.push_back(link::random_secret());
+    write_operator_keys(operator_file(), keys_);
+    next.issuer = link::issuer_of(keys_.back()).public_key();
+  }
+  generations = {current, next};
+  if (new_operator_key) write_device_files(membership_.members);
+  save();
+}
+
+std::vector<DeviceId> parse_ids(std::span<const std::string> words) {
+  std::vector<DeviceId> ids;
+  for (const std::string& word : words) {
+    const char* const end = word.data() + word.size();
+    DeviceId first = 0;
+    std::from_chars_result result = std::from_chars(word.data(), end, first);
+    DeviceId last = first;
+    if (result.ec == std::errc() && result.ptr != end && *result.ptr == '-') {
+      result = std::from_chars(result.ptr + 1, end, last);
+    }
+    if (result.ec != std::errc() || result.ptr != end || first == 0 || last < first) {
+      throw InputError(fmt::format("'{}' is not an id from 1 to {}, or a range like 1-40000", word,
+                                   std::numeric_limits<DeviceId>::max()));
+    }
+    if (ids.size() + (last - first) >= link::kMaxMembers) refuse_count();
+    for (std::uint64_t id = first; id <= last; ++id) ids.push_back(static_cast<DeviceId>(id));
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  return ids;
+}
+
+}  // namespace canopy::daemon

@@ -1,0 +1,45 @@
+// The operator's folder: its key, the member list, and a key file for each device. docs/keys.md describes it.
+#pragma once
+
+#include "daemon/keys/key_file.h"
+#include "os/descriptor.h"
+
+namespace canopy::daemon {
+
+// Every method throws InputError, and then has not changed the member list. Times are GPS seconds.
+class KeyFolder {
+ public:
+  enum class Open { kExisting, kOrCreate };
+
+  // Holds the folder's lock until it is destroyed. An operator's key that is already there is used.
+  KeyFolder(std::filesystem::path folder, Open open, std::uint32_t now_second);
+
+  // `ids` are in increasing order. The key file of one that is a member already is written again, the same.
+  void certify(std::span<const DeviceId> ids);
+  void revoke(std::span<const DeviceId> ids);
+  // Starts a new generation at that time, in place of any that has not started. With `new_operator_key` every
+  // member needs its key file again.
+  void roll(std::uint32_t from_second, bool new_operator_key);
+
+  const link::Membership& membership() const { return membership_; }
+  std::filesystem::path member_list() const { return folder_ / kMemberListName; }
+  std::filesystem::path devices() const { return folder_ / "devices"; }
+
+ private:
+  std::filesystem::path operator_file() const { return folder_ / "operator.key"; }
+  std::filesystem::path device_file(DeviceId id) const { return devices() / (std::to_string(id) + ".key"); }
+  std::vector<link::NetworkKey> keys_in_use() const;
+  void write_device_files(std::span<const DeviceId> ids) const;
+  void save();
+
+  std::filesystem::path folder_;
+  std::uint32_t now_second_;
+  os::Descriptor lock_;
+  std::vector<link::NetworkKey> keys_;
+  link::Membership membership_;
+};
+
+// From words like "7" and "1-40000", in increasing order and each once. Throws InputError.
+std::vector<DeviceId> parse_ids(std::span<const std::string> words);
+
+}  // namespace canopy::daemon

@@ -1,0 +1,81 @@
+#include "daemon/ports/multicast_socket.h"
+
+#include <net/if.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace canopy::daemon {
+namespace {
+
+// The default of net.ipv4.igmp_max_memberships.
+constexpr std::size_t kGroupsPerSocket = 20;
+// 239.192.0.0/14, which RFC 2365 leaves to organisations. Ids that differ by a multiple of the count share a
+// group.
+constexpr std::uint32_t kFirstIpv4Group = 0xEFC00000;
+constexpr std::uint32_t kIpv4Groups = (1 << 18) - 1;
+// ff12::4710:0:0/96: transient, and of link-local scope. The group is the last four bytes.
+constexpr std::array<std::uint8_t, 16> kIpv6Groups = {0xff, 0x12, 0, 0, 0, 0, 0, 0, 0, 0, 0x47, 0x10};
+
+}  // namespace
+
+MulticastSocket::MulticastSocket(const MulticastSettings& settings, bool ipv6)
+    : ipv6_(ipv6), interface_(::if_nametoindex(settings.interface.c_str())), port_(settings.port) {
+  if (interface_ == 0)
+    throw InputError("--multicast: there is no network interface '" + settings.interface + "'");
+  os::UdpAddress any{.port = port_};
+  if (ipv6) any.ipv6.emplace();
+  socket_ = os::bind_udp(any, os::PortUse::kShared);
+  const ip_mreqn by_index{{}, {}, static_cast<int>(interface_)};
+  const int result =
+      ipv6 ? ::setsockopt(socket_.get(), IPPROTO_IPV6, IPV6_MULTICAST_IF, &interface_, sizeof interface_)
+           : ::setsockopt(socket_.get(), IPPROTO_IP, IP_MULTICAST_IF, &by_index, sizeof by_index);
+  if (result != 0 || !join(address_of(hal::kDiscoveryGroup)))
+    os::fail("cannot multicast on " + settings.interface);
+}
+
+os::UdpAddress MulticastSocket::address_of(hal::GroupId group) const {
+  if (!ipv6_) return {kFirstIpv4Group + (group == 0 ? 0 : 1 + (group - 1) % kIpv4Groups), port_};
+  os::UdpAddress address{.port = port_, .ipv6 = kIpv6Groups, .scope = interface_};
+  const std::uint32_t big_endian = htonl(group);
+  std::memcpy(address.ipv6->data() + 12, &big_endian, sizeof big_endian);
+  return address;
+}
+
+bool MulticastSocket::change(const Holder& holder, int option, const os::UdpAddress& group) const {
+  group_req request{interface_, {}};
+  const os::SocketAddress address(group, ipv6_);
+  std::memcpy(&request.gr_group, address.get(), address.size());
+  return ::setsockopt(holder.socket.get(), ipv6_ ? IPPROTO_IPV6 : IPPROTO_IP, option, &request,
+                      sizeof request) == 0;
+}
+
+bool MulticastSocket::join(const os::UdpAddress& group) {
+  auto holder =
+      std::ranges::find_if(holders_, [](const Holder& h) { return h.groups.size() < kGroupsPerSocket; });
+  if (holder == holders_.end()) {
+    os::Descriptor socket(::socket(ipv6_ ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    if (!socket) return false;
+    holder = holders_.insert(holder, {std::move(socket), {}});
+  }
+  if (!change(*holder, MCAST_JOIN_GROUP, group)) return false;
+  holder->groups.insert(group);
+  return true;
+}
+
+bool MulticastSocket::set_groups(std::span<const hal::GroupId> groups) {
+  std::set<os::UdpAddress> missing;
+  for (const hal::GroupId group : groups) missing.insert(address_of(group));
+  for (Holder& holder : holders_) {
+    std::erase_if(holder.groups, [&](const os::UdpAddress& group) {
+      if (missing.erase(group) > 0) return false;
+      change(holder, MCAST_LEAVE_GROUP, group);
+      return true;
+    });
+  }
+  bool joined = true;
+  for (const os::UdpAddress& group : missing) joined &= join(group);
+  return joined;
+}
+
+}  // namespace canopy::daemon

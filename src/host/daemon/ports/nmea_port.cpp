@@ -1,0 +1,132 @@
+#include "daemon/ports/nmea_port.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "client/json.h"
+#include "client/sequencer.h"
+#include "daemon/ports/poller.h"
+#include "formats/nmea.h"
+
+namespace canopy::daemon {
+namespace {
+
+constexpr std::size_t kMaxMessageBytes = 64 << 10;
+
+// Above all the lock on the data folder, which must end with the daemon.
+void close_all_but(int first, int second) {
+  const auto [low, high] = std::minmax({static_cast<unsigned>(first), static_cast<unsigned>(second)});
+  if (low > 0) ::close_range(0, low - 1, 0);
+  ::close_range(low + 1, high - 1, 0);
+  ::close_range(high + 1, ~0U, 0);
+}
+
+std::string sentences(const hal::Output& output) {
+  std::string text;
+  formats::append_nmea(text, output);
+  return text;
+}
+
+// A client of the daemon, which writes NMEA.
+class Relay {
+ public:
+  Relay(Broadcaster& port, const os::Descriptor& daemon)
+      : port_(port), daemon_(daemon), sequencer_(client::kAnyDevice, [this](const auto& o) { write(o); }) {
+    poller_.watch(port.fd(), [this] { port_.accept(); });
+    poller_.watch(daemon.get(), [this] { read(); });
+  }
+
+  // False once the daemon has ended.
+  bool turn() {
+    poller_.wait_until(sequencer_.next_deadline_ns().value_or(os::monotonic_ns() + kNsPerSecond));
+    sequencer_.advance(os::monotonic_ns());
+    const std::optional<std::int64_t> next_ns = sequencer_.next_deadline_ns();
+    if (ended_ && next_ns) sequencer_.advance(*next_ns);
+    if (!invalid_.empty()) port_.send(std::exchange(invalid_, {}));
+    return !ended_;
+  }
+
+ private:
+  void read() {
+    const ssize_t size = ::recv(daemon_.get(), message_.data(), message_.size(), 0);
+    ended_ = size == 0 || (size < 0 && errno != EAGAIN && errno != EINTR);
+    if (size <= 0) return;
+    try {
+      const client::Line line = client::parse_json({message_.data(), static_cast<std::size_t>(size)});
+      due_ns_ = line.due_monotonic_ns.value_or(0);
+      sequencer_.receive(line.output, due_ns_, os::monotonic_ns());
+    } catch (const InputError&) {
+      // As for any client, the epoch of a line that cannot be read is missed.
+    }
+  }
+
+  void write(const hal::Output& output) {
+    if (output.status != hal::Status::kFix) {
+      // Of a run of missed epochs only the last goes out, since a reader sets its clock by them.
+      invalid_ = sentences(output);
+      return;
+    }
+    invalid_.clear();
+    port_.send_by(due_ns_, sentences(output),
+                  sentences(hal::missed(output.device, output.epoch, hal::Reason::kLate)));
+  }
+
+  Broadcaster& port_;
+  const os::Descriptor& daemon_;
+  Poller poller_;
+  client::Sequencer sequencer_;
+  std::vector<char> message_ = std::vector<char>(kMaxMessageBytes);
+  std::int64_t due_ns_ = 0;
+  std::string invalid_;
+  bool ended_ = false;
+};
+
+}  // namespace
+
+NmeaPort::NmeaPort(const os::Endpoint& endpoint)
+    : shared_(os::memory_file("canopy-nmea", sizeof(Shared)), sizeof(Shared)) {
+  Broadcaster port(endpoint);
+  std::array<int, 2> ends{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    os::fail("cannot open the NMEA port");
+  }
+  channel_ = os::Descriptor(ends[0]);
+  const os::Descriptor far_end(ends[1]);
+  process_ = ::fork();
+  if (process_ < 0) os::fail("cannot start the NMEA port's process");
+  if (process_ == 0) serve(port, far_end);
+}
+
+NmeaPort::~NmeaPort() {
+  channel_ = {};
+  ::kill(process_, SIGCONT);
+  ::waitpid(process_, nullptr, 0);
+}
+
+void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
+  // Out of the daemon's process group, which a terminal's Ctrl-Z pauses as one.
+  ::setsid();
+  ::prctl(PR_SET_NAME, "canopy-nmea");
+  close_all_but(port.fd(), daemon.get());
+  try {
+    for (Relay relay(port, daemon); relay.turn();) {
+      shared().connected = port.counts().connected;
+      shared().dropped = port.counts().dropped;
+    }
+  } catch (const std::exception&) {
+    ::_exit(1);
+  }
+  ::_exit(0);
+}
+
+void NmeaPort::forward(std::string_view json_line) {
+  if (::send(channel_.get(), json_line.data(), json_line.size(), MSG_NOSIGNAL) >= 0) return;
+  if (errno == EPIPE || errno == ECONNRESET) throw std::runtime_error("the NMEA port's process has ended");
+}
+
+ClientCounts NmeaPort::counts() const { return {shared().connected, shared().dropped}; }
+
+}  // namespace canopy::daemon

@@ -1,0 +1,41 @@
+// The NMEA port. A process of its own serves it: NMEA carries no deadline, so its readers keep the last
+// position until they are told otherwise, and a daemon that is paused or killed can tell them nothing.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "daemon/ports/broadcaster.h"
+
+namespace canopy::daemon {
+
+class NmeaPort {
+ public:
+  // It forks, so call it before any thread starts. Throws InputError.
+  explicit NmeaPort(const os::Endpoint& endpoint);
+  NmeaPort(const NmeaPort&) = delete;
+  NmeaPort& operator=(const NmeaPort&) = delete;
+  // The readers are told that the next epoch has no fix, as they are if this process dies.
+  ~NmeaPort();
+
+  // One line as the JSON port sends it, with its deadline. Never waits. Throws if the port's process has
+  // ended.
+  void forward(std::string_view json_line);
+  ClientCounts counts() const;
+
+ private:
+  struct Shared {
+    std::atomic<std::uint64_t> connected;
+    std::atomic<std::uint64_t> dropped;
+  };
+
+  [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon);
+  Shared& shared() const { return *static_cast<Shared*>(shared_.data()); }
+
+  os::SharedMapping shared_;
+  os::Descriptor channel_;
+  pid_t process_ = 0;
+};
+
+}  // namespace canopy::daemon

@@ -1,0 +1,41 @@
+// Answers GET /status and GET /metrics between the device's steps. It never waits for a client.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+
+#include "daemon/ports/poller.h"
+#include "daemon/status.h"
+#include "os/socket.h"
+
+namespace canopy::daemon {
+
+class StatusPort {
+ public:
+  // Throws InputError.
+  StatusPort(const os::Endpoint& endpoint, Poller& poller, std::function<Status()> status);
+  StatusPort(const StatusPort&) = delete;
+  StatusPort& operator=(const StatusPort&) = delete;
+
+ private:
+  struct Visit {
+    os::Descriptor socket;
+    std::string request;
+  };
+
+  void accept();
+  void read(int fd);
+  std::string answer(std::string_view request) const;
+
+  os::Descriptor listener_;
+  Poller& poller_;
+  std::function<Status()> status_;
+  std::deque<Visit> visits_;  // oldest first
+};
+
+// Where the daemon that holds a data folder answers, with no port to configure. Throws InputError.
+os::Endpoint status_endpoint(const std::filesystem::path& folder);
+// That daemon's status_json. Throws InputError if none runs, or it does not answer.
+std::string fetch_status(const std::filesystem::path& folder);
+
+}  // namespace canopy::daemon

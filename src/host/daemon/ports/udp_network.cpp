@@ -1,0 +1,105 @@
+#include "daemon/ports/udp_network.h"
+
+#include <bit>
+
+namespace canopy::daemon {
+namespace {
+
+// Of empty or oversized datagrams, in one call of receive().
+constexpr int kMostBatchesSkipped = 4;
+
+}  // namespace
+
+UdpNetwork::Incoming::Incoming() {
+  for (std::size_t k = 0; k < kCapacity; ++k) {
+    pieces[k] = {bytes[k].data(), bytes[k].size()};
+    headers[k].msg_hdr.msg_iov = &pieces[k];
+    headers[k].msg_hdr.msg_iovlen = 1;
+  }
+}
+
+UdpNetwork::UdpNetwork(const os::UdpAddress& local, Radio radio, const MulticastSettings& multicast)
+    : ipv6_(local.ipv6.has_value()),
+      air_mbit_s_(multicast.air_mbit_s),
+      socket_(os::bind_udp(local)),
+      radio_(std::move(radio)) {
+  if (!multicast.interface.empty()) multicast_.emplace(multicast, ipv6_);
+}
+
+hal::LinkOffer UdpNetwork::offer() {
+  hal::LinkOffer offer = radio_.link ? radio_.link().offer : hal::LinkOffer{};
+  if (multicast_) offer.multicast = offer.needs_discovery = true;
+  if (air_mbit_s_ > 0) offer.air_mbit_s = air_mbit_s_;
+  if (ipv6_) offer.header_bytes = hal::kIpv6UdpHeaderBytes;
+  return offer;
+}
+
+void UdpNetwork::queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram) {
+  if (datagram.size() > hal::kMaxDatagramBytes) return;
+  out_bytes_.insert(out_bytes_.end(), prefix.begin(), prefix.end());
+  out_bytes_.insert(out_bytes_.end(), datagram.begin(), datagram.end());
+  out_.push_back({os::SocketAddress(to, ipv6_), out_bytes_.size()});
+}
+
+void UdpNetwork::send(DeviceId to, ByteView datagram) {
+  if (const std::optional<os::UdpAddress> address = radio_.address_of(to)) queue(*address, {}, datagram);
+}
+
+void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {
+  if (multicast_) {
+    const os::SocketAddress to(multicast_->address_of(group), ipv6_);
+    if (::sendto(multicast_->descriptor().get(), datagram.data(), datagram.size(), 0, to.get(), to.size()) <
+        0) {
+      ++send_errors_;
+    }
+  } else if (radio_.link) {
+    queue(radio_.link().address, std::bit_cast<std::array<std::uint8_t, sizeof group>>(group), datagram);
+  }
+}
+
+void UdpNetwork::set_groups(std::span<const hal::GroupId> groups) {
+  if (multicast_) {
+    if (!multicast_->set_groups(groups)) ++send_errors_;
+  } else if (radio_.set_groups) {
+    radio_.set_groups(groups);
+  }
+}
+
+// The kernel stops at a datagram that it cannot send, which must not cost the other peers theirs.
+void UdpNetwork::flush() {
+  if (out_.empty()) return;
+  std::vector<iovec> pieces(out_.size());
+  std::vector<mmsghdr> headers(out_.size());
+  for (std::size_t k = 0, begin = 0; k < out_.size(); begin = out_[k++].end) {
+    pieces[k] = {out_bytes_.data() + begin, out_[k].end - begin};
+    headers[k].msg_hdr = {out_[k].to.get(), out_[k].to.size(), &pieces[k], 1, nullptr, 0, 0};
+  }
+  for (std::size_t next = 0; next < headers.size();) {
+    const int sent = ::sendmmsg(socket_.get(), &headers[next], headers.size() - next, 0);
+    if (sent <= 0) ++send_errors_;
+    next += std::max(sent, 1);
+  }
+  out_.clear();
+  out_bytes_.clear();
+}
+
+ByteView UdpNetwork::receive() {
+  const std::size_t sockets = multicast_ ? 2 : 1;
+  for (int reads = 0;; ++reads) {
+    while (next_in_ < in_.size) {
+      const std::size_t k = next_in_++;
+      const mmsghdr& header = in_.headers[k];
+      const bool whole = (header.msg_hdr.msg_flags & MSG_TRUNC) == 0;
+      if (whole && header.msg_len > 0) return {in_.bytes[k].data(), header.msg_len};
+    }
+    if (drained_ == sockets || reads == kMostBatchesSkipped) break;
+    const os::Descriptor& socket = multicast_ && drained_ == 0 ? multicast_->descriptor() : socket_;
+    in_.size = std::max(::recvmmsg(socket.get(), in_.headers.data(), Incoming::kCapacity, 0, nullptr), 0);
+    next_in_ = 0;
+    if (in_.size < Incoming::kCapacity) ++drained_;
+  }
+  drained_ = 0;
+  return {};
+}
+
+}  // namespace canopy::daemon

@@ -1,0 +1,169 @@
+#include "daemon/status.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/diagnosis.h"
+#include "daemon/version.h"
+#include "gnss/signal.h"
+
+namespace canopy::daemon {
+namespace {
+
+constexpr double kSilentAfterS = 1.5;
+constexpr double kStaleAfterS = 2.5;
+
+// A name that ends in _total is a counter.
+struct Figure {
+  std::string_view name;
+  nlohmann::json value;
+  std::string_view help;
+};
+
+double rounded(double value) { return std::round(value * 1000) / 1000; }
+
+std::vector<Figure> figures(const Status& status) {
+  const device::Health& health = status.health;
+  const bool has_fix = why_no_fix(status) == hal::Reason::kNone;
+  std::vector<Figure> list{
+      {"has_fix", has_fix ? 1 : 0, "1 if the latest epoch had a fix"},
+      {"neighbours", health.neighbours, "Devices in link range"},
+      {"peers", health.peers, "Peers in the latest sum"},
+      {"satellites", health.satellites, "Satellites in the latest sum"},
+      {"sample_age_seconds", rounded(status.inputs.sample_age_s), "Age of the newest sample"},
+      {"samples_lost_seconds_total", static_cast<double>(status.inputs.lost_sample_ms) / 1000,
+       "Signal that the front end lost"},
+      {"rangings_total", status.inputs.rangings, "Ranging results that arrived"},
+      {"ranging_has_timestamps", health.ranging == relative_nav::RangingState::kTimestamps ? 1 : 0,
+       "1 if ranging gives the peers' clocks as well as their distances"},
+      {"log_failing", status.log_failing ? 1 : 0, "1 if the log's latest write or sync failed"},
+      {"clients", status.clients, "Connected readers of outputs"},
+      {"clients_dropped_total", status.clients_dropped, "Readers disconnected for falling behind"},
+      {"fixes_total", health.fixes, "Epochs with a fix"},
+      {"no_fixes_total", health.no_fixes, "Epochs with too little evidence"},
+      {"missed_total", health.missed, "Epochs whose deadline passed"},
+      {"grids_published_total", health.grids_published, "Grids logged and sent"},
+      {"grids_withheld_total", health.grids_withheld, "Grids not sent because the log was slow or failed"},
+      {"grids_late_total", health.grids_late, "Peers' grids that came after their epoch"},
+      {"grids_gated_total", health.grids_gated, "Peers' grids left out as inconsistent"},
+      {"sent_total", health.link.sent, "Datagrams sent"},
+      {"send_errors_total", status.send_errors, "Datagrams that the kernel refused to send"},
+      {"accepted_total", health.link.accepted, "Datagrams accepted"},
+      {"unauthentic_total", health.link.unauthentic,
+       "Datagrams dropped as forged, or sealed with another key"},
+      {"uncertified_total", health.link.uncertified, "Datagrams dropped as from a device that is no member"},
+      {"repeated_total", health.link.repeated, "Datagrams dropped as seen before"},
+      {"stale_total", health.link.stale, "Datagrams dropped as old"},
+      {"over_limit_total", health.link.over_limit, "Datagrams dropped as past their sender's limit"}};
+  if (const auto left_s = status.inputs.ephemeris_left_s) {
+    list.push_back(
+        {"ephemeris_left_seconds", std::lround(*left_s), "Until half of the satellites have no ephemeris"});
+  }
+  if (const auto error_s = status.inputs.time_error_s) {
+    list.push_back({"time_error_seconds", rounded(*error_s), "The assistance's time less the signal's"});
+  }
+  if (status.last) list.push_back({"epoch", status.last->epoch, "The latest output's epoch"});
+  if (status.last && has_fix) {
+    list.push_back(
+        {"bound_h_meters", std::ceil(status.last->bound_h_m * 100) / 100, "Horizontal error bound"});
+    list.push_back(
+        {"confidence", rounded(status.last->confidence), "Probability of a horizontal error within 15 m"});
+  }
+  return list;
+}
+
+const ProblemText& text_of(Problem problem) { return problem_texts()[static_cast<std::size_t>(problem)]; }
+
+std::string hint(const Status& status) {
+  std::vector<std::string_view> sentences;
+  for (const Problem problem : status.problems) sentences.push_back(text_of(problem).sentence);
+  return fmt::format("{}", fmt::join(sentences, "; "));
+}
+
+std::string letter(gnss::System system) { return {gnss::signal_of(system).letter}; }
+
+int satellites_used(const Status& status, gnss::System system) {
+  return status.last && why_no_fix(status) == hal::Reason::kNone
+             ? status.last->satellites[gnss::index_of(system)]
+             : 0;
+}
+
+std::string heading(std::string_view name, std::string_view help) {
+  return fmt::format("# HELP canopy_{0} {1}\n# TYPE canopy_{0} {2}\n", name, help,
+                     name.ends_with("_total") ? "counter" : "gauge");
+}
+
+}  // namespace
+
+LastOutput last_output(const hal::Output& output, LocalNs due) {
+  LastOutput last{output.epoch, due, output.reason_code, output.fix.bound_h_m, output.fix.confidence};
+  if (output.status != hal::Status::kFix && last.reason == hal::Reason::kNone)
+    last.reason = hal::Reason::kUnknown;
+  for (const hal::SatelliteReading& satellite : output.fix.satellites)
+    ++last.satellites[gnss::index_of(satellite.system)];
+  return last;
+}
+
+hal::Reason why_no_fix(const Status& status) {
+  if (status.inputs.sample_age_s > kSilentAfterS) return hal::Reason::kNoSamples;
+  if (status.last && status.output_age_s < kStaleAfterS) return status.last->reason;
+  // A device gives no output for an epoch that it cannot name.
+  return status.health.reason_code == hal::Reason::kNone ? hal::Reason::kSearching
+                                                         : status.health.reason_code;
+}
+
+std::string status_summary(const Status& status) {
+  const hal::Reason reason = why_no_fix(status);
+  const std::string state = reason != hal::Reason::kNone
+                                ? fmt::format("no fix: {}", hal::reason_sentence(reason))
+                            : status.health.peers > 0 ? "fixing with peers"
+                                                      : "fixing alone";
+  return status.problems.empty() ? state : state + "; " + hint(status);
+}
+
+std::string status_json(const Status& status) {
+  const hal::Reason reason = why_no_fix(status);
+  nlohmann::ordered_json json{{"device", std::to_string(status.device)},
+                              {"version", built_version()},
+                              {"state", status.health.state},
+                              {"reason", hal::reason_sentence(reason)},
+                              {"reason_code", hal::reason_code(reason)},
+                              {"hint", hint(status)},
+                              {"problems", nlohmann::json::array()}};
+  for (const Problem problem : status.problems) json["problems"].push_back(text_of(problem).code);
+  for (const gnss::System system : gnss::kSystems) {
+    if (status.systems.contains(system))
+      json["system_satellites"][letter(system)] = satellites_used(status, system);
+  }
+  for (const Figure& figure : figures(status)) json[std::string(figure.name)] = figure.value;
+  return json.dump() + "\n";
+}
+
+// No label needs escaping: the sentences of reasons and problems hold no quote, backslash or newline.
+std::string status_metrics(const Status& status) {
+  const hal::Reason reason = why_no_fix(status);
+  std::string text = heading("info", "The device's state, and why it has no fix");
+  text += fmt::format(
+      R"(canopy_info{{device="{}",version="{}",state="{}",reason_code="{}",reason="{}",hint="{}"}} 1)",
+      status.device, built_version(), status.health.state, hal::reason_code(reason),
+      hal::reason_sentence(reason), hint(status));
+  text += "\n" + heading("problem", "1 while this cause of missing or poor fixes is present");
+  for (const ProblemText& known : problem_texts()) {
+    text += fmt::format("canopy_problem{{cause=\"{}\"}} {}\n", known.code,
+                        std::ranges::count(status.problems, known.problem));
+  }
+  text += heading("system_satellites", "Satellites in the latest fix, for each system in use");
+  for (const gnss::System system : gnss::kSystems) {
+    if (!status.systems.contains(system)) continue;
+    text += fmt::format("canopy_system_satellites{{system=\"{}\"}} {}\n", letter(system),
+                        satellites_used(status, system));
+  }
+  for (const Figure& figure : figures(status)) {
+    text +=
+        heading(figure.name, figure.help) + fmt::format("canopy_{} {}\n", figure.name, figure.value.dump());
+  }
+  return text;
+}
+
+}  // namespace canopy::daemon

@@ -1,0 +1,1 @@
+canopy_library(acquisition canopy_fusion)

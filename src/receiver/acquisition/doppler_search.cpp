@@ -1,0 +1,166 @@
+#include "acquisition/doppler_search.h"
+
+#include "acquisition/collective.h"
+#include "correlation/shape.h"
+
+namespace canopy::device {
+namespace {
+
+// Each replica's four quarters are summed at four frequencies, which lose 1 dB at the ends.
+constexpr double kBinHz = 35;
+constexpr int kBinsPerReplica = hal::kQuarters;
+// The blocks that one search correlates: about three times an ordinary epoch's.
+constexpr double kMostBlocks = 3500;
+
+constexpr double kVelocityStepMS = 3;
+// The change may have come this much earlier or later than was thought, in these steps.
+constexpr double kTimeStepS = 0.5;
+constexpr int kTimeSteps = 4;
+// Tracking itself pulls in a smaller change.
+constexpr double kLeastChangeMS = 5;
+// Noise passes these in about one search of 1,000: there are some 5,000 independent cells, or 70.
+constexpr double kVelocitySigmas = 5.1;
+constexpr double kCarrierSigmas = 4.2;
+
+const auto& quarter_phasors() {
+  static const auto phasors = [] {
+    Eigen::Matrix<std::complex<float>, hal::kQuarters, kBinsPerReplica> result;
+    for (int q = 0; q < hal::kQuarters; ++q) {
+      for (int bin = 0; bin < kBinsPerReplica; ++bin) {
+        const double hz = (bin - (kBinsPerReplica - 1) / 2.0) * kBinHz;
+        result(q, bin) = std::polar(0.5, -2 * kPi * hz * q * hal::kMsPerQuarter * 1e-3);
+      }
+    }
+    return result;
+  }();
+  return phasors;
+}
+
+}  // namespace
+
+DopplerSearch DopplerSearch::for_velocity(const Reference& reference, const Sky& sky, double since_s,
+                                          double to_s) {
+  return {reference, sky, since_s, to_s, true};
+}
+
+DopplerSearch DopplerSearch::for_carrier(const Reference& reference, const Sky& sky, double to_s) {
+  return {reference, sky, 0, to_s, false};
+}
+
+DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s,
+                             bool for_velocity)
+    : reference_(reference), since_s_(since_s), for_velocity_(for_velocity) {
+  double frequencies = 0;
+  for (const Satellite& satellite : sky) {
+    if (satellite.id.system != gnss::System::kGps) break;
+    Channel& channel = channels_.emplace_back();
+    channel.hz_per_m_s = satellite.direction.head<2>() / gnss::kWavelengthM;
+    const double reach_hz =
+        for_velocity ? channel.hz_per_m_s.norm() * kMostVelocityStepMS : kMostCarrierOffsetHz;
+    channel.reach_bins = static_cast<int>(std::ceil(reach_hz / kBinHz / 2 + 0.25)) * 2;
+    channel.power.setZero(hal::kTaps, 2L * channel.reach_bins);
+    frequencies += 2.0 * channel.reach_bins / kBinsPerReplica;
+  }
+  const double span_s = std::min(to_s, (kMostBlocks / frequencies + 1) * gnss::kBitS);
+  for (std::size_t s = 0; s < channels_.size(); ++s) {
+    Channel& channel = channels_[s];
+    for (const BitBlock& block : bit_blocks(sky[s], reference, (to_s - span_s) / 2, (to_s + span_s) / 2)) {
+      const double moving_s =
+          for_velocity ? since_s + reference.since_middle_s(hal::time_of_sample(block.replica.first_sample))
+                       : 0;
+      for (int bin = -channel.reach_bins; bin < channel.reach_bins; bin += kBinsPerReplica) {
+        // A satellite that has been approached for so long is that much earlier.
+        const double hz = (bin + kBinsPerReplica / 2.0) * kBinHz;
+        hal::Replica& replica = channel.replicas.emplace_back(block.replica);
+        replica.doppler_hz += hz;
+        const double chips = replica.code_phase_chips + hz * moving_s * gnss::kWavelengthM / gnss::kChipM;
+        replica.code_phase_chips = chips - std::floor(chips / gnss::kCodeChips) * gnss::kCodeChips;
+      }
+    }
+  }
+}
+
+void DopplerSearch::advance(hal::Correlator& correlator) {
+  using Cells = Eigen::Matrix<std::complex<float>, hal::kTaps, hal::kQuarters>;
+  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  std::vector<hal::BlockGrid> grids;
+  for (Channel& channel : channels_) {
+    const std::size_t from = channel.done;
+    while (channel.done < channel.replicas.size() &&
+           channel.replicas[channel.done].first_sample <= last_start)
+      ++channel.done;
+    if (channel.done == from) continue;
+    grids.assign(channel.done - from, {});
+    correlator.correlate(std::span(channel.replicas).subspan(from, grids.size()), grids);
+    for (std::size_t r = 0; r < grids.size(); ++r) {
+      const auto first_bin = static_cast<Eigen::Index>((from + r) * kBinsPerReplica) % channel.power.cols();
+      const float fill = Eigen::Map<const Eigen::Array4f>(grids[r].fill.data()).mean();
+      const Eigen::Map<const Cells> cells(grids[r].cells[0].data());
+      channel.power.middleCols<kBinsPerReplica>(first_bin) +=
+          cells.lazyProduct(quarter_phasors()).array().abs2() - fill;
+      if (first_bin == 0) channel.looks += fill * fill;
+    }
+  }
+}
+
+double DopplerSearch::Channel::sigmas(double hz, int tap) const {
+  const double place = hz / kBinHz + reach_bins - 0.5;
+  const auto bin = static_cast<Eigen::Index>(std::floor(place));
+  if (looks == 0 || bin < 0 || bin + 1 >= power.cols() || tap < 0 || tap >= hal::kTaps) return 0;
+  // Neighbouring bins share little noise, so a blend of two is scaled back to unit variance.
+  const double upper = place - static_cast<double>(bin);
+  const double blend = (1 - upper) * power(tap, bin) + upper * power(tap, bin + 1);
+  return compressed_score(static_cast<float>(blend / std::sqrt(looks * (1 - 1.7 * upper * (1 - upper)))));
+}
+
+double DopplerSearch::total_sigmas(double sum) const {
+  double looks = 0;
+  for (const Channel& channel : channels_) looks += channel.looks;
+  return looks > 0 ? gaussian_sigmas(sum / std::sqrt(static_cast<double>(channels_.size())), looks) : 0;
+}
+
+std::optional<Reference> DopplerSearch::moved_reference() const {
+  if (!for_velocity_) return std::nullopt;
+  constexpr auto kSteps = static_cast<int>(kMostVelocityStepMS / kVelocityStepMS);
+  double best = 0;
+  Vec2 best_m_s = Vec2::Zero();
+  double best_s = 0;
+  for (int east = -kSteps; east <= kSteps; ++east) {
+    for (int north = -kSteps; north <= kSteps; ++north) {
+      const Vec2 change_m_s = kVelocityStepMS * Vec2(east, north);
+      if (change_m_s.norm() > kMostVelocityStepMS) continue;
+      for (int time = 0; time <= 2 * kTimeSteps; ++time) {
+        const double more_s =
+            (time % 2 == 0 ? time / 2 : -(time + 1) / 2) * kTimeStepS;  // NOLINT(bugprone-integer-division)
+        double sum = 0;
+        for (const Channel& channel : channels_) {
+          const double hz = channel.hz_per_m_s.dot(change_m_s);
+          sum += channel.sigmas(
+              hz, hal::kPromptTap + static_cast<int>(std::lrint(hz * more_s * gnss::kWavelengthM / kTapM)));
+        }
+        if (sum > best) std::tie(best, best_m_s, best_s) = std::tuple(sum, change_m_s, since_s_ + more_s);
+      }
+    }
+  }
+  if (total_sigmas(best) < kVelocitySigmas || best_m_s.norm() < kLeastChangeMS) return std::nullopt;
+  Reference result = reference_.moved({best_m_s.x() * best_s, best_m_s.y() * best_s, 0});
+  result.velocity_m_s += best_m_s;
+  return result;
+}
+
+std::optional<double> DopplerSearch::carrier_offset_hz() const {
+  if (for_velocity_) return std::nullopt;
+  constexpr double kStepHz = kBinHz / 4;
+  constexpr auto kSteps = static_cast<int>(kMostCarrierOffsetHz / kStepHz);
+  double best = 0;
+  double best_hz = 0;
+  for (int step = -kSteps; step <= kSteps; ++step) {
+    double sum = 0;
+    for (const Channel& channel : channels_) sum += channel.sigmas(step * kStepHz, hal::kPromptTap);
+    if (sum > best) std::tie(best, best_hz) = std::tuple(sum, step * kStepHz);
+  }
+  if (total_sigmas(best) < kCarrierSigmas) return std::nullopt;
+  return reference_.carrier_offset_hz + best_hz;
+}
+
+}  // namespace canopy::device

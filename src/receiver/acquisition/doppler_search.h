@@ -1,0 +1,51 @@
+// Finds a signal whose code phase is known and whose frequency is not: after a sudden change of velocity, or
+// behind a tuner whose carrier is off its sample clock.
+#pragma once
+
+#include <optional>
+
+#include "correlation/sky.h"
+
+namespace canopy::device {
+
+// The largest change of velocity in the envelope, with a margin, and the largest offset of a tuner.
+inline constexpr double kMostVelocityStepMS = 105;
+inline constexpr double kMostCarrierOffsetHz = 1200;
+
+class DopplerSearch {
+ public:
+  // For a velocity that changed about `since_s` before the reference's middle.
+  static DopplerSearch for_velocity(const Reference& reference, const Sky& sky, double since_s, double to_s);
+  static DopplerSearch for_carrier(const Reference& reference, const Sky& sky, double to_s);
+
+  // Correlates the blocks whose samples have arrived.
+  void advance(hal::Correlator& correlator);
+
+  // The reference with the velocity and place that the signal shows, if they are new.
+  std::optional<Reference> moved_reference() const;
+  // The carrier offset that the signal shows, unless there is no signal.
+  std::optional<double> carrier_offset_hz() const;
+
+ private:
+  // One GPS satellite's power in each bin of frequency and at each tap.
+  struct Channel {
+    Vec2 hz_per_m_s;
+    int reach_bins = 0;
+    std::vector<hal::Replica> replicas;  // each block at each coarse frequency, in order of time
+    std::size_t done = 0;
+    Eigen::ArrayXXf power;
+    float looks = 0;
+
+    double sigmas(double hz, int tap) const;
+  };
+
+  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s, bool for_velocity);
+  double total_sigmas(double sum) const;
+
+  Reference reference_;
+  double since_s_;
+  bool for_velocity_;
+  std::vector<Channel> channels_;
+};
+
+}  // namespace canopy::device

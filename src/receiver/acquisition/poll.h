@@ -1,0 +1,45 @@
+// The pooled cold start. No device's best cells mean anything alone, but the right cell is among them a
+// little more often than any other, and a cluster's ballots show which that is.
+#pragma once
+
+#include <deque>
+
+#include "acquisition/search.h"
+#include "relative_nav/neighbourhood.h"
+
+namespace canopy::device {
+
+Bytes encode_ballot(const Ballot& ballot);
+std::optional<Ballot> decode_ballot(ByteView payload);
+
+class Poll {
+ public:
+  // Starts the next epoch. `free` is this device's assisted place, on a clock that has run on without a step
+  // since the last call.
+  void begin(const Reference& free);
+  // `relative` is the sender's, solved for the local time `instant`.
+  void add(const Ballot& ballot, const relative_nav::Relative& relative, LocalNs instant);
+  // The reference that more votes agree on than chance allows. Those votes are spent.
+  std::optional<Reference> winner();
+  void clear() { votes_.clear(); }
+
+ private:
+  // A correction to the free reference, carried forward to the present epoch.
+  struct Vote {
+    Epoch cast;
+    float east_m;
+    float north_m;
+    float clock_m;
+    float oscillator_hz;
+    float edge_rad;
+  };
+  struct Tally;
+
+  Tally tally_around(const Vote& centre) const;
+  std::vector<Vote> crowded_cells() const;
+
+  Reference free_;
+  std::deque<Vote> votes_;  // oldest first
+};
+
+}  // namespace canopy::device

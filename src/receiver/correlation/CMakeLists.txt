@@ -1,0 +1,1 @@
+canopy_library(correlation canopy_hal)

@@ -1,0 +1,70 @@
+// A grid: one device's correlation slices for one epoch, as it is logged and shared.
+#pragma once
+
+#include <optional>
+
+#include "correlation/reference.h"
+#include "correlation/shape.h"
+#include "correlation/time_vote.h"
+#include "hal/output.h"
+
+namespace canopy::device {
+
+// The time between the halves of a block, whose phase difference measures Doppler.
+inline constexpr double kHalfBlockS = gnss::kBitS / 2;
+
+// The product of a pilot's neighbouring blocks has twice the size and twice the phase of a GPS turn, so this
+// many times its imaginary part.
+inline constexpr float kPilotTurnGain = 4;
+
+// One satellite's power around the expected peak.
+struct Slice {
+  gnss::SatelliteId id;
+  Taps taps = Taps::Zero();  // a pilot has only the middle hal::kPilotTaps
+  // The Doppler axis at the middle tap: twice the mean of conj(first half) * second half. Its real and
+  // imaginary parts are the contrasts between cells 50 Hz apart, and its phase turns with the frequency
+  // offset. A pilot has the same, measured between neighbouring blocks.
+  std::complex<float> turn;
+  float level = 0;  // the power expected from earlier epochs, so a weight that this epoch's noise cannot bias
+  float step = 0;   // of the quantiser; set by decoding
+  // Noise alone has a variance of 1 / looks at each tap. Beside a peak of power p, the variance of the slope
+  // is 1 + gain * p times what it is without. Both rise when a pilot's blocks are integrated together.
+  float looks = 0;
+  float gain = 1;
+  float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
+};
+
+// How far the sender trusts its reference.
+enum class Standing : std::uint8_t {
+  kFollowing,  // coasted, or taken from a peer and not yet confirmed
+  kFound,      // its own search or signal says so
+  kConfirmed,  // the last epoch's signal was there, from enough devices
+};
+
+struct Grid {
+  Reference reference;
+  Standing standing = Standing::kFollowing;
+  TimeVote time;
+  double looks = 0;                     // the number of 20 ms blocks in each cell
+  std::vector<Slice> slices;            // in order of id
+  hal::Band band = hal::Band::kNarrow;  // of the pilots
+};
+
+struct NamedGrid {
+  hal::GridId id;
+  Grid grid;
+  double loudness = 0;
+  // Its sender could not name the epoch, so it is in no log. It may show where to look, but enters no fix.
+  bool provisional = false;
+};
+
+Bytes encode_grid(const Grid& grid);
+std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);
+
+gnss::SatelliteSet satellites_in(const Grid& grid);
+
+// A grid this many times louder than a sound one is taken to be under a repeater. That adds 20 dB, and sound
+// devices differ by a few dB.
+inline constexpr double kLoudRatio = 8;
+
+}  // namespace canopy::device

@@ -1,0 +1,232 @@
+#include "correlation/window.h"
+
+#include "base/statistics.h"
+
+namespace canopy::device {
+namespace {
+
+// Four quarters of unit noise add up to a block of unit noise.
+constexpr float kQuarterScale = 0.5F;
+// The number of epochs that a level remembers.
+constexpr double kLevelMemory = 6;
+// How much a satellite's power at one device differs from the device's typical power, as a share of that.
+constexpr double kLevelSpread = 0.7;
+// A level stays within this factor of the last epoch's power, and this much noise.
+constexpr double kMostLevelRatio = 3;
+constexpr double kLevelNoiseSigmas = 8;
+constexpr double kLeastLevel = 0.04;
+// The satellites that a fix needs.
+constexpr std::size_t kLeastSeen = 5;
+// The power of either pilot over that of a C/A code. BeiDou gives its pilot more of a weaker signal.
+constexpr double kPilotShare = 0.46;
+constexpr std::size_t kLeastBurstSatellites = 5;
+constexpr double kMainLobeHz = 48;
+constexpr std::size_t kLookoutBlocks = 3;
+// Noise passes this at some lag in one lookout of 10,000.
+constexpr float kLookoutNoise = 6.5;
+constexpr float kOutshoneRatio = 8;
+constexpr std::size_t kMostOutshone = 4;
+
+Block integrate(int bit, const hal::BlockGrid& grid) {
+  Block block;
+  block.bit = bit;
+  for (int q = 0; q < hal::kQuarters; ++q) {
+    block.fill += grid.fill[q] / hal::kQuarters;
+    block.quarters[q] = grid.cells[q][hal::kPromptTap] * kQuarterScale;
+    for (int k = 0; k < hal::kTaps; ++k) block.taps[k] += grid.cells[q][k] * kQuarterScale;
+  }
+  return block;
+}
+
+// With no data bits between them, whole blocks measure the Doppler four times as well as their halves.
+std::complex<float> pilot_turn(const Track& track) {
+  std::complex<float> sum;
+  float pairs = 0;
+  for (std::size_t b = 1; b < track.blocks.size(); ++b) {
+    sum += std::conj(track.blocks[b - 1].taps[hal::kPromptTap]) * track.blocks[b].taps[hal::kPromptTap];
+    pairs += track.blocks[b - 1].fill * track.blocks[b].fill;
+  }
+  return std::complex(sum.real() / 2, sum.imag() / kPilotTurnGain) / std::max(pairs, 1.0F);
+}
+
+}  // namespace
+
+Window::Window(const Reference& reference, const Sky& sky, double to_s) : reference_(reference) {
+  for (const Satellite& satellite : sky) {
+    const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, 0, to_s);
+    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
+    tracks_.push_back({satellite.id, {}});
+    tracks_.back().blocks.reserve(blocks.size());
+    std::vector<hal::Replica>& lookout = lookouts_.emplace_back();
+    if (gnss::signal_of(satellite.id).has_pilot()) continue;
+    for (std::size_t b = blocks.size() / 2; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b)
+      lookout.push_back(blocks[b].replica);
+  }
+  std::ranges::sort(pending_, {}, [](const Pending& p) { return p.block.replica.first_sample; });
+}
+
+// A C/A code has sidelobes 24 dB down at a quarter of its lags, and pooling lifts them as it does a signal.
+// But a peak that is strong enough to have such sidelobes shows in a few blocks, wherever it is.
+void Window::look_elsewhere(hal::Correlator& correlator, std::int64_t last_start) {
+  constexpr int kOwnLags = hal::kPromptTap / 2;
+  for (std::size_t t = 0; t < tracks_.size(); ++t) {
+    if (lookouts_[t].empty() || lookouts_[t].back().first_sample > last_start) continue;
+    hal::LagProfile profile{};
+    correlator.scan(lookouts_[t], profile);
+    const float highest =
+        Eigen::Map<Eigen::ArrayXf>(&profile[kOwnLags + 1], hal::kSamplesPerMs - 2 * kOwnLags - 1).maxCoeff() /
+        kLookoutBlocks;
+    tracks_[t].elsewhere = highest > kLookoutNoise ? highest : 0;
+    lookouts_[t].clear();
+  }
+}
+
+void Window::advance(hal::Correlator& correlator) {
+  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  look_elsewhere(correlator, last_start);
+  std::vector<hal::Replica> replicas;
+  for (std::size_t i = done_; i < pending_.size() && pending_[i].block.replica.first_sample <= last_start;
+       ++i) {
+    replicas.push_back(pending_[i].block.replica);
+  }
+  if (replicas.empty()) return;
+  for (Track& track : tracks_) {
+    if (gnss::signal_of(track.id).has_pilot()) track.band = correlator.capabilities().band;
+  }
+  std::vector<hal::BlockGrid> grids(replicas.size());
+  correlator.correlate(replicas, grids);
+  for (const hal::BlockGrid& grid : grids) {
+    const Pending& pending = pending_[done_++];
+    tracks_[pending.track].blocks.push_back(integrate(pending.block.bit, grid));
+  }
+}
+
+void Window::blank_bursts() {
+  constexpr double kBurstRatio = 2.5;
+  std::size_t length = tracks_.empty() ? 0 : tracks_.front().blocks.size();
+  for (const Track& track : tracks_) length = std::min(length, track.blocks.size());
+  std::vector<double> powers(length);  // of each block's typical satellite, or zero in a gap
+  std::vector<double> across;
+  for (std::size_t b = 0; b < length; ++b) {
+    across.clear();
+    for (const Track& track : tracks_) {
+      if (gnss::signal_of(track.id).has_pilot()) continue;
+      const Block& block = track.blocks[b];
+      float power = 0;
+      for (const std::complex<float>& tap : block.taps) power += std::norm(tap);
+      if (block.fill > 0.5F) across.push_back(power / block.fill);
+    }
+    if (across.size() >= kLeastBurstSatellites) powers[b] = typical_satellite(across);
+  }
+  across.clear();
+  std::ranges::copy_if(powers, std::back_inserter(across), [](double power) { return power > 0; });
+  const double limit = kBurstRatio * median(across);
+  for (std::size_t b = 0; b < length; ++b) {
+    if (!(powers[b] > limit)) continue;
+    // The satellites' blocks are staggered, and some have one more at the end.
+    for (Track& track : tracks_) {
+      const std::size_t end = b + 1 == length ? track.blocks.size() : b + 2;
+      for (std::size_t k = std::max<std::size_t>(b, 1) - 1; k < end; ++k) {
+        track.blocks[k] = {track.blocks[k].bit};
+      }
+    }
+  }
+}
+
+Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
+  Grid grid;
+  grid.reference = reference;
+  std::size_t outshone = 0;
+  for (const Track& track : tracks) {
+    Slice slice;
+    slice.id = track.id;
+    float looks = 0;
+    for (const Block& block : track.blocks) {
+      for (int k = 0; k < hal::kTaps; ++k) slice.taps[k] += std::norm(block.taps[k]) - block.fill;
+      slice.turn +=
+          2.0F * std::conj(block.quarters[0] + block.quarters[1]) * (block.quarters[2] + block.quarters[3]);
+      looks += block.fill * block.fill;
+    }
+    // On a Doppler sidelobe the power is still there, but the halves' phase reads a whole turn wrong.
+    if (looks < 1 || std::abs(common_offset_hz({&track, 1}).value_or(0)) > kMainLobeHz) continue;
+    slice.taps /= looks;
+    if (track.elsewhere > 0 && track.elsewhere > kOutshoneRatio * slice.taps.maxCoeff()) {
+      ++outshone;
+      continue;
+    }
+    slice.turn /= looks;
+    if (gnss::signal_of(track.id).has_pilot()) {
+      slice.turn = pilot_turn(track);
+      grid.band = track.band;
+    }
+    slice.looks = looks;
+    grid.looks += looks;
+    grid.slices.push_back(slice);
+  }
+  // The aim has missed a strong signal, and the other slices hold only its cross-correlation.
+  if (outshone >= kMostOutshone) grid.slices.clear();
+  if (!grid.slices.empty()) grid.looks /= static_cast<double>(grid.slices.size());
+  return grid;
+}
+
+std::optional<double> common_offset_hz(std::span<const Track> tracks) {
+  constexpr double kLeastSigmas = 4.5;
+  std::complex<double> sum;
+  double variance = 0;
+  for (const Track& track : tracks) {
+    for (const Block& block : track.blocks) {
+      for (int q = 1; q < hal::kQuarters; ++q) {
+        const std::complex<double> product = std::conj(block.quarters[q - 1]) * block.quarters[q];
+        sum += product;
+        variance += std::norm(product) / 2;
+      }
+    }
+  }
+  if (!(std::norm(sum) > square(kLeastSigmas) * variance)) return std::nullopt;
+  return std::arg(sum) / (2 * kPi * hal::kMsPerQuarter * 1e-3);
+}
+
+void Levels::learn(const Grid& grid) {
+  for (const Slice& slice : grid.slices) {
+    History& history = history_[slice.id.index()];
+    history.looks = slice.looks;
+    history.count = std::min(history.count + 1, kLevelMemory);
+    const double power = slice.taps[hal::kPromptTap];
+    history.power += (power - history.power) / history.count;
+    // A mean would remember a window or a repeater, at a hundred times the power, for half a minute.
+    const double noise = kLevelNoiseSigmas / std::sqrt(slice.looks);
+    history.power = std::clamp(history.power, (power - noise) / kMostLevelRatio - noise,
+                               kMostLevelRatio * std::max(power, 0.0) + noise);
+  }
+}
+
+void Levels::apply(Grid& grid) const {
+  // A pilot is about half as strong as a C/A code, and may have no history yet, so each is first referred to
+  // the power of a C/A code from the same satellite.
+  const auto share_of = [&](const Slice& slice) {
+    return gnss::signal_of(slice.id).has_pilot()
+               ? kPilotShare * shape_of(slice.id.system, grid.band).band_share()
+               : 1;
+  };
+  const bool any_history = std::ranges::any_of(
+      grid.slices, [&](const Slice& slice) { return history_[slice.id.index()].count > 0; });
+  std::vector<double> powers;
+  for (const Slice& slice : grid.slices) {
+    const History& history = history_[slice.id.index()];
+    if (history.count > 0 || !any_history || !gnss::signal_of(slice.id).has_pilot())
+      powers.push_back((history.count > 0 ? history.power : slice.taps[hal::kPromptTap]) / share_of(slice));
+  }
+  // Walls may hide over half the satellites.
+  const std::size_t place = std::max(powers.size() / 3, std::min(powers.size(), kLeastSeen));
+  const double of_gps = std::max(powers.empty() ? 0 : ranked(powers, powers.size() - place), 2 * kLeastLevel);
+  for (Slice& slice : grid.slices) {
+    const History& history = history_[slice.id.index()];
+    const double typical = of_gps * share_of(slice);
+    const double spread = square(kLevelSpread * typical) * history.count;
+    const double trust =
+        spread / (spread + 1 / std::max(history.looks, grid.looks) + 2 * typical / grid.looks);
+    slice.level = static_cast<float>(std::max(typical + trust * (history.power - typical), 0.3 * typical));
+  }
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,77 @@
+// Correlates one epoch's samples against a reference, open loop, and reduces them to slices.
+#pragma once
+
+#include "correlation/grid.h"
+#include "correlation/sky.h"
+
+namespace canopy::device {
+
+// One data bit, integrated coherently. Noise in a full block has variance 1 at each tap.
+struct Block {
+  int bit = 0;
+  float fill = 0;
+  std::array<std::complex<float>, hal::kTaps> taps{};
+  std::array<std::complex<float>, hal::kQuarters> quarters{};  // of the middle tap, which is their sum
+};
+
+// One satellite's blocks, in order and without holes.
+struct Track {
+  gnss::SatelliteId id;
+  std::vector<Block> blocks;
+  // The highest power at any code phase outside the taps, if it stands out from the noise.
+  float elsewhere = 0;
+  hal::Band band = hal::Band::kNarrow;
+};
+
+class Window {
+ public:
+  Window(const Reference& reference, const Sky& sky, double to_s);
+
+  // Correlates the blocks whose samples have arrived.
+  void advance(hal::Correlator& correlator);
+  // Drops the blocks in which most satellites are far louder than in the rest of the window. A repeater that
+  // is on for a few blocks would move the peaks, and hardly raise the mean power.
+  void blank_bursts();
+  bool complete() const { return done_ == pending_.size(); }
+
+  const Reference& reference() const { return reference_; }
+  const std::vector<Track>& tracks() const { return tracks_; }
+
+ private:
+  struct Pending {
+    std::size_t track;
+    BitBlock block;
+  };
+
+  void look_elsewhere(hal::Correlator& correlator, std::int64_t last_start);
+
+  Reference reference_;
+  std::vector<std::vector<hal::Replica>> lookouts_;  // for each track, until they are scanned
+  std::vector<Pending> pending_;                     // in order of time
+  std::size_t done_ = 0;
+  std::vector<Track> tracks_;
+};
+
+// The mean power of each track's blocks. Levels, standing and time are left for the caller.
+Grid slice_tracks(const Reference& reference, std::span<const Track> tracks);
+
+// The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.
+std::optional<double> common_offset_hz(std::span<const Track> tracks);
+
+// The power that each satellite has had at this device lately.
+class Levels {
+ public:
+  void learn(const Grid& grid);
+  // Sets each slice's level, from earlier grids where there are any.
+  void apply(Grid& grid) const;
+
+ private:
+  struct History {
+    double power = 0;
+    double count = 0;
+    double looks = 0;  // of its latest slice
+  };
+  std::array<History, gnss::kSatelliteIndices> history_{};
+};
+
+}  // namespace canopy::device

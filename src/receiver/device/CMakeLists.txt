@@ -1,0 +1,1 @@
+canopy_library(device canopy_steering)

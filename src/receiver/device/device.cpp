@@ -1,0 +1,286 @@
+// The device's timetable. Times are in seconds from the start of an epoch's window.
+#include "device/device.h"
+
+#include <random>
+
+#include "device/navigator.h"
+#include "device/outlet.h"
+#include "device/pace.h"
+#include "sharing/ledger.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr double kFrontEndDelayS = 0.002;
+constexpr double kMostSampleWaitS = 0.06;
+// The correlator holds 0.3 s, so a window that is opened later has lost its start.
+constexpr double kLatestOpenS = 0.4;
+// An epoch that is overdue by more than this is not worth fusing even to keep the aim.
+constexpr double kGiveUpS = 0.5;
+// Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
+constexpr double kMostNamingDoubtS = 0.6;
+// A step that comes later than this may be a leap of the oscillator.
+constexpr double kLeapS = 0.2;
+
+constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
+constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
+constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
+constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
+
+enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
+
+}  // namespace
+
+class Device::Core {
+ public:
+  Core(const Settings& settings, const Ports& ports)
+      : settings_(settings),
+        ports_(ports),
+        started_(ports.hardware.now()),
+        stagger_(static_cast<LocalNs>(std::mt19937_64(settings.entropy)() % kMostStaggerNs)),
+        link_(settings.id,
+              settings.keyring ? *settings.keyring : link::shared_keyring(settings.key, settings.id),
+              settings.entropy, ports.network),
+        neighbourhood_(settings.id),
+        navigator_(settings, neighbourhood_),
+        inbox_(settings.id),
+        ledger_(ports.log),
+        outlet_(settings.id, ports.outputs) {}
+
+  LocalNs step() {
+    if (static_cast<double>(now() - next_step_) * 1e-9 > kLeapS) leapt_at_ = now();
+    take_readings();
+    if (!navigator_.assisted()) return next_step_ = now() + kIdleStepNs;
+    if (!settings_.solo) listen();
+    if (phase_ == Phase::kWaiting) open_epoch();
+    if (phase_ == Phase::kCorrelating && now() >= work_from_) correlate();
+    if (phase_ == Phase::kLogging) publish();
+    if (phase_ == Phase::kListening && now() >= fuse_at_) finish_epoch();
+    if (!settings_.solo) range();
+    ports_.network.flush();
+    return next_step_ = next_step();
+  }
+
+  Health health() const {
+    Health health = health_;
+    health.ranging = neighbourhood_.ranging_state();
+    outlet_.count_into(health);
+    const bool locked = navigator_.aim().standing() == Standing::kConfirmed;
+    health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";
+    if (phase_ == Phase::kWaiting) {
+      health.reason_code = hal::Reason::kNoAssistance;
+      health.reason = hal::reason_sentence(health.reason_code);
+    }
+    health.neighbours = static_cast<int>(navigator_.neighbours());
+    health.grids_gated = navigator_.grids_gated();
+    health.link = link_.counters();
+    return health;
+  }
+
+  void set_keyring(const link::Keyring& keyring) { link_.set_keyring(keyring); }
+
+ private:
+  LocalNs now() const { return ports_.hardware.now(); }
+
+  link::LinkTime link_time() const {
+    const Aim& aim = navigator_.aim();
+    const Reference clock = aim.knows_time() ? aim.clock(clock_.epoch) : aim.assisted(clock_.epoch);
+    return {now(), clock.middle_time() + clock.since_middle_s(now()), aim.assistance().time_limit_s};
+  }
+
+  void take_readings() {
+    hal::Readings readings = ports_.hardware.poll();
+    if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
+    readings.neighbours = link_.take_neighbours();
+    navigator_.add_readings(readings);
+    neighbourhood_.add_readings(readings, now());
+    if (navigator_.assisted()) link_.set_budget(navigator_.aim().assistance().link_kbit_s);
+  }
+
+  void listen() {
+    const link::LinkTime time = link_time();
+    for (const link::Received& received : link_.poll(time)) {
+      if (!received.message.report.empty())
+        neighbourhood_.add_report(received.from, received.message.report, time.local);
+      if (received.message.grid) time_grid(received.message.grid->epoch);
+      inbox_.add(received);
+      navigator_.hear(received);
+    }
+  }
+
+  void time_grid(Epoch epoch) {
+    if (epoch == clock_.epoch) pace_.note_timely_grid();
+    if (epoch == clock_.epoch - 1) pace_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS);
+    if (epoch < clock_.epoch) ++health_.grids_late;
+  }
+
+  void range() {
+    const int rate = link_.rangings_per_second();
+    if (now() < range_at_ || rate == 0) return;
+    if (const DeviceId peer =
+            link_.peers().empty() ? 0 : neighbourhood_.next_ranging_target(link_.peers(), now()))
+      ports_.hardware.request_ranging(peer);
+    range_at_ = now() + kIdleStepNs * hal::kRangingsPerSecond / rate;
+  }
+
+  void open_epoch() {
+    const Aim& aim = navigator_.aim();
+    const Epoch epoch = aim.epoch_at(now() - kOpenAfterNs);
+    clock_ = aim.clock(epoch);
+    to_s_ = pace_.window_s(ledger_.lag_s(), navigator_.neighbours() == 0);
+    navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
+                     ports_.correlator.capabilities());
+    // Leaves the CPU to other devices on the machine until their deadline has passed.
+    work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
+    fuse_at_ = clock_.local_at(pace_.fuse_s(aim.time().range().value_or(TimeRange{})));
+    prepared_ = false;
+    phase_ = Phase::kCorrelating;
+  }
+
+  void correlate() {
+    const bool arrived =
+        ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s_)) + 1;
+    navigator_.advance(ports_.correlator);
+    if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
+      neighbourhood_.prepare(now());
+      prepared_ = true;
+    }
+    if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
+    Navigator::Slices slices = navigator_.slice();
+    ballot_ = std::move(slices.ballot);
+    has_grid_ = slices.grid && can_name_epoch();
+    logged_ = has_grid_ && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
+    if (slices.grid && !has_grid_) ballot_ = encode_provisional(clock_.epoch, slices.grid->payload);
+    phase_ = Phase::kLogging;
+  }
+
+  // A long pause and a leap of the oscillator look alike until newer assistance comes.
+  bool may_have_leapt() const { return navigator_.aim().assistance().at < leapt_at_; }
+
+  bool can_name_epoch() const {
+    const Aim& aim = navigator_.aim();
+    const bool moved = std::abs(aim.clock(clock_.epoch).since_middle_s(clock_.middle)) > Aim::kMostFixDoubtS;
+    const std::optional<TimeRange>& range = aim.time().range();
+    return !may_have_leapt() && !moved && range && range->limit_s() <= kMostNamingDoubtS;
+  }
+
+  std::optional<link::SharedGrid> durable_grid() {
+    return logged_ ? ledger_.durable(clock_.epoch, now()) : std::nullopt;
+  }
+
+  // An earlier run logged its last grid before this one started, and not before the shortest window had
+  // passed by a clock that was at most its doubt and an unnoticed leap ahead. The signal's time says when
+  // that was.
+  Epoch oldest_unused_epoch() {
+    const Aim& aim = navigator_.aim();
+    const double slack_s = aim.time_range().limit_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
+    if (!oldest_unused_)
+      oldest_unused_ = aim.epoch_at(std::min(started_, now()) + std::llround(slack_s * 1e9)) + 1;
+    return *oldest_unused_;
+  }
+
+  void publish() {
+    const bool in_time = now() < clock_.local_at(kLatestSendS);
+    link::Message message{durable_grid(), {}, {}};
+    if (!message.grid && in_time && ledger_.pending(clock_.epoch)) return;
+    phase_ = Phase::kListening;
+    if (settings_.solo || now() > fuse_at_) return;
+    if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
+    if (!message.grid) message.votes = std::move(ballot_);
+    message.withholds_grid = !message.grid && navigator_.is_witness();
+    message.report = neighbourhood_.make_report(now());
+    link_.publish(message, link_time());
+  }
+
+  void finish_epoch() {
+    const LocalNs deadline = clock_.local_at(kDeadlineS);
+    if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
+      if (outlet_.has_sent() && navigator_.aim().knows_time())
+        outlet_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
+    } else {
+      deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.hears_unlisted(now())));
+      pace_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
+      navigator_.close(inbox_);
+    }
+    inbox_.clear();
+    open_epoch();
+  }
+
+  void deliver(Navigator::Answer answer) {
+    const Aim& aim = navigator_.aim();
+    const Reference clock = aim.clock(clock_.epoch);
+    if (answer.output.status == hal::Status::kFix && (started_ > clock.local_at(0) || may_have_leapt())) {
+      const hal::Reason reason = may_have_leapt() ? hal::Reason::kClockJump : hal::Reason::kStarting;
+      answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
+    }
+    health_.reason = answer.output.reason;
+    health_.reason_code = answer.output.reason_code;
+    // Assistance can be wrong by any amount, so only the signal names an epoch.
+    if (!aim.time().range()) return;
+    const TimeRange range = *aim.time().range();
+    const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
+    // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the
+    // client.
+    if (now() < clock.local_at(1 - range.least_s) || (now() > due && !aim.knows_time())) return;
+    // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
+    // since the last assistance would make it late unseen.
+    if (!outlet_.has_sent()) {
+      answer.output = hal::missed(settings_.id, clock_.epoch, hal::Reason::kStarting);
+    }
+    const bool is_fix = answer.output.status == hal::Status::kFix;
+    if (outlet_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
+      ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);
+    }
+  }
+
+  LocalNs next_step() const {
+    const LocalNs present = now();
+    LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
+    if (phase_ == Phase::kCorrelating) {
+      const LocalNs cutoff = clock_.local_at(to_s_ + kFrontEndDelayS);
+      next = std::min(next, present < work_from_ ? work_from_
+                            : present < cutoff   ? cutoff
+                                                 : present + kSampleWaitStepNs);
+    } else {
+      next = std::min(next, phase_ == Phase::kLogging ? clock_.local_at(kLatestSendS) : fuse_at_);
+    }
+    return std::max(next, present + 1);
+  }
+
+  Settings settings_;
+  Ports ports_;
+  LocalNs started_;
+  LocalNs stagger_;
+  link::PeerLink link_;
+  relative_nav::Neighbourhood neighbourhood_;
+  Navigator navigator_;
+  Inbox inbox_;
+  Ledger ledger_;
+  Outlet outlet_;
+  Health health_;
+  LocalNs next_step_ = started_;
+  std::optional<Epoch> oldest_unused_;
+  LocalNs leapt_at_ = 0;
+  LocalNs range_at_ = 0;
+  Pace pace_;
+
+  // Of the open epoch.
+  Phase phase_ = Phase::kWaiting;
+  Reference clock_;
+  double to_s_ = 0;
+  LocalNs work_from_ = 0;
+  LocalNs fuse_at_ = 0;
+  bool prepared_ = false;
+  bool has_grid_ = false;
+  bool logged_ = false;
+  Bytes ballot_;
+};
+
+Device::Device(const Settings& settings, const Ports& ports)
+    : core_(std::make_unique<Core>(settings, ports)) {}
+Device::~Device() = default;
+LocalNs Device::step() { return core_->step(); }
+Health Device::health() const { return core_->health(); }
+void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
+
+}  // namespace canopy::device

@@ -1,0 +1,72 @@
+// One device: single-threaded, with clock, signal, network, log and randomness passed in.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "hal/correlator.h"
+#include "hal/grid_log.h"
+#include "hal/hardware.h"
+#include "hal/network.h"
+#include "hal/output.h"
+#include "link/peer_link.h"
+#include "relative_nav/neighbourhood.h"
+
+namespace canopy::device {
+
+struct Settings {
+  DeviceId id = 0;
+  link::NetworkKey key{};     // used only without `keyring`: every device then holds the operator's key
+  std::uint64_t entropy = 0;  // fresh for each start of the process
+  bool solo = false;          // no datagrams and no ranging
+  bool audit = false;         // keep each fix's alignment
+  bool coherent = true;       // integrates pilots past 20 ms
+  std::optional<link::Keyring> keyring{};  // from link::MemberList
+};
+
+struct Ports {
+  hal::Hardware& hardware;
+  hal::Correlator& correlator;
+  hal::Network& network;
+  hal::GridLog& log;
+  hal::OutputSink& outputs;
+};
+
+// For status commands and metrics.
+struct Health {
+  std::string state;   // "waiting", "searching" or "locked"
+  std::string reason;  // why the last epoch had no fix, or empty
+  hal::Reason reason_code{};
+  int neighbours = 0;
+  int peers = 0;
+  int satellites = 0;
+  std::uint64_t fixes = 0;
+  std::uint64_t no_fixes = 0;
+  std::uint64_t missed = 0;
+  std::uint64_t grids_published = 0;
+  std::uint64_t grids_withheld = 0;  // the log was slow or failed
+  std::uint64_t grids_late = 0;
+  std::uint64_t grids_gated = 0;
+  relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
+  link::LinkCounters link;
+};
+
+class Device {
+ public:
+  Device(const Settings& settings, const Ports& ports);
+  ~Device();
+
+  // Does what is due, and returns the local time of the next step: about ten a second. An extra step is
+  // harmless. Readings and datagrams wait for a step, so their arrival need not wake the process.
+  LocalNs step();
+
+  Health health() const;
+  // After a revocation or a roll of the keys.
+  void set_keyring(const link::Keyring& keyring);
+
+ private:
+  class Core;
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,80 @@
+// What a device does in one epoch, without the clock that says when: look, slice, fuse, and aim again.
+#pragma once
+
+#include "correlation/pilot_integration.h"
+#include "device/device.h"
+#include "steering/finder.h"
+
+namespace canopy::device {
+
+class Navigator {
+ public:
+  Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood);
+
+  void add_readings(const hal::Readings& readings);
+  bool assisted() const { return assisted_; }
+  const Aim& aim() const { return aim_; }
+  std::size_t neighbours() const { return neighbours_; }
+  // Any message from a peer.
+  void hear(const link::Received& received) { monitor_.hear(received); }
+  // Whether the open epoch's grid holds enough signal to make this device a witness.
+  bool is_witness() const { return own_ && Monitor::is_witness(own_->grid); }
+  std::uint64_t grids_gated() const { return grids_gated_; }
+
+  // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'
+  // grids.
+  void begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities);
+  void advance(hal::Correlator& correlator);
+
+  struct Slices {
+    std::optional<hal::GridRecord> grid;
+    Bytes ballot;
+  };
+  Slices slice();
+
+  struct Answer {
+    hal::Output output;
+    Bytes alignment;
+  };
+  // `own_is_durable` says whether a fix may name the device's own grid. The neighbour list is late if a
+  // device that is not in it has just been heard.
+  Answer answer(const Inbox& inbox, bool own_is_durable, bool list_is_late);
+  // The work after the answer, which has no deadline.
+  void close(const Inbox& inbox);
+
+ private:
+  Pool pool() const;
+  Fusion fuse_at_aim();
+  Fusion fuse_with_lead(const Inbox& inbox);
+  hal::Reason doubt(const Fusion& fusion) const;
+  const Sky& sky(const Reference& reference);
+
+  Settings settings_;
+  relative_nav::Neighbourhood& neighbourhood_;
+  gnss::NavigationData navigation_;
+  hal::Capabilities capabilities_;
+  bool assisted_ = false;
+  std::optional<double> height_m_;
+  std::size_t neighbours_ = 0;
+  std::uint64_t grids_gated_ = 0;
+  Aim aim_;
+  Finder finder_;
+  Levels levels_;
+  PilotIntegrator pilots_;
+  Monitor monitor_;
+  bool led_ = false;
+  std::optional<std::pair<Reference, Sky>> sky_;
+
+  // Of the open epoch.
+  Epoch epoch_ = 0;
+  double to_s_ = 0;
+  LocalNs instant_ = 0;
+  std::optional<Window> window_;
+  std::optional<NamedGrid> own_;
+  std::vector<const NamedGrid*> grids_;
+  std::vector<const NamedGrid*> voters_;  // peers' grids, provisional ones too
+  bool provisional_ = false;              // such grids are among grids_
+  Fusion fusion_;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,32 @@
+// When to end the window and when to fuse, from how long the log, the links and the CPU have lately taken.
+// Times are in seconds from the start of the window.
+#pragma once
+
+#include "timing/time_solver.h"
+
+namespace canopy::device {
+
+inline constexpr double kDeadlineS = 1.25;
+inline constexpr double kLatestSendS = 1.05;
+inline constexpr double kShortestWindowS = 0.60;
+
+class Pace {
+ public:
+  // `alone` says that there is no one to send to.
+  double window_s(double log_lag_s, bool alone) const;
+  double fuse_s(const TimeRange& sure) const;
+
+  // A peer's grid has come: in time, or this long after the start of the next window.
+  void note_timely_grid() { ++timely_; }
+  void note_late_grid(double arrival_s);
+  // Ends an epoch whose output went out this long after the time set for fusing.
+  void close(double late_s);
+
+ private:
+  double timely_ = 0;
+  double late_ = 0;
+  double head_start_s_ = 0;
+  double lateness_s_ = 0;  // at its recent worst
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,82 @@
+#include "dsp/sample_correlator.h"
+
+#include <algorithm>
+
+#include "dsp/conditioning/decimator.h"
+#include "dsp/conditioning/jammer_filter.h"
+#include "dsp/conditioning/resampler.h"
+#include "dsp/gps_correlator.h"
+#include "dsp/pilot_correlator.h"
+
+namespace canopy::dsp {
+namespace {
+
+bool has_pilot(const hal::Replica& replica) { return gnss::signal_of(replica.system).has_pilot(); }
+
+std::unique_ptr<Resampler> resampler_if_needed(hal::SampleSource& source, hal::Band band) {
+  return source.samples_per_frame() == hal::samples_per_ms(band) ? nullptr
+                                                                 : std::make_unique<Resampler>(source, band);
+}
+
+}  // namespace
+
+struct SampleCorrelator::Stages {
+  Stages(hal::SampleSource& source, const gnss::CodeBook& codes)
+      : capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
+        resampler(resampler_if_needed(source, capabilities.band)),
+        clean(resampler ? *resampler : source),
+        decimator(clean),
+        gps(capabilities.band == hal::Band::kWide ? static_cast<hal::SampleSource&>(decimator) : clean),
+        pilots(clean, capabilities.band, codes) {}
+
+  void validate(std::span<const hal::Replica> replicas) const {
+    for (const hal::Replica& replica : replicas) {
+      if (!hal::is_well_formed(replica) || !capabilities.systems.contains(replica.system)) {
+        throw std::invalid_argument("a replica has no such satellite, phase or Doppler");
+      }
+    }
+  }
+
+  hal::Capabilities capabilities;
+  std::unique_ptr<Resampler> resampler;
+  JammerFilter clean;
+  Decimator decimator;
+  GpsCorrelator gps;
+  PilotCorrelator pilots;
+};
+
+SampleCorrelator::SampleCorrelator(hal::SampleSource& source, const gnss::CodeBook& codes)
+    : stages_(std::make_unique<Stages>(source, codes)) {}
+
+SampleCorrelator::~SampleCorrelator() = default;
+
+hal::Capabilities SampleCorrelator::capabilities() const { return stages_->capabilities; }
+
+std::int64_t SampleCorrelator::end_sample() { return stages_->clean.end_frame() * kFrame; }
+
+void SampleCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
+  if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");
+  stages_->validate(replicas);
+  stages_->pilots.correlate(replicas, grids);
+  for (std::size_t k = 0; k < replicas.size(); ++k) {
+    if (!has_pilot(replicas[k])) grids[k] = stages_->gps.correlate(replicas[k]);
+  }
+}
+
+void SampleCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                                        std::span<std::complex<float>> prompts, std::span<float> fills) {
+  if (shifts < 0 || prompts.size() < pilots.size() * shifts || fills.size() < pilots.size()) {
+    throw std::invalid_argument("there are more replicas and shifts than prompts");
+  }
+  stages_->validate(pilots);
+  if (!std::ranges::all_of(pilots, has_pilot)) throw std::invalid_argument("only a pilot can be shifted");
+  stages_->pilots.correlate_shifts(pilots, shifts, prompts, fills);
+}
+
+void SampleCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
+  stages_->validate(replicas);
+  if (std::ranges::any_of(replicas, has_pilot)) throw std::invalid_argument("a pilot cannot be scanned");
+  for (const hal::Replica& replica : replicas) stages_->gps.scan(replica, sum);
+}
+
+}  // namespace canopy::dsp

@@ -1,0 +1,1 @@
+canopy_library(fusion canopy_correlation canopy_integrity canopy_relative_nav)

@@ -1,0 +1,63 @@
+// Shifts a peer's grid onto this device's reference.
+#pragma once
+
+#include "correlation/grid.h"
+#include "correlation/sky.h"
+#include "hal/output.h"
+#include "relative_nav/neighbourhood.h"
+
+namespace canopy::device {
+
+// How a peer's true state differs from the reference that it correlated with, if this device's reference is
+// right.
+struct Alignment {
+  Vec3 position_m = Vec3::Zero();  // east, north, up
+  double clock_m = 0;              // GPS time past the peer's idea of it, within a code period
+  double late_s = 0;               // the same, with the whole periods
+  Vec2 velocity_m_s = Vec2::Zero();
+  double clock_rate = 0;
+  double sigma_m = 0;  // of the shift along the code axis
+};
+
+// `relative` was solved for the local time `instant`. `carried_m_s` is motion that no sensor notices.
+Alignment align(const Reference& own, const Reference& peer, const relative_nav::Relative& relative,
+                LocalNs instant, const Vec2& carried_m_s);
+
+// This device's reference, if the peer's is right.
+Reference inherit(const Reference& peer, const relative_nav::Relative& relative, LocalNs instant,
+                  Epoch epoch);
+
+// One slice, on this device's code and Doppler axes.
+struct ShiftedSlice {
+  bool usable = false;
+  Taps taps = Taps::Zero();
+  std::complex<float> turn;
+  float level = 0;
+  float step = 0;
+  float shift_m = 0;
+  float looks = 0;
+  float gain = 1;
+  float turn_variance = 0;
+  const Shape* shape = nullptr;
+};
+
+// One grid, ready to be summed. Slices are in the order of the sky.
+struct Contribution {
+  hal::GridId id;
+  Alignment alignment;
+  double looks = 0;
+  double loudness = 0;  // the highest power in a typical satellite's slice
+  std::array<ShiftedSlice, kMaxSatellites> slices;
+  double witness = 0;  // how much of one its sender is, from 0 to 1
+};
+
+// Leaves out slices that miss the peak, or that hold a jammer's line or a strong satellite's
+// cross-correlation.
+Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky);
+
+double loudness(const Grid& grid);
+
+// The slice's level, or its peak if that is too far above to be an accident of the noise.
+double present_level(const Slice& slice, const Grid& grid);
+
+}  // namespace canopy::device

@@ -1,0 +1,71 @@
+#include "fusion/gate.h"
+
+#include <Eigen/Cholesky>
+#include <algorithm>
+
+namespace canopy::device {
+namespace {
+
+// A sound device passes this chi-square of three degrees of freedom 999 times in 1,000.
+constexpr double kGateChi2 = 16.3;
+constexpr int kMostPasses = 5;
+// Two devices that disagree cannot tell which is wrong.
+constexpr std::size_t kLeastToGate = 3;
+
+// For each device, the chi-square of the test that its signal is elsewhere in east, north or clock. It needs
+// no knowledge of the power.
+std::vector<double> misfits(Contributions contributions, const Sky& sky, const Joint& joint) {
+  std::vector<Vec3> scores(contributions.size(), Vec3::Zero());
+  std::vector<Mat3> covariances(contributions.size(), 1e-12 * Mat3::Identity());
+  // Wrong devices raise the measured scatter, and must not hide in it.
+  const double scatter_m2 = std::min(joint.scatter_m2.expected, square(venue_limits(sky).echo_scatter_m) / 2);
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    if (!joint.images[s].readable) continue;
+    const Prober prober(joint.images[s]);
+    const Vec3 gradient(sky[s].direction.x(), sky[s].direction.y(), 1);
+    const Mat3 outer = gradient * gradient.transpose();
+    for (std::size_t i = 0; i < contributions.size(); ++i) {
+      const ShiftedSlice& slice = contributions[i]->slices[s];
+      if (!slice.usable) continue;
+      const Probe probe = prober(*contributions[i], s);
+      const double variance = probe.noise_variance + probe.scatter_gain * scatter_m2;
+      const double weight = slice.level * slice.shape->sharpness() / gps_shape().sharpness() / variance;
+      scores[i] += weight * probe.slope * gradient;
+      covariances[i] += square(weight) * variance * outer;
+    }
+  }
+  std::vector<double> result;
+  result.reserve(contributions.size());
+  for (std::size_t i = 0; i < contributions.size(); ++i)
+    result.push_back(scores[i].dot(covariances[i].ldlt().solve(scores[i])));
+  return result;
+}
+
+}  // namespace
+
+Gated gate(Contributions contributions, const Sky& sky) {
+  Gated gated{{contributions.begin(), contributions.end()},
+              join(contributions, sky.size(), venue_limits(sky))};
+  if (contributions.size() < kLeastToGate) return gated;
+  for (int pass = 0; pass < kMostPasses; ++pass) {
+    // Wrong devices pull the sum towards them and make sound ones look wrong, so the worst go first and
+    // every device is tried again on each pass.
+    const std::vector<double> misfit = misfits(contributions, sky, gated.joint);
+    double worst_kept = 0;
+    for (std::size_t i = 0; i < contributions.size(); ++i) {
+      if (std::ranges::find(gated.kept, contributions[i]) != gated.kept.end())
+        worst_kept = std::max(worst_kept, misfit[i]);
+    }
+    const double limit = std::max(kGateChi2, pass + 1 < kMostPasses ? worst_kept / 2.5 : 0);
+    std::vector<const Contribution*> kept;
+    for (std::size_t i = 0; i < contributions.size(); ++i) {
+      if (misfit[i] <= limit) kept.push_back(contributions[i]);
+    }
+    if (kept == gated.kept) break;
+    gated.kept = std::move(kept);
+    gated.joint = join(gated.kept, sky.size(), venue_limits(sky));
+  }
+  return gated;
+}
+
+}  // namespace canopy::device

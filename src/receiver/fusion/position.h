@@ -1,0 +1,71 @@
+// Position, clock and motion from all satellites' peaks at once, without those that contradict the rest.
+#pragma once
+
+#include "fusion/joint.h"
+
+namespace canopy::device {
+
+// A fix needs this many.
+inline constexpr std::size_t kLeastSatellites = 5;
+
+// What is known besides the peaks, relative to the reference.
+struct Priors {
+  std::optional<double> up_m;  // from the barometer
+  double time_limit_s = 0;     // on the whole milliseconds of the reference's time
+  double up_sigma_m = 8.2;     // of a barometer whose bias has not been learnt
+  std::size_t least_satellites = kLeastSatellites;
+};
+
+// Corrections to the reference.
+struct Solution {
+  Vec3 position_m = Vec3::Zero();  // east, north, up
+  double clock_m = 0;              // GPS time past the reference's, within a code period
+  double time_s = 0;               // the same in whole periods, as far as the satellites' motion shows it
+  Mat3 expected_m2 = Mat3::Zero();
+
+  // The time if nothing were known of it, and the height without the barometer.
+  double free_time_s = 0;
+  double free_time_sigma_s = 1;
+  double signal_up_m = 0;
+  double signal_up_sigma_m = 0;
+
+  std::vector<std::size_t> used;         // indices into the sky
+  std::vector<integrity::Range> ranges;  // for each used satellite
+  std::vector<double> residuals_m;       // likewise
+  std::vector<gnss::SatelliteId> excluded;
+  // What the ranges are to be bounded under.
+  double time_limit_s = 0;
+  int wrong_satellites = 1;
+
+  Vec2 velocity_m_s = Vec2::Zero();  // of all devices alike, if it stands out from the noise
+  double ignored_m_s = 0;            // its size if it does not
+  Mat2 velocity_m2_s2 = Mat2::Zero();
+  double clock_rate = 0;
+  std::vector<double> residuals_hz;
+};
+
+// Nothing if too few peaks are readable, or if they contradict each other.
+std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
+                                       const Priors& priors);
+
+struct Accuracy {
+  double confidence = 0;  // that the horizontal error is within 15 m
+  Vec3 sigma_m = Vec3::Zero();
+};
+
+// `geometry_m2` is what relative geometry is expected to add.
+Accuracy expected_accuracy(const Solution& solution, const Mat2& geometry_m2);
+
+struct Bounds {
+  double horizontal_m = 0;
+  double vertical_m = 0;
+  double confidence = 0;
+  Vec3 sigma_m = Vec3::Zero();
+  integrity::Threat horizontal_by{};
+  integrity::Threat vertical_by{};
+};
+
+// For one receiver whose signal is sound, at the instant of that signal.
+Bounds bound_error(const Solution& solution);
+
+}  // namespace canopy::device

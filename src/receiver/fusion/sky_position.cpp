@@ -1,0 +1,208 @@
+#include "fusion/sky_position.h"
+
+#include <Eigen/LU>
+
+#include "fusion/joint.h"
+
+namespace canopy::device {
+namespace {
+
+// One step along the slope is good this far from a pilot's peak, and further from GPS's.
+constexpr double kLinearWithinM = 25;
+constexpr int kMostSteps = 3;
+// A slice holds no peak beyond this.
+constexpr double kMostStepM = 250;
+// GPS's wide peaks lead the way if they put the grid this many deviations from its reference.
+constexpr double kElsewhereSigmas = 3;
+// A range's weight falls from this many deviations on, so that a reflection does not move the position.
+constexpr double kOutlierSigmas = 2.5;
+// Shadowing and dropouts move the power of a whole grid by this share from one epoch to the next.
+constexpr double kPowerWander = 0.15;
+// With less of the expected power, slices are aimed at the wrong place, and would seem to confirm it.
+constexpr double kLeastPowerShare = 0.5;
+constexpr double kPowerSigmas = 2;
+
+struct Reading {
+  const Slice* slice;
+  const Shape* shape;
+  std::size_t satellite;
+  Vec3 gradient;  // of the advance, by east, north and clock
+  double level;
+  double weight;
+  double residual_m = 0;
+};
+
+// The power that slices hold, over what their levels say.
+struct PowerShare {
+  double value = 0;
+  double sigma = 1e3;
+};
+
+struct Fit {
+  const NamedGrid* named;
+  std::vector<Reading> readings;
+  Vec3 state = Vec3::Zero();  // east, north and clock, from the grid's reference
+  Mat3 covariance = Mat3::Identity();
+
+  double sigma_m() const { return std::sqrt((covariance(0, 0) + covariance(1, 1)) / 2); }
+};
+
+bool is_wide(const Reading& reading) { return !reading.shape->has_side_peaks(); }
+
+Fit read(const NamedGrid& named, const Sky& sky) {
+  Fit fit{&named, {}};
+  fit.readings.reserve(named.grid.slices.size());
+  for (const Slice& slice : named.grid.slices) {
+    const auto satellite = std::ranges::find(sky, slice.id, &Satellite::id);
+    const double level = present_level(slice, named.grid);
+    if (satellite == sky.end() || !(level > 0 && slice.looks > 0)) continue;
+    const Shape& shape = shape_of(slice.id.system, named.grid.band);
+    fit.readings.push_back({&slice,
+                            &shape,
+                            static_cast<std::size_t>(satellite - sky.begin()),
+                            {satellite->direction.x(), satellite->direction.y(), 1},
+                            level,
+                            information(shape, level, slice.looks, kTypicalScatterM2, slice.gain)});
+  }
+  return fit;
+}
+
+// Each slice counts by how well its own share is known, so one satellite through a window cannot speak for
+// all.
+PowerShare power_share(std::span<const Reading> readings, const Vec3& state) {
+  double sum = 0;
+  double weights = 1e-6;
+  for (const Reading& reading : readings) {
+    const double weight = 1 / (1 / (reading.slice->looks * square(reading.level)) + square(2 * kPowerWander));
+    const Taps& taps = reading.slice->taps;
+    const double power = state.isZero()
+                             ? taps[hal::kPromptTap]
+                             : reading.shape->shifted(taps, reading.gradient.dot(state))[hal::kPromptTap];
+    sum += weight * std::min(power / reading.level, 1 + kPowerSigmas / std::sqrt(weight) * kPowerSigmas);
+    weights += weight;
+  }
+  return {sum / weights, 1 / std::sqrt(weights)};
+}
+
+// Moves the state by the residuals, which are left as they are after the move. Returns the move's length.
+double solve(Fit& fit, std::span<Reading> readings, bool robust) {
+  Mat3 normal = 1e-9 * Mat3::Identity();
+  Vec3 right = Vec3::Zero();
+  for (const Reading& reading : readings) {
+    const double sigmas2 = robust ? reading.weight * square(reading.residual_m / kOutlierSigmas) : 0;
+    const double weight = reading.weight / (1 + square(sigmas2));
+    normal += weight * reading.gradient * reading.gradient.transpose();
+    right += weight * reading.residual_m * reading.gradient;
+  }
+  fit.covariance = normal.inverse();
+  const Vec3 step = fit.covariance * right;
+  fit.state += step;
+  for (Reading& reading : readings) reading.residual_m -= reading.gradient.dot(step);
+  return step.norm();
+}
+
+// `scale` corrects the levels. Each reference comes from the geometry, so a wrong scale would pull the
+// position towards that geometry and pass it off as evidence.
+void climb(Fit& fit, std::span<Reading> readings, double scale) {
+  for (int step = 0; step < kMostSteps; ++step) {
+    for (Reading& reading : readings) {
+      reading.residual_m =
+          reading.shape->slice_slope_weights(reading.gradient.dot(fit.state)).dot(reading.slice->taps) /
+          (2 * reading.shape->sharpness() * scale * reading.level);
+    }
+    // A weak grid's step is mostly noise, and to follow it further would only find a peak of the noise.
+    if (solve(fit, readings, false) < kLinearWithinM || fit.sigma_m() > kLinearWithinM / 2) return;
+  }
+}
+
+// False if the grid holds no signal to place it by.
+bool locate(Fit& fit, double scale) {
+  for (Reading& reading : fit.readings) {
+    reading.weight = information(*reading.shape, scale * reading.level, reading.slice->looks,
+                                 kTypicalScatterM2, reading.slice->gain);
+  }
+  const std::span<Reading> pilots = std::ranges::partition(fit.readings, is_wide);
+  const std::span<Reading> wide = std::span(fit.readings).first(fit.readings.size() - pilots.size());
+  const auto has_power = [&](std::span<const Reading> readings) {
+    const PowerShare share = power_share(
+        readings,
+        fit.state.norm() > kLinearWithinM && fit.sigma_m() < kLinearWithinM ? fit.state : Vec3::Zero());
+    return share.value + kPowerSigmas * share.sigma > kLeastPowerShare * scale;
+  };
+  if (!pilots.empty() && !has_power(pilots)) {
+    climb(fit, wide, scale);
+    if (fit.state.norm() < kElsewhereSigmas * std::sqrt(fit.covariance.trace()) || !has_power(pilots)) {
+      fit.readings.resize(wide.size());
+    }
+  }
+  climb(fit, fit.readings, scale);
+  return fit.sigma_m() < kMostStepM && fit.state.norm() < kMostStepM + kElsewhereSigmas * fit.sigma_m() &&
+         has_power(fit.readings);
+}
+
+// The ionosphere, a venue's excess paths and the systems' time offsets are the same for all, but each grid
+// weighs its satellites differently. Taking them out first leaves them no way into the differences.
+void remove_shared_errors(std::span<Fit> fits, std::size_t satellites) {
+  std::vector<double> sums_m(satellites);
+  std::vector<double> weights(satellites, 1 / kTypicalScatterM2);
+  for (const Fit& fit : fits) {
+    for (const Reading& reading : fit.readings) {
+      sums_m[reading.satellite] += reading.weight * reading.residual_m;
+      weights[reading.satellite] += reading.weight;
+    }
+  }
+  for (Fit& fit : fits) {
+    for (Reading& reading : fit.readings)
+      reading.residual_m -= sums_m[reading.satellite] / weights[reading.satellite];
+    solve(fit, fit.readings, true);
+  }
+}
+
+// How much worse the ranges of all grids fit than their weights say, as under a venue's strong echoes.
+double variance_factor(std::span<const Fit> fits, std::size_t satellites) {
+  constexpr double kPriorRanges = 10;
+  double chi2 = 0;
+  double freedom = 0;
+  for (const Fit& fit : fits) {
+    for (const Reading& reading : fit.readings)
+      chi2 += std::min(reading.weight * square(reading.residual_m), square(2 * kOutlierSigmas));
+    freedom += std::max(0.0, static_cast<double>(fit.readings.size()) - 3);
+  }
+  return (chi2 + kPriorRanges) /
+         (std::max(freedom / 2, freedom - static_cast<double>(satellites)) + kPriorRanges);
+}
+
+}  // namespace
+
+std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
+                                                     const Reference& origin, const Sky& sky) {
+  std::vector<Fit> fits;
+  double scale = 0;
+  double weights = 1e-6;
+  for (const NamedGrid* named : grids) {
+    if (named->grid.standing == Standing::kFollowing) continue;
+    const PowerShare share = power_share(fits.emplace_back(read(*named, sky)).readings, Vec3::Zero());
+    const double weight = 1 / (square(share.sigma) + square(kPowerWander));
+    scale += weight * share.value;
+    weights += weight;
+  }
+  scale /= weights;
+  if (scale < kLeastPowerShare) return {};
+  std::vector<Fit> located;
+  for (Fit& fit : fits) {
+    if (locate(fit, scale)) located.push_back(std::move(fit));
+  }
+  remove_shared_errors(located, sky.size());
+  const double factor = std::sqrt(variance_factor(located, sky.size()));
+
+  std::vector<relative_nav::SkyPosition> positions;
+  for (const Fit& fit : located) {
+    Reference reference = fit.named->grid.reference;
+    reference.advance_clock(fit.state.z() / kLightSpeed);
+    positions.push_back({fit.named->id.device, fit.state.head<2>() + origin.offset_to(reference).head<2>(),
+                         factor * fit.sigma_m(), reference.middle});
+  }
+  return positions;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,155 @@
+// docs/keys.md gives the format.
+#include "link/identity/member_list.h"
+
+#include <sodium.h>
+
+#include <string>
+
+#include "base/bytes.h"
+
+namespace canopy::link {
+namespace {
+
+constexpr std::array<std::uint8_t, 8> kMagic = {'C', 'N', 'P', 'Y', 'M', 'E', 'M', '1'};
+// A wrapping key only ever hides one value.
+constexpr std::array<std::uint8_t, crypto_secretbox_NONCEBYTES> kWrappingNonce{};
+
+// Hashed once, however many issuers sign.
+std::array<std::uint8_t, crypto_generichash_BYTES_MAX> digest(ByteView content) {
+  start_sodium();
+  std::array<std::uint8_t, crypto_generichash_BYTES_MAX> hash;
+  crypto_generichash(hash.data(), hash.size(), content.data(), content.size(), nullptr, 0);
+  return hash;
+}
+
+void require(bool condition) {
+  if (!condition) throw InputError("it is not a whole member list");
+}
+
+void put_ids(ByteWriter& out, std::span<const DeviceId> ids) {
+  out.put(static_cast<std::uint32_t>(ids.size()));
+  for (const DeviceId id : ids) out.put(id);
+}
+
+template <typename T>
+std::vector<T> get_array(ByteReader& in, std::size_t count) {
+  const ByteView bytes = in.get_bytes(count * sizeof(T));
+  require(in.ok());
+  std::vector<T> values(count);
+  std::ranges::copy(bytes, reinterpret_cast<std::uint8_t*>(values.data()));
+  return values;
+}
+
+std::vector<DeviceId> get_ids(ByteReader& in) {
+  std::vector<DeviceId> ids = get_array<DeviceId>(in, in.get<std::uint32_t>());
+  require(std::ranges::adjacent_find(ids, std::greater_equal()) == ids.end() && (ids.empty() || ids[0] != 0));
+  return ids;
+}
+
+std::optional<std::size_t> index_of(const std::vector<DeviceId>& ids, DeviceId id) {
+  const auto found = std::ranges::lower_bound(ids, id);
+  if (found == ids.end() || *found != id) return std::nullopt;
+  return found - ids.begin();
+}
+
+void put_entries(ByteWriter& out, std::span<const DeviceId> members, const NetworkKey& key,
+                 std::uint32_t generation) {
+  for (const DeviceId id : members)
+    out.put_bytes(identity_of(device_secret(key, id), generation).public_key());
+  const Secret group = group_key(key, generation);
+  for (const DeviceId id : members) {
+    std::array<std::uint8_t, sizeof group + crypto_secretbox_MACBYTES> wrapped;
+    crypto_secretbox_easy(wrapped.data(), group.data(), group.size(), kWrappingNonce.data(),
+                          wrapping_key(device_secret(key, id), generation).data());
+    out.put_bytes(wrapped);
+  }
+}
+
+}  // namespace
+
+const NetworkKey& key_of(const Generation& generation, std::span<const NetworkKey> keys) {
+  const auto key =
+      std::ranges::find(keys, generation.issuer, [](auto& k) { return issuer_of(k).public_key(); });
+  if (key == keys.end()) throw InputError("the member list was signed with another operator's key");
+  return *key;
+}
+
+Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey> keys) {
+  Bytes bytes(kMagic.begin(), kMagic.end());
+  ByteWriter out(bytes);
+  out.put(membership.revision);
+  out.put(static_cast<std::uint8_t>(membership.generations.size()));
+  for (const Generation& generation : membership.generations) {
+    out.put(generation.number);
+    out.put(generation.from_second);
+    out.put_bytes(generation.issuer);
+  }
+  put_ids(out, membership.revoked);
+  put_ids(out, membership.members);
+  for (const Generation& generation : membership.generations) {
+    put_entries(out, membership.members, key_of(generation, keys), generation.number);
+  }
+  const auto hash = digest(bytes);
+  for (const Generation& generation : membership.generations) {
+    out.put_bytes(issuer_of(key_of(generation, keys)).sign(hash));
+  }
+  return bytes;
+}
+
+MemberList::MemberList(ByteView bytes) {
+  ByteReader in(bytes);
+  require(std::ranges::equal(in.get_bytes(kMagic.size()), kMagic));
+  membership_.revision = in.get<std::uint32_t>();
+  const std::size_t generations = in.get<std::uint8_t>();
+  require(generations >= 1 && generations <= kMaxGenerations);
+  for (std::size_t k = 0; k < generations; ++k) {
+    membership_.generations.push_back(
+        {in.get<std::uint32_t>(), in.get<std::uint32_t>(), get_array<PublicKey>(in, 1).front()});
+  }
+  membership_.revoked = get_ids(in);
+  membership_.members = get_ids(in);
+  ids_ = std::make_shared<const std::vector<DeviceId>>(membership_.members);
+  for (std::size_t k = 0; k < generations; ++k) {
+    entries_.push_back(
+        {std::make_shared<const std::vector<PublicKey>>(get_array<PublicKey>(in, ids_->size())),
+         get_array<WrappedKey>(in, ids_->size())});
+  }
+  require(in.remaining() == generations * sizeof(Signature));
+  const auto hash = digest(bytes.first(bytes.size() - in.remaining()));
+  for (const Generation& generation : membership_.generations) {
+    if (!is_signed(generation.issuer, hash, in.get_bytes(sizeof(Signature)))) {
+      throw InputError("the member list does not match its signature");
+    }
+  }
+}
+
+bool MemberList::is_issued_by(const PublicKey& issuer) const {
+  return std::ranges::count(membership_.generations, issuer, &Generation::issuer) > 0;
+}
+
+Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
+  Keyring keyring;
+  for (std::size_t k = 0; k < entries_.size(); ++k) {
+    const Generation& generation = membership_.generations[k];
+    const auto key = std::ranges::find(keys, generation.issuer, &DeviceKey::issuer);
+    const std::optional<std::size_t> own = key == keys.end() ? std::nullopt : index_of(*ids_, key->id);
+    if (!own) continue;
+    Credentials credentials{
+        .from_second = generation.from_second,
+        .identity = identity_of(key->secret, generation.number),
+        .public_key_of = [ids = ids_, public_keys = entries_[k].public_keys](DeviceId id) {
+          const std::optional<std::size_t> index = index_of(*ids, id);
+          return index ? std::optional((*public_keys)[*index]) : std::nullopt;
+        }};
+    const WrappedKey& wrapped = entries_[k].group_keys[*own];
+    if (crypto_secretbox_open_easy(credentials.group_key.data(), wrapped.data(), wrapped.size(),
+                                   kWrappingNonce.data(),
+                                   wrapping_key(key->secret, generation.number).data()) != 0) {
+      throw InputError("the key is not the one that was certified for device " + std::to_string(key->id));
+    }
+    keyring.push_back(std::move(credentials));
+  }
+  return keyring;
+}
+
+}  // namespace canopy::link

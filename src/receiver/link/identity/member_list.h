@@ -1,0 +1,56 @@
+// The operator's signed list of members and their public keys. It holds no readable secret.
+#pragma once
+
+#include <memory>
+
+#include "link/identity/keys.h"
+
+namespace canopy::link {
+
+inline constexpr std::size_t kMaxMembers = 1'000'000;  // the revoked included
+inline constexpr std::size_t kMaxGenerations = 2;      // the one in force, and the next
+inline constexpr std::size_t kMaxMemberListBytes = 1024 + kMaxMembers * (4 + 80 * kMaxGenerations);
+
+struct Generation {
+  std::uint32_t number = 0;
+  std::uint32_t from_second = 0;  // of GPS time
+  PublicKey issuer{};
+};
+
+// What the operator decides. All else in a member list follows from it and the operator's keys.
+struct Membership {
+  std::uint32_t revision = 0;           // rises with every change
+  std::vector<Generation> generations;  // oldest first
+  std::vector<DeviceId> members;        // in increasing order
+  std::vector<DeviceId> revoked;        // likewise
+};
+
+// The one of `keys` that issues the generation. Throws InputError.
+const NetworkKey& key_of(const Generation& generation, std::span<const NetworkKey> keys);
+// `keys` must include the issuer of every generation. Throws InputError.
+Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey> keys);
+
+class MemberList {
+ public:
+  // Throws InputError if the bytes are no member list, or lack the signature of an issuer that they name.
+  explicit MemberList(ByteView bytes);
+
+  const Membership& membership() const { return membership_; }
+  bool is_issued_by(const PublicKey& issuer) const;
+  // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member. It
+  // does not refer to this object. Throws InputError if a key does not match its entry.
+  Keyring keyring(std::span<const DeviceKey> keys) const;
+
+ private:
+  using WrappedKey = std::array<std::uint8_t, 48>;
+  struct Entries {
+    std::shared_ptr<const std::vector<PublicKey>> public_keys;
+    std::vector<WrappedKey> group_keys;
+  };
+
+  Membership membership_;
+  std::shared_ptr<const std::vector<DeviceId>> ids_;
+  std::vector<Entries> entries_;  // for each generation, in the order of the members
+};
+
+}  // namespace canopy::link

@@ -1,0 +1,168 @@
+#include "link/identity/sealer.h"
+
+#include <sodium.h>
+
+#include "hal/network.h"
+
+namespace canopy::link {
+namespace {
+
+// Part of every nonce, so that a datagram of another version is simply not authentic.
+constexpr std::uint32_t kProtocolVersion = 2;
+// After a roll the old keys are honoured for this long, for devices whose clocks are behind.
+constexpr std::uint32_t kGraceS = 600;
+// Past this many, all are forgotten and agreed again when they are needed.
+constexpr std::size_t kMaxRememberedPeers = 4096;
+
+static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kSignatureBytes == crypto_sign_BYTES);
+
+// A pair has a key for each direction, so its nonce need not name the ends.
+auto pair_nonce(const Envelope& envelope) {
+  using Nonce = std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
+  return std::bit_cast<Nonce>(
+      std::array{envelope.second, envelope.session, envelope.counter | kProtocolVersion << 24});
+}
+
+// Encrypts or decrypts a multicast's secret part. The signature, which covers the result, is its
+// authenticator.
+void apply_group_key(const Secret& key, const Envelope& envelope, ByteView in, std::uint8_t* out) {
+  using Nonce = std::array<std::uint8_t, crypto_stream_xchacha20_NONCEBYTES>;
+  const auto nonce = std::bit_cast<Nonce>(
+      std::array{kProtocolVersion, envelope.from, envelope.second, envelope.session, envelope.counter, 0U});
+  crypto_stream_xchacha20_xor(out, in.data(), in.size(), nonce.data(), key.data());
+}
+
+}  // namespace
+
+void Sealer::set_keyring(const Keyring& keyring) {
+  std::vector<Keys> next;
+  for (const Credentials& credentials : keyring) {
+    Keys& keys = next.emplace_back(Keys{credentials, credentials.identity.exchange_secret(), {}, {}});
+    crypto_scalarmult_base(keys.exchange_key.data(), keys.exchange_secret.data());
+    const auto same = std::ranges::find(generations_, keys.exchange_key, &Keys::exchange_key);
+    if (same == generations_.end()) continue;
+    keys.peers = std::move(same->peers);
+    std::erase_if(keys.peers, [&](const auto& entry) {
+      return credentials.public_key_of(entry.first) != entry.second.public_key;
+    });
+  }
+  generations_ = std::move(next);
+}
+
+Sealer::Keys* Sealer::keys_at(std::uint32_t second) {
+  Keys* latest = generations_.empty() ? nullptr : &generations_.front();
+  for (Keys& keys : generations_) {
+    if (keys.credentials.from_second <= second) latest = &keys;
+  }
+  return latest;
+}
+
+Sealer::Peer* Sealer::find_peer(Keys& keys, DeviceId id) {
+  if (const auto known = keys.peers.find(id); known != keys.peers.end()) return &known->second;
+  const std::optional<PublicKey> public_key = keys.credentials.public_key_of(id);
+  if (!public_key) return nullptr;
+  if (keys.peers.size() >= kMaxRememberedPeers) keys.peers.clear();
+  return &(keys.peers[id] = {*public_key, std::nullopt});
+}
+
+bool Sealer::is_member(DeviceId id, std::uint32_t second) {
+  Keys* keys = keys_at(second);
+  return keys != nullptr && find_peer(*keys, id) != nullptr;
+}
+
+bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) {
+  return keys_at(second) < keys_at(now_second - std::min(now_second, kGraceS));
+}
+
+// Both ends know each other's public key from the member list, so they agree without a handshake.
+const Sealer::PairKeys* Sealer::pair_keys(Keys& keys, DeviceId id) {
+  Peer* peer = id == self_ ? nullptr : find_peer(keys, id);
+  if (peer == nullptr) return nullptr;
+  if (!peer->pair) {
+    ++public_key_operations_;
+    std::array<std::uint8_t, crypto_kx_PUBLICKEYBYTES> theirs;
+    PairKeys pair;
+    const auto agree = self_ < id ? crypto_kx_client_session_keys : crypto_kx_server_session_keys;
+    if (crypto_sign_ed25519_pk_to_curve25519(theirs.data(), peer->public_key.data()) != 0 ||
+        agree(pair.receive.data(), pair.send.data(), keys.exchange_key.data(), keys.exchange_secret.data(),
+              theirs.data()) != 0) {
+      return nullptr;
+    }
+    peer->pair = pair;
+  }
+  return &*peer->pair;
+}
+
+Bytes Sealer::seal(DeviceId to, const Envelope& envelope, ByteView body) {
+  Keys* keys = keys_at(envelope.second);
+  if (keys == nullptr) return {};
+  Bytes datagram;
+  datagram.reserve(datagram_bytes(envelope.cast, envelope.from, body.size()));
+  ByteWriter out(datagram);
+  put_clear_part(out, envelope);
+  const std::size_t clear_bytes = datagram.size();
+  put_secret_part(out, envelope, body);
+  const std::size_t secret_bytes = datagram.size() - clear_bytes;
+
+  if (envelope.cast == Cast::kMulticast) {
+    std::uint8_t* secret = datagram.data() + clear_bytes;
+    apply_group_key(keys->credentials.group_key, envelope, {secret, secret_bytes}, secret);
+    out.put_bytes(keys->credentials.identity.sign(datagram));
+    return datagram;
+  }
+  const PairKeys* pair = pair_keys(*keys, to);
+  if (pair == nullptr) return {};
+  datagram.resize(datagram.size() + kTagBytes);
+  std::uint8_t* secret = datagram.data() + clear_bytes;
+  crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, secret_bytes, datagram.data(),
+                                            clear_bytes, nullptr, pair_nonce(envelope).data(),
+                                            pair->send.data());
+  return datagram;
+}
+
+std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& sealed) {
+  const Envelope& envelope = sealed.envelope;
+  std::array<std::uint8_t, hal::kMaxDatagramBytes> plain;
+  if (envelope.cast == Cast::kMulticast) {
+    apply_group_key(keys.credentials.group_key, envelope, sealed.secret, plain.data());
+  } else {
+    const PairKeys* pair = pair_keys(keys, peer);
+    if (pair == nullptr ||
+        crypto_aead_chacha20poly1305_ietf_decrypt_detached(
+            plain.data(), nullptr, sealed.secret.data(), sealed.secret.size(), sealed.proof.data(),
+            sealed.clear.data(), sealed.clear.size(), pair_nonce(envelope).data(),
+            (envelope.from == self_ ? pair->send : pair->receive).data()) != 0) {
+      return std::nullopt;
+    }
+  }
+  return decode(envelope, ByteView(plain).first(sealed.secret.size()));
+}
+
+std::optional<Opened> Sealer::open(const Sealed& sealed) {
+  const Envelope& envelope = sealed.envelope;
+  Keys* keys = keys_at(envelope.second);
+  if (keys == nullptr || envelope.from == self_) return std::nullopt;
+  if (envelope.cast == Cast::kMulticast) {
+    const Peer* peer = find_peer(*keys, envelope.from);
+    if (peer == nullptr) return std::nullopt;
+    ++public_key_operations_;
+    const ByteView content(sealed.clear.data(), sealed.clear.size() + sealed.secret.size());
+    if (!is_signed(peer->public_key, content, sealed.proof)) return std::nullopt;
+  }
+  return decrypt(*keys, envelope.from, sealed);
+}
+
+std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {
+  const std::optional<Sealed> sealed = split(datagram);
+  Keys* keys = sealed ? keys_at(sealed->envelope.second) : nullptr;
+  return keys != nullptr ? decrypt(*keys, peer, *sealed) : std::nullopt;
+}
+
+std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteView datagram) {
+  const std::optional<Sealed> sealed = split(datagram);
+  std::optional<Opened> opened = sealed ? Sealer(to, shared_keyring(key, to)).open(*sealed) : std::nullopt;
+  if (!opened) return std::nullopt;
+  return Received{opened->envelope.from, std::move(opened->message).value_or(Message{})};
+}
+
+}  // namespace canopy::link

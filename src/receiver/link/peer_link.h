@@ -1,0 +1,71 @@
+// Chooses peers within the byte budget, and exchanges sealed messages with them.
+#pragma once
+
+#include <memory>
+
+#include "gnss/time.h"
+#include "hal/network.h"
+#include "link/identity/keys.h"
+
+namespace canopy::link {
+
+struct LinkCounters {
+  std::uint64_t sent = 0;
+  std::uint64_t accepted = 0;
+  std::uint64_t unauthentic = 0;  // damaged, or sealed with keys that this device does not hold
+  std::uint64_t uncertified = 0;  // under an id that is not in the member list
+  std::uint64_t repeated = 0;
+  std::uint64_t stale = 0;
+  std::uint64_t over_limit = 0;
+  bool certified = true;   // this device is in its member list
+  bool multicast = false;  // the link offers it, and it works
+};
+
+// The present, as well as the device knows it.
+struct LinkTime {
+  LocalNs local = 0;
+  gnss::GpsTime gps;  // links hold however wrong it is, except around a roll of the keys
+  double limit_s = 0;
+};
+
+class PeerLink {
+ public:
+  // `nonce_seed` is fresh randomness for each start of the process.
+  PeerLink(DeviceId self, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& network);
+  ~PeerLink();
+
+  // After a revocation or a roll. Links with those that remain members go on.
+  void set_keyring(const Keyring& keyring);
+  void set_neighbours(std::span<const DeviceId> neighbours);
+  // If either has changed since the last call: those of set_neighbours(), and those found by their beacons.
+  std::optional<std::vector<DeviceId>> take_neighbours();
+  // For bytes sent plus bytes received, with headers and ranging.
+  void set_budget(double kbit_s, int most_rangings = hal::kRangingsPerSecond);
+
+  // Call at every step. Returns the authentic, fresh messages that have not been seen before, and sends any
+  // upkeep of its own, such as a newcomer's first greeting.
+  std::vector<Received> poll(const LinkTime& now);
+
+  // Sends to every chosen peer. Called once a second, or twice if a grid goes out in two parts.
+  void publish(const Message& message, const LinkTime& now);
+
+  // Sends a further grid to each chosen peer in `turns` epochs of every five. A peer gets it only under a
+  // grant that covers the messages of publish() too.
+  void publish_to_some(const SharedGrid& grid, int turns, const LinkTime& now);
+
+  // The neighbours that this device exchanges with: at most kMaxPeers, sorted by id. Ranging goes to these.
+  std::span<const DeviceId> peers() const;
+  // The number of ranging exchanges a second that the budget has room for.
+  int rangings_per_second() const;
+  // Whether a device that is not in the neighbour list has just been heard, which shows the list to be late.
+  bool hears_unlisted(LocalNs now) const;
+  const LinkCounters& counters() const;
+
+  static constexpr std::size_t kMaxPeers = 127;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy::link

@@ -1,0 +1,1 @@
+canopy_library(positioning canopy_fusion canopy_sharing)

@@ -1,0 +1,190 @@
+#include "positioning/fix.h"
+
+namespace canopy::device {
+namespace {
+
+using integrity::Threat;
+
+// What band-limiting and quantisation cost.
+constexpr double kFrontEndLossDb = 0.1;
+// With three peers or more, a pooled position is worth a bound this many times the own grid's.
+constexpr double kPooledPreference = 1.3;
+constexpr std::size_t kLeastPreferredGrids = 4;
+// Of two places that contradict each other, either may be the true one.
+constexpr double kDisputedConfidence = 0.5;
+
+hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImage& image, double advance_m,
+                                     double doppler_hz) {
+  hal::SatelliteReading reading;
+  reading.prn = satellite.id.prn;
+  reading.system = satellite.id.system;
+  reading.pseudorange_m = satellite.pseudorange_m + satellite.rate_m_s * kMiddleToFixS - advance_m;
+  const gnss::Signal& signal = gnss::signal_of(satellite.id);
+  const double periods = -reading.pseudorange_m / gnss::kChipM / signal.code_chips;
+  reading.code_phase_chips =
+      std::fmod((periods - std::floor(periods)) * signal.code_chips, signal.code_chips);
+  reading.doppler_hz = doppler_hz - satellite.rate_m_s / gnss::kWavelengthM;
+  reading.cn0_dbhz =
+      10 * std::log10(image.power / gnss::kBitS / signal.tracked_share() / image.shape->band_share()) +
+      kFrontEndLossDb;
+  reading.elevation_deg = std::asin(satellite.direction.z()) / kRadPerDeg;
+  reading.azimuth_deg =
+      std::fmod(std::atan2(satellite.direction.x(), satellite.direction.y()) / kRadPerDeg + 360, 360);
+  return reading;
+}
+
+// Whether most of the weight is in slices that were integrated over several data bits.
+bool is_coherent(Contributions contributions, const Joint& joint) {
+  constexpr float kLeastGain = 1.5;
+  double balance = 0;
+  for (std::size_t i = 0; i < contributions.size(); ++i) {
+    for (std::size_t s = 0; s < joint.images.size(); ++s) {
+      balance += contributions[i]->slices[s].gain >= kLeastGain ? joint.weights[i][s] : -joint.weights[i][s];
+    }
+  }
+  return balance > 0;
+}
+
+integrity::Source source_of(const Sum& sum, const Geometry& geometry, double ride_m,
+                            const integrity::Misfit& earlier) {
+  integrity::Allowance allowance = geometry.allowance;
+  allowance.plane_m2 += square(kMiddleToFixS) * sum.solution.velocity_m2_s2;
+  allowance.plane_m += kMiddleToFixS * sum.solution.ignored_m_s;
+  return {sum.solution.ranges, allowance, ride_m, earlier};
+}
+
+double unseen_ride_s(const Sum& sum, double usual) {
+  double window_s = 0;
+  double squared_shares = 0;
+  for (std::size_t i = 0; i < sum.grids.size(); ++i) {
+    window_s += sum.joint.shares[i] * sum.grids[i]->looks * gnss::kBitS;
+    squared_shares += square(sum.joint.shares[i]);
+  }
+  return integrity::unseen_ride_s(powers_of(sum.joint), usual, window_s, 1 / squared_shares);
+}
+
+integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
+  integrity::Evidence evidence;
+  evidence.time_limit_s = setting.priors.time_limit_s;
+  evidence.wrong_satellites = venue_limits(setting.sky).wrong_satellites;
+  evidence.wrong_peers = setting.wrong_peers;
+  evidence.doubt = setting.doubt;
+  const double own_ride_m = integrity::kEnvelope.ride_m_s * setting.own_unseen_s;
+  if (sums.own) evidence.own = source_of(*sums.own, setting.own_geometry, own_ride_m, setting.own_earlier);
+  if (!sums.pool) return evidence;
+
+  // The own window shows any ride of this device. Failing that, the pool's power shows a ride of all, and the
+  // ranges one of some.
+  const double pool_ride_m = integrity::kEnvelope.ride_m_s * unseen_ride_s(*sums.pool, setting.usual_power);
+  const double ride_m = std::min(own_ride_m, std::max(pool_ride_m, setting.geometry.ride_m));
+  evidence.pool = source_of(*sums.pool, setting.geometry, ride_m, setting.earlier);
+  evidence.influence = influence_on(*sums.pool, sums.dissenting);
+  for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {
+    for (const Contribution* grid : *grids)
+      evidence.influence.devices.push_back({grid->id.device == setting.self, grid->witness});
+  }
+  return evidence;
+}
+
+// From the signal's instant to the fix's.
+Vec3 travel_m(const Setting& setting, const Solution& solution) {
+  return setting.travel_m + Vec3(solution.velocity_m_s.x(), solution.velocity_m_s.y(), 0) * kMiddleToFixS;
+}
+
+struct Choice {
+  const Sum* sum = nullptr;
+  integrity::Bound bound;
+  bool is_disputed = false;
+};
+
+Choice bound_at(const Setting& setting, const Sums& sums, const Sum& sum, integrity::Evidence evidence) {
+  evidence.fix_m = sum.solution.position_m;
+  // The other sum's levels must also reach over the difference of the two sums' velocities.
+  if (sums.own && sums.pool) {
+    const double apart_m =
+        (travel_m(setting, sums.own->solution) - travel_m(setting, sums.pool->solution)).norm();
+    (&sum == &*sums.own ? evidence.pool : evidence.own)->allowance.plane_m += apart_m;
+  }
+  Choice choice{&sum, integrity::bound(evidence)};
+  // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
+  const double apart_m = (setting.own_place_m - sum.solution.position_m).head<2>().norm();
+  choice.is_disputed = apart_m > setting.own_level_m;
+  if (choice.is_disputed)
+    choice.bound.levels.horizontal.cover({apart_m + setting.own_level_m, Threat::kGeometry});
+  return choice;
+}
+
+bool can_fix(const std::optional<Sum>& sum) { return sum && sum->solution.used.size() >= kLeastSatellites; }
+
+double horizontal_m2(const Sum& sum, const Geometry& geometry) {
+  return sum.solution.expected_m2.topLeftCorner<2, 2>().trace() + geometry.expected_m2.trace();
+}
+
+// The own grid's position is taken if it is the more accurate, or has the much narrower bound.
+Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence) {
+  if (sums.pool && !can_fix(sums.own)) return bound_at(setting, sums, *sums.pool, evidence);
+  if (!can_fix(sums.pool) ||
+      horizontal_m2(*sums.own, setting.own_geometry) < horizontal_m2(*sums.pool, setting.geometry))
+    return bound_at(setting, sums, *sums.own, evidence);
+  const Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
+  const bool is_preferred = sums.pool->grids.size() >= kLeastPreferredGrids;
+  const double to_beat_m = pooled.bound.levels.horizontal.metres / (is_preferred ? kPooledPreference : 1);
+  if (!(setting.own_level_m < to_beat_m)) return pooled;
+  const Choice own = bound_at(setting, sums, *sums.own, evidence);
+  return own.bound.levels.horizontal.metres < to_beat_m ? own : pooled;
+}
+
+hal::Fix describe(const Setting& setting, const Choice& choice, const Geometry& geometry) {
+  const Sum& sum = *choice.sum;
+  const Solution& solution = sum.solution;
+  const integrity::Levels& levels = choice.bound.levels;
+  const Vec3 offset_m = solution.position_m + travel_m(setting, solution);
+  const Accuracy accuracy = expected_accuracy(solution, geometry.expected_m2);
+  const bool rests_on_memory =
+      setting.doubt.is_displaced && choice.bound.by_peers_level_m == integrity::kUnbounded;
+
+  hal::Fix fix;
+  fix.coherent = is_coherent(sum.grids, sum.joint);
+  fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
+  fix.bound_h_m = levels.horizontal.metres;
+  fix.bound_v_m = levels.vertical.metres;
+  fix.bound_h_hypothesis = integrity::row_of(levels.horizontal.set_by).name;
+  fix.bound_v_hypothesis = integrity::row_of(levels.vertical.set_by).name;
+  fix.confidence = std::min({accuracy.confidence, setting.most_confidence,
+                             choice.is_disputed || rests_on_memory ? kDisputedConfidence : 1});
+  fix.sigma_enu_m = accuracy.sigma_m;
+  for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
+  fix.velocity_enu_m_s.head<2>() =
+      solution.velocity_m_s + (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
+  for (std::size_t i = 0; i < solution.used.size(); ++i) {
+    const Satellite& satellite = setting.sky[solution.used[i]];
+    fix.satellites.push_back(read_satellite(
+        satellite, sum.joint.images[solution.used[i]],
+        satellite.direction.dot(offset_m) + solution.residuals_m[i],
+        satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + solution.residuals_hz[i]));
+  }
+  return fix;
+}
+
+}  // namespace
+
+std::vector<const Contribution*> Sums::grids() const {
+  std::vector<const Contribution*> all = pool ? pool->grids : std::vector<const Contribution*>{};
+  all.insert(all.end(), dissenting.begin(), dissenting.end());
+  if (own && std::ranges::find(all, own->grids.front()) == all.end()) all.push_back(own->grids.front());
+  return all;
+}
+
+Verdict make_fix(const Setting& setting, const Sums& sums) {
+  const Choice choice = choose(setting, sums, evidence_of(setting, sums));
+  const bool by_own = sums.own && choice.sum == &*sums.own;
+  Verdict verdict{describe(setting, choice, by_own ? setting.own_geometry : setting.geometry), choice.bound,
+                  by_own, choice.is_disputed};
+  for (const Contribution* grid : sums.grids()) {
+    verdict.fix.grids.push_back(grid->id);
+    if (grid->id.device != setting.self) ++verdict.fix.peers;
+  }
+  return verdict;
+}
+
+}  // namespace canopy::device

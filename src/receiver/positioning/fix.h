@@ -1,0 +1,64 @@
+// From sums of grids to a fix. Pure, so that a replay gives the same answer.
+#pragma once
+
+#include "integrity/bound.h"
+#include "positioning/sum.h"
+
+namespace canopy::device {
+
+// The error of the step from where a sum's grids were taken to this device at the fix's instant.
+struct Geometry {
+  Mat2 expected_m2 = Mat2::Zero();
+  integrity::Allowance allowance;
+  double ride_m = 0;  // how far a ride that no range has shown can take this device from the others
+};
+
+// Everything besides the grids and their alignments that a fix depends on.
+struct Setting {
+  DeviceId self = 0;
+  Reference reference;
+  Sky sky;
+  Priors priors;
+  Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
+  Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
+  Geometry geometry;                 // of the pool
+  Geometry own_geometry;
+
+  // From the integrity monitor's memory.
+  std::size_t wrong_peers = 0;
+  integrity::OwnDoubt doubt;
+  Vec3 own_place_m = Vec3::Zero();  // where the own grid puts the device, even if it may not be named
+  double own_level_m = integrity::kUnbounded;
+  double usual_power = 1;
+  double own_unseen_s = 1;  // for how long before the fix the own window leaves a ride open
+  integrity::Misfit earlier;
+  integrity::Misfit own_earlier;
+  double most_confidence = 1;
+};
+
+// At least one of the two sums is there.
+struct Sums {
+  std::optional<Sum> own;
+  std::optional<Sum> pool;
+  std::vector<const Contribution*> dissenting;  // left out of the pool, but they may be the sound ones
+
+  // Each grid once: the pool's, the dissenting, and then the device's own.
+  std::vector<const Contribution*> grids() const;
+};
+
+struct Verdict {
+  hal::Fix fix;  // its bounds may be infinite
+  integrity::Bound bound;
+  bool by_own = false;       // the position is that of the own grid alone
+  bool is_disputed = false;  // it lies outside the own grid's region
+};
+
+// A wider bound than this is of no use.
+inline constexpr double kWidestBoundM = 1400;
+
+Verdict make_fix(const Setting& setting, const Sums& sums);
+
+// The setting and the alignments, for an audit.
+Bytes record_alignment(const Setting& setting, const Sums& sums);
+
+}  // namespace canopy::device

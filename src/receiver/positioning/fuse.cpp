@@ -1,0 +1,185 @@
+#include "positioning/fuse.h"
+
+#include <Eigen/LU>
+
+#include "fusion/gate.h"
+
+namespace canopy::device {
+namespace {
+
+// A grid whose window lies further than this from the device's own is of another stretch of time.
+constexpr double kMostWindowMismatchS = 0.045;
+constexpr double kMostAlignmentSigmaM = 60;
+// Enough, with the barometer, to say where to look.
+constexpr std::size_t kLeastToSteer = 3;
+
+std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
+  std::vector<Contribution> contributions;
+  contributions.reserve(pool.grids.size());
+  for (const NamedGrid* named : pool.grids) {
+    const auto relative = relative_to(pool, named->id.device);
+    if (!relative) continue;
+    const Alignment alignment =
+        align(reference, named->grid.reference, *relative, pool.instant, pool.carried_m_s);
+    if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
+      continue;
+    contributions.push_back(shift_grid(named->id, named->grid, alignment, sky));
+    contributions.back().witness = pool.monitor.witness(named->id.device);
+    if (std::ranges::none_of(contributions.back().slices, &ShiftedSlice::usable)) contributions.pop_back();
+  }
+  return contributions;
+}
+
+// The layout remembers east and north as they were at earlier references. Near a pole they turn as the
+// reference moves, which swings this device about the middle of its peers.
+double polar_swing_m(const Pool& pool, const Reference& reference,
+                     std::span<const relative_nav::Share> shares) {
+  constexpr double kStepM = 100;
+  Vec2 lever_m = Vec2::Zero();
+  for (const relative_nav::Share& share : shares) {
+    if (const auto peer = pool.neighbourhood.relative(share.device))
+      lever_m += share.weight * peer->offset_m.head<2>();
+  }
+  return lever_m.norm() * kStepM / std::max(reference.ecef.head<2>().norm(), kStepM / 2);
+}
+
+bool is_covariance(const Mat2& m2) {
+  return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
+}
+
+Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum) {
+  std::vector<relative_nav::Share> shares;
+  shares.reserve(sum.grids.size());
+  for (std::size_t i = 0; i < sum.grids.size(); ++i)
+    shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
+  const integrity::Witnesses& witnesses = pool.monitor.witnesses();
+  const relative_nav::GeometryError error = pool.neighbourhood.geometry_error(
+      shares, {static_cast<int>(witnesses.wrong_peers), witnesses.is_crowd, !pool.monitor.trusts_own_signal(),
+               integrity::kEnvelope.ride_m_s});
+  const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
+  const double bias_m =
+      is_known ? error.ambiguity_m + polar_swing_m(pool, reference, shares) : integrity::kUnbounded;
+  return {error.expected_m2,
+          {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
+          error.ride_m};
+}
+
+// The own grid needs no geometry but the device's own way to the fix's instant, which its sensors give.
+Geometry own_geometry(const Setting& setting) {
+  constexpr double kReckoningShare = 0.2;
+  constexpr double kClimbSigmaM = 0.5;
+  const Mat2 travel_m2 = square(kReckoningShare * setting.travel_m.head<2>().norm()) * Mat2::Identity();
+  return {travel_m2, {travel_m2, 0, square(kClimbSigmaM), std::abs(setting.travel_m.z())}, 0};
+}
+
+Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
+  const relative_nav::OwnMotion own = pool.neighbourhood.own_motion();
+  Setting setting;
+  setting.self = pool.self;
+  setting.reference = reference;
+  setting.sky = sky;
+  setting.priors.time_limit_s = time_limit_s;
+  if (own.height_m) {
+    setting.priors.up_m = *own.height_m - gnss::to_geodetic(reference.ecef).height_m;
+    setting.priors.up_sigma_m = own.height_sigma_m;
+    setting.priors.least_satellites = kLeastToSteer;
+  }
+  setting.velocity_m_s = own.velocity_m_s + pool.carried_m_s;
+  setting.travel_m = own.travel_m;
+  setting.own_geometry = own_geometry(setting);
+  setting.travel_m.head<2>() += pool.carried_m_s * kMiddleToFixS;
+
+  return setting;
+}
+
+// Wrong devices that outweigh the rest have the sound ones gated out. Those count as dissenting unless the
+// witnesses in the sum would outnumber them two to one without all who could be wrong.
+std::vector<const Contribution*> dissenting(Contributions candidates, const Gated& gated,
+                                            const Setting& setting) {
+  std::vector<const Contribution*> others;
+  double margin = -static_cast<double>(setting.wrong_peers);
+  for (const Contribution* candidate : candidates) {
+    const bool is_kept = std::ranges::find(gated.kept, candidate) != gated.kept.end();
+    if (!is_kept) others.push_back(candidate);
+    if (candidate->id.device != setting.self)
+      margin += is_kept ? candidate->witness : -2 * candidate->witness;
+  }
+  if (margin > 0) others.clear();
+  return others;
+}
+
+}  // namespace
+
+std::optional<relative_nav::Relative> relative_to(const Pool& pool, DeviceId device) {
+  if (device != pool.self) {
+    const std::optional<relative_nav::Relative> relative = pool.neighbourhood.relative(device);
+    return relative && relative->clock_known ? relative : std::nullopt;
+  }
+  relative_nav::Relative own;
+  own.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s;
+  return own;
+}
+
+Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
+  const std::vector<Contribution> contributions = shift_all(pool, reference, sky);
+  if (contributions.empty()) return no_fusion(hal::Reason::kNoGrid);
+  Setting setting = make_setting(pool, reference, sky, time_limit_s);
+  std::vector<const Contribution*> candidates;
+  Sums sums;
+  for (const Contribution& contribution : contributions) {
+    candidates.push_back(&contribution);
+    if (contribution.id.device == pool.self)
+      sums.own = solve_sum({&candidates.back(), 1}, sky, setting.priors);
+  }
+
+  Fusion fusion;
+  Gated gated = gate(candidates, sky);
+  fusion.gated = candidates.size() - gated.kept.size();
+  fusion.reason = has_signal(gated.joint) ? hal::Reason::kSatellitesDisagree : hal::Reason::kWeakSignal;
+  if (std::ranges::any_of(gated.kept, [&](const Contribution* c) { return c->id.device != pool.self; }))
+    sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
+  if (!sums.own && !sums.pool) return fusion;
+  pool.monitor.brief(setting, sums);
+  if (sums.pool) {
+    sums.dissenting = dissenting(candidates, gated, setting);
+    setting.geometry = geometry_of(pool, reference, *sums.pool);
+    fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
+  }
+
+  fusion.findings.time_limit_s = time_limit_s;
+
+  Verdict verdict = make_fix(setting, sums);
+  const integrity::Bound bound = verdict.bound;
+  // Peers that have neither placed the fix nor narrowed its bound are not named.
+  if (verdict.by_own && sums.pool && !setting.doubt.is_open) {
+    Sums alone{sums.own, std::nullopt, {}};
+    if (Verdict solo = make_fix(setting, alone); solo.fix.bound_h_m <= verdict.fix.bound_h_m) {
+      verdict = std::move(solo);
+      sums = std::move(alone);
+    }
+  }
+  const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
+  fusion.solution = sum.solution;
+  fusion.proves_lock = proves_lock(sum);
+  fusion.supported = bound.is_supported;
+  fusion.is_disputed = verdict.is_disputed;
+  if (bound.by_peers_level_m < kWidestBoundM)
+    fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0};
+  if (sum.solution.used.size() < kLeastSatellites ||
+      !(verdict.fix.bound_h_m <= kWidestBoundM && verdict.fix.bound_v_m < integrity::kUnbounded)) {
+    fusion.reason =
+        sum.solution.used.size() < kLeastSatellites                 ? hal::Reason::kWeakSignal
+        : !verdict.bound.levels.is_bounded() && !bound.is_supported ? hal::Reason::kUnconfirmed
+        : verdict.bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal && !fusion.findings.by_peers
+            ? hal::Reason::kOwnSignalSuspect
+            : hal::Reason::kBoundTooWide;
+    return fusion;
+  }
+  setting.most_confidence = pool.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
+  verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
+  fusion.fix = std::move(verdict.fix);
+  if (pool.audit) fusion.alignment = record_alignment(setting, sums);
+  return fusion;
+}
+
+}  // namespace canopy::device

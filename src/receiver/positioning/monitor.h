@@ -1,0 +1,68 @@
+// Feeds the integrity module's memory from epoch to epoch: the census of witnesses, the own signal's track
+// and the usual power.
+#pragma once
+
+#include "correlation/window.h"
+#include "integrity/harshness.h"
+#include "positioning/fix.h"
+#include "positioning/recent.h"
+#include "sharing/inbox.h"
+
+namespace canopy::device {
+
+class Monitor {
+ public:
+  void list(std::span<const DeviceId> neighbours) { census_.list(neighbours); }
+  void hear(const link::Received& received);
+
+  struct Link {
+    double kbit_s = 0;
+    bool list_is_late = false;
+  };
+  // Starts an epoch's fusion. `velocity_m_s` is the device's over the ground, as far as it knows it.
+  void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const Link& link,
+             const Vec2& velocity_m_s);
+  // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
+  void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s);
+
+  // Whether a grid holds enough signal for its sender to count as a witness.
+  static bool is_witness(const Grid& grid);
+
+  // Fills in what a fix takes from memory.
+  void brief(Setting& setting, const Sums& sums) const;
+  double witness(DeviceId peer) const { return census_.witness(peer); }
+  const integrity::Witnesses& witnesses() const { return witnesses_; }
+  // Whether the own signal is sound, as far as the envelope lets it be otherwise.
+  bool trusts_own_signal() const;
+  double most_confidence(Epoch epoch, std::size_t grids) const {
+    return recent_.most_confidence(epoch, grids);
+  }
+
+  // What an epoch's fusion found.
+  struct Findings {
+    std::optional<integrity::Place> by_peers;
+    std::vector<integrity::Power> powers;  // of the pool
+    std::vector<integrity::Range> ranges;
+    double time_limit_s = 0;
+  };
+  // Ends the epoch.
+  void learn(const Findings& findings);
+  void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
+
+ private:
+  integrity::Census census_;
+  integrity::OwnSignal own_signal_;
+  integrity::PowerMonitor power_;
+  integrity::Harshness harshness_;
+  integrity::Harshness own_harshness_;
+  Recent recent_;
+
+  // Of the open epoch.
+  Epoch epoch_ = 0;
+  integrity::Witnesses witnesses_;
+  std::optional<integrity::Place> own_;
+  double own_unseen_s_ = 1;
+  std::vector<integrity::Range> own_ranges_;
+};
+
+}  // namespace canopy::device

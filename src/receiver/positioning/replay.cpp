@@ -1,0 +1,187 @@
+#include "positioning/replay.h"
+
+#include <fmt/format.h>
+
+#include "positioning/fix.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr std::uint8_t kFormat = 2;
+
+// What a grid was to the fix.
+struct Use {
+  hal::GridId id;
+  Alignment alignment;
+  double witness = 0;
+  bool is_pooled = false;
+  bool dissents = false;
+};
+
+struct Record {
+  Setting setting;
+  std::vector<Use> uses;
+};
+
+// Names each field once, for writing and for reading.
+template <typename Archive>
+void visit_record(Archive& archive, Record& record) {
+  const auto fields = [&](auto&... values) { (archive.field(values), ...); };
+  Setting& setting = record.setting;
+  Reference& reference = setting.reference;
+  Priors& priors = setting.priors;
+  fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
+         reference.velocity_m_s, setting.velocity_m_s, setting.travel_m);
+  double up_m = priors.up_m.value_or(NAN);
+  fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites);
+  if (!std::isnan(up_m)) priors.up_m = up_m;
+  for (Geometry* g : {&setting.geometry, &setting.own_geometry}) {
+    fields(g->expected_m2, g->allowance.plane_m2, g->allowance.plane_m, g->allowance.up_m2, g->allowance.up_m,
+           g->ride_m);
+  }
+  integrity::OwnDoubt& doubt = setting.doubt;
+  fields(setting.wrong_peers, doubt.is_open, doubt.spare_witnesses, doubt.offset_m, doubt.offset_level_m,
+         doubt.is_displaced, setting.own_place_m, setting.own_level_m, setting.usual_power,
+         setting.own_unseen_s, setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2,
+         setting.own_earlier.freedom, setting.most_confidence);
+  archive.length(setting.sky);
+  for (Satellite& s : setting.sky)
+    fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);
+  archive.length(record.uses);
+  for (auto& [id, a, witness, is_pooled, dissents] : record.uses) {
+    fields(id.device, id.epoch, id.part, a.position_m, a.clock_m, a.late_s, a.velocity_m_s, a.clock_rate,
+           a.sigma_m, witness, is_pooled, dissents);
+  }
+}
+
+struct Writer {
+  ByteWriter out;
+  template <typename T>
+  void field(T& value) {
+    if constexpr (std::is_enum_v<T> || std::is_same_v<T, bool>) {
+      out.put(static_cast<std::uint8_t>(value));
+    } else if constexpr (std::is_arithmetic_v<T>) {
+      out.put(value);
+    } else {
+      for (const double element : value.reshaped()) out.put(element);
+    }
+  }
+  template <typename T>
+  void length(std::vector<T>& list) {
+    out.put(static_cast<std::uint8_t>(list.size()));
+  }
+};
+
+struct Reader {
+  ByteReader in;
+  template <typename T>
+  void field(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(in.get<std::uint8_t>() % gnss::kSystems.size());
+    } else if constexpr (std::is_same_v<T, bool>) {
+      value = in.get<std::uint8_t>() != 0;
+    } else if constexpr (std::is_arithmetic_v<T>) {
+      value = in.get<T>();
+    } else {
+      for (double& element : value.reshaped()) element = in.get<double>();
+    }
+  }
+  template <typename T>
+  void length(std::vector<T>& list) {
+    list.resize(in.get<std::uint8_t>());
+  }
+};
+
+// A record with its grids read back and shifted.
+class Replay {
+ public:
+  Replay(ByteView alignment, std::span<const hal::GridId> grids, const GridLookup& lookup) {
+    Reader reader{ByteReader(alignment)};
+    const auto format = reader.in.get<std::uint8_t>();
+    if (format != kFormat) throw InputError(fmt::format("the alignment has unknown format {}", format));
+    visit_record(reader, record_);
+    if (!reader.in.ok() || reader.in.remaining() != 0 || setting().sky.size() > kMaxSatellites) {
+      throw InputError("the alignment record is damaged");
+    }
+    if (!std::ranges::is_permutation(grids, record_.uses, {}, {}, &Use::id)) {
+      throw InputError("the alignment was recorded for other grids than the fix names");
+    }
+    contributions_.reserve(record_.uses.size());
+    for (const Use& use : record_.uses) {
+      const hal::GridId& id = use.id;
+      const std::optional<Grid> grid = decode_grid(lookup(id), id.epoch);
+      if (!grid) throw InputError(fmt::format("grid {}/{}/{} is malformed", id.device, id.epoch, id.part));
+      Contribution& contribution =
+          contributions_.emplace_back(shift_grid(id, *grid, use.alignment, setting().sky));
+      contribution.witness = use.witness;
+      if (use.is_pooled) pooled.push_back(&contribution);
+      if (use.dissents) dissenting.push_back(&contribution);
+      if (id.device == setting().self) own.push_back(&contribution);
+    }
+  }
+
+  const Setting& setting() const { return record_.setting; }
+
+  std::vector<const Contribution*> pooled;
+  std::vector<const Contribution*> dissenting;
+  std::vector<const Contribution*> own;
+
+ private:
+  Record record_;
+  std::vector<Contribution> contributions_;
+};
+
+std::vector<double> sample_image(const JointImage& image, std::span<const double> delays_m) {
+  std::vector<double> values;
+  if (image.noise_sigma == 0) return values;
+  for (const double delay_m : delays_m)
+    values.push_back(image.shape->value_weights(-delay_m).dot(image.taps) / image.noise_sigma);
+  return values;
+}
+
+}  // namespace
+
+Bytes record_alignment(const Setting& setting, const Sums& sums) {
+  Record record{setting, {}};
+  for (const Contribution* grid : sums.grids()) {
+    record.uses.push_back({grid->id, grid->alignment, grid->witness,
+                           sums.pool && std::ranges::count(sums.pool->grids, grid) > 0,
+                           std::ranges::count(sums.dissenting, grid) > 0});
+  }
+  Bytes bytes{kFormat};
+  Writer writer{ByteWriter(bytes)};
+  visit_record(writer, record);
+  return bytes;
+}
+
+std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::GridId> grids,
+                                      const GridLookup& lookup) {
+  const Replay replay(alignment, grids, lookup);
+  const Setting& setting = replay.setting();
+  const Sums sums{solve_sum(replay.own, setting.sky, setting.priors),
+                  solve_sum(replay.pooled, setting.sky, setting.priors), replay.dissenting};
+  if (!sums.own && !sums.pool) return std::nullopt;
+  return make_fix(setting, sums).fix;
+}
+
+std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal::GridId> grids,
+                                        const GridLookup& lookup) {
+  constexpr int kPointsPerTap = 5;
+  const Replay replay(alignment, grids, lookup);
+  const Setting& setting = replay.setting();
+  const Joint solo = join(replay.own, setting.sky.size());
+  const Joint joint = replay.pooled.empty() ? solo : join(replay.pooled, setting.sky.size());
+  std::vector<double> delays_m;
+  for (int i = -hal::kPromptTap * kPointsPerTap; i <= hal::kPromptTap * kPointsPerTap; ++i) {
+    delays_m.push_back(i * kTapM / kPointsPerTap);
+  }
+  std::vector<ImagePair> pairs;
+  for (std::size_t s = 0; s < setting.sky.size(); ++s) {
+    if (joint.images[s].noise_sigma == 0) continue;
+    pairs.push_back({setting.sky[s].id.prn, delays_m, sample_image(solo.images[s], delays_m),
+                     sample_image(joint.images[s], delays_m)});
+  }
+  return pairs;
+}
+
+}  // namespace canopy::device

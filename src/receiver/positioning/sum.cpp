@@ -1,0 +1,92 @@
+#include "positioning/sum.h"
+
+#include <algorithm>
+
+namespace canopy::device {
+
+bool has_signal(const Joint& joint) {
+  constexpr double kLeastSigmas = 7;
+  std::vector<double> deflections;
+  for (const JointImage& image : joint.images) {
+    if (image.noise_sigma > 0) deflections.push_back(image.deflection);
+  }
+  return sigmas_over_noise(deflections) > kLeastSigmas;
+}
+
+std::optional<Sum> solve_sum(Contributions grids, Joint joint, const Sky& sky, const Priors& priors) {
+  std::optional<Solution> solution =
+      has_signal(joint) ? solve_position(sky, joint.images, priors) : std::nullopt;
+  if (!solution) return std::nullopt;
+  return Sum{{grids.begin(), grids.end()}, std::move(joint), std::move(*solution)};
+}
+
+std::optional<Sum> solve_sum(Contributions grids, const Sky& sky, const Priors& priors) {
+  return solve_sum(grids, join(grids, sky.size(), venue_limits(sky)), sky, priors);
+}
+
+// Five satellites leave too little over to tell a new lock from a false one, unless no peak could be noise.
+bool proves_lock(const Sum& sum) {
+  const Joint& joint = sum.joint;
+  const Solution& solution = sum.solution;
+  if (solution.used.size() < kLeastSatellites) return false;
+  constexpr double kClearDeflection = 8;
+  const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
+  if (solution.excluded.empty() && std::ranges::all_of(solution.used, clear)) return true;
+  // A search can line up any three true peaks at a false place, and a fourth if that is a reflection, so the
+  // others must show the signal without them.
+  constexpr std::size_t kFitted = 4;
+  constexpr double kLeastSigmas = 6;
+  std::vector<double> deflections;
+  for (std::size_t s = 0; s < joint.images.size(); ++s) {
+    // A peak that was left out speaks against this place.
+    const JointImage& image = joint.images[s];
+    const bool excluded = image.readable && std::ranges::find(solution.used, s) == solution.used.end();
+    if (image.noise_sigma > 0 && !excluded) deflections.push_back(image.deflection);
+  }
+  std::ranges::sort(deflections, std::greater{});
+  return solution.used.size() > kLeastSatellites &&
+         sigmas_over_noise(std::span(deflections).subspan(kFitted)) > kLeastSigmas;
+}
+
+integrity::Influence influence_on(const Sum& sum, Contributions others) {
+  const auto ranges = std::ssize(sum.solution.used);
+  const auto summed = std::ssize(sum.grids);
+  const auto devices = summed + std::ssize(others);
+  const Eigen::ArrayXXd zero = Eigen::ArrayXXd::Zero(ranges, devices);
+  integrity::Influence influence{{}, Eigen::ArrayXd(ranges), zero, zero, zero, zero};
+  for (Eigen::Index r = 0; r < ranges; ++r) {
+    const std::size_t s = sum.solution.used[static_cast<std::size_t>(r)];
+    const JointImage& image = sum.joint.images[s];
+    const Prober prober(image);
+    influence.deflection[r] = image.deflection;
+    for (Eigen::Index d = 0; d < devices; ++d) {
+      const auto i = static_cast<std::size_t>(d < summed ? d : d - summed);
+      const Contribution& grid = d < summed ? *sum.grids[i] : *others[i];
+      const double weight = d < summed ? sum.joint.weights[i][s] : weight_in(image, grid, s);
+      if (weight == 0) continue;
+      const Probe probe = prober(grid, s);
+      const double scatter_m2 = sum.joint.scatter_m2.overbound + square(grid.alignment.sigma_m);
+      influence.power(r, d) = weight * probe.power;
+      influence.pull_m(r, d) = weight * probe.slope / (2 * image.shape->sharpness());
+      influence.noise(r, d) = square(weight) / grid.slices[s].looks;
+      influence.variance(r, d) = square(weight) * (probe.noise_variance + probe.scatter_gain * scatter_m2);
+    }
+    influence.pull_m.row(r) /= influence.power.row(r).head(summed).sum();
+    for (Eigen::ArrayXXd* shares : {&influence.power, &influence.noise, &influence.variance})
+      shares->row(r) /= shares->row(r).head(summed).sum();
+  }
+  return influence;
+}
+
+std::vector<integrity::Power> powers_of(const Joint& joint) {
+  std::vector<integrity::Power> powers;
+  powers.reserve(joint.images.size());
+  for (const JointImage& image : joint.images) {
+    // The highest point of mere noise would pass for power.
+    const double found = image.readable ? image.power : image.taps[hal::kPromptTap];
+    powers.push_back({found, image.expected_power, image.noise_sigma});
+  }
+  return powers;
+}
+
+}  // namespace canopy::device

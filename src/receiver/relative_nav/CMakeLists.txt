@@ -1,0 +1,1 @@
+canopy_library(relative_nav canopy_hal hwy::hwy)

@@ -1,0 +1,217 @@
+#include "relative_nav/bound/geometry_error.h"
+
+#include <numeric>
+
+#include "relative_nav/bound/minima.h"
+#include "relative_nav/bound/remembered.h"
+#include "relative_nav/bound/ride.h"
+#include "relative_nav/bound/separation.h"
+#include "relative_nav/bound/sky_check.h"
+#include "relative_nav/heights.h"
+#include "relative_nav/layout/paths.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// No radio link is longer. It stands in for the distance of a device that no range reaches.
+constexpr double kUnknownReachM = 1e5;
+// The noise of a motion sensor at rest, and a climb on stairs, from the instant to the fix.
+constexpr double kStandingErrorM = 0.1;
+constexpr double kClimbM = 0.3;
+// A grid that is shifted wrong by more than this misses the pool's peak, so its error does not average.
+constexpr double kAveragingM = 60;
+// A second solution is not worth its time unless it could be this much narrower before faults are allowed
+// for.
+constexpr double kLeastWidening = 1.3;
+
+struct Bound {
+  Term term;
+  GeometryCause cause;
+};
+
+double reach_of(const LayoutTracker& tracker, int slot) {
+  return std::min(tracker.quality(slot).reach_m, kUnknownReachM);
+}
+
+// Where the rotation is so poorly known that grids miss each other, the peak may follow any few of them.
+double unaveraged_m(const Problem& problem, const Term& rotated) {
+  const double chord = std::min(2.0, rotated.level_m() / (problem.lever_m.norm() + 1e-9));
+  const Vec2 middle_m =
+      problem.layout().places[kSelf].position_m - problem.lever_m / problem.lever.coefficients[kSelf];
+  double sum_m = 0;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    const double wrong_m = chord * (problem.layout().places[slot].position_m - middle_m).norm();
+    sum_m -= problem.lever.coefficients[slot] * std::max(0.0, wrong_m - kAveragingM);
+  }
+  return sum_m;
+}
+
+// Of a lever in the layout's own minimum and handedness.
+struct Linear {
+  Term term{kUnknownReachM, 0};
+  double frame_variance_m2 = 0;
+  Mat2 flip = Mat2::Zero();  // takes the lever to the way from there to its mirror image
+};
+
+// The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
+Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& remembered,
+                    const Vec2& estimate_m) {
+  using Turned = Separation::Turned;
+  const Separation separation(problem, sky.places);
+  Linear best;
+  if (!separation.ok()) return best;
+  const auto consider = [&](Turned turned, const Mat2& matrix, const Mat2& mirror, const Term& rotation) {
+    if ((Term{0, separation.least_variance_m2(turned)} + rotation).level_m() * kLeastWidening >
+        best.term.level_m())
+      return;
+    const std::optional<Separation::Estimate> rest = separation.without_worst(turned);
+    if (!rest) return;
+    const Term term = Term{(matrix * rest->lever_m - estimate_m).norm(), rest->variance_m2} + rotation;
+    if (term.level_m() < best.term.level_m()) best = {term, rest->frame_variance_m2, mirror - matrix};
+  };
+  consider(Turned::kNo, problem.rotation.best, problem.rotation.mirror, remembered);
+  consider(Turned::kBySky, sky.matrix, sky.mirror, {});
+  return best;
+}
+
+Bound bound_layout(const Problem& problem, const Vec2& estimate_m) {
+  const SkyCheck sky = check_sky(problem);
+  const Remembered remembered = bound_remembered(problem);
+  const Linear linear = bound_linear(problem, sky, remembered.term, estimate_m);
+  const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};
+  Ambiguity mirror;
+  mirror.include((linear.flip * problem.lever_m).norm(), std::max(sky.mirror_loss, remembered.mirror_loss));
+  const Term minima = Term::of(other_minima(problem));
+  const std::array<std::pair<double, GeometryCause>, 5> causes{
+      {{Term{0, linear.frame_variance_m2}.level_m(), GeometryCause::kRanges},
+       {rotated.level_m(), GeometryCause::kRotation},
+       {Term::of(mirror).level_m(), GeometryCause::kMirrorImage},
+       {minima.level_m(), GeometryCause::kOtherLayout},
+       {sky.contradiction_m, GeometryCause::kSkyDisagrees}}};
+  return {
+      linear.term + Term::of(mirror) + minima + Term{sky.contradiction_m + unaveraged_m(problem, rotated), 0},
+      std::ranges::max(causes).second};
+}
+
+// Of the peers that have a place.
+Lever lever_of(const Weights& weights, const Layout& layout) {
+  Lever lever{{}, weights.travel_s};
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (!layout.places[slot].placed) continue;
+    lever.coefficients[slot] = -weights.peers[slot];
+    lever.coefficients[kSelf] += weights.peers[slot];
+  }
+  return lever;
+}
+
+// If some grids are wrong, the fix rests on the others, and on the way to them. That way is longest when the
+// wrong ones lie on this device's side of the pool.
+Weights sound_weights(const Weights& weights, const Faults& faults, const Layout& layout) {
+  const Vec2 lever_m = lever_of(weights, layout).in(layout);
+  std::vector<int> slots;
+  double own = 1 - weights.strangers;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    own -= weights.peers[slot];
+    if (weights.peers[slot] > 0 && layout.places[slot].placed) slots.push_back(slot);
+  }
+  if (slots.empty()) return weights;
+  std::ranges::sort(slots, std::greater(),
+                    [&](int slot) { return lever_m.dot(layout.places[slot].position_m); });
+  Weights sound = weights;
+  for (const int slot :
+       std::span(slots).first(std::clamp<std::ptrdiff_t>(faults.peers, 0, std::ssize(slots) - 1))) {
+    sound.peers[slot] = 0;
+  }
+  const double kept = std::reduce(sound.peers.begin(), sound.peers.end()) + sound.strangers +
+                      (faults.own_signal ? 0 : std::max(own, 0.0));
+  for (double& weight : sound.peers) weight /= kept;
+  sound.strangers /= kept;
+  return sound;
+}
+
+// The lever as a fix has it, on the ground.
+Vec2 estimate_of(const Problem& problem) {
+  Vec2 sum_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    sum_m +=
+        problem.lever.coefficients[slot] * (problem.layout().places[slot].position_m +
+                                            problem.lever.after_s * problem.tracker.plain_drift_m_s(slot));
+  }
+  return problem.rotation.mean * sum_m;
+}
+
+// Whatever the layout says, no peer is beyond its reach.
+double weighted_reach_m(const Weights& weights, const LayoutTracker& tracker, bool of_placed) {
+  double sum_m = of_placed ? 0 : weights.strangers * kUnknownReachM;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (tracker.layout().places[slot].placed == of_placed)
+      sum_m += weights.peers[slot] * reach_of(tracker, slot);
+  }
+  return sum_m;
+}
+
+Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
+  const Rotation& rotation = problem.rotation;
+  const Mat2 frame_m2 = adjustment.respond(problem.lever).covariance_m2;
+  return (1 - rotation.mirror_probability) * rotation.best * frame_m2 * rotation.best.transpose() +
+         rotation.mirror_probability * rotation.mirror * frame_m2 * rotation.mirror.transpose() +
+         rotation.covariance_m2(problem.lever_m);
+}
+
+// Any barometer may be wrong by any amount. The difference that two show may then be false, and hide a true
+// one. A true difference h lengthens a range b by h^2 / 2b, so where ranges of b join the two devices and fit
+// within x deviations s, h is under sqrt(2 b s x), and so under sqrt(b s) (1 + x / 2).
+void bound_height(const Weights& weights, const LayoutTracker& tracker,
+                  const BySlot<std::optional<double>>& heights_m, GeometryError& error) {
+  const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
+  double shown_m = 0;
+  double hidden_m = 0;
+  double peers = 0;
+  error.vertical_bias_m = weights.strangers * kUnknownReachM;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    const double weight = weights.peers[slot];
+    if (weight == 0) continue;
+    peers += weight;
+    if (heights_m[slot] && heights_m[kSelf])
+      shown_m += weight * std::abs(*heights_m[slot] - *heights_m[kSelf]);
+    const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
+    hidden_m += weight * std::sqrt(range_m * tracker.noise().sigma_m(range_m));
+  }
+  error.vertical_bias_m += shown_m + hidden_m;
+  error.vertical_sigma_m = std::hypot(peers * kBarometerSigmaM, hidden_m / 2, kClimbM);
+}
+
+}  // namespace
+
+GeometryError bound_geometry(const Weights& weights, const Faults& faults, const LayoutTracker& tracker,
+                             const Orientation& orientation, const BySlot<std::optional<double>>& heights_m) {
+  const Layout& layout = tracker.layout();
+  const auto problem_of = [&](const Weights& of) {
+    const Lever lever = lever_of(of, layout);
+    return Problem{tracker, orientation.rotation(), orientation.evidence(), faults, lever, lever.in(layout)};
+  };
+  const Weights sound = sound_weights(weights, faults, layout);
+  const Problem problem = problem_of(sound);
+  const Vec2 estimate_m = estimate_of(problem);
+  Bound bound{{weighted_reach_m(sound, tracker, true) + estimate_m.norm(), 0}, GeometryCause::kReach};
+  GeometryError error;
+  if (layout.places[kSelf].placed && problem.lever.coefficients[kSelf] > 0) {
+    const Bound fitted = tracker.fits() ? bound_layout(problem, estimate_m) : bound;
+    if (fitted.term.level_m() < bound.term.level_m()) bound = fitted;
+    error.expected_m2 = expected_m2(problem_of(weights), *tracker.adjustment());
+    if (!(error.expected_m2.trace() < square(bound.term.level_m()))) {
+      error.expected_m2 = square(bound.term.level_m()) / 2 * Mat2::Identity();
+    }
+    error.ride_m = std::min(unseen_ride_m(problem), kUnknownReachM);
+  }
+  const double travel_m2 = square(kStepError * weights.walked_m) + square(kStandingErrorM);
+  const double unplaced_m = weighted_reach_m(sound, tracker, false);
+  error.expected_m2 += (travel_m2 + square(weighted_reach_m(weights, tracker, false)) / 4) * Mat2::Identity();
+  error.overbound_m2 = (bound.term.variance_m2 + travel_m2) * Mat2::Identity();
+  error.ambiguity_m = bound.term.offset_m + unplaced_m;
+  error.cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause;
+  bound_height(weights, tracker, heights_m, error);
+  return error;
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,15 @@
+// The error of the rotation that the last seconds' evidence gives.
+#pragma once
+
+#include "relative_nav/bound/term.h"
+
+namespace canopy::relative_nav {
+
+struct Remembered {
+  Term term;               // of the lever, about `Rotation::best`
+  double mirror_loss = 0;  // zero if the layout may have turned over since
+};
+
+Remembered bound_remembered(const Problem& problem);
+
+}  // namespace canopy::relative_nav

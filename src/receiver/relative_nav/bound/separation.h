@@ -1,0 +1,38 @@
+// Solution separation: solves the lever again without the measurements that could harm it most.
+#pragma once
+
+#include "relative_nav/bound/term.h"
+
+namespace canopy::relative_nav {
+
+class Separation {
+ public:
+  // `sky` is in the frame.
+  Separation(const Problem& problem, const SkyPlaces& sky);
+
+  // False if the normal equations are singular.
+  bool ok() const { return whole_.ok(); }
+
+  // Whether the lever stays in the frame, or this epoch's sky turns it.
+  enum class Turned : std::uint8_t { kNo, kBySky };
+  // In the worst direction, with no peer or pair left out.
+  double least_variance_m2(Turned turned) const;
+
+  struct Estimate {
+    Vec2 lever_m;
+    double variance_m2;        // in the worst direction
+    double frame_variance_m2;  // the part that is not the rotation's
+  };
+  std::optional<Estimate> without_worst(Turned turned) const;
+
+ private:
+  Adjustment::Response respond(const Adjustment& adjustment, Turned turned) const;
+
+  const Problem& problem_;
+  SlotSet anchors_;
+  Layout layout_;  // with the freedoms that this device's own faults need
+  Hypothesis hypothesis_;
+  Adjustment whole_;
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,40 @@
+// What the parts of the bound share.
+#pragma once
+
+#include "relative_nav/orientation.h"
+
+namespace canopy::relative_nav {
+
+// An error that is within `offset_m` of a Gaussian with at most this variance in any direction.
+struct Term {
+  double offset_m = 0;
+  double variance_m2 = 0;
+
+  double level_m() const { return offset_m + kSigmas * std::sqrt(variance_m2); }
+  Term operator+(const Term& other) const {
+    return {offset_m + other.offset_m, variance_m2 + other.variance_m2};
+  }
+  static Term of(const Ambiguity& ambiguity) { return {ambiguity.distance_m, ambiguity.variance_m2}; }
+};
+
+// The variance that covers the tail of a sky position, over the one that it states. A standing device's
+// echoes give its satellites' errors exponential tails, and a position is the sum of ten to thirty.
+inline constexpr double kSkyOverbound = 1.5;
+// The sky positions of one venue share an error that those of the next do not. Each satellite's excess path
+// has a deviation of up to 10 m among three systems, or 4 m with one, which is under this on each axis.
+inline constexpr double kVenueSkySigmaM = 4;
+
+// One question: how wrong can this lever be, under these faults?
+struct Problem {
+  const LayoutTracker& tracker;
+  const Rotation& rotation;
+  const RotationEvidence& evidence;
+  const Faults& faults;
+  Lever lever;
+  Vec2 lever_m;  // in the frame
+
+  const Layout& layout() const { return tracker.layout(); }
+  const RangeGraph& graph() const { return tracker.graph(); }
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,99 @@
+#include "relative_nav/heights.h"
+
+#include <algorithm>
+
+namespace canopy::relative_nav {
+namespace {
+
+// Barometers are levelled in groups, with gaps of over two floors between them.
+constexpr double kLeastGapM = 12;
+// A range is shorter than a true difference in height only by noise, which at 2 m and 1% stays within these.
+constexpr double kRangeToleranceM = 12;
+constexpr double kRangeToleranceShare = 0.06;
+
+constexpr double kVenueSigmaM = 8;        // of the weather, before anything is measured
+constexpr double kReferenceSigmaM = 0.6;  // of a surveyed barometer, and the air between it and the device
+// The satellites' height has errors that no average removes: the ionosphere, and the excess paths of a venue.
+constexpr double kLastingSigmaM = 4;
+// Weather moves a barometer by some 3 m an hour, so the mean is of the last minutes.
+constexpr double kMemoryEpochs = 300;
+constexpr double kMostClimbM = 4;  // in an epoch. A larger step is the barometer's own, or a lift's
+constexpr double kContradictionSigmas = 4;
+
+}  // namespace
+
+void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed) {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (renewed[slot]) corrections_m_[slot] = 0;
+    heights_m_[slot] = survey.node(slot).height_m;
+    if (heights_m_[slot]) *heights_m_[slot] += corrections_m_[slot];
+  }
+  level_one_gap(survey);
+}
+
+// Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller
+// side to the level of the larger.
+void RelativeHeights::level_one_gap(const Survey& survey) {
+  std::vector<std::pair<double, double>> impossible_m;  // the lower and the upper end
+  for (const Edge& edge : survey.edges()) {
+    if (!edge.fresh || !heights_m_[edge.from] || !heights_m_[edge.to]) continue;
+    const auto [low_m, high_m] = std::minmax(*heights_m_[edge.from], *heights_m_[edge.to]);
+    if (high_m - low_m > (1 + kRangeToleranceShare) * edge.range_m + kRangeToleranceM) {
+      impossible_m.emplace_back(low_m, high_m);
+    }
+  }
+  if (impossible_m.empty()) return;
+  std::vector<double> sorted_m;
+  for (const std::optional<double>& height_m : heights_m_) {
+    if (height_m) sorted_m.push_back(*height_m);
+  }
+  std::ranges::sort(sorted_m);
+  std::size_t cut = 0;
+  double most_m = 0;
+  for (std::size_t i = 1; i < sorted_m.size(); ++i) {
+    const double gap_m = sorted_m[i] - sorted_m[i - 1];
+    const auto crossing = std::ranges::count_if(impossible_m, [&](const auto& ends_m) {
+      return ends_m.first < sorted_m[i] && ends_m.second >= sorted_m[i];
+    });
+    if (gap_m < kLeastGapM || gap_m * static_cast<double>(crossing) <= most_m) continue;
+    most_m = gap_m * static_cast<double>(crossing);
+    cut = i;
+  }
+  if (cut == 0) return;
+  const double step_m = sorted_m[(cut + sorted_m.size()) / 2] - sorted_m[cut / 2];
+  const bool upper_moves = 2 * cut >= sorted_m.size();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!heights_m_[slot] || (*heights_m_[slot] >= sorted_m[cut]) != upper_moves) continue;
+    double& correction_m = corrections_m_[slot];
+    correction_m += upper_moves ? -step_m : step_m;
+    if (std::abs(correction_m) < kLeastGapM) correction_m = 0;
+    heights_m_[slot] = survey.node(slot).height_m.value_or(0) + correction_m;
+  }
+}
+
+void BarometerBias::advance(std::optional<double> barometer_m, std::optional<double> reference_error_m) {
+  const bool stepped = barometer_m && barometer_m_ && std::abs(*barometer_m - *barometer_m_) > kMostClimbM;
+  weight_ *= stepped ? 0 : 1 - 1 / kMemoryEpochs;
+  barometer_m_ = barometer_m;
+  reference_error_m_ = reference_error_m;
+}
+
+void BarometerBias::observe(double height_m, double sigma_m) {
+  if (!barometer_m_ || !std::isfinite(height_m) || !(sigma_m > 0) || !std::isfinite(sigma_m)) return;
+  const double weight = 1 / square(sigma_m);
+  weight_ += weight;
+  mean_m_ += weight / weight_ * (*barometer_m_ - height_m - mean_m_);
+}
+
+BarometerBias::Estimate BarometerBias::estimate() const {
+  const Estimate prior{reference_error_m_.value_or(0),
+                       square(reference_error_m_ ? kReferenceSigmaM : kVenueSigmaM)};
+  if (weight_ == 0) return prior;
+  const Estimate seen{mean_m_, 1 / weight_ + square(kLastingSigmaM)};
+  const double both_m2 = prior.variance_m2 + seen.variance_m2;
+  if (square(seen.bias_m - prior.bias_m) > square(kContradictionSigmas) * both_m2) return seen;
+  const double share = prior.variance_m2 / both_m2;
+  return {prior.bias_m + share * (seen.bias_m - prior.bias_m), share * seen.variance_m2};
+}
+
+}  // namespace canopy::relative_nav

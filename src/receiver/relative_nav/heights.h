@@ -1,0 +1,47 @@
+// Heights from barometers, less the biases that ranges, satellites and a venue's reference show.
+#pragma once
+
+#include "relative_nav/measurements/survey.h"
+
+namespace canopy::relative_nav {
+
+// Each barometer's own bias, 1 m, and the noise of a reading.
+inline constexpr double kBarometerSigmaM = 1.05;
+
+// Brings the barometers of a neighbourhood to one level, as far as ranges show that they are not.
+class RelativeHeights {
+ public:
+  void solve(const Survey& survey, const SlotSet& renewed);
+  const BySlot<std::optional<double>>& heights_m() const { return heights_m_; }
+
+ private:
+  void level_one_gap(const Survey& survey);
+
+  BySlot<double> corrections_m_{};
+  BySlot<std::optional<double>> heights_m_;
+};
+
+// The bias that this device's barometer shares with its venue. It carries over between epochs; no height
+// does.
+class BarometerBias {
+ public:
+  // Once an epoch. `reference_error_m` is the venue's own measure of the bias.
+  void advance(std::optional<double> barometer_m, std::optional<double> reference_error_m);
+  // This epoch's height by the satellites alone.
+  void observe(double height_m, double sigma_m);
+
+  struct Estimate {
+    double bias_m;
+    double variance_m2;
+  };
+  Estimate estimate() const;
+
+ private:
+  std::optional<double> barometer_m_;
+  std::optional<double> reference_error_m_;
+  // Of the barometer less the satellites' heights.
+  double mean_m_ = 0;
+  double weight_ = 0;
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,248 @@
+#include "relative_nav/layout/adjustment.h"
+
+#include "relative_nav/layout/ambiguity.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// Damps the directions that no range sees.
+constexpr double kFreeMoveM = 60;
+// For a bound nothing may be damped, and these only keep the equations regular.
+constexpr double kAnyMoveM = 1e5;
+constexpr double kAnyRotationRad = 10;
+
+}  // namespace
+
+Vec2 Lever::in(const Layout& layout) const {
+  Vec2 sum_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    sum_m += coefficients[slot] * (layout.places[slot].position_m + after_s * layout.places[slot].drift_m_s);
+  }
+  return sum_m;
+}
+
+Adjustment::Columns Adjustment::assign_columns(const Layout& layout, bool with_sky) {
+  Columns columns;
+  const auto take = [&](bool wanted, int count) { return wanted ? (columns.excess += count) - count : -1; };
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    columns.position[slot] = take(place.placed, 2);
+    columns.drift[slot] = take(place.placed && place.drifting, 2);
+    columns.bias[slot] = take(place.placed && place.biased, 1);
+  }
+  columns.sky = take(with_sky, 3);
+  columns.heights = take(layout.doubts_heights, 1);
+  return columns;
+}
+
+Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const SlotSet& anchors,
+                       const Hypothesis* hypothesis)
+    : columns_(assign_columns(layout, hypothesis != nullptr)),
+      normals_(columns_.excess + 1),
+      rows_(graph.ranges().size()) {
+  const double scale = hypothesis != nullptr ? 1 / kRangeOverbound : 1;
+  for (std::size_t i = 0; i < rows_.size(); ++i) {
+    const Range& range = graph.ranges()[i];
+    if (!layout.holds(range)) continue;
+    if (hypothesis != nullptr && std::ranges::count(hypothesis->pairs_left_out, range.pair) > 0) continue;
+    const Misfit misfit = layout.misfit(range);
+    const Row& row =
+        rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(), misfit.residual_m};
+    if (layout.doubts_heights || layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
+      Terms terms;
+      add_terms(std::span(terms).first(terms_of(range, row, terms)), row.residual_m, row.weight);
+    } else {
+      add_plain_range(range, row);
+    }
+  }
+  if (hypothesis != nullptr) add_sky(layout, hypothesis->sky);
+  add_priors(layout, hypothesis);
+  hold_still(layout, anchors);
+  ok_ = normals_.factor();
+}
+
+// The derivatives of one range, in the order of their columns.
+int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const {
+  int count = 0;
+  for (const int slot : {std::min(range.from, range.to), std::max(range.from, range.to)}) {
+    const Vec2 towards = slot == range.to ? row.gradient : Vec2(-row.gradient);
+    terms[count++] = {columns_.position[slot], towards.x()};
+    terms[count++] = {columns_.position[slot] + 1, towards.y()};
+    if (columns_.drift[slot] >= 0) {
+      terms[count++] = {columns_.drift[slot], towards.x() * range.dt_s};
+      terms[count++] = {columns_.drift[slot] + 1, towards.y() * range.dt_s};
+    }
+    if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
+  }
+  if (columns_.heights >= 0) terms[count++] = {columns_.heights, row.height_gradient_m};
+  terms[count++] = {columns_.excess, 1};
+  return count;
+}
+
+void Adjustment::add_plain_range(const Range& range, const Row& row) {
+  const int from = columns_.position[range.from];
+  const int to = columns_.position[range.to];
+  normals_.add_difference(from, to, row.gradient, row.residual_m, row.weight);
+  for (const int axis : {0, 1}) {
+    normals_.at(columns_.excess, from + axis) -= row.weight * row.gradient[axis];
+    normals_.at(columns_.excess, to + axis) += row.weight * row.gradient[axis];
+  }
+  normals_.at(columns_.excess, columns_.excess) += row.weight;
+  normals_.right(columns_.excess) += row.weight * row.residual_m;
+}
+
+void Adjustment::add_terms(std::span<const Term> terms, double residual_m, double weight) {
+  for (std::size_t a = 0; a < terms.size(); ++a) {
+    const double weighted = weight * terms[a].value;
+    normals_.right(terms[a].column) += weighted * residual_m;
+    for (const Term& term : terms.subspan(a))
+      normals_.at(term.column, terms[a].column) += weighted * term.value;
+  }
+}
+
+void Adjustment::add_sky(const Layout& layout, const SkyPlaces& sky) {
+  const Vec2 middle_m = middle_of(layout);
+  sky_rows_.resize(kSlots);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    const std::optional<SkyPlace>& seen = sky[slot];
+    if (!seen || !place.placed) continue;
+    const SkyRow& row = sky_rows_[slot] = {perpendicular(place.position_m - middle_m), 1 / seen->variance_m2};
+    for (const int axis : {0, 1}) {
+      const std::array<Term, 3> terms{{{columns_.position[slot] + axis, 1},
+                                       {columns_.sky + axis, 1},
+                                       {columns_.sky + 2, row.rotation_gradient_m[axis]}}};
+      add_terms(terms, seen->position_m[axis] - place.position_m[axis], row.weight);
+    }
+  }
+}
+
+void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) {
+  const auto pull_to_zero = [&](int column, double value, double sigma) {
+    normals_.at(column, column) += 1 / square(sigma);
+    normals_.right(column) -= value / square(sigma);
+  };
+  pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
+  if (layout.doubts_heights) pull_to_zero(columns_.heights, layout.height_share - 1, kHeightShareSigma);
+  if (hypothesis != nullptr) {
+    for (const int axis : {0, 1, 2})
+      pull_to_zero(columns_.sky + axis, 0, axis < 2 ? kAnyMoveM : kAnyRotationRad);
+  }
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout.places[slot];
+    if (!place.placed) continue;
+    for (const int axis : {0, 1}) {
+      pull_to_zero(columns_.position[slot] + axis, 0, hypothesis != nullptr ? kAnyMoveM : kFreeMoveM);
+      if (place.drifting) pull_to_zero(columns_.drift[slot] + axis, place.drift_m_s[axis], kSuspectDriftMS);
+      if (hypothesis == nullptr || slot == kSelf) continue;
+      normals_.add_difference(columns_.position[kSelf], columns_.position[slot], Vec2::Unit(axis), 0,
+                              1 / square(hypothesis->offset_sigma_m[slot]));
+    }
+    if (!place.biased) continue;
+    if (hypothesis != nullptr) {
+      pull_to_zero(columns_.bias[slot], 0, hypothesis->bias_sigma_m[slot]);
+    } else {
+      pull_to_zero(columns_.bias[slot], place.bias_m, place.bias_sigma_m());
+    }
+  }
+}
+
+void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
+  constexpr double kStiffness = 30;
+  Vec2 centre_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (anchors[slot]) centre_m += layout.places[slot].position_m / static_cast<double>(anchors.count());
+  }
+  Eigen::MatrixX3d modes = Eigen::MatrixX3d::Zero(columns_.excess + 1, 3);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!anchors[slot]) continue;
+    const Vec2 arm_m = layout.places[slot].position_m - centre_m;
+    modes.middleRows<2>(columns_.position[slot]) << 1, 0, -arm_m.y(), 0, 1, arm_m.x();
+  }
+  for (int mode = 0; mode < 3; ++mode) modes.col(mode).normalize();
+  normals_.add_constraints(modes, kStiffness);
+}
+
+Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) const {
+  Layout result = layout;
+  result.excess_m += step[columns_.excess];
+  if (columns_.heights >= 0)
+    result.height_share = std::clamp(layout.height_share + step[columns_.heights], 0.0, 1.0);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Place& place = result.places[slot];
+    if (columns_.position[slot] >= 0) place.position_m += step.segment<2>(columns_.position[slot]);
+    if (columns_.drift[slot] >= 0) place.drift_m_s += step.segment<2>(columns_.drift[slot]);
+    if (columns_.bias[slot] >= 0) place.bias_m = std::max(0.0, place.bias_m + step[columns_.bias[slot]]);
+  }
+  return result;
+}
+
+double Adjustment::improve(const RangeGraph& graph, Layout& layout) const {
+  constexpr int kMostHalvings = 5;
+  // Over so short a step the ranges are straight enough that the loss need not be checked.
+  constexpr double kSafeStep = 3;
+  if (!ok_) return 0;
+  Eigen::VectorXd step = normals_.solve();
+  std::optional<double> loss;
+  for (int halving = 0; halving < kMostHalvings; ++halving, step /= 2) {
+    const Layout trial = moved(layout, step);
+    if (step.lpNorm<Eigen::Infinity>() > kSafeStep) {
+      if (!loss) loss = layout.loss(graph.ranges());
+      if (!(trial.loss(graph.ranges()) < *loss)) continue;
+    }
+    layout = trial;
+    return std::sqrt(2 * step.squaredNorm() / static_cast<double>(step.size()));
+  }
+  return 0;
+}
+
+Adjustment::Variances Adjustment::variances() const {
+  const Eigen::VectorXd diagonal = normals_.variances();
+  Variances result;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const auto sum_at = [&](int column) { return column < 0 ? 0 : diagonal.segment<2>(column).sum(); };
+    result.position_m2[slot] = sum_at(columns_.position[slot]);
+    result.drift_m2_s2[slot] = sum_at(columns_.drift[slot]);
+  }
+  return result;
+}
+
+Adjustment::Response Adjustment::respond(const Lever& lever, const Vec2& rotated_m) const {
+  Eigen::MatrixX2d sums = Eigen::MatrixX2d::Zero(columns_.excess + 1, 2);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const double coefficient = lever.coefficients[slot];
+    if (columns_.position[slot] >= 0)
+      sums.middleRows<2>(columns_.position[slot]).diagonal().setConstant(coefficient);
+    if (columns_.drift[slot] >= 0)
+      sums.middleRows<2>(columns_.drift[slot]).diagonal().setConstant(coefficient * lever.after_s);
+  }
+  if (columns_.sky >= 0) sums.row(columns_.sky + 2) = perpendicular(rotated_m);
+  Response response{sums, {}, {}};
+  for (const int axis : {0, 1}) response.columns.col(axis) = normals_.solve(sums.col(axis));
+  response.step_m = response.columns.transpose() * normals_.right();
+  response.covariance_m2 = sums.transpose().lazyProduct(response.columns);
+  return response;
+}
+
+Vec2 Adjustment::gain(const Response& response, const RangeGraph& graph, std::size_t range) const {
+  Terms terms;
+  Vec2 sum = Vec2::Zero();
+  for (const Term& term : std::span(terms).first(terms_of(graph.ranges()[range], rows_[range], terms))) {
+    sum += term.value * response.columns.row(term.column);
+  }
+  return rows_[range].weight * sum;
+}
+
+Vec2 Adjustment::bias_covariance_m2(const Response& response, int slot) const {
+  return columns_.bias[slot] < 0 ? Vec2::Zero() : Vec2(response.columns.row(columns_.bias[slot]));
+}
+
+Mat2 Adjustment::sky_gain(const Response& response, int slot) const {
+  const SkyRow& row = sky_rows_[slot];
+  const Mat2 transposed = response.columns.middleRows<2>(columns_.position[slot]) +
+                          response.columns.middleRows<2>(columns_.sky) +
+                          row.rotation_gradient_m * response.columns.row(columns_.sky + 2);
+  return row.weight * transposed.transpose();
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,104 @@
+// One Gauss-Newton step for a whole layout, and how the errors of the measurements reach its result.
+#pragma once
+
+#include "relative_nav/layout/sky_places.h"
+#include "relative_nav/math/normals.h"
+
+namespace canopy::relative_nav {
+
+// What a step assumes when it is made for a bound, and not for an estimate.
+struct Hypothesis {
+  SkyPlaces sky;                    // in the frame. They share an unknown shift and rotation
+  std::vector<int> pairs_left_out;  // as Range::pair
+  BySlot<double> bias_sigma_m{};    // of each device that is `biased`
+  BySlot<double> offset_sigma_m{};  // of each peer's place about this device's, whatever is measured
+};
+
+// A sum of places, each times its coefficient, `after_s` past the instant.
+struct Lever {
+  BySlot<double> coefficients{};
+  double after_s = 0;
+
+  Vec2 in(const Layout& layout) const;
+};
+
+class Adjustment {
+ public:
+  // Linearises at `layout`. Ranges leave its translation and rotation open, so the devices that are `anchors`
+  // are held to no mean shift or rotation, and all errors are relative to them.
+  Adjustment(const RangeGraph& graph, const Layout& layout, const SlotSet& anchors,
+             const Hypothesis* hypothesis = nullptr);
+
+  bool ok() const { return ok_; }
+  // Takes as much of the step as lowers the loss. Returns the root mean square of the moves.
+  double improve(const RangeGraph& graph, Layout& layout) const;
+
+  // Sums over both axes.
+  struct Variances {
+    BySlot<double> position_m2{};
+    BySlot<double> drift_m2_s2{};
+  };
+  Variances variances() const;
+
+  // What the step does to a lever. With `rotated`, the frame's rotation against the sky acts on that vector.
+  struct Response {
+    Eigen::MatrixX2d columns;
+    Vec2 step_m;
+    Mat2 covariance_m2;
+  };
+  Response respond(const Lever& lever, const Vec2& rotated_m = Vec2::Zero()) const;
+  // How far that lever moves for a metre of error in a range, or in a sky place.
+  Vec2 gain(const Response& response, const RangeGraph& graph, std::size_t range) const;
+  Mat2 sky_gain(const Response& response, int slot) const;
+
+  // Of that lever with a device's bias. Zero if it has none.
+  Vec2 bias_covariance_m2(const Response& response, int slot) const;
+
+  // The variance of each range as it was weighed.
+  double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
+  double residual_m(std::size_t range) const { return rows_[range].residual_m; }
+  bool uses(std::size_t range) const { return rows_[range].weight > 0; }
+
+ private:
+  // Each device's columns lie together. -1 for those that it does not have.
+  struct Columns {
+    BySlot<int> position{};
+    BySlot<int> drift{};
+    BySlot<int> bias{};
+    int sky = -1;  // the shift's two, then the rotation
+    int heights = -1;
+    int excess = 0;  // the last
+  };
+  struct Row {
+    Vec2 gradient = Vec2::Zero();
+    double height_gradient_m = 0;
+    double weight = 0;
+    double residual_m = 0;
+  };
+  struct SkyRow {
+    Vec2 rotation_gradient_m = Vec2::Zero();
+    double weight = 0;
+  };
+  struct Term {
+    int column;
+    double value;
+  };
+  using Terms = std::array<Term, 12>;
+
+  static Columns assign_columns(const Layout& layout, bool with_sky);
+  int terms_of(const Range& range, const Row& row, Terms& terms) const;
+  void add_terms(std::span<const Term> terms, double residual_m, double weight);
+  void add_plain_range(const Range& range, const Row& row);
+  void add_sky(const Layout& layout, const SkyPlaces& sky);
+  void add_priors(const Layout& layout, const Hypothesis* hypothesis);
+  void hold_still(const Layout& layout, const SlotSet& anchors);
+  Layout moved(const Layout& layout, const Eigen::VectorXd& step) const;
+
+  Columns columns_;
+  Normals normals_;
+  std::vector<Row> rows_;
+  std::vector<SkyRow> sky_rows_;  // by slot
+  bool ok_ = false;
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,23 @@
+// Signs that a layout is wrong as a whole, which no single device's residuals give.
+#pragma once
+
+#include "relative_nav/layout/sky_places.h"
+
+namespace canopy::relative_nav {
+
+// Ranges since this time, counted from the instant, are the last second's.
+inline constexpr double kNewS = -0.5;
+
+// No fault makes a range too short, so a layout that has more than a few such lies folded, or lags a ride.
+bool has_short_ranges(const RangeGraph& graph, const Layout& layout);
+
+// Whether the last second's ranges fit much worse than the older ones, as when many devices are picked up.
+bool has_new_misfit(const RangeGraph& graph, const Layout& layout);
+
+// Whether the sky puts enough devices elsewhere to look for a better layout.
+bool is_contradicted(const SkyPlaces& sky, const Layout& layout);
+
+// The covariance of the places.
+Mat2 extent_m2(const Layout& layout, bool with_drifting);
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,151 @@
+// Positions in a plane of arbitrary rotation and handedness, and how well ranges fit them.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+
+#include "relative_nav/measurements/slots.h"
+
+namespace canopy::relative_nav {
+
+// What is assumed of the unknowns that ranges may leave open.
+inline constexpr double kSuspectBiasM = 40;
+inline constexpr double kSuspectDriftMS = 15;
+inline constexpr double kExcessM = 2;
+inline constexpr double kHeightShareSigma = 0.3;
+// The error of a dead-reckoned step on each axis, as a share of its length.
+inline constexpr double kStepError = 0.14;
+// The estimate allows for one wrong peer in this many, as the integrity envelope does.
+inline constexpr int kPeersPerWrong = 5;
+// Faults are rare, so a fit that needs one must gain this much by it.
+inline constexpr double kFaultLoss = 6;
+// Blocked pairs are common, so no one pair can hold more than this against a place.
+inline constexpr double kBlockedPairLoss = 2;
+
+// At the solved instant.
+struct Place {
+  bool placed = false;
+  bool drifting = false;  // it may move unnoticed by its sensors; otherwise its drift is zero
+  bool biased = false;    // its ranges may all be too long; otherwise its bias is zero
+  Vec2 position_m = Vec2::Zero();
+  Vec2 drift_m_s = Vec2::Zero();
+  double bias_m = 0;
+
+  bool suspect() const { return drifting || biased; }
+  // A bias can be of any size, so its prior widens with it.
+  double bias_sigma_m() const { return std::max(kSuspectBiasM, bias_m); }
+};
+
+// One ranging, made ready for the plane.
+struct Range {
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+  std::uint8_t repeats = 1;  // rangings of this pair, which share one excess
+  bool fresh = false;
+  std::uint16_t pair = 0;  // counts the pairs of its graph
+  double dt_s = 0;         // since the solved instant
+  double range_m = 0;
+  double height_m2 = 0;  // the square of the difference in height
+  double noise_m2 = 0;
+  Vec2 step_m;  // what walking adds to the pair's offset between the instant and the ranging
+
+  // As if the heights were right.
+  double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }
+  int other(int slot) const { return slot == from ? to : from; }
+};
+
+struct Misfit {
+  double residual_m;  // measured less modelled
+  double variance_m2;
+  Vec2 gradient;             // of the modelled range, by the position of `to`
+  double height_gradient_m;  // and by the share of the heights
+
+  double sigmas2() const { return residual_m * residual_m / variance_m2; }
+  // The loss is Cauchy's, and is tighter on the long side, where blocked paths lie.
+  double scale2() const { return residual_m > 0 ? 4 : 16; }
+  double weight() const { return 1 / (variance_m2 + residual_m * residual_m / scale2()); }
+  double loss() const { return scale2() / 2 * std::log(static_cast<float>(1 + sigmas2() / scale2())); }
+};
+
+struct Layout {
+  BySlot<Place> places;
+  double excess_m = 0.5;  // the part of the blocked pairs' excess that the loss does not reject, on average
+  double spread_m2 = 2;   // the variance of that part between pairs
+
+  // The barometers of one venue share a bias, which passes for a step in height between two venues. This is
+  // the share of the squared differences in height that is real. It is fitted only where `doubts_heights`.
+  double height_share = 1;
+  bool doubts_heights = false;
+
+  double spread_lessons = 0;  // how many epochs it has been learned from
+
+  std::ptrdiff_t count() const { return std::ranges::count_if(places, &Place::placed); }
+
+  // Two biases may or may not add up on one range, so such a range says nothing.
+  bool holds(const Range& range) const {
+    constexpr double kClearBiasM = 4;
+    const Place& from = places[range.from];
+    const Place& to = places[range.to];
+    return from.placed && to.placed && std::min(from.bias_m, to.bias_m) < kClearBiasM;
+  }
+
+  // From one end to the other, when it was measured.
+  Vec2 offset_m(const Range& range) const {
+    const Place& from = places[range.from];
+    const Place& to = places[range.to];
+    return to.position_m - from.position_m + range.step_m + (to.drift_m_s - from.drift_m_s) * range.dt_s;
+  }
+
+  Misfit misfit(const Range& range) const {
+    const Place& from = places[range.from];
+    const Place& to = places[range.to];
+    const Vec2 offset_m = this->offset_m(range);
+    const double distance_m = std::sqrt(offset_m.squaredNorm() + height_share * range.height_m2 + 1e-6);
+    return {range.range_m - distance_m - from.bias_m - to.bias_m - excess_m,
+            range.noise_m2 + spread_m2 * range.repeats, offset_m * (1 / distance_m),
+            range.height_m2 / 2 * (1 / distance_m)};
+  }
+
+  // Of any range between placed devices. One that it does not hold is still no shorter than the larger bias
+  // makes it.
+  double loss(const Range& range) const {
+    Misfit fit = misfit(range);
+    if (holds(range)) return fit.loss();
+    const double smaller_m = std::min(places[range.from].bias_m, places[range.to].bias_m);
+    fit.residual_m = std::min(fit.residual_m + smaller_m, std::max(fit.residual_m, 0.0));
+    return fit.loss();
+  }
+  // The negative log-likelihood, priors included.
+  double loss(std::span<const Range> ranges) const;
+};
+
+// The mean of the places.
+Vec2 middle_of(const Layout& layout);
+
+// The ranges, and for each device the ones that it is part of.
+class RangeGraph {
+ public:
+  RangeGraph() = default;
+  explicit RangeGraph(std::vector<Range> ranges);
+
+  std::span<const Range> ranges() const { return ranges_; }
+  std::span<const std::uint16_t> at(int slot) const {
+    return std::span(index_).subspan(starts_[slot], starts_[slot + 1] - starts_[slot]);
+  }
+  std::size_t pairs() const { return pairs_; }
+  // The number of different devices that it has a range to.
+  int degree(int slot) const { return degrees_[slot]; }
+  // This device, and all that some chain of ranges joins to it.
+  const SlotSet& connected() const { return connected_; }
+
+ private:
+  std::vector<Range> ranges_;
+  std::vector<std::uint16_t> index_;
+  std::array<int, kSlots + 1> starts_{};
+  BySlot<int> degrees_{};
+  std::size_t pairs_ = 0;
+  SlotSet connected_;
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,18 @@
+// What the lengths of paths through the ranges say, with no layout to start from.
+#pragma once
+
+#include "relative_nav/layout/layout.h"
+
+namespace canopy::relative_nav {
+
+// Places every connected device roughly, by classical scaling of the shortest paths between them.
+void embed(const RangeGraph& graph, Layout& layout);
+
+// For each device, a distance from this one that it cannot be beyond, since faults only lengthen ranges.
+// Infinite if it is not connected.
+BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout);
+
+// For each device, the longest range on the path from this one that keeps that shortest.
+BySlot<double> bottlenecks_m(const RangeGraph& graph);
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,63 @@
+#include "relative_nav/layout/sky_places.h"
+
+#include "relative_nav/math/rotation_fit.h"
+
+namespace canopy::relative_nav {
+
+SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) {
+  constexpr double kMostM = 1e6;
+  constexpr double kLeastM2 = 4;
+  constexpr double kFaintRatio = 2.5;
+  SkyPlaces sky;
+  std::vector<double> variances_m2;
+  for (const SkyPosition& position : positions) {
+    const std::optional<int> slot = survey.slot_of(position.device);
+    if (slot && position.sigma_m > 0 && position.sigma_m < kMostM && position.position_m.norm() < kMostM) {
+      sky[*slot] = {position.position_m, square(position.sigma_m) + kLeastM2};
+      variances_m2.push_back(square(position.sigma_m) + kLeastM2);
+    }
+  }
+  if (variances_m2.empty()) return sky;
+  // A grid far fainter than the rest has most likely lost its signal, as it does when it is aimed at the
+  // wrong place. It then reports that place, which came from this geometry.
+  const auto quartile = variances_m2.begin() + std::ssize(variances_m2) / 4;
+  std::nth_element(variances_m2.begin(), quartile, variances_m2.end());
+  for (std::optional<SkyPlace>& place : sky) {
+    if (place && place->variance_m2 > std::max(square(kFaintRatio) * *quartile, square(kFaintSkyM)))
+      place.reset();
+  }
+  // The best fifth may be under a repeater, whose power must not let them outweigh the rest.
+  const auto fifth = variances_m2.begin() + std::ssize(variances_m2) / kPeersPerWrong;
+  std::nth_element(variances_m2.begin(), fifth, variances_m2.end());
+  for (std::optional<SkyPlace>& place : sky) {
+    if (place) place->variance_m2 = std::max(place->variance_m2, *fifth);
+  }
+  return sky;
+}
+
+MatchGroup matches_of(const SkyPlaces& sky, const Layout& layout) {
+  MatchGroup group;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const std::optional<SkyPlace>& seen = sky[slot];
+    const Place& place = layout.places[slot];
+    if (seen && place.placed) group.push_back({place.position_m, seen->position_m, seen->variance_m2, slot});
+  }
+  return group;
+}
+
+FramedSky bring_into_frame(const SkyPlaces& sky, const Layout& layout) {
+  constexpr std::size_t kLeastMatches = 4;
+  const std::array groups{matches_of(sky, layout)};
+  FramedSky framed;
+  if (groups[0].size() < kLeastMatches) return framed;
+  const RotationFit fit = fit_either_hand(groups);
+  framed.loss = fit.loss;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (const std::optional<SkyPlace>& seen = sky[slot]) {
+      framed.sky[slot] = {fit.matrix.transpose() * (seen->position_m - fit.shifts_m[0]), seen->variance_m2};
+    }
+  }
+  return framed;
+}
+
+}  // namespace canopy::relative_nav

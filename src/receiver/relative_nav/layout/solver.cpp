@@ -1,0 +1,173 @@
+#include "relative_nav/layout/solver.h"
+
+#include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/paths.h"
+#include "relative_nav/layout/placement.h"
+#include "relative_nav/math/rotation_fit.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// The circle about the median that holds a share of the points.
+struct Core {
+  Vec2 middle_m;
+  double radius_m;
+};
+
+Core core_of(std::vector<Vec2> points_m, double share) {
+  Vec2 middle_m = Vec2::Zero();
+  if (points_m.empty()) return {middle_m, 0};
+  for (const int axis : {0, 1}) {
+    const auto median = points_m.begin() + std::ssize(points_m) / 2;
+    std::ranges::nth_element(points_m, median, {}, [&](const Vec2& point_m) { return point_m[axis]; });
+    middle_m[axis] = (*median)[axis];
+  }
+  const auto edge =
+      points_m.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(points_m.size()));
+  std::ranges::nth_element(points_m, edge, {},
+                           [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); });
+  return {middle_m, (*edge - middle_m).norm()};
+}
+
+}  // namespace
+
+void superpose(const Layout& model, Layout& layout) {
+  constexpr double kVarianceM2 = 25;
+  std::array<MatchGroup, 1> groups;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!model.places[slot].placed || !layout.places[slot].placed) continue;
+    groups[0].push_back({layout.places[slot].position_m, model.places[slot].position_m, kVarianceM2});
+  }
+  const RotationFit fit = fit_either_hand(groups);
+  for (Place& place : layout.places) {
+    place.position_m = fit.matrix * place.position_m + fit.shifts_m[0];
+    place.drift_m_s = fit.matrix * place.drift_m_s;
+  }
+}
+
+SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
+  constexpr int kLeastDegree = 4;
+  constexpr double kCoreShare = 0.7;
+  constexpr double kMostRadii = 4;
+  std::vector<Vec2> positions_m;
+  for (const Place& place : layout.places) {
+    if (place.placed) positions_m.push_back(place.position_m);
+  }
+  const Core core = core_of(std::move(positions_m), kCoreShare);
+  SlotSet placed;
+  SlotSet sound;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    placed[slot] = layout.places[slot].placed;
+    sound[slot] = placed[slot] && !layout.places[slot].suspect() && graph.degree(slot) >= kLeastDegree &&
+                  (layout.places[slot].position_m - core.middle_m).norm() <= kMostRadii * core.radius_m;
+  }
+  return 4 * sound.count() >= placed.count() && sound.count() >= 3 ? sound : placed;
+}
+
+void anneal(const RangeGraph& graph, Layout& layout) {
+  const double spread_m2 = layout.spread_m2;
+  for (const double slack_m : {15.0, 5.0}) {
+    layout.spread_m2 = spread_m2 + square(slack_m);
+    Adjustment(graph, layout, anchors_of(graph, layout)).improve(graph, layout);
+  }
+  layout.spread_m2 = spread_m2;
+}
+
+std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps) {
+  constexpr double kSettledM = 0.6;
+  for (int step = 1;; ++step) {
+    Adjustment adjustment(graph, layout, anchors_of(graph, layout));
+    if (!adjustment.ok()) return std::nullopt;
+    if (adjustment.improve(graph, layout) < kSettledM || step == most_steps) return adjustment;
+  }
+}
+
+Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sky) {
+  constexpr int kSteps = 6;
+  constexpr double kClearBiasM = 8;
+  constexpr double kUsefulHintM = 40;
+  Layout layout = model;
+  embed(graph, layout);
+  superpose(model, layout);
+  std::size_t seen = 0;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const std::optional<SkyPlace>& start = sky[slot];
+    if (layout.places[slot].placed && start && start->variance_m2 < square(kUsefulHintM)) ++seen;
+  }
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Place& place = layout.places[slot];
+    const std::optional<SkyPlace>& start = sky[slot];
+    if (!place.placed || 2 * seen < graph.connected().count()) continue;
+    place.placed = start.has_value();
+    if (start) place.position_m = start->position_m;
+  }
+  // Those without a sky are found from those with one.
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (model.places[slot].placed && !layout.places[slot].placed) locate(slot, graph, layout);
+    if (model.places[slot].placed && !layout.places[slot].placed) layout.places[slot] = model.places[slot];
+  }
+  // A bias in a layout that fits is no accident of a wrong fold.
+  const bool fits = !has_short_ranges(graph, model);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (fits && model.places[slot].bias_m > kClearBiasM) layout.places[slot] = model.places[slot];
+    if (!model.places[slot].placed) layout.places[slot] = {};
+  }
+  anneal(graph, layout);
+  settle(graph, layout, kSteps);
+  superpose(model, layout);
+  return layout;
+}
+
+void doubt_heights(const RangeGraph& graph, Layout& layout) {
+  // A narrow tower fits as well lying flat.
+  constexpr double kLeastRatio = 1.5;
+  constexpr double kMostHeightM = 20;
+  constexpr double kLeastBendM = 0.5;
+  double heights_m2 = 0;
+  double ranges_m2 = 0;
+  double bends_m = 0;
+  const auto count = static_cast<double>(graph.ranges().size());
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    const double length_m =
+        std::max(1.0, range.range_m - layout.places[range.from].bias_m - layout.places[range.to].bias_m);
+    heights_m2 += range.height_m2 / count;
+    ranges_m2 += square(length_m) / count;
+    bends_m += std::min(range.height_m2 / 2 / length_m, std::sqrt(range.height_m2)) / count;
+  }
+  layout.doubts_heights = ranges_m2 > square(kLeastRatio) * heights_m2 && heights_m2 < square(kMostHeightM) &&
+                          bends_m > kLeastBendM;
+  if (!layout.doubts_heights) layout.height_share = 1;
+}
+
+void learn_spread(const RangeGraph& graph, Layout& layout) {
+  constexpr double kGaussianMean = 0.75;
+  constexpr double kLeastM2 = 0.3;
+  constexpr double kMostM2 = 100;
+  constexpr double kPriorPairs = 10;
+  constexpr double kMostRise = 0.1;
+  double sum = 0;
+  double count = 0;
+  double variance_m2 = 0;
+  double pairs = 0;
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    const Misfit misfit = layout.misfit(range);
+    sum += misfit.weight() * square(misfit.residual_m);
+    variance_m2 += misfit.variance_m2;
+    pairs += 1.0 / range.repeats;
+    ++count;
+  }
+  const double unknowns = 2 * static_cast<double>(layout.count()) - 3;
+  const double spare = std::max(0.0, pairs - unknowns);
+  if (count <= unknowns + 1) return;
+  const double excess = sum / (count - unknowns) / kGaussianMean - 1;
+  const double trust = spare / (spare + kPriorPairs);
+  // Blocked paths do not worsen suddenly, so a fault must not pass for that.
+  const double most_rise_m2 = layout.spread_m2 * (kMostRise + 2.0 / square(++layout.spread_lessons));
+  const double change_m2 = std::min(trust * excess * variance_m2 / count * pairs / count, most_rise_m2);
+  layout.spread_m2 =
+      std::clamp(layout.spread_m2 + change_m2, kLeastM2 + (1 - trust) * Layout().spread_m2, kMostM2);
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,218 @@
+#include "relative_nav/layout/tracker.h"
+
+#include <utility>
+
+#include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/paths.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// Older ranges are used only by devices that have fewer newer ones than this: two seconds' worth.
+constexpr int kMostRank = 32;
+// After a longer pause, the last layout is no guide to the next.
+constexpr double kMostCoastS = 5;
+// Two barometers' biases and noise.
+constexpr double kHeightErrorM2 = 2.5;
+// Until the spread of the excess has been learned from this many epochs, a misfit is put down to it.
+constexpr double kFirstLessons = 4;
+// A layout this large takes newcomers only when they are well tied to it.
+constexpr std::ptrdiff_t kLeastToBuildOn = 8;
+// A device that lies further from where it was expected has moved to another minimum.
+constexpr double kJumpM = 8;
+// The layout is rebuilt in every epoch until this many in a row, one from each kind of start, find no better.
+// Among n devices it is then rebuilt every 2 + n^2 / kRebuildCost epochs, which keeps the cost even.
+constexpr int kAgreeingRebuilds = 3;
+constexpr double kRebuildCost = 400;
+// A layout replaces the present one if its loss is lower by this, so that equals do not take turns.
+constexpr double kClearLoss = 4;
+
+// The variance of a step on each axis of the frame, over its squared length.
+double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_frame.squaredNorm() / 2) / 2; }
+
+}  // namespace
+
+void LayoutTracker::solve(const Survey& survey, const Inputs& inputs, LocalNs instant) {
+  to_frame_ = inputs.to_frame;
+  sky_ = inputs.sky;
+  noise_ = inputs.noise;
+  framed_sky_ = {};
+  if (std::exchange(new_misfit_, false)) free_every_drift();
+  predict(survey, inputs.renewed, instant);
+  graph_ = make_graph(survey, inputs);
+  const std::vector<Change> changes = find_changed();
+  for (const Change& change : changes) {
+    steady_since_[change.slot] = std::max(steady_since_[change.slot], change.first_failed_at - kNsPerMs);
+  }
+  if (!changes.empty()) graph_ = make_graph(survey, inputs);
+  for (const Change& change : changes) explain_change(change.slot, graph_, layout_);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!graph_.connected()[slot]) layout_.places[slot] = {};
+  }
+
+  adjustment_.reset();
+  if (const auto count = static_cast<std::ptrdiff_t>(graph_.connected().count()); count > 1) {
+    const std::ptrdiff_t known = layout_.count();
+    const bool afresh = known < kLeastToBuildOn && 2 * known <= count;
+    if (afresh) start_afresh(survey, inputs);
+    doubt_heights(graph_, layout_);
+    place_newcomers(graph_, layout_, known >= kLeastToBuildOn && fits_ && agreeing_rebuilds_ > 0);
+    if (!changes.empty() || most_drift(graph_, layout_)) anneal(graph_, layout_);
+    adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
+    test_and_mend();
+  }
+  if (!adjustment_) {
+    layout_.places = {};
+    findings_ = {};
+    fits_ = false;
+  }
+  assess();
+}
+
+void LayoutTracker::test_and_mend() {
+  framed_sky_ = bring_into_frame(sky_, layout_).sky;
+  if (!fits_ || has_short_ranges(graph_, layout_) || is_contradicted(framed_sky_, layout_))
+    agreeing_rebuilds_ = 0;
+  if (agreeing_rebuilds_ < kAgreeingRebuilds && try_rebuild()) {
+    adjustment_ = settle(graph_, layout_, kWarmSteps);
+    framed_sky_ = bring_into_frame(sky_, layout_).sky;
+  }
+  SlotSet untried;
+  for (int slot = 0; slot < kSlots; ++slot) untried[slot] = steady_since_[slot] >= instant_ - kNsPerSecond;
+  findings_ = review(graph_, framed_sky_, untried, layout_, adjustment_);
+
+  new_misfit_ = has_new_misfit(graph_, layout_);
+  if (!new_misfit_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, layout_);
+  fits_ = !new_misfit_ && !has_short_ranges(graph_, layout_);
+}
+
+void LayoutTracker::assess() {
+  const BySlot<double> reach_m = reaches_m(graph_, layout_);
+  const Adjustment::Variances variances = adjustment_ ? adjustment_->variances() : Adjustment::Variances{};
+  const BySlot<Place> before = std::exchange(expected_, layout_.places);
+  int balance = 0;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Place& place = layout_.places[slot];
+    const bool kept = place.placed && before[slot].placed;
+    const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
+    qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous};
+    balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
+  }
+  // If most have moved, those that seem not to have are no guide to the frame.
+  for (PlaceQuality& quality : qualities_) quality.continuous &= balance >= 0;
+  longest_range_m_ = 0;
+  for (const Range& range : graph_.ranges()) {
+    if (!layout_.holds(range)) continue;
+    longest_range_m_ = std::max(longest_range_m_, std::min(layout_.offset_m(range).norm(), range.range_m));
+  }
+}
+
+// Nobody could be blamed for the last epoch's misfit, so anyone may have been picked up.
+void LayoutTracker::free_every_drift() {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    steady_since_[slot] = std::max(steady_since_[slot], instant_ + static_cast<LocalNs>(kNewS * 1e9));
+    layout_.places[slot].drifting = layout_.places[slot].placed;
+  }
+}
+
+// The new frame has no known rotation, so steps cannot be brought into it.
+void LayoutTracker::start_afresh(const Survey& survey, const Inputs& inputs) {
+  to_frame_.setZero();
+  graph_ = make_graph(survey, inputs);
+  embed(graph_, layout_);
+  anneal(graph_, layout_);
+  expected_ = {};
+  alternative_.reset();
+  fits_ = false;
+}
+
+void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalNs instant) {
+  const double dt_s = seconds(instant - std::exchange(instant_, instant));
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (renewed[slot] || std::abs(dt_s) > kMostCoastS) {
+      layout_.places[slot] = expected_[slot] = {};
+      steady_since_[slot] = kLongAgo;
+      if (alternative_) alternative_->moves_m[slot].setZero();
+    }
+    // The last epoch's position on the track may have been extrapolated. This makes good what that got wrong.
+    const Vec2 walked_m = survey.node(slot).walked_m(instant);
+    const Vec2 step_m = to_frame_ * (walked_m - std::exchange(walked_m_[slot], walked_m));
+    for (Place* place : {&layout_.places[slot], &expected_[slot]}) {
+      if (place->placed) place->position_m += step_m + place->drift_m_s * dt_s;
+    }
+  }
+}
+
+RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs) const {
+  std::vector<Range> ranges;
+  ranges.reserve(survey.edges().size());
+  for (const Edge& edge : survey.edges()) {
+    if (edge.rank >= kMostRank || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
+      continue;
+    const std::optional<double>& from_m = inputs.heights_m[edge.from];
+    const std::optional<double>& to_m = inputs.heights_m[edge.to];
+    const double height_m2 = from_m && to_m ? square(*to_m - *from_m) : 0;
+    const double steepness2 = std::min(1.0, height_m2 / (square(edge.range_m) + 1));
+    const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
+    const double noise_m2 = square(inputs.noise.sigma_m(edge.range_m)) + steepness2 * kHeightErrorM2 +
+                            step_error2(to_frame_) * step_m.squaredNorm();
+    ranges.push_back({edge.from, edge.to, 1, edge.fresh, 0, seconds(edge.at - instant_), edge.range_m,
+                      height_m2, noise_m2, to_frame_ * step_m});
+  }
+  return RangeGraph(std::move(ranges));
+}
+
+// A device whose new ranges disagree with the prediction has begun or ceased to be carried, or to range
+// badly. No one model fits it before and after, so its older ranges go.
+std::vector<Change> LayoutTracker::find_changed() const {
+  constexpr int kLeastFailures = 4;
+  constexpr double kLeastShare = 0.35;
+  std::vector<Check> checks;
+  for (const Range& range : graph_.ranges()) {
+    if (!range.fresh || !layout_.holds(range)) continue;
+    Misfit misfit = layout_.misfit(range);
+    for (const int slot : {range.from, range.to}) {
+      misfit.variance_m2 += qualities_[slot].variance_m2 + 2 * qualities_[slot].drift_m2_s2;
+    }
+    checks.push_back(
+        {range.from, range.to, is_outlier(misfit), instant_ + static_cast<LocalNs>(range.dt_s * 1e9)});
+  }
+  return find_changes(checks, kLeastFailures, kLeastShare);
+}
+
+Vec2 LayoutTracker::plain_drift_m_s(int slot) const {
+  constexpr double kNoiseChi2 = 8;
+  const Vec2& drift_m_s = layout_.places[slot].drift_m_s;
+  const double noise_m2_s2 = kNoiseChi2 * qualities_[slot].drift_m2_s2 / 2;
+  return drift_m_s / (1 + square(noise_m2_s2 / (drift_m_s.squaredNorm() + 1e-9)));
+}
+
+void LayoutTracker::rebuild_if_due() {
+  if (--epochs_to_rebuild_ <= 0 && adjustment_) try_rebuild();
+}
+
+bool LayoutTracker::try_rebuild() {
+  const auto count = static_cast<double>(graph_.connected().count());
+  epochs_to_rebuild_ = 2 + static_cast<int>(square(count) / kRebuildCost);
+  alternative_.reset();
+  // A triangle's only other layout is its mirror image.
+  if (count < 4) return false;
+
+  // Starts from the sky and from the ranges take turns, since either can be led astray.
+  Layout other = rebuild(graph_, layout_, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : framed_sky_);
+  const double ranges_loss = other.loss(graph_.ranges()) - layout_.loss(graph_.ranges());
+  const double sky_loss = bring_into_frame(sky_, other).loss - bring_into_frame(sky_, layout_).loss;
+  const bool better = ranges_loss + sky_loss < -kClearLoss;
+  if (better) std::swap(other, layout_);
+  agreeing_rebuilds_ = better ? 0 : std::min(agreeing_rebuilds_ + 1, kAgreeingRebuilds);
+  Alternative& alternative = alternative_.emplace();
+  alternative.loss = (better ? -1 : 1) * (ranges_loss / kRangeOverbound + sky_loss);
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Vec2 move_m = other.places[slot].position_m - layout_.places[slot].position_m;
+    const bool apart = layout_.places[slot].placed && move_m.norm() > kSamePlaceM;
+    alternative.moves_m[slot] = apart ? move_m : Vec2::Zero();
+  }
+  return better;
+}
+
+}  // namespace canopy::relative_nav

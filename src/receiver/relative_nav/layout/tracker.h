@@ -1,0 +1,91 @@
+// Keeps the layout fitted to the last few seconds of ranges, in a frame that holds still between epochs.
+#pragma once
+
+#include "relative_nav/clocks/clocks.h"
+#include "relative_nav/layout/review.h"
+
+namespace canopy::relative_nav {
+
+// How well one device is placed.
+struct PlaceQuality {
+  double variance_m2 = 0;  // sums over both axes
+  double drift_m2_s2 = 0;
+  double reach_m = 0;       // from this device, at most; infinite if no ranges join them
+  bool continuous = false;  // it lies where the last epoch's place and its steps put it
+};
+
+// Another layout of the same devices that fits nearly as well.
+struct Alternative {
+  BySlot<Vec2> moves_m;  // from each device's place
+  double loss = 0;       // over the layout's
+};
+
+class LayoutTracker {
+ public:
+  // What the ranges need besides the survey.
+  struct Inputs {
+    const SlotSet& renewed;
+    const RangingNoise& noise;
+    const BySlot<std::optional<double>>& heights_m;
+    // Turns a step east and north into the frame, and shrinks it as far as that rotation is unknown.
+    Mat2 to_frame;
+    const SkyPlaces& sky;  // east and north
+  };
+
+  LayoutTracker() { walked_m_.fill(Vec2::Zero()); }
+  void solve(const Survey& survey, const Inputs& inputs, LocalNs instant);
+  // Now and then builds a layout from nothing, and takes it if it fits the same ranges clearly better.
+  void rebuild_if_due();
+
+  const Layout& layout() const { return layout_; }
+  const RangeGraph& graph() const { return graph_; }
+  const RangingNoise& noise() const { return noise_; }
+  const SkyPlaces& sky() const { return sky_; }
+  const PlaceQuality& quality(int slot) const { return qualities_[slot]; }
+  const Findings& findings() const { return findings_; }
+  const std::optional<Alternative>& alternative() const { return alternative_; }
+  // Its drift, or zero as far as noise could have made that.
+  Vec2 plain_drift_m_s(int slot) const;
+  // As the last solve took it.
+  const Mat2& to_frame() const { return to_frame_; }
+  // Null if this device is alone.
+  const Adjustment* adjustment() const { return adjustment_ ? &*adjustment_ : nullptr; }
+  // False if the ranges themselves show that the layout is wrong.
+  bool fits() const { return fits_; }
+  // The longest distance over which a pair has lately been ranged.
+  double longest_range_m() const { return longest_range_m_; }
+
+ private:
+  void free_every_drift();
+  void predict(const Survey& survey, const SlotSet& renewed, LocalNs instant);
+  RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
+  std::vector<Change> find_changed() const;
+  void start_afresh(const Survey& survey, const Inputs& inputs);
+  void test_and_mend();
+  bool try_rebuild();
+  void assess();
+
+  LocalNs instant_ = kLongAgo;
+  Mat2 to_frame_ = Mat2::Zero();
+  Layout layout_;
+  RangeGraph graph_;
+  RangingNoise noise_;
+  std::optional<Adjustment> adjustment_;
+  Findings findings_;
+  BySlot<PlaceQuality> qualities_;
+  BySlot<Place> expected_;  // the last solve's places, moved on by their steps
+  SkyPlaces sky_;           // east and north
+  SkyPlaces framed_sky_;
+  BySlot<Vec2> walked_m_;  // along each track, at the instant
+  BySlot<LocalNs> steady_since_{};
+  bool new_misfit_ = false;
+  bool fits_ = false;
+  double longest_range_m_ = 0;
+
+  int agreeing_rebuilds_ = 0;  // in a row
+  int epochs_to_rebuild_ = 0;
+  std::uint64_t rebuilds_ = 0;
+  std::optional<Alternative> alternative_;
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,30 @@
+// Chooses whom to range with, so that the devices of a cluster cover its pairs evenly with no agreement.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "base/types.h"
+
+namespace canopy::relative_nav {
+
+// `turn` counts this device's rangings. `peers` is sorted by id. Returns 0 if it is empty.
+DeviceId ranging_target(DeviceId self, std::span<const DeviceId> peers, std::uint64_t turn);
+
+// Ranging may reach less far than the link, so most turns go to the peers that answer.
+class Schedule {
+ public:
+  // `is_near` says whether a peer lies within the reach that ranging has shown.
+  DeviceId next(DeviceId self, std::span<const DeviceId> peers, const std::function<bool(DeviceId)>& is_near);
+  void note_answer(DeviceId peer);
+  // How many requests in a row have had no answer.
+  std::uint64_t unanswered() const { return unanswered_; }
+
+ private:
+  std::set<DeviceId> misses_;  // the peers whose last request has had no answer
+  std::uint64_t turn_ = 0;
+  std::uint64_t retries_ = 0;
+  std::uint64_t unanswered_ = 0;
+};
+
+}  // namespace canopy::relative_nav

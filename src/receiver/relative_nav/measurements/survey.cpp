@@ -1,0 +1,267 @@
+#include "relative_nav/measurements/survey.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace canopy::relative_nav {
+namespace {
+
+// Edges are kept from this long before the solved instant until this long after it.
+constexpr LocalNs kWindowNs = 7 * kNsPerSecond;
+// Within that, they are kept while they are this young, or one end has fewer newer ones than this.
+constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
+constexpr int kMostRank = 64;
+constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
+constexpr LocalNs kSilenceNs = 4 * kNsPerSecond;
+constexpr std::size_t kMostWaiting = 3 * kSlots * kMaxReportRangings;
+constexpr std::size_t kMostEdges = 8 * kSlots * kMaxReportRangings;
+// A report can seem to arrive this long before it was made, through the errors of `now`.
+constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
+constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
+// An oscillator that leaps further ahead spoils its track, and not only its clock.
+constexpr LocalNs kMostLeapNs = kNsPerSecond;
+constexpr double kMotionSpanS = 0.1;
+constexpr Tag kNoTag = 0xffff;
+
+// The one base that equals `wrapped_ns` modulo 2^32 and means a delay of 0 to 4.2 s for the node's reports.
+void unwrap_base(Node& node, std::uint32_t wrapped_ns) {
+  if (node.base_ns || !node.least_base_ns || node.foreign_timestamps) return;
+  const std::int64_t least_ns = *node.least_base_ns - kEarliestNs;
+  node.base_ns = least_ns + static_cast<std::uint32_t>(wrapped_ns - static_cast<std::uint32_t>(least_ns));
+}
+
+}  // namespace
+
+Survey::Survey(DeviceId self) {
+  tags_.fill(kNoTag);
+  tags_[kSelf] = tag_of(self);
+  nodes_[kSelf].id = self;
+  nodes_[kSelf].base_ns = nodes_[kSelf].least_base_ns = 0;
+}
+
+void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
+  Node& self = nodes_[kSelf];
+  for (const hal::MotionSample& sample : readings.motion) {
+    self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
+  }
+  for (const hal::BarometerSample& sample : readings.barometer) {
+    if (std::isfinite(sample.height_m)) self.height_m = sample.height_m;
+    reference_error_m_ =
+        std::isfinite(sample.reference_error_m.value_or(0)) ? sample.reference_error_m : std::nullopt;
+  }
+  for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
+}
+
+void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
+  Node& self = nodes_[kSelf];
+  std::optional<Ranging> ranging = to_ranging(result);
+  if (!ranging || result.peer == self.id) return;
+  if (ranging->offset_ns) {
+    stamp_clock_.observe(ranging->at, now);
+    self.foreign_timestamps = stamp_clock_.is_foreign();
+    if (self.foreign_timestamps)
+      *ranging = {ranging->peer, stamp_clock_.to_local(ranging->at, now), {}, ranging->range_m};
+  }
+  const std::optional<int> slot = slot_of(result.peer);
+  if (slot && ranging->offset_ns && !self.refuted_timestamps && !nodes_[*slot].refuted_timestamps) {
+    // The peer timed its turnaround on its own oscillator.
+    ranging->range_m +=
+        nodes_[*slot].base_rate * seconds(result.peer_replied - result.peer_received) * kLightSpeed / 2;
+    ranging->range_m = std::clamp(ranging->range_m, kShortestRangeM, kLongestRangeM);
+  }
+  if (unreported_.size() == kMaxReportRangings) unreported_.erase(unreported_.begin());
+  unreported_.push_back(*ranging);
+  add_waiting(kSelf, *ranging);
+
+  // This device has the whole offset, where reports carry its low bits.
+  if (!slot || !ranging->offset_ns || nodes_[*slot].foreign_timestamps) return;
+  Node& node = nodes_[*slot];
+  const std::int64_t offset_ns = clock_offset_ns(result);
+  if (std::abs(node.base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget_clock(*slot);
+  if (!node.base_ns && offset_ns > node.least_base_ns.value_or(0) - kEarliestNs) node.base_ns = offset_ns;
+}
+
+void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
+  const std::int64_t least_ns = report.at - now;
+  if (const std::optional<int> known = slot_of(from)) {
+    Node& node = nodes_[*known];
+    node.foreign_timestamps = report.foreign_timestamps;
+    if (node.foreign_timestamps) forget_clock(*known);
+    const std::int64_t delay_ns = node.time_base_ns() - least_ns;
+    if (delay_ns > kSilenceNs) return;
+    if (delay_ns < -kEarliestNs) forget_clock(*known);
+    if (delay_ns < -kMostLeapNs) forget(*known);
+  }
+  const int slot = claim_slot(from, now);
+  Node& node = nodes_[slot];
+  if (std::ranges::find(node.last_reports, report.at) != node.last_reports.end()) return;
+  if (report.at < node.last_reports.back()) return;
+  if (report.at > node.last_reports.front()) {
+    node.track.add(report.at, report.velocity_m_s, 1);
+    node.height_m = report.height_m;
+  }
+  node.foreign_timestamps = report.foreign_timestamps;
+  node.last_reports.back() = report.at;
+  std::ranges::sort(node.last_reports, std::greater());
+  if (!node.least_base_ns) node.arrival_bases_ns.fill(least_ns);
+  std::shift_right(node.arrival_bases_ns.begin(), node.arrival_bases_ns.end(), 1);
+  node.arrival_bases_ns.front() = least_ns;
+  node.least_base_ns = std::ranges::max(node.arrival_bases_ns);
+  for (const Ranging& ranging : report.rangings) add_waiting(slot, ranging);
+}
+
+Report Survey::take_report(LocalNs now) {
+  // A report gives times in whole milliseconds, in half of which two cheap oscillators can part by 15 m.
+  for (Ranging& ranging : unreported_) {
+    const std::optional<int> slot = slot_of_tag(ranging.peer);
+    if (!slot || !ranging.offset_ns) continue;
+    const LocalNs step_ns = (ranging.at + kNsPerMs / 2) / kNsPerMs * kNsPerMs - ranging.at;
+    *ranging.offset_ns +=
+        static_cast<std::uint32_t>(std::llround(nodes_[*slot].base_rate * static_cast<double>(step_ns)));
+  }
+  const Node& self = nodes_[kSelf];
+  return {now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m,
+          std::exchange(unreported_, {}), self.foreign_timestamps};
+}
+
+Survey::Renewed Survey::advance(LocalNs instant) {
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (nodes_[slot].id != 0 && std::abs(instant - nodes_[slot].heard_at) > kSilenceNs) forget(slot);
+  }
+  std::erase_if(
+      edges_, [&](const Edge& edge) { return edge.at < instant - kWindowNs || edge.at > instant + kLeadNs; });
+  for (Edge& edge : edges_) edge.fresh = false;
+  spread_bases();
+  std::vector<Check> checks;
+  for (const Waiting& waiting : waiting_) admit(waiting, instant, checks);
+  waiting_.clear();
+  forget_leapers(checks);
+  rank_edges(instant);
+  return std::exchange(renewed_, {});
+}
+
+// Edges are admitted epoch by epoch, so their order is near enough that of time.
+void Survey::rank_edges(LocalNs instant) {
+  BySlot<int> newer{};
+  for (auto edge = edges_.rbegin(); edge != edges_.rend(); ++edge) {
+    const int rank = std::min(newer[edge->from]++, newer[edge->to]++);
+    edge->rank = edge->at > instant - kLeastWindowNs ? 0 : std::min(rank, kMostRank);
+  }
+  std::erase_if(edges_, [](const Edge& edge) { return edge.rank == kMostRank; });
+}
+
+// One failure may be a stranger with a peer's tag. If this device has leapt, every base is wrong.
+void Survey::forget_leapers(std::span<const Check> checks) {
+  constexpr int kLeastFailures = 2;
+  if (std::ranges::none_of(checks, &Check::failed)) return;
+  for (const Change& change : find_changes(checks, kLeastFailures, 0)) {
+    for (int slot = 1; slot < kSlots; ++slot) {
+      if (change.slot == slot || change.slot == kSelf) forget_clock(slot);
+    }
+  }
+}
+
+// Each pass gives a base to the neighbours of those that have one.
+void Survey::spread_bases() {
+  constexpr int kMostPasses = 4;
+  const auto count = [&] {
+    return std::ranges::count_if(nodes_, [](const Node& n) { return n.id != 0 && !n.base_ns; });
+  };
+  for (std::ptrdiff_t pass = 0, before = 0; pass < kMostPasses && std::exchange(before, count()) != count();
+       ++pass) {
+    for (const auto& [ranging, from_slot] : waiting_) {
+      const std::optional<int> slot = ranging.offset_ns ? slot_of_tag(ranging.peer) : std::nullopt;
+      if (!slot) continue;
+      Node& from = nodes_[from_slot];
+      Node& to = nodes_[*slot];
+      if (from.foreign_timestamps || to.foreign_timestamps) continue;
+      if (from.base_ns) unwrap_base(to, static_cast<std::uint32_t>(*from.base_ns) + *ranging.offset_ns);
+      if (to.base_ns) unwrap_base(from, static_cast<std::uint32_t>(*to.base_ns) - *ranging.offset_ns);
+    }
+  }
+}
+
+void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks) {
+  const Ranging& ranging = waiting.ranging;
+  const std::optional<int> slot = slot_of_tag(ranging.peer);
+  if (!slot || *slot == waiting.from) return;
+  const Node& from = nodes_[waiting.from];
+  const Node& to = nodes_[*slot];
+  LocalNs at = ranging.at - from.time_base_ns();
+  at -= std::llround(from.base_rate * static_cast<double>(at - from.base_at));
+  const auto to_slot = static_cast<std::uint8_t>(*slot);
+  std::optional<std::uint32_t> offset_ns = ranging.offset_ns;
+  if (!from.base_ns || !to.base_ns || from.foreign_timestamps || to.foreign_timestamps) offset_ns.reset();
+  if (offset_ns) {
+    const auto unexplained_ns =
+        static_cast<std::int32_t>(*offset_ns - static_cast<std::uint32_t>(*to.base_ns - *from.base_ns));
+    const bool leapt = std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs;
+    checks.push_back({waiting.from, to_slot, leapt, at});
+    // The peer may be a stranger with this one's tag.
+    if (leapt) return;
+  }
+  if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return;
+  edges_.push_back({at, to.walked_m(at) - from.walked_m(at), offset_ns, static_cast<float>(ranging.range_m),
+                    waiting.from, to_slot});
+}
+
+void Survey::move_base(int slot, std::int64_t by_ns, double rate, LocalNs instant) {
+  Node& node = nodes_[slot];
+  if (!node.base_ns) return;
+  *node.base_ns += by_ns;
+  node.base_rate = rate;
+  node.base_at = instant;
+}
+
+void Survey::forget(int slot) {
+  if (nodes_[slot].id == 0) return;
+  nodes_[slot] = {};
+  tags_[slot] = kNoTag;
+  renewed_.devices.set(slot);
+  renewed_.clocks.set(slot);
+  std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.from == slot; });
+  std::erase_if(edges_, [&](const Edge& edge) { return edge.from == slot || edge.to == slot; });
+}
+
+void Survey::forget_clock(int slot) {
+  if (!nodes_[slot].base_ns) return;
+  nodes_[slot].base_ns.reset();
+  nodes_[slot].base_rate = 0;
+  renewed_.clocks.set(slot);
+  for (Edge& edge : edges_) {
+    if (edge.from == slot || edge.to == slot) edge.offset_ns.reset();
+  }
+}
+
+std::optional<int> Survey::slot_of(DeviceId id) const {
+  const auto found = std::ranges::find(nodes_, id, &Node::id);
+  if (id == 0 || found == nodes_.end()) return std::nullopt;
+  return static_cast<int>(found - nodes_.begin());
+}
+
+std::optional<int> Survey::slot_of_tag(Tag tag) const {
+  const auto found = std::ranges::find(tags_, tag);
+  if (tag == kNoTag || found == tags_.end()) return std::nullopt;
+  return static_cast<int>(found - tags_.begin());
+}
+
+// A free slot has never been heard from, so it goes first.
+int Survey::claim_slot(DeviceId id, LocalNs now) {
+  std::optional<int> slot = slot_of(id);
+  if (!slot) {
+    slot = std::ranges::min_element(nodes_.begin() + 1, nodes_.end(), {}, &Node::heard_at) - nodes_.begin();
+    forget(*slot);
+    renewed_.devices.set(*slot);
+    renewed_.clocks.set(*slot);
+    nodes_[*slot].id = id;
+    tags_[*slot] = tag_of(id);
+  }
+  nodes_[*slot].heard_at = std::max(nodes_[*slot].heard_at, now);
+  return *slot;
+}
+
+void Survey::add_waiting(int from, const Ranging& ranging) {
+  if (waiting_.size() < kMostWaiting) waiting_.push_back({ranging, static_cast<std::uint8_t>(from)});
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,98 @@
+// The raw evidence of the last few seconds: who is there, and every ranging among them, on one time scale.
+#pragma once
+
+#include "relative_nav/measurements/changes.h"
+#include "relative_nav/measurements/report.h"
+#include "relative_nav/measurements/stamp_clock.h"
+#include "relative_nav/measurements/track.h"
+
+namespace canopy::relative_nav {
+
+struct Node {
+  DeviceId id = 0;  // 0 if the slot is free
+  LocalNs heard_at = kLongAgo;
+  // Its oscillator's reading minus this device's, to well under a millisecond, if timestamps give it.
+  std::optional<std::int64_t> base_ns;
+  double base_rate = 0;  // by which that has grown since `base_at`, once the clocks have been solved
+  LocalNs base_at = 0;
+  // The same from the arrival of its last reports: too low by the least of their delays.
+  std::optional<std::int64_t> least_base_ns;
+  std::array<LocalNs, 4> last_reports{};           // the newest first
+  std::array<std::int64_t, 4> arrival_bases_ns{};  // of the last to arrive
+  bool foreign_timestamps = false;                 // by its own report
+  bool refuted_timestamps = false;                 // by the satellite signal
+  Track track;                                     // on its own oscillator
+  std::optional<double> height_m;
+
+  // The best of the two bases.
+  std::int64_t time_base_ns() const { return base_ns.value_or(least_base_ns.value_or(0)); }
+  Vec2 walked_m(LocalNs own_time) const { return track.position_m(own_time + time_base_ns()); }
+};
+
+struct Edge {
+  LocalNs at = 0;  // on this device's oscillator
+  Vec2 walked_m;   // by `to`, less that by `from`, each from its track's origin
+  std::optional<std::uint32_t> offset_ns;
+  float range_m = 0;
+  std::uint8_t from = 0;
+  std::uint8_t to = 0;
+  // 0 if it is recent. Otherwise the number of newer edges at the end that has fewer.
+  std::uint8_t rank = 0;
+  bool fresh = true;  // admitted by the last advance()
+};
+
+class Survey {
+ public:
+  explicit Survey(DeviceId self);
+
+  void add_readings(const hal::Readings& readings, LocalNs now);
+  void add_report(DeviceId from, const Report& report, LocalNs now);
+  // This device's measurements since the last call.
+  Report take_report(LocalNs now);
+
+  // Since the last advance().
+  struct Renewed {
+    SlotSet devices;  // the slots whose holders have changed
+    SlotSet clocks;   // those, and the ones whose oscillators have leapt
+  };
+  // Drops what is too old for `instant` and admits what has arrived.
+  Renewed advance(LocalNs instant);
+  void refute_timestamps(int slot, bool refuted) { nodes_[slot].refuted_timestamps = refuted; }
+  // Follows a peer's oscillator as it drifts.
+  void move_base(int slot, std::int64_t by_ns, double rate, LocalNs instant);
+  // Frees a peer's slot. It takes a new one when it is next heard.
+  void forget(int slot);
+
+  std::optional<int> slot_of(DeviceId id) const;
+  const Node& node(int slot) const { return nodes_[slot]; }
+  // By the reference barometer of this device's venue.
+  std::optional<double> reference_error_m() const { return reference_error_m_; }
+  std::span<const Edge> edges() const { return edges_; }
+
+ private:
+  struct Waiting {
+    Ranging ranging;
+    std::uint8_t from = 0;
+  };
+
+  int claim_slot(DeviceId id, LocalNs now);
+  void add_own_ranging(const hal::RangingResult& result, LocalNs now);
+  void forget_clock(int slot);
+  void spread_bases();
+  void add_waiting(int from, const Ranging& ranging);
+  std::optional<int> slot_of_tag(Tag tag) const;
+  void admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
+  void rank_edges(LocalNs instant);
+  void forget_leapers(std::span<const Check> checks);
+
+  BySlot<Node> nodes_;
+  BySlot<Tag> tags_{};
+  Renewed renewed_;
+  StampClock stamp_clock_;
+  std::optional<double> reference_error_m_;
+  std::vector<Waiting> waiting_;
+  std::vector<Edge> edges_;
+  std::vector<Ranging> unreported_;
+};
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,197 @@
+#include "relative_nav/neighbourhood.h"
+
+#include "relative_nav/bound/geometry_error.h"
+#include "relative_nav/clocks/stamp_check.h"
+#include "relative_nav/heights.h"
+#include "relative_nav/measurements/schedule.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// The shared signal spans this long, around the solved instant.
+constexpr double kSignalS = 0.92;
+// Each second that an oscillator goes unmeasured, past the first, a jump of about this much may hide in it.
+constexpr double kUnseenJumpM = 60;
+constexpr double kFarM = 1000;
+// What is left of a clock without timestamps: the delay of a grid that is in time, and two cheap crystals.
+constexpr double kLinkDelayS = 0.3;
+constexpr double kCrystalRate = 1e-4;
+// Four seconds of requests.
+constexpr std::uint64_t kMostUnanswered = 32;
+
+}  // namespace
+
+struct Neighbourhood::State {
+  explicit State(DeviceId self) : survey(self) {}
+
+  std::optional<Relative> describe(int slot, LocalNs instant) const;
+  Vec2 velocity_m_s(int slot, LocalNs instant) const;
+  bool is_near(DeviceId peer) const;
+
+  Survey survey;
+  Clocks clocks;
+  RelativeHeights heights;
+  BarometerBias barometer_bias;
+  LayoutTracker tracker;
+  Orientation orientation;
+  StampCheck stamp_check;
+  Schedule schedule;
+  bool has_peers = false;
+  bool height_is_relative = false;
+
+  // As of the last solve, since slots can change hands after it.
+  BySlot<DeviceId> ids{};
+  BySlot<std::optional<Relative>> relatives;
+  OwnMotion motion;
+  double travel_s = 0;
+};
+
+Vec2 Neighbourhood::State::velocity_m_s(int slot, LocalNs instant) const {
+  const Node& node = survey.node(slot);
+  return node.track.velocity_m_s(instant + node.time_base_ns(), kSignalS) +
+         orientation.rotation().mean * tracker.plain_drift_m_s(slot);
+}
+
+std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant) const {
+  const Node& node = survey.node(slot);
+  const Clock& clock = clocks.of(slot);
+  if (!node.least_base_ns) return std::nullopt;
+  Relative relative;
+  relative.clock_known =
+      node.base_ns && clock.known && !node.refuted_timestamps && !survey.node(kSelf).refuted_timestamps;
+  relative.clock_offset_ns = relative.clock_known ? *node.base_ns : *node.least_base_ns;
+  relative.clock_sigma_m = kLinkDelayS * kLightSpeed;
+  relative.clock_rate_sigma = kCrystalRate;
+  if (relative.clock_known) {
+    relative.clock_rate = clock.rate_m_s / kLightSpeed;
+    const double unseen_s = std::max(0.0, seconds(instant - clock.measured_at) - kSignalS / 2);
+    relative.clock_sigma_m = std::sqrt(clock.phase_m2 + square(kUnseenJumpM * unseen_s));
+    relative.clock_rate_sigma = std::sqrt(clock.rate_m2_s2) / kLightSpeed;
+  }
+  relative.velocity_m_s = velocity_m_s(slot, instant);
+
+  const std::optional<double>& own_height_m = heights.heights_m()[kSelf];
+  const std::optional<double>& height_m = heights.heights_m()[slot];
+  if (height_m && own_height_m) relative.offset_m.z() = *height_m - *own_height_m;
+  const PlaceQuality& quality = tracker.quality(slot);
+  relative.offset_sigma_m = std::min(quality.reach_m, kFarM);
+  if (!tracker.layout().places[slot].placed || tracker.adjustment() == nullptr) return relative;
+
+  const Vec2 offset_m = tracker.layout().places[slot].position_m - tracker.layout().places[kSelf].position_m;
+  relative.offset_m.head<2>() = orientation.rotation().mean * offset_m;
+  const BySlot<Minima>& minima = tracker.findings().minima;
+  const double ambiguity_m = minima[slot].with_sky.distance_m + minima[kSelf].with_sky.distance_m;
+  const double variance_m2 = quality.variance_m2 + tracker.quality(kSelf).variance_m2 +
+                             square(ambiguity_m) / 8 + orientation.rotation().covariance_m2(offset_m).trace();
+  relative.offset_sigma_m = std::min(relative.offset_sigma_m, std::sqrt(variance_m2 / 2));
+  return relative;
+}
+
+Neighbourhood::Neighbourhood(DeviceId self) : state_(std::make_unique<State>(self)) {}
+Neighbourhood::~Neighbourhood() = default;
+
+bool Neighbourhood::State::is_near(DeviceId peer) const {
+  const std::optional<int> slot = survey.slot_of(peer);
+  const BySlot<Place>& places = tracker.layout().places;
+  return slot && places[*slot].placed && places[kSelf].placed &&
+         (places[*slot].position_m - places[kSelf].position_m).norm() <= tracker.longest_range_m();
+}
+
+void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
+  state_->survey.add_readings(readings, now);
+  for (const hal::RangingResult& result : readings.ranging) {
+    if (to_ranging(result)) state_->schedule.note_answer(result.peer);
+  }
+  if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
+  if (!readings.barometer.empty()) state_->height_is_relative = readings.barometer.back().relative_only;
+}
+
+DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers, LocalNs /*now*/) {
+  return state_->schedule.next(state_->survey.node(kSelf).id, peers,
+                               [&](DeviceId peer) { return state_->is_near(peer); });
+}
+
+Bytes Neighbourhood::make_report(LocalNs now) { return pack(state_->survey.take_report(now)); }
+
+bool Neighbourhood::add_report(DeviceId from, ByteView report, LocalNs now) {
+  const std::optional<Report> unpacked = unpack(report);
+  if (!unpacked || from == 0 || from == state_->survey.node(kSelf).id) return false;
+  state_->survey.add_report(from, *unpacked, now);
+  return true;
+}
+
+void Neighbourhood::prepare(LocalNs /*now*/) { state_->tracker.rebuild_if_due(); }
+
+void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky) {
+  State& state = *state_;
+  const Survey::Renewed renewed = state.survey.advance(instant);
+  state.clocks.solve(state.survey, renewed.clocks, instant);
+  state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
+  state.heights.solve(state.survey, renewed.devices);
+  state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
+  state.tracker.solve(state.survey,
+                      {renewed.devices, state.clocks.noise(), state.heights.heights_m(),
+                       state.orientation.rotation().mean.transpose(), by_slot(sky, state.survey)},
+                      instant);
+  state.orientation.solve(state.survey, state.tracker, instant);
+
+  for (int slot = 0; slot < kSlots; ++slot) {
+    state.ids[slot] = state.survey.node(slot).id;
+    if (slot != kSelf) state.relatives[slot] = state.describe(slot, instant);
+  }
+  const Node& self = state.survey.node(kSelf);
+  const Vec2 drift_m_s = state.orientation.rotation().mean * state.tracker.plain_drift_m_s(kSelf);
+  state.travel_s = seconds(fix_instant - instant);
+  state.motion.velocity_m_s = state.velocity_m_s(kSelf, instant);
+  state.motion.travel_m.head<2>() =
+      self.walked_m(fix_instant) - self.walked_m(instant) + drift_m_s * state.travel_s;
+  const BarometerBias::Estimate bias = state.barometer_bias.estimate();
+  state.motion.height_m = state.height_is_relative ? std::nullopt : state.heights.heights_m()[kSelf];
+  if (state.motion.height_m) *state.motion.height_m -= bias.bias_m;
+  state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM));
+}
+
+void Neighbourhood::observe_height(double height_m, double sigma_m) {
+  state_->barometer_bias.observe(height_m, sigma_m);
+}
+
+std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {
+  const auto found = std::ranges::find(state_->ids, peer);
+  if (peer == 0 || found == state_->ids.end()) return std::nullopt;
+  return state_->relatives[found - state_->ids.begin()];
+}
+
+OwnMotion Neighbourhood::own_motion() const { return state_->motion; }
+
+RangingState Neighbourhood::ranging_state() const {
+  const State& state = *state_;
+  if (!state.has_peers) return RangingState::kAlone;
+  if (state.schedule.unanswered() > kMostUnanswered) return RangingState::kNone;
+  if (state.tracker.layout().places[kSelf].biased || state.tracker.findings().tests[kSelf].lost()) {
+    return RangingState::kDisagrees;
+  }
+  const bool timed =
+      std::ranges::any_of(state.relatives, [](const auto& peer) { return peer && peer->clock_known; });
+  return timed ? RangingState::kTimestamps : RangingState::kDistances;
+}
+
+GeometryError Neighbourhood::geometry_error(std::span<const Share> shares, const Faults& faults) const {
+  Weights weights;
+  for (const Share& share : shares) {
+    const auto found = std::ranges::find(state_->ids, share.device);
+    const bool known = share.device != 0 && found != state_->ids.end();
+    if (share.device == state_->survey.node(kSelf).id) continue;
+    (known ? weights.peers[found - state_->ids.begin()] : weights.strangers) += share.weight;
+  }
+  weights.travel_s = state_->travel_s;
+  weights.walked_m = state_->motion.travel_m.norm();
+  return bound_geometry(weights, faults, state_->tracker, state_->orientation, state_->heights.heights_m());
+}
+
+std::string_view name_of(GeometryCause cause) {
+  constexpr std::array<std::string_view, 6> kNames{"ranges",       "rotation",      "mirror_image",
+                                                   "other_layout", "sky_disagrees", "reach"};
+  return kNames.at(static_cast<std::size_t>(cause));
+}
+
+}  // namespace canopy::relative_nav

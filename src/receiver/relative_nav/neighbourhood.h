@@ -1,0 +1,137 @@
+// Solves where each peer is and what its clock reads, relative to this device, from raw measurements alone.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "hal/hardware.h"
+
+namespace canopy::relative_nav {
+
+// A peer at the solved instant. Vectors are east, north, up.
+struct Relative {
+  // Whether timestamps give its clock. If not, the offset is good only to the delay of the link, the rate is
+  // zero, and their sigmas say so.
+  bool clock_known = true;
+  // The peer's oscillator reading minus this device's, and how much faster it runs (1e-6 is 1 ppm).
+  std::int64_t clock_offset_ns = 0;
+  double clock_rate = 0;
+  double clock_sigma_m = 0;
+  double clock_rate_sigma = 0;
+  // The peer's position minus this device's. Where the geometry is open, this is the best guess, even zero,
+  // and the horizontal sigma is as large as the doubt.
+  Vec3 offset_m = Vec3::Zero();
+  double offset_sigma_m = 0;
+  Vec2 velocity_m_s = Vec2::Zero();  // the peer's over the ground, as far as sensors and ranges show it
+};
+
+// This device's own motion.
+struct OwnMotion {
+  Vec2 velocity_m_s = Vec2::Zero();  // at the solved instant, in the same sense as Relative::velocity_m_s
+  Vec3 travel_m = Vec3::Zero();      // from the solved instant to the fix's
+  // By its barometer, less the bias that has been learned. The sigma holds unless the barometer is wrong.
+  std::optional<double> height_m;
+  double height_sigma_m = 0;
+};
+
+// Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch
+// share an unknown translation, so they tell only of relative geometry: above all its rotation and mirror
+// image. Up to a fifth may be wrong by any amount, and a standing device's error persists between epochs.
+struct SkyPosition {
+  DeviceId device = 0;
+  Vec2 position_m = Vec2::Zero();
+  double sigma_m = 0;  // on each axis
+  // Its oscillator's reading at one GPS time that is the same for all, within a millisecond, by its own
+  // signal.
+  std::optional<LocalNs> middle = std::nullopt;
+};
+
+struct Share {
+  DeviceId device = 0;  // this device may be among them
+  double weight = 0;    // the weights add up to 1
+};
+
+// What may be wrong, from the threat model. Blocked pairs and wrong barometers are always allowed for.
+struct Faults {
+  int peers = 0;            // whose ranges are too long and whose sky positions are wrong, by any amount
+  bool own_ranges = false;  // the same of this device
+  bool own_signal = false;
+  double ride_m_s = 0;  // at which any devices may start or stop, unnoticed by their sensors
+};
+
+// The largest term of a bound.
+enum class GeometryCause : std::uint8_t {
+  kRanges,
+  kRotation,
+  kMirrorImage,
+  kOtherLayout,
+  kSkyDisagrees,
+  kReach
+};
+std::string_view name_of(GeometryCause cause);
+
+// The error that relative geometry adds to a fix pooled with given shares: that of
+// travel_m - sum(weight * offset_m). The bounds also hold for the pool without any devices that can be wrong.
+struct GeometryError {
+  Mat2 expected_m2 = Mat2::Zero();  // its honest horizontal covariance
+  Mat2 overbound_m2 =
+      Mat2::Zero();  // a Gaussian that covers its tails under the faults, with ambiguity_m added
+  double ambiguity_m = 0;
+  // The same for the height.
+  double vertical_sigma_m = 0;
+  double vertical_bias_m = 0;
+  // A hypothesis of its own: the whole error, if a ride has begun or ended too lately for the layout to have
+  // followed it. Ranges never show a ride of the whole cluster.
+  double ride_m = 0;
+  GeometryCause cause = GeometryCause::kRanges;
+};
+
+enum class RangingState : std::uint8_t {
+  kAlone,       // there is no peer to range with
+  kTimestamps,  // it gives distances and clocks
+  kDistances,   // it gives distances alone, or its timestamps are not on the samples' oscillator
+  kNone,        // peers are listed, and no exchange succeeds
+  kDisagrees,   // this device's ranges fit no place among its peers, or are all too long
+};
+
+class Neighbourhood {
+ public:
+  static constexpr std::size_t kMaxPeers = 127;
+  static constexpr std::size_t kMaxReportBytes = 100;
+
+  explicit Neighbourhood(DeviceId self);
+  ~Neighbourhood();
+
+  // Takes this device's ranging, motion, barometer and assistance.
+  void add_readings(const hal::Readings& readings, LocalNs now);
+  // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly.
+  DeviceId next_ranging_target(std::span<const DeviceId> peers, LocalNs now);
+
+  // This device's raw measurements since its last report. Called about once a second.
+  Bytes make_report(LocalNs now);
+  // False if the report is malformed. Reports can be lost, late and out of order.
+  bool add_report(DeviceId from, ByteView report, LocalNs now);
+
+  // Work that need not wait for the deadline. Called once a second, between two calls of solve().
+  void prepare(LocalNs now);
+
+  // Called once a second, when the peers' reports are in. `instant` is the middle of the shared signal, about
+  // 750 ms ago, and `fix_instant` is 570 ms after it. Both can jump by seconds when the device finds the
+  // time.
+  void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky);
+  // The height at the solved instant by the satellites alone, from which the barometer's bias is learned.
+  void observe_height(double height_m, double sigma_m);
+
+  // The results of the last solve(). A peer that has not been heard lately has none.
+  std::optional<Relative> relative(DeviceId peer) const;
+  OwnMotion own_motion() const;
+  RangingState ranging_state() const;
+  GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy::relative_nav

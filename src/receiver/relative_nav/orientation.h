@@ -1,0 +1,55 @@
+// Settles how the layout's frame lies on the ground, from sky positions and from dead reckoning.
+#pragma once
+
+#include "relative_nav/layout/tracker.h"
+#include "relative_nav/math/rotation_fit.h"
+#include "relative_nav/rotation.h"
+
+namespace canopy::relative_nav {
+
+// The evidence of the last seconds, device by device.
+struct RotationEvidence {
+  static constexpr std::size_t kSky = 0;    // each device's mean place, and its mean sky position
+  static constexpr std::size_t kSteps = 1;  // its way in the frame, and its dead-reckoned way
+  std::array<MatchGroup, 2> groups;
+  // The most that the frame can have turned since, by motion that no sensor noticed.
+  double slip_rad = kPi;
+
+  // With more slip, devices have moved unexplained by a good part of the layout's width, and may have crossed
+  // it.
+  bool keeps_hand() const { return slip_rad < 0.5; }
+};
+
+class Orientation {
+ public:
+  void solve(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
+  const Rotation& rotation() const { return rotation_; }
+  const RotationEvidence& evidence() const { return evidence_; }
+
+ private:
+  // Running means of one device's position in the frame and as another source sees it. The rotation is
+  // linear, so it takes one mean to the other however the device has moved.
+  struct Means {
+    Vec2 frame_m = Vec2::Zero();
+    Vec2 seen_m = Vec2::Zero();
+    double weight = 0;
+    double squared_weights_m2 = 0;  // the sum of weight^2 * variance
+
+    void add(const Match& match, double match_weight);
+    void fade(double factor);
+  };
+
+  void forget_if_contradicted(const MatchGroup& fresh);
+  void take_sky(const MatchGroup& fresh);
+  MatchGroup sky_matches(const LayoutTracker& tracker) const;
+  MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
+  void decide();
+
+  BySlot<Means> sky_means_;
+  BySlot<Means> step_means_;
+  double fresh_variance_rad2_ = 1e4;  // of the angle by one epoch's sky
+  RotationEvidence evidence_;
+  Rotation rotation_;
+};
+
+}  // namespace canopy::relative_nav

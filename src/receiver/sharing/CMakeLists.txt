@@ -1,0 +1,1 @@
+canopy_library(sharing canopy_acquisition canopy_link)

@@ -1,0 +1,73 @@
+#include "sharing/inbox.h"
+
+#include "acquisition/poll.h"
+#include "fusion/align.h"
+
+namespace canopy::device {
+namespace {
+
+// A ballot starts with another byte.
+constexpr std::uint8_t kProvisionalFormat = 0x80;
+
+}  // namespace
+
+Bytes encode_provisional(Epoch epoch, ByteView payload) {
+  Bytes bytes{kProvisionalFormat};
+  ByteWriter out(bytes);
+  out.put(static_cast<std::uint32_t>(epoch));
+  out.put_bytes(payload);
+  return bytes;
+}
+
+std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared) {
+  std::optional<Grid> grid = decode_grid(shared.payload, shared.epoch);
+  if (!grid) return std::nullopt;
+  const double level = loudness(*grid);
+  return NamedGrid{{sender, shared.epoch, shared.part}, std::move(*grid), level};
+}
+
+void Inbox::add_grid(DeviceId sender, const link::SharedGrid& shared, bool provisional) {
+  const auto held = grids_.find(sender);
+  if (grids_.size() >= kMostSenders || (held != grids_.end() && held->second.id.epoch >= shared.epoch))
+    return;
+  if (auto named = open_grid(sender, shared)) {
+    named->provisional = provisional;
+    grids_.insert_or_assign(sender, std::move(*named));
+  }
+}
+
+void Inbox::add(const link::Received& received) {
+  if (received.from == self_) return;
+  const link::Message& message = received.message;
+  if (message.grid) add_grid(received.from, *message.grid, false);
+  if (ByteReader in(message.votes); in.get<std::uint8_t>() == kProvisionalFormat) {
+    const Epoch epoch = in.get<std::uint32_t>();
+    const ByteView payload = in.get_bytes(in.remaining());
+    add_grid(received.from, {epoch, 'a', {payload.begin(), payload.end()}}, true);
+  } else if (!message.votes.empty() && ballots_.size() < kMostSenders) {
+    if (auto ballot = decode_ballot(message.votes))
+      ballots_.insert_or_assign(received.from, std::move(*ballot));
+  }
+}
+
+std::vector<const NamedGrid*> Inbox::grids_of(Epoch epoch, bool provisional_too) const {
+  std::vector<const NamedGrid*> grids = all_grids();
+  std::erase_if(grids, [&](const NamedGrid* named) {
+    return named->id.epoch != epoch || (named->provisional && !provisional_too);
+  });
+  return grids;
+}
+
+std::vector<const NamedGrid*> Inbox::all_grids() const {
+  std::vector<const NamedGrid*> grids;
+  grids.reserve(grids_.size() + 1);
+  for (const auto& [sender, named] : grids_) grids.push_back(&named);
+  return grids;
+}
+
+void Inbox::clear() {
+  grids_.clear();
+  ballots_.clear();
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,42 @@
+// Holds what peers have sent until the deadline: one grid and one ballot for each sender.
+#pragma once
+
+#include <map>
+
+#include "acquisition/search.h"
+#include "correlation/grid.h"
+#include "hal/output.h"
+#include "link/message.h"
+
+namespace canopy::device {
+
+// A provisional grid, as it travels in link::Message::votes.
+Bytes encode_provisional(Epoch epoch, ByteView payload);
+
+// Nothing if the payload is malformed.
+std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared);
+
+class Inbox {
+ public:
+  static constexpr std::size_t kMostSenders = 127;
+
+  explicit Inbox(DeviceId self) : self_(self) {}
+
+  void add(const link::Received& received);
+
+  // The grids that may enter this epoch's sum, in order of sender.
+  std::vector<const NamedGrid*> grids_of(Epoch epoch, bool provisional_too = false) const;
+  // Whatever their epoch. These may only say where to look.
+  std::vector<const NamedGrid*> all_grids() const;
+  const std::map<DeviceId, Ballot>& ballots() const { return ballots_; }
+  void clear();
+
+ private:
+  void add_grid(DeviceId sender, const link::SharedGrid& shared, bool provisional);
+
+  DeviceId self_;
+  std::map<DeviceId, NamedGrid> grids_;
+  std::map<DeviceId, Ballot> ballots_;
+};
+
+}  // namespace canopy::device

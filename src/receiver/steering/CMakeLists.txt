@@ -1,0 +1,1 @@
+canopy_library(steering canopy_positioning canopy_timing)

@@ -1,0 +1,283 @@
+#include "steering/aim.h"
+
+#include <Eigen/Cholesky>
+
+namespace canopy::device {
+namespace {
+
+// A finder's first grid reaches peers, and theirs come back an epoch later.
+constexpr int kTrialEpochs = 4;
+constexpr int kCoastEpochs = 20;
+constexpr Epoch kDistrustEpochs = 20;
+
+// A change in the assistance by this share of its limit is more than wander. So is a faster change of its
+// time than this, unless it is small enough to be jitter.
+constexpr double kStepShare = 0.15;
+constexpr double kWanderSharePerS = 0.04;
+constexpr double kJitterS = 0.01;
+constexpr double kLeastTimeStepS = 2e-3;
+// The assistance's frequency gives the ramp while the signal does not.
+constexpr double kAssistedRampGain = 0.5;
+
+// A new reference that is this near in time keeps the whole milliseconds of the old one.
+constexpr std::int64_t kSameTimeMs = 45;
+// One whose code is further off than this, and than the oscillator can have drifted, shows a step.
+constexpr double kSteadyClockM = 150;
+constexpr double kDriftMS = 15;
+
+// A slower ride is within the Doppler of a walker's echoes. The faster is past the envelope's 100 m/s.
+constexpr double kLeastCarriedMS = 1.2;
+constexpr double kMostCarriedMS = 130;
+// Pilots need the velocity to within 1 m/s, so a train's acceleration is followed.
+constexpr double kAccelerationGain = 0.5;
+constexpr double kMostAccelerationMS2 = 3;
+// A search at rest still finds a slower one.
+constexpr double kLeastRideMS = 6;
+// A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
+constexpr double kWanderM2 = 40 * 40;
+
+double seconds_ahead(const hal::Assistance& assistance, const Reference& reference) {
+  return (assistance.time - reference.middle_time()) - reference.since_middle_s(assistance.at);
+}
+
+double seconds_ahead(const Reference& a, const Reference& b) {
+  return static_cast<double>(a.epoch - b.epoch) - b.since_middle_s(a.middle);
+}
+
+double most_wander_s(double limit_s, double elapsed_s) {
+  const double wander_s = std::max(kWanderSharePerS * limit_s * std::max(elapsed_s, 1.0), kJitterS);
+  return std::max(std::min(wander_s, kStepShare * limit_s), kLeastTimeStepS);
+}
+
+Vec3 time_coupling_m_s(const Sky& sky, std::span<const std::size_t> used) {
+  Mat3 normal = 1e-3 * Mat3::Identity();
+  Vec3 right = Vec3::Zero();
+  for (const std::size_t s : used) {
+    const Vec3 gradient(sky[s].direction.x(), sky[s].direction.y(), 1);
+    normal += gradient * gradient.transpose();
+    right += gradient * sky[s].rate_m_s;
+  }
+  return normal.llt().solve(right);
+}
+
+}  // namespace
+
+Epoch Aim::epoch_at(LocalNs local) const {
+  const Reference& now = present_clock();
+  return now.epoch + static_cast<Epoch>(std::floor(now.since_middle_s(local) + kMiddleS));
+}
+
+Reference Aim::assisted(Epoch epoch) const {
+  return assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(clock(epoch).middle)));
+}
+
+Vec2 Aim::assisted_ride_m_s() const {
+  const Vec2 ride_m_s = (assisted_m_s_[0] + assisted_m_s_[1]) / 2 - assisted_.velocity_m_s;
+  const bool steady = (assisted_m_s_[0] - assisted_m_s_[1]).norm() < kLeastRideMS;
+  return steady && ride_m_s.norm() > kLeastRideMS && ride_m_s.norm() < kMostCarriedMS ? ride_m_s
+                                                                                      : Vec2::Zero();
+}
+
+void Aim::assist(const hal::Assistance& assistance) {
+  const double clock_rate = assistance.frequency_ppm * 1e-6;
+  if (!is_valid(assisted_)) {
+    assisted_.epoch = assistance.time.seconds;
+    assisted_.middle =
+        assistance.at + std::llround((kMiddleS - assistance.time.fraction) * (1 + clock_rate) * 1e9);
+  } else {
+    follow_oscillator(assistance);
+    Reference there = assisted_;
+    there.ecef = gnss::to_ecef(assistance.position);
+    const double elapsed_s = std::max(static_cast<double>(assistance.at - assistance_.at) * 1e-9, 0.5);
+    assisted_m_s_ = {assisted_.offset_to(there).head<2>() / elapsed_s, assisted_m_s_[0]};
+  }
+  assisted_.clock_rate = clock_rate;
+  assisted_.ecef = gnss::to_ecef(assistance.position);
+  assistance_ = assistance;
+  brief_time_solver();
+}
+
+// The assistance's errors change slowly, so a step in it is a step of the oscillator or a fault of its own.
+void Aim::follow_oscillator(const hal::Assistance& assistance) {
+  const double elapsed_s = static_cast<double>(assistance.at - assistance_.at) * 1e-9;
+  assisted_ = assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(assistance.at)));
+  const double least_step_s = most_wander_s(assistance.time_limit_s, elapsed_s);
+  const double ahead_s = seconds_ahead(assistance, assisted_);
+  const double step_s = ahead_s - seconds_ahead(assistance_, assisted_);
+  if (std::abs(ahead_s) > least_step_s) {
+    const double whole_s = std::round(ahead_s);
+    const double jump_s = std::round(ahead_s * 1e3) * 1e-3;
+    assisted_.epoch += static_cast<Epoch>(whole_s);
+    assisted_.advance_clock(jump_s - whole_s);
+    if (&present_clock() == &assisted_) time_.shift(jump_s);
+  }
+  const bool stepped = std::abs(step_s) > least_step_s;
+  if (stepped && &present_clock() != &assisted_) {
+    const double followed_s = static_cast<double>(time_.note_step(step_s, epoch_at(assistance.at))) * 1e-3;
+    for (std::optional<Reference>* each : {&reference_, &held_}) {
+      if (*each) (*each)->advance_clock(followed_s);
+    }
+  }
+
+  const double change = (assistance.frequency_ppm - assistance_.frequency_ppm) * 1e-6;
+  const double surprise = change - assisted_.clock_ramp * elapsed_s;
+  const bool jumped = std::abs(surprise) * 1e6 > kStepShare * assistance.frequency_limit_ppm;
+  // The first few changes cannot be told from a ramp.
+  if (elapsed_s > 0.5 && std::abs(change) < kMostClockRamp * elapsed_s)
+    assisted_.clock_ramp += kAssistedRampGain * surprise / elapsed_s;
+  const bool blind = quiet_epochs_ > 0 || elapsed_s > 2;
+  for (std::optional<Reference>* each : {&reference_, &held_}) {
+    if (!*each || !(blind || jumped || !reference_)) continue;
+    (*each)->clock_rate += change - (*each)->clock_ramp * std::clamp(elapsed_s, 0.0, kMostRampedS);
+    if (blind) (*each)->clock_ramp = assisted_.clock_ramp;
+  }
+}
+
+void Aim::brief_time_solver() {
+  const double ahead_s = seconds_ahead(assistance_, present_clock());
+  const double limit_s = assistance_.time_limit_s;
+  time_.assist({ahead_s - limit_s, ahead_s + limit_s}, most_wander_s(limit_s, 1));
+}
+
+TimeRange Aim::time_range() const {
+  return knows_time() ? time_.range().value_or(TimeRange{}) : TimeRange{-kCoarseTimeS, kCoarseTimeS};
+}
+
+// Changes the clock, and keeps what is known of the time relative to it.
+void Aim::set_reference(const std::optional<Reference>& reference) {
+  const Reference before = present_clock();
+  reference_ = reference;
+  time_.shift(seconds_ahead(present_clock(), before));
+  brief_time_solver();
+  clock_model_.restart();
+  time_coupling_m_s_.setZero();
+  acceleration_m_s2_.setZero();
+  proven_ = false;
+  quiet_epochs_ = 0;
+}
+
+void Aim::replace(Reference reference) {
+  const Reference& before = present_clock();
+  const auto [ahead_ms, rest_m] = split_time(seconds_ahead(reference, before));
+  const double unseen_s = held_ ? static_cast<double>(before.epoch - held_at_) : 0;
+  const double drift_m = kDriftMS * std::max(unseen_s - 1, 0.0);
+  if (held_ && std::abs(ahead_ms) <= kSameTimeMs)
+    reference.advance_clock(static_cast<double>(-ahead_ms) * 1e-3);
+  const Epoch epoch = before.epoch;
+  // The oscillator has stepped, perhaps by whole milliseconds too.
+  if (std::abs(rest_m) > kSteadyClockM + drift_m) time_.doubt(epoch);
+  if (std::abs(rest_m) > kSteadyClockM && !time_.range()) time_.forget_evidence();
+  set_reference(reference.for_epoch(epoch));
+  sources_.clear();
+}
+
+void Aim::try_found(const Reference& reference) {
+  replace(reference);
+  standing_ = Standing::kFound;
+  carried_m_s_ = reference.velocity_m_s - assisted_.velocity_m_s;
+}
+
+void Aim::follow(const Lead& lead) {
+  // Each device has an oscillator and a tuner of its own.
+  Reference reference = lead.reference;
+  reference.clock_ramp = present_clock().clock_ramp;
+  reference.carrier_offset_hz = present_clock().carrier_offset_hz;
+  replace(reference);
+  standing_ = Standing::kFollowing;
+  carried_m_s_ = lead.carried_m_s;
+  sources_ = lead.sources;
+}
+
+void Aim::settle_time(std::span<const PeerTime> peers) {
+  if (reference_) retime(time_.decide(peers, reference_->epoch));
+}
+
+// The reference was steered to suit its old time, so its place and clock move too.
+void Aim::retime(std::int64_t ms) {
+  if (ms == 0 || !reference_) return;
+  const double seconds = static_cast<double>(ms) * 1e-3;
+  const Vec3 change_m = time_coupling_m_s_ * seconds;
+  reference_ = reference_->moved({change_m.x(), change_m.y(), 0});
+  reference_->advance_clock(seconds + change_m.z() / kLightSpeed);
+}
+
+void Aim::steer(const Solution& solution, const Sky& sky, bool confirmed) {
+  if (!reference_) return;
+  // The time moves only by whole milliseconds, so the place and clock take up what the solution puts in it.
+  time_coupling_m_s_ = time_coupling_m_s(sky, solution.used);
+  const Vec3 taken_m = time_coupling_m_s_ * solution.time_s;
+  const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
+  reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
+  clock_model_.correct({solution.clock_m - taken_m.z(), solution.clock_rate, gain}, *reference_);
+  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s}, reference_->epoch));
+
+  follow_ride(solution.velocity_m_s);
+  standing_ = confirmed ? Standing::kConfirmed : Standing::kFound;
+  proven_ = proven_ || confirmed;
+  if (proven_) assisted_.carrier_offset_hz = reference_->carrier_offset_hz;
+  if (knows_time() || (!held_ && time_.range())) hold_clock();
+  quiet_epochs_ = 0;
+  sources_.clear();
+}
+
+void Aim::follow_ride(const Vec2& error_m_s) {
+  carried_m_s_ += error_m_s;
+  if (proven_ && quiet_epochs_ == 0 && error_m_s.norm() < 2 * kMostAccelerationMS2)
+    acceleration_m_s2_ += kAccelerationGain * error_m_s;
+  if (acceleration_m_s2_.norm() > kMostAccelerationMS2)
+    acceleration_m_s2_ *= kMostAccelerationMS2 / acceleration_m_s2_.norm();
+  if (carried_m_s_.norm() < kLeastCarriedMS || carried_m_s_.norm() > kMostCarriedMS) {
+    carried_m_s_.setZero();
+    acceleration_m_s2_.setZero();
+  }
+}
+
+void Aim::hold_clock() {
+  held_ = present_clock();
+  held_at_ = held_->epoch;
+}
+
+void Aim::coast() {
+  if (!reference_) return;
+  ++quiet_epochs_;
+  acceleration_m_s2_.setZero();
+  if (!held_ && time_.range()) hold_clock();
+  if (proven_ || quiet_epochs_ > 1) standing_ = Standing::kFollowing;
+  if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();
+}
+
+void Aim::abandon() {
+  if (distrusted_.empty()) forgive_at_ = present_clock().epoch + kDistrustEpochs;
+  distrusted_.insert(sources_.begin(), sources_.end());
+  if (knows_time() && proven_) held_ = reference_;
+  set_reference(std::nullopt);
+  time_.forget_evidence();
+  standing_ = Standing::kFollowing;
+  carried_m_s_.setZero();
+}
+
+void Aim::retune(double clock_rate) {
+  if (reference_) reference_->clock_rate = clock_rate;
+}
+
+void Aim::set_carrier_offset(double hz) {
+  if (reference_) reference_->carrier_offset_hz = hz;
+}
+
+void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {
+  if (epoch >= forgive_at_) distrusted_.clear();
+  assisted_.velocity_m_s = velocity_m_s;
+  if (!reference_ || quiet_epochs_ > 0) time_.widen(assistance_.frequency_limit_ppm * 1e-6);
+  if (!reference_) {
+    if (held_) held_ = held_->predicted(epoch);
+    return;
+  }
+  carried_m_s_ += acceleration_m_s2_;
+  const Vec2 total_m_s = velocity_m_s + carried_m_s_;
+  const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, -1, 60));
+  reference_ = reference_->predicted(epoch).moved({travel_m.x(), travel_m.y(), 0});
+  reference_->velocity_m_s = total_m_s;
+  reference_ = rounded(*reference_);
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,94 @@
+// What carries over between epochs: where to look, and how well the time is known.
+#pragma once
+
+#include "steering/clock_model.h"
+#include "steering/consensus.h"
+#include "timing/time_solver.h"
+
+namespace canopy::device {
+
+class Aim {
+ public:
+  // The doubt in a time that has been found from the satellites' motion alone.
+  static constexpr double kCoarseTimeS = 0.28;
+  static constexpr double kMostFixDoubtS = TimeSolver::kMostFixDoubtS;
+
+  void assist(const hal::Assistance& assistance);
+  const hal::Assistance& assistance() const { return assistance_; }
+  // The assistance's place, time and frequency, on a clock that runs on without its wander. It is named for
+  // the epoch that the assistance takes `epoch` of the device's own clock to be.
+  Reference assisted(Epoch epoch) const;
+  // The velocity of the assistance's place, if that has lately moved steadily and faster than a walk.
+  Vec2 assisted_ride_m_s() const;
+
+  const std::optional<Reference>& reference() const { return reference_; }
+  Standing standing() const { return standing_; }
+  // Whether the reference came from peers, and has yet to show a signal.
+  bool is_following() const { return !sources_.empty(); }
+  // Whether a fix has ever been made from this reference.
+  bool proven() const { return proven_; }
+  // Epochs since the signal was last solved there.
+  int quiet_epochs() const { return quiet_epochs_; }
+  const Vec2& carried_m_s() const { return carried_m_s_; }
+  const std::set<DeviceId>& distrusted() const { return distrusted_; }
+
+  // The best guess of the time: the reference, or the last that had the time, or else the assistance.
+  Reference clock(Epoch epoch) const { return present_clock().for_epoch(epoch); }
+  // The epoch that the clock is in at a local time.
+  Epoch epoch_at(LocalNs local) const;
+  const TimeSolver& time() const { return time_; }
+  bool knows_time() const { return time_.is_known(); }
+  // Where GPS time lies from the clock, for a solution.
+  TimeRange time_range() const;
+
+  // Starts a trial of what this device's own search found, or of a lead from peers.
+  void try_found(const Reference& reference);
+  void follow(const Lead& lead);
+  // Takes in this device's own evidence of the whole milliseconds, and gives its vote.
+  TimeVote observe_time(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
+    return time_.observe(tracks, grid, search);
+  }
+  // Pools that evidence.
+  void settle_time(std::span<const PeerTime> peers);
+
+  // Each epoch ends with one of these two. `sky` is that of the solution.
+  void steer(const Solution& solution, const Sky& sky, bool confirmed);
+  void coast();
+  void retune(double clock_rate);
+  void set_carrier_offset(double hz);
+
+  // Moves on to an epoch, in which the device walks at this velocity.
+  void roll(Epoch epoch, const Vec2& velocity_m_s);
+
+ private:
+  const Reference& present_clock() const { return reference_ ? *reference_ : held_ ? *held_ : assisted_; }
+  void follow_oscillator(const hal::Assistance& assistance);
+  void brief_time_solver();
+  void set_reference(const std::optional<Reference>& reference);
+  void replace(Reference reference);
+  void retime(std::int64_t ms);
+  void follow_ride(const Vec2& error_m_s);
+  void hold_clock();
+  void abandon();
+
+  hal::Assistance assistance_;
+  Reference assisted_;
+  std::array<Vec2, 2> assisted_m_s_{Vec2::Zero(), Vec2::Zero()};  // over the last two renewals
+  std::optional<Reference> reference_;
+  std::optional<Reference> held_;  // the last reference that knew the time
+  Epoch held_at_ = 0;
+  Standing standing_ = Standing::kFollowing;
+  bool proven_ = false;
+  int quiet_epochs_ = 0;
+  Vec2 carried_m_s_ = Vec2::Zero();
+  Vec2 acceleration_m_s2_ = Vec2::Zero();
+  ClockModel clock_model_;
+  TimeSolver time_;
+  // The change of east, north and clock that best makes up for each second of time, in metres.
+  Vec3 time_coupling_m_s_ = Vec3::Zero();
+  std::vector<DeviceId> sources_;
+  std::set<DeviceId> distrusted_;  // their lead came to nothing
+  Epoch forgive_at_ = 0;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,27 @@
+// Watches this device's own carrier against the pooled solution. Peers give it their clock rate, but not the
+// offset of its tuner, and with that wrong it fixes from their grids while its own holds nothing.
+#pragma once
+
+#include "sharing/inbox.h"
+
+namespace canopy::device {
+
+class CarrierMonitor {
+ public:
+  // `own` is null if it had no slices. `steered` is the reference after the epoch's solution, and `grids` are
+  // those behind it. Returns the hertz to add to the reference's carrier offset.
+  double observe(const Grid* own, const Reference& steered, std::span<const NamedGrid* const> grids);
+  // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
+  bool wants_search() const { return wants_search_; }
+
+ private:
+  double track(const Grid& own, const Reference& steered);
+
+  double own_power_ = 0;
+  double pooled_power_ = 0;
+  unsigned faint_epochs_ = 0;
+  bool wants_search_ = false;
+  double last_error_hz_ = 0;  // if it stood out
+};
+
+}  // namespace canopy::device

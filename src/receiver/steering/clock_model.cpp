@@ -1,0 +1,79 @@
+#include "steering/clock_model.h"
+
+#include <numeric>
+
+#include "base/statistics.h"
+#include "gnss/signal.h"
+
+namespace canopy::device {
+namespace {
+
+// An alpha-beta filter on the rate. Flicker noise moves it by about 1 Hz a second, so a larger error is a
+// change of the ramp, which is followed at once. A still larger one is a step of the frequency.
+constexpr double kRampGain = 0.25;
+constexpr double kQuickRampGain = 0.8;
+constexpr double kRampChangeHz = 4;
+constexpr double kFrequencyStepHz = 35;
+
+// The code's clock is good to about this in one epoch. A tuner's offset is taken as zero until the code has
+// clearly drifted from the carrier, since any noise in it would misalign the Doppler of peers' grids.
+constexpr double kDivergenceSigmaMS = 8;
+constexpr double kDivergenceSigmas = 4;
+constexpr std::size_t kLeastDivergences = 3;
+constexpr std::size_t kMostDivergences = 20;
+
+}  // namespace
+
+void separate_carrier(double hz, Reference& reference) {
+  reference.clock_rate += hz / gnss::kCarrierHz;
+  reference.carrier_offset_hz += hz;
+}
+
+void ClockModel::restart() {
+  updates_ = 0;
+  divergences_m_s_.clear();
+}
+
+void ClockModel::correct(const ClockError& error, Reference& reference) {
+  const bool follows = updates_ > 0 && reference.epoch == last_epoch_ + 1;
+  const double rate_gain = std::sqrt(error.gain);
+  reference.advance_clock(error.gain * error.bias_m / kLightSpeed);
+  reference.clock_rate += rate_gain * error.rate;
+  if (follows) {
+    const double surprise = error.rate - left_.rate;
+    const double surprise_hz = std::abs(surprise) * gnss::kCarrierHz;
+    if (surprise_hz < kFrequencyStepHz) {
+      const double gain = updates_ == 1 || surprise_hz > kRampChangeHz ? kQuickRampGain : kRampGain;
+      reference.clock_ramp =
+          std::clamp(reference.clock_ramp + gain * error.gain * surprise, -kMostClockRamp, kMostClockRamp);
+    }
+    // An oscillator that is faster than assumed makes GPS time fall behind.
+    divergences_m_s_.push_back(error.bias_m - left_.bias_m + kLightSpeed * (error.rate + left_.rate) / 2);
+    follow_divergence(reference);
+  }
+  ++updates_;
+  last_epoch_ = reference.epoch;
+  left_ = {(1 - error.gain) * error.bias_m, (1 - rate_gain) * error.rate};
+}
+
+void ClockModel::follow_divergence(Reference& reference) {
+  const std::size_t count = divergences_m_s_.size();
+  if (count < kLeastDivergences) return;
+  // The median passes over a step of the oscillator. The mean is sharper, as successive errors cancel in it.
+  const double middle_m_s = median(std::vector(divergences_m_s_));
+  const double mean_m_s =
+      std::reduce(divergences_m_s_.begin(), divergences_m_s_.end()) / static_cast<double>(count);
+  const double sigma_m_s = kDivergenceSigmaMS / std::sqrt(static_cast<double>(count));
+  const bool is_full = count == kMostDivergences;
+  const bool is_clear = std::abs(middle_m_s) > kDivergenceSigmas * sigma_m_s;
+  const bool is_smooth = std::abs(mean_m_s - middle_m_s) < 2 * sigma_m_s;
+  if (is_smooth && (is_clear || (is_full && reference.carrier_offset_hz != 0))) {
+    separate_carrier(-mean_m_s / gnss::kWavelengthM, reference);
+  } else if (!is_full) {
+    if (!is_clear) return;
+    separate_carrier(-middle_m_s / gnss::kWavelengthM, reference);
+  }
+  divergences_m_s_.clear();
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,35 @@
+// Tracks the oscillator's rate and ramp, and any offset of the carrier apart from the sample clock.
+#pragma once
+
+#include <vector>
+
+#include "correlation/reference.h"
+
+namespace canopy::device {
+
+// What one epoch's solution says is wrong with a reference's clock, and the share of that to believe.
+struct ClockError {
+  double bias_m = 0;  // by the code
+  double rate = 0;    // by the carrier
+  double gain = 1;
+};
+
+class ClockModel {
+ public:
+  // The reference has been replaced, so its next error says nothing of the ramp or the carrier.
+  void restart();
+  void correct(const ClockError& error, Reference& reference);
+
+ private:
+  void follow_divergence(Reference& reference);
+
+  int updates_ = 0;
+  Epoch last_epoch_ = 0;
+  ClockError left_;                      // uncorrected by the last update
+  std::vector<double> divergences_m_s_;  // of the code from the carrier, in each epoch
+};
+
+// Moves a reference's code rate by `hz` times the wavelength, and leaves its carrier where it is.
+void separate_carrier(double hz, Reference& reference);
+
+}  // namespace canopy::device

@@ -1,0 +1,107 @@
+#include "steering/consensus.h"
+
+#include "base/statistics.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr std::size_t kMostAsked = 15;
+constexpr double kFarM = 300;
+// Slower than this, a peer's unexplained velocity is the error of its sensors.
+constexpr double kLeastCarriedMS = 5;
+
+Vec2 carried_m_s(const NamedGrid& named, const relative_nav::Relative& relative) {
+  const Vec2 unexplained_m_s = named.grid.reference.velocity_m_s - relative.velocity_m_s;
+  return unexplained_m_s.norm() > kLeastCarriedMS ? unexplained_m_s : Vec2::Zero();
+}
+
+std::vector<Lead> leads_of(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+                           Standing standing, const std::set<DeviceId>& distrusted) {
+  std::vector<double> levels;
+  for (const NamedGrid* named : grids) levels.push_back(named->loudness);
+  const double limit = kLoudRatio * std::max(median(levels), 0.1);
+  std::vector<Lead> leads;
+  for (std::size_t i = 0; i < grids.size() && leads.size() < kMostAsked; ++i) {
+    // Starts at another peer in each epoch.
+    const NamedGrid& named = *grids[(i + static_cast<std::size_t>(epoch) * kMostAsked) % grids.size()];
+    if (named.grid.standing != standing || named.loudness > limit || distrusted.contains(named.id.device))
+      continue;
+    const auto relative = relative_to(pool, named.id.device);
+    if (!relative || !relative->clock_known || !(relative->clock_sigma_m < kFarM)) continue;
+    Lead lead{inherit(named.grid.reference, *relative, pool.instant, epoch),
+              standing,
+              carried_m_s(named, *relative),
+              {named.id.device}};
+    lead.reference.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s + lead.carried_m_s;
+    leads.push_back(std::move(lead));
+  }
+  return leads;
+}
+
+}  // namespace
+
+double distance_m(const Reference& a, const Reference& b) {
+  constexpr double kMetresPerHz = 4;
+  constexpr double kTypicalRateMS = 500;
+  const double late_s = a.since_middle_s(b.middle) - static_cast<double>(b.epoch - a.epoch);
+  return std::sqrt((a.ecef - b.ecef).squaredNorm() / 2 + square(split_time(late_s).rest_m) +
+                   square(late_s * kTypicalRateMS) +
+                   ((a.velocity_m_s - b.velocity_m_s) / gnss::kWavelengthM * kMetresPerHz).squaredNorm() / 2 +
+                   square((a.clock_rate - b.clock_rate) * gnss::kCarrierHz * kMetresPerHz));
+}
+
+std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+                              const std::set<DeviceId>& distrusted) {
+  std::vector<Lead> leads = leads_of(pool, grids, epoch, Standing::kConfirmed, {});
+  if (leads.empty()) leads = leads_of(pool, grids, epoch, Standing::kFound, distrusted);
+  if (leads.empty()) return std::nullopt;
+  std::vector<double> sums(leads.size());
+  for (std::size_t a = 0; a < leads.size(); ++a) {
+    for (std::size_t b = 0; b < a; ++b) {
+      const double apart_m = std::min(distance_m(leads[a].reference, leads[b].reference), kFarM);
+      sums[a] += apart_m;
+      sums[b] += apart_m;
+    }
+  }
+  Lead lead = leads[std::ranges::min_element(sums) - sums.begin()];
+  lead.sources.clear();
+  for (const Lead& other : leads) {
+    if (distance_m(lead.reference, other.reference) < kFarM) lead.sources.push_back(other.sources.front());
+  }
+  return lead;
+}
+
+std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch) {
+  std::vector<Reference> places;
+  for (const NamedGrid* named : grids) {
+    const auto relative = pool.neighbourhood.relative(named->id.device);
+    if (named->grid.standing != Standing::kConfirmed || !relative || relative->clock_known) continue;
+    places.push_back(inherit(named->grid.reference, *relative, pool.instant, epoch));
+    places.back().velocity_m_s =
+        pool.neighbourhood.own_motion().velocity_m_s + carried_m_s(*named, *relative);
+    if (places.size() == kMostAsked) break;
+  }
+  if (places.empty()) return std::nullopt;
+  return *std::ranges::min_element(places, {}, [&](const Reference& place) {
+    double sum_m = 0;
+    for (const Reference& other : places) sum_m += std::min((place.ecef - other.ecef).norm(), kFarM);
+    return sum_m;
+  });
+}
+
+std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
+                                 const Reference& reference) {
+  std::vector<PeerTime> votes;
+  for (const NamedGrid* named : grids) {
+    if (named->id.device == pool.self) continue;
+    const auto relative = relative_to(pool, named->id.device);
+    if (!relative || !relative->clock_known) continue;
+    const Alignment alignment =
+        align(reference, named->grid.reference, *relative, pool.instant, Vec2::Zero());
+    if (!(std::abs(alignment.clock_m) < kFarM && std::abs(alignment.late_s) < 1)) continue;
+    votes.push_back({named->grid.time, -split_time(alignment.late_s).whole_ms});
+  }
+  return votes;
+}
+
+}  // namespace canopy::device

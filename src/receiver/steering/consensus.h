@@ -1,0 +1,35 @@
+// Where the peers say that this device should look.
+#pragma once
+
+#include <set>
+
+#include "correlation/time_vote.h"
+#include "positioning/fuse.h"
+
+namespace canopy::device {
+
+struct Lead {
+  Reference reference;
+  Standing standing = Standing::kFollowing;  // of the peers that it comes from
+  Vec2 carried_m_s = Vec2::Zero();
+  std::vector<DeviceId> sources;
+};
+
+// The most central of the references that confirmed peers imply, or failing any, that the finders imply who
+// are not `distrusted`. A lead is only a place to look: a fix there must stand on its own.
+std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+                              const std::set<DeviceId>& distrusted);
+
+// Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's
+// delay, and its clock rate means nothing.
+std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch);
+
+// How far apart two references look along the code axis, with Doppler counted at 4 m for each hertz. Whole
+// milliseconds count only by how far the satellites move in them.
+double distance_m(const Reference& a, const Reference& b);
+
+// The time votes of the peers that look near `reference`.
+std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
+                                 const Reference& reference);
+
+}  // namespace canopy::device

@@ -1,0 +1,217 @@
+#include "steering/finder.h"
+
+namespace canopy::device {
+namespace {
+
+// A device that peers lead searches only if that has failed for this long.
+constexpr int kPatienceEpochs = 5;
+// At ordinary signal levels a few searchers are enough for a whole cluster. Their number doubles each second.
+constexpr double kFirstSearchers = 6;
+constexpr int kQuickEvery = 4;
+// A last known place is searched around, by turns, unless the assistance claims to be further off than this.
+constexpr double kNearM = 300;
+// A clock whose rate has been measured is within this for as long as a tunnel lasts.
+constexpr double kHeldRateHz = 160;
+// Assistance may be this far off while it claims to be near. The longer time covers UTC taken for GPS time.
+constexpr double kLeastFarawayM = 10'500;
+constexpr double kLeastFarawayS = 2.5;
+constexpr double kFarthestS = 20;
+// Without clocks, peers give the time to within this, and a device that must find its own tries so many
+// guesses.
+constexpr double kPeersTimeS = 0.5;
+constexpr std::size_t kUnaidedGuesses = 9;
+// After so many rounds without a find, one deep round in a few also allows for a tuner's offset.
+constexpr int kNarrowRounds = 8;
+constexpr unsigned kWideOneIn = 4;
+
+// A find as clear as this is looked at again if it gives no solution. If its code has run from its carrier by
+// more than noise would, the tuner is off.
+constexpr double kStrongSigmas = 9;
+constexpr int kSecondLooks = 3;
+constexpr double kLeastRunM = 100;
+
+// Velocity is searched for in half of the first epochs after a loss, and then less often.
+constexpr int kEagerEpochs = 4;
+constexpr unsigned kVelocityOneIn = 4;
+// A find this far from a solution that few satellites support replaces it.
+constexpr double kElsewhereM = 300;
+
+}  // namespace
+
+void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation,
+                   std::size_t neighbours, bool led, double to_s) {
+  round_.reset();
+  result_.reset();
+  doppler_search_.reset();
+  pilot_search_.reset();
+  is_second_look_ = second_looks_ > 0 && aim.reference();
+  warm_ = is_second_look_ ? Warm::kNone : choose_warm_search(aim);
+  if (resting_ || warm_ != Warm::kNone || to_s == 0 || (led && lost_epochs_ < kPatienceEpochs)) return;
+  const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
+  if (is_second_look_ || unaided_ ||
+      std::uniform_real_distribution<>(0, static_cast<double>(neighbours))(random_) <= searchers)
+    begin_round(epoch, aim, navigation, to_s);
+}
+
+Finder::Warm Finder::choose_warm_search(const Aim& aim) {
+  if (!aim.reference()) return Warm::kNone;
+  if (lost_satellites_ || (aim.proven() && aim.quiet_epochs() > 0)) {
+    const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
+    return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
+  }
+  // Peers give their clock, but not the offset of this device's tuner.
+  if (!aim.proven() && aim.is_following() && aim.quiet_epochs() == 1 && phase_ % 2 == leads_tried_++ % 2)
+    return Warm::kCarrier;
+  return resting_ && carrier_.wants_search() ? Warm::kCarrier : Warm::kNone;
+}
+
+void Finder::begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, double to_s) {
+  const hal::Assistance& assistance = aim.assistance();
+  Reference centre = aim.assisted(epoch);
+  double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
+  const bool quick = rounds_ % kQuickEvery == 0 || SearchPlanner::is_too_wide_for_deep(limit_hz) ||
+                     (rounds_ % 2 == 0 && limit_hz > kMostCarrierOffsetHz);
+  if (aim.proven() && (random_() % 2 == 0 || assistance.position_limit_m > kNearM)) {
+    const double clock_rate = centre.clock_rate;
+    centre = aim.clock(epoch);
+    // The oscillator's frequency may have stepped too.
+    if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
+    if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;
+  } else if (place_) {
+    const Reference there =
+        place_->for_epoch(place_->epoch + std::llround(place_->since_middle_s(centre.middle)));
+    const bool same_time = std::abs(static_cast<double>(there.epoch - centre.epoch) +
+                                    there.since_middle_s(centre.middle)) < kPeersTimeS;
+    if (!same_time) std::tie(centre.epoch, centre.middle) = std::tuple(there.epoch, there.middle);
+    centre.ecef = there.ecef;
+    centre.velocity_m_s = there.velocity_m_s;
+  } else if (rounds_ % 2 == 1 || random_() % 2 == 0) {
+    centre.velocity_m_s += aim.assisted_ride_m_s();
+  }
+  SearchPlan plan;
+  if (is_second_look_) {
+    --second_looks_;
+    centre = aim.clock(epoch);
+    plan.guesses = {{}};
+  } else if (quick) {
+    plan = planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0));
+  } else {
+    const bool wide = rounds_ > kNarrowRounds && random_() % kWideOneIn == 0;
+    plan =
+        planner_.deep(limit_hz + (wide ? kMostCarrierOffsetHz : 0),
+                      place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Ballot::kMostLists);
+  }
+  const bool farthest = rounds_ > kQuickEvery && random_() % 2 == 0;
+  const SearchLimits limits{std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
+                            std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS)};
+  centre = rounded(centre);
+  const double from_s = centre.since_middle_s(aim.clock(epoch).middle);
+  round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + to_s);
+  if (!is_second_look_) ++rounds_;
+}
+
+void Finder::begin_at_reference(const Aim& aim, const Sky& sky, double to_s) {
+  if (!aim.reference()) return;
+  const Reference& reference = *aim.reference();
+  const int reach_ms = aim.time().pilot_search_reach_ms();
+  if (reach_ms > 0 && (aim.quiet_epochs() == 0 || !aim.proven()))
+    pilot_search_.emplace(reference, sky, reach_ms, to_s);
+  if (warm_ == Warm::kCarrier) doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s);
+  if (warm_ == Warm::kVelocity) {
+    // The change came when the signal was lost, unless a tunnel hid it.
+    const double lost_s = lost_epochs_ + 0.5;
+    const bool later = lost_epochs_ > kEagerEpochs && random_() % 2 == 0;
+    const double since_s = later ? std::uniform_real_distribution<>(0, lost_s)(random_) : lost_s;
+    doppler_search_ = DopplerSearch::for_velocity(reference, sky, since_s, to_s);
+  }
+}
+
+void Finder::advance(hal::Correlator& correlator) {
+  if (pilot_search_) pilot_search_->advance(correlator);
+  if (doppler_search_) doppler_search_->advance(correlator);
+  if (round_) round_->advance(correlator);
+}
+
+Bytes Finder::finish() {
+  if (!round_) return {};
+  result_ = round_->finish();
+  round_.reset();
+  return result_->ballot.lists.empty() ? Bytes{} : encode_ballot(result_->ballot);
+}
+
+// Splits a find's frequency between the oscillator and the tuner, where the two can be told apart.
+Reference Finder::with_tuner_offset(Reference found, const Aim& aim) const {
+  if (is_second_look_ && aim.reference()) {
+    const double run_m = split_time(found.since_middle_s(aim.clock(found.epoch).middle)).rest_m;
+    const double hz = -run_m / gnss::kWavelengthM;
+    if (std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz) separate_carrier(hz, found);
+    return found;
+  }
+  const hal::Assistance& assistance = aim.assistance();
+  const double off_hz = (found.clock_rate - assistance.frequency_ppm * 1e-6) * gnss::kCarrierHz;
+  const double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
+  if (std::abs(off_hz) > limit_hz + 2 * kGuessStepHz && limit_hz < kMostCarrierOffsetHz)
+    separate_carrier(-off_hz, found);
+  return found;
+}
+
+std::optional<Reference> Finder::conclude(const Aim& aim, Epoch epoch, const Pool& pool, const Inbox& inbox) {
+  resting_ = false;
+  lost_satellites_ = false;
+  lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
+  unaided_ = pool.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
+  place_ = find_place(pool, inbox.all_grids(), epoch);
+  poll_.begin(aim.assisted(epoch));
+  if (result_) poll_.add(result_->ballot, {}, pool.instant);
+  for (const auto& [sender, ballot] : inbox.ballots()) {
+    if (const auto relative = relative_to(pool, sender); relative && relative->clock_known)
+      poll_.add(ballot, *relative, pool.instant);
+  }
+  if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
+  if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
+      hz && aim.reference()) {
+    Reference retuned = *aim.reference();
+    retuned.carrier_offset_hz = *hz;
+    return retuned;
+  }
+  if (result_ && result_->found) {
+    if (!is_second_look_ && result_->sigmas > kStrongSigmas) second_looks_ = kSecondLooks;
+    return with_tuner_offset(*result_->found, aim);
+  }
+  second_looks_ = 0;
+  // A trial under way is not broken off for a weaker hint.
+  const std::optional<Reference> winner = aim.reference() && !aim.proven() ? std::nullopt : poll_.winner();
+  return winner ? std::optional(with_tuner_offset(*winner, aim)) : std::nullopt;
+}
+
+void Finder::follow_up(Aim& aim, const Solution& solution, const Grid* own,
+                       std::span<const NamedGrid* const> grids) {
+  if (!aim.reference()) return;
+  const Reference steered = *aim.reference();
+  const auto found_hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
+  const double tracked_hz = carrier_.observe(own, steered, grids);
+  if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
+    aim.set_carrier_offset(*found_hz);
+  } else if (solution.velocity_m_s.isZero()) {
+    aim.set_carrier_offset(steered.carrier_offset_hz + tracked_hz);
+  }
+
+  // A few satellites can stay in view through a change of velocity, or line up at a false place.
+  const std::size_t used = solution.used.size();
+  lost_satellites_ = 2 * used <= usual_satellites_;
+  usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
+  resting_ = used >= kLeastSatellites && !lost_satellites_;
+  second_looks_ = 0;
+  lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
+  if (resting_) {
+    rounds_ = 0;
+    poll_.clear();
+  } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
+    aim.try_found(*moved);
+  } else if (result_ && result_->found && result_->sigmas > kStrongSigmas &&
+             distance_m(*result_->found, steered) > kElsewhereM) {
+    aim.try_found(with_tuner_offset(*result_->found, aim));
+  }
+}
+
+}  // namespace canopy::device

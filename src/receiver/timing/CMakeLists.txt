@@ -1,0 +1,1 @@
+canopy_library(timing canopy_acquisition)

@@ -1,0 +1,158 @@
+#include "timing/bit_sync.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr int kBitMs = hal::kMsPerQuarter * hal::kQuarters;
+constexpr int kReachBits = kTimeReachMs / kBitMs;
+constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
+
+constexpr double kEdgeMemory = 0.97;  // for each epoch
+// From 12.5 Hz on, a bit that stays looks like one that changes, and the true time would be ruled out.
+constexpr double kMostBitOffsetHz = 9;
+// A log-likelihood ratio. It keeps a burst or a dropout in one strong satellite from deciding.
+constexpr double kMostBitEvidence = 2;
+
+// The value of a subframe's bit where IS-GPS-200 fixes it, up to the sign of its word; otherwise -1. These
+// are the preamble, the time of week, the subframe's number, and the zeros that end words 2 and 10.
+int fixed_bit(std::int64_t subframe, int index) {
+  constexpr unsigned kPreamble = 0b10001011;
+  constexpr std::int64_t kSubframesPerWeek = gnss::kSecondsPerWeek / kSubframeS;
+  if (index < 8) return static_cast<int>(kPreamble >> (7 - index) & 1U);
+  if (index >= 30 && index < 47)
+    return static_cast<int>((subframe + 1) % kSubframesPerWeek >> (46 - index) & 1);
+  if (index >= 49 && index < 52) return static_cast<int>((subframe % 5 + 1) >> (51 - index) & 1);
+  if (index == 58 || index == 59 || index >= 298) return 0;
+  return -1;
+}
+
+// With the time's doubt, the known bits arrive in the epoch before a subframe starts and in the two from
+// then.
+constexpr Epoch kSubframeEpochs = 3;
+Epoch place_in_subframe(Epoch epoch) { return (epoch + 1) % kSubframeS; }
+
+// A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
+// over four starts points at the edge.
+std::complex<double> edge_evidence(const Track& track, double level) {
+  std::array<double, hal::kQuarters> power{};
+  for (std::size_t b = 1; b < track.blocks.size(); ++b) {
+    if (track.blocks[b - 1].fill < 1 || track.blocks[b].fill < 1) continue;
+    const auto sums = staggered_sums(track.blocks[b - 1], track.blocks[b]);
+    for (int q = 0; q < hal::kQuarters; ++q) power[q] += std::norm(sums[q]);
+  }
+  return std::complex<double>(power[0] - power[2], power[3] - power[1]) * level / (3 * square(1 + level));
+}
+
+}  // namespace
+
+std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next) {
+  std::array<std::complex<float>, hal::kQuarters> sums{block.taps[hal::kPromptTap]};
+  for (int q = 1; q < hal::kQuarters; ++q)
+    sums[q] = sums[q - 1] + next.quarters[q - 1] - block.quarters[q - 1];
+  return sums;
+}
+
+double edge_prior(std::complex<double> edge, int error_ms) {
+  // The edge's model is rough, and must not rule out a time that other evidence shows clearly.
+  constexpr double kLeast = -8;
+  return std::max((edge * std::polar(1.0, -error_ms * kEdgeRadPerMs)).real() - std::abs(edge), kLeast);
+}
+
+int known_bit_change(std::int64_t bit) {
+  const auto value = [](std::int64_t number) {
+    return fixed_bit(number / gnss::kBitsPerSubframe, static_cast<int>(number % gnss::kBitsPerSubframe));
+  };
+  if (bit < 1) return 0;
+  const int before = value(bit - 1);
+  const int now = value(bit);
+  if (before < 0 || now < 0) return 0;
+  return before == now ? 1 : -1;
+}
+
+void BitSync::observe(std::span<const Track> tracks, const Grid& grid) {
+  const Epoch epoch = grid.reference.epoch;
+  const std::span<const Track> gps(tracks.begin(), std::ranges::find_if(tracks, [](const Track& track) {
+                                     return track.id.system != gnss::System::kGps;
+                                   }));
+  const bool reads_bits = place_in_subframe(epoch) < kSubframeEpochs &&
+                          std::abs(common_offset_hz(gps).value_or(0)) < kMostBitOffsetHz;
+  if (!reads_bits || seen_to_ != epoch - 1) {
+    subframe_.clear();
+    seen_from_ = epoch;
+  }
+  if (reads_bits) seen_to_ = epoch;
+  edge_ *= kEdgeMemory;
+  for (const Track& track : gps) {
+    const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
+    if (slice == grid.slices.end()) continue;
+    const double level = std::max<double>(slice->level, 0.5 * slice->taps[hal::kPromptTap]);
+    edge_ += edge_evidence(track, level);
+    if (reads_bits) observe_subframe(track, level, epoch);
+  }
+}
+
+// Scores each time error, a quarter apart, by the changes between neighbouring bits. That needs neither the
+// carrier's phase nor the bit edge.
+void BitSync::observe_subframe(const Track& track, double level, Epoch epoch) {
+  const std::vector<Block>& blocks = track.blocks;
+  if (blocks.size() < 3) return;
+  const std::int64_t first = epoch * gnss::kBitsPerSecond + blocks.front().bit - kReachBits;
+  std::vector<std::pair<int, int>> known;  // each change's place from `first`, and its sign
+  for (int place = 0; place < std::ssize(blocks) + 2 * kReachBits; ++place) {
+    if (const int change = known_bit_change(first + place); change != 0) known.emplace_back(place, change);
+  }
+  std::array<std::array<double, 2 * kReachBits + 1>, hal::kQuarters> scores{};
+  auto before = staggered_sums(blocks[0], blocks[1]);
+  for (int b = 1; b + 1 < std::ssize(blocks); ++b) {
+    const auto sums = staggered_sums(blocks[b], blocks[b + 1]);
+    for (int q = 0; q < hal::kQuarters; ++q) {
+      const double product = (std::conj(before[q]) * sums[q]).real();
+      const double evidence =
+          std::clamp(1.5 * level / (1 + 2 * level) * product, -kMostBitEvidence, kMostBitEvidence);
+      const double if_random = std::log(std::cosh(evidence));
+      for (const auto& [place, change] : known) {
+        if (place >= b && place - b <= 2 * kReachBits) scores[q][place - b] += change * evidence - if_random;
+      }
+    }
+    before = sums;
+  }
+  constexpr int kHalfQuarterMs = hal::kMsPerQuarter / 2;
+  for (int q = 0; q < hal::kQuarters; ++q) {
+    for (int bits = -kReachBits; bits <= kReachBits; ++bits) {
+      for (int near_ms = -kHalfQuarterMs; near_ms <= kHalfQuarterMs; ++near_ms)
+        subframe_.add(bits * kBitMs - q * hal::kMsPerQuarter + near_ms, scores[q][bits + kReachBits]);
+    }
+  }
+}
+
+std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> pooled_edge) const {
+  // Before each time has had its turn at the known bits, one that a few other bits happen to fit would win.
+  if (!ends_subframe_start(epoch) || seen_to_ != epoch || seen_from_ == epoch) return std::nullopt;
+  TimeScores posterior;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    posterior.add(ms, subframe_.at(ms) + edge_prior(pooled_edge, ms));
+  const TimeScores::Best best = posterior.best(kSubframeResolutionMs);
+  double near = 0;
+  double elsewhere = 1e-30;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    (std::abs(ms - best.error_ms) <= kBitMs / 2 ? near : elsewhere) +=
+        std::exp(posterior.at(ms) - best.score);
+  // How much likelier this vote is if it is right than if any one other bit is. To be the least bad of all
+  // proves nothing, so the bits must also fit better than random ones would.
+  const double weight =
+      std::min(std::log(near / elsewhere * 2 * kReachBits), subframe_.at(best.error_ms) + 1);
+  return TimeProposal{best.error_ms, std::max(weight, 0.0)};
+}
+
+bool BitSync::ends_subframe_start(Epoch epoch) { return place_in_subframe(epoch) == kSubframeEpochs - 1; }
+
+Epoch BitSync::subframe_evidence_from(Epoch epoch) { return epoch - kSubframeEpochs + 1; }
+
+void BitSync::shift(std::int64_t ms) {
+  edge_ *= std::polar(1.0, -static_cast<double>(ms) * kEdgeRadPerMs);
+  subframe_.shift(ms);
+  // Errors that were out of reach have no score.
+  if (std::abs(ms) > kTimeReachMs / 4) seen_to_ = 0;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,154 @@
+#include "capture/recording_writer.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "capture/rinex_writer.h"
+#include "capture/sensor_writer.h"
+#include "check/formats.h"
+#include "generator/iq_generator.h"
+#include "os/descriptor.h"
+#include "run/records.h"
+#include "world/hardware/sensors.h"
+
+namespace canopy::capture {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Takes its name only when it is whole.
+class NewFile {
+ public:
+  NewFile(const fs::path& stem, const char* ending)
+      : path_(stem.string() + ending),
+        partial_(path_.string() + ".partial"),
+        stream_(partial_, std::ios::binary) {
+    check();
+  }
+  NewFile(const NewFile&) = delete;
+  NewFile& operator=(const NewFile&) = delete;
+  ~NewFile() {
+    std::error_code ignored;
+    fs::remove(partial_, ignored);
+  }
+
+  void write(std::string_view bytes) {
+    stream_.write(bytes.data(), std::ssize(bytes)).flush();
+    check();
+  }
+  void keep() {
+    if (std::rename(partial_.c_str(), path_.c_str()) != 0) os::fail("cannot write " + path_.string());
+  }
+
+ private:
+  void check() const {
+    if (!stream_) os::fail("cannot write " + path_.string());
+  }
+
+  fs::path path_;
+  fs::path partial_;
+  std::ofstream stream_;
+};
+
+world::Interval span_of(const world::World& world, const RecordingRequest& request) {
+  if (!world.has_device(request.device)) {
+    throw InputError(
+        fmt::format("there is no device {}: the scenario has 1 to {}", request.device, world.device_count()));
+  }
+  const world::Member& member = world.member(request.device);
+  const double enter_s = std::max(0.0, member.enter_s);
+  const double leave_s = std::min(member.leave_s, world.scenario().duration_s);
+  const double from_s = request.from_s.value_or(enter_s);
+  const double to_s = request.seconds ? from_s + *request.seconds : leave_s;
+  if (!(from_s >= enter_s && to_s <= leave_s && from_s < leave_s)) {
+    throw InputError(
+        fmt::format("device {} is in the scenario from {:.3f} s to {:.3f} s, not from {:g} s to {:g} s",
+                    request.device, enter_s, leave_s, from_s, to_s));
+  }
+  if (!(to_s - from_s > 0.0005)) throw InputError("a recording lasts at least a millisecond");
+  return {from_s, to_s};
+}
+
+void require_room(const fs::path& stem, double bytes) {
+  std::error_code error;
+  const fs::space_info space = fs::space(fs::absolute(stem).parent_path(), error);
+  if (!error && bytes > static_cast<double>(space.available)) {
+    throw InputError(fmt::format("the samples take {:.0f} MB, and the disk of {} has {} MB free", bytes / 1e6,
+                                 stem.string(), space.available / 1'000'000));
+  }
+}
+
+// The time and the place are the device's assistance, so they are as rough as a real recording's.
+std::string metadata(const world::World& world, DeviceId id, double start_s) {
+  using Json = nlohmann::ordered_json;
+  const hal::Assistance assistance = world::read_assistance(world, world.device(id), start_s);
+  const gnss::Geodetic& place = assistance.position;
+  const Json global{
+      {"core:version", "1.0.0"},
+      {"core:datatype", "ci8"},
+      {"core:sample_rate", world.scenario().sample_rate_hz},
+      {"core:recorder", "canopy generate"},
+      {"core:description",
+       fmt::format("Simulated signals on L1: device {}, seed {}", id, world.scenario().seed)},
+      {"core:geolocation",
+       {{"type", "Point"}, {"coordinates", {place.lon_deg, place.lat_deg, place.height_m}}}},
+      {"core:extensions", Json::array({{{"name", "canopy"}, {"version", "1.0.0"}, {"optional", true}}})},
+      {"canopy:true_start_epoch", world.gps_time(start_s).seconds},
+      {"canopy:true_start_fraction_s", world.gps_time(start_s).fraction}};
+  const Json capture{{"core:sample_start", 0},
+                     {"core:frequency", gnss::kCarrierHz},
+                     {"core:datetime", gnss::utc_text(assistance.time)}};
+  return Json{{"global", global}, {"captures", Json::array({capture})}, {"annotations", Json::array()}}.dump(
+             2) +
+         "\n";
+}
+
+void write_samples(generator::IqGenerator& generator, std::int64_t first, std::int64_t count, NewFile& file) {
+  constexpr std::int64_t kFramesPerWrite = 50;
+  const auto size = static_cast<std::size_t>(generator.samples_per_frame());
+  std::vector<hal::Sample> samples;
+  for (std::int64_t done = 0; done < count; done += kFramesPerWrite) {
+    const std::int64_t frames = std::min(kFramesPerWrite, count - done);
+    samples.assign(frames * size, {});
+    for (std::int64_t k = 0; k < frames; ++k)
+      generator.fill(first + done + k, std::span(samples).subspan(k * size, size));
+    file.write({reinterpret_cast<const char*>(samples.data()), std::span(samples).size_bytes()});
+  }
+}
+
+}  // namespace
+
+double write_recording(const world::World& world, const RecordingRequest& request) {
+  const world::Interval span_s = span_of(world, request);
+  const world::Oscillator& oscillator = world.device(request.device).oscillator();
+  const std::int64_t first_frame = first_frame_of(world.device(request.device), span_s.low);
+  const std::int64_t frames = std::llround((span_s.high - span_s.low) * 1000);
+  // Other programs may do more with a recording than correlate it, so every signal is on every sample.
+  generator::IqGenerator generator(world, request.device, 0);
+  require_room(request.stem,
+               static_cast<double>(frames * generator.samples_per_frame() * sizeof(hal::Sample)));
+
+  NewFile data(request.stem, ".sigmf-data");
+  NewFile meta(request.stem, ".sigmf-meta");
+  NewFile navigation(request.stem, ".rnx");
+  NewFile truth(request.stem, ".truth.jsonl");
+  NewFile sensors(request.stem, ".sensors.jsonl");
+  write_sensors(world, request.device, span_s, [&](const std::string& line) { sensors.write(line); });
+  meta.write(metadata(world, request.device, oscillator.true_s(first_frame * kNsPerMs)));
+  navigation.write(to_rinex(*world.broadcast_navigation()));
+  for (auto second = static_cast<std::int64_t>(span_s.low); static_cast<double>(second) < span_s.high;
+       ++second) {
+    truth.write(check::format_truth(run::truth_line(world, {}, request.device, second, 0)));
+  }
+  std::optional<NewFile> codes;
+  if (const gnss::GalileoTable* table = world.codes().galileo())
+    codes.emplace(request.stem, ".galileo.txt").write(gnss::to_text(*table));
+  write_samples(generator, first_frame, frames, data);
+  if (codes) codes->keep();
+  for (NewFile* file : {&data, &navigation, &truth, &sensors, &meta}) file->keep();
+  return static_cast<double>(frames) / 1000;
+}
+
+}  // namespace canopy::capture

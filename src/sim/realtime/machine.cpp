@@ -1,0 +1,223 @@
+#include "realtime/machine.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "daemon/keys/key_file.h"
+#include "os/file.h"
+#include "realtime/host.h"
+#include "realtime/network/rejoin.h"
+#include "realtime/network/relay.h"
+#include "realtime/recorder.h"
+#include "run/keys.h"
+
+namespace canopy::realtime {
+namespace {
+
+namespace fs = std::filesystem;
+using Urgency = Crew::Urgency;
+
+// A lane's recorder reads all its devices' outputs in about a millisecond.
+constexpr int kDevicesPerLane = 48;
+constexpr double kTurnS = 0.1;
+// Within each second, well clear of the daemons' syncs and deadline.
+constexpr double kWriteAtS = 0.55;
+constexpr int kCheckpointEveryS = 5;
+// The records of an epoch are all handed in this long after its window began.
+constexpr double kRecordsInS = 3;
+constexpr double kOverloadToldS = 10;
+
+int most_at_once(const world::World& world, const std::vector<DeviceId>& by_entry) {
+  std::multiset<double> leave_s;
+  std::size_t most = 0;
+  for (const DeviceId id : by_entry) {
+    leave_s.erase(leave_s.begin(), leave_s.upper_bound(world.member(id).enter_s));
+    leave_s.insert(world.member(id).leave_s);
+    most = std::max(most, leave_s.size());
+  }
+  return static_cast<int>(most);
+}
+
+}  // namespace
+
+class Machine::State {
+ public:
+  State(const world::World& world, const run::Options& options, const MachineSettings& settings,
+        const run::Folder& folder, run::Progress& progress)
+      : clock_(settings.start_unix_s),
+        stage_{world, options, folder, clock_, progress, settings.from_s, !settings.hosts.empty()},
+        threads_(settings.threads),
+        host_index_(settings.host_index),
+        placement_(world.population(), std::max<int>(1, std::ssize(settings.hosts))),
+        devices_(most_at_once(world, placement_.devices_on(settings.host_index))),
+        lane_count_(std::clamp((devices_ + kDevicesPerLane - 1) / kDevicesPerLane, 1, threads_)),
+        router_(world, placement_, settings.host_index, lane_count_) {
+    const bool samples = options.signal == run::Signal::kSamples;
+    reserve_room(devices_, samples ? world.scenario().sample_rate_hz / 1000 : 0);
+    setup_.program = find_daemon();
+    signal_ = samples ? make_sample_source(stage_) : make_correlator_source(stage_);
+    for (int lane = 0; lane < lane_count_; ++lane) lanes_.emplace_back(*this, lane);
+    if (settings.hosts.size() < 2) return;
+    mesh_.emplace(
+        MeshSettings{settings.hosts, settings.host_index, placement_.partners_of(settings.host_index),
+                     settings.run, run::least_delay_s(world.scenario())},
+        clock_, progress, [this](run::Transmission item) { router_.deliver(std::move(item)); });
+    router_.set_mesh(*mesh_);
+  }
+
+  Outcome run() {
+    prepare_folder();
+    Outcome outcome;
+    double cpu_before_s = 0;
+    Crew crew;
+    start(crew);
+    while (!outcome.complete && !crew.stopped() && !run::stop_requested()) {
+      const double now_s = clock_.now_s();
+      if (now_s < stage_.from_s) cpu_before_s = own_cpu_s();
+      if (now_s >= stage_.from_s) attend(now_s);
+      clock_.sleep_until(now_s + kTurnS);
+      outcome.complete = now_s > stage_.world.scenario().duration_s + run::kOverrunS &&
+                         std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.supervisor.done(); });
+    }
+    crew.finish();
+    for (Lane& lane : lanes_) lane.finish(outcome.daemons);
+    write_records();
+    outcome.world_cpu_s = own_cpu_s() - cpu_before_s;
+    outcome.signal = signal_->counts();
+    if (mesh_) outcome.network = mesh_->counts();
+    return outcome;
+  }
+
+ private:
+  // Three threads that serve the same few dozen devices.
+  struct Lane {
+    Lane(State& machine, int index)
+        : relay(machine.stage_, machine.router_, index),
+          recorder(machine.stage_),
+          supervisor(machine.stage_, machine.setup_, machine.router_.devices_of(index),
+                     {[this, &machine](const std::shared_ptr<Rig>& rig) {
+                        relay.add(rig);
+                        machine.signal_->add(rig);
+                        machine.new_records_.post(rig->records);
+                      },
+                      [this](const Rig& rig) { recorder.add(rig); }}) {}
+
+    void finish(DaemonUse& total) {
+      const DaemonUse use = supervisor.finish();
+      total = {total.device_seconds + use.device_seconds, total.cpu_s + use.cpu_s,
+               total.crashes + use.crashes};
+      relay.finish();
+      recorder.finish();
+    }
+
+    Relay relay;
+    Recorder recorder;
+    Supervisor supervisor;
+  };
+
+  void prepare_folder() {
+    const run::Folder& folder = stage_.folder;
+    fs::create_directories(folder.work());
+    fs::create_directories(folder.device(0).parent_path());
+    setup_.key_folder = folder.work() / "keys";
+    fs::create_directories(setup_.key_folder);
+    daemon::write_member_list(setup_.key_folder / daemon::kMemberListName,
+                              run::member_list_for(stage_.world, placement_.devices_on(host_index_)));
+    if (const gnss::GalileoTable* table = stage_.world.codes().galileo()) {
+      setup_.galileo_codes = folder.work() / "galileo_codes.txt";
+      run::make_folder(setup_.galileo_codes.parent_path());
+      os::replace_file(setup_.galileo_codes, gnss::to_text(*table));
+    }
+    setup_.messages_file = folder.work() / "canopyd.log";
+    setup_.messages =
+        os::Descriptor(open(setup_.messages_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+    if (!setup_.messages) os::fail("cannot write " + setup_.messages_file.string());
+  }
+
+  void start(Crew& crew) {
+    if (mesh_) crew.start("mesh", Urgency::kUrgent, [&mesh = *mesh_] { return mesh.turn(); });
+    for (int k = 0; k < std::clamp(devices_, 1, threads_); ++k) {
+      crew.start("signal", Urgency::kNormal, [this] { return signal_->turn(); });
+    }
+    for (Lane& lane : lanes_) {
+      crew.start("relay", Urgency::kUrgent, [&lane] { return lane.relay.turn(); });
+      crew.start("recorder", Urgency::kUrgent, [&lane] { return lane.recorder.turn(); });
+      // The daemons inherit this thread's priority.
+      crew.start("supervisor", Urgency::kNormal, [&lane] { return lane.supervisor.turn(); });
+    }
+  }
+
+  // Only this thread waits for the disk on the records' behalf.
+  void attend(double now_s) {
+    int present = 0;
+    for (const Lane& lane : lanes_) present += lane.supervisor.present();
+    if (present > 0) stage_.progress.show(now_s, present);
+    if (now_s < write_s_) return;
+    write_s_ = std::floor(now_s - kWriteAtS) + 1 + kWriteAtS;
+    double safe_s = now_s;
+    for (const Lane& lane : lanes_) {
+      safe_s = std::min({safe_s, lane.relay.reached_s(), lane.recorder.reached_s()});
+    }
+    write_records();
+    tell_overload(now_s);
+    if (!stage_.may_lose_power || now_s < checkpoint_s_) return;
+    checkpoint_s_ = write_s_ + kCheckpointEveryS - 1;
+    const auto second = static_cast<Epoch>(std::max(stage_.from_s, safe_s - kRecordsInS + 1));
+    save_checkpoint(stage_.folder, stage_.world.first_epoch() + second);
+  }
+
+  void write_records() {
+    for (std::shared_ptr<run::FileRecords>& records : new_records_.take())
+      records_.push_back(std::move(records));
+    std::erase_if(records_, [](const std::shared_ptr<run::FileRecords>& records) {
+      const bool last_user = records.use_count() == 1;
+      records->flush();
+      return last_user;
+    });
+  }
+
+  void tell_overload(double now_s) {
+    const SignalCounts counts = signal_->counts();
+    const SignalCounts before = std::exchange(told_, counts);
+    const auto lost = static_cast<double>(counts.lost - before.lost);
+    if (lost == 0 || now_s < quiet_until_s_) return;
+    quiet_until_s_ = now_s + kOverloadToldS;
+    stage_.progress.say(
+        fmt::format("{:4.0f} s  this machine is overloaded: {:.1f}% of the last second's samples could not "
+                    "be made in time",
+                    now_s, 100 * lost / (lost + static_cast<double>(counts.made - before.made))));
+  }
+
+  const Clock clock_;
+  const Stage stage_;
+  const int threads_;
+  const int host_index_;
+  const Placement placement_;
+  const int devices_;
+  const int lane_count_;
+  Router router_;
+  std::optional<Mesh> mesh_;
+  DaemonSetup setup_;
+  std::unique_ptr<SignalSource> signal_;
+  Mailbox<std::shared_ptr<run::FileRecords>> new_records_;
+  std::vector<std::shared_ptr<run::FileRecords>> records_;
+  std::deque<Lane> lanes_;
+  double write_s_ = 0;
+  double checkpoint_s_ = 0;
+  SignalCounts told_;
+  double quiet_until_s_ = 0;
+};
+
+Machine::Machine(const world::World& world, const run::Options& options, const MachineSettings& settings,
+                 const run::Folder& folder, run::Progress& progress)
+    : state_(std::make_unique<State>(world, options, settings, folder, progress)) {}
+
+Machine::~Machine() = default;
+
+Outcome Machine::run() { return state_->run(); }
+
+}  // namespace canopy::realtime

@@ -1,0 +1,50 @@
+#include "realtime/network/rejoin.h"
+
+#include <fstream>
+
+#include "os/file.h"
+
+namespace canopy::realtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path checkpoint_file(const run::Folder& folder) { return folder.work() / "checkpoint"; }
+
+// Blocks that never reached the disk read as zeros.
+void repair(const fs::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  std::uintmax_t sound_bytes = 0;
+  for (std::string line; std::getline(in, line) && !in.eof() && line.find('\0') == std::string::npos;) {
+    sound_bytes += line.size() + 1;
+  }
+  if (!in.is_open() || in.bad()) throw InputError("cannot read " + file.string());
+  if (sound_bytes < fs::file_size(file)) fs::resize_file(file, sound_bytes);
+}
+
+}  // namespace
+
+void save_checkpoint(const run::Folder& folder, Epoch epoch) {
+  folder.sync();
+  run::make_folder(checkpoint_file(folder).parent_path());
+  os::replace_file(checkpoint_file(folder), std::to_string(epoch) + "\n");
+}
+
+std::optional<Epoch> read_checkpoint(const run::Folder& folder) {
+  std::ifstream in(checkpoint_file(folder));
+  Epoch epoch = 0;
+  if (in >> epoch) return epoch;
+  return std::nullopt;
+}
+
+void repair_records(const run::Folder& folder) {
+  for (const char* name : {"outputs", "truth", "audit"}) {
+    if (!fs::is_directory(folder.path() / name)) continue;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder.path() / name)) {
+      const fs::path extension = entry.path().extension();
+      if (extension == ".jsonl" || extension == ".csv") repair(entry.path());
+    }
+  }
+}
+
+}  // namespace canopy::realtime

@@ -1,0 +1,140 @@
+#include "realtime/session.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "check/formats.h"
+#include "realtime/host.h"
+#include "realtime/machine.h"
+#include "realtime/network/rejoin.h"
+
+namespace canopy::realtime {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kMaxHosts = 10000;
+constexpr double kLongestWaitS = 86400;
+// Of the packets between machines and of the placement. Machines that differ in it ignore each other.
+constexpr int kMeshVersion = 2;
+
+std::uint64_t run_hash(const run::Manifest& manifest, const Share& share, double start_unix_s) {
+  json run = manifest.to_json();
+  // The file may be in another folder on each machine.
+  run["scenario"].erase("navigation");
+  const json agreed = {kMeshVersion, run["scenario"], run["options"], share.hosts, start_unix_s};
+  return world::Key().with(agreed.dump(-1, ' ', false, json::error_handler_t::replace)).bits();
+}
+
+json machine_json(const MachineSettings& settings) {
+  return {{"run", fmt::format("{:016x}", settings.run)},
+          {"start_unix_s", settings.start_unix_s},
+          {"processor", processor_name()},
+          {"threads", settings.threads}};
+}
+
+void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
+  manifest.info.complete = outcome.complete;
+  manifest.info.cpu = {outcome.daemons.device_seconds, outcome.daemons.cpu_s, outcome.world_cpu_s};
+  manifest.machine.update({{"crashes", outcome.daemons.crashes},
+                           {"signal_ms_made", outcome.signal.made},
+                           {"signal_ms_lost", outcome.signal.lost},
+                           {"packets_sent", outcome.network.packets_sent},
+                           {"bytes_sent", outcome.network.bytes_sent},
+                           {"datagrams_received", outcome.network.datagrams_received},
+                           {"datagrams_late", outcome.network.datagrams_late}});
+}
+
+std::optional<check::RunInfo> earlier_part(const run::Folder& folder, const run::Manifest& manifest) {
+  const std::optional<json>& earlier = folder.earlier_run();
+  if (!earlier || earlier->value("/machine/run"_json_pointer, json()) != manifest.machine["run"]) return {};
+  check::RunInfo info = check::run_from_json(*earlier);
+  if (info.host_index != manifest.info.host_index) {
+    throw InputError(fmt::format("{} holds machine {} of this run: give each machine its own --out",
+                                 folder.path().string(), info.host_index));
+  }
+  return info;
+}
+
+// The records that the machine lacks, from `from` until it serves again.
+void note_downtime(check::RunInfo& info, Epoch from, double until_s) {
+  const Epoch to = info.start_epoch + static_cast<Epoch>(std::ceil(std::min(until_s, info.duration_s)));
+  for (; !info.down.empty() && info.down.back().to >= from; info.down.pop_back()) {
+    from = std::min(from, info.down.back().from);
+  }
+  info.down.push_back({std::min(from, to), to});
+}
+
+}  // namespace
+
+void validate(const Share& share) {
+  const std::size_t count = share.hosts.size();
+  if (count > kMaxHosts)
+    throw InputError(fmt::format("--hosts has {} names; the limit is {}", count, kMaxHosts));
+  if (share.host_index < 0 || share.host_index >= std::max<int>(1, std::ssize(share.hosts))) {
+    throw InputError(
+        fmt::format("--host-index is {}, but the {} hosts are numbered from 0", share.host_index, count));
+  }
+  std::vector<std::string> names = share.hosts;
+  std::ranges::sort(names);
+  if (const auto twice = std::ranges::adjacent_find(names); twice != names.end()) {
+    throw InputError(
+        fmt::format("--hosts names '{}' twice: two shares on one machine need NAME:PORT", *twice));
+  }
+  if (share.start_unix_s && !(std::abs(*share.start_unix_s - unix_now_s()) < 1e9)) {
+    throw InputError("--start-at is not a time near the present, in seconds since 1970");
+  }
+  if (share.start_unix_s && *share.start_unix_s > unix_now_s() + kLongestWaitS) {
+    throw InputError("--start-at is more than a day from now");
+  }
+}
+
+int run_share(const world::World& world, const run::Options& options, const Share& share, int threads,
+              run::Manifest& manifest, run::Folder& folder, run::Progress& progress) {
+  check::RunInfo& info = manifest.info;
+  info.hosts = share.hosts;
+  info.host_index = share.host_index;
+  // Removing a large run takes seconds.
+  if (!share.start_unix_s) folder.clear();
+  const double ready_unix_s = unix_now_s() + Machine::kLeadS;
+  const double start_unix_s = share.start_unix_s.value_or(ready_unix_s);
+  const MachineSettings settings{.hosts = share.hosts,
+                                 .host_index = share.host_index,
+                                 .start_unix_s = start_unix_s,
+                                 .from_s = std::max(0.0, ready_unix_s - start_unix_s),
+                                 .run = run_hash(manifest, share, start_unix_s),
+                                 .threads = threads};
+  manifest.machine = machine_json(settings);
+  const std::optional<check::RunInfo> earlier = earlier_part(folder, manifest);
+  if (earlier && earlier->complete) {
+    info = *earlier;
+    return 0;
+  }
+  if (!earlier && settings.from_s >= info.duration_s) {
+    throw InputError(fmt::format("--start-at was {:.0f} s ago, and the scenario lasts {} s",
+                                 unix_now_s() - start_unix_s, info.duration_s));
+  }
+
+  Machine machine(world, options, settings, folder, progress);
+  if (earlier) {
+    info.down = earlier->down;
+    repair_records(folder);
+  } else {
+    folder.clear();
+  }
+  if (settings.from_s > 0) {
+    note_downtime(info, read_checkpoint(folder).value_or(info.start_epoch), settings.from_s);
+    progress.say(fmt::format("{} the run at {:.1f} s", earlier ? "rejoining" : "joining", settings.from_s));
+  } else if (start_unix_s > ready_unix_s + 1) {
+    progress.say(fmt::format("the run starts in {:.0f} s", start_unix_s - unix_now_s()));
+  }
+  folder.write_run(manifest.to_json());
+  const Outcome outcome = machine.run();
+  add_outcome(outcome, manifest);
+  if (!share.hosts.empty()) folder.sync();
+  folder.write_run(manifest.to_json());
+  return outcome.daemons.crashes;
+}
+
+}  // namespace canopy::realtime

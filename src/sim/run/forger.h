@@ -1,0 +1,30 @@
+// Stands between a device that a `forge` event has drawn and the air. It opens what the device sends, alters
+// it, and seals it again with the device's own key, so the device's code knows nothing of it.
+#pragma once
+
+#include "link/identity/sealer.h"
+#include "world/world.h"
+
+namespace canopy::run {
+
+class Forger {
+ public:
+  Forger(const world::World& world, DeviceId id) : world_(world), id_(id) {}
+
+  // What goes on the air in place of `datagram`, which is for `to`, or for a group if that is 0.
+  Bytes alter(DeviceId to, ByteView datagram, double time_s);
+
+ private:
+  // A message goes to many peers, and is forged once for each face.
+  struct Forged {
+    Bytes honest;
+    Bytes forged;
+  };
+
+  const world::World& world_;
+  const DeviceId id_;
+  std::optional<link::Sealer> sealer_;
+  std::array<Forged, 2> latest_;
+};
+
+}  // namespace canopy::run

@@ -1,0 +1,85 @@
+// The truth about one device. Times are true seconds since the start of the run.
+#pragma once
+
+#include "world/conditions.h"
+#include "world/hardware/oscillator.h"
+#include "world/population.h"
+#include "world/sky.h"
+#include "world/trajectory.h"
+
+namespace canopy::world {
+
+class World;
+
+// The point whose signals a device receives.
+struct Antenna : Motion {
+  double relay_m = 0;  // every signal, code and carrier alike, then travels this much further
+};
+
+// Whether the event gives its devices another place's signals.
+inline bool moves_signal(const Event& event) {
+  return event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater;
+}
+
+// Whether it puts its devices' assistance in the wrong place.
+inline bool moves_assistance(const Event& event) { return event.position_m != 0; }
+
+// How far east a `carry` event has taken its devices, and how fast they go.
+Motion carried(const Event& event, double time_s);
+
+// Immutable, so any thread may ask anything.
+class Device {
+ public:
+  Device(const World& world, const Member& member);
+
+  DeviceId id() const { return member_.id; }
+  const Member& member() const { return member_; }
+  const Site& site() const { return site_; }
+  const Venue& venue() const { return venue_; }
+  const Sky& sky() const;
+  const Oscillator& oscillator() const { return oscillator_; }
+
+  // On foot alone: what motion sensors feel.
+  Motion walk(double time_s) const { return trajectory_.at(time_s); }
+  // Where it really is: `walk` and `carry`.
+  Motion motion(double time_s) const;
+  Vec3 ecef(double time_s) const { return site_.to_ecef(motion(time_s).position); }
+  // Its own `motion`, unless a `liar` or `repeater` has drawn it.
+  Antenna antenna(double time_s) const;
+
+  // The draw from the venue's cn0_dbhz, before any event.
+  double drawn_cn0_dbhz(gnss::SatelliteId satellite) const;
+  // How much its radio delays one system's signals.
+  double signal_delay_m(gnss::System system) const;
+  SignalConditions signal_conditions(double time_s) const;
+  // Over the satellites that are not blocked, after every event and before shadowing.
+  double median_cn0_dbhz(double time_s) const;
+  // Whether a sample_gap event openly drops the samples of this instant. A silent gap is a step back of the
+  // oscillator instead, since the count of samples is the device's clock.
+  bool sample_dropped(double time_s) const;
+
+  ProcessConditions process_conditions(double time_s) const;
+  // When its latest process started.
+  double started_s(double time_s) const;
+  // Whether no event has its process dead or paused at any time in [from_s, to_s).
+  bool runs_throughout(double from_s, double to_s) const;
+
+  // The index of the latest event of this kind that is in force for it.
+  std::optional<int> latest_event(EventKind kind, double time_s) const;
+  // The same, among the events that `counts`.
+  std::optional<int> latest_event(double time_s, bool (*counts)(const Event&)) const;
+  // The sum of one key over the events of this kind that are in force for it.
+  double sum_of(EventKind kind, double Event::*key, double time_s) const;
+  bool drawn_by(int event) const;
+
+ private:
+  const World& world_;
+  const Member& member_;
+  const Site& site_;
+  const Venue& venue_;
+  Key key_;
+  Trajectory trajectory_;
+  Oscillator oscillator_;
+};
+
+}  // namespace canopy::world

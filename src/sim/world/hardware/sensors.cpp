@@ -1,0 +1,207 @@
+#include "world/hardware/sensors.h"
+
+#include <Eigen/Geometry>
+#include <algorithm>
+
+namespace canopy::world {
+namespace {
+
+constexpr double kSpeedScaleSigma = 0.05;
+constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
+constexpr double kHeadingWanderS = 60;
+constexpr double kSpeedNoiseMS = 0.1;
+constexpr double kBarometerDeviceSigmaM = 1;
+constexpr double kBarometerVenueSigmaM = 8;
+constexpr double kBarometerNoiseM = 0.3;
+constexpr double kReferenceBarometerSigmaM = 0.5;
+constexpr double kRangingSigmaPerM = 0.01;
+constexpr double kBlockedExcessS = 10;
+constexpr Interval kTurnaroundS{200e-6, 800e-6};
+constexpr Interval kExchangeTimeErrorS{0, 0.02};  // as a driver notes it, with no timestamps
+constexpr double kEarthRadiusM = 6371e3;
+
+// A wholly fixed error would let a device read its true motion and clock rate from the differences.
+constexpr double kAssistWanderShare = 0.1;
+constexpr double kAssistWanderS = 10;
+
+// The errors of one kind of assistance, as shares of its limit: half is the venue's, half the device's.
+class AssistError {
+ public:
+  AssistError(Key key, const Device& device, double time_s)
+      : venue_(key.with("venue").with(device.site().index)), own_(key.with(device.id())), time_s_(time_s) {}
+
+  double scalar() const { return mix(venue_.uniform({-1, 1}), own_.uniform({-1, 1}), wobble(0)); }
+
+  Vec3 venue_vector() const { return in_ball(venue_) / 2; }
+  Vec3 own_vector() const {
+    return mix<Vec3>(Vec3::Zero(), in_ball(own_),
+                     Vec3(wobble(0), wobble(1), wobble(2)) / std::numbers::sqrt3);
+  }
+
+ private:
+  template <typename T>
+  static T mix(const T& venue, const T& own, const T& wobble) {
+    return (venue + (1 - kAssistWanderShare) * own + kAssistWanderShare * wobble) / 2;
+  }
+
+  static Vec3 in_ball(Key key) {
+    const Vec3 direction(key.with(1).normal(), key.with(2).normal(), key.with(3).normal());
+    return direction.normalized() * std::cbrt(key.uniform());
+  }
+
+  double wobble(int axis) const {
+    return std::tanh(wander(own_.with("wander").with(axis), time_s_, kAssistWanderS));
+  }
+
+  Key venue_;
+  Key own_;
+  double time_s_;
+};
+
+// A bad_assist event takes the place of the venue's half of the error. The device's half stays, or peers
+// could read their true relative positions from their assistance.
+gnss::Geodetic assisted_position(const World& world, const Device& device, double time_s) {
+  const Site& site = device.site();
+  const AssistError error(world.key("assisted position"), device, time_s);
+  const double limit_m = world.scenario().assist.position_m;
+  const Vec3 here = device.motion(time_s).position + limit_m * error.own_vector();
+  const std::optional<int> bad = device.latest_event(time_s, moves_assistance);
+  if (!bad) return gnss::to_geodetic(site.to_ecef(here + limit_m * error.venue_vector()));
+  // Along the ground, so that it stays a believable place however far off it is.
+  const double angle = world.scenario().events[*bad].position_m / kEarthRadiusM;
+  const Vec3 step = std::sin(angle) * world.event_direction(*bad) + (std::cos(angle) - 1) * Vec3::UnitZ();
+  gnss::Geodetic place = gnss::to_geodetic(site.to_ecef(here + kEarthRadiusM * step));
+  place.height_m = site.centre.height_m + here.z();
+  return place;
+}
+
+// A pair is blocked for the whole run. Its excess is redrawn every ten seconds.
+double blocked_excess_m(const World& world, DeviceId a, DeviceId b, double time_s) {
+  const RangingSettings& settings = world.scenario().ranging;
+  const Key pair = world.key("blocked").with(std::min(a, b)).with(std::max(a, b));
+  if (!pair.chance(settings.blocked)) return 0;
+  const auto period = static_cast<std::int64_t>(time_s / kBlockedExcessS + pair.with("phase").uniform());
+  return pair.with(period).exponential(settings.blocked_excess_m);
+}
+
+// An event that drew both ends counts once.
+double bad_ranging_m(const World& world, const Device& a, const Device& b, double time_s) {
+  const auto excess_m = [&](int index) {
+    const Event& event = world.scenario().events[index];
+    return event.kind == EventKind::kBadRanging && event.active(time_s) ? event.excess_m : 0;
+  };
+  double sum_m = 0;
+  for (const int index : a.member().events) sum_m += excess_m(index);
+  for (const int index : b.member().events) sum_m += a.drawn_by(index) ? 0 : excess_m(index);
+  return sum_m;
+}
+
+bool gives_timestamps(const World& world, const Device& device) {
+  const RangingSettings& settings = world.scenario().ranging;
+  return settings.timestamps && !world.key("distance only").with(device.id()).chance(settings.distance_only);
+}
+
+// What the ranging radio's clock reads at `time_s`, with an error of `late_s` in the stamp. A foreign clock
+// is one of three kinds: the oscillator behind a fixed delay, another crystal that was set from it at the
+// start, or another crystal whose count wraps, as UWB's does. Radios correct an exchange for the difference
+// in rate, so the drift is that at `exchange_s`.
+LocalNs stamp(const World& world, const Device& device, double exchange_s, double time_s, double late_s) {
+  constexpr Interval kDelayS{0.5e-6, 200e-6};
+  constexpr Interval kCrystalError{-20e-6, 20e-6};
+  constexpr LocalNs kWrapNs = 17'207'401'025;
+  const Oscillator& oscillator = device.oscillator();
+  const LocalNs own =
+      oscillator.origin_ns() + std::llround((time_s + oscillator.bias_s(time_s) + late_s) * 1e9);
+  const Key key = world.key("foreign timestamps").with(device.id());
+  if (!key.chance(world.scenario().ranging.foreign_timestamps)) return own;
+  const double kind = key.with("kind").uniform({0, 3});
+  if (kind < 1) return own + std::llround(1e9 * key.with("delay").uniform(kDelayS));
+  const LocalNs drifted = own + std::llround(1e9 * exchange_s * key.with("crystal").uniform(kCrystalError));
+  return kind < 2 ? drifted : drifted % kWrapNs;
+}
+
+}  // namespace
+
+double assisted_frequency_ppm(const World& world, const Device& device, double time_s) {
+  return 1e6 * device.oscillator().frequency_error(time_s) +
+         world.scenario().assist.frequency_ppm *
+             AssistError(world.key("assisted frequency"), device, time_s).scalar();
+}
+
+hal::Assistance read_assistance(const World& world, const Device& device, double time_s) {
+  const AssistSettings& limits = world.scenario().assist;
+  hal::Assistance assistance;
+  assistance.at = device.oscillator().local_ns(time_s);
+  assistance.time_limit_s = limits.time_ms / 1000;
+  assistance.time =
+      world.gps_time(time_s) +
+      assistance.time_limit_s * AssistError(world.key("assisted time"), device, time_s).scalar();
+  if (const auto bad = device.latest_event(time_s, [](const Event& event) { return event.time_s != 0; })) {
+    assistance.time = assistance.time + world.scenario().events[*bad].time_s;
+  }
+  assistance.position = assisted_position(world, device, time_s);
+  assistance.position_limit_m = limits.position_m;
+  assistance.frequency_ppm = assisted_frequency_ppm(world, device, time_s);
+  assistance.frequency_limit_ppm = limits.frequency_ppm;
+  assistance.link_kbit_s = world.link_settings(device.id(), device.id(), time_s).kbit_s;
+  return assistance;
+}
+
+hal::MotionSample read_motion(const World& world, const Device& device, double time_s, Key noise) {
+  const Key key = world.key("motion").with(device.id());
+  const Vec3 step = device.walk(time_s).position - device.walk(time_s - kMotionPeriodS).position;
+  Vec2 velocity = step.head<2>() / kMotionPeriodS;
+  if (!velocity.isZero(0)) {
+    const double heading_rad = kHeadingSigmaRad * wander(key.with("heading"), time_s, kHeadingWanderS);
+    velocity = (1 + kSpeedScaleSigma * key.normal()) * (Eigen::Rotation2Dd(heading_rad) * velocity);
+  }
+  return {device.oscillator().local_ns(time_s), velocity.x() + kSpeedNoiseMS * noise.with(1).normal(),
+          velocity.y() + kSpeedNoiseMS * noise.with(2).normal()};
+}
+
+hal::BarometerSample read_barometer(const World& world, const Device& device, double time_s, Key noise) {
+  const Key key = world.key("barometer");
+  const Key site = key.with("venue").with(device.site().index);
+  const double weather_m = kBarometerVenueSigmaM * site.normal();
+  const double bias_m = weather_m + kBarometerDeviceSigmaM * key.with(device.id()).normal() +
+                        device.sum_of(EventKind::kBadBarometer, &Event::offset_m, time_s);
+  const double height_m = gnss::to_geodetic(device.ecef(time_s)).height_m;
+  hal::BarometerSample sample{device.oscillator().local_ns(time_s),
+                              height_m + bias_m + kBarometerNoiseM * noise.normal()};
+  if (device.venue().reference_pressure) {
+    sample.reference_error_m = weather_m + kReferenceBarometerSigmaM * site.with("reference").normal() +
+                               kBarometerNoiseM * noise.with("reference").normal();
+  }
+  return sample;
+}
+
+hal::RangingResult exchange_ranging(const World& world, const Device& asker, const Device& peer,
+                                    double time_s, Key noise) {
+  Random random(noise);
+  const double distance_m = (asker.ecef(time_s) - peer.ecef(time_s)).norm();
+  const double sigma_m = world.scenario().ranging.sigma_m + kRangingSigmaPerM * distance_m;
+  // Half the sum of the two legs' errors is the range's, and half their difference is the clock offset's.
+  const double range_error_m = sigma_m * random.normal() +
+                               blocked_excess_m(world, asker.id(), peer.id(), time_s) +
+                               bad_ranging_m(world, asker, peer, time_s);
+  const double clock_error_m = sigma_m * random.normal();
+  const double flight_s = distance_m / kLightSpeed;
+  const double replied_s = time_s + flight_s + random.next().uniform(kTurnaroundS);
+
+  hal::RangingResult result;
+  result.peer = peer.id();
+  if (!gives_timestamps(world, asker) || !gives_timestamps(world, peer)) {
+    result.sent = asker.oscillator().local_ns(time_s + random.next().uniform(kExchangeTimeErrorS));
+    result.distance_m = distance_m + range_error_m;
+    return result;
+  }
+  result.sent = stamp(world, asker, time_s, time_s, 0);
+  result.peer_received =
+      stamp(world, peer, time_s, time_s + flight_s, (range_error_m + clock_error_m) / kLightSpeed);
+  result.peer_replied = stamp(world, peer, time_s, replied_s, 0);
+  result.received =
+      stamp(world, asker, time_s, replied_s + flight_s, (range_error_m - clock_error_m) / kLightSpeed);
+  return result;
+}
+
+}  // namespace canopy::world

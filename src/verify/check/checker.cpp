@@ -1,0 +1,133 @@
+#include "check/checker.h"
+
+#include <algorithm>
+#include <set>
+
+#include "check/promises.h"
+#include "check/rules/line_rules.h"
+#include "check/rules/provenance.h"
+#include "check/rules/sequence_rules.h"
+#include "check/text.h"
+
+namespace canopy::check {
+namespace {
+
+// "block.3" is a copy of "block", unless an event knows it by its whole name.
+std::string without_copy_number(const std::string& venue, const RunInfo& run) {
+  if (std::ranges::find(run.events, venue, &EventInfo::venue) != run.events.end()) return venue;
+  const std::size_t dot = venue.rfind('.');
+  const bool numbered =
+      dot != std::string::npos && parse_number<unsigned>(std::string_view(venue).substr(dot + 1));
+  return numbered ? venue.substr(0, dot) : venue;
+}
+
+}  // namespace
+
+class Checker::State {
+ public:
+  State(RunInfo run, double warm_up_s) : warm_up_s_(warm_up_s) {
+    summary_.run = std::move(run);
+    summary_.good_of_drawn.resize(summary_.run.events.size());
+    for (EventInfo& event : summary_.run.events) std::ranges::sort(event.devices);
+  }
+
+  void add_truth(TruthLine truth) {
+    provenance_.add_presence(truth.device, truth.epoch);
+    DeviceHistory& history = history_of(truth.device);
+    history.add_truth(std::move(truth));
+  }
+
+  void add_output(OutputLine output) {
+    check_line(output, summary_.run, summary_.tally);
+    provenance_.add_output(output);
+    DeviceHistory& history = history_of(output.device);
+    history.add_output(std::move(output));
+  }
+
+  Provenance& provenance() { return provenance_; }
+
+  Summary finish(const SecondsObserver& observe) {
+    for (auto& [device, history] : devices_) {
+      history.finish();
+      check_sequence(device, history.seconds(), summary_.run, summary_.tally);
+      check_no_coasting(device, history);
+      if (history.seconds().empty()) continue;
+      if (observe) observe(device, history.seconds());
+      count_in_venue(history);
+      count_in_events(device, history.seconds());
+    }
+    for (const auto& [venue, epochs] : fixed_epochs_) {
+      for (const Epoch epoch : epochs) summary_.venues[venue].fixed_epochs.append(epoch);
+    }
+    for (EventInfo& event : summary_.run.events) {
+      std::erase_if(event.devices, [&](DeviceId device) { return !devices_.contains(device); });
+    }
+    provenance_.finish(summary_);
+    return std::move(summary_);
+  }
+
+ private:
+  DeviceHistory& history_of(DeviceId device) {
+    return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
+  }
+
+  // With one peer outside the tunnel, a fix can be honest. A peer on another machine may be that one.
+  void check_no_coasting(DeviceId device, const DeviceHistory& history) {
+    for (const auto& fix : history.tunnel_fixes()) {
+      const bool all_dark = std::ranges::all_of(fix.second, [&](DeviceId sender) {
+        const auto peer = devices_.find(sender);
+        if (peer == devices_.end()) return false;
+        const auto second = peer->second.seconds().find(fix.first);
+        return second != peer->second.seconds().end() && !second->second.signal;
+      });
+      if (all_dark)
+        breach_at(summary_.tally, promise::kNoCoasting, device, fix.first, "a fix from grids without signal");
+    }
+  }
+
+  void count_in_venue(const DeviceHistory& history) {
+    Rate& good = summary_.venues[history.venue()].good;
+    std::set<Epoch>& fixed_epochs = fixed_epochs_[history.venue()];
+    Timeline& timeline = summary_.timelines[without_copy_number(history.venue(), summary_.run)];
+    for (const auto& [epoch, second] : history.seconds()) {
+      const auto index = static_cast<std::size_t>(epoch - summary_.run.start_epoch);
+      timeline.good.resize(std::max(timeline.good.size(), index + 1));
+      timeline.fixing.resize(timeline.good.size());
+      if (second.fix) fixed_epochs.insert(epoch);
+      if (second.running) timeline.fixing[index].add(second.fix);
+      if (!second.eligible) continue;
+      timeline.good[index].add(second.good);
+      good.add(second.good);
+    }
+  }
+
+  void count_in_events(DeviceId device, const Seconds& seconds) {
+    const RunInfo& run = summary_.run;
+    for (std::size_t k = 0; k < run.events.size(); ++k) {
+      if (!drew(run.events[k], device)) continue;
+      for (const auto& [epoch, second] : seconds) {
+        if (second.eligible && lasts_at(run.events[k], static_cast<double>(epoch - run.start_epoch))) {
+          summary_.good_of_drawn[k].add(second.good);
+        }
+      }
+    }
+  }
+
+  double warm_up_s_;
+  Summary summary_;
+  Provenance provenance_{summary_.run, summary_.tally};
+  std::map<DeviceId, DeviceHistory> devices_;
+  std::map<std::string, std::set<Epoch>> fixed_epochs_;
+};
+
+Checker::Checker(RunInfo run, double warm_up_s)
+    : state_(std::make_unique<State>(std::move(run), warm_up_s)) {}
+Checker::~Checker() = default;
+
+void Checker::add_truth(TruthLine truth) { state_->add_truth(std::move(truth)); }
+void Checker::add_output(OutputLine output) { state_->add_output(std::move(output)); }
+void Checker::add_logged(const LoggedGrid& grid, int copy) { state_->provenance().add_logged(grid, copy); }
+void Checker::add_audit(const AuditRecord& record) { state_->provenance().add_audit(record); }
+Summary Checker::finish(const SecondsObserver& observe) { return state_->finish(observe); }
+
+}  // namespace canopy::check

@@ -1,0 +1,39 @@
+// Holds one machine's share of a run against the promises, from records fed to it as they arise.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "check/rules/device_history.h"
+#include "check/summary.h"
+
+namespace canopy::check {
+
+inline constexpr double kWarmUpS = 30;
+
+using SecondsObserver = std::function<void(DeviceId, const Seconds&)>;
+
+// Records of different devices and kinds may interleave freely, except that a device's audit records come in
+// order of time and before the outputs that rest on them. One thread at a time.
+class Checker {
+ public:
+  explicit Checker(RunInfo run, double warm_up_s = kWarmUpS);
+  ~Checker();
+
+  // In order of epochs.
+  void add_truth(TruthLine truth);
+  // In order of arrival.
+  void add_output(OutputLine output);
+  // A grid that became durable. `copy` tells apart the archives of a log, which may repeat each other.
+  void add_logged(const LoggedGrid& grid, int copy = 0);
+  void add_audit(const AuditRecord& record);
+
+  // Call once. `observe` is shown each device's seconds in turn. The caller may then fill in run.cpu.
+  Summary finish(const SecondsObserver& observe = {});
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace canopy::check

@@ -1,0 +1,225 @@
+#include "check/rules/device_history.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "check/promises.h"
+#include "check/rules/line_rules.h"
+#include "check/rules/sequence_rules.h"
+
+namespace canopy::check {
+namespace {
+
+int plot_cell(double metres) {
+  const double shown_m = metres < 1e5 ? std::max(metres, 0.1) : 1e5;
+  return static_cast<int>(std::floor(kPlotCellsPerDecade * std::log10(shown_m)));
+}
+
+// Over the whole run, warm-up included.
+void check_bounds(bool covered, const OutputLine& fix, const FixError& error, Tally& tally) {
+  ++tally.fixes;
+  if (!covered) {
+    ++tally.uncovered_fixes;
+    if (!error.inside_bounds) ++tally.uncovered_violations;
+    return;
+  }
+  ++tally.plot[{plot_cell(fix.bound_h_m), plot_cell(error.horizontal_m)}];
+  const double ratio = std::max(error.horizontal_m / fix.bound_h_m, error.vertical_m / fix.bound_v_m);
+  if (std::isfinite(ratio)) tally.error_over_bound.merge({ratio, fix.device, fix.epoch});
+  if (!error.inside_bounds) {
+    ++tally.violations;
+    breach_at(tally, promise::kBounds, fix.device, fix.epoch,
+              fmt::format("error {:.1f} m horizontal, {:.1f} m vertical; bounds {:.1f} m, {:.1f} m",
+                          error.horizontal_m, error.vertical_m, fix.bound_h_m, fix.bound_v_m));
+  }
+}
+
+double median_cn0_dbhz(const TruthLine& truth) {
+  std::vector<double> levels_dbhz;
+  for (const SatelliteLine& satellite : truth.satellites) levels_dbhz.push_back(satellite.cn0_dbhz);
+  std::ranges::sort(levels_dbhz);
+  return levels_dbhz.empty() ? -kInfinity : levels_dbhz[levels_dbhz.size() / 2];
+}
+
+}  // namespace
+
+bool excused(const RunInfo& run, Epoch epoch) {
+  return std::ranges::any_of(
+      run.down, [&](const Downtime& down) { return epoch >= down.from && epoch < down.to + kLineMarginS; });
+}
+
+DeviceHistory::DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally)
+    : device_(device),
+      run_(run),
+      warm_up_s_(warm_up_s),
+      tally_(tally),
+      wrong_time_(std::ranges::any_of(
+          run.events, [&](const EventInfo& event) { return event.time_s != 0 && drew(event, device); })),
+      lines_owed_from_(wrong_time_ ? kMaxEpoch : 0) {}
+
+void DeviceHistory::add_truth(TruthLine truth) {
+  const auto since_start_s = static_cast<double>(truth.epoch - run_.start_epoch);
+  if (since_start_s < 0 || since_start_s > run_.duration_s + kLineMarginS) {
+    throw InputError(
+        fmt::format("device {} has a truth for epoch {}, outside the run", device_, truth.epoch));
+  }
+  if (first_truth_ && truth.epoch <= last_truth_) {
+    throw InputError(fmt::format("the truth of device {} is out of order at epoch {}", device_, truth.epoch));
+  }
+  if (first_truth_ && truth.epoch != last_truth_ + 1 && !excused(run_, last_truth_ + 1)) {
+    throw InputError(fmt::format("the truth of device {} lacks epoch {}", device_, last_truth_ + 1));
+  }
+  if (!first_truth_) first_truth_ = truth.epoch;
+  last_truth_ = truth.epoch;
+  venue_ = truth.venue;
+  if (truth.before) edges_[truth.epoch - 1] = {*truth.before, truth.covered};
+  if (truth.after) edges_[truth.epoch + 1] = {*truth.after, truth.covered};
+
+  Second& second = seconds_[truth.epoch];
+  second.has_truth = true;
+  second.running = truth.running;
+  second.signal = truth.signal;
+  second.eligible = truth.running && truth.age_s >= kEligibleAgeS && since_start_s >= warm_up_s_;
+  second.covered = truth.covered;
+  second.cn0_dbhz = median_cn0_dbhz(truth);
+  second.peer_power = truth.peer_power;
+  second.cluster = truth.cluster;
+  second.age_s = truth.age_s;
+  second.link_bytes = truth.link_bytes;
+  if (const auto output = waiting_outputs_.extract(truth.epoch)) {
+    compare(truth, output.mapped());
+  } else {
+    waiting_truth_.emplace(last_truth_, std::move(truth));
+  }
+}
+
+void DeviceHistory::add_output(OutputLine output) {
+  const Epoch epoch = output.epoch;
+  if (output.status == hal::Status::kFix && lines_owed_from_ == kMaxEpoch) lines_owed_from_ = epoch;
+  const bool owed = lines_owed_from_ != kMaxEpoch;
+  if (!owed && output.status == hal::Status::kMissed) return;
+  if (owed) check_timing(output, wrong_time_, tally_);
+  if (epoch <= last_output_) {
+    breach_at(tally_, promise::kOrder, device_, epoch, fmt::format("arrived after epoch {}", last_output_));
+  }
+  last_output_ = std::max(last_output_, epoch);
+  if (std::exchange(seconds_[epoch].has_line, true)) {
+    breach_at(tally_, promise::kOneLine, device_, epoch, "a second line");
+  } else if (const auto truth = waiting_truth_.extract(epoch)) {
+    compare(truth.mapped(), output);
+  } else {
+    waiting_outputs_.emplace(epoch, std::move(output));
+  }
+}
+
+void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
+  Second& second = seconds_[truth.epoch];
+  const bool missed = output.status == hal::Status::kMissed;
+  if (second.eligible) {
+    tally_.missed.add(missed);
+    if (!missed && output.epoch >= lines_owed_from_) tally_.latency_ms.add(output.latency_ms);
+  }
+  second.reason = output.reason_code.empty() ? output.reason : output.reason_code;
+  const std::optional<FixError> error = fix_error(truth.place, output);
+  if (!error) {
+    if (second.eligible) count_no_fix(second, missed ? "missed: " : "no_fix: ");
+    return;
+  }
+
+  check_bounds(truth.covered, output, *error, tally_);
+  if (!truth.signal) {
+    ++tally_.tunnel_fixes;
+    std::vector<DeviceId>& senders = tunnel_fixes_[truth.epoch];
+    for (const GridName& grid : output.grids) senders.push_back(grid.device);
+  }
+  second.fix = true;
+  second.good = error->good;
+  second.available = error->available;
+  second.peers = output.peers;
+  second.confidence = output.confidence;
+  second.bound_h_m = output.bound_h_m;
+  second.bound_v_m = output.bound_v_m;
+  second.hypothesis = output.bound_h_hypothesis;
+  second.error_h_m = error->horizontal_m;
+  second.error_v_m = error->vertical_m;
+  if (second.eligible) {
+    tally_.error_h_m.add(error->horizontal_m);
+    tally_.error_v_m.add(error->vertical_m);
+    tally_.height_error_m.add(error->vertical_m);
+    count_eligible_fix(truth, output, error->horizontal_m);
+  }
+}
+
+void DeviceHistory::count_no_fix(const Second& second, std::string_view status) {
+  tally_.error_h_m.add(kInfinity);
+  tally_.height_error_m.add(kInfinity);
+  tally_.count_reason(std::string(status) + second.reason, 1);
+}
+
+void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m) {
+  tally_.bound_h_m.add(fix.bound_h_m);
+  tally_.bound_v_m.add(fix.bound_v_m);
+  tally_.coherent.add(fix.coherent);
+  tally_.pooled.add(fix.pooled);
+  tally_.peers_sum += std::max(fix.peers, 0);
+  if (fix.confidence >= 0 && fix.confidence <= 1) {
+    ConfidenceTenth& tenth = tally_.calibration.at(std::min(static_cast<int>(fix.confidence * 10), 9));
+    tenth.within_15_m.add(error_h_m <= kGoodErrorM);
+    tenth.confidence_sum += fix.confidence;
+  }
+  if (truth.satellites.empty()) return;  // a survey gives only the place
+  for (const SatelliteLine& read : fix.satellites) {
+    const auto real = std::ranges::find(truth.satellites, read.id(), &SatelliteLine::id);
+    const bool absent = real == truth.satellites.end();
+    tally_.code_phase_m.add(absent ? kInfinity : code_phase_error_m(*real, read));
+    tally_.doppler_hz.add(absent ? kInfinity : std::abs(read.doppler_hz - real->doppler_hz));
+  }
+}
+
+void DeviceHistory::check_lines_are_complete() {
+  for (const auto& [epoch, truth] : waiting_truth_) {
+    Second& second = seconds_[epoch];
+    if (excused(run_, epoch) || (!run_.complete && epoch > last_output_)) {
+      second.running = second.eligible = false;
+      continue;
+    }
+    if (epoch >= std::max(first_truth_.value_or(0) + kLineMarginS, lines_owed_from_) &&
+        epoch <= last_truth_ - kLineMarginS) {
+      breach_at(tally_, promise::kOneLine, device_, epoch, "no line");
+    }
+    if (second.eligible) {
+      tally_.missed.add(false);
+      count_no_fix(second, "");
+    }
+  }
+}
+
+void DeviceHistory::check_fixes_without_truth() {
+  for (const auto& [epoch, output] : waiting_outputs_) {
+    if (output.status != hal::Status::kFix) continue;
+    if (const auto edge = edges_.find(epoch); edge != edges_.end()) {
+      const std::optional<FixError> error = fix_error(edge->second.place, output);
+      if (error) check_bounds(edge->second.covered, output, *error, tally_);
+      continue;
+    }
+    // Folders of version 0.1 do not say where a device was in those windows.
+    const bool at_edge = first_truth_ && epoch >= *first_truth_ - 1 && epoch <= last_truth_ + 1;
+    const bool truth_lost = excused(run_, epoch) || excused(run_, epoch + 1) || !run_.complete;
+    if (!at_edge && !truth_lost) {
+      breach_at(tally_, promise::kOneLine, device_, epoch,
+                "a fix for an epoch in which the device has no truth");
+    }
+  }
+}
+
+void DeviceHistory::finish() {
+  check_lines_are_complete();
+  check_fixes_without_truth();
+  std::erase_if(seconds_, [](const auto& entry) { return !entry.second.has_truth; });
+  waiting_truth_.clear();
+  waiting_outputs_.clear();
+}
+
+}  // namespace canopy::check

@@ -1,0 +1,85 @@
+// Pairs one device's outputs with its truth, and then judges the sequence as a whole.
+#pragma once
+
+#include "check/rules/fix_error.h"
+#include "check/tally.h"
+
+namespace canopy::check {
+
+// What is kept of an epoch once its two lines have been compared.
+struct Second {
+  bool has_truth = false;
+  bool running = false;
+  bool signal = true;
+  bool eligible = false;
+  bool covered = false;
+  bool has_line = false;
+  bool fix = false;
+  bool good = false;
+  bool available = false;
+  int cluster = 0;
+  int peers = 0;
+  double age_s = 0;
+  double link_bytes = 0;
+  double confidence = 0;
+  double bound_h_m = 0;
+  double bound_v_m = 0;
+  double error_h_m = kInfinity;
+  double error_v_m = kInfinity;
+  double cn0_dbhz = 0;  // the median of the truth's satellites
+  double peer_power = 0;
+  std::string reason = "no line";  // its code, if there is no fix
+  std::string hypothesis;          // that set bound_h_m
+};
+
+using Seconds = std::map<Epoch, Second>;
+
+// Whether the machine was down then, or within the margin that a starting device has.
+bool excused(const RunInfo& run, Epoch epoch);
+
+class DeviceHistory {
+ public:
+  // The devices of the run's events are sorted.
+  DeviceHistory(DeviceId device, const RunInfo& run, double warm_up_s, Tally& tally);
+
+  void add_truth(TruthLine truth);
+  void add_output(OutputLine output);
+  // Counts the epochs that had no line, and leaves in seconds() only those with a truth.
+  void finish();
+
+  const std::string& venue() const { return venue_; }
+  const Seconds& seconds() const { return seconds_; }
+  // For each fix that it made without signal of its own, whose grids it used.
+  const std::map<Epoch, std::vector<DeviceId>>& tunnel_fixes() const { return tunnel_fixes_; }
+
+ private:
+  void compare(const TruthLine& truth, const OutputLine& output);
+  void count_eligible_fix(const TruthLine& truth, const OutputLine& fix, double error_h_m);
+  void count_no_fix(const Second& second, std::string_view status);
+  void check_lines_are_complete();
+  void check_fixes_without_truth();
+
+  DeviceId device_;
+  const RunInfo& run_;
+  double warm_up_s_;
+  Tally& tally_;
+  std::string venue_;
+  Seconds seconds_;
+  std::map<Epoch, std::vector<DeviceId>> tunnel_fixes_;
+  std::map<Epoch, TruthLine> waiting_truth_;
+  std::map<Epoch, OutputLine> waiting_outputs_;
+  // All that is known of the windows in which it enters and leaves.
+  struct Edge {
+    Place place;
+    bool covered = false;
+  };
+  std::map<Epoch, Edge> edges_;
+  bool wrong_time_ = false;  // an event makes its assistance time wrong
+  // The one-line and deadline rules hold from here. With a wrong time, that is its first fix.
+  Epoch lines_owed_from_ = 0;
+  std::optional<Epoch> first_truth_;
+  Epoch last_truth_ = 0;
+  Epoch last_output_ = -1;
+};
+
+}  // namespace canopy::check

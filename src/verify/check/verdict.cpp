@@ -1,0 +1,195 @@
+#include "check/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "check/promises.h"
+#include "check/rules/provenance.h"
+#include "check/rules/sequence_rules.h"
+
+namespace canopy::check {
+namespace {
+
+using Timelines = std::map<std::string, Timeline>;
+
+// One cut-off can be chance: its neighbour's second may have been a poor one.
+constexpr std::uint64_t kCutOffsToJudge = 5;
+
+std::string machine_name(const RunInfo& run, std::size_t index) {
+  return index < run.hosts.size() ? fmt::format("{} ({})", index, run.hosts[index]) : "this one";
+}
+
+void require_same_run(const Summary& first, const Summary& other) {
+  const auto identity = [](const Summary& summary) {
+    const RunInfo& run = summary.run;
+    return std::tuple(run.name, run.seed, run.signal, run.virtual_time, run.solo, run.audit, run.start_epoch,
+                      run.duration_s, run.hosts.size(), run.events.size(), summary.good_of_drawn.size());
+  };
+  if (identity(first) != identity(other) || other.good_of_drawn.size() != other.run.events.size()) {
+    throw InputError(
+        fmt::format("these are not the machines of one run: {} with seed {} on {} machines, and {} "
+                    "with seed {} on {}, or their options differ",
+                    first.run.name, first.run.seed, std::max<std::size_t>(first.run.hosts.size(), 1),
+                    other.run.name, other.run.seed, std::max<std::size_t>(other.run.hosts.size(), 1)));
+  }
+}
+
+void take_roll(std::span<const Summary> machines, Verdict& verdict) {
+  std::vector<bool> present(std::max<std::size_t>(verdict.run.hosts.size(), 1));
+  for (const Summary& machine : machines) {
+    require_same_run(machines.front(), machine);
+    const std::string name = machine_name(machine.run, machine.run.host_index);
+    if (present.at(machine.run.host_index)) {
+      throw InputError(fmt::format("machine {} is given twice; check separate runs one at a time",
+                                   machine.run.host_index));
+    }
+    present[machine.run.host_index] = true;
+    if (!machine.run.complete) verdict.unfinished_machines.push_back(name);
+    if (!machine.run.down.empty()) verdict.rejoined_machines.push_back(name);
+  }
+  for (std::size_t index = 0; index < present.size(); ++index) {
+    if (!present[index]) verdict.missing_machines.push_back(machine_name(verdict.run, index));
+  }
+}
+
+void add_series(std::vector<Rate>& sum, const std::vector<Rate>& series) {
+  sum.resize(std::max(sum.size(), series.size()));
+  for (std::size_t t = 0; t < series.size(); ++t) sum[t].merge(series[t]);
+}
+
+Timelines add_machines(std::span<const Summary> machines, Verdict& verdict) {
+  Timelines timelines;
+  std::map<std::string, std::set<Epoch>> fixed_epochs;
+  verdict.run.cpu = {};
+  for (const EventInfo& event : verdict.run.events) verdict.events.push_back({event, {}, {}, {}, 0});
+  for (const Summary& machine : machines) {
+    verdict.tally.merge(machine.tally);
+    verdict.run.cpu.device_seconds += machine.run.cpu.device_seconds;
+    verdict.run.cpu.canopyd_s += machine.run.cpu.canopyd_s;
+    verdict.run.cpu.world_s += machine.run.cpu.world_s;
+    for (const auto& [venue, timeline] : machine.timelines) {
+      for (Timeline* sum : {&timelines[venue], &verdict.timeline}) {
+        add_series(sum->good, timeline.good);
+        add_series(sum->fixing, timeline.fixing);
+      }
+    }
+    for (const auto& [venue, tally] : machine.venues) {
+      verdict.good_by_copy[venue].merge(tally.good);
+      std::set<Epoch>& epochs = fixed_epochs[venue];
+      tally.fixed_epochs.for_each([&](Epoch epoch) { epochs.insert(epoch); });
+    }
+    for (std::size_t k = 0; k < verdict.events.size(); ++k) {
+      verdict.events[k].good_of_drawn.merge(machine.good_of_drawn[k]);
+    }
+  }
+  for (const auto& [venue, epochs] : fixed_epochs) verdict.tally.cluster_epochs += epochs.size();
+  return timelines;
+}
+
+// Machines that were down at the same time make one event.
+std::vector<EventInfo> power_losses(std::span<const Summary> machines) {
+  std::vector<Downtime> times;
+  for (const Summary& machine : machines)
+    times.insert(times.end(), machine.run.down.begin(), machine.run.down.end());
+  std::ranges::sort(times, {}, &Downtime::from);
+  std::vector<EventInfo> events;
+  for (const Downtime& time : times) {
+    const auto from_s = static_cast<double>(time.from - machines.front().run.start_epoch);
+    const double to_s = from_s + static_cast<double>(time.to - time.from);
+    if (events.empty() || from_s > events.back().at_s + events.back().for_s) {
+      events.push_back({"power_loss", from_s, 0, "", {}, 0});
+    }
+    events.back().for_s = std::max(events.back().for_s, to_s - events.back().at_s);
+  }
+  return events;
+}
+
+bool concerns(const EventInfo& event, const std::string& venue) {
+  return event.venue.empty() || event.venue == venue;
+}
+
+// Over the windows that lie wholly in [from_s, to_s].
+Rate rate_between(const std::vector<Rate>& series, double from_s, double to_s) {
+  Rate rate;
+  for (std::size_t t = 0; t < series.size() && static_cast<double>(t + 1) <= to_s; ++t) {
+    if (static_cast<double>(t) >= from_s) rate.merge(series[t]);
+  }
+  return rate;
+}
+
+double recovery_s(const EventInfo& event, double first_event_s, const Timelines& timelines) {
+  std::vector<Rate> good;
+  for (const auto& [venue, timeline] : timelines) {
+    if (concerns(event, venue)) add_series(good, timeline.good);
+  }
+  const double target = rate_between(good, 0, first_event_s).value() - kRecoveredWithin;
+  const double end_s = event.at_s + event.for_s;
+  double result_s = std::numeric_limits<double>::quiet_NaN();
+  if (std::isnan(target)) return result_s;
+  for (std::size_t t = 0; t + kRateWindowS <= good.size(); ++t) {
+    if (static_cast<double>(t) < end_s) continue;
+    Rate window;
+    for (const Rate& second : std::span(good).subspan(t, kRateWindowS)) window.merge(second);
+    if (window.value() >= target) return static_cast<double>(t) - end_s;
+    result_s = kInfinity;
+  }
+  return result_s;
+}
+
+void judge_events(const Timelines& timelines, Verdict& verdict) {
+  for (const auto& [venue, timeline] : timelines) {
+    for (std::size_t t = 0; t < timeline.good.size(); ++t) {
+      bool disturbed = false;
+      for (EventFigures& figures : verdict.events) {
+        if (!lasts_at(figures.event, static_cast<double>(t))) continue;
+        figures.good_by_venue[venue].merge(timeline.good[t]);
+        if (!concerns(figures.event, venue)) continue;
+        figures.good_during.merge(timeline.good[t]);
+        disturbed = true;
+      }
+      (disturbed ? verdict.good_during_events : verdict.good_outside_events).merge(timeline.good[t]);
+      verdict.good_by_venue[venue].merge(timeline.good[t]);
+    }
+  }
+  std::ranges::stable_sort(verdict.events, {},
+                           [](const EventFigures& figures) { return figures.event.at_s; });
+  for (EventFigures& figures : verdict.events) {
+    figures.recovery_s = recovery_s(figures.event, verdict.events.front().event.at_s, timelines);
+  }
+}
+
+double cluster_start_s(const std::vector<Rate>& fixing) {
+  const auto started = std::ranges::find_if(fixing, [](const Rate& rate) { return rate.value() >= 0.5; });
+  return started == fixing.end() ? kInfinity : static_cast<double>(started - fixing.begin() + 1);
+}
+
+void judge_confidence(Tally& tally) {
+  const CutOffs cut = tally.cut_offs;
+  if (cut.count < kCutOffsToJudge || cut.after_sum < cut.before_sum) return;
+  const auto count = static_cast<double>(cut.count);
+  tally.breach(promise::kConfidence,
+               fmt::format("over {} losses of all peers, mean confidence went from {:.3f} to {:.3f}",
+                           cut.count, cut.before_sum / count, cut.after_sum / count));
+}
+
+}  // namespace
+
+Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> faults) {
+  if (machines.empty()) throw InputError("there is no run to check");
+  Verdict verdict;
+  verdict.run = machines.front().run;
+  take_roll(machines, verdict);
+  const Timelines timelines = add_machines(machines, verdict);
+  verify_across_machines(machines, verdict.missing_machines.empty(), verdict.tally);
+  judge_confidence(verdict.tally);
+
+  for (const EventInfo& event : power_losses(machines)) verdict.events.push_back({event, {}, {}, {}, 0});
+  for (const EventInfo& event : faults) verdict.events.push_back({event, {}, {}, {}, 0});
+  judge_events(timelines, verdict);
+  verdict.cluster_start_s = cluster_start_s(verdict.timeline.fixing);
+  return verdict;
+}
+
+}  // namespace canopy::check

@@ -1,0 +1,204 @@
+// No reader or sender, however it behaves, makes the device's thread wait.
+#include "client/json.h"
+#include "daemon/ports/publisher.h"
+#include "daemon/ports/status_port.h"
+#include "daemon/ports/udp_network.h"
+#include "daemon/support.h"
+#include "os/deadline_message.h"
+#include "store/alignments.h"
+#include "support/outputs.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+using ::testing::StartsWith;
+
+std::string drain(const os::Descriptor& socket) {
+  std::string text;
+  std::array<char, 65536> chunk;
+  for (ssize_t size = 0; (size = ::recv(socket.get(), chunk.data(), chunk.size(), 0)) > 0;) {
+    text.append(chunk.data(), size);
+  }
+  return text;
+}
+
+class Ports : public ::testing::Test {
+ protected:
+  void serve() {
+    for (int turn = 0; turn < 4; ++turn) poller_.wait_until(0);
+  }
+  os::Descriptor connect() {
+    os::Descriptor socket = os::connect_stream(endpoint_);
+    serve();
+    return socket;
+  }
+
+  testing::Scratch dir_;
+  os::Endpoint endpoint_{dir_ / "socket"};
+  Poller poller_;
+};
+
+TEST_F(Ports, ClientThatNeverReadsIsDroppedAndCostsOthersNothing) {
+  Broadcaster port(endpoint_);
+  poller_.watch(port.fd(), [&] { port.accept(); });
+  const os::Descriptor stuck = connect();
+  const os::Descriptor reader = connect();
+  const std::string line(4000, 'x');
+  for (int epoch = 0; epoch < 5000; ++epoch) {
+    port.send(line);
+    ASSERT_EQ(drain(reader), line);
+  }
+  EXPECT_EQ(port.counts().connected, 1);
+}
+
+TEST_F(Ports, ClientsAreLimitedButThoseThatLeftMakeRoom) {
+  Broadcaster port(endpoint_);
+  poller_.watch(port.fd(), [&] { port.accept(); });
+  std::vector<os::Descriptor> clients(Broadcaster::kMaxClients + 5);
+  for (os::Descriptor& client : clients) client = connect();
+  EXPECT_EQ(port.counts().connected, Broadcaster::kMaxClients);
+  clients.clear();
+  const os::Descriptor newcomer = connect();
+  port.send("hello");
+  EXPECT_EQ(drain(newcomer), "hello");
+}
+
+TEST_F(Ports, ReaderThatStallsIsDroppedWithTwoEpochsAtMost) {
+  for (const std::string& name : {endpoint_.text(), own_address(10111)}) {
+    std::int64_t now_ns = 0;
+    Broadcaster port(os::Endpoint(name), [&] { return now_ns; });
+    const os::Descriptor stalled = os::connect_stream(os::Endpoint(name));
+    const os::Descriptor polling = os::connect_stream(os::Endpoint(name));
+    ASSERT_TRUE(eventually([&] { return port.accept(), port.counts().connected == 2; }));
+    for (const char* epoch : {"1", "2", "3", "4"}) {
+      now_ns += kNsPerSecond;
+      port.send(epoch);
+      ASSERT_TRUE(eventually([&] { return drain(polling) == epoch; })) << name;
+    }
+    EXPECT_EQ(drain(stalled), "12") << name;
+    EXPECT_EQ(port.counts().connected, 1);
+    EXPECT_EQ(port.counts().dropped, 1);
+  }
+}
+
+TEST_F(Ports, MessageWhoseSenderPausesPastItsDeadlineIsNotSent) {
+  const os::Descriptor listener = os::listen_stream(endpoint_);
+  const os::Descriptor reader = os::connect_stream(endpoint_);
+  const os::Descriptor writer = os::accept_stream(listener);
+  EXPECT_EQ(os::DeadlineMessage("early", os::monotonic_ns() + 100 * kNsPerSecond).send(writer), 5);
+  os::DeadlineMessage message("late", os::monotonic_ns() + 20 * kNsPerMs);
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(message.send(writer), 0);
+  EXPECT_EQ(drain(reader), "early");
+}
+
+TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
+  const std::int64_t start_ns = os::monotonic_ns();
+  constexpr LocalNs kFarOff = 100 * kNsPerSecond;
+  frontend::Feeder feeder(1);
+  feeder.set_clock(start_ns, 0);
+  frontend::Receiver clock(feeder.path(), [&] { return start_ns + 1000; });
+  Options options;
+  options.listen = endpoint_.text();
+  const os::Endpoint nmea_endpoint(dir_ / "nmea");
+  NmeaPort nmea_port(nmea_endpoint);
+  Publisher publisher(options, clock, poller_, &nmea_port);
+  const os::Descriptor nmea = os::connect_stream(nmea_endpoint);
+  ASSERT_TRUE(eventually([&] { return nmea_port.counts().connected == 1; }));
+  const os::Descriptor json = connect();
+  const auto next_sentences = [&] {
+    std::string text;
+    eventually([&] { return !(text = drain(nmea)).empty(); });
+    return text;
+  };
+
+  publisher.emit(testing::some_fix(1), kFarOff);
+  const client::Line line = client::parse_json(drain(json));
+  EXPECT_EQ(line.output.status, hal::Status::kFix);
+  EXPECT_EQ(line.due_monotonic_ns, start_ns + kFarOff);
+  EXPECT_THAT(next_sentences(), HasSubstr("4736.00000"));
+
+  // The first is late by the device's clock. The second passes that test, as if the pause came just after it.
+  for (const LocalNs due : {999, 1000}) {
+    publisher.emit(testing::some_fix(due), due);
+    publisher.flush();
+    EXPECT_EQ(client::parse_json(drain(json)).output.reason_code, hal::Reason::kLate);
+    if (due == 999) {
+      EXPECT_THAT(next_sentences(), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
+    }
+  }
+  EXPECT_THAT(next_sentences(), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
+}
+
+TEST_F(Ports, AuditedFixWaitsForItsAlignment) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(os::monotonic_ns(), 0);
+  frontend::Receiver clock(feeder.path());
+  Options options;
+  options.listen = endpoint_.text();
+  options.audit = dir_ / "audit/7.alignments";
+  Publisher publisher(options, clock, poller_, nullptr);
+  const os::Descriptor json = connect();
+
+  publisher.emit(testing::some_fix(1), 100 * kNsPerSecond);
+  EXPECT_EQ(drain(json), "");
+  publisher.keep_alignment(1, Bytes(9, 1));
+  EXPECT_EQ(client::parse_json(drain(json)).output.status, hal::Status::kFix);
+  EXPECT_EQ(store::find_alignment(options.audit, 1), Bytes(9, 1));
+  EXPECT_EQ(std::filesystem::status(options.audit).permissions(), std::filesystem::perms{0600});
+}
+
+TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
+  Status status;
+  status.last = {5, 0, hal::Reason::kWeakSignal};
+  const StatusPort port(endpoint_, poller_, [&] { return status; });
+  std::vector<os::Descriptor> idle(40);
+  for (os::Descriptor& visitor : idle) visitor = connect();
+  const auto ask = [&](const Words& pieces) {
+    const os::Descriptor socket = connect();
+    for (const std::string& piece : pieces) {
+      ::send(socket.get(), piece.data(), piece.size(), MSG_NOSIGNAL);
+      serve();
+    }
+    return drain(socket);
+  };
+  EXPECT_THAT(ask({"GET /met", "rics HTTP/1.1\r\nHost: x\r\n", "\r\n"}),
+              HasSubstr(R"(reason_code="weak_signal")"));
+  EXPECT_THAT(ask({"GET /metrics?x=1 HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(ask({"GET /other HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 404"));
+  EXPECT_EQ(ask({std::string(20'000, 'x'), "\r\n\r\n"}), "");
+}
+
+TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {
+  UdpNetwork receiver(os::parse_udp_address("0"), {});
+  UdpNetwork sender(os::parse_udp_address("0"), {[&](DeviceId id) -> std::optional<os::UdpAddress> {
+                      if (id == 3) return {};
+                      return id == 1 ? receiver.address() : os::parse_udp_address("0");
+                    }});
+  const os::Descriptor stranger = os::bind_udp(os::parse_udp_address("0"));
+  const sockaddr_in to = os::to_sockaddr(receiver.address());
+  for (const std::size_t size : {std::size_t{0}, hal::kMaxDatagramBytes + 1}) {
+    ::sendto(stranger.get(), Bytes(size + 1).data(), size, 0, reinterpret_cast<const sockaddr*>(&to),
+             sizeof to);
+  }
+  std::vector<Bytes> sent;
+  for (std::uint8_t k = 0; k < 100; ++k) {
+    for (const DeviceId unreachable : {2, 3}) sender.send(unreachable, Bytes(10));
+    sender.send(1, sent.emplace_back(k + 1, k));
+  }
+  sender.flush();
+  EXPECT_EQ(sender.send_errors(), 100);
+
+  std::vector<Bytes> received;
+  eventually([&] {
+    for (ByteView view; !(view = receiver.receive()).empty();)
+      received.emplace_back(view.begin(), view.end());
+    return received.size() >= sent.size();
+  });
+  EXPECT_THAT(received, ::testing::UnorderedElementsAreArray(sent));
+}
+
+}  // namespace
+}  // namespace canopy::daemon

@@ -1,0 +1,135 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/diagnosis.h"
+#include "daemon/input_monitor.h"
+#include "frontend/feeder.h"
+#include "support/outputs.h"
+#include "support/scratch.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+// A device among neighbours, whose counters move as each second's `change` says.
+class Diagnosing : public ::testing::Test {
+ protected:
+  Diagnosing() { status_.health.neighbours = 5; }
+
+  std::vector<Problem> after(int seconds, const std::function<void(Status&)>& change) {
+    for (int second = 0; second < seconds; ++second) {
+      change(status_);
+      diagnosis_.record(status_, ++age_s_);
+    }
+    return diagnosis_.problems(status_);
+  }
+  static void sound(Status& status) {
+    status.health.link.accepted += 5;
+    status.inputs.rangings += 8;
+  }
+
+  Status status_;
+  Diagnosis diagnosis_;
+  double age_s_ = 0;
+};
+
+TEST_F(Diagnosing, NewDeviceIsGivenTimeToHearAndToRange) {
+  EXPECT_THAT(after(5, [](Status&) {}), IsEmpty());
+  EXPECT_THAT(after(10, [](Status&) {}), ElementsAre(Problem::kPeersSilent, Problem::kNoRanging));
+}
+
+TEST_F(Diagnosing, RangingThatStopsOrDisagreesIsNamedUntilItMends) {
+  EXPECT_THAT(after(100, sound), IsEmpty());
+  EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.accepted; }), ElementsAre(Problem::kNoRanging));
+  EXPECT_THAT(
+      after(12, [](Status& s) { sound(s), s.health.ranging = relative_nav::RangingState::kDisagrees; }),
+      ElementsAre(Problem::kRangingDisagrees));
+  EXPECT_THAT(
+      after(12, [](Status& s) { sound(s), s.health.ranging = relative_nav::RangingState::kDistances; }),
+      IsEmpty());
+}
+
+TEST_F(Diagnosing, KeyThatBecomesWrongIsNamedButAStrangerIsNot) {
+  EXPECT_THAT(after(100, [](Status& s) { sound(s), ++s.health.link.unauthentic; }), IsEmpty());
+  EXPECT_THAT(after(12, [](Status& s) { ++s.health.link.unauthentic, ++s.inputs.rangings; }),
+              ElementsAre(Problem::kWrongKey));
+}
+
+TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {
+  after(20, sound);
+  status_.inputs.lost_sample_ms = 4;
+  status_.inputs.ephemeris_left_s = 600;
+  status_.inputs.time_error_s = -1;
+  status_.problems = after(1, sound);
+  EXPECT_THAT(nlohmann::json::parse(status_json(status_))["problems"],
+              ElementsAre("samples_lost", "ephemeris_expiring", "time_wrong"));
+  EXPECT_THAT(status_metrics(status_), AllOf(HasSubstr("\ncanopy_problem{cause=\"samples_lost\"} 1\n"),
+                                             HasSubstr("\ncanopy_problem{cause=\"no_ranging\"} 0\n")));
+}
+
+TEST(Status, EveryProblemIsDocumentedAndFitsALabel) {
+  const std::string manual = testing::read_text(CANOPY_SOURCE_DIR "/docs/status.md");
+  for (std::size_t k = 0; k < problem_texts().size(); ++k) {
+    const auto& [problem, code, sentence] = problem_texts()[k];
+    EXPECT_EQ(static_cast<std::size_t>(problem), k);
+    EXPECT_NE(manual.find("| `" + std::string(code) + "` |"), std::string::npos) << code;
+    EXPECT_EQ(sentence.find_first_of("0123456789\"\\\n"), std::string::npos) << sentence;
+  }
+  for (const hal::ReasonText& text : hal::reasons())
+    EXPECT_EQ(text.sentence.find_first_of("\"\\\n"), std::string::npos);
+}
+
+TEST(Status, CountsEachSystemAndAnOldFixIsNoFix) {
+  Status status;
+  status.systems = {gnss::System::kGps, gnss::System::kBeidou};
+  status.last = last_output(testing::fix_of_three_systems(5), 0);
+  EXPECT_EQ(why_no_fix(status), hal::Reason::kNone);
+  EXPECT_THAT(status_metrics(status),
+              HasSubstr("{system=\"G\"} 5\ncanopy_system_satellites{system=\"C\"} 1\n"));
+  status.output_age_s = 5;
+  EXPECT_THAT(status_metrics(status), AllOf(HasSubstr("\ncanopy_has_fix 0\n"), Not(HasSubstr("bound_h"))));
+}
+
+TEST(InputMonitor, CountsTheFramesThatADriverLeftOut) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver receiver(feeder.path(), [] { return kNsPerSecond; });
+  InputMonitor monitor(receiver, {}, true);
+  for (const std::int64_t frame : {100, 101, 106, 107}) {
+    feeder.begin_frame(frame);
+    feeder.commit_frame(frame);
+    monitor.count_frames();
+  }
+  EXPECT_EQ(monitor.inputs(nullptr).lost_sample_ms, 4);
+}
+
+TEST(InputMonitor, PassesOnOnlyTheChosenSystems) {
+  frontend::Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  frontend::Receiver receiver(feeder.path());
+  gnss::NavigationData navigation;
+  for (const gnss::System system : gnss::kSystems) navigation.ephemerides.emplace_back().system = system;
+  feeder.set_navigation(navigation);
+  InputMonitor monitor(receiver, {{gnss::System::kBeidou}, {}}, true);
+  EXPECT_THAT(monitor.poll().navigation->ephemerides,
+              ElementsAre(::testing::Field(&gnss::Ephemeris::system, gnss::System::kBeidou)));
+}
+
+TEST(InputMonitor, EphemeridesLastUntilHalfOfTheSatellitesHaveNone) {
+  const gnss::GpsTime now{1'400'000'000, 0};
+  gnss::NavigationData navigation;
+  for (const auto& [prn, toe_s] : {std::pair{1, 7200}, {2, -7000}, {2, -20000}, {3, -7400}, {4, -20000}}) {
+    navigation.ephemerides.emplace_back().prn = prn;
+    navigation.ephemerides.back().toe = now + toe_s;
+  }
+  EXPECT_EQ(ephemeris_left_s(navigation, now), gnss::kEphemerisValidS - 7000);
+  EXPECT_EQ(ephemeris_left_s(navigation, now + 30'000), 0);
+}
+
+}  // namespace
+}  // namespace canopy::daemon

@@ -1,1 +1,0 @@
-canopy_test(neighbourhood canopy_neighbourhood canopy_world)

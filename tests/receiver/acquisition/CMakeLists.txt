@@ -1,0 +1,1 @@
+canopy_test(acquisition canopy_device)

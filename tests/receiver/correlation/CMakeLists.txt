@@ -1,0 +1,1 @@
+canopy_test(correlation canopy_device)

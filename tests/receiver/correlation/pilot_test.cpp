@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "correlation/pilot_integration.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr int kBlocks = 42;
+constexpr int kPilots = 18;
+
+struct Signal {
+  double power = 0;
+  double advance_m = 0;
+  double offset_hz = 0;
+};
+
+// The noise is drawn apart for each tap, which leaves each tap's own statistics right.
+Grid integrated(const Signal& signal, float level, PilotIntegrator& integrator, std::mt19937_64& random) {
+  const Shape& shape = shape_of(gnss::System::kGalileo, hal::Band::kWide);
+  std::normal_distribution<float> noise(0, std::sqrt(0.5F));
+  std::vector<Track> tracks;
+  for (int prn = 1; prn <= kPilots; ++prn) {
+    Track& track = tracks.emplace_back(
+        Track{{gnss::System::kGalileo, prn}, std::vector<Block>(kBlocks), 0, hal::Band::kWide});
+    for (int b = 0; b < kBlocks; ++b) {
+      track.blocks[b].fill = 1;
+      const auto carrier =
+          std::polar(std::sqrt(signal.power), prn + 2 * kPi * signal.offset_hz * b * gnss::kBitS);
+      for (int k = -2; k <= 2; ++k) {
+        track.blocks[b].taps[hal::kPromptTap + k] =
+            std::complex<float>(carrier * shape.amplitude(2 * k * shape.tap_m() - signal.advance_m)) +
+            std::complex(noise(random), noise(random));
+      }
+    }
+  }
+  Reference reference;
+  reference.ecef = {6378137, 0, 0};
+  Grid grid = slice_tracks(reference, tracks);
+  for (Slice& slice : grid.slices) slice.level = level;
+  integrator.integrate(tracks, grid);
+  return grid;
+}
+
+TEST(PilotShape, FindsAShiftedPeak) {
+  for (const hal::Band band : {hal::Band::kNarrow, hal::Band::kWide}) {
+    const Shape& shape = shape_of(gnss::System::kBeidou, band);
+    for (int shift_m = -40; shift_m <= 40; shift_m += 8) {
+      for (int advance_m = -40; advance_m <= 40; advance_m += 5) {
+        const Taps image = shape.shifted(shape.slice_of(shift_m + advance_m), shift_m);
+        EXPECT_NEAR(shape.find_peak_m(image, shape.search_reach_m()), advance_m, kPilotInterpolationM)
+            << shift_m;
+      }
+    }
+  }
+}
+
+TEST(PilotShape, ASidePeakIsNotReadWhileTheMainOneReachesTheLastTap) {
+  const Shape& shape = shape_of(gnss::System::kGalileo, hal::Band::kWide);
+  for (int advance_m = 105; advance_m <= 165; advance_m += 5) {
+    const Taps image = shape.shifted(shape.slice_of(advance_m), 0);
+    EXPECT_GT(shape.find_peak_m(image, shape.search_reach_m()), shape.readable_reach_m()) << advance_m;
+  }
+}
+
+TEST(PilotIntegration, FittingTheFrequencyMakesNoPeakOutOfNoise) {
+  std::mt19937_64 random(1);
+  PilotIntegrator integrator;
+  double sum = 0;
+  double squares = 0;
+  constexpr int kEpochs = 200;
+  for (int epoch = 0; epoch < kEpochs; ++epoch) {
+    for (const Slice& slice : integrated({}, 0.05F, integrator, random).slices) {
+      const double sigmas = slice.taps[hal::kPromptTap] * std::sqrt(slice.looks);
+      sum += sigmas;
+      squares += sigmas * sigmas;
+    }
+  }
+  EXPECT_NEAR(sum / (kEpochs * kPilots), 0, 0.06);
+  EXPECT_NEAR(squares / (kEpochs * kPilots), 1, 0.1);
+}
+
+TEST(PilotIntegration, FindsTheCarrierAndKeepsItsPowerThroughAGrid) {
+  for (const double offset_hz : {0.0, -6.0, 11.0}) {
+    std::mt19937_64 random(2);
+    PilotIntegrator integrator;
+    Taps mean = Taps::Zero();
+    constexpr int kEpochs = 20;
+    for (int epoch = 0; epoch < kEpochs; ++epoch) {
+      const Grid sent = integrated({0.3, 20, offset_hz}, 0.3F, integrator, random);
+      const Grid grid = decode_grid(encode_grid(sent), 0).value_or(Grid{});
+      ASSERT_EQ(grid.slices.size(), kPilots);
+      EXPECT_EQ(grid.band, hal::Band::kWide);
+      EXPECT_GT(grid.slices[0].looks, 4 * kBlocks);
+      for (const Slice& slice : grid.slices) mean += slice.taps / (kEpochs * kPilots);
+    }
+    const Shape& shape = shape_of(gnss::System::kGalileo, hal::Band::kWide);
+    const Taps image = shape.shifted(mean, 0);
+    EXPECT_NEAR(shape.find_peak_m(image, shape.search_reach_m()), 20, 2) << offset_hz;
+    EXPECT_NEAR(shape.value_weights(20).dot(image), 0.3, 0.09) << offset_hz;
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device

@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "device/outlet.h"
+#include "sharing/inbox.h"
+#include "sharing/ledger.h"
+#include "support/cluster.h"
+
+namespace canopy::device {
+namespace {
+
+link::Received grid_from(DeviceId sender, Epoch epoch) {
+  Cluster cluster(sender);
+  cluster.add(1);
+  return {sender, {link::SharedGrid{epoch, 'a', cluster.payloads[0]}, {}, {}}};
+}
+
+TEST(Inbox, HoldsAGridOnceHoweverOftenItComes) {
+  Inbox inbox(1);
+  for (const DeviceId sender : {2, 3, 2, 2, 1}) inbox.add(grid_from(sender, kEpoch));
+  EXPECT_EQ(inbox.grids_of(kEpoch).size(), 2U);
+}
+
+TEST(Inbox, GivesOnlyTheEpochsOwnGrids) {
+  Inbox inbox(1);
+  inbox.add(grid_from(2, kEpoch - 1));
+  inbox.add(grid_from(3, kEpoch + 1));
+  inbox.add(grid_from(4, kEpoch));
+  inbox.add(grid_from(4, kEpoch - 1));
+  ASSERT_EQ(inbox.grids_of(kEpoch).size(), 1U);
+  EXPECT_EQ(inbox.grids_of(kEpoch)[0]->id, (hal::GridId{4, kEpoch, 'a'}));
+}
+
+TEST(Inbox, IsBounded) {
+  Inbox inbox(1);
+  link::Received received = grid_from(2, kEpoch);
+  for (; received.from < 1000; ++received.from) inbox.add(received);
+  EXPECT_EQ(inbox.all_grids().size(), Inbox::kMostSenders);
+}
+
+struct FakeLog : hal::GridLog {
+  Ticket append(const hal::GridRecord& record) override {
+    epochs.push_back(record.epoch);
+    return epochs.size();
+  }
+  hal::Durability durability(Ticket /*ticket*/) override { return state; }
+  bool held_at_open(Epoch epoch) const override { return epoch == 12; }
+
+  std::vector<Epoch> epochs;
+  hal::Durability state = hal::Durability::kPending;
+};
+
+hal::GridRecord record_of(Epoch epoch) {
+  return {epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 860, {1, 2, 3}};
+}
+
+TEST(Ledger, GivesAGridOnlyOnceItIsDurable) {
+  FakeLog log;
+  Ledger ledger(log);
+  ledger.submit(record_of(10), 0, 0);
+  EXPECT_FALSE(ledger.durable(10, 0));
+  log.state = hal::Durability::kFailed;
+  EXPECT_FALSE(ledger.durable(10, 0));
+  log.state = hal::Durability::kDurable;
+  EXPECT_TRUE(ledger.durable(10, 0));
+  EXPECT_FALSE(ledger.durable(11, 0));
+}
+
+TEST(Ledger, NeverUsesAnEpochAgain) {
+  FakeLog log;
+  Ledger ledger(log);
+  for (const Epoch epoch : {9, 10, 10, 11, 12, 14, 13, 15}) ledger.submit(record_of(epoch), 10, 0);
+  EXPECT_EQ(log.epochs, (std::vector<Epoch>{10, 11, 14, 15}));
+}
+
+struct FakeSink : hal::OutputSink {
+  void emit(const hal::Output& output, LocalNs /*due*/) override {
+    seen.emplace_back(output.epoch, output.status);
+  }
+  void keep_alignment(Epoch /*epoch*/, ByteView /*alignment*/) override {}
+  std::vector<std::pair<Epoch, hal::Status>> seen;
+};
+
+TEST(Outlet, KeepsOrderAndReportsSkippedAndLateEpochsAsMissed) {
+  using enum hal::Status;
+  FakeSink sink;
+  Outlet outlet(1, sink);
+  const auto emit = [&](Epoch epoch, LocalNs now) { return outlet.emit({1, epoch, kFix, "", {}}, now, 100); };
+  EXPECT_TRUE(emit(5, 100));
+  EXPECT_FALSE(emit(5, 0));
+  EXPECT_FALSE(emit(4, 0));
+  EXPECT_TRUE(emit(8, 0));
+  EXPECT_FALSE(emit(9, 101));
+  EXPECT_EQ(sink.seen, (decltype(sink.seen){{5, kFix}, {6, kMissed}, {7, kMissed}, {8, kFix}, {9, kMissed}}));
+}
+
+}  // namespace
+}  // namespace canopy::device

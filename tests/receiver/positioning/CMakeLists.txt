@@ -1,0 +1,1 @@
+canopy_test(positioning canopy_device)

@@ -1,0 +1,140 @@
+#include <gtest/gtest.h>
+
+#include "fusion/gate.h"
+#include "positioning/recent.h"
+#include "positioning/replay.h"
+#include "support/cluster.h"
+
+namespace canopy::device {
+namespace {
+
+hal::Fix fix_of(const Cluster& cluster, Contributions contributions, std::size_t neighbours = 0) {
+  const std::optional<hal::Fix> fix = cluster.fix(contributions, neighbours);
+  EXPECT_TRUE(fix);
+  return fix.value_or(hal::Fix{});
+}
+
+TEST(Fusion, FindsThisDeviceAndNotTheClusterCentreOrTheReference) {
+  Cluster cluster(2);
+  cluster.truth_m = {55, -35, 0};
+  for (int i = 0; i < 40; ++i) cluster.add(1, {-70.0 + i, 60, 0});
+  EXPECT_LT(cluster.error_m(fix_of(cluster, cluster.all())), 6);
+}
+
+TEST(Fusion, FewerPeersWidenTheBoundAndLowerTheConfidence) {
+  Cluster cluster(3);
+  cluster.add_scattered(40, 1);
+  const auto all = cluster.all();
+  hal::Fix before = fix_of(cluster, all);
+  for (const std::size_t count : {10, 3, 1}) {
+    const hal::Fix fix = fix_of(cluster, std::span(all).first(count));
+    EXPECT_GT(fix.bound_h_m, before.bound_h_m);
+    EXPECT_LT(fix.confidence, before.confidence);
+    before = fix;
+  }
+}
+
+TEST(Fusion, TheBoundCoversOneWrongSatelliteOfAnySize) {
+  unsigned seed = 0;
+  for (const double excess_m : {10, 20, 35, 60, 100, 160}) {
+    for (std::size_t wrong = 0; wrong < 10; wrong += 3) {
+      Cluster cluster(++seed);
+      cluster.excess_m[wrong] = excess_m;
+      cluster.add_scattered(12, 2);
+      const hal::Fix fix = fix_of(cluster, cluster.all());
+      EXPECT_LT(cluster.error_m(fix), fix.bound_h_m / 2) << excess_m;
+      EXPECT_TRUE(excess_m < 100 || fix.excluded_prn == cluster.sky[wrong].id.prn);
+    }
+  }
+}
+
+TEST(Fusion, NoiseAloneIsNoSignal) {
+  for (unsigned seed = 0; seed < 30; ++seed) {
+    Cluster cluster(seed);
+    cluster.add_scattered(1 + static_cast<int>(seed % 6), 0);
+    EXPECT_FALSE(has_signal(join(cluster.all(), cluster.sky.size())));
+  }
+}
+
+TEST(Gate, LeavesOutMisalignedPeersAndKeepsTheRest) {
+  Cluster cluster(4);
+  cluster.add_scattered(32, 1);
+  for (int i = 0; i < 8; ++i) cluster.add(1, Vec3::Zero(), {120, 0, 0});
+  const Gated gated = gate(cluster.all(), cluster.sky);
+  EXPECT_GE(gated.kept.size(), 31U);
+  for (const Contribution* kept : gated.kept) EXPECT_LE(kept->id.device, 32U);
+  EXPECT_LT(cluster.error_m(fix_of(cluster, gated.kept)), 5);
+  EXPECT_GT(cluster.error_m(fix_of(cluster, cluster.all())), 10);
+}
+
+TEST(Peers, ThoseWhoCouldAllBeLiarsProveNothing) {
+  Cluster cluster(6);
+  cluster.add_scattered(8, 100);
+  EXPECT_GT(fix_of(cluster, cluster.all(), 40).bound_h_m, kWidestBoundM);
+  EXPECT_LT(fix_of(cluster, cluster.all(), 39).bound_h_m, 250);
+}
+
+TEST(Peers, ThoseWhoHearOnlyNoiseAddNothingToTheLiars) {
+  Cluster cluster(6);
+  cluster.add_scattered(2, 10);
+  cluster.add_scattered(10, 0);
+  EXPECT_GT(fix_of(cluster, cluster.all(), 12).bound_h_m, kWidestBoundM);
+}
+
+TEST(Peers, ThoseWhoseSignalIsElsewhereAreNoWitnesses) {
+  for (const double offset_m : {150, 300, 430, 800}) {
+    Cluster cluster(6);
+    cluster.add_scattered(4, 10);
+    for (int i = 0; i < 16; ++i) cluster.add(1, Vec3::Zero(), {offset_m, 0, 0});
+    const std::optional<hal::Fix> fix = cluster.fix(cluster.all(), 20);
+    cluster.truth_m = {offset_m, 0, 0};
+    EXPECT_TRUE(!fix || fix->bound_h_m > cluster.error_m(*fix)) << offset_m;
+  }
+}
+
+TEST(Peers, TheBoundReachesThePlaceOfThoseWhomLiarsOutweigh) {
+  Cluster cluster(6);
+  for (int i = 0; i < 7; ++i) cluster.add(4, Vec3::Zero(), {80, 0, 0});
+  cluster.add_scattered(5, 0.7);
+  const hal::Fix fix = fix_of(cluster, cluster.all(), 35);
+  EXPECT_GT(cluster.error_m(fix), fix_of(cluster, cluster.all()).bound_h_m);
+  EXPECT_GT(fix.bound_h_m, cluster.error_m(fix));
+  EXPECT_LT(fix.bound_h_m, 200);
+  EXPECT_EQ(fix.bound_h_hypothesis, "peers");
+}
+
+TEST(Peers, EqualPeersWidenTheBoundLittle) {
+  Cluster cluster(6);
+  cluster.add_scattered(30, 1);
+  EXPECT_LT(fix_of(cluster, cluster.all(), 30).bound_h_m, 1.3 * fix_of(cluster, cluster.all()).bound_h_m);
+}
+
+TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
+  Recent recent;
+  hal::Fix fix;
+  fix.confidence = 1;
+  Epoch epoch = 0;
+  for (const std::size_t grids : {50, 24, 8, 1}) {
+    const double before = fix.confidence;
+    fix.grids.resize(grids);
+    fix.confidence = recent.most_confidence(++epoch, grids);
+    EXPECT_TRUE(epoch == 1 || fix.confidence < before);
+    recent.add(epoch, fix);
+  }
+  EXPECT_EQ(recent.most_confidence(epoch + 6, 1), 1);
+}
+
+TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
+  Cluster cluster(7);
+  cluster.add_scattered(10, 1);
+  const hal::Fix fix = fix_of(cluster, cluster.all(), 10);
+  const Bytes alignment = record_alignment(cluster.setting(10), cluster.sums(cluster.all()));
+  const auto lookup = [&](const hal::GridId& id) { return cluster.payloads.at(id.device - 1); };
+  const hal::Fix again = recompute_fix(alignment, fix.grids, lookup).value_or(hal::Fix{});
+  EXPECT_EQ(again.position.lat_deg, fix.position.lat_deg);
+  EXPECT_EQ(again.bound_h_m, fix.bound_h_m);
+  EXPECT_THROW(recompute_fix(alignment, std::span(fix.grids).first(9), lookup), InputError);
+}
+
+}  // namespace
+}  // namespace canopy::device

@@ -1,0 +1,149 @@
+// Whole clusters on the world's sensors, held to the truth.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "relative_nav/cases.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+using Outcomes = std::vector<Outcome>;
+
+Outcomes run(const std::string& name, std::uint64_t seed, int from_s = 0, int to_s = 34) {
+  const std::vector<Case> all = cases();
+  Outcomes outcomes = run_trial(trial_of(*std::ranges::find(all, name, &Case::name), seed, to_s + 2));
+  std::erase_if(outcomes,
+                [&](const Outcome& outcome) { return outcome.second < from_s || outcome.second >= to_s; });
+  return outcomes;
+}
+
+template <typename Of>
+double of_fixes(const Outcomes& outcomes, Of of, double share) {
+  std::vector<double> values;
+  for (const Outcome& outcome : outcomes) values.push_back(std::invoke(of, outcome));
+  return quantile(values, share);
+}
+
+template <typename Of>
+double of_peers(const Outcomes& outcomes, Of of, double share) {
+  std::vector<double> values;
+  for (const Outcome& outcome : outcomes) {
+    for (const PeerError& peer : outcome.pooled) values.push_back(std::abs(std::invoke(of, peer)));
+  }
+  return quantile(values, share);
+}
+
+double pooled_share(const Outcome& outcome) {
+  return static_cast<double>(outcome.pooled.size()) / std::max(1, outcome.heard);
+}
+
+class EveryCase : public testing::TestWithParam<std::string> {};
+
+std::vector<std::string> case_names() {
+  std::vector<std::string> names;
+  for (const Case& example : cases()) names.push_back(example.name);
+  return names;
+}
+INSTANTIATE_TEST_SUITE_P(Geometry, EveryCase, testing::ValuesIn(case_names()),
+                         [](const auto& name) { return name.param; });
+
+TEST_P(EveryCase, StaysInsideItsBounds) {
+  int pooled = 0;
+  for (const Outcome& outcome : run(GetParam(), 1)) {
+    if (!outcome.covered || outcome.pooled.empty()) continue;
+    ++pooled;
+    EXPECT_LE(outcome.horizontal_m(), outcome.allowed_m())
+        << "device " << outcome.device << " at " << outcome.second;
+    EXPECT_LE(std::abs(outcome.error_m.z()), outcome.vertical_bound_m);
+  }
+  EXPECT_GT(pooled, 30);
+}
+
+TEST(Station, IsAccurateAndSaysSo) {
+  const Outcomes outcomes = run("station", 2, 5);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.5), 1.3);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.95), 3);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 18);
+  EXPECT_NEAR(of_fixes(
+                  outcomes, [](const Outcome& o) { return o.horizontal_m() / o.expected_m; }, 0.63),
+              1, 0.35);
+  EXPECT_LT(of_peers(outcomes, &PeerError::clock_m, 0.95), 1.6);
+  EXPECT_LT(of_peers(outcomes, &PeerError::rate_ppb, 0.95), 4.5);
+  EXPECT_NEAR(of_peers(
+                  outcomes, [](const PeerError& p) { return p.rate_ppb / p.rate_sigma_ppb; }, 0.95),
+              2, 0.5);
+}
+
+TEST(Station, IsAlignedTwoSecondsAfterAColdStart) {
+  const Outcomes outcomes = run("station", 3, 1, 2);
+  EXPECT_GT(of_fixes(outcomes, pooled_share, 0), 0.9);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 1), 6);
+  EXPECT_LT(of_peers(outcomes, &PeerError::clock_m, 0.95), 2.5);
+  EXPECT_LT(of_peers(outcomes, &PeerError::rate_ppb, 0.95), 10);
+}
+
+TEST(Orientation, ComesFromWalkersAlone) {
+  EXPECT_LT(of_fixes(run("no_sky", 2, 10), &Outcome::horizontal_m, 0.5), 5);
+}
+
+TEST(Orientation, ComesFromAFaintSkyAlone) {
+  EXPECT_LT(of_fixes(run("abyss_still", 2, 15), &Outcome::horizontal_m, 0.5), 5);
+}
+
+TEST(Faults, AJumpedClockIsRightOrLeftOut) {
+  for (const char* name : {"clock_jump", "clock_leap"}) {
+    EXPECT_LT(of_peers(
+                  run(name, 2, 16, 22), [](const PeerError& p) { return p.clock_m / p.clock_sigma_m; }, 1),
+              7)
+        << name;
+    EXPECT_GT(of_fixes(run(name, 2, 18, 22), pooled_share, 0.1), 0.9) << name;
+  }
+}
+
+TEST(Faults, BadRangingAndCarryAreFollowed) {
+  for (const char* name : {"bad_ranging_25", "bad_ranging_200", "carry_few"}) {
+    const Outcomes outcomes = run(name, 2, 19, 27);
+    EXPECT_LT(of_peers(outcomes, &PeerError::offset_m, 0.9), 8) << name;
+    EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 25) << name;
+  }
+}
+
+// In these runs, peers 125 and 250 m from a crowd fit better inside it, with ranges that much too long.
+TEST(Faults, AFarPeerThatPassesForABadRangerIsWithinTheBound) {
+  for (const std::uint64_t seed : {11200098, 11200252, 11200294, 11200424}) {
+    const Outcomes outcomes = run("far_crowd", seed, 20, 26);
+    EXPECT_LT(of_fixes(
+                  outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+              1)
+        << seed;
+  }
+}
+
+TEST(Orientation, AHuddleDoesNotSwingUnseenAmongFarDevices) {
+  const Outcomes outcomes = run("far_ring", 11200184, 5, 12);
+  EXPECT_LT(of_fixes(
+                outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
+            0.8);
+}
+
+TEST(Line, IsNotBentByTheBarometersOfItsVenues) {
+  EXPECT_LT(of_fixes(run("platform", 1, 5), &Outcome::horizontal_m, 0.95), 3);
+}
+
+TEST(Faults, BoundsAreSmallAgainSoonAfterEach) {
+  for (const char* name : {"restart", "pause", "partition", "one_way", "bad_ranging_25", "carry_few"}) {
+    EXPECT_LT(of_fixes(run(name, 2, 31), &Outcome::bound_m, 0.9), 40) << name;
+  }
+}
+
+TEST(Runs, RepeatExactly) {
+  const Outcomes first = run("carry_half", 4, 0, 20);
+  EXPECT_TRUE(std::ranges::equal(first, run("carry_half", 4, 0, 20), [](const Outcome& a, const Outcome& b) {
+    return a.error_m == b.error_m && a.bound_m == b.bound_m;
+  }));
+}
+
+}  // namespace
+}  // namespace canopy::relative_nav

@@ -1,0 +1,62 @@
+// Runs the neighbourhoods of a scenario's devices on the world's sensors and links, and holds them to the
+// truth.
+#pragma once
+
+#include <string>
+
+#include "relative_nav/neighbourhood.h"
+
+namespace canopy::relative_nav {
+
+struct Trial {
+  std::string scenario;  // TOML
+  std::uint64_t seed = 1;
+  double sky_sigma_m = 11;  // of each sky position, on each axis. 0 for none
+  int rangings_per_s = 8;
+  int observers = 8;    // about this many devices solve, and any that range badly; all range and report
+  bool uneven = false;  // whether the devices of a pool weigh differently
+};
+
+// One peer as one device saw it in one epoch.
+struct PeerError {
+  bool clock_known = false;
+  double clock_m = 0;
+  double clock_sigma_m = 0;
+  double rate_ppb = 0;
+  double rate_sigma_ppb = 0;
+  double offset_m = 0;
+  double offset_sigma_m = 0;
+  double velocity_m_s = 0;
+};
+
+// One device in one epoch, pooling itself and every well aligned peer.
+struct Outcome {
+  DeviceId device = 0;
+  int second = 0;
+  double age_s = 0;  // of its process
+  bool covered = false;
+  bool ranges_badly = false;  // at some time
+  RangingState ranging = RangingState::kAlone;
+  int heard = 0;
+  std::vector<PeerError> pooled;
+  Vec3 error_m = Vec3::Zero();
+  double expected_m = 0;  // the root of the stated covariance's trace
+  double bound_m = 0;     // at a risk of 1e-7
+  double ambiguity_m = 0;
+  double vertical_bound_m = 0;
+  double ride_m = 0;
+  bool rides = false;  // whether anyone in the scenario is ever carried
+  GeometryCause cause = GeometryCause::kRanges;
+  double cpu_s = 0;
+
+  // Only a scenario with a ride may draw on that hypothesis.
+  double allowed_m() const { return rides ? std::max(bound_m, ride_m) : bound_m; }
+  double horizontal_m() const { return error_m.head<2>().norm(); }
+};
+
+std::vector<Outcome> run_trial(const Trial& trial);
+
+// The value that `share` of the values do not exceed. Zero if there are none.
+double quantile(std::vector<double> values, double share);
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,178 @@
+// One test for each kind of damage to a real folder.
+#include "os/file.h"
+#include "store/folder_disk.h"
+#include "support/grids.h"
+#include "support/program.h"
+#include "support/refusal.h"
+
+namespace canopy::store {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using testing::refusal;
+
+class Damage : public ::testing::Test {
+ protected:
+  Damage() {
+    FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+    LogWriter writer(disk, kDevice);
+    for (const Epoch epoch : {1, 2, 3}) commit(writer, epoch);
+    bytes_ = disk.read(segment_name(1));
+  }
+
+  static std::size_t start_of(Epoch epoch) {
+    return encode_header(kDevice).size() + (epoch - 1) * encode_record(grid(1)).size();
+  }
+
+  // What the log holds once a daemon has restarted on the damaged segment, and logged epoch 9.
+  std::vector<Epoch> after_restart() {
+    os::write_file(folder_ / segment_name(1), bytes_);
+    FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+    const std::vector<Epoch> before = epochs_in(read_log(disk));
+    LogWriter writer(disk, kDevice);
+    for (const Epoch epoch : {1, 2, 3}) {
+      EXPECT_EQ(writer.held_at_open(epoch), std::ranges::count(before, epoch) == 1);
+    }
+    EXPECT_TRUE(commit(writer, 9));
+    return epochs_in(read_log(disk));
+  }
+
+  testing::Scratch folder_;
+  Bytes bytes_;
+};
+
+TEST_F(Damage, None) {
+  EXPECT_THAT(after_restart(), ElementsAre(1, 2, 3, 9));
+  EXPECT_EQ(read_log(folder_.path()).damaged_bytes, 0);
+}
+
+TEST_F(Damage, LastRecordHalfWritten) {
+  std::fill(bytes_.begin() + start_of(3) + 100, bytes_.end(), 0);
+  EXPECT_THAT(after_restart(), ElementsAre(1, 2, 9));
+  EXPECT_GT(read_log(folder_.path()).damaged_bytes, 0);
+}
+
+TEST_F(Damage, GarbageAfterTheLastRecord) {
+  std::mt19937_64 random(1);
+  std::generate(bytes_.begin() + start_of(4), bytes_.end(), random);
+  EXPECT_THAT(after_restart(), ElementsAre(1, 2, 3, 9));
+}
+
+TEST_F(Damage, FileCutInsideARecord) {
+  bytes_.resize(start_of(3) + 5);
+  EXPECT_THAT(after_restart(), ElementsAre(1, 2, 9));
+}
+
+TEST_F(Damage, FileCutAnywhereKeepsEveryWholeRecord) {
+  for (std::size_t size = 0; size <= start_of(4); ++size) {
+    const std::size_t whole = (size >= start_of(2)) + (size >= start_of(3)) + (size >= start_of(4));
+    EXPECT_EQ(epochs_in(decode_segment(std::span(bytes_).first(size))).size(), whole) << size;
+  }
+}
+
+TEST_F(Damage, AnyFlippedBitCostsOnlyItsOwnRecord) {
+  bytes_.resize(start_of(4));
+  for (std::size_t bit = 8 * start_of(2); bit < 8 * start_of(3); ++bit) {
+    bytes_[bit / 8] ^= 1 << bit % 8;
+    ASSERT_THAT(epochs_in(decode_segment(bytes_)), ElementsAre(1, 3)) << bit;
+    bytes_[bit / 8] ^= 1 << bit % 8;
+  }
+}
+
+TEST_F(Damage, LengthThatPointsPastTheFile) {
+  std::fill_n(bytes_.begin() + start_of(1) + 4, 4, 0xFF);
+  EXPECT_THAT(after_restart(), ElementsAre(2, 3, 9));
+}
+
+TEST_F(Damage, HoleOfZerosInTheMiddle) {
+  std::fill(bytes_.begin() + start_of(2), bytes_.begin() + start_of(3), 0);
+  EXPECT_THAT(after_restart(), ElementsAre(1, 3, 9));
+}
+
+TEST_F(Damage, HeaderDestroyed) {
+  std::fill_n(bytes_.begin(), start_of(1), 0x55);
+  EXPECT_THAT(after_restart(), ElementsAre(1, 2, 3, 9));
+  EXPECT_EQ(read_log(folder_.path()).device, kDevice);
+}
+
+TEST_F(Damage, EmptyFile) {
+  bytes_.clear();
+  EXPECT_THAT(after_restart(), ElementsAre(9));
+}
+
+TEST_F(Damage, MissingSegment) {
+  after_restart();
+  std::filesystem::remove(folder_ / segment_name(1));
+  EXPECT_THAT(epochs_in(read_log(folder_.path())), ElementsAre(9));
+}
+
+TEST_F(Damage, SegmentDeletedWhileItIsWritten) {
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  ASSERT_TRUE(commit(writer, 4));
+  std::filesystem::remove(folder_ / segment_name(2));
+  EXPECT_FALSE(commit(writer, 5));
+  EXPECT_TRUE(commit(writer, 6));
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(1, 2, 3, 6));
+}
+
+TEST_F(Damage, StrayFilesAreLeftAlone) {
+  folder_.write("grids-1.log.bak", "mine");
+  folder_.write("notes.txt", "mine");
+  EXPECT_THAT(after_restart(), ElementsAre(1, 2, 3, 9));
+  EXPECT_EQ(testing::read_text(folder_ / "grids-1.log.bak"), "mine");
+}
+
+TEST_F(Damage, AnotherDevicesFolderIsRefused) {
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  EXPECT_THAT(refusal([&] { LogWriter(disk, 18); }), HasSubstr("log of device 17, not 18"));
+}
+
+TEST_F(Damage, LaterFormatIsRefusedAndKept) {
+  const Bytes later = encode_frame(Tag::kHeader, Bytes{3, 0, 0, 0, kDevice, 0, 0, 0});
+  os::write_file(folder_ / segment_name(2), later);
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  EXPECT_THAT(refusal([&] { LogWriter(disk, kDevice); }), HasSubstr("format 3"));
+  EXPECT_THAT(refusal([&] { read_log(disk); }), HasSubstr("format 3"));
+  EXPECT_EQ(disk.read(segment_name(2)), later);
+}
+
+TEST_F(Damage, SecondWriterIsRefusedUntilTheFirstEnds) {
+  const auto open = [&] { FolderDisk(folder_ / ".", FolderDisk::Access::kWrite); };
+  {
+    const FolderDisk first(folder_.path(), FolderDisk::Access::kWrite);
+    EXPECT_THAT(refusal(open), HasSubstr("another canopyd is using"));
+    EXPECT_EQ(read_log(folder_.path()).grids.size(), 3);
+  }
+  EXPECT_NO_THROW(open());
+}
+
+// These files were written from docs/log-format.md by another program. They must never change.
+TEST(FormatOne, OpensWholeAndTakesNewGrids) {
+  const testing::Scratch folder;
+  std::filesystem::copy(CANOPY_SOURCE_DIR "/tests/receiver/store/format-1", folder.path());
+  const testing::Outcome log = testing::run_canopy({"log", folder.path()});
+  EXPECT_EQ(log.status, 0);
+  EXPECT_EQ(log.out, testing::read_text(folder / "expected.jsonl"));
+  EXPECT_THAT(log.err, HasSubstr("damaged bytes"));
+
+  FolderDisk disk(folder.path(), FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  EXPECT_TRUE(writer.held_at_open(1393315227));
+  EXPECT_FALSE(writer.held_at_open(1393315220));
+  ASSERT_TRUE(commit(writer, 1393315230));
+  EXPECT_EQ(read_log(disk).grids.size(), 5);
+}
+
+TEST(LogCommand, NamesAMissingFolder) {
+  const testing::Scratch scratch;
+  const testing::Outcome log = testing::run_canopy({"log", scratch / "absent"});
+  EXPECT_EQ(log.status, 2);
+  EXPECT_THAT(log.out, IsEmpty());
+  EXPECT_THAT(log.err, HasSubstr("absent: No such file"));
+}
+
+}  // namespace
+}  // namespace canopy::store

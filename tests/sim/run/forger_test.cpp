@@ -1,0 +1,116 @@
+// A forger's datagrams are authentic, as long as the true ones, and tell the lie that the event asks for.
+#include "run/forger.h"
+
+#include <gtest/gtest.h>
+
+#include "correlation/grid.h"
+#include "correlation/sky.h"
+#include "relative_nav/measurements/report.h"
+#include "run/keys.h"
+#include "world/envelope.h"
+
+namespace canopy::run {
+namespace {
+
+using world::Forgery;
+
+constexpr double kNowS = 20.8;
+
+world::Scenario with_forgers(double share, Forgery grids, Forgery reports) {
+  world::Scenario scenario;
+  scenario.venues.emplace_back().name = "hall";
+  scenario.venues[0].churn_per_min = 0;
+  world::Event& event = scenario.events.emplace_back();
+  event.kind = world::EventKind::kForge;
+  event.at_s = 10;
+  event.for_s = 20;
+  event.share = share;
+  event.grids = grids;
+  event.reports = reports;
+  event.offset_m = 60;
+  event.time_s = 1e-3;
+  event.db = 10;
+  event.two_faced = true;
+  return scenario;
+}
+
+class Forging {
+ public:
+  Forging(Forgery grids, Forgery reports) : world(with_forgers(0.1, grids, reports)) {
+    grid.reference =
+        device::rounded({world.first_epoch() + 20, 5 * kNsPerSecond, 0, world.device(id).ecef(kNowS)});
+    grid.looks = 40;
+    for (const device::Satellite& satellite : sky()) {
+      const device::Taps taps = device::gps_shape().slice_of(0);
+      grid.slices.push_back({.id = satellite.id, .taps = taps, .turn = 0.5F, .level = 1, .looks = 40});
+    }
+    const relative_nav::Report report{5 * kNsPerSecond, Vec2::Zero(), 20, {{1, 5 * kNsPerSecond, 7000, 100}}};
+    honest = {link::SharedGrid{grid.reference.epoch, 'a', encode_grid(grid)}, pack(report), {}};
+  }
+
+  device::Sky sky() const { return device::sky_at(world.flown_navigation(), grid.reference); }
+  link::Message heard_by(DeviceId to, double time_s = kNowS) {
+    link::Envelope envelope;
+    envelope.from = id;
+    envelope.second = static_cast<std::uint32_t>(grid.reference.epoch);
+    const Bytes datagram = link::Sealer(id, link::shared_keyring(network_key(world), id))
+                               .seal(to, envelope, encode_message(honest, envelope.second));
+    const Bytes forged = forger.alter(to, datagram, time_s);
+    EXPECT_EQ(forged.size(), datagram.size());
+    return link::open_datagram(network_key(world), to, forged).value_or(link::Received{}).message;
+  }
+  static Bytes payload(const link::Message& message) {
+    return message.grid.value_or(link::SharedGrid{}).payload;
+  }
+  device::Grid grid_heard_by(DeviceId to) {
+    return device::decode_grid(payload(heard_by(to)), grid.reference.epoch).value_or(device::Grid{});
+  }
+
+  world::World world;
+  DeviceId id = world.population().drawn[0].front();
+  Forger forger{world, id};
+  device::Grid grid;
+  link::Message honest;
+};
+
+TEST(Forger, EveryKindChangesWhatIsSentOnlyWhileItsEventLasts) {
+  for (const Forgery kind :
+       {Forgery::kShifted, Forgery::kScattered, Forgery::kLate, Forgery::kNoise, Forgery::kGarbage}) {
+    Forging forging(kind, kind);
+    const link::Message heard = forging.heard_by(100);
+    ASSERT_TRUE(heard.grid);
+    EXPECT_NE(Forging::payload(heard), Forging::payload(forging.honest));
+    EXPECT_NE(heard.report, forging.honest.report);
+    EXPECT_EQ(Forging::payload(forging.heard_by(100, 31)), Forging::payload(forging.honest));
+  }
+}
+
+TEST(Forger, ShiftedPeaksAgreeOnOnePlaceAndAreLouder) {
+  Forging forging(Forgery::kShifted, Forgery::kHonest);
+  const device::Grid grid = forging.grid_heard_by(100);
+  const device::Sky sky = forging.sky();
+  ASSERT_EQ(grid.slices.size(), sky.size());
+  for (std::size_t k = 0; k < sky.size(); ++k) {
+    const double expected_m = 60 * sky[k].direction.dot(forging.world.event_direction(0));
+    EXPECT_NEAR(device::gps_shape().find_peak_m(grid.slices[k].taps, 200), expected_m, 10);
+    EXPECT_NEAR(grid.slices[k].level, 10, 1.5);
+  }
+}
+
+TEST(Forger, ATwoFacedOneMovesItsReferenceBothWays) {
+  Forging forging(Forgery::kMoved, Forgery::kHonest);
+  const Vec3 offset = 60 * forging.world.event_direction(0);
+  EXPECT_LT((forging.grid.reference.offset_to(forging.grid_heard_by(100).reference) - offset).norm(), 2);
+  EXPECT_LT((forging.grid.reference.offset_to(forging.grid_heard_by(101).reference) + offset).norm(), 2);
+}
+
+TEST(Forger, ForgersCountInTheEnvelopesFifth) {
+  for (const double share : {0.15, 0.3}) {
+    const world::World world(with_forgers(share, Forgery::kShifted, Forgery::kHonest));
+    EXPECT_TRUE(world::covered(world, 1, 5));
+    EXPECT_EQ(world::covered(world, 1, 20), share < 0.2);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::run
