@@ -40,12 +40,10 @@ LOST_DBHZ = 33  # the world drops each satellite about once a minute
 # values of the loops, that sample again, and the PRN.
 DUMP_LINE = struct.Struct("<7fQ12fdI")
 
-# A perfect oscillator, so that a sample's count tells its true time.
 GALILEO_SCENARIO = """
 systems = ["G", "E", "C"]
 [clock]
-offset_ppm = [0, 0]
-ramp_ppb_s = [0, 0]
+offset_ppm = [-0.2, 0.2]
 [[venue]]
 devices = 1
 cn0_dbhz = [45, 45]
@@ -189,17 +187,20 @@ def tracking_errors(folder: Path) -> dict[str, list[tuple[float, float]]]:
     meta = json.loads((folder / "sky.sigmf-meta").read_text())["global"]
     periods = tracked_periods(folder)
     errors: dict[str, list[tuple[float, float]]] = {}
-    for truth in map(json.loads, (folder / "sky.truth.jsonl").read_text().splitlines()):
-        end_s = truth["epoch"] + 1 - meta["canopy:true_start_epoch"] - meta["canopy:true_start_fraction_s"]
+    truths = [json.loads(line) for line in (folder / "sky.truth.jsonl").read_text().splitlines()]
+    ends_s = meta["canopy:epoch_ends_s"]
+    for truth, start_s, end_s in zip(truths[1:], ends_s, ends_s[1:]):
+        oscillator_hz = (end_s - start_s - 1) * CARRIER_HZ
         for satellite in (each for each in truth["satellites"] if each["id"].startswith("E")):
             found = errors.setdefault(satellite["id"], [])
             tracked = periods.get(satellite["id"], [])
-            second = tracked[bisect.bisect(tracked, (end_s - 1, 0)):bisect.bisect(tracked, (end_s, 0))]
+            second = tracked[bisect.bisect(tracked, (start_s, 0)):bisect.bisect(tracked, (end_s, 0))]
             if len(second) < 249:
                 continue
             chips = (end_s - second[-1][0]) * CHIP_RATE_HZ * (1 + second[-1][1] / CARRIER_HZ)
             error_m = CHIP_M * math.remainder(satellite["code_phase_chips"] - chips, GALILEO_CHIPS)
-            found.append((error_m, statistics.mean(hz for _, hz in second) - satellite["doppler_hz"]))
+            error_hz = statistics.mean(hz for _, hz in second) + oscillator_hz - satellite["doppler_hz"]
+            found.append((error_m - meta["canopy:signal_delays_m"]["E"], error_hz))
     return errors
 
 

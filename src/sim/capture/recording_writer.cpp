@@ -80,10 +80,31 @@ void require_room(const fs::path& stem, double bytes) {
   }
 }
 
+// The seconds of the run that have a truth line.
+std::vector<std::int64_t> truth_seconds(world::Interval span_s) {
+  std::vector<std::int64_t> seconds;
+  for (auto second = static_cast<std::int64_t>(span_s.low); static_cast<double>(second) < span_s.high;
+       ++second)
+    seconds.push_back(second);
+  return seconds;
+}
+
 // The time and the place are the device's assistance, so they are as rough as a real recording's.
-std::string metadata(const world::World& world, DeviceId id, double start_s) {
+std::string metadata(const world::World& world, DeviceId id, std::int64_t first_frame,
+                     world::Interval span_s) {
   using Json = nlohmann::ordered_json;
-  const hal::Assistance assistance = world::read_assistance(world, world.device(id), start_s);
+  const world::Device& device = world.device(id);
+  const double start_s = device.oscillator().true_s(first_frame * kNsPerMs);
+  std::vector<double> epoch_ends_s;
+  for (const std::int64_t second : truth_seconds(span_s)) {
+    const auto end_s = static_cast<double>(second + 1);
+    epoch_ends_s.push_back(end_s - start_s + device.oscillator().bias_s(end_s) -
+                           device.oscillator().bias_s(start_s));
+  }
+  Json delays_m;
+  for (const gnss::System system : gnss::kSystems)
+    delays_m[std::string(1, gnss::signal_of(system).letter)] = device.signal_delay_m(system);
+  const hal::Assistance assistance = world::read_assistance(world, device, start_s);
   const gnss::Geodetic& place = assistance.position;
   const Json global{
       {"core:version", "1.0.0"},
@@ -96,7 +117,9 @@ std::string metadata(const world::World& world, DeviceId id, double start_s) {
        {{"type", "Point"}, {"coordinates", {place.lon_deg, place.lat_deg, place.height_m}}}},
       {"core:extensions", Json::array({{{"name", "canopy"}, {"version", "1.0.0"}, {"optional", true}}})},
       {"canopy:true_start_epoch", world.gps_time(start_s).seconds},
-      {"canopy:true_start_fraction_s", world.gps_time(start_s).fraction}};
+      {"canopy:true_start_fraction_s", world.gps_time(start_s).fraction},
+      {"canopy:epoch_ends_s", epoch_ends_s},
+      {"canopy:signal_delays_m", delays_m}};
   const Json capture{{"core:sample_start", 0},
                      {"core:frequency", gnss::kCarrierHz},
                      {"core:datetime", gnss::utc_text(assistance.time)}};
@@ -122,7 +145,6 @@ void write_samples(generator::IqGenerator& generator, std::int64_t first, std::i
 
 double write_recording(const world::World& world, const RecordingRequest& request) {
   const world::Interval span_s = span_of(world, request);
-  const world::Oscillator& oscillator = world.device(request.device).oscillator();
   const std::int64_t first_frame = first_frame_of(world.device(request.device), span_s.low);
   const std::int64_t frames = std::llround((span_s.high - span_s.low) * 1000);
   // Other programs may do more with a recording than correlate it, so every signal is on every sample.
@@ -136,10 +158,9 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   NewFile truth(request.stem, ".truth.jsonl");
   NewFile sensors(request.stem, ".sensors.jsonl");
   write_sensors(world, request.device, span_s, [&](const std::string& line) { sensors.write(line); });
-  meta.write(metadata(world, request.device, oscillator.true_s(first_frame * kNsPerMs)));
+  meta.write(metadata(world, request.device, first_frame, span_s));
   navigation.write(to_rinex(*world.broadcast_navigation()));
-  for (auto second = static_cast<std::int64_t>(span_s.low); static_cast<double>(second) < span_s.high;
-       ++second) {
+  for (const std::int64_t second : truth_seconds(span_s)) {
     truth.write(check::format_truth(run::truth_line(world, {}, request.device, second, 0)));
   }
   std::optional<NewFile> codes;
