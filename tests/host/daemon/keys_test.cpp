@@ -1,0 +1,171 @@
+// The operator's commands, and daemons that follow its files.
+#include <sys/stat.h>
+
+#include <csignal>
+#include <deque>
+
+#include "daemon/key_folder.h"
+#include "daemon/key_watcher.h"
+#include "daemon/support.h"
+#include "gnss/time.h"
+#include "standalone/assistant.h"
+#include "support/refusal.h"
+
+namespace canopy::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using testing::refusal;
+
+class Keys : public Daemons {
+ protected:
+  testing::Outcome keys(const char* command, const Words& more = {}) const {
+    return testing::run_canopy(Words{"keys", command, folder_} + more);
+  }
+  fs::path key_of(int id) const { return folder_ / "devices" / (std::to_string(id) + ".key"); }
+  KeyWatcher watcher(int id) {
+    return {static_cast<DeviceId>(id), key_of(id), members_,
+            [this](const std::string& text) { noted_ = text; }};
+  }
+  // What it notes of the files as they are now.
+  std::string next_note(KeyWatcher& watcher) {
+    noted_.clear();
+    eventually([&] {
+      watcher.poll(now_ns_ += 3 * kNsPerSecond);
+      return !noted_.empty();
+    });
+    return noted_;
+  }
+
+  const fs::path folder_ = dir_ / "operator";
+  const fs::path members_ = folder_ / "members";
+  std::string noted_;
+  std::int64_t now_ns_ = 0;
+};
+
+TEST_F(Keys, OneCommandCertifiesFortyThousand) {
+  EXPECT_THAT(keys("certify", {"1-40000"}).out, HasSubstr("40000 members"));
+  const link::Keyring first = watcher(1).keyring();
+  const link::Keyring last = watcher(40000).keyring();
+  EXPECT_EQ(first.at(0).public_key_of(40000), last.at(0).identity.public_key());
+  EXPECT_NE(first.at(0).identity.public_key(), last.at(0).identity.public_key());
+  EXPECT_FALSE(first.at(0).public_key_of(40001));
+  for (const fs::path& secret : {key_of(77), folder_ / "operator.key"}) {
+    EXPECT_EQ(fs::status(secret).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  }
+}
+
+TEST_F(Keys, BadRequestsAreRefusedAndChangeNothing) {
+  EXPECT_THAT(keys("revoke", {"1"}).err, HasSubstr("cannot open"));
+  ASSERT_EQ(keys("certify", {"1-3,010"}).status, 0);
+  EXPECT_TRUE(fs::exists(key_of(10)));
+  ASSERT_EQ(keys("revoke", {"2"}).status, 0);
+  const std::string before = testing::read_text(members_);
+  const std::tuple<const char*, Words, const char*> cases[] = {
+      {"certify", {"0"}, "is not an id"},          {"certify", {"5-4"}, "is not an id"},
+      {"certify", {"4294967296"}, "is not an id"}, {"certify", {"1-4294967295"}, "at most 1000000"},
+      {"certify", {"1-5"}, "device 2 is revoked"}, {"revoke", {"1", "4"}, "device 4 was never certified"},
+      {"roll", {"--at", "soon"}, "soon"},          {"roll", {"--at", "2200-01-01T00:00:00Z"}, "2116"}};
+  for (const auto& [command, words, cause] : cases) {
+    const testing::Outcome outcome = keys(command, words);
+    EXPECT_EQ(outcome.status, 2) << cause;
+    EXPECT_THAT(outcome.err, HasSubstr(cause));
+  }
+  EXPECT_EQ(testing::read_text(members_), before);
+  fs::remove(members_);
+  EXPECT_THAT(keys("certify", {"4"}).err, HasSubstr("is missing"));
+}
+
+TEST_F(Keys, ADaemonNamesWhatIsWrongWithItsFiles) {
+  keys("certify", {"1-2"});
+  const auto open = [](DeviceId id, const fs::path& key, const fs::path& members) {
+    return refusal([&] { KeyWatcher(id, key, members, [](const std::string&) {}); });
+  };
+  EXPECT_THAT(open(2, key_of(1), members_), HasSubstr("is the key of device 1, but --id is 2"));
+  EXPECT_THAT(open(1, key_of(1), {}), HasSubstr("needs the operator's member list"));
+  EXPECT_THAT(open(1, key_of(1), key_of(2)), HasSubstr("not a whole member list"));
+  const std::string text = testing::read_text(key_of(1));
+  EXPECT_THAT(open(1, dir_.write("cut.key", text.substr(0, 120)), members_),
+              HasSubstr("not a whole device key"));
+  EXPECT_EQ(open(1, dir_.write("edited.key", "\xEF\xBB\xBF" + text + "\r\n"), members_), "(accepted)");
+  testing::run_canopy({"keys", "certify", dir_ / "other", "1"});
+  EXPECT_THAT(open(1, key_of(1), dir_ / "other/members"), HasSubstr("not from the operator"));
+}
+
+TEST_F(Keys, ARunningDaemonTakesANewListButNeitherAnOldNorAHalfCopiedOne) {
+  keys("certify", {"1-3"});
+  const std::string old_list = testing::read_text(members_);
+  KeyWatcher staying = watcher(1);
+  keys("revoke", {"3"});
+  EXPECT_THAT(next_note(staying), HasSubstr("revision 2"));
+  dir_.write(members_, old_list.substr(0, 200));
+  EXPECT_THAT(next_note(staying), HasSubstr("not a whole member list"));
+  dir_.write(members_, old_list);
+  EXPECT_THAT(next_note(staying), HasSubstr("older than revision 2"));
+  EXPECT_TRUE(staying.keyring().at(0).public_key_of(2));
+  EXPECT_FALSE(staying.keyring().at(0).public_key_of(3));
+}
+
+TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
+  fs::create_directory(folder_);
+  ASSERT_EQ(testing::run_canopy({"keygen", folder_ / "operator.key"}).status, 0);
+  const link::NetworkKey shared = read_operator_keys(folder_ / "operator.key").at(0);
+  keys("certify", {"1-2"});
+  KeyWatcher device = watcher(1);
+  EXPECT_EQ(device.keyring().at(0).identity.public_key(),
+            link::shared_keyring(shared, 2).at(0).public_key_of(1));
+
+  ASSERT_EQ(keys("roll", {"--operator-key"}).status, 0);
+  EXPECT_THAT(next_note(device), HasSubstr("revision 2"));
+  ASSERT_EQ(device.keyring().size(), 2);
+  EXPECT_EQ(device.keyring()[0].group_key, link::group_key(shared, 0));
+  EXPECT_NE(device.keyring()[1].group_key, link::group_key(shared, 1));
+
+  // A roll that has not started is replaced, and the keys in force stay.
+  ASSERT_EQ(keys("roll").status, 0);
+  EXPECT_THAT(keys("show").out,
+              ::testing::AllOf(HasSubstr("generation 0\n"), HasSubstr("generation 2 from")));
+  const std::uint32_t much_later = device.keyring()[1].from_second + 3 * 86400;
+  KeyFolder(folder_, KeyFolder::Open::kExisting, much_later).revoke(std::array{DeviceId{2}});
+  EXPECT_FALSE(read_member_list(members_).is_issued_by(link::issuer_of(shared).public_key()));
+}
+
+TEST_F(Keys, RunningDaemonsLoseNoFixToARevocationOrARoll) {
+  generate(4, 40, 35);
+  keys("certify", {"1-4"});
+  Words shared{"--start-at", std::to_string(standalone::wall_clock_unix_s() + 1), "--members", members_,
+               "--peers"};
+  for (int id = 1; id <= 4; ++id) shared.push_back(fmt::format("{}={}", id, own_address(4700 + id)));
+  std::deque<Running> daemons;
+  for (int id = 1; id <= 4; ++id) {
+    fs::copy_file(key_of(id), file(id, ".key"));
+    daemons.emplace_back(playing(id) +
+                         Words{"--key", file(id, ".key"), "--sensors", file(id, ".sensors.jsonl")} + shared);
+    watch(id);
+  }
+  const auto with = [](int peers) {
+    return [peers](const hal::Output& output) { return output.fix.peers == peers; };
+  };
+  for (int id = 1; id <= 3; ++id) ASSERT_TRUE(await(id, 1, with(3))) << id;
+  const Epoch from = outputs_[3].back().epoch;
+
+  keys("revoke", {"4"});
+  const Epoch roll = from + 7;
+  ASSERT_EQ(keys("roll", {"--at", gnss::utc_text({roll, 0})}).status, 0);
+  for (int id = 1; id <= 3; ++id) {
+    ASSERT_TRUE(await(id, 1, [&](const hal::Output& output) { return output.epoch > roll + 2; }));
+    for (const hal::Output& output : outputs_[id]) {
+      if (output.epoch > from) {
+        EXPECT_TRUE(is_fix(output) && output.fix.peers >= 2)
+            << id << " " << output.epoch - from << output.reason;
+      }
+    }
+    EXPECT_EQ(outputs_[id].back().fix.peers, 2);
+  }
+  EXPECT_TRUE(daemons[3].prints("device 4 is revoked"));
+  EXPECT_THAT(status(4).dump(), HasSubstr("not_certified"));
+}
+
+}  // namespace
+}  // namespace canopy::daemon
