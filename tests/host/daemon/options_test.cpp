@@ -152,10 +152,12 @@ TEST(Keygen, MakesAPrivateKeyAndNeverReplacesOne) {
   ASSERT_EQ(testing::run_canopy({"keygen", dir / "a"}).status, 0);
   ASSERT_EQ(testing::run_canopy({"keygen", dir / "b"}).status, 0);
   const link::NetworkKey key = std::get<link::NetworkKey>(read_key_file(dir / "a"));
-  EXPECT_NE(key, read_key_file(dir / "b"));
+  EXPECT_NE(key, std::get<link::NetworkKey>(read_key_file(dir / "b")));
   EXPECT_EQ(std::filesystem::status(dir / "a").permissions(), perms::owner_read | perms::owner_write);
   EXPECT_EQ(testing::run_canopy({"keygen", dir / "a"}).status, 2);
-  EXPECT_EQ(read_key_file(dir.write("edited", "\xEF\xBB\xBF" + testing::read_text(dir / "a") + "\r\n")), key);
+  EXPECT_EQ(std::get<link::NetworkKey>(
+                read_key_file(dir.write("edited", "\xEF\xBB\xBF" + testing::read_text(dir / "a") + "\r\n"))),
+            key);
 }
 
 }  // namespace
