@@ -82,8 +82,6 @@ void drive(ByteView input) {
       link.set_neighbours(neighbours);
     } else if (action % 8 == 1) {
       link.publish({grid, Bytes(action), {}}, now);
-    } else if (action % 8 == 2) {
-      link.publish_to_some(grid, 2, now);
     } else if (action % 32 == 3) {
       port.offered = {(action & 32) != 0, (action & 64) != 0, action >= 128 ? 6.0 : 0.0};
     } else {

@@ -20,12 +20,13 @@ constexpr double kRangingShare = 0.12;
 
 }  // namespace
 
-void Budget::set(double kbit_s, int most_rangings) {
+void Budget::set(double kbit_s) {
   const double bytes_s = kbit_s > 0 ? std::min(kbit_s, kMaxKbitS) * 125 : 0;
   const double scale = bytes_s / kReferenceBytesS;
   // A device answers about as many exchanges as it asks for.
   constexpr double kRangingCost = 2.0 * hal::kRangingBytes;
-  rangings_ = std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, most_rangings);
+  rangings_ =
+      std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, hal::kRangingsPerSecond);
   probes_per_second_ = kProbesPerSecond * std::min(scale, 1.0);
   const double usable = bytes_s - kMarginBytesS * std::sqrt(scale) - rangings_ * kRangingCost;
   has_shrunk_ |= bytes_s < bytes_s_;

@@ -10,7 +10,7 @@ inline constexpr int kWindowSeconds = 5;
 
 class Budget {
  public:
-  void set(double kbit_s, int most_rangings);
+  void set(double kbit_s);
 
   // Bytes a second for messages, both directions together.
   int capacity() const { return capacity_; }

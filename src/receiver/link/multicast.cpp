@@ -161,14 +161,6 @@ void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
   send_within_rate({}, now);
 }
 
-void Multicast::publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now) {
-  offered_.offer_in_turns(now.local, end_.wire_bytes(Cast::kMulticast, body.size()), turns);
-  demand_ = std::max(offered_.bytes_s(now.local), kLeastDemand);
-  // Only under a rate that covers the messages of publish() too.
-  const bool covered = end_.offer.multicast && demand_ <= notified_demand(now.local) + kGrowthBytes;
-  if (covered && (epoch + end_.self) % kWindowSeconds < turns) send_within_rate(body, now);
-}
-
 int Multicast::notified_demand(LocalNs now) const {
   // The lowest of what has been stated lately, and of what stood before that.
   int lowest = kMaxRateBytes;

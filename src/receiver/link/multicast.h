@@ -23,7 +23,6 @@ class Multicast {
 
   // Sends the first of `bodies` that the stated rate covers.
   void publish(std::span<const Bytes> bodies, const LinkTime& now);
-  void publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now);
   // It states no rate, and the first offers no ranging either.
   void send_beacon(bool first, const LinkTime& now) {
     send(hal::kDiscoveryGroup, {.ranging = first ? 0 : 1}, {}, now);

@@ -242,7 +242,7 @@ std::optional<std::vector<DeviceId>> PeerLink::take_neighbours() {
   return std::exchange(state_->neighbours_are_new, false) ? std::optional(state_->neighbours) : std::nullopt;
 }
 
-void PeerLink::set_budget(double kbit_s, int most_rangings) { state_->end.budget.set(kbit_s, most_rangings); }
+void PeerLink::set_budget(double kbit_s) { state_->end.budget.set(kbit_s); }
 
 std::vector<Received> PeerLink::poll(const LinkTime& now) {
   State& state = *state_;
@@ -286,16 +286,6 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   state.unicast.offer(bodies.front().size(), now.local);
   state.plan(now);
   state.unicast.publish(bodies, message.grid.has_value(), now);
-  state.end.network.flush();
-}
-
-void PeerLink::publish_to_some(const SharedGrid& grid, int turns, const LinkTime& now) {
-  State& state = *state_;
-  const Bytes body = encode_message({grid, {}, {}}, stamp(now));
-  state.multicast.publish_in_turns(body, grid.epoch, turns, now);
-  state.unicast.offer_in_turns(body.size(), turns, now.local);
-  state.plan(now);
-  state.unicast.publish_in_turns(body, grid.epoch, turns, now);
   state.end.network.flush();
 }
 

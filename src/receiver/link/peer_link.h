@@ -40,7 +40,7 @@ class PeerLink {
   // If either has changed since the last call: those of set_neighbours(), and those found by their beacons.
   std::optional<std::vector<DeviceId>> take_neighbours();
   // For bytes sent plus bytes received, with headers and ranging.
-  void set_budget(double kbit_s, int most_rangings = hal::kRangingsPerSecond);
+  void set_budget(double kbit_s);
 
   // Call at every step. Returns the authentic, fresh messages that have not been seen before, and sends any
   // upkeep of its own, such as a newcomer's first greeting.
@@ -48,10 +48,6 @@ class PeerLink {
 
   // Sends to every chosen peer. Called once a second, or twice if a grid goes out in two parts.
   void publish(const Message& message, const LinkTime& now);
-
-  // Sends a further grid to each chosen peer in `turns` epochs of every five. A peer gets it only under a
-  // grant that covers the messages of publish() too.
-  void publish_to_some(const SharedGrid& grid, int turns, const LinkTime& now);
 
   // The neighbours that this device exchanges with: at most kMaxPeers, sorted by id. Ranging goes to these.
   std::span<const DeviceId> peers() const;

@@ -21,11 +21,6 @@ constexpr int kMaxExtraGrant = 160;
 // about this much earlier for late grids.
 constexpr double kMostAirS = 0.35;
 
-// So many epochs of every five. Up to two are never those in which the peer has its turns.
-bool has_turn(DeviceId self, DeviceId peer, Epoch epoch, int turns) {
-  return (epoch + self + peer + (self < peer ? 0 : turns)) % kWindowSeconds < turns;
-}
-
 }  // namespace
 
 void Unicast::take_terms(Contact& contact, const Envelope& envelope, double overdue_s, const LinkTime& now) {
@@ -93,15 +88,6 @@ bool Unicast::plan(LocalNs now) {
 
 void Unicast::offer(std::size_t body_bytes, LocalNs now) {
   offered_.offer(now, end_.wire_bytes(Cast::kUnicast, body_bytes));
-  update_demand(now);
-}
-
-void Unicast::offer_in_turns(std::size_t body_bytes, int turns, LocalNs now) {
-  offered_.offer_in_turns(now, end_.wire_bytes(Cast::kUnicast, body_bytes), turns);
-  update_demand(now);
-}
-
-void Unicast::update_demand(LocalNs now) {
   const int demand = std::max(offered_.bytes_s(now), kTypicalDemand);
   if (demand != demand_) plan_is_old_ = true;
   demand_ = demand;
@@ -224,16 +210,6 @@ void Unicast::publish(std::span<const Bytes> bodies, bool has_grid, const LinkTi
   for (Contact* contact : end_.roster.chosen()) {
     for (const Bytes& body : bodies) {
       if (send_granted(*contact, body, now, window_ns)) break;
-    }
-  }
-}
-
-void Unicast::publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now) {
-  if (is_paying_for_greetings(now.local)) return;
-  room_ = end_.budget.room(now.local, kWindowNs);
-  for (Contact* contact : end_.roster.chosen()) {
-    if (contact->terms.grant >= demand_ && has_turn(end_.self, contact->id, epoch, turns)) {
-      send_granted(*contact, body, now, kWindowNs);
     }
   }
 }

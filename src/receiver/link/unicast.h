@@ -29,12 +29,10 @@ class Unicast {
   // Answers, renewals and probes.
   void greet(const LinkTime& now);
 
-  // Both are followed by plan(), and then by the matching send.
+  // Followed by plan(), and then by publish().
   void offer(std::size_t body_bytes, LocalNs now);
-  void offer_in_turns(std::size_t body_bytes, int turns, LocalNs now);
   // Each peer gets the first of `bodies` that its grant covers.
   void publish(std::span<const Bytes> bodies, bool has_grid, const LinkTime& now);
-  void publish_in_turns(ByteView body, Epoch epoch, int turns, const LinkTime& now);
 
   // The bytes a second that its links take, both ways.
   int load() const { return sending() + granted_total_; }
@@ -43,7 +41,6 @@ class Unicast {
   int sending() const { return static_cast<int>(end_.roster.chosen().size()) * demand_; }
   std::size_t most_peers() const;
   void probe_afresh(LocalNs now);
-  void update_demand(LocalNs now);
   bool is_paying_for_greetings(LocalNs now) const;
   int grant_for(Contact& contact, LocalNs now) const;
   bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);

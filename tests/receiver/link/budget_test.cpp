@@ -178,36 +178,6 @@ TEST_F(LinkBudget, MessagesGrowAndVary) {
   EXPECT_GE(median(), 32);
 }
 
-TEST_F(LinkBudget, RationedGridsGoOneWayInTwoEpochsOfFiveAndCostNoMainGrid) {
-  cluster.loss = 0;
-  const std::vector<Node*> nodes = cluster.add(45);
-  cluster.run(4.2);
-  cluster.rationed_bytes = 90;
-  for (int second = 0; second < 10; ++second) {
-    cluster.run(1);
-    EXPECT_EQ(fewest(), 44) << second;
-  }
-  for (Node* peer : std::span(nodes).subspan(1)) {
-    int turns = 0;
-    for (std::int64_t epoch = 9; epoch < 14; ++epoch) {
-      const bool heard = nodes[0]->rationed[epoch].contains(peer->id);
-      EXPECT_FALSE(heard && peer->rationed[epoch].contains(nodes[0]->id));
-      turns += heard ? 1 : 0;
-    }
-    EXPECT_EQ(turns, 2);
-  }
-}
-
-TEST_F(LinkBudget, RationedGridsInAFullClusterCostPeers) {
-  cluster.add(60);
-  cluster.run(6.2);
-  cluster.rationed_bytes = 90;
-  for (int second = 0; second < 12; ++second) {
-    cluster.run(1);
-    EXPECT_GE(median(), 40) << second;
-  }
-}
-
 TEST_F(LinkBudget, SmallAndUnequalBudgets) {
   for (Node* node : cluster.add(60)) node->kbit_s = std::array{30, 100, 300}[node->id % 3];
   cluster.run(40.2);

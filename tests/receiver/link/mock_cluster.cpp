@@ -9,7 +9,6 @@ namespace {
 constexpr double kRangeM = 300;
 constexpr int kListPeriodTicks = 20;
 constexpr int kPublishTick = 8;
-constexpr int kRationedTick = 5;
 constexpr int kSecondPartTick = 4;
 
 }  // namespace
@@ -113,7 +112,6 @@ void MockCluster::step(Node& node) {
                      gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), 0.02};
   for (const Received& received : node.link->poll(now)) {
     const std::optional<SharedGrid>& grid = received.message.grid;
-    if (grid && grid->part == 'p') node.rationed[grid->epoch - kStartSecond].insert(received.from);
     if (!grid || grid->part != 'a') continue;
     if (!node.grids[grid->epoch - kStartSecond].insert(received.from).second) ++node.repeated_grids;
   }
@@ -125,8 +123,6 @@ void MockCluster::step(Node& node) {
     node.link->publish({SharedGrid{epoch, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
   } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
     node.link->publish({SharedGrid{epoch, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
-  } else if (tick_ % kTicksPerSecond == kRationedTick && rationed_bytes > 0) {
-    node.link->publish_to_some({epoch, 'p', Bytes(rationed_bytes)}, 2, now);
   }
 }
 

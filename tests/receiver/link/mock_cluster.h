@@ -41,7 +41,6 @@ class MockCluster {
     Bytes current;
     std::map<std::int64_t, int> load_bytes;            // by second
     std::map<std::int64_t, std::set<DeviceId>> grids;  // their senders, by second
-    std::map<std::int64_t, std::set<DeviceId>> rationed;
     int repeated_grids = 0;
 
     void send(DeviceId to, ByteView datagram) override { cluster->carry(*this, to, datagram); }
@@ -80,7 +79,6 @@ class MockCluster {
   int grid_bytes = 125;
   int report_spread = 0;  // reports are 95 bytes, give or take this
   int second_part_bytes = 0;
-  int rationed_bytes = 0;
 
  private:
   static constexpr int kTicksPerSecond = 10;

@@ -89,20 +89,6 @@ TEST_F(ThinMulticast, MessagesThatGrowAllAtOnceUnderHeavyLossCostNoGridAndHoldTh
   }
 }
 
-TEST_F(ThinMulticast, RationedGridsGoOutInTwoEpochsOfFive) {
-  cluster.loss = 0;
-  const std::vector<Node*> nodes = cluster.add(18);
-  cluster.run(2.2);
-  cluster.rationed_bytes = 90;
-  for (int second = 0; second < 10; ++second) {
-    cluster.run(1);
-    EXPECT_EQ(fewest(), 17) << second;
-  }
-  std::size_t heard = 0;
-  for (std::int64_t epoch = 6; epoch < 11; ++epoch) heard += nodes[0]->rationed[epoch].size();
-  EXPECT_EQ(heard, 2 * 17);
-}
-
 TEST_F(ThinMulticast, UnequalBudgetsAndLongerHeaders) {
   cluster.offer.header_bytes = hal::kIpv6UdpHeaderBytes;
   for (Node* node : cluster.add(45)) node->kbit_s = std::array{30, 100, 300}[node->id % 3];
