@@ -35,14 +35,46 @@ void for_each_line(const std::filesystem::path& file, std::string_view blank,
   }
 }
 
-// The cells are names and numbers, so no quote hides a comma.
-std::vector<std::string> cells_of(const std::string& line) {
+// No cell that is read holds the separator, so quotes need only be taken off.
+std::vector<std::string> cells_of(const std::string& line, char separator) {
   std::vector<std::string> cells;
-  std::istringstream text(line);
-  for (std::string cell; std::getline(text, cell, ',');) cells.emplace_back(trimmed(cell, " \t\r\""));
-  while (!cells.empty() && cells.back().empty()) cells.pop_back();
+  std::istringstream text(line + separator);
+  for (std::string cell; std::getline(text, cell, separator);) cells.emplace_back(trimmed(cell, " \t\r\""));
   return cells;
 }
+
+// Spreadsheets separate with commas, semicolons or tabs, by their locale.
+class Columns {
+ public:
+  explicit Columns(std::string header)
+      : separator_(header[std::min(header.find_first_of(",;\t"), header.size())]) {
+    std::ranges::transform(header, header.begin(), [](unsigned char c) { return std::tolower(c); });
+    const std::vector<std::string> names = cells_of(header, separator_);
+    count_ = names.size();
+    for (std::size_t k = 0; k < kNames.size(); ++k) {
+      if (std::ranges::count(names, kNames[k]) != 1)
+        throw InputError("the first line must name the columns `from`, `to` and `distance_m`");
+      places_[k] = std::ranges::find(names, kNames[k]) - names.begin();
+    }
+  }
+
+  // In the order of kNames.
+  std::array<std::string, 3> read(const std::string& row) const {
+    const std::vector<std::string> cells = cells_of(row, separator_);
+    if (cells.size() != count_) {
+      throw InputError(fmt::format("the row has {} cells and the header {}. Write a distance like 1012.5",
+                                   cells.size(), count_));
+    }
+    return {cells[places_[0]], cells[places_[1]], cells[places_[2]]};
+  }
+
+ private:
+  static constexpr std::array kNames = {"from", "to", "distance_m"};
+
+  char separator_;
+  std::size_t count_ = 0;
+  std::array<std::size_t, kNames.size()> places_{};
+};
 
 template <typename T>
 T number_in(const std::string& cell, std::string_view what) {
@@ -77,18 +109,14 @@ bool Distances::includes(DeviceId id) const {
 }
 
 Distances read_distances(const std::filesystem::path& file, std::span<const Receiver> receivers) {
-  const std::vector<std::string> header{"from", "to", "distance_m"};
   Distances distances;
-  bool has_header = false;
-  for_each_line(file, " \t\r,", [&](const std::string& line) {
-    const std::vector<std::string> cells = cells_of(line);
-    if (!std::exchange(has_header, true)) {
-      if (cells != header)
-        throw InputError("the first line must be `from,to,distance_m`, with commas, in UTF-8");
+  std::optional<Columns> columns;
+  for_each_line(file, " \t\r,;", [&](const std::string& line) {
+    if (!columns) {
+      columns.emplace(line);
       return;
     }
-    if (cells.size() != header.size())
-      throw InputError("a row is two ids and a distance with a decimal point, like 1,2,12.5");
+    const std::array<std::string, 3> cells = columns->read(line);
     const DeviceId from = receiver_in(cells[0], receivers);
     const DeviceId to = receiver_in(cells[1], receivers);
     const auto distance_m = number_in<double>(cells[2], "a number of metres, like 12.5");
@@ -99,7 +127,7 @@ Distances read_distances(const std::filesystem::path& file, std::span<const Rece
       throw InputError(fmt::format("receivers {} and {} have another distance on an earlier line", from, to));
     }
   });
-  if (!has_header) throw InputError(file.string() + " is empty");
+  if (distances.empty()) throw InputError(file.string() + " holds no distances");
   return distances;
 }
 

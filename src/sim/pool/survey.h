@@ -5,7 +5,7 @@
 
 namespace canopy::pool {
 
-// CSV with the header `from,to,distance_m`. Every id is one of `receivers`.
+// CSV with the columns `from`, `to` and `distance_m`. Every id is one of `receivers`.
 Distances read_distances(const std::filesystem::path& file, std::span<const Receiver> receivers);
 
 // JSON Lines with `epoch`, `lat_deg`, `lon_deg` and `height_m`, as `canopy generate` writes them.

@@ -30,6 +30,7 @@ class Distances {
   // False if the pair has another already.
   bool add(DeviceId a, DeviceId b, double distance_m);
   std::optional<double> between(DeviceId a, DeviceId b) const;
+  bool empty() const { return metres_.empty(); }
   bool includes(DeviceId id) const;
 
  private:

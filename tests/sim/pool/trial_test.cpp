@@ -80,14 +80,17 @@ TEST_F(TrialFile, FaultsNameTheirLineAndKey) {
 }
 
 TEST_F(TrialFile, DistancesAsASpreadsheetSavesThem) {
-  const Trial trial = read_with_distances(
-      "\xEF\xBB\xBF\"from\",\"to\",\"distance_m\",\r\n,,\r\n2, 1, 12.5,\r\n1,2,12.50\r\n1,1,0");
-  EXPECT_EQ(trial.distances.between(1, 2), 12.5);
+  for (const char* csv :
+       {"\xEF\xBB\xBF\"from\",\"to\",\"distance_m\"\r\n,,\r\n2, 1, 12.5\r\n1,2,12.50\r\n1,1,0",
+        "Distance_m;From;To;note\n12.5;1;2;by tape, twice\n", "from\tto\tdistance_m\t\n1\t2\t12.5\t\n"}) {
+    EXPECT_EQ(read_with_distances(csv).distances.between(1, 2), 12.5) << csv;
+  }
 }
 
 TEST_F(TrialFile, DistancesThatCouldBeMisreadAreRefused) {
   const std::pair<const char*, const char*> cases[] = {
-      {"1,2,12,5", "d.csv:2: a row is two ids and a distance with a decimal point"},
+      {"1,2,12,5", "d.csv:2: the row has 4 cells"},
+      {"", "holds no distances"},
       {"1,2,12.5 ft", "'12.5 ft' is not a number of metres"},
       {"1,2,-3", "-3 m cannot be"},
       {"1,3,12", "no receiver 3"},
@@ -97,7 +100,7 @@ TEST_F(TrialFile, DistancesThatCouldBeMisreadAreRefused) {
                 HasSubstr(fault.second));
   }
   EXPECT_THAT(refusal([&] { read_with_distances("from;to;distance_m\n1;2;12,5"); }),
-              HasSubstr("with commas"));
+              HasSubstr("'12,5' is not a number"));
 }
 
 }  // namespace
