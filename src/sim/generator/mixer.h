@@ -5,7 +5,7 @@
 // over the band, which stand in for a small share of the thermal noise.
 #pragma once
 
-#include "generator/correlator/combs.h"
+#include "generator/combs.h"
 #include "generator/phasor.h"
 #include "generator/sampled_code.h"
 #include "world/random.h"

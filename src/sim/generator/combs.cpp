@@ -1,4 +1,4 @@
-#include "generator/correlator/combs.h"
+#include "generator/combs.h"
 
 #include <algorithm>
 #include <cmath>
