@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "link/member_list.h"
+#include "link/identity/member_list.h"
 
 namespace canopy::link {
 namespace {

@@ -14,7 +14,7 @@ bool same_view(const Reference& a, const Reference& b) { return a.epoch == b.epo
 }  // namespace
 
 Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood)
-    : settings_(settings), neighbourhood_(neighbourhood), finder_(settings.entropy) {}
+    : settings_(settings), neighbourhood_(neighbourhood), finder_(settings.entropy), monitor_(settings.id) {}
 
 void Navigator::add_readings(const hal::Readings& readings) {
   if (readings.navigation) navigation_ = gnss::vetted(*readings.navigation);
@@ -136,6 +136,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
       aim_.reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{});
   monitor_.begin(epoch_, inbox.all_grids(), {aim_.assistance().link_kbit_s, list_is_late},
                  neighbourhood_.own_motion().velocity_m_s + aim_.carried_m_s());
+  monitor_.watch(grids_, neighbourhood_, clock, sky(clock));
   if (own_ && aim_.knows_time()) {
     const Reference& looked = own_->grid.reference;
     monitor_.observe(*own_, window_->tracks(), sky(looked),

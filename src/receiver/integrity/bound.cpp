@@ -1,5 +1,7 @@
 #include "integrity/bound.h"
 
+#include "gnss/signal.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -19,6 +21,8 @@ Separation bound_pool(const Evidence& evidence, const Levels& all, const Suspect
 // The own grid's levels, moved by as much as its signal can be off: what is remembered, or a step too small
 // to have been seen.
 Levels bound_displaced(const Levels& alone, const OwnDoubt& doubt) {
+  // A place that is known to be a chip or more off is of no use, whatever its bound.
+  if (doubt.offset_m > gnss::kChipM) return Levels::unbounded(Threat::kOwnSignal);
   const auto widened = [&](const Level& level) {
     const double unseen_m = level.metres + alone.horizontal.metres / 2;
     return Level{std::max(unseen_m, doubt.offset_m + std::hypot(level.metres, doubt.offset_level_m)),

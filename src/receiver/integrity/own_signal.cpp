@@ -28,6 +28,11 @@ void OwnSignal::move_track(const Vec2& step_m) {
   track_->ecef += enu_at(track_->ecef).topRows<2>().transpose() * step_m;
 }
 
+void OwnSignal::clear_displacement() {
+  displacement_m_.setZero();
+  displacement_level_m_ = 0;
+}
+
 void OwnSignal::advance(double elapsed_s, const Vec2& travel_m) {
   if (!track_) return;
   move_track(travel_m);
@@ -44,9 +49,10 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     const bool vehicle_could = step_m.norm() < noise_m + kEnvelope.ride_m_s * unseen_s_;
     const bool vehicle_seen = std::max(own.speed_m_s, track_->speed_m_s) > kRidingMS;
     if ((displacement_m_ + step_m).norm() <= noise_m) {
-      displacement_m_.setZero();
+      clear_displacement();
     } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
       displacement_m_ += step_m;
+      displacement_level_m_ = std::max(track_->level_m + kReckoningShare * walked_m_, displacement_level_m_);
     }
     comparisons_ = {};
   }
@@ -72,13 +78,15 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
   comparisons_.gap_m += (gap_m - comparisons_.gap_m) * weight / comparisons_.weight;
   if (gap_m.norm() > kStepShare * std::max(own->level_m, by_peers.level_m)) {
     displacement_m_ = gap_m;
+    displacement_level_m_ = by_peers.level_m;
   } else if ((displacement_m_ - gap_m).norm() > by_peers.level_m || by_peers.level_m < own->level_m) {
-    displacement_m_.setZero();
+    clear_displacement();
   }
 }
 
 OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
-  if (!displacement_m_.isZero()) return {true, true, kUnbounded, displacement_m_.norm(), 0};
+  if (!displacement_m_.isZero())
+    return {true, true, kUnbounded, displacement_m_.norm(), displacement_level_m_};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;

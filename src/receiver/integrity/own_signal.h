@@ -46,11 +46,13 @@ class OwnSignal {
 
   Vec2 from_track_m(const Vec3& ecef) const;
   void move_track(const Vec2& step_m);
+  void clear_displacement();
 
   std::optional<Place> track_;  // of the own signal
   double unseen_s_ = 0;         // since anything placed it
   double walked_m_ = 0;         // in that time
   Vec2 displacement_m_ = Vec2::Zero();
+  double displacement_level_m_ = 0;
   Comparisons comparisons_;
 };
 

@@ -10,6 +10,8 @@ namespace {
 // Satellites that lie across the way keep their power: this share of all at the envelope's speed. A slower
 // vehicle keeps more, but goes less far.
 constexpr double kKeptShare = 0.1;
+constexpr double kMostKeptShare = 0.2;
+constexpr double kPresenceSigmas = 3;
 // The deviation of one device's power on one satellite from one epoch to the next, as a share of it.
 constexpr double kFading = 0.35;
 constexpr double kSigmas = 2;
@@ -38,6 +40,37 @@ Ratio ratio_of(std::span<const Power> powers, double devices) {
   return weights > 0 ? Ratio{sum / weights, std::sqrt(variance) / weights} : Ratio{};
 }
 
+// Goes back from the window's end, in coherent sums of `length` blocks where the signal allows them, until
+// the blocks hold more power than any ride could have left. Gives the first of those blocks.
+std::size_t last_seen_from(std::span<const Prompts> satellites, std::size_t length) {
+  std::size_t end = 0;
+  for (const Prompts& satellite : satellites) end = std::max(end, satellite.values.size());
+  double sum = 0;
+  double variance = 0;
+  for (; end >= length; end -= length) {
+    for (const Prompts& satellite : satellites) {
+      const std::size_t step = satellite.is_coherent ? length : 1;
+      const double usual = satellite.usual * static_cast<double>(step);
+      const double weight = usual / square(1 + kMostKeptShare * usual);
+      for (std::size_t from = end - length; from + step <= std::min(end, satellite.values.size());
+           from += step) {
+        std::complex<float> value;
+        double fill = 0;
+        for (std::size_t b = from; b < from + step; ++b) {
+          value += satellite.values[b];
+          fill += satellite.fills[b] / static_cast<double>(step);
+        }
+        const double ride_power = fill + kMostKeptShare * usual * square(fill);
+        sum += weight *
+               (std::min(std::norm(value) / static_cast<double>(step), kMostRise * (3 + usual)) - ride_power);
+        variance += square(weight * ride_power);
+      }
+    }
+    if (sum > kPresenceSigmas * std::sqrt(variance)) return end - length;
+  }
+  return 0;
+}
+
 }  // namespace
 
 double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices) {
@@ -46,27 +79,11 @@ double unseen_ride_s(std::span<const Power> powers, double usual, double window_
   return 1 - window_s * std::clamp((share - kKeptShare) / (1 - kKeptShare), 0.0, 1.0);
 }
 
-// Goes back from the window's end until the blocks hold more power than any ride could have left.
-double unseen_ride_s(std::span<const BlockPowers> satellites, double block_s) {
-  constexpr double kMostKeptShare = 0.3;
-  constexpr double kPresenceSigmas = 3.5;
-  std::size_t blocks = 0;
-  for (const BlockPowers& satellite : satellites) blocks = std::max(blocks, satellite.powers.size());
-  double sum = 0;
-  double variance = 0;
-  while (blocks-- > 0) {
-    for (const BlockPowers& satellite : satellites) {
-      if (blocks >= satellite.powers.size()) continue;
-      const double fill = satellite.fills[blocks];
-      const double ride_power = fill + kMostKeptShare * satellite.usual * square(fill);
-      const double weight = satellite.usual / square(1 + kMostKeptShare * satellite.usual);
-      sum += weight *
-             (std::min<double>(satellite.powers[blocks], kMostRise * (3 + satellite.usual)) - ride_power);
-      variance += square(weight * ride_power);
-    }
-    if (sum > kPresenceSigmas * std::sqrt(variance)) return 1 - static_cast<double>(blocks) * block_s;
-  }
-  return 1;
+double unseen_ride_s(std::span<const Prompts> satellites, double block_s) {
+  // Short sums date the signal more finely, and long ones find a weaker one.
+  std::size_t first = 0;
+  for (const std::size_t length : {1, 3, 5}) first = std::max(first, last_seen_from(satellites, length));
+  return 1 - static_cast<double>(first) * block_s;
 }
 
 void PowerMonitor::learn(std::span<const Power> powers) {

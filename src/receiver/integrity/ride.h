@@ -2,6 +2,7 @@
 // from then on. So the share of the usual power that a window holds is the share of it that came before.
 #pragma once
 
+#include <complex>
 #include <span>
 #include <vector>
 
@@ -29,14 +30,15 @@ class PowerMonitor {
 // from this many devices.
 double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices);
 
-// One satellite's power in each block of the own window, over a noise of 1.
-struct BlockPowers {
-  double usual = 0;  // in a full block
-  std::vector<float> powers;
+// One satellite's prompt in each block of the own window. Noise has a variance equal to the block's fill.
+struct Prompts {
+  double usual = 0;          // power in a full block
+  bool is_coherent = false;  // from one block to the next, as a pilot is
+  std::vector<std::complex<float>> values;
   std::vector<float> fills;  // the share of each block that held samples
 };
 
 // The same from one device's blocks, which show when the signal was last there. They are `block_s` long.
-double unseen_ride_s(std::span<const BlockPowers> satellites, double block_s);
+double unseen_ride_s(std::span<const Prompts> satellites, double block_s);
 
 }  // namespace canopy::integrity

@@ -28,16 +28,18 @@ constexpr const VenueLimits& venue_limits(gnss::SystemSet systems) {
 struct Envelope {
   // One neighbour in this many may be under a repeater, range wrongly or forge its messages.
   std::size_t neighbours_per_wrong = 5;
-  // A device that is under a repeater itself has this many sound neighbours, and one of two things to go by:
-  // they are witnesses, or its signal has jumped.
+  // A device that is under a repeater itself has this many sound neighbours, and either they are witnesses or
+  // its signal has jumped.
   std::size_t sound_neighbours = 10;
   double witness_cn0_dbhz = 10;  // weaker neighbours count in proportion to their power
   double witness_kbit_s = 30;
-  double least_jump_m = 400;
+
   // A sound device may take this long to learn that it has no witnesses: at its start, and after a change.
   int first_inquiry_s = 20;
   int later_inquiry_s = 3;
-  // A repeater over any number of devices shows when those this far apart receive the same signal.
+  // A repeater may be over any number of devices if so many of them are this strong and this far apart.
+  std::size_t repeater_devices = 5;
+  double repeater_cn0_dbhz = 25;
   double repeater_baseline_m = 70;
   // A vehicle reaches this speed at once, and no motion sensor notices.
   double ride_m_s = 100;
@@ -84,8 +86,10 @@ inline constexpr std::array<ThreatRow, 8> kThreats = {{
     {"time_step", 1e-4, kRareRisk},
     // Both at once. The prior is under the risk, so this counts only when the ranges speak for it.
     {"time_step_and_satellite", 2e-9, kRareRisk},
-    // A vehicle starts or stops so late in the window that the signal hardly shows it.
-    {"ride", 1e-4, kRareRisk},
+    // A vehicle starts or stops at the envelope's limit, within the hundredth of a second in which that is
+    // the
+    // hardest to see. The prior is for a device to which that happens every three hours.
+    {"ride", 1e-6, kRareRisk},
 }};
 static_assert(2 * (kLastingRisk + 4 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
 

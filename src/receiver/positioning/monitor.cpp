@@ -1,5 +1,7 @@
 #include "positioning/monitor.h"
 
+#include "fusion/sky_position.h"
+
 namespace canopy::device {
 namespace {
 
@@ -24,15 +26,16 @@ Strength strength_of(const Grid& grid) {
 }
 
 double unseen_ride_s(const Grid& grid, std::span<const Track> tracks) {
-  std::vector<integrity::BlockPowers> satellites;
+  std::vector<integrity::Prompts> satellites;
   satellites.reserve(grid.slices.size());
   for (const Slice& slice : grid.slices) {
     const auto track = std::ranges::find(tracks, slice.id, &Track::id);
     if (track == tracks.end()) continue;
-    integrity::BlockPowers& satellite = satellites.emplace_back();
+    integrity::Prompts& satellite = satellites.emplace_back();
     satellite.usual = std::max(slice.level, slice.taps[hal::kPromptTap]);
+    satellite.is_coherent = gnss::signal_of(slice.id).has_pilot();
     for (const Block& block : track->blocks) {
-      satellite.powers.push_back(std::norm(block.taps[hal::kPromptTap]));
+      satellite.values.push_back(block.taps[hal::kPromptTap]);
       satellite.fills.push_back(block.fill);
     }
   }
@@ -85,7 +88,7 @@ void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const
 
 void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.wrong_peers = witnesses_.wrong_peers;
-  setting.doubt = own_signal_.doubt(witnesses_);
+  setting.doubt = doubt();
   setting.usual_power = power_.usual();
   setting.own_unseen_s = own_unseen_s_;
   if (sums.pool) setting.earlier = harshness_.earlier(sums.pool->solution.ranges);
@@ -97,7 +100,35 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.own_level_m = own_->level_m;
 }
 
-bool Monitor::trusts_own_signal() const { return !own_signal_.doubt(witnesses_).is_open; }
+// Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
+integrity::OwnDoubt Monitor::doubt() const {
+  const bool may_be_repeated =
+      is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
+  return may_be_repeated ? integrity::OwnDoubt{true, true} : own_signal_.doubt(witnesses_);
+}
+
+void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
+                    const Reference& origin, const Sky& sky) {
+  // Half of the envelope's power, for shadowing and fading.
+  static const double least_power =
+      std::pow(10, integrity::kEnvelope.repeater_cn0_dbhz / 10) * gnss::kBitS / 2;
+  std::vector<integrity::Receiver> receivers;
+  for (const NamedGrid* const& named : grids) {
+    const DeviceId device = named->id.device;
+    const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device);
+    const std::optional<Vec2> layout_m = device == self_ ? Vec2::Zero().eval()
+                                         : relative      ? relative->layout_m
+                                                         : std::nullopt;
+    if (named->loudness < least_power || !layout_m) continue;
+    for (const relative_nav::SkyPosition& position : sky_positions({&named, 1}, origin, sky))
+      receivers.push_back({device, position.position_m, *layout_m});
+  }
+  repeater_.observe(receivers);
+  is_near_repeater_ = std::ranges::any_of(
+      repeater_.under(), [&](DeviceId device) { return device == self_ || census_.is_neighbour(device); });
+  is_apart_ = std::ranges::count(receivers, self_, &integrity::Receiver::device) > 0;
+  if (is_near_repeater_) witnesses_.wrong_peers = witnesses_.neighbours;
+}
 
 void Monitor::learn(const Findings& findings) {
   if (findings.by_peers) own_signal_.compare(*findings.by_peers, own_);

@@ -4,6 +4,7 @@
 
 #include "correlation/window.h"
 #include "integrity/harshness.h"
+#include "integrity/repeater.h"
 #include "positioning/fix.h"
 #include "positioning/recent.h"
 #include "sharing/inbox.h"
@@ -12,6 +13,8 @@ namespace canopy::device {
 
 class Monitor {
  public:
+  explicit Monitor(DeviceId self) : self_(self) {}
+
   void list(std::span<const DeviceId> neighbours) { census_.list(neighbours); }
   void hear(const link::Received& received);
 
@@ -25,6 +28,10 @@ class Monitor {
   // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
   void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s);
 
+  // Looks for a repeater among the grids that are strong enough to place their senders.
+  void watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
+             const Reference& origin, const Sky& sky);
+
   // Whether a grid holds enough signal for its sender to count as a witness.
   static bool is_witness(const Grid& grid);
 
@@ -33,7 +40,7 @@ class Monitor {
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
-  bool trusts_own_signal() const;
+  bool trusts_own_signal() const { return !doubt().is_open; }
   double most_confidence(Epoch epoch, std::size_t grids) const {
     return recent_.most_confidence(epoch, grids);
   }
@@ -50,7 +57,11 @@ class Monitor {
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
 
  private:
+  integrity::OwnDoubt doubt() const;
+
+  DeviceId self_;
   integrity::Census census_;
+  integrity::RepeaterWatch repeater_;
   integrity::OwnSignal own_signal_;
   integrity::PowerMonitor power_;
   integrity::Harshness harshness_;
@@ -62,6 +73,8 @@ class Monitor {
   integrity::Witnesses witnesses_;
   std::optional<integrity::Place> own_;
   double own_unseen_s_ = 1;
+  bool is_near_repeater_ = false;
+  bool is_apart_ = false;  // the own grid was among those that the repeater was sought in
   std::vector<integrity::Range> own_ranges_;
 };
 

@@ -78,6 +78,7 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
   if (!tracker.layout().places[slot].placed || tracker.adjustment() == nullptr) return relative;
 
   const Vec2 offset_m = tracker.layout().places[slot].position_m - tracker.layout().places[kSelf].position_m;
+  relative.layout_m = offset_m;
   relative.offset_m.head<2>() = orientation.rotation().mean * offset_m;
   const BySlot<Minima>& minima = tracker.findings().minima;
   const double ambiguity_m = minima[slot].with_sky.distance_m + minima[kSelf].with_sky.distance_m;

@@ -23,6 +23,9 @@ struct Relative {
   // and the horizontal sigma is as large as the doubt.
   Vec3 offset_m = Vec3::Zero();
   double offset_sigma_m = 0;
+  // The same in the ranges' own frame, whose rotation and mirror image are arbitrary. None until it is
+  // placed.
+  std::optional<Vec2> layout_m;
   Vec2 velocity_m_s = Vec2::Zero();  // the peer's over the ground, as far as sensors and ranges show it
 };
 

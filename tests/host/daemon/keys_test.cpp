@@ -4,8 +4,8 @@
 #include <csignal>
 #include <deque>
 
-#include "daemon/key_folder.h"
-#include "daemon/key_watcher.h"
+#include "daemon/keys/key_folder.h"
+#include "daemon/keys/key_watcher.h"
 #include "daemon/support.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"

@@ -2,8 +2,8 @@
 // own.
 #include <deque>
 
+#include "daemon/ports/udp_network.h"
 #include "daemon/support.h"
-#include "daemon/udp_network.h"
 #include "standalone/assistant.h"
 #include "support/refusal.h"
 

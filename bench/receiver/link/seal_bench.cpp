@@ -7,7 +7,7 @@
 
 #include "hal/network.h"
 #include "link/budget.h"
-#include "link/sealer.h"
+#include "link/identity/sealer.h"
 
 namespace canopy::link {
 namespace {
