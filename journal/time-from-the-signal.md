@@ -1,0 +1,84 @@
+# Only the signal establishes the time
+
+## Problem
+
+A device believed assistance that claimed 50 ms or better. With `--time` one second early and a limit of 0.02 s, it gave fixes
+730 m off, under the wrong epochs. After 200 ms of samples were silently lost it stayed 100 m off. Restarted with its wall clock
+10 s back, it answered epochs twice and reused grid ids. With vaguer assistance it did wait for a subframe, but that confirmation
+expired after 12 s, and `cheap-clocks` spent a quarter of its seconds "finding the time".
+
+All runs below are virtual, on the correlator signal, unless they name the daemon.
+
+## Options for the first fix
+
+| Option | Why not, or its price |
+|---|---|
+| Believe the assistance, and free the time in the solution | The position is then right, but the epoch and the deadline are not. The satellites' motion gives the time only to 20 to 110 ms (one deviation, at 5 to 10 dB-Hz), where the deadline has 70 ms to spare. |
+| Believe it, unless the satellites' motion refutes it | Errors of 100 to 300 ms pass, for the same reason. |
+| Always wait for the signal (kept) | With GPS alone a station starts after 8 s and not 3. |
+
+We did not build the first two: the deviations, which the solver reports, rule them out. Three things win the time back. Pilots start
+a station in 4 s. Word parity starts a strong GPS signal in 3 s, though only in the three subframes whose words differ between
+satellites. A newcomer takes its confirmed peers' time at once, and has its first fix in the same epoch as before.
+
+## Silence, and grids without a name
+
+A `no_fix` under a wrong epoch is as bad as a fix: it is answered again after a restart, or it runs ahead and the client then drops
+every true line. So there are no lines before the time is known.
+
+Grids were harder, since a weak cluster must pool them to find the time at all. We thought of a random `part` for each
+run. But two parts of one epoch must cover disjoint signal, and two runs cannot promise that. The slices now travel unlogged, in
+the field that carries cold-start candidates, and steer but never enter a fix.
+
+## A step of the assistance
+
+The old code took every step of the assistance's time for a step of the oscillator, and followed it. `bad_assist.time_s` looks
+exactly the same. The range of the time now covers both, and the signal decides. We expected a long silence. With three systems a
+step of 0.1 s or 100 s costs one or two fixes, and with GPS alone three to five.
+
+The exception is a front end that loses samples each second. Equal steps in a row are followed, which keeps the bit edges. At 4 ms
+a second GPS alone then goes on fixing, and at 20 ms it stops.
+
+## Voting on a subframe
+
+Each device votes for its best time. The first weight was its margin over the second best, as before. At 5 to 10 dB-Hz the margins of
+sixty devices added up to 30 to 50, most of it for wrong times, where the true time needs a lead of 20.
+
+A vote that is right with probability p, among 41 bits, is 40 p / (1 − p) times likelier for that bit than for any other. With the
+logarithm of that as the weight, the same votes add up to about 150.
+
+| Seconds to the first fix, `abyss`, GPS alone, skies 1 to 6 | |
+|---|---|
+| bd4a0de, believing the assistance | 5, 9, 10, 4, 15, 12 |
+| Margins (53e02b4 to e51f5ab) | 9, 26, 30, 14, 20, over 40 |
+| Likelihood ratios (fcabcda) | 8, 20, 18, 14, 8, 16 |
+
+The last row also has a second mend. On the sixth sky the cluster had split into two groups 20 ms apart, and each waited for
+the other.
+
+The stall in `cheap-clocks` went with the timer: a confirmation now stands until evidence speaks against it. Its availability on the shipped
+sky rose from 73% to 99.7%.
+
+## Pilots
+
+We expected to need long coherent sums and a vote with many candidates. Neither was so.
+
+**Products, not sums.** The products of each block with the two before it have the same deflection as the power of 100 ms sums, by our
+arithmetic: 1.4 against 1.3 for a device at 7.5 dB-Hz. They bear four times the frequency error. For Galileo, two lags also take in every
+pair of its five blocks, so the products cancel at a wrong time.
+
+**Proposing is cheap, so it need not be sure.** A device proposes one time, in 17 bits. The cluster moves to the most popular, and the
+ordinary window of the next epoch tests that one time with fresh signal. `abyss` starts in 7 to 16 s over eight skies, and half a sky in
+4 to 5 s over twelve.
+
+**Power is no proof.** We first meant to take pilots in the joint image as the confirmation. But at a time that is wrong by 10 or 20 ms,
+BeiDou's primary code still matches and the blocks keep half their power. That is the commonest error, as GPS bit edges allow it.
+The signs that the secondary code leaves are random, but the same on every device, so pooling would not average them away. Each vote
+therefore takes off the most that they could add.
+
+**A train broke the lock.** At 2 m/s² each satellite's carrier went its own way, the in-phase products fell, and the time was in doubt for 3 s.
+A second test now takes the size of each satellite's sum, and the reference follows the acceleration. No fix is lost.
+
+## Left
+
+With GPS alone and a weak signal, a silent loss of whole bits shows only at the next subframe. The bound covers it until then.
