@@ -1,5 +1,5 @@
-// A member's grid and ballot, from the bytes to the sum and the poll.
-#include "acquisition/poll.h"
+// A member's grid and shortlist, from the bytes to the sum and the poll.
+#include "acquisition/cooperative_search.h"
 #include "fusion/gate.h"
 #include "fusion/sky_position.h"
 #include "sharing/inbox.h"
@@ -17,10 +17,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::array<const Contribution*, 3> contributions{&contribution, &contribution, &contribution};
     solve_position(sky, gate(contributions, sky).joint.images, {});
   }
-  if (const auto ballot = decode_ballot({data, size})) {
-    Poll poll;
-    poll.begin(own.for_epoch(ballot->centre.epoch));
-    poll.add(*ballot, {}, own.middle);
+  if (const auto shortlist = decode_shortlist({data, size})) {
+    CooperativeSearch poll;
+    poll.begin(own.for_epoch(shortlist->centre.epoch));
+    poll.add(*shortlist, {}, own.middle);
     poll.winner();
   }
   return 0;

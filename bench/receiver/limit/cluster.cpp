@@ -60,7 +60,7 @@ void Cluster::correlate(DeviceId id) {
     window.advance(*member.correlator);
   }
   device::Grid grid = device::slice_tracks(reference, window.tracks());
-  grid.standing = device::Standing::kConfirmed;
+  grid.lock_state = device::LockState::kConfirmed;
   member.levels.apply(grid);
   if (handicaps_.quantisation)
     grid = device::decode_grid(device::encode_grid(grid), reference.epoch).value_or(device::Grid{});

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "device/pace.h"
+#include "device/schedule.h"
 
 namespace canopy::daemon {
 namespace {

@@ -68,11 +68,11 @@ void DopplerPeaks::add(std::span<const hal::LagProfile> profiles, int oscillator
   }
 }
 
-std::optional<DopplerPeaks::Motion> DopplerPeaks::fit(const Sky& sky, const Collective& collective,
+std::optional<DopplerPeaks::Motion> DopplerPeaks::fit(const Sky& sky, const CollectiveDetector& detector,
                                                       const Detection& detection, double blocks) const {
   std::vector<Peak> peaks;
   for (std::size_t s = 0; s < sky.size(); ++s) {
-    const auto [early, late] = collective.lags_of(s, detection);
+    const auto [early, late] = detector.lags_of(s, detection);
     const int lag = highest_[s][early] > highest_[s][late] ? early : late;
     const Vec2 hz_per_m_s = -sky[s].direction.head<2>() / gnss::kWavelengthM;
     peaks.push_back({{hz_per_m_s.x(), hz_per_m_s.y(), 1}, oscillator_hz_[s][lag], highest_[s][lag]});

@@ -3,7 +3,7 @@
 // those of a detection by a velocity and a clock rate.
 #pragma once
 
-#include "acquisition/collective.h"
+#include "acquisition/collective_detector.h"
 
 namespace canopy::device {
 
@@ -12,7 +12,7 @@ class DopplerPeaks {
   struct Motion {
     Vec2 velocity_m_s = Vec2::Zero();
     double oscillator_hz = 0;  // as in Guess
-    double power = 0;          // as Collective::power
+    double power = 0;          // as CollectiveDetector::power
   };
 
   // `profiles` are in the order of the sky, and were scanned with this guess of the oscillator.
@@ -20,7 +20,7 @@ class DopplerPeaks {
   // Each satellite's highest power at each lag.
   std::span<const hal::LagProfile> profiles() const { return highest_; }
   // `collective` must be of profiles(). Nothing unless most satellites agree.
-  std::optional<Motion> fit(const Sky& sky, const Collective& collective, const Detection& detection,
+  std::optional<Motion> fit(const Sky& sky, const CollectiveDetector& detector, const Detection& detection,
                             double blocks) const;
 
  private:

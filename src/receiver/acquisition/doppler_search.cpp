@@ -1,6 +1,6 @@
 #include "acquisition/doppler_search.h"
 
-#include "acquisition/collective.h"
+#include "acquisition/collective_detector.h"
 #include "correlation/shape.h"
 
 namespace canopy::device {

@@ -226,7 +226,7 @@ Bytes encode_grid(const Grid& grid) {
   const std::span<const Slice> gps(grid.slices.begin(), first_pilot);
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(static_cast<std::uint8_t>(kFormat << 4U | static_cast<unsigned>(grid.standing)));
+  out.put(static_cast<std::uint8_t>(kFormat << 4U | static_cast<unsigned>(grid.lock_state)));
   write_reference(out, grid.reference);
   write_time_vote(out, grid.time);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
@@ -241,9 +241,10 @@ Bytes encode_grid(const Grid& grid) {
 std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   ByteReader in(payload);
   const unsigned head = in.get<std::uint8_t>();
-  if (head >> 4U != kFormat || (head & 3U) > static_cast<unsigned>(Standing::kConfirmed)) return std::nullopt;
+  if (head >> 4U != kFormat || (head & 3U) > static_cast<unsigned>(LockState::kConfirmed))
+    return std::nullopt;
   Grid grid;
-  grid.standing = static_cast<Standing>(head & 3U);
+  grid.lock_state = static_cast<LockState>(head & 3U);
   grid.reference = read_reference(in, epoch);
   grid.time = read_time_vote(in);
   grid.looks = in.get<std::uint8_t>() * kLooksStep;

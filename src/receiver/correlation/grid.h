@@ -35,7 +35,7 @@ struct Slice {
 };
 
 // How far the sender trusts its reference.
-enum class Standing : std::uint8_t {
+enum class LockState : std::uint8_t {
   kFollowing,  // coasted, or taken from a peer and not yet confirmed
   kFound,      // its own search or signal says so
   kConfirmed,  // the last epoch's signal was there, from enough devices
@@ -43,7 +43,7 @@ enum class Standing : std::uint8_t {
 
 struct Grid {
   Reference reference;
-  Standing standing = Standing::kFollowing;
+  LockState lock_state = LockState::kFollowing;
   TimeVote time;
   double looks = 0;                     // the number of 20 ms blocks in each cell
   std::vector<Slice> slices;            // in order of id

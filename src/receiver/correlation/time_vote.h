@@ -29,11 +29,11 @@ struct TimeProposal {
 struct TimeVote {
   TimeStatus status = TimeStatus::kUnknown;
   // Its phase is the error within a data bit, a whole turn for 20 ms; its length is the inverse variance.
-  std::complex<double> bit_edge;
+  std::complex<double> bit_edge{};
   // For each system, how far its pilots stood above noise in this epoch, in standard deviations.
   std::array<double, gnss::kSystems.size()> pilot_sigmas{};
   // From the start of a subframe or else from the search of the secondary codes.
-  TimeProposal proposal;
+  TimeProposal proposal{};
   bool from_subframe = false;
 };
 

@@ -163,7 +163,7 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
     grid.looks += looks;
     grid.slices.push_back(slice);
   }
-  // The aim has missed a strong signal, and the other slices hold only its cross-correlation.
+  // The reference has missed a strong signal, and the other slices hold only its cross-correlation.
   if (outshone >= kMostOutshone) grid.slices.clear();
   if (!grid.slices.empty()) grid.looks /= static_cast<double>(grid.slices.size());
   return grid;

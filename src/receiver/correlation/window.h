@@ -52,7 +52,7 @@ class Window {
   std::vector<Track> tracks_;
 };
 
-// The mean power of each track's blocks. Levels, standing and time are left for the caller.
+// The mean power of each track's blocks. Levels, lock state and time are left for the caller.
 Grid slice_tracks(const Reference& reference, std::span<const Track> tracks);
 
 // The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.

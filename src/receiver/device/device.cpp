@@ -4,9 +4,9 @@
 #include <random>
 
 #include "device/navigator.h"
-#include "device/outlet.h"
-#include "device/pace.h"
-#include "sharing/ledger.h"
+#include "device/output_sequencer.h"
+#include "device/schedule.h"
+#include "sharing/grid_writer.h"
 
 namespace canopy::device {
 namespace {
@@ -15,7 +15,7 @@ constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
 // The correlator holds 0.3 s, so a window that is opened later has lost its start.
 constexpr double kLatestOpenS = 0.4;
-// An epoch that is overdue by more than this is not worth fusing even to keep the aim.
+// An epoch that is overdue by more than this is not worth fusing even to keep the reference.
 constexpr double kGiveUpS = 0.5;
 // Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
 constexpr double kMostNamingDoubtS = 0.6;
@@ -44,8 +44,8 @@ class Device::Core {
         neighbourhood_(settings.id),
         navigator_(settings, neighbourhood_),
         inbox_(settings.id),
-        ledger_(ports.log),
-        outlet_(settings.id, ports.outputs) {}
+        writer_(ports.log),
+        outputs_(settings.id, ports.outputs) {}
 
   LocalNs step() {
     if (static_cast<double>(now() - next_step_) * 1e-9 > kLeapS) leapt_at_ = now();
@@ -64,8 +64,8 @@ class Device::Core {
   Health health() const {
     Health health = health_;
     health.ranging = neighbourhood_.ranging_state();
-    outlet_.count_into(health);
-    const bool locked = navigator_.aim().standing() == Standing::kConfirmed;
+    outputs_.count_into(health);
+    const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed;
     health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";
     if (phase_ == Phase::kWaiting) {
       health.reason_code = hal::Reason::kNoAssistance;
@@ -83,9 +83,10 @@ class Device::Core {
   LocalNs now() const { return ports_.hardware.now(); }
 
   link::LinkTime link_time() const {
-    const Aim& aim = navigator_.aim();
-    const Reference clock = aim.knows_time() ? aim.clock(clock_.epoch) : aim.assisted(clock_.epoch);
-    return {now(), clock.middle_time() + clock.since_middle_s(now()), aim.assistance().time_limit_s};
+    const Tracker& tracker = navigator_.tracker();
+    const Reference clock =
+        tracker.knows_time() ? tracker.clock(clock_.epoch) : tracker.assisted(clock_.epoch);
+    return {now(), clock.middle_time() + clock.since_middle_s(now()), tracker.assistance().time_limit_s};
   }
 
   void take_readings() {
@@ -94,7 +95,7 @@ class Device::Core {
     readings.neighbours = link_.take_neighbours();
     navigator_.add_readings(readings);
     neighbourhood_.add_readings(readings, now());
-    if (navigator_.assisted()) link_.set_budget(navigator_.aim().assistance().link_kbit_s);
+    if (navigator_.assisted()) link_.set_budget(navigator_.tracker().assistance().link_kbit_s);
   }
 
   void listen() {
@@ -109,8 +110,8 @@ class Device::Core {
   }
 
   void time_grid(Epoch epoch) {
-    if (epoch == clock_.epoch) pace_.note_timely_grid();
-    if (epoch == clock_.epoch - 1) pace_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS);
+    if (epoch == clock_.epoch) schedule_.note_timely_grid();
+    if (epoch == clock_.epoch - 1) schedule_.note_late_grid(clock_.since_middle_s(now()) + kMiddleS);
     if (epoch < clock_.epoch) ++health_.grids_late;
   }
 
@@ -124,15 +125,15 @@ class Device::Core {
   }
 
   void open_epoch() {
-    const Aim& aim = navigator_.aim();
-    const Epoch epoch = aim.epoch_at(now() - kOpenAfterNs);
-    clock_ = aim.clock(epoch);
-    to_s_ = pace_.window_s(ledger_.lag_s(), navigator_.neighbours() == 0);
+    const Tracker& tracker = navigator_.tracker();
+    const Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
+    clock_ = tracker.clock(epoch);
+    to_s_ = schedule_.window_s(writer_.lag_s(), navigator_.neighbours() == 0);
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
                      ports_.correlator.capabilities());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
-    fuse_at_ = clock_.local_at(pace_.fuse_s(aim.time().range().value_or(TimeRange{})));
+    fuse_at_ = clock_.local_at(schedule_.fuse_s(tracker.time().range().value_or(TimeRange{})));
     prepared_ = false;
     phase_ = Phase::kCorrelating;
   }
@@ -147,46 +148,47 @@ class Device::Core {
     }
     if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
     Navigator::Slices slices = navigator_.slice();
-    ballot_ = std::move(slices.ballot);
+    shortlist_ = std::move(slices.shortlist);
     has_grid_ = slices.grid && can_name_epoch();
-    logged_ = has_grid_ && ledger_.submit(*slices.grid, oldest_unused_epoch(), now());
-    if (slices.grid && !has_grid_) ballot_ = encode_provisional(clock_.epoch, slices.grid->payload);
+    logged_ = has_grid_ && writer_.submit(*slices.grid, oldest_unused_epoch(), now());
+    if (slices.grid && !has_grid_) shortlist_ = encode_provisional(clock_.epoch, slices.grid->payload);
     phase_ = Phase::kLogging;
   }
 
   // A long pause and a leap of the oscillator look alike until newer assistance comes.
-  bool may_have_leapt() const { return navigator_.aim().assistance().at < leapt_at_; }
+  bool may_have_leapt() const { return navigator_.tracker().assistance().at < leapt_at_; }
 
   bool can_name_epoch() const {
-    const Aim& aim = navigator_.aim();
-    const bool moved = std::abs(aim.clock(clock_.epoch).since_middle_s(clock_.middle)) > Aim::kMostFixDoubtS;
-    const std::optional<TimeRange>& range = aim.time().range();
+    const Tracker& tracker = navigator_.tracker();
+    const bool moved =
+        std::abs(tracker.clock(clock_.epoch).since_middle_s(clock_.middle)) > Tracker::kMostFixDoubtS;
+    const std::optional<TimeRange>& range = tracker.time().range();
     return !may_have_leapt() && !moved && range && range->limit_s() <= kMostNamingDoubtS;
   }
 
   std::optional<link::SharedGrid> durable_grid() {
-    return logged_ ? ledger_.durable(clock_.epoch, now()) : std::nullopt;
+    return logged_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
   }
 
   // An earlier run logged its last grid before this one started, and not before the shortest window had
   // passed by a clock that was at most its doubt and an unnoticed leap ahead. The signal's time says when
   // that was.
   Epoch oldest_unused_epoch() {
-    const Aim& aim = navigator_.aim();
-    const double slack_s = aim.time_range().limit_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
+    const Tracker& tracker = navigator_.tracker();
+    const double slack_s = tracker.time_range().limit_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
     if (!oldest_unused_)
-      oldest_unused_ = aim.epoch_at(std::min(started_, now()) + std::llround(slack_s * 1e9)) + 1;
+      oldest_unused_ = tracker.epoch_at(std::min(started_, now()) + std::llround(slack_s * 1e9)) + 1;
     return *oldest_unused_;
   }
 
   void publish() {
     const bool in_time = now() < clock_.local_at(kLatestSendS);
     link::Message message{durable_grid(), {}, {}};
-    if (!message.grid && in_time && ledger_.pending(clock_.epoch)) return;
+    if (!message.grid && in_time && writer_.pending(clock_.epoch)) return;
     phase_ = Phase::kListening;
     if (settings_.solo || now() > fuse_at_) return;
     if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
-    if (!message.grid) message.votes = std::move(ballot_);
+    if (!message.grid) message.votes = std::move(shortlist_);
     message.withholds_grid = !message.grid && navigator_.is_witness();
     message.report = neighbourhood_.make_report(now());
     link_.publish(message, link_time());
@@ -195,11 +197,11 @@ class Device::Core {
   void finish_epoch() {
     const LocalNs deadline = clock_.local_at(kDeadlineS);
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
-      if (outlet_.has_sent() && navigator_.aim().knows_time())
-        outlet_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
+      if (outputs_.has_sent() && navigator_.tracker().knows_time())
+        outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
       deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.hears_unlisted(now())));
-      pace_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
+      schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
     }
     inbox_.clear();
@@ -207,8 +209,8 @@ class Device::Core {
   }
 
   void deliver(Navigator::Answer answer) {
-    const Aim& aim = navigator_.aim();
-    const Reference clock = aim.clock(clock_.epoch);
+    const Tracker& tracker = navigator_.tracker();
+    const Reference clock = tracker.clock(clock_.epoch);
     if (answer.output.status == hal::Status::kFix && (started_ > clock.local_at(0) || may_have_leapt())) {
       const hal::Reason reason = may_have_leapt() ? hal::Reason::kClockJump : hal::Reason::kStarting;
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
@@ -216,19 +218,19 @@ class Device::Core {
     health_.reason = answer.output.reason;
     health_.reason_code = answer.output.reason_code;
     // Assistance can be wrong by any amount, so only the signal names an epoch.
-    if (!aim.time().range()) return;
-    const TimeRange range = *aim.time().range();
+    if (!tracker.time().range()) return;
+    const TimeRange range = *tracker.time().range();
     const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
     // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the
     // client.
-    if (now() < clock.local_at(1 - range.least_s) || (now() > due && !aim.knows_time())) return;
+    if (now() < clock.local_at(1 - range.least_s) || (now() > due && !tracker.knows_time())) return;
     // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
     // since the last assistance would make it late unseen.
-    if (!outlet_.has_sent()) {
+    if (!outputs_.has_sent()) {
       answer.output = hal::missed(settings_.id, clock_.epoch, hal::Reason::kStarting);
     }
     const bool is_fix = answer.output.status == hal::Status::kFix;
-    if (outlet_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
+    if (outputs_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
       ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);
     }
   }
@@ -255,14 +257,14 @@ class Device::Core {
   relative_nav::Neighbourhood neighbourhood_;
   Navigator navigator_;
   Inbox inbox_;
-  Ledger ledger_;
-  Outlet outlet_;
+  GridWriter writer_;
+  OutputSequencer outputs_;
   Health health_;
   LocalNs next_step_ = started_;
   std::optional<Epoch> oldest_unused_;
   LocalNs leapt_at_ = 0;
   LocalNs range_at_ = 0;
-  Pace pace_;
+  Schedule schedule_;
 
   // Of the open epoch.
   Phase phase_ = Phase::kWaiting;
@@ -273,7 +275,7 @@ class Device::Core {
   bool prepared_ = false;
   bool has_grid_ = false;
   bool logged_ = false;
-  Bytes ballot_;
+  Bytes shortlist_;
 };
 
 Device::Device(const Settings& settings, const Ports& ports)

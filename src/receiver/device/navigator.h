@@ -1,9 +1,9 @@
-// What a device does in one epoch, without the clock that says when: look, slice, fuse, and aim again.
+// What a device does in one epoch, without the clock that says when: look, slice, fuse, and steer.
 #pragma once
 
 #include "correlation/pilot_integration.h"
 #include "device/device.h"
-#include "steering/finder.h"
+#include "steering/search_scheduler.h"
 
 namespace canopy::device {
 
@@ -13,7 +13,7 @@ class Navigator {
 
   void add_readings(const hal::Readings& readings);
   bool assisted() const { return assisted_; }
-  const Aim& aim() const { return aim_; }
+  const Tracker& tracker() const { return tracker_; }
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
   void hear(const link::Received& received) { monitor_.hear(received); }
@@ -28,7 +28,7 @@ class Navigator {
 
   struct Slices {
     std::optional<hal::GridRecord> grid;
-    Bytes ballot;
+    Bytes shortlist;
   };
   Slices slice();
 
@@ -44,8 +44,8 @@ class Navigator {
 
  private:
   Pool pool() const;
-  Fusion fuse_at_aim();
-  Fusion fuse_with_lead(const Inbox& inbox);
+  Fusion fuse_at_reference();
+  Fusion fuse_with_aid(const Inbox& inbox);
   hal::Reason doubt(const Fusion& fusion) const;
   const Sky& sky(const Reference& reference);
 
@@ -57,12 +57,12 @@ class Navigator {
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
-  Aim aim_;
-  Finder finder_;
+  Tracker tracker_;
+  SearchScheduler searches_;
   Levels levels_;
   PilotIntegrator pilots_;
   Monitor monitor_;
-  bool led_ = false;
+  bool aided_ = false;
   std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.

@@ -180,7 +180,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   double scale = 0;
   double weights = 1e-6;
   for (const NamedGrid* named : grids) {
-    if (named->grid.standing == Standing::kFollowing) continue;
+    if (named->grid.lock_state == LockState::kFollowing) continue;
     const PowerShare share = power_share(fits.emplace_back(read(*named, sky)).readings, Vec3::Zero());
     const double weight = 1 / (square(share.sigma) + square(kPowerWander));
     scale += weight * share.value;

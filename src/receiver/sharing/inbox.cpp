@@ -1,12 +1,12 @@
 #include "sharing/inbox.h"
 
-#include "acquisition/poll.h"
+#include "acquisition/cooperative_search.h"
 #include "fusion/align.h"
 
 namespace canopy::device {
 namespace {
 
-// A ballot starts with another byte.
+// A shortlist starts with another byte.
 constexpr std::uint8_t kProvisionalFormat = 0x80;
 
 }  // namespace
@@ -44,9 +44,9 @@ void Inbox::add(const link::Received& received) {
     const Epoch epoch = in.get<std::uint32_t>();
     const ByteView payload = in.get_bytes(in.remaining());
     add_grid(received.from, {epoch, 'a', {payload.begin(), payload.end()}}, true);
-  } else if (!message.votes.empty() && ballots_.size() < kMostSenders) {
-    if (auto ballot = decode_ballot(message.votes))
-      ballots_.insert_or_assign(received.from, std::move(*ballot));
+  } else if (!message.votes.empty() && shortlists_.size() < kMostSenders) {
+    if (auto shortlist = decode_shortlist(message.votes))
+      shortlists_.insert_or_assign(received.from, std::move(*shortlist));
   }
 }
 
@@ -67,7 +67,7 @@ std::vector<const NamedGrid*> Inbox::all_grids() const {
 
 void Inbox::clear() {
   grids_.clear();
-  ballots_.clear();
+  shortlists_.clear();
 }
 
 }  // namespace canopy::device

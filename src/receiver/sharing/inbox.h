@@ -1,9 +1,9 @@
-// Holds what peers have sent until the deadline: one grid and one ballot for each sender.
+// Holds what peers have sent until the deadline: one grid and one shortlist for each sender.
 #pragma once
 
 #include <map>
 
-#include "acquisition/search.h"
+#include "acquisition/cold_search.h"
 #include "correlation/grid.h"
 #include "hal/output.h"
 #include "link/message.h"
@@ -28,7 +28,7 @@ class Inbox {
   std::vector<const NamedGrid*> grids_of(Epoch epoch, bool provisional_too = false) const;
   // Whatever their epoch. These may only say where to look.
   std::vector<const NamedGrid*> all_grids() const;
-  const std::map<DeviceId, Ballot>& ballots() const { return ballots_; }
+  const std::map<DeviceId, Shortlist>& shortlists() const { return shortlists_; }
   void clear();
 
  private:
@@ -36,7 +36,7 @@ class Inbox {
 
   DeviceId self_;
   std::map<DeviceId, NamedGrid> grids_;
-  std::map<DeviceId, Ballot> ballots_;
+  std::map<DeviceId, Shortlist> shortlists_;
 };
 
 }  // namespace canopy::device

@@ -1,6 +1,6 @@
 #include "timing/pilot_sync.h"
 
-#include "acquisition/collective.h"
+#include "acquisition/collective_detector.h"
 
 namespace canopy::device {
 namespace {

@@ -13,13 +13,19 @@ constexpr std::size_t kWrongOneIn = 5;
 // A log-likelihood ratio. Beyond it, faults of the model are likelier than those of noise.
 constexpr double kMostWeight = 40;
 
-// Pulls the values that wrong peers could have given in to the range of the rest (Winsor's rule).
+// Lowers the values that wrong peers could have raised to the highest of the rest.
+void cap_highest(std::vector<double>& values) {
+  if (values.empty()) return;
+  const double cap = ranked(std::vector(values), values.size() - 1 - values.size() / kWrongOneIn);
+  for (double& value : values) value = std::min(value, cap);
+}
+
+// The same at both ends (Winsor's rule), which keeps the mean of noise at zero.
 void winsorize(std::vector<double>& values) {
-  const std::size_t wrong = values.size() / kWrongOneIn;
-  if (wrong == 0) return;
-  std::vector<double> sorted = values;
-  std::ranges::sort(sorted);
-  for (double& value : values) value = std::clamp(value, sorted[wrong], sorted[sorted.size() - 1 - wrong]);
+  for (int end = 0; end < 2; ++end) {
+    cap_highest(values);
+    for (double& value : values) value = -value;
+  }
 }
 
 }  // namespace
@@ -27,7 +33,7 @@ void winsorize(std::vector<double>& values) {
 std::complex<double> pool_bit_edge(const TimeVote& own, std::span<const PeerTime> peers) {
   std::vector<double> lengths;
   for (const PeerTime& peer : peers) lengths.push_back(std::abs(peer.vote.bit_edge));
-  winsorize(lengths);
+  cap_highest(lengths);
   std::complex<double> edge = own.bit_edge;
   for (std::size_t i = 0; i < peers.size(); ++i) {
     edge += std::polar(lengths[i], std::arg(peers[i].vote.bit_edge) +
@@ -53,12 +59,12 @@ void add_proposals(const TimeVote& own, std::span<const PeerTime> peers, bool fr
   std::vector<std::int64_t> errors_ms;
   std::vector<double> weights;
   const auto take = [&](const TimeVote& vote, std::int64_t ahead_ms) {
-    if (vote.from_subframe != from_subframe || vote.proposal.weight == 0) return;
+    // A peer without such a proposal counts as one of no weight, or forgers alone would be all who propose.
     errors_ms.push_back(vote.proposal.error_ms + ahead_ms);
-    weights.push_back(std::min(vote.proposal.weight, kMostWeight));
+    weights.push_back(vote.from_subframe == from_subframe ? std::min(vote.proposal.weight, kMostWeight) : 0);
   };
   for (const PeerTime& peer : peers) take(peer.vote, peer.ahead_ms);
-  winsorize(weights);
+  cap_highest(weights);
   take(own, 0);
   for (std::size_t i = 0; i < weights.size(); ++i) {
     // Falls off slightly, so that the highest score lies in the middle of the proposals.

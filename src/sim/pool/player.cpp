@@ -1,6 +1,6 @@
 #include "pool/player.h"
 
-#include "device/pace.h"
+#include "device/schedule.h"
 
 namespace canopy::pool {
 namespace {

@@ -1,6 +1,6 @@
 #include "pool/results.h"
 
-#include "device/pace.h"
+#include "device/schedule.h"
 
 namespace canopy::pool {
 namespace {

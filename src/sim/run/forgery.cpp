@@ -96,7 +96,7 @@ Bytes forge_grid(const Lie& lie, Bytes payload, Epoch epoch) {
     slice.looks *= static_cast<float>(event.precision);
   }
   grid->looks *= event.precision;
-  grid->standing = device::Standing::kConfirmed;
+  grid->lock_state = device::LockState::kConfirmed;
   grid->time.status = device::TimeStatus::kConfirmed;
   return device::encode_grid(*grid);
 }

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "device/outlet.h"
+#include "device/output_sequencer.h"
+#include "sharing/grid_writer.h"
 #include "sharing/inbox.h"
-#include "sharing/ledger.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -53,9 +53,9 @@ hal::GridRecord record_of(Epoch epoch) {
   return {epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 860, {1, 2, 3}};
 }
 
-TEST(Ledger, GivesAGridOnlyOnceItIsDurable) {
+TEST(GridWriter, GivesAGridOnlyOnceItIsDurable) {
   FakeLog log;
-  Ledger ledger(log);
+  GridWriter ledger(log);
   ledger.submit(record_of(10), 0, 0);
   EXPECT_FALSE(ledger.durable(10, 0));
   log.state = hal::Durability::kFailed;
@@ -65,9 +65,9 @@ TEST(Ledger, GivesAGridOnlyOnceItIsDurable) {
   EXPECT_FALSE(ledger.durable(11, 0));
 }
 
-TEST(Ledger, NeverUsesAnEpochAgain) {
+TEST(GridWriter, NeverUsesAnEpochAgain) {
   FakeLog log;
-  Ledger ledger(log);
+  GridWriter ledger(log);
   for (const Epoch epoch : {9, 10, 10, 11, 12, 14, 13, 15}) ledger.submit(record_of(epoch), 10, 0);
   EXPECT_EQ(log.epochs, (std::vector<Epoch>{10, 11, 14, 15}));
 }
@@ -80,10 +80,10 @@ struct FakeSink : hal::OutputSink {
   std::vector<std::pair<Epoch, hal::Status>> seen;
 };
 
-TEST(Outlet, KeepsOrderAndReportsSkippedAndLateEpochsAsMissed) {
+TEST(OutputSequencer, KeepsOrderAndReportsSkippedAndLateEpochsAsMissed) {
   using enum hal::Status;
   FakeSink sink;
-  Outlet outlet(1, sink);
+  OutputSequencer outlet(1, sink);
   const auto emit = [&](Epoch epoch, LocalNs now) { return outlet.emit({1, epoch, kFix, "", {}}, now, 100); };
   EXPECT_TRUE(emit(5, 100));
   EXPECT_FALSE(emit(5, 0));

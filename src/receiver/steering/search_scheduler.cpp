@@ -1,9 +1,9 @@
-#include "steering/finder.h"
+#include "steering/search_scheduler.h"
 
 namespace canopy::device {
 namespace {
 
-// A device that peers lead searches only if that has failed for this long.
+// A device that peers aid searches only if that has failed for this long.
 constexpr int kPatienceEpochs = 5;
 // At ordinary signal levels a few searchers are enough for a whole cluster. Their number doubles each second.
 constexpr double kFirstSearchers = 6;
@@ -38,42 +38,44 @@ constexpr double kElsewhereM = 300;
 
 }  // namespace
 
-void Finder::begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation,
-                   std::size_t neighbours, bool led, double to_s) {
+void SearchScheduler::begin(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation,
+                            std::size_t neighbours, bool aided, double to_s) {
   round_.reset();
   result_.reset();
   doppler_search_.reset();
   pilot_search_.reset();
-  is_second_look_ = second_looks_ > 0 && aim.reference();
-  warm_ = is_second_look_ ? Warm::kNone : choose_warm_search(aim);
-  if (resting_ || warm_ != Warm::kNone || to_s == 0 || (led && lost_epochs_ < kPatienceEpochs)) return;
+  is_second_look_ = second_looks_ > 0 && tracker.reference();
+  warm_ = is_second_look_ ? Warm::kNone : choose_warm_search(tracker);
+  if (resting_ || warm_ != Warm::kNone || to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs)) return;
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
   if (is_second_look_ || unaided_ ||
       std::uniform_real_distribution<>(0, static_cast<double>(neighbours))(random_) <= searchers)
-    begin_round(epoch, aim, navigation, to_s);
+    begin_round(epoch, tracker, navigation, to_s);
 }
 
-Finder::Warm Finder::choose_warm_search(const Aim& aim) {
-  if (!aim.reference()) return Warm::kNone;
-  if (lost_satellites_ || (aim.proven() && aim.quiet_epochs() > 0)) {
+SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
+  if (!tracker.reference()) return Warm::kNone;
+  if (lost_satellites_ || (tracker.proven() && tracker.quiet_epochs() > 0)) {
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
     return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
   }
   // Peers give their clock, but not the offset of this device's tuner.
-  if (!aim.proven() && aim.is_following() && aim.quiet_epochs() == 1 && phase_ % 2 == leads_tried_++ % 2)
+  if (!tracker.proven() && tracker.is_following() && tracker.quiet_epochs() == 1 &&
+      phase_ % 2 == aids_tried_++ % 2)
     return Warm::kCarrier;
   return resting_ && carrier_.wants_search() ? Warm::kCarrier : Warm::kNone;
 }
 
-void Finder::begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, double to_s) {
-  const hal::Assistance& assistance = aim.assistance();
-  Reference centre = aim.assisted(epoch);
+void SearchScheduler::begin_round(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation,
+                                  double to_s) {
+  const hal::Assistance& assistance = tracker.assistance();
+  Reference centre = tracker.assisted(epoch);
   double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
   const bool quick = rounds_ % kQuickEvery == 0 || SearchPlanner::is_too_wide_for_deep(limit_hz) ||
                      (rounds_ % 2 == 0 && limit_hz > kMostCarrierOffsetHz);
-  if (aim.proven() && (random_() % 2 == 0 || assistance.position_limit_m > kNearM)) {
+  if (tracker.proven() && (random_() % 2 == 0 || assistance.position_limit_m > kNearM)) {
     const double clock_rate = centre.clock_rate;
-    centre = aim.clock(epoch);
+    centre = tracker.clock(epoch);
     // The oscillator's frequency may have stepped too.
     if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
     if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;
@@ -86,35 +88,35 @@ void Finder::begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData
     centre.ecef = there.ecef;
     centre.velocity_m_s = there.velocity_m_s;
   } else if (rounds_ % 2 == 1 || random_() % 2 == 0) {
-    centre.velocity_m_s += aim.assisted_ride_m_s();
+    centre.velocity_m_s += tracker.assisted_ride_m_s();
   }
   SearchPlan plan;
   if (is_second_look_) {
     --second_looks_;
-    centre = aim.clock(epoch);
+    centre = tracker.clock(epoch);
     plan.guesses = {{}};
   } else if (quick) {
     plan = planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0));
   } else {
     const bool wide = rounds_ > kNarrowRounds && random_() % kWideOneIn == 0;
-    plan =
-        planner_.deep(limit_hz + (wide ? kMostCarrierOffsetHz : 0),
-                      place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Ballot::kMostLists);
+    plan = planner_.deep(
+        limit_hz + (wide ? kMostCarrierOffsetHz : 0),
+        place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Shortlist::kMostLists);
   }
   const bool farthest = rounds_ > kQuickEvery && random_() % 2 == 0;
   const SearchLimits limits{std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
                             std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS)};
   centre = rounded(centre);
-  const double from_s = centre.since_middle_s(aim.clock(epoch).middle);
+  const double from_s = centre.since_middle_s(tracker.clock(epoch).middle);
   round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + to_s);
   if (!is_second_look_) ++rounds_;
 }
 
-void Finder::begin_at_reference(const Aim& aim, const Sky& sky, double to_s) {
-  if (!aim.reference()) return;
-  const Reference& reference = *aim.reference();
-  const int reach_ms = aim.time().pilot_search_reach_ms();
-  if (reach_ms > 0 && (aim.quiet_epochs() == 0 || !aim.proven()))
+void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s) {
+  if (!tracker.reference()) return;
+  const Reference& reference = *tracker.reference();
+  const int reach_ms = tracker.time().pilot_search_reach_ms();
+  if (reach_ms > 0 && (tracker.quiet_epochs() == 0 || !tracker.proven()))
     pilot_search_.emplace(reference, sky, reach_ms, to_s);
   if (warm_ == Warm::kCarrier) doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s);
   if (warm_ == Warm::kVelocity) {
@@ -126,28 +128,28 @@ void Finder::begin_at_reference(const Aim& aim, const Sky& sky, double to_s) {
   }
 }
 
-void Finder::advance(hal::Correlator& correlator) {
+void SearchScheduler::advance(hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
   if (round_) round_->advance(correlator);
 }
 
-Bytes Finder::finish() {
+Bytes SearchScheduler::finish() {
   if (!round_) return {};
   result_ = round_->finish();
   round_.reset();
-  return result_->ballot.lists.empty() ? Bytes{} : encode_ballot(result_->ballot);
+  return result_->shortlist.lists.empty() ? Bytes{} : encode_shortlist(result_->shortlist);
 }
 
 // Splits a find's frequency between the oscillator and the tuner, where the two can be told apart.
-Reference Finder::with_tuner_offset(Reference found, const Aim& aim) const {
-  if (is_second_look_ && aim.reference()) {
-    const double run_m = split_time(found.since_middle_s(aim.clock(found.epoch).middle)).rest_m;
+Reference SearchScheduler::with_tuner_offset(Reference found, const Tracker& tracker) const {
+  if (is_second_look_ && tracker.reference()) {
+    const double run_m = split_time(found.since_middle_s(tracker.clock(found.epoch).middle)).rest_m;
     const double hz = -run_m / gnss::kWavelengthM;
     if (std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz) separate_carrier(hz, found);
     return found;
   }
-  const hal::Assistance& assistance = aim.assistance();
+  const hal::Assistance& assistance = tracker.assistance();
   const double off_hz = (found.clock_rate - assistance.frequency_ppm * 1e-6) * gnss::kCarrierHz;
   const double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
   if (std::abs(off_hz) > limit_hz + 2 * kGuessStepHz && limit_hz < kMostCarrierOffsetHz)
@@ -155,45 +157,47 @@ Reference Finder::with_tuner_offset(Reference found, const Aim& aim) const {
   return found;
 }
 
-std::optional<Reference> Finder::conclude(const Aim& aim, Epoch epoch, const Pool& pool, const Inbox& inbox) {
+std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch, const Pool& pool,
+                                                   const Inbox& inbox) {
   resting_ = false;
   lost_satellites_ = false;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
   unaided_ = pool.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
   place_ = find_place(pool, inbox.all_grids(), epoch);
-  poll_.begin(aim.assisted(epoch));
-  if (result_) poll_.add(result_->ballot, {}, pool.instant);
-  for (const auto& [sender, ballot] : inbox.ballots()) {
+  cooperative_.begin(tracker.assisted(epoch));
+  if (result_) cooperative_.add(result_->shortlist, {}, pool.instant);
+  for (const auto& [sender, shortlist] : inbox.shortlists()) {
     if (const auto relative = relative_to(pool, sender); relative && relative->clock_known)
-      poll_.add(ballot, *relative, pool.instant);
+      cooperative_.add(shortlist, *relative, pool.instant);
   }
   if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
-      hz && aim.reference()) {
-    Reference retuned = *aim.reference();
+      hz && tracker.reference()) {
+    Reference retuned = *tracker.reference();
     retuned.carrier_offset_hz = *hz;
     return retuned;
   }
   if (result_ && result_->found) {
     if (!is_second_look_ && result_->sigmas > kStrongSigmas) second_looks_ = kSecondLooks;
-    return with_tuner_offset(*result_->found, aim);
+    return with_tuner_offset(*result_->found, tracker);
   }
   second_looks_ = 0;
   // A trial under way is not broken off for a weaker hint.
-  const std::optional<Reference> winner = aim.reference() && !aim.proven() ? std::nullopt : poll_.winner();
-  return winner ? std::optional(with_tuner_offset(*winner, aim)) : std::nullopt;
+  const std::optional<Reference> winner =
+      tracker.reference() && !tracker.proven() ? std::nullopt : cooperative_.winner();
+  return winner ? std::optional(with_tuner_offset(*winner, tracker)) : std::nullopt;
 }
 
-void Finder::follow_up(Aim& aim, const Solution& solution, const Grid* own,
-                       std::span<const NamedGrid* const> grids) {
-  if (!aim.reference()) return;
-  const Reference steered = *aim.reference();
+void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, const Grid* own,
+                                std::span<const NamedGrid* const> grids) {
+  if (!tracker.reference()) return;
+  const Reference steered = *tracker.reference();
   const auto found_hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
-    aim.set_carrier_offset(*found_hz);
+    tracker.set_carrier_offset(*found_hz);
   } else if (solution.velocity_m_s.isZero()) {
-    aim.set_carrier_offset(steered.carrier_offset_hz + tracked_hz);
+    tracker.set_carrier_offset(steered.carrier_offset_hz + tracked_hz);
   }
 
   // A few satellites can stay in view through a change of velocity, or line up at a false place.
@@ -205,12 +209,12 @@ void Finder::follow_up(Aim& aim, const Solution& solution, const Grid* own,
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   if (resting_) {
     rounds_ = 0;
-    poll_.clear();
+    cooperative_.clear();
   } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
-    aim.try_found(*moved);
+    tracker.try_found(*moved);
   } else if (result_ && result_->found && result_->sigmas > kStrongSigmas &&
              distance_m(*result_->found, steered) > kElsewhereM) {
-    aim.try_found(with_tuner_offset(*result_->found, aim));
+    tracker.try_found(with_tuner_offset(*result_->found, tracker));
   }
 }
 

@@ -1,4 +1,4 @@
-#include "steering/aim.h"
+#include "steering/tracker.h"
 
 #include <Eigen/Cholesky>
 
@@ -62,23 +62,23 @@ Vec3 time_coupling_m_s(const Sky& sky, std::span<const std::size_t> used) {
 
 }  // namespace
 
-Epoch Aim::epoch_at(LocalNs local) const {
+Epoch Tracker::epoch_at(LocalNs local) const {
   const Reference& now = present_clock();
   return now.epoch + static_cast<Epoch>(std::floor(now.since_middle_s(local) + kMiddleS));
 }
 
-Reference Aim::assisted(Epoch epoch) const {
+Reference Tracker::assisted(Epoch epoch) const {
   return assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(clock(epoch).middle)));
 }
 
-Vec2 Aim::assisted_ride_m_s() const {
+Vec2 Tracker::assisted_ride_m_s() const {
   const Vec2 ride_m_s = (assisted_m_s_[0] + assisted_m_s_[1]) / 2 - assisted_.velocity_m_s;
   const bool steady = (assisted_m_s_[0] - assisted_m_s_[1]).norm() < kLeastRideMS;
   return steady && ride_m_s.norm() > kLeastRideMS && ride_m_s.norm() < kMostCarriedMS ? ride_m_s
                                                                                       : Vec2::Zero();
 }
 
-void Aim::assist(const hal::Assistance& assistance) {
+void Tracker::assist(const hal::Assistance& assistance) {
   const double clock_rate = assistance.frequency_ppm * 1e-6;
   if (!is_valid(assisted_)) {
     assisted_.epoch = assistance.time.seconds;
@@ -98,7 +98,7 @@ void Aim::assist(const hal::Assistance& assistance) {
 }
 
 // The assistance's errors change slowly, so a step in it is a step of the oscillator or a fault of its own.
-void Aim::follow_oscillator(const hal::Assistance& assistance) {
+void Tracker::follow_oscillator(const hal::Assistance& assistance) {
   const double elapsed_s = static_cast<double>(assistance.at - assistance_.at) * 1e-9;
   assisted_ = assisted_.for_epoch(assisted_.epoch + std::llround(assisted_.since_middle_s(assistance.at)));
   const double least_step_s = most_wander_s(assistance.time_limit_s, elapsed_s);
@@ -133,18 +133,18 @@ void Aim::follow_oscillator(const hal::Assistance& assistance) {
   }
 }
 
-void Aim::brief_time_solver() {
+void Tracker::brief_time_solver() {
   const double ahead_s = seconds_ahead(assistance_, present_clock());
   const double limit_s = assistance_.time_limit_s;
   time_.assist({ahead_s - limit_s, ahead_s + limit_s}, most_wander_s(limit_s, 1));
 }
 
-TimeRange Aim::time_range() const {
+TimeRange Tracker::time_range() const {
   return knows_time() ? time_.range().value_or(TimeRange{}) : TimeRange{-kCoarseTimeS, kCoarseTimeS};
 }
 
 // Changes the clock, and keeps what is known of the time relative to it.
-void Aim::set_reference(const std::optional<Reference>& reference) {
+void Tracker::set_reference(const std::optional<Reference>& reference) {
   const Reference before = present_clock();
   reference_ = reference;
   time_.shift(seconds_ahead(present_clock(), before));
@@ -156,7 +156,7 @@ void Aim::set_reference(const std::optional<Reference>& reference) {
   quiet_epochs_ = 0;
 }
 
-void Aim::replace(Reference reference) {
+void Tracker::replace(Reference reference) {
   const Reference& before = present_clock();
   const auto [ahead_ms, rest_m] = split_time(seconds_ahead(reference, before));
   const double unseen_s = held_ ? static_cast<double>(before.epoch - held_at_) : 0;
@@ -171,29 +171,29 @@ void Aim::replace(Reference reference) {
   sources_.clear();
 }
 
-void Aim::try_found(const Reference& reference) {
+void Tracker::try_found(const Reference& reference) {
   replace(reference);
-  standing_ = Standing::kFound;
+  lock_state_ = LockState::kFound;
   carried_m_s_ = reference.velocity_m_s - assisted_.velocity_m_s;
 }
 
-void Aim::follow(const Lead& lead) {
+void Tracker::follow(const PeerAid& aid) {
   // Each device has an oscillator and a tuner of its own.
-  Reference reference = lead.reference;
+  Reference reference = aid.reference;
   reference.clock_ramp = present_clock().clock_ramp;
   reference.carrier_offset_hz = present_clock().carrier_offset_hz;
   replace(reference);
-  standing_ = Standing::kFollowing;
-  carried_m_s_ = lead.carried_m_s;
-  sources_ = lead.sources;
+  lock_state_ = LockState::kFollowing;
+  carried_m_s_ = aid.carried_m_s;
+  sources_ = aid.sources;
 }
 
-void Aim::settle_time(std::span<const PeerTime> peers) {
+void Tracker::settle_time(std::span<const PeerTime> peers) {
   if (reference_) retime(time_.decide(peers, reference_->epoch));
 }
 
 // The reference was steered to suit its old time, so its place and clock move too.
-void Aim::retime(std::int64_t ms) {
+void Tracker::retime(std::int64_t ms) {
   if (ms == 0 || !reference_) return;
   const double seconds = static_cast<double>(ms) * 1e-3;
   const Vec3 change_m = time_coupling_m_s_ * seconds;
@@ -201,7 +201,7 @@ void Aim::retime(std::int64_t ms) {
   reference_->advance_clock(seconds + change_m.z() / kLightSpeed);
 }
 
-void Aim::steer(const Solution& solution, const Sky& sky, bool confirmed) {
+void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   if (!reference_) return;
   // The time moves only by whole milliseconds, so the place and clock take up what the solution puts in it.
   time_coupling_m_s_ = time_coupling_m_s(sky, solution.used);
@@ -212,7 +212,7 @@ void Aim::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s}, reference_->epoch));
 
   follow_ride(solution.velocity_m_s);
-  standing_ = confirmed ? Standing::kConfirmed : Standing::kFound;
+  lock_state_ = confirmed ? LockState::kConfirmed : LockState::kFound;
   proven_ = proven_ || confirmed;
   if (proven_) assisted_.carrier_offset_hz = reference_->carrier_offset_hz;
   if (knows_time() || (!held_ && time_.range())) hold_clock();
@@ -220,7 +220,7 @@ void Aim::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   sources_.clear();
 }
 
-void Aim::follow_ride(const Vec2& error_m_s) {
+void Tracker::follow_ride(const Vec2& error_m_s) {
   carried_m_s_ += error_m_s;
   if (proven_ && quiet_epochs_ == 0 && error_m_s.norm() < 2 * kMostAccelerationMS2)
     acceleration_m_s2_ += kAccelerationGain * error_m_s;
@@ -232,39 +232,39 @@ void Aim::follow_ride(const Vec2& error_m_s) {
   }
 }
 
-void Aim::hold_clock() {
+void Tracker::hold_clock() {
   held_ = present_clock();
   held_at_ = held_->epoch;
 }
 
-void Aim::coast() {
+void Tracker::coast() {
   if (!reference_) return;
   ++quiet_epochs_;
   acceleration_m_s2_.setZero();
   if (!held_ && time_.range()) hold_clock();
-  if (proven_ || quiet_epochs_ > 1) standing_ = Standing::kFollowing;
+  if (proven_ || quiet_epochs_ > 1) lock_state_ = LockState::kFollowing;
   if (quiet_epochs_ >= (proven_ ? kCoastEpochs : kTrialEpochs)) abandon();
 }
 
-void Aim::abandon() {
+void Tracker::abandon() {
   if (distrusted_.empty()) forgive_at_ = present_clock().epoch + kDistrustEpochs;
   distrusted_.insert(sources_.begin(), sources_.end());
   if (knows_time() && proven_) held_ = reference_;
   set_reference(std::nullopt);
   time_.forget_evidence();
-  standing_ = Standing::kFollowing;
+  lock_state_ = LockState::kFollowing;
   carried_m_s_.setZero();
 }
 
-void Aim::retune(double clock_rate) {
+void Tracker::retune(double clock_rate) {
   if (reference_) reference_->clock_rate = clock_rate;
 }
 
-void Aim::set_carrier_offset(double hz) {
+void Tracker::set_carrier_offset(double hz) {
   if (reference_) reference_->carrier_offset_hz = hz;
 }
 
-void Aim::roll(Epoch epoch, const Vec2& velocity_m_s) {
+void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (epoch >= forgive_at_) distrusted_.clear();
   assisted_.velocity_m_s = velocity_m_s;
   if (!reference_ || quiet_epochs_ > 0) time_.widen(assistance_.frequency_limit_ppm * 1e-6);

@@ -7,9 +7,9 @@
 
 namespace canopy::device {
 
-class Ledger {
+class GridWriter {
  public:
-  explicit Ledger(hal::GridLog& log) : log_(log) {}
+  explicit GridWriter(hal::GridLog& log) : log_(log) {}
 
   // Logs the grid and returns true, unless its epoch has been used. `oldest` is the first epoch that an
   // earlier run of this device cannot have used, whatever has become of its disk.

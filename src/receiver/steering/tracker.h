@@ -2,12 +2,12 @@
 #pragma once
 
 #include "steering/clock_model.h"
-#include "steering/consensus.h"
+#include "steering/peer_aiding.h"
 #include "timing/time_solver.h"
 
 namespace canopy::device {
 
-class Aim {
+class Tracker {
  public:
   // The doubt in a time that has been found from the satellites' motion alone.
   static constexpr double kCoarseTimeS = 0.28;
@@ -22,7 +22,7 @@ class Aim {
   Vec2 assisted_ride_m_s() const;
 
   const std::optional<Reference>& reference() const { return reference_; }
-  Standing standing() const { return standing_; }
+  LockState lock_state() const { return lock_state_; }
   // Whether the reference came from peers, and has yet to show a signal.
   bool is_following() const { return !sources_.empty(); }
   // Whether a fix has ever been made from this reference.
@@ -41,9 +41,9 @@ class Aim {
   // Where GPS time lies from the clock, for a solution.
   TimeRange time_range() const;
 
-  // Starts a trial of what this device's own search found, or of a lead from peers.
+  // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
-  void follow(const Lead& lead);
+  void follow(const PeerAid& aid);
   // Takes in this device's own evidence of the whole milliseconds, and gives its vote.
   TimeVote observe_time(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
     return time_.observe(tracks, grid, search);
@@ -77,7 +77,7 @@ class Aim {
   std::optional<Reference> reference_;
   std::optional<Reference> held_;  // the last reference that knew the time
   Epoch held_at_ = 0;
-  Standing standing_ = Standing::kFollowing;
+  LockState lock_state_ = LockState::kFollowing;
   bool proven_ = false;
   int quiet_epochs_ = 0;
   Vec2 carried_m_s_ = Vec2::Zero();
@@ -87,7 +87,7 @@ class Aim {
   // The change of east, north and clock that best makes up for each second of time, in metres.
   Vec3 time_coupling_m_s_ = Vec3::Zero();
   std::vector<DeviceId> sources_;
-  std::set<DeviceId> distrusted_;  // their lead came to nothing
+  std::set<DeviceId> distrusted_;  // their reference came to nothing
   Epoch forgive_at_ = 0;
 };
 

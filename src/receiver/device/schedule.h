@@ -10,7 +10,7 @@ inline constexpr double kDeadlineS = 1.25;
 inline constexpr double kLatestSendS = 1.05;
 inline constexpr double kShortestWindowS = 0.60;
 
-class Pace {
+class Schedule {
  public:
   // `alone` says that there is no one to send to.
   double window_s(double log_lag_s, bool alone) const;

@@ -38,10 +38,10 @@ float compressed_score(float sigmas);
 // The Gaussian deviations that noise passes as rarely as a sum of `looks` powers passes these.
 double gaussian_sigmas(double sigmas, double looks);
 
-class Collective {
+class CollectiveDetector {
  public:
   // `profiles` are in the order of the sky, each the sum of about `blocks` blocks.
-  Collective(const Sky& sky, std::span<const hal::LagProfile> profiles, double blocks);
+  CollectiveDetector(const Sky& sky, std::span<const hal::LagProfile> profiles, double blocks);
 
   // The best cell within the lattice, refined.
   Detection nearby() const;

@@ -1,24 +1,24 @@
 // The pooled cold start. No device's best cells mean anything alone, but the right cell is among them a
-// little more often than any other, and a cluster's ballots show which that is.
+// little more often than any other, and a cluster's shortlists show which that is.
 #pragma once
 
 #include <deque>
 
-#include "acquisition/search.h"
+#include "acquisition/cold_search.h"
 #include "relative_nav/neighbourhood.h"
 
 namespace canopy::device {
 
-Bytes encode_ballot(const Ballot& ballot);
-std::optional<Ballot> decode_ballot(ByteView payload);
+Bytes encode_shortlist(const Shortlist& shortlist);
+std::optional<Shortlist> decode_shortlist(ByteView payload);
 
-class Poll {
+class CooperativeSearch {
  public:
   // Starts the next epoch. `free` is this device's assisted place, on a clock that has run on without a step
   // since the last call.
   void begin(const Reference& free);
   // `relative` is the sender's, solved for the local time `instant`.
-  void add(const Ballot& ballot, const relative_nav::Relative& relative, LocalNs instant);
+  void add(const Shortlist& shortlist, const relative_nav::Relative& relative, LocalNs instant);
   // The reference that more votes agree on than chance allows. Those votes are spent.
   std::optional<Reference> winner();
   void clear() { votes_.clear(); }

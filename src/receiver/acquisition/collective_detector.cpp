@@ -1,4 +1,4 @@
-#include "acquisition/collective.h"
+#include "acquisition/collective_detector.h"
 
 #include <Eigen/Cholesky>
 #include <algorithm>
@@ -67,7 +67,8 @@ Vec2 lattice_point(int index) {
 
 double clock_of_cell_m(int cell) { return (wrapped(cell + kClockCells / 2) - kClockCells / 2.0) * kTapM; }
 
-Collective::Collective(const Sky& sky, std::span<const hal::LagProfile> profiles, double blocks)
+CollectiveDetector::CollectiveDetector(const Sky& sky, std::span<const hal::LagProfile> profiles,
+                                       double blocks)
     : sky_(sky),
       profiles_(profiles),
       looks_(blocks * static_cast<double>(sky.size())),
@@ -82,29 +83,29 @@ Collective::Collective(const Sky& sky, std::span<const hal::LagProfile> profiles
   }
 }
 
-int Collective::cell(std::size_t satellite, const Detection& detection) const {
+int CollectiveDetector::cell(std::size_t satellite, const Detection& detection) const {
   const Satellite& seen = sky_[satellite];
   return wrapped(std::lround((seen.direction.head<2>().dot(detection.position_m) + detection.clock_m -
                               seen.rate_m_s * detection.time_s) /
                              kTapM));
 }
 
-double Collective::sum_at(const Detection& detection) const {
+double CollectiveDetector::sum_at(const Detection& detection) const {
   double sum = 0;
   for (std::size_t s = 0; s < sky_.size(); ++s) sum += scores_[s][cell(s, detection)];
   return sum;
 }
 
-double Collective::sigmas_of(double sum) const {
+double CollectiveDetector::sigmas_of(double sum) const {
   return gaussian_sigmas(sum / std::sqrt(static_cast<double>(sky_.size())), looks_);
 }
 
-std::pair<int, int> Collective::lags_of(std::size_t satellite, const Detection& detection) const {
+std::pair<int, int> CollectiveDetector::lags_of(std::size_t satellite, const Detection& detection) const {
   const int at = cell(satellite, detection);
   return {at / 2, wrapped(at + 1) / 2};
 }
 
-double Collective::power(const Detection& detection) const {
+double CollectiveDetector::power(const Detection& detection) const {
   double sum = 0;
   for (std::size_t s = 0; s < sky_.size(); ++s) {
     const auto [early, late] = lags_of(s, detection);
@@ -113,18 +114,18 @@ double Collective::power(const Detection& detection) const {
   return sum / (2 * looks_);
 }
 
-Detection Collective::at_lattice(const Candidate& candidate) const {
+Detection CollectiveDetector::at_lattice(const Candidate& candidate) const {
   return {lattice_point(candidate.point), clock_of_cell_m(candidate.clock_cell)};
 }
 
-int Collective::best_point(int clock_cell) const {
+int CollectiveDetector::best_point(int clock_cell) const {
   std::array<double, kLatticePoints> sums{};
   for (int point = 0; point < kLatticePoints; ++point) sums[point] = sum_at(at_lattice({clock_cell, point}));
   return static_cast<int>(std::ranges::max_element(sums) - sums.begin());
 }
 
 // Moves to the weighted mean of the cells around, a few times. Scores are steps, so climbing would stall.
-Detection Collective::refined(Detection detection, double time_step_s) const {
+Detection CollectiveDetector::refined(Detection detection, double time_step_s) const {
   constexpr int kPasses = 3;
   constexpr double kStepM = 50;
   const int time_reach = time_step_s > 0 ? 1 : 0;
@@ -152,7 +153,7 @@ Detection Collective::refined(Detection detection, double time_step_s) const {
   return detection;
 }
 
-Detection Collective::nearby() const {
+Detection CollectiveDetector::nearby() const {
   Eigen::Index at = 0;
   const double sum = best_.maxCoeff(&at);
   const auto clock_cell = static_cast<int>(at);
@@ -161,7 +162,7 @@ Detection Collective::nearby() const {
   return detection;
 }
 
-std::vector<Candidate> Collective::candidates(std::size_t count) const {
+std::vector<Candidate> CollectiveDetector::candidates(std::size_t count) const {
   constexpr int kApartCells = 5;
   Eigen::ArrayXf rest = best_;
   std::vector<Candidate> result;
@@ -175,7 +176,8 @@ std::vector<Candidate> Collective::candidates(std::size_t count) const {
 }
 
 // Finds the stretch of the code in which all satellites have a high score, and returns each one's highest.
-std::vector<Collective::Peak> Collective::likely_peaks(double position_limit_m, double time_limit_s) const {
+std::vector<CollectiveDetector::Peak> CollectiveDetector::likely_peaks(double position_limit_m,
+                                                                       double time_limit_s) const {
   constexpr int kBlockCells = 32;
   constexpr int kBlocks = kClockCells / kBlockCells;
   constexpr float kLeastScore = 3;
@@ -202,7 +204,7 @@ std::vector<Collective::Peak> Collective::likely_peaks(double position_limit_m, 
   return peaks;
 }
 
-std::optional<Detection> Collective::faraway(double position_limit_m, double time_limit_s) const {
+std::optional<Detection> CollectiveDetector::faraway(double position_limit_m, double time_limit_s) const {
   constexpr std::size_t kUnknowns = 4;
   constexpr double kPeakSigmaM = 40;
   const std::vector<Peak> peaks = likely_peaks(position_limit_m, time_limit_s);

@@ -1,4 +1,4 @@
-#include "acquisition/poll.h"
+#include "acquisition/cooperative_search.h"
 
 #include <algorithm>
 #include <complex>
@@ -17,7 +17,7 @@ constexpr float kPeriodM = kLightSpeed * gnss::kCodePeriodS;
 constexpr float kNearClockM = 130;
 constexpr float kNearHz = 26;
 constexpr float kNearPlaceM = 210;
-// Among 1e5 cells, chance gives such a tally in one poll of 200.
+// Among 1e5 cells, chance gives such a tally in one count of 200.
 constexpr double kLogChance = -17;
 constexpr std::size_t kCellsTried = 6;
 
@@ -43,13 +43,13 @@ bool near_in_clock(const Vote& a, const Vote& b) {
 
 }  // namespace
 
-Bytes encode_ballot(const Ballot& ballot) {
+Bytes encode_shortlist(const Shortlist& shortlist) {
   Bytes bytes{kFormat};
   ByteWriter out(bytes);
-  out.put(static_cast<std::uint32_t>(ballot.centre.epoch));
-  write_reference(out, ballot.centre);
-  for (const Ballot::List& list :
-       std::span(ballot.lists).first(std::min(ballot.lists.size(), Ballot::kMostLists))) {
+  out.put(static_cast<std::uint32_t>(shortlist.centre.epoch));
+  write_reference(out, shortlist.centre);
+  for (const Shortlist::List& list :
+       std::span(shortlist.lists).first(std::min(shortlist.lists.size(), Shortlist::kMostLists))) {
     out.put(static_cast<std::int16_t>(list.guess.oscillator_hz));
     out.put(static_cast<std::int8_t>(list.guess.edge_ms));
     for (const Candidate& c : list.candidates)
@@ -58,31 +58,31 @@ Bytes encode_ballot(const Ballot& ballot) {
   return bytes;
 }
 
-std::optional<Ballot> decode_ballot(ByteView payload) {
+std::optional<Shortlist> decode_shortlist(ByteView payload) {
   ByteReader in(payload);
   if (in.get<std::uint8_t>() != kFormat) return std::nullopt;
   const Epoch epoch = in.get<std::uint32_t>();
-  Ballot ballot{read_reference(in, epoch), {}};
-  while (in.remaining() > 0 && ballot.lists.size() < Ballot::kMostLists) {
-    Ballot::List& list = ballot.lists.emplace_back();
+  Shortlist shortlist{read_reference(in, epoch), {}};
+  while (in.remaining() > 0 && shortlist.lists.size() < Shortlist::kMostLists) {
+    Shortlist::List& list = shortlist.lists.emplace_back();
     list.guess.oscillator_hz = in.get<std::int16_t>();
     list.guess.edge_ms = int{in.get<std::int8_t>()};
-    for (std::size_t i = 0; i < Ballot::kCandidates; ++i) {
+    for (std::size_t i = 0; i < Shortlist::kCandidates; ++i) {
       const int packed = in.get<std::uint16_t>();
       if (packed / kClockCells >= kLatticePoints) return std::nullopt;
       list.candidates.push_back({packed % kClockCells, packed / kClockCells});
     }
   }
-  if (!in.ok() || in.remaining() != 0 || !is_valid(ballot.centre)) return std::nullopt;
-  return ballot;
+  if (!in.ok() || in.remaining() != 0 || !is_valid(shortlist.centre)) return std::nullopt;
+  return shortlist;
 }
 
-struct Poll::Tally {
+struct CooperativeSearch::Tally {
   Vote mean;
   double log_chance;
 };
 
-void Poll::begin(const Reference& free) {
+void CooperativeSearch::begin(const Reference& free) {
   while (!votes_.empty() && votes_.front().cast <= free.epoch - kMemoryEpochs) votes_.pop_front();
   // An oscillator that is faster than assumed makes GPS time fall behind.
   const auto metres_per_hz =
@@ -91,12 +91,13 @@ void Poll::begin(const Reference& free) {
   free_ = free;
 }
 
-void Poll::add(const Ballot& ballot, const relative_nav::Relative& relative, LocalNs instant) {
+void CooperativeSearch::add(const Shortlist& shortlist, const relative_nav::Relative& relative,
+                            LocalNs instant) {
   constexpr Epoch kMostAgeEpochs = 8;
-  if (std::abs(ballot.centre.epoch - free_.epoch) > kMostAgeEpochs) return;
-  for (const Ballot::List& list : ballot.lists) {
+  if (std::abs(shortlist.centre.epoch - free_.epoch) > kMostAgeEpochs) return;
+  for (const Shortlist::List& list : shortlist.lists) {
     const Reference guessed =
-        inherit(corrected(ballot.centre, list.guess, {}), relative, instant, free_.epoch);
+        inherit(corrected(shortlist.centre, list.guess, {}), relative, instant, free_.epoch);
     const Vec3 place_m = free_.offset_to(guessed);
     const double ahead_s = -free_.since_middle_s(guessed.middle);
     for (const Candidate& candidate : list.candidates) {
@@ -112,7 +113,7 @@ void Poll::add(const Ballot& ballot, const relative_nav::Relative& relative, Loc
 }
 
 // The mean of the votes in each of the fullest cells of a coarse histogram over clock and frequency.
-std::vector<Poll::Vote> Poll::crowded_cells() const {
+std::vector<CooperativeSearch::Vote> CooperativeSearch::crowded_cells() const {
   constexpr int kClockBins = 2048;
   constexpr int kHzBins = 32;
   const auto bin = [](const Vote& vote) {
@@ -146,7 +147,7 @@ std::vector<Poll::Vote> Poll::crowded_cells() const {
   return cells;
 }
 
-Poll::Tally Poll::tally_around(const Vote& centre) const {
+CooperativeSearch::Tally CooperativeSearch::tally_around(const Vote& centre) const {
   double placed = 0;
   double count = 0;
   Eigen::Vector4f sum = Eigen::Vector4f::Zero();
@@ -166,7 +167,7 @@ Poll::Tally Poll::tally_around(const Vote& centre) const {
           log_tail(count, placed * 2 * kNearClockM / kPeriodM)};
 }
 
-std::optional<Reference> Poll::winner() {
+std::optional<Reference> CooperativeSearch::winner() {
   if (votes_.empty()) return std::nullopt;
   std::optional<Tally> best;
   for (const Vote& seed : crowded_cells()) {

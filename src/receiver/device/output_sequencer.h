@@ -5,9 +5,9 @@
 
 namespace canopy::device {
 
-class Outlet {
+class OutputSequencer {
  public:
-  Outlet(DeviceId self, hal::OutputSink& sink) : self_(self), sink_(sink) {}
+  OutputSequencer(DeviceId self, hal::OutputSink& sink) : self_(self), sink_(sink) {}
 
   // Drops an epoch that has had its output, and reports skipped and late ones as missed. True if `output`
   // went out as it is.

@@ -1,8 +1,8 @@
-#include "acquisition/poll.h"
+#include "acquisition/cooperative_search.h"
 
 #include <gtest/gtest.h>
 
-#include "steering/consensus.h"
+#include "steering/peer_aiding.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -15,33 +15,33 @@ constexpr int kTruePoint = 5;
 std::optional<Reference> run_poll(unsigned seed, double chance) {
   std::mt19937 random(seed);
   const auto below = [&](int count) { return static_cast<int>(random() % count); };
-  Poll poll;
+  CooperativeSearch poll;
   for (Epoch epoch = kEpoch; epoch < kEpoch + 12; ++epoch) {
     const Reference centre = some_reference().for_epoch(epoch);
     poll.begin(centre);
     for (int device = 0; device < 60; ++device) {
-      Ballot ballot{centre, std::vector<Ballot::List>(Ballot::kMostLists)};
-      for (Ballot::List& list : ballot.lists) {
+      Shortlist shortlist{centre, std::vector<Shortlist::List>(Shortlist::kMostLists)};
+      for (Shortlist::List& list : shortlist.lists) {
         list.guess = {35 * (below(9) - 4), 0};
-        while (list.candidates.size() < Ballot::kCandidates)
+        while (list.candidates.size() < Shortlist::kCandidates)
           list.candidates.push_back({below(kClockCells), below(kLatticePoints)});
         if (list.guess.oscillator_hz == 0 && below(1000) < 1000 * chance)
           list.candidates[0] = {kTrueCell, kTruePoint};
       }
-      poll.add(decode_ballot(encode_ballot(ballot)).value_or(Ballot{}), {}, centre.middle);
+      poll.add(decode_shortlist(encode_shortlist(shortlist)).value_or(Shortlist{}), {}, centre.middle);
     }
     if (auto winner = poll.winner()) return winner;
   }
   return std::nullopt;
 }
 
-TEST(Poll, FindsACellThatOneListInTenHolds) {
+TEST(CooperativeSearch, FindsACellThatOneListInTenHolds) {
   const Reference truth =
       corrected(some_reference(), {}, {lattice_point(kTruePoint), clock_of_cell_m(kTrueCell)});
   EXPECT_LT(distance_m(run_poll(1, 0.1).value_or(some_reference()), truth), 60);
 }
 
-TEST(Poll, FindsNothingInRandomVotes) {
+TEST(CooperativeSearch, FindsNothingInRandomVotes) {
   for (unsigned seed = 0; seed < 4; ++seed) EXPECT_FALSE(run_poll(seed, 0));
 }
 

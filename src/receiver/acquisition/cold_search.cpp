@@ -1,4 +1,4 @@
-#include "acquisition/search.h"
+#include "acquisition/cold_search.h"
 
 #include <algorithm>
 #include <utility>
@@ -66,9 +66,9 @@ void SearchRound::advance(hal::Correlator& correlator) {
   }
 }
 
-std::optional<Detection> SearchRound::detect(const Collective& collective) const {
-  const Detection near = collective.nearby();
-  const auto far = collective.faraway(limits_.position_m, limits_.time_s);
+std::optional<Detection> SearchRound::detect(const CollectiveDetector& detector) const {
+  const Detection near = detector.nearby();
+  const auto far = detector.faraway(limits_.position_m, limits_.time_s);
   if (far && far->sigmas > std::max(kFarawaySigmas, near.sigmas + kFarawayLead)) return far;
   return near.sigmas > kNearbySigmas ? std::optional(near) : std::nullopt;
 }
@@ -77,26 +77,26 @@ void SearchRound::judge(Trial& trial) {
   const std::vector<hal::LagProfile> profiles = std::exchange(trial.profiles, {});
   if (profiles.empty()) return;
   blocks_ = std::max(1.0, static_cast<double>(trial.lanes.front().done));
-  const Collective collective(sky_, profiles, blocks_);
+  const CollectiveDetector detector(sky_, profiles, blocks_);
   if (quick_) {
     peaks_.add(profiles, trial.guess.oscillator_hz);
   } else {
-    result_.ballot.lists.push_back({trial.guess, collective.candidates(Ballot::kCandidates)});
+    result_.shortlist.lists.push_back({trial.guess, detector.candidates(Shortlist::kCandidates)});
   }
-  const std::optional<Detection> detection = detect(collective);
-  if (!detection || collective.power(*detection) <= best_power_) return;
-  best_power_ = collective.power(*detection);
-  result_.found = corrected(result_.ballot.centre, trial.guess, *detection);
+  const std::optional<Detection> detection = detect(detector);
+  if (!detection || detector.power(*detection) <= best_power_) return;
+  best_power_ = detector.power(*detection);
+  result_.found = corrected(result_.shortlist.centre, trial.guess, *detection);
   result_.sigmas = detection->sigmas;
 }
 
 void SearchRound::judge_motion() {
-  const Collective collective(sky_, peaks_.profiles(), blocks_);
-  const std::optional<Detection> detection = detect(collective);
-  const auto motion = detection ? peaks_.fit(sky_, collective, *detection, blocks_) : std::nullopt;
+  const CollectiveDetector detector(sky_, peaks_.profiles(), blocks_);
+  const std::optional<Detection> detection = detect(detector);
+  const auto motion = detection ? peaks_.fit(sky_, detector, *detection, blocks_) : std::nullopt;
   if (!motion || motion->power <= best_power_ || motion->velocity_m_s.norm() < kLeastMotionMS) return;
   const Guess guess{static_cast<int>(std::lround(motion->oscillator_hz)), trials_.front().guess.edge_ms};
-  result_.found = corrected(result_.ballot.centre, guess, *detection);
+  result_.found = corrected(result_.shortlist.centre, guess, *detection);
   result_.found->velocity_m_s += motion->velocity_m_s;
   result_.sigmas = detection->sigmas;
 }

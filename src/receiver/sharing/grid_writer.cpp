@@ -1,4 +1,4 @@
-#include "sharing/ledger.h"
+#include "sharing/grid_writer.h"
 
 namespace canopy::device {
 namespace {
@@ -8,7 +8,7 @@ constexpr double kMostLagS = 0.3;
 
 }  // namespace
 
-bool Ledger::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
+bool GridWriter::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
   if (record.epoch < oldest || (last_ && record.epoch <= last_->grid.epoch) ||
       log_.held_at_open(record.epoch))
     return false;
@@ -17,11 +17,11 @@ bool Ledger::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
   return true;
 }
 
-bool Ledger::pending(Epoch epoch) {
+bool GridWriter::pending(Epoch epoch) {
   return last_ && last_->grid.epoch == epoch && log_.durability(last_->ticket) == hal::Durability::kPending;
 }
 
-std::optional<link::SharedGrid> Ledger::durable(Epoch epoch, LocalNs now) {
+std::optional<link::SharedGrid> GridWriter::durable(Epoch epoch, LocalNs now) {
   if (!last_ || last_->grid.epoch != epoch) return std::nullopt;
   const hal::Durability durability = log_.durability(last_->ticket);
   if (!last_->timed) {

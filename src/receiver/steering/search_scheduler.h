@@ -1,51 +1,52 @@
-// Decides which searches a device runs in each epoch, and turns what they and peers' ballots find into
+// Decides which searches a device runs in each epoch, and turns what they and peers' shortlists find into
 // trials.
 #pragma once
 
+#include "acquisition/cooperative_search.h"
 #include "acquisition/doppler_search.h"
-#include "acquisition/poll.h"
-#include "steering/aim.h"
 #include "steering/carrier_monitor.h"
+#include "steering/tracker.h"
 
 namespace canopy::device {
 
-class Finder {
+class SearchScheduler {
  public:
-  explicit Finder(std::uint64_t entropy)
+  explicit SearchScheduler(std::uint64_t entropy)
       : planner_(entropy), random_(~entropy), phase_(static_cast<unsigned>(random_())) {}
 
-  // Starts this epoch's cold search if the device needs one. `led` says that confirmed peers show where to
+  // Starts this epoch's cold search if the device needs one. `aided` says that confirmed peers show where to
   // look.
-  void begin(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, std::size_t neighbours,
-             bool led, double to_s);
+  void begin(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation,
+             std::size_t neighbours, bool aided, double to_s);
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
-  void begin_at_reference(const Aim& aim, const Sky& sky, double to_s);
+  void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
   void advance(hal::Correlator& correlator);
-  // Ends the searches, and returns the ballot for peers, or nothing.
+  // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
 
-  // After an epoch without signal: where this device's searches, or else everyone's ballots, say to look.
-  std::optional<Reference> conclude(const Aim& aim, Epoch epoch, const Pool& pool, const Inbox& inbox);
-  // After an epoch whose solution the aim has been steered by. `own` is null unless it was aimed there.
-  void follow_up(Aim& aim, const Solution& solution, const Grid* own,
+  // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
+  std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const Pool& pool,
+                                    const Inbox& inbox);
+  // After an epoch whose solution has steered the reference. `own` is null unless it is centred there.
+  void follow_up(Tracker& tracker, const Solution& solution, const Grid* own,
                  std::span<const NamedGrid* const> grids);
 
  private:
   enum class Warm : std::uint8_t { kNone, kVelocity, kCarrier };
 
-  Warm choose_warm_search(const Aim& aim);
-  void begin_round(Epoch epoch, const Aim& aim, const gnss::NavigationData& navigation, double to_s);
-  Reference with_tuner_offset(Reference found, const Aim& aim) const;
+  Warm choose_warm_search(const Tracker& tracker);
+  void begin_round(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation, double to_s);
+  Reference with_tuner_offset(Reference found, const Tracker& tracker) const;
 
   SearchPlanner planner_;
   std::mt19937_64 random_;
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
-  Poll poll_;
+  CooperativeSearch cooperative_;
   CarrierMonitor carrier_;
   int lost_epochs_ = 0;
   int rounds_ = 0;
-  unsigned leads_tried_ = 0;
+  unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool resting_ = false;
   bool unaided_ = false;            // no peer's find could give this device its clock

@@ -1,4 +1,4 @@
-#include "device/pace.h"
+#include "device/schedule.h"
 
 namespace canopy::device {
 namespace {
@@ -21,23 +21,23 @@ constexpr double kHopelessS = 0.55;
 
 }  // namespace
 
-double Pace::window_s(double log_lag_s, bool alone) const {
+double Schedule::window_s(double log_lag_s, bool alone) const {
   const double ready_by_s = alone ? kLatestSendS : kSendByS - head_start_s_;
   const double fitting_s = std::floor((ready_by_s - log_lag_s) / gnss::kBitS + 0.25) * gnss::kBitS;
   return std::clamp(fitting_s, kShortestWindowS, alone ? kLongestLoneWindowS : kLongestWindowS);
 }
 
-double Pace::fuse_s(const TimeRange& sure) const {
+double Schedule::fuse_s(const TimeRange& sure) const {
   // Where no output could be surely in time, hurrying would only lose peers' grids.
   const double doubt_s = sure.most_s - sure.least_s < kMostMarginS ? std::max(sure.most_s, 0.0) : 0;
   return kDeadlineS - std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS);
 }
 
-void Pace::note_late_grid(double arrival_s) {
+void Schedule::note_late_grid(double arrival_s) {
   if (arrival_s < kHopelessS) ++late_;
 }
 
-void Pace::close(double late_s) {
+void Schedule::close(double late_s) {
   lateness_s_ = std::max(lateness_s_ * kLatenessMemory, std::min(late_s, kMostMarginS));
   const double grids = timely_ + late_;
   if (grids >= kLeastGrids && late_ > kHurryAboveShare * grids) head_start_s_ += 2 * gnss::kBitS;

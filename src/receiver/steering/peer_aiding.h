@@ -8,17 +8,17 @@
 
 namespace canopy::device {
 
-struct Lead {
+struct PeerAid {
   Reference reference;
-  Standing standing = Standing::kFollowing;  // of the peers that it comes from
+  LockState lock_state = LockState::kFollowing;  // of the peers that it comes from
   Vec2 carried_m_s = Vec2::Zero();
   std::vector<DeviceId> sources;
 };
 
 // The most central of the references that confirmed peers imply, or failing any, that the finders imply who
-// are not `distrusted`. A lead is only a place to look: a fix there must stand on its own.
-std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
-                              const std::set<DeviceId>& distrusted);
+// are not `distrusted`. This is only a place to look: a fix there must stand on its own.
+std::optional<PeerAid> find_aid(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+                                const std::set<DeviceId>& distrusted);
 
 // Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's
 // delay, and its clock rate means nothing.

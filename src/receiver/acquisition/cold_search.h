@@ -9,7 +9,7 @@ namespace canopy::device {
 Reference corrected(const Reference& centre, const Guess& guess, const Detection& detection);
 
 // The best cells of each guess, for peers to pool.
-struct Ballot {
+struct Shortlist {
   static constexpr std::size_t kMostLists = 3;  // that go to peers
   static constexpr std::size_t kCandidates = 13;
   struct List {
@@ -29,7 +29,7 @@ struct SearchLimits {
 struct SearchResult {
   std::optional<Reference> found;
   double sigmas = 0;  // of that detection
-  Ballot ballot;
+  Shortlist shortlist;
 };
 
 class SearchRound {
@@ -53,7 +53,7 @@ class SearchRound {
     std::vector<hal::LagProfile> profiles;
   };
 
-  std::optional<Detection> detect(const Collective& collective) const;
+  std::optional<Detection> detect(const CollectiveDetector& detector) const;
   void judge(Trial& trial);
   void judge_motion();
 

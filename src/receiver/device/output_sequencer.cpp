@@ -1,4 +1,4 @@
-#include "device/outlet.h"
+#include "device/output_sequencer.h"
 
 #include <algorithm>
 
@@ -10,7 +10,7 @@ constexpr Epoch kMostMissed = 64;
 
 }  // namespace
 
-bool Outlet::emit(hal::Output output, LocalNs now, LocalNs due) {
+bool OutputSequencer::emit(hal::Output output, LocalNs now, LocalNs due) {
   if (last_ && output.epoch <= *last_) return false;
   for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
        epoch < output.epoch; ++epoch) {
@@ -23,7 +23,7 @@ bool Outlet::emit(hal::Output output, LocalNs now, LocalNs due) {
   return !late;
 }
 
-void Outlet::send(const hal::Output& output, LocalNs due) {
+void OutputSequencer::send(const hal::Output& output, LocalNs due) {
   last_ = output.epoch;
   ++(output.status == hal::Status::kFix     ? counts_.fixes
      : output.status == hal::Status::kNoFix ? counts_.no_fixes
@@ -35,7 +35,7 @@ void Outlet::send(const hal::Output& output, LocalNs due) {
   sink_.emit(output, due);
 }
 
-void Outlet::count_into(Health& health) const {
+void OutputSequencer::count_into(Health& health) const {
   if (health.reason.empty()) {
     health.reason = counts_.reason;
     health.reason_code = counts_.reason_code;

@@ -1,4 +1,4 @@
-#include "steering/consensus.h"
+#include "steering/peer_aiding.h"
 
 #include "base/statistics.h"
 
@@ -15,27 +15,27 @@ Vec2 carried_m_s(const NamedGrid& named, const relative_nav::Relative& relative)
   return unexplained_m_s.norm() > kLeastCarriedMS ? unexplained_m_s : Vec2::Zero();
 }
 
-std::vector<Lead> leads_of(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
-                           Standing standing, const std::set<DeviceId>& distrusted) {
+std::vector<PeerAid> aids_of(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+                             LockState lock_state, const std::set<DeviceId>& distrusted) {
   std::vector<double> levels;
   for (const NamedGrid* named : grids) levels.push_back(named->loudness);
   const double limit = kLoudRatio * std::max(median(levels), 0.1);
-  std::vector<Lead> leads;
-  for (std::size_t i = 0; i < grids.size() && leads.size() < kMostAsked; ++i) {
+  std::vector<PeerAid> aids;
+  for (std::size_t i = 0; i < grids.size() && aids.size() < kMostAsked; ++i) {
     // Starts at another peer in each epoch.
     const NamedGrid& named = *grids[(i + static_cast<std::size_t>(epoch) * kMostAsked) % grids.size()];
-    if (named.grid.standing != standing || named.loudness > limit || distrusted.contains(named.id.device))
+    if (named.grid.lock_state != lock_state || named.loudness > limit || distrusted.contains(named.id.device))
       continue;
     const auto relative = relative_to(pool, named.id.device);
     if (!relative || !relative->clock_known || !(relative->clock_sigma_m < kFarM)) continue;
-    Lead lead{inherit(named.grid.reference, *relative, pool.instant, epoch),
-              standing,
-              carried_m_s(named, *relative),
-              {named.id.device}};
-    lead.reference.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s + lead.carried_m_s;
-    leads.push_back(std::move(lead));
+    PeerAid aid{inherit(named.grid.reference, *relative, pool.instant, epoch),
+                lock_state,
+                carried_m_s(named, *relative),
+                {named.id.device}};
+    aid.reference.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s + aid.carried_m_s;
+    aids.push_back(std::move(aid));
   }
-  return leads;
+  return aids;
 }
 
 }  // namespace
@@ -50,32 +50,32 @@ double distance_m(const Reference& a, const Reference& b) {
                    square((a.clock_rate - b.clock_rate) * gnss::kCarrierHz * kMetresPerHz));
 }
 
-std::optional<Lead> find_lead(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
-                              const std::set<DeviceId>& distrusted) {
-  std::vector<Lead> leads = leads_of(pool, grids, epoch, Standing::kConfirmed, {});
-  if (leads.empty()) leads = leads_of(pool, grids, epoch, Standing::kFound, distrusted);
-  if (leads.empty()) return std::nullopt;
-  std::vector<double> sums(leads.size());
-  for (std::size_t a = 0; a < leads.size(); ++a) {
+std::optional<PeerAid> find_aid(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+                                const std::set<DeviceId>& distrusted) {
+  std::vector<PeerAid> aids = aids_of(pool, grids, epoch, LockState::kConfirmed, {});
+  if (aids.empty()) aids = aids_of(pool, grids, epoch, LockState::kFound, distrusted);
+  if (aids.empty()) return std::nullopt;
+  std::vector<double> sums(aids.size());
+  for (std::size_t a = 0; a < aids.size(); ++a) {
     for (std::size_t b = 0; b < a; ++b) {
-      const double apart_m = std::min(distance_m(leads[a].reference, leads[b].reference), kFarM);
+      const double apart_m = std::min(distance_m(aids[a].reference, aids[b].reference), kFarM);
       sums[a] += apart_m;
       sums[b] += apart_m;
     }
   }
-  Lead lead = leads[std::ranges::min_element(sums) - sums.begin()];
-  lead.sources.clear();
-  for (const Lead& other : leads) {
-    if (distance_m(lead.reference, other.reference) < kFarM) lead.sources.push_back(other.sources.front());
+  PeerAid aid = aids[std::ranges::min_element(sums) - sums.begin()];
+  aid.sources.clear();
+  for (const PeerAid& other : aids) {
+    if (distance_m(aid.reference, other.reference) < kFarM) aid.sources.push_back(other.sources.front());
   }
-  return lead;
+  return aid;
 }
 
 std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch) {
   std::vector<Reference> places;
   for (const NamedGrid* named : grids) {
     const auto relative = pool.neighbourhood.relative(named->id.device);
-    if (named->grid.standing != Standing::kConfirmed || !relative || relative->clock_known) continue;
+    if (named->grid.lock_state != LockState::kConfirmed || !relative || relative->clock_known) continue;
     places.push_back(inherit(named->grid.reference, *relative, pool.instant, epoch));
     places.back().velocity_m_s =
         pool.neighbourhood.own_motion().velocity_m_s + carried_m_s(*named, *relative);

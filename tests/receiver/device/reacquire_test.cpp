@@ -1,0 +1,99 @@
+// Whole devices in the simulated world, whose time, velocity or carrier is not what they were told.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "check/verdict.h"
+#include "simulation/simulate.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr const char* kGps = R"(["G"])";
+constexpr const char* kAll = R"(["G", "E", "C"])";
+constexpr const char* kRoom = "venue = [{devices = 8, cn0_dbhz = [24, 28], churn_per_min = 0}]\n";
+
+// The checker holds every fix against its bound, its epoch and its deadline. Rates count from 30 s.
+check::Verdict run(const char* systems, int duration_s, const std::string& rest, bool solo = false) {
+  const world::World world(
+      world::parse_scenario(fmt::format("systems = {}\nduration_s = {}\n{}", systems, duration_s, rest)));
+  check::Verdict verdict = check::conclude(
+      simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
+  EXPECT_TRUE(verdict.passed()) << rest << check::describe(verdict);
+  return verdict;
+}
+
+std::string event(const std::string& keys) { return std::string(kRoom) + "event = [{" + keys + "}]"; }
+
+TEST(WrongTime, IsSolvedFromTheStart) {
+  for (const double time_s : {0.1, -1.0, 18.0}) {
+    const std::string rest = event(fmt::format("kind = 'bad_assist', at_s = 0, for_s = 30, time_s = {:.1f}", time_s));
+    EXPECT_LE(run(kGps, 22, rest).cluster_start_s, 20) << time_s;
+    EXPECT_LE(run(kAll, 18, rest).cluster_start_s, 16) << time_s;
+  }
+}
+
+TEST(WrongTime, BeyondTheSearchGivesNoFix) {
+  EXPECT_EQ(run(kGps, 12, event("kind = 'bad_assist', at_s = 0, for_s = 30, time_s = -300")).tally.fixes, 0U);
+}
+
+TEST(WrongTime, OfAnySizeIsMendedByPeers) {
+  const auto verdict =
+      run(kAll, 35, event("kind = 'bad_assist', at_s = 0, for_s = 40, share = 0.5, time_s = 100000"));
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+TEST(WrongTime, AStepOfTheAssistanceIsNotFollowed) {
+  const auto verdict = run(kAll, 35, event("kind = 'bad_assist', at_s = 24, for_s = 20, time_s = -10"));
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+TEST(WrongTime, SamplesThatAreSilentlyLostStopFixesUntilTheTimeIsSolvedAgain) {
+  for (const char* systems : {kGps, kAll}) {
+    const auto verdict =
+        run(systems, 36, event("kind = 'sample_gap', at_s = 10, for_s = 6, gap_ms = 100, silent = true"));
+    EXPECT_GT(verdict.tally.available.value(), 0.95) << systems;
+  }
+}
+
+TEST(Pilots, GiveTheTimeBeforeASubframeCould) {
+  EXPECT_LE(run(kAll, 8, "venue = [{devices = 20, sky_blocked_deg = [90, 270]}]").cluster_start_s, 7);
+}
+
+TEST(Pilots, HoldThroughATrainsAcceleration) {
+  const auto verdict =
+      run(kAll, 38, event("kind = 'carry', at_s = 31, for_s = 20, speed_m_s = 40, accel_m_s2 = 2"));
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+TEST(CheapClocks, DoNotStall) {
+  const auto verdict = run(kGps, 45, R"(clock = {offset_ppm = [-50, 50], ramp_ppb_s = [-8, 8]}
+    assist = {time_ms = 100}
+    venue = [{devices = 25, cn0_dbhz = [13, 17]}])");
+  EXPECT_GT(verdict.tally.available.value(), 0.98);
+}
+
+TEST(Velocity, IsFoundAfterAStep) {
+  for (const int speed : {35, 100}) {
+    const auto verdict =
+        run(kGps, 34, event(fmt::format("kind = 'carry', at_s = 24, for_s = 20, speed_m_s = {}", speed)));
+    EXPECT_GT(verdict.tally.available.value(), 0.95) << speed;
+  }
+}
+
+TEST(Tuner, IsFoundAlone) {
+  const auto verdict = run(kGps, 34, R"(clock = {carrier_offset_hz = [1000, 1000]}
+    assist = {frequency_ppm = 2}
+    venue = [{devices = 2, cn0_dbhz = [38, 42], churn_per_min = 0}])", true);
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+  EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 10);
+}
+
+TEST(Tuner, IsFoundByEachDeviceOfACluster) {
+  const auto sound = run(kAll, 36, kRoom);
+  const auto off = run(kAll, 36, std::string("clock = {carrier_offset_hz = [-1000, 1000]}\n") + kRoom);
+  EXPECT_GT(off.tally.available.value(), 0.95);
+  EXPECT_LT(off.tally.bound_h_m.percentile(50), 1.15 * sound.tally.bound_h_m.percentile(50));
+}
+
+}  // namespace
+}  // namespace canopy::device

@@ -1,0 +1,1 @@
+canopy_test(timing canopy_timing)

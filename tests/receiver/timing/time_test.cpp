@@ -1,0 +1,218 @@
+// The rules by which evidence establishes the time, and puts it in doubt.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "gnss/parity.h"
+#include "timing/time_poll.h"
+#include "timing/time_solver.h"
+
+namespace canopy::device {
+namespace {
+
+using gnss::System;
+
+constexpr Epoch kSubframeVote = 601;
+
+std::vector<PeerTime> crowd(const TimeVote& vote, std::int64_t ahead_ms = 0, std::size_t count = 20) {
+  return std::vector<PeerTime>(count, {vote, ahead_ms});
+}
+
+TimeVote subframe_at(int error_ms) { return {.proposal = {error_ms, 4}, .from_subframe = true}; }
+
+TimeVote pilots(System system, double sigmas) {
+  TimeVote vote;
+  vote.pilot_sigmas[gnss::index_of(system)] = sigmas;
+  return vote;
+}
+
+TimeSolver established() {
+  TimeSolver solver;
+  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote), 0);
+  EXPECT_TRUE(solver.is_known());
+  return solver;
+}
+
+TEST(TimeVote, SurvivesTheWire) {
+  TimeVote vote{TimeStatus::kConfirmed, std::polar(9.0, 2.0), {0, -1.25, 12.5}, {-387, 16}, true};
+  Bytes bytes;
+  ByteWriter out(bytes);
+  write_time_vote(out, vote);
+  ASSERT_EQ(bytes.size(), kTimeVoteBytes);
+  ByteReader in(bytes);
+  const TimeVote read = read_time_vote(in);
+  EXPECT_EQ(read.status, vote.status);
+  EXPECT_LT(std::abs(read.bit_edge - vote.bit_edge), 0.6);
+  EXPECT_EQ(read.pilot_sigmas, vote.pilot_sigmas);
+  EXPECT_EQ(read.proposal.error_ms, -387);
+  EXPECT_EQ(read.proposal.weight, 16);
+  EXPECT_TRUE(read.from_subframe);
+}
+
+TEST(TimeSolver, AssistanceEstablishesNothing) {
+  TimeSolver solver;
+  solver.assist({-0.001, 0.001}, 0);
+  for (Epoch epoch = 600; epoch < 620; ++epoch) EXPECT_EQ(solver.decide({}, epoch), 0);
+  EXPECT_FALSE(solver.range());
+}
+
+TEST(TimeSolver, AConfirmationDoesNotExpire) {
+  TimeSolver solver = established();
+  for (Epoch epoch = kSubframeVote + 1; epoch < 1000; ++epoch) EXPECT_EQ(solver.decide({}, epoch), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
+TEST(TimeSolver, ADoubtDoesNotExpire) {
+  TimeSolver solver = established();
+  solver.doubt(kSubframeVote);
+  for (Epoch epoch = kSubframeVote + 1; epoch < 1000; ++epoch) EXPECT_EQ(solver.decide({}, epoch), 0);
+  EXPECT_FALSE(solver.is_known());
+}
+
+TEST(TimeSolver, AfterAnUnseenStepASecondSubframeMustAgree) {
+  TimeSolver solver = established();
+  EXPECT_EQ(solver.decide(crowd(subframe_at(120)), kSubframeVote + 6), 120);
+  EXPECT_FALSE(solver.is_known());
+  EXPECT_EQ(solver.decide(crowd(subframe_at(120)), kSubframeVote + 12), 120);
+  EXPECT_FALSE(solver.is_known());
+  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote + 18), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
+TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
+  TimeSolver solver = established();
+  EXPECT_EQ(solver.note_step(5, kSubframeVote + 1), 0);
+  EXPECT_FALSE(solver.is_known());
+  const TimeRange range = solver.range().value_or(TimeRange{});
+  EXPECT_LT(range.least_s, 0);
+  EXPECT_GT(range.most_s, 5);
+  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote + 6), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
+TEST(TimeSolver, PeersWhoMayShareAStepAreNotBelievedAtOnce) {
+  TimeSolver solver = established();
+  const auto confirmed = crowd({.status = TimeStatus::kConfirmed});
+  EXPECT_EQ(solver.note_step(0.1, 602), 0);
+  EXPECT_EQ(solver.decide(confirmed, 602), 0);
+  EXPECT_EQ(solver.decide(confirmed, 603), 0);
+  EXPECT_FALSE(solver.is_known());
+  EXPECT_EQ(solver.decide(confirmed, 604), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
+TEST(TimeSolver, ANewcomerTakesItsPeersTimeButDoesNotPassItOn) {
+  TimeSolver solver;
+  EXPECT_EQ(solver.decide(crowd({.status = TimeStatus::kConfirmed}, -37), 600), -37);
+  EXPECT_TRUE(solver.is_known());
+  EXPECT_EQ(solver.observe({}, {}, {}).status, TimeStatus::kUnknown);
+}
+
+TEST(TimeSolver, OnlyALongSecondaryCodeEstablishesTheTime) {
+  TimeSolver solver;
+  EXPECT_EQ(solver.decide(crowd(pilots(System::kGalileo, 5)), 602), 0);
+  EXPECT_TRUE(solver.is_exact());
+  EXPECT_FALSE(solver.is_known());
+  TimeSolver other;
+  EXPECT_EQ(other.decide(crowd(pilots(System::kBeidou, 5)), 602), 0);
+  EXPECT_TRUE(other.is_known());
+}
+
+TEST(TimeSolver, StrongPilotsThatVanishRaiseADoubtInThatEpoch) {
+  TimeSolver solver;
+  for (Epoch epoch = 602; epoch < 606; ++epoch)
+    EXPECT_EQ(solver.decide(crowd(pilots(System::kBeidou, 5)), epoch), 0);
+  EXPECT_EQ(solver.decide(crowd(pilots(System::kBeidou, 0.25)), 606), 0);
+  EXPECT_FALSE(solver.is_known());
+}
+
+TEST(TimePoll, AFifthOfThePeersCannotMakeEvidence) {
+  std::vector<PeerTime> peers = crowd(pilots(System::kBeidou, -0.25), 0, 16);
+  TimeVote forged = pilots(System::kBeidou, 27);
+  forged.status = TimeStatus::kConfirmed;
+  forged.proposal = {200, 60};
+  forged.from_subframe = true;
+  for (PeerTime& peer : peers) peer.vote.status = TimeStatus::kDoubted;
+  peers.insert(peers.end(), 4, {forged, 0});
+  EXPECT_LE(pool_pilot_sigmas({}, peers, System::kBeidou), 0);
+  EXPECT_FALSE(confirmed_peers_ahead_ms(peers));
+  TimeScores tally;
+  add_proposals({}, peers, true, 0, tally);
+  EXPECT_EQ(tally.at(200), 0);
+}
+
+// Nine pilots. A block holds `power` times its noise, turns at `hz` and, if `wrong`, has a random sign.
+std::vector<Track> pilot_tracks(unsigned seed, double power, double hz, bool wrong) {
+  std::mt19937 random(seed);
+  std::normal_distribution<float> noise(0, std::sqrt(0.5F));
+  std::vector<Track> tracks;
+  for (int prn = 1; prn <= 9; ++prn) {
+    Track& track = tracks.emplace_back();
+    track.id = {System::kBeidou, prn};
+    for (int b = 0; b < 42; ++b) {
+      const double sign = wrong && random() % 2 == 0 ? -1 : 1;
+      Block& block = track.blocks.emplace_back(Block{b, 1});
+      block.taps[hal::kPromptTap] =
+          std::complex<float>(sign * std::polar(std::sqrt(power), prn + 2 * kPi * hz * b * gnss::kBitS)) +
+          std::complex<float>(noise(random), noise(random));
+    }
+  }
+  return tracks;
+}
+
+TEST(PilotSync, ConfirmsTheRightTimeWhateverTheFrequency) {
+  EXPECT_GT(pilot_sigmas(pilot_tracks(1, 0.4, 0, false), System::kBeidou), 7);
+  EXPECT_GT(pilot_sigmas(pilot_tracks(1, 2, 15, false), System::kBeidou), 5);
+}
+
+TEST(PilotSync, PowerAtAWrongTimeConfirmsNothing) {
+  for (const double power : {0.0, 0.2, 2.0, 200.0}) {
+    double sum = 0;
+    double most = 0;
+    for (unsigned seed = 0; seed < 200; ++seed) {
+      const double sigmas = pilot_sigmas(pilot_tracks(seed, power, 0, true), System::kBeidou);
+      sum += sigmas;
+      most = std::max(most, sigmas);
+    }
+    EXPECT_LT(sum / 200, 0.2) << power;
+    // Strong signs are the same on every device, so pooling would multiply what is left of them.
+    EXPECT_LE(most, power < 1 ? 4 : 0) << power;
+  }
+}
+
+// Eight strong satellites that send different words, seen by a reference that is `error_ms` early.
+std::vector<Track> word_tracks(Epoch epoch, int error_ms) {
+  std::mt19937 random(7);
+  std::vector<Track> tracks;
+  for (int prn = 1; prn <= 8; ++prn) {
+    std::vector<float> bits;  // from a word before the epoch's start
+    for (std::uint32_t word = 0; bits.size() < 150;) {
+      word = gnss::lnav_word(random() & 0xFFFFFF, word);
+      for (int k = gnss::kLnavWordBits - 1; k >= 0; --k) bits.push_back((word >> k & 1) != 0 ? -1 : 1);
+    }
+    Track& track = tracks.emplace_back();
+    track.id = {System::kGps, prn};
+    const auto first =
+        static_cast<int>(epoch * gnss::kBitsPerSecond % gnss::kLnavWordBits) + gnss::kLnavWordBits;
+    for (int b = 0; b < 64; ++b) {
+      Block& block = track.blocks.emplace_back(Block{b, 1});
+      block.taps[hal::kPromptTap] = 8 * bits[first + b + error_ms / 20];
+      block.quarters.fill(block.taps[hal::kPromptTap] / 4.0F);
+    }
+  }
+  return tracks;
+}
+
+TEST(WordSync, FindsTheTimeAndRefutesAnother) {
+  const WordSync right = find_words(word_tracks(602, 0), 602, 0);
+  EXPECT_EQ(right.error_ms, 0);
+  EXPECT_FALSE(right.refutes);
+  for (const int error_ms : {-200, 60}) {
+    const WordSync wrong = find_words(word_tracks(602, error_ms), 602, 0);
+    EXPECT_EQ(wrong.error_ms, error_ms);
+    EXPECT_TRUE(wrong.refutes);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
