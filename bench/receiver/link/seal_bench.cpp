@@ -91,7 +91,7 @@ void print(std::string_view name, const Cost& cost, std::size_t peers, std::size
 
 void race(double kbit_s) {
   Budget budget;
-  budget.set(kbit_s);
+  budget.set(kbit_s, 0);
   const auto datagrams = [&](std::size_t bytes) {
     return budget.capacity() / (bytes + hal::kIpUdpHeaderBytes);
   };

@@ -16,19 +16,25 @@ constexpr double kUpkeepBytesS = 300;
 constexpr double kProbesPerSecond = 4;
 
 constexpr double kMaxKbitS = 1e5;
+// The most of the budget that ranging takes.
 constexpr double kRangingShare = 0.12;
 
 }  // namespace
 
-void Budget::set(double kbit_s) {
+void Budget::set(double kbit_s, int wanted_bytes_s) {
   const double bytes_s = kbit_s > 0 ? std::min(kbit_s, kMaxKbitS) * 125 : 0;
   const double scale = bytes_s / kReferenceBytesS;
   // A device answers about as many exchanges as it asks for.
   constexpr double kRangingCost = 2.0 * hal::kRangingBytes;
-  rangings_ =
-      std::clamp(static_cast<int>(bytes_s * kRangingShare / kRangingCost), 1, hal::kRangingsPerSecond);
+  const double margin = kMarginBytesS * std::sqrt(scale);
+  // Where not every neighbour fits, an exchange displaces peers, also by lengthening every report. Fewer
+  // peers need fewer exchanges, so their rate then follows the budget.
+  const double spare = (bytes_s - margin - wanted_bytes_s) / kRangingCost;
+  const double rangings =
+      std::clamp(spare, hal::kRangingsPerSecond * scale, bytes_s * kRangingShare / kRangingCost);
+  rangings_ = std::clamp(static_cast<int>(rangings), 1, hal::kRangingsPerSecond);
   probes_per_second_ = kProbesPerSecond * std::min(scale, 1.0);
-  const double usable = bytes_s - kMarginBytesS * std::sqrt(scale) - rangings_ * kRangingCost;
+  const double usable = bytes_s - margin - rangings_ * kRangingCost;
   has_shrunk_ |= bytes_s < bytes_s_;
   bytes_s_ = bytes_s;
   window_bytes_ = static_cast<int>(std::max(usable, 0.0) * kWindowSeconds);

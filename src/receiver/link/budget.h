@@ -10,7 +10,8 @@ inline constexpr int kWindowSeconds = 5;
 
 class Budget {
  public:
-  void set(double kbit_s);
+  // `wanted_bytes_s` is what messages to and from every neighbour would take.
+  void set(double kbit_s, int wanted_bytes_s);
 
   // Bytes a second for messages, both directions together.
   int capacity() const { return capacity_; }

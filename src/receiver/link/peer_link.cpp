@@ -25,6 +25,8 @@ constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
 constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
+// A grid of three systems and a report, sealed. It only decides how much ranging the budget leaves room for.
+constexpr int kUsualMessageBytes = 340;
 // Joined while multicast seems not to work, to see when it does.
 constexpr std::size_t kGroupsOnTrial = 2;
 
@@ -242,7 +244,11 @@ std::optional<std::vector<DeviceId>> PeerLink::take_neighbours() {
   return std::exchange(state_->neighbours_are_new, false) ? std::optional(state_->neighbours) : std::nullopt;
 }
 
-void PeerLink::set_budget(double kbit_s) { state_->end.budget.set(kbit_s); }
+void PeerLink::set_budget(double kbit_s) {
+  Endpoint& end = state_->end;
+  const int each = end.counters.multicast ? kUsualMessageBytes : 2 * kUsualMessageBytes;
+  end.budget.set(kbit_s, each * static_cast<int>(end.roster.listed().size()));
+}
 
 std::vector<Received> PeerLink::poll(const LinkTime& now) {
   State& state = *state_;

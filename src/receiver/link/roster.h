@@ -9,8 +9,9 @@
 
 namespace canopy::link {
 
-// A grid of ten satellites and a report, sealed. No device asks for less, so its first grant is enough.
-inline constexpr int kTypicalDemand = 264;
+// A grid of ten GPS satellites and a short report, sealed. No device asks for less, so its first grant is
+// enough.
+inline constexpr int kLeastUnicastDemand = 216;
 // Terms hold this long after they arrive: two lost messages in a row break nothing.
 inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
 inline constexpr double kSenderBurst = 12;
@@ -64,7 +65,7 @@ struct Contact {
   bool silent() const { return unanswered > 0 || terms.wanted; }
   // One that has not said yet is taken to be like this device.
   int demand(int own_demand) const {
-    return terms.demand > 0 ? std::max(terms.demand, kTypicalDemand) : own_demand;
+    return terms.demand > 0 ? std::max(terms.demand, kLeastUnicastDemand) : own_demand;
   }
   // Lower is better, and both ends of a link work out the same value. Taking the better of the two ranks
   // lets a device with few neighbours into the peer sets of devices with many.

@@ -88,7 +88,7 @@ bool Unicast::plan(LocalNs now) {
 
 void Unicast::offer(std::size_t body_bytes, LocalNs now) {
   offered_.offer(now, end_.wire_bytes(Cast::kUnicast, body_bytes));
-  const int demand = std::max(offered_.bytes_s(now), kTypicalDemand);
+  const int demand = std::max(offered_.bytes_s(now), kLeastUnicastDemand);
   if (demand != demand_) plan_is_old_ = true;
   demand_ = demand;
 }
@@ -109,7 +109,7 @@ int Unicast::grant_for(Contact& contact, LocalNs now) const {
   if (!contact.chosen) free = std::min(free - demand_, allowance_.bytes_s / 2 - granted_total_);
   const int grant =
       std::min({contact.demand(demand_) + extra_grant_, held + std::max(free, 0), kMaxRateBytes});
-  return grant < kTypicalDemand ? 0 : grant - grant % kRateStepBytes;
+  return grant < kLeastUnicastDemand ? 0 : grant - grant % kRateStepBytes;
 }
 
 bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime& now) {

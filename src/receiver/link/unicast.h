@@ -51,7 +51,8 @@ class Unicast {
   Endpoint& end_;
   Allowance allowance_;
   Demand offered_;
-  int demand_ = kTypicalDemand;
+  static constexpr int kFirstDemand = 264;  // a grid of GPS and a full report
+  int demand_ = kFirstDemand;
   int granted_total_ = 0;
   int extra_grant_ = 0;
   int room_ = 0;  // for this call's sends
