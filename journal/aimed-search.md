@@ -1,0 +1,47 @@
+# The aimed search
+
+**Problem.** Blind sweeps of 11 million fixes found none of the faults that a person with a theory found in 40 minutes. Their faults were
+short, sudden and uncorrelated. The real ones needed two or three things to fit: a liar and a fade of the same 20 dB, on the same devices, from the
+same instant; or forty small `bad_ranging` events that make one ramp.
+
+## What to mutate
+
+`canopy sweep --near` already nudges a scenario's numbers one at a time. That cannot keep a liar and its fade together, and it cannot change a
+ramp's slope, because that is forty numbers. So a hunt mutates the *choices* that a scenario was built from, each a named number from 0 to 1, and builds
+it again. A gene is drawn when it is first read, so adding a threat needs no table of genes.
+
+The cost is that the search can only reach what its builder can write. That is why an independent hunt, with scenarios written by hand, is still needed.
+
+## What to climb
+
+The first score was the worst error over bound (commit ea8c7c8). On the old bound it went nowhere: noise alone takes some fix of any run to about 0.4,
+and a fault that moves its victims by a third of a wide bound is invisible under that. The second score adds the worst of (error - 20 m) / bound, which is zero
+without a fault. With it came spells, since each start and end of a fault is a new trial (commit 7b881ca).
+
+RACE
+
+## How to step
+
+I assumed that small steps on a few genes would climb. On a made-up flaw that needs three of 35 genes near their ends, they hardly beat blind draws: five
+climbs succeeded, against three of as many blind scenarios. Most mutations touched no gene that mattered. Repeating a mutation that helped, and moving
+more genes at once, changed that. Each row is 150 climbs, about 5,000 scenarios:
+
+| Genes moved | Drawn afresh | Step | Flaws found | By as many blind draws |
+|---|---|---|---|---|
+| 1 to 6 | 35% | 0.15 | 73 | 10 |
+| 1 to 12 | 20% | 0.2 | 99 | 11 |
+| 1 to 20 | 10% | 0.2 | 133 | 10 |
+
+I took the middle row. The made-up flaw is smooth, and a real scenario is not: a step on the seed, the shape or the kind of link is a new scenario, and
+with twenty genes most mutations would have one.
+
+## What wasted the CPU
+
+Six scenarios drawn at random had 949 fixes in 12,724 device-seconds. One ten-minute scenario with 8 fixes took 18 s of the 47. Harsh settings multiply, and a device that
+refuses cannot be wrong. So the start of a climb is milder now, mutation supplies the harshness, and a scenario of minutes runs in full only if its first 30 s have fixes.
+
+## Why each seed is a whole climb
+
+A shared population would climb faster, but machines would have to talk, and no result could be repeated from its seed. One climb for each seed lets the hunt use the
+sweep's totals, merging and crash isolation unchanged. A climb skips any scenario that it has already run, so no fix counts twice. Mutants of one scenario
+still share their people and sky, so a hunt's fixes are less independent than a sweep's.
