@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <chrono>
+
 #include "cli/commands.h"
 #include "hunt/hunt.h"
 #include "hunt/threats.h"
@@ -105,13 +107,21 @@ void run_hunt(Arguments& arguments) {
         write_scenario(file("failed", totals, failure.seed), failure.what, failure.toml);
     }
   };
+  const auto start = std::chrono::steady_clock::now();
+  const auto time_is_up = [&] {
+    return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count() >
+           arguments.plan.time_limit_s;
+  };
   // A scenario that crashes or hangs leaves its file behind.
   const auto work = [&](std::uint64_t seed) {
     const fs::path running = arguments.out / fmt::format("unfinished-{}.toml", seed);
-    sweep::Totals totals = hunt::climb(setup, seed, [&](const world::World& world, bool solo) {
-      os::replace_file(running, to_toml(world.scenario()));
-      return sweep::judge(world, setup, solo);
-    });
+    sweep::Totals totals = hunt::climb(
+        setup, seed,
+        [&](const world::World& world, bool solo) {
+          os::replace_file(running, to_toml(world.scenario()));
+          return sweep::judge(world, setup, solo);
+        },
+        time_is_up);
     fs::remove(running);
     return totals;
   };
@@ -156,7 +166,7 @@ void add_shared_options(CLI::App& command, Arguments& arguments) {
   command.add_flag("--no-audit", arguments.no_audit, "Do not follow each grid from its sync to its use");
   command.add_option("-j,--jobs", plan.jobs, "Seeds at once; default: one for each core")
       ->check(CLI::Range(1, 512));
-  command.add_option("--time-limit", plan.time_limit_s, "Start no seed after this many seconds")
+  command.add_option("--time-limit", plan.time_limit_s, "Start no scenario after this many seconds")
       ->check(CLI::Range(1.0, 1e9));
   command.add_flag("-q,--quiet", arguments.quiet, "Print only failures and the totals");
   command.add_option("--merge", arguments.merge, "Add up these files of totals; run nothing");

@@ -18,6 +18,8 @@ constexpr int kMostSteps = 80;
 
 double hundredths(double time_s) { return std::round(100 * time_s) / 100; }
 
+void set_level(world::Venue& venue, double low_dbhz) { venue.cn0_dbhz = {low_dbhz, low_dbhz + 5}; }
+
 }  // namespace
 
 Event Faults::event(EventKind kind, const std::string& name, std::initializer_list<int> whom) {
@@ -97,10 +99,24 @@ void Faults::interference() {
   }
 }
 
+// The envelope covers a liar by its witnesses or by its jump. A bound is weakest where only one of them
+// holds, and barely, or where the offset is about its own size.
 void Faults::liars() {
+  enum { kAnywhere, kNearTheBound, kFaintWitnesses, kJumpAlone };
+  const int edge = genome_.pick("liar edge", {2, 3, 3, 2});
   Event liar = for_a_fifth(EventKind::kLiar, "liar");
-  liar.offset_m = genome_.scale("liar offset", 20, 1500);
-  add_quiet(liar, world::kRepeaterGainDb, "liar");
+  liar.offset_m =
+      genome_.scale("liar offset", edge == kJumpAlone ? 400 : 30, edge == kNearTheBound ? 200 : 1500);
+  if (edge != kAnywhere) set_level(scenario_.venues.back(), genome_.uniform("liar level", 15, 24));
+  if (edge == kNearTheBound) set_level(scenario_.venues.front(), genome_.uniform("witness level", 15, 24));
+  if (edge == kFaintWitnesses) {
+    set_level(scenario_.venues.front(), genome_.uniform("witness level", 8, 15));
+    scenario_.link.kbit_s = genome_.scale("witness link", 30, 300);
+  }
+  if (edge != kJumpAlone) return add_quiet(liar, world::kRepeaterGainDb, "liar");
+  scenario_.link.kbit_s = genome_.scale("witness link", 2, 30);
+  liar.at_s = std::max(liar.at_s, 11.0);
+  add(liar);
 }
 
 void Faults::forgers() {
@@ -131,7 +147,9 @@ void Faults::repeater() {
 
 void Faults::ranges() {
   Event ranging = for_a_fifth(EventKind::kBadRanging, "ranges");
-  ranging.excess_m = genome_.scale("ranges excess", 8, 500);
+  ranging.excess_m = genome_.scale("ranges excess", 20, 500);
+  // A device with no signal of its own has only its ranges to go by.
+  if (genome_.chance("ranges have no signal", 0.6)) set_level(scenario_.venues.back(), 0);
   add_step_or_ramp(ranging, &Event::excess_m, "ranges");
 }
 

@@ -51,7 +51,8 @@ std::string threat_of(const sweep::Setup& setup, std::uint64_t seed) {
   return threats[seed % threats.size()];
 }
 
-sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& judge) {
+sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& judge,
+                    const std::function<bool()>& time_is_up) {
   const world::Key key = world::Key(seed).with("hunt");
   const std::string threat = threat_of(setup, seed);
   const gnss::SystemSet systems = sweep::systems_of(setup.systems, seed);
@@ -65,6 +66,7 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
   std::set<std::string> tried;
   for (int step = 0, failed = 0;
        step < setup.steps && failed <= patience(best_score) && totals.tally.violations == 0; ++step) {
+    if (step > 0 && time_is_up()) break;
     Genome genome = step == 0                    ? best
                     : std::exchange(rose, false) ? best.pushed_on()
                                                  : best.mutated(key.with(step));

@@ -15,7 +15,10 @@ using Judge = std::function<check::Tally(const world::World&, bool solo)>;
 // The threat that a seed aims at. Throws InputError for an unknown one.
 std::string threat_of(const sweep::Setup& setup, std::uint64_t seed);
 
-// The same setup and seed give the same climb. It ends at its first violation, or when it stops rising.
-sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& judge);
+// The same setup and seed give the same climb. It ends at its first violation, when it stops rising, or when
+// the time is up.
+sweep::Totals climb(
+    const sweep::Setup& setup, std::uint64_t seed, const Judge& judge,
+    const std::function<bool()>& time_is_up = [] { return false; });
 
 }  // namespace canopy::hunt

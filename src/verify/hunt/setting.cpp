@@ -136,6 +136,8 @@ Venue draw_room(Genome& genome, Shape shape, Venue room, int hall_devices, doubl
       kLevelsDbhz[shape == Shape::kSingle ? kLevelsDbhz.size() - 1 : genome.pick("room class", {2, 2, 4, 3})];
   room.name = kRoom;
   room.cn0_dbhz = levels_dbhz(genome.uniform("room level", levels.low, levels.high));
+  // The further a room is from the signal that places it, the more an error of geometry counts.
+  if (shape == Shape::kFarRoom) room.cn0_dbhz = levels_dbhz(genome.uniform("room level", 0, 14));
   room.devices.low = room.devices.high =
       std::max(1.0, std::floor(genome.up_to("room share", 0, 1) * (hall_devices - 1) / 4));
   room.radius_m = genome.scale("room radius", 1, 60);
@@ -157,7 +159,7 @@ Scenario draw_setting(Genome& genome, Shape shape, gnss::SystemSet systems, bool
   scenario.sample_rate_hz = world::usual_sample_rate_hz(scenario);
   draw_sky(genome, scenario);
   draw_radios(genome, scenario);
-  if (shape == Shape::kFarRoom) scenario.link.range_m = genome.scale("far range", 600, 12000);
+  if (shape == Shape::kFarRoom) scenario.link.range_m = genome.scale("far range", 1000, 12000);
   const Venue building = draw_building(genome, systems);
   const int hall_devices = shape == Shape::kSingle ? 0 : draw_hall_devices(genome, shape, small);
   if (hall_devices > 0) scenario.venues = draw_hall(genome, shape, building, hall_devices);
