@@ -71,4 +71,11 @@ bool has_unread_bytes(const Descriptor& socket) {
   return (in_peer ? *in_peer + queued_bytes(socket, SIOCOUTQNSD) : queued_bytes(socket, SIOCOUTQ)) > 0;
 }
 
+void discard_unsent_on_close(const Descriptor& socket) {
+  // That resets the connection. With nothing unsent, its reader gets an ordinary end instead.
+  if (queued_bytes(socket, SIOCOUTQ) == 0) return;
+  const linger at_once{1, 0};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
 }  // namespace canopy::os

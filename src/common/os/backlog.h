@@ -9,4 +9,7 @@ namespace canopy::os {
 // or in another network namespace, only what its kernel has not acknowledged can be seen.
 bool has_unread_bytes(const Descriptor& socket);
 
+// Otherwise the kernel goes on delivering old text after the socket is closed.
+void discard_unsent_on_close(const Descriptor& socket);
+
 }  // namespace canopy::os

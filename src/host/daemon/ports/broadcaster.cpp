@@ -18,12 +18,6 @@ bool send_whole(const os::Descriptor& socket, std::string_view text) {
   return ::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL) == std::ssize(text);
 }
 
-// Otherwise the kernel would go on delivering old text after the socket is closed.
-void discard_unsent_on_close(const os::Descriptor& socket) {
-  const linger at_once{1, 0};
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
-}
-
 }  // namespace
 
 void Broadcaster::accept() {
@@ -57,7 +51,7 @@ void Broadcaster::serve(const std::function<bool(const os::Descriptor&)>& send_t
     const bool behind = now_ns - client.waiting_since_ns > kMostLagNs;
     if (!behind && send_to(client.socket)) return false;
     if (!has_hung_up(client.socket)) ++dropped_;
-    discard_unsent_on_close(client.socket);
+    os::discard_unsent_on_close(client.socket);
     return true;
   });
 }
