@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/statistics.h"
-#include "device/cluster.h"
+#include "support/cluster.h"
 #include "fusion/gate.h"
 
 namespace canopy::device {

@@ -4,7 +4,7 @@
 #include <csignal>
 
 #include "client/json.h"
-#include "daemon/support.h"
+#include "support.h"
 #include "diskshim/monitor.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"

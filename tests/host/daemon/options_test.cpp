@@ -3,7 +3,7 @@
 #include <random>
 
 #include "daemon/keys/key_file.h"
-#include "daemon/support.h"
+#include "support.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {

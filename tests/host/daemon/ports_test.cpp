@@ -3,7 +3,7 @@
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
-#include "daemon/support.h"
+#include "support.h"
 #include "os/deadline_message.h"
 #include "store/alignments.h"
 #include "support/outputs.h"

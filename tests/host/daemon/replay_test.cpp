@@ -1,7 +1,7 @@
 // `canopy replay` succeeds on an honest run, and on nothing else.
 #include "client/json.h"
 #include "client/output_file.h"
-#include "daemon/support.h"
+#include "support.h"
 #include "os/file.h"
 #include "store/format.h"
 

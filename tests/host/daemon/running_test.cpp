@@ -2,7 +2,7 @@
 #include <csignal>
 #include <deque>
 
-#include "daemon/support.h"
+#include "support.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "store/reader.h"

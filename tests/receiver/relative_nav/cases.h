@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "relative_nav/trial.h"
+#include "trial.h"
 
 namespace canopy::relative_nav {
 

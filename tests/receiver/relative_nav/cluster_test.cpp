@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "relative_nav/cases.h"
+#include "cases.h"
 
 namespace canopy::relative_nav {
 namespace {

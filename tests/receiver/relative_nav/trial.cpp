@@ -1,4 +1,4 @@
-#include "relative_nav/trial.h"
+#include "trial.h"
 
 #include <algorithm>
 #include <ctime>
