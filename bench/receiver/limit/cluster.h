@@ -1,6 +1,7 @@
 // One venue's devices, aimed and aligned from the truth, except where a handicap says otherwise.
 #pragma once
 
+#include "correlation/power_history.h"
 #include "correlation/window.h"
 #include "fusion/position.h"
 #include "generator/correlator/simulated_correlator.h"
@@ -40,7 +41,7 @@ class Cluster {
  private:
   struct Member {
     std::unique_ptr<generator::SimulatedCorrelator> correlator;
-    device::Levels levels;
+    device::PowerHistory levels;
     device::NamedGrid named;
   };
 

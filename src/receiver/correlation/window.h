@@ -58,20 +58,4 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks);
 // The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.
 std::optional<double> common_offset_hz(std::span<const Track> tracks);
 
-// The power that each satellite has had at this device lately.
-class Levels {
- public:
-  void learn(const Grid& grid);
-  // Sets each slice's level, from earlier grids where there are any.
-  void apply(Grid& grid) const;
-
- private:
-  struct History {
-    double power = 0;
-    double count = 0;
-    double looks = 0;  // of its latest slice
-  };
-  std::array<History, gnss::kSatelliteIndices> history_{};
-};
-
 }  // namespace canopy::device

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "correlation/pilot_integration.h"
+#include "correlation/power_history.h"
 #include "device/device.h"
 #include "steering/search_scheduler.h"
 
@@ -59,7 +60,7 @@ class Navigator {
   std::uint64_t grids_gated_ = 0;
   Tracker tracker_;
   SearchScheduler searches_;
-  Levels levels_;
+  PowerHistory levels_;
   PilotIntegrator pilots_;
   Monitor monitor_;
   bool aided_ = false;

@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "check/promises.h"
+#include "run/keys.h"
 #include "simulation/handset.h"
 #include "simulation/memory.h"
 
@@ -37,7 +38,8 @@ bool breaks_order(int clock_step_s) {
                             std::to_string(clock_step_s)));
   const run::Options options{.signal = run::Signal::kCorrelator};
   check::Checker checker(run::run_info(world, options));
-  Handset(world, 1, options, std::make_unique<NamesEpochsByTheWallClock>(checker)).advance(41);
+  const link::MemberList members(run::member_list_for(world, std::array{DeviceId{1}}));
+  Handset(world, 1, options, members, std::make_unique<NamesEpochsByTheWallClock>(checker)).advance(41);
   return checker.finish().tally.broken.contains(std::string(check::promise::kOrder));
 }
 
