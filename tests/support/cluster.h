@@ -48,7 +48,8 @@ class Cluster {
     std::vector<Track> tracks;
     for (std::size_t s = 0; s < sky.size(); ++s) {
       tracks.push_back(
-          track(sky[s].id.prn, level, sky[s].direction.dot(truth_m + offset_m + wrong_m) - excess_m[s]));
+          track(sky[s].id.prn, level,
+                sky[s].direction.dot(truth_m + offset_m + wrong_m) + clock_error_m - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
     for (Slice& slice : grid.slices)
@@ -56,6 +57,7 @@ class Cluster {
     payloads.push_back(encode_grid(grid));
     Alignment alignment;
     alignment.position_m = offset_m;
+    alignment.clock_known = clock_known;
     contributions_.push_back(shift_grid({static_cast<DeviceId>(payloads.size()), kEpoch, 'a'},
                                         decode_grid(payloads.back(), kEpoch).value_or(Grid{}), alignment,
                                         sky));
@@ -102,6 +104,9 @@ class Cluster {
   Vec3 truth_m = Vec3::Zero();  // from the reference
   std::vector<double> excess_m;
   double echo_delay_m = 0;  // if set, the mean delay of standing echoes that are as strong as the direct path
+  // Of the devices that are added next.
+  double clock_error_m = 0;
+  bool clock_known = true;
   std::vector<Bytes> payloads;
 
  private:

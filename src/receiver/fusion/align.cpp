@@ -51,11 +51,14 @@ Alignment align(const Reference& own, const Reference& peer, const relative_nav:
                 LocalNs instant, const Vec2& carried_m_s) {
   Alignment alignment;
   alignment.position_m = relative.offset_m - own.offset_to(peer);
+  alignment.velocity_m_s = relative.velocity_m_s + carried_m_s - peer.velocity_m_s;
+  alignment.clock_known = relative.clock_known;
+  alignment.sigma_m = std::hypot(0.7 * relative.offset_sigma_m,
+                                 relative.clock_known ? relative.clock_sigma_m : kSteeredClockM);
+  if (!relative.clock_known) return alignment;
   alignment.late_s = own.since_middle_s(own_local(peer.middle, relative, instant));
   alignment.clock_m = split_time(alignment.late_s).rest_m;
-  alignment.velocity_m_s = relative.velocity_m_s + carried_m_s - peer.velocity_m_s;
   alignment.clock_rate = (1 + own.clock_rate) * (1 + relative.clock_rate) - 1 - peer.clock_rate;
-  alignment.sigma_m = std::hypot(0.7 * relative.offset_sigma_m, relative.clock_sigma_m);
   return alignment;
 }
 

@@ -8,6 +8,9 @@
 
 namespace canopy::device {
 
+// How well a device knows GPS time from its own grid, once its peers have placed it.
+inline constexpr double kSteeredClockM = 5;
+
 // How a peer's true state differs from the reference that it correlated with, if this device's reference is
 // right.
 struct Alignment {
@@ -17,6 +20,8 @@ struct Alignment {
   Vec2 velocity_m_s = Vec2::Zero();
   double clock_rate = 0;
   double sigma_m = 0;  // of the shift along the code axis
+  // If ranging does not give the peer's clock, its own estimate of the time and frequency is taken as right.
+  bool clock_known = true;
 };
 
 // `relative` was solved for the local time `instant`. `carried_m_s` is motion that no sensor notices.

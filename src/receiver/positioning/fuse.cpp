@@ -3,6 +3,7 @@
 #include <Eigen/LU>
 
 #include "fusion/gate.h"
+#include "fusion/own_clock.h"
 
 namespace canopy::device {
 namespace {
@@ -18,7 +19,8 @@ std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference
   contributions.reserve(pool.grids.size());
   for (const NamedGrid* named : pool.grids) {
     const auto relative = relative_to(pool, named->id.device);
-    if (!relative) continue;
+    // A peer whose clock is unknown can be summed only once its own signal has set that clock.
+    if (!relative || (!relative->clock_known && named->grid.standing == Standing::kFollowing)) continue;
     const Alignment alignment =
         align(reference, named->grid.reference, *relative, pool.instant, pool.carried_m_s);
     if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
@@ -111,10 +113,7 @@ std::vector<const Contribution*> dissenting(Contributions candidates, const Gate
 }  // namespace
 
 std::optional<relative_nav::Relative> relative_to(const Pool& pool, DeviceId device) {
-  if (device != pool.self) {
-    const std::optional<relative_nav::Relative> relative = pool.neighbourhood.relative(device);
-    return relative && relative->clock_known ? relative : std::nullopt;
-  }
+  if (device != pool.self) return pool.neighbourhood.relative(device);
   relative_nav::Relative own;
   own.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s;
   return own;
@@ -160,6 +159,7 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   }
   const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
   fusion.solution = sum.solution;
+  if (!verdict.by_own) solve_own_clock(candidates, sum.joint, sky, *fusion.solution);
   fusion.proves_lock = proves_lock(sum);
   fusion.supported = bound.is_supported;
   fusion.is_disputed = verdict.is_disputed;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fusion/gate.h"
+#include "fusion/own_clock.h"
 #include "positioning/recent.h"
 #include "positioning/replay.h"
 #include "support/cluster.h"
@@ -19,6 +20,25 @@ TEST(Fusion, FindsThisDeviceAndNotTheClusterCentreOrTheReference) {
   cluster.truth_m = {55, -35, 0};
   for (int i = 0; i < 40; ++i) cluster.add(1, {-70.0 + i, 60, 0});
   EXPECT_LT(cluster.error_m(fix_of(cluster, cluster.all())), 6);
+}
+
+TEST(Fusion, WithoutPeersClocksTheOwnGridSetsTheClockAndThePoolThePosition) {
+  for (const double level : {8.0, 0.0}) {
+    Cluster cluster(4);
+    cluster.truth_m = {30, -20, 0};
+    cluster.clock_error_m = 60;
+    cluster.add(level);
+    cluster.clock_known = false;
+    for (int i = 0; i < 40; ++i) {
+      cluster.clock_error_m = i % 2 == 0 ? -18 : -6;
+      cluster.add_scattered(1, 1);
+    }
+    Sum sum = cluster.sums(cluster.all()).pool.value_or(Sum{});
+    EXPECT_LT((sum.solution.position_m - cluster.truth_m).head<2>().norm(), 6);
+    solve_own_clock(cluster.all(), sum.joint, cluster.sky, sum.solution);
+    // A grid of noise leaves the clock where it was.
+    EXPECT_NEAR(sum.solution.clock_m, level > 0 ? 60 : 0, 7);
+  }
 }
 
 TEST(Fusion, FewerPeersWidenTheBoundAndLowerTheConfidence) {
