@@ -6,7 +6,7 @@
 
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
-#include "daemon/support.h"
+#include "support.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "support/refusal.h"

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "daemon/ports/udp_network.h"
-#include "daemon/support.h"
+#include "support.h"
 #include "standalone/assistant.h"
 #include "support/refusal.h"
 
