@@ -20,7 +20,7 @@ std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference
   for (const NamedGrid* named : pool.grids) {
     const auto relative = relative_to(pool, named->id.device);
     // A peer whose clock is unknown can be summed only once its own signal has set that clock.
-    if (!relative || (!relative->clock_known && named->grid.standing == Standing::kFollowing)) continue;
+    if (!relative || (!relative->clock_known && named->grid.lock_state == LockState::kFollowing)) continue;
     const Alignment alignment =
         align(reference, named->grid.reference, *relative, pool.instant, pool.carried_m_s);
     if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
