@@ -162,11 +162,11 @@ struct Scenario {
   double duration_s = 120;
   std::int64_t start_unix_s = 1709280000;  // 2024-03-01T08:00:00Z
   gnss::Geodetic origin{47.60, -122.34, 20};
-  gnss::SystemSet systems{gnss::System::kGps};
+  gnss::SystemSet systems = gnss::SystemSet::all();
   std::filesystem::path galileo_codes;  // empty for balanced random codes
   std::filesystem::path navigation;     // empty for the built-in constellation
   double elevation_mask_deg = 7;
-  int sample_rate_hz = 2048000;  // a multiple of 1000
+  int sample_rate_hz = 4096000;  // a multiple of 1000
   LinkSettings link;
   ClockSettings clock;
   RangingSettings ranging;
