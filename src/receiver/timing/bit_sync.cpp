@@ -1,5 +1,7 @@
 #include "timing/bit_sync.h"
 
+#include <map>
+
 namespace canopy::device {
 namespace {
 
@@ -12,6 +14,12 @@ constexpr double kEdgeMemory = 0.97;  // for each epoch
 constexpr double kMostBitOffsetHz = 9;
 // A log-likelihood ratio. It keeps a burst or a dropout in one strong satellite from deciding.
 constexpr double kMostBitEvidence = 2;
+constexpr double kBitGain = 1.5;  // 2 for a steady signal of exactly the expected level
+// Satellites send the same bits in the almanac and the first two words. A chance match is then one event, and
+// not one for each satellite.
+constexpr double kCommonShare = 0.25;
+// A window holds about 17 known changes. If a fade hid the true ones, a few others could fit by chance.
+constexpr double kLeastChanges = 8;
 
 // The value of a subframe's bit where IS-GPS-200 fixes it, up to the sign of its word; otherwise -1. These
 // are the preamble, the time of week, the subframe's number, and the zeros that end words 2 and 10.
@@ -41,6 +49,58 @@ std::complex<double> edge_evidence(const Track& track, double level) {
     for (int q = 0; q < hal::kQuarters; ++q) power[q] += std::norm(sums[q]);
   }
   return std::complex<double>(power[0] - power[2], power[3] - power[1]) * level / (3 * square(1 + level));
+}
+
+// What all satellites show of the change at one bit, summed over them as log-likelihoods.
+struct Change {
+  double if_same = 0;    // and the negative of this if the bit changes
+  double if_random = 0;  // each satellite's by itself
+};
+// By the reference's number of the bit, for the sums that start in each quarter.
+using Changes = std::map<int, std::array<Change, hal::kQuarters>>;
+
+double log_cosh(double x) { return std::abs(x) + std::log1p(std::exp(-2 * std::abs(x))) - std::numbers::ln2; }
+
+// Changes between neighbouring bits need neither the carrier's phase nor the bit edge.
+void add_changes(const Track& track, double level, Changes& changes) {
+  std::array<std::complex<float>, hal::kQuarters> before{};
+  for (std::size_t b = 0; b + 1 < track.blocks.size(); ++b) {
+    const auto sums = staggered_sums(track.blocks[b], track.blocks[b + 1]);
+    auto& here = changes[track.blocks[b].bit];
+    for (int q = 0; q < hal::kQuarters; ++q) {
+      const double product = (std::conj(before[q]) * sums[q]).real();
+      const double evidence =
+          std::clamp(kBitGain * level / (1 + 2 * level) * product, -kMostBitEvidence, kMostBitEvidence);
+      here[q].if_same += evidence;
+      here[q].if_random += log_cosh(evidence);
+    }
+    before = sums;
+  }
+}
+
+// Scores each time error, a quarter apart, by how well the known changes fit there.
+void score_changes(const Changes& changes, Epoch epoch, TimeScores& scores) {
+  std::array<std::array<double, 2 * kReachBits + 1>, hal::kQuarters> sums{};
+  for (const auto& [bit, quarters] : changes) {
+    std::array<double, hal::kQuarters> if_unknown{};
+    for (int q = 0; q < hal::kQuarters; ++q) {
+      const double if_common = log_cosh(quarters[q].if_same);
+      if_unknown[q] = quarters[q].if_random +
+                      std::log(1 - kCommonShare + kCommonShare * std::exp(if_common - quarters[q].if_random));
+    }
+    for (int bits = -kReachBits; bits <= kReachBits; ++bits) {
+      const int known = known_bit_change(epoch * gnss::kBitsPerSecond + bit + bits);
+      for (int q = 0; q < hal::kQuarters && known != 0; ++q)
+        sums[q][bits + kReachBits] += known * quarters[q].if_same - if_unknown[q];
+    }
+  }
+  constexpr int kHalfQuarterMs = hal::kMsPerQuarter / 2;
+  for (int q = 0; q < hal::kQuarters; ++q) {
+    for (int bits = -kReachBits; bits <= kReachBits; ++bits) {
+      for (int near_ms = -kHalfQuarterMs; near_ms <= kHalfQuarterMs; ++near_ms)
+        scores.add(bits * kBitMs - q * hal::kMsPerQuarter + near_ms, sums[q][bits + kReachBits]);
+    }
+  }
 }
 
 }  // namespace
@@ -82,47 +142,19 @@ void BitSync::observe(std::span<const Track> tracks, const Grid& grid) {
   }
   if (reads_bits) seen_to_ = epoch;
   edge_ *= kEdgeMemory;
+  Changes changes;
+  double information = 0;
   for (const Track& track : gps) {
     const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
     if (slice == grid.slices.end()) continue;
     const double level = std::max<double>(slice->level, 0.5 * slice->taps[hal::kPromptTap]);
     edge_ += edge_evidence(track, level);
-    if (reads_bits) observe_subframe(track, level, epoch);
+    if (reads_bits) add_changes(track, level, changes);
+    information += kBitGain * square(level) / (2 + 4 * level);
   }
-}
-
-// Scores each time error, a quarter apart, by the changes between neighbouring bits. That needs neither the
-// carrier's phase nor the bit edge.
-void BitSync::observe_subframe(const Track& track, double level, Epoch epoch) {
-  const std::vector<Block>& blocks = track.blocks;
-  if (blocks.size() < 3) return;
-  const std::int64_t first = epoch * gnss::kBitsPerSecond + blocks.front().bit - kReachBits;
-  std::vector<std::pair<int, int>> known;  // each change's place from `first`, and its sign
-  for (int place = 0; place < std::ssize(blocks) + 2 * kReachBits; ++place) {
-    if (const int change = known_bit_change(first + place); change != 0) known.emplace_back(place, change);
-  }
-  std::array<std::array<double, 2 * kReachBits + 1>, hal::kQuarters> scores{};
-  auto before = staggered_sums(blocks[0], blocks[1]);
-  for (int b = 1; b + 1 < std::ssize(blocks); ++b) {
-    const auto sums = staggered_sums(blocks[b], blocks[b + 1]);
-    for (int q = 0; q < hal::kQuarters; ++q) {
-      const double product = (std::conj(before[q]) * sums[q]).real();
-      const double evidence =
-          std::clamp(1.5 * level / (1 + 2 * level) * product, -kMostBitEvidence, kMostBitEvidence);
-      const double if_random = std::log(std::cosh(evidence));
-      for (const auto& [place, change] : known) {
-        if (place >= b && place - b <= 2 * kReachBits) scores[q][place - b] += change * evidence - if_random;
-      }
-    }
-    before = sums;
-  }
-  constexpr int kHalfQuarterMs = hal::kMsPerQuarter / 2;
-  for (int q = 0; q < hal::kQuarters; ++q) {
-    for (int bits = -kReachBits; bits <= kReachBits; ++bits) {
-      for (int near_ms = -kHalfQuarterMs; near_ms <= kHalfQuarterMs; ++near_ms)
-        subframe_.add(bits * kBitMs - q * hal::kMsPerQuarter + near_ms, scores[q][bits + kReachBits]);
-    }
-  }
+  if (!reads_bits) return;
+  score_changes(changes, epoch, subframe_);
+  least_score_ = kLeastChanges * std::min(information, -std::log(kCommonShare / 2));
 }
 
 std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> pooled_edge) const {
@@ -132,6 +164,7 @@ std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> 
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
     posterior.add(ms, subframe_.at(ms) + edge_prior(pooled_edge, ms));
   const TimeScores::Best best = posterior.best(kSubframeResolutionMs);
+  if (subframe_.at(best.error_ms) < least_score_) return std::nullopt;
   double near = 0;
   double elsewhere = 1e-30;
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)

@@ -34,11 +34,10 @@ class BitSync {
   static Epoch subframe_evidence_from(Epoch epoch);
 
  private:
-  void observe_subframe(const Track& track, double level, Epoch epoch);
-
   std::complex<double> edge_;
-  TimeScores subframe_;  // log-likelihood ratios against random bits
-  Epoch seen_from_ = 0;  // subframe_ holds these epochs
+  TimeScores subframe_;     // log-likelihood ratios against random bits
+  double least_score_ = 0;  // of a time whose known bits were seen
+  Epoch seen_from_ = 0;     // subframe_ holds these epochs
   Epoch seen_to_ = 0;
 };
 

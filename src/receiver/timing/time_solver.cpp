@@ -130,6 +130,7 @@ void TimeSolver::widen(double seconds) {
 
 void TimeSolver::shift(double seconds) {
   if (range_) range_ = {range_->least_s - seconds, range_->most_s - seconds};
+  if (proposed_) proposed_ = {proposed_->least_s - seconds, proposed_->most_s - seconds};
   assisted_ = {assisted_.least_s - seconds, assisted_.most_s - seconds};
   const std::int64_t ms = std::llround(seconds * 1e3);
   if (ms == 0) return;
@@ -247,7 +248,7 @@ std::optional<std::int64_t> TimeSolver::check_subframe(std::span<const PeerTime>
   if (motion_ && std::abs(motion_->error_s - seconds(best.error_ms)) >
                      kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2))
     return std::nullopt;
-  return accept_bits(best.error_ms, BitSync::subframe_evidence_from(epoch), epoch);
+  return accept_bits(best.error_ms, false, epoch);
 }
 
 std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
@@ -258,17 +259,24 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
   const double error_s = seconds(*words.error_ms);
   const bool is_alone = motion_ && seconds(kWordMs) - std::abs(motion_->error_s - error_s) >
                                        kMotionDoubtSigmas * motion_->sigma_s + seconds(kWordMs / 4);
-  return is_alone ? std::optional(accept_bits(*words.error_ms, epoch, epoch)) : std::nullopt;
+  return is_alone ? std::optional(accept_bits(*words.error_ms, true, epoch)) : std::nullopt;
 }
 
-std::int64_t TimeSolver::accept_bits(int error_ms, Epoch evidence_from, Epoch epoch) {
-  const std::int64_t ms = sharpened(error_ms);
-  const auto fits = [&](double error_s) { return std::abs(seconds(ms) - error_s) <= kSubframeDoubtS; };
-  // After a step that nothing else showed, more may follow, so later bits must find the time unmoved.
-  const bool steady = !std::exchange(had_bits_, true) || fits(0) || fits(pending_steps_s());
-  move(ms);
-  establish(kSubframeDoubtS, evidence_from, true);
-  if (!steady) doubt(epoch);
+// Bits establish a time that something else allows too. One that contradicts the oscillator shows a step, of
+// which more may follow, or was fitted by chance: it widens the range, and later bits must find it again.
+std::int64_t TimeSolver::accept_bits(int error_ms, bool are_words, Epoch epoch) {
+  const std::int64_t ms = move(sharpened(error_ms));
+  const auto allows = [](const TimeRange& range) {
+    return range.least_s <= kSubframeDoubtS && range.most_s >= -kSubframeDoubtS;
+  };
+  if (range_ ? allows(*range_) : are_words || allows(assisted_) || (proposed_ && allows(*proposed_))) {
+    establish(kSubframeDoubtS, are_words ? epoch : BitSync::subframe_evidence_from(epoch), true);
+  } else if (range_) {
+    range_ = {std::min(range_->least_s, -kSubframeDoubtS), std::max(range_->most_s, kSubframeDoubtS)};
+    doubt(epoch);
+  } else {
+    proposed_ = TimeRange{};
+  }
   return ms;
 }
 

@@ -75,7 +75,7 @@ class TimeSolver {
   void check_pilots(std::span<const PeerTime> peers, Epoch epoch);
   std::optional<std::int64_t> check_subframe(std::span<const PeerTime> peers, Epoch epoch);
   std::optional<std::int64_t> check_words(Epoch epoch);
-  std::int64_t accept_bits(int error_ms, Epoch evidence_from, Epoch epoch);
+  std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
   std::optional<std::int64_t> heed_peers(std::span<const PeerTime> peers, Epoch epoch);
   std::int64_t refine(std::span<const PeerTime> peers);
   std::int64_t sharpened(int error_ms) const;
@@ -86,9 +86,9 @@ class TimeSolver {
 
   std::optional<TimeRange> range_;
   std::optional<Epoch> doubted_since_;
-  bool by_signal_ = false;   // and not by peers' word
-  bool had_bits_ = false;    // data bits have given the time, so later ones that differ show a step
-  std::vector<Step> steps_;  // of the assistance, since the evidence that established the time
+  bool by_signal_ = false;             // and not by peers' word
+  std::optional<TimeRange> proposed_;  // by one subframe, against the assistance
+  std::vector<Step> steps_;            // of the assistance, since the evidence that established the time
   std::optional<Step> last_step_;
   TimeRange assisted_;
   double hidden_step_s_ = 0;

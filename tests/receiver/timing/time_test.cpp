@@ -79,6 +79,21 @@ TEST(TimeSolver, AfterAnUnseenStepASecondSubframeMustAgree) {
   EXPECT_TRUE(solver.is_known());
 }
 
+TEST(TimeSolver, ASubframeThatContradictsTheAssistanceNeedsASecond) {
+  TimeSolver solver;
+  solver.assist({-0.02, 0.02}, 0);
+  EXPECT_EQ(solver.decide(crowd(subframe_at(200)), kSubframeVote), 200);
+  EXPECT_FALSE(solver.range());
+  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote + 6), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
+TEST(TimeSolver, OneSubframeCannotMoveTheDeadlineLater) {
+  TimeSolver solver = established();
+  EXPECT_EQ(solver.decide(crowd(subframe_at(-200)), kSubframeVote + 6), -200);
+  EXPECT_GE(solver.range().value_or(TimeRange{}).most_s, 0.2);
+}
+
 TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
   TimeSolver solver = established();
   EXPECT_EQ(solver.note_step(5, kSubframeVote + 1), 0);
