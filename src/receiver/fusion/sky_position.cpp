@@ -1,8 +1,10 @@
 #include "fusion/sky_position.h"
 
+#include <Eigen/Eigenvalues>
 #include <Eigen/LU>
 
 #include "fusion/joint.h"
+#include "relative_nav/math/planar.h"
 
 namespace canopy::device {
 namespace {
@@ -16,8 +18,8 @@ constexpr double kMostStepM = 250;
 constexpr double kElsewhereSigmas = 3;
 // A range's weight falls from this many deviations on, so that a reflection does not move the position.
 constexpr double kOutlierSigmas = 2.5;
-// Shadowing and dropouts move the power of a whole grid by this share from one epoch to the next.
-constexpr double kPowerWander = 0.15;
+// Echoes and shadowing move a slice's power by this share from one epoch to the next.
+constexpr double kFading = 0.3;
 // With less of the expected power, slices are aimed at the wrong place, and would seem to confirm it.
 constexpr double kLeastPowerShare = 0.5;
 constexpr double kPowerSigmas = 2;
@@ -44,7 +46,8 @@ struct Fit {
   Vec3 state = Vec3::Zero();  // east, north and clock, from the grid's reference
   Mat3 covariance = Mat3::Identity();
 
-  double sigma_m() const { return std::sqrt((covariance(0, 0) + covariance(1, 1)) / 2); }
+  // In the direction that is worst known.
+  double sigma_m() const { return std::sqrt(relative_nav::major_variance(covariance.topLeftCorner<2, 2>())); }
 };
 
 bool is_wide(const Reading& reading) { return !reading.shape->has_side_peaks(); }
@@ -67,21 +70,34 @@ Fit read(const NamedGrid& named, const Sky& sky) {
   return fit;
 }
 
-// Each slice counts by how well its own share is known, so one satellite through a window cannot speak for
-// all.
+Mat3 covariance_of(std::span<const Reading> readings) {
+  Mat3 normal = 1e-9 * Mat3::Identity();
+  for (const Reading& reading : readings)
+    normal += reading.weight * reading.gradient * reading.gradient.transpose();
+  return normal.inverse();
+}
+
+// A slice that has lost its power has no slope, which would pass for a peak in its middle. So each counts as
+// much as it does for the position, in the direction that is worst known: under a ride, the satellites across
+// the way keep their power and say nothing of it.
 PowerShare power_share(std::span<const Reading> readings, const Vec3& state) {
+  const Mat3 covariance = covariance_of(readings);
+  Eigen::SelfAdjointEigenSolver<Mat2> axes;
+  axes.computeDirect(covariance.topLeftCorner<2, 2>());
+  const Vec3 response = covariance.leftCols<2>() * axes.eigenvectors().col(1);
   double sum = 0;
-  double weights = 1e-6;
+  double weights = 0;
+  double variance = 0;
   for (const Reading& reading : readings) {
-    const double weight = 1 / (1 / (reading.slice->looks * square(reading.level)) + square(2 * kPowerWander));
+    const double weight = reading.weight * square(response.dot(reading.gradient));
     const Taps& taps = reading.slice->taps;
-    const double power = state.isZero()
-                             ? taps[hal::kPromptTap]
-                             : reading.shape->shifted(taps, reading.gradient.dot(state))[hal::kPromptTap];
-    sum += weight * std::min(power / reading.level, 1 + kPowerSigmas / std::sqrt(weight) * kPowerSigmas);
+    const double power =
+        (state.isZero() ? taps : reading.shape->shifted(taps, reading.gradient.dot(state)))[hal::kPromptTap];
+    sum += weight * power / reading.level;
     weights += weight;
+    variance += square(weight) * (1 / (reading.slice->looks * square(reading.level)) + square(kFading));
   }
-  return {sum / weights, 1 / std::sqrt(weights)};
+  return weights > 0 ? PowerShare{sum / weights, std::sqrt(variance) / weights} : PowerShare{};
 }
 
 // Moves the state by the residuals, which are left as they are after the move. Returns the move's length.
@@ -117,6 +133,10 @@ void climb(Fit& fit, std::span<Reading> readings, double scale) {
 
 // False if the grid holds no signal to place it by.
 bool locate(Fit& fit, double scale) {
+  std::erase_if(fit.readings, [](const Reading& reading) {
+    return reading.slice->taps.maxCoeff() + 1 / std::sqrt(reading.slice->looks) <
+           kLeastPowerShare * reading.level;
+  });
   for (Reading& reading : fit.readings) {
     reading.weight = information(*reading.shape, scale * reading.level, reading.slice->looks,
                                  kTypicalScatterM2, reading.slice->gain);
@@ -127,7 +147,7 @@ bool locate(Fit& fit, double scale) {
     const PowerShare share = power_share(
         readings,
         fit.state.norm() > kLinearWithinM && fit.sigma_m() < kLinearWithinM ? fit.state : Vec3::Zero());
-    return share.value + kPowerSigmas * share.sigma > kLeastPowerShare * scale;
+    return share.value + kPowerSigmas * share.sigma > kLeastPowerShare;
   };
   if (!pilots.empty() && !has_power(pilots)) {
     climb(fit, wide, scale);
@@ -182,7 +202,8 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   for (const NamedGrid* named : grids) {
     if (named->grid.lock_state == LockState::kFollowing) continue;
     const PowerShare share = power_share(fits.emplace_back(read(*named, sky)).readings, Vec3::Zero());
-    const double weight = 1 / (square(share.sigma) + square(kPowerWander));
+    if (share.value + kPowerSigmas * share.sigma < kLeastPowerShare) continue;
+    const double weight = 1 / square(share.sigma);
     scale += weight * share.value;
     weights += weight;
   }

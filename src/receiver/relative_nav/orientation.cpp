@@ -68,6 +68,9 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, Loca
   take_sky(fresh);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
+  // A mean that was not renewed is older than the steps that limit the slip.
+  std::erase_if(evidence_.groups[RotationEvidence::kSky],
+                [&](const Match& match) { return !tracker.sky()[match.slot]; });
   evidence_.slip_rad = slip_rad(tracker.layout(), evidence_.groups[RotationEvidence::kSteps], rotation_.best);
 }
 

@@ -85,13 +85,16 @@ Remembered bound_remembered(const Problem& problem) {
   }
   const Parts all = parts_of(groups, problem.rotation.best, {});
   Term angle = all.angle;
-  for (const double sign : {-1.0, 0.0, 1.0}) {
-    const auto growth = [&](int slot) {
-      return sign * all.pull[slot] + kSigmas * std::sqrt(all.angle.variance_m2) * all.leverage[slot] / 2;
-    };
-    const Term without = parts_of(groups, problem.rotation.best, worst_peers(faults.peers, growth)).angle;
+  const auto leave_out = [&](const SlotSet& peers) {
+    const Term without = parts_of(groups, problem.rotation.best, peers).angle;
     if (without.level_m() > angle.level_m()) angle = without;
+  };
+  for (const double sign : {-1.0, 0.0, 1.0}) {
+    leave_out(worst_peers(faults.peers, [&](int slot) {
+      return sign * all.pull[slot] + kSigmas * std::sqrt(all.angle.variance_m2) * all.leverage[slot] / 2;
+    }));
   }
+  for (const SlotSet& end : problem.ends()) leave_out(end);
   const double length_m = problem.lever_m.norm();
   result.term = {length_m * (angle.offset_m + evidence.slip_rad), square(length_m) * angle.variance_m2};
   return result;

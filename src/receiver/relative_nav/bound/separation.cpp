@@ -12,6 +12,10 @@ namespace {
 constexpr std::size_t kWorstPairs = 3;
 // Only those that bear most on the lever are tried in every direction.
 constexpr std::size_t kRankedPairs = 48;
+// More of the variance than a fifth of equal peers would carry.
+constexpr double kFirstOrderShare = 0.25;
+// An even hall keeps over half of its leverage without the fifth at one end.
+constexpr double kLeastLeverageShare = 0.4;
 constexpr int kDirections = 12;
 // With this correlation, a bias accounts for half of the variance in a direction.
 constexpr double kFollowsBias = 0.7;
@@ -105,30 +109,79 @@ double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& d
   return sum_m;
 }
 
-// `own_bias_m` is how far the lever moves with one deviation of this device's bias.
-// Sets need no enumeration: in each direction the worst is the one whose members are worst one by one.
-void leave_out_worst(const Problem& problem, const Adjustment::Response& response, const Vec2& own_bias_m,
-                     Influences influences, Hypothesis& hypothesis, Layout& layout) {
+// The peers and pairs of one hypothesis.
+struct Suspects {
+  std::vector<int> peers;
+  std::vector<int> pairs;
+
+  bool operator==(const Suspects&) const = default;
+};
+
+Suspects worst_of(const Influences& ranked, std::size_t peers) {
+  Suspects suspects;
+  for (const Influence& peer : std::span(ranked.peers).first(peers)) suspects.peers.push_back(peer.index);
+  for (const Influence& pair : std::span(ranked.pairs).first(std::min(kWorstPairs, ranked.pairs.size()))) {
+    if (pair.growth_m > 0) suspects.pairs.push_back(pair.index);
+  }
+  std::ranges::sort(suspects.peers);
+  std::ranges::sort(suspects.pairs);
+  return suspects;
+}
+
+// Sets need no enumeration: in each direction, the worst to first order is the one whose members are worst
+// one by one. `own_bias_m` is how far the lever moves with one deviation of this device's bias.
+std::vector<Suspects> worst_sets(const Problem& problem, const Adjustment::Response& response,
+                                 const Vec2& own_bias_m, Influences influences) {
   const auto peers = std::min<std::size_t>(std::max(problem.faults.peers, 0), influences.peers.size());
-  const auto pairs = std::min(kWorstPairs, influences.pairs.size());
-  const auto level_m = [&](int step) {
-    const Vec2 direction(std::cos(2 * kPi * step / kDirections), std::sin(2 * kPi * step / kDirections));
-    const double sigma_m = std::sqrt(direction.dot(response.covariance_m2 * direction) + 1e-9);
-    // Nor is a bias, so the side that this device reaches by a negative one is no more open than without it.
-    if (direction.dot(own_bias_m) < -kFollowsBias * sigma_m) return 0.0;
-    return direction.dot(response.step_m) + kSigmas * sigma_m +
-           rank(influences.peers, peers, direction, sigma_m) +
-           rank(influences.pairs, pairs, direction, sigma_m);
+  const auto direction_of = [](int step) {
+    return Vec2(std::cos(2 * kPi * step / kDirections), std::sin(2 * kPi * step / kDirections));
+  };
+  const auto sigma_m = [&](const Vec2& direction) {
+    return std::sqrt(direction.dot(response.covariance_m2 * direction) + 1e-9);
+  };
+  const auto level_m = [&](const Vec2& direction) {
+    const double along_m = sigma_m(direction);
+    // A bias is never negative either, so the side that a negative one would open stays as it is without.
+    if (direction.dot(own_bias_m) < -kFollowsBias * along_m) return 0.0;
+    return direction.dot(response.step_m) + kSigmas * along_m +
+           rank(influences.peers, peers, direction, along_m) +
+           rank(influences.pairs, kWorstPairs, direction, along_m);
   };
   std::array<double, kDirections> levels_m{};
-  for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(step);
-  level_m(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin()));
-  for (const Influence& peer : std::span(influences.peers).first(peers)) {
-    layout.places[peer.index].biased = true;
-    hypothesis.sky[peer.index].reset();
+  for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(direction_of(step));
+  level_m(direction_of(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin())));
+  std::vector<Suspects> sets{worst_of(influences, peers)};
+
+  // Where a few peers carry much of the variance, as in a room apart, to lose them all costs far more than
+  // the first order says.
+  std::ranges::sort(influences.peers, std::greater(),
+                    [](const Influence& peer) { return peer.variance_m2.trace(); });
+  double carried_m2 = 0;
+  for (const Influence& peer : std::span(influences.peers).first(peers))
+    carried_m2 += peer.variance_m2.trace();
+  if (carried_m2 > kFirstOrderShare * response.covariance_m2.trace() &&
+      worst_of(influences, peers) != sets.front()) {
+    sets.push_back(worst_of(influences, peers));
   }
-  for (const Influence& pair : std::span(influences.pairs).first(pairs)) {
-    if (pair.growth_m > 0) hypothesis.pairs_left_out.push_back(pair.index);
+  return sets;
+}
+
+// The same for the rotation: an end of the layout without which the sky has little leverage on it.
+void add_ends(const Problem& problem, const SkyPlaces& sky, std::vector<Suspects>& sets) {
+  const auto leverage_without = [&](const SlotSet& end) {
+    MatchMoments sums;
+    for (const Match& match : matches_of(sky, problem.layout())) {
+      if (!end[match.slot]) sums.add(match, 1 / match.variance_m2);
+    }
+    return sums.leverage();
+  };
+  for (const SlotSet& end : problem.ends()) {
+    if (leverage_without(end) >= kLeastLeverageShare * leverage_without({})) continue;
+    Suspects suspects{{}, sets.front().pairs};
+    for (int slot = 1; slot < kSlots; ++slot) {
+      if (end[slot]) suspects.peers.push_back(slot);
+    }
+    sets.push_back(std::move(suspects));
   }
 }
 
@@ -178,18 +231,31 @@ std::optional<Separation::Estimate> Separation::without_worst(Turned turned) con
   const Vec2 own_bias_m = problem_.layout().places[kSelf].biased
                               ? Vec2::Zero()
                               : Vec2(whole_.bias_covariance_m2(first, kSelf) / bias_sigma_m);
-  Layout layout = layout_;
-  Hypothesis hypothesis = hypothesis_;
-  leave_out_worst(problem_, first, own_bias_m, influences_of(problem_, whole_, first, hypothesis.sky),
-                  hypothesis, layout);
-  const Adjustment rest(problem_.graph(), layout, anchors_, &hypothesis);
-  if (!rest.ok()) return std::nullopt;
-  const Adjustment::Response response = respond(rest, turned);
-  const double variance_m2 =
-      major_variance(response.covariance_m2) + venue_variance_m2(problem_, rest, response, hypothesis.sky);
-  return Estimate{
-      problem_.lever_m + response.step_m, variance_m2,
-      turned == Turned::kNo ? variance_m2 : major_variance(respond(rest, Turned::kNo).covariance_m2)};
+  std::optional<Estimate> worst;
+  double most_m = -1;
+  std::vector<Suspects> sets =
+      worst_sets(problem_, first, own_bias_m, influences_of(problem_, whole_, first, hypothesis_.sky));
+  if (turned == Turned::kBySky) add_ends(problem_, hypothesis_.sky, sets);
+  for (const Suspects& suspects : sets) {
+    Layout layout = layout_;
+    Hypothesis hypothesis = hypothesis_;
+    hypothesis.pairs_left_out = suspects.pairs;
+    for (const int slot : suspects.peers) {
+      layout.places[slot].biased = true;
+      hypothesis.sky[slot].reset();
+    }
+    const Adjustment rest(problem_.graph(), layout, anchors_, &hypothesis);
+    if (!rest.ok()) return std::nullopt;
+    const Adjustment::Response response = respond(rest, turned);
+    const Term term{response.step_m.norm(), major_variance(response.covariance_m2) +
+                                                venue_variance_m2(problem_, rest, response, hypothesis.sky)};
+    if (term.level_m() <= most_m) continue;
+    most_m = term.level_m();
+    worst = {
+        problem_.lever_m + response.step_m, term.variance_m2,
+        turned == Turned::kNo ? term.variance_m2 : major_variance(respond(rest, Turned::kNo).covariance_m2)};
+  }
+  return worst;
 }
 
 }  // namespace canopy::relative_nav

@@ -19,7 +19,7 @@ struct Term {
 
 // The variance that covers the tail of a sky position, over the one that it states. A standing device's
 // echoes give its satellites' errors exponential tails, and a position is the sum of ten to thirty.
-inline constexpr double kSkyOverbound = 1.5;
+inline constexpr double kSkyOverbound = 1.4;
 // The sky positions of one venue share an error that those of the next do not. Each satellite's excess path
 // has a deviation of up to 10 m among three systems, or 4 m with one, which is under this on each axis.
 inline constexpr double kVenueSkySigmaM = 4;
@@ -35,6 +35,9 @@ struct Problem {
 
   const Layout& layout() const { return tracker.layout(); }
   const RangeGraph& graph() const { return tracker.graph(); }
+  // As many peers with a sky position as can be wrong, from each end of the layout. The rotation may rest on
+  // one such room.
+  std::array<SlotSet, 2> ends() const;
 };
 
 }  // namespace canopy::relative_nav

@@ -18,7 +18,7 @@ struct SkyPlace {
 };
 
 // A sky position worse than this cannot show that its grid was aimed at the wrong place.
-inline constexpr double kFaintSkyM = 25;
+inline constexpr double kFaintSkyM = 15;
 
 using SkyPlaces = BySlot<std::optional<SkyPlace>>;
 

@@ -1,0 +1,24 @@
+#include "relative_nav/bound/term.h"
+
+#include <Eigen/Eigenvalues>
+
+#include "relative_nav/layout/consistency.h"
+
+namespace canopy::relative_nav {
+
+std::array<SlotSet, 2> Problem::ends() const {
+  Eigen::SelfAdjointEigenSolver<Mat2> axes;
+  axes.computeDirect(extent_m2(layout(), true));
+  MatchGroup seen = matches_of(tracker.sky(), layout());
+  std::erase_if(seen, [](const Match& match) { return match.slot == kSelf; });
+  std::ranges::sort(seen, {},
+                    [&](const Match& match) { return axes.eigenvectors().col(1).dot(match.source_m); });
+  std::array<SlotSet, 2> sets;
+  for (std::ptrdiff_t i = 0; i < std::min<std::ptrdiff_t>(faults.peers, std::ssize(seen)); ++i) {
+    sets[0].set(seen.begin()[i].slot);
+    sets[1].set(seen.rbegin()[i].slot);
+  }
+  return sets;
+}
+
+}  // namespace canopy::relative_nav
