@@ -25,7 +25,8 @@ Levels bound_displaced(const Levels& alone, const OwnDoubt& doubt) {
   if (doubt.offset_m > gnss::kChipM) return Levels::unbounded(Threat::kOwnSignal);
   const auto widened = [&](const Level& level) {
     const double unseen_m = level.metres + alone.horizontal.metres / 2;
-    return Level{std::max(unseen_m, doubt.offset_m + std::hypot(level.metres, doubt.offset_level_m)),
+    const double remembered_m = doubt.offset_m + std::hypot(level.metres, doubt.offset_level_m);
+    return Level{std::max(unseen_m, std::min(remembered_m, level.metres + doubt.ranged_m)),
                  Threat::kOwnSignal};
   };
   return {widened(alone.horizontal), widened(alone.vertical)};

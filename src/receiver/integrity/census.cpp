@@ -50,6 +50,10 @@ void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz) {
   Neighbour& neighbour = found->second;
   // A change that noise cannot explain starts the mean again.
   const bool changed = std::abs(cn0_hz - neighbour.cn0_hz) > 4 * sigma_hz;
+  // One who has just lost the signal may find it again elsewhere.
+  if (changed && cn0_hz < neighbour.cn0_hz)
+    neighbour.heard_epochs =
+        std::min(neighbour.heard_epochs, kFirstInquiryEpochs - kEnvelope.later_inquiry_s);
   neighbour.grids = changed ? 1 : std::min(neighbour.grids + 1, kMemoryGrids);
   neighbour.cn0_hz += (cn0_hz - neighbour.cn0_hz) / neighbour.grids;
   neighbour.variance_hz2 = square(sigma_hz);

@@ -12,7 +12,7 @@ constexpr double kReckoningShare = 0.5;
 // The track follows the signal this slowly, so that a few small steps add up to a jump.
 constexpr double kTrackGain = 0.3;
 // Comparisons with peers average their noise, but not the pull of the wrong ones.
-constexpr double kMostComparisons = 8;
+constexpr double kMostComparisons = 30;
 // Doppler shows a vehicle from this speed on.
 constexpr double kRidingMS = 3;
 
@@ -56,9 +56,11 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     }
     comparisons_ = {};
   }
-  const double gain = stepped ? 1 : std::max(kTrackGain, 1 - 1 / unseen_s_);
+  // A vague place must not blur a sharp track.
+  const double sharpness = std::min(square((track_->level_m + walked_m_) / own.level_m), 1.0);
+  const double gain = stepped ? 1 : sharpness * std::max(kTrackGain, 1 - 1 / unseen_s_);
   move_track(gain * step_m);
-  track_->level_m = std::lerp(track_->level_m, own.level_m, gain);
+  track_->level_m = std::lerp(track_->level_m + kReckoningShare * walked_m_, own.level_m, gain);
   track_->speed_m_s = own.speed_m_s;
   unseen_s_ = walked_m_ = 0;
 }

@@ -24,6 +24,8 @@ struct OwnDoubt {
   // How far off the signal is by memory, and the level of that.
   double offset_m = 0;
   double offset_level_m = kUnbounded;
+  // How far off it can be by the distances to witnesses, which need no clock and no direction.
+  double ranged_m = kUnbounded;
 };
 
 class OwnSignal {

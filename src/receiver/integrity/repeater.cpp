@@ -31,21 +31,32 @@ double spread_ratio(std::span<const Receiver> group) {
 }
 
 // Takes the farthest from those taken so far, while that is far enough.
-bool stands_apart(std::span<const Receiver> group) {
+std::vector<Receiver> apart(std::span<const Receiver> group) {
+  std::vector<Receiver> taken;
   std::vector<double> nearest_m;
   nearest_m.reserve(group.size());
   for (const Receiver& receiver : group)
     nearest_m.push_back((receiver.by_ranges_m - group.front().by_ranges_m).norm());
-  for (std::size_t taken = 0; taken < kLeastApart; ++taken) {
+  while (taken.size() < kEnvelope.repeater_devices) {
     const auto farthest = std::ranges::max_element(nearest_m);
-    if (taken > 0 && *farthest < kApartM) return false;
-    const Vec2 place_m = group[static_cast<std::size_t>(farthest - nearest_m.begin())].by_ranges_m;
+    if (!taken.empty() && *farthest < kApartM) break;
+    taken.push_back(group[static_cast<std::size_t>(farthest - nearest_m.begin())]);
     for (std::size_t i = 0; i < group.size(); ++i) {
-      const double distance_m = (group[i].by_ranges_m - place_m).norm();
-      nearest_m[i] = taken == 0 ? distance_m : std::min(nearest_m[i], distance_m);
+      const double distance_m = (group[i].by_ranges_m - taken.back().by_ranges_m).norm();
+      nearest_m[i] = taken.size() == 1 ? distance_m : std::min(nearest_m[i], distance_m);
     }
   }
-  return true;
+  return taken;
+}
+
+// A huddle hides the spread of the few who stand apart. Those few speak alone only if the group is nearly
+// everybody, since in a crowd some would agree by chance.
+bool is_repeated(std::span<const Receiver> group, std::size_t receivers) {
+  constexpr double kNearlyAll = 0.75;
+  const std::vector<Receiver> outposts = apart(group);
+  if (outposts.size() < kLeastApart) return false;
+  const bool is_nearly_all = static_cast<double>(group.size()) >= kNearlyAll * static_cast<double>(receivers);
+  return spread_ratio(group) > kRepeatedRatio || (is_nearly_all && spread_ratio(outposts) > kRepeatedRatio);
 }
 
 }  // namespace
@@ -56,8 +67,10 @@ void RepeaterWatch::observe(std::span<const Receiver> receivers) {
     return std::ranges::count(under_, receiver.device) > 0;
   };
   std::ranges::copy_if(receivers, std::back_inserter(group), is_under);
-  if (group.size() >= std::min(kLeastApart - 1, under_.size()) && !(spread_ratio(group) > kSoundRatio))
-    under_.clear();
+  if (!group.empty()) {
+    const std::vector<Receiver> outposts = apart(group);
+    if (outposts.size() > 1 && spread_ratio(outposts) < kSoundRatio) under_.clear();
+  }
 
   for (const Receiver& centre : receivers) {
     if (is_under(centre)) continue;
@@ -65,8 +78,7 @@ void RepeaterWatch::observe(std::span<const Receiver> receivers) {
     std::ranges::copy_if(receivers, std::back_inserter(group), [&](const Receiver& receiver) {
       return (receiver.by_signal_m - centre.by_signal_m).norm() < kAgreementM;
     });
-    if (group.size() < kLeastApart || !(spread_ratio(group) > kRepeatedRatio) || !stands_apart(group))
-      continue;
+    if (group.size() < kLeastApart || !is_repeated(group, receivers.size())) continue;
     under_.clear();
     for (const Receiver& receiver : group) under_.push_back(receiver.device);
     return;

@@ -12,6 +12,8 @@ namespace {
 // noise, anywhere across the image in which they were sought.
 constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
+// Past this the peaks say nothing of the place.
+constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
 // However small the residuals, the errors are taken to be this many times their expected variance.
 constexpr double kLeastOverExpected = 1.3;
 // A region that also measures the variance is left this many times as often as one that knows it.
@@ -223,7 +225,10 @@ Separation separate(std::span<const Range> ranges, const Question& question) {
   for (const Subset& subset : subsets) levels.cover(leveller(subset, quantiles, Threat::kSatellites));
   levels.cover(cover_time_step(fit, best, leveller));
   levels.cover(cover_systems(ranges, fit, question.time_limit_s, leveller));
-  if (levels.horizontal.metres - question.allowance.plane_m > kLinearM) {
+  const double by_signal_m = levels.horizontal.metres - question.allowance.plane_m;
+  if (by_signal_m > kMeaninglessM) {
+    levels = Levels::unbounded(levels.horizontal.set_by);
+  } else if (by_signal_m > kLinearM) {
     levels.horizontal.metres += kImageM;
     levels.vertical.metres += kImageM;
   }

@@ -54,7 +54,7 @@ struct Verdict {
 };
 
 // A wider bound than this is of no use.
-inline constexpr double kWidestBoundM = 1400;
+inline constexpr double kWidestBoundM = 5000;
 
 Verdict make_fix(const Setting& setting, const Sums& sums);
 

@@ -1,9 +1,13 @@
 #include "positioning/monitor.h"
 
+#include "base/statistics.h"
 #include "fusion/sky_position.h"
 
 namespace canopy::device {
 namespace {
+
+// Noise passes this in one grid of 30,000.
+constexpr double kSureSigmas = 4;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -104,7 +108,24 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 integrity::OwnDoubt Monitor::doubt() const {
   const bool may_be_repeated =
       is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
-  return may_be_repeated ? integrity::OwnDoubt{true, true} : own_signal_.doubt(witnesses_);
+  if (may_be_repeated) return {true, true};
+  integrity::OwnDoubt doubt = own_signal_.doubt(witnesses_);
+  if (!doubt.is_displaced) doubt.ranged_m = ranged_m();
+  return doubt;
+}
+
+// A sound witness has its signal within a chip of where it looks, and this device is no further from it than
+// their range. Those whose distance contradicts the own signal give no limit.
+double Monitor::ranged_m() const {
+  std::vector<double> limits_m;
+  for (const auto& [ecef, distance_m] : own_ ? ranged_ : decltype(ranged_){}) {
+    const double apart_m = (ecef - own_->ecef).norm();
+    if (std::abs(apart_m - distance_m) < gnss::kChipM)
+      limits_m.push_back(apart_m + distance_m + gnss::kChipM);
+  }
+  const std::size_t wrong =
+      std::min(witnesses_.wrong_peers, static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
+  return limits_m.size() > wrong ? ranked(limits_m, wrong) : integrity::kUnbounded;
 }
 
 void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
@@ -113,13 +134,18 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
   static const double least_power =
       std::pow(10, integrity::kEnvelope.repeater_cn0_dbhz / 10) * gnss::kBitS / 2;
   std::vector<integrity::Receiver> receivers;
+  ranged_.clear();
   for (const NamedGrid* const& named : grids) {
     const DeviceId device = named->id.device;
     const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device);
     const std::optional<Vec2> layout_m = device == self_ ? Vec2::Zero().eval()
                                          : relative      ? relative->layout_m
                                                          : std::nullopt;
-    if (named->loudness < least_power || !layout_m) continue;
+    if (!layout_m) continue;
+    const Strength strength = strength_of(named->grid);
+    if (device != self_ && strength.cn0_hz > kSureSigmas * strength.sigma_hz)
+      ranged_.emplace_back(named->grid.reference.ecef, layout_m->norm());
+    if (named->loudness < least_power) continue;
     for (const relative_nav::SkyPosition& position : sky_positions({&named, 1}, origin, sky))
       receivers.push_back({device, position.position_m, *layout_m});
   }
