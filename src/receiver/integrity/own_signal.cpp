@@ -1,5 +1,7 @@
 #include "integrity/own_signal.h"
 
+#include <utility>
+
 #include "gnss/geodesy.h"
 
 namespace canopy::integrity {
@@ -16,79 +18,76 @@ constexpr double kMostComparisons = 30;
 // Doppler shows a vehicle from this speed on.
 constexpr double kRidingMS = 3;
 
-Mat3 enu_at(const Vec3& ecef) { return gnss::enu_from_ecef(gnss::to_geodetic(ecef)); }
+Eigen::Matrix<double, 2, 3> east_north_at(const Place& place) {
+  return gnss::enu_from_ecef(gnss::to_geodetic(place.ecef)).topRows<2>();
+}
+
+Vec2 way_m(const Place& from, const Place& to) { return east_north_at(from) * (to.ecef - from.ecef); }
+
+void move(Place& place, const Vec2& way_m) { place.ecef += east_north_at(place).transpose() * way_m; }
+
+double noise_m(const Place& a, const Place& b) { return kStepShare * std::max(a.level_m, b.level_m); }
 
 }  // namespace
 
-Vec2 OwnSignal::from_track_m(const Vec3& ecef) const {
-  return (enu_at(track_->ecef) * (ecef - track_->ecef)).head<2>();
-}
-
-void OwnSignal::move_track(const Vec2& step_m) {
-  track_->ecef += enu_at(track_->ecef).topRows<2>().transpose() * step_m;
-}
-
-void OwnSignal::clear_displacement() {
-  displacement_m_.setZero();
-  displacement_level_m_ = 0;
-}
-
 void OwnSignal::advance(double elapsed_s, const Vec2& travel_m) {
-  if (!track_) return;
-  move_track(travel_m);
   unseen_s_ += elapsed_s;
-  walked_m_ += travel_m.norm();
+  for (std::optional<Place>* place : {&track_, &anchor_}) {
+    if (!*place) continue;
+    move(**place, travel_m);
+    (*place)->level_m += kReckoningShare * travel_m.norm();
+  }
 }
 
 void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
-  if (!track_) track_ = own;
-  const Vec2 step_m = from_track_m(own.ecef);
-  const double noise_m = kStepShare * std::max(own.level_m, track_->level_m) + kReckoningShare * walked_m_;
-  const bool stepped = step_m.norm() > noise_m;
-  if (stepped) {
-    const bool vehicle_could = step_m.norm() < noise_m + kEnvelope.ride_m_s * unseen_s_;
-    const bool vehicle_seen = std::max(own.speed_m_s, track_->speed_m_s) > kRidingMS;
-    if ((displacement_m_ + step_m).norm() <= noise_m) {
-      clear_displacement();
-    } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
-      displacement_m_ += step_m;
-      displacement_level_m_ = std::max(track_->level_m + kReckoningShare * walked_m_, displacement_level_m_);
-    }
-    comparisons_ = {};
+  const Place track = track_.value_or(own);
+  const Vec2 step_m = way_m(track, own);
+  const double unseen_s = std::exchange(unseen_s_, 0);
+  if (step_m.norm() <= noise_m(track, own)) {
+    // A vague place must not blur a sharp track.
+    const double gain = std::min(square(track.level_m / own.level_m), 1.0) *
+                        std::max(kTrackGain, 1 - 1 / std::max(unseen_s, 1.0));
+    track_ = {track.ecef, std::lerp(track.level_m, own.level_m, gain), own.speed_m_s};
+    move(*track_, gain * step_m);
+    return;
   }
-  // A vague place must not blur a sharp track.
-  const double sharpness = std::min(square((track_->level_m + walked_m_) / own.level_m), 1.0);
-  const double gain = stepped ? 1 : sharpness * std::max(kTrackGain, 1 - 1 / unseen_s_);
-  move_track(gain * step_m);
-  track_->level_m = std::lerp(track_->level_m + kReckoningShare * walked_m_, own.level_m, gain);
-  track_->speed_m_s = own.speed_m_s;
-  unseen_s_ = walked_m_ = 0;
+  track_ = own;
+  comparisons_ = {};
+  const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * unseen_s;
+  const bool vehicle_seen = std::max(own.speed_m_s, track.speed_m_s) > kRidingMS;
+  if (anchor_) {
+    const double off_m = way_m(*anchor_, own).norm();
+    if (off_m <= noise_m(*anchor_, own) && off_m < way_m(*anchor_, track).norm() / 2) anchor_.reset();
+  } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
+    anchor_ = track;
+  }
 }
 
 void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) {
   if (!own) {
-    // The own signal is too weak to place. It is taken to keep its distance from the truth.
-    if (track_ && track_->level_m + walked_m_ < by_peers.level_m) return;
-    track_ = by_peers;
-    move_track(displacement_m_);
-    unseen_s_ = walked_m_ = 0;
+    // The own signal is too weak to place. A sound one is where the peers are, and a doubted one stays so.
+    std::optional<Place>& truth = anchor_ ? anchor_ : track_;
+    if (truth && truth->level_m < by_peers.level_m && way_m(*truth, by_peers).norm() < by_peers.level_m)
+      return;
+    truth = by_peers;
+    if (!anchor_) unseen_s_ = 0;
     return;
   }
-  const Vec2 gap_m = from_track_m(own->ecef) - from_track_m(by_peers.ecef);
+  const Vec2 gap_m = way_m(by_peers, *own);
   const double weight = 1 / square(by_peers.level_m);
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
   comparisons_.gap_m += (gap_m - comparisons_.gap_m) * weight / comparisons_.weight;
-  if (gap_m.norm() > kStepShare * std::max(own->level_m, by_peers.level_m)) {
-    displacement_m_ = gap_m;
-    displacement_level_m_ = by_peers.level_m;
-  } else if ((displacement_m_ - gap_m).norm() > by_peers.level_m || by_peers.level_m < own->level_m) {
-    clear_displacement();
+  if (gap_m.norm() > noise_m(by_peers, *own)) {
+    anchor_ = by_peers;
+  } else if (anchor_ &&
+             (way_m(*anchor_, by_peers).norm() > by_peers.level_m || by_peers.level_m < own->level_m)) {
+    // The peers can tell the two places apart, and side with the signal.
+    anchor_.reset();
   }
 }
 
 OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
-  if (!displacement_m_.isZero())
-    return {true, true, kUnbounded, displacement_m_.norm(), displacement_level_m_};
+  if (anchor_ && track_) return {true, true, kUnbounded, way_m(*anchor_, *track_).norm(), anchor_->level_m};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;

@@ -46,15 +46,9 @@ class OwnSignal {
     double weight = 0;  // the sum of the inverse squared levels
   };
 
-  Vec2 from_track_m(const Vec3& ecef) const;
-  void move_track(const Vec2& step_m);
-  void clear_displacement();
-
-  std::optional<Place> track_;  // of the own signal
-  double unseen_s_ = 0;         // since anything placed it
-  double walked_m_ = 0;         // in that time
-  Vec2 displacement_m_ = Vec2::Zero();
-  double displacement_level_m_ = 0;
+  std::optional<Place> track_;   // of the own signal
+  std::optional<Place> anchor_;  // the true place, if the signal has left it
+  double unseen_s_ = 0;          // since anything placed the signal
   Comparisons comparisons_;
 };
 

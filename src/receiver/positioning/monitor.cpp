@@ -71,6 +71,14 @@ void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const 
   own_ranges_.clear();
 }
 
+integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {
+  const integrity::Question question{
+      own.position_m, own.time_limit_s, own.wrong_satellites, {}, own_harshness_.earlier(own.ranges)};
+  return {reference.moved(own.position_m).ecef,
+          integrity::separate(own.ranges, question).levels.horizontal.metres,
+          (reference.velocity_m_s + own.velocity_m_s).norm()};
+}
+
 void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky,
                       double time_limit_s) {
   own_unseen_s_ = unseen_ride_s(own.grid, tracks);
@@ -78,21 +86,22 @@ void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const
   const Contribution* const only = &contribution;
   const std::optional<Sum> sum = solve_sum({&only, 1}, sky, {std::nullopt, time_limit_s});
   if (!sum) return;
-  const Solution& solution = sum->solution;
-  own_ranges_ = solution.ranges;
-  const integrity::Question question{
-      solution.position_m, time_limit_s, solution.wrong_satellites, {}, own_harshness_.earlier(own_ranges_)};
-  const double level_m = integrity::separate(own_ranges_, question).levels.horizontal.metres;
-  if (!proves_lock(*sum) || !(level_m < kWidestBoundM)) return;
-  const Reference& reference = own.grid.reference;
-  own_ = {reference.moved(sum->solution.position_m).ecef, level_m,
-          (reference.velocity_m_s + sum->solution.velocity_m_s).norm()};
+  own_ranges_ = sum->solution.ranges;
+  const integrity::Place place = place_of(sum->solution, own.grid.reference);
+  if (!proves_lock(*sum) || !(place.level_m < kWidestBoundM)) return;
+  own_ = place;
   own_signal_.observe(*own_, witnesses_);
 }
 
 void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.wrong_peers = witnesses_.wrong_peers;
-  setting.doubt = doubt();
+  // A place that is too unsure to be remembered may still have jumped.
+  integrity::OwnSignal own_signal = own_signal_;
+  if (sums.own && !own_) {
+    const integrity::Place place = place_of(sums.own->solution, setting.reference);
+    if (place.level_m < kWidestBoundM) own_signal.observe(place, witnesses_);
+  }
+  setting.doubt = doubt(own_signal);
   setting.usual_power = power_.usual();
   setting.own_unseen_s = own_unseen_s_;
   if (sums.pool) setting.earlier = harshness_.earlier(sums.pool->solution.ranges);
@@ -105,11 +114,11 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 }
 
 // Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
-integrity::OwnDoubt Monitor::doubt() const {
+integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const {
   const bool may_be_repeated =
       is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
   if (may_be_repeated) return {true, true};
-  integrity::OwnDoubt doubt = own_signal_.doubt(witnesses_);
+  integrity::OwnDoubt doubt = own_signal.doubt(witnesses_);
   if (!doubt.is_displaced) doubt.ranged_m = ranged_m();
   return doubt;
 }

@@ -40,7 +40,7 @@ class Monitor {
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
-  bool trusts_own_signal() const { return !doubt().is_open; }
+  bool trusts_own_signal() const { return !doubt(own_signal_).is_open; }
   double most_confidence(Epoch epoch, std::size_t grids) const {
     return recent_.most_confidence(epoch, grids);
   }
@@ -57,7 +57,8 @@ class Monitor {
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
 
  private:
-  integrity::OwnDoubt doubt() const;
+  integrity::Place place_of(const Solution& own, const Reference& reference) const;
+  integrity::OwnDoubt doubt(const integrity::OwnSignal& own_signal) const;
   double ranged_m() const;
 
   DeviceId self_;
