@@ -1,6 +1,7 @@
 # One line for each parser of outside input.
 canopy_fuzzer(scenario canopy_world)
 canopy_fuzzer(rinex canopy_gnss)
+canopy_fuzzer(galileo_codes canopy_gnss)
 canopy_fuzzer(link canopy_link)
 canopy_fuzzer(members canopy_link)
 canopy_fuzzer(records canopy_check)
