@@ -60,27 +60,39 @@ TEST(Generate, SatellitesAreWhereTheTruthFileSays) {
   const world::World world(world::load_scenario(kOpenSky));
   const double oscillator_hz = world.device(1).oscillator().frequency_error(10) * gnss::kCarrierHz;
   WholeRecording samples(description);
-  dsp::SampleCorrelator correlator(samples);
+  dsp::SampleCorrelator correlator(samples, gnss::read_galileo_codes(scratch / "sky.galileo.txt"));
   correlator.end_sample();
   int found = 0;
   for (const auto& satellite : truth["satellites"]) {
     const double doppler_hz = satellite["doppler_hz"];
     const double until_truth_s = gnss::GpsTime{truth["epoch"].get<Epoch>() + 1, 0} - start;
-    const double chips = satellite["code_phase_chips"].get<double>() -
+    const gnss::SatelliteId id =
+        gnss::parse_satellite(satellite["id"].get<std::string>()).value_or(gnss::SatelliteId{});
+    const gnss::Signal& signal = gnss::signal_of(id);
+    // A truth line has the primary code's phase. The secondary code's follows from when the signal was sent.
+    const double sent_ms = static_cast<double>((truth["epoch"].get<Epoch>() + 1 - signal.behind_gps_s) *
+                                               1000 % signal.tiered_period_ms()) -
+                           world.sky(0).path(id, 10, {}).pseudorange_m / kLightSpeed * 1000;
+    const double primary_chips = satellite["code_phase_chips"];
+    const double periods = std::round((sent_ms * gnss::kChipsPerMs - primary_chips) / signal.code_chips);
+    const double chips = periods * signal.code_chips + primary_chips -
                          until_truth_s * gnss::kChipRateHz * (1 + doppler_hz / gnss::kCarrierHz);
-    const hal::Replica replica{std::stoi(satellite["id"].get<std::string>().substr(1)), 0,
-                               chips - gnss::kCodeChips * std::floor(chips / gnss::kCodeChips),
-                               doppler_hz - oscillator_hz};
+    const double tiered_chips = signal.tiered_period_ms() * gnss::kChipsPerMs;
+    const hal::Replica replica{
+        id.prn, 0,        chips - tiered_chips * std::floor(chips / tiered_chips), doppler_hz - oscillator_hz,
+        0,      id.system};
     hal::BlockGrid grid;
     correlator.correlate({&replica, 1}, {&grid, 1});
     std::array<float, hal::kTaps> power{};
     for (const auto& quarter : grid.cells) {
       for (int tap = 0; tap < hal::kTaps; ++tap) power[tap] += std::norm(quarter[tap]);
     }
-    if (power[hal::kPromptTap] > 100 && std::ranges::max(power) == power[hal::kPromptTap]) ++found;
+    if (power[hal::kPromptTap] > (signal.has_pilot() ? 30 : 100) &&
+        std::ranges::max(power) == power[hal::kPromptTap])
+      ++found;
   }
-  // One may be in a dropout.
-  EXPECT_GE(found, std::max<int>(8, truth["satellites"].size() - 1));
+  // One in forty is in a dropout.
+  EXPECT_GE(found, std::max<int>(20, truth["satellites"].size() - 2));
 }
 
 TEST(Generate, NavigationFileGivesTheWorldsOrbits) {
