@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "device/epoch_guard.h"
 #include "device/navigator.h"
 #include "device/output_sequencer.h"
 #include "device/schedule.h"
@@ -17,10 +18,6 @@ constexpr double kMostSampleWaitS = 0.06;
 constexpr double kLatestOpenS = 0.4;
 // An epoch that is overdue by more than this is not worth fusing even to keep the reference.
 constexpr double kGiveUpS = 0.5;
-// Nothing is logged or sent under the name of an epoch while the time is in more doubt than this.
-constexpr double kMostNamingDoubtS = 0.6;
-// A step that comes later than this may be a leap of the oscillator.
-constexpr double kLeapS = 0.2;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
@@ -43,12 +40,13 @@ class Device::Core {
               settings.entropy, ports.network),
         neighbourhood_(settings.id),
         navigator_(settings, neighbourhood_),
+        guard_(navigator_.tracker(), started_),
         inbox_(settings.id),
         writer_(ports.log),
         outputs_(settings.id, ports.outputs) {}
 
   LocalNs step() {
-    if (static_cast<double>(now() - next_step_) * 1e-9 > kLeapS) leapt_at_ = now();
+    guard_.note_step(now(), next_step_);
     take_readings();
     if (!navigator_.assisted()) return next_step_ = now() + kIdleStepNs;
     if (!settings_.solo) listen();
@@ -149,36 +147,14 @@ class Device::Core {
     if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
     Navigator::Slices slices = navigator_.slice();
     shortlist_ = std::move(slices.shortlist);
-    has_grid_ = slices.grid && can_name_epoch();
-    logged_ = has_grid_ && writer_.submit(*slices.grid, oldest_unused_epoch(), now());
+    has_grid_ = slices.grid && guard_.can_log(clock_);
+    logged_ = has_grid_ && writer_.submit(*slices.grid, guard_.oldest_unused(now()), now());
     if (slices.grid && !has_grid_) shortlist_ = encode_provisional(clock_.epoch, slices.grid->payload);
     phase_ = Phase::kLogging;
   }
 
-  // A long pause and a leap of the oscillator look alike until newer assistance comes.
-  bool may_have_leapt() const { return navigator_.tracker().assistance().at < leapt_at_; }
-
-  bool can_name_epoch() const {
-    const Tracker& tracker = navigator_.tracker();
-    const bool moved =
-        std::abs(tracker.clock(clock_.epoch).since_middle_s(clock_.middle)) > Tracker::kMostFixDoubtS;
-    const std::optional<TimeRange>& range = tracker.time().range();
-    return !may_have_leapt() && !moved && range && range->limit_s() <= kMostNamingDoubtS;
-  }
-
   std::optional<link::SharedGrid> durable_grid() {
     return logged_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
-  }
-
-  // An earlier run logged its last grid before this one started, and not before the shortest window had
-  // passed by a clock that was at most its doubt and an unnoticed leap ahead. The signal's time says when
-  // that was.
-  Epoch oldest_unused_epoch() {
-    const Tracker& tracker = navigator_.tracker();
-    const double slack_s = tracker.time_range().limit_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
-    if (!oldest_unused_)
-      oldest_unused_ = tracker.epoch_at(std::min(started_, now()) + std::llround(slack_s * 1e9)) + 1;
-    return *oldest_unused_;
   }
 
   void publish() {
@@ -209,28 +185,20 @@ class Device::Core {
   }
 
   void deliver(Navigator::Answer answer) {
-    const Tracker& tracker = navigator_.tracker();
-    const Reference clock = tracker.clock(clock_.epoch);
-    if (answer.output.status == hal::Status::kFix && (started_ > clock.local_at(0) || may_have_leapt())) {
-      const hal::Reason reason = may_have_leapt() ? hal::Reason::kClockJump : hal::Reason::kStarting;
+    if (const hal::Reason reason = guard_.objection(clock_.epoch);
+        answer.output.status == hal::Status::kFix && reason != hal::Reason::kNone)
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
-    }
     health_.reason = answer.output.reason;
     health_.reason_code = answer.output.reason_code;
-    // Assistance can be wrong by any amount, so only the signal names an epoch.
-    if (!tracker.time().range()) return;
-    const TimeRange range = *tracker.time().range();
-    const LocalNs due = clock.local_at(kDeadlineS - range.most_s);
-    // A device that cannot tell whether its window has ended, or its deadline passed, leaves the epoch to the
-    // client.
-    if (now() < clock.local_at(1 - range.least_s) || (now() > due && !tracker.knows_time())) return;
+    const std::optional<LocalNs> due = guard_.due(clock_.epoch, now());
+    if (!due) return;
     // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
     // since the last assistance would make it late unseen.
     if (!outputs_.has_sent()) {
       answer.output = hal::missed(settings_.id, clock_.epoch, hal::Reason::kStarting);
     }
     const bool is_fix = answer.output.status == hal::Status::kFix;
-    if (outputs_.emit(std::move(answer.output), now(), due) && is_fix && settings_.audit) {
+    if (outputs_.emit(std::move(answer.output), now(), *due) && is_fix && settings_.audit) {
       ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);
     }
   }
@@ -256,13 +224,12 @@ class Device::Core {
   link::PeerLink link_;
   relative_nav::Neighbourhood neighbourhood_;
   Navigator navigator_;
+  EpochGuard guard_;
   Inbox inbox_;
   GridWriter writer_;
   OutputSequencer outputs_;
   Health health_;
   LocalNs next_step_ = started_;
-  std::optional<Epoch> oldest_unused_;
-  LocalNs leapt_at_ = 0;
   LocalNs range_at_ = 0;
   Schedule schedule_;
 

@@ -4,7 +4,7 @@
 #include "correlation/pilot_integration.h"
 #include "correlation/power_history.h"
 #include "device/device.h"
-#include "steering/search_scheduler.h"
+#include "steering/steering.h"
 
 namespace canopy::device {
 
@@ -14,7 +14,7 @@ class Navigator {
 
   void add_readings(const hal::Readings& readings);
   bool assisted() const { return assisted_; }
-  const Tracker& tracker() const { return tracker_; }
+  const Tracker& tracker() const { return steering_.tracker(); }
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
   void hear(const link::Received& received) { monitor_.hear(received); }
@@ -45,26 +45,20 @@ class Navigator {
 
  private:
   Pool pool() const;
-  Fusion fuse_at_reference();
-  Fusion fuse_with_aid(const Inbox& inbox);
-  hal::Reason doubt(const Fusion& fusion) const;
-  const Sky& sky(const Reference& reference);
+  void choose_grids(const Inbox& inbox, bool own_is_durable);
+  hal::Reason objection(const Fusion& fusion);
 
   Settings settings_;
   relative_nav::Neighbourhood& neighbourhood_;
-  gnss::NavigationData navigation_;
   hal::Capabilities capabilities_;
   bool assisted_ = false;
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
-  Tracker tracker_;
-  SearchScheduler searches_;
+  Steering steering_;
   PowerHistory levels_;
   PilotIntegrator pilots_;
   Monitor monitor_;
-  bool aided_ = false;
-  std::optional<std::pair<Reference, Sky>> sky_;
 
   // Of the open epoch.
   Epoch epoch_ = 0;
@@ -73,8 +67,7 @@ class Navigator {
   std::optional<Window> window_;
   std::optional<NamedGrid> own_;
   std::vector<const NamedGrid*> grids_;
-  std::vector<const NamedGrid*> voters_;  // peers' grids, provisional ones too
-  bool provisional_ = false;              // such grids are among grids_
+  bool provisional_ = false;  // grids_ holds provisional grids, which steer but give no fix
   Fusion fusion_;
 };
 

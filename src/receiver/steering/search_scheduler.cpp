@@ -38,19 +38,20 @@ constexpr double kElsewhereM = 300;
 
 }  // namespace
 
-void SearchScheduler::begin(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation,
-                            std::size_t neighbours, bool aided, double to_s) {
+void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
+                            const gnss::NavigationData& navigation, bool aided) {
   round_.reset();
   result_.reset();
   doppler_search_.reset();
   pilot_search_.reset();
   is_second_look_ = second_looks_ > 0 && tracker.reference();
   warm_ = is_second_look_ ? Warm::kNone : choose_warm_search(tracker);
-  if (resting_ || warm_ != Warm::kNone || to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs)) return;
+  if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs))
+    return;
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
   if (is_second_look_ || unaided_ ||
-      std::uniform_real_distribution<>(0, static_cast<double>(neighbours))(random_) <= searchers)
-    begin_round(epoch, tracker, navigation, to_s);
+      std::uniform_real_distribution<>(0, static_cast<double>(context.neighbours))(random_) <= searchers)
+    begin_round(context, tracker, navigation);
 }
 
 SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
@@ -66,8 +67,9 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
   return resting_ && carrier_.wants_search() ? Warm::kCarrier : Warm::kNone;
 }
 
-void SearchScheduler::begin_round(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation,
-                                  double to_s) {
+void SearchScheduler::begin_round(const SearchContext& context, const Tracker& tracker,
+                                  const gnss::NavigationData& navigation) {
+  const Epoch epoch = context.epoch;
   const hal::Assistance& assistance = tracker.assistance();
   Reference centre = tracker.assisted(epoch);
   double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
@@ -108,7 +110,7 @@ void SearchScheduler::begin_round(Epoch epoch, const Tracker& tracker, const gns
                             std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS)};
   centre = rounded(centre);
   const double from_s = centre.since_middle_s(tracker.clock(epoch).middle);
-  round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + to_s);
+  round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + context.to_s);
   if (!is_second_look_) ++rounds_;
 }
 

@@ -9,6 +9,14 @@
 
 namespace canopy::device {
 
+// One epoch, as the searches need to know it.
+struct SearchContext {
+  Epoch epoch = 0;
+  double to_s = 0;  // the end of the signal that is taken; zero takes none
+  std::size_t neighbours = 0;
+  gnss::SystemSet systems;
+};
+
 class SearchScheduler {
  public:
   explicit SearchScheduler(std::uint64_t entropy)
@@ -16,8 +24,8 @@ class SearchScheduler {
 
   // Starts this epoch's cold search if the device needs one. `aided` says that confirmed peers show where to
   // look.
-  void begin(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation,
-             std::size_t neighbours, bool aided, double to_s);
+  void begin(const SearchContext& context, const Tracker& tracker, const gnss::NavigationData& navigation,
+             bool aided);
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
   void advance(hal::Correlator& correlator);
@@ -36,7 +44,8 @@ class SearchScheduler {
   enum class Warm : std::uint8_t { kNone, kVelocity, kCarrier };
 
   Warm choose_warm_search(const Tracker& tracker);
-  void begin_round(Epoch epoch, const Tracker& tracker, const gnss::NavigationData& navigation, double to_s);
+  void begin_round(const SearchContext& context, const Tracker& tracker,
+                   const gnss::NavigationData& navigation);
   Reference with_tuner_offset(Reference found, const Tracker& tracker) const;
 
   SearchPlanner planner_;

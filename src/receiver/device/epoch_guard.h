@@ -1,0 +1,37 @@
+// Says when a grid or an output may go out under the name of an epoch. Assistance can be wrong by any amount,
+// so only the signal names one, and no name is then used twice, whatever became of an earlier run's disk.
+#pragma once
+
+#include "steering/tracker.h"
+
+namespace canopy::device {
+
+class EpochGuard {
+ public:
+  EpochGuard(const Tracker& tracker, LocalNs started) : tracker_(tracker), started_(started) {}
+
+  // The device runs at `now`, and had asked to at `planned`.
+  void note_step(LocalNs now, LocalNs planned);
+
+  // Whether the grid of a window that was placed by `clock` may be logged.
+  bool can_log(const Reference& clock) const;
+  // The first epoch that an earlier run of this device cannot have logged. Needs can_log().
+  Epoch oldest_unused(LocalNs now);
+
+  // Why an epoch's fix may not go out, if it may not.
+  hal::Reason objection(Epoch epoch) const;
+  // The latest time for an epoch's output. Nothing if the device cannot tell whether the window has ended or
+  // the deadline passed: it then leaves the epoch to its client.
+  std::optional<LocalNs> due(Epoch epoch, LocalNs now) const;
+
+ private:
+  // A long pause and a leap of the oscillator look alike until newer assistance comes.
+  bool may_have_leapt() const { return tracker_.assistance().at < leapt_at_; }
+
+  const Tracker& tracker_;
+  LocalNs started_;
+  LocalNs leapt_at_ = 0;
+  std::optional<Epoch> oldest_unused_;
+};
+
+}  // namespace canopy::device

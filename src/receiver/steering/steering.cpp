@@ -1,0 +1,100 @@
+#include "steering/steering.h"
+
+namespace canopy::device {
+namespace {
+
+// Peers' slices still cover this device's axis when their references differ by less.
+constexpr double kFollowBeyondM = 100;
+// Half way to the first null of a 20 ms sum.
+constexpr double kRetuneBeyondHz = 25;
+
+}  // namespace
+
+const Sky& Steering::sky(const Reference& reference) {
+  if (!sky_ || sky_->first.epoch != reference.epoch || sky_->first.ecef != reference.ecef)
+    sky_ = {reference, sky_at(navigation_, reference, context_.systems)};
+  return sky_->second;
+}
+
+void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
+  context_ = context;
+  tracker_.roll(context.epoch, walking_m_s);
+  searches_.begin(context, tracker_, navigation_, aided_);
+  if (const auto& reference = tracker_.reference(); reference && context.to_s > 0)
+    searches_.begin_at_reference(tracker_, sky(*reference), context.to_s);
+}
+
+void Steering::annotate(std::span<const Track> tracks, Grid& grid) {
+  grid.lock_state = tracker_.lock_state();
+  grid.time = tracker_.observe_time(tracks, grid, searches_.time_evidence());
+  std::erase_if(grid.slices, [&](const Slice& slice) { return !tracker_.time().shows(slice.id.system); });
+}
+
+Fusion Steering::fuse_at_reference(Pool pool, const Inbox& inbox) {
+  if (!tracker_.reference()) return no_fusion(hal::Reason::kSearching);
+  const Epoch epoch = context_.epoch;
+  pool.carried_m_s = tracker_.carried_m_s();
+  tracker_.settle_time(time_votes(pool, inbox.grids_of(epoch, true), tracker_.clock(epoch)));
+  const Reference reference = tracker_.clock(epoch);
+  if (std::abs(reference.since_middle_s(pool.instant)) > Tracker::kCoarseTimeS)
+    return no_fusion(hal::Reason::kFindingTime);
+  return device::fuse(pool, reference, sky(reference), tracker_.time_range().limit_s());
+}
+
+Fusion Steering::fuse(const Pool& pool, const Inbox& inbox) {
+  const std::optional<PeerAid> aid = find_aid(pool, inbox.all_grids(), context_.epoch, tracker_.distrusted());
+  aided_ = aid && aid->lock_state == LockState::kConfirmed;
+  const bool differs = aid && (!tracker_.reference() ||
+                               distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
+  const bool has_own_view = tracker_.lock_state() != LockState::kFollowing;
+  if (!differs || (has_own_view && !aided_)) return fuse_at_reference(pool, inbox);
+
+  Fusion own_view = has_own_view ? fuse_at_reference(pool, inbox) : Fusion{};
+  if (own_view.fix && (own_view.findings.by_peers || pool.monitor.trusts_own_signal())) return own_view;
+  const Tracker before = tracker_;
+  tracker_.follow(*aid);
+  Fusion followed = fuse_at_reference(pool, inbox);
+  if (!has_own_view || (followed.fix && (followed.findings.by_peers || !own_view.fix))) return followed;
+  tracker_ = before;
+  return own_view;
+}
+
+bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const OwnSignal& own) {
+  std::vector<const NamedGrid*> grids(pool.grids.begin(), pool.grids.end());
+  const auto fuse_again = [&] {
+    Pool changed = pool;
+    changed.grids = grids;
+    fusion = fuse_at_reference(changed, inbox);
+  };
+  // To look where the peers say would blind the only witness against them.
+  if (fusion.is_disputed && own.grid != nullptr) {
+    tracker_.follow({own.grid->grid.reference, LockState::kFollowing, tracker_.carried_m_s(), {}});
+    grids = {own.grid};
+    fuse_again();
+  }
+  // A grid that is not durable may still show where to look.
+  if (!fusion.supported && own.grid != nullptr && tracker_.reference() &&
+      std::ranges::find(grids, own.grid) == grids.end()) {
+    grids.push_back(own.grid);
+    fuse_again();
+  }
+  const Reference clock = tracker_.clock(context_.epoch);
+  const bool centred = own.window != nullptr && tracker_.reference() &&
+                       distance_m(own.window->reference(), clock) <= kFollowBeyondM;
+  // A signal that only possible liars show must not end the search for the true one.
+  if (fusion.solution && fusion.supported) {
+    const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
+    tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock));
+    searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
+    return centred_grid != nullptr;
+  }
+  if (const auto offset_hz = centred ? common_offset_hz(own.window->tracks()) : std::nullopt;
+      offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz)
+    tracker_.retune(own.window->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
+  tracker_.coast();
+  if (const auto found = searches_.conclude(tracker_, context_.epoch, pool, inbox))
+    tracker_.try_found(*found);
+  return false;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,50 @@
+// Everything that decides where a device looks: it searches, chooses between its own reference and its
+// peers', and steers by each epoch's solution.
+#pragma once
+
+#include "steering/search_scheduler.h"
+
+namespace canopy::device {
+
+// This device's own signal of an epoch. Either may be null.
+struct OwnSignal {
+  const Window* window = nullptr;
+  const NamedGrid* grid = nullptr;
+};
+
+class Steering {
+ public:
+  explicit Steering(std::uint64_t entropy) : searches_(entropy) {}
+
+  void set_navigation(const gnss::NavigationData& navigation) { navigation_ = gnss::vetted(navigation); }
+  void assist(const hal::Assistance& assistance) { tracker_.assist(assistance); }
+  const Tracker& tracker() const { return tracker_; }
+  // Lasts until the next call.
+  const Sky& sky(const Reference& reference);
+
+  // Moves the reference on to an epoch, and starts the searches that it needs.
+  void begin(const SearchContext& context, const Vec2& walking_m_s);
+  void advance(hal::Correlator& correlator) { searches_.advance(correlator); }
+  // Ends the searches, and returns the shortlist for peers, or nothing.
+  Bytes finish_searches() { return searches_.finish(); }
+  // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show.
+  void annotate(std::span<const Track> tracks, Grid& grid);
+
+  // Settles the time, and fuses at the own reference or at the peers', whichever serves better.
+  Fusion fuse(const Pool& pool, const Inbox& inbox);
+  // Steers by that fusion, or else coasts and takes up what the searches found. True if the own grid was
+  // centred on a signal.
+  bool close(const Pool& pool, const Inbox& inbox, Fusion fusion, const OwnSignal& own);
+
+ private:
+  Fusion fuse_at_reference(Pool pool, const Inbox& inbox);
+
+  gnss::NavigationData navigation_;
+  std::optional<std::pair<Reference, Sky>> sky_;
+  Tracker tracker_;
+  SearchScheduler searches_;
+  SearchContext context_;
+  bool aided_ = false;  // confirmed peers showed where to look
+};
+
+}  // namespace canopy::device
