@@ -26,7 +26,8 @@ constexpr std::uint64_t kFixesToJudgeBounds = 20;
 constexpr double kBoundRatio = 1.25;
 
 bool corrupts(const world::Event& event) {
-  return world::moves_signal(event) || event.kind == EventKind::kBadRanging;
+  return world::moves_signal(event) || event.kind == EventKind::kBadRanging ||
+         event.kind == EventKind::kForge;
 }
 
 // Whether witnesses that it has drawn may contradict a device, or have no grids to show.
