@@ -22,7 +22,6 @@ constexpr double kOutlierSigmas = 2.5;
 constexpr double kFading = 0.3;
 // With less of the expected power, slices are aimed at the wrong place, and would seem to confirm it.
 constexpr double kLeastPowerShare = 0.5;
-constexpr double kPowerSigmas = 2;
 
 struct Reading {
   const Slice* slice;
@@ -38,6 +37,9 @@ struct Reading {
 struct PowerShare {
   double value = 0;
   double sigma = 1e3;
+
+  // The likelier of all and none. Grids too faint to tell answer for each other, through their common scale.
+  bool is_there() const { return value > kLeastPowerShare || sigma > kLeastPowerShare; }
 };
 
 struct Fit {
@@ -133,31 +135,25 @@ void climb(Fit& fit, std::span<Reading> readings, double scale) {
 
 // False if the grid holds no signal to place it by.
 bool locate(Fit& fit, double scale) {
+  const std::span<Reading> pilots = std::ranges::partition(fit.readings, is_wide);
+  const std::span<Reading> wide = std::span(fit.readings).first(fit.readings.size() - pilots.size());
+  const auto has_power = [&](std::span<const Reading> readings) {
+    // A weak grid's own estimate lies wherever its noise has most power.
+    const bool moved =
+        fit.state.norm() > std::max(kLinearWithinM, kElsewhereSigmas * std::sqrt(fit.covariance.trace()));
+    return power_share(readings, moved ? fit.state : Vec3::Zero()).is_there();
+  };
+  if (!has_power(fit.readings)) {
+    climb(fit, wide, scale);
+    if (!has_power(fit.readings)) fit.readings.resize(wide.size());
+    if (!has_power(fit.readings)) return false;
+  }
   std::erase_if(fit.readings, [](const Reading& reading) {
     return reading.slice->taps.maxCoeff() + 1 / std::sqrt(reading.slice->looks) <
            kLeastPowerShare * reading.level;
   });
-  for (Reading& reading : fit.readings) {
-    reading.weight = information(*reading.shape, scale * reading.level, reading.slice->looks,
-                                 kTypicalScatterM2, reading.slice->gain);
-  }
-  const std::span<Reading> pilots = std::ranges::partition(fit.readings, is_wide);
-  const std::span<Reading> wide = std::span(fit.readings).first(fit.readings.size() - pilots.size());
-  const auto has_power = [&](std::span<const Reading> readings) {
-    const PowerShare share = power_share(
-        readings,
-        fit.state.norm() > kLinearWithinM && fit.sigma_m() < kLinearWithinM ? fit.state : Vec3::Zero());
-    return share.value + kPowerSigmas * share.sigma > kLeastPowerShare;
-  };
-  if (!pilots.empty() && !has_power(pilots)) {
-    climb(fit, wide, scale);
-    if (fit.state.norm() < kElsewhereSigmas * std::sqrt(fit.covariance.trace()) || !has_power(pilots)) {
-      fit.readings.resize(wide.size());
-    }
-  }
   climb(fit, fit.readings, scale);
-  return fit.sigma_m() < kMostStepM && fit.state.norm() < kMostStepM + kElsewhereSigmas * fit.sigma_m() &&
-         has_power(fit.readings);
+  return fit.sigma_m() < kMostStepM && fit.state.norm() < kMostStepM + kElsewhereSigmas * fit.sigma_m();
 }
 
 // The ionosphere, a venue's excess paths and the systems' time offsets are the same for all, but each grid
@@ -202,7 +198,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   for (const NamedGrid* named : grids) {
     if (named->grid.lock_state == LockState::kFollowing) continue;
     const PowerShare share = power_share(fits.emplace_back(read(*named, sky)).readings, Vec3::Zero());
-    if (share.value + kPowerSigmas * share.sigma < kLeastPowerShare) continue;
+    if (share.sigma < kLeastPowerShare / 2 && !share.is_there()) continue;
     const double weight = 1 / square(share.sigma);
     scale += weight * share.value;
     weights += weight;

@@ -49,11 +49,14 @@ bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
-Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum) {
+Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum, Contributions dissenting) {
+  // They are no part of the fix, but its bound rests on them if all who are could be wrong.
+  constexpr double kDissentingShare = 1e-6;
   std::vector<relative_nav::Share> shares;
   shares.reserve(sum.grids.size());
   for (std::size_t i = 0; i < sum.grids.size(); ++i)
     shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
+  for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
   const integrity::Witnesses& witnesses = pool.monitor.witnesses();
   const relative_nav::GeometryError error = pool.neighbourhood.geometry_error(
       shares, {static_cast<int>(witnesses.wrong_peers), witnesses.is_crowd, !pool.monitor.trusts_own_signal(),
@@ -141,7 +144,7 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   pool.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
-    setting.geometry = geometry_of(pool, reference, *sums.pool);
+    setting.geometry = geometry_of(pool, reference, *sums.pool, sums.dissenting);
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
 
