@@ -1,0 +1,37 @@
+# The layout of the source
+
+## The problem
+
+`src/` was 28 flat folders, and `device/` had grown to 86 files of five jobs. Nothing stopped one file from including any
+other, and a listing of the includes showed what that had done: the code that places each grid included the inbox, which
+included the cold search, which included the geometry.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Include paths with the layer, as `receiver/link/message.h` | Every include in the tree changes, and so do the documented ones, `client/client.h` and `frontend/feeder.h`. Not taken. |
+| Each layer is an include root | Whole modules move without a changed line, and the installed tree is as it was. Taken. |
+| A namespace for each stage | It would have touched every file for no check that the build cannot already make. The stages share `canopy::device`. |
+| The design notes' ten folders for the receiver | `acquisition` would have had 34 files, and steering depends on the solution while the search does not. It became `acquisition`, `timing` and `steering`. `core` and `log` keep their released names, `device` and `store`. |
+
+The design notes put `integrity` after `fusion`. It turned out to need nothing from it: it takes ranges, weights and
+influences, and fusion uses its types to state them. So it is a leaf, and `positioning` is the stage that calls both.
+
+A module may now include only what it links, and `cmake/Isolation.cmake` checks that at each configuration. The
+first version of that check refused `"os/file.h"` in `gnss`, because a lost backslash made its pattern for `../` match any
+folder of two letters. One real cycle had to be cut, by moving the named grid from the inbox to the grid's own header.
+
+## The same outputs
+
+Three scenarios in virtual time, on samples, before (214260d) and after (b4ef72b). The outputs were the same to the byte.
+
+| Scenario | Lines | CPU before, s | After, s |
+|---|---|---|---|
+| `station`, three systems, 40 s | 1,597 | 30.0 | 29.9 |
+| `eight-riders`, three systems, 40 s | 320 | 5.8 | 5.7 |
+| The first seven faults of `bad-day`, GPS alone, 15 devices | 1,949 | 12.7 | 12.6 |
+
+The plan was to move after the bound and before any new signal. The typed satellite id came first, since the bound had to be
+written for it, and the pilots' slices landed while the bound was being written. They were off by default until after the move.
+The renaming of private terms was done in later commits, beside changes of behaviour, and was not compared in this way.
