@@ -48,6 +48,7 @@ SearchPlan SearchPlanner::deep(double limit_hz, std::size_t guesses) {
     decks_.push_back({steps, {}});
   }
   std::vector<Guess>& deck = std::ranges::find(decks_, steps, &Deck::steps)->guesses;
+  guesses = std::max(guesses, std::min(guesses * effort_, 2 * static_cast<std::size_t>(steps)));
   SearchPlan plan;
   while (plan.guesses.size() < guesses) {
     if (deck.empty()) {

@@ -26,7 +26,8 @@ struct SearchPlan {
 // divides a cluster's search without a word between them.
 class SearchPlanner {
  public:
-  explicit SearchPlanner(std::uint64_t entropy) : random_(entropy) {}
+  // A deep round gets `effort` times the guesses that are asked for.
+  explicit SearchPlanner(std::uint64_t entropy, unsigned effort = 1) : random_(entropy), effort_(effort) {}
 
   // `limit_hz` is the doubt in the centre's frequency. A range that is too wide for one quick round is swept
   // from its middle outwards.
@@ -42,6 +43,7 @@ class SearchPlanner {
   };
 
   std::mt19937_64 random_;
+  unsigned effort_;
   std::vector<Deck> decks_;  // one for each width in use
   int sweeps_ = 0;
 };

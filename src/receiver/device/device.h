@@ -22,6 +22,8 @@ struct Settings {
   bool audit = false;         // keep each fix's alignment
   bool coherent = true;       // integrates pilots past 20 ms
   std::optional<link::Keyring> keyring{};  // from link::MemberList
+  // Multiplies the work of a deep cold search, for a host that has no deadline or has CPU to spare.
+  unsigned search_effort = 1;
 };
 
 struct Ports {

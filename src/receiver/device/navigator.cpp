@@ -7,7 +7,7 @@ namespace canopy::device {
 Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood)
     : settings_(settings),
       neighbourhood_(neighbourhood),
-      steering_(settings.entropy),
+      steering_(settings.entropy, settings.search_effort),
       monitor_(settings.id) {}
 
 void Navigator::add_readings(const hal::Readings& readings) {

@@ -19,8 +19,8 @@ struct SearchContext {
 
 class SearchScheduler {
  public:
-  explicit SearchScheduler(std::uint64_t entropy)
-      : planner_(entropy), random_(~entropy), phase_(static_cast<unsigned>(random_())) {}
+  explicit SearchScheduler(std::uint64_t entropy, unsigned effort = 1)
+      : planner_(entropy, effort), random_(~entropy), phase_(static_cast<unsigned>(random_())) {}
 
   // Starts this epoch's cold search if the device needs one. `aided` says that confirmed peers show where to
   // look.

@@ -14,7 +14,7 @@ struct OwnSignal {
 
 class Steering {
  public:
-  explicit Steering(std::uint64_t entropy) : searches_(entropy) {}
+  explicit Steering(std::uint64_t entropy, unsigned search_effort) : searches_(entropy, search_effort) {}
 
   void set_navigation(const gnss::NavigationData& navigation) { navigation_ = gnss::vetted(navigation); }
   void assist(const hal::Assistance& assistance) { tracker_.assist(assistance); }

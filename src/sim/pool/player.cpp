@@ -9,11 +9,14 @@ namespace {
 constexpr LocalNs kOverrunNs = 300 * kNsPerMs;
 // A deadline lies early by the device's doubt about the time, so a smaller offset may be no error at all.
 constexpr double kLeastMoveS = 0.03;
+// No deadline presses here. At this, a weak receiver tries every frequency of a TCXO within a few seconds.
+constexpr unsigned kSearchEffort = 12;
 
 // The datagrams never leave this process, so nothing is secret, and a trial gives the same outputs every
 // time.
 device::Settings settings_of(const Receiver& receiver, bool solo) {
-  return {.id = receiver.id, .entropy = receiver.id, .solo = solo, .audit = true};
+  return {
+      .id = receiver.id, .entropy = receiver.id, .solo = solo, .audit = true, .search_effort = kSearchEffort};
 }
 
 }  // namespace
