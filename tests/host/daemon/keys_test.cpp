@@ -6,9 +6,9 @@
 
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
-#include "support.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
+#include "support.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
@@ -116,11 +116,18 @@ TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
   EXPECT_EQ(device.keyring().at(0).identity.public_key(),
             link::shared_keyring(shared, 2).at(0).public_key_of(1));
 
+  fs::copy(folder_, dir_ / "stolen", fs::copy_options::recursive);
   ASSERT_EQ(keys("roll", {"--operator-key"}).status, 0);
   EXPECT_THAT(next_note(device), HasSubstr("revision 2"));
   ASSERT_EQ(device.keyring().size(), 2);
   EXPECT_EQ(device.keyring()[0].group_key, link::group_key(shared, 0));
   EXPECT_NE(device.keyring()[1].group_key, link::group_key(shared, 1));
+
+  const std::string true_list = testing::read_text(members_);
+  for (const char* id : {"8", "9"}) testing::run_canopy({"keys", "certify", dir_ / "stolen", id});
+  dir_.write(members_, testing::read_text(dir_ / "stolen/members"));
+  EXPECT_THAT(next_note(device), HasSubstr("has been replaced"));
+  dir_.write(members_, true_list);
 
   // A roll that has not started is replaced, and the keys in force stay.
   ASSERT_EQ(keys("roll").status, 0);

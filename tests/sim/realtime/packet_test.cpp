@@ -21,7 +21,12 @@ TEST(Packet, CarriesEveryKindOfTransmission) {
   ranging.ranging = true;
   run::Transmission refusal = ranging;
   refusal.refused = true;
-  const std::vector sent{datagram(1, 250), datagram(2, 3), datagram(0, 2000), ranging, refusal};
+  run::Transmission multicast = datagram(1, 300);
+  multicast.multicast = true;
+  run::Transmission unsent = datagram(0, 300);
+  unsent.multicast = true;
+  const std::vector sent{multicast,         unsent,  datagram(1, 250), datagram(2, 3),
+                         datagram(0, 2000), ranging, refusal};
   PacketWriter writer({99, 5, 80000.26});
   for (const run::Transmission& transmission : sent) ASSERT_TRUE(writer.add(transmission));
 
@@ -35,6 +40,7 @@ TEST(Packet, CarriesEveryKindOfTransmission) {
         std::tie(got.from, got.to, got.ranging, got.refused, got.size, got.datagram, got.transit.copies),
         std::tie(sent[k].from, sent[k].to, sent[k].ranging, sent[k].refused, sent[k].size, sent[k].datagram,
                  sent[k].transit.copies));
+    EXPECT_EQ(got.multicast, sent[k].multicast);
     EXPECT_NEAR(got.sent_s, sent[k].sent_s, 1e-6);
     for (int copy = 0; copy < got.transit.copies; ++copy) {
       EXPECT_NEAR(got.transit.arrival_s.at(copy), sent[k].transit.arrival_s.at(copy), 1e-6);

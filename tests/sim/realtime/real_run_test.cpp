@@ -165,6 +165,18 @@ TEST_F(RealRun, MachinesExchangeDatagramsAndOneComesBackAfterDying) {
   EXPECT_EQ(read_text(scratch / "0/outputs/1.jsonl"), outputs);
 }
 
+TEST_F(RealRun, MachinesCarryMulticastsOverUnicast) {
+  const auto shares = two_shares(scenario("duration_s = 16\n[link]\nmulticast = true\nair_mbit_s = 6\n"));
+  const auto first = launch(shares[0]);
+  const auto second = launch(shares[1]);
+  ASSERT_EQ(ending_of(*first), "exit code 0") << log();
+  ASSERT_EQ(ending_of(*second), "exit code 0") << log();
+  EXPECT_EQ(run_canopy({"check", scratch / "0/summary.json.gz", scratch / "1/summary.json.gz"}).status, 0);
+  const std::string audit = read_text(scratch / "0/audit/1.csv");
+  EXPECT_THAT(audit, ::testing::AllOf(HasSubstr(",sent,0,"), Not(HasSubstr(",sent,2,"))));
+  EXPECT_THAT(read_text(scratch / "0/outputs/1.jsonl"), HasSubstr("\"2/"));
+}
+
 TEST_F(RealRun, AMachineOfAnotherRunIsNamedAndIgnored) {
   auto shares = two_shares(scenario("duration_s = 4"));
   shares[1].insert(shares[1].end(), {"--seed", "2"});

@@ -44,6 +44,32 @@ TEST(Link, CountsBytesBeforeAnyLossOrCap) {
   EXPECT_EQ(link.link_bytes(4), 0);
 }
 
+TEST(Link, AMulticastCountsOnceAtEachEndAndEachMemberHasItsOwnFate) {
+  const World world(steady(3, "[link]\nmulticast = true\nloss = 0.5\nduplicate = 0\nkbit_s = 1e5"));
+  LinkEnd sender(world, 1);
+  std::array members{LinkEnd(world, 2), LinkEnd(world, 3)};
+  int both = 0;
+  for (int k = 0; k < 1000; ++k) {
+    const std::optional<double> leaves_s = sender.send_to_group(72, 3.5);
+    both += members[0].hear_group(1, 72, 3.5, leaves_s).copies *
+            members[1].hear_group(1, 72, 3.5, leaves_s).copies;
+  }
+  EXPECT_NEAR(both, 250, 50);
+  EXPECT_EQ(sender.link_bytes(3), 100'000);
+  EXPECT_EQ(members[0].link_bytes(3), 100'000);
+  const World plain(steady(2, ""));
+  EXPECT_FALSE(LinkEnd(plain, 1).send_to_group(72, 3.5));
+}
+
+TEST(Link, OnASharedChannelDatagramsLeaveInTurnAndNoneWaitsOverASecond) {
+  const World world(steady(60, "[link]\nair_mbit_s = 6\nloss = 0\ndelay_ms = 0"));
+  LinkEnd link(world, 1);
+  const double turn_s = 60 * (0.2e-3 + 300 * 8 / 6e6);
+  for (int k = 1; k <= 27; ++k) EXPECT_NEAR(link.send(2, 272, 5).arrival_s[0], 5 + k * turn_s, 1e-9);
+  EXPECT_EQ(link.send(2, 272, 5).copies, 0);
+  EXPECT_NEAR(link.send(2, 272, 7).arrival_s[0], 7 + turn_s, 1e-9);
+}
+
 TEST(Link, DropsWhatIsTooLongOrOutOfRange) {
   const World world(
       steady(2, "[link]\nloss = 0\nduplicate = 0" + event("link", "range_m = 0.01\nshare = 0.5")));

@@ -27,7 +27,7 @@ KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::
   if (key_.empty()) return;
   seen_ = stamps();
   held_ = load();
-  if (held_.generations.empty() || held_.keyring.empty()) note_(held_.description);
+  if (!held_.newest_issuer || held_.keyring.empty()) note_(held_.description);
 }
 
 KeyWatcher::Stamps KeyWatcher::stamps() const { return {stamp_of(key_), stamp_of(members_)}; }
@@ -35,9 +35,7 @@ KeyWatcher::Stamps KeyWatcher::stamps() const { return {stamp_of(key_), stamp_of
 KeyWatcher::Loaded KeyWatcher::load() const {
   const auto content = read_key_file(key_);
   if (const auto* shared = std::get_if<link::NetworkKey>(&content)) {
-    return {link::shared_keyring(*shared, id_),
-            0,
-            {},
+    return {link::shared_keyring(*shared, id_), 0,
             key_.string() +
                 " is a shared key: any device that has it can pose as any other. `canopy keys certify` "
                 "gives each its own"};
@@ -59,9 +57,11 @@ KeyWatcher::Loaded KeyWatcher::load() const {
         fmt::format("{} is not from the operator that certified {}", members_.string(), key_.string()));
   }
   const link::Membership& membership = list.membership();
-  Loaded loaded{list.keyring(keys), membership.revision, membership.generations,
+  Loaded loaded{list.keyring(keys), membership.revision,
                 fmt::format("using revision {} of the member list, with {} members", membership.revision,
                             membership.members.size())};
+  loaded.newest_issuer = keys.back().issuer;
+  loaded.by_newest_issuer = list.is_issued_by(keys.back().issuer);
   if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
     loaded.description = fmt::format("device {} is {} in {}, so it has no peers", id_,
@@ -72,12 +72,14 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   return loaded;
 }
 
-// An old list is genuine too, and would let a revoked device back in.
+// An old list is genuine too, and would let a revoked device back in. So would a new one that is signed only
+// with an operator's key that has been replaced, and whose revision means nothing.
 void KeyWatcher::adopt(Loaded loaded) {
-  const bool same_operator = std::ranges::any_of(loaded.generations, [&](const link::Generation& generation) {
-    return std::ranges::count(held_.generations, generation.issuer, &link::Generation::issuer) > 0;
-  });
-  if (same_operator && loaded.revision < held_.revision) {
+  const bool same_key = loaded.newest_issuer == held_.newest_issuer;
+  if (same_key && held_.by_newest_issuer && !loaded.by_newest_issuer) {
+    throw InputError(members_.string() + " is signed only with an operator's key that has been replaced");
+  }
+  if (same_key && loaded.by_newest_issuer == held_.by_newest_issuer && loaded.revision < held_.revision) {
     throw InputError(fmt::format("{} is revision {}, older than revision {}", members_.string(),
                                  loaded.revision, held_.revision));
   }

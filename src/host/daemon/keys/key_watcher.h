@@ -28,8 +28,9 @@ class KeyWatcher {
   struct Loaded {
     link::Keyring keyring;
     std::uint32_t revision = 0;
-    std::vector<link::Generation> generations;  // none under a shared key
     std::string description;
+    std::optional<link::PublicKey> newest_issuer{};  // in the key file; none under a shared key
+    bool by_newest_issuer = false;                   // it has signed the list
   };
   // Of each file: its inode, size and time of change.
   using Stamps = std::array<std::array<std::int64_t, 3>, 2>;
