@@ -11,6 +11,9 @@ constexpr double kLeastGapM = 12;
 constexpr double kRangeToleranceM = 12;
 constexpr double kRangeToleranceShare = 0.06;
 
+// An oscillator that jumps during an exchange can shorten that one range by any amount.
+constexpr std::ptrdiff_t kLeastRanges = 3;
+
 constexpr double kVenueSigmaM = 8;        // of the weather, before anything is measured
 constexpr double kReferenceSigmaM = 0.6;  // of a surveyed barometer, and the air between it and the device
 // The satellites' height has errors that no average removes: the ionosphere, and the excess paths of a venue.
@@ -55,7 +58,8 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
     const auto crossing = std::ranges::count_if(impossible_m, [&](const auto& ends_m) {
       return ends_m.first < sorted_m[i] && ends_m.second >= sorted_m[i];
     });
-    if (gap_m < kLeastGapM || gap_m * static_cast<double>(crossing) <= most_m) continue;
+    if (gap_m < kLeastGapM || crossing < kLeastRanges || gap_m * static_cast<double>(crossing) <= most_m)
+      continue;
     most_m = gap_m * static_cast<double>(crossing);
     cut = i;
   }

@@ -104,10 +104,10 @@ Lever lever_of(const Weights& weights, const Layout& layout) {
   return lever;
 }
 
-// If some grids are wrong, the fix rests on the others, and on the way to them. That way is longest when the
-// wrong ones lie on this device's side of the pool.
-Weights sound_weights(const Weights& weights, const Faults& faults, const Layout& layout) {
-  const Vec2 lever_m = lever_of(weights, layout).in(layout);
+// The weights without the peers that `nearness` puts first, as many as can be wrong.
+template <typename Nearness>
+Weights without_nearest(const Weights& weights, const Faults& faults, const Layout& layout,
+                        const Nearness& nearness) {
   std::vector<int> slots;
   double own = 1 - weights.strangers;
   for (int slot = 1; slot < kSlots; ++slot) {
@@ -116,17 +116,30 @@ Weights sound_weights(const Weights& weights, const Faults& faults, const Layout
   }
   if (slots.empty()) return weights;
   std::ranges::sort(slots, std::greater(),
-                    [&](int slot) { return lever_m.dot(layout.places[slot].position_m); });
-  Weights sound = weights;
+                    [&](int slot) { return nearness(layout.places[slot].position_m); });
+  Weights rest = weights;
   for (const int slot :
        std::span(slots).first(std::clamp<std::ptrdiff_t>(faults.peers, 0, std::ssize(slots) - 1))) {
-    sound.peers[slot] = 0;
+    rest.peers[slot] = 0;
   }
-  const double kept = std::reduce(sound.peers.begin(), sound.peers.end()) + sound.strangers +
+  const double kept = std::reduce(rest.peers.begin(), rest.peers.end()) + rest.strangers +
                       (faults.own_signal ? 0 : std::max(own, 0.0));
-  for (double& weight : sound.peers) weight /= kept;
-  sound.strangers /= kept;
-  return sound;
+  for (double& weight : rest.peers) weight /= kept;
+  rest.strangers /= kept;
+  return rest;
+}
+
+// If some grids are wrong, the fix rests on the others, and on the way to them. That way is longest when the
+// wrong ones lie on this device's side of the pool, or, if they are most of its weight, around this device.
+Weights sound_weights(const Weights& weights, const Faults& faults, const Layout& layout) {
+  const auto lever_m = [&](const Weights& of) { return lever_of(of, layout).in(layout); };
+  const Vec2 side_m = lever_m(weights);
+  const Vec2& own_m = layout.places[kSelf].position_m;
+  const Weights far_side =
+      without_nearest(weights, faults, layout, [&](const Vec2& at_m) { return side_m.dot(at_m); });
+  const Weights far_off = without_nearest(weights, faults, layout,
+                                          [&](const Vec2& at_m) { return -(at_m - own_m).squaredNorm(); });
+  return lever_m(far_side).norm() > lever_m(far_off).norm() ? far_side : far_off;
 }
 
 // The lever as a fix has it, on the ground.

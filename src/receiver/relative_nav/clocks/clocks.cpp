@@ -14,6 +14,8 @@ constexpr double kMetresPerPpb = kMetresPerNs;  // in a second
 // What is assumed of an oscillator before it is measured.
 constexpr double kPriorPhaseM = 1e6 * kMetresPerNs;
 constexpr double kPriorRateMS = 1e5 * kMetresPerPpb;
+// A rate this good corrects an exchange's turnaround and a report's rounding to a few centimetres.
+constexpr double kUsefulRateMS = 200 * kMetresPerPpb;
 constexpr double kWindowS = 5.5;
 constexpr double kFlickerMS = 0.7 * kMetresPerPpb;
 
@@ -46,7 +48,9 @@ void Clocks::solve(Survey& survey, const SlotSet& renewed, LocalNs instant) {
     Clock& clock = clocks_[slot];
     if (!clock.known) continue;
     const std::int64_t whole_ns = std::llround(clock.phase_m / kMetresPerNs);
-    survey.move_base(slot, whole_ns, clock.rate_m_s / kLightSpeed, instant);
+    const bool has_rate = clock.rate_m2_s2 < square(kUsefulRateMS) && std::abs(clock.rate_m_s) < kPriorRateMS;
+    survey.move_base(slot, whole_ns, has_rate ? clock.rate_m_s / kLightSpeed : survey.node(slot).base_rate,
+                     instant);
     const double whole_m = static_cast<double>(whole_ns) * kMetresPerNs;
     clock.phase_m -= whole_m;
     if (std::optional<ClockFilter>& filter = filters_[slot]) filter->shift({-whole_m, 0, 0});
