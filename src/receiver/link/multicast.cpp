@@ -3,15 +3,17 @@
 namespace canopy::link {
 namespace {
 
-// A grid of three systems and a report, signed. A sender that has stated nothing yet may send this much.
-constexpr int kFirstDemand = 400;
-// Such a grid alone. No device states less, so the first grid after a tunnel needs no notice.
+// The longest cold-start votes and a report, signed. A sender may send this much before it has stated a rate,
+// and states no less in its first seconds, when its messages change most.
+constexpr int kFirstDemand = 456;
+constexpr LocalNs kStartingNs = 2500 * kNsPerMs;
+// A grid of three systems alone. No device states less, so the first grid after a tunnel needs no notice.
 constexpr int kLeastDemand = 304;
 // A stated rate has reached its receivers, and they have made room, after this long.
 constexpr LocalNs kNoticeNs = 700 * kNsPerMs;
 constexpr std::size_t kStatementsKept = 4;
-// A sender may pass its stated rate by this much in a window: a satellite or two that have risen. A hundred
-// that do so at once fit in the budget's margin.
+// A sender may pass its stated rate by this much, once in a window: a satellite or two that have risen. A
+// hundred that do so at once fit in the budget's margin.
 constexpr int kGrowthBytes = 16;
 // A rate that was heard longer ago than this may have been raised in a datagram that was lost.
 constexpr LocalNs kFreshNs = 1500 * kNsPerMs;
@@ -80,7 +82,7 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   planned_at_ = now;
   planned_bytes_s_ = bytes_s;
   const bool offered = end_.offer.multicast;
-  const int sending = offered ? std::max(demand_, kFirstDemand) : 0;
+  const int sending = offered ? std::max(demand_, kLeastDemand) : 0;
   update_typical_demand(now);
   choose(now, bytes_s - sending, offered ? most_groups : 0);
 
@@ -91,7 +93,8 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
     if (!is_silent(*contact, now)) useful_load_ += cost(*contact, now);
   }
   end_.budget.set_subscribed(subscribed);
-  listening_since_ = subscribed > 0 ? std::optional(listening_since_.value_or(now)) : std::nullopt;
+  const bool listening = offered && !end_.roster.listed().empty();
+  listening_since_ = listening ? std::optional(listening_since_.value_or(now)) : std::nullopt;
   join_groups();
   return true;
 }
@@ -152,7 +155,9 @@ void Multicast::join_groups() {
 
 void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
   offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()));
-  demand_ = std::max(offered_.bytes_s(now.local), kLeastDemand);
+  started_at_ = started_at_.value_or(now.local);
+  const bool starting = now.local - *started_at_ < kStartingNs;
+  demand_ = std::max(offered_.bytes_s(now.local), starting ? kFirstDemand : kLeastDemand);
   if (!end_.offer.multicast) return;
   for (const Bytes& body : bodies) {
     if (send_within_rate(body, now)) return;
@@ -174,6 +179,8 @@ int Multicast::notified_demand(LocalNs now) const {
 bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
   const int bytes = end_.wire_bytes(Cast::kMulticast, body.size());
   const int rate = std::min(notified_demand(now.local), end_.budget.capacity());
+  // Receivers fill their budgets by the rates, so a quiet past leaves no room for a burst.
+  if (bytes > rate + kGrowthBytes) return false;
   if (used_.since(window_start(now)) + bytes > kWindowSeconds * rate + kGrowthBytes) return false;
   used_.add(now.local, bytes);
   stated_.emplace_back(now.local, demand_);

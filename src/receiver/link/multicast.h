@@ -40,6 +40,7 @@ class Multicast {
 
   Endpoint& end_;
   Demand offered_;
+  std::optional<LocalNs> started_at_;
   int demand_ = 0;
   std::vector<std::pair<LocalNs, int>> stated_;  // the last few rates that it sent, and when
   ByteMeter<16> used_;

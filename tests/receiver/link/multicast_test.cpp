@@ -89,6 +89,16 @@ TEST_F(ThinMulticast, MessagesThatGrowAllAtOnceUnderHeavyLossCostNoGridAndHoldTh
   }
 }
 
+TEST_F(ThinMulticast, AMessageThatOutgrowsItsRateAtTheStartWaitsForReceiversToMakeRoom) {
+  cluster.loss = 0;
+  cluster.grid_bytes = 20;
+  cluster.add(40);
+  cluster.run(4.2);
+  cluster.grid_bytes = 255;
+  cluster.run(8);
+  EXPECT_GE(fewest(), 20);
+}
+
 TEST_F(ThinMulticast, UnequalBudgetsAndLongerHeaders) {
   cluster.offer.header_bytes = hal::kIpv6UdpHeaderBytes;
   for (Node* node : cluster.add(45)) node->kbit_s = std::array{30, 100, 300}[node->id % 3];
