@@ -2,10 +2,10 @@
 #include <csignal>
 #include <deque>
 
-#include "support.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "store/reader.h"
+#include "support.h"
 
 namespace canopy::daemon {
 namespace {
@@ -125,9 +125,22 @@ nlohmann::json last_report(const std::string& printed, const std::string& kind, 
   return found.empty() ? nlohmann::json::object() : found.back();
 }
 
+bool shows_sky(const nlohmann::json& shown, const hal::Fix& fix) {
+  constexpr std::array kGnssIds = {0, 2, 3};
+  constexpr int kLastReadAsItsSystem = 32;  // gpsd 3.22 takes higher numbers for SBAS, whatever their talker
+  return shown.size() == fix.satellites.size() &&
+         std::ranges::equal(shown, fix.satellites, [&](const auto& seen, const auto& reading) {
+           const bool same_id = seen.value("gnssid", -1) == kGnssIds[gnss::index_of(reading.system)] &&
+                                seen.value("svid", 0) == reading.prn;
+           return (same_id || reading.prn > kLastReadAsItsSystem) &&
+                  std::abs(seen.value("ss", 0.0) - reading.cn0_dbhz) < 0.6;
+         });
+}
+
 TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   generate(1, 40);
-  Running daemon(playing(1) + Words{"--solo", "--nmea", own_address(10110)});
+  Running daemon(playing(1) +
+                 Words{"--solo", "--nmea", own_address(10110), "--galileo-codes", file(1, ".galileo.txt")});
   watch(1);
   ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
   const std::string port = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
@@ -151,16 +164,14 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   EXPECT_NEAR(place["lon"], fix.position.lon_deg, 2e-7);
   EXPECT_NEAR(place["altHAE"], fix.position.height_m, 0.01);
   EXPECT_NEAR(place["epx"], fix.bound_h_m, 0.11) << printed;
-  // The signal fades and drops out, and gpsd may report the sky an epoch before or after the place.
-  const nlohmann::json seen = last_report(printed, "SKY", "satellites").at("satellites");
-  const auto is_seen = [&](const hal::Output& output) {
-    return std::abs(output.epoch - epoch) <= 1 &&
-           std::ranges::equal(seen, output.fix.satellites, [](const auto& shown, const auto& reading) {
-             return shown.at("PRN") == reading.prn &&
-                    std::abs(shown.value("ss", 0.0) - reading.cn0_dbhz) < 0.6;
-           });
-  };
-  EXPECT_TRUE(!seen.empty() && std::ranges::any_of(outputs_[1], is_seen)) << printed;
+  // gpsd reports the sky again after each system, so one of its reports must hold all of this fix's
+  // satellites.
+  EXPECT_TRUE(std::ranges::any_of(reports(printed, "SKY", "satellites"), [&](const nlohmann::json& sky) {
+    return shows_sky(sky["satellites"], fix);
+  })) << printed;
+  for (const gnss::System system : gnss::kSystems) {
+    EXPECT_GT(std::ranges::count(fix.satellites, system, &hal::SatelliteReading::system), 0);
+  }
   EXPECT_GT(last_report(printed, "GST", "lat").at("lat"), 0);
 
   // While the daemon is still paused, gpsd must drop the position.

@@ -24,7 +24,7 @@ TEST(SensorLine, FaultsAreNamed) {
       {R"({"at_ns":1,"kind":"ranging","peer":2,"sent_ns":9,"peer_received_ns":1,"peer_replied_ns":2,"received_ns":3})",
        "backwards"},
       {R"({"at_ns":1,"kind":"neighbours","peers":["0=4710"]})", "like 7="},
-      {R"({"at_ns":1,"kind":"neighbours","peers":["7=phone:4710"]})", "IPv4"}};
+      {R"({"at_ns":1,"kind":"neighbours","peers":["7=phone:4710"]})", "an address and port"}};
   for (const auto& fault : cases) {
     EXPECT_THAT(refusal([&] { parse_sensor_line(fault.first); }), HasSubstr(fault.second));
   }
