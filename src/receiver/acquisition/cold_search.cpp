@@ -14,6 +14,7 @@ constexpr double kMostQuickBlocks = 20;
 // rounds, and the second far less often, since a false time holds up a whole cluster.
 constexpr double kNearbySigmas = 5.7;
 constexpr double kFarawaySigmas = 7.8;
+constexpr double kEagerSigmas = 4.8;  // once in three rounds
 // Two or three strong satellites can make a false detection nearby, which the true one far away must beat.
 constexpr double kFarawayLead = 1.2;
 // Slower than this, one guess of the frequency shows most satellites.
@@ -70,7 +71,7 @@ std::optional<Detection> SearchRound::detect(const CollectiveDetector& detector)
   const Detection near = detector.nearby();
   const auto far = detector.faraway(limits_.position_m, limits_.time_s);
   if (far && far->sigmas > std::max(kFarawaySigmas, near.sigmas + kFarawayLead)) return far;
-  return near.sigmas > kNearbySigmas ? std::optional(near) : std::nullopt;
+  return near.sigmas > (limits_.eager ? kEagerSigmas : kNearbySigmas) ? std::optional(near) : std::nullopt;
 }
 
 void SearchRound::judge(Trial& trial) {

@@ -24,6 +24,7 @@ struct Shortlist {
 struct SearchLimits {
   double position_m = 0;
   double time_s = 0;
+  bool eager = false;  // the signal is known to be there, and a false find misleads no one else
 };
 
 struct SearchResult {

@@ -19,6 +19,7 @@ using Clocks = Eigen::Array<double, kSteps, 1>;
 // The grids' images of one satellite, weighed so that their sum is the log-likelihood of each advance.
 struct OwnImage {
   Taps taps = Taps::Zero();
+  double variance = 0;  // of a tap without signal
   std::complex<double> turn;
   double turn_variance = 0;
 };
@@ -28,10 +29,10 @@ OwnImage sum_known(Contributions grids, std::size_t s, double scatter_m2) {
   for (const Contribution* grid : grids) {
     const ShiftedSlice& slice = grid->slices[s];
     if (!grid->alignment.clock_known || !slice.usable) continue;
-    image.taps +=
-        static_cast<float>(information(*slice.shape, slice.level, slice.looks, scatter_m2, slice.gain) /
-                           (2 * slice.shape->sharpness() * slice.level)) *
-        slice.taps;
+    const double gain = information(*slice.shape, slice.level, slice.looks, scatter_m2, slice.gain) /
+                        (2 * slice.shape->sharpness() * slice.level);
+    image.taps += static_cast<float>(gain) * slice.taps;
+    image.variance += square(gain) / slice.looks;
     const double weight = slice.level / slice.turn_variance;
     image.turn += weight * std::complex<double>(slice.turn);
     image.turn_variance += square(weight) * slice.turn_variance;
@@ -46,6 +47,38 @@ double mean_clock_m(const Clocks& clocks_m, const Clocks& logs) {
   return (odds * clocks_m).sum() / odds.sum();
 }
 
+// The time error that best fits the own GPS peaks, with the place fixed and the clock free. Peers' grids say
+// nothing of it, as each is on its own time.
+void solve_own_time(std::span<const OwnImage> images, const Sky& sky, Solution& solution) {
+  constexpr double kStepM = 25;
+  constexpr int kClockSteps = 8;
+  constexpr int kPeakSteps = 10;
+  constexpr double kStepS = 0.04;
+  constexpr int kTimeSteps = 25;
+  using Table = Eigen::Array<double, 2 * kClockSteps + 1, 2 * kTimeSteps + 1>;
+  Table logs = Table::Zero();
+  for (std::size_t s = 0; s < sky.size() && sky[s].id.system == gnss::System::kGps; ++s) {
+    std::array<double, 2 * kPeakSteps + 1> at{};
+    const double origin_m = sky[s].direction.dot(solution.position_m);
+    for (int k = -kPeakSteps; k <= kPeakSteps; ++k)
+      at[k + kPeakSteps] = gps_shape().value_weights(k * kStepM).dot(images[s].taps);
+    for (int t = -kTimeSteps; t <= kTimeSteps; ++t) {
+      const auto shift = static_cast<int>(std::lround((origin_m - sky[s].rate_m_s * t * kStepS) / kStepM));
+      for (int c = std::max(-kClockSteps, -kPeakSteps - shift);
+           c <= std::min(kClockSteps, kPeakSteps - shift); ++c)
+        logs(c + kClockSteps, t + kTimeSteps) += at[c + shift + kPeakSteps];
+    }
+  }
+  // Halved, since echoes make the peaks' errors larger than their noise.
+  const Eigen::ArrayXd odds = ((logs - logs.maxCoeff()) / 2).exp().colwise().sum().transpose();
+  const Eigen::ArrayXd times_s =
+      Eigen::ArrayXd::LinSpaced(odds.size(), -kTimeSteps * kStepS, kTimeSteps * kStepS);
+  solution.time_s = 0;
+  solution.free_time_s = (odds * times_s).sum() / odds.sum();
+  solution.free_time_sigma_s =
+      std::sqrt((odds * (times_s - solution.free_time_s).square()).sum() / odds.sum() + square(kStepS / 2));
+}
+
 }  // namespace
 
 void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, Solution& solution) {
@@ -56,8 +89,13 @@ void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, So
   Clocks logs = Clocks::Zero();
   std::complex<double> turn;
   double turn_variance = 0;
+  double variance = 0;
+  std::vector<OwnImage> images;
+  for (std::size_t s = 0; s < sky.size(); ++s)
+    images.push_back(sum_known(grids, s, joint.scatter_m2.expected));
   for (const std::size_t s : solution.used) {
-    const OwnImage own = sum_known(grids, s, joint.scatter_m2.expected);
+    const OwnImage& own = images[s];
+    variance += own.variance;
     const JointImage& image = joint.images[s];
     for (int k = 0; k < kSteps; ++k)
       logs[k] += image.shape->value_weights(image.advance_m - solution.clock_m + clocks_m[k]).dot(own.taps);
@@ -65,6 +103,8 @@ void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, So
     turn += own.turn * std::polar(1.0, -kRadPerHz * moving_hz);
     turn_variance += own.turn_variance;
   }
+  solution.own_signal_sigmas = variance > 0 ? logs.maxCoeff() / std::sqrt(variance) : 0;
+  solve_own_time(images, sky, solution);
   solution.clock_m = mean_clock_m(clocks_m, logs);
   solution.clock_rate = 0;
   if (!(std::norm(turn) > square(kLeastTurnSigmas) * turn_variance)) return;

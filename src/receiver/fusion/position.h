@@ -26,6 +26,8 @@ struct Solution {
   // The time if nothing were known of it, and the height without the barometer.
   double free_time_s = 0;
   double free_time_sigma_s = 1;
+  // Set if the clock and the time are read from this device's own signal alone: how far that stands out.
+  std::optional<double> own_signal_sigmas;
   double signal_up_m = 0;
   double signal_up_sigma_m = 0;
 

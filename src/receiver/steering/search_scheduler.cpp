@@ -56,6 +56,8 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
 
 SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
   if (!tracker.reference()) return Warm::kNone;
+  // Peers who still have fixes have not changed their velocity, so it is this device's clock that is lost.
+  if (place_ && !resting_ && !lost_satellites_) return Warm::kNone;
   if (lost_satellites_ || (tracker.proven() && tracker.quiet_epochs() > 0)) {
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
     return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
@@ -107,7 +109,8 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
   }
   const bool farthest = rounds_ > kQuickEvery && random_() % 2 == 0;
   const SearchLimits limits{std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
-                            std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS)};
+                            std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS),
+                            place_ && !quick && !tracker.proven()};
   centre = rounded(centre);
   const double from_s = centre.since_middle_s(tracker.clock(epoch).middle);
   round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + context.to_s);

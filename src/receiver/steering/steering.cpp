@@ -59,6 +59,18 @@ Fusion Steering::fuse(const Pool& pool, const Inbox& inbox) {
   return own_view;
 }
 
+// Without peers' clocks, their grids give a solution wherever this device's clock is. Only its own signal
+// shows that clock to be right.
+bool Steering::holds_own_clock(const Solution& solution) {
+  constexpr double kSureSigmas = 3;
+  constexpr double kMostSigmas = 4.5;
+  constexpr double kLeastMeanSigmas = 2.2;  // noise gives 1.2
+  if (!solution.own_signal_sigmas) return true;
+  own_signal_sigmas_ = (own_signal_sigmas_ + std::min(*solution.own_signal_sigmas, kMostSigmas)) / 2;
+  return *solution.own_signal_sigmas > kSureSigmas ||
+         (tracker_.proven() && own_signal_sigmas_ > kLeastMeanSigmas);
+}
+
 bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const OwnSignal& own) {
   std::vector<const NamedGrid*> grids(pool.grids.begin(), pool.grids.end());
   const auto fuse_again = [&] {
@@ -72,8 +84,10 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
     grids = {own.grid};
     fuse_again();
   }
-  // A grid that is not durable may still show where to look.
-  if (!fusion.supported && own.grid != nullptr && tracker_.reference() &&
+  // A grid that is not durable may still show where to look, and it alone shows a clock that peers cannot
+  // give.
+  const bool needs_own = !fusion.supported || (fusion.solution && fusion.solution->own_signal_sigmas);
+  if (needs_own && own.grid != nullptr && tracker_.reference() &&
       std::ranges::find(grids, own.grid) == grids.end()) {
     grids.push_back(own.grid);
     fuse_again();
@@ -82,7 +96,7 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
   const bool centred = own.window != nullptr && tracker_.reference() &&
                        distance_m(own.window->reference(), clock) <= kFollowBeyondM;
   // A signal that only possible liars show must not end the search for the true one.
-  if (fusion.solution && fusion.supported) {
+  if (fusion.solution && fusion.supported && holds_own_clock(*fusion.solution)) {
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
     tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock));
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
@@ -91,6 +105,7 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
   if (const auto offset_hz = centred ? common_offset_hz(own.window->tracks()) : std::nullopt;
       offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz)
     tracker_.retune(own.window->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
+  if (!fusion.solution) own_signal_sigmas_ = 0;
   tracker_.coast();
   if (const auto found = searches_.conclude(tracker_, context_.epoch, pool, inbox))
     tracker_.try_found(*found);

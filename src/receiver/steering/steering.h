@@ -38,13 +38,15 @@ class Steering {
 
  private:
   Fusion fuse_at_reference(Pool pool, const Inbox& inbox);
+  bool holds_own_clock(const Solution& solution);
 
   gnss::NavigationData navigation_;
   std::optional<std::pair<Reference, Sky>> sky_;
   Tracker tracker_;
   SearchScheduler searches_;
   SearchContext context_;
-  bool aided_ = false;  // confirmed peers showed where to look
+  double own_signal_sigmas_ = 0;  // lately
+  bool aided_ = false;            // confirmed peers showed where to look
 };
 
 }  // namespace canopy::device

@@ -204,7 +204,7 @@ void Tracker::retime(std::int64_t ms) {
 void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   if (!reference_) return;
   // The time moves only by whole milliseconds, so the place and clock take up what the solution puts in it.
-  time_coupling_m_s_ = time_coupling_m_s(sky, solution.used);
+  time_coupling_m_s_ = solution.own_signal_sigmas ? Vec3::Zero() : time_coupling_m_s(sky, solution.used);
   const Vec3 taken_m = time_coupling_m_s_ * solution.time_s;
   const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
   reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));

@@ -84,12 +84,42 @@ double pilot_sigmas(std::span<const Track> tracks, gnss::System system) {
   const double in_phase = in_phase_sigmas(satellites);
   // Galileo's wrong times repeat in every satellite and every 100 ms, which the second test takes for a
   // pilot.
-  if (gnss::signal_of(system).tiered_period_ms() < kTimeReachMs) return in_phase;
+  if (!pins_time(system)) return in_phase;
   return std::max(in_phase, any_phase_sigmas(satellites));
 }
 
-double PilotEvidence::log_likelihood(int error_ms) const {
+void PilotEvidence::Sums::add(const Sums& newer, float memory) {
+  sums.scale(memory);
+  variances.scale(memory * memory);
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms) {
+    sums.add(ms, newer.sums.at(ms));
+    variances.add(ms, newer.variances.at(ms));
+  }
+}
+
+double PilotEvidence::Sums::log_likelihood(int error_ms) const {
+  const double variance = variances.at(error_ms);
   return variance > 0 ? square(std::max(sums.at(error_ms), 0.0)) / (2 * variance) : 0;
+}
+
+void PilotEvidence::add(gnss::System system, int error_ms, double sum, double variance) {
+  for (Sums* each : {&all_, &pinning_}) {
+    if (each == &pinning_ && !pins_time(system)) continue;
+    each->sums.add(error_ms, sum);
+    each->variances.add(error_ms, variance);
+  }
+}
+
+void PilotEvidence::add(const PilotEvidence& newer, float memory) {
+  all_.add(newer.all_, memory);
+  pinning_.add(newer.pinning_, memory);
+}
+
+void PilotEvidence::shift(std::int64_t ms) {
+  for (Sums* each : {&all_, &pinning_}) {
+    each->sums.shift(ms);
+    each->variances.shift(ms);
+  }
 }
 
 PilotSearch::PilotSearch(const Reference& reference, const Sky& sky, int reach_ms, double to_s)
@@ -99,6 +129,7 @@ PilotSearch::PilotSearch(const Reference& reference, const Sky& sky, int reach_m
     if (!signal.has_pilot()) continue;
     const int period_ms = signal.tiered_period_ms();
     Channel& channel = channels_.emplace_back();
+    channel.system = satellite.id.system;
     for (BitBlock block : bit_blocks(satellite, reference, 0, to_s)) {
       double& chips = block.replica.code_phase_chips;
       chips = std::fmod(chips + (period_ms - reach_ms % period_ms) * gnss::kChipsPerMs,
@@ -108,6 +139,7 @@ PilotSearch::PilotSearch(const Reference& reference, const Sky& sky, int reach_m
     const int shifts = std::min(2 * reach_ms + 1, period_ms);
     channel.last.fill(Prompts::Zero(shifts));
     channel.sums.setZero(shifts);
+    channel.variances.setZero(shifts);
   }
 }
 
@@ -128,20 +160,23 @@ void PilotSearch::advance(hal::Correlator& correlator) {
                                 static_cast<int>(prompts.rows()),
                                 {prompts.data(), static_cast<std::size_t>(prompts.size())}, fills);
     for (Eigen::Index b = 0; b < prompts.cols(); ++b) {
-      channel.sums += ((channel.last[0] + channel.last[1]).conjugate() * prompts.col(b)).real();
-      variance_ += (channel.last_fill[0] + channel.last_fill[1]) * fills[b] / 2;
+      const Eigen::ArrayXf products =
+          ((channel.last[0] + channel.last[1]).conjugate() * prompts.col(b)).real();
+      channel.sums += products;
+      channel.variances += products.square();
       channel.last[1].swap(channel.last[0]);
       channel.last[0] = prompts.col(b);
-      channel.last_fill = {fills[b], channel.last_fill[0]};
     }
   }
 }
 
 PilotEvidence PilotSearch::finish() const {
-  PilotEvidence evidence{{}, variance_};
+  PilotEvidence evidence;
   for (const Channel& channel : channels_) {
-    for (int shift = 0; shift <= 2 * reach_ms_; ++shift)
-      evidence.sums.add(shift - reach_ms_, channel.sums[shift % channel.sums.size()]);
+    for (int shift = 0; shift <= 2 * reach_ms_; ++shift) {
+      const Eigen::Index at = shift % channel.sums.size();
+      evidence.add(channel.system, shift - reach_ms_, channel.sums[at], channel.variances[at]);
+    }
   }
   return evidence;
 }

@@ -11,13 +11,35 @@ namespace canopy::device {
 // other time this is standard normal or less, however strong the signal.
 double pilot_sigmas(std::span<const Track> tracks, gnss::System system);
 
-// For each time error, the sum of products of neighbouring blocks, and the variance that noise gives a sum.
-struct PilotEvidence {
-  TimeScores sums;
-  double variance = 0;
+// Whether a system's secondary code is longer than any error that leaves the GPS signal in place.
+constexpr bool pins_time(gnss::System system) {
+  return gnss::signal_of(system).tiered_period_ms() > 10 * kTimeReachMs;
+}
 
-  // Against there being no pilot at that time.
-  double log_likelihood(int error_ms) const;
+// For each time error, the sum of products of neighbouring blocks, and its variance if their signs are
+// random.
+class PilotEvidence {
+ public:
+  bool empty() const { return all_.sums.empty(); }
+  void add(gnss::System system, int error_ms, double sum, double variance);
+  // Adds newer evidence, which leaves this share of the old.
+  void add(const PilotEvidence& newer, float memory);
+  void shift(std::int64_t ms);
+  // Against there being no pilot at that time: by all systems, and by those that pin the time.
+  double log_likelihood(int error_ms) const { return all_.log_likelihood(error_ms); }
+  double pinning_log_likelihood(int error_ms) const { return pinning_.log_likelihood(error_ms); }
+
+ private:
+  struct Sums {
+    TimeScores sums;
+    TimeScores variances;
+
+    void add(const Sums& newer, float memory);
+    double log_likelihood(int error_ms) const;
+  };
+
+  Sums all_;
+  Sums pinning_;
 };
 
 // One epoch of correlating the pilots at every time error within a reach.
@@ -33,16 +55,16 @@ class PilotSearch {
   using Prompts = Eigen::ArrayXcf;  // one for each shift
 
   struct Channel {
+    gnss::System system{};
     std::vector<hal::Replica> replicas;  // at the lowest error
     std::size_t done = 0;
     std::array<Prompts, 2> last;  // the newest first
-    std::array<float, 2> last_fill{};
     Eigen::ArrayXf sums;
+    Eigen::ArrayXf variances;
   };
 
   int reach_ms_;
   std::vector<Channel> channels_;
-  double variance_ = 0;
 };
 
 }  // namespace canopy::device

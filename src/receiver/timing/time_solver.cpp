@@ -14,15 +14,21 @@ constexpr double kCertain = 20;
 // Pilots. The test is tuned to the pooled strength that they have lately had, so that a strong lock ends in
 // the first epoch without them, and a weak one lasts through noise.
 constexpr double kLeastPilotSigmas = 3;
+constexpr double kLeastHeldSigmas = 1.5;
 constexpr double kMostPilotSigmas = 8;
 constexpr double kMostLockScore = 25;
 constexpr double kPilotDoubtS = 1e-5;  // far more than the code leaves
 constexpr float kPilotMemory = 0.85F;  // of the search, for each epoch
+// One device's search is certain at these: by all pilots among 800 times, and by those that rule out
+// Galileo's eight other periods. Some of the evidence must be of this epoch, as the time may have stepped.
+constexpr double kCertainSearch = kCertain + 4;
+constexpr double kCertainPinning = 11;
+constexpr double kLeastFreshShare = 0.05;
 // A move to the pilots' likeliest time is only a trial. Noise alone gives the best of all times about 5.
 constexpr double kPilotNoiseWeight = 4;
-constexpr double kPilotLead = 5;
+constexpr double kPilotLead = 4;
 // Assistance is usually within its limit.
-constexpr double kAssistedPrior = 3;
+constexpr double kAssistedPrior = 4;
 // Pilots that stay away are searched for only now and then.
 constexpr int kEagerSearches = 12;
 constexpr int kSearchEvery = 8;
@@ -43,6 +49,7 @@ constexpr Epoch kPeerDelayEpochs = 2;
 constexpr double kLeastMotionMoveS = 0.1;
 constexpr double kMotionMoveSigmas = 2.5;
 constexpr double kMotionDoubtSigmas = 5;
+constexpr double kMostMotionBiasS = 0.2;
 
 constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-3; }
 
@@ -51,15 +58,11 @@ TimeRange with_step(const TimeRange& range, double step_s) {
   return {range.least_s + std::min(step_s, 0.0), range.most_s + std::max(step_s, 0.0)};
 }
 
-// Whether a system's secondary code is longer than any error that leaves the GPS signal in place.
-constexpr bool pins_time(gnss::System system) {
-  return gnss::signal_of(system).tiered_period_ms() > 10 * kTimeReachMs;
-}
-
 }  // namespace
 
 void TimeSolver::PilotLock::update(double sigmas) {
-  const double expected = std::clamp(recent_sigmas / 2, kLeastPilotSigmas, kMostPilotSigmas);
+  const double expected =
+      locked ? std::clamp(recent_sigmas / 2, kLeastHeldSigmas, kMostPilotSigmas) : kLeastPilotSigmas;
   score = std::clamp(score + expected * (sigmas - expected / 2), 0.0, kMostLockScore);
   locked = score > (locked ? kMostLockScore - kCertain : kCertain);
   recent_sigmas = locked ? (recent_sigmas + sigmas) / 2 : 0;
@@ -120,6 +123,7 @@ void TimeSolver::forget_evidence() {
   subframe_tally_.clear();
   pooled_edge_ = {};
   pilots_ = {};
+  pilots_are_certain_ = false;
   pilot_searches_ = 0;
   motion_.reset();
 }
@@ -136,11 +140,12 @@ void TimeSolver::shift(double seconds) {
   if (ms == 0) return;
   bits_.shift(ms);
   subframe_tally_.shift(ms);
-  pilots_.sums.shift(ms);
+  pilots_.shift(ms);
   pooled_edge_ *= std::polar(1.0, -static_cast<double>(ms) * kEdgeRadPerMs);
   locks_ = {};
   vote_ = {};
   words_ = {};
+  pilots_are_certain_ = false;
   if (motion_) motion_->error_s -= seconds;
   motion_baseline_s_.reset();
 }
@@ -163,6 +168,7 @@ void TimeSolver::establish(double within_s, Epoch evidence_from, bool by_signal)
 TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
   voted_at_ = grid.reference.epoch;
   vote_ = {};
+  pilots_are_certain_ = false;
   if (range_ && !is_known()) vote_.status = TimeStatus::kDoubted;
   if (is_known() && by_signal_) vote_.status = steps_.empty() ? TimeStatus::kConfirmed : TimeStatus::kDoubted;
   for (const gnss::System system : gnss::kSystems) {
@@ -172,18 +178,20 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
   if (is_pinned()) return vote_;
 
   ++pilot_searches_;
-  if (search.variance > 0) {
-    pilots_.sums.scale(kPilotMemory);
-    pilots_.variance = square(kPilotMemory) * pilots_.variance + search.variance;
-    for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms) pilots_.sums.add(ms, search.sums.at(ms));
+  if (!search.empty()) {
+    pilots_.add(search, kPilotMemory);
     vote_.proposal = propose_from_pilots();
+    const int ms = vote_.proposal.error_ms;
+    pilots_are_certain_ = pilots_.log_likelihood(ms) > kCertainSearch &&
+                          pilots_.pinning_log_likelihood(ms) > kCertainPinning &&
+                          search.log_likelihood(ms) > kLeastFreshShare * pilots_.log_likelihood(ms);
   }
   bits_.observe(tracks, grid);
   vote_.bit_edge = bits_.bit_edge();
   words_ = find_words(tracks, voted_at_, std::arg(vote_.bit_edge) / kEdgeRadPerMs);
   // The pilots' proposal is the better one where it is certain.
   if (const auto subframe = bits_.subframe(voted_at_, pooled_edge_);
-      subframe && (is_exact() || vote_.proposal.weight < kCertain)) {
+      subframe && !pilots_are_certain_ && (is_exact() || vote_.proposal.weight < kCertain)) {
     vote_.proposal = *subframe;
     vote_.from_subframe = true;
   }
@@ -192,14 +200,15 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
 
 TimeProposal TimeSolver::propose_from_pilots() const {
   const TimeRange likely = range_ && is_known() ? *range_ : assisted_;
-  TimeScores posterior;
-  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms) {
+  const auto weight = [&](int ms) {
     const bool is_likely = seconds(ms + 1) >= likely.least_s && seconds(ms - 1) <= likely.most_s;
-    posterior.add(
-        ms, pilots_.log_likelihood(ms) + edge_prior(pooled_edge_, ms) + (is_likely ? kAssistedPrior : 0));
-  }
+    return pilots_.log_likelihood(ms) - (is_likely ? 0 : kAssistedPrior);
+  };
+  TimeScores posterior;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    posterior.add(ms, weight(ms) + edge_prior(pooled_edge_, ms));
   const int error_ms = posterior.best(1).error_ms;
-  return {error_ms, pilots_.log_likelihood(error_ms)};
+  return {error_ms, std::max(weight(error_ms), 0.0)};
 }
 
 std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
@@ -208,6 +217,7 @@ std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
   if (voted_at_ != epoch) vote_ = {};
   check_pilots(peers, epoch);
   if (is_pinned()) return 0;
+  if (pilots_are_certain_ && voted_at_ == epoch) return accept_pilots(epoch);
   pooled_edge_ = pool_bit_edge(vote_, peers);
   if (const auto ms = check_words(epoch)) return *ms;
   if (const auto ms = check_subframe(peers, epoch)) return *ms;
@@ -236,6 +246,17 @@ void TimeSolver::check_pilots(std::span<const PeerTime> peers, Epoch epoch) {
   }
 }
 
+std::int64_t TimeSolver::accept_pilots(Epoch epoch) {
+  const std::int64_t ms = move(vote_.proposal.error_ms);
+  establish(kPilotDoubtS, epoch, true);
+  for (const gnss::System system : gnss::kSystems) {
+    if (pins_time(system)) locks_[gnss::index_of(system)] = {kMostLockScore, kLeastPilotSigmas, true};
+  }
+  pilots_ = {};
+  pilot_searches_ = 0;
+  return ms;
+}
+
 std::optional<std::int64_t> TimeSolver::check_subframe(std::span<const PeerTime> peers, Epoch epoch) {
   if (!BitSync::ends_subframe_start(epoch)) return std::nullopt;
   add_proposals(vote_, peers, true, kSubframeSpreadMs, subframe_tally_);
@@ -256,9 +277,10 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
   if (voted_at_ != epoch) return std::nullopt;
   if (words.refutes) doubt(epoch);
   if (!words.error_ms) return std::nullopt;
-  const double error_s = seconds(*words.error_ms);
-  const bool is_alone = motion_ && seconds(kWordMs) - std::abs(motion_->error_s - error_s) >
-                                       kMotionDoubtSigmas * motion_->sigma_s + seconds(kWordMs / 4);
+  // The satellites' motion must agree with the words, and rule out their being a whole word off.
+  const double apart_s = motion_ ? std::abs(motion_->error_s - seconds(*words.error_ms)) : 1;
+  const bool is_alone = motion_ && apart_s < seconds(kWordMs / 4) &&
+                        seconds(kWordMs) - apart_s > kMotionDoubtSigmas * motion_->sigma_s;
   return is_alone ? std::optional(accept_bits(*words.error_ms, true, epoch)) : std::nullopt;
 }
 
@@ -344,8 +366,9 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
     steps_.clear();
   }
   if (is_known()) {
-    // Echoes and reflections bias the estimate, so only a change since the time was established counts.
-    motion_baseline_s_ = motion_baseline_s_.value_or(coarse.error_s);
+    // Echoes and reflections bias the estimate, so what it was when the time was established is allowed for.
+    motion_baseline_s_ =
+        motion_baseline_s_.value_or(std::clamp(coarse.error_s, -kMostMotionBiasS, kMostMotionBiasS));
     if (std::min(std::abs(coarse.error_s), std::abs(coarse.error_s - *motion_baseline_s_)) > doubt_s)
       doubt(epoch);
     return 0;

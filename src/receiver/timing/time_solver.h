@@ -73,6 +73,7 @@ class TimeSolver {
   bool is_pinned() const;
   TimeProposal propose_from_pilots() const;
   void check_pilots(std::span<const PeerTime> peers, Epoch epoch);
+  std::int64_t accept_pilots(Epoch epoch);
   std::optional<std::int64_t> check_subframe(std::span<const PeerTime> peers, Epoch epoch);
   std::optional<std::int64_t> check_words(Epoch epoch);
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
@@ -99,7 +100,8 @@ class TimeSolver {
   TimeScores subframe_tally_;
   std::complex<double> pooled_edge_;
   PilotEvidence pilots_;
-  int pilot_searches_ = 0;  // epochs since the pilots last showed
+  bool pilots_are_certain_ = false;  // of the vote's proposal
+  int pilot_searches_ = 0;           // epochs since the pilots last showed
   std::array<PilotLock, gnss::kSystems.size()> locks_;
   WordSync words_;
   TimeVote vote_;
