@@ -80,6 +80,8 @@ void Feeder::set_navigation(const gnss::NavigationData& navigation) {
   layout_.navigation.write([&](NavigationBlock& block) {
     block.ionosphere = navigation.ionosphere;
     block.leap_seconds = navigation.leap_seconds;
+    block.next_leap_seconds = navigation.next_leap_seconds;
+    block.next_leap = navigation.next_leap;
     block.count = navigation.ephemerides.size();
     std::copy_n(navigation.ephemerides.begin(), block.count, block.ephemerides.begin());
   });

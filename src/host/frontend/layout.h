@@ -21,6 +21,8 @@ struct AssistanceBlock {
 struct NavigationBlock {
   gnss::Klobuchar ionosphere;
   std::int32_t leap_seconds;
+  std::int32_t next_leap_seconds;
+  std::optional<gnss::GpsTime> next_leap;
   std::uint32_t count;
   std::array<gnss::Ephemeris, kMaxEphemerides> ephemerides;
 };

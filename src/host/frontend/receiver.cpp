@@ -99,6 +99,8 @@ void Receiver::poll_navigation(hal::Readings& readings) {
   const bool fresh = layout_.navigation.read(navigation_seen_, [&](const NavigationBlock& block) {
     data.ionosphere = block.ionosphere;
     data.leap_seconds = block.leap_seconds;
+    data.next_leap_seconds = block.next_leap_seconds;
+    data.next_leap = block.next_leap;
     const std::size_t count = std::min<std::size_t>(block.count, kMaxEphemerides);
     data.ephemerides.assign(block.ephemerides.begin(), block.ephemerides.begin() + count);
   });
