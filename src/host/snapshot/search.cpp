@@ -56,6 +56,7 @@ Searcher::~Searcher() = default;
 void Searcher::open(Snapshot& snapshot) {
   snapshot_ = &snapshot;
   scanner_->frames = &snapshot.narrow();
+  scanner_->correlator.forget_frames();
   pilot_searches_.clear();
 }
 

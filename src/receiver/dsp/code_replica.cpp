@@ -43,12 +43,12 @@ FloatFrame conjugate_series(int prn) {
 CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
   FloatFrame work;
   FloatFrame wave;
-  for (int half = 0; half < 2; ++half) {
-    fill_advance(0.5 * half, work);
+  for (int phase = 0; phase < kPhases; ++phase) {
+    fill_advance(static_cast<double>(phase) / kPhases, work);
     multiply(work, conjugate_spectrum_);
     fft(work, wave);
-    for (std::size_t n = 0; n < samples_[half].size(); ++n) {
-      samples_[half][n] = static_cast<std::int16_t>(std::lround(wave.re[n % kFrame]));
+    for (std::size_t n = 0; n < samples_[phase].size(); ++n) {
+      samples_[phase][n] = static_cast<std::int16_t>(std::lround(wave.re[n % kFrame]));
     }
   }
   for (int lag = 0; lag < kNoiseLags; ++lag) {
@@ -63,11 +63,6 @@ CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
     const double line_power = square(conjugate_spectrum_.re[bin]) + square(conjugate_spectrum_.im[bin]);
     peak_share_of_lags_ += static_cast<float>(square(line_power / square(kReplicaScale)));
   }
-}
-
-const std::int16_t* CodeReplica::from_half_sample(std::int64_t half_samples) const {
-  const std::int64_t wrapped = half_samples & (2 * kFrame - 1);
-  return &samples_[wrapped % 2][wrapped / 2];
 }
 
 float CodeReplica::noise_power(const std::array<float, kNoiseLags>& lags) const {

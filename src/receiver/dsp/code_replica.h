@@ -10,8 +10,14 @@ class CodeReplica {
  public:
   explicit CodeReplica(int prn);
 
-  // kFrame + kTapsPerPass samples, a whole sample apart, from this many half samples into the code.
-  const std::int16_t* from_half_sample(std::int64_t half_samples) const;
+  // The code is held at this many phases of a sample.
+  static constexpr int kPhases = 4;
+
+  // kFrame samples, a whole sample apart, from this many phases into the code.
+  const std::int16_t* from(std::int64_t phases) const {
+    const std::int64_t wrapped = phases & (kPhases * kFrame - 1);
+    return &samples_[wrapped % kPhases][wrapped / kPhases];
+  }
 
   // The conjugate of the Fourier series, in the transform's order.
   const FloatFrame& conjugate_spectrum() const { return conjugate_spectrum_; }
@@ -26,7 +32,7 @@ class CodeReplica {
 
  private:
   FloatFrame conjugate_spectrum_;
-  std::array<std::array<std::int16_t, 2 * kFrame + kTapsPerPass>, 2> samples_{};
+  std::array<std::array<std::int16_t, 2 * kFrame>, kPhases> samples_{};
   std::array<float, kNoiseLags> lag_weights_{};
   float peak_share_of_noise_ = 0;
   float peak_share_of_lags_ = 0;

@@ -17,39 +17,51 @@ std::int8_t to_phasor_scale(double value) {
 
 }  // namespace
 
-void Folder::tune(double doppler_hz) {
-  const double carrier_hz = std::round(doppler_hz / kCarrierStepHz) * kCarrierStepHz;
-  if (carrier_hz_ == carrier_hz) return;
-  carrier_hz_ = carrier_hz;
+void Folder::tune(const hal::Replica& replica) {
+  std::unique_ptr<Tuned>& tuned = tuned_[replica.prn - 1];
+  if (!tuned) tuned = std::make_unique<Tuned>();
+  carrier_ = &tuned->carrier;
+  const double carrier_hz = std::rint(replica.doppler_hz / kCarrierStepHz) * kCarrierStepHz;
+  if (tuned->hz == carrier_hz) return;
+  tuned->hz = carrier_hz;
   const double step_cycles = carrier_hz / hal::kSampleRateHz;
   FloatFrame phasors;
   fill_phasors(-kFrameCentre * step_cycles, step_cycles, phasors);
-  to_carrier(phasors, carrier_);
+  to_carrier(phasors, tuned->carrier);
+}
+
+void Folder::see_frames(std::int64_t first, std::int64_t end) {
+  const auto seen_end = [&] { return first_seen_ + std::ssize(seen_); };
+  if (first < first_seen_ || first > seen_end() || end - first_seen_ > kMostSeen) {
+    seen_.clear();
+    first_seen_ = first;
+  }
+  while (seen_end() < end) {
+    const std::span<const hal::Sample> frame = source_.frame(seen_end());
+    seen_.push_back(frame.size() == kFrame ? frame.data() : nullptr);
+  }
+  frames_ = &seen_[first - first_seen_];
 }
 
 void Folder::begin_block(const hal::Replica& replica) {
-  tune(replica.doppler_hz);
+  tune(replica);
   offset_ = static_cast<int>(replica.first_sample & (kFrame - 1));
   const std::int64_t first_frame = (replica.first_sample - offset_) / kFrame;
-  frames_.fill(nullptr);
-  for (int ms = 0; ms < kBlockMs + (offset_ > 0 ? 1 : 0); ++ms) {
-    const std::span<const hal::Sample> frame = source_.frame(first_frame + ms);
-    if (frame.size() == kFrame) frames_[ms] = frame.data();
-  }
+  see_frames(first_frame, first_frame + kBlockMs + (offset_ > 0 ? 1 : 0));
   const std::complex<double> turn = phasor(replica.doppler_hz * gnss::kCodePeriodS);
   std::complex<double> carrier =
       phasor(replica.carrier_cycles + replica.doppler_hz * kFrameCentre / hal::kSampleRateHz);
   for (FoldTerm& term : terms_) {
     term.cos = to_phasor_scale(carrier.real());
     term.sin = to_phasor_scale(carrier.imag());
-    carrier *= turn;
+    carrier = product(carrier, turn);
   }
 }
 
 Folder::Coverage Folder::fold_quarter(int quarter) {
   Coverage coverage;
   // Each millisecond of the block is the end of one frame and then the start of the next.
-  for (int next = 0; next < 2; ++next) {
+  for (int next = 0; next < (offset_ > 0 ? 2 : 1); ++next) {
     const int from = next == 0 ? offset_ : 0;
     const int to = next == 0 ? kFrame : offset_;
     FoldTerms terms;
@@ -67,7 +79,7 @@ Folder::Coverage Folder::fold_quarter(int quarter) {
   }
   if (coverage.samples == 0) return coverage;
   coverage.centre /= coverage.samples;
-  wipe(&sum_.re[offset_], &sum_.im[offset_], carrier_, signal_);
+  wipe(&sum_.re[offset_], &sum_.im[offset_], *carrier_, signal_);
   return coverage;
 }
 

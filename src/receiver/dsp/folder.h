@@ -4,6 +4,7 @@
 // slips 0.003 chips in a millisecond at 5 kHz of Doppler, which blurs the sum evenly about its centre.
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "dsp/kernels/integer_kernels.h"
@@ -19,6 +20,7 @@ class Folder {
 
   explicit Folder(hal::SampleSource& source) : source_(source) {}
 
+  void forget_frames() { seen_.clear(); }
   void begin_block(const hal::Replica& replica);
   // If no sample was delivered, signal() is left as it was.
   Coverage fold_quarter(int quarter);
@@ -27,15 +29,26 @@ class Folder {
  private:
   static constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
 
-  void tune(double doppler_hz);
+  // A call's blocks seldom span more frames, and any source holds as many.
+  static constexpr int kMostSeen = 120;
+
+  struct Tuned {
+    Carrier carrier;
+    std::optional<double> hz;
+  };
+
+  void tune(const hal::Replica& replica);
+  void see_frames(std::int64_t first, std::int64_t end);
 
   Planes<std::int16_t, 2 * kFrame> sum_;
   Folded signal_;
-  Carrier carrier_;
   hal::SampleSource& source_;
-  std::optional<double> carrier_hz_;
-  int offset_ = 0;                                         // of the block's first sample in its frame
-  std::array<const hal::Sample*, kBlockMs + 1> frames_{};  // null if lost
+  std::array<std::unique_ptr<Tuned>, gnss::kMaxPrn> tuned_;  // each satellite's last carrier
+  const Carrier* carrier_ = nullptr;
+  std::int64_t first_seen_ = 0;
+  std::vector<const hal::Sample*> seen_;        // frames from that one on; null if lost
+  int offset_ = 0;                              // of the block's first sample in its frame
+  const hal::Sample* const* frames_ = nullptr;  // the block's, in seen_
   std::array<FoldTerm, kBlockMs> terms_{};
 };
 

@@ -13,12 +13,13 @@ class GpsCorrelator {
   // The source's frames have kFrame samples.
   explicit GpsCorrelator(hal::SampleSource& source) : folder_(source) {}
 
+  // Views of the source's frames are kept from block to block. Call this before they may have lapsed.
+  void forget_frames() { folder_.forget_frames(); }
   hal::BlockGrid correlate(const hal::Replica& replica);
   void scan(const hal::Replica& replica, hal::LagProfile& sum);
 
  private:
   const CodeReplica& begin_block(const hal::Replica& replica);
-  std::array<std::complex<float>, hal::kTaps> correlate_folded(const CodeReplica& code, double advance) const;
 
   Folder folder_;
   FloatFrame lags_;

@@ -58,6 +58,7 @@ void SampleCorrelator::correlate(std::span<const hal::Replica> replicas, std::sp
   if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");
   stages_->validate(replicas);
   stages_->pilots.correlate(replicas, grids);
+  stages_->gps.forget_frames();
   for (std::size_t k = 0; k < replicas.size(); ++k) {
     if (!has_pilot(replicas[k])) grids[k] = stages_->gps.correlate(replicas[k]);
   }
@@ -76,6 +77,7 @@ void SampleCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, in
 void SampleCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
   stages_->validate(replicas);
   if (std::ranges::any_of(replicas, has_pilot)) throw std::invalid_argument("a pilot cannot be scanned");
+  stages_->gps.forget_frames();
   for (const hal::Replica& replica : replicas) stages_->gps.scan(replica, sum);
 }
 

@@ -27,44 +27,78 @@ constexpr std::array<int, kColumns> kColumnOrder = bit_reversal<kColumns>();
 
 struct Twiddles {
   Twiddles() {
-    for (int k = 0; k < kColumns / 2; ++k) roots[k] = phasor(-static_cast<double>(k) / kColumns);
+    for (int k = 0; k < kColumns; ++k) roots[k] = phasor(-static_cast<double>(k) / kColumns);
     for (int row = 0; row < kRows; ++row) {
       dsp::fill_phasors(0, -static_cast<double>(kRowOrder[row]) / kFrame, between, row * kColumns,
                         (row + 1) * kColumns);
     }
   }
   FloatFrame between;
-  std::array<std::complex<float>, kColumns / 2> roots;
+  std::array<std::complex<float>, kColumns> roots;
 };
 
-// Decimation in frequency, which leaves the rows in bit-reversed order.
+// The first three powers of a root.
+struct Roots {
+  HWY_INLINE Roots(const Twiddles& twiddles, int k)
+      : first(broadcast(twiddles.roots[k])),
+        second(broadcast(twiddles.roots[2 * k])),
+        third(broadcast(twiddles.roots[3 * k])) {}
+  Complex first;
+  Complex second;
+  Complex third;
+};
+
+HWY_INLINE Complex times_minus_i(const Complex& a) { return {a.im, hn::Neg(a.re)}; }
+
+// Decimation in frequency, which leaves the rows in bit-reversed order. Each pass but the last makes two
+// stages, and the last also applies the twiddles between the two transforms.
 void transform_long_rows(const Twiddles& twiddles, FloatFrame& frame) {
-  for (int half = kRows / 2; half >= 1; half /= 2) {
-    for (int k = 0; k < half; ++k) {
-      const Complex root = broadcast(twiddles.roots[k * (kColumns / 2 / half)]);
-      for (int row = k; row < kRows; row += 2 * half) {
+  for (int quarter = kRows / 4; quarter > 1; quarter /= 4) {
+    const int apart = quarter * kColumns;
+    for (int k = 0; k < quarter; ++k) {
+      const Roots roots(twiddles, k * (kColumns / 4 / quarter));
+      for (int row = k; row < kRows; row += 4 * quarter) {
         for (int at = row * kColumns; at < (row + 1) * kColumns; at += kLanes) {
           const Complex a = load(frame, at);
-          const Complex b = load(frame, at + half * kColumns);
-          store(plus(a, b), frame, at);
-          store(times(minus(a, b), root), frame, at + half * kColumns);
+          const Complex b = load(frame, at + apart);
+          const Complex c = load(frame, at + 2 * apart);
+          const Complex d = load(frame, at + 3 * apart);
+          const Complex turned = times_minus_i(minus(b, d));
+          store(plus(plus(a, c), plus(b, d)), frame, at);
+          store(times(minus(plus(a, c), plus(b, d)), roots.second), frame, at + apart);
+          store(times(plus(minus(a, c), turned), roots.first), frame, at + 2 * apart);
+          store(times(minus(minus(a, c), turned), roots.third), frame, at + 3 * apart);
         }
       }
     }
   }
+  for (int row = 0; row < kRows; row += 2) {
+    for (int at = row * kColumns; at < (row + 1) * kColumns; at += kLanes) {
+      const Complex a = load(frame, at);
+      const Complex b = load(frame, at + kColumns);
+      store(times(plus(a, b), load(twiddles.between, at)), frame, at);
+      store(times(minus(a, b), load(twiddles.between, at + kColumns)), frame, at + kColumns);
+    }
+  }
 }
 
-// Decimation in time, which takes the rows in bit-reversed order.
+// Decimation in time, which takes the rows in bit-reversed order. Each pass makes two stages.
 void transform_short_rows(const Twiddles& twiddles, FloatFrame& frame) {
-  for (int half = 1; half < kColumns; half *= 2) {
-    for (int k = 0; k < half; ++k) {
-      const Complex root = broadcast(twiddles.roots[k * (kColumns / 2 / half)]);
-      for (int row = k; row < kColumns; row += 2 * half) {
+  for (int quarter = 1; quarter < kColumns; quarter *= 4) {
+    const int apart = quarter * kRows;
+    for (int k = 0; k < quarter; ++k) {
+      const Roots roots(twiddles, k * (kColumns / 4 / quarter));
+      for (int row = k; row < kColumns; row += 4 * quarter) {
         for (int at = row * kRows; at < (row + 1) * kRows; at += kLanes) {
           const Complex a = load(frame, at);
-          const Complex b = times(load(frame, at + half * kRows), root);
-          store(plus(a, b), frame, at);
-          store(minus(a, b), frame, at + half * kRows);
+          const Complex b = times(load(frame, at + apart), roots.second);
+          const Complex c = times(load(frame, at + 2 * apart), roots.first);
+          const Complex d = times(load(frame, at + 3 * apart), roots.third);
+          const Complex turned = times_minus_i(minus(c, d));
+          store(plus(plus(a, b), plus(c, d)), frame, at);
+          store(plus(minus(a, b), turned), frame, at + apart);
+          store(minus(plus(a, b), plus(c, d)), frame, at + 2 * apart);
+          store(minus(minus(a, b), turned), frame, at + 3 * apart);
         }
       }
     }
@@ -94,7 +128,6 @@ void transpose(const float* in, float* out) {
 void fft(FloatFrame& in, FloatFrame& out) {
   static const Twiddles twiddles;
   transform_long_rows(twiddles, in);
-  dsp::multiply(in, twiddles.between);
   transpose(in.re.data(), out.re.data());
   transpose(in.im.data(), out.im.data());
   transform_short_rows(twiddles, out);

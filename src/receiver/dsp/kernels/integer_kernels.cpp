@@ -59,23 +59,28 @@ void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier
   }
 }
 
-void correlate_taps(const Folded& signal, const std::int16_t* replica, std::complex<float>* taps) {
+void correlate_taps(const Folded& signal, const std::array<const std::int16_t*, kLatticeTaps>& replicas,
+                    FoldedSums& sums) {
   const Shorts d;
-  hn::Vec<Ints> re[kTapsPerPass];
-  hn::Vec<Ints> im[kTapsPerPass];
-  for (int k = 0; k < kTapsPerPass; ++k) re[k] = im[k] = hn::Zero(Ints());
+  hn::Vec<Ints> re[kLatticeTaps];
+  hn::Vec<Ints> im[kLatticeTaps];
+  auto energy = hn::Zero(Ints());
+  for (int k = 0; k < kLatticeTaps; ++k) re[k] = im[k] = hn::Zero(Ints());
   for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
     const auto x = hn::Load(d, &signal.re[n]);
     const auto y = hn::Load(d, &signal.im[n]);
+    add_products(x, x, energy);
+    add_products(y, y, energy);
 #pragma GCC unroll 8
-    for (int k = 0; k < kTapsPerPass; ++k) {
-      const auto code = load_once(replica + n + k);
+    for (int k = 0; k < kLatticeTaps; ++k) {
+      const auto code = load_once(replicas[k] + n);
       add_products(x, code, re[k]);
       add_products(y, code, im[k]);
     }
   }
 #pragma GCC unroll 8
-  for (int k = 0; k < kTapsPerPass; ++k) taps[k] = {total(re[k]), total(im[k])};
+  for (int k = 0; k < kLatticeTaps; ++k) sums.taps[k] = {total(re[k]), total(im[k])};
+  sums.energy = total(energy);
 }
 
 void autocorrelate(const Folded& signal, float* lags) {
@@ -133,11 +138,11 @@ void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier
   HWY_DYNAMIC_DISPATCH(wipe)(re, im, carrier, out);
 }
 
-std::array<std::complex<float>, kTapsPerPass> correlate_taps(const Folded& signal,
-                                                             const std::int16_t* replica) {
-  std::array<std::complex<float>, kTapsPerPass> taps;
-  HWY_DYNAMIC_DISPATCH(correlate_taps)(signal, replica, taps.data());
-  return taps;
+FoldedSums correlate_taps(const Folded& signal,
+                          const std::array<const std::int16_t*, kLatticeTaps>& replicas) {
+  FoldedSums sums;
+  HWY_DYNAMIC_DISPATCH(correlate_taps)(signal, replicas, sums);
+  return sums;
 }
 
 std::array<float, kNoiseLags> autocorrelate(const Folded& signal) {

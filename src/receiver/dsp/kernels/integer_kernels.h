@@ -13,7 +13,7 @@ inline constexpr int kPhasorScale = 35;
 inline constexpr int kCarrierScale = 2048;  // of 32768
 inline constexpr int kReplicaScale = 1024;
 
-inline constexpr int kTapsPerPass = 6;
+inline constexpr int kLatticeTaps = 6;
 inline constexpr int kNoiseLags = 4;
 
 struct FoldTerm {
@@ -32,9 +32,12 @@ void fold(const FoldTerms& terms, int from, int to, std::int16_t* re, std::int16
 // Multiplies a frame's worth of (re, im) by the conjugate of the carrier.
 void wipe(const std::int16_t* re, const std::int16_t* im, const Carrier& carrier, Folded& out);
 
-// Element k is the sum of signal[n] * replica[n + k].
-std::array<std::complex<float>, kTapsPerPass> correlate_taps(const Folded& signal,
-                                                             const std::int16_t* replica);
+struct FoldedSums {
+  std::array<std::complex<float>, kLatticeTaps> taps;  // of signal[n] * replicas[k][n]
+  float energy = 0;
+};
+FoldedSums correlate_taps(const Folded& signal,
+                          const std::array<const std::int16_t*, kLatticeTaps>& replicas);
 
 // Element k is the real part of the sum of signal[n] * conj(signal[n + k]).
 std::array<float, kNoiseLags> autocorrelate(const Folded& signal);
