@@ -78,7 +78,7 @@ BENCHMARK_CAPTURE(epoch, gps_from_2600_ksps, Load{2600})->Arg(0)->Unit(benchmark
 BENCHMARK_CAPTURE(epoch, pilots, Load{kWide, 0, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three, Load{kWide, 10, 18})->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_narrow, Load{hal::kSamplesPerMs, 10, 18})
-    ->DenseRange(0, 1)
+    ->DenseRange(0, 2)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_jammed, Load{kWide, 10, 18, true})->Arg(0)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(epoch, three_from_4000_ksps, Load{4000, 10, 18})->Arg(0)->Unit(benchmark::kMillisecond);
@@ -99,7 +99,7 @@ void shifts(benchmark::State& state) {
     correlator.correlate_shifts(pilots, kShifts, prompts, fills);
   }
 }
-BENCHMARK(shifts)->DenseRange(0, 1)->Unit(benchmark::kMicrosecond);
+BENCHMARK(shifts)->DenseRange(0, 2)->Unit(benchmark::kMicrosecond);
 
 void scan_block(benchmark::State& state) {
   choose_instructions(state);

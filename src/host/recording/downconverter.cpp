@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "dsp/kernels/float_kernels.h"
+#include "dsp/kernels/rate_kernels.h"
 
 namespace canopy::recording {
 namespace {
@@ -33,7 +34,9 @@ Downconverter::Downconverter(const Format& format, hal::Band band, double lead_s
                          (format.invert_q && !format.type.complex ? 1 : -1)),
       in_(filter_.reach()),
       position_(filter_.reach() + lead_samples),
-      out_(hal::samples_per_ms(band)) {
+      out_(hal::samples_per_ms(band)),
+      is_direct_(format.type.complex && format.type.bits == 8 && filter_.step() == 1 && format.if_hz == 0 &&
+                 lead_samples == 0) {
   for (std::size_t n = 0; n < kRun; ++n) {
     turns_.emplace_back(dsp::phasor(static_cast<double>(n) * cycles_per_sample_));
   }
@@ -96,9 +99,26 @@ bool Downconverter::pull(FrameView frame) {
   in_.erase(in_.begin(), in_.begin() + used);
   position_ -= static_cast<double>(used);
 
-  if (alive) power_ = std::max(dsp::mean_power(out_), kRelease * power_);
-  dsp::to_samples(out_, alive && std::isnormal(power_) ? dsp::gain_for(power_) : 0, frame);
+  dsp::to_samples(out_, gain_at(dsp::mean_power(out_), alive), frame);
   return alive;
+}
+
+bool Downconverter::convert(ByteView bytes, FrameView frame) {
+  constexpr float kMostGain = 127;
+  if (frame.size() != out_.size() || bytes.size() != 2 * frame.size()) {
+    throw std::invalid_argument("the frame is not of the band's size");
+  }
+  const dsp::BytePairs pairs{bytes, format_.type.coding == SampleType::Coding::kUnsigned};
+  const dsp::Moments moments = dsp::moments_of(pairs);
+  const bool alive = moments.variance > 0;
+  const float gain = std::min(gain_at(moments.variance, alive), kMostGain);
+  dsp::rescale(pairs, moments.mean, gain, format_.invert_q ? -gain : gain, frame);
+  return alive;
+}
+
+float Downconverter::gain_at(float power, bool alive) {
+  if (alive) power_ = std::max(power, kRelease * power_);
+  return alive && std::isnormal(power_) ? dsp::gain_for(power_) : 0;
 }
 
 }  // namespace canopy::recording

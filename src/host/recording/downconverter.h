@@ -29,10 +29,16 @@ class Downconverter {
   // False if the samples are all alike. The frame is then all zeros, which the correlator takes as lost.
   bool pull(FrameView frame);
 
+  // Whether the samples are bytes at the band's rate with L1 in the middle. Then each frame's own bytes may
+  // go to this in place of push() and pull(), which takes a tenth of the time.
+  bool is_direct() const { return is_direct_; }
+  bool convert(ByteView bytes, FrameView frame);
+
  private:
   using Complex = std::complex<float>;
 
   std::size_t missing(double end) const;
+  float gain_at(float power, bool alive);
   void mix(std::span<Complex> samples);
 
   Format format_;
@@ -44,6 +50,7 @@ class Downconverter {
   double position_;  // of the next frame in in_
   std::vector<Complex> out_;
   float power_ = 0;
+  bool is_direct_;
 };
 
 }  // namespace canopy::recording

@@ -108,15 +108,23 @@ void Reader::take_samples(std::size_t count) {
     warn_(named(fmt::format("cut off inside a sample, after {} bytes, or not of format {}", bytes_read_,
                             type_name(type))));
   }
-  decode(type, bytes_, values_);
+  if (!downconverter_.is_direct()) decode(type, bytes_, values_);
   check_format();
-  downconverter_.push(values_);
 }
 
 bool Reader::read_frame(FrameView frame) {
-  take_samples(downconverter_.wanted());
-  if (downconverter_.needed() > 0) return false;
-  silent_frames_ = downconverter_.pull(frame) ? 0 : silent_frames_ + 1;
+  bool alive = false;
+  if (downconverter_.is_direct()) {
+    take_samples(frame.size());
+    if (bytes_.size() < frame.size_bytes()) return false;
+    alive = downconverter_.convert(bytes_, frame);
+  } else {
+    take_samples(downconverter_.wanted());
+    downconverter_.push(values_);
+    if (downconverter_.needed() > 0) return false;
+    alive = downconverter_.pull(frame);
+  }
+  silent_frames_ = alive ? 0 : silent_frames_ + 1;
   ++next_frame_;
   if (silent_frames_ == kSilentFrames) {
     warn_(named(fmt::format("the front end is silent: every sample since {} ms has had the same value",

@@ -1,5 +1,7 @@
 #include "snapshot/measure.h"
 
+#include "dsp/chip_filter.h"
+
 namespace canopy::snapshot {
 namespace {
 
@@ -122,7 +124,9 @@ Measurement measure(const Snapshot& snapshot, const Channels& channels, Signal g
                  .powers(cell.first_period)
                  .excess()[kPrompt];
   }
-  result.excess = excess / std::max(1 - excess / (length_s * gnss::kChipRateHz), 0.05);
+  result.excess = excess / std::max(1 - dsp::peak_share(kind.modulation, snapshot.band()) * excess /
+                                            (length_s * gnss::kChipRateHz),
+                                    0.05);
   result.cn0_dbhz = 10 * std::log10(result.excess / length_s);
   // The Cramer-Rao bounds, with the loss from squaring each symbol.
   const double information = square(result.excess) / (result.excess + powers.symbols);

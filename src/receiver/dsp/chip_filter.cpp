@@ -6,13 +6,6 @@
 namespace canopy::dsp {
 namespace {
 
-using Taps = FirTaps<kChipPhases>;
-
-// In a wide band a chip's tails die within a sample or two. A narrow one cuts its spectrum off near the peak,
-// so they are long, and leaving them out past this many taps loses 0.1 dB.
-constexpr int kWidePairs = 6;
-constexpr int kNarrowPairs = Taps::kMostPairs;
-
 // Of the filtered noise. Rounding then loses 0.006 dB, and clipping starts at four times this.
 constexpr double kFilteredRms = ChipFrame::kMostValue / 4.0;
 
@@ -37,14 +30,15 @@ double largest_scale(std::span<const double> taps) {
     weight += std::abs(taps[k]) + std::abs(taps[k + 1]);
     pair_weight = std::max(pair_weight, std::abs(taps[k]) + std::abs(taps[k + 1]));
   }
-  return std::min((Taps::kMostWeight - Taps::kMostPairs) / weight, (Taps::kMostPairWeight - 1) / pair_weight);
+  return std::min((FirTaps::kMostWeight - FirTaps::kMostPairs) / weight,
+                  (FirTaps::kMostPairWeight - 1) / pair_weight);
 }
 
 // A millisecond has 1023 chips and 1024 strides of samples, so the chips slide against the samples. Each
 // chunk has the taps of its middle chip, which smears the peak evenly by 1/64 of a chip each way.
 ChipTaps make_taps(gnss::Modulation modulation, hal::Band band) {
   const int stride = hal::samples_per_ms(band) / kFirLength;
-  const int pairs = band == hal::Band::kWide ? kWidePairs : kNarrowPairs;
+  const int pairs = tap_pairs(band);
   const double samples_per_chip = static_cast<double>(hal::samples_per_ms(band)) / gnss::kChipsPerMs;
   ChipTaps result;
   std::vector<std::vector<double>> exact;  // by chunk, then by phase
@@ -90,6 +84,19 @@ const ChipTaps& chip_taps(gnss::Modulation modulation, hal::Band band) {
   const std::size_t k = 2 * static_cast<std::size_t>(modulation) + static_cast<std::size_t>(band);
   std::call_once(made[k], [&] { all[k] = make_taps(modulation, band); });
   return all[k];
+}
+
+// That is the integral of the squared peak, in chips.
+double peak_share(gnss::Modulation modulation, hal::Band band) {
+  constexpr int kLines = 16;
+  double power = 0;
+  double squares = 0;
+  for (int line = 0; line < kLines; ++line) {
+    const double density = square(chip_spectrum(modulation, (line + 0.5) / kLines * band_edge(band)));
+    power += density;
+    squares += square(density);
+  }
+  return squares / square(power) * kLines / (2 * band_edge(band));
 }
 
 TapGeometry quarter_chip_geometry(gnss::Modulation modulation, hal::Band band, double tap_chips) {

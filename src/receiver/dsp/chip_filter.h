@@ -12,6 +12,9 @@ double chip_spectrum(gnss::Modulation modulation, double cycles_per_chip);
 // Value n of phase p is then for a chip whose middle is n + (p + 0.5) / kChipPhases chips into the frame.
 const ChipTaps& chip_taps(gnss::Modulation modulation, hal::Band band);
 
+// The share of a signal's power at its peak that shows in the mean power of the filter's values.
+double peak_share(gnss::Modulation modulation, hal::Band band);
+
 // Gives taps this far apart from a lattice of quarter chips. Both are in order of time, which is against the
 // code's advance.
 TapGeometry quarter_chip_geometry(gnss::Modulation modulation, hal::Band band, double tap_chips);

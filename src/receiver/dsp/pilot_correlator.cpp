@@ -43,6 +43,8 @@ struct PilotCorrelator::Block {
   std::complex<double> unturn_step;
 
   ChipPlace place;  // in the present frame
+  int first_tap = 0;
+  float sign = 1;  // of its period
 
   // Over the frames that were delivered.
   std::array<Complex, kLattice> lattice{};
@@ -55,15 +57,20 @@ struct PilotCorrelator::Block {
     if (ms % hal::kMsPerQuarter == 0) {
       place = ChipPlace::at(
           first_chips + ms * gnss::kChipsPerMs + (ms + hal::kMsPerQuarter / 2.0) * slip_chips, *code);
+      first_tap = place.lattice(kLattice).first;
+      sign = code->sign(place.period);
     } else if ((place.chip += gnss::kChipsPerMs) >= code->primary_chips()) {
       place.chip -= code->primary_chips();
-      ++place.period;
+      sign = code->sign(++place.period);
     }
   }
 };
 
 PilotCorrelator::PilotCorrelator(hal::SampleSource& source, hal::Band band, gnss::CodeBook book)
-    : source_(source), band_(band), book_(std::move(book)) {}
+    : source_(source),
+      band_(band),
+      peak_share_(static_cast<float>(peak_share(kModulation, band))),
+      book_(std::move(book)) {}
 
 const ChipCode& PilotCorrelator::code_of(gnss::SatelliteId satellite) {
   if (const auto held = codes_.find(satellite); held != codes_.end()) return held->second;
@@ -108,11 +115,13 @@ std::vector<PilotCorrelator::Block> PilotCorrelator::begin_blocks(std::span<cons
 // Calls visit(block, ms, delivered) for each millisecond of each block, with that frame in `filtered_`.
 template <typename Visit>
 void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
+  const ChipTaps& taps = chip_taps(kModulation, band_);
   for (std::int64_t frame = std::numeric_limits<std::int64_t>::min(); !blocks.empty(); ++frame) {
     frame = std::max(frame, blocks.front().first_frame);
     const std::span<const hal::Sample> samples = source_.frame(frame);
     const bool arrived = std::ssize(samples) == hal::samples_per_ms(band_);
-    if (arrived) filter_chips(samples, chip_taps(kModulation, band_), filtered_);
+    const bool goes_on = frame + 1 < blocks.back().first_frame + kBlockMs;
+    if (arrived) filter_chips(samples, taps, filtered_, goes_on ? source_.frame(frame + 1) : samples);
     for (Block& block : blocks) {
       if (block.first_frame > frame) break;
       const auto ms = static_cast<int>(frame - block.first_frame);
@@ -125,11 +134,10 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
 
 void PilotCorrelator::add_frame(Block& block, int ms) const {
   const ChipCode& code = *block.code;
-  const float sign = code.sign(block.place.period);
-  const bool flipped = code.wraps(block.place.chip) && code.sign(block.place.period + 1) != sign;
-  const auto taps = correlate_chips<kLattice>(filtered_, block.place.lattice(kLattice).first,
+  const bool flipped = code.wraps(block.place.chip) && code.sign(block.place.period + 1) != block.sign;
+  const auto taps = correlate_chips<kLattice>(filtered_, block.first_tap,
                                               code.from(block.place.chip, flipped), block.carrier->values);
-  const Complex unturn = sign * Complex(block.unturn);
+  const Complex unturn = block.sign * Complex(block.unturn);
   for (int k = 0; k < kLattice; ++k) block.lattice[k] += product(taps[k], unturn);
   // A long code is as good as random, so the noise in a correlation is the energy of the values in it.
   block.noise += filtered_.energy;
@@ -148,7 +156,7 @@ void PilotCorrelator::finish_quarter(Block& block, int quarter, hal::BlockGrid& 
   auto taps = interpolator<kLattice, hal::kPilotTaps>(band_)(block.lattice, offset);
   std::ranges::reverse(taps);
   fill_quarter(grid, quarter, taps, static_cast<float>(block.frames) / hal::kMsPerQuarter, block.noise,
-               1.0F / static_cast<float>(block.frames * gnss::kChipsPerMs));
+               peak_share_ / static_cast<float>(block.frames * gnss::kChipsPerMs));
   block.lattice = {};
   block.noise = 0;
   block.frames = block.ms_sum = 0;

@@ -34,6 +34,7 @@ class PilotCorrelator {
   ChipFrame filtered_;
   hal::SampleSource& source_;
   hal::Band band_;
+  float peak_share_;
   gnss::CodeBook book_;
   std::map<gnss::SatelliteId, ChipCode> codes_;  // made when first used
   std::map<long, TunedCarrier> carriers_;        // by their steps of frequency

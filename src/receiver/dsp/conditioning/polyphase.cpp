@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "dsp/kernels/float_kernels.h"
+#include "dsp/kernels/rate_kernels.h"
 
 namespace canopy::dsp {
 namespace {
@@ -36,16 +36,16 @@ double kernel(double crossings) {
 
 Polyphase::Polyphase(double input_rate_hz, hal::Band band)
     : step_(checked_step(input_rate_hz, band)),
-      // A multiple of four, so that a phase's taps fill whole vectors.
-      reach_(4 * static_cast<int>(std::ceil(kZeroCrossings * std::max(step_, 1.0) / 4))),
+      reach_(kTapsPerVector / 2 *
+             static_cast<int>(std::ceil(2 * kZeroCrossings * std::max(step_, 1.0) / kTapsPerVector))),
       phases_(static_cast<int>(std::ceil(kPositionsPerOutput / step_))) {
   const double width = std::max(step_, 1.0);
-  taps_ = hwy::AllocateAligned<float>(4 * static_cast<std::size_t>(reach_) * (phases_ + 1));
-  float* next = taps_.get();
+  taps_ = hwy::AllocateAligned<std::int16_t>(2 * static_cast<std::size_t>(reach_) * (phases_ + 1));
+  std::int16_t* next = taps_.get();
   for (int phase = 0; phase <= phases_; ++phase) {
     for (int tap = 1 - reach_; tap <= reach_; ++tap) {
       const double distance = tap - static_cast<double>(phase) / phases_;
-      next = std::fill_n(next, 2, static_cast<float>(kernel(distance / width) / width));
+      *next++ = static_cast<std::int16_t>(std::lround(kTapScale * kernel(distance / width) / width));
     }
   }
 }

@@ -31,7 +31,7 @@ class Polyphase {
   double step_;
   int reach_;
   int phases_;
-  hwy::AlignedFreeUniquePtr<float[]> taps_;  // for each phase, every tap twice: for I and for Q
+  hwy::AlignedFreeUniquePtr<std::int16_t[]> taps_;  // for each phase
 };
 
 }  // namespace canopy::dsp

@@ -23,35 +23,41 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
   }
   std::int32_t totals[2 * Taps] = {};
   for (int run = 0; run < kFirLength; run += kVectorsPerRun * kStep) {
-    hn::Vec<Shorts> re[Taps];
-    hn::Vec<Shorts> im[Taps];
-    for (int k = 0; k < Taps; ++k) re[k] = im[k] = hn::Zero(Shorts());
+    ByteSum re[Taps];
+    ByteSum im[Taps];
+#pragma GCC unroll 8
+    for (int k = 0; k < Taps; ++k) {
+      re[k].clear();
+      im[k].clear();
+    }
 #pragma GCC unroll 1
     for (int n = run; n < run + kVectorsPerRun * kStep; n += kStep) {
       const auto chips = pinned(load_bytes(code + n));
       const auto cos = hn::Xor(chips, load_bytes(&carrier.re[n]));
       const auto sin = hn::Xor(chips, load_bytes(&carrier.im[n]));
+      const auto minus_sin = hn::Xor(sin, byte_pairs(kNegativeChip, kNegativeChip));
 #pragma GCC unroll 8
       for (int k = 0; k < Taps; ++k) {
         const auto x = pinned(load_bytes(values[k] + n));
         const auto y = pinned(load_bytes(values[k] + offsetof(ChipFrame::Phase, im) + n));
-        re[k] = pinned(hn::Add(re[k], hn::Add(dot_bytes(cos, x), dot_bytes(sin, y))));
-        im[k] = pinned(hn::Add(im[k], hn::Sub(dot_bytes(cos, y), dot_bytes(sin, x))));
+        re[k].add(cos, x);
+        im[k].add(minus_sin, x);
+        re[k].add(sin, y);
+        im[k].add(cos, y);
       }
     }
 #pragma GCC unroll 4
     for (int k = 0; k < Taps; k += 2) {
       const int next = std::min(k + 1, Taps - 1);
       std::int32_t sums[4];
-      store_totals(widened(re[k]), widened(im[k]), widened(re[next]), widened(im[next]), sums);
+      store_totals(re[k].wide(), im[k].wide(), re[next].wide(), im[next].wide(), sums);
       for (int j = 0; j < 2 * (next - k + 1); ++j) totals[2 * k + j] += sums[j];
     }
   }
   // The carrier's middle added the same to each of its values.
   for (int k = 0; k < Taps; ++k) {
-    const std::complex<float> sum = frame.sums[(first + k) & 3];
-    out[k] = {static_cast<float>(totals[2 * k]) - kCarrierMiddle * (sum.real() + sum.imag()),
-              static_cast<float>(totals[2 * k + 1]) - kCarrierMiddle * (sum.imag() - sum.real())};
+    const float added = kCarrierMiddle * frame.sums[(first + k) & 3];
+    out[k] = {static_cast<float>(totals[2 * k]) - added, static_cast<float>(totals[2 * k + 1]) - added};
   }
 }
 

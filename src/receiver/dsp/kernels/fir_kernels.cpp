@@ -9,144 +9,169 @@
 HWY_BEFORE_NAMESPACE();
 namespace canopy::dsp::HWY_NAMESPACE {  // NOLINT(readability-identifier-naming)
 
-// A frame as pairs of successive I's and pairs of successive Q's, unsigned. A wide frame's pairs are dealt to
-// two rows in turn. So in either frame one 16-bit lane is one output value.
-class PairRows {
- public:
-  HWY_INLINE explicit PairRows(std::span<const hal::Sample> frame)
-      : wide_(frame.size() == kWideFrame ? 1 : 0) {
-    const Shorts d;
-    const auto* bytes = reinterpret_cast<const std::int8_t*>(frame.data());
-    for (auto& part : rows_) {
-      for (Row& row : part) {
-        std::fill_n(row, kChunk, kZeros);
-        std::fill_n(row + kChunk + kFirLength, kChunk, kZeros);
-      }
-    }
-    for (int n = 0; n < kFirLength; n += kShorts) {
-      hn::Vec<Shorts> first[2];
-      hn::Vec<Shorts> second[2];
-      split(bytes + (4 * n << wide_), first);
-      if (wide_ == 0) {
-        for (int part = 0; part < 2; ++part) hn::Store(first[part], d, rows_[part][0] + kChunk + n);
-        continue;
-      }
-      split(bytes + 8 * n + 4 * kShorts, second);
-      for (int part = 0; part < 2; ++part) {
-        hn::Store(hn::ConcatEven(d, second[part], first[part]), d, rows_[part][0] + kChunk + n);
-        hn::Store(hn::ConcatOdd(d, second[part], first[part]), d, rows_[part][1] + kChunk + n);
-      }
-    }
+// Samples are made unsigned by adding 128, and this is then a pair of zeros.
+constexpr auto kZeros = static_cast<std::int16_t>(0x8080);
+
+HWY_INLINE hn::Vec<Shorts> load_unsigned(const hal::Sample* from) {
+  return hn::Xor(load_bytes(reinterpret_cast<const std::int8_t*>(from)), hn::Set(Shorts(), kZeros));
+}
+
+// Values with zeros on both sides.
+template <int Size>
+struct PaddedRow {
+  HWY_INLINE PaddedRow() {
+    std::fill_n(padded, kChunk, kZeros);
+    std::fill_n(padded + kChunk + Size, kChunk, kZeros);
   }
+  HWY_INLINE std::int16_t* at(int n) { return padded + kChunk + n; }
 
-  // sums[output][0 for I, 1 for Q], for a vector of values from `n` on.
-  template <int Outputs>
-  HWY_INLINE void filter(const FirTaps<Outputs>& taps, int n, hn::Vec<Shorts> (&sums)[Outputs][2]) const {
-    const auto spread = [](std::int32_t twice) { return hn::BitCast(Shorts(), hn::Set(Ints(), twice)); };
-#pragma GCC unroll 4
-    for (int k = 0; k < Outputs; ++k) sums[k][0] = sums[k][1] = spread(taps.start[k]);
-    for (int j = 0; j < taps.pairs; ++j) {
-      const int pair = taps.first_pair + j;
-      const auto re = load_once(rows_[0][pair & wide_] + kChunk + n + (pair >> wide_));
-      const auto im = load_once(rows_[1][pair & wide_] + kChunk + n + (pair >> wide_));
-#pragma GCC unroll 4
-      for (int k = 0; k < Outputs; ++k) {
-        const auto weights = spread(taps.weights[j][k]);
-        sums[k][0] = pinned(hn::Add(sums[k][0], dot_bytes(re, weights)));
-        sums[k][1] = pinned(hn::Add(sums[k][1], dot_bytes(im, weights)));
-      }
-    }
-  }
-
- private:
-  using Row = std::int16_t[kFirLength + 2 * kChunk];
-  static constexpr auto kZeros = static_cast<std::int16_t>(0x8080);
-
-  static HWY_INLINE void split(const std::int8_t* bytes, hn::Vec<Shorts> (&parts)[2]) {
-    const Chars d;
-    const auto low = hn::LoadU(d, bytes);
-    const auto high = hn::LoadU(d, bytes + 2 * kShorts);
-    parts[0] = hn::Xor(hn::BitCast(Shorts(), hn::ConcatEven(d, high, low)), hn::Set(Shorts(), kZeros));
-    parts[1] = hn::Xor(hn::BitCast(Shorts(), hn::ConcatOdd(d, high, low)), hn::Set(Shorts(), kZeros));
-  }
-
-  alignas(64) Row rows_[2][2];
-  int wide_;
+  alignas(64) std::int16_t padded[Size + 2 * kChunk];
 };
 
-HWY_INLINE hn::Vec<Shorts> scaled(hn::Vec<Shorts> sum, std::int16_t gain, std::int16_t most) {
+// Splits two vectors of samples into pairs of successive I's and pairs of successive Q's.
+HWY_INLINE void split(const hal::Sample* from, hn::Vec<Shorts> (&parts)[2]) {
+  const auto low = hn::BitCast(Chars(), load_unsigned(from));
+  const auto high = hn::BitCast(Chars(), load_unsigned(from + kShorts));
+  parts[0] = hn::BitCast(Shorts(), hn::ConcatEven(Chars(), high, low));
+  parts[1] = hn::BitCast(Shorts(), hn::ConcatOdd(Chars(), high, low));
+}
+
+// A wide frame's pairs are dealt to two rows in turn. So in either band one 16-bit lane is one chip.
+template <int Rows>
+HWY_INLINE void deal_pairs(const hal::Sample* frame, PaddedRow<kFirLength> (&rows)[2][Rows]) {
   const Shorts d;
-  return hn::Clamp(hn::MulFixedPoint15(sum, hn::Set(d, gain)), hn::Set(d, static_cast<std::int16_t>(-most)),
-                   hn::Set(d, most));
-}
-
-// The sums and the energy of a phase's values.
-HWY_INLINE std::array<std::int32_t, 4> add_up(const ChipFrame::Phase& phase) {
-  // As many squares of ChipFrame::kMostValue as a 16-bit lane can hold.
-  constexpr int kRun = 8 * 2 * kShorts;
-  const auto square = [](hn::Vec<Shorts> pairs) {
-    const auto size = hn::BitCast(Shorts(), hn::Abs(hn::BitCast(Chars(), pairs)));
-    return dot_bytes(size, size);
-  };
-  auto re = hn::Zero(Shorts());
-  auto im = hn::Zero(Shorts());
-  auto energy = hn::Zero(Ints());
-  for (int run = 0; run < kFirLength; run += kRun) {
-    auto re_squares = hn::Zero(Shorts());
-    auto im_squares = hn::Zero(Shorts());
-    for (int n = ChipFrame::kMargin + run; n < ChipFrame::kMargin + run + kRun; n += 2 * kShorts) {
-      const auto x = load_bytes(&phase.re[n]);
-      const auto y = load_bytes(&phase.im[n]);
-      re = hn::Add(re, dot_bytes(byte_pairs(1, 1), x));
-      im = hn::Add(im, dot_bytes(byte_pairs(1, 1), y));
-      re_squares = hn::Add(re_squares, square(x));
-      im_squares = hn::Add(im_squares, square(y));
-    }
-    energy = hn::Add(energy, hn::Add(widened(re_squares), widened(im_squares)));
-  }
-  std::array<std::int32_t, 4> totals{};
-  store_totals(widened(re), widened(im), energy, energy, totals.data());
-  return totals;
-}
-
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out) {
-  const hn::Rebind<std::int8_t, Shorts> bytes;
-  const PairRows rows(frame);
-  const std::int16_t gain = taps.gain;
   for (int n = 0; n < kFirLength; n += kShorts) {
-    hn::Vec<Shorts> sums[kChipPhases][2];
-    rows.filter(taps.chunks[n / kChunk], n, sums);
+    hn::Vec<Shorts> parts[Rows][2];
+    for (int k = 0; k < Rows; ++k) split(frame + 2 * (Rows * n + k * kShorts), parts[k]);
+    for (int part = 0; part < 2; ++part) {
+      if constexpr (Rows == 1) {
+        hn::Store(parts[0][part], d, rows[part][0].at(n));
+      } else {
+        hn::Store(hn::ConcatEven(d, parts[1][part], parts[0][part]), d, rows[part][0].at(n));
+        hn::Store(hn::ConcatOdd(d, parts[1][part], parts[0][part]), d, rows[part][1].at(n));
+      }
+    }
+  }
+}
+
+HWY_INLINE void store_chips(hn::Vec<Shorts> re, hn::Vec<Shorts> im, ChipFrame::Phase& phase, int n) {
+  const hn::Half<Chars> half;
+  const auto both = hn::Clamp(narrowed(re, im), hn::Set(Chars(), -ChipFrame::kMostValue),
+                              hn::Set(Chars(), ChipFrame::kMostValue));
+  hn::Store(hn::LowerHalf(half, both), half, &phase.re[ChipFrame::kMargin + n]);
+  hn::Store(hn::UpperHalf(half, both), half, &phase.im[ChipFrame::kMargin + n]);
+}
+
+template <hal::Band Band>
+HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, ChipFrame& out,
+                            const hal::Sample* upcoming) {
+  constexpr int kRows = hal::samples_per_ms(Band) / kFrame;
+  constexpr int kPairs = tap_pairs(Band);
+  PaddedRow<kFirLength> rows[2][kRows];
+  deal_pairs(frame, rows);
+  const auto spread = [](std::int32_t twice) { return hn::BitCast(Shorts(), hn::Set(Ints(), twice)); };
+  const auto gain = hn::Set(Shorts(), taps.gain);
+  for (int n = 0; n < kFirLength; n += kShorts) {
+    for (int line = 0; line < 2 * kRows * kShorts; line += kChunk)
+      __builtin_prefetch(upcoming + 2 * kRows * n + line, 0, 2);
+    const FirTaps& chunk = taps.chunks[n / kChunk];
+    hn::Vec<Shorts> re[kChipPhases];
+    hn::Vec<Shorts> im[kChipPhases];
+#pragma GCC unroll 4
+    for (int k = 0; k < kChipPhases; ++k) re[k] = im[k] = spread(chunk.start[k]);
+#pragma GCC unroll 8
+    for (int j = 0; j < kPairs; ++j) {
+      const int pair = chunk.first_pair + j % kRows;
+      const int at = n + (pair >> (kRows - 1)) + j / kRows;
+      const auto x = load_once(rows[0][pair & (kRows - 1)].at(at));
+      const auto y = load_once(rows[1][pair & (kRows - 1)].at(at));
+#pragma GCC unroll 4
+      for (int k = 0; k < kChipPhases; ++k) {
+        const auto weights = spread(chunk.weights[j][k]);
+        re[k] = pinned(hn::Add(re[k], dot_bytes(x, weights)));
+        im[k] = pinned(hn::Add(im[k], dot_bytes(y, weights)));
+      }
+    }
 #pragma GCC unroll 4
     for (int k = 0; k < kChipPhases; ++k) {
-      hn::Store(hn::DemoteTo(bytes, scaled(sums[k][0], gain, ChipFrame::kMostValue)), bytes,
-                &out.phases[k].re[ChipFrame::kMargin + n]);
-      hn::Store(hn::DemoteTo(bytes, scaled(sums[k][1], gain, ChipFrame::kMostValue)), bytes,
-                &out.phases[k].im[ChipFrame::kMargin + n]);
+      store_chips(hn::MulFixedPoint15(re[k], gain), hn::MulFixedPoint15(im[k], gain), out.phases[k], n);
     }
-  }
-  for (ChipFrame::Phase& phase : out.phases) phase.re.back() = phase.im.back() = 0;
-  out.energy = 0;
-  for (int k = 0; k < kChipPhases; ++k) {
-    const std::array<std::int32_t, 4> totals = add_up(out.phases[k]);
-    out.sums[k] = {static_cast<float>(totals[0]), static_cast<float>(totals[1])};
-    out.energy += static_cast<float>(totals[2]) / kChipPhases;
   }
 }
 
-void halve_rate(std::span<const hal::Sample> frame, const FirTaps<2>& taps, std::int16_t gain,
-                hal::Sample* out) {
+// Two phases a quarter of a chip apart give the energy: a strong signal's share in it then hardly depends on
+// where its chips lie.
+HWY_INLINE void add_up(ChipFrame& frame) {
+  // As many vectors of squares as a 16-bit lane can hold.
+  constexpr int kRun = 4 * 2 * kShorts;
+  static_assert(4 * 4 * ChipFrame::kMostValue * ChipFrame::kMostValue < 32768);
+  ByteSum sums[kChipPhases];
+  for (ByteSum& sum : sums) sum.clear();
+  auto energy = hn::Zero(Ints());
+  for (int run = ChipFrame::kMargin; run < ChipFrame::kMargin + kFirLength; run += kRun) {
+#pragma GCC unroll 4
+    for (int k = 0; k < kChipPhases; ++k) {
+      ByteSum squares;
+      squares.clear();
+      for (int n = run; n < run + kRun; n += 2 * kShorts) {
+        const auto re = hn::Load(Chars(), &frame.phases[k].re[n]);
+        const auto im = hn::Load(Chars(), &frame.phases[k].im[n]);
+        sums[k].add(byte_pairs(1, 1), hn::BitCast(Shorts(), hn::Add(re, im)));
+        if (k >= 2) continue;
+        for (const auto size : {hn::Abs(re), hn::Abs(im)})
+          squares.add(hn::BitCast(Shorts(), size), hn::BitCast(Shorts(), size));
+      }
+      if (k < 2) energy = hn::Add(energy, squares.wide());
+    }
+  }
+  std::array<std::int32_t, kChipPhases> totals{};
+  store_totals(sums[0].wide(), sums[1].wide(), sums[2].wide(), sums[3].wide(), totals.data());
+  std::copy(totals.begin(), totals.end(), frame.sums.begin());
+  frame.energy = static_cast<float>(hn::GetLane(hn::SumOfLanes(Ints(), energy))) / 2;
+}
+
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
+                  const hal::Sample* upcoming) {
+  if (frame.size() == kWideFrame) {
+    filter_band<hal::Band::kWide>(frame.data(), taps, out, upcoming);
+  } else {
+    filter_band<hal::Band::kNarrow>(frame.data(), taps, out, upcoming);
+  }
+  for (ChipFrame::Phase& phase : out.phases) phase.re.back() = phase.im.back() = 0;
+  add_up(out);
+}
+
+// The taps are a sinc under a window, and all at even distances but the middle one are zero. A C/A code has a
+// null at the band's edge, so the edge may be soft.
+void halve_rate(const hal::Sample* frame, hal::Sample* out) {
+  constexpr int kMiddle = 64;
+  constexpr int kOdd[] = {4, -11, 39, 39, -11, 4};
+  constexpr int kSum = kMiddle + 2 * (kOdd[0] + kOdd[1] + kOdd[2]);
+  // 32768 over the root of the sum of their squares.
+  constexpr std::int16_t kGain = 381;
   const Shorts d;
-  const PairRows rows(frame);
-  const auto samples = [&](const hn::Vec<Shorts>(&sum)[2]) {
-    return hn::Or(hn::And(scaled(sum[0], gain, 127), hn::Set(d, 255)),
-                  hn::ShiftLeft<8>(scaled(sum[1], gain, 127)));
-  };
-  for (int n = 0; n < kFirLength; n += kShorts) {
-    hn::Vec<Shorts> sums[2][2];
-    rows.filter(taps, n, sums);
-    alignas(64) std::int16_t both[2 * kShorts];
-    hn::StoreInterleaved2(samples(sums[0]), samples(sums[1]), d, both);
-    hwy::CopyBytes<sizeof both>(both, reinterpret_cast<std::int8_t*>(out + 2 * n));
+  PaddedRow<kFrame> odd;
+  for (int n = 0; n < kFrame; n += kShorts) {
+    hn::Store(hn::ConcatOdd(d, load_unsigned(frame + 2 * n + kShorts), load_unsigned(frame + 2 * n)), d,
+              odd.at(n));
+  }
+  for (int n = 0; n < kFrame; n += kShorts) {
+    auto low = hn::Set(d, -128 * kSum);
+    auto high = low;
+    const auto add = [&](hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Shorts> weights) {
+      const auto x = hn::BitCast(Chars(), a);
+      const auto y = hn::BitCast(Chars(), b);
+      low = hn::Add(low, dot_bytes(hn::BitCast(d, hn::InterleaveLower(Chars(), x, y)), weights));
+      high = hn::Add(high, dot_bytes(hn::BitCast(d, hn::InterleaveUpper(Chars(), x, y)), weights));
+    };
+    const auto even = hn::ConcatEven(d, load_unsigned(frame + 2 * n + kShorts), load_unsigned(frame + 2 * n));
+    add(even, even, byte_pairs(kMiddle, 0));
+#pragma GCC unroll 4
+    for (int k = 0; k < 6; k += 2)
+      add(load_once(odd.at(n + k - 3)), load_once(odd.at(n + k - 2)), byte_pairs(kOdd[k], kOdd[k + 1]));
+    const auto gain = hn::Set(d, kGain);
+    hn::StoreU(narrowed_blocks(hn::MulFixedPoint15(low, gain), hn::MulFixedPoint15(high, gain)), Chars(),
+               reinterpret_cast<std::int8_t*>(out + n));
   }
 }
 
@@ -159,13 +184,14 @@ namespace canopy::dsp {
 HWY_EXPORT(filter_chips);
 HWY_EXPORT(halve_rate);
 
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out) {
-  HWY_DYNAMIC_DISPATCH(filter_chips)(frame, taps, out);
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
+                  std::span<const hal::Sample> upcoming) {
+  HWY_DYNAMIC_DISPATCH(filter_chips)
+  (frame, taps, out, upcoming.size() == frame.size() ? upcoming.data() : frame.data());
 }
 
-void halve_rate(std::span<const hal::Sample, kWideFrame> frame, const FirTaps<2>& taps, std::int16_t gain,
-                std::span<hal::Sample, kFrame> out) {
-  HWY_DYNAMIC_DISPATCH(halve_rate)(frame, taps, gain, out.data());
+void halve_rate(std::span<const hal::Sample, kWideFrame> frame, std::span<hal::Sample, kFrame> out) {
+  HWY_DYNAMIC_DISPATCH(halve_rate)(frame.data(), out.data());
 }
 
 }  // namespace canopy::dsp

@@ -151,40 +151,6 @@ void remove_envelope(const FloatFrame& carrier, FloatFrame& frame, float shaping
   }
 }
 
-// Adds the halves of a vector together until four lanes are left.
-template <typename Tag>
-HWY_INLINE hn::Vec<hn::FixedTag<float, 4>> fold_to_four(Tag /*lanes*/, hn::Vec<Tag> values) {
-  if constexpr (hn::MaxLanes(Tag()) == 4) {
-    return values;
-  } else {
-    const hn::Half<Tag> half;
-    return fold_to_four(half, hn::Add(hn::LowerHalf(half, values), hn::UpperHalf(half, values)));
-  }
-}
-
-void filter(const FilterBank& bank, const float* in, double first, double step, float* out, int count) {
-  constexpr double kOne = 0x1p40;
-  const Floats d;
-  const int width = bank.width;
-  const int phases = bank.phases;
-  const float* const all_taps = bank.taps;
-  const auto stride = static_cast<std::uint64_t>(step * kOne);
-  auto position = static_cast<std::uint64_t>((first - std::floor(first)) * kOne);
-  in += 2 * static_cast<std::int64_t>(first);
-  for (int k = 0; k < count; ++k, position += stride) {
-    const float* samples = in + 2 * (position >> 40);
-    const std::uint64_t half_phases = (position & ((1ULL << 40) - 1)) * phases >> 39;
-    const float* taps = all_taps + (half_phases + 1) / 2 * 2 * width;
-    auto sum = hn::Zero(d);
-    for (int j = 0; j < 2 * width; j += kLanes) {
-      sum = hn::MulAdd(hn::LoadU(d, samples + j), hn::LoadU(d, taps + j), sum);
-    }
-    const auto four = fold_to_four(d, sum);
-    const hn::FixedTag<float, 2> two;
-    hn::StoreU(hn::LowerHalf(two, hn::Add(four, hn::Shuffle1032(four))), two, out + 2 * k);
-  }
-}
-
 }  // namespace canopy::dsp::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -202,7 +168,6 @@ HWY_EXPORT(to_samples);
 HWY_EXPORT(to_bytes);
 HWY_EXPORT(sum_of_squares);
 HWY_EXPORT(remove_envelope);
-HWY_EXPORT(filter);
 
 void fill_phasors(double first_cycles, double step_cycles, FloatFrame& out, int from, int to) {
   HWY_DYNAMIC_DISPATCH(fill_phasors)(first_cycles, step_cycles, out, from, to);
@@ -256,13 +221,6 @@ Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat
   Envelope envelope;
   HWY_DYNAMIC_DISPATCH(remove_envelope)(carrier, frame, flat ? 0.0F : 1.0F, envelope);
   return envelope;
-}
-
-void filter(const FilterBank& bank, const std::complex<float>* in, double first, double step,
-            std::span<std::complex<float>> out) {
-  HWY_DYNAMIC_DISPATCH(filter)
-  (bank, reinterpret_cast<const float*>(in), first, step, reinterpret_cast<float*>(out.data()),
-   static_cast<int>(out.size()));
 }
 
 }  // namespace canopy::dsp

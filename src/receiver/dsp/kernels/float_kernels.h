@@ -60,15 +60,4 @@ struct Envelope {
 // of two carriers that are too close to be told apart. A flat envelope has only a level.
 Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat);
 
-// For each of phases + 1 fractions from 0 to 1, `width` taps: a multiple of 8, each stored twice.
-struct FilterBank {
-  const float* taps = nullptr;
-  int width = 0;
-  int phases = 0;
-};
-// out[k] is the sum of in[floor(p) + j] * tap j of the phase nearest to the rest of p = first + k * step.
-// Positions are at least 0, and span less than 2^24.
-void filter(const FilterBank& bank, const std::complex<float>* in, double first, double step,
-            std::span<std::complex<float>> out);
-
 }  // namespace canopy::dsp

@@ -43,9 +43,16 @@ HWY_INLINE hn::Vec<Shorts> byte_pairs(int low, int high) {
 
 // Adds a * b, lane by lane, to some lane of `sum`.
 HWY_INLINE void add_products(hn::Vec<Shorts> a, hn::Vec<Shorts> b, hn::Vec<Ints>& sum) {
+#if HWY_TARGET == HWY_AVX3_DL
+  // Highway 1.0 does not enable the intrinsics of VNNI. Without the copy, an array of sums stays in memory.
+  auto lanes = sum.raw;
+  asm("vpdpwssd {%2, %1, %0|%0, %1, %2}" : "+v"(lanes) : "v"(a.raw), "v"(b.raw));
+  sum.raw = lanes;
+#else
   auto rest = hn::Zero(Ints());
   sum = hn::ReorderWidenMulAccumulate(Ints(), a, b, sum, rest);
   sum = hn::Add(sum, rest);
+#endif
 }
 
 // Has the same sum as `values`.
@@ -66,8 +73,51 @@ HWY_INLINE hn::Vec<Shorts> pinned(hn::Vec<Shorts> value) {
 
 HWY_INLINE hn::Vec<Shorts> load_once(const std::int16_t* from) { return pinned(hn::LoadU(Shorts(), from)); }
 
+// A running sum of products of unsigned bytes with signed ones. Its lanes may have no more than 16 bits.
+struct ByteSum {
+#if HWY_TARGET == HWY_AVX3_DL
+  HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
+    asm("vpdpbusd {%2, %1, %0|%0, %1, %2}" : "+v"(lanes.raw) : "v"(a.raw), "v"(b.raw));
+  }
+  HWY_INLINE hn::Vec<Ints> wide() const { return hn::BitCast(Ints(), lanes); }
+#else
+  HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
+    lanes = pinned(hn::Add(lanes, dot_bytes(a, b)));
+  }
+  HWY_INLINE hn::Vec<Ints> wide() const { return widened(lanes); }
+#endif
+  HWY_INLINE void clear() { lanes = hn::Zero(Shorts()); }
+
+  hn::Vec<Shorts> lanes;
+};
+
 HWY_INLINE hn::Vec<Shorts> load_bytes(const std::int8_t* from) {
   return hn::BitCast(Shorts(), hn::LoadU(Chars(), from));
+}
+
+// In each block of 16 bytes, that block's lanes of `low` and then of `high`, clipped to bytes.
+HWY_INLINE hn::Vec<Chars> narrowed_blocks(hn::Vec<Shorts> low, hn::Vec<Shorts> high) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  return {_mm512_packs_epi16(low.raw, high.raw)};
+#elif HWY_ARCH_X86 && HWY_TARGET == HWY_AVX2
+  return {_mm256_packs_epi16(low.raw, high.raw)};
+#else
+  static_assert(kShorts == 8);
+  const hn::Half<Chars> half;
+  return hn::Combine(Chars(), hn::DemoteTo(half, high), hn::DemoteTo(half, low));
+#endif
+}
+
+// All lanes of `low` and then all of `high`, clipped to bytes.
+HWY_INLINE hn::Vec<Chars> narrowed(hn::Vec<Shorts> low, hn::Vec<Shorts> high) {
+  const hn::Repartition<std::int64_t, Shorts> eights;
+  alignas(64) static constexpr auto kOrder = [] {
+    std::array<std::int64_t, kShorts / 4> order{};
+    for (int k = 0; k < kShorts / 4; ++k) order[k / 2 + k % 2 * kShorts / 8] = k;
+    return order;
+  }();
+  const auto blocks = hn::BitCast(eights, narrowed_blocks(low, high));
+  return hn::BitCast(Chars(), hn::TableLookupLanes(blocks, hn::SetTableIndices(eights, kOrder.data())));
 }
 
 // Adds the halves of a vector together until four lanes are left.
@@ -82,13 +132,17 @@ HWY_INLINE hn::Vec<hn::FixedTag<std::int32_t, 4>> add_to_four(Tag /*lanes*/, hn:
 }
 
 // The sums of four vectors' lanes, for about the cost of one.
+template <typename Tag>
+HWY_INLINE auto four_totals(Tag lanes, hn::Vec<Tag> a, hn::Vec<Tag> b, hn::Vec<Tag> c, hn::Vec<Tag> d) {
+  const auto merge = [&](hn::Vec<Tag> x, hn::Vec<Tag> y) {
+    return hn::Add(hn::InterleaveLower(lanes, x, y), hn::InterleaveUpper(lanes, x, y));
+  };
+  return add_to_four(lanes, merge(merge(a, c), merge(b, d)));
+}
+
 HWY_INLINE void store_totals(hn::Vec<Ints> a, hn::Vec<Ints> b, hn::Vec<Ints> c, hn::Vec<Ints> d,
                              std::int32_t* out) {
-  const Ints ints;
-  const auto merge = [&](hn::Vec<Ints> x, hn::Vec<Ints> y) {
-    return hn::Add(hn::InterleaveLower(ints, x, y), hn::InterleaveUpper(ints, x, y));
-  };
-  hn::StoreU(add_to_four(ints, merge(merge(a, c), merge(b, d))), hn::FixedTag<std::int32_t, 4>(), out);
+  hn::StoreU(four_totals(Ints(), a, b, c, d), hn::FixedTag<std::int32_t, 4>(), out);
 }
 
 }  // namespace canopy::dsp::HWY_NAMESPACE

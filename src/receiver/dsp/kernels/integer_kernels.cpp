@@ -64,13 +64,15 @@ void correlate_taps(const Folded& signal, const std::array<const std::int16_t*, 
   const Shorts d;
   hn::Vec<Ints> re[kLatticeTaps];
   hn::Vec<Ints> im[kLatticeTaps];
-  auto energy = hn::Zero(Ints());
+  auto re_energy = hn::Zero(Ints());
+  auto im_energy = hn::Zero(Ints());
+#pragma GCC unroll 8
   for (int k = 0; k < kLatticeTaps; ++k) re[k] = im[k] = hn::Zero(Ints());
   for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
     const auto x = hn::Load(d, &signal.re[n]);
     const auto y = hn::Load(d, &signal.im[n]);
-    add_products(x, x, energy);
-    add_products(y, y, energy);
+    add_products(x, x, re_energy);
+    add_products(y, y, im_energy);
 #pragma GCC unroll 8
     for (int k = 0; k < kLatticeTaps; ++k) {
       const auto code = load_once(replicas[k] + n);
@@ -80,13 +82,14 @@ void correlate_taps(const Folded& signal, const std::array<const std::int16_t*, 
   }
 #pragma GCC unroll 8
   for (int k = 0; k < kLatticeTaps; ++k) sums.taps[k] = {total(re[k]), total(im[k])};
-  sums.energy = total(energy);
+  sums.energy = total(hn::Add(re_energy, im_energy));
 }
 
 void autocorrelate(const Folded& signal, float* lags) {
   const Shorts d;
   hn::Vec<Ints> re[kNoiseLags];
   hn::Vec<Ints> im[kNoiseLags];
+#pragma GCC unroll 8
   for (int k = 0; k < kNoiseLags; ++k) re[k] = im[k] = hn::Zero(Ints());
   for (int n = 0; n < kFrame; n += hn::Lanes(d)) {
     const auto x = hn::Load(d, &signal.re[n]);
