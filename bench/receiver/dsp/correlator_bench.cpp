@@ -101,6 +101,20 @@ void shifts(benchmark::State& state) {
 }
 BENCHMARK(shifts)->DenseRange(0, 2)->Unit(benchmark::kMicrosecond);
 
+// One block of a BeiDou pilot, at every code phase of 42 ms.
+void scan_pilot(benchmark::State& state) {
+  choose_instructions(state);
+  Loop source(noise(1000 * kWide, 1), kWide);
+  dsp::SampleCorrelator correlator(source);
+  correlator.end_sample();
+  std::vector<hal::LagProfile> sums(42);
+  for (std::int64_t ms = 0; state.KeepRunning(); ms += 20) {
+    const hal::Replica pilot = pilot_of(1, ms);
+    correlator.scan_shifts({&pilot, 1}, sums);
+  }
+}
+BENCHMARK(scan_pilot)->DenseRange(0, 2)->Unit(benchmark::kMillisecond);
+
 void scan_block(benchmark::State& state) {
   choose_instructions(state);
   Loop source(noise(1000 * hal::kSamplesPerMs, 1), hal::kSamplesPerMs);

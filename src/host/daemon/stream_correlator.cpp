@@ -21,4 +21,10 @@ void StreamCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProf
   if (source_.take_overrun()) sum = before;
 }
 
+void StreamCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
+  const std::vector<hal::LagProfile> before(sums.begin(), sums.end());
+  correlator_.scan_shifts(pilots, sums);
+  if (source_.take_overrun()) std::ranges::copy(before, sums.begin());
+}
+
 }  // namespace canopy::daemon

@@ -15,12 +15,15 @@ constexpr std::uint32_t kCorrelate = 1;
 constexpr std::uint32_t kScan = 2;
 constexpr std::uint32_t kShifts = 3;
 constexpr std::uint32_t kCapabilities = 4;
+constexpr std::uint32_t kScanShifts = 5;
 constexpr std::size_t kMaxReplicas = 256;
 constexpr std::size_t kMaxPrompts = 8192;
+// Of shifts, so that the answer fits a datagram, and of replicas, so that it comes in time.
+constexpr std::size_t kMaxScanned = 16;
 constexpr std::int64_t kPatienceNs = 200 * kNsPerMs;
 constexpr int kMaxCallsServed = 16;
 
-// A call is this and its replicas. An answer is the same again, and then the grids, or one lag profile, or
+// A call is this and its replicas. An answer is the same again, and then the grids, or lag profiles, or
 // the capabilities, or all the prompts and then each fill as a real part.
 struct Header {
   std::uint32_t kind = 0;
@@ -67,7 +70,7 @@ struct Datagram {
 bool is_sound(const hal::Replica& replica, std::uint32_t kind, const hal::Capabilities& capabilities) {
   if (!hal::is_well_formed(replica) || !capabilities.systems.contains(replica.system)) return false;
   const gnss::Signal& signal = gnss::signal_of(replica.system);
-  return kind != (signal.has_pilot() ? kScan : kShifts) && replica.first_sample >= 0 &&
+  return (kind == kCorrelate || signal.has_pilot() == (kind != kScan)) && replica.first_sample >= 0 &&
          replica.first_sample < std::int64_t{1} << 54 && replica.code_phase_chips >= 0 &&
          replica.code_phase_chips <= signal.tiered_period_ms() * gnss::kChipsPerMs;
 }
@@ -115,6 +118,11 @@ void CorrelatorServer::serve(hal::Correlator& correlator) {
                std::max<std::size_t>(replicas.size(), 1) * call.header.shifts <= kMaxPrompts) {
       const auto answer = prompts_and_fills(correlator, replicas, static_cast<int>(call.header.shifts));
       call.send(socket_, std::as_bytes(std::span(answer)));
+    } else if (call.header.kind == kScanShifts &&
+               std::max<std::size_t>(replicas.size(), call.header.shifts) <= kMaxScanned) {
+      std::vector<hal::LagProfile> sums(call.header.shifts);
+      correlator.scan_shifts(replicas, sums);
+      call.send(socket_, std::as_bytes(std::span(sums)));
     } else if (call.header.kind == kCapabilities) {
       call.send(socket_, std::as_bytes(std::span(&capabilities, 1)));
     }
@@ -168,6 +176,23 @@ void RemoteCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProf
     const std::size_t count = std::min(kMaxReplicas, replicas.size() - at);
     if (!call(kScan, replicas.subspan(at, count), std::as_writable_bytes(std::span(part)))) return;
     for (std::size_t lag = 0; lag < sum.size(); ++lag) sum[lag] += part[lag];
+  }
+}
+
+void RemoteCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
+  for (std::size_t first = 0; first < sums.size(); first += kMaxScanned) {
+    std::vector<hal::LagProfile> parts(std::min(kMaxScanned, sums.size() - first));
+    for (std::size_t at = 0; at < pilots.size(); at += kMaxScanned) {
+      std::vector<hal::Replica> some;
+      for (const hal::Replica& pilot : pilots.subspan(at, std::min(kMaxScanned, pilots.size() - at))) {
+        some.push_back(hal::shifted(pilot, static_cast<int>(first)));
+      }
+      if (!call(kScanShifts, some, std::as_writable_bytes(std::span(parts)), static_cast<int>(parts.size())))
+        return;
+      for (std::size_t k = 0; k < parts.size(); ++k) {
+        std::ranges::transform(sums[first + k], parts[k], sums[first + k].begin(), std::plus());
+      }
+    }
   }
 }
 

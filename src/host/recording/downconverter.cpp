@@ -12,19 +12,6 @@ constexpr std::size_t kRun = 512;
 // The gain drops at once, against pulses, and rises by this much power a frame, so a gap's edge stays quiet.
 constexpr float kRelease = 0.9F;
 
-// Four values at a time: I, Q, I, Q or four real ones. The mean is taken about the first sample, which makes
-// it exact for values that are all alike, so that a dead front end comes out as zeros.
-std::complex<float> mean_of(std::span<const float> values, bool complex) {
-  if (values.size() < 4) return {};
-  const Eigen::Array4f first(values[0], values[complex ? 1 : 0], values[0], values[complex ? 1 : 0]);
-  const std::size_t quads = values.size() / 4;
-  Eigen::Array4f sum = Eigen::Array4f::Zero();
-  for (std::size_t k = 0; k < quads; ++k) sum += Eigen::Array4f::Map(&values[4 * k]) - first;
-  const Eigen::Array4f mean = first + sum / static_cast<float>(quads);
-  const std::complex<float> pair((mean[0] + mean[2]) / 2, (mean[1] + mean[3]) / 2);
-  return complex ? pair : (pair.real() + pair.imag()) / 2;
-}
-
 }  // namespace
 
 Downconverter::Downconverter(const Format& format, hal::Band band, double lead_samples)
@@ -58,26 +45,15 @@ void Downconverter::push(std::span<const float> values) {
   const std::size_t count = format_.type.complex ? values.size() / 2 : values.size();
   in_.resize(in_.size() + count);
   const std::span<Complex> samples = std::span(in_).last(count);
-  const Complex mean = mean_of(values, format_.type.complex);
-  auto* out = reinterpret_cast<float*>(samples.data());
-  if (format_.type.complex) {
-    const float sense = format_.invert_q ? -1 : 1;
-    for (std::size_t n = 0; n < count; ++n) {
-      out[2 * n] = values[2 * n] - mean.real();
-      out[2 * n + 1] = sense * (values[2 * n + 1] - mean.imag());
-    }
-  } else {
-    for (std::size_t n = 0; n < count; ++n) out[2 * n] = values[n] - mean.real();
-  }
+  const float q_sense = format_.invert_q ? -1 : 1;
+  dsp::centre(values, format_.type.complex ? q_sense : 0, samples.data());
   if (cycles_per_sample_ != 0) mix(samples);
 }
 
 void Downconverter::mix(std::span<Complex> samples) {
   while (!samples.empty()) {
     const std::size_t count = std::min(samples.size(), kRun);
-    const Complex start(dsp::phasor(cycles_));
-    for (std::size_t n = 0; n < count; ++n)
-      samples[n] = dsp::product(samples[n], dsp::product(start, turns_[n]));
+    dsp::mix(samples.first(count), Complex(dsp::phasor(cycles_)), turns_.data());
     cycles_ = std::remainder(cycles_ + static_cast<double>(count) * cycles_per_sample_, 1.0);
     samples = samples.subspan(count);
   }

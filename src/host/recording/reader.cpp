@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "dsp/kernels/rate_kernels.h"
 #include "os/descriptor.h"
 #include "recording/diagnosis.h"
 
@@ -75,8 +76,7 @@ void Reader::skip_to(std::int64_t frame) {
 void Reader::check_format() {
   const SampleType& type = description_.format.type;
   const bool are_numbers =
-      type.coding != SampleType::Coding::kFloat ||
-      std::ranges::all_of(values_, [](float value) { return std::abs(value) < kLargestValue; });
+      type.coding != SampleType::Coding::kFloat || dsp::all_smaller(values_, kLargestValue);
   if (are_numbers && format_checked_) return;
   const ByteView bytes = without_padding(bytes_);
   format_checked_ = bytes.size() >= kLeastDiagnosedBytes;

@@ -32,7 +32,7 @@ void Folder::tune(const hal::Replica& replica) {
 
 void Folder::see_frames(std::int64_t first, std::int64_t end) {
   const auto seen_end = [&] { return first_seen_ + std::ssize(seen_); };
-  if (first < first_seen_ || first > seen_end() || end - first_seen_ > kMostSeen) {
+  if (first < first_seen_ || first > seen_end() || end - first_seen_ > hal::kViewedFrames) {
     seen_.clear();
     first_seen_ = first;
   }

@@ -29,9 +29,6 @@ class Folder {
  private:
   static constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
 
-  // A call's blocks seldom span more frames, and any source holds as many.
-  static constexpr int kMostSeen = 120;
-
   struct Tuned {
     Carrier carrier;
     std::optional<double> hz;

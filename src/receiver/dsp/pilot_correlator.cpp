@@ -3,6 +3,7 @@
 #include "dsp/chip_filter.h"
 #include "dsp/kernels/float_kernels.h"
 #include "dsp/normalise.h"
+#include "dsp/pilot_scan.h"
 #include "dsp/tap_interpolator.h"
 
 namespace canopy::dsp {
@@ -212,6 +213,10 @@ void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int
     const float scale = block.frames > 0 ? std::sqrt(fill / block.noise) : 0;
     for (Complex& prompt : own) prompt *= scale;
   });
+}
+
+void PilotCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
+  for (const hal::Replica& pilot : pilots) scan_pilot(source_, band_, code_of(pilot.id()), pilot, sums);
 }
 
 }  // namespace canopy::dsp

@@ -19,6 +19,7 @@ class PilotCorrelator {
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids);
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills);
+  void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums);
 
  private:
   struct Block;

@@ -37,6 +37,12 @@ struct SampleCorrelator::Stages {
     }
   }
 
+  void validate_pilots(std::span<const hal::Replica> pilots_only) const {
+    validate(pilots_only);
+    if (!std::ranges::all_of(pilots_only, has_pilot))
+      throw std::invalid_argument("only a pilot can be shifted");
+  }
+
   hal::Capabilities capabilities;
   std::unique_ptr<Resampler> resampler;
   JammerFilter clean;
@@ -69,16 +75,21 @@ void SampleCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, in
   if (shifts < 0 || prompts.size() < pilots.size() * shifts || fills.size() < pilots.size()) {
     throw std::invalid_argument("there are more replicas and shifts than prompts");
   }
-  stages_->validate(pilots);
-  if (!std::ranges::all_of(pilots, has_pilot)) throw std::invalid_argument("only a pilot can be shifted");
+  stages_->validate_pilots(pilots);
   stages_->pilots.correlate_shifts(pilots, shifts, prompts, fills);
 }
 
 void SampleCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
   stages_->validate(replicas);
-  if (std::ranges::any_of(replicas, has_pilot)) throw std::invalid_argument("a pilot cannot be scanned");
+  if (std::ranges::any_of(replicas, has_pilot))
+    throw std::invalid_argument("a pilot is scanned with scan_shifts");
   stages_->gps.forget_frames();
   for (const hal::Replica& replica : replicas) stages_->gps.scan(replica, sum);
+}
+
+void SampleCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
+  stages_->validate_pilots(pilots);
+  stages_->pilots.scan_shifts(pilots, sums);
 }
 
 }  // namespace canopy::dsp

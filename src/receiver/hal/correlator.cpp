@@ -4,6 +4,13 @@
 
 namespace canopy::hal {
 
+Replica shifted(Replica replica, int ms) {
+  const double period_chips = gnss::signal_of(replica.system).tiered_period_ms() * gnss::kChipsPerMs;
+  replica.code_phase_chips =
+      std::fmod(replica.code_phase_chips + static_cast<double>(ms) * gnss::kChipsPerMs, period_chips);
+  return replica;
+}
+
 bool is_well_formed(const Replica& replica) {
   return gnss::index_of(replica.system) < gnss::kSystems.size() && replica.prn >= 1 &&
          replica.prn <= gnss::signal_of(replica.system).max_prn && std::isfinite(replica.code_phase_chips) &&
@@ -13,16 +20,11 @@ bool is_well_formed(const Replica& replica) {
 void Correlator::correlate_shifts(std::span<const Replica> pilots, int shifts,
                                   std::span<std::complex<float>> prompts, std::span<float> fills) {
   const float quarter_scale = 1 / std::sqrt(static_cast<float>(kQuarters));
-  std::vector<Replica> shifted(shifts);
+  std::vector<Replica> replicas(shifts);
   std::vector<BlockGrid> grids(shifts);
   for (std::size_t r = 0; r < pilots.size(); ++r) {
-    const double period_chips = gnss::signal_of(pilots[r].system).tiered_period_ms() * gnss::kChipsPerMs;
-    for (int k = 0; k < shifts; ++k) {
-      shifted[k] = pilots[r];
-      shifted[k].code_phase_chips =
-          std::fmod(pilots[r].code_phase_chips + k * gnss::kChipsPerMs, period_chips);
-    }
-    correlate(shifted, grids);
+    for (int k = 0; k < shifts; ++k) replicas[k] = shifted(pilots[r], k);
+    correlate(replicas, grids);
     for (int k = 0; k < shifts; ++k) {
       std::complex<float>& prompt = prompts[r * shifts + k] = 0;
       fills[r] = 0;

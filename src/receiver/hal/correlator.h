@@ -47,6 +47,9 @@ struct Replica {
   gnss::SatelliteId id() const { return {system, prn}; }
 };
 
+// With its code advanced by whole milliseconds, which are not negative.
+Replica shifted(Replica replica, int ms);
+
 // Whether it names a satellite, and its numbers are finite and its Doppler inside the band.
 bool is_well_formed(const Replica& replica);
 
@@ -102,6 +105,12 @@ class Correlator {
   // For each GPS replica, adds the power of the whole block's coherent correlation at every lag to `sum`.
   // Power is in units of a full block's mean noise power, and the noise's mean is taken out.
   virtual void scan(std::span<const Replica> replicas, LagProfile& sum) = 0;
+
+  // The same for pilots, in sums[k] with the code advanced by k milliseconds more. Each lag has the mean
+  // power of two quarter chips, so a peak shows at 0.35 to 0.7 of its power, or more in the narrow band,
+  // wherever it lies, and side peaks show too. The default adds nothing, and such a device needs GPS to
+  // start.
+  virtual void scan_shifts(std::span<const Replica> /*pilots*/, std::span<LagProfile> /*sums*/) {}
 };
 
 }  // namespace canopy::hal

@@ -14,6 +14,9 @@ struct Sample {
 // The RMS of each of I and Q that gain control aims at.
 inline constexpr double kSampleRms = 16;
 
+// A source that makes its frames on demand need keep only this many.
+inline constexpr int kViewedFrames = 128;
+
 // Samples come in frames of one local millisecond: frame m starts at m ms on the device's oscillator.
 class SampleSource {
  public:
@@ -22,7 +25,7 @@ class SampleSource {
   // Frames before this one have been delivered or lost.
   virtual std::int64_t end_frame() = 0;
   // Empty if the frame was dropped or is no longer held. At least the last 400 are held. The view lasts until
-  // the next call of end_frame().
+  // the next call of end_frame(), or until a frame kViewedFrames or more from it is asked for.
   virtual std::span<const Sample> frame(std::int64_t index) = 0;
 };
 

@@ -21,7 +21,7 @@ class SampledSignal final : public Signal, private hal::SampleSource {
  public:
   SampledSignal(const world::World& world, DeviceId id)
       : generator_(world, id),
-        ring_(kHeldFrames * generator_.samples_per_frame()),
+        ring_(hal::kViewedFrames * generator_.samples_per_frame()),
         correlator_(*this, world.codes()) {}
   void set_now(LocalNs now) override { end_frame_ = std::max(end_frame_, now / kNsPerMs); }
   hal::Correlator& correlator() override { return correlator_; }
@@ -37,16 +37,16 @@ class SampledSignal final : public Signal, private hal::SampleSource {
 
   std::span<const hal::Sample> frame(std::int64_t index) override {
     if (index < 0 || index >= end_frame_ || index < end_frame_ - kHeldFrames) return {};
-    Slot& slot = slots_[index % kHeldFrames];
+    Slot& slot = slots_[index % hal::kViewedFrames];
     const auto samples =
-        std::span(ring_).subspan(index % kHeldFrames * samples_per_frame(), samples_per_frame());
+        std::span(ring_).subspan(index % hal::kViewedFrames * samples_per_frame(), samples_per_frame());
     if (slot.frame != index) slot = {index, generator_.fill(index, samples)};
     return slot.delivered ? samples : std::span<hal::Sample>();
   }
 
   generator::IqGenerator generator_;
   std::int64_t end_frame_ = 0;
-  std::array<Slot, kHeldFrames> slots_{};
+  std::array<Slot, hal::kViewedFrames> slots_{};
   std::vector<hal::Sample> ring_;
   dsp::SampleCorrelator correlator_;
 };

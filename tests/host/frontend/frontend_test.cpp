@@ -206,6 +206,7 @@ TEST_F(FrontEnd, ReadingsComeOnceAndNotBeforeTheirTime) {
 TEST_F(FrontEnd, RestartGetsTheLatestStateAndNoOldReadings) {
   gnss::NavigationData navigation;
   navigation.ephemerides.emplace_back().prn = 4;
+  navigation.next_leap = gnss::GpsTime{77, 0};
   feeder_.set_navigation(navigation);
   hal::Assistance assistance;
   assistance.link_kbit_s = 300;
@@ -219,6 +220,7 @@ TEST_F(FrontEnd, RestartGetsTheLatestStateAndNoOldReadings) {
   const hal::Readings readings = receiver.poll();
   ASSERT_TRUE(readings.navigation && readings.assistance && readings.neighbours);
   EXPECT_EQ(readings.navigation->ephemerides.at(0).prn, 4);
+  EXPECT_EQ(readings.navigation->next_leap, (gnss::GpsTime{77, 0}));
   EXPECT_EQ(readings.assistance->link_kbit_s, 300);
   EXPECT_THAT(*readings.neighbours, ElementsAre(9, 3));
   EXPECT_THAT(readings.motion, IsEmpty());

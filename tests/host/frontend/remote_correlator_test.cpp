@@ -12,7 +12,21 @@ namespace {
 
 // Its answers name the replicas that they are for.
 struct Echo final : hal::Correlator {
+  hal::Capabilities capabilities() const override { return {gnss::SystemSet::all(), hal::Band::kWide}; }
   std::int64_t end_sample() override { return 0; }
+  void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
+                        std::span<std::complex<float>> prompts, std::span<float> fills) override {
+    for (std::size_t r = 0; r < pilots.size(); ++r) {
+      fills[r] = static_cast<float>(pilots[r].first_sample);
+      for (int k = 0; k < shifts; ++k) prompts[r * shifts + k] = {fills[r], static_cast<float>(k)};
+    }
+  }
+  void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) override {
+    for (const hal::Replica& pilot : pilots) {
+      for (std::size_t k = 0; k < sums.size(); ++k)
+        sums[k][5] += static_cast<float>(pilot.code_phase_chips / gnss::kChipsPerMs + k);
+    }
+  }
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override {
     for (std::size_t k = 0; k < replicas.size(); ++k)
       grids[k].fill.fill(static_cast<float>(replicas[k].first_sample));
@@ -59,6 +73,26 @@ TEST_F(Remote, CarriesMoreReplicasThanFitInOneCall) {
   sum[5] = 1;
   remote_->scan(replicas(0, 600), sum);
   EXPECT_EQ(sum[5], 601);
+}
+
+TEST_F(Remote, CarriesCapabilitiesAndThePilotsCalls) {
+  constexpr int kPilots = 40;
+  constexpr int kShifts = 500;
+  const std::jthread server = serve();
+  EXPECT_EQ(remote_->capabilities().systems, gnss::SystemSet::all());
+  EXPECT_EQ(remote_->capabilities().band, hal::Band::kWide);
+  std::vector<hal::Replica> pilots = replicas(0, kPilots);
+  for (hal::Replica& pilot : pilots) pilot.system = gnss::System::kBeidou;
+  std::vector<std::complex<float>> prompts(kPilots * kShifts);
+  std::vector<float> fills(kPilots);
+  remote_->correlate_shifts(pilots, kShifts, prompts, fills);
+  for (int r = 0; r < kPilots; ++r) {
+    EXPECT_EQ(fills[r], r);
+    EXPECT_EQ(prompts[r * kShifts + 499], std::complex<float>(r, 499));
+  }
+  std::vector<hal::LagProfile> sums(50);
+  remote_->scan_shifts(pilots, sums);
+  for (std::size_t k = 0; k < sums.size(); ++k) EXPECT_EQ(sums[k][5], kPilots * k);
 }
 
 TEST_F(Remote, UnansweredCallIsLostSignalAndItsLateAnswerIsNotUsed) {

@@ -207,6 +207,32 @@ TEST(Pilot, ShiftsMatchWholeCorrelationsAndFindTheTime) {
   EXPECT_EQ(best, kLateMs);
 }
 
+TEST(Pilot, AScanFindsAnyCodePhaseWithNoNullAndNoBias) {
+  constexpr int kShifts = 12;
+  constexpr int kLateMs = 9;
+  for (const auto& [truth, frame_size] : {std::pair(kBeidou, kWide), {kGalileo, kNarrow}}) {
+    Wave wave = noise(22 * frame_size, 10);
+    add_pilot(wave, truth, 43, frame_size);
+    Recording recording(wave, frame_size);
+    recording.lost = {9};
+    dsp::SampleCorrelator correlator(recording, random_book());
+    correlator.end_sample();
+    for (const double lags : {0.0, 700.2, 700.5, 700.8, 701.3, 2047.0}) {
+      hal::Replica early = from_sample(truth, kNarrow + 300);
+      early.code_phase_chips -= kLateMs * gnss::kChipsPerMs + lags * hal::kLagChips;
+      Eigen::ArrayXf all = Eigen::ArrayXf::Zero(kShifts * kNarrow);
+      std::vector<hal::LagProfile> sums(kShifts);
+      correlator.scan_shifts({&early, 1}, sums);
+      for (int k = 0; k < kShifts; ++k) std::ranges::copy(sums[k], &all[k * kNarrow]);
+      int best = 0;
+      // 43 dB-Hz for 19 ms of 20.
+      EXPECT_NEAR(all.maxCoeff(&best) / 360, 0.65, 0.33) << lags;
+      EXPECT_NEAR(best, kLateMs * kNarrow + lags, 1) << frame_size;
+      EXPECT_NEAR(all.head(kNarrow).mean(), 0, 0.07);
+    }
+  }
+}
+
 TEST(Pilot, BlocksInOneCallMayComeInAnyOrder) {
   Recording recording(noise(90 * kWide, 8), kWide);
   dsp::SampleCorrelator correlator(recording, random_book());

@@ -5,15 +5,11 @@
 
 namespace canopy::dsp {
 
-// Frame m covers the same millisecond as the source's, with no delay. Its view lasts until a frame kFrames
-// from it is asked for.
+// Frame m covers the same millisecond as the source's, with no delay. An old frame is filtered again.
 class Decimator final : public hal::SampleSource {
  public:
-  // More than a device works on in one step. An older frame is filtered again.
-  static constexpr int kFrames = 128;
-
   // The source's frames have kWideFrame samples.
-  explicit Decimator(hal::SampleSource& source) : source_(source), ring_(kFrames, kFrame) {}
+  explicit Decimator(hal::SampleSource& source) : source_(source), ring_(hal::kViewedFrames, kFrame) {}
 
   int samples_per_frame() const override { return kFrame; }
   std::int64_t end_frame() override { return source_.end_frame(); }

@@ -22,13 +22,12 @@ double checked_step(double input_rate_hz, hal::Band band) {
   return input_rate_hz / hal::width_hz(band);
 }
 
-// A sinc under a Kaiser window, which stops aliases by 57 dB.
+// A sinc under the exponential of a semicircle, which is nearly Kaiser's window. It stops aliases by 54 dB.
 double kernel(double crossings) {
   if (std::abs(crossings) >= kZeroCrossings) return 0;
   const double angle = kPi * crossings;
-  constexpr double kBeta = 5.4;
-  const double window = std::cyl_bessel_i(0.0, kBeta * std::sqrt(1 - square(crossings / kZeroCrossings))) /
-                        std::cyl_bessel_i(0.0, kBeta);
+  constexpr double kBeta = 4.9;
+  const double window = std::exp(kBeta * (std::sqrt(1 - square(crossings / kZeroCrossings)) - 1));
   return angle == 0 ? 1 : window * std::sin(angle) / angle;
 }
 

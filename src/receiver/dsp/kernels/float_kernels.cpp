@@ -36,6 +36,15 @@ void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame&
   }
 }
 
+void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, FloatFrame& out) {
+  for (std::size_t k = 0; k < a.size(); ++k) {
+    for (int n = 0; n < kFrame; n += kLanes) {
+      const Complex term = times(load(a[k], n), load(b[k], n));
+      store(k == 0 ? term : plus(load(out, n), term), out, n);
+    }
+  }
+}
+
 void butterfly(FloatFrame& a, FloatFrame& b, float root_re, float root_im) {
   const Complex root = broadcast({root_re, root_im});
   for (int n = 0; n < kFrame; n += kLanes) {
@@ -159,6 +168,7 @@ namespace canopy::dsp {
 
 HWY_EXPORT(fill_phasors);
 HWY_EXPORT(multiply);
+HWY_EXPORT(sum_products);
 HWY_EXPORT(butterfly);
 HWY_EXPORT(add_larger_power);
 HWY_EXPORT(summarise_power);
@@ -177,6 +187,10 @@ void multiply(FloatFrame& a, const FloatFrame& b) { multiply(a.re.data(), a.im.d
 
 void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame& out) {
   HWY_DYNAMIC_DISPATCH(multiply)(re, im, b, out);
+}
+
+void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, FloatFrame& out) {
+  HWY_DYNAMIC_DISPATCH(sum_products)(a, b, out);
 }
 
 void butterfly(FloatFrame& a, FloatFrame& b, std::complex<float> root) {

@@ -27,6 +27,9 @@ void multiply(FloatFrame& a, const FloatFrame& b);
 // out[n] = (re[n] + i im[n]) * b[n].
 void multiply(const float* re, const float* im, const FloatFrame& b, FloatFrame& out);
 
+// out[n] = the sum over k of a[k][n] * b[k][n].
+void sum_products(std::span<const FloatFrame> a, std::span<const FloatFrame> b, FloatFrame& out);
+
 // (a[n], b[n]) = (a[n] + b[n], (a[n] - b[n]) * root).
 void butterfly(FloatFrame& a, FloatFrame& b, std::complex<float> root);
 

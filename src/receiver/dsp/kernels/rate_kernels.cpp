@@ -95,6 +95,74 @@ void filter(const FilterBank& bank, const float* in, double first, double step, 
   }
 }
 
+// Has `even` and `odd` in turn.
+HWY_INLINE hn::Vec<Floats> in_turn(float even, float odd) {
+  return hn::OddEven(hn::Set(Floats(), odd), hn::Set(Floats(), even));
+}
+
+void centre(std::span<const float> values, float q_sense, float* out) {
+  const Floats d;
+  const bool complex = q_sense != 0;
+  const std::size_t whole = values.size() / kFloats * kFloats;
+  const std::size_t count = complex ? values.size() / 2 * 2 : values.size();
+  if (count == 0) return;
+  const auto first = in_turn(values[0], values[complex ? 1 : 0]);
+  auto sum = hn::Zero(d);
+  for (std::size_t n = 0; n < whole; n += kFloats)
+    sum = hn::Add(sum, hn::Sub(hn::LoadU(d, &values[n]), first));
+  const auto mean_of = [&](float even, float odd) {
+    return hn::GetLane(hn::SumOfLanes(d, hn::Mul(sum, in_turn(even, odd)))) /
+           static_cast<float>(std::max<std::size_t>(whole, 1));
+  };
+  const float means[2] = {values[0] + (complex ? mean_of(2, 0) : mean_of(1, 1)),
+                          complex ? values[1] + mean_of(0, 2) : 0};
+  for (std::size_t n = 0; n < whole; n += kFloats) {
+    const auto value = hn::LoadU(d, &values[n]);
+    if (complex) {
+      hn::StoreU(hn::Mul(hn::Sub(value, in_turn(means[0], means[1])), in_turn(1, q_sense)), d, out + n);
+    } else {
+      hn::StoreInterleaved2(hn::Sub(value, hn::Set(d, means[0])), hn::Zero(d), d, out + 2 * n);
+    }
+  }
+  for (std::size_t n = whole; n < count; ++n) {
+    if (complex) {
+      out[n] = (values[n] - means[n % 2]) * (n % 2 == 0 ? 1 : q_sense);
+    } else {
+      out[2 * n] = values[n] - means[0];
+      out[2 * n + 1] = 0;
+    }
+  }
+}
+
+void mix(std::span<std::complex<float>> samples, std::complex<float> start,
+         const std::complex<float>* turns) {
+  const Floats d;
+  const auto times = [](hn::Vec<Floats> a, hn::Vec<Floats> b) {
+    return hn::MulAdd(hn::Mul(hn::Reverse2(Floats(), a), in_turn(-1, 1)), hn::DupOdd(b),
+                      hn::Mul(a, hn::DupEven(b)));
+  };
+  std::size_t n = 0;
+  for (; n + kFloats / 2 <= samples.size(); n += kFloats / 2) {
+    auto* values = reinterpret_cast<float*>(&samples[n]);
+    const auto turn =
+        times(hn::LoadU(d, reinterpret_cast<const float*>(turns + n)), in_turn(start.real(), start.imag()));
+    hn::StoreU(times(hn::LoadU(d, values), turn), d, values);
+  }
+  for (; n < samples.size(); ++n) samples[n] *= start * turns[n];
+}
+
+bool all_smaller(std::span<const float> values, float limit) {
+  const Floats d;
+  std::size_t n = 0;
+  for (; n + kFloats <= values.size(); n += kFloats) {
+    if (!hn::AllTrue(d, hn::Lt(hn::Abs(hn::LoadU(d, &values[n])), hn::Set(d, limit)))) return false;
+  }
+  for (; n < values.size(); ++n) {
+    if (!(std::abs(values[n]) < limit)) return false;
+  }
+  return true;
+}
+
 // Both parts times 256, which leaves room for a fraction.
 HWY_INLINE void load_parts(BytePairs pairs, std::size_t at, hn::Vec<Shorts>& i, hn::Vec<Shorts>& q) {
   const int flip = pairs.is_unsigned ? -128 : 0;
@@ -150,6 +218,9 @@ HWY_AFTER_NAMESPACE();
 namespace canopy::dsp {
 
 HWY_EXPORT(filter);
+HWY_EXPORT(centre);
+HWY_EXPORT(mix);
+HWY_EXPORT(all_smaller);
 HWY_EXPORT(add_moments);
 HWY_EXPORT(rescale);
 
@@ -158,6 +229,19 @@ void filter(const FilterBank& bank, const std::complex<float>* in, double first,
   HWY_DYNAMIC_DISPATCH(filter)
   (bank, reinterpret_cast<const float*>(in), first, step, reinterpret_cast<float*>(out.data()),
    static_cast<int>(out.size()));
+}
+
+void centre(std::span<const float> values, float q_sense, std::complex<float>* out) {
+  HWY_DYNAMIC_DISPATCH(centre)(values, q_sense, reinterpret_cast<float*>(out));
+}
+
+void mix(std::span<std::complex<float>> samples, std::complex<float> start,
+         const std::complex<float>* turns) {
+  HWY_DYNAMIC_DISPATCH(mix)(samples, start, turns);
+}
+
+bool all_smaller(std::span<const float> values, float limit) {
+  return HWY_DYNAMIC_DISPATCH(all_smaller)(values, limit);
 }
 
 Moments moments_of(BytePairs pairs) {

@@ -24,6 +24,17 @@ struct FilterBank {
 void filter(const FilterBank& bank, const std::complex<float>* in, double first, double step,
             std::span<std::complex<float>> out);
 
+// Turns a front end's values into complex ones without their mean. With `q_sense` 1 or -1 they are I and Q in
+// turn, and with 0 they are real. The mean is exact for values that are all alike, so a dead front end gives
+// zeros.
+void centre(std::span<const float> values, float q_sense, std::complex<float>* out);
+
+// samples[n] *= start * turns[n].
+void mix(std::span<std::complex<float>> samples, std::complex<float> start, const std::complex<float>* turns);
+
+// False for not-a-number too.
+bool all_smaller(std::span<const float> values, float limit);
+
 // Pairs of bytes, I and then Q. They have a multiple of kChunk samples, and at most kWideFrame.
 struct BytePairs {
   std::span<const std::uint8_t> bytes;

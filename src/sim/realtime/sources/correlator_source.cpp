@@ -30,6 +30,9 @@ struct Caller final : hal::Correlator {
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override {
     at_present().scan(replicas, sum);
   }
+  void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) override {
+    at_present().scan_shifts(pilots, sums);
+  }
   hal::Correlator& at_present() {
     drawn.set_now(rig->truth.oscillator().local_ns(clock.now_s() + kClockSlackS));
     return drawn;
