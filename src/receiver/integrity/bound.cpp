@@ -47,8 +47,10 @@ Bound bound(const Evidence& evidence) {
   const OwnDoubt& doubt = evidence.doubt;
 
   const Separation by_peers =
-      doubt.is_open ? bound_pool(evidence, all, {evidence.wrong_peers, true, doubt.spare_witnesses})
-                    : Separation{none};
+      doubt.is_open
+          ? bound_pool(evidence, all,
+                       {std::max(evidence.wrong_peers, doubt.wrong_peers), true, doubt.spare_witnesses})
+          : Separation{none};
 
   // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
   const bool is_implied =

@@ -15,6 +15,8 @@ constexpr double kReckoningShare = 0.5;
 constexpr double kTrackGain = 0.3;
 // Comparisons with peers average their noise, but not the pull of the wrong ones.
 constexpr double kMostComparisons = 30;
+// Two windows that show the signal were free of a ride for this much of the time between their middles.
+constexpr double kSteadyS = 0.5;
 // Doppler shows a vehicle from this speed on.
 constexpr double kRidingMS = 3;
 
@@ -30,7 +32,12 @@ double noise_m(const Place& a, const Place& b) { return kStepShare * std::max(a.
 
 }  // namespace
 
-void OwnSignal::advance(double elapsed_s, const Vec2& travel_m) {
+void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses) {
+  most_wrong_peers_ = std::max(most_wrong_peers_, witnesses.wrong_peers);
+  // Those who bore the signal out may all be among the wrong ones of a larger crowd.
+  if (comparisons_.weight == 0 ||
+      witnesses.wrong_peers > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
+    comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers};
   unseen_s_ += elapsed_s;
   for (std::optional<Place>* place : {&track_, &anchor_}) {
     if (!*place) continue;
@@ -52,14 +59,15 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     return;
   }
   track_ = own;
-  comparisons_ = {};
-  const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * unseen_s;
+  comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers};
+  const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * (unseen_s - kSteadyS);
   const bool vehicle_seen = std::max(own.speed_m_s, track.speed_m_s) > kRidingMS;
   if (anchor_) {
     const double off_m = way_m(*anchor_, own).norm();
     if (off_m <= noise_m(*anchor_, own) && off_m < way_m(*anchor_, track).norm() / 2) anchor_.reset();
   } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
     anchor_ = track;
+    is_unexplained_ = !vehicle_could && !vehicle_seen;
   }
 }
 
@@ -78,16 +86,27 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
   comparisons_.gap_m += (gap_m - comparisons_.gap_m) * weight / comparisons_.weight;
   if (gap_m.norm() > noise_m(by_peers, *own)) {
+    is_unexplained_ = is_unexplained_ && anchor_;
     anchor_ = by_peers;
-  } else if (anchor_ &&
-             (way_m(*anchor_, by_peers).norm() > by_peers.level_m || by_peers.level_m < own->level_m)) {
-    // The peers can tell the two places apart, and side with the signal.
+  } else if (anchor_ && (way_m(*anchor_, by_peers).norm() > by_peers.level_m ||
+                         (by_peers.level_m < track_->level_m &&
+                          way_m(*anchor_, *track_).norm() < noise_m(*anchor_, *track_)))) {
+    // The peers side with the signal, and can tell the two places apart unless those are as one.
     anchor_.reset();
   }
 }
 
 OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
-  if (anchor_ && track_) return {true, true, kUnbounded, way_m(*anchor_, *track_).norm(), anchor_->level_m};
+  if (anchor_ && track_) {
+    // After a jump that only a repeater can make, a pocket of peers who agree may be under it too.
+    return {true,
+            true,
+            kUnbounded,
+            way_m(*anchor_, *track_).norm(),
+            anchor_->level_m,
+            kUnbounded,
+            is_unexplained_ ? most_wrong_peers_ : 0};
+  }
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;

@@ -26,12 +26,13 @@ struct OwnDoubt {
   double offset_level_m = kUnbounded;
   // How far off it can be by the distances to witnesses, which need no clock and no direction.
   double ranged_m = kUnbounded;
+  std::size_t wrong_peers = 0;  // beside it, if that is more than the census says
 };
 
 class OwnSignal {
  public:
   // Starts an epoch, `elapsed_s` after the last, with what the device has sensed of its way since.
-  void advance(double elapsed_s, const Vec2& travel_m);
+  void advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses);
   // By the own grid alone.
   void observe(const Place& own, const Witnesses& witnesses);
   // By peers, whichever of them are wrong. `own` is what was observed in this epoch.
@@ -43,12 +44,15 @@ class OwnSignal {
   // The mean gap between the own signal and the peers' since its last jump.
   struct Comparisons {
     Vec2 gap_m = Vec2::Zero();
-    double weight = 0;  // the sum of the inverse squared levels
+    double weight = 0;            // the sum of the inverse squared levels
+    std::size_t wrong_peers = 0;  // that they allowed for
   };
 
   std::optional<Place> track_;   // of the own signal
   std::optional<Place> anchor_;  // the true place, if the signal has left it
-  double unseen_s_ = 0;          // since anything placed the signal
+  bool is_unexplained_ = false;  // by any vehicle
+  std::size_t most_wrong_peers_ = 0;
+  double unseen_s_ = 0;  // since anything placed the signal
   Comparisons comparisons_;
 };
 

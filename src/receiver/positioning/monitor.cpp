@@ -64,7 +64,7 @@ void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const 
     census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz);
   }
   witnesses_ = census_.count(link.kbit_s, link.list_is_late);
-  own_signal_.advance(static_cast<double>(std::max<Epoch>(epoch - epoch_, 1)), velocity_m_s);
+  own_signal_.advance(static_cast<double>(std::max<Epoch>(epoch - epoch_, 1)), velocity_m_s, witnesses_);
   epoch_ = epoch;
   own_.reset();
   own_unseen_s_ = 1;

@@ -41,9 +41,9 @@ void visit_record(Archive& archive, Record& record) {
   }
   integrity::OwnDoubt& doubt = setting.doubt;
   fields(setting.wrong_peers, doubt.is_open, doubt.spare_witnesses, doubt.offset_m, doubt.offset_level_m,
-         doubt.ranged_m, doubt.is_displaced, setting.own_place_m, setting.own_level_m, setting.usual_power,
-         setting.own_unseen_s, setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2,
-         setting.own_earlier.freedom, setting.most_confidence);
+         doubt.ranged_m, doubt.wrong_peers, doubt.is_displaced, setting.own_place_m, setting.own_level_m,
+         setting.usual_power, setting.own_unseen_s, setting.earlier.chi2, setting.earlier.freedom,
+         setting.own_earlier.chi2, setting.own_earlier.freedom, setting.most_confidence);
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)
     fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);
