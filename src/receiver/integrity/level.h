@@ -55,4 +55,9 @@ inline double major_variance(const Mat2& m2) {
   return m2.trace() / 2 + std::sqrt(square((m2(0, 0) - m2(1, 1)) / 2) + square(m2(0, 1)));
 }
 
+// What an allowance amounts to by itself.
+inline double horizontal_level_m(const Allowance& allowance) {
+  return allowance.plane_m + std::sqrt(-2 * std::log(kLastingRisk) * major_variance(allowance.plane_m2));
+}
+
 }  // namespace canopy::integrity

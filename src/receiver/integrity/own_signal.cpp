@@ -13,7 +13,7 @@ constexpr double kStepShare = 0.5;
 constexpr double kReckoningShare = 0.5;
 // The track follows the signal this slowly, so that a few small steps add up to a jump.
 constexpr double kTrackGain = 0.3;
-// Comparisons with peers average their noise, but not the pull of the wrong ones.
+// The mean of comparisons with peers remembers about this many.
 constexpr double kMostComparisons = 30;
 // Two windows that show the signal were free of a ride for this much of the time between their middles.
 constexpr double kSteadyS = 0.5;
@@ -29,6 +29,11 @@ Vec2 way_m(const Place& from, const Place& to) { return east_north_at(from) * (t
 void move(Place& place, const Vec2& way_m) { place.ecef += east_north_at(place).transpose() * way_m; }
 
 double noise_m(const Place& a, const Place& b) { return kStepShare * std::max(a.level_m, b.level_m); }
+
+// A vague place replaces a sharp one only if it contradicts it.
+void keep_sharper(std::optional<Place>& held, const Place& fresh) {
+  if (!held || fresh.level_m <= held->level_m || way_m(*held, fresh).norm() > fresh.level_m) held = fresh;
+}
 
 }  // namespace
 
@@ -74,20 +79,19 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
 void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) {
   if (!own) {
     // The own signal is too weak to place. A sound one is where the peers are, and a doubted one stays so.
-    std::optional<Place>& truth = anchor_ ? anchor_ : track_;
-    if (truth && truth->level_m < by_peers.level_m && way_m(*truth, by_peers).norm() < by_peers.level_m)
-      return;
-    truth = by_peers;
-    if (!anchor_) unseen_s_ = 0;
+    keep_sharper(anchor_ ? anchor_ : track_, by_peers);
+    if (!anchor_ && track_->level_m >= by_peers.level_m) unseen_s_ = 0;
     return;
   }
   const Vec2 gap_m = way_m(by_peers, *own);
   const double weight = 1 / square(by_peers.level_m);
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
   comparisons_.gap_m += (gap_m - comparisons_.gap_m) * weight / comparisons_.weight;
+  comparisons_.lasting_m =
+      std::lerp(comparisons_.lasting_m, by_peers.lasting_m, weight / comparisons_.weight);
   if (gap_m.norm() > noise_m(by_peers, *own)) {
     is_unexplained_ = is_unexplained_ && anchor_;
-    anchor_ = by_peers;
+    keep_sharper(anchor_, by_peers);
   } else if (anchor_ && (way_m(*anchor_, by_peers).norm() > by_peers.level_m ||
                          (by_peers.level_m < track_->level_m &&
                           way_m(*anchor_, *track_).norm() < noise_m(*anchor_, *track_)))) {
@@ -111,7 +115,7 @@ OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;
   return {true, false, witnesses.spare(), comparisons_.gap_m.norm(),
-          is_tested ? 1 / std::sqrt(comparisons_.weight) : kUnbounded};
+          is_tested ? std::sqrt(1 / comparisons_.weight + square(comparisons_.lasting_m)) : kUnbounded};
 }
 
 }  // namespace canopy::integrity

@@ -14,6 +14,7 @@ struct Place {
   Vec3 ecef = Vec3::Zero();
   double level_m = 0;    // horizontal
   double speed_m_s = 0;  // that its Doppler shows and no sensor does
+  double lasting_m = 0;  // the part of the level that is the same in every epoch
 };
 
 // What the hypothesis that the own signal is a repeater's amounts to in one epoch.
@@ -46,6 +47,7 @@ class OwnSignal {
     Vec2 gap_m = Vec2::Zero();
     double weight = 0;            // the sum of the inverse squared levels
     std::size_t wrong_peers = 0;  // that they allowed for
+    double lasting_m = 0;
   };
 
   std::optional<Place> track_;   // of the own signal

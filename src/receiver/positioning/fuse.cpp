@@ -167,7 +167,8 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   fusion.supported = bound.is_supported;
   fusion.is_disputed = verdict.is_disputed;
   if (bound.by_peers_level_m < kWidestBoundM)
-    fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0};
+    fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0,
+                                integrity::horizontal_level_m(setting.geometry.allowance)};
   if (sum.solution.used.size() < kLeastSatellites ||
       !(verdict.fix.bound_h_m <= kWidestBoundM && verdict.fix.bound_v_m < integrity::kUnbounded)) {
     fusion.reason =
