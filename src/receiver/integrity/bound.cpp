@@ -10,11 +10,21 @@ Question question_for(const Source& source, const Evidence& evidence) {
 }
 
 // By the pool, whichever of the suspects are wrong. `all` is with none wrong.
-Separation bound_pool(const Evidence& evidence, const Levels& all, const Suspects& suspects) {
-  if (!evidence.pool || !all.is_bounded() || (suspects.peers == 0 && !suspects.self)) return {all};
-  Separation separation = separate_peers(evidence.pool->ranges, evidence.influence, suspects,
-                                         question_for(*evidence.pool, evidence));
-  separation.levels.cover(all);
+Separation bound_pool(const Evidence& evidence, const Levels& all, Suspects suspects) {
+  if (!evidence.pool || !all.is_bounded()) return {all};
+  Question question = question_for(*evidence.pool, evidence);
+  Separation separation{all};
+  if (suspects.peers > 0 || suspects.self) {
+    separation = separate_peers(evidence.pool->ranges, evidence.influence, suspects, question);
+    separation.levels.cover(all);
+  }
+  if (evidence.wrong_peers.unlucky > suspects.peers && separation.levels.is_bounded()) {
+    suspects.peers = evidence.wrong_peers.unlucky;
+    question.allowance = evidence.unlucky_allowance;
+    question.beside = Threat::kUnluckySample;
+    separation.levels.cover(separate_peers(evidence.pool->ranges, evidence.influence, suspects, question)
+                                .levels.named(Threat::kUnluckySample));
+  }
   return separation;
 }
 
@@ -46,16 +56,17 @@ Bound bound(const Evidence& evidence) {
   const Levels all = evidence.pool ? bound_alone(*evidence.pool, evidence) : none;
   const OwnDoubt& doubt = evidence.doubt;
 
-  const Separation by_peers =
-      doubt.is_open
-          ? bound_pool(evidence, all,
-                       {std::max(evidence.wrong_peers, doubt.wrong_peers), true, doubt.spare_witnesses})
-          : Separation{none};
+  const Separation by_peers = doubt.is_open
+                                  ? bound_pool(evidence, all,
+                                               {std::max(evidence.wrong_peers.likely, doubt.wrong_peers),
+                                                true, doubt.spare_witnesses})
+                                  : Separation{none};
 
   // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
-  const bool is_implied =
-      by_peers.levels.is_bounded() && doubt.spare_witnesses >= static_cast<double>(evidence.wrong_peers);
-  Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {evidence.wrong_peers}).levels};
+  const bool is_implied = by_peers.levels.is_bounded() &&
+                          doubt.spare_witnesses >= static_cast<double>(evidence.wrong_peers.unlucky);
+  Bound result{is_implied ? by_peers.levels
+                          : bound_pool(evidence, all, {evidence.wrong_peers.likely}).levels};
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;

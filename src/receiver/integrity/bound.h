@@ -22,7 +22,8 @@ struct Evidence {
   std::optional<Source> own;   // the own grid alone, which needs no peer and no geometry
   std::optional<Source> pool;  // all grids
   Influence influence;         // on the pool
-  std::size_t wrong_peers = 0;
+  WrongPeers wrong_peers;
+  Allowance unlucky_allowance;  // the pool's, with as many wrong as an unlucky sample holds
   OwnDoubt doubt;
 };
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "integrity/threats.h"
-
 namespace canopy::integrity {
 namespace {
 
@@ -111,7 +109,7 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
   // A small group that hears a stranger may have met a crowd of any size.
   if (list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;
-    witnesses.wrong_peers = heard;
+    witnesses.wrong_peers = {heard, heard};
     witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   return witnesses;

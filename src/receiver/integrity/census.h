@@ -5,18 +5,19 @@
 #include <optional>
 
 #include "base/types.h"
+#include "integrity/threats.h"
 
 namespace canopy::integrity {
 
 // What the census says in one epoch. Witnesses are counted as the envelope counts them.
 struct Witnesses {
   std::size_t neighbours = 0;
-  std::size_t wrong_peers = 0;  // the most among those who are heard
-  bool is_crowd = false;        // the envelope can cover this device under a repeater
-  double known = 0;             // with signal, whether or not their grids have come
-  double withholding = 0;       // those of them whose logs fail
-  double undecided = 0;         // new neighbours, who may yet find a signal
-  double needed = 0;            // with fewer, this device's own signal is outside the envelope or sound
+  WrongPeers wrong_peers;
+  bool is_crowd = false;   // the envelope can cover this device under a repeater
+  double known = 0;        // with signal, whether or not their grids have come
+  double withholding = 0;  // those of them whose logs fail
+  double undecided = 0;    // new neighbours, who may yet find a signal
+  double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
 
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
   double spare() const { return known + undecided - needed; }

@@ -38,11 +38,11 @@ void keep_sharper(std::optional<Place>& held, const Place& fresh) {
 }  // namespace
 
 void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses) {
-  most_wrong_peers_ = std::max(most_wrong_peers_, witnesses.wrong_peers);
+  most_wrong_peers_ = std::max(most_wrong_peers_, witnesses.wrong_peers.likely);
   // Those who bore the signal out may all be among the wrong ones of a larger crowd.
   if (comparisons_.weight == 0 ||
-      witnesses.wrong_peers > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
-    comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers};
+      witnesses.wrong_peers.likely > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
+    comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   unseen_s_ += elapsed_s;
   for (std::optional<Place>* place : {&track_, &anchor_}) {
     if (!*place) continue;
@@ -64,7 +64,7 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     return;
   }
   track_ = own;
-  comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers};
+  comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * (unseen_s - kSteadyS);
   const bool vehicle_seen = std::max(own.speed_m_s, track.speed_m_s) > kRidingMS;
   if (anchor_) {
@@ -72,7 +72,8 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     if (off_m <= noise_m(*anchor_, own) && off_m < way_m(*anchor_, track).norm() / 2) anchor_.reset();
   } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
     anchor_ = track;
-    is_unexplained_ = !vehicle_could && !vehicle_seen;
+    // No real vehicle starts and stops again within moments.
+    is_unexplained_ = !vehicle_seen && (!vehicle_could || unseen_s <= kEnvelope.later_inquiry_s);
   }
 }
 

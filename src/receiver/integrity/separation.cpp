@@ -8,16 +8,17 @@
 namespace canopy::integrity {
 namespace {
 
-// Past this a level rests on peaks too weak or too few to contradict each other. Any number may then be
+// Past this a level rests on too few peaks to contradict each other. Any number of weak ones may then be
 // noise, anywhere across the image in which they were sought.
 constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this the peaks say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
-// However small the residuals, the errors are taken to be this many times their expected variance.
-constexpr double kLeastOverExpected = 1.3;
 // A region that also measures the variance is left this many times as often as one that knows it.
 constexpr double kUnknownVarianceCost = 3;
+
+// A clear peak of one device, under typical echoes, has half of this deviation.
+bool is_weak(const Range& range) { return range.own_m2.expected > square(0.06 * gnss::kChipM); }
 
 // A weighted fit that is free of some of the measurements.
 struct Subset {
@@ -128,9 +129,9 @@ class Leveller {
       : question_(question) {
     for (const Range& range : ranges) expected_share_ += range.expected_m2() / range.overbound_m2();
     expected_share_ /= static_cast<double>(ranges.size());
-    // Ranges that fit no hypothesis are worse than the envelope allows, and their misfit is then the scale.
-    least_share_ = std::max(std::min(kLeastOverExpected * expected_share_, 1.0),
-                            best.chi2 / std::max(best.freedom, 1) / 2);
+    // No venue is taken to be better than a typical one. Ranges that fit no hypothesis are worse than the
+    // envelope allows, and their misfit is then the scale.
+    least_share_ = std::max(expected_share_, best.chi2 / std::max(best.freedom, 1) / 2);
   }
 
   Quantiles quantiles(double risk, const Subset& subset) const {
@@ -220,15 +221,19 @@ Separation separate(std::span<const Range> ranges, const Question& question) {
   const std::vector<Subset> subsets = without_satellites(fit, question.wrong_satellites);
   const Subset& best = *std::ranges::min_element(subsets, {}, &Subset::chi2);
   const Leveller leveller(ranges, question, best);
-  const Quantiles quantiles = leveller.quantiles(row_of(Threat::kSatellites).risk, best);
+  const ThreatRow& beside = row_of(question.beside);
+  const Quantiles quantiles = leveller.quantiles(beside.risk / beside.prior, best);
   Levels levels;
   for (const Subset& subset : subsets) levels.cover(leveller(subset, quantiles, Threat::kSatellites));
-  levels.cover(cover_time_step(fit, best, leveller));
-  levels.cover(cover_systems(ranges, fit, question.time_limit_s, leveller));
+  // Two rare threats do not come together.
+  if (beside.prior == 1) {
+    levels.cover(cover_time_step(fit, best, leveller));
+    levels.cover(cover_systems(ranges, fit, question.time_limit_s, leveller));
+  }
   const double by_signal_m = levels.horizontal.metres - question.allowance.plane_m;
   if (by_signal_m > kMeaninglessM) {
     levels = Levels::unbounded(levels.horizontal.set_by);
-  } else if (by_signal_m > kLinearM) {
+  } else if (by_signal_m > kLinearM && std::ranges::any_of(ranges, is_weak)) {
     levels.horizontal.metres += kImageM;
     levels.vertical.metres += kImageM;
   }

@@ -19,7 +19,8 @@ struct Question {
   double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
   int wrong_satellites = 1;   // 1 or 2
   Allowance allowance;
-  Misfit earlier{};  // independent residuals from the same venue
+  Misfit earlier{};                     // independent residuals from the same venue
+  Threat beside = Threat::kSatellites;  // a threat that is taken to be present too
 };
 
 struct Separation {

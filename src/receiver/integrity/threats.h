@@ -51,6 +51,7 @@ enum class Threat : std::uint8_t {
   kPeers,
   kOwnSignal,
   kGeometry,
+  kUnluckySample,
   kSystem,
   kTimeStep,
   kTimeStepAndSatellite,
@@ -65,13 +66,13 @@ struct ThreatRow {
   double prior;
   double risk;  // on each of the two bounds
 };
-inline constexpr double kLastingRisk = 3e-8;
+inline constexpr double kLastingRisk = 2.8e-8;
 inline constexpr double kRareRisk = 4e-9;
-// That more of the peers heard are wrong than most_wrong_peers() allows for.
-inline constexpr double kSampleRisk = 8e-9;
+// That a sample holds even more wrong peers than an unlucky one.
+inline constexpr double kSampleRisk = 4e-9;
 
 // In the order of Threat. The barometer has no row, because no bound rests on it.
-inline constexpr std::array<ThreatRow, 8> kThreats = {{
+inline constexpr std::array<ThreatRow, 9> kThreats = {{
     // Reflections, side peaks, false peaks or wrong orbits, on VenueLimits::wrong_satellites.
     {"satellites", 1, kLastingRisk},
     // The worst fifth of the neighbours, beside those satellites.
@@ -80,6 +81,8 @@ inline constexpr std::array<ThreatRow, 8> kThreats = {{
     {"own_signal", 1, kLastingRisk},
     // The ranges misplace this device among its peers.
     {"geometry", 1, kLastingRisk},
+    // The link hears a sample of a crowd, and has drawn far more than a fifth of wrong peers.
+    {"unlucky_sample", 2e-5, kRareRisk},
     // Every satellite of one system is wrong. The prior is of the order that ARAIM takes for a constellation.
     {"system", 1e-5, kRareRisk},
     // The oscillator has stepped by whole milliseconds, which keeps the signal and moves every satellite.
@@ -91,11 +94,17 @@ inline constexpr std::array<ThreatRow, 8> kThreats = {{
     // hardest to see. The prior is for a device to which that happens every three hours.
     {"ride", 1e-6, kRareRisk},
 }};
-static_assert(2 * (kLastingRisk + 4 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
+static_assert(2 * (kLastingRisk + 5 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
 
 constexpr const ThreatRow& row_of(Threat threat) { return kThreats[static_cast<std::size_t>(threat)]; }
 
-// How many of `heard` peers can be wrong, if the link drew them by lot from `neighbours`.
-std::size_t most_wrong_peers(std::size_t neighbours, std::size_t heard);
+// How many of the peers that are heard can be wrong.
+struct WrongPeers {
+  std::size_t likely = 0;
+  std::size_t unlucky = 0;  // with the prior of Threat::kUnluckySample
+};
+
+// For `heard` peers that the link drew by lot from `neighbours`.
+WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t heard);
 
 }  // namespace canopy::integrity

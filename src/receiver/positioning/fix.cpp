@@ -45,12 +45,12 @@ bool is_coherent(Contributions contributions, const Joint& joint) {
   return balance > 0;
 }
 
-integrity::Source source_of(const Sum& sum, const Geometry& geometry, double ride_m,
-                            const integrity::Misfit& earlier) {
+// The geometry's, and the doubt in the Doppler velocity until the fix's instant.
+integrity::Allowance allowance_of(const Sum& sum, const Geometry& geometry) {
   integrity::Allowance allowance = geometry.allowance;
   allowance.plane_m2 += square(kMiddleToFixS) * sum.solution.velocity_m2_s2;
   allowance.plane_m += kMiddleToFixS * sum.solution.ignored_m_s;
-  return {sum.solution.ranges, allowance, ride_m, earlier};
+  return allowance;
 }
 
 double unseen_ride_s(const Sum& sum, double usual) {
@@ -70,14 +70,18 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
   evidence.wrong_peers = setting.wrong_peers;
   evidence.doubt = setting.doubt;
   const double own_ride_m = integrity::kEnvelope.ride_m_s * setting.own_unseen_s;
-  if (sums.own) evidence.own = source_of(*sums.own, setting.own_geometry, own_ride_m, setting.own_earlier);
+  if (sums.own)
+    evidence.own = {sums.own->solution.ranges, allowance_of(*sums.own, setting.own_geometry), own_ride_m,
+                    setting.own_earlier};
   if (!sums.pool) return evidence;
 
   // The own window shows any ride of this device. Failing that, the pool's power shows a ride of all, and the
   // ranges one of some.
   const double pool_ride_m = integrity::kEnvelope.ride_m_s * unseen_ride_s(*sums.pool, setting.usual_power);
   const double ride_m = std::min(own_ride_m, std::max(pool_ride_m, setting.geometry.ride_m));
-  evidence.pool = source_of(*sums.pool, setting.geometry, ride_m, setting.earlier);
+  evidence.pool = {sums.pool->solution.ranges, allowance_of(*sums.pool, setting.geometry), ride_m,
+                   setting.earlier};
+  evidence.unlucky_allowance = allowance_of(*sums.pool, setting.unlucky_geometry);
   evidence.influence = influence_on(*sums.pool, sums.dissenting);
   for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {
     for (const Contribution* grid : *grids)

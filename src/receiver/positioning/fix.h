@@ -22,10 +22,11 @@ struct Setting {
   Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
   Geometry geometry;                 // of the pool
+  Geometry unlucky_geometry;         // the same, if the peers are an unlucky sample
   Geometry own_geometry;
 
   // From the integrity monitor's memory.
-  std::size_t wrong_peers = 0;
+  integrity::WrongPeers wrong_peers;
   integrity::OwnDoubt doubt;
   Vec3 own_place_m = Vec3::Zero();  // where the own grid puts the device, even if it may not be named
   double own_level_m = integrity::kUnbounded;

@@ -49,7 +49,8 @@ bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
-Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum, Contributions dissenting) {
+Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum, Contributions dissenting,
+                     std::size_t wrong_peers) {
   // They are no part of the fix, but its bound rests on them if all who are could be wrong.
   constexpr double kDissentingShare = 1e-6;
   std::vector<relative_nav::Share> shares;
@@ -57,10 +58,10 @@ Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& su
   for (std::size_t i = 0; i < sum.grids.size(); ++i)
     shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
   for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
-  const integrity::Witnesses& witnesses = pool.monitor.witnesses();
+
   const relative_nav::GeometryError error = pool.neighbourhood.geometry_error(
-      shares, {static_cast<int>(witnesses.wrong_peers), witnesses.is_crowd, !pool.monitor.trusts_own_signal(),
-               integrity::kEnvelope.ride_m_s});
+      shares, {static_cast<int>(wrong_peers), pool.monitor.witnesses().is_crowd,
+               !pool.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s});
   const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
   const double bias_m =
       is_known ? error.ambiguity_m + polar_swing_m(pool, reference, shares) : integrity::kUnbounded;
@@ -102,7 +103,7 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
 std::vector<const Contribution*> dissenting(Contributions candidates, const Gated& gated,
                                             const Setting& setting) {
   std::vector<const Contribution*> others;
-  double margin = -static_cast<double>(setting.wrong_peers);
+  double margin = -static_cast<double>(setting.wrong_peers.unlucky);
   for (const Contribution* candidate : candidates) {
     const bool is_kept = std::ranges::find(gated.kept, candidate) != gated.kept.end();
     if (!is_kept) others.push_back(candidate);
@@ -144,7 +145,10 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   pool.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
-    setting.geometry = geometry_of(pool, reference, *sums.pool, sums.dissenting);
+    const auto [likely, unlucky] = setting.wrong_peers;
+    setting.geometry = geometry_of(pool, reference, *sums.pool, sums.dissenting, likely);
+    if (unlucky > likely)
+      setting.unlucky_geometry = geometry_of(pool, reference, *sums.pool, sums.dissenting, unlucky);
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
 

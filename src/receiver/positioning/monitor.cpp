@@ -133,7 +133,7 @@ double Monitor::ranged_m() const {
       limits_m.push_back(apart_m + distance_m + gnss::kChipM);
   }
   const std::size_t wrong =
-      std::min(witnesses_.wrong_peers, static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
+      std::min(witnesses_.wrong_peers.unlucky, static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
   return limits_m.size() > wrong ? ranked(limits_m, wrong) : integrity::kUnbounded;
 }
 
@@ -162,7 +162,7 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
   is_near_repeater_ = std::ranges::any_of(
       repeater_.under(), [&](DeviceId device) { return device == self_ || census_.is_neighbour(device); });
   is_apart_ = std::ranges::count(receivers, self_, &integrity::Receiver::device) > 0;
-  if (is_near_repeater_) witnesses_.wrong_peers = witnesses_.neighbours;
+  if (is_near_repeater_) witnesses_.wrong_peers = {witnesses_.neighbours, witnesses_.neighbours};
 }
 
 void Monitor::learn(const Findings& findings) {

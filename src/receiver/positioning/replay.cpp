@@ -35,15 +35,16 @@ void visit_record(Archive& archive, Record& record) {
   double up_m = priors.up_m.value_or(NAN);
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites);
   if (!std::isnan(up_m)) priors.up_m = up_m;
-  for (Geometry* g : {&setting.geometry, &setting.own_geometry}) {
+  for (Geometry* g : {&setting.geometry, &setting.unlucky_geometry, &setting.own_geometry}) {
     fields(g->expected_m2, g->allowance.plane_m2, g->allowance.plane_m, g->allowance.up_m2, g->allowance.up_m,
            g->ride_m);
   }
   integrity::OwnDoubt& doubt = setting.doubt;
-  fields(setting.wrong_peers, doubt.is_open, doubt.spare_witnesses, doubt.offset_m, doubt.offset_level_m,
-         doubt.ranged_m, doubt.wrong_peers, doubt.is_displaced, setting.own_place_m, setting.own_level_m,
-         setting.usual_power, setting.own_unseen_s, setting.earlier.chi2, setting.earlier.freedom,
-         setting.own_earlier.chi2, setting.own_earlier.freedom, setting.most_confidence);
+  fields(setting.wrong_peers.likely, setting.wrong_peers.unlucky, doubt.is_open, doubt.spare_witnesses,
+         doubt.offset_m, doubt.offset_level_m, doubt.ranged_m, doubt.wrong_peers, doubt.is_displaced,
+         setting.own_place_m, setting.own_level_m, setting.usual_power, setting.own_unseen_s,
+         setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
+         setting.most_confidence);
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)
     fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);
