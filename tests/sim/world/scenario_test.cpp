@@ -19,8 +19,8 @@ std::string error_of(const std::string& text) {
 
 TEST(Scenario, DefaultsAreTheDocumentedOnes) {
   const nlohmann::json expected = nlohmann::json::parse(R"({
-    "seed": 1, "systems": ["G"], "duration_s": 120, "start": "2024-03-01T08:00:00Z", "elevation_mask_deg": 7,
-    "origin": {"lat_deg": 47.60, "lon_deg": -122.34, "height_m": 20}, "sample_rate_hz": 2048000,
+    "seed": 1, "systems": ["G", "E", "C"], "duration_s": 120, "start": "2024-03-01T08:00:00Z", "elevation_mask_deg": 7,
+    "origin": {"lat_deg": 47.60, "lon_deg": -122.34, "height_m": 20}, "sample_rate_hz": 4096000,
     "link": {"kbit_s": 300, "range_m": 300, "delay_ms": [50, 300], "loss": 0.02, "duplicate": 0.005,
              "multicast": false},
     "clock": {"offset_ppm": [-2, 2], "ramp_ppb_s": [-2, 2], "carrier_offset_hz": [0, 0]},
@@ -37,7 +37,8 @@ TEST(Scenario, DefaultsAreTheDocumentedOnes) {
 
 TEST(Scenario, ShippedFilesLoadAndSurviveARoundTrip) {
   int files = 0;
-  for (const auto& entry : std::filesystem::directory_iterator(CANOPY_SOURCE_DIR "/scenarios")) {
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(CANOPY_SOURCE_DIR "/scenarios")) {
+    if (entry.is_directory()) continue;
     const Scenario scenario = load_scenario(entry.path());
     EXPECT_EQ(to_json(parse_scenario(to_toml(scenario))), to_json(scenario)) << entry.path();
     ++files;
