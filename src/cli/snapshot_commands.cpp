@@ -63,7 +63,7 @@ Json satellite_json(gnss::SatelliteId id, double code_phase_chips, double dopple
 void add_shared_options(CLI::App& command, Options& options) {
   command
       .add_option("RECORDING", options.series.path,
-                  "A SigMF, raw or SnapperGPS file, a pipe, or - for standard input")
+                  "A SigMF, WAV, raw or SnapperGPS file, a pipe, or - for standard input")
       ->required();
   command
       .add_option("--ms", options.series.ms, "Milliseconds of signal to use: more finds weaker satellites")

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "dsp/conditioning/polyphase.h"
+#include "os/descriptor.h"
 #include "os/file.h"
 #include "recording/sigmf.h"
+#include "recording/wav.h"
 
 namespace canopy::recording {
 namespace {
@@ -38,6 +42,13 @@ Description describe_raw(const fs::path& path, const FormatOptions& options) {
   }
   if (std::ranges::count(kArchives, extension_of(path)) > 0) {
     throw InputError(fmt::format("{}: an archive: unpack it, or pipe the samples in", path.string()));
+  }
+  if (extension_of(path) == ".wav" && is_file(path) && !options.header_bytes) {
+    Bytes start(kMaxWavHeaderBytes);
+    std::ifstream file(path, std::ios::binary);
+    if (!file) os::fail(path.string());
+    start.resize(file.read(reinterpret_cast<char*>(start.data()), std::ssize(start)).gcount());
+    return parse_wav(start, path);
   }
   if (options.type.empty()) {
     throw InputError(

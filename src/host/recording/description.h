@@ -56,7 +56,8 @@ using Warn = std::function<void(const std::string&)>;
 // In lower case, as some file systems and people do not keep it.
 std::string extension_of(const std::filesystem::path& path);
 
-// `path` is either file of a SigMF pair, their common stem, a raw file, a pipe, or "-". Throws InputError.
+// `path` is either file of a SigMF pair, their common stem, a WAV file, a raw file, a pipe, or "-". Throws
+// InputError.
 Description describe(const std::filesystem::path& path, const FormatOptions& options, const Warn& warn);
 
 }  // namespace canopy::recording

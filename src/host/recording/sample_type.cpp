@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <map>
 
 namespace canopy::recording {
 namespace {
@@ -93,19 +94,25 @@ std::string type_name(const SampleType& type) {
                      type.bits == 8 ? "" : order);
 }
 
-SampleType parse_sample_type(std::string_view name) {
+SampleType parse_sample_type(std::string_view typed) {
+  // As SoapySDR, UHD and NumPy name them.
+  static const std::map<std::string, std::string> aliases = {
+      {"cs8", "ci8"},   {"cs16", "ci16"}, {"sc8", "ci8"},        {"sc16", "ci16"},
+      {"fc32", "cf32"}, {"fc64", "cf64"}, {"complex64", "cf32"}, {"complex128", "cf64"}};
+  std::string name(typed);
+  for (char& letter : name) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  if (aliases.contains(name)) name = aliases.at(name);
   for (const SampleType& type : all_types()) {
     // Little-endian goes without saying, but front ends with 4 bits put the first value in the high half.
     // Some writers give single bytes an order too.
     const std::string full = type_name(type);
-    if (name == full || std::string(name) + (type.bits == 4 ? "_be" : "_le") == full || name == full + "_le")
-      return type;
+    if (name == full || name + (type.bits == 4 ? "_be" : "_le") == full || name == full + "_le") return type;
   }
   throw InputError(fmt::format(
       "\"{}\" is no sample format. Give c (IQ) or r (real), then i8, u8, i16, u16, i32, u32, f32 or f64, or "
       "for packed bits i1, u1, i2, u2, s2, i4, u4 or s4, then _le or _be: for example ci8, cu8, ci16_le or "
       "cf32_le",
-      name.substr(0, 40)));
+      typed.substr(0, 40)));
 }
 
 void decode(const SampleType& type, ByteView bytes, std::vector<float>& values) {

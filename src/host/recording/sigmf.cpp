@@ -31,7 +31,8 @@ std::uint64_t first_index(const Json& root) {
 
 // A GeoJSON point: longitude, latitude and perhaps height.
 std::optional<gnss::Geodetic> place_of(const Json& object) {
-  const std::span<const Json> point = list_at(member(object, "core:geolocation"), "coordinates");
+  std::span<const Json> point = list_at(member(object, "core:geolocation"), "coordinates");
+  if (point.size() == 3 && point[2].is_null()) point = point.first(2);
   if (point.empty()) return std::nullopt;
   if (point.size() < 2 || !std::ranges::all_of(point, &Json::is_number) ||
       std::abs(point[1].get<double>()) > 90) {

@@ -15,6 +15,8 @@ constexpr double kDopplerFloorHz2 = 3 * 3;
 // The code phase has settled once a step is smaller than this.
 constexpr double kSettledM = 1;
 constexpr int kMostClimbs = 4;
+// Choosing the best code phase, Doppler and start of a symbol lifts a weak peak by about this much.
+constexpr double kFittedPower = 3;
 // Above 44 dB-Hz a C/A code's own lines may have been cut out with the spurs, and no spur matters beside it.
 constexpr double kLinesShowHz = 25e3;
 
@@ -129,7 +131,8 @@ Measurement measure(const Snapshot& snapshot, const Channels& channels, Signal g
                                     0.05);
   result.cn0_dbhz = 10 * std::log10(result.excess / length_s);
   // The Cramer-Rao bounds, with the loss from squaring each symbol.
-  const double information = square(result.excess) / (result.excess + powers.symbols);
+  const double information =
+      square(std::max(result.excess - kFittedPower, 1.0)) / (result.excess + powers.symbols);
   result.code_m2 = 1 / (2 * snapshot.sharpness(kind.modulation) * information);
   result.doppler_hz2 =
       6 * powers.length_s / (square(2 * kPi) * powers.spread_s3 * information) + kDopplerFloorHz2;

@@ -73,6 +73,23 @@ TEST_F(Describing, SampleIndicesCountFromTheOffset) {
   EXPECT_THAT(warnings, ::testing::IsEmpty());
 }
 
+TEST_F(Describing, ReadsAWavHeader) {
+  using namespace std::string_literals;
+  // 16-bit stereo at 2.4 Msps, a chunk of odd length, and 8 bytes of samples.
+  const std::string wav =
+      "RIFF\0\0\0\0WAVEfmt \x10\0\0\0\1\0\2\0\0\x9f\x24\0\0\0\0\0\4\0\x10\0"
+      "auxi\1\0\0\0x\0data\x08\0\0\0abcdefgh"s;
+  scratch.write("a.WAV", wav);
+  const Description description = described("a.WAV");
+  EXPECT_EQ(type_name(description.format.type), "ci16_le");
+  EXPECT_EQ(description.format.rate_hz, 2.4e6);
+  EXPECT_EQ(wav.substr(description.first_byte, description.most_bytes), "abcdefgh");
+  for (std::size_t size = 0; size < description.first_byte; ++size) {
+    scratch.write("a.WAV", wav.substr(0, size));
+    EXPECT_THAT(testing::refusal([&] { described("a.WAV"); }), HasSubstr("a.WAV: "));
+  }
+}
+
 TEST_F(Describing, OptionsOverrideSigmf) {
   options.if_hz = 0;
   options.type = "cu8";

@@ -40,6 +40,7 @@ TEST(SampleType, DecodesEachCodingAndOrder) {
   EXPECT_THAT(decoded("ri2_be", {0b00'01'10'11}), ElementsAre(1, 3, -3, -1));
   EXPECT_THAT(decoded("ru2_be", {0b00'01'10'11}), ElementsAre(-3, -1, 1, 3));
   EXPECT_THAT(decoded("rs2_le", {0b00'01'10'11}), ElementsAre(-3, -1, 3, 1));
+  EXPECT_EQ(parse_sample_type("CS16"), parse_sample_type("ci16_le"));
   EXPECT_THAT(decoded("ci4", {0x7f, 0x80}), ElementsAre(15, -1, -15, 1));
   EXPECT_THAT(decoded("cu4_le", {0x7f}), ElementsAre(15, -1));
   EXPECT_THAT(decoded("rs4", {0x2a}), ElementsAre(5, -5));

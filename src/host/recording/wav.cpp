@@ -1,0 +1,76 @@
+#include "recording/wav.h"
+
+#include <fmt/format.h>
+
+#include "base/bytes.h"
+
+namespace canopy::recording {
+namespace {
+
+constexpr std::uint16_t kIntegers = 1;
+constexpr std::uint16_t kFloats = 3;
+constexpr std::uint16_t kExtensible = 0xFFFE;  // the coding is then at the start of a longer identifier
+constexpr std::size_t kExtendedCodingAt = 24;
+constexpr std::size_t kChunkHeaderBytes = 8;
+
+std::string_view tag_of(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), std::min<std::size_t>(bytes.size(), 4)};
+}
+
+Format read_format(ByteView chunk) {
+  ByteReader in(chunk);
+  auto coding = in.get<std::uint16_t>();
+  const auto channels = in.get<std::uint16_t>();
+  const auto rate_hz = in.get<std::uint32_t>();
+  in.get<std::uint32_t>();  // bytes a second
+  in.get<std::uint16_t>();  // bytes a sample
+  const auto bits = in.get<std::uint16_t>();
+  if (coding == kExtensible && chunk.size() > kExtendedCodingAt)
+    coding = ByteReader(chunk.subspan(kExtendedCodingAt)).get<std::uint16_t>();
+  if ((coding != kIntegers && coding != kFloats) || channels < 1 || channels > 2 || bits < 8) {
+    throw InputError(fmt::format(
+        "holds {} channels of coding {} in {} bits, and only one or two of plain samples can be read",
+        channels, coding, bits));
+  }
+  const char integer = bits == 8 ? 'u' : 'i';
+  return {parse_sample_type(
+              fmt::format("{}{}{}", channels == 2 ? 'c' : 'r', coding == kFloats ? 'f' : integer, bits)),
+          static_cast<double>(rate_hz)};
+}
+
+Description read_chunks(ByteView start) {
+  if (start.size() < 12 || (tag_of(start) != "RIFF" && tag_of(start) != "RF64") ||
+      tag_of(start.subspan(8)) != "WAVE") {
+    throw InputError("not a WAV file. For bare samples, give --header-bytes 0");
+  }
+  Description description;
+  for (std::size_t at = 12; at + kChunkHeaderBytes <= start.size();) {
+    const std::string_view tag = tag_of(start.subspan(at));
+    const std::uint64_t size = ByteReader(start.subspan(at + tag.size())).get<std::uint32_t>();
+    at += kChunkHeaderBytes;
+    if (tag == "fmt ")
+      description.format = read_format(start.subspan(at, std::min<std::uint64_t>(size, start.size() - at)));
+    if (tag == "data" && description.format.rate_hz > 0) {
+      description.first_byte = at;
+      // A recorder that was stopped leaves the size at zero, and one past 4 GiB at its largest.
+      if (size != 0 && size != std::numeric_limits<std::uint32_t>::max()) description.most_bytes = size;
+      return description;
+    }
+    at += size + size % 2;
+  }
+  throw InputError("its WAV header is cut off, or names no format and samples");
+}
+
+}  // namespace
+
+Description parse_wav(ByteView start, const std::filesystem::path& path) {
+  try {
+    Description description = read_chunks(start);
+    description.data = path;
+    return description;
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace canopy::recording
