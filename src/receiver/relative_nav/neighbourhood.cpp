@@ -168,7 +168,8 @@ RangingState Neighbourhood::ranging_state() const {
   const State& state = *state_;
   if (!state.has_peers) return RangingState::kAlone;
   if (state.schedule.unanswered() > kMostUnanswered) return RangingState::kNone;
-  if (state.tracker.layout().places[kSelf].biased || state.tracker.findings().tests[kSelf].lost()) {
+  if (state.tracker.layout().places[kSelf].bias_m > kSamePlaceM ||
+      state.tracker.findings().tests[kSelf].lost()) {
     return RangingState::kDisagrees;
   }
   const bool timed =

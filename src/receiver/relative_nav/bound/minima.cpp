@@ -11,6 +11,9 @@ namespace {
 
 constexpr std::size_t kCuts = 6;  // along the layout, each in the widest gap of its part
 
+// More ranges could only add to what these hold against a fold.
+constexpr std::size_t kMostCrossing = 150;
+
 // Mirrors the devices past `cut_m` in the line through the middles of the two ends of the ranges that cross
 // it.
 struct Fold {
@@ -33,6 +36,7 @@ std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec
   Vec2 way_m = 1e-6 * along;
   for (const Range& range : problem.graph().ranges()) {
     if (!layout.holds(range) || fold.folded[range.from] == fold.folded[range.to]) continue;
+    if (crossing.size() == kMostCrossing) break;
     crossing.push_back(&range);
     const Vec2& from_m = layout.places[range.from].position_m;
     const Vec2& to_m = layout.places[range.to].position_m;

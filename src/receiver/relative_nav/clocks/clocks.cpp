@@ -8,6 +8,17 @@
 namespace canopy::relative_nav {
 namespace {
 
+// The noise is learned from about this many exchanges, between these limits.
+constexpr double kMemorySamples = 500;
+constexpr double kLeastFloorM = 0.2;
+constexpr double kMostFloorM = 30;
+// An oscillator's own residuals widen its errors once they outweigh this many.
+constexpr double kPriorSamples = 6;
+// A filter starts again when it strays from the fit by this many deviations.
+constexpr double kStraySigmas = 3;
+// Between a Gaussian's and an even spread's.
+constexpr double kSigmasPerMedian = 1.3;
+
 constexpr double kMetresPerNs = kLightSpeed * 1e-9;
 constexpr double kMetresPerPpb = kMetresPerNs;  // in a second
 
@@ -16,11 +27,14 @@ constexpr double kPriorPhaseM = 1e6 * kMetresPerNs;
 constexpr double kPriorRateMS = 1e5 * kMetresPerPpb;
 // A rate this good corrects an exchange's turnaround and a report's rounding to a few centimetres.
 constexpr double kUsefulRateMS = 200 * kMetresPerPpb;
+// A fit spans this long, over which a TCXO's rate flickers by about this much.
 constexpr double kWindowS = 5.5;
 constexpr double kFlickerMS = 0.7 * kMetresPerPpb;
 
+// An offset this far from its prediction is a jump.
 constexpr double kJumpSigmas = 5;
 constexpr int kMostRefits = 2;
+// After a longer pause the clocks start afresh, and one that is known worse than this is unknown.
 constexpr double kMostCoastS = 4;
 constexpr double kMostKnownM = 100;
 
@@ -165,10 +179,6 @@ void Clocks::fit(std::span<const Row> rows) {
 
 // Learns the noise from the residuals, and widens the errors of the oscillators that fit badly.
 void Clocks::review(std::span<const Row> rows) {
-  constexpr double kMemorySamples = 500;
-  constexpr double kLeastFloorM = 0.2;
-  constexpr double kMostFloorM = 30;
-  constexpr double kPriorSamples = 6;
   BySlot<double> chi2{};
   BySlot<int> counts{};
   double clipped_chi2 = 0;
@@ -224,7 +234,6 @@ void Clocks::run_filters(std::span<const Row> rows) {
 
 // From the median, since an oscillator that has just jumped may seem to ramp.
 void Clocks::measure_ramps() {
-  constexpr double kSigmasPerMedian = 1.3;  // between a Gaussian's and an even spread's
   std::vector<double> ramps_m_s2;
   for (int slot = 1; slot < kSlots; ++slot) {
     if (filters_[slot]) ramps_m_s2.push_back(std::abs(clocks_[slot].ramp_m_s2));
@@ -237,7 +246,6 @@ void Clocks::measure_ramps() {
 }
 
 void Clocks::adopt_filter(int slot, const Vec3& own_variances) {
-  constexpr double kStraySigmas = 3;
   // Until the rate is this well known, the errors that all oscillators share with this device's are too
   // large.
   const double least_known_m_s = 4 * ramp_sigma_m_s2_;

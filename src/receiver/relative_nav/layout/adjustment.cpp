@@ -5,6 +5,12 @@
 namespace canopy::relative_nav {
 namespace {
 
+constexpr int kMostHalvings = 5;
+// Over so short a step the ranges are straight enough that the loss need not be checked.
+constexpr double kSafeStep = 3;
+// Holds the anchors' mean to under 0.2 m, and keeps the equations well conditioned.
+constexpr double kStiffness = 30;
+
 // Damps the directions that no range sees.
 constexpr double kFreeMoveM = 60;
 // For a bound nothing may be damped, and these only keep the equations regular.
@@ -148,7 +154,6 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
 }
 
 void Adjustment::hold_still(const Layout& layout, const SlotSet& anchors) {
-  constexpr double kStiffness = 30;
   Vec2 centre_m = Vec2::Zero();
   for (int slot = 0; slot < kSlots; ++slot) {
     if (anchors[slot]) centre_m += layout.places[slot].position_m / static_cast<double>(anchors.count());
@@ -178,9 +183,6 @@ Layout Adjustment::moved(const Layout& layout, const Eigen::VectorXd& step) cons
 }
 
 double Adjustment::improve(const RangeGraph& graph, Layout& layout) const {
-  constexpr int kMostHalvings = 5;
-  // Over so short a step the ranges are straight enough that the loss need not be checked.
-  constexpr double kSafeStep = 3;
   if (!ok_) return 0;
   Eigen::VectorXd step = normals_.solve();
   std::optional<double> loss;

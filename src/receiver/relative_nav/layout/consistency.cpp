@@ -4,11 +4,26 @@
 #include "relative_nav/math/planar.h"
 
 namespace canopy::relative_nav {
+namespace {
+
+// A range is too short beyond this many deviations and this many metres, which a step's error can explain.
+constexpr double kShortSigmas = 4;
+constexpr double kLeastShortM = 10;
+// One misplaced device among sixty makes about this share of the ranges too short.
+constexpr double kMostShortShare = 0.015;
+// The newest ranges stand out from those before this time by this many deviations once in days.
+constexpr double kOldBeforeS = -1.4;
+constexpr double kMisfitSigmas = 4.5;
+// Losses have about this mean and variance where all is well, and are capped so that one pair cannot decide.
+constexpr double kUsualLoss = 0.55;
+constexpr double kPriorRanges = 10;
+constexpr double kMostLoss = 2 * kBlockedPairLoss;
+// Half of the share that may be wrong.
+constexpr double kContradictingShare = 0.5 / kPeersPerWrong;
+
+}  // namespace
 
 bool has_short_ranges(const RangeGraph& graph, const Layout& layout) {
-  constexpr double kShortSigmas = 4;
-  constexpr double kLeastShortM = 10;
-  constexpr double kMostShare = 0.015;
   double count = 0;
   double short_count = 0;
   for (const Range& range : graph.ranges()) {
@@ -17,16 +32,10 @@ bool has_short_ranges(const RangeGraph& graph, const Layout& layout) {
     ++count;
     if (misfit.residual_m < -kLeastShortM && misfit.sigmas2() > square(kShortSigmas)) ++short_count;
   }
-  return short_count > kMostShare * count;
+  return short_count > kMostShortShare * count;
 }
 
 bool has_new_misfit(const RangeGraph& graph, const Layout& layout) {
-  constexpr double kSigmas = 4.5;
-  constexpr double kOldBeforeS = -1.4;
-  constexpr double kMostLoss = 4;
-  // Losses have about this mean and variance where all is well.
-  constexpr double kUsualLoss = 0.55;
-  constexpr double kPriorRanges = 10;
   double old_count = kPriorRanges;
   double old_sum = kPriorRanges * kUsualLoss;
   double old_squares = kPriorRanges * (kUsualLoss + square(kUsualLoss));
@@ -49,21 +58,20 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout) {
   if (new_count == 0) return false;
   const double old_mean = old_sum / old_count;
   const double variance = old_squares / old_count - square(old_mean);
-  return new_sum / new_count - old_mean > kSigmas * std::sqrt(variance * (1 / new_count + 1 / old_count));
+  return new_sum / new_count - old_mean >
+         kMisfitSigmas * std::sqrt(variance * (1 / new_count + 1 / old_count));
 }
 
 bool is_contradicted(const SkyPlaces& sky, const Layout& layout) {
-  constexpr double kOutlierChi2 = 16;
-  constexpr double kShare = 0.1;
   double count = 0;
   double outliers = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& seen = sky[slot];
     if (!seen || !layout.places[slot].placed) continue;
     ++count;
-    if (seen->chi2(layout.places[slot].position_m) > kOutlierChi2) ++outliers;
+    if (seen->is_elsewhere(layout.places[slot].position_m)) ++outliers;
   }
-  return outliers > 1 + kShare * count;
+  return outliers > 1 + kContradictingShare * count;
 }
 
 Mat2 extent_m2(const Layout& layout, bool with_drifting) {

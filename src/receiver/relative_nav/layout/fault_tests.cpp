@@ -8,7 +8,17 @@
 namespace canopy::relative_nav {
 namespace {
 
+// Before the oldest range.
 constexpr double kNeverS = -8;
+// A step in a bias explains a change if it fits all but this share of so many ranges, and they do not all
+// point one way, where movement would change them alike.
+constexpr double kLeastRanges = 5;
+constexpr double kMostOutlierShare = 0.25;
+constexpr double kMostAlignment = 0.85;
+// Devices whose drifts differ by less move together. A layout with less leverage than this has no spin.
+constexpr double kAtRestMS = 4;
+constexpr double kSpinLeverageM2 = 400;
+constexpr int kIterations = 4;
 
 // The normal equations of one device's position, drift and bias, by blocks.
 struct Sums {
@@ -27,7 +37,7 @@ struct Sums {
 };
 
 // Each fault is tested alone, with the position free to take up what it can.
-FaultTest judge(const Sums& sums, const Place& place) {
+FaultTest test_of(const Sums& sums, const Place& place) {
   const Mat2 inverse = sums.position.inverse();
   const Vec2 move_m = inverse * sums.position_right;
   const double bias_weight = sums.bias - sums.position_bias.dot(inverse * sums.position_bias);
@@ -83,7 +93,7 @@ BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout)
   }
   BySlot<FaultTest> result;
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (sums[slot].count > 0) result[slot] = judge(sums[slot], layout.places[slot]);
+    if (sums[slot].count > 0) result[slot] = test_of(sums[slot], layout.places[slot]);
   }
   return result;
 }
@@ -106,10 +116,6 @@ void suspect_of_all(int slot, const RangeGraph& graph, Layout& layout) {
 }
 
 void explain_change(int slot, const RangeGraph& graph, Layout& layout) {
-  constexpr double kLeastRanges = 5;
-  constexpr double kMostOutlierShare = 0.25;
-  // Movement changes ranges alike only if they all point one way.
-  constexpr double kMostAlignment = 0.85;
   Place& place = layout.places[slot];
   const bool was_drifting = place.drifting;
   suspect_of_all(slot, graph, layout);
@@ -131,9 +137,6 @@ void explain_change(int slot, const RangeGraph& graph, Layout& layout) {
 }
 
 void rest_the_majority(Layout& layout) {
-  constexpr double kAtRestMS = 4;
-  constexpr int kIterations = 4;
-  constexpr double kSpinLeverageM2 = 400;
   const auto weight_of = [](const Vec2& drift_m_s) {
     return 1 / (1 + square(drift_m_s.squaredNorm() / square(kAtRestMS)));
   };

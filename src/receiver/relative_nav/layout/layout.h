@@ -9,17 +9,19 @@
 
 namespace canopy::relative_nav {
 
-// What is assumed of the unknowns that ranges may leave open.
-inline constexpr double kSuspectBiasM = 40;
-inline constexpr double kSuspectDriftMS = 15;
-inline constexpr double kExcessM = 2;
-inline constexpr double kHeightShareSigma = 0.3;
-// The error of a dead-reckoned step on each axis, as a share of its length.
+// The estimate's priors for what ranges may leave open.
+inline constexpr double kSuspectBiasM = 40;       // a range to the middle of a hall
+inline constexpr double kSuspectDriftMS = 18;     // the envelope's 100 m/s at 5.6 deviations
+inline constexpr double kExcessM = 2;             // half of the pairs blocked by 4 m
+inline constexpr double kHeightShareSigma = 0.3;  // a share lies between 0 and 1
+// The error of a dead-reckoned step on each axis, as a share of its length: 10 degrees and 5%.
 inline constexpr double kStepError = 0.14;
 // The estimate allows for one wrong peer in this many, as the integrity envelope does.
 inline constexpr int kPeersPerWrong = 5;
 // Faults are rare, so a fit that needs one must gain this much by it.
 inline constexpr double kFaultLoss = 6;
+// One fit replaces another if its loss is lower by this, so that equals do not take turns.
+inline constexpr double kClearLoss = 4;
 // Blocked pairs are common, so no one pair can hold more than this against a place.
 inline constexpr double kBlockedPairLoss = 2;
 

@@ -15,6 +15,17 @@ namespace {
 constexpr int kLeastTies = 5;
 // A nearer one lies in the same valley of the loss, where the linear analysis holds.
 constexpr double kOtherMinimumM = 2 * kSamePlaceM;
+// Two circles meet twice, and this many starts around one of them reach both points.
+constexpr int kStarts = 5;
+// A descent converges in about half as many. Its slack shrinks threefold a step, from this at least.
+constexpr int kSteps = 8;
+constexpr double kSlackM = 10;
+constexpr double kSettledM = 0.3;
+constexpr double kDamping = 0.01;  // Levenberg's, as a share of the trace
+// With this many neighbours, spread kSigmas deviations off their line, a mirror image cannot fit.
+constexpr int kSafeDegree = 8;
+// Noise alone spreads a line of neighbours by up to this many deviations.
+constexpr double kLineSigmas = 2.5;
 
 struct Minimum {
   Place place;
@@ -71,17 +82,15 @@ class Search {
 
   // With slack, the first steps are nearly least squares, which reach further.
   void descend(const Place& start, double slack_m) {
-    constexpr int kSteps = 8;
     place_ = start;
     for (int count = 0; count < kSteps; ++count, slack_m /= 3) {
-      if (step(slack_m) < 0.3 && slack_m < 1) break;
+      if (step(slack_m) < kSettledM && slack_m < 1) break;
     }
     keep_present();
   }
 
   // The first is kept unless another is clearly better, so that a device does not hop between equals.
   Minima choose() {
-    constexpr double kClearLoss = 3;
     const Minimum* best = &*std::ranges::min_element(minima_, {}, &Minimum::loss);
     if (minima_[0].loss() < best->loss() + kClearLoss) best = minima_.data();
     place_ = best->place;
@@ -113,7 +122,6 @@ class Search {
   }
 
   double step(double slack_m) {
-    constexpr double kDamping = 0.01;
     Mat3 normal = Mat3::Zero();
     Vec3 right = Vec3::Zero();
     for (const int i : graph_.at(slot_)) {
@@ -144,7 +152,6 @@ class Search {
 }  // namespace
 
 Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<SkyPlace>& sky) {
-  constexpr int kStarts = 5;
   const Range* nearest = nullptr;
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
@@ -162,13 +169,13 @@ Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::opti
     const double angle = 2 * kPi * start / kStarts + slot;
     search.descend(
         {.placed = true, .position_m = centre_m + radius_m * Vec2(std::cos(angle), std::sin(angle))},
-        10 + radius_m / 2);
+        kSlackM + radius_m / 2);
   }
   if (graph.degree(slot) > kPeersPerWrong) {
     // It may be among its peers, with ranges that are all too long.
     place = {.placed = true, .biased = true, .position_m = median_of_peers_m(slot, graph, layout)};
     place.bias_m = std::max(0.0, median_residual_m(slot, graph, layout));
-    search.descend(Place(place), 10);
+    search.descend(Place(place), kSlackM);
   }
   if (sky) {
     search.descend({.placed = true, .position_m = sky->position_m}, std::sqrt(sky->variance_m2));
@@ -182,16 +189,11 @@ Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::opti
 }
 
 Minima try_flip(int slot, const RangeGraph& graph, Layout& layout, const std::optional<SkyPlace>& sky) {
-  // With this many neighbours, this many standard deviations off their line, the image cannot fit.
-  constexpr int kSafeDegree = 8;
-  constexpr double kSafeSigmas = 6;
-  constexpr double kLineSigmas = 2.5;
   const Vec2 here_m = layout.places[slot].position_m;
   const auto [mean_m, scatter_m2, variance_m2] = surroundings_of(slot, graph, layout);
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
   axes.computeDirect(scatter_m2);
-  if (graph.degree(slot) >= kSafeDegree && axes.eigenvalues()[0] > square(kSafeSigmas) * variance_m2)
-    return {};
+  if (graph.degree(slot) >= kSafeDegree && axes.eigenvalues()[0] > square(kSigmas) * variance_m2) return {};
 
   const Vec2 across = axes.eigenvectors().col(0);
   Place image = layout.places[slot];

@@ -3,11 +3,21 @@
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
+namespace {
+
+// Further off or vaguer than this is no position.
+constexpr double kMostM = 1e6;
+// What a device's own delays and height add to its position's variance.
+constexpr double kLeastM2 = 4;
+// Beyond both this deviation and this ratio to the best quarter, a grid is too faint to show where it is.
+constexpr double kFaintSkyM = 15;
+constexpr double kFaintRatio = 2.5;
+// Fewer can be fitted by a rotation and a shift whatever they are.
+constexpr std::size_t kLeastMatches = 4;
+
+}  // namespace
 
 SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) {
-  constexpr double kMostM = 1e6;
-  constexpr double kLeastM2 = 4;
-  constexpr double kFaintRatio = 2.5;
   SkyPlaces sky;
   std::vector<double> variances_m2;
   for (const SkyPosition& position : positions) {
@@ -46,7 +56,6 @@ MatchGroup matches_of(const SkyPlaces& sky, const Layout& layout) {
 }
 
 FramedSky bring_into_frame(const SkyPlaces& sky, const Layout& layout) {
-  constexpr std::size_t kLeastMatches = 4;
   const std::array groups{matches_of(sky, layout)};
   FramedSky framed;
   if (groups[0].size() < kLeastMatches) return framed;

@@ -15,10 +15,9 @@ struct SkyPlace {
   double variance_m2 = 0;  // on each axis
 
   double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
+  // By four deviations, which noise does once in 3,000.
+  bool is_elsewhere(const Vec2& at_m) const { return chi2(at_m) > 4 * 4; }
 };
-
-// A sky position worse than this cannot show that its grid was aimed at the wrong place.
-inline constexpr double kFaintSkyM = 15;
 
 using SkyPlaces = BySlot<std::optional<SkyPlace>>;
 
@@ -33,7 +32,7 @@ struct FramedSky {
   double loss = 0;  // of the layout, given the sky
 };
 
-// Takes the turn and shift that suit the most devices.
+// Takes the rotation and shift that suit the most devices.
 FramedSky bring_into_frame(const SkyPlaces& sky, const Layout& layout);
 
 }  // namespace canopy::relative_nav

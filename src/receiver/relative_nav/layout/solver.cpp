@@ -8,6 +8,33 @@
 namespace canopy::relative_nav {
 namespace {
 
+// Two layouts that agree differ by about this at each device.
+constexpr double kSameLayoutM2 = 25;
+// An anchor is held by this many others, and lies within so many radii of the circle that holds this share.
+constexpr int kLeastDegree = 4;
+constexpr double kMostRadii = 4;
+constexpr double kCoreShare = 0.7;
+// A step this small, as a root mean square, is within the noise of the places.
+constexpr double kSettledM = 0.6;
+// A rebuilt layout starts from the sky if most positions are this good, and keeps biases this large.
+constexpr double kUsefulSkyM = 40;
+constexpr double kClearBiasM = 2 * kSamePlaceM;
+constexpr int kRebuildSteps = 6;
+// Heights are doubted in a layout this much longer than it is high, since a narrow tower fits as well lying
+// flat; up to the step that two venues' barometers make; and where they change the ranges by half their
+// noise.
+constexpr double kLeastRatio = 1.5;
+constexpr double kMostHeightM = 20;
+constexpr double kLeastBendM = 0.5;
+// The mean weighted square of a Gaussian residual under this loss.
+constexpr double kGaussianMean = 0.75;
+// The spread's limits, which span the envelope; the spare pairs that outweigh its prior; its rise in an
+// epoch.
+constexpr double kLeastM2 = 0.3;
+constexpr double kMostM2 = 225;
+constexpr double kPriorPairs = 10;
+constexpr double kMostRise = 0.1;
+
 // The circle about the median that holds a share of the points.
 struct Core {
   Vec2 middle_m;
@@ -32,11 +59,10 @@ Core core_of(std::vector<Vec2> points_m, double share) {
 }  // namespace
 
 void superpose(const Layout& model, Layout& layout) {
-  constexpr double kVarianceM2 = 25;
   std::array<MatchGroup, 1> groups;
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!model.places[slot].placed || !layout.places[slot].placed) continue;
-    groups[0].push_back({layout.places[slot].position_m, model.places[slot].position_m, kVarianceM2});
+    groups[0].push_back({layout.places[slot].position_m, model.places[slot].position_m, kSameLayoutM2});
   }
   const RotationFit fit = fit_either_hand(groups);
   for (Place& place : layout.places) {
@@ -46,9 +72,6 @@ void superpose(const Layout& model, Layout& layout) {
 }
 
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
-  constexpr int kLeastDegree = 4;
-  constexpr double kCoreShare = 0.7;
-  constexpr double kMostRadii = 4;
   std::vector<Vec2> positions_m;
   for (const Place& place : layout.places) {
     if (place.placed) positions_m.push_back(place.position_m);
@@ -74,7 +97,6 @@ void anneal(const RangeGraph& graph, Layout& layout) {
 }
 
 std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps) {
-  constexpr double kSettledM = 0.6;
   for (int step = 1;; ++step) {
     Adjustment adjustment(graph, layout, anchors_of(graph, layout));
     if (!adjustment.ok()) return std::nullopt;
@@ -83,16 +105,13 @@ std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int mo
 }
 
 Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sky) {
-  constexpr int kSteps = 6;
-  constexpr double kClearBiasM = 8;
-  constexpr double kUsefulHintM = 40;
   Layout layout = model;
   embed(graph, layout);
   superpose(model, layout);
   std::size_t seen = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& start = sky[slot];
-    if (layout.places[slot].placed && start && start->variance_m2 < square(kUsefulHintM)) ++seen;
+    if (layout.places[slot].placed && start && start->variance_m2 < square(kUsefulSkyM)) ++seen;
   }
   for (int slot = 0; slot < kSlots; ++slot) {
     Place& place = layout.places[slot];
@@ -101,7 +120,7 @@ Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sk
     place.placed = start.has_value();
     if (start) place.position_m = start->position_m;
   }
-  // Those without a sky are found from those with one.
+  // Those without a sky place are found from those with one.
   for (int slot = 0; slot < kSlots; ++slot) {
     if (model.places[slot].placed && !layout.places[slot].placed) locate(slot, graph, layout);
     if (model.places[slot].placed && !layout.places[slot].placed) layout.places[slot] = model.places[slot];
@@ -113,16 +132,12 @@ Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sk
     if (!model.places[slot].placed) layout.places[slot] = {};
   }
   anneal(graph, layout);
-  settle(graph, layout, kSteps);
+  settle(graph, layout, kRebuildSteps);
   superpose(model, layout);
   return layout;
 }
 
 void doubt_heights(const RangeGraph& graph, Layout& layout) {
-  // A narrow tower fits as well lying flat.
-  constexpr double kLeastRatio = 1.5;
-  constexpr double kMostHeightM = 20;
-  constexpr double kLeastBendM = 0.5;
   double heights_m2 = 0;
   double ranges_m2 = 0;
   double bends_m = 0;
@@ -141,11 +156,6 @@ void doubt_heights(const RangeGraph& graph, Layout& layout) {
 }
 
 void learn_spread(const RangeGraph& graph, Layout& layout) {
-  constexpr double kGaussianMean = 0.75;
-  constexpr double kLeastM2 = 0.3;
-  constexpr double kMostM2 = 100;
-  constexpr double kPriorPairs = 10;
-  constexpr double kMostRise = 0.1;
   double sum = 0;
   double count = 0;
   double variance_m2 = 0;

@@ -10,7 +10,7 @@ namespace canopy::relative_nav {
 void superpose(const Layout& model, Layout& layout);
 
 // The devices that fix the frame: the sound and well connected ones, if there are enough. A few
-// far ones would carry the frame with them, and the rest, whose steps give its turn, would swing in it
+// far ones would carry the frame with them, and the rest, whose steps give its rotation, would swing in it
 // unseen.
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout);
 

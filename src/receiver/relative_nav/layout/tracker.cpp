@@ -8,6 +8,13 @@
 namespace canopy::relative_nav {
 namespace {
 
+// A device has changed if this many of its new ranges, and more than blocked pairs explain, miss the
+// prediction.
+constexpr int kLeastFailures = 4;
+constexpr double kLeastShare = 0.35;
+// A drift under this chi-square is mostly noise.
+constexpr double kNoiseChi2 = 8;
+
 // Older ranges are used only by devices that have fewer newer ones than this: two seconds' worth.
 constexpr int kMostRank = 32;
 // After a longer pause, the last layout is no guide to the next.
@@ -23,10 +30,7 @@ constexpr double kJumpM = 8;
 // The layout is rebuilt in every epoch until this many in a row, one from each kind of start, find no better.
 // Among n devices it is then rebuilt every 2 + n^2 / kRebuildCost epochs, which keeps the cost even.
 constexpr int kAgreeingRebuilds = 3;
-constexpr double kRebuildCost = 400;
-// A layout replaces the present one if its loss is lower by this, so that equals do not take turns.
-constexpr double kClearLoss = 4;
-
+constexpr double kRebuildCost = 150;
 // The variance of a step on each axis of the frame, over its squared length.
 double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_frame.squaredNorm() / 2) / 2; }
 
@@ -165,8 +169,6 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
 // A device whose new ranges disagree with the prediction has begun or ceased to be carried, or to range
 // badly. No one model fits it before and after, so its older ranges go.
 std::vector<Change> LayoutTracker::find_changed() const {
-  constexpr int kLeastFailures = 4;
-  constexpr double kLeastShare = 0.35;
   std::vector<Check> checks;
   for (const Range& range : graph_.ranges()) {
     if (!range.fresh || !layout_.holds(range)) continue;
@@ -181,7 +183,6 @@ std::vector<Change> LayoutTracker::find_changed() const {
 }
 
 Vec2 LayoutTracker::plain_drift_m_s(int slot) const {
-  constexpr double kNoiseChi2 = 8;
   const Vec2& drift_m_s = layout_.places[slot].drift_m_s;
   const double noise_m2_s2 = kNoiseChi2 * qualities_[slot].drift_m2_s2 / 2;
   return drift_m_s / (1 + square(noise_m2_s2 / (drift_m_s.squaredNorm() + 1e-9)));

@@ -8,6 +8,8 @@ namespace {
 // Residuals are taken to follow Student's distribution in the plane.
 constexpr double kFreedom = 6;
 constexpr int kIterations = 4;
+// Two starts whose matrices differ by less end in one minimum.
+constexpr double kSameRotation = 0.1;
 
 double sigmas2(const Match& match, const Mat2& turn, const Vec2& shift_m) {
   return (match.target_m - turn * match.source_m - shift_m).squaredNorm() / match.variance_m2;
@@ -92,9 +94,8 @@ Vec2 median_shift_m(const MatchGroup& group, const Mat2& turn) {
 }
 
 RotationFit fit_rotation(std::span<const MatchGroup> groups, bool mirrored, const Mat2& guess) {
-  constexpr double kSameTurn = 0.1;
   RotationFit fit = refine(groups, mirrored, first_rotation(groups, mirrored));
-  if ((guess.determinant() < 0) != mirrored || (fit.matrix - guess).norm() < kSameTurn) return fit;
+  if ((guess.determinant() < 0) != mirrored || (fit.matrix - guess).norm() < kSameRotation) return fit;
   RotationFit other = refine(groups, mirrored, guess);
   return other.loss < fit.loss ? other : fit;
 }

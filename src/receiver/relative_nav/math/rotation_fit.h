@@ -1,4 +1,4 @@
-// Finds the turn between two views of the same devices, of which some may be wrong by any amount.
+// Finds the rotation between two views of the same devices, of which some may be wrong by any amount.
 #pragma once
 
 #include "relative_nav/math/planar.h"
