@@ -14,6 +14,19 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using testing::refusal;
 
+TEST(SensorLine, TakesADistanceAndAReferencePressure) {
+  const SensorLine line = parse_sensor_line(R"({"at_ns":5,"kind":"ranging","peer":3,"distance_m":41.7})");
+  const auto ranging = std::get<hal::RangingResult>(parse_sensor_line(sensor_json(line)).reading);
+  EXPECT_EQ(ranging.sent, 5);
+  EXPECT_EQ(ranging.distance_m, 41.7);
+  const SensorLine pressure = parse_sensor_line(
+      R"({"at_ns":5,"kind":"barometer","pressure_pa":100000,"reference_pressure_pa":100120,"reference_height_m":20})");
+  const auto sample = std::get<hal::BarometerSample>(parse_sensor_line(sensor_json(pressure)).reading);
+  EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 30.1, 0.1);
+  EXPECT_THROW(parse_sensor_line(R"({"at_ns":5,"kind":"barometer","height_m":1,"reference_height_m":20})"),
+               InputError);
+}
+
 TEST(SensorLine, FaultsAreNamed) {
   const std::pair<const char*, const char*> cases[] = {
       {R"({"kind":"motion"})", "`at_ns`"},

@@ -60,13 +60,19 @@ Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& rem
   const Separation separation(problem, sky.places);
   Linear best;
   if (!separation.ok()) return best;
+  // A rotation moves the lever across itself, and ranges err mostly along it.
+  const Vec2 across = perpendicular(problem.lever_m).normalized();
+  const auto with = [&](const Mat2& covariance_m2, const Term& rotation) {
+    return major_variance(covariance_m2 + rotation.variance_m2 * across * across.transpose());
+  };
   const auto consider = [&](Turned turned, const Mat2& matrix, const Mat2& mirror, const Term& rotation) {
-    if ((Term{0, separation.least_variance_m2(turned)} + rotation).level_m() * kLeastWidening >
-        best.term.level_m())
-      return;
+    const Term least{rotation.offset_m, with(separation.least_covariance_m2(turned), rotation)};
+    if (least.level_m() * kLeastWidening > best.term.level_m()) return;
     const std::optional<Separation::Estimate> rest = separation.without_worst(turned);
     if (!rest) return;
-    const Term term = Term{(matrix * rest->lever_m - estimate_m).norm(), rest->variance_m2} + rotation;
+    const Vec2 apart_m = rest->lever_m - matrix.transpose() * estimate_m;
+    const Term term{(apart_m + std::copysign(rotation.offset_m, apart_m.dot(across)) * across).norm(),
+                    std::min(with(rest->covariance_m2, rotation), rest->variance_m2 + rotation.variance_m2)};
     if (term.level_m() < best.term.level_m()) best = {term, rest->frame_variance_m2, mirror - matrix};
   };
   consider(Turned::kNo, problem.rotation.best, problem.rotation.mirror, remembered);

@@ -218,10 +218,10 @@ Adjustment::Response Separation::respond(const Adjustment& adjustment, Turned tu
   return adjustment.respond(problem_.lever, turned == Turned::kBySky ? problem_.lever_m : Vec2::Zero());
 }
 
-double Separation::least_variance_m2(Turned turned) const {
+Mat2 Separation::least_covariance_m2(Turned turned) const {
   const Adjustment::Response response = respond(whole_, turned);
-  return major_variance(response.covariance_m2) +
-         venue_variance_m2(problem_, whole_, response, hypothesis_.sky);
+  return response.covariance_m2 +
+         venue_variance_m2(problem_, whole_, response, hypothesis_.sky) * Mat2::Identity();
 }
 
 std::optional<Separation::Estimate> Separation::without_worst(Turned turned) const {
@@ -251,8 +251,13 @@ std::optional<Separation::Estimate> Separation::without_worst(Turned turned) con
                                                 venue_variance_m2(problem_, rest, response, hypothesis.sky)};
     if (term.level_m() <= most_m) continue;
     most_m = term.level_m();
+    const double fitted_m2 = major_variance(response.covariance_m2);
+    const Mat2 widened_m2 = fitted_m2 / (major_variance(first.covariance_m2) + 1e-12) * first.covariance_m2;
+    // The set may have opened another direction than the one that was worst before.
+    const double short_m2 = std::max(0.0, major_variance(response.covariance_m2 - widened_m2));
     worst = {
-        problem_.lever_m + response.step_m, term.variance_m2,
+        problem_.lever_m + response.step_m,
+        widened_m2 + (short_m2 + term.variance_m2 - fitted_m2) * Mat2::Identity(), term.variance_m2,
         turned == Turned::kNo ? term.variance_m2 : major_variance(respond(rest, Turned::kNo).covariance_m2)};
   }
   return worst;

@@ -15,13 +15,15 @@ class Separation {
 
   // Whether the lever stays in the frame, or this epoch's sky turns it.
   enum class Turned : std::uint8_t { kNo, kBySky };
-  // In the worst direction, with no peer or pair left out.
-  double least_variance_m2(Turned turned) const;
+  // With no peer or pair left out.
+  Mat2 least_covariance_m2(Turned turned) const;
 
   struct Estimate {
     Vec2 lever_m;
+    // The worst set was sought over all directions, so every direction is widened as much as the worst.
+    Mat2 covariance_m2;
     double variance_m2;        // in the worst direction
-    double frame_variance_m2;  // the part that is not the rotation's
+    double frame_variance_m2;  // the same without the rotation
   };
   std::optional<Estimate> without_worst(Turned turned) const;
 

@@ -1,0 +1,1 @@
+canopy_test(fusion canopy_fusion)

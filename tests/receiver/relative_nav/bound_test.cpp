@@ -1,0 +1,67 @@
+// The bound under each row of the threat model, and its width where nothing is wrong.
+#include <gtest/gtest.h>
+
+#include "outcomes.h"
+#include "relative_nav/layout/ambiguity.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+double worst_ratio(const Outcomes& outcomes) {
+  return of_fixes(
+      outcomes, [](const Outcome& o) { return o.covered ? o.horizontal_m() / o.allowed_m() : 0; }, 1);
+}
+
+TEST(Ambiguity, CoversAnotherMinimumBesideAnyOtherError) {
+  for (const double loss : {0.0, 2.0, 4.0, 9.0, 15.0}) {
+    Ambiguity ambiguity;
+    ambiguity.include(30, loss);
+    for (const double sigma_m : {0.0, 1.0, 5.0, 40.0}) {
+      EXPECT_GE(ambiguity.distance_m + kSigmas * std::sqrt(ambiguity.variance_m2 + square(sigma_m)),
+                30 + std::sqrt(square(kSigmas) - 2 * loss) * sigma_m - 1e-9);
+    }
+  }
+  Ambiguity none;
+  none.include(1000, kDecisiveLoss);
+  EXPECT_EQ(none.distance_m + none.variance_m2, 0);
+}
+
+TEST(Bound, IsNarrowEnoughForSmallGroupsAndShortRadios) {
+  for (const auto& [name, most_m] :
+       {std::pair{"five_riders", 50.0}, {"eight_riders", 35.0}, {"short_radio", 20.0}, {"handsets", 25.0}}) {
+    EXPECT_LT(of_fixes(run(name, 2, 10), &Outcome::bound_m, 0.5), most_m) << name;
+  }
+}
+
+TEST(Bound, HoldsWhileOwnRangesGrowByAMetreASecond) {
+  std::string scenario = "duration_s = 70\n" + venue(12, "name = 'hall'\nwalking = 0\nradius_m = 30") +
+                         venue(1, "name = 'room'\nwalking = 0\nradius_m = 5\neast_m = 90");
+  for (int at_s = 5; at_s < 68; ++at_s) {
+    scenario += fmt::format(
+        "[[event]]\nat_s = {}\nfor_s = 99\nkind = 'bad_ranging'\nvenue = 'room'\nexcess_m = 1\n", at_s);
+  }
+  Outcomes outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 0});
+  std::erase_if(outcomes, [](const Outcome& outcome) { return !outcome.ranges_badly; });
+  ASSERT_GT(outcomes.size(), 60);
+  EXPECT_LT(worst_ratio(outcomes), 1);
+}
+
+TEST(Bound, HoldsWhenARoomOfLiarsTurnsTheLayout) {
+  // A lie towards the hall or away from it turns nothing, so only some seeds have an effect.
+  double most_m = 0;
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    const Outcomes outcomes = run("liars_apart", seed, 16, 27);
+    most_m = std::max(most_m, of_fixes(outcomes, &Outcome::horizontal_m, 1));
+    EXPECT_LT(worst_ratio(outcomes), 1) << seed;
+  }
+  EXPECT_GT(most_m, 15);
+}
+
+TEST(Bound, AllowsForARideThatRangesHaveYetToShow) {
+  const Outcomes outcomes = run("carry_train", 1, 5, 14);
+  EXPECT_GT(of_fixes(outcomes, &Outcome::ride_m, 0.05), 10);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::ride_m, 0.5), 50);
+}
+
+}  // namespace
+}  // namespace canopy::relative_nav
