@@ -16,10 +16,12 @@ constexpr std::size_t kRankedPairs = 48;
 constexpr double kFirstOrderShare = 0.25;
 // An even hall keeps over half of its leverage without the fifth at one end.
 constexpr double kLeastLeverageShare = 0.4;
+// Of the circle that holds the devices which must be sound. Beyond it, their ranges all point much one way.
+constexpr double kOutsideRadii = 1.5;
 constexpr int kDirections = 12;
 // With this correlation, a bias accounts for half of the variance in a direction.
 constexpr double kFollowsBias = 0.7;
-// A device is no farther from its place than across the circle of its shortest range.
+// A device is no farther from its place than across the circle of a range.
 constexpr double kCircleRanges = 2;
 
 // What one suspect's measurements do to the lever.
@@ -38,12 +40,15 @@ struct Influences {
 
 // This device's own faults, and the limits that hold whatever is measured.
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
-  Hypothesis hypothesis{sky, {}};
+  Hypothesis hypothesis{sky, {}, {}, {}, {}};
+  const Core core = core_of(layout);
   layout.places[kSelf].biased |= problem.faults.own_ranges;
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!layout.places[slot].placed) continue;
-    hypothesis.bias_sigma_m[slot] =
-        kCircleRanges * problem.tracker.findings().tests[slot].shortest_m / kSigmas;
+    const FaultTest& test = problem.tracker.findings().tests[slot];
+    hypothesis.bias_sigma_m[slot] = kCircleRanges * test.shortest_m / kSigmas;
+    hypothesis.outside[slot] = test.is_outside() || (layout.places[slot].position_m - core.middle_m).norm() >
+                                                        kOutsideRadii * core.radius_m;
     // All may be wrong the same way, so the weights must not average these down.
     const double weight = std::max(std::abs(problem.lever.coefficients[slot]), square(1.0 / kSlots));
     hypothesis.offset_sigma_m[slot] =
@@ -185,6 +190,19 @@ void add_ends(const Problem& problem, const SkyPlaces& sky, std::vector<Suspects
   }
 }
 
+// Devices whose ranges are all too long are placed outside the rest, and confirm each other's places there.
+void add_outsiders(const Problem& problem, const SlotSet& outside, std::vector<Suspects>& sets) {
+  const BySlot<FaultTest>& tests = problem.tracker.findings().tests;
+  if (!problem.faults.own_ranges || !outside[kSelf]) return;
+  std::vector<int> slots;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (outside[slot]) slots.push_back(slot);
+  }
+  std::ranges::sort(slots, std::greater(), [&](int slot) { return tests[slot].shortest_m; });
+  slots.resize(std::min<std::size_t>(slots.size(), std::max(problem.faults.peers, 0)));
+  if (!slots.empty()) sets.push_back({slots, sets.front().pairs});
+}
+
 // Of an error that the sky places on one side of the layout share.
 double venue_variance_m2(const Problem& problem, const Adjustment& adjustment,
                          const Adjustment::Response& response, const SkyPlaces& sky) {
@@ -236,6 +254,7 @@ std::optional<Separation::Estimate> Separation::without_worst(Turned turned) con
   std::vector<Suspects> sets =
       worst_sets(problem_, first, own_bias_m, influences_of(problem_, whole_, first, hypothesis_.sky));
   if (turned == Turned::kBySky) add_ends(problem_, hypothesis_.sky, sets);
+  add_outsiders(problem_, hypothesis_.outside, sets);
   for (const Suspects& suspects : sets) {
     Layout layout = layout_;
     Hypothesis hypothesis = hypothesis_;

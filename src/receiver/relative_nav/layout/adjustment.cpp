@@ -50,7 +50,7 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
   for (std::size_t i = 0; i < rows_.size(); ++i) {
     const Range& range = graph.ranges()[i];
     if (!layout.holds(range)) continue;
-    if (hypothesis != nullptr && std::ranges::count(hypothesis->pairs_left_out, range.pair) > 0) continue;
+    if (hypothesis != nullptr && hypothesis->leaves_out(range, layout)) continue;
     const Misfit misfit = layout.misfit(range);
     const Row& row =
         rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(), misfit.residual_m};

@@ -12,6 +12,14 @@ struct Hypothesis {
   std::vector<int> pairs_left_out;  // as Range::pair
   BySlot<double> bias_sigma_m{};    // of each device that is `biased`
   BySlot<double> offset_sigma_m{};  // of each peer's place about this device's, whatever is measured
+
+  SlotSet outside;  // the devices whose ranges could hide a bias of more than a blocked path
+
+  // Two biases may or may not add up on one range, which leaves it wrong by up to the smaller.
+  bool leaves_out(const Range& range, const Layout& layout) const {
+    const auto is_open = [&](int slot) { return layout.places[slot].biased && outside[slot]; };
+    return (is_open(range.from) && is_open(range.to)) || std::ranges::count(pairs_left_out, range.pair) > 0;
+  }
 };
 
 // A sum of places, each times its coefficient, `after_s` past the instant.

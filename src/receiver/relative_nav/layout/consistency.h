@@ -5,9 +5,6 @@
 
 namespace canopy::relative_nav {
 
-// Ranges since this time, counted from the instant, are the last second's.
-inline constexpr double kNewS = -0.5;
-
 // No fault makes a range too short, so a layout that has more than a few such lies folded, or lags a ride.
 bool has_short_ranges(const RangeGraph& graph, const Layout& layout);
 

@@ -32,7 +32,8 @@ struct Sums {
   double bias_right = 0;
   double count = 0;
   double outliers = 0;
-  double nearest_m = 1e9;
+  // Of the shortest range: whether it is older than the last second, which a bias may not be, and its length.
+  std::pair<bool, double> nearest{true, 1e9};
   std::array<double, 3> newest_s{kNeverS, kNeverS, kNeverS};  // the newest first
 };
 
@@ -47,7 +48,7 @@ FaultTest test_of(const Sums& sums, const Place& place) {
 
   FaultTest test;
   // No bias is longer than a range that it is part of.
-  test.shortest_m = std::max(sums.nearest_m, 1.0);
+  test.shortest_m = std::max(sums.nearest.second, 1.0);
   test.bias_variance_m2 = 1 / (std::max(bias_weight, 0.0) + square(kSigmas / test.shortest_m));
   test.bias_chi2 = square(std::max(bias_right, 0.0)) * test.bias_variance_m2;
   test.drift_chi2 =
@@ -86,7 +87,7 @@ BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout)
         seen_s = older_s;
       }
       own.outliers += outlier;
-      own.nearest_m = std::min(own.nearest_m, range.range_m);
+      own.nearest = std::min(own.nearest, std::pair(range.dt_s < kNewS, range.range_m));
     };
     add(sums[range.to], weighted);
     add(sums[range.from], -weighted);

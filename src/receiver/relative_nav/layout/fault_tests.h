@@ -11,7 +11,7 @@ struct FaultTest {
   double bias_chi2 = 0;
   double drift_chi2 = 0;
   double bias_variance_m2 = 0;
-  double shortest_m = 1;     // of its ranges
+  double shortest_m = 1;     // of its newest ranges
   double outlier_share = 0;  // of its ranges, those that fit badly
 
   // When, since the instant, it was last seen to be where it is: the time of its third newest range that
@@ -19,6 +19,8 @@ struct FaultTest {
   double seen_s = 0;
   double middle_s = 0;  // the mean time of its ranges
 
+  // Its ranges point so much one way that a bias of more than a blocked path could pass for distance.
+  bool is_outside() const { return bias_variance_m2 > 3 * 3; }
   // Too many of its ranges disagree for blocked paths to be the cause.
   bool lost() const { return outlier_share > 0.3; }
 };

@@ -22,6 +22,8 @@ inline constexpr int kPeersPerWrong = 5;
 inline constexpr double kFaultLoss = 6;
 // One fit replaces another if its loss is lower by this, so that equals do not take turns.
 inline constexpr double kClearLoss = 4;
+// Ranges since this time, counted from the instant, are the last second's.
+inline constexpr double kNewS = -0.5;
 // Blocked pairs are common, so no one pair can hold more than this against a place.
 inline constexpr double kBlockedPairLoss = 2;
 

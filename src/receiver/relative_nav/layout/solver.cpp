@@ -35,13 +35,13 @@ constexpr double kMostM2 = 225;
 constexpr double kPriorPairs = 10;
 constexpr double kMostRise = 0.1;
 
-// The circle about the median that holds a share of the points.
-struct Core {
-  Vec2 middle_m;
-  double radius_m;
-};
+}  // namespace
 
-Core core_of(std::vector<Vec2> points_m, double share) {
+Core core_of(const Layout& layout) {
+  std::vector<Vec2> points_m;
+  for (const Place& place : layout.places) {
+    if (place.placed) points_m.push_back(place.position_m);
+  }
   Vec2 middle_m = Vec2::Zero();
   if (points_m.empty()) return {middle_m, 0};
   for (const int axis : {0, 1}) {
@@ -50,13 +50,11 @@ Core core_of(std::vector<Vec2> points_m, double share) {
     middle_m[axis] = (*median)[axis];
   }
   const auto edge =
-      points_m.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(points_m.size()));
+      points_m.begin() + static_cast<std::ptrdiff_t>(kCoreShare * static_cast<double>(points_m.size()));
   std::ranges::nth_element(points_m, edge, {},
                            [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); });
   return {middle_m, (*edge - middle_m).norm()};
 }
-
-}  // namespace
 
 void superpose(const Layout& model, Layout& layout) {
   std::array<MatchGroup, 1> groups;
@@ -72,11 +70,7 @@ void superpose(const Layout& model, Layout& layout) {
 }
 
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
-  std::vector<Vec2> positions_m;
-  for (const Place& place : layout.places) {
-    if (place.placed) positions_m.push_back(place.position_m);
-  }
-  const Core core = core_of(std::move(positions_m), kCoreShare);
+  const Core core = core_of(layout);
   SlotSet placed;
   SlotSet sound;
   for (int slot = 0; slot < kSlots; ++slot) {
