@@ -25,11 +25,6 @@ HWY_INLINE void correlate_taps(const ChipFrame& frame, int first, const std::int
   for (int run = 0; run < kFirLength; run += kVectorsPerRun * kStep) {
     ByteSum re[Taps];
     ByteSum im[Taps];
-#pragma GCC unroll 8
-    for (int k = 0; k < Taps; ++k) {
-      re[k].clear();
-      im[k].clear();
-    }
 #pragma GCC unroll 1
     for (int n = run; n < run + kVectorsPerRun * kStep; n += kStep) {
       const auto chips = pinned(load_bytes(code + n));

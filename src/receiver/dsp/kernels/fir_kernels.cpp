@@ -106,13 +106,11 @@ HWY_INLINE void add_up(ChipFrame& frame) {
   constexpr int kRun = 4 * 2 * kShorts;
   static_assert(4 * 4 * ChipFrame::kMostValue * ChipFrame::kMostValue < 32768);
   ByteSum sums[kChipPhases];
-  for (ByteSum& sum : sums) sum.clear();
   auto energy = hn::Zero(Ints());
   for (int run = ChipFrame::kMargin; run < ChipFrame::kMargin + kFirLength; run += kRun) {
 #pragma GCC unroll 4
     for (int k = 0; k < kChipPhases; ++k) {
       ByteSum squares;
-      squares.clear();
       for (int n = run; n < run + kRun; n += 2 * kShorts) {
         const auto re = hn::Load(Chars(), &frame.phases[k].re[n]);
         const auto im = hn::Load(Chars(), &frame.phases[k].im[n]);

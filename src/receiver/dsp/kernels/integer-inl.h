@@ -75,6 +75,8 @@ HWY_INLINE hn::Vec<Shorts> load_once(const std::int16_t* from) { return pinned(h
 
 // A running sum of products of unsigned bytes with signed ones. Its lanes may have no more than 16 bits.
 struct ByteSum {
+  HWY_INLINE ByteSum() : lanes(hn::Zero(Shorts())) {}
+
 #if HWY_TARGET == HWY_AVX3_DL
   HWY_INLINE void add(hn::Vec<Shorts> a, hn::Vec<Shorts> b) {
     asm("vpdpbusd {%2, %1, %0|%0, %1, %2}" : "+v"(lanes.raw) : "v"(a.raw), "v"(b.raw));
@@ -86,7 +88,6 @@ struct ByteSum {
   }
   HWY_INLINE hn::Vec<Ints> wide() const { return widened(lanes); }
 #endif
-  HWY_INLINE void clear() { lanes = hn::Zero(Shorts()); }
 
   hn::Vec<Shorts> lanes;
 };
