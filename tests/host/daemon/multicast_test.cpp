@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "daemon/ports/udp_network.h"
-#include "support.h"
 #include "standalone/assistant.h"
+#include "support.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
