@@ -38,7 +38,7 @@ I had expected a much larger gap. The ring stays, since it is no worse and no ha
 
 A device reserves at least a typical message for each link, so that its first grant is enough. I had guessed 292 bytes;
 real messages are about 264. At 200 devices a floor of 292 gave 57.1 peers at 266 kbit/s, and floors of 264 and 240 both
-gave 60.9 at 282. It is 264.
+gave 60.9 at 282. It was 264 until [thin links ranged less often](multicast.md#ranging-on-a-thin-link).
 
 ## Cost in a crowd
 

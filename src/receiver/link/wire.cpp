@@ -132,7 +132,7 @@ void put_secret_part(ByteWriter& out, const Envelope& envelope, ByteView body) {
     put_flagged(out, envelope.echo, envelope.terms.multicasting);
     put_terms(out, envelope.terms);
   } else {
-    out.put(saturate<std::uint8_t>(envelope.terms.demand / kRateStepBytes));
+    out.put(static_cast<std::uint8_t>(std::clamp(envelope.terms.demand, 0, kMaxRateBytes) / kRateStepBytes));
     out.put(saturate<std::uint8_t>(envelope.terms.ranging));
   }
   out.put_bytes(body);

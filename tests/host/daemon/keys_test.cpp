@@ -139,7 +139,7 @@ TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
 }
 
 TEST_F(Keys, RunningDaemonsLoseNoFixToARevocationOrARoll) {
-  generate(4, 40, 35);
+  generate(4, 40);
   keys("certify", {"1-4"});
   Words shared{"--start-at", std::to_string(standalone::wall_clock_unix_s() + 1), "--members", members_,
                "--peers"};
@@ -151,24 +151,24 @@ TEST_F(Keys, RunningDaemonsLoseNoFixToARevocationOrARoll) {
                          Words{"--key", file(id, ".key"), "--sensors", file(id, ".sensors.jsonl")} + shared);
     watch(id);
   }
-  const auto with = [](int peers) {
-    return [peers](const hal::Output& output) { return output.fix.peers == peers; };
-  };
-  for (int id = 1; id <= 3; ++id) ASSERT_TRUE(await(id, 1, with(3))) << id;
+  for (int id = 1; id <= 3; ++id) ASSERT_TRUE(await(id, 1, is_fix)) << id;
   const Epoch from = outputs_[3].back().epoch;
 
   keys("revoke", {"4"});
   const Epoch roll = from + 7;
   ASSERT_EQ(keys("roll", {"--at", gnss::utc_text({roll, 0})}).status, 0);
   for (int id = 1; id <= 3; ++id) {
-    ASSERT_TRUE(await(id, 1, [&](const hal::Output& output) { return output.epoch > roll + 2; }));
+    ASSERT_TRUE(await(id, 1, [&](const hal::Output& output) { return output.epoch > roll + 1; }));
     for (const hal::Output& output : outputs_[id]) {
-      if (output.epoch > from) {
-        EXPECT_TRUE(is_fix(output) && output.fix.peers >= 2)
-            << id << " " << output.epoch - from << output.reason;
-      }
+      EXPECT_TRUE(output.epoch <= from || is_fix(output))
+          << id << " " << output.epoch - from << " " << output.reason;
+      EXPECT_TRUE(output.epoch < roll || std::ranges::count(output.fix.grids, 4, &hal::GridId::device) == 0);
     }
-    EXPECT_EQ(outputs_[id].back().fix.peers, 2);
+    // A fix may leave out peers that would widen its bound, so the link's own counts show that it went on.
+    const int accepted = status(id).value("accepted_total", -1);
+    EXPECT_TRUE(eventually([&] { return status(id).value("accepted_total", -1) >= accepted + 2; }, 10)) << id;
+    EXPECT_EQ(status(id).value("unauthentic_total", -1), 0) << id;
+    EXPECT_TRUE(daemons[id - 1].prints("revision 3")) << id;
   }
   EXPECT_TRUE(daemons[3].prints("device 4 is revoked"));
   EXPECT_THAT(status(4).dump(), HasSubstr("not_certified"));

@@ -90,7 +90,7 @@ TEST_P(LocalLink, OneSocketReachesLinkLocalAndIpv4Peers) {
 
 TEST_P(LocalLink, DaemonsFindEachOtherWithoutAListAndPool) {
   if (!is_inside()) return;
-  generate(3, 25, 35);
+  generate(3, 30);
   ASSERT_EQ(testing::run_canopy({"keys", "certify", dir_ / "operator", "1-3"}).status, 0);
   const std::string start_at = std::to_string(standalone::wall_clock_unix_s() + 1);
   std::deque<Running> daemons;

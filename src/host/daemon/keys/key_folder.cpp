@@ -71,6 +71,7 @@ std::vector<link::NetworkKey> KeyFolder::keys_in_use() const {
 void KeyFolder::write_device_files(std::span<const DeviceId> ids) const {
   const std::vector<link::NetworkKey> keys = keys_in_use();
   std::vector<link::DeviceKey> device_keys;
+  device_keys.reserve(keys.size());
   for (const link::NetworkKey& key : keys)
     device_keys.push_back({.issuer = link::issuer_of(key).public_key()});
   make_private_folder(devices());
