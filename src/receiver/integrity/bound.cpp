@@ -25,6 +25,10 @@ Separation bound_pool(const Evidence& evidence, const Levels& all, Suspects susp
     separation.levels.cover(separate_peers(evidence.pool->ranges, evidence.influence, suspects, question)
                                 .levels.named(Threat::kUnluckySample));
   }
+  // Where the geometry's term is the larger part of a level, the hypothesis is that the ranges mislead.
+  Level& horizontal = separation.levels.horizontal;
+  if (2 * square(horizontal_level_m(evidence.pool->allowance)) > square(horizontal.metres))
+    horizontal.set_by = Threat::kGeometry;
   return separation;
 }
 

@@ -104,19 +104,20 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
 OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
   if (anchor_ && track_) {
     // After a jump that only a repeater can make, a pocket of peers who agree may be under it too.
-    return {true,
-            true,
-            kUnbounded,
-            way_m(*anchor_, *track_).norm(),
-            anchor_->level_m,
-            kUnbounded,
-            is_unexplained_ ? most_wrong_peers_ : 0};
+    return {.is_open = true,
+            .is_displaced = true,
+            .offset_m = way_m(*anchor_, *track_).norm(),
+            .offset_level_m = anchor_->level_m,
+            .wrong_peers = is_unexplained_ ? most_wrong_peers_ : 0};
   }
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;
-  return {true, false, witnesses.spare(), comparisons_.gap_m.norm(),
-          is_tested ? std::sqrt(1 / comparisons_.weight + square(comparisons_.lasting_m)) : kUnbounded};
+  return {.is_open = true,
+          .spare_witnesses = witnesses.spare(),
+          .offset_m = comparisons_.gap_m.norm(),
+          .offset_level_m =
+              is_tested ? std::sqrt(1 / comparisons_.weight + square(comparisons_.lasting_m)) : kUnbounded};
 }
 
 }  // namespace canopy::integrity

@@ -114,6 +114,15 @@ std::vector<const Contribution*> dissenting(Contributions candidates, const Gate
   return others;
 }
 
+hal::Reason refusal(const Verdict& verdict, const Sum& sum) {
+  const integrity::Bound& bound = verdict.bound;
+  if (sum.solution.used.size() < kLeastSatellites) return hal::Reason::kWeakSignal;
+  if (bound.levels.is_bounded() && bound.levels.horizontal.metres <= kWidestBoundM) return hal::Reason::kNone;
+  if (!bound.is_supported) return hal::Reason::kUnconfirmed;
+  const bool is_doubted = bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal;
+  return is_doubted ? hal::Reason::kOwnSignalSuspect : hal::Reason::kBoundTooWide;
+}
+
 }  // namespace
 
 std::optional<relative_nav::Relative> relative_to(const Pool& pool, DeviceId device) {
@@ -173,16 +182,8 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   if (bound.by_peers_level_m < kWidestBoundM)
     fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0,
                                 integrity::horizontal_level_m(setting.geometry.allowance)};
-  if (sum.solution.used.size() < kLeastSatellites ||
-      !(verdict.fix.bound_h_m <= kWidestBoundM && verdict.fix.bound_v_m < integrity::kUnbounded)) {
-    fusion.reason =
-        sum.solution.used.size() < kLeastSatellites                 ? hal::Reason::kWeakSignal
-        : !verdict.bound.levels.is_bounded() && !bound.is_supported ? hal::Reason::kUnconfirmed
-        : verdict.bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal && !fusion.findings.by_peers
-            ? hal::Reason::kOwnSignalSuspect
-            : hal::Reason::kBoundTooWide;
-    return fusion;
-  }
+  fusion.reason = refusal(verdict, sum);
+  if (fusion.reason != hal::Reason::kNone) return fusion;
   setting.most_confidence = pool.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
   verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
   fusion.fix = std::move(verdict.fix);

@@ -117,7 +117,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const {
   const bool may_be_repeated =
       is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
-  if (may_be_repeated) return {true, true};
+  if (may_be_repeated) return {.is_open = true, .is_displaced = true};
   integrity::OwnDoubt doubt = own_signal.doubt(witnesses_);
   if (!doubt.is_displaced) doubt.ranged_m = ranged_m();
   return doubt;

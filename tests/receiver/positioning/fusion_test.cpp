@@ -96,9 +96,10 @@ TEST(Peers, ThoseWhoCouldAllBeLiarsProveNothing) {
 
 TEST(Peers, ThoseWhoHearOnlyNoiseAddNothingToTheLiars) {
   Cluster cluster(6);
-  cluster.add_scattered(2, 10);
-  cluster.add_scattered(10, 0);
-  EXPECT_GT(fix_of(cluster, cluster.all(), 12).bound_h_m, kWidestBoundM);
+  cluster.add_scattered(4, 10);
+  cluster.add_scattered(3, 0);
+  EXPECT_LT(fix_of(cluster, cluster.all(), 15).bound_h_m, 250);
+  EXPECT_GT(fix_of(cluster, cluster.all(), 20).bound_h_m, kWidestBoundM);
 }
 
 TEST(Peers, ThoseWhoseSignalIsElsewhereAreNoWitnesses) {

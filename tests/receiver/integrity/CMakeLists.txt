@@ -1,0 +1,1 @@
+canopy_test(integrity canopy_integrity)
