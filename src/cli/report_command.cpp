@@ -28,8 +28,10 @@ void add_report_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("report", "Write a run as one self-contained HTML page");
   command->add_option("DIR", options->folders, "A run's folder, or the folders of its machines")->required();
   command->add_option("--out", options->out, "The page to write. Default: DIR/report.html");
-  command->add_option("--device", options->device,
-                      "Whose correlation images to show. Default: the one with most fixes");
+  command->add_option(
+      "--device", options->device,
+      "The device to open on, with all its correlation images. Default: the one with the worst "
+      "wrong fix, or else the most fixes");
   command->callback([options] { run_report(*options); });
 }
 

@@ -167,19 +167,17 @@ std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::G
 
 std::vector<ImagePair> recompute_images(ByteView alignment, std::span<const hal::GridId> grids,
                                         const GridLookup& lookup) {
-  constexpr int kPointsPerTap = 5;
   const Replay replay(alignment, grids, lookup);
   const Setting& setting = replay.setting();
   const Joint solo = join(replay.own, setting.sky.size());
   const Joint joint = replay.pooled.empty() ? solo : join(replay.pooled, setting.sky.size());
-  std::vector<double> delays_m;
-  for (int i = -hal::kPromptTap * kPointsPerTap; i <= hal::kPromptTap * kPointsPerTap; ++i) {
-    delays_m.push_back(i * kTapM / kPointsPerTap);
-  }
   std::vector<ImagePair> pairs;
   for (std::size_t s = 0; s < setting.sky.size(); ++s) {
     if (joint.images[s].noise_sigma == 0) continue;
-    pairs.push_back({setting.sky[s].id.prn, delays_m, sample_image(solo.images[s], delays_m),
+    std::vector<double> delays_m;
+    for (int tap = -hal::kPromptTap; tap <= hal::kPromptTap; ++tap)
+      delays_m.push_back(tap * joint.images[s].shape->tap_m());
+    pairs.push_back({setting.sky[s].id, delays_m, sample_image(solo.images[s], delays_m),
                      sample_image(joint.images[s], delays_m)});
   }
   return pairs;

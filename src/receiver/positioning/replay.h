@@ -17,9 +17,9 @@ std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::G
 
 // One satellite's correlation power over code delay, in standard deviations of its noise.
 struct ImagePair {
-  int prn = 0;
-  std::vector<double> delay_m;
-  std::vector<double> solo;  // empty if the device's own grid was not in the sum
+  gnss::SatelliteId satellite;
+  std::vector<double> delay_m;  // of the image's taps, which lie closer for a pilot
+  std::vector<double> solo;     // empty if the device's own grid was not in the sum
   std::vector<double> joint;
 };
 

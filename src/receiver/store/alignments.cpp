@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "os/descriptor.h"
 #include "os/file.h"
@@ -29,17 +31,24 @@ bool append(const fs::path& file, Tag tag, Epoch epoch, ByteView content) {
   return out && ::write(out.get(), frame.data(), frame.size()) == std::ssize(frame);
 }
 
-std::optional<Bytes> find(const fs::path& file, Tag wanted, Epoch epoch) {
+std::map<Epoch, Bytes> find_all(const fs::path& file, Tag wanted, std::span<const Epoch> epochs) {
   const std::string frames = os::read_file(file, kMaxFileBytes);
-  std::optional<Bytes> found;
+  std::map<Epoch, Bytes> found;
   scan_frames({reinterpret_cast<const std::uint8_t*>(frames.data()), frames.size()},
               [&](Tag tag, ByteView body) {
                 ByteReader in(body);
-                if (found || tag != wanted || in.get<Epoch>() != epoch) return;
+                const auto epoch = in.get<Epoch>();
+                if (tag != wanted || !std::ranges::binary_search(epochs, epoch)) return;
                 const ByteView content = in.get_bytes(in.remaining());
-                found.emplace(content.begin(), content.end());
+                found.try_emplace(epoch, content.begin(), content.end());
               });
   return found;
+}
+
+std::optional<Bytes> find(const fs::path& file, Tag wanted, Epoch epoch) {
+  std::map<Epoch, Bytes> found = find_all(file, wanted, {&epoch, 1});
+  if (found.empty()) return {};
+  return std::move(found.begin()->second);
 }
 
 }  // namespace
@@ -54,6 +63,10 @@ bool append_alignment(const fs::path& file, Epoch epoch, ByteView alignment) {
 
 std::optional<Bytes> find_alignment(const fs::path& file, Epoch epoch) {
   return find(file, Tag::kAlignment, epoch);
+}
+
+std::map<Epoch, Bytes> find_alignments(const fs::path& file, std::span<const Epoch> epochs) {
+  return find_all(file, Tag::kAlignment, epochs);
 }
 
 bool append_answer(const fs::path& file, Epoch epoch, const Answer& answer) {

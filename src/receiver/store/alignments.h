@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -18,6 +19,8 @@ bool append_alignment(const std::filesystem::path& file, Epoch epoch, ByteView a
 
 // The first one kept for `epoch`. Throws InputError if the file cannot be read.
 std::optional<Bytes> find_alignment(const std::filesystem::path& file, Epoch epoch);
+// The same for several epochs, in one pass. They are sorted.
+std::map<Epoch, Bytes> find_alignments(const std::filesystem::path& file, std::span<const Epoch> epochs);
 
 // What canopyd made of an alignment, so that a daemon started by hand can be replayed from this file alone.
 struct Answer {

@@ -163,6 +163,7 @@ OutputLine parse_output(std::string_view line) {
   output.bound_h_m = number("bound_h_m");
   output.bound_v_m = number("bound_v_m");
   output.bound_h_hypothesis = text("bound_h_hypothesis");
+  output.bound_v_hypothesis = text("bound_v_hypothesis");
   output.confidence = number("confidence");
   output.satellites = list<Object>(object, "satellites", parse_satellite);
   return output;

@@ -54,6 +54,7 @@ OutputLine output_line(const hal::Output& output, double latency_ms) {
   line.bound_h_m = fix.bound_h_m;
   line.bound_v_m = fix.bound_v_m;
   line.bound_h_hypothesis = fix.bound_h_hypothesis;
+  line.bound_v_hypothesis = fix.bound_v_hypothesis;
   line.confidence = fix.confidence;
   for (const hal::GridId& grid : fix.grids) line.grids.push_back({grid.device, grid.epoch, {grid.part}});
   for (const hal::SatelliteReading& reading : fix.satellites) {

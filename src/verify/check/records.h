@@ -69,6 +69,7 @@ struct OutputLine {
   double bound_h_m = 0;
   double bound_v_m = 0;
   std::string bound_h_hypothesis;
+  std::string bound_v_hypothesis;
   double confidence = 0;
   std::vector<SatelliteLine> satellites;
 };

@@ -73,4 +73,9 @@ std::uint64_t Tally::breaches() const {
   return total;
 }
 
+int plot_cell(double metres) {
+  const double shown_m = metres < 1e5 ? std::max(metres, 0.1) : 1e5;
+  return static_cast<int>(std::floor(kPlotCellsPerDecade * std::log10(shown_m)));
+}
+
 }  // namespace canopy::check

@@ -58,6 +58,7 @@ struct CutOffs {
 
 // Cells of the plot of error against bound: cell k holds [10^(k/n), 10^((k+1)/n)) metres.
 inline constexpr int kPlotCellsPerDecade = 16;
+int plot_cell(double metres);
 
 struct Tally {
   // Over eligible device-seconds.

@@ -2,7 +2,7 @@ canopy_library(report canopy_check canopy_client canopy_device)
 
 # The page's files are compiled in, so that the program needs none beside it.
 set(script "")
-foreach(name chart.js map.js images.js plots.js page.js)
+foreach(name chart.js run.js gestures.js map.js images.js bounds.js timeline.js tables.js verdict.js page.js)
   file(READ page/${name} text)
   string(APPEND script "${text}\n")
 endforeach()

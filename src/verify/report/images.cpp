@@ -1,11 +1,13 @@
 #include "report/images.h"
 
 #include <fmt/format.h>
+#include <sodium.h>
 
 #include <set>
 
+#include "check/read_ahead.h"
 #include "client/json.h"
-#include "client/output_file.h"
+#include "gnss/signal.h"
 #include "positioning/replay.h"
 #include "store/alignments.h"
 
@@ -13,93 +15,161 @@ namespace canopy::report {
 namespace {
 
 using nlohmann::json;
+using Payloads = std::map<hal::GridId, Bytes>;
+using Requests = std::map<DeviceId, std::vector<const ImageRequest*>>;
 
-constexpr std::size_t kMaxFrames = 150;
+// About 6 MB with three systems.
+constexpr std::size_t kMaxFrames = 7000;
+// Above that of any error over a bound.
+constexpr double kFeaturedPriority = 1e9;
+// A byte holds the power from kFloorSigma up to the highest peak of its plot, in steps finer than a pixel.
+constexpr double kFloorSigma = -4;
+constexpr double kLeastTopSigma = 5;
 
-// Reads each sender's log once, however many of its grids are asked for.
-class Payloads {
- public:
-  explicit Payloads(std::span<const check::RunFolder> machines) : machines_(machines) {}
+std::string base64(const Bytes& bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
+  text.pop_back();
+  return text;
+}
 
-  Bytes operator()(const hal::GridId& id) {
-    if (senders_.insert(id.device).second) read_logs(id.device);
-    const auto found = payloads_.find(id);
-    if (found == payloads_.end()) throw InputError("no log here holds the grid " + client::grid_name(id));
-    return found->second;
+// The curves of one plot. One that is absent is all zeros.
+json pack(std::span<const device::ImagePair> pairs, std::vector<double> device::ImagePair::*curve) {
+  double top = kLeastTopSigma;
+  for (const device::ImagePair& pair : pairs) {
+    for (const double power : pair.*curve) top = std::fmax(top, std::ceil(power));
   }
+  Bytes bytes;
+  for (const device::ImagePair& pair : pairs) {
+    for (const double power : pair.*curve) {
+      const double level = std::fmax((power - kFloorSigma) / (top - kFloorSigma), 0);
+      bytes.push_back(static_cast<std::uint8_t>(1 + std::lround(254 * level)));
+    }
+    if ((pair.*curve).empty()) bytes.resize(bytes.size() + pair.delay_m.size());
+  }
+  return {top, base64(bytes)};
+}
 
- private:
-  void read_logs(DeviceId sender) {
-    for (const check::RunFolder& machine : machines_) {
-      for (std::vector<hal::GridRecord>& log : machine.logs(sender)) {
-        for (hal::GridRecord& grid : log)
-          payloads_[{sender, grid.epoch, grid.part}] = std::move(grid.payload);
-      }
+json frame_of(const ImageRequest& request, std::vector<device::ImagePair> pairs) {
+  std::ranges::sort(pairs, {}, &device::ImagePair::satellite);
+  json frame = json::array();
+  for (const gnss::System system : gnss::kSystems) {
+    const auto of_system = std::ranges::equal_range(
+        pairs, system, {}, [](const device::ImagePair& pair) { return pair.satellite.system; });
+    if (of_system.empty()) continue;
+    json prns = json::array();
+    for (const device::ImagePair& pair : of_system)
+      prns.push_back(request.used.contains(pair.satellite) ? pair.satellite.prn : -pair.satellite.prn);
+    frame.push_back({gnss::index_of(system), std::lround(of_system.front().delay_m.back()), prns,
+                     pack(of_system, &device::ImagePair::solo), pack(of_system, &device::ImagePair::joint)});
+  }
+  return frame;
+}
+
+Payloads read_payloads(std::span<const check::RunFolder> machines, const Requests& requests) {
+  std::map<DeviceId, std::set<Epoch>> wanted;
+  for (const auto& [device, fixes] : requests) {
+    for (const ImageRequest* fix : fixes) {
+      for (const hal::GridId& grid : fix->grids) wanted[grid.device].insert(grid.epoch);
     }
   }
-
-  std::span<const check::RunFolder> machines_;
-  std::set<DeviceId> senders_;
-  std::map<hal::GridId, Bytes> payloads_;
-};
-
-json tenths(std::span<const double> values) {
-  json list = json::array();
-  for (const double value : values) list.push_back(std::isfinite(value) ? std::lround(value * 10) : 0);
-  return list;
+  std::vector<DeviceId> senders;
+  senders.reserve(wanted.size());
+  for (const auto& [sender, epochs] : wanted) senders.push_back(sender);
+  const auto read_logs = [&](DeviceId sender) {
+    Payloads payloads;
+    for (const check::RunFolder& machine : machines) {
+      for (std::vector<hal::GridRecord>& log : machine.logs(sender)) {
+        for (hal::GridRecord& grid : log) {
+          if (wanted.at(sender).contains(grid.epoch))
+            payloads[{sender, grid.epoch, grid.part}] = std::move(grid.payload);
+        }
+      }
+    }
+    return payloads;
+  };
+  Payloads all;
+  check::read_ahead(senders, read_logs, [&](Payloads payloads) { all.merge(payloads); });
+  return all;
 }
 
-std::vector<hal::Output> chosen_fixes(const std::filesystem::path& file) {
-  std::vector<hal::Output> fixes;
-  client::read_outputs(file, [&](const hal::Output& output) {
-    if (output.status == hal::Status::kFix) fixes.push_back(output);
-  });
-  std::vector<hal::Output> chosen;
-  for (std::size_t k = 0; k < fixes.size(); k += (fixes.size() + kMaxFrames - 1) / kMaxFrames) {
-    chosen.push_back(std::move(fixes[k]));
+// A damaged run is the one most worth looking at, so an error takes the place of its frame alone.
+json frames_of(DeviceId device, std::span<const ImageRequest* const> fixes, const Payloads& payloads) {
+  const auto lookup = [&](const hal::GridId& id) {
+    const auto found = payloads.find(id);
+    if (found == payloads.end()) throw InputError("no log here holds the grid " + client::grid_name(id));
+    return found->second;
+  };
+  const check::RunFolder& home = *fixes.front()->home;
+  std::vector<Epoch> epochs;
+  for (const ImageRequest* fix : fixes) epochs.push_back(fix->epoch);
+  std::map<Epoch, Bytes> alignments;
+  std::string why_none = "the device kept no alignment";
+  try {
+    alignments = store::find_alignments(store::alignment_path(home.path(), device), epochs);
+  } catch (const InputError& error) {
+    why_none = error.what();
   }
-  return chosen;
-}
-
-void add_frame(const check::RunFolder& home, const hal::Output& output, Payloads& payloads, json& images) {
-  const auto alignment =
-      store::find_alignment(store::alignment_path(home.path(), output.device), output.epoch);
-  if (!alignment) throw InputError("the device kept no alignment");
-  json satellites = json::array();
-  for (const device::ImagePair& pair :
-       device::recompute_images(*alignment, output.fix.grids, std::ref(payloads))) {
-    satellites.push_back({{"prn", pair.prn}, {"solo", tenths(pair.solo)}, {"joint", tenths(pair.joint)}});
-    images["delay_m"] = pair.delay_m;
+  json frames = json::object();
+  for (const ImageRequest* fix : fixes) {
+    json& frame = frames[std::to_string(fix->epoch - home.run().start_epoch)] = why_none;
+    const auto alignment = alignments.find(fix->epoch);
+    if (alignment == alignments.end()) continue;
+    try {
+      frame = frame_of(*fix, device::recompute_images(alignment->second, fix->grids, lookup));
+    } catch (const InputError& error) {
+      frame = error.what();
+    }
   }
-  images["frames"].push_back({{"second", output.epoch - home.run().start_epoch},
-                              {"peers", output.fix.peers},
-                              {"satellites", satellites}});
+  return frames;
 }
 
 }  // namespace
 
-json correlation_images(std::span<const check::RunFolder> machines, DeviceId device) {
-  json images = {{"device", device}, {"frames", json::array()}, {"note", "This device had no fix."}};
-  if (!machines.front().run().audit &&
-      !std::filesystem::exists(store::alignment_path(machines.front().path(), device))) {
-    images["note"] = "The images are recomputed from what --audit keeps, and this run was made without it.";
-    return images;
+void Images::request(const check::RunFolder& home, DeviceId device, std::span<const Outcome> outcomes,
+                     int stride_s, bool featured) {
+  if (!home.run().audit && !std::filesystem::exists(store::alignment_path(home.path(), device))) return;
+  const Outcome* worst = worst_fix(outcomes, home.run());
+  for (const Outcome& fix : outcomes) {
+    const bool notable = fix.is_wrong() || &fix == worst;
+    if (!fix.error || (!notable && (fix.epoch - home.run().start_epoch) % stride_s != 0)) continue;
+    const double priority = (featured ? kFeaturedPriority : 0) + (notable ? 1 + fix.error_over_bound() : 0);
+    ImageRequest& request = requests_[{device, fix.epoch}] = {&home, fix.epoch, priority, {}, {}};
+    for (const check::GridName& grid : fix.line->grids)
+      request.grids.push_back({grid.device, grid.epoch, grid.part.size() == 1 ? grid.part.front() : '?'});
+    for (const check::SatelliteLine& satellite : fix.line->satellites) request.used.insert(satellite.id());
   }
-  // A damaged run is the one most worth looking at, so what cannot be recomputed is only left out.
-  const auto attempt = [&](const auto& work) {
-    try {
-      work();
-    } catch (const InputError& error) {
-      images["note"] = fmt::format("The images cannot be recomputed: {}.", error.what());
-    }
-  };
-  Payloads payloads(machines);
-  for (const check::RunFolder& home : machines) {
-    const std::filesystem::path file = home.path() / fmt::format("outputs/{}.jsonl", device);
-    std::vector<hal::Output> fixes;
-    if (std::filesystem::exists(file)) attempt([&] { fixes = chosen_fixes(file); });
-    for (const hal::Output& fix : fixes) attempt([&] { add_frame(home, fix, payloads, images); });
+  if (requests_.size() > 2 * kMaxFrames) keep_most_wanted();
+}
+
+void Images::keep_most_wanted() {
+  std::vector<decltype(requests_)::iterator> ranked;
+  for (auto it = requests_.begin(); it != requests_.end(); ++it) ranked.push_back(it);
+  std::ranges::stable_sort(ranked, std::greater(), [](auto it) { return it->second.priority; });
+  for (std::size_t k = kMaxFrames; k < ranked.size(); ++k) requests_.erase(ranked[k]);
+}
+
+json Images::to_json() {
+  keep_most_wanted();
+  Requests by_device;
+  std::vector<DeviceId> devices;
+  for (const auto& [key, request] : requests_) {
+    if (!by_device.contains(key.first)) devices.push_back(key.first);
+    by_device[key.first].push_back(&request);
   }
+  const Payloads payloads = read_payloads(machines_, by_device);
+  json images = {{"floor_sigma", kFloorSigma}, {"systems", json::array()}, {"frames", json::object()}};
+  for (const gnss::Signal& signal : gnss::kSignals) {
+    images["systems"].push_back({{"letter", std::string(1, signal.letter)},
+                                 {"name", fmt::format("{} {}{}", signal.system_name, signal.name,
+                                                      signal.has_pilot() ? " pilot" : "")}});
+  }
+  check::read_ahead(
+      devices,
+      [&](DeviceId device) { return std::pair(device, frames_of(device, by_device.at(device), payloads)); },
+      [&](std::pair<DeviceId, json> done) {
+        images["frames"][std::to_string(done.first)] = std::move(done.second);
+      });
   return images;
 }
 

@@ -9,8 +9,8 @@
 
 namespace canopy::report {
 
-// `folders` are the machines of one run. The correlation images are those of `device`, by default the one
-// with the most fixes. Throws InputError.
+// `folders` are the machines of one run. The page opens on `device`, and has the most correlation images for
+// it. By default that is the one with the worst wrong fix, or else the most fixes. Throws InputError.
 std::string make_page(std::span<const std::filesystem::path> folders, std::optional<DeviceId> device);
 
 }  // namespace canopy::report

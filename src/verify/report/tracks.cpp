@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "check/rules/fix_error.h"
+#include "client/json.h"
 
 namespace canopy::report {
 namespace {
 
 using nlohmann::json;
-
-enum class Grade { kNone, kGood, kPoor, kViolation };
 
 long tenths(double value) {
   return std::isfinite(value) ? std::lround(std::clamp(value, -1e8, 1e8) * 10) : 0;
@@ -28,69 +26,64 @@ std::string peer_mask(const check::OutputLine& fix, Numbering<DeviceId>& peers) 
   return mask;
 }
 
-std::string why_no_fix(const check::OutputLine* output) {
-  if (output == nullptr) return "no line";
-  return (output->status == hal::Status::kMissed ? "missed: " : "no fix: ") + output->reason;
-}
-
 }  // namespace
 
-json Tracks::point(const check::TruthLine& truth, const check::OutputLine* output, const Vec3& moved_m,
-                   Numbering<DeviceId>& peers) {
-  const auto error = output != nullptr ? check::fix_error(truth.place, *output) : std::nullopt;
-  if (!error)
-    return {tenths(moved_m.x()), tenths(moved_m.y()), Grade::kNone, reasons_.number(why_no_fix(output))};
-  const Vec3 off_m = check::offset_enu_m(truth.place, output->place.value_or(truth.place));
-  const Grade grade = error->good ? Grade::kGood : error->inside_bounds ? Grade::kPoor : Grade::kViolation;
-  return {tenths(moved_m.x()),
-          tenths(moved_m.y()),
-          grade,
-          tenths(off_m.x()),
-          tenths(off_m.y()),
-          tenths(output->bound_h_m),
-          tenths(output->confidence * 10),
-          peer_mask(*output, peers)};
+json Tracks::point(const Outcome& outcome, const Vec3& moved_m, Numbering<DeviceId>& peers) {
+  json values = {outcome.epoch - run_.start_epoch, tenths(moved_m.x()), tenths(moved_m.y()),
+                 tenths(outcome.truth.height_m), outcome.grade()};
+  const check::OutputLine* line = outcome.line;
+  if (line == nullptr) {
+    values.push_back(reasons_.number({"no line", "", ""}));
+  } else if (!outcome.error) {
+    values.push_back(
+        reasons_.number({std::string(client::status_name(line->status)), line->reason_code, line->reason}));
+  } else {
+    const check::Place fix = line->place.value_or(outcome.truth);
+    const Vec3 off_m = check::offset_enu_m(outcome.truth, fix);
+    values.insert(values.end(),
+                  {tenths(off_m.x()), tenths(off_m.y()), tenths(fix.height_m - outcome.truth.height_m),
+                   tenths(line->bound_h_m), tenths(line->bound_v_m),
+                   hypotheses_.number(line->bound_h_hypothesis), hypotheses_.number(line->bound_v_hypothesis),
+                   (outcome.breaks_horizontal() ? 1 : 0) + (outcome.breaks_vertical() ? 2 : 0),
+                   tenths(line->confidence * 10), peer_mask(*line, peers)});
+  }
+  return values;
 }
 
-void Tracks::add(const check::DeviceRecords& records) {
-  if (records.truth.empty()) return;
-  const check::TruthLine& first = records.truth.front();
-  ids_.insert(first.device);
-  const auto fixes = std::ranges::count(records.outputs, hal::Status::kFix, &check::OutputLine::status);
-  if (fixes > most_fixes_) std::tie(most_fixes_, most_fixed_) = std::pair(fixes, first.device);
-
-  std::map<Epoch, const check::OutputLine*> outputs;
-  for (const check::OutputLine& output : records.outputs) outputs.emplace(output.epoch, &output);
-  const check::Place origin = origin_.value_or(first.place);
+void Tracks::add(DeviceId device, const std::string& venue, std::span<const Outcome> outcomes) {
+  const check::Place origin = origin_.value_or(outcomes.front().truth);
   origin_ = origin;
-  const Vec3 home_m = check::offset_enu_m(origin, first.place);
-  const Epoch first_step = (first.epoch - start_ + stride_s_ - 1) / stride_s_;
+  const Vec3 home_m = check::offset_enu_m(origin, outcomes.front().truth);
+  const Outcome* worst = worst_fix(outcomes, run_);
   Numbering<DeviceId> peers;
   json points = json::array();
-  for (const check::TruthLine& truth : records.truth) {
-    if ((truth.epoch - start_) % stride_s_ != 0) continue;
-    const Vec3 moved_m = check::offset_enu_m(origin, truth.place) - home_m;
-    // Seconds whose records a power cut lost stay null.
-    points[(truth.epoch - start_) / stride_s_ - first_step] =
-        point(truth, outputs[truth.epoch], moved_m, peers);
-  }
-  devices_.push_back({{"id", first.device},
-                      {"venue", venues_.number(first.venue)},
-                      {"home", {tenths(home_m.x()), tenths(home_m.y())}},
-                      {"first_step", first_step},
-                      {"peers", peers.keys()},
-                      {"points", std::move(points)}});
+  for (const Outcome& outcome : thin(outcomes, run_, stride_s_))
+    points.push_back(point(outcome, check::offset_enu_m(origin, outcome.truth) - home_m, peers));
+  json& entry = devices_[device] = {{"id", device},
+                                    {"venue", venue},
+                                    {"home", {tenths(home_m.x()), tenths(home_m.y())}},
+                                    {"wrong", std::ranges::count_if(outcomes, &Outcome::is_wrong)},
+                                    {"peers", peers.keys()}};
+  entry["points"] = std::move(points);
+  if (worst == nullptr) return;
+  entry["worst"] = {{"second", worst->epoch - run_.start_epoch},
+                    {"value", run_.scored ? worst->error_over_bound() : worst->line->bound_h_m}};
 }
 
-json Tracks::take_json(const check::Verdict& verdict) {
-  json venues = json::array();
-  for (const std::string& name : venues_.keys()) {
-    venues.push_back({{"name", name}, {"good", verdict.good_by_copy.at(name).value()}});
+void Tracks::add_rates(DeviceId device, const check::Seconds& seconds) {
+  check::Rate good;
+  for (const auto& [epoch, second] : seconds) {
+    if (second.eligible) good.add(run_.scored ? second.good : second.available);
   }
-  return {{"stride_s", stride_s_},
-          {"venues", venues},
-          {"reasons", reasons_.keys()},
-          {"devices", std::move(devices_)}};
+  devices_.at(device)["rate"] = good.value();
+}
+
+json Tracks::take_json() {
+  json devices = json::array();
+  for (auto& [id, device] : devices_) devices.push_back(std::move(device));
+  json map = {{"stride_s", stride_s_}, {"reasons", reasons_.keys()}, {"hypotheses", hypotheses_.keys()}};
+  map["devices"] = std::move(devices);
+  return map;
 }
 
 }  // namespace canopy::report

@@ -1,11 +1,9 @@
-// What the map draws: each device's truth, fix, bound and peers through the run.
+// What the map and the list of devices show: each device's truth, fix, bounds and peers through the run.
 #pragma once
 
 #include <nlohmann/json.hpp>
-#include <set>
 
-#include "check/folder.h"
-#include "check/verdict.h"
+#include "report/outcome.h"
 
 namespace canopy::report {
 
@@ -27,27 +25,23 @@ class Numbering {
 
 class Tracks {
  public:
-  Tracks(Epoch start, int stride_s) : start_(start), stride_s_(stride_s) {}
+  Tracks(const check::RunInfo& run, int stride_s) : run_(run), stride_s_(stride_s) {}
 
-  void add(const check::DeviceRecords& records);
-  bool has(DeviceId device) const { return ids_.contains(device); }
-  DeviceId most_fixed() const { return most_fixed_; }
-  // page/map.js describes the form. Call once.
-  nlohmann::json take_json(const check::Verdict& verdict);
+  // `outcomes` is not empty.
+  void add(DeviceId device, const std::string& venue, std::span<const Outcome> outcomes);
+  void add_rates(DeviceId device, const check::Seconds& seconds);
+  // page/run.js describes the form. Call once.
+  nlohmann::json take_json();
 
  private:
-  nlohmann::json point(const check::TruthLine& truth, const check::OutputLine* output, const Vec3& moved_m,
-                       Numbering<DeviceId>& peers);
+  nlohmann::json point(const Outcome& outcome, const Vec3& moved_m, Numbering<DeviceId>& peers);
 
-  Epoch start_;
+  const check::RunInfo& run_;
   int stride_s_;
   std::optional<check::Place> origin_;
-  nlohmann::json devices_ = nlohmann::json::array();
-  Numbering<std::string> venues_;
-  Numbering<std::string> reasons_;
-  std::set<DeviceId> ids_;
-  DeviceId most_fixed_ = 0;
-  std::ptrdiff_t most_fixes_ = -1;
+  std::map<DeviceId, nlohmann::json> devices_;
+  Numbering<std::array<std::string, 3>> reasons_;  // status, code and sentence
+  Numbering<std::string> hypotheses_;
 };
 
 }  // namespace canopy::report

@@ -12,11 +12,6 @@
 namespace canopy::check {
 namespace {
 
-int plot_cell(double metres) {
-  const double shown_m = metres < 1e5 ? std::max(metres, 0.1) : 1e5;
-  return static_cast<int>(std::floor(kPlotCellsPerDecade * std::log10(shown_m)));
-}
-
 // Over the whole run, warm-up included.
 void check_bounds(bool covered, const OutputLine& fix, const FixError& error, Tally& tally) {
   ++tally.fixes;

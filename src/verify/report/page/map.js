@@ -1,123 +1,23 @@
-// The map. A device is {id, venue, home, first_step, peers, points}, with a point for each step of the slider:
-//   [east, north, 0, reason]                                                without a fix, or
-//   [east, north, grade, error east, error north, bound, confidence, mask]  with one.
-// Lengths are decimetres, and east and north count from `home`. The mask picks from `peers`.
+// The map from above, and under it the same devices seen from the south.
 
-const GRADES = [
-  { colour: COLOUR.none, name: "no fix" },
-  { colour: COLOUR.good, name: "good fix" },
-  { colour: COLOUR.poor, name: "other fix" },
-  { colour: COLOUR.wrong, name: "outside its bound" },
-];
-// More links than this are a smear, and slow to draw.
-const MAX_LINKS = 5000;
+const ZOOM_RANGE_M = [5, 1e7];
 
-function stateOf(device, step) {
-  const point = device.points[step - device.first_step];
-  if (!point) return null;
-  const truth = [(device.home[0] + point[0]) / 10, (device.home[1] + point[1]) / 10];
-  if (point[2] === 0) return { device, truth, grade: 0, reason: point[3] };
-  const [, , grade, east, north, bound, confidence, mask] = point;
-  const fix = [truth[0] + east / 10, truth[1] + north / 10];
-  return { device, truth, grade, fix, error: Math.hypot(east, north) / 10, bound: bound / 10, confidence, mask };
-}
-
-function peersOf({ device, mask = "" }) {
-  return device.peers.filter((_, k) => (parseInt(mask[k >> 2] ?? "0", 16) >> (k & 3)) & 1);
-}
-
-class MapView {
-  constructor(map, onPick) {
-    Object.assign(this, { map, canvas: byId("map"), centre: [0, 0], extent: [100, 100], step: 0, followed: null });
-    this.pen = this.canvas.getContext("2d");
-    this.listen(onPick);
-    setKey("map-key", "", [
-      ["○", COLOUR.ink, "truth"],
-      ...GRADES.map(({ colour, name }) => ["●", colour, name]),
-      ["◯", COLOUR.blue, "bound"],
-      ["╱", COLOUR.blue, "peer whose grid was used"],
-    ]);
+// A canvas, with a function from a place [east, north, height] to its pixels.
+class Drawing {
+  constructor(id) {
+    const canvas = byId(id);
+    [this.width, this.height] = [canvas.clientWidth, canvas.clientHeight];
+    canvas.width = this.width * devicePixelRatio;
+    canvas.height = this.height * devicePixelRatio;
+    this.pen = canvas.getContext("2d");
+    this.pen.scale(devicePixelRatio, devicePixelRatio);
+    this.pen.font = "11px system-ui, sans-serif";
+    this.toPixels = null;
   }
 
-  get pixelsPerMetre() {
-    return Math.min(this.canvas.clientWidth / this.extent[0], this.canvas.clientHeight / this.extent[1]);
-  }
-
-  toPixels([east, north]) {
-    const { scale, width, height } = this.frame;
-    return [width / 2 + (east - this.centre[0]) * scale, height / 2 - (north - this.centre[1]) * scale];
-  }
-
-  fit(devices) {
-    const [low, high] = [[Infinity, Infinity], [-Infinity, -Infinity]];
-    for (const device of devices) {
-      for (const point of device.points) {
-        for (const k of point ? [0, 1] : []) {
-          low[k] = Math.min(low[k], (device.home[k] + point[k]) / 10);
-          high[k] = Math.max(high[k], (device.home[k] + point[k]) / 10);
-        }
-      }
-    }
-    if (low[0] > high[0]) return;
-    this.centre = [0, 1].map((k) => (low[k] + high[k]) / 2);
-    this.extent = [0, 1].map((k) => 1.05 * (high[k] - low[k]) + 50);
-  }
-
-  listen(onPick) {
-    const { canvas } = this;
-    let dragged = 0;
-    const move = (right, down) => {
-      this.centre = [this.centre[0] + right / this.pixelsPerMetre, this.centre[1] - down / this.pixelsPerMetre];
-    };
-    canvas.onpointerdown = () => (dragged = 0);
-    canvas.onpointermove = (event) => {
-      if (event.buttons !== 1) return;
-      dragged += Math.hypot(event.movementX, event.movementY);
-      move(-event.movementX, -event.movementY);
-      this.draw();
-    };
-    canvas.onwheel = (event) => {
-      event.preventDefault();
-      const [right, down] = [event.offsetX - canvas.clientWidth / 2, event.offsetY - canvas.clientHeight / 2];
-      const factor = event.deltaY > 0 ? 1.25 : 0.8;
-      if (this.extent[0] * factor < 5 || this.extent[0] * factor > 1e7) return;
-      move(right, down);
-      this.extent = this.extent.map((metres) => metres * factor);
-      move(-right, -down);
-      this.draw();
-    };
-    canvas.onclick = (event) => {
-      const distance = ({ truth }) => {
-        const [x, y] = this.toPixels(truth);
-        return Math.hypot(x - event.offsetX, y - event.offsetY);
-      };
-      const near = [...this.states.values()].filter((state) => distance(state) < 20);
-      if (dragged < 4 && near.length) onPick(near.sort((a, b) => distance(a) - distance(b))[0].device);
-    };
-  }
-
-  draw() {
-    const { canvas, pen } = this;
-    this.frame = { scale: this.pixelsPerMetre, width: canvas.clientWidth, height: canvas.clientHeight };
-    canvas.width = this.frame.width * devicePixelRatio;
-    canvas.height = this.frame.height * devicePixelRatio;
-    pen.scale(devicePixelRatio, devicePixelRatio);
-    const present = this.map.devices.map((device) => stateOf(device, this.step)).filter(Boolean);
-    this.states = new Map(present.map((state) => [state.device.id, state]));
-    const visible = present.filter(({ truth }) => {
-      const [x, y] = this.toPixels(truth);
-      return x > -50 && y > -50 && x < this.frame.width + 50 && y < this.frame.height + 50;
-    });
-    const followed = this.states.get(this.followed?.id);
-    if (byId("all-links").checked) this.drawLinks(visible, COLOUR.blue + "14");
-    if (byId("all-bounds").checked) visible.forEach((state) => this.drawBound(state, COLOUR.blue + "50", "#0000"));
-    if (followed) {
-      this.drawLinks([followed], COLOUR.blue + "48");
-      this.drawBound(followed, COLOUR.blue, COLOUR.blue + "18");
-    }
-    const radius = this.frame.scale < 0.4 ? 2 : 4;
-    visible.sort((a, b) => a.grade - b.grade).forEach((state) => this.drawDevice(state, state === followed ? 6 : radius));
-    this.drawScale();
+  shows(place) {
+    const [x, y] = this.toPixels(place);
+    return x >= 0 && y >= 0 && x <= this.width && y <= this.height;
   }
 
   circle(place, radius, stroke, fill) {
@@ -129,55 +29,181 @@ class MapView {
     pen.stroke();
   }
 
-  segment(from, to, stroke) {
+  segment(from, to, stroke, lineWidth = 1) {
     const { pen } = this;
     pen.beginPath();
     pen.moveTo(...this.toPixels(from));
     pen.lineTo(...this.toPixels(to));
-    pen.strokeStyle = stroke;
+    Object.assign(pen, { strokeStyle: stroke, lineWidth });
     pen.stroke();
+    pen.lineWidth = 1;
   }
 
-  drawLinks(states, stroke) {
-    let drawn = 0;
-    for (const state of states) {
-      if (drawn > MAX_LINKS) return;
-      for (const id of peersOf(state)) {
-        if (this.states.has(id)) this.segment(state.truth, this.states.get(id).truth, stroke);
-        ++drawn;
-      }
-    }
+  label(text, x, y) {
+    this.pen.fillStyle = COLOUR.ink;
+    this.pen.fillText(text, x, y);
   }
 
-  drawBound({ fix, bound }, stroke, fill) {
-    if (fix) this.circle(fix, Math.max(bound, 0) * this.frame.scale, stroke, fill);
+  // The worst grades lie on top, and the selected device on top of all.
+  devices(states, selected, radius) {
+    const others = states.filter((state) => state !== selected).sort((a, b) => a.grade - b.grade);
+    for (const state of others) this.device(state, radius);
+    if (selected) this.device(selected, radius + 3);
   }
 
-  drawDevice({ truth, fix, grade }, radius) {
+  device({ truth, fix, grade }, radius) {
     const { colour } = GRADES[grade];
-    this.circle(truth, radius, COLOUR.ink, fix ? "#fff" : colour);
+    if (figures.scored || !fix) this.circle(truth, radius, COLOUR.ink, fix ? "#fff" : colour);
     if (!fix) return;
     this.segment(truth, fix, colour);
-    this.circle(fix, 0.7 * radius, colour, colour);
+    this.circle(fix, (figures.scored ? 0.7 : 1) * radius, colour, colour);
+  }
+}
+
+function extremes(places, axis) {
+  return places.reduce(([low, high], place) => [Math.min(low, place[axis]), Math.max(high, place[axis])], [Infinity, -Infinity]);
+}
+
+class MapView {
+  constructor(onPick) {
+    Object.assign(this, { onPick, canvas: byId("map"), centre: [0, 0], extent: [100, 100], devices: [], isMoved: false });
+    listenToGestures(this.canvas, this);
+    setKey("map-key", "", [
+      ...(figures.scored ? [["○", COLOUR.ink, "truth"]] : []),
+      ...GRADES.slice(0, figures.scored ? undefined : POOR + 1).map(({ colour, name }) => ["●", colour, name]),
+      ["◯", COLOUR.blue, "bound"],
+      ["╱", COLOUR.blue, "peer whose grid was used"],
+    ]);
   }
 
-  drawScale() {
-    const { pen, frame } = this;
-    const metres = roundStep(60 / frame.scale);
-    Object.assign(pen, { fillStyle: COLOUR.ink, font: "11px system-ui, sans-serif" });
-    pen.fillRect(12, frame.height - 12, metres * frame.scale, 2);
-    pen.fillText(metres < 1000 ? `${metres} m` : `${metres / 1000} km`, 12, frame.height - 17);
+  get pixelsPerMetre() {
+    return Math.min(this.canvas.clientWidth / this.extent[0], this.canvas.clientHeight / this.extent[1]);
   }
 
-  describeFollowed() {
-    if (!this.followed) return "No device was present for a whole second.";
-    const state = this.states.get(this.followed.id);
-    const name = `Device ${this.followed.id}`;
-    if (!state) return `${name} is not present at this time.`;
-    if (!state.fix) return `${name}, ${this.map.reasons[state.reason]}`;
-    return (
-      `${name}, ${GRADES[state.grade].name}: error ${state.error.toFixed(1)} m, bound ${state.bound.toFixed(1)} m, ` +
-      `confidence ${state.confidence}%, ${peersOf(state).length} peers`
-    );
+  show({ venue, device, second }) {
+    if (venue !== this.venue) {
+      // Without truth, a device that never had a fix has no place.
+      const devices = devicesOf(venue).filter(({ worst }) => figures.scored || worst);
+      Object.assign(this, { venue, devices, isMoved: false });
+      this.corners = this.cornersOf(devices);
+    }
+    const present = this.devices.map((each) => stateAt(each, second)).filter(Boolean);
+    this.states = new Map(present.map((state) => [state.device.id, state]));
+    this.second = second;
+    this.selected = this.states.get(device?.id);
+    if (!this.isMoved) this.fit();
+    this.draw();
+  }
+
+  cornersOf(devices) {
+    const places = devices.flatMap(({ home, points }) => points.map(([, east, north]) => [(home[0] + east) / 10, (home[1] + north) / 10]));
+    const [east, north] = [extremes(places, 0), extremes(places, 1)];
+    return places.length ? [0, 1].map((k) => [east[k], north[k]]) : [[0, 0]];
+  }
+
+  // To the venue through the whole run, and to the selected fix if that lies outside it.
+  fit() {
+    const places = [...this.corners, this.selected?.fix ?? this.corners[0]];
+    const spans = [extremes(places, 0), extremes(places, 1)];
+    this.centre = spans.map(([low, high]) => (low + high) / 2);
+    this.extent = spans.map(([low, high]) => 1.05 * (high - low) + 50);
+  }
+
+  reset() {
+    this.isMoved = false;
+    this.fit();
+    this.drawSoon();
+  }
+
+  pan(right, down) {
+    const scale = this.pixelsPerMetre;
+    this.centre = [this.centre[0] - right / scale, this.centre[1] + down / scale];
+    this.isMoved = true;
+    this.drawSoon();
+  }
+
+  zoom(factor, about) {
+    const width = this.extent[0] / factor;
+    if (factor > 1 ? width < ZOOM_RANGE_M[0] : width > ZOOM_RANGE_M[1]) return;
+    const [right, down] = about ? [about[0] - this.canvas.clientWidth / 2, about[1] - this.canvas.clientHeight / 2] : [0, 0];
+    this.pan(-right, -down);
+    this.extent = this.extent.map((metres) => metres / factor);
+    this.pan(right, down);
+  }
+
+  pick([x, y]) {
+    const away = (place) => {
+      const pixels = this.above.toPixels(place);
+      return Math.hypot(pixels[0] - x, pixels[1] - y);
+    };
+    const distance = ({ truth, fix = truth }) => Math.min(away(truth), away(fix));
+    const near = [...this.states.values()].filter((state) => distance(state) < 20);
+    if (near.length) this.onPick(near.sort((a, b) => distance(a) - distance(b))[0].device);
+  }
+
+  drawSoon() {
+    cancelAnimationFrame(this.request);
+    this.request = requestAnimationFrame(() => this.draw());
+  }
+
+  draw() {
+    const [above, scale, centre, { selected }] = [new Drawing("map"), this.pixelsPerMetre, this.centre, this];
+    above.toPixels = ([east, north]) => [above.width / 2 + (east - centre[0]) * scale, above.height / 2 - (north - centre[1]) * scale];
+    this.above = above;
+    const states = [...this.states.values()];
+    const drawBound = ({ fix, horizontal }, stroke, fill) => {
+      if (fix) above.circle(fix, Math.max(horizontal.bound, 0) * scale, stroke, fill);
+    };
+    byId("link-count").textContent = "";
+    if (byId("all-links").checked) {
+      byId("link-count").textContent = `(${counted(this.drawLinks(states, COLOUR.blue + "18"))})`;
+    }
+    if (byId("all-bounds").checked) states.forEach((state) => drawBound(state, COLOUR.blue + "50", "#0000"));
+    if (selected) {
+      this.drawLinks([selected], COLOUR.blue + "48");
+      drawBound(selected, COLOUR.blue, COLOUR.blue + "18");
+    }
+    const radius = scale < 0.4 ? 2 : 4;
+    above.devices(states, selected, radius);
+    const metres = roundStep(60 / scale);
+    above.label(metres < 1000 ? `${metres} m` : `${metres / 1000} km`, 12, above.height - 17);
+    above.pen.fillRect(12, above.height - 12, metres * scale, 2);
+    this.drawSide(states.filter((state) => state === selected || above.shows(state.truth)), radius - 1);
+  }
+
+  // Two devices that use each other's grids share one line. Returns the number of links, each way counted.
+  drawLinks(states, stroke) {
+    const drawn = new Map(states.map(({ device }) => [device.id, new Set()]));
+    let links = 0;
+    for (const state of states) {
+      for (const id of peersOf(state)) {
+        const peer = this.states.get(id) ?? (deviceById.has(id) && stateAt(deviceById.get(id), this.second));
+        if (!peer) continue;
+        ++links;
+        if (drawn.get(id)?.has(state.device.id)) continue;
+        drawn.get(state.device.id).add(id);
+        this.above.segment(state.truth, peer.truth, stroke);
+      }
+    }
+    return links;
+  }
+
+  drawSide(states, radius) {
+    const side = new Drawing("side");
+    if (!states.length) return;
+    const [low, high] = extremes(states.flatMap(({ truth, fix = truth }) => [truth, fix]), 2);
+    const step = roundStep(Math.max(high - low, 12) / 3);
+    const [from, to] = [step * Math.floor(low / step - 0.2), step * Math.ceil(high / step + 0.2)];
+    const y = (height) => side.height - 4 - ((height - from) / (to - from)) * (side.height - 18);
+    side.toPixels = (place) => [this.above.toPixels(place)[0], y(place[2])];
+    for (let height = from; height <= to; height += step) {
+      side.pen.fillStyle = COLOUR.grid;
+      side.pen.fillRect(0, y(height), side.width, 1);
+      side.label(`${height} m`, 4, y(height) - 2);
+    }
+    const { fix, vertical } = this.selected ?? {};
+    const end = (sign) => [fix[0], fix[1], fix[2] + sign * vertical.bound];
+    if (fix) side.segment(end(-1), end(1), COLOUR.blue + "40", 14);
+    side.devices(states, this.selected, radius);
   }
 }

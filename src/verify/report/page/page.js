@@ -1,111 +1,154 @@
-// Fills in the page, and ties the controls to the views.
+// Holds the selection, and ties the controls and the address to the views.
 
-const run = JSON.parse(byId("run").textContent);
-const { figures, map } = run;
+const PLAY_STEP_MS = 200;
+// Browsers refuse more than a few changes of address a second.
+const ADDRESS_DELAY_MS = 300;
+
 const slider = byId("time");
-const view = new MapView(map, follow);
-let timeline = null;
+const view = new MapView((device) => select({ device }));
+const timeline = new Timeline(seek);
+const wrongCases = findAll(map.devices, (point) => point[4] >= WRONG_OUTSIDE_ENVELOPE);
+let selection = {};
 let player = null;
+let addressTimer = null;
 
-function writeHeader() {
-  document.title = byId("title").textContent = `Canopy: ${figures.scenario}`;
-  byId("subtitle").textContent = `${run.text.split("\n")[0]}; ${map.devices.length} devices in all`;
-  const missing = figures.missing_machines.length;
-  byId("verdict").classList.toggle("failed", !figures.passed);
-  byId("verdict").textContent =
-    (figures.breaches ? `Breaches of a promise: ${figures.breaches}.` : "No promise was broken.") +
-    (missing ? ` ${missing} of ${figures.machines} machines are missing, and could not be checked.` : "") +
-    (figures.scored ? "" : " No truth was given: errors are unknown, and colours follow the bounds alone.") +
-    (figures.eligible_seconds ? "" : " The run is too short for rates and errors, which count from 30 s.");
-  for (const [promise, { count, examples }] of Object.entries(figures.broken)) {
-    add(byId("breaches"), "li", {}, `${promise} (${count}): ${examples[0]}`);
-  }
-  for (const [name, value] of [
-    ["Good-fix rate", percent(figures.good_fix_rate)],
-    ["Violations", figures.violations],
-    ["Availability", percent(figures.availability)],
-    ["Error, p95", shown(figures.error_h_m.p95, 1, " m")],
-    ["Bound, median", shown(figures.bound_h_m.p50, 1, " m")],
-    ["Latency, p99", shown(figures.latency_ms.p99, 0, " ms")],
-    ["Link load", shown(figures.link_kbit_s.value, 0, " kbit/s")],
-  ]) {
-    const card = add(byId("headline"), "div");
-    add(card, "dt", {}, name);
-    add(card, "dd", {}, value);
-  }
-  byId("text").textContent = run.text;
+function writeAxis(id, title, { error, bound, hypothesis, broken }) {
+  const errorText = figures.scored ? `error ${error.toFixed(1)} m${broken ? " over" : ","} ` : "";
+  const text = `${title}: ${errorText}bound ${bound.toFixed(1)} m${hypothesis ? ` (${hypothesis})` : ""}`;
+  Object.assign(byId(id), { textContent: text, className: broken ? "failed" : "" });
 }
 
-function showMap() {
-  view.draw();
-  byId("detail").textContent = view.describeFollowed();
+function writeDetail({ device, second }) {
+  const state = device && stateAt(device, second);
+  const summary = byId("detail-state");
+  for (const line of byId("detail").children) Object.assign(line, { textContent: "", className: "" });
+  if (!device) return summary.append("No device was present for a whole second.");
+  if (!state) return summary.append(`Device ${device.id} is not present at this time.`);
+  add(summary, "i", { style: `color: ${GRADES[state.grade].colour}` }, "● ");
+  summary.append(`Device ${device.id}${state.second === second ? "" : `, as of second ${state.second}`}: `);
+  if (!state.fix) {
+    const [status, code, sentence] = state.reason;
+    summary.append(status.replace("_", " ") + (code ? ` (${code})` : ""));
+    byId("detail-horizontal").textContent = sentence;
+    return;
+  }
+  summary.append(`${GRADES[state.grade].name}, ${plural(peersOf(state).length, "peer")}, confidence ${state.confidence}%`);
+  writeAxis("detail-horizontal", "Horizontal", state.horizontal);
+  writeAxis("detail-vertical", `Height ${state.fix[2].toFixed(1)} m`, state.vertical);
 }
 
-function showTime() {
-  const second = slider.valueAsNumber * map.stride_s;
-  byId("now").textContent = `${second} s, epoch ${run.start_epoch + second}`;
-  view.step = slider.valueAsNumber;
-  showMap();
-  drawImages(run.images, second);
+function showVenue({ venue }) {
+  byId("venue").selectedIndex = venueChoices.indexOf(venue);
+  byId("device").replaceChildren();
+  for (const { id } of devicesOf(venue)) add(byId("device"), "option", { value: id }, id);
+  for (const name of document.querySelectorAll(".venue-name")) name.textContent = venue.name ?? "all venues";
+  timeline.drawVenue(venue);
+  listDevices(venue, (device) => select({ device }));
+  listCauses(venue);
+}
+
+// Draws only what the change touches.
+function show(next, before = selection) {
+  selection = next;
+  const { venue, device, second } = next;
+  if (venue !== before.venue) showVenue(next);
+  if (venue !== before.venue || device !== before.device) timeline.drawDevice(device);
+  byId("device").value = device?.id;
+  slider.value = second;
+  byId("now").textContent = `${second} s`;
+  byId("epoch").textContent = `epoch ${run.start_epoch + second}`;
+  writeDetail(next);
+  drawImages(next);
+  view.show(next);
   timeline.mark(second);
 }
 
-function seek(second) {
-  slider.value = Math.floor(second / map.stride_s);
-  showTime();
+function select(change) {
+  show({ ...selection, ...change });
+  byId("unknown").textContent = "";
+  clearTimeout(addressTimer);
+  addressTimer = setTimeout(() => history.replaceState(null, "", addressOf(selection)), ADDRESS_DELAY_MS);
 }
 
-function follow(device) {
-  view.followed = device;
-  byId("device").value = device.id;
-  showMap();
+function followAddress() {
+  clearTimeout(addressTimer);
+  const { unknown, ...next } = selectionAt(location.hash);
+  byId("unknown").textContent = unknown.length ? `This run has no ${unknown.join(" and no ")}.` : "";
+  show(next);
 }
 
-// An index into map.venues, or -1 for all of them.
+// Where a pixel is several seconds, a click near the start of an outage or a wrong fix lands on it.
+function seek(second, secondsPerPixel) {
+  const away = (found) => Math.abs(found.second - second);
+  const isNear = (point) => point[4] !== GOOD && point[4] !== POOR && Math.abs(point[0] - second) <= 3 * secondsPerPixel;
+  const near = secondsPerPixel > 0.5 ? findAll(devicesOf(selection.venue), isNear) : [];
+  const own = near.filter(({ device }) => device === selection.device);
+  const [found] = (own.length ? own : near).sort((a, b) => away(a) - away(b));
+  const regular = Math.floor(Math.min(Math.max(second, 0), lastSecond) / map.stride_s) * map.stride_s;
+  select(found ?? { second: regular });
+}
+
 function chooseVenue(venue) {
-  const devices = map.devices.filter((device) => venue < 0 || device.venue === venue);
-  byId("venue").value = venue;
-  view.fit(devices);
-  if (!devices.includes(view.followed)) view.followed = devices.find((device) => stateOf(device, view.step)) ?? devices[0];
-  if (view.followed) follow(view.followed);
+  const devices = devicesOf(venue);
+  const isPresent = (device) => stateAt(device, selection.second);
+  select({ venue, device: devices.includes(selection.device) ? selection.device : devices.find(isPresent) ?? devices[0] });
+}
+
+// The next one in time, or with a `direction` of -1 the last. It wraps round.
+function goToWrongFix(direction) {
+  const cases = direction > 0 ? wrongCases : [...wrongCases].reverse();
+  const isBeyond = ({ second, device }) => direction * (second - selection.second || device.id - selection.device.id) > 0;
+  const found = cases.find(isBeyond) ?? cases[0];
+  select({ ...found, venue: selection.venue === wholeRun ? wholeRun : venueOf(found.device) });
 }
 
 function togglePlay() {
   clearInterval(player);
-  const advance = () => seek(((slider.valueAsNumber + 1) % (+slider.max + 1)) * map.stride_s);
-  player = player ? null : setInterval(advance, 200);
+  const advance = () => {
+    const second = slider.valueAsNumber + map.stride_s;
+    select({ second: second > lastSecond ? 0 : second });
+  };
+  player = player ? null : setInterval(advance, PLAY_STEP_MS);
   byId("play").textContent = player ? "Pause" : "Play";
 }
 
-function drawAll() {
-  drawBounds(run.plot, figures);
-  timeline = new Timeline(run, seek);
-  showTime();
-}
+const venueChoices = [wholeRun, ...[...venues].sort((a, b) => (a.rate ?? 2) - (b.rate ?? 2))];
 
 function fillControls() {
-  add(byId("venue"), "option", { value: -1 }, "All");
-  const worstFirst = [...map.venues.entries()].sort(([, a], [, b]) => (a.good ?? 2) - (b.good ?? 2));
-  for (const [k, { name, good }] of worstFirst) add(byId("venue"), "option", { value: k }, `${name} (${percent(good)})`);
-  for (const { id } of map.devices) add(byId("device"), "option", { value: id }, id);
-  slider.max = Math.max(Math.ceil(figures.duration_s / map.stride_s) - 1, 0);
-  slider.value = view.step = Math.floor(slider.max / 2);
-  slider.oninput = showTime;
+  for (const { name = "All", rate } of venueChoices) add(byId("venue"), "option", {}, `${name} (${percent(rate)})`);
+  Object.assign(slider, { max: lastSecond, step: map.stride_s });
+  slider.oninput = () => select({ second: slider.valueAsNumber });
   byId("play").onclick = togglePlay;
-  byId("all-bounds").onchange = byId("all-links").onchange = showMap;
-  byId("venue").onchange = (event) => chooseVenue(+event.target.value);
-  byId("device").onchange = (event) => {
-    view.followed = map.devices[event.target.selectedIndex];
-    chooseVenue(view.followed.venue);
-  };
+  byId("venue").onchange = (event) => chooseVenue(venueChoices[event.target.selectedIndex]);
+  byId("device").onchange = (event) => select({ device: deviceById.get(+event.target.value) });
+  byId("all-bounds").onchange = byId("all-links").onchange = () => view.draw();
+  byId("wrong-fixes").hidden = !wrongCases.length;
+  byId("previous-wrong").onclick = () => goToWrongFix(-1);
+  byId("next-wrong").onclick = () => goToWrongFix(1);
+  byId("good-fix").textContent = figures.scored
+    ? `A good fix is on time, within ${limits.good_error_m} m, and has a bound of at most ${limits.good_bound_m} m.`
+    : "Without truth, a device is drawn at its own fixes.";
+  byId("stride").textContent =
+    map.stride_s > 1 ? `The slider steps by ${map.stride_s} s. The page also holds each device's worst fix, and where its outages and wrong fixes begin.` : "";
 }
 
-document.body.classList.toggle("images-only", location.hash === "#images-only");
+// A link to the address that the page already has raises no event, though the selection may have moved on.
+document.addEventListener("click", (event) => {
+  if (event.target.closest("a")?.hash === location.hash) followAddress();
+});
+
+document.body.classList.toggle("images-only", new URLSearchParams(location.hash.slice(1)).has("images-only"));
 writeHeader();
 fillControls();
-view.followed = map.devices.find(({ id }) => id === run.images.device);
-chooseVenue(view.followed?.venue ?? -1);
-drawAll();
-// Again, now that the plots have given the map its height.
-showMap();
-window.onresize = drawAll;
+followAddress();
+drawBounds();
+window.onhashchange = followAddress;
+
+// A phone changes its height as it scrolls, which alters nothing here.
+let drawnWidth = document.body.clientWidth;
+new ResizeObserver(() => {
+  if (document.body.clientWidth === drawnWidth) return;
+  drawnWidth = document.body.clientWidth;
+  drawBounds();
+  show(selection, {});
+}).observe(document.body);

@@ -1,0 +1,60 @@
+// The timeline and the counts of reasons, for each venue and for the whole run.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "report/outcome.h"
+
+namespace canopy::report {
+
+// Of some devices.
+class Group {
+ public:
+  explicit Group(const check::RunInfo& run);
+
+  void add(const check::DeviceRecords& records, std::span<const Outcome> outcomes);
+  void add(const check::Seconds& seconds);
+  nlohmann::json to_json() const;
+
+ private:
+  // More than a second in a long run.
+  struct Step {
+    check::Histogram latency_ms;
+    check::Histogram link_kbit_s;
+    std::uint64_t wrong_fixes = 0;
+  };
+  // Of device-seconds.
+  struct Count {
+    std::uint64_t eligible = 0;
+    std::uint64_t all = 0;
+  };
+
+  Step& step_of(Epoch epoch);
+
+  const check::RunInfo& run_;
+  std::size_t step_s_;
+  std::vector<Step> steps_;
+  std::vector<check::Rate> fixing_;  // for each second
+  std::vector<check::Rate> good_;    // in a run without truth, available
+  std::map<std::string, Count> reasons_;
+  std::map<std::string, Count> hypotheses_;
+};
+
+class Venues {
+ public:
+  explicit Venues(const check::RunInfo& run) : run_(run), all_(run) {}
+
+  // The records hold a truth line.
+  void add(const check::DeviceRecords& records, std::span<const Outcome> outcomes);
+  void add(DeviceId device, const check::Seconds& seconds);
+  // The first has no name, and is the whole run.
+  nlohmann::json to_json() const;
+
+ private:
+  const check::RunInfo& run_;
+  Group all_;
+  std::map<std::string, Group> by_name_;
+  std::map<DeviceId, Group*> by_device_;
+};
+
+}  // namespace canopy::report

@@ -1,0 +1,113 @@
+"""Opens the reports of wrong, crowded, long and recorded runs in Chromium. Usage: verdict_test.py CANOPY"""
+
+import json
+import re
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from browser import PHONE, PageTest, canopy
+
+# What a device's line at a second has other than a good fix alone.
+Changes = Callable[[int, int], dict[str, object]]
+
+
+class OtherRuns(PageTest):
+    def simulate(self, name: str, scenario: str) -> Path:
+        (self.scratch / f"{name}.toml").write_text(scenario)
+        canopy("run", self.scratch / f"{name}.toml", "--virtual", "--signal", "correlator",
+               "--out", self.scratch / name)
+        return self.scratch / name
+
+    def make_up(self, name: str, devices: int, seconds: int, changes: Changes) -> Path:
+        """Devices that stand in a row. No log holds their grids, which the checker notes as breaches."""
+        folder = self.simulate(name, "duration_s = 3\n[[venue]]\nname = 'row'\ndevices = 1\n")
+        run = json.loads((folder / "run.json").read_text())
+        (folder / "run.json").write_text(json.dumps(run | {"duration_s": seconds}))
+        for device in range(1, devices + 1):
+            place = {"lat_deg": 47 + device * 1e-5, "lon_deg": 8 + device**2 % 97 * 1e-5, "height_m": 20}
+            truth = place | {"venue": "row", "running": True, "covered": True, "signal": True,
+                             "link_bytes": 0}
+            fix = place | {"device": str(device), "status": "fix", "latency_ms": 180, "confidence": 1,
+                           "bound_h_m": 30, "bound_v_m": 50}
+            with open(folder / f"truth/{device}.jsonl", "w") as truths, \
+                    open(folder / f"outputs/{device}.jsonl", "w") as outputs:
+                for second in range(seconds):
+                    epoch = {"epoch": run["start_epoch"] + second}
+                    print(json.dumps(truth | epoch | {"age_s": second + 1}), file=truths)
+                    print(json.dumps(fix | epoch | changes(device, second)), file=outputs)
+        return folder
+
+    def test_wrong_fixes_outside_the_envelope_are_in_the_verdict(self) -> None:
+        folder = self.simulate("liars", "duration_s = 15\n[[venue]]\nname = 'hall'\ndevices = 4\n"
+                               "[[event]]\nkind = 'liar'\nat_s = 0\nfor_s = 15\noffset_m = 250\n")
+        figures = json.loads(canopy("check", "--json", folder))
+        self.assertGreater(figures["uncovered_violations"], 0)
+        self.open(self.report(folder))
+        self.assertIn(f"{figures['uncovered_violations']} of {figures['fixes']} fixes broke a bound outside",
+                      self.find("#verdict.doubtful").text)
+        self.assertIn("wrong, outside the envelope", self.find("#detail").text)
+        self.assertTrue(self.texts("#rates .wrong") and self.texts("#horizontal .wrong"))
+        self.assertIn("made without it", self.find("#images-note").text)
+
+    def test_a_vertical_violation_is_shown_as_one(self) -> None:
+        heights = {(3, 4): {"height_m": 80}, (2, 7): {"height_m": -80}}
+        self.open(self.report(self.make_up("high", 3, 10, lambda *line: heights.get(line, {}))))
+        self.assertIn("2 of 30 fixes broke a bound inside", self.find("#verdict.failed").text)
+        self.assertEqual(self.selected(), (2, 7))
+        self.assertEqual(self.texts("#detail .failed"), ["Height -80.0 m: error 100.0 m over bound 50.0 m"])
+        self.assertEqual((len(self.texts("#horizontal .wrong")), len(self.texts("#vertical .wrong"))), (0, 2))
+        first, worst = heights
+        for control, selection in (("#first-violation", first), ("#next-wrong", worst),
+                                   ("#next-wrong", first), ("#previous-wrong", worst),
+                                   ("#first-violation", first), ("#worst", worst)):
+            self.click(control)
+            self.wait(lambda: self.selected() == selection)
+
+    def test_every_link_is_drawn(self) -> None:
+        grids = [f"{peer}/0/a" for peer in range(1, 121)]
+        self.open(self.report(self.make_up("crowd", 120, 2, lambda *_: {"grids": grids})))
+        self.script("""
+            const segment = Drawing.prototype.segment;
+            window.ends = new Set();
+            Drawing.prototype.segment = function (from, to, ...rest) {
+                if (from[1] !== to[1]) ends.add(String([from, to].sort()));
+                segment.call(this, from, to, ...rest);
+            };""")
+        self.click("#all-links")
+        self.assertEqual(self.find("#link-count").text, f"({120 * 119:,})")
+        self.assertEqual(self.script("return ends.size"), 120 * 119 // 2)
+
+    def test_a_long_run_shows_an_outage_of_one_second(self) -> None:
+        outage = {"status": "no_fix", "reason": "too little signal", "reason_code": "weak_signal"}
+        folder = self.make_up("long", 3, 67_000, lambda _, second: outage if second == 33_501 else {})
+        self.open(self.report(folder), size=PHONE)
+        self.assertIn("steps by 2 s", self.find("#stride").text)
+        self.assertGreater(self.find("#rates .series").rect["height"], 70)
+        self.assertGreaterEqual(self.find("#track .grade-0").rect["width"], 2)
+        self.click("#track .grade-0")
+        self.assertEqual(self.selected()[1], 33_501)
+        self.assertIn("no fix (weak_signal)", self.find("#detail").text)
+
+    def test_pooled_recordings_with_and_without_truth(self) -> None:
+        site = self.scratch / "site.toml"
+        site.write_text("duration_s = 12\nsystems = ['G']\n[[venue]]\nname = 'site'\ndevices = 1\n"
+                        "walking = 0\nchurn_per_min = 0\ncn0_dbhz = [38, 42]\n")
+        canopy("generate", site, "--device", 1, "--out", self.scratch / "a")
+        for name, truth in (("surveyed", "truth = 'a.truth.jsonl'\n"), ("unknown", "")):
+            trial = self.scratch / f"{name}.toml"
+            trial.write_text("navigation = 'a.rnx'\nsystems = ['G']\n"
+                             f"[[receiver]]\nsamples = 'a.sigmf-meta'\n{truth}")
+            canopy("pool", trial, "--out", self.scratch / name)
+            self.open(self.report(self.scratch / name))
+            self.assertEqual(self.texts(".system b"), ["GPS L1 C/A"])
+            self.assertRegex(self.find("#detail").text, r"bound [\d.]+ m")
+            self.assertEqual("No truth was given" in self.find("#verdict").text, not truth)
+            self.assertEqual(bool(self.texts("#verdict.passed")), bool(truth))
+            self.assertEqual(self.find("#bounds-panel").is_displayed(), bool(truth))
+            shown = " ".join(self.texts("#headline, #detail, #map-key, #track-key, #devices"))
+            self.assertEqual(bool(re.search("error|good|wrong", shown, re.IGNORECASE)), bool(truth))
+
+
+if __name__ == "__main__":
+    unittest.main()
