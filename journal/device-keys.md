@@ -8,7 +8,7 @@ and 60 devices already filled the byte budget.
 
 ## Signatures or pairwise tags
 
-`build/bench/link/seal_bench` (first in bd99634) seals and opens a grid of 180 bytes and a report of 84 in each way, and divides a
+`build/bin/seal_bench` (first in bd99634) seals and opens a grid of 180 bytes and a report of 84 in each way, and divides a
 budget of 300 kbit/s by the result. Times are for one AMD EPYC core. The losers exist only there.
 
 | Scheme | Bytes | Peers | Seal, us | Open, us | ms a second |
