@@ -1,5 +1,7 @@
 #include "device/schedule.h"
 
+#include "gnss/signal.h"
+
 namespace canopy::device {
 namespace {
 

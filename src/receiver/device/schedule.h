@@ -2,7 +2,7 @@
 // Times are in seconds from the start of the window.
 #pragma once
 
-#include "timing/time_solver.h"
+#include "timing/time_belief.h"
 
 namespace canopy::device {
 

@@ -107,7 +107,7 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
         limit_hz + (wide ? kMostCarrierOffsetHz : 0),
         place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Shortlist::kMostLists);
   }
-  const bool farthest = rounds_ > kQuickEvery && random_() % 2 == 0;
+  const bool farthest = rounds_ > 1 && random_() % 2 == 0;
   const SearchLimits limits{std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
                             std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS),
                             place_ && !quick && !tracker.proven()};

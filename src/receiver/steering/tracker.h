@@ -11,7 +11,7 @@ class Tracker {
  public:
   // The doubt in a time that has been found from the satellites' motion alone.
   static constexpr double kCoarseTimeS = 0.28;
-  static constexpr double kMostFixDoubtS = TimeSolver::kMostFixDoubtS;
+  static constexpr double kMostFixDoubtS = TimeBelief::kMostFixDoubtS;
 
   void assist(const hal::Assistance& assistance);
   const hal::Assistance& assistance() const { return assistance_; }

@@ -1,0 +1,106 @@
+#include "timing/pilot_lock.h"
+
+#include "timing/bit_sync.h"
+#include "timing/time_poll.h"
+
+namespace canopy::device {
+namespace {
+
+// The test is tuned to the pooled strength that the pilots have lately had, within these, so that a strong
+// lock ends in the first epoch without them and a weak one lasts through noise.
+constexpr double kSoughtSigmas = 3;
+constexpr double kLeastHeldSigmas = 1.5;
+constexpr double kMostHeldSigmas = 8;
+constexpr double kMostScore = 25;
+constexpr double kPromisingScore = 4;
+
+constexpr float kSearchMemory = 0.85F;  // for each epoch
+constexpr int kEagerSearches = 12;
+constexpr int kSearchEvery = 8;
+// Assistance is usually within its limit.
+constexpr double kUnlikelyPenalty = 4;
+// One device's search is certain at these: by all pilots among 800 times, and by those that rule out
+// Galileo's eight other periods. Some of the evidence must be of this epoch, as the time may have stepped.
+constexpr double kCertainSearch = kCertainEvidence + 4;
+constexpr double kCertainPinning = 11;
+constexpr double kLeastFreshShare = 0.05;
+
+}  // namespace
+
+void PilotLock::Test::update(double sigmas) {
+  const double expected =
+      locked ? std::clamp(recent_sigmas / 2, kLeastHeldSigmas, kMostHeldSigmas) : kSoughtSigmas;
+  score = std::clamp(score + expected * (sigmas - expected / 2), 0.0, kMostScore);
+  locked = score > (locked ? kMostScore - kCertainEvidence : kCertainEvidence);
+  recent_sigmas = locked ? (recent_sigmas + sigmas) / 2 : 0;
+}
+
+bool PilotLock::is_locked() const { return std::ranges::any_of(tests_, &Test::locked); }
+
+bool PilotLock::is_pinned() const {
+  return std::ranges::any_of(gnss::kSystems, [&](gnss::System system) {
+    return pins_time(system) && tests_[gnss::index_of(system)].locked;
+  });
+}
+
+bool PilotLock::is_promising() const {
+  return std::ranges::any_of(tests_, [](const Test& test) { return test.score > kPromisingScore; });
+}
+
+bool PilotLock::shows(const TimeVote& vote) { return std::ranges::max(vote.pilot_sigmas) > kSoughtSigmas; }
+
+bool PilotLock::is_search_due() const {
+  return searched_epochs_ < kEagerSearches || searched_epochs_ % kSearchEvery == 0;
+}
+
+PilotLock::Event PilotLock::test(const TimeVote& own, std::span<const PeerTime> peers) {
+  const bool was_locked = is_locked();
+  const bool was_pinned = is_pinned();
+  Event event = Event::kNone;
+  for (const gnss::System system : gnss::kSystems) {
+    if (!gnss::signal_of(system).has_pilot()) continue;
+    Test& test = tests_[gnss::index_of(system)];
+    const double sigmas = pool_pilot_sigmas(own, peers, system);
+    test.update(sigmas);
+    if (test.locked && sigmas > kSoughtSigmas)
+      event = std::max(event, pins_time(system) ? Event::kShown : Event::kShownInPeriod);
+  }
+  return (was_locked && !is_locked()) || (was_pinned && !is_pinned()) ? Event::kLost : event;
+}
+
+PilotLock::Proposal PilotLock::propose(const PilotEvidence& search, const TimeRange& likely,
+                                       std::complex<double> bit_edge) {
+  ++searched_epochs_;
+  if (search.empty()) return {};
+  evidence_.add(search, kSearchMemory);
+  const auto weight = [&](int ms) {
+    return evidence_.log_likelihood(ms) - (likely.holds(ms * 1e-3, 1e-3) ? 0 : kUnlikelyPenalty);
+  };
+  TimeScores posterior;
+  for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
+    posterior.add(ms, weight(ms) + edge_prior(bit_edge, ms));
+  const int ms = posterior.best(1).error_ms;
+  const double total = evidence_.log_likelihood(ms);
+  return {{ms, std::max(weight(ms), 0.0)},
+          total > kCertainSearch && evidence_.pinning_log_likelihood(ms) > kCertainPinning &&
+              search.log_likelihood(ms) > kLeastFreshShare * total};
+}
+
+void PilotLock::pin() {
+  for (const gnss::System system : gnss::kSystems) {
+    if (pins_time(system)) tests_[gnss::index_of(system)] = {kMostScore, kSoughtSigmas, true};
+  }
+  forget_search();
+}
+
+void PilotLock::forget_search() {
+  evidence_ = {};
+  searched_epochs_ = 0;
+}
+
+void PilotLock::shift(std::int64_t ms) {
+  evidence_.shift(ms);
+  tests_ = {};
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,60 @@
+#include "timing/time_belief.h"
+
+namespace canopy::device {
+
+Epoch TimeBelief::unsure_at() const {
+  return std::max(doubted_at_.value_or(0), steps_.empty() ? 0 : steps_.back().epoch);
+}
+
+std::optional<double> TimeBelief::steps_s() const {
+  if (steps_.empty()) return std::nullopt;
+  double sum_s = 0;
+  for (const Step& step : steps_) sum_s += step.seconds;
+  return sum_s;
+}
+
+void TimeBelief::cover(double step_s) {
+  if (range_) (step_s < 0 ? range_->least_s : range_->most_s) += step_s;
+}
+
+void TimeBelief::establish(double within_s, Epoch evidence_from) {
+  std::erase_if(steps_, [&](const Step& step) { return step.epoch < evidence_from; });
+  range_ = {-within_s, within_s};
+  for (const Step& step : steps_) cover(step.seconds);
+  doubted_at_.reset();
+}
+
+void TimeBelief::add_step(double step_s, Epoch epoch) {
+  // Far more than any evidence spans. Older steps stay in the range until it is next established.
+  constexpr std::size_t kMostSteps = 64;
+  if (!range_) return;
+  if (steps_.size() == kMostSteps) steps_.erase(steps_.begin());
+  steps_.push_back({epoch, step_s});
+  cover(step_s);
+}
+
+void TimeBelief::dismiss_steps() {
+  if (!range_) return;
+  // Of steps both ways, only their sum has been ruled out.
+  const double sum_s = steps_s().value_or(0);
+  (sum_s < 0 ? range_->least_s : range_->most_s) -= sum_s;
+  steps_.clear();
+}
+
+void TimeBelief::doubt(Epoch epoch) {
+  if (range_) doubted_at_ = epoch;
+}
+
+void TimeBelief::include(double within_s) {
+  if (range_) range_ = {std::min(range_->least_s, -within_s), std::max(range_->most_s, within_s)};
+}
+
+void TimeBelief::widen(double seconds) {
+  if (range_) range_ = {range_->least_s - seconds, range_->most_s + seconds};
+}
+
+void TimeBelief::shift(double seconds) {
+  if (range_) range_ = range_->shifted(seconds);
+}
+
+}  // namespace canopy::device

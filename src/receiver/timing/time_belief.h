@@ -1,0 +1,70 @@
+// How far GPS time may lie from the device's clock, and whether a fix may rest on that.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+
+namespace canopy::device {
+
+// Evidence is in natural logarithms of likelihood ratios. This is odds of 2e-9, and a wrong time must also
+// escape the protection level's own test of the time before it can do harm.
+inline constexpr double kCertainEvidence = 20;
+
+// GPS time is the clock's time plus something from `least_s` to `most_s`.
+struct TimeRange {
+  double least_s = 0;
+  double most_s = 0;
+
+  double limit_s() const { return std::max(std::abs(least_s), std::abs(most_s)); }
+  bool holds(double error_s, double slack_s) const {
+    return error_s >= least_s - slack_s && error_s <= most_s + slack_s;
+  }
+  // After the clock has been advanced by this much.
+  TimeRange shifted(double seconds) const { return {least_s - seconds, most_s - seconds}; }
+};
+
+class TimeBelief {
+ public:
+  // With more doubt in the time than this, a device cannot place its epoch's edges.
+  static constexpr double kMostFixDoubtS = 0.05;
+
+  // Where GPS time lies if the oscillator has stepped only as the assistance showed. Nothing until the time
+  // has first been established. Epochs are named, and deadlines set, by this.
+  const std::optional<TimeRange>& range() const { return range_; }
+  bool is_known() const { return range_ && !doubted_at_ && range_->limit_s() <= kMostFixDoubtS; }
+  bool is_doubted() const { return doubted_at_.has_value(); }
+  // The latest epoch with a doubt or a step that is still open, or zero.
+  Epoch unsure_at() const;
+  // The sum of the open steps, if there are any.
+  std::optional<double> steps_s() const;
+
+  // Evidence from this epoch on puts the time within so much. It says nothing of steps since then.
+  void establish(double within_s, Epoch evidence_from);
+  // The assistance's time has stepped against the oscillator's, and either may be the wrong one.
+  void add_step(double step_s, Epoch epoch);
+  // It was the assistance.
+  void dismiss_steps();
+  void doubt(Epoch epoch);
+  // Makes the range cover this much around the clock too.
+  void include(double within_s);
+  void widen(double seconds);
+  void shift(double seconds);
+
+ private:
+  struct Step {
+    Epoch epoch;
+    double seconds;
+  };
+
+  void cover(double step_s);
+
+  std::optional<TimeRange> range_;
+  std::optional<Epoch> doubted_at_;
+  std::vector<Step> steps_;
+};
+
+}  // namespace canopy::device
