@@ -18,6 +18,7 @@ class ClockModel {
  public:
   // The reference has been replaced, so its next error says nothing of the ramp or the carrier.
   void restart();
+  bool has_update() const { return updates_ > 0; }
   void correct(const ClockError& error, Reference& reference);
 
  private:

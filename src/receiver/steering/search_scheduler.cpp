@@ -1,5 +1,7 @@
 #include "steering/search_scheduler.h"
 
+#include <utility>
+
 namespace canopy::device {
 namespace {
 
@@ -27,6 +29,8 @@ constexpr unsigned kWideOneIn = 4;
 // A find as clear as this is looked at again if it gives no solution. If its code has run from its carrier by
 // more than noise would, the tuner is off.
 constexpr double kStrongSigmas = 9;
+// A deep round tries few frequencies, so such a find may be a Doppler sidelobe of a far stronger signal.
+constexpr double kSidelobeSigmas = 11;
 constexpr int kSecondLooks = 3;
 constexpr double kLeastRunM = 100;
 
@@ -66,7 +70,8 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
   if (!tracker.proven() && tracker.is_following() && tracker.quiet_epochs() == 1 &&
       phase_ % 2 == aids_tried_++ % 2)
     return Warm::kCarrier;
-  return resting_ && carrier_.wants_search() ? Warm::kCarrier : Warm::kNone;
+  return resting_ && (std::exchange(may_be_sidelobe_, false) || carrier_.wants_search()) ? Warm::kCarrier
+                                                                                         : Warm::kNone;
 }
 
 void SearchScheduler::begin_round(const SearchContext& context, const Tracker& tracker,
@@ -149,6 +154,7 @@ Bytes SearchScheduler::finish() {
 // Splits a find's frequency between the oscillator and the tuner, where the two can be told apart.
 Reference SearchScheduler::with_tuner_offset(Reference found, const Tracker& tracker) const {
   if (is_second_look_ && tracker.reference()) {
+    found.clock_rate = tracker.reference()->clock_rate;  // which may have been retuned since
     const double run_m = split_time(found.since_middle_s(tracker.clock(found.epoch).middle)).rest_m;
     const double hz = -run_m / gnss::kWavelengthM;
     if (std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz) separate_carrier(hz, found);
@@ -183,7 +189,10 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
     return retuned;
   }
   if (result_ && result_->found) {
-    if (!is_second_look_ && result_->sigmas > kStrongSigmas) second_looks_ = kSecondLooks;
+    if (!is_second_look_ && result_->sigmas > kStrongSigmas) {
+      second_looks_ = kSecondLooks;
+      may_be_sidelobe_ = !result_->shortlist.lists.empty() && result_->sigmas > kSidelobeSigmas;
+    }
     return with_tuner_offset(*result_->found, tracker);
   }
   second_looks_ = 0;
@@ -200,7 +209,15 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   const auto found_hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
-    tracker.set_carrier_offset(*found_hz);
+    // It is the oscillator's if the assistance allows that, and no peers have given the clock.
+    const double rate = steered.clock_rate - (*found_hz - steered.carrier_offset_hz) / gnss::kCarrierHz;
+    const hal::Assistance& assistance = tracker.assistance();
+    const bool own_clock = grids.size() == 1 || solution.own_signal_sigmas;
+    if (own_clock && std::abs(rate * 1e6 - assistance.frequency_ppm) <= assistance.frequency_limit_ppm) {
+      tracker.retune(rate);
+    } else {
+      tracker.set_carrier_offset(*found_hz);
+    }
   } else if (solution.velocity_m_s.isZero()) {
     tracker.set_carrier_offset(steered.carrier_offset_hz + tracked_hz);
   }

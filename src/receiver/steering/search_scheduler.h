@@ -57,6 +57,7 @@ class SearchScheduler {
   int rounds_ = 0;
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
+  bool may_be_sidelobe_ = false;
   bool resting_ = false;
   bool unaided_ = false;            // no peer's find could give this device its clock
   std::optional<Reference> place_;  // what such peers can give

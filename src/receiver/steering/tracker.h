@@ -27,6 +27,8 @@ class Tracker {
   bool is_following() const { return !sources_.empty(); }
   // Whether a fix has ever been made from this reference.
   bool proven() const { return proven_; }
+  // Whether any solution has steered it.
+  bool is_steered() const { return clock_model_.has_update(); }
   // Epochs since the signal was last solved there.
   int quiet_epochs() const { return quiet_epochs_; }
   const Vec2& carried_m_s() const { return carried_m_s_; }

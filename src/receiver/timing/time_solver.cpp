@@ -230,7 +230,8 @@ std::int64_t TimeSolver::refine(std::span<const PeerTime> peers) {
   add_proposals(own_.vote, peers, false, 0, tally);
   const TimeScores::Best best = tally.best(1);
   const bool leads = best.score > std::max(best.runner_up, kPilotNoiseWeight) + kPilotLead;
-  if (leads && !(is_known() && is_exact())) return move(best.error_ms);
+  // Off their frequency, strong pilots propose wrong times. A solution has first set that.
+  if (leads && motion_ && !(is_known() && is_exact())) return move(best.error_ms);
   if (is_exact() || pilots_.is_promising()) return 0;
   if (const std::int64_t ms = median_ahead_ms(peers); !is_known() && std::abs(ms) > kMostApartMs)
     return move(ms);
