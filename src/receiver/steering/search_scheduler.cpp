@@ -49,9 +49,11 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   doppler_search_.reset();
   pilot_search_.reset();
   is_second_look_ = second_looks_ > 0 && tracker.reference();
-  warm_ = is_second_look_ ? Warm::kNone : choose_warm_search(tracker);
+  const bool has_gps = context.systems.contains(gnss::System::kGps);
+  warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
   if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs))
     return;
+  if (!has_gps) return begin_without_gps(context, tracker, navigation);
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
   if (is_second_look_ || unaided_ ||
       std::uniform_real_distribution<>(0, static_cast<double>(context.neighbours))(random_) <= searchers)
@@ -122,6 +124,17 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
   if (!is_second_look_) ++rounds_;
 }
 
+void SearchScheduler::begin_without_gps(const SearchContext& context, const Tracker& tracker,
+                                        const gnss::NavigationData& navigation) {
+  if (!without_gps_) without_gps_.emplace(random_(), context.neighbours > 0);
+  const hal::Assistance& assistance = tracker.assistance();
+  const Reference centre = tracker.assisted(context.epoch);
+  const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
+  without_gps_->begin(centre, sky_at(navigation, centre, context.systems),
+                      assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz, assistance.time_limit_s,
+                      from_s, from_s + context.to_s);
+}
+
 void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s) {
   if (!tracker.reference()) return;
   const Reference& reference = *tracker.reference();
@@ -142,9 +155,11 @@ void SearchScheduler::advance(hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
   if (round_) round_->advance(correlator);
+  if (without_gps_) without_gps_->advance(correlator);
 }
 
 Bytes SearchScheduler::finish() {
+  pilot_find_ = without_gps_ ? without_gps_->finish() : std::nullopt;
   if (!round_) return {};
   result_ = round_->finish();
   round_.reset();
@@ -196,6 +211,7 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
     return with_tuner_offset(*result_->found, tracker);
   }
   second_looks_ = 0;
+  if (pilot_find_) return pilot_find_;
   // A trial under way is not broken off for a weaker hint.
   const std::optional<Reference> winner =
       tracker.reference() && !tracker.proven() ? std::nullopt : cooperative_.winner();
@@ -231,9 +247,12 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   if (resting_) {
     rounds_ = 0;
+    without_gps_.reset();
     cooperative_.clear();
   } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
     tracker.try_found(*moved);
+  } else if (pilot_find_ && !tracker.proven()) {
+    tracker.try_found(*pilot_find_);
   } else if (result_ && result_->found && result_->sigmas > kStrongSigmas &&
              distance_m(*result_->found, steered) > kElsewhereM) {
     tracker.try_found(with_tuner_offset(*result_->found, tracker));

@@ -4,6 +4,7 @@
 
 #include "acquisition/cooperative_search.h"
 #include "acquisition/doppler_search.h"
+#include "acquisition/pilot_cold_search.h"
 #include "steering/carrier_monitor.h"
 #include "steering/tracker.h"
 
@@ -46,12 +47,15 @@ class SearchScheduler {
   Warm choose_warm_search(const Tracker& tracker);
   void begin_round(const SearchContext& context, const Tracker& tracker,
                    const gnss::NavigationData& navigation);
+  void begin_without_gps(const SearchContext& context, const Tracker& tracker,
+                         const gnss::NavigationData& navigation);
   Reference with_tuner_offset(Reference found, const Tracker& tracker) const;
 
   SearchPlanner planner_;
   std::mt19937_64 random_;
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
   CooperativeSearch cooperative_;
+  std::optional<PilotColdSearch> without_gps_;
   CarrierMonitor carrier_;
   int lost_epochs_ = 0;
   int rounds_ = 0;
@@ -69,6 +73,7 @@ class SearchScheduler {
   bool is_second_look_ = false;
   std::optional<SearchRound> round_;
   std::optional<SearchResult> result_;
+  std::optional<Reference> pilot_find_;
   std::optional<DopplerSearch> doppler_search_;
   std::optional<PilotSearch> pilot_search_;
 };

@@ -27,10 +27,11 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
 void Steering::annotate(std::span<const Track> tracks, Grid& grid) {
   grid.lock_state = tracker_.lock_state();
   grid.time = tracker_.observe_time(tracks, grid, searches_.time_evidence());
+  if (!context_.systems.contains(gnss::System::kGps)) return;
   // A find can be 100 m off, where pilots show only their side peaks. GPS first pulls it in.
-  const bool wait = !tracker_.is_steered() && context_.systems.contains(gnss::System::kGps);
   std::erase_if(grid.slices, [&](const Slice& slice) {
-    return !tracker_.time().shows(slice.id.system) || (wait && gnss::signal_of(slice.id).has_pilot());
+    return gnss::signal_of(slice.id).has_pilot() &&
+           !(tracker_.is_steered() && tracker_.time().shows_pilots());
   });
 }
 

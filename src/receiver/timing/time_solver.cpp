@@ -7,6 +7,7 @@
 namespace canopy::device {
 namespace {
 
+constexpr int kGalileoPeriodMs = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
 constexpr double kPilotDoubtS = 1e-5;  // far more than the code leaves
 // A move to the pilots' likeliest time is only a trial. Noise alone gives the best of all times about 4.
 constexpr double kPilotNoiseWeight = 4;
@@ -33,10 +34,6 @@ constexpr double kMostMotionBiasS = 0.2;
 constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-3; }
 
 }  // namespace
-
-bool TimeSolver::shows(gnss::System system) const {
-  return !gnss::signal_of(system).has_pilot() || is_exact() || PilotLock::shows(own_.vote);
-}
 
 int TimeSolver::pilot_search_reach_ms() const {
   if (pilots_.is_pinned() || (is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
@@ -141,8 +138,14 @@ std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
 std::optional<std::int64_t> TimeSolver::check_pilots(std::span<const PeerTime> peers, Epoch epoch) {
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
   if (event == PilotLock::Event::kLost) doubt(epoch);
-  if (event == PilotLock::Event::kShown || (event == PilotLock::Event::kShownInPeriod && is_known())) {
-    establish(kPilotDoubtS, epoch, by_signal_ || pilots_.is_pinned());
+  // The satellites' motion can rule out Galileo's other periods. A reflection could fake that, so the
+  // assistance must agree.
+  const bool period_is_clear =
+      motion_ && assisted_.holds(0, 0) &&
+      std::abs(motion_->error_s) + kMotionDoubtSigmas * motion_->sigma_s < seconds(kGalileoPeriodMs);
+  if (event == PilotLock::Event::kShown ||
+      (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
+    establish(kPilotDoubtS, epoch, by_signal_ || pilots_.is_pinned() || period_is_clear);
     pilots_.forget_search();
   }
   if (pilots_.is_pinned()) return 0;
@@ -264,8 +267,7 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   }
   if (std::abs(coarse.error_s) <= std::max(kLeastMotionMoveS, kMotionMoveSigmas * coarse.sigma_s)) return 0;
   // By whole periods of Galileo's secondary code, which keeps its pilots and the bit edges.
-  const int period_ms = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
-  return move(std::llround(coarse.error_s * 1e3 / period_ms) * period_ms);
+  return move(std::llround(coarse.error_s * 1e3 / kGalileoPeriodMs) * kGalileoPeriodMs);
 }
 
 }  // namespace canopy::device

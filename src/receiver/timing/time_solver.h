@@ -22,8 +22,8 @@ class TimeSolver {
   bool is_known() const { return belief_.is_known(); }
   // Whether pilots show at this time.
   bool is_exact() const { return pilots_.is_locked(); }
-  // Whether a system's slices of this epoch are worth sending: a pilot's hold only noise at a wrong time.
-  bool shows(gnss::System system) const;
+  // Whether this epoch's pilots are worth sending: at a wrong time they hold only noise.
+  bool shows_pilots() const { return is_exact() || PilotLock::shows(own_.vote); }
   // How far the secondary codes should be searched in this epoch, or zero.
   int pilot_search_reach_ms() const;
 

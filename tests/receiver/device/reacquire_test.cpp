@@ -26,7 +26,8 @@ std::string event(const std::string& keys) { return std::string(kRoom) + "event 
 
 TEST(WrongTime, IsSolvedFromTheStart) {
   for (const double time_s : {0.1, -1.0, 18.0}) {
-    const std::string rest = event(fmt::format("kind = 'bad_assist', at_s = 0, for_s = 30, time_s = {:.1f}", time_s));
+    const std::string rest =
+        event(fmt::format("kind = 'bad_assist', at_s = 0, for_s = 30, time_s = {:.1f}", time_s));
     EXPECT_LE(run(kGps, 22, rest).cluster_start_s, 20) << time_s;
     EXPECT_LE(run(kAll, 18, rest).cluster_start_s, 16) << time_s;
   }
@@ -59,6 +60,18 @@ TEST(Pilots, GiveTheTimeBeforeASubframeCould) {
   EXPECT_LE(run(kAll, 8, "venue = [{devices = 20, sky_blocked_deg = [90, 270]}]").cluster_start_s, 7);
 }
 
+TEST(Pilots, StartADeviceWithoutGps) {
+  EXPECT_LE(run(R"(["E", "C"])", 12, "venue = [{devices = 6, cn0_dbhz = [35, 40]}]").cluster_start_s, 11);
+}
+
+TEST(Pilots, GiveEachDeviceItsOwnTimeWhenRangingGivesNoClocks) {
+  const auto verdict = run(kAll, 40, R"(ranging = {timestamps = false}
+    venue = [{devices = 12, churn_per_min = 0}]
+    event = [{kind = "kill", at_s = 14, for_s = 2, share = 0.3},
+             {kind = "clock_jump", at_s = 20, for_s = 1, share = 0.5, jump_us = 3}])");
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
 TEST(Pilots, HoldThroughATrainsAcceleration) {
   const auto verdict =
       run(kAll, 38, event("kind = 'carry', at_s = 31, for_s = 20, speed_m_s = 40, accel_m_s2 = 2"));
@@ -83,7 +96,8 @@ TEST(Velocity, IsFoundAfterAStep) {
 TEST(Tuner, IsFoundAlone) {
   const auto verdict = run(kGps, 34, R"(clock = {carrier_offset_hz = [1000, 1000]}
     assist = {frequency_ppm = 2}
-    venue = [{devices = 2, cn0_dbhz = [38, 42], churn_per_min = 0}])", true);
+    venue = [{devices = 2, cn0_dbhz = [38, 42], churn_per_min = 0}])",
+                           true);
   EXPECT_GT(verdict.tally.available.value(), 0.95);
   EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 10);
 }

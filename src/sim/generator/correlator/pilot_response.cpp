@@ -145,6 +145,33 @@ void PilotResponse::add_to_grid(const hal::Replica& replica, const Block& block,
   }
 }
 
+void PilotResponse::add_scan_energy(const hal::Replica& replica, const Block& block,
+                                    std::span<hal::LagProfile> energies) {
+  const Overlap overlap = overlap_of(replica, block);
+  if (overlap.arrival == nullptr) return;
+  cut_into_pieces(replica, block, overlap);
+  const int reach = static_cast<int>(kPeakReachChips / hal::kLagChips);
+  const auto nearest = static_cast<int>(std::lround(-overlap.ahead_chips[0] / hal::kLagChips));
+  for (int ms = 0; ms <= std::ssize(energies); ++ms) {
+    if ((overlap.ahead_ms + ms) % signal_.code_period_ms() != 0) continue;
+    std::array<Complex, kRays> gains{};
+    for (const Piece& piece : pieces_) {
+      for (int ray = 0; ray < kRays; ++ray)
+        gains[ray] += secondary_sign(piece, overlap.ahead_ms + ms) / 2 * piece.gains[ray];
+    }
+    for (int lag = nearest - reach; lag <= nearest + reach; ++lag) {
+      const int at = ms * hal::kSamplesPerMs + lag;
+      if (at < 0 || at >= std::ssize(energies) * hal::kSamplesPerMs) continue;
+      for (const double part : {-0.25, 0.25}) {
+        Complex sum = 0;
+        for (int ray = 0; ray < kRays; ++ray)
+          sum += gains[ray] * shape_.at(overlap.ahead_chips[ray] + (lag + part) * hal::kLagChips);
+        energies[at / hal::kSamplesPerMs][at % hal::kSamplesPerMs] += std::norm(sum) / 2;
+      }
+    }
+  }
+}
+
 // Shifts a whole primary period apart sum the same pieces with other signs, so they share their noise too.
 void PilotResponse::draw_shifts(const hal::Replica& replica, const Block& block, world::Key noise,
                                 std::span<Complex> prompts) {

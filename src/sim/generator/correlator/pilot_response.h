@@ -18,6 +18,8 @@ class PilotResponse {
   // One replica's row of hal::Correlator::correlate_shifts, with its noise.
   void draw_shifts(const hal::Replica& replica, const Block& block, world::Key noise,
                    std::span<Complex> prompts);
+  // The noise-free part of hal::Correlator::scan_shifts. Sidelobes of the primary code are left out.
+  void add_scan_energy(const hal::Replica& replica, const Block& block, std::span<hal::LagProfile> energies);
 
  private:
   static constexpr int kMostMsInPeriod = 10;

@@ -175,6 +175,28 @@ void SimulatedCorrelator::correlate_shifts(std::span<const hal::Replica> pilots,
   }
 }
 
+void SimulatedCorrelator::scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) {
+  if (!std::ranges::all_of(pilots, is_pilot)) throw std::invalid_argument("shifts are for pilots");
+  std::vector<hal::LagProfile> energies(sums.size());
+  world::Key key = noise_.with("scan shifts");
+  int blocks = 0;
+  float total_fill = 0;
+  for (const hal::Replica& replica : pilots) {
+    const Block block = block_of(replica);
+    if (fill_of(block) == 0) continue;
+    ++blocks;
+    total_fill += fill_of(block);
+    key = key.with(noise_key(replica).bits());
+    pilot(replica.id()).add_scan_energy(replica, block, energies);
+  }
+  for (std::size_t k = 0; k < sums.size() && blocks > 0; ++k) {
+    // Each lag is the mean of two powers.
+    add_noisy_power(key.with(k), energies[k], 2 * blocks, total_fill / static_cast<float>(2 * blocks),
+                    sums[k]);
+    for (float& power : sums[k]) power -= total_fill;
+  }
+}
+
 void SimulatedCorrelator::scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) {
   ScanEnergy signal;
   world::Key key = noise_.with("scan");

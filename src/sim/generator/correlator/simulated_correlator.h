@@ -28,6 +28,7 @@ class SimulatedCorrelator final : public hal::Correlator {
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills) override;
   void scan(std::span<const hal::Replica> replicas, hal::LagProfile& sum) override;
+  void scan_shifts(std::span<const hal::Replica> pilots, std::span<hal::LagProfile> sums) override;
 
  private:
   struct HeldSlot {
