@@ -1,6 +1,7 @@
 // What a device's hardware gives it besides the satellite signal.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -52,6 +53,13 @@ struct BarometerSample {
   bool relative_only = false;
 };
 
+// Antennas that stand still at surveyed places.
+struct Site {
+  std::map<DeviceId, Vec3> offsets_m;  // east, north and up from any one origin
+  double limit_m = 1;                  // on the error of each offset: a tape's, or a floor plan's
+  double heading_limit_deg = 3;        // on the error of the survey's north: a map's, or a careful compass's
+};
+
 // Everything new since the last poll.
 struct Readings {
   std::shared_ptr<const gnss::NavigationData> navigation;  // null if unchanged
@@ -60,6 +68,7 @@ struct Readings {
   std::vector<RangingResult> ranging;
   std::vector<MotionSample> motion;
   std::vector<BarometerSample> barometer;
+  std::shared_ptr<const Site> site{};  // null if unchanged, or if there is none
 };
 
 class Hardware {

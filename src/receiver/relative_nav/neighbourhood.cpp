@@ -1,6 +1,7 @@
 #include "relative_nav/neighbourhood.h"
 
 #include "relative_nav/bound/geometry_error.h"
+#include "relative_nav/bound/site.h"
 #include "relative_nav/clocks/stamp_check.h"
 #include "relative_nav/heights.h"
 #include "relative_nav/measurements/schedule.h"
@@ -36,6 +37,7 @@ struct Neighbourhood::State {
   Orientation orientation;
   StampCheck stamp_check;
   Schedule schedule;
+  std::shared_ptr<const hal::Site> site;
   bool has_peers = false;
   bool height_is_relative = false;
 
@@ -103,6 +105,7 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   for (const hal::RangingResult& result : readings.ranging) {
     if (to_ranging(result)) state_->schedule.note_answer(result.peer);
   }
+  if (readings.site) state_->site = readings.site;
   if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
   if (!readings.barometer.empty()) state_->height_is_relative = readings.barometer.back().relative_only;
 }
@@ -187,7 +190,11 @@ GeometryError Neighbourhood::geometry_error(std::span<const Share> shares, const
   }
   weights.travel_s = state_->travel_s;
   weights.walked_m = state_->motion.travel_m.norm();
-  return bound_geometry(weights, faults, state_->tracker, state_->orientation, state_->heights.heights_m());
+  const GeometryError error =
+      bound_geometry(weights, faults, state_->tracker, state_->orientation, state_->heights.heights_m());
+  if (!state_->site) return error;
+  return narrow_by_site(error, *state_->site, state_->survey.node(kSelf).id, shares, faults,
+                        [this](DeviceId peer) { return relative(peer); });
 }
 
 std::string_view name_of(GeometryCause cause) {

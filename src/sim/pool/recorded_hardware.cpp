@@ -16,6 +16,7 @@ constexpr LocalNs kNavigationPeriodNs = 600 * kNsPerSecond;
 
 RecordedHardware::RecordedHardware(const Trial& trial, const Receiver& receiver)
     : trial_(trial), receiver_(receiver) {
+  pending_.site = std::make_shared<const hal::Site>(trial.site);
   const std::filesystem::path& file = receiver.settings.sensors;
   if (file.empty()) return;
   log_.open(file, std::ios::binary);

@@ -102,8 +102,9 @@ void check_against_earlier(const Keys& keys, const Receiver& receiver, std::span
 }
 
 // A measured distance goes before one from the offsets.
-void add_surveyed_distances(Trial& trial) {
+void add_offsets(Trial& trial) {
   for (const Receiver& a : trial.receivers) {
+    if (a.offset_m) trial.site.offsets_m[a.id] = *a.offset_m;
     for (const Receiver& b : trial.receivers) {
       if (a.id < b.id && a.offset_m && b.offset_m)
         trial.distances.add(a.id, b.id, (*a.offset_m - *b.offset_m).norm());
@@ -119,6 +120,9 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
   const fs::path galileo_codes = keys.path("galileo_codes");
   const std::vector<std::string> systems = keys.texts("systems");
   const std::optional<gnss::Geodetic> origin = keys.place("true_origin");
+  trial.site.limit_m = keys.number("offset_limit_m", 0, 1000).value_or(trial.site.limit_m);
+  trial.site.heading_limit_deg =
+      keys.number("heading_limit_deg", 0, 180).value_or(trial.site.heading_limit_deg);
   std::vector<Keys> tables = keys.tables("receiver");
   keys.finish();
   if (navigation.empty()) keys.refuse("navigation", "is required: a RINEX navigation file");
@@ -136,7 +140,7 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
     trial.receivers.push_back(std::move(receiver));
   }
   if (!distances.empty()) trial.distances = read_distances(distances, trial.receivers);
-  add_surveyed_distances(trial);
+  add_offsets(trial);
   trial.systems = standalone::choose_systems(systems, galileo_codes, "`galileo_codes`", warn);
   trial.navigation = trial.systems.keep_used(gnss::read_navigation(navigation));
   for (const Receiver& receiver : trial.receivers) {

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "hal/hardware.h"
 #include "standalone/settings.h"
 #include "standalone/systems.h"
 
@@ -41,6 +42,7 @@ struct Trial {
   std::string name;
   std::vector<Receiver> receivers;  // all have truth, or none has
   Distances distances;
+  hal::Site site;  // the receivers that have an offset
   standalone::Systems systems;
   gnss::NavigationData navigation;
 };

@@ -46,6 +46,7 @@ TEST_F(TrialFile, OffsetsGiveDistancesHeightsAndTruth) {
   EXPECT_EQ(trial.distances.between(7, 1), 13);
   const Receiver& second = trial.receivers.at(1);
   EXPECT_EQ(second.up_m, 12);
+  EXPECT_EQ(trial.site.offsets_m.at(7), Vec3(3, 4, 12));
   EXPECT_NEAR(second.true_place.value_or(gnss::Geodetic{}).height_m, 32, 0.001);
   EXPECT_NEAR(second.true_place.value_or(gnss::Geodetic{}).lat_deg, 47.600036, 1e-6);
   EXPECT_EQ(second.start(), gnss::parse_utc("2024-03-01T08:00:02.5Z"));
