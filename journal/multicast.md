@@ -75,5 +75,8 @@ are heard, since 11 of them may be wrong. Peers in a fix, and good fixes, by exc
 | 2 | 17.9, 36% | 31.0, 92% |
 
 The rate now follows the budget wherever the neighbours do not all fit. With GPS alone the messages then fell below the least
-demand of 264 bytes, and lowering that to 216 took 19.7 peers to 24.2. About 24 peers are needed with three systems, and only a
-smaller grid can give them by unicast.
+demand of 264 bytes, and lowering that to 216 took 19.7 peers to 24.2.
+
+Once the bound had been tightened, geometry was its most common limit on this link, so I expected more ranging to pay. Over four
+skies it did not: 2, 3, 4 and 6 exchanges gave 55%, 42%, 21% and 7% by unicast. Only a smaller grid gives more peers. A trial
+that left the GPS slices out wherever there were 12 pilots reached 69%.
