@@ -18,7 +18,31 @@ The first score was the worst error over bound (commit ea8c7c8). On the old boun
 and a fault that moves its victims by a third of a wide bound is invisible under that. The second score adds the worst of (error - 20 m) / bound, which is zero
 without a fault. With it came spells, since each start and end of a fault is a new trial (commit 7b881ca).
 
-RACE
+Neither was enough. Liars stayed at 0.8 of their bound, because each known kind needs four or five independent draws to fall right, and a refusal gives no slope. What
+worked was to aim at the envelope itself (commit e1274bb). It covers a liar by witnesses or by a jump, so the builder now makes cases in which only one of those holds, and barely.
+
+All rows are against the bound of version 0.1, with GPS alone, on correlator outputs, and only with threats that version knew. The last row's share of liars was larger, and I knew the
+faults by then, so it shows that the search can reach them and not that it would have thought of them.
+
+| Search | CPU, s | Climbs that found a violation | Kinds |
+|---|---|---|---|
+| The plain ratio | 940 | 0 of 47 | |
+| The second score, spells, and repeated mutations | 3,300 | 2 of 156 | The start of a ride |
+| Aimed at the envelope's edges | 4,750 | 11 of 209 | The first four below, and the start of a ride |
+
+| Known fault | Found again | Worst error over bound |
+|---|---|---|
+| A liar on a starved link | Yes | 9.1 |
+| Faded liars in a room | Yes | 1.6 |
+| Liars for minutes | Yes, after 263 s | 1.04 |
+| A far cluster | Yes | 2.6 |
+| A fast ride | Yes | 1.2 |
+| Quiet liars in a crowd | Faded liars from the cold start, but among 31 and not 200 | 1.1 |
+| A ramp of bad ranges | No, in about 4,000 CPU-seconds | 0.67 |
+| One reflection, alone | No, in about 1,800 | 0.94 |
+
+It also found liars who pull a sound neighbour past its bound, which nobody had seen. The first search with every threat broke the old bound with a wrong barometer in ten
+climbs of eleven, and with a repeater once. Within its first minutes on the derived bound it found liars that come in spells, repeaters over a whole hall, and lost solo fixes.
 
 ## How to step
 

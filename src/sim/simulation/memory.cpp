@@ -9,7 +9,6 @@
 #include <fstream>
 
 #include "hal/samples.h"
-#include "simulation/signal.h"
 
 namespace canopy::simulation {
 namespace {
@@ -48,8 +47,9 @@ void require_memory(const world::World& world, const run::Options& options, doub
   void* frame = nullptr;
   backtrace(&frame, 1);
 
-  const double held_samples =
-      options.signal == run::Signal::kSamples ? kHeldFrames * 1e-3 * world.scenario().sample_rate_hz : 0;
+  const double held_samples = options.signal == run::Signal::kSamples
+                                  ? hal::kViewedFrames * 1e-3 * world.scenario().sample_rate_hz
+                                  : 0;
   const int devices = most_at_once(world);
   const double needed_bytes = devices * (kLeastDeviceBytes + held_samples * sizeof(hal::Sample));
   if (needed_bytes <= usable_bytes) return;

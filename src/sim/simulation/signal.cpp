@@ -7,6 +7,9 @@
 namespace canopy::simulation {
 namespace {
 
+// Milliseconds of samples that a device can still look at.
+constexpr std::int64_t kHeldFrames = 400;
+
 class DrawnSignal final : public Signal {
  public:
   DrawnSignal(const world::World& world, DeviceId id) : correlator_(world, id) {}

@@ -9,9 +9,6 @@
 
 namespace canopy::simulation {
 
-// Milliseconds of samples that a device can still look at.
-inline constexpr std::int64_t kHeldFrames = 400;
-
 class Signal {
  public:
   virtual ~Signal() = default;
