@@ -28,7 +28,7 @@ faults by then, so it shows that the search can reach them and not that it would
 |---|---|---|---|
 | The plain ratio | 940 | 0 of 47 | |
 | The second score, spells, and repeated mutations | 3,300 | 2 of 156 | The start of a ride |
-| Aimed at the envelope's edges | 4,750 | 11 of 209 | The first four below, and the start of a ride |
+| Aimed at the envelope's edges | 4,750 | 11 of 218 | The first four below, and the start of a ride |
 
 | Known fault | Found again | Worst error over bound |
 |---|---|---|
@@ -36,10 +36,10 @@ faults by then, so it shows that the search can reach them and not that it would
 | Faded liars in a room | Yes | 1.6 |
 | Liars for minutes | Yes, after 263 s | 1.04 |
 | A far cluster | Yes | 2.6 |
-| A fast ride | Yes | 1.2 |
+| The sudden start of a ride | Yes | 1.2 |
 | Quiet liars in a crowd | Faded liars from the cold start, but among 31 and not 200 | 1.1 |
-| A ramp of bad ranges | No, in about 4,000 CPU-seconds | 0.67 |
-| One reflection, alone | No, in about 1,800 | 0.94 |
+| A ramp of bad ranges | No, in about 3,500 CPU-seconds | 0.67 |
+| One reflection, alone | No, in about 1,700 | 0.94 |
 
 It also found liars who pull a sound neighbour past its bound, which nobody had seen. The first search with every threat broke the old bound with a wrong barometer in ten
 climbs of eleven, and with a repeater once. Within its first minutes on the derived bound it found liars that come in spells, repeaters over a whole hall, and lost solo fixes.

@@ -8,9 +8,10 @@ from .records import Json, Run, fixes, sender_of
 from .verdict import Verdict
 
 GRACE_S = 3  # after a device enters and before it leaves
-FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "latency_ms", "due_monotonic_ns"}
+FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "reason_code", "latency_ms", "due_monotonic_ns"}
 NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence")
 CONFIDENCE_HOLD_S = 5
+CODE_CHIPS = {"G": 1023, "E": 4092, "C": 10230}
 
 
 def check_sequence(run: Run, device: str, verdict: Verdict) -> None:
@@ -32,7 +33,8 @@ def is_whole(fix: Json) -> bool:
     return (all(isinstance(number, (int, float)) and math.isfinite(number) for number in numbers)
             and 0 <= fix["confidence"] <= 1 and bool(fix.get("grids"))
             and len({satellite["id"] for satellite in fix.get("satellites", [])}) >= 4
-            and all(0 <= satellite["code_phase_chips"] < 1023 for satellite in fix["satellites"]))
+            and all(0 <= satellite["code_phase_chips"] < CODE_CHIPS.get(satellite["id"][:1], 0)
+                    for satellite in fix["satellites"]))
 
 
 def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
@@ -41,7 +43,8 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
     verdict.hold("names_its_device", line["device"] == device, *case)
     if line["status"] != "fix":
         bare = line["status"] in ("no_fix", "missed") and line.keys() <= FIELDS_WITHOUT_FIX
-        verdict.hold("no_position_without_fix", bare and bool(line.get("reason")), *case, line)
+        explained = bool(line.get("reason")) and bool(line.get("reason_code"))
+        verdict.hold("no_position_without_fix", bare and explained, *case, line)
         return
     verdict.hold("whole_fix", is_whole(line), *case)
     true = run.truth[device].get(line["epoch"])
