@@ -4,11 +4,11 @@
 #include <csignal>
 
 #include "client/json.h"
-#include "support.h"
 #include "diskshim/monitor.h"
 #include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "store/reader.h"
+#include "support.h"
 
 namespace canopy::daemon {
 namespace {

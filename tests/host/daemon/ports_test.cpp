@@ -3,9 +3,9 @@
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
-#include "support.h"
 #include "os/deadline_message.h"
 #include "store/alignments.h"
+#include "support.h"
 #include "support/outputs.h"
 
 namespace canopy::daemon {

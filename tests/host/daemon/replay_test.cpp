@@ -1,9 +1,9 @@
 // `canopy replay` succeeds on an honest run, and on nothing else.
 #include "client/json.h"
 #include "client/output_file.h"
-#include "support.h"
 #include "os/file.h"
 #include "store/format.h"
+#include "support.h"
 
 namespace canopy::daemon {
 namespace {

@@ -13,6 +13,8 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::StartsWith;
 
+constexpr const char* kDeviceExample = CANOPY_BIN_DIR "/device_example";
+
 Words start_at(double from_now_s) {
   return {"--start-at", std::to_string(standalone::wall_clock_unix_s() + from_now_s)};
 }
@@ -102,8 +104,8 @@ TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
 TEST_F(Daemons, EmbeddingExampleGetsTheTruePlace) {
   generate(1, 16, 35);
   const testing::Outcome outcome =
-      testing::run_program({CANOPY_BIN_DIR "/device_example", file(1, ".sigmf-data"), file(1, ".rnx"),
-                            "2024-03-01T08:00:00Z", "47.6", "-122.34", file(1, ".data")});
+      testing::run_program({kDeviceExample, file(1, ".sigmf-data"), file(1, ".rnx"), "2024-03-01T08:00:00Z",
+                            "47.6", "-122.34", file(1, ".data")});
   EXPECT_EQ(outcome.status, 0) << outcome.err;
   EXPECT_THAT(outcome.out, ::testing::ContainsRegex("47\\.(599|600)[0-9]+ -122\\.3(39|40)[0-9]+, within"));
 }
