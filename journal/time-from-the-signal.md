@@ -79,6 +79,30 @@ therefore takes off the most that they could add.
 **A train broke the lock.** At 2 m/s² each satellite's carrier went its own way, the in-phase products fell, and the time was in doubt for 3 s.
 A second test now takes the size of each satellite's sum, and the reference follows the acceleration. No fix is lost.
 
+## What the hunt found
+
+**One subframe is not always enough.** Among repeated clock steps, a line came 355 ms after its window. The run did not repeat after other
+changes, so the cause is inferred. If a loss of signal hides the known bits, other bits can fit by chance, and in the almanac all satellites send the
+same ones: five matches on ten satellites looked like 33 in the logarithm. The first journal on this subject had met the same flaw across devices. Shared bits now
+count once. A subframe that contradicts both the oscillator and the assistance only widens the range, and a second must agree. With GPS alone and
+wrong assistance, that moves the first fix from 8 s to 14.
+
+**Lines exactly 600 ms late,** in 3 of 17 seeds, all with ranging that gives no clocks. Word parity gives the time within a word, and the
+satellites' motion was to rule out the rest. But the solution came from the peers' grids, each on its own time, and so vouched for any time at all. The
+same mistake let a false find pass for a lock, and kept a third of newcomers silent. Time and lock now come from the own slices. The next 57 scenarios of that hunt passed.
+
+| Ranging without clocks, good-fix rate of the last 30 s of a minute | Before | After |
+|---|---|---|
+| 30 devices, 0.6 of them replaced each minute | 65% | 94% |
+| 40 devices at 10 to 15 dB-Hz | 63% | 93% |
+
+**The search outweighed the confirmation.** At 10 to 15 dB-Hz a device's own search had odds of e^40 for the right time, while its test of each epoch
+still hovered at 1.5 deviations. The search has both systems, all epochs, and nothing to take off for other devices. It now establishes the time
+by itself where it is certain, which also took a station's start from 4 s to 3.
+
+**Off its frequency, a strong pilot fits wrong times.** A wrong secondary code spreads the pilot into lines, 10 Hz apart for Galileo, and one of them then
+falls on the replica's frequency. A proposal now needs BeiDou's support where there is any, and counts only after a solution has set the frequency.
+
 ## Left
 
 With GPS alone and a weak signal, a silent loss of whole bits shows only at the next subframe. The bound covers it until then.

@@ -54,6 +54,7 @@ void PilotColdSearch::begin(const Reference& centre, Sky sky, double limit_hz, d
                             double to_s) {
   int blocks_left = sky.empty() ? 0 : kBlocksInEpoch;
   for (std::size_t t = 0; blocks_left > 0; ++t) {
+    if (t == trials_.size() && best_ && deck_.empty()) break;
     if (t == trials_.size()) start_trial(centre.epoch, sky, limit_hz, limit_s);
     Trial& trial = trials_[t];
     trial.reference = corrected(centre, trial.guess, {});
@@ -87,32 +88,48 @@ void PilotColdSearch::advance(hal::Correlator& correlator) {
   }
 }
 
-std::optional<Reference> PilotColdSearch::judge(const Trial& trial) const {
+std::optional<PilotColdSearch::Find> PilotColdSearch::judge(const Trial& trial) const {
   constexpr double kMsM = kLightSpeed * 1e-3;
-  std::optional<Reference> found;
-  double best_power = 0;
+  std::optional<Find> found;
   std::vector<hal::LagProfile> profiles(trial.sky.size());
   for (std::size_t ms = 0; ms < trial.profiles.front().size(); ++ms) {
     for (std::size_t s = 0; s < profiles.size(); ++s) profiles[s] = trial.profiles[s][ms];
     const CollectiveDetector detector(trial.sky, profiles, kLooksInBlock * trial.blocks);
     Detection detection = detector.nearby();
-    if (detection.sigmas < kSigmas || detector.power(detection) <= best_power) continue;
-    best_power = detector.power(detection);
+    if (detection.sigmas < kSigmas || (found && detector.power(detection) <= found->power)) continue;
+    const double power = detector.power(detection);
     detection.clock_m += (static_cast<double>(ms) + (detection.clock_m < 0 ? 1 : 0)) * kMsM;
-    found = corrected(trial.reference, {}, detection);
+    found = {corrected(trial.reference, {}, detection), power};
   }
   return found;
 }
 
-std::optional<Reference> PilotColdSearch::finish() {
-  std::optional<Reference> found;
-  for (const Trial& trial : trials_) {
-    if (found || trial.blocks < trial.depth) continue;
-    found = judge(trial);
-    // If this find comes to nothing, another as shallow will do better than a deeper one.
-    if (found) std::tie(depth_, deepen_) = std::tuple(trial.depth, false);
+// Off its frequency, a strong pilot shows best at a wrong time, whose secondary code makes up for the offset.
+void PilotColdSearch::try_neighbours(const Trial& trial) {
+  constexpr int kSteps = 4;
+  deck_.clear();
+  for (int step = -kSteps; step <= kSteps; ++step) {
+    if (step != 0) deck_.push_back({trial.guess.oscillator_hz + step * kGuessStepHz, trial.guess.edge_ms});
   }
-  std::erase_if(trials_, [](const Trial& trial) { return trial.blocks == trial.depth; });
+  depth_ = std::min(trial.depth, kDeepening);
+  deepen_ = false;
+}
+
+std::optional<Reference> PilotColdSearch::finish() {
+  // A weaker pilot has no such sidelobes above the noise.
+  constexpr double kStrongPower = 0.5;
+  const bool had_find = best_.has_value();
+  for (const Trial& trial : trials_) {
+    const std::optional<Find> found = trial.blocks == trial.depth ? judge(trial) : std::nullopt;
+    if (!found || (best_ && found->power <= best_->power)) continue;
+    if (!best_ && found->power > kStrongPower) try_neighbours(trial);
+    best_ = found;
+  }
+  std::erase_if(trials_,
+                [&](const Trial& trial) { return trial.blocks == trial.depth || (best_ && !had_find); });
+  if (!best_ || (best_->power > kStrongPower && !(deck_.empty() && trials_.empty()))) return std::nullopt;
+  const Reference found = best_->reference;
+  best_.reset();
   return found;
 }
 

@@ -31,8 +31,14 @@ class PilotColdSearch {
     std::vector<std::vector<hal::Replica>> waiting;
   };
 
+  struct Find {
+    Reference reference;
+    double power = 0;
+  };
+
   void start_trial(Epoch epoch, const Sky& sky, double limit_hz, double limit_s);
-  std::optional<Reference> judge(const Trial& trial) const;
+  std::optional<Find> judge(const Trial& trial) const;
+  void try_neighbours(const Trial& trial);
 
   std::mt19937_64 random_;
   SearchPlanner planner_;
@@ -40,6 +46,7 @@ class PilotColdSearch {
   bool deepen_ = false;  // at the next pass
   std::vector<Guess> deck_;
   std::vector<Trial> trials_;
+  std::optional<Find> best_;  // while its neighbouring frequencies are tried
 };
 
 }  // namespace canopy::device

@@ -40,6 +40,10 @@ constexpr unsigned kVelocityOneIn = 4;
 // A find this far from a solution that few satellites support replaces it.
 constexpr double kElsewhereM = 300;
 
+// A search costs twice what a fix does, so a device that has long had no signal searches in one epoch of so
+// many.
+constexpr unsigned rest_period(int lost_epochs) { return lost_epochs < 60 ? 1 : lost_epochs < 300 ? 2 : 4; }
+
 }  // namespace
 
 void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
@@ -53,6 +57,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
   if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs))
     return;
+  if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
   if (is_second_look_ || unaided_ ||

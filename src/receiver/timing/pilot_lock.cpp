@@ -19,6 +19,9 @@ constexpr int kEagerSearches = 12;
 constexpr int kSearchEvery = 8;
 // Assistance is usually within its limit.
 constexpr double kUnlikelyPenalty = 4;
+constexpr double kPinningRatio = 6;
+constexpr double kGalileoAlone = 10;
+constexpr double kUnlimited = 1e9;
 // One device's search is certain at these: by all pilots among 800 times, and by those that rule out
 // Galileo's eight other periods. Some of the evidence must be of this epoch, as the time may have stepped.
 constexpr double kCertainSearch = kCertainEvidence + 4;
@@ -74,7 +77,12 @@ PilotLock::Proposal PilotLock::propose(const PilotEvidence& search, const TimeRa
   if (search.empty()) return {};
   evidence_.add(search, kSearchMemory);
   const auto weight = [&](int ms) {
-    return evidence_.log_likelihood(ms) - (likely.holds(ms * 1e-3, 1e-3) ? 0 : kUnlikelyPenalty);
+    // Off its frequency, Galileo's short code fits wrong times well. BeiDou must then bear it out.
+    const double most = evidence_.has_pinning()
+                            ? kPinningRatio * evidence_.pinning_log_likelihood(ms) + kGalileoAlone
+                            : kUnlimited;
+    return std::min(evidence_.log_likelihood(ms), most) -
+           (likely.holds(ms * 1e-3, 1e-3) ? 0 : kUnlikelyPenalty);
   };
   TimeScores posterior;
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)

@@ -146,28 +146,33 @@ PilotSearch::PilotSearch(const Reference& reference, const Sky& sky, int reach_m
 void PilotSearch::advance(hal::Correlator& correlator) {
   static_assert(kLags == std::tuple_size_v<decltype(Channel::last)>);
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
-  Eigen::ArrayXXcf prompts;
-  std::vector<float> fills;
-  for (Channel& channel : channels_) {
-    const std::size_t from = channel.done;
-    while (channel.done < channel.replicas.size() &&
-           channel.replicas[channel.done].first_sample <= last_start)
-      ++channel.done;
-    if (channel.done == from) continue;
-    fills.resize(channel.done - from);
-    prompts.resize(channel.sums.size(), std::ssize(fills));
-    correlator.correlate_shifts(std::span(channel.replicas).subspan(from, fills.size()),
-                                static_cast<int>(prompts.rows()),
-                                {prompts.data(), static_cast<std::size_t>(prompts.size())}, fills);
-    for (Eigen::Index b = 0; b < prompts.cols(); ++b) {
-      const Eigen::ArrayXf products =
-          ((channel.last[0] + channel.last[1]).conjugate() * prompts.col(b)).real();
-      channel.sums += products;
-      channel.variances += products.square();
-      channel.last[1].swap(channel.last[0]);
-      channel.last[0] = prompts.col(b);
+  // One call for each system lets the correlator filter the samples once. All pilots' blocks start together.
+  for (auto first = channels_.begin(); first != channels_.end();) {
+    const auto last =
+        std::find_if(first, channels_.end(), [&](const Channel& c) { return c.system != first->system; });
+    const std::span<Channel> channels(first, last);
+    first = last;
+    std::vector<hal::Replica> replicas(channels.size());
+    std::vector<float> fills(channels.size());
+    Eigen::ArrayXXcf prompts(channels.front().sums.size(), channels.size());
+    for (std::size_t& b = channels.front().done;
+         b < channels.front().replicas.size() && channels.front().replicas[b].first_sample <= last_start;
+         ++b) {
+      std::ranges::transform(channels, replicas.begin(),
+                             [&](const Channel& channel) { return channel.replicas.at(b); });
+      correlator.correlate_shifts(replicas, static_cast<int>(prompts.rows()),
+                                  {prompts.data(), static_cast<std::size_t>(prompts.size())}, fills);
+      for (Eigen::Index c = 0; c < prompts.cols(); ++c) channels[c].add(prompts.col(c));
     }
   }
+}
+
+void PilotSearch::Channel::add(const Eigen::Ref<const Prompts>& prompts) {
+  const Eigen::ArrayXf products = ((last[0] + last[1]).conjugate() * prompts).real();
+  sums += products;
+  variances += products.square();
+  last[1].swap(last[0]);
+  last[0] = prompts;
 }
 
 PilotEvidence PilotSearch::finish() const {

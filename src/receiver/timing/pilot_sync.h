@@ -21,6 +21,7 @@ constexpr bool pins_time(gnss::System system) {
 class PilotEvidence {
  public:
   bool empty() const { return all_.sums.empty(); }
+  bool has_pinning() const { return !pinning_.sums.empty(); }
   void add(gnss::System system, int error_ms, double sum, double variance);
   // Adds newer evidence, which leaves this share of the old.
   void add(const PilotEvidence& newer, float memory);
@@ -57,10 +58,12 @@ class PilotSearch {
   struct Channel {
     gnss::System system{};
     std::vector<hal::Replica> replicas;  // at the lowest error
-    std::size_t done = 0;
-    std::array<Prompts, 2> last;  // the newest first
+    std::size_t done = 0;                // kept by the first channel of each system
+    std::array<Prompts, 2> last;         // the newest first
     Eigen::ArrayXf sums;
     Eigen::ArrayXf variances;
+
+    void add(const Eigen::Ref<const Prompts>& prompts);
   };
 
   int reach_ms_;
