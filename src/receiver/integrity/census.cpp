@@ -79,6 +79,7 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
       voices += neighbour.was_heard ? 0 : 1;
       const double witness = neighbour.witness();
       witnesses.known += witness;
+      witnesses.deaf += 1 - witness;
       witnesses.withholding += neighbour.withholds_grid ? 1 : 0;
       if (neighbour.heard_epochs++ < kFirstInquiryEpochs) witnesses.undecided += 1 - witness;
     } else {

@@ -18,6 +18,7 @@ struct Witnesses {
   double withholding = 0;  // those of them whose logs fail
   double undecided = 0;    // new neighbours, who may yet find a signal
   double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
+  double deaf = 0;         // heard, and with no signal where they look
 
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
   double spare() const { return known + undecided - needed; }

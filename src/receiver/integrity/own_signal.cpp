@@ -17,6 +17,8 @@ constexpr double kTrackGain = 0.3;
 constexpr double kMostComparisons = 30;
 // Two windows that show the signal were free of a ride for this much of the time between their middles.
 constexpr double kSteadyS = 0.5;
+// Peers clear a doubt in so many comparisons running. One may fall in a moment outside the envelope.
+constexpr int kAcquittals = 3;
 // Doppler shows a vehicle from this speed on.
 constexpr double kRidingMS = 3;
 
@@ -89,19 +91,25 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
   comparisons_.gap_m += (gap_m - comparisons_.gap_m) * weight / comparisons_.weight;
   comparisons_.lasting_m =
-      std::lerp(comparisons_.lasting_m, by_peers.lasting_m, weight / comparisons_.weight);
+      std::max(std::lerp(comparisons_.lasting_m, by_peers.lasting_m, weight / comparisons_.weight),
+               by_peers.lasting_m);
   if (gap_m.norm() > noise_m(by_peers, *own)) {
     is_unexplained_ = is_unexplained_ && anchor_;
     keep_sharper(anchor_, by_peers);
-  } else if (anchor_ && (way_m(*anchor_, by_peers).norm() > by_peers.level_m ||
-                         (by_peers.level_m < track_->level_m &&
-                          way_m(*anchor_, *track_).norm() < noise_m(*anchor_, *track_)))) {
-    // The peers side with the signal, and can tell the two places apart unless those are as one.
-    anchor_.reset();
+    acquittals_ = 0;
+    return;
   }
+  if (!anchor_) return;
+  // The peers side with the signal. That counts if they can tell the two places apart, or those are as one.
+  const bool are_as_one =
+      by_peers.level_m < track_->level_m && way_m(*anchor_, *track_).norm() < noise_m(*anchor_, *track_);
+  acquittals_ = are_as_one || way_m(*anchor_, by_peers).norm() > by_peers.level_m ? acquittals_ + 1 : 0;
+  if (acquittals_ < kAcquittals) return;
+  anchor_.reset();
+  acquittals_ = 0;
 }
 
-OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
+OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const Place& assisted) const {
   if (anchor_ && track_) {
     // After a jump that only a repeater can make, a pocket of peers who agree may be under it too.
     return {.is_open = true,
@@ -110,6 +118,11 @@ OwnDoubt OwnSignal::doubt(const Witnesses& witnesses) const {
             .offset_level_m = anchor_->level_m,
             .wrong_peers = is_unexplained_ ? most_wrong_peers_ : 0};
   }
+  // Neighbours who find no signal may only have been led too far from it, if the assistance is right.
+  const bool is_astray = track_ && comparisons_.weight == 0 && witnesses.is_crowd &&
+                         witnesses.deaf >= witnesses.needed &&
+                         way_m(assisted, *track_).norm() > assisted.level_m + kStepShare * track_->level_m;
+  if (is_astray) return {.is_open = true};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;

@@ -39,7 +39,8 @@ class OwnSignal {
   // By peers, whichever of them are wrong. `own` is what was observed in this epoch.
   void compare(const Place& by_peers, const std::optional<Place>& own);
 
-  OwnDoubt doubt(const Witnesses& witnesses) const;
+  // `assisted` is the place that the assistance claims, with its limit.
+  OwnDoubt doubt(const Witnesses& witnesses, const Place& assisted) const;
 
  private:
   // The mean gap between the own signal and the peers' since its last jump.
@@ -53,6 +54,7 @@ class OwnSignal {
   std::optional<Place> track_;   // of the own signal
   std::optional<Place> anchor_;  // the true place, if the signal has left it
   bool is_unexplained_ = false;  // by any vehicle
+  int acquittals_ = 0;
   std::size_t most_wrong_peers_ = 0;
   double unseen_s_ = 0;  // since anything placed the signal
   Comparisons comparisons_;

@@ -57,13 +57,14 @@ void Monitor::hear(const link::Received& received) {
   census_.hear(received.from, received.message.withholds_grid);
 }
 
-void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const Link& link,
-                    const Vec2& velocity_m_s) {
+void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const hal::Assistance& assistance,
+                    bool list_is_late, const Vec2& velocity_m_s) {
   for (const NamedGrid* peer : peers) {
     const Strength strength = strength_of(peer->grid);
     census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz);
   }
-  witnesses_ = census_.count(link.kbit_s, link.list_is_late);
+  witnesses_ = census_.count(assistance.link_kbit_s, list_is_late);
+  assisted_ = {gnss::to_ecef(assistance.position), assistance.position_limit_m};
   own_signal_.advance(static_cast<double>(std::max<Epoch>(epoch - epoch_, 1)), velocity_m_s, witnesses_);
   epoch_ = epoch;
   own_.reset();
@@ -118,7 +119,7 @@ integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const
   const bool may_be_repeated =
       is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
   if (may_be_repeated) return {.is_open = true, .is_displaced = true};
-  integrity::OwnDoubt doubt = own_signal.doubt(witnesses_);
+  integrity::OwnDoubt doubt = own_signal.doubt(witnesses_, assisted_);
   if (!doubt.is_displaced) doubt.ranged_m = ranged_m();
   return doubt;
 }

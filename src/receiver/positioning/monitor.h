@@ -18,13 +18,9 @@ class Monitor {
   void list(std::span<const DeviceId> neighbours) { census_.list(neighbours); }
   void hear(const link::Received& received);
 
-  struct Link {
-    double kbit_s = 0;
-    bool list_is_late = false;
-  };
   // Starts an epoch's fusion. `velocity_m_s` is the device's over the ground, as far as it knows it.
-  void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const Link& link,
-             const Vec2& velocity_m_s);
+  void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const hal::Assistance& assistance,
+             bool list_is_late, const Vec2& velocity_m_s);
   // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
   void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s);
 
@@ -73,6 +69,7 @@ class Monitor {
   // Of the open epoch.
   Epoch epoch_ = 0;
   integrity::Witnesses witnesses_;
+  integrity::Place assisted_;
   std::optional<integrity::Place> own_;
   double own_unseen_s_ = 1;
   std::vector<std::pair<Vec3, double>> ranged_;  // where each peer with signal looks, and how far off it is

@@ -70,7 +70,7 @@ class OwnSignalTest : public testing::Test {
     signal_.advance(elapsed_s, Vec2::Zero(), witnesses_);
     signal_.observe(own, witnesses_);
     if (by_peers) signal_.compare(*by_peers, own);
-    return signal_.doubt(witnesses_);
+    return signal_.doubt(witnesses_, at(0, 300));
   }
 
   OwnSignal signal_;
@@ -107,7 +107,15 @@ TEST_F(OwnSignalTest, OnlyPeersWhoCanTellThePlacesApartClearAJump) {
   witnesses_ = crowd(30, 20);
   epoch(at(0, 80), at(0, 40));
   EXPECT_TRUE(epoch(at(150, 80), at(150, 300)).is_displaced);
+  EXPECT_TRUE(epoch(at(150, 80), at(150, 40)).is_displaced);
+  epoch(at(150, 80), at(150, 40));
   EXPECT_FALSE(epoch(at(150, 80), at(150, 40)).is_displaced);
+}
+
+TEST_F(OwnSignalTest, ADeafCrowdDoesNotAcquitASignalThatTheAssistanceContradicts) {
+  EXPECT_FALSE(epoch(at(800, 100)).is_open);
+  witnesses_.deaf = 30;
+  EXPECT_TRUE(epoch(at(800, 100)).is_open);
 }
 
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
