@@ -120,7 +120,7 @@ integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const
       is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
   if (may_be_repeated) return {.is_open = true, .is_displaced = true};
   integrity::OwnDoubt doubt = own_signal.doubt(witnesses_, assisted_);
-  if (!doubt.is_displaced) doubt.ranged_m = ranged_m();
+  if (doubt.spare_witnesses < integrity::kUnbounded) doubt.ranged_m = ranged_m();
   return doubt;
 }
 
