@@ -99,10 +99,13 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   monitor_.begin(epoch_, inbox.all_grids(), tracker().assistance(), list_is_late,
                  neighbourhood_.own_motion().velocity_m_s + tracker().carried_m_s());
   monitor_.watch(grids_, neighbourhood_, clock, steering_.sky(clock));
-  if (own_ && tracker().knows_time()) {
+  if (own_) {
     const Reference& looked = own_->grid.reference;
-    monitor_.observe(*own_, window_->tracks(), steering_.sky(looked),
-                     tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_)));
+    const bool knows_time = tracker().knows_time();
+    const double limit_s = knows_time
+                               ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
+                               : tracker().assistance().time_limit_s;
+    monitor_.observe(*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time);
   }
   fusion_ = steering_.fuse(pool(), inbox);
   grids_gated_ += fusion_.gated;

@@ -46,6 +46,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
       witnesses.wrong_peers.likely > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
     comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   unseen_s_ += elapsed_s;
+  if (!track_) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
   for (std::optional<Place>* place : {&track_, &anchor_}) {
     if (!*place) continue;
     move(**place, travel_m);
@@ -53,7 +54,13 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
   }
 }
 
+void OwnSignal::blur(double metres) {
+  if (track_) track_->level_m += metres;
+}
+
 void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
+  if (!track_)
+    came_unseen_ = witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s;
   const Place track = track_.value_or(own);
   const Vec2 step_m = way_m(track, own);
   const double unseen_s = std::exchange(unseen_s_, 0);
@@ -86,6 +93,7 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
     if (!anchor_ && track_->level_m >= by_peers.level_m) unseen_s_ = 0;
     return;
   }
+  came_unseen_ = false;
   const Vec2 gap_m = way_m(by_peers, *own);
   const double weight = 1 / square(by_peers.level_m);
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
@@ -122,7 +130,7 @@ OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const Place& assisted) con
   const bool is_astray = track_ && comparisons_.weight == 0 && witnesses.is_crowd &&
                          witnesses.deaf >= witnesses.needed &&
                          way_m(assisted, *track_).norm() > assisted.level_m + kStepShare * track_->level_m;
-  if (is_astray) return {.is_open = true};
+  if (is_astray || came_unseen_) return {.is_open = true};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
   const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;

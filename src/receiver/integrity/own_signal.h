@@ -12,9 +12,10 @@ namespace canopy::integrity {
 // Where a signal puts the device.
 struct Place {
   Vec3 ecef = Vec3::Zero();
-  double level_m = 0;    // horizontal
-  double speed_m_s = 0;  // that its Doppler shows and no sensor does
-  double lasting_m = 0;  // the part of the level that is the same in every epoch
+  double level_m = 0;      // horizontal
+  double speed_m_s = 0;    // that its Doppler shows and no sensor does
+  double lasting_m = 0;    // the part of the level that is the same in every epoch
+  bool is_strong = false;  // so that a search finds it at once
 };
 
 // What the hypothesis that the own signal is a repeater's amounts to in one epoch.
@@ -34,6 +35,8 @@ class OwnSignal {
  public:
   // Starts an epoch, `elapsed_s` after the last, with what the device has sensed of its way since.
   void advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses);
+  // The track may be this much further off than its level has said.
+  void blur(double metres);
   // By the own grid alone.
   void observe(const Place& own, const Witnesses& witnesses);
   // By peers, whichever of them are wrong. `own` is what was observed in this epoch.
@@ -55,6 +58,8 @@ class OwnSignal {
   std::optional<Place> anchor_;  // the true place, if the signal has left it
   bool is_unexplained_ = false;  // by any vehicle
   int acquittals_ = 0;
+  int unfound_epochs_ = 0;
+  bool came_unseen_ = false;  // the signal may have jumped before the device had found it
   std::size_t most_wrong_peers_ = 0;
   double unseen_s_ = 0;  // since anything placed the signal
   Comparisons comparisons_;

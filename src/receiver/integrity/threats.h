@@ -33,6 +33,7 @@ struct Envelope {
   std::size_t sound_neighbours = 10;
   double witness_cn0_dbhz = 10;  // weaker neighbours count in proportion to their power
   double witness_kbit_s = 30;
+  int before_jump_s = 10;  // for which the device has run
 
   // A sound device may take this long to learn that it has no witnesses: at its start, and after a change.
   int first_inquiry_s = 20;

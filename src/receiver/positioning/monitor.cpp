@@ -9,6 +9,17 @@ namespace {
 // Noise passes this in one grid of 30,000.
 constexpr double kSureSigmas = 4;
 
+// Peaks that prove a lock all lie within their slices, which places the signal well enough to see a jump.
+constexpr double kLockedM = 1.5 * gnss::kChipM;
+// The level of what a second's error in the time does to a position.
+constexpr double kTimeCouplingMS = 3000;
+
+// Half of the power at which the envelope lets a single grid speak, for shadowing and fading.
+bool is_strong(const NamedGrid& named) {
+  static const double least = std::pow(10, integrity::kEnvelope.repeater_cn0_dbhz / 10) * gnss::kBitS / 2;
+  return named.loudness >= least;
+}
+
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
   double cn0_hz = 0;
@@ -81,17 +92,26 @@ integrity::Place Monitor::place_of(const Solution& own, const Reference& referen
 }
 
 void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky,
-                      double time_limit_s) {
+                      double time_limit_s, bool knows_time) {
   own_unseen_s_ = unseen_ride_s(own.grid, tracks);
   const Contribution contribution = shift_grid(own.id, own.grid, {}, sky);
   const Contribution* const only = &contribution;
   const std::optional<Sum> sum = solve_sum({&only, 1}, sky, {std::nullopt, time_limit_s});
   if (!sum) return;
-  own_ranges_ = sum->solution.ranges;
-  const integrity::Place place = place_of(sum->solution, own.grid.reference);
-  if (!proves_lock(*sum) || !(place.level_m < kWidestBoundM)) return;
-  own_ = place;
-  own_signal_.observe(*own_, witnesses_);
+  if (knows_time) own_ranges_ = sum->solution.ranges;
+  if (!proves_lock(*sum)) return;
+  const Reference& reference = own.grid.reference;
+  // A place that was found at a wrong time is wrong by the satellites' motion.
+  if (untimed_) {
+    const double late_s = untimed_->for_epoch(reference.epoch).since_middle_s(reference.middle);
+    own_signal_.blur(kTimeCouplingMS * std::abs(late_s));
+  }
+  untimed_ = knows_time ? std::nullopt : std::optional(reference);
+  integrity::Place place = place_of(sum->solution, reference);
+  place.is_strong = is_strong(own);
+  if (knows_time && place.level_m < kWidestBoundM) own_ = place;
+  place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
+  own_signal_.observe(place, witnesses_);
 }
 
 void Monitor::brief(Setting& setting, const Sums& sums) const {
@@ -140,9 +160,6 @@ double Monitor::ranged_m() const {
 
 void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
                     const Reference& origin, const Sky& sky) {
-  // Half of the envelope's power, for shadowing and fading.
-  static const double least_power =
-      std::pow(10, integrity::kEnvelope.repeater_cn0_dbhz / 10) * gnss::kBitS / 2;
   std::vector<integrity::Receiver> receivers;
   ranged_.clear();
   for (const NamedGrid* const& named : grids) {
@@ -155,7 +172,7 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
     const Strength strength = strength_of(named->grid);
     if (device != self_ && strength.cn0_hz > kSureSigmas * strength.sigma_hz)
       ranged_.emplace_back(named->grid.reference.ecef, layout_m->norm());
-    if (named->loudness < least_power) continue;
+    if (!is_strong(*named)) continue;
     for (const relative_nav::SkyPosition& position : sky_positions({&named, 1}, origin, sky))
       receivers.push_back({device, position.position_m, *layout_m});
   }

@@ -22,7 +22,8 @@ class Monitor {
   void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const hal::Assistance& assistance,
              bool list_is_late, const Vec2& velocity_m_s);
   // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
-  void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s);
+  void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s,
+               bool knows_time);
 
   // Looks for a repeater among the grids that are strong enough to place their senders.
   void watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
@@ -65,6 +66,7 @@ class Monitor {
   integrity::Harshness harshness_;
   integrity::Harshness own_harshness_;
   Recent recent_;
+  std::optional<Reference> untimed_;  // of the last own place, if the time was not known then
 
   // Of the open epoch.
   Epoch epoch_ = 0;

@@ -118,6 +118,14 @@ TEST_F(OwnSignalTest, ADeafCrowdDoesNotAcquitASignalThatTheAssistanceContradicts
   EXPECT_TRUE(epoch(at(800, 100)).is_open);
 }
 
+TEST_F(OwnSignalTest, AStrongSignalThatAppearsLateInACrowdNeedsThePeersWord) {
+  for (int i = 0; i < 15; ++i) signal_.advance(1, Vec2::Zero(), witnesses_);
+  Place own = at(0, 80);
+  own.is_strong = true;
+  EXPECT_TRUE(epoch(own).is_open);
+  EXPECT_FALSE(epoch(own, at(0, 40)).is_open);
+}
+
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
   witnesses_ = crowd(10, 10);
   EXPECT_LT(epoch(at(0, 80), at(0, 40)).offset_level_m, 50);
