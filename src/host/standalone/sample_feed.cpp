@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
+#include <cstring>
 
 #include "recording/reader.h"
 #include "standalone/arrival_clock.h"
@@ -21,7 +21,8 @@ using Frame = std::vector<hal::Sample>;
 void deliver(frontend::Feeder& feeder, const recording::Reader& reader, const Frame& frame,
              std::int64_t index) {
   if (reader.is_silent()) return;
-  std::ranges::copy(frame, feeder.begin_frame(index).begin());
+  // std::ranges::copy would go sample by sample.
+  std::memcpy(feeder.begin_frame(index).data(), frame.data(), std::span(frame).size_bytes());
   feeder.commit_frame(index);
 }
 

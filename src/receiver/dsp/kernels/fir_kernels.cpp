@@ -63,8 +63,7 @@ HWY_INLINE void store_chips(hn::Vec<Shorts> re, hn::Vec<Shorts> im, ChipFrame::P
 }
 
 template <hal::Band Band>
-HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, ChipFrame& out,
-                            const hal::Sample* upcoming) {
+HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, ChipFrame& out) {
   constexpr int kRows = hal::samples_per_ms(Band) / kFrame;
   constexpr int kPairs = tap_pairs(Band);
   PaddedRow<kFirLength> rows[2][kRows];
@@ -72,8 +71,6 @@ HWY_INLINE void filter_band(const hal::Sample* frame, const ChipTaps& taps, Chip
   const auto spread = [](std::int32_t twice) { return hn::BitCast(Shorts(), hn::Set(Ints(), twice)); };
   const auto gain = hn::Set(Shorts(), taps.gain);
   for (int n = 0; n < kFirLength; n += kShorts) {
-    for (int line = 0; line < 2 * kRows * kShorts; line += kChunk)
-      __builtin_prefetch(upcoming + 2 * kRows * n + line, 0, 2);
     const FirTaps& chunk = taps.chunks[n / kChunk];
     hn::Vec<Shorts> re[kChipPhases];
     hn::Vec<Shorts> im[kChipPhases];
@@ -128,12 +125,11 @@ HWY_INLINE void add_up(ChipFrame& frame) {
   frame.energy = static_cast<float>(hn::GetLane(hn::SumOfLanes(Ints(), energy))) / 2;
 }
 
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
-                  const hal::Sample* upcoming) {
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out) {
   if (frame.size() == kWideFrame) {
-    filter_band<hal::Band::kWide>(frame.data(), taps, out, upcoming);
+    filter_band<hal::Band::kWide>(frame.data(), taps, out);
   } else {
-    filter_band<hal::Band::kNarrow>(frame.data(), taps, out, upcoming);
+    filter_band<hal::Band::kNarrow>(frame.data(), taps, out);
   }
   for (ChipFrame::Phase& phase : out.phases) phase.re.back() = phase.im.back() = 0;
   add_up(out);
@@ -182,10 +178,9 @@ namespace canopy::dsp {
 HWY_EXPORT(filter_chips);
 HWY_EXPORT(halve_rate);
 
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
-                  std::span<const hal::Sample> upcoming) {
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out) {
   HWY_DYNAMIC_DISPATCH(filter_chips)
-  (frame, taps, out, upcoming.size() == frame.size() ? upcoming.data() : frame.data());
+  (frame, taps, out);
 }
 
 void halve_rate(std::span<const hal::Sample, kWideFrame> frame, std::span<hal::Sample, kFrame> out) {

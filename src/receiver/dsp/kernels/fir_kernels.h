@@ -64,9 +64,8 @@ struct ChipTaps {
   std::int16_t gain = 0;  // of 32768
 };
 
-// `frame` has kFrame or kWideFrame samples. `upcoming` is brought into the cache meanwhile.
-void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out,
-                  std::span<const hal::Sample> upcoming = {});
+// `frame` has kFrame or kWideFrame samples.
+void filter_chips(std::span<const hal::Sample> frame, const ChipTaps& taps, ChipFrame& out);
 
 // A half-band filter that keeps the level of white noise, and has no delay.
 void halve_rate(std::span<const hal::Sample, kWideFrame> frame, std::span<hal::Sample, kFrame> out);
