@@ -40,7 +40,7 @@ BeiDou has 10,230 chips, 63 codes and 50 Hz bins. The steps that made it bearabl
 - The GPS satellites found first narrow the oscillator's range.
 - A sign flip inside a period is tried as a second code, whose lines lie half a bin higher.
 
-On the one-bit snapshot this found only 6 of 11 listed satellites, and 18 absent ones came close to passing, all at zero
+On the one-bit snapshot this found only 6 of 11 listed satellites, and the next 18 peaks were of absent ones, all at zero
 Doppler. Those samples are real, so there the noise has one phase and its peaks have twice the power. They had taken the place
 of the true peaks. With that factor, and Galileo's data channel in the search of a short snapshot, it finds 10. The last has
 28 units of power where the highest peaks of noise have 28, so no honest threshold admits it.

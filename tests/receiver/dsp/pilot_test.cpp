@@ -24,7 +24,7 @@ PilotTaps plain_taps(Recording& recording, const SmoothPilot& pilot, hal::Replic
   const int size = recording.samples_per_frame();
   PilotTaps taps = PilotTaps::Zero();
   double power = 0;
-  truth.code_phase_chips -= hal::kPilotTaps / 2 * hal::kPilotTapChips;
+  truth.code_phase_chips -= (hal::kPilotTaps - 1) / 2.0 * hal::kPilotTapChips;
   for (int tap = 0; tap < hal::kPilotTaps; ++tap, truth.code_phase_chips += hal::kPilotTapChips) {
     for (int ms = first_ms; ms < first_ms + hal::kMsPerQuarter; ++ms) {
       int n = ms * size;

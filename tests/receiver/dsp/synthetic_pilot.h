@@ -65,8 +65,8 @@ class SmoothPilot {
 // Against noise of unit power, with all of this power inside the band. The replica is for sample zero.
 inline SmoothPilot add_pilot(Wave& wave, const hal::Replica& replica, double cn0_dbhz, int frame_size) {
   const double rate_hz = frame_size * 1000.0;
-  const SmoothPilot pilot(replica.id(), replica.code_phase_chips, static_cast<int>(wave.size()) / frame_size,
-                          std::min(rate_hz, hal::width_hz(hal::Band::kWide)));
+  SmoothPilot pilot(replica.id(), replica.code_phase_chips, static_cast<int>(wave.size()) / frame_size,
+                    std::min(rate_hz, hal::width_hz(hal::Band::kWide)));
   const double amplitude = std::sqrt(std::pow(10, cn0_dbhz / 10) / rate_hz);
   for (std::size_t n = 0; n < wave.size(); ++n) wave[n] += amplitude * pilot(replica, n / rate_hz);
   return pilot;
