@@ -50,7 +50,6 @@ double unaveraged_m(const Problem& problem, const Term& rotated) {
 struct Linear {
   Term term{kUnknownReachM, 0};
   double frame_variance_m2 = 0;
-  Mat2 flip = Mat2::Zero();  // takes the lever to the way from there to its mirror image
 };
 
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
@@ -65,7 +64,7 @@ Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& rem
   const auto with = [&](const Mat2& covariance_m2, const Term& rotation) {
     return major_variance(covariance_m2 + rotation.variance_m2 * across * across.transpose());
   };
-  const auto consider = [&](Turned turned, const Mat2& matrix, const Mat2& mirror, const Term& rotation) {
+  const auto consider = [&](Turned turned, const Mat2& matrix, const Term& rotation) {
     const Term least{rotation.offset_m, with(separation.least_covariance_m2(turned), rotation)};
     if (least.level_m() * kLeastWidening > best.term.level_m()) return;
     const std::optional<Separation::Estimate> rest = separation.without_worst(turned);
@@ -73,10 +72,10 @@ Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& rem
     const Vec2 apart_m = rest->lever_m - matrix.transpose() * estimate_m;
     const Term term{(apart_m + std::copysign(rotation.offset_m, apart_m.dot(across)) * across).norm(),
                     std::min(with(rest->covariance_m2, rotation), rest->variance_m2 + rotation.variance_m2)};
-    if (term.level_m() < best.term.level_m()) best = {term, rest->frame_variance_m2, mirror - matrix};
+    if (term.level_m() < best.term.level_m()) best = {term, rest->frame_variance_m2};
   };
-  consider(Turned::kNo, problem.rotation.best, problem.rotation.mirror, remembered);
-  consider(Turned::kBySky, sky.matrix, sky.mirror, {});
+  consider(Turned::kNo, problem.rotation.best, remembered);
+  consider(Turned::kBySky, sky.matrix, {});
   return best;
 }
 
@@ -86,8 +85,9 @@ Bound bound_layout(const Problem& problem, const Vec2& estimate_m) {
   const Linear linear = bound_linear(problem, sky, remembered.term, estimate_m);
   const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};
   Ambiguity mirror;
-  mirror.include((linear.flip * problem.lever_m).norm(), std::max(sky.mirror_loss, remembered.mirror_loss));
-  const Term minima = Term::of(other_minima(problem));
+  const Mirror& less_likely = sky.mirror.loss > remembered.mirror.loss ? sky.mirror : remembered.mirror;
+  mirror.include(less_likely.apart_m, less_likely.loss);
+  const Term minima = Term::of(other_minima(problem, Term{0, linear.frame_variance_m2}.level_m()));
   const std::array<std::pair<double, GeometryCause>, 5> causes{
       {{Term{0, linear.frame_variance_m2}.level_m(), GeometryCause::kRanges},
        {rotated.level_m(), GeometryCause::kRotation},
@@ -128,8 +128,8 @@ Weights without_nearest(const Weights& weights, const Faults& faults, const Layo
        std::span(slots).first(std::clamp<std::ptrdiff_t>(faults.peers, 0, std::ssize(slots) - 1))) {
     rest.peers[slot] = 0;
   }
-  const double kept = std::reduce(rest.peers.begin(), rest.peers.end()) + rest.strangers +
-                      (faults.own_signal ? 0 : std::max(own, 0.0));
+  const double kept = (std::reduce(rest.peers.begin(), rest.peers.end()) + rest.strangers) /
+                      (faults.own_signal ? 1 : 1 - own);
   for (double& weight : rest.peers) weight /= kept;
   rest.strangers /= kept;
   return rest;
@@ -212,12 +212,16 @@ GeometryError bound_geometry(const Weights& weights, const Faults& faults, const
   const Weights sound = sound_weights(weights, faults, layout);
   const Problem problem = problem_of(sound);
   const Vec2 estimate_m = estimate_of(problem);
-  Bound bound{{weighted_reach_m(sound, tracker, true) + estimate_m.norm(), 0}, GeometryCause::kReach};
+  const Problem whole = problem_of(weights);
+  Bound bound{{std::max(weighted_reach_m(sound, tracker, true) + estimate_m.norm(),
+                        weighted_reach_m(weights, tracker, true) + estimate_of(whole).norm()),
+               0},
+              GeometryCause::kReach};
   GeometryError error;
   if (layout.places[kSelf].placed && problem.lever.coefficients[kSelf] > 0) {
     const Bound fitted = tracker.fits() ? bound_layout(problem, estimate_m) : bound;
     if (fitted.term.level_m() < bound.term.level_m()) bound = fitted;
-    error.expected_m2 = expected_m2(problem_of(weights), *tracker.adjustment());
+    error.expected_m2 = expected_m2(whole, *tracker.adjustment());
     if (!(error.expected_m2.trace() < square(bound.term.level_m()))) {
       error.expected_m2 = square(bound.term.level_m()) / 2 * Mat2::Identity();
     }

@@ -118,7 +118,7 @@ Ambiguity folds(const Problem& problem) {
 
 }  // namespace
 
-Ambiguity other_minima(const Problem& problem) {
+Ambiguity other_minima(const Problem& problem, double linear_m) {
   Ambiguity result;
   Vec2 moved_m = Vec2::Zero();
   const std::optional<Alternative>& alternative = problem.tracker.alternative();
@@ -127,6 +127,11 @@ Ambiguity other_minima(const Problem& problem) {
     const double coefficient = problem.lever.coefficients[slot];
     result.add(slot == kSelf && problem.faults.own_signal ? minima.by_ranges : minima.with_sky,
                std::abs(coefficient));
+    // That analysis frees this device's bias, so a place along that valley is no second error.
+    const Ambiguity& biased =
+        slot == kSelf && problem.faults.own_signal ? minima.biased_by_ranges : minima.biased_with_sky;
+    if (slot != kSelf || !problem.faults.own_ranges || Term::of(biased).level_m() > linear_m)
+      result.add(biased, std::abs(coefficient));
     if (alternative) moved_m += coefficient * alternative->moves_m[slot];
   }
   if (alternative) result.include(moved_m.norm(), alternative->loss);

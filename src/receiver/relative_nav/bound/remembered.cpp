@@ -3,8 +3,6 @@
 #include <Eigen/LU>
 #include <numeric>
 
-#include "relative_nav/bound/sky_check.h"
-
 namespace canopy::relative_nav {
 namespace {
 
@@ -73,10 +71,8 @@ Remembered bound_remembered(const Problem& problem) {
   const bool mirrored = problem.rotation.best.determinant() < 0;
   const RotationFit fit = fit_rotation(groups, mirrored, problem.rotation.best);
   Remembered result;
-  if (evidence.keeps_hand()) {
-    result.mirror_loss =
-        safe_lead(groups, fit, fit_rotation(groups, !mirrored, problem.rotation.mirror), faults.peers);
-  }
+  result.mirror = weigh_mirror(problem, groups, fit);
+  if (!evidence.keeps_hand()) result.mirror.loss = std::min(result.mirror.loss, 0.0);
 
   std::size_t index = 0;
   for (MatchGroup& group : groups) {

@@ -1,13 +1,13 @@
 // The error of the rotation that the last seconds' evidence gives.
 #pragma once
 
-#include "relative_nav/bound/term.h"
+#include "relative_nav/bound/sky_check.h"
 
 namespace canopy::relative_nav {
 
 struct Remembered {
-  Term term;               // of the lever, about `Rotation::best`
-  double mirror_loss = 0;  // zero if the layout may have turned over since
+  Term term;      // of the lever, about `Rotation::best`
+  Mirror mirror;  // no loss if the layout may have turned over since
 };
 
 Remembered bound_remembered(const Problem& problem);

@@ -9,6 +9,8 @@ namespace {
 // The residuals can show that the sky is worse than it states, but not by more than the envelope's harshest
 // echoes would make it. Beyond that it contradicts the layout, as under a repeater.
 constexpr double kMostSkyMisfit = 4;
+// A lead this large comes from many devices, whichever of them a fit follows.
+constexpr double kBeyondRefitLoss = 5 * kDecisiveLoss;
 
 }  // namespace
 
@@ -33,21 +35,40 @@ double safe_lead(std::span<const MatchGroup> groups, const RotationFit& best, co
   return std::reduce(leads.begin(), leads.end()) / std::max(1.0, best.misfit);
 }
 
+Mirror weigh_mirror(const Problem& problem, std::span<const MatchGroup> groups, const RotationFit& best) {
+  const bool mirrored = best.matrix.determinant() < 0;
+  const auto apart_m = [&](const RotationFit& other) {
+    return ((other.matrix - best.matrix) * problem.lever_m).norm();
+  };
+  const RotationFit other = fit_rotation(groups, !mirrored, problem.rotation.mirror);
+  Mirror mirror{safe_lead(groups, best, other, problem.faults.peers), apart_m(other)};
+  if (mirror.loss > kBeyondRefitLoss || problem.faults.peers <= 0) return mirror;
+  // A room of liars can draw the fits of both hands to itself, so both are made again without each end.
+  for (const SlotSet& end : problem.ends()) {
+    std::vector<MatchGroup> rest(groups.begin(), groups.end());
+    for (MatchGroup& group : rest) std::erase_if(group, [&](const Match& match) { return end[match.slot]; });
+    const RotationFit same = fit_rotation(rest, mirrored, best.matrix);
+    const RotationFit refit = fit_rotation(rest, !mirrored, other.matrix);
+    const double loss = (refit.loss - same.loss) / std::max(1.0, std::min(same.misfit, refit.misfit));
+    if (loss < kDecisiveLoss) mirror.apart_m = std::max(mirror.apart_m, apart_m(refit));
+    mirror.loss = std::min(mirror.loss, loss);
+  }
+  return mirror;
+}
+
 SkyCheck check_sky(const Problem& problem) {
   const Faults& faults = problem.faults;
   const MatchGroup all = matches_of(problem.tracker.sky(), problem.layout());
   std::array groups{all};
   for (Match& match : groups[0]) match.variance_m2 += problem.tracker.quality(match.slot).variance_m2 / 2;
   drop_own_if_in_question(faults, groups[0]);
-  SkyCheck check{problem.rotation.best, problem.rotation.mirror, 0, {}};
+  SkyCheck check{problem.rotation.best, {0, 2 * problem.lever_m.norm()}, {}};
   if (groups[0].size() < 2) return check;
 
   const bool mirrored = problem.rotation.best.determinant() < 0;
   const RotationFit fit = fit_rotation(groups, mirrored, problem.rotation.best);
-  const RotationFit other = fit_rotation(groups, !mirrored, problem.rotation.mirror);
   check.matrix = fit.matrix;
-  check.mirror = other.matrix;
-  check.mirror_loss = safe_lead(groups, fit, other, faults.peers);
+  check.mirror = weigh_mirror(problem, groups, fit);
 
   int contradicting = 0;
   for (const Match& match : all) {

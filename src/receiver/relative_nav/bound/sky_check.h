@@ -6,10 +6,18 @@
 
 namespace canopy::relative_nav {
 
+// The layout of the other handedness.
+struct Mirror {
+  double loss = 0;     // over the believed one's
+  double apart_m = 0;  // of its lever
+};
+
+// `best` is the fit of the believed handedness to `groups`.
+Mirror weigh_mirror(const Problem& problem, std::span<const MatchGroup> groups, const RotationFit& best);
+
 struct SkyCheck {
   Mat2 matrix;  // from the frame to the ground, by this epoch's sky, in the handedness that is believed
-  Mat2 mirror;  // the same in the other
-  double mirror_loss = 0;
+  Mirror mirror;
   // In the frame, with variances that cover their tails. Those that contradict the layout are left out, and
   // so is this device's own if its signal is in question.
   SkyPlaces places;

@@ -99,8 +99,10 @@ class Search {
       const double apart_m = (minimum.place.position_m - place_.position_m).norm();
       if (apart_m < kOtherMinimumM) continue;
       const double ranges_loss = (minimum.ranges_loss - best->ranges_loss) / kRangeOverbound;
-      others.by_ranges.include(apart_m, ranges_loss);
-      others.with_sky.include(apart_m, ranges_loss + minimum.sky_loss - best->sky_loss);
+      const bool biased = minimum.place.biased && !place_.biased;
+      (biased ? others.biased_by_ranges : others.by_ranges).include(apart_m, ranges_loss);
+      (biased ? others.biased_with_sky : others.with_sky)
+          .include(apart_m, ranges_loss + minimum.sky_loss - best->sky_loss);
     }
     return others;
   }

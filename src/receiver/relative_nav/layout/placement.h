@@ -14,10 +14,15 @@ inline constexpr double kSamePlaceM = 4;
 struct Minima {
   Ambiguity with_sky;  // if its own sky place is right
   Ambiguity by_ranges;
+  // The same for those that need a bias where it has none.
+  Ambiguity biased_with_sky;
+  Ambiguity biased_by_ranges;
 
   void include(const Minima& other) {
     with_sky.include(other.with_sky);
     by_ranges.include(other.by_ranges);
+    biased_with_sky.include(other.biased_with_sky);
+    biased_by_ranges.include(other.biased_by_ranges);
   }
 };
 

@@ -15,8 +15,10 @@ constexpr double kLeastShare = 0.35;
 // A drift under this chi-square is mostly noise.
 constexpr double kNoiseChi2 = 8;
 
-// Older ranges are used only by devices that have fewer newer ones than this: two seconds' worth.
-constexpr int kMostRank = 32;
+// Older ranges are used only by devices that have fewer newer ones than their share of this many, which sets
+// the cost of a solve. The share is at least two seconds' worth, and the survey keeps four.
+constexpr std::ptrdiff_t kUsualRanges = 1400;
+constexpr std::ptrdiff_t kLeastRank = 32;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // Two barometers' biases and noise.
@@ -150,8 +152,10 @@ void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalN
 RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs) const {
   std::vector<Range> ranges;
   ranges.reserve(survey.edges().size());
+  const auto devices = std::max<std::ptrdiff_t>(layout_.count(), 1);
+  const auto most_rank = std::max<std::ptrdiff_t>(2 * kUsualRanges / devices, kLeastRank);
   for (const Edge& edge : survey.edges()) {
-    if (edge.rank >= kMostRank || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
+    if (edge.rank >= most_rank || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
       continue;
     const std::optional<double>& from_m = inputs.heights_m[edge.from];
     const std::optional<double>& to_m = inputs.heights_m[edge.to];
