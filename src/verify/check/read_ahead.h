@@ -13,7 +13,8 @@ namespace canopy::check {
 // Calls take(read(device)) for each device. Only `read` runs on other threads.
 template <typename Read, typename Take>
 void read_ahead(std::span<const DeviceId> devices, Read read, Take take) {
-  const std::size_t most_ahead = std::clamp(std::thread::hardware_concurrency(), 2U, 8U);
+  // Four readers keep up with the checker. More would only hold more devices' records in memory.
+  const std::size_t most_ahead = std::clamp(std::thread::hardware_concurrency(), 2U, 4U);
   std::deque<std::future<decltype(read(DeviceId()))>> pending;
   while (!devices.empty() || !pending.empty()) {
     for (; !devices.empty() && pending.size() < most_ahead; devices = devices.subspan(1)) {
