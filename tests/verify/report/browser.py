@@ -55,11 +55,14 @@ class PageTest(unittest.TestCase):
         canopy("report", folder, "--out", page)
         return page
 
-    def open(self, page: Path, address: str = "", size: tuple[int, int] = DESKTOP) -> None:
-        self.browser.get("about:blank")
+    def resize(self, size: tuple[int, int]) -> None:
         self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
             "width": size[0], "height": size[1], "deviceScaleFactor": 1, "mobile": size == PHONE})
         self.browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": size == PHONE})
+
+    def open(self, page: Path, address: str = "", size: tuple[int, int] = DESKTOP) -> None:
+        self.browser.get("about:blank")
+        self.resize(size)
         self.browser.get(page.as_uri() + address)
 
     def find(self, selector: str) -> WebElement:

@@ -193,6 +193,11 @@ class SimulatedRun(PageTest):
                 place = self.script(f"scrollTo(0, {scroll}); return byId('detail').getBoundingClientRect()")
                 self.assertTrue(0 <= place["top"] and place["bottom"] <= size[1], place)
 
+    def test_a_narrower_window_is_drawn_again(self) -> None:
+        self.resize((700, 720))
+        self.wait(lambda: self.find("#rates .series").rect["width"] < 700)
+        self.assertEqual(self.selected(), (1, 25))
+
     def test_a_click_selects_a_device(self) -> None:
         right, down = self.script("""
             const [x, y] = view.above.toPixels(view.states.get(5).truth);

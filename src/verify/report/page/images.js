@@ -6,6 +6,7 @@
 
 const NOISE_BAND_SIGMA = 3;
 const POINTS_PER_TAP = 6;
+const hasImages = Object.keys(run.images.frames).length > 0;
 
 function unpack([top, text], satellites) {
   const bytes = [...atob(text)].map((character) => character.charCodeAt(0));
@@ -91,7 +92,7 @@ function sayWhyNoImages(note, { venue, device, second }, state) {
   const seconds = Object.entries(run.images.frames[device.id] ?? {}).filter(([, frame]) => typeof frame !== "string");
   const error = run.images.frames[device.id]?.[second];
   const which = `Device ${device.id} has no images for second ${second}`;
-  if (!figures.audit && !Object.keys(run.images.frames).length) {
+  if (!figures.audit && !hasImages) {
     note.append("There are no images. They are recomputed from what --audit keeps, and this run was made without it.");
   } else if (!state?.fix) {
     note.append(`${which}, since it had no fix.`);

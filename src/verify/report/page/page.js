@@ -138,6 +138,7 @@ document.addEventListener("click", (event) => {
 });
 
 document.body.classList.toggle("images-only", new URLSearchParams(location.hash.slice(1)).has("images-only"));
+document.body.classList.toggle("no-images", !hasImages);
 writeHeader();
 fillControls();
 followAddress();
@@ -146,9 +147,9 @@ window.onhashchange = followAddress;
 
 // A phone changes its height as it scrolls, which alters nothing here.
 let drawnWidth = document.body.clientWidth;
-new ResizeObserver(() => {
+window.onresize = () => {
   if (document.body.clientWidth === drawnWidth) return;
   drawnWidth = document.body.clientWidth;
   drawBounds();
   show(selection, {});
-}).observe(document.body);
+};
