@@ -18,5 +18,5 @@ draw() {
 }
 
 mkdir -p "$root/docs/images"
-draw station correlation 960,400 1.5 '#images-only'
+draw station correlation 1140,400 1.5 '#images-only'
 draw bad-day report 1300,1670 1

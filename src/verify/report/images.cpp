@@ -54,8 +54,9 @@ json frame_of(const ImageRequest& request, std::vector<device::ImagePair> pairs)
   std::ranges::sort(pairs, {}, &device::ImagePair::satellite);
   json frame = json::array();
   for (const gnss::System system : gnss::kSystems) {
-    const auto of_system = std::ranges::equal_range(
-        pairs, system, {}, [](const device::ImagePair& pair) { return pair.satellite.system; });
+    std::vector<device::ImagePair> of_system;
+    std::ranges::copy_if(pairs, std::back_inserter(of_system),
+                         [&](const device::ImagePair& pair) { return pair.satellite.system == system; });
     if (of_system.empty()) continue;
     json prns = json::array();
     for (const device::ImagePair& pair : of_system)

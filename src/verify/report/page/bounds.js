@@ -13,14 +13,22 @@ function drawBoundPlot(id, name) {
   const x = logAxis(Math.floor(decades(0, Math.min, 1)), decades(0, Math.max, 2.4) + 0.1, `${name} bound, m`);
   const y = logAxis(-1, Math.max(x.to, decades(1, Math.max, 0) + 0.1), `${name} error, m`);
   const chart = new Chart(byId(id), 220, x, y);
-  const corners = [[x.from, x.from], [x.to, x.to], [x.to, y.to], [x.from, y.to]];
+  const corners = [
+    [x.from, x.from],
+    [x.to, x.to],
+    [x.to, y.to],
+    [x.from, y.to],
+  ];
   chart.line(corners, "none", { fill: COLOUR.wrong + "14" });
   const most = cells.reduce((count, cell) => Math.max(count, cell[2]), 2);
   for (const [bound, error, count, grade] of cells) {
     const edges = [bound, bound + 1, error, error + 1].map((cell) => cell / per_decade);
     const isWrong = grade >= WRONG_OUTSIDE_ENVELOPE;
     const fill = isWrong ? GRADES[grade].colour : shade(0.2 + (0.8 * Math.log(count)) / Math.log(most));
-    const cell = chart.box(...edges, fill, { class: isWrong ? "cell wrong" : "cell", stroke: isWrong ? fill : "none" });
+    const cell = chart.box(...edges, fill, {
+      class: isWrong ? "cell wrong" : "cell",
+      stroke: isWrong ? fill : "none",
+    });
     add(cell, "title", {}, plural(count, "fix", "fixes"));
   }
   chart.line(corners.slice(0, 2), COLOUR.wrong);

@@ -1,6 +1,15 @@
 // Elements and axes. All text goes in as textContent, so nothing from a run is ever read as markup.
 
-const COLOUR = { good: "#14866d", poor: "#d98a00", wrong: "#d3261a", uncovered: "#a12fb0", none: "#9aa39d", ink: "#1d2420", blue: "#2f62b5", grid: "#e9ece8" };
+const COLOUR = {
+  good: "#14866d",
+  poor: "#d98a00",
+  wrong: "#d3261a",
+  uncovered: "#a12fb0",
+  none: "#9aa39d",
+  ink: "#1d2420",
+  blue: "#2f62b5",
+  grid: "#e9ece8",
+};
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
@@ -45,7 +54,8 @@ function ticksOf(axis, pixels) {
   if (axis.ticks) return axis.ticks;
   const step = roundStep(Math.max(axis.to - axis.from, 1) / Math.max(pixels, 2));
   const ticks = [];
-  for (let k = Math.ceil(axis.from / step); k * step <= axis.to; ++k) ticks.push([k * step, +(k * step).toPrecision(6)]);
+  for (let k = Math.ceil(axis.from / step); k * step <= axis.to; ++k)
+    ticks.push([k * step, +(k * step).toPrecision(6)]);
   return ticks;
 }
 
@@ -62,24 +72,53 @@ class Chart {
   }
 
   x(value) {
-    return this.left + ((value - this.xAxis.from) / (this.xAxis.to - this.xAxis.from)) * (this.right - this.left);
+    return (
+      this.left + ((value - this.xAxis.from) / (this.xAxis.to - this.xAxis.from)) * (this.right - this.left)
+    );
   }
 
   y(value) {
-    return this.bottom - ((value - this.yAxis.from) / (this.yAxis.to - this.yAxis.from)) * (this.bottom - this.top);
+    return (
+      this.bottom - ((value - this.yAxis.from) / (this.yAxis.to - this.yAxis.from)) * (this.bottom - this.top)
+    );
   }
 
   drawAxes(height) {
     const { svg, xAxis, yAxis } = this;
-    for (const [value, label] of ticksOf(xAxis, (this.right - this.left) / (14 + 8 * String(Math.round(xAxis.to)).length))) {
-      this.line([[value, yAxis.from], [value, yAxis.to]], COLOUR.grid);
+    for (const [value, label] of ticksOf(
+      xAxis,
+      (this.right - this.left) / (14 + 8 * String(Math.round(xAxis.to)).length),
+    )) {
+      this.line(
+        [
+          [value, yAxis.from],
+          [value, yAxis.to],
+        ],
+        COLOUR.grid,
+      );
       add(svg, "text", { x: this.x(value), y: this.bottom + 14, "text-anchor": "middle" }, label);
     }
     for (const [value, label] of ticksOf(yAxis, (this.bottom - this.top) / 18)) {
-      this.line([[xAxis.from, value], [xAxis.to, value]], COLOUR.grid);
-      add(svg, "text", { x: this.left - 5, y: this.y(value) + 4, "text-anchor": "end" }, label >= 1000 ? `${label / 1000}k` : label);
+      this.line(
+        [
+          [xAxis.from, value],
+          [xAxis.to, value],
+        ],
+        COLOUR.grid,
+      );
+      add(
+        svg,
+        "text",
+        { x: this.left - 5, y: this.y(value) + 4, "text-anchor": "end" },
+        label >= 1000 ? `${label / 1000}k` : label,
+      );
     }
-    add(svg, "text", { x: (this.left + this.right) / 2, y: height - 4, "text-anchor": "middle" }, xAxis.title);
+    add(
+      svg,
+      "text",
+      { x: (this.left + this.right) / 2, y: height - 4, "text-anchor": "middle" },
+      xAxis.title,
+    );
     const turn = `translate(11 ${(this.top + this.bottom) / 2}) rotate(-90)`;
     add(svg, "text", { transform: turn, "text-anchor": "middle" }, yAxis.title);
   }
@@ -91,7 +130,14 @@ class Chart {
       const place = `${this.x(x).toFixed(1)} ${this.y(y).toFixed(1)}`;
       return k === 0 || points[k - 1][1] === null ? `M${place}h0.1` : `L${place}`;
     });
-    return add(this.svg, "path", { d: steps.join(""), fill: "none", stroke, "stroke-linecap": "round", "stroke-linejoin": "round", ...attributes });
+    return add(this.svg, "path", {
+      d: steps.join(""),
+      fill: "none",
+      stroke,
+      "stroke-linecap": "round",
+      "stroke-linejoin": "round",
+      ...attributes,
+    });
   }
 
   box(x0, x1, y0, y1, fill, attributes = {}) {

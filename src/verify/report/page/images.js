@@ -12,7 +12,10 @@ function unpack([top, text], satellites) {
   const bytes = [...atob(text)].map((character) => character.charCodeAt(0));
   const [taps, floor] = [bytes.length / satellites, run.images.floor_sigma];
   return Array.from({ length: satellites }, (_, k) =>
-    bytes.slice(k * taps, (k + 1) * taps).filter(Boolean).map((byte) => floor + ((byte - 1) / 254) * (top - floor)),
+    bytes
+      .slice(k * taps, (k + 1) * taps)
+      .filter(Boolean)
+      .map((byte) => floor + ((byte - 1) / 254) * (top - floor)),
   );
 }
 
@@ -30,7 +33,11 @@ function smooth(taps, reach) {
 
 function drawImage(svg, packed, reach, satellites) {
   const delayAxis = { from: -reach, to: reach, title: "Code delay, m" };
-  const chart = new Chart(svg, 128, delayAxis, { from: run.images.floor_sigma, to: 1.06 * packed[0], title: "Power, σ" });
+  const chart = new Chart(svg, 128, delayAxis, {
+    from: run.images.floor_sigma,
+    to: 1.06 * packed[0],
+    title: "Power, σ",
+  });
   chart.box(-reach, reach, -NOISE_BAND_SIGMA, NOISE_BAND_SIGMA, COLOUR.none + "45");
   const curves = unpack(packed, satellites.length);
   if (!curves.flat().length) add(svg, "text", { x: chart.left + 6, y: chart.top + 14 }, "No grid of its own");
@@ -38,7 +45,12 @@ function drawImage(svg, packed, reach, satellites) {
     if (!taps.length) return;
     const { id, colour, isUsed } = satellites[k];
     const points = smooth(taps, reach);
-    const style = { "stroke-width": 1.5, "stroke-dasharray": isUsed ? "none" : "3 3", class: "satellite", "data-id": id };
+    const style = {
+      "stroke-width": 1.5,
+      "stroke-dasharray": isUsed ? "none" : "3 3",
+      class: "satellite",
+      "data-id": id,
+    };
     add(chart.line(points, colour, style), "title", {}, id);
     const [delay, power] = points.reduce((a, b) => (b[1] > a[1] ? b : a));
     add(svg, "circle", { cx: chart.x(delay), cy: chart.y(power), r: 2.5, fill: colour, "data-id": id });
@@ -56,7 +68,8 @@ function markSatellite() {
 // A satellite keeps its colour while others come and go, since the order is that of all the run's images.
 const skyOrder = run.images.systems.map(() => new Set());
 for (const frame of Object.values(run.images.frames).flatMap(Object.values)) {
-  if (typeof frame !== "string") frame.forEach(([system, , prns]) => prns.forEach((prn) => skyOrder[system].add(Math.abs(prn))));
+  if (typeof frame !== "string")
+    frame.forEach(([system, , prns]) => prns.forEach((prn) => skyOrder[system].add(Math.abs(prn))));
 }
 
 function satelliteOf(system, prn) {
@@ -74,26 +87,41 @@ function addSystem([system, reach, prns, solo, joint], peers) {
   const key = add(block, "p", { class: "key" });
   add(key, "b", {}, run.images.systems[system].name);
   for (const { id, colour, isUsed } of satellites) {
-    const entry = add(key, "button", { type: "button", "data-id": id, style: `border-bottom: 3px ${isUsed ? "solid" : "dotted"} ${colour}` }, id);
+    const entry = add(
+      key,
+      "button",
+      { type: "button", "data-id": id, style: `border-bottom: 3px ${isUsed ? "solid" : "dotted"} ${colour}` },
+      id,
+    );
     entry.onclick = () => {
       markedSatellite = markedSatellite === id ? null : id;
       markSatellite();
     };
   }
-  return [["solo", "Alone", solo], ["joint", `With ${plural(peers, "peer")}`, joint]].map(([kind, title, packed]) => {
+  return [
+    ["solo", "Alone", solo],
+    ["joint", `With ${plural(peers, "peer")}`, joint],
+  ].map(([kind, title, packed]) => {
     const figure = add(block, "figure", { class: kind });
     add(figure, "figcaption", {}, title);
-    const svg = add(figure, "svg", { role: "img", "aria-label": `${run.images.systems[system].name}: ${title}` });
+    const svg = add(figure, "svg", {
+      role: "img",
+      "aria-label": `${run.images.systems[system].name}: ${title}`,
+    });
     return () => drawImage(svg, packed, reach, satellites);
   });
 }
 
 function sayWhyNoImages(note, { venue, device, second }, state) {
-  const seconds = Object.entries(run.images.frames[device.id] ?? {}).filter(([, frame]) => typeof frame !== "string");
+  const seconds = Object.entries(run.images.frames[device.id] ?? {}).filter(
+    ([, frame]) => typeof frame !== "string",
+  );
   const error = run.images.frames[device.id]?.[second];
   const which = `Device ${device.id} has no images for second ${second}`;
   if (!figures.audit && !hasImages) {
-    note.append("There are no images. They are recomputed from what --audit keeps, and this run was made without it.");
+    note.append(
+      "There are no images. They are recomputed from what --audit keeps, and this run was made without it.",
+    );
   } else if (!state?.fix) {
     note.append(`${which}, since it had no fix.`);
   } else if (error) {
@@ -103,7 +131,9 @@ function sayWhyNoImages(note, { venue, device, second }, state) {
     if (device.id !== run.featured) note.append(` "canopy report --device ${device.id}" keeps more of them.`);
   }
   if (!seconds.length) return;
-  const nearest = seconds.map(([each]) => +each).reduce((a, b) => (Math.abs(b - second) < Math.abs(a - second) ? b : a));
+  const nearest = seconds
+    .map(([each]) => +each)
+    .reduce((a, b) => (Math.abs(b - second) < Math.abs(a - second) ? b : a));
   note.append(" ");
   addLink(note, { venue, device, second: nearest }, `Go to second ${nearest}, which has them.`);
 }

@@ -61,16 +61,30 @@ class Drawing {
 }
 
 function extremes(places, axis) {
-  return places.reduce(([low, high], place) => [Math.min(low, place[axis]), Math.max(high, place[axis])], [Infinity, -Infinity]);
+  return places.reduce(
+    ([low, high], place) => [Math.min(low, place[axis]), Math.max(high, place[axis])],
+    [Infinity, -Infinity],
+  );
 }
 
 class MapView {
   constructor(onPick) {
-    Object.assign(this, { onPick, canvas: byId("map"), centre: [0, 0], extent: [100, 100], devices: [], isMoved: false });
+    Object.assign(this, {
+      onPick,
+      canvas: byId("map"),
+      centre: [0, 0],
+      extent: [100, 100],
+      devices: [],
+      isMoved: false,
+    });
     listenToGestures(this.canvas, this);
     setKey("map-key", "", [
       ...(figures.scored ? [["○", COLOUR.ink, "truth"]] : []),
-      ...GRADES.slice(0, figures.scored ? undefined : POOR + 1).map(({ colour, name }) => ["●", colour, name]),
+      ...GRADES.slice(0, figures.scored ? undefined : POOR + 1).map(({ colour, name }) => [
+        "●",
+        colour,
+        name,
+      ]),
       ["◯", COLOUR.blue, "bound"],
       ["╱", COLOUR.blue, "peer whose grid was used"],
     ]);
@@ -96,7 +110,9 @@ class MapView {
   }
 
   cornersOf(devices) {
-    const places = devices.flatMap(({ home, points }) => points.map(([, east, north]) => [(home[0] + east) / 10, (home[1] + north) / 10]));
+    const places = devices.flatMap(({ home, points }) =>
+      points.map(([, east, north]) => [(home[0] + east) / 10, (home[1] + north) / 10]),
+    );
     const [east, north] = [extremes(places, 0), extremes(places, 1)];
     return places.length ? [0, 1].map((k) => [east[k], north[k]]) : [[0, 0]];
   }
@@ -125,7 +141,9 @@ class MapView {
   zoom(factor, about) {
     const width = this.extent[0] / factor;
     if (factor > 1 ? width < ZOOM_RANGE_M[0] : width > ZOOM_RANGE_M[1]) return;
-    const [right, down] = about ? [about[0] - this.canvas.clientWidth / 2, about[1] - this.canvas.clientHeight / 2] : [0, 0];
+    const [right, down] = about
+      ? [about[0] - this.canvas.clientWidth / 2, about[1] - this.canvas.clientHeight / 2]
+      : [0, 0];
     this.pan(-right, -down);
     this.extent = this.extent.map((metres) => metres / factor);
     this.pan(right, down);
@@ -148,7 +166,10 @@ class MapView {
 
   draw() {
     const [above, scale, centre, { selected }] = [new Drawing("map"), this.pixelsPerMetre, this.centre, this];
-    above.toPixels = ([east, north]) => [above.width / 2 + (east - centre[0]) * scale, above.height / 2 - (north - centre[1]) * scale];
+    above.toPixels = ([east, north]) => [
+      above.width / 2 + (east - centre[0]) * scale,
+      above.height / 2 - (north - centre[1]) * scale,
+    ];
     this.above = above;
     const states = [...this.states.values()];
     const drawBound = ({ fix, horizontal }, stroke, fill) => {
@@ -168,7 +189,10 @@ class MapView {
     const metres = roundStep(60 / scale);
     above.label(metres < 1000 ? `${metres} m` : `${metres / 1000} km`, 12, above.height - 17);
     above.pen.fillRect(12, above.height - 12, metres * scale, 2);
-    this.drawSide(states.filter((state) => state === selected || above.shows(state.truth)), radius - 1);
+    this.drawSide(
+      states.filter((state) => state === selected || above.shows(state.truth)),
+      radius - 1,
+    );
   }
 
   // Two devices that use each other's grids share one line. Returns the number of links, each way counted.
@@ -191,7 +215,10 @@ class MapView {
   drawSide(states, radius) {
     const side = new Drawing("side");
     if (!states.length) return;
-    const [low, high] = extremes(states.flatMap(({ truth, fix = truth }) => [truth, fix]), 2);
+    const [low, high] = extremes(
+      states.flatMap(({ truth, fix = truth }) => [truth, fix]),
+      2,
+    );
     const step = roundStep(Math.max(high - low, 12) / 3);
     const [from, to] = [step * Math.floor(low / step - 0.2), step * Math.ceil(high / step + 0.2)];
     const y = (height) => side.height - 4 - ((height - from) / (to - from)) * (side.height - 18);

@@ -32,7 +32,9 @@ function writeDetail({ device, second }) {
     byId("detail-horizontal").textContent = sentence;
     return;
   }
-  summary.append(`${GRADES[state.grade].name}, ${plural(peersOf(state).length, "peer")}, confidence ${state.confidence}%`);
+  summary.append(
+    `${GRADES[state.grade].name}, ${plural(peersOf(state).length, "peer")}, confidence ${state.confidence}%`,
+  );
   writeAxis("detail-horizontal", "Horizontal", state.horizontal);
   writeAxis("detail-vertical", `Height ${state.fix[2].toFixed(1)} m`, state.vertical);
 }
@@ -80,7 +82,8 @@ function followAddress() {
 // Where a pixel is several seconds, a click near the start of an outage or a wrong fix lands on it.
 function seek(second, secondsPerPixel) {
   const away = (found) => Math.abs(found.second - second);
-  const isNear = (point) => point[4] !== GOOD && point[4] !== POOR && Math.abs(point[0] - second) <= 3 * secondsPerPixel;
+  const isNear = (point) =>
+    point[4] !== GOOD && point[4] !== POOR && Math.abs(point[0] - second) <= 3 * secondsPerPixel;
   const near = secondsPerPixel > 0.5 ? findAll(devicesOf(selection.venue), isNear) : [];
   const own = near.filter(({ device }) => device === selection.device);
   const [found] = (own.length ? own : near).sort((a, b) => away(a) - away(b));
@@ -91,13 +94,17 @@ function seek(second, secondsPerPixel) {
 function chooseVenue(venue) {
   const devices = devicesOf(venue);
   const isPresent = (device) => stateAt(device, selection.second);
-  select({ venue, device: devices.includes(selection.device) ? selection.device : devices.find(isPresent) ?? devices[0] });
+  select({
+    venue,
+    device: devices.includes(selection.device) ? selection.device : (devices.find(isPresent) ?? devices[0]),
+  });
 }
 
 // The next one in time, or with a `direction` of -1 the last. It wraps round.
 function goToWrongFix(direction) {
   const cases = direction > 0 ? wrongCases : [...wrongCases].reverse();
-  const isBeyond = ({ second, device }) => direction * (second - selection.second || device.id - selection.device.id) > 0;
+  const isBeyond = ({ second, device }) =>
+    direction * (second - selection.second || device.id - selection.device.id) > 0;
   const found = cases.find(isBeyond) ?? cases[0];
   select({ ...found, venue: selection.venue === wholeRun ? wholeRun : venueOf(found.device) });
 }
@@ -115,7 +122,8 @@ function togglePlay() {
 const venueChoices = [wholeRun, ...[...venues].sort((a, b) => (a.rate ?? 2) - (b.rate ?? 2))];
 
 function fillControls() {
-  for (const { name = "All", rate } of venueChoices) add(byId("venue"), "option", {}, `${name} (${percent(rate)})`);
+  for (const { name = "All", rate } of venueChoices)
+    add(byId("venue"), "option", {}, `${name} (${percent(rate)})`);
   Object.assign(slider, { max: lastSecond, step: map.stride_s });
   slider.oninput = () => select({ second: slider.valueAsNumber });
   byId("play").onclick = togglePlay;
@@ -129,7 +137,9 @@ function fillControls() {
     ? `A good fix is on time, within ${limits.good_error_m} m, and has a bound of at most ${limits.good_bound_m} m.`
     : "Without truth, a device is drawn at its own fixes.";
   byId("stride").textContent =
-    map.stride_s > 1 ? `The slider steps by ${map.stride_s} s. The page also holds each device's worst fix, and where its outages and wrong fixes begin.` : "";
+    map.stride_s > 1
+      ? `The slider steps by ${map.stride_s} s. The page also holds each device's worst fix, and where its outages and wrong fixes begin.`
+      : "";
 }
 
 // A link to the address that the page already has raises no event, though the selection may have moved on.

@@ -22,7 +22,8 @@ const GRADES = [
 ];
 const [NO_FIX, GOOD, POOR, WRONG_OUTSIDE_ENVELOPE, VIOLATION] = GRADES.keys();
 
-const devicesOf = (venue) => map.devices.filter((device) => venue === wholeRun || device.venue === venue.name);
+const devicesOf = (venue) =>
+  map.devices.filter((device) => venue === wholeRun || device.venue === venue.name);
 const venueOf = (device) => venues.find(({ name }) => name === device.venue);
 
 function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
@@ -33,8 +34,18 @@ function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
   return {
     ...{ device, second, truth, grade, confidence, mask },
     fix: [truth[0] + offEast, truth[1] + offNorth, truth[2] + offUp],
-    horizontal: { error: Math.hypot(offEast, offNorth), bound: boundH, hypothesis: map.hypotheses[hypothesisH], broken: broken & 1 },
-    vertical: { error: Math.abs(offUp), bound: boundV, hypothesis: map.hypotheses[hypothesisV], broken: broken & 2 },
+    horizontal: {
+      error: Math.hypot(offEast, offNorth),
+      bound: boundH,
+      hypothesis: map.hypotheses[hypothesisH],
+      broken: broken & 1,
+    },
+    vertical: {
+      error: Math.abs(offUp),
+      bound: boundV,
+      hypothesis: map.hypotheses[hypothesisV],
+      broken: broken & 2,
+    },
   };
 }
 
@@ -58,7 +69,9 @@ function peersOf({ device, mask = "" }) {
 
 // Each {device, second} whose point passes the test, in order of time.
 function findAll(devices, test) {
-  const found = devices.flatMap((device) => device.points.filter(test).map(([second]) => ({ device, second })));
+  const found = devices.flatMap((device) =>
+    device.points.filter(test).map(([second]) => ({ device, second })),
+  );
   return found.sort((a, b) => a.second - b.second || a.device.id - b.device.id);
 }
 
@@ -78,9 +91,13 @@ function selectionAt(hash) {
     if (words.get(key) && found === undefined) unknown.push(`${key} ${words.get(key)}`);
     return found;
   };
-  let venue = words.get("venue") === "" ? wholeRun : look("venue", (text) => venues.find(({ name }) => name === text));
+  let venue =
+    words.get("venue") === "" ? wholeRun : look("venue", (text) => venues.find(({ name }) => name === text));
   const present = devicesOf(venue ?? wholeRun);
-  const device = look("device", (text) => deviceById.get(+text)) ?? present.find(({ id }) => id === run.featured) ?? present[0];
+  const device =
+    look("device", (text) => deviceById.get(+text)) ??
+    present.find(({ id }) => id === run.featured) ??
+    present[0];
   if (!present.includes(device) || !venue) venue = device ? venueOf(device) : wholeRun;
   const second = look("second", (text) => (/^\d+$/.test(text) && +text <= lastSecond ? +text : undefined));
   return { venue, device, second: second ?? firstSecondOf(device), unknown };

@@ -16,22 +16,36 @@ function fillTable(id, headings, rows) {
 
 function listDevices(venue, onPick) {
   const rank = (a, b) => b.wrong - a.wrong || (a.rate ?? 2) - (b.rate ?? 2);
-  const rows = worstFirst(devicesOf(venue)).sort(rank).map((device) => {
-    const { worst } = device;
-    const worstText = worst && `${figures.scored ? worst.value.toFixed(2) : shown(worst.value, 0, " m")} at ${worst.second} s`;
-    return [
-      (cell) => (add(cell, "button", { type: "button" }, device.id).onclick = () => onPick(device)),
-      percent(device.rate),
-      ...(figures.scored ? [(cell) => add(cell, "span", { class: device.wrong ? "failed" : "" }, counted(device.wrong))] : []),
-      worst ? (cell) => addLink(cell, { venue, device, second: worst.second }, worstText) : "no fix",
-    ];
-  });
-  fillTable("devices", ["Device", RATE_NAME, ...(figures.scored ? ["Wrong fixes", "Worst error / bound"] : ["Widest bound"])], rows);
+  const rows = worstFirst(devicesOf(venue))
+    .sort(rank)
+    .map((device) => {
+      const { worst } = device;
+      const worstText =
+        worst &&
+        `${figures.scored ? worst.value.toFixed(2) : shown(worst.value, 0, " m")} at ${worst.second} s`;
+      return [
+        (cell) => (add(cell, "button", { type: "button" }, device.id).onclick = () => onPick(device)),
+        percent(device.rate),
+        ...(figures.scored
+          ? [(cell) => add(cell, "span", { class: device.wrong ? "failed" : "" }, counted(device.wrong))]
+          : []),
+        worst ? (cell) => addLink(cell, { venue, device, second: worst.second }, worstText) : "no fix",
+      ];
+    });
+  fillTable(
+    "devices",
+    ["Device", RATE_NAME, ...(figures.scored ? ["Wrong fixes", "Worst error / bound"] : ["Widest bound"])],
+    rows,
+  );
 }
 
 function listCounts(id, heading, counts, describe) {
   const rows = [...counts].sort((a, b) => b.eligible - a.eligible || b.all - a.all);
-  fillTable(id, [heading, "Eligible", "In all"], rows.map(({ name, eligible, all }) => [(cell) => describe(cell, name), counted(eligible), counted(all)]));
+  fillTable(
+    id,
+    [heading, "Eligible", "In all"],
+    rows.map(({ name, eligible, all }) => [(cell) => describe(cell, name), counted(eligible), counted(all)]),
+  );
 }
 
 // Each name leads to its last case, since the first is mostly one of the warm-up.
@@ -41,7 +55,8 @@ function listCauses(venue) {
     for (const point of device.points) {
       const [status, code, sentence] = point[4] === NO_FIX ? map.reasons[point[5]] : [];
       const key = status ? `reason ${code || sentence || status}` : `hypothesis ${map.hypotheses[point[10]]}`;
-      if (!(lastCase.get(key)?.second >= point[0])) lastCase.set(key, { venue, device, second: point[0], sentence: code && sentence });
+      if (!(lastCase.get(key)?.second >= point[0]))
+        lastCase.set(key, { venue, device, second: point[0], sentence: code && sentence });
     }
   }
   const describe = (kind) => (cell, name) => {
@@ -51,5 +66,10 @@ function listCauses(venue) {
     if (found.sentence) add(cell, "div", { class: "note" }, found.sentence);
   };
   listCounts("reasons", "Seconds without a fix", venue.reasons, describe("reason"));
-  listCounts("hypotheses", "Hypothesis that set the horizontal bound", venue.hypotheses, describe("hypothesis"));
+  listCounts(
+    "hypotheses",
+    "Hypothesis that set the horizontal bound",
+    venue.hypotheses,
+    describe("hypothesis"),
+  );
 }

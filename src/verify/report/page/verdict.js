@@ -8,19 +8,25 @@ function verdictText() {
   const ofAll = (count) => `${counted(count)} of ${plural(fixes, "fix", "fixes")}`;
   return [
     violations && `${ofAll(violations)} broke a bound inside the integrity envelope.`,
-    uncovered && `${ofAll(uncovered)} broke a bound outside the integrity envelope, where Canopy promises nothing.`,
+    uncovered &&
+      `${ofAll(uncovered)} broke a bound outside the integrity envelope, where Canopy promises nothing.`,
     !fixes && "No device had a fix.",
     !figures.scored && "No truth was given, so errors are unknown and no bound could be checked.",
     breaches ? `Breaches of a promise: ${counted(breaches)}.` : "No promise was broken.",
     missing && `${missing} of ${machines} machines are missing, and could not be checked.`,
-    unfinished && (machines > 1 ? `${unfinished} of ${machines} machines did not finish.` : "The run did not finish."),
+    unfinished &&
+      (machines > 1 ? `${unfinished} of ${machines} machines did not finish.` : "The run did not finish."),
     !figures.eligible_seconds && "The run is too short for rates and errors, which count from 30 s.",
-  ].filter(Boolean).join(" ");
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 function verdictClass() {
   if (!figures.passed) return "failed";
-  return wrongFixes || !figures.fixes || !figures.scored || figures.unfinished_machines.length ? "doubtful" : "passed";
+  return wrongFixes || !figures.fixes || !figures.scored || figures.unfinished_machines.length
+    ? "doubtful"
+    : "passed";
 }
 
 function writeHeadline() {
@@ -50,7 +56,9 @@ function writeJumps() {
   const [device] = worstFirst(map.devices);
   if (device?.worst) {
     const { second, value } = device.worst;
-    const text = figures.scored ? `Worst fix: ${value.toFixed(2)} times its bound` : `Widest bound: ${value.toFixed(0)} m`;
+    const text = figures.scored
+      ? `Worst fix: ${value.toFixed(2)} times its bound`
+      : `Widest bound: ${value.toFixed(0)} m`;
     addLink(jumps, { device, second }, text).id = "worst";
   }
   const [violation] = findAll(map.devices, (point) => point[4] === VIOLATION);
