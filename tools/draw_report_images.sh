@@ -19,4 +19,4 @@ draw() {
 
 mkdir -p "$root/docs/images"
 draw station correlation 1140,400 1.5 '#images-only'
-draw bad-day report 1300,1670 1
+draw bad-day report 1300,1695 1

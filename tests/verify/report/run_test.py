@@ -82,6 +82,7 @@ class SimulatedRun(PageTest):
         self.browser.refresh()
         self.assertEqual(self.find("h1").text, "Canopy: <b>hall")
         self.assertEqual(set(self.texts(".venue-name")), {MARKUP})
+        self.choose_venue("All")
         self.assertIn(f"kill in {MARKUP}", self.find("#events").text)
         self.assertEqual(self.texts("img, h1 b, #unknown:not(:empty)"), [])
 

@@ -64,6 +64,13 @@ class OtherRuns(PageTest):
             self.click(control)
             self.wait(lambda: self.selected() == selection)
 
+    def test_a_long_verdict_leaves_the_numbers_in_view(self) -> None:
+        late_and_wrong = {"height_m": 80, "latency_ms": 400}
+        self.open(self.report(self.make_up("broken", 2, 5, lambda *_: late_and_wrong)), size=PHONE)
+        place = self.script("return byId('detail').getBoundingClientRect()")
+        self.assertGreater(self.find("header").rect["height"] + place["height"], PHONE[1] - 100)
+        self.assertLessEqual(place["bottom"], PHONE[1])
+
     def test_every_link_is_drawn(self) -> None:
         grids = [f"{peer}/0/a" for peer in range(1, 121)]
         self.open(self.report(self.make_up("crowd", 120, 2, lambda *_: {"grids": grids})))

@@ -4,7 +4,8 @@
 function logAxis(from, to, title) {
   const ticks = [];
   for (let power = Math.ceil(from); power <= to; ++power) ticks.push([power, +`1e${power}`]);
-  return { from, to, title, ticks };
+  const thirds = to - from > 3 ? [] : ticks.map(([power]) => [power + Math.log10(3), +`3e${power}`]);
+  return { from, to, title, ticks: [...ticks, ...thirds].filter(([value]) => value <= to) };
 }
 
 function drawBoundPlot(id, name) {

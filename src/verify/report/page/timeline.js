@@ -25,7 +25,7 @@ class Timeline {
       [steps(`${name}_max`), COLOUR.poor, "worst device"],
       [steps(`${name}_p50`), COLOUR.blue, "median"],
     ];
-    this.drawEvents();
+    this.drawEvents(venue === wholeRun);
     const title =
       series.step_s > 1 ? `Devices, %, in the worst second of each ${series.step_s}` : "Devices, %";
     const rates = this.plot("rates", title, 100, [
@@ -99,7 +99,7 @@ class Timeline {
   }
 
   // Each event goes into the first lane that has room for it and its label.
-  drawEvents() {
+  drawEvents(namesVenues) {
     const scale = new Chart(byId("events"), 0, this.time, { from: 0, to: 1 });
     const taken = [];
     const placed = this.events.map((event) => {
@@ -109,7 +109,7 @@ class Timeline {
           : event.recovery_s === null
             ? ""
             : `, recovery ${shown(event.recovery_s, 0, " s")}`;
-      const label = `${event.kind}${event.venue ? ` in ${event.venue}` : ""}${recovery}`;
+      const label = `${event.kind}${namesVenues && event.venue ? ` in ${event.venue}` : ""}${recovery}`;
       const [from, to] = this.span(event).map((second) => scale.x(second));
       const width = LETTER_PIXELS * label.length;
       const x =
