@@ -65,10 +65,11 @@ class OtherRuns(PageTest):
             self.wait(lambda: self.selected() == selection)
 
     def test_a_long_verdict_leaves_the_numbers_in_view(self) -> None:
-        late_and_wrong = {"height_m": 80, "latency_ms": 400}
-        self.open(self.report(self.make_up("broken", 2, 5, lambda *_: late_and_wrong)), size=PHONE)
+        broken = {"height_m": 80, "latency_ms": 400, "grids": ["1/0/a", "1/0/a"]}
+        self.open(self.report(self.make_up("broken", 2, 5, lambda *_: broken)), size=PHONE)
         place = self.script("return byId('detail').getBoundingClientRect()")
-        self.assertGreater(self.find("header").rect["height"] + place["height"], PHONE[1] - 100)
+        self.assertGreater(self.find("header").rect["height"] + self.find("#selection").rect["height"],
+                           PHONE[1])
         self.assertLessEqual(place["bottom"], PHONE[1])
 
     def test_every_link_is_drawn(self) -> None:
