@@ -99,7 +99,8 @@ void replay(const Request& request) {
   if (json_of(client::parse_json(recomputed).output) != json_of(recorded)) {
     throw InputError("that differs from the recorded fix:\n" + json_of(recorded));
   }
-  fmt::print(stderr, "The same fix, from {} logged grids.\n", recorded.fix.grids.size());
+  fmt::print(stderr, "The same fix, from {} logged grids.\n{}\n", recorded.fix.grids.size(),
+             device::kTakenOnTrust);
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace {
 constexpr double kKeptShare = 0.1;
 constexpr double kMostKeptShare = 0.2;
 constexpr double kPresenceSigmas = 3;
+// So that those few cannot speak for the rest.
+constexpr double kMostSatelliteSigmas = 2.2;
 // The deviation of one device's power on one satellite from one epoch to the next, as a share of it.
 constexpr double kFading = 0.35;
 constexpr double kSigmas = 2;
@@ -40,33 +42,45 @@ Ratio ratio_of(std::span<const Power> powers, double devices) {
   return weights > 0 ? Ratio{sum / weights, std::sqrt(variance) / weights} : Ratio{};
 }
 
-// Goes back from the window's end, in coherent sums of `length` blocks where the signal allows them, until
-// the blocks hold more power than any ride could have left. Gives the first of those blocks.
+// How far a satellite's power in some blocks exceeds what a ride could have left of it.
+struct Excess {
+  double sum = 0;
+  double variance = 0;
+
+  // Adds the blocks from `from` to `to`, in one coherent sum if the signal allows it.
+  void add(const Prompts& satellite, std::size_t from, std::size_t to) {
+    const std::size_t step = satellite.is_coherent ? to - from : 1;
+    const auto blocks = static_cast<double>(step);
+    const double usual = satellite.usual * blocks;
+    const double weight = usual / square(1 + kMostKeptShare * usual);
+    for (; from + step <= std::min(to, satellite.values.size()); from += step) {
+      std::complex<float> value;
+      double fill = 0;
+      for (std::size_t b = from; b < from + step; ++b) {
+        value += satellite.values[b];
+        fill += satellite.fills[b] / blocks;
+      }
+      const double ride_power = fill + kMostKeptShare * usual * square(fill);
+      sum += weight * (std::norm(value) / blocks - ride_power);
+      variance += square(weight * ride_power);
+    }
+  }
+};
+
+// Goes back from the window's end, `length` blocks at a time, until they hold more power than any ride could
+// have left. Gives the first of those blocks.
 std::size_t last_seen_from(std::span<const Prompts> satellites, std::size_t length) {
   std::size_t end = 0;
   for (const Prompts& satellite : satellites) end = std::max(end, satellite.values.size());
-  double sum = 0;
-  double variance = 0;
+  std::vector<Excess> excesses(satellites.size());
   for (; end >= length; end -= length) {
-    for (const Prompts& satellite : satellites) {
-      const std::size_t step = satellite.is_coherent ? length : 1;
-      const double usual = satellite.usual * static_cast<double>(step);
-      const double weight = usual / square(1 + kMostKeptShare * usual);
-      for (std::size_t from = end - length; from + step <= std::min(end, satellite.values.size());
-           from += step) {
-        std::complex<float> value;
-        double fill = 0;
-        for (std::size_t b = from; b < from + step; ++b) {
-          value += satellite.values[b];
-          fill += satellite.fills[b] / static_cast<double>(step);
-        }
-        const double ride_power = fill + kMostKeptShare * usual * square(fill);
-        sum += weight *
-               (std::min(std::norm(value) / static_cast<double>(step), kMostRise * (3 + usual)) - ride_power);
-        variance += square(weight * ride_power);
-      }
+    Excess all;
+    for (std::size_t s = 0; s < satellites.size(); ++s) {
+      excesses[s].add(satellites[s], end - length, end);
+      all.sum += std::min(excesses[s].sum, kMostSatelliteSigmas * std::sqrt(excesses[s].variance));
+      all.variance += excesses[s].variance;
     }
-    if (sum > kPresenceSigmas * std::sqrt(variance)) return end - length;
+    if (all.sum > kPresenceSigmas * std::sqrt(all.variance)) return end - length;
   }
   return 0;
 }

@@ -42,6 +42,8 @@ struct Envelope {
   std::size_t repeater_devices = 5;
   double repeater_cn0_dbhz = 25;
   double repeater_baseline_m = 70;
+  // Wrong assistance is at most this far off.
+  double assistance_m = 10'000;
   // A vehicle reaches this speed at once, and no motion sensor notices.
   double ride_m_s = 100;
 };

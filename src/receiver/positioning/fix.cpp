@@ -95,6 +95,13 @@ Vec3 travel_m(const Setting& setting, const Solution& solution) {
   return setting.travel_m + Vec3(solution.velocity_m_s.x(), solution.velocity_m_s.y(), 0) * kMiddleToFixS;
 }
 
+// Widens the levels to cover a region, if `place_m` is outside it.
+bool reach(integrity::Levels& levels, const Vec3& place_m, const Region& region, Threat threat) {
+  const double apart_m = (region.centre_m - place_m).head<2>().norm();
+  if (apart_m > region.level_m) levels.horizontal.cover({apart_m + region.level_m, threat});
+  return apart_m > region.level_m;
+}
+
 struct Choice {
   const Sum* sum = nullptr;
   integrity::Bound bound;
@@ -111,10 +118,11 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Sum& sum, integr
   }
   Choice choice{&sum, integrity::bound(evidence)};
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
-  const double apart_m = (setting.own_place_m - sum.solution.position_m).head<2>().norm();
-  choice.is_disputed = apart_m > setting.own_level_m;
-  if (choice.is_disputed)
-    choice.bound.levels.horizontal.cover({apart_m + setting.own_level_m, Threat::kGeometry});
+  choice.is_disputed =
+      reach(choice.bound.levels, sum.solution.position_m, setting.own_place, Threat::kGeometry);
+  // One outside the last fixes' regions may be of a window in which a repeater began.
+  const Vec3 fix_m = sum.solution.position_m + travel_m(setting, sum.solution);
+  for (const Region& region : setting.lately) reach(choice.bound.levels, fix_m, region, Threat::kOwnSignal);
   return choice;
 }
 
@@ -133,7 +141,7 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
   const Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
   const bool is_preferred = sums.pool->grids.size() >= kLeastPreferredGrids;
   const double to_beat_m = pooled.bound.levels.horizontal.metres / (is_preferred ? kPooledPreference : 1);
-  if (!(setting.own_level_m < to_beat_m)) return pooled;
+  if (!(setting.own_place.level_m < to_beat_m)) return pooled;
   const Choice own = bound_at(setting, sums, *sums.own, evidence);
   return own.bound.levels.horizontal.metres < to_beat_m ? own : pooled;
 }
@@ -144,8 +152,9 @@ hal::Fix describe(const Setting& setting, const Choice& choice, const Geometry& 
   const integrity::Levels& levels = choice.bound.levels;
   const Vec3 offset_m = solution.position_m + travel_m(setting, solution);
   const Accuracy accuracy = expected_accuracy(solution, geometry.expected_m2);
-  const bool rests_on_memory =
-      setting.doubt.is_displaced && choice.bound.by_peers_level_m == integrity::kUnbounded;
+  const bool is_doubtful =
+      (setting.doubt.is_displaced || levels.horizontal.metres > integrity::kEnvelope.assistance_m) &&
+      choice.bound.by_peers_level_m == integrity::kUnbounded;
 
   hal::Fix fix;
   fix.coherent = is_coherent(sum.grids, sum.joint);
@@ -155,7 +164,7 @@ hal::Fix describe(const Setting& setting, const Choice& choice, const Geometry& 
   fix.bound_h_hypothesis = integrity::row_of(levels.horizontal.set_by).name;
   fix.bound_v_hypothesis = integrity::row_of(levels.vertical.set_by).name;
   fix.confidence = std::min({accuracy.confidence, setting.most_confidence,
-                             choice.is_disputed || rests_on_memory ? kDisputedConfidence : 1});
+                             choice.is_disputed || is_doubtful ? kDisputedConfidence : 1});
   fix.sigma_enu_m = accuracy.sigma_m;
   for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
   fix.velocity_enu_m_s.head<2>() =

@@ -13,6 +13,12 @@ struct Geometry {
   double ride_m = 0;  // how far a ride that no range has shown can take this device from the others
 };
 
+// A place from the reference, and how far from it the device can be.
+struct Region {
+  Vec3 centre_m = Vec3::Zero();
+  double level_m = integrity::kUnbounded;
+};
+
 // Everything besides the grids and their alignments that a fix depends on.
 struct Setting {
   DeviceId self = 0;
@@ -28,8 +34,8 @@ struct Setting {
   // From the integrity monitor's memory.
   integrity::WrongPeers wrong_peers;
   integrity::OwnDoubt doubt;
-  Vec3 own_place_m = Vec3::Zero();  // where the own grid puts the device, even if it may not be named
-  double own_level_m = integrity::kUnbounded;
+  Region own_place;            // by the own grid, even if that may not be named
+  std::vector<Region> lately;  // by the last fixes, at this one's instant
   double usual_power = 1;
   double own_unseen_s = 1;  // for how long before the fix the own window leaves a ride open
   integrity::Misfit earlier;
@@ -55,7 +61,7 @@ struct Verdict {
 };
 
 // A wider bound than this is of no use.
-inline constexpr double kWidestBoundM = 5000;
+inline constexpr double kWidestBoundM = 2.5 * integrity::kEnvelope.assistance_m;
 
 Verdict make_fix(const Setting& setting, const Sums& sums);
 

@@ -42,14 +42,19 @@ Strength strength_of(const Grid& grid) {
 
 double unseen_ride_s(const Grid& grid, std::span<const Track> tracks) {
   std::vector<integrity::Prompts> satellites;
-  satellites.reserve(grid.slices.size());
-  for (const Slice& slice : grid.slices) {
-    const auto track = std::ranges::find(tracks, slice.id, &Track::id);
-    if (track == tracks.end()) continue;
+  satellites.reserve(tracks.size());
+  std::vector<double> levels;
+  levels.reserve(grid.slices.size());
+  for (const Slice& slice : grid.slices) levels.push_back(slice.level);
+  const double typical = median(levels);
+  for (const Track& track : tracks) {
+    // A slice that was left out may have been on a Doppler sidelobe, and counts as lost.
+    const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
+    const bool is_lost = slice == grid.slices.end();
     integrity::Prompts& satellite = satellites.emplace_back();
-    satellite.usual = std::max(slice.level, slice.taps[hal::kPromptTap]);
-    satellite.is_coherent = gnss::signal_of(slice.id).has_pilot();
-    for (const Block& block : track->blocks) {
+    satellite.usual = is_lost ? typical : std::max(slice->level, slice->taps[hal::kPromptTap]);
+    satellite.is_coherent = gnss::signal_of(track.id).has_pilot();
+    for (const Block& block : track.blocks) {
       satellite.values.push_back(block.taps[hal::kPromptTap]);
       satellite.fills.push_back(block.fill);
     }
@@ -127,11 +132,14 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.own_unseen_s = own_unseen_s_;
   if (sums.pool) setting.earlier = harshness_.earlier(sums.pool->solution.ranges);
   if (sums.own) setting.own_earlier = own_harshness_.earlier(sums.own->solution.ranges);
-  if (!own_) return;
-  Reference place = setting.reference;
-  place.ecef = own_->ecef;
-  setting.own_place_m = setting.reference.offset_to(place);
-  setting.own_level_m = own_->level_m;
+  const auto region_of = [&](const integrity::Place& place) {
+    Reference there = setting.reference;
+    there.ecef = place.ecef;
+    return Region{setting.reference.offset_to(there), place.level_m};
+  };
+  if (own_) setting.own_place = region_of(*own_);
+  for (const integrity::Place& place : recent_.places(setting.reference.epoch))
+    setting.lately.push_back(region_of(place));
 }
 
 // Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
@@ -155,7 +163,13 @@ double Monitor::ranged_m() const {
   }
   const std::size_t wrong =
       std::min(witnesses_.wrong_peers.unlucky, static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
-  return limits_m.size() > wrong ? ranked(limits_m, wrong) : integrity::kUnbounded;
+  if (limits_m.size() > wrong) return ranked(limits_m, wrong);
+  // Witnesses that cannot be ranged neither confirm nor contradict, and leave only the assistance's own
+  // limit.
+  const bool is_settled =
+      witnesses_.undecided < witnesses_.needed && witnesses_.withholding < witnesses_.needed;
+  return own_ && is_settled ? (own_->ecef - assisted_.ecef).norm() + integrity::kEnvelope.assistance_m
+                            : integrity::kUnbounded;
 }
 
 void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,

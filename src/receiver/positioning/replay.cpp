@@ -42,9 +42,11 @@ void visit_record(Archive& archive, Record& record) {
   integrity::OwnDoubt& doubt = setting.doubt;
   fields(setting.wrong_peers.likely, setting.wrong_peers.unlucky, doubt.is_open, doubt.spare_witnesses,
          doubt.offset_m, doubt.offset_level_m, doubt.ranged_m, doubt.wrong_peers, doubt.is_displaced,
-         setting.own_place_m, setting.own_level_m, setting.usual_power, setting.own_unseen_s,
+         setting.own_place.centre_m, setting.own_place.level_m, setting.usual_power, setting.own_unseen_s,
          setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
          setting.most_confidence);
+  archive.length(setting.lately);
+  for (Region& region : setting.lately) fields(region.centre_m, region.level_m);
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)
     fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);
@@ -99,7 +101,11 @@ class Replay {
   Replay(ByteView alignment, std::span<const hal::GridId> grids, const GridLookup& lookup) {
     Reader reader{ByteReader(alignment)};
     const auto format = reader.in.get<std::uint8_t>();
-    if (format != kFormat) throw InputError(fmt::format("the alignment has unknown format {}", format));
+    if (format != kFormat) {
+      throw InputError(fmt::format(
+          "the alignment has format {} and this version reads {}: replay it with the version that made it",
+          format, kFormat));
+    }
     visit_record(reader, record_);
     if (!reader.in.ok() || reader.in.remaining() != 0 || setting().sky.size() > kMaxSatellites) {
       throw InputError("the alignment record is damaged");

@@ -11,6 +11,14 @@ namespace canopy::device {
 // Gives the payload of a logged grid, or throws InputError.
 using GridLookup = std::function<Bytes(const hal::GridId&)>;
 
+// What a replay cannot recompute, because no log holds its sources.
+inline constexpr std::string_view kTakenOnTrust =
+    "Recomputed: the sums, the solutions, every fault hypothesis and both bounds. Taken from the device's "
+    "record: "
+    "the satellites' places, each grid's alignment, the error of the relative geometry, which grids passed "
+    "the "
+    "gate, and the integrity monitor's memory.";
+
 // Sums exactly `grids`. Throws InputError if the alignment is malformed or is for other grids.
 std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::GridId> grids,
                                       const GridLookup& lookup);

@@ -168,8 +168,15 @@ TEST(Ride, IsDatedByTheLastBlockThatHeldTheSignal) {
     const double since_s = 1 - 0.02 * static_cast<double>(steady);
     const double unseen_s = unseen_ride_s(std::vector(10, satellite), 0.02);
     EXPECT_GE(unseen_s, since_s);
-    EXPECT_LE(unseen_s, 1.3 * since_s);
+    EXPECT_TRUE(steady < 42 || unseen_s < 0.2);
   }
+}
+
+TEST(Ride, TwoStrongSatellitesAcrossTheWayDoNotHideIt) {
+  std::vector satellites(
+      10, Prompts{3, false, std::vector<std::complex<float>>(42, 1), std::vector<float>(42, 1)});
+  satellites[0].values = satellites[1].values = std::vector<std::complex<float>>(42, 5);
+  EXPECT_EQ(unseen_ride_s(satellites, 0.02), 1);
 }
 
 TEST(Ride, HalfOfThePoolsPowerLeavesOverHalfOfTheWindowOpen) {
