@@ -1,5 +1,7 @@
 #include "dsp/code_replica.h"
 
+#include <memory>
+#include <mutex>
 #include <unsupported/Eigen/FFT>
 
 #include "dsp/chip_filter.h"
@@ -63,6 +65,13 @@ CodeReplica::CodeReplica(int prn) : conjugate_spectrum_(conjugate_series(prn)) {
     const double line_power = square(conjugate_spectrum_.re[bin]) + square(conjugate_spectrum_.im[bin]);
     peak_share_of_lags_ += static_cast<float>(square(line_power / square(kReplicaScale)));
   }
+}
+
+const CodeReplica& CodeReplica::of(int prn) {
+  static std::array<std::once_flag, gnss::kMaxPrn> made;
+  static std::array<std::unique_ptr<const CodeReplica>, gnss::kMaxPrn> all;
+  std::call_once(made.at(prn - 1), [prn] { all[prn - 1] = std::make_unique<CodeReplica>(prn); });
+  return *all[prn - 1];
 }
 
 float CodeReplica::noise_power(const std::array<float, kNoiseLags>& lags) const {

@@ -9,6 +9,8 @@ namespace canopy::dsp {
 class CodeReplica {
  public:
   explicit CodeReplica(int prn);
+  // Made when first asked for, and shared by all correlators and threads.
+  static const CodeReplica& of(int prn);
 
   // The code is held at this many phases of a sample.
   static constexpr int kPhases = 4;

@@ -1,6 +1,7 @@
 #include "dsp/gps_correlator.h"
 
 #include "dsp/chip_filter.h"
+#include "dsp/code_replica.h"
 #include "dsp/kernels/fft.h"
 #include "dsp/kernels/float_kernels.h"
 #include "dsp/normalise.h"
@@ -23,13 +24,6 @@ double code_advance(const hal::Replica& replica, double centre) {
 
 }  // namespace
 
-const CodeReplica& GpsCorrelator::begin_block(const hal::Replica& replica) {
-  folder_.begin_block(replica);
-  std::unique_ptr<CodeReplica>& code = codes_[replica.prn - 1];
-  if (!code) code = std::make_unique<CodeReplica>(replica.prn);
-  return *code;
-}
-
 hal::BlockGrid GpsCorrelator::correlate(const hal::Replica& replica) {
   static const TapInterpolator<kLatticeTaps, hal::kTaps> interpolate(
       {.spectrum = std::bind_front(chip_spectrum, gnss::Modulation::kBpsk),
@@ -37,7 +31,8 @@ hal::BlockGrid GpsCorrelator::correlate(const hal::Replica& replica) {
        .lattice_chips = kLatticeStep * kPhaseChips,
        .tap_chips = hal::kTapChips,
        .rounding = 1e-6});
-  const CodeReplica& code = begin_block(replica);
+  const CodeReplica& code = CodeReplica::of(replica.prn);
+  folder_.begin_block(replica);
   hal::BlockGrid grid;
   // The noise's level is measured in each quarter. Its colour changes slowly, so the fullest so far gives
   // that.
@@ -66,7 +61,8 @@ hal::BlockGrid GpsCorrelator::correlate(const hal::Replica& replica) {
 }
 
 void GpsCorrelator::scan(const hal::Replica& replica, hal::LagProfile& sum) {
-  const CodeReplica& code = begin_block(replica);
+  const CodeReplica& code = CodeReplica::of(replica.prn);
+  folder_.begin_block(replica);
   lags_.re.fill(0);
   lags_.im.fill(0);
   Folder::Coverage block;

@@ -1,9 +1,6 @@
 // Correlates samples with GPS C/A codes, which repeat so soon that the samples can be folded first.
 #pragma once
 
-#include <memory>
-
-#include "dsp/code_replica.h"
 #include "dsp/folder.h"
 
 namespace canopy::dsp {
@@ -19,12 +16,9 @@ class GpsCorrelator {
   void scan(const hal::Replica& replica, hal::LagProfile& sum);
 
  private:
-  const CodeReplica& begin_block(const hal::Replica& replica);
-
   Folder folder_;
   FloatFrame lags_;
   FloatFrame spectrum_;
-  std::array<std::unique_ptr<CodeReplica>, gnss::kMaxPrn> codes_;  // made when first used
 };
 
 }  // namespace canopy::dsp
