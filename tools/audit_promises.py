@@ -5,11 +5,13 @@ Exits with 0 if every promise held, 1 if one was broken, and 2 if a run or its r
 """
 import argparse
 import json
+import os
 import random
 import resource
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from audit.clients import check_clients
@@ -22,7 +24,8 @@ from audit.verdict import Verdict
 
 TOOLS = Path(__file__).resolve().parent
 SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml"
-             for name in ("instants", "crashes", "lies", "machine")]
+             for name in ("machine", "crashes", "lies", "radios", "wrong-time", "instants")]
+CORES_FOR_A_RUN = 8
 
 
 def judge(canopy: Path, folder: Path) -> Verdict:
@@ -37,7 +40,7 @@ def judge(canopy: Path, folder: Path) -> Verdict:
     if seen:
         check_clients(run, seen, logged, verdict)
         verdict.figures["exit code of `canopy run`"] = str(seen["exit_code"])
-        needed += ["clients_agree", "watch_is_never_stale"]
+        needed += ["clients_agree", "watch_is_never_stale", "nmea_is_never_stale"]
     for promise in needed:
         verdict.hold("was_tested", verdict.cases[promise] > 0, "no case of", promise)
     return verdict
@@ -49,28 +52,26 @@ def parse_arguments() -> argparse.Namespace:
                         help="scenarios to run, or folders of finished runs (default: the audit's own)")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")
     parser.add_argument("--out", type=Path, default=TOOLS.parent / "runs" / "audit", help="for the runs")
+    parser.add_argument("-j", "--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_RUN),
+                        help=f"scenarios at once (default: one for every {CORES_FOR_A_RUN} cores)")
     parser.add_argument("--canopy", type=Path, default=TOOLS.parent / "build" / "bin" / "canopy")
     return parser.parse_args()
 
 
-def report(canopy: Path, folder: Path) -> set[str]:
+def audit_one(arguments: argparse.Namespace, target: Path) -> set[str]:
     """Prints a run's verdict, and returns the promises that it broke."""
-    verdict = judge(canopy, folder)
-    print(folder, verdict.text(), sep="\n", flush=True)
+    folder = target if target.is_dir() else arguments.out / target.stem
+    if not target.is_dir():
+        print(f"running {target} with --seed {arguments.seed}", file=sys.stderr)
+        run_live(arguments.canopy, target, arguments.seed, folder)
+    verdict = judge(arguments.canopy, folder)
+    print(f"{folder}\n{verdict.text()}", flush=True)
     return set(verdict.broken)
 
 
 def audit(arguments: argparse.Namespace) -> set[str]:
-    # Another process judges each run while the next is under way.
-    with ProcessPoolExecutor(1) as judges:
-        reports = []
-        for target in arguments.targets:
-            folder = target if target.is_dir() else arguments.out / target.stem
-            if not target.is_dir():
-                print(f"running {target} with --seed {arguments.seed}", file=sys.stderr)
-                run_live(arguments.canopy, target, arguments.seed, folder)
-            reports.append(judges.submit(report, arguments.canopy, folder))
-        return {promise for done in reports for promise in done.result()}
+    with ProcessPoolExecutor(arguments.jobs) as workers:
+        return set().union(*workers.map(partial(audit_one, arguments), arguments.targets))
 
 
 def main() -> int:

@@ -5,13 +5,15 @@ from collections import defaultdict
 from itertools import pairwise
 
 from .faults import check_not_held_up
+from .nmea import check_nmea, reports_of
 from .outputs import check_line
 from .provenance import check_grids_of_fix
-from .records import DEADLINE_S, Json, Run
+from .records import DEADLINE_S, Json, Run, fixes
 from .verdict import Verdict
 
 # `canopy watch` tests the deadline before it writes the line, and may lose the CPU in between.
 WRITE_ALLOWANCE_S = 0.25
+MOST_BACKLOG = 2  # epochs
 
 
 def without_times(line: Json) -> Json:
@@ -60,11 +62,27 @@ def check_watcher(run: Run, client: Json, verdict: Verdict) -> None:
             verdict.hold("watch_is_never_stale", late_s <= WRITE_ALLOWANCE_S, *case, f"{late_s:.3f} s late")
 
 
+def check_backlog(run: Run, client: Json, verdict: Verdict) -> None:
+    """A reader that stalls is dropped before old fixes pile up for it."""
+    if client["kind"] == "deaf":
+        count = sum(json.loads(text)["status"] == "fix" for _, text in client["lines"])
+    else:
+        count = sum(report.place is not None for report in reports_of(run, client))
+    verdict.hold("stalled_reader_is_dropped", count <= MOST_BACKLOG, client["kind"], client["device"], count)
+
+
 def check_clients(run: Run, seen: Json, logged: dict[str, Json], verdict: Verdict) -> None:
     check_sockets(run, seen, logged, verdict)
+    wire = [json.loads(text) for client in seen["clients"] if client["kind"] == "socket"
+            for _, text in client["lines"]]
+    fixes_sent = {(fix["device"], fix["epoch"]): fix for fix in fixes(wire)}
     for client in seen["clients"]:
         if client["kind"] == "watch":
             check_watcher(run, client, verdict)
+        elif client["kind"] == "nmea":
+            check_nmea(run, client, fixes_sent, verdict)
+        elif client["kind"].startswith("deaf"):
+            check_backlog(run, client, verdict)
     deaf = [client for client in seen["clients"] if client["kind"] == "deaf"]
     check_not_held_up(run, "deaf_client_holds_nothing_up", {client["device"] for client in deaf},
                       (0, run.manifest["duration_s"]), verdict)

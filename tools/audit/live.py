@@ -1,12 +1,13 @@
 """Runs one scenario in real time, with the audit's clients and faults, and saves what they saw."""
 import json
 import subprocess
+import tempfile
 import time
 import tomllib
 from pathlib import Path
 
 from .meddler import Meddler
-from .processes import Daemons
+from .processes import Daemons, with_nmea
 from .records import Json
 from .witness import Witness
 
@@ -64,12 +65,13 @@ def run_live(canopy: Path, scenario: Path, seed: int, folder: Path) -> None:
     (folder / SEEN).unlink(missing_ok=True)
     launched_unix_s = time.time()
     options = ["--audit", "--quiet", "--seed", str(seed), "--out", str(folder)]
-    with open(folder.with_suffix(".txt"), "wb") as printed:
-        runner = subprocess.Popen([canopy, "run", scenario, *options], stdout=printed, stderr=printed)
-    try:
-        start_ns = wait_for_start_ns(runner, folder, launched_unix_s)
-        seen = attend(canopy, runner, start_ns, faults, seed, duration_s)
-    finally:
-        runner.kill()
-        runner.wait()
+    with open(folder.with_suffix(".txt"), "wb") as printed, tempfile.TemporaryDirectory(dir=folder.parent) as kit:
+        runner = subprocess.Popen([with_nmea(canopy, Path(kit)), "run", scenario, *options],
+                                  stdout=printed, stderr=printed)
+        try:
+            start_ns = wait_for_start_ns(runner, folder, launched_unix_s)
+            seen = attend(canopy, runner, start_ns, faults, seed, duration_s)
+        finally:
+            runner.kill()
+            runner.wait()
     (folder / SEEN).write_text(json.dumps(seen))

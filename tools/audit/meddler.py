@@ -115,6 +115,8 @@ class Meddler:
     def twin(self, fault: Json) -> Steps:
         for daemon in self.draw(fault):
             words = [word + "-twin" if word == daemon.endpoint else word for word in daemon.words]
+            if daemon.nmea:  # a port in use would refuse the twin before the folder could
+                del words[words.index("--nmea"):]
             self.twins.append((daemon, subprocess.Popen(words, stderr=subprocess.DEVNULL)))
         yield 0
 

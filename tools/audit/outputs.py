@@ -3,12 +3,14 @@ import math
 from collections import Counter
 from itertools import pairwise
 
+from .documents import hypotheses, reason_codes
 from .geodesy import errors_m
 from .records import Json, Run, fixes, sender_of
 from .verdict import Verdict
 
 GRACE_S = 3  # after a device enters and before it leaves
-FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "reason_code", "latency_ms", "due_monotonic_ns"}
+FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "reason_code", "unlisted_leap_seconds",
+                      "latency_ms", "due_monotonic_ns"}
 NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence")
 CONFIDENCE_HOLD_S = 5
 CODE_CHIPS = {"G": 1023, "E": 4092, "C": 10230}
@@ -16,14 +18,20 @@ CODE_CHIPS = {"G": 1023, "E": 4092, "C": 10230}
 
 def check_sequence(run: Run, device: str, verdict: Verdict) -> None:
     lines, truth = run.outputs[device], run.truth[device]
+    owed_from = -math.inf
+    if device in run.misled_in_time():
+        # Such a device owes order, a line and its deadline only from its first fix.
+        owed_from = next((fix["epoch"] for fix in fixes(lines)), math.inf)
+        first = next((index for index, line in enumerate(lines) if line["status"] == "fix"), len(lines))
+        lines = [line for line in lines[:first] if line["status"] != "missed"] + lines[first:]
     for before, line in pairwise(lines):
         verdict.hold("order", line["epoch"] > before["epoch"], device, before["epoch"], "then", line["epoch"])
     counts = Counter(line["epoch"] for line in lines)
     for epoch, true in truth.items():
-        if true["age_s"] >= GRACE_S and epoch + GRACE_S in truth:
+        if epoch >= owed_from and true["age_s"] >= GRACE_S and epoch + GRACE_S in truth:
             verdict.hold("one_line_an_epoch", counts[epoch] == 1, device, epoch, "has", counts[epoch])
     for line in lines:
-        if line["status"] != "missed":
+        if line["status"] == "fix" or (line["status"] == "no_fix" and line["epoch"] >= owed_from):
             verdict.hold("deadline", -1000 <= line["latency_ms"] <= 250,
                          device, line["epoch"], line["status"], line["latency_ms"], "ms")
 
@@ -43,13 +51,17 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
     verdict.hold("names_its_device", line["device"] == device, *case)
     if line["status"] != "fix":
         bare = line["status"] in ("no_fix", "missed") and line.keys() <= FIELDS_WITHOUT_FIX
-        explained = bool(line.get("reason")) and bool(line.get("reason_code"))
-        verdict.hold("no_position_without_fix", bare and explained, *case, line)
+        verdict.hold("no_position_without_fix", bare and bool(line.get("reason")), *case, line)
+        verdict.hold("reason_code_is_listed", line.get("reason_code") in reason_codes(), *case, line)
         return
     verdict.hold("whole_fix", is_whole(line), *case)
+    named = {line.get("bound_h_hypothesis"), line.get("bound_v_hypothesis")}
+    verdict.hold("hypothesis_is_listed", named <= hypotheses(), *case, named)
     true = run.truth[device].get(line["epoch"])
     if true is None or not is_whole(line):
         return
+    unseen = {seen["id"] for seen in line["satellites"]} - {seen["id"] for seen in true["satellites"]}
+    verdict.hold("satellites_are_in_view", not unseen, *case, unseen)
     if true["covered"]:
         error_h_m, error_v_m = errors_m(line, true)
         bound_h_m, bound_v_m = line["bound_h_m"], line["bound_v_m"]
@@ -94,6 +106,9 @@ def add_figures(run: Run, verdict: Verdict) -> None:
     statuses = Counter(line["status"] for lines in run.outputs.values() for line in lines)
     verdict.figures["devices"] = str(len(run.outputs))
     verdict.figures["lines"] = ", ".join(f"{count:,} {status}" for status, count in sorted(statuses.items()))
+    used = Counter(satellite["id"][0] for lines in run.outputs.values() for fix in fixes(lines)
+                   for satellite in fix.get("satellites", []))
+    verdict.figures["satellites used"] = ", ".join(f"{count:,} {name}" for name, count in sorted(used.items()))
     shares: dict[bool, list[float]] = {True: [], False: []}
     for device, lines in run.outputs.items():
         for fix in filter(is_whole, fixes(lines)):

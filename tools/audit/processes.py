@@ -1,9 +1,32 @@
 """Finds the daemons of one run, and signals them through handles that no other process can inherit."""
 import contextlib
+import ipaddress
 import os
 import select
+import shlex
+import shutil
 import signal
 from pathlib import Path
+
+SHELL = "/bin/sh"
+NMEA_EVERY = 5  # devices
+FIRST_NMEA_PORT = 20000
+
+
+def with_nmea(canopy: Path, folder: Path) -> Path:
+    """A copy of the runner in `folder`, whose `canopyd` is the real one with a TCP port for NMEA on some devices."""
+    programs = canopy.resolve().parent
+    (folder / "bin").mkdir()
+    (folder / "lib").symlink_to(programs.parent / "lib")
+    address = ipaddress.IPv4Address("127.64.0.0") + os.getpid()  # so that audits can run side by side
+    daemon = shlex.quote(str(programs / "canopyd"))
+    (folder / "bin" / "canopyd").write_text(f"""#!{SHELL}
+for word; do [ "$last" = --id ] && id=$word; last=$word; done
+[ $((id % {NMEA_EVERY})) = 0 ] && set -- "$@" --nmea {address}:$(({FIRST_NMEA_PORT} + id))
+exec {daemon} "$@"
+""")
+    (folder / "bin" / "canopyd").chmod(0o755)
+    return Path(shutil.copy(canopy, folder / "bin"))
 
 
 class Daemon:
@@ -11,6 +34,9 @@ class Daemon:
         self.pid = pid
         self.words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
         self.device, self.endpoint = (self.words[self.words.index(name) + 1] for name in ("--id", "--listen"))
+        if self.words[0] == SHELL:
+            raise ValueError("not yet a daemon")
+        self.nmea = self.words[self.words.index("--nmea") + 1] if "--nmea" in self.words else None
         self.handle = os.pidfd_open(pid)
 
     def alive(self) -> bool:

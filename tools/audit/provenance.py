@@ -49,9 +49,11 @@ def check_sending(run: Run, device: str, logged: dict[str, Json], verdict: Verdi
         verdict.hold("synced_before_sent", bool(syncs) and syncs[0][0] <= min(sends)[0],
                      name, "synced", syncs, "sent", min(sends))
         kept = logged.get(name, {}).get("hash", "")[:16]
-        verdict.hold("sent_is_logged", all(sent == kept for _, sent in sends), name, "logged as", kept)
+        verdict.hold("sent_is_logged", bool(kept) and (run.may_be_forged(name) or all(sent == kept for _, sent in sends)),
+                     name, "logged as", kept)
     for name, syncs in traffic.synced.items():
         verdict.hold("no_epoch_reuse", len(syncs) == 1, name, "was synced at", syncs)
+        verdict.hold("named_after_it_began", run.second(epoch_of(name)) <= syncs[0][0], name, "synced", syncs)
         verdict.hold("synced_is_kept", logged.get(name, {}).get("hash", "")[:16] == syncs[0][1], name)
 
 
@@ -87,6 +89,7 @@ def check_grids_of_fix(run: Run, fix: Json, read_s: float, logged: dict[str, Jso
         if sender != device and name in logged:
             arrivals = run.traffic[device].delivered.get(name, [])
             intact = {got for _, got in arrivals} == {logged[name]["hash"][:16]}
+            intact = intact or (bool(arrivals) and run.may_be_forged(name))
             verdict.hold("delivered_before_used", intact and min(arrivals)[0] <= read_s,
                          *case, arrivals, "read at", read_s)
 
@@ -102,12 +105,16 @@ def replay_fault(canopy: Path, run: Run, fix: Json) -> str:
 
 
 def check_replays(canopy: Path, run: Run, verdict: Verdict) -> None:
-    every = [fix for lines in run.outputs.values() for fix in fixes(lines)]
+    def can_be_replayed(fix: Json) -> bool:
+        # A forger's log holds its true grid, and not the one that it sent.
+        return not any(map(run.may_be_forged, fix.get("grids", [])))
+
+    every = [fix for lines in run.outputs.values() for fix in fixes(lines) if can_be_replayed(fix)]
     current = {grid["grid"] for copies in run.logs.values() for copy in copies[:1] for grid in copy}
     archived = [fix for fix in every if not current.issuperset(fix.get("grids", []))]
     # A device's last fix before it goes silent is the one whose alignment may not have been written.
     last = [fix for lines in run.outputs.values() for fix, after in pairwise(lines)
-            if (fix["status"], after["status"]) == ("fix", "missed")]
+            if (fix["status"], after["status"]) == ("fix", "missed") and can_be_replayed(fix)]
     draw = random.Random(run.manifest["seed"])
     sample = [fix for pool in (every, archived, last) for fix in draw.sample(pool, min(REPLAYS, len(pool)))]
     with ThreadPoolExecutor(WORKERS) as workers:

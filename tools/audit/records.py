@@ -4,6 +4,7 @@ import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +43,24 @@ class Run:
         # A device that was there for less than an epoch has left no record.
         return [asked | drawn | {"devices": [device for device in drawn["devices"] if device in self.outputs]}
                 for asked, drawn in pairs if drawn["kind"] in kinds]
+
+    def misled_in_time(self) -> set[str]:
+        """The devices whose assistance gave a wrong time."""
+        return {device for event in self.events("bad_assist") if event.get("time_s")
+                for device in event["devices"]}
+
+    @cached_property
+    def forged_s(self) -> dict[str, list[tuple[float, float]]]:
+        """When each forger's datagrams were altered."""
+        spans = defaultdict(list)
+        for event in self.events("forge"):
+            for device in event["devices"]:
+                spans[device].append((event["at_s"], event["at_s"] + event["for_s"]))
+        return dict(spans)
+
+    def may_be_forged(self, grid: str) -> bool:
+        second = self.second(epoch_of(grid))
+        return any(from_s - DEADLINE_S <= second <= to_s for from_s, to_s in self.forged_s.get(sender_of(grid), []))
 
     def lines_within(self, device: str, from_s: float, to_s: float) -> list[Json]:
         """The lines whose window and deadline lie wholly between these times."""

@@ -1,4 +1,11 @@
-"""The audit's own clients: a socket on every daemon, and on some `canopy watch` or one that never reads."""
+"""The audit's own clients.
+
+socket     Reads the JSON lines of every daemon.
+watch      Reads what `canopy watch` prints, for some.
+nmea       Reads NMEA over TCP, from the daemons that serve it.
+deaf       Reads no JSON line until the run has ended.
+deaf_nmea  The same for NMEA.
+"""
 import contextlib
 import select
 import selectors
@@ -14,6 +21,7 @@ from .records import Json
 
 WATCH_EVERY = 20  # devices
 DEAF_EVERY = 7
+CONNECT_S = 0.02
 SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("ll")
 
@@ -43,9 +51,21 @@ def connect(endpoint: str) -> socket.socket | None:
     return None
 
 
+def connect_tcp(endpoint: str) -> socket.socket | None:
+    address, _, port = endpoint.partition(":")
+    stream = socket.socket()
+    stream.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+    stream.settimeout(CONNECT_S)
+    if stream.connect_ex((address, int(port))) == 0:
+        stream.setblocking(False)
+        return stream
+    stream.close()
+    return None
+
+
 def receive(stream: socket.socket) -> tuple[int, bytes]:
     """When it came, by the kernel's stamp if there is one, and what: nothing at the stream's end."""
-    with contextlib.suppress(ConnectionError):
+    with contextlib.suppress(ConnectionError, BlockingIOError):
         chunk, stamps, _, _ = stream.recvmsg(1 << 16, socket.CMSG_SPACE(TIMESPEC.size))
         now_ns = time.monotonic_ns()
         for _, _, stamp in stamps:
@@ -67,6 +87,8 @@ class Witness:
         self.waiting.append(Client("socket", daemon))
         if int(daemon.device) % DEAF_EVERY == 0:
             self.waiting.append(Client("deaf", daemon))
+        if daemon.nmea:
+            self.waiting += [Client("nmea", daemon), Client("deaf_nmea", daemon)]
         if int(daemon.device) % WATCH_EVERY == 0 and daemon.device not in self.watchers:
             self.watch(daemon)
 
@@ -83,10 +105,12 @@ class Witness:
     def tend(self) -> None:
         """Connects to daemons that have opened their port, and notes which deaf clients were dropped."""
         for client in self.waiting:
-            client.stream = connect(client.daemon.endpoint) if client.daemon.alive() else None
+            if client.daemon.alive():
+                nmea = client.daemon.nmea if client.kind.endswith("nmea") else None
+                client.stream = connect_tcp(nmea) if nmea else connect(client.daemon.endpoint)
             if client.stream:
                 self.clients.append(client)
-                if client.kind == "socket":
+                if not client.kind.startswith("deaf"):
                     self.selector.register(client.stream, selectors.EVENT_READ, client)
         self.waiting = [client for client in self.waiting if not client.stream and client.daemon.alive()]
         for client in self.clients:
@@ -109,5 +133,7 @@ class Witness:
             watcher.wait()
         for client in self.clients:
             if client.stream:
+                while client.kind.startswith("deaf") and (backlog := receive(client.stream))[1]:
+                    client.chunks.append(backlog)
                 client.stream.close()
         self.selector.close()
