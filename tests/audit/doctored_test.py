@@ -6,6 +6,8 @@ import subprocess
 import sys
 import tempfile
 import unittest
+from functools import reduce
+from operator import xor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
@@ -33,6 +35,17 @@ def client_of(kind, run, device):
     return {"kind": kind, "device": device, "dropped": False, "lines": lines}
 
 
+def gga_of(line):
+    """The GGA sentence of an output, in the northern and western hemispheres."""
+    minutes, seconds = divmod((line["epoch"] + 1 - 18) % 86400, 60)
+    place = ",,,,0,00,,"
+    if line["status"] == "fix":
+        north, west = (int(x) * 100 + x % 1 * 60 for x in (line["lat_deg"], -line["lon_deg"]))
+        place = f"{north:.5f},N,{west:.5f},W,1,12,1.0,{line['height_m']}"
+    body = f"GNGGA,{minutes // 60:02}{minutes % 60:02}{seconds:02}.00,{place},M,0.0,M,,"
+    return f"${body}*{reduce(xor, body.encode()):02X}\r"
+
+
 class Doctored(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
@@ -55,7 +68,10 @@ class Doctored(unittest.TestCase):
         self.grid = next(name for name in self.fix["grids"] if records.sender_of(name) in others)
         self.sender = self.records.traffic[records.sender_of(self.grid)]
         self.log = self.records.logs[self.sound][0]
-        self.socket, self.watch = (client_of(kind, self.records, self.sound) for kind in ("socket", "watch"))
+        self.socket, self.watch, self.nmea, self.deaf = (client_of(kind, self.records, self.sound)
+                                                         for kind in ("socket", "watch", "nmea", "deaf"))
+        self.deaf["lines"] = self.deaf["lines"][8:10]
+        self.write_nmea = gga_of
         self.twins = [{"exit_code": 2}]
 
     def line_at(self, device, second):
@@ -67,8 +83,9 @@ class Doctored(unittest.TestCase):
         outputs.check_outputs(self.records, verdict)
         logged = provenance.check_provenance(self.records, verdict)
         faults.check_faults(self.records, [], verdict)
-        readers = [client | {"lines": [(read_s, json.dumps(line)) for read_s, line in client["lines"]]}
-                   for client in (self.socket, self.watch)]
+        readers = [client | {"lines": [(read_s, write(line)) for read_s, line in client["lines"]]}
+                   for client, write in ((self.socket, json.dumps), (self.watch, json.dumps),
+                                         (self.deaf, json.dumps), (self.nmea, self.write_nmea))]
         seen = {"start_ns": 0, "twins": self.twins, "clients": readers}
         clients.check_clients(self.records, seen, logged, verdict)
         return set(verdict.broken)
@@ -79,6 +96,10 @@ class Doctored(unittest.TestCase):
                 self.start_again()
                 doctor()
                 self.assertIn(promise, self.broken())
+
+    def add_event(self, event):
+        self.records.manifest["scenario"]["event"].append(event)
+        self.records.manifest["events"].append(event | {"devices": [self.sound]})
 
     def miss(self, devices, seconds):
         for device in devices:
@@ -107,7 +128,11 @@ class Doctored(unittest.TestCase):
             ("deadline", lambda: self.fix.update(latency_ms=250.1)),
             ("names_its_device", lambda: self.line_at(self.killed, 12).update(device="99")),
             ("no_position_without_fix", lambda: self.fix.update(status="no_fix", reason="none")),
+            ("reason_code_is_listed", lambda: self.line_at(self.killed, 12).update(reason_code="tired")),
+            ("hypothesis_is_listed", lambda: self.fix.update(bound_v_hypothesis="")),
             ("whole_fix", lambda: self.fix.update(confidence=-0.1)),
+            ("whole_fix", lambda: self.fix["satellites"][-1].update(code_phase_chips=10230)),
+            ("satellites_are_in_view", lambda: self.fix["satellites"][0].update(id="C64")),
             ("bounds", lambda: self.fix.update(lat_deg=self.fix["lat_deg"] + self.fix["bound_h_m"] / 5e4)),
             ("bounds", lambda: self.fix.update(height_m=self.fix["height_m"] - 2 * self.fix["bound_v_m"])),
             ("no_coasting", silence_everyone),
@@ -135,6 +160,7 @@ class Doctored(unittest.TestCase):
             ("sent_is_logged", lambda: self.sender.sent[self.grid].append((8.9, "0" * 16))),
             ("synced_before_sent", lambda: self.sender.sent[self.grid].append((8.5, ""))),
             ("synced_in_its_epoch", lambda: self.sender.synced[self.grid].insert(0, (7.9, ""))),
+            ("named_after_it_began", lambda: self.sender.synced[self.grid].insert(0, (26.9, ""))),
             ("delivered_before_used", lambda: self.records.traffic[self.sound].delivered.pop(self.grid)),
             ("no_epoch_reuse", lambda: self.log.append(self.log[3])),
             ("no_epoch_reuse", lambda: self.records.logs[self.sound].append([self.log[3] | {"hash": "0"}])),
@@ -164,6 +190,33 @@ class Doctored(unittest.TestCase):
             ("watch_is_never_stale", lambda: delay(self.watch, 0.5)),
             ("one_daemon_a_folder", lambda: self.twins.append({"exit_code": -9})),
         )
+
+    def test_nmea_and_stalled_readers(self):
+        def delay():
+            self.nmea["lines"][20][0] += 0.2
+
+        def garble():
+            self.write_nmea = lambda line: gga_of(line).replace(",M,", ",F,", 1)
+
+        def pause_unseen():
+            self.add_event({"kind": "pause", "at_s": 20.5, "for_s": 4})
+
+        self.expect(
+            ("nmea_checksum", garble),
+            ("nmea_order", lambda: self.nmea["lines"].reverse()),
+            ("nmea_is_never_stale", delay),
+            ("nmea_agrees", lambda: self.nmea["lines"][20][1].update(height_m=999)),
+            ("nmea_tells_of_a_pause", pause_unseen),
+            ("stalled_reader_is_dropped", lambda: self.deaf["lines"].append(self.socket["lines"][10])),
+        )
+
+    def test_wrong_time_excuses_only_what_precedes_the_first_fix(self):
+        self.lines.insert(0, self.line_at(self.killed, 12) | {"device": self.sound})
+        self.add_event({"kind": "bad_assist", "at_s": 0, "for_s": 36, "time_s": 12})
+        self.assertEqual(self.broken(), set())
+        self.fix.update(latency_ms=1200)
+        self.lines.insert(20, self.lines[0])
+        self.assertLessEqual({"order", "deadline"}, self.broken())
 
     def test_the_command_fails_on_an_altered_fix_and_a_lost_archive(self):
         folder = shutil.copytree(self.honest.folder, self.scratch / "doctored")
