@@ -157,7 +157,6 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
 
   const nlohmann::json place = last_report(printed, "TPV", "altHAE");
   ASSERT_EQ(place.value("mode", 0), 3) << printed;
-  const Epoch epoch = gnss::parse_utc(place["time"]).seconds - 1;
   const auto fix_of = [&](const nlohmann::json& report) {
     return outputs_[1].at(gnss::parse_utc(report["time"]).seconds - 1 - outputs_[1].front().epoch).fix;
   };

@@ -252,7 +252,7 @@ TEST_F(LinkGuard, MadeUpSendersGetNoAnswerAndCannotKeepANeighbourOut) {
   link->set_keyring(shared_keyring(kKey, kSelf));
   link->set_neighbours(std::array{kPeer});
   std::size_t accepted = 0;
-  for (DeviceId id = 1000; id < 6000; id += 100) {
+  for (DeviceId id = 1000; id < 11'000; id += 100) {
     std::vector<Bytes> flood;
     for (DeviceId k = 0; k < 100; ++k) flood.push_back(sealed(envelope(id + k)));
     accepted += deliver(flood);
