@@ -149,7 +149,8 @@ class Device::Core {
     shortlist_ = std::move(slices.shortlist);
     has_grid_ = slices.grid && guard_.can_log(clock_);
     logged_ = has_grid_ && writer_.submit(*slices.grid, guard_.oldest_unused(now()), now());
-    if (slices.grid && !has_grid_) shortlist_ = encode_provisional(clock_.epoch, slices.grid->payload);
+    provisional_ = slices.grid && !has_grid_ && !settings_.solo;
+    if (provisional_) writer_.submit_provisional(*slices.grid, now());
     phase_ = Phase::kLogging;
   }
 
@@ -160,10 +161,12 @@ class Device::Core {
   void publish() {
     const bool in_time = now() < clock_.local_at(kLatestSendS);
     link::Message message{durable_grid(), {}, {}};
-    if (!message.grid && in_time && writer_.pending(clock_.epoch)) return;
+    const auto provisional = provisional_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
+    if (!message.grid && !provisional && in_time && writer_.pending(clock_.epoch)) return;
     phase_ = Phase::kListening;
     if (settings_.solo || now() > fuse_at_) return;
     if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
+    if (provisional) shortlist_ = encode_provisional(clock_.epoch, provisional->payload);
     if (!message.grid) message.votes = std::move(shortlist_);
     message.withholds_grid = !message.grid && navigator_.is_witness();
     message.report = neighbourhood_.make_report(now());
@@ -242,6 +245,7 @@ class Device::Core {
   bool prepared_ = false;
   bool has_grid_ = false;
   bool logged_ = false;
+  bool provisional_ = false;  // it went to the log under an epoch that is only a guess
   Bytes shortlist_;
 };
 

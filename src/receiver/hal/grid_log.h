@@ -6,6 +6,10 @@
 
 namespace canopy::hal {
 
+// The part of a grid whose epoch is only a guess. It is logged like any other before it is sent, but it has
+// no id, uses up no epoch and enters no fix.
+inline constexpr char kProvisionalPart = '?';
+
 // The grid `<device>/<epoch>/<part>`.
 struct GridRecord {
   Epoch epoch = 0;
@@ -27,7 +31,7 @@ class GridLog {
   virtual Ticket append(const GridRecord& record) = 0;
   // The host steps the device as soon as a ticket stops being pending. Very old tickets count as failed.
   virtual Durability durability(Ticket ticket) = 0;
-  // Whether the log had a grid of this epoch when it was opened.
+  // Whether the log had a grid of this epoch when it was opened, other than a provisional one.
   virtual bool held_at_open(Epoch epoch) const = 0;
 };
 

@@ -9,12 +9,21 @@ constexpr double kMostLagS = 0.3;
 }  // namespace
 
 bool GridWriter::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
-  if (record.epoch < oldest || (last_ && record.epoch <= last_->grid.epoch) ||
-      log_.held_at_open(record.epoch))
+  if (record.epoch < oldest || (last_used_ && record.epoch <= *last_used_) || log_.held_at_open(record.epoch))
     return false;
+  last_used_ = record.epoch;
+  append(record, now);
+  return true;
+}
+
+void GridWriter::submit_provisional(hal::GridRecord record, LocalNs now) {
+  record.part = hal::kProvisionalPart;
+  append(record, now);
+}
+
+void GridWriter::append(const hal::GridRecord& record, LocalNs now) {
   lag_s_ *= kLagMemory;
   last_ = {{record.epoch, record.part, record.payload}, log_.append(record), now};
-  return true;
 }
 
 bool GridWriter::pending(Epoch epoch) {

@@ -14,6 +14,8 @@ class GridWriter {
   // Logs the grid and returns true, unless its epoch has been used. `oldest` is the first epoch that an
   // earlier run of this device cannot have used, whatever has become of its disk.
   bool submit(const hal::GridRecord& record, Epoch oldest, LocalNs now);
+  // Logs a grid whose epoch is only a guess, which leaves that epoch unused.
+  void submit_provisional(hal::GridRecord record, LocalNs now);
   // The epoch's grid, once it is durable.
   std::optional<link::SharedGrid> durable(Epoch epoch, LocalNs now);
   bool pending(Epoch epoch);
@@ -29,7 +31,10 @@ class GridWriter {
     bool timed = false;
   };
 
+  void append(const hal::GridRecord& record, LocalNs now);
+
   hal::GridLog& log_;
+  std::optional<Epoch> last_used_;
   std::optional<Entry> last_;
   double lag_s_ = 0;
 };

@@ -119,7 +119,8 @@ LogContent decode_segment(ByteView bytes) {
     if (tag == Tag::kHeader) content.device = decode_header(body);
     if (tag != Tag::kGrid && tag != Tag::kGpsGrid) return;
     if (std::optional<hal::GridRecord> record = decode_record(tag, body))
-      content.grids.push_back(std::move(*record));
+      (record->part == hal::kProvisionalPart ? content.provisional : content.grids)
+          .push_back(std::move(*record));
   });
   return content;
 }

@@ -19,7 +19,7 @@ LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device)
       throw InputError(
           fmt::format("the data folder holds the log of device {}, not {}", content.device, device));
     }
-    Segment segment{number, 0};
+    Segment segment{number, content.provisional.size()};
     for (const hal::GridRecord& grid : content.grids) {
       if (!held_at_open_.empty() && held_at_open_.back() == grid.epoch) continue;
       held_at_open_.push_back(grid.epoch);

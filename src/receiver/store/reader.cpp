@@ -24,6 +24,7 @@ LogContent read_log(const Disk& disk) {
     if (segment.device != 0) log.device = segment.device;
     log.damaged_bytes += segment.damaged_bytes;
     std::move(segment.grids.begin(), segment.grids.end(), std::back_inserter(log.grids));
+    std::ranges::move(segment.provisional, std::back_inserter(log.provisional));
   }
   return log;
 }

@@ -14,6 +14,7 @@ struct LogContent {
   DeviceId device = 0;                 // 0 if no segment names one
   std::vector<hal::GridRecord> grids;  // every intact record, in the order written
   std::size_t damaged_bytes = 0;
+  std::vector<hal::GridRecord> provisional{};  // which have no id, and are not among `grids`
 };
 
 // Throws InputError if there is no such folder, or it holds a later release's format.

@@ -12,6 +12,7 @@ std::vector<hal::GridRecord> SimulatedLog::advance(std::int64_t now_ns) {
     const bool synced = written_ && writer_.sync();
     queue_.settle(batch_, synced);
     if (synced) durable = std::move(batch_.records);
+    std::erase_if(durable, [](const hal::GridRecord& grid) { return grid.part == hal::kProvisionalPart; });
     done_at_ns_.reset();
   }
   if (!done_at_ns_ && !queue_.empty()) {

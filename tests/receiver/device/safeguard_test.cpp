@@ -72,6 +72,18 @@ TEST(GridWriter, NeverUsesAnEpochAgain) {
   EXPECT_EQ(log.epochs, (std::vector<Epoch>{10, 11, 14, 15}));
 }
 
+TEST(GridWriter, AProvisionalGridWaitsForTheLogAndUsesUpNoEpoch) {
+  FakeLog log;
+  GridWriter writer(log);
+  writer.submit_provisional(record_of(5000), 0);
+  EXPECT_FALSE(writer.durable(5000, 0));
+  log.state = hal::Durability::kDurable;
+  EXPECT_EQ(writer.durable(5000, 0).value_or(link::SharedGrid{}).part, hal::kProvisionalPart);
+  EXPECT_TRUE(writer.submit(record_of(10), 10, 0));
+  writer.submit_provisional(record_of(3), 0);
+  EXPECT_FALSE(writer.submit(record_of(10), 10, 0));
+}
+
 struct FakeSink : hal::OutputSink {
   void emit(const hal::Output& output, LocalNs /*due*/) override {
     seen.emplace_back(output.epoch, output.status);

@@ -36,6 +36,21 @@ TEST(Log, IsPendingUntilItsSyncReturns) {
   EXPECT_EQ(log.durability(ticket + 1), Durability::kFailed);
 }
 
+TEST(Log, KeepsAProvisionalGridAcrossRestartsWithoutNamingItsEpoch) {
+  SimulatedDisk disk;
+  hal::GridRecord guess = grid(7);
+  guess.part = hal::kProvisionalPart;
+  LogWriter first(disk, kDevice);
+  ASSERT_TRUE(first.write({&guess, 1}) && first.sync());
+  SimulatedLog second(disk, kDevice);
+  EXPECT_FALSE(second.held_at_open(7));
+  EXPECT_EQ(settle(second, 7), Durability::kDurable);
+  const LogContent content = read_log(disk);
+  EXPECT_THAT(epochs_in(content), ElementsAre(7));
+  ASSERT_EQ(content.provisional.size(), 1);
+  EXPECT_EQ(content.provisional[0].payload, guess.payload);
+}
+
 TEST(Log, SlowDiskDropsTheOldestWaitingGridsAndRecovers) {
   SimulatedDisk disk;
   SimulatedLog log(disk, kDevice);
