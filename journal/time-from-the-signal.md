@@ -104,6 +104,10 @@ by itself where it is certain, which also took a station's start from 4 s to 3.
 **Off its frequency, a strong pilot fits wrong times.** A wrong secondary code spreads the pilot into lines, 10 Hz apart for Galileo, and one of them then
 falls on the replica's frequency. A proposal now needs BeiDou's support where there is any, and counts only after a solution has set the frequency.
 
+**Jitter stalled it.** On a loaded machine a live daemon once spent 30 s finding the time. We could not repeat that, but reading the code gave a
+cause: each step of the assistance threw away the subframe under way, and steps both ways added up in the range. The subframe is now kept, and
+a step that comes back cancels.
+
 ## Left
 
 With GPS alone and a weak signal, a silent loss of whole bits shows only at the next subframe. The bound covers it until then.

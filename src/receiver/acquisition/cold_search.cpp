@@ -69,7 +69,7 @@ void SearchRound::advance(hal::Correlator& correlator) {
 
 std::optional<Detection> SearchRound::detect(const CollectiveDetector& detector) const {
   const Detection near = detector.nearby();
-  const auto far = detector.faraway(limits_.position_m, limits_.time_s);
+  auto far = detector.faraway(limits_.position_m, limits_.time_s);
   if (far && far->sigmas > std::max(kFarawaySigmas, near.sigmas + kFarawayLead)) return far;
   return near.sigmas > (limits_.eager ? kEagerSigmas : kNearbySigmas) ? std::optional(near) : std::nullopt;
 }

@@ -201,7 +201,7 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
     if (const auto relative = relative_to(pool, sender); relative && relative->clock_known)
       cooperative_.add(shortlist, *relative, pool.instant);
   }
-  if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
+  if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
       hz && tracker.reference()) {
     Reference retuned = *tracker.reference();

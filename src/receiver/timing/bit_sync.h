@@ -22,6 +22,7 @@ class BitSync {
   void observe(std::span<const Track> tracks, const Grid& grid);
   // The reference's time has been advanced by this much.
   void shift(std::int64_t ms);
+  void forget_edge() { edge_ = {}; }
 
   // As in TimeVote::bit_edge, over the last half minute.
   std::complex<double> bit_edge() const { return edge_; }

@@ -17,6 +17,10 @@ void TimeBelief::cover(double step_s) {
   if (range_) (step_s < 0 ? range_->least_s : range_->most_s) += step_s;
 }
 
+void TimeBelief::uncover(double step_s) {
+  if (range_) (step_s < 0 ? range_->least_s : range_->most_s) -= step_s;
+}
+
 void TimeBelief::establish(double within_s, Epoch evidence_from) {
   std::erase_if(steps_, [&](const Step& step) { return step.epoch < evidence_from; });
   range_ = {-within_s, within_s};
@@ -24,20 +28,24 @@ void TimeBelief::establish(double within_s, Epoch evidence_from) {
   doubted_at_.reset();
 }
 
-void TimeBelief::add_step(double step_s, Epoch epoch) {
+void TimeBelief::add_step(double step_s, Epoch epoch, double jitter_s) {
   // Far more than any evidence spans. Older steps stay in the range until it is next established.
   constexpr std::size_t kMostSteps = 64;
-  if (!range_) return;
+  constexpr Epoch kReturnEpochs = 2;
+  if (!steps_.empty() && epoch - steps_.back().epoch <= kReturnEpochs && step_s * steps_.back().seconds < 0 &&
+      std::max(std::abs(step_s), std::abs(steps_.back().seconds)) <= jitter_s) {
+    uncover(steps_.back().seconds);
+    step_s += steps_.back().seconds;
+    steps_.pop_back();
+  }
   if (steps_.size() == kMostSteps) steps_.erase(steps_.begin());
   steps_.push_back({epoch, step_s});
   cover(step_s);
 }
 
 void TimeBelief::dismiss_steps() {
-  if (!range_) return;
   // Of steps both ways, only their sum has been ruled out.
-  const double sum_s = steps_s().value_or(0);
-  (sum_s < 0 ? range_->least_s : range_->most_s) -= sum_s;
+  uncover(steps_s().value_or(0));
   steps_.clear();
 }
 

@@ -44,8 +44,9 @@ class TimeBelief {
 
   // Evidence from this epoch on puts the time within so much. It says nothing of steps since then.
   void establish(double within_s, Epoch evidence_from);
-  // The assistance's time has stepped against the oscillator's, and either may be the wrong one.
-  void add_step(double step_s, Epoch epoch);
+  // The assistance's time has stepped against the oscillator's, and either may be the wrong one. A step of up
+  // to `jitter_s` that soon comes back leaves only what remains of it.
+  void add_step(double step_s, Epoch epoch, double jitter_s);
   // It was the assistance.
   void dismiss_steps();
   void doubt(Epoch epoch);
@@ -61,6 +62,7 @@ class TimeBelief {
   };
 
   void cover(double step_s);
+  void uncover(double step_s);
 
   std::optional<TimeRange> range_;
   std::optional<Epoch> doubted_at_;

@@ -50,8 +50,16 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
   const auto [last_epoch, last_s] = std::exchange(last_step_, {epoch, step_s});
   const bool repeats =
       epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < std::abs(step_s) / 4;
-  if (!repeats) forget_evidence();
-  belief_.add_step(repeats ? -step_s : step_s, epoch);
+  // The subframe under way is kept, or jittery assistance would never let one finish. The range covers its
+  // step.
+  if (!repeats) {
+    bits_.forget_edge();
+    pooled_edge_ = {};
+    subframe_tally_.clear();
+    pilots_.forget_search();
+    proposed_.reset();
+  }
+  belief_.add_step(repeats ? -step_s : step_s, epoch, repeats ? 0 : assisted_.most_s - assisted_.least_s);
   return repeats ? std::llround(step_s * 1e3) : 0;
 }
 

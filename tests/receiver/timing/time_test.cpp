@@ -105,6 +105,15 @@ TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
   EXPECT_TRUE(solver.is_known());
 }
 
+TEST(TimeSolver, AssistanceThatJittersWithinItsLimitCostsNoFix) {
+  TimeSolver solver = established();
+  solver.assist({-0.2, 0.2}, 0.01);
+  for (Epoch epoch = kSubframeVote + 1; epoch < kSubframeVote + 20; ++epoch) {
+    EXPECT_EQ(solver.note_step(epoch % 2 == 0 ? 0.03 : -0.03, epoch), 0);
+    EXPECT_TRUE(solver.is_known()) << epoch;
+  }
+}
+
 TEST(TimeSolver, PeersWhoMayShareAStepAreNotBelievedAtOnce) {
   TimeSolver solver = established();
   const auto confirmed = crowd({.status = TimeStatus::kConfirmed});
