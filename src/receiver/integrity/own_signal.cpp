@@ -46,7 +46,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
       witnesses.wrong_peers.likely > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
     comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   unseen_s_ += elapsed_s;
-  if (!track_) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
+  if (sightings_ == 0) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
   for (std::optional<Place>* place : {&track_, &anchor_}) {
     if (!*place) continue;
     move(**place, travel_m);
@@ -59,8 +59,12 @@ void OwnSignal::blur(double metres) {
 }
 
 void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
-  if (!track_)
-    came_unseen_ = witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s;
+  // The first sightings may be off the peak, and show less than the signal's power.
+  if (sightings_ < kEnvelope.later_inquiry_s) {
+    ++sightings_;
+    came_unseen_ =
+        came_unseen_ || (witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s);
+  }
   const Place track = track_.value_or(own);
   const Vec2 step_m = way_m(track, own);
   const double unseen_s = std::exchange(unseen_s_, 0);
@@ -94,6 +98,7 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
     return;
   }
   came_unseen_ = false;
+  sightings_ = kEnvelope.later_inquiry_s;
   const Vec2 gap_m = way_m(by_peers, *own);
   const double weight = 1 / square(by_peers.level_m);
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;

@@ -58,6 +58,7 @@ class OwnSignal {
   std::optional<Place> anchor_;  // the true place, if the signal has left it
   bool is_unexplained_ = false;  // by any vehicle
   int acquittals_ = 0;
+  int sightings_ = 0;
   int unfound_epochs_ = 0;
   bool came_unseen_ = false;  // the signal may have jumped before the device had found it
   std::size_t most_wrong_peers_ = 0;

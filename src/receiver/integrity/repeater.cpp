@@ -17,6 +17,9 @@ constexpr std::size_t kLeastApart = kEnvelope.repeater_devices - 1;
 // under 2 for sound ones who were picked for agreeing.
 constexpr double kRepeatedRatio = 4;
 constexpr double kSoundRatio = 1.5;
+constexpr double kNearlyAll = 0.75;
+// The ranges place all who can be placed within this many epochs.
+constexpr int kPlacingEpochs = 2 * kEnvelope.later_inquiry_s;
 
 double spread_m2(std::span<const Receiver> group, Vec2 Receiver::*place) {
   Vec2 mean = Vec2::Zero();
@@ -28,6 +31,14 @@ double spread_m2(std::span<const Receiver> group, Vec2 Receiver::*place) {
 
 double spread_ratio(std::span<const Receiver> group) {
   return spread_m2(group, &Receiver::by_ranges_m) / spread_m2(group, &Receiver::by_signal_m);
+}
+
+std::vector<Receiver> agreeing(std::span<const Receiver> receivers, const Receiver& centre) {
+  std::vector<Receiver> group;
+  std::ranges::copy_if(receivers, std::back_inserter(group), [&](const Receiver& receiver) {
+    return (receiver.by_signal_m - centre.by_signal_m).norm() < kAgreementM;
+  });
+  return group;
 }
 
 // Takes the farthest from those taken so far, while that is far enough.
@@ -52,7 +63,6 @@ std::vector<Receiver> apart(std::span<const Receiver> group) {
 // A huddle hides the spread of the few who stand apart. Those few speak alone only if the group is nearly
 // everybody, since in a crowd some would agree by chance.
 bool is_repeated(std::span<const Receiver> group, std::size_t receivers) {
-  constexpr double kNearlyAll = 0.75;
   const std::vector<Receiver> outposts = apart(group);
   if (outposts.size() < kLeastApart) return false;
   const bool is_nearly_all = static_cast<double>(group.size()) >= kNearlyAll * static_cast<double>(receivers);
@@ -61,7 +71,33 @@ bool is_repeated(std::span<const Receiver> group, std::size_t receivers) {
 
 }  // namespace
 
-void RepeaterWatch::observe(std::span<const Receiver> receivers) {
+void RepeaterWatch::observe(std::span<const Receiver> receivers, std::size_t devices) {
+  receivers_.assign(receivers.begin(), receivers.end());
+  std::vector<Receiver> ranged;
+  std::ranges::copy_if(receivers, std::back_inserter(ranged), &Receiver::is_ranged);
+  search(ranged);
+  is_undecided_ = false;
+  if (receivers.size() < kLeastApart || epochs_ == kPlacingEpochs) return;
+  ++epochs_;
+  is_undecided_ = ranged.size() < devices && std::ranges::any_of(receivers, [&](const Receiver& centre) {
+                    return static_cast<double>(agreeing(receivers, centre).size()) >=
+                           kNearlyAll * static_cast<double>(receivers.size());
+                  });
+}
+
+bool RepeaterWatch::is_clear(DeviceId device) const {
+  const auto own = std::ranges::find(receivers_, device, &Receiver::device);
+  if (own == receivers_.end()) return false;
+  bool is_compared = false;
+  for (const Receiver& other : receivers_) {
+    if (std::ranges::count(under_, other.device) == 0) continue;
+    if ((other.by_signal_m - own->by_signal_m).norm() < 2 * kAgreementM) return false;
+    is_compared = true;
+  }
+  return is_compared;
+}
+
+void RepeaterWatch::search(std::span<const Receiver> receivers) {
   std::vector<Receiver> group;
   const auto is_under = [&](const Receiver& receiver) {
     return std::ranges::count(under_, receiver.device) > 0;
@@ -74,10 +110,7 @@ void RepeaterWatch::observe(std::span<const Receiver> receivers) {
 
   for (const Receiver& centre : receivers) {
     if (is_under(centre)) continue;
-    group.clear();
-    std::ranges::copy_if(receivers, std::back_inserter(group), [&](const Receiver& receiver) {
-      return (receiver.by_signal_m - centre.by_signal_m).norm() < kAgreementM;
-    });
+    group = agreeing(receivers, centre);
     if (group.size() < kLeastApart || !is_repeated(group, receivers.size())) continue;
     under_.clear();
     for (const Receiver& receiver : group) under_.push_back(receiver.device);

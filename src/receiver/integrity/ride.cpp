@@ -103,7 +103,8 @@ double unseen_ride_s(std::span<const Prompts> satellites, double block_s) {
 void PowerMonitor::learn(std::span<const Power> powers) {
   constexpr double kLeastUsual = 0.5;
   epochs_ = std::min(epochs_ + 1, kMemoryEpochs);
-  usual_ += (std::max(ratio_of(powers, 1).value, kLeastUsual) - usual_) / epochs_;
+  last_ = ratio_of(powers, 1).value;
+  usual_ += (std::max(last_, kLeastUsual) - usual_) / epochs_;
 }
 
 }  // namespace canopy::integrity

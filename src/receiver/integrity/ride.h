@@ -2,6 +2,7 @@
 // from then on. So the share of the usual power that a window holds is the share of it that came before.
 #pragma once
 
+#include <algorithm>
 #include <complex>
 #include <span>
 #include <vector>
@@ -18,11 +19,13 @@ struct Power {
 class PowerMonitor {
  public:
   // The found power over the expected, which hidden satellites keep under 1.
-  double usual() const { return usual_; }
+  // The expectation lags a recovery, so the last epoch counts in full if it was higher.
+  double usual() const { return std::max(usual_, last_); }
   void learn(std::span<const Power> powers);
 
  private:
   double usual_ = 1;
+  double last_ = 0;
   double epochs_ = 0;
 };
 

@@ -7,9 +7,9 @@ using integrity::Threat;
 
 // What band-limiting and quantisation cost.
 constexpr double kFrontEndLossDb = 0.1;
-// With three peers or more, a pooled position is worth a bound this many times the own grid's.
+// With three witnesses or more, a pooled position is worth a bound this many times the own grid's.
 constexpr double kPooledPreference = 1.3;
-constexpr std::size_t kLeastPreferredGrids = 4;
+constexpr double kLeastWitnesses = 3;
 // Of two places that contradict each other, either may be the true one.
 constexpr double kDisputedConfidence = 0.5;
 
@@ -139,7 +139,9 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
       horizontal_m2(*sums.own, setting.own_geometry) < horizontal_m2(*sums.pool, setting.geometry))
     return bound_at(setting, sums, *sums.own, evidence);
   const Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
-  const bool is_preferred = sums.pool->grids.size() >= kLeastPreferredGrids;
+  double witnesses = 0;
+  for (const Contribution* grid : sums.pool->grids) witnesses += grid->witness;
+  const bool is_preferred = witnesses >= kLeastWitnesses;
   const double to_beat_m = pooled.bound.levels.horizontal.metres / (is_preferred ? kPooledPreference : 1);
   if (!(setting.own_place.level_m < to_beat_m)) return pooled;
   const Choice own = bound_at(setting, sums, *sums.own, evidence);

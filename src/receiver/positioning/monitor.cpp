@@ -144,9 +144,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 
 // Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
 integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const {
-  const bool may_be_repeated =
-      is_near_repeater_ && (!is_apart_ || std::ranges::count(repeater_.under(), self_) > 0);
-  if (may_be_repeated) return {.is_open = true, .is_displaced = true};
+  if (is_near_repeater_ && !repeater_.is_clear(self_)) return {.is_open = true, .is_displaced = true};
   integrity::OwnDoubt doubt = own_signal.doubt(witnesses_, assisted_);
   if (doubt.spare_witnesses < integrity::kUnbounded) doubt.ranged_m = ranged_m();
   return doubt;
@@ -182,18 +180,19 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
     const std::optional<Vec2> layout_m = device == self_ ? Vec2::Zero().eval()
                                          : relative      ? relative->layout_m
                                                          : std::nullopt;
-    if (!layout_m) continue;
     const Strength strength = strength_of(named->grid);
-    if (device != self_ && strength.cn0_hz > kSureSigmas * strength.sigma_hz)
+    if (device != self_ && layout_m && strength.cn0_hz > kSureSigmas * strength.sigma_hz)
       ranged_.emplace_back(named->grid.reference.ecef, layout_m->norm());
     if (!is_strong(*named)) continue;
     for (const relative_nav::SkyPosition& position : sky_positions({&named, 1}, origin, sky))
-      receivers.push_back({device, position.position_m, *layout_m});
+      receivers.push_back(
+          {device, position.position_m, layout_m.value_or(Vec2::Zero()), layout_m.has_value()});
   }
-  repeater_.observe(receivers);
-  is_near_repeater_ = std::ranges::any_of(
-      repeater_.under(), [&](DeviceId device) { return device == self_ || census_.is_neighbour(device); });
-  is_apart_ = std::ranges::count(receivers, self_, &integrity::Receiver::device) > 0;
+  repeater_.observe(receivers, witnesses_.neighbours + 1);
+  is_near_repeater_ =
+      repeater_.is_undecided() || std::ranges::any_of(repeater_.under(), [&](DeviceId device) {
+        return device == self_ || census_.is_neighbour(device);
+      });
   if (is_near_repeater_) witnesses_.wrong_peers = {witnesses_.neighbours, witnesses_.neighbours};
 }
 

@@ -76,7 +76,6 @@ class Monitor {
   double own_unseen_s_ = 1;
   std::vector<std::pair<Vec3, double>> ranged_;  // where each peer with signal looks, and how far off it is
   bool is_near_repeater_ = false;
-  bool is_apart_ = false;  // the own grid was among those that the repeater was sought in
   std::vector<integrity::Range> own_ranges_;
 };
 

@@ -145,19 +145,27 @@ std::vector<Receiver> ring(DeviceId count, double ranges_m, double signal_m) {
 
 TEST(RepeaterWatch, SeesOneSignalAtFivePlacesUntilTheSignalsPart) {
   RepeaterWatch watch;
-  watch.observe(ring(5, 60, 60));
+  watch.observe(ring(5, 60, 60), 5);
   EXPECT_TRUE(watch.under().empty());
-  watch.observe(ring(5, 60, 12));
+  watch.observe(ring(5, 60, 12), 5);
   EXPECT_EQ(watch.under().size(), 5U);
-  watch.observe({});
+  watch.observe({}, 5);
   EXPECT_EQ(watch.under().size(), 5U);
-  watch.observe(ring(5, 60, 55));
+  watch.observe(ring(5, 60, 55), 5);
   EXPECT_TRUE(watch.under().empty());
+}
+
+TEST(RepeaterWatch, WaitsForTheRangesWhileAllSignalsAgree) {
+  RepeaterWatch watch;
+  watch.observe(ring(8, 15, 12), 12);
+  EXPECT_TRUE(watch.is_undecided());
+  watch.observe(ring(12, 15, 12), 12);
+  EXPECT_FALSE(watch.is_undecided());
 }
 
 TEST(RepeaterWatch, AHuddleIsNoRepeater) {
   RepeaterWatch watch;
-  watch.observe(ring(30, 15, 3));
+  watch.observe(ring(30, 15, 3), 30);
   EXPECT_TRUE(watch.under().empty());
 }
 
