@@ -10,6 +10,8 @@ namespace {
 // Evidence fades over this long: less than a heading sensor's error lasts, and enough to average a faint sky.
 constexpr double kLongestMemoryS = 20;
 constexpr double kShortestMemoryS = 2;
+// Of the memory: a gap that lost grids make, and that adds little to a mean's age.
+constexpr double kMostUnseenShare = 0.25;
 // The part of a sky position's error that averaging does not remove: mostly the echoes of one place.
 constexpr double kLastingSkyM = 5;
 // Of dead reckoning, as docs/hardware.md asks of it.
@@ -68,9 +70,11 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, Loca
   take_sky(fresh);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
-  // A mean that was not renewed is older than the steps that limit the slip.
+  // A mean that has not been renewed is older than the steps that limit the slip.
+  for (int slot = 0; slot < kSlots; ++slot)
+    unseen_epochs_[slot] = tracker.sky()[slot] ? 0 : unseen_epochs_[slot] + 1;
   std::erase_if(evidence_.groups[RotationEvidence::kSky],
-                [&](const Match& match) { return !tracker.sky()[match.slot]; });
+                [&](const Match& match) { return unseen_epochs_[match.slot] > kMostUnseenShare * memory_s; });
   evidence_.slip_rad = slip_rad(tracker.layout(), evidence_.groups[RotationEvidence::kSteps], rotation_.best);
 }
 

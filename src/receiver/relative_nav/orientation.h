@@ -47,6 +47,7 @@ class Orientation {
 
   BySlot<Means> sky_means_;
   BySlot<Means> step_means_;
+  BySlot<double> unseen_epochs_{};    // since each device last had a sky position
   double fresh_variance_rad2_ = 1e4;  // of the angle by one epoch's sky
   RotationEvidence evidence_;
   Rotation rotation_;

@@ -90,7 +90,7 @@ Remembered bound_remembered(const Problem& problem) {
       return sign * all.pull[slot] + kSigmas * std::sqrt(all.angle.variance_m2) * all.leverage[slot] / 2;
     }));
   }
-  for (const SlotSet& end : problem.ends()) leave_out(end);
+  for (const SlotSet& end : problem.ends(groups[RotationEvidence::kSky])) leave_out(end);
   const double length_m = problem.lever_m.norm();
   result.term = {length_m * (angle.offset_m + evidence.slip_rad), square(length_m) * angle.variance_m2};
   return result;

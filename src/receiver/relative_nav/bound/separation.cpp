@@ -51,8 +51,10 @@ Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout
                                                         kOutsideRadii * core.radius_m;
     // All may be wrong the same way, so the weights must not average these down.
     const double weight = std::max(std::abs(problem.lever.coefficients[slot]), square(1.0 / kSlots));
+    const double reach_m = problem.tracker.quality(slot).reach_m;
+    const double placed_m = (layout.places[slot].position_m - layout.places[kSelf].position_m).norm();
     hypothesis.offset_sigma_m[slot] =
-        kCircleRanges * problem.tracker.quality(slot).reach_m / kSigmas / std::sqrt(weight);
+        kCircleRanges * std::max(reach_m, placed_m) / kSigmas / std::sqrt(weight);
   }
   return hypothesis;
 }
@@ -180,7 +182,7 @@ void add_ends(const Problem& problem, const SkyPlaces& sky, std::vector<Suspects
     }
     return sums.leverage();
   };
-  for (const SlotSet& end : problem.ends()) {
+  for (const SlotSet& end : problem.ends(matches_of(sky, problem.layout()))) {
     if (leverage_without(end) >= kLeastLeverageShare * leverage_without({})) continue;
     Suspects suspects{{}, sets.front().pairs};
     for (int slot = 1; slot < kSlots; ++slot) {

@@ -44,7 +44,7 @@ Mirror weigh_mirror(const Problem& problem, std::span<const MatchGroup> groups, 
   Mirror mirror{safe_lead(groups, best, other, problem.faults.peers), apart_m(other)};
   if (mirror.loss > kBeyondRefitLoss || problem.faults.peers <= 0) return mirror;
   // A room of liars can draw the fits of both hands to itself, so both are made again without each end.
-  for (const SlotSet& end : problem.ends()) {
+  for (const SlotSet& end : problem.ends(groups[RotationEvidence::kSky])) {
     std::vector<MatchGroup> rest(groups.begin(), groups.end());
     for (MatchGroup& group : rest) std::erase_if(group, [&](const Match& match) { return end[match.slot]; });
     const RotationFit same = fit_rotation(rest, mirrored, best.matrix);

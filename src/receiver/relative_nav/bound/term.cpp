@@ -6,10 +6,10 @@
 
 namespace canopy::relative_nav {
 
-std::array<SlotSet, 2> Problem::ends() const {
+std::array<SlotSet, 2> Problem::ends(const MatchGroup& matches) const {
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
   axes.computeDirect(extent_m2(layout(), true));
-  MatchGroup seen = matches_of(tracker.sky(), layout());
+  MatchGroup seen = matches;
   std::erase_if(seen, [](const Match& match) { return match.slot == kSelf; });
   std::ranges::sort(seen, {},
                     [&](const Match& match) { return axes.eigenvectors().col(1).dot(match.source_m); });

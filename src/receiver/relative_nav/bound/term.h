@@ -35,9 +35,9 @@ struct Problem {
 
   const Layout& layout() const { return tracker.layout(); }
   const RangeGraph& graph() const { return tracker.graph(); }
-  // As many peers with a sky position as can be wrong, from each end of the layout. The rotation may rest on
+  // As many of the matches' peers as can be wrong, from each end of the layout. The rotation may rest on
   // one such room.
-  std::array<SlotSet, 2> ends() const;
+  std::array<SlotSet, 2> ends(const MatchGroup& matches) const;
 };
 
 }  // namespace canopy::relative_nav
