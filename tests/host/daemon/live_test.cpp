@@ -38,7 +38,7 @@ class LiveDaemon : public Daemons {
  protected:
   // Its wall clock is set back to the scenario's day.
   Running start(double seconds) {
-    generate(1, seconds, 35);
+    generate(1, seconds);
     ::mkfifo(pipe_.c_str(), 0600);
     start_ns_ = os::monotonic_ns() + kNsPerSecond;
     step_wall_clock(gnss::unix_from_gps(gnss::parse_utc("2024-03-01T07:59:59Z")) -
