@@ -1,7 +1,9 @@
 // True time since the run's start, on the host's monotonic clock.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <utility>
 
 namespace canopy::realtime {
 
@@ -22,5 +24,19 @@ class Clock {
 double unix_now_s();
 // The wall clock's present reading minus the monotonic clock's, to a few microseconds.
 std::int64_t wall_minus_monotonic_ns();
+
+// Moves the kernel's stamps, which are on the wall clock, to the monotonic clock.
+class WallStamps {
+ public:
+  // Called before each batch of stamps is read.
+  void follow(std::int64_t difference_ns) { before_ns_ = std::exchange(latest_ns_, difference_ns); }
+  // If the wall clock has just stepped, a stamp may be from either side of the step. The later time accuses
+  // no sender of having sent early.
+  std::int64_t monotonic_ns(std::int64_t wall_ns) const { return wall_ns - std::min(before_ns_, latest_ns_); }
+
+ private:
+  std::int64_t latest_ns_ = wall_minus_monotonic_ns();
+  std::int64_t before_ns_ = latest_ns_;
+};
 
 }  // namespace canopy::realtime

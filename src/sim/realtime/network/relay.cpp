@@ -97,19 +97,19 @@ void Relay::collect_sent() {
   std::array<epoll_event, 256> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   if (count <= 0) return;
-  const std::int64_t difference_ns = wall_minus_monotonic_ns();
-  for (int k = 0; k < count; ++k) collect_sent(stations_.at(events[k].data.u32), difference_ns);
+  stamps_.follow(wall_minus_monotonic_ns());
+  for (int k = 0; k < count; ++k) collect_sent(stations_.at(events[k].data.u32));
 }
 
 // The time of sending is the kernel's, so the audit is as strict, and the delay as long, as if the relay had
 // been watching.
-void Relay::collect_sent(Station& station, std::int64_t wall_minus_monotonic_ns) {
+void Relay::collect_sent(Station& station) {
   const std::span<const Incoming> datagrams = receiver_.receive(station.socket);
   const double now_s = stage_.clock.now_s();
   audit_syncs(station);
   for (const Incoming& datagram : datagrams) {
     if (datagram.from.ip >> 24 != IN_LOOPBACKNET) continue;
-    const double stamp_s = stage_.clock.time_s(datagram.wall_ns - wall_minus_monotonic_ns);
+    const double stamp_s = stage_.clock.time_s(stamps_.monotonic_ns(datagram.wall_ns));
     station.sent_s = std::min(now_s, std::max(station.sent_s, stamp_s));
     const DeviceId to = datagram.to_ip - kNeighbourIp;
     ByteReader in(datagram.bytes);

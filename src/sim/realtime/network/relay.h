@@ -39,7 +39,7 @@ class Relay {
 
   void admit(const std::shared_ptr<Rig>& rig);
   void collect_sent();
-  void collect_sent(Station& station, std::int64_t wall_minus_monotonic_ns);
+  void collect_sent(Station& station);
   void hand_over(run::Transmission transmission);
   void deliver(Station& station, double now_s);
   void serve_sensors(Station& station, double now_s);
@@ -57,6 +57,7 @@ class Relay {
   os::Descriptor epoll_;
   os::Descriptor sender_;
   Receiver receiver_;
+  WallStamps stamps_;
   std::vector<Outgoing> arrived_;
   std::atomic<double> reached_s_ = 0;
 };

@@ -1,0 +1,23 @@
+#include "realtime/clock.h"
+
+#include <gtest/gtest.h>
+
+namespace canopy::realtime {
+namespace {
+
+TEST(WallStamps, AStepOfTheWallClockMakesNoDatagramEarly) {
+  constexpr std::int64_t kDifferenceNs = 5'000'000;
+  constexpr std::int64_t kSentNs = 700;
+  for (const std::int64_t step_ns : {-40'000, 40'000}) {
+    WallStamps stamps;
+    stamps.follow(kDifferenceNs);
+    stamps.follow(kDifferenceNs + step_ns);
+    EXPECT_GE(stamps.monotonic_ns(kSentNs + kDifferenceNs), kSentNs);
+    EXPECT_GE(stamps.monotonic_ns(kSentNs + kDifferenceNs + step_ns), kSentNs);
+    stamps.follow(kDifferenceNs + step_ns);
+    EXPECT_EQ(stamps.monotonic_ns(kSentNs + kDifferenceNs + step_ns), kSentNs);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::realtime
