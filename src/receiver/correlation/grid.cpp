@@ -164,14 +164,15 @@ float pilot_turn_step(float step) { return std::max(kPilotTurnSteps * step, kLea
 
 void write_pilots(ByteWriter& out, std::span<const Slice> pilots, hal::Band band, double grid_looks) {
   std::vector<double> levels;
-  double looks = pilots.front().looks;
-  double gain = 1;
+  const auto count = static_cast<double>(pilots.size());
+  double variance = 0;
+  double gain = 0;
   for (const Slice& slice : pilots) {
     levels.push_back(slice.level);
-    looks = std::min<double>(looks, slice.looks);
-    gain = std::max<double>(gain, slice.gain);
+    variance += 1 / (slice.looks * count);
+    gain += slice.gain / count;
   }
-  const Coherence coherence = Coherence::of(looks / grid_looks, gain);
+  const Coherence coherence = Coherence::of(1 / (variance * grid_looks), gain);
   const unsigned level_code = kPilotLevelScale.nearest(median(levels));
   out.put(coherence.code);
   out.put(static_cast<std::uint8_t>(level_code << 1U | static_cast<unsigned>(band)));

@@ -12,9 +12,10 @@ constexpr int kOffsets = 32;
 constexpr float kOffsetStepHz = 1;
 // The error of a reference's frequency, as the scale of Student's distribution with 4 degrees of freedom.
 constexpr float kReferenceHz = 2.5;
-// The spread of the carrier's frequency within a window. A TCXO wanders by half a hertz over the longest lag.
-// A walker's direct path is also off by the error of dead reckoning, and its echoes by up to twice its speed.
-constexpr float kStandingHz = 0.5;
+// The spread of the carrier's frequency within a window. An Allan deviation of 5e-10 is 0.8 Hz, and what is
+// left of the ramp adds to it. A walker's direct path is also off by the error of dead reckoning, and its
+// echoes by up to twice its speed.
+constexpr float kStandingHz = 1;
 constexpr float kWalkingHz = 1.5;
 constexpr float kEchoHz = 5;
 constexpr float kEchoShare = 1.0F / 3;
