@@ -42,3 +42,15 @@ The first version took the likelihood from the old data-bit code, which treats a
 A test with a pure tone read 0.43 for a power of 0.30. We first blamed the assumed wander and halved it, and the result did not change in
 any digit: the model for standing was never chosen, since that approximation favoured the walker's by 2 in log-likelihood for each satellite.
 Whittle's likelihood fixed it, and its Wiener weights also shorten the sum in strong signal, which had been a separate taper.
+
+That halving stayed in, and was a second mistake. In `abyss` the pilots' slices had 4.1 looks for each block, where a stander should have 8 or
+more, and standers were choosing the walker's model 83% of the time: half a hertz is narrower than a TCXO's flicker. The grid also carried the
+least looks of any pilot, which gave away a further 15%.
+
+| Spread assumed for a stander, Hz | 0.5 | 0.8 | 1.1 | 1.5 |
+|---|---|---|---|---|
+| Mean looks for each block, standers in `abyss` | 4.7 | 7.6 | 7.8 | 5.9 |
+| The same in `station` | 5.7 | 10.1 | 9.4 | 7.4 |
+
+It is now 1 Hz, which is the world model's Allan deviation with a little for the ramp, and a grid carries the mean. `abyss` went from 26% to 38% good
+(three skies, correlator signal).
