@@ -135,8 +135,8 @@ void climb(Fit& fit, std::span<Reading> readings, double scale) {
 
 // False if the grid holds no signal to place it by.
 bool locate(Fit& fit, double scale) {
-  const std::span<Reading> pilots = std::ranges::partition(fit.readings, is_wide);
-  const std::span<Reading> wide = std::span(fit.readings).first(fit.readings.size() - pilots.size());
+  const std::span<Reading> wide(fit.readings.begin(),
+                                std::partition(fit.readings.begin(), fit.readings.end(), is_wide));
   const auto has_power = [&](std::span<const Reading> readings) {
     // A weak grid's own estimate lies wherever its noise has most power.
     const bool moved =

@@ -190,7 +190,7 @@ GeometryError Neighbourhood::geometry_error(std::span<const Share> shares, const
   }
   weights.travel_s = state_->travel_s;
   weights.walked_m = state_->motion.travel_m.norm();
-  const GeometryError error =
+  GeometryError error =
       bound_geometry(weights, faults, state_->tracker, state_->orientation, state_->heights.heights_m());
   if (!state_->site) return error;
   return narrow_by_site(error, *state_->site, state_->survey.node(kSelf).id, shares, faults,

@@ -89,10 +89,10 @@ Bytes pack(const Report& report) {
                        std::back_inserter(kept), [&](const Ranging& ranging) {
                          return age_ms(ranging) >= 0 && age_ms(ranging) * kNsPerMs <= kMaxReportedAgeNs;
                        });
-  const auto untimed =
-      std::ranges::stable_partition(kept, [](const Ranging& r) { return r.offset_ns.has_value(); });
-  writer.put(static_cast<std::uint8_t>((kept.size() - untimed.size()) |
-                                       (report.foreign_timestamps ? kForeignFlag : 0)));
+  const auto untimed = std::stable_partition(kept.begin(), kept.end(),
+                                             [](const Ranging& r) { return r.offset_ns.has_value(); });
+  writer.put(
+      static_cast<std::uint8_t>((untimed - kept.begin()) | (report.foreign_timestamps ? kForeignFlag : 0)));
   for (const Ranging& ranging : kept) {
     writer.put(ranging.peer);
     put_low_bytes(writer, std::llround(range_code(ranging.range_m)) << kAgeBits | age_ms(ranging), 3);
