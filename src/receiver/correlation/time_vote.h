@@ -45,6 +45,7 @@ TimeVote read_time_vote(ByteReader& in);
 struct PeerTime {
   TimeVote vote;
   std::int64_t ahead_ms = 0;
+  bool is_fresh = true;  // an exchange has just shown that, so it holds after any step of either oscillator
 };
 
 }  // namespace canopy::device

@@ -62,6 +62,7 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
   relative.clock_known =
       node.base_ns && clock.known && !node.refuted_timestamps && !survey.node(kSelf).refuted_timestamps;
   relative.clock_offset_ns = relative.clock_known ? *node.base_ns : *node.least_base_ns;
+  relative.ranged_at = node.ranged_at;
   relative.clock_sigma_m = kLinkDelayS * kLightSpeed;
   relative.clock_rate_sigma = kCrystalRate;
   if (relative.clock_known) {

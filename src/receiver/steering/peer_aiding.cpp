@@ -90,7 +90,7 @@ std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid*
 }
 
 std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
-                                 const Reference& reference) {
+                                 const Reference& reference, LocalNs fresh_from) {
   std::vector<PeerTime> votes;
   for (const NamedGrid* named : grids) {
     if (named->id.device == pool.self) continue;
@@ -99,7 +99,8 @@ std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* co
     const Alignment alignment =
         align(reference, named->grid.reference, *relative, pool.instant, Vec2::Zero());
     if (!(std::abs(alignment.clock_m) < kFarM && std::abs(alignment.late_s) < 1)) continue;
-    votes.push_back({named->grid.time, -split_time(alignment.late_s).whole_ms});
+    votes.push_back(
+        {named->grid.time, -split_time(alignment.late_s).whole_ms, relative->ranged_at >= fresh_from});
   }
   return votes;
 }

@@ -28,8 +28,8 @@ std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid*
 // milliseconds count only by how far the satellites move in them.
 double distance_m(const Reference& a, const Reference& b);
 
-// The time votes of the peers that look near `reference`.
+// The time votes of the peers that look near `reference`. Those ranged with since `fresh_from` are fresh.
 std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
-                                 const Reference& reference);
+                                 const Reference& reference, LocalNs fresh_from);
 
 }  // namespace canopy::device

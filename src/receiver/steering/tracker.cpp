@@ -16,6 +16,8 @@ constexpr double kStepShare = 0.15;
 constexpr double kWanderSharePerS = 0.04;
 constexpr double kJitterS = 0.01;
 constexpr double kLeastTimeStepS = 2e-3;
+// After a longer step back, peers' old clocks are forgotten anyway.
+constexpr double kMostStepBackS = 2;
 // The assistance's frequency gives the ramp while the signal does not.
 constexpr double kAssistedRampGain = 0.5;
 
@@ -112,6 +114,7 @@ void Tracker::follow_oscillator(const hal::Assistance& assistance) {
     if (&present_clock() == &assisted_) time_.shift(jump_s);
   }
   const bool stepped = std::abs(step_s) > least_step_s;
+  if (stepped) stepped_at_ = assistance.at + std::llround(std::clamp(step_s, 0.0, kMostStepBackS) * 1e9);
   if (stepped && &present_clock() != &assisted_) {
     const double followed_s = static_cast<double>(time_.note_step(step_s, epoch_at(assistance.at))) * 1e-3;
     for (std::optional<Reference>* each : {&reference_, &held_}) {

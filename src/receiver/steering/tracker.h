@@ -50,6 +50,10 @@ class Tracker {
   TimeVote observe_time(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
     return time_.observe(tracks, grid, search);
   }
+  // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.
+  LocalNs fresh_ranging_from(LocalNs instant) const {
+    return std::max(stepped_at_, instant - 3 * kNsPerSecond / 2);
+  }
   // Pools that evidence.
   void settle_time(std::span<const PeerTime> peers);
 
@@ -79,6 +83,7 @@ class Tracker {
   std::optional<Reference> reference_;
   std::optional<Reference> held_;  // the last reference that knew the time
   Epoch held_at_ = 0;
+  LocalNs stepped_at_ = 0;  // past any reading from before the assistance's last step
   LockState lock_state_ = LockState::kFollowing;
   bool proven_ = false;
   int quiet_epochs_ = 0;

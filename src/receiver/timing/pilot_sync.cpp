@@ -89,6 +89,7 @@ double pilot_sigmas(std::span<const Track> tracks, gnss::System system) {
 }
 
 void PilotEvidence::Sums::add(const Sums& newer, float memory) {
+  if (newer.sums.empty()) return;
   sums.scale(memory);
   variances.scale(memory * memory);
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms) {

@@ -81,9 +81,15 @@ std::optional<std::int64_t> confirmed_peers_ahead_ms(std::span<const PeerTime> p
     if (peer.vote.status == TimeStatus::kConfirmed) aheads_ms.push_back(static_cast<double>(peer.ahead_ms));
   }
   const double middle_ms = median(aheads_ms);
-  const auto agreeing = std::ranges::count_if(
-      aheads_ms, [&](double ahead_ms) { return std::abs(ahead_ms - middle_ms) <= hal::kMsPerQuarter; });
-  if (2 * agreeing <= opinions) return std::nullopt;
+  std::ptrdiff_t agreeing = 0;
+  std::ptrdiff_t fresh_lead = 0;
+  for (const PeerTime& peer : peers) {
+    if (peer.vote.status != TimeStatus::kConfirmed) continue;
+    const bool agrees = std::abs(static_cast<double>(peer.ahead_ms) - middle_ms) <= hal::kMsPerQuarter;
+    agreeing += agrees ? 1 : 0;
+    if (peer.is_fresh) fresh_lead += agrees ? 1 : -1;
+  }
+  if (2 * agreeing <= opinions || fresh_lead <= 0) return std::nullopt;
   return std::llround(middle_ms);
 }
 

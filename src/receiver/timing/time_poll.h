@@ -18,7 +18,8 @@ double pool_pilot_sigmas(const TimeVote& own, std::span<const PeerTime> peers, g
 void add_proposals(const TimeVote& own, std::span<const PeerTime> peers, bool from_subframe, int spread_ms,
                    TimeScores& tally);
 
-// How far ahead the peers are whose time the signal has confirmed, if they are most of those with an opinion.
+// How far ahead the peers are whose time the signal has confirmed, if they are most of those with an opinion,
+// and most of the fresh ones.
 std::optional<std::int64_t> confirmed_peers_ahead_ms(std::span<const PeerTime> peers);
 
 // The median of all devices' times, this one's included.

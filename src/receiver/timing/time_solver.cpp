@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kGalileoPeriodMs = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
 constexpr double kPilotDoubtS = 1e-5;  // far more than the code leaves
+// Peers' pilots come through the ranging's timestamps, which may lie a little off the samples.
+constexpr double kPeersPilotDoubtS = 1e-3;
 // A move to the pilots' likeliest time is only a trial. Noise alone gives the best of all times about 4.
 constexpr double kPilotNoiseWeight = 4;
 constexpr double kPilotLead = 4;
@@ -122,8 +124,9 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
   bits_.observe(tracks, grid);
   vote.bit_edge = bits_.bit_edge();
   own_.words = find_words(tracks, own_.epoch, std::arg(vote.bit_edge) / kEdgeRadPerMs);
-  // A clear proposal of the pilots is the better one, until they have given all that they can.
-  const bool pilots_lead = found.is_certain || (!is_exact() && found.proposal.weight >= kCertainEvidence);
+  // A clear proposal of the pilots is the better one, until the clock has moved there.
+  const bool pilots_lead = found.is_certain || (found.proposal.error_ms != 0 && !is_exact() &&
+                                                found.proposal.weight >= kCertainEvidence);
   if (const auto subframe = bits_.subframe(own_.epoch, pooled_edge_); subframe && !pilots_lead) {
     vote.proposal = *subframe;
     vote.from_subframe = true;
@@ -132,6 +135,12 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
 }
 
 std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
+  // A stale clock offset makes a step of this oscillator look like a fault of the assistance.
+  std::vector<PeerTime> fresh;
+  if (belief_.steps_s()) {
+    std::ranges::copy_if(peers, std::back_inserter(fresh), &PeerTime::is_fresh);
+    peers = fresh;
+  }
   if (std::exchange(decided_at_, epoch) == epoch)
     return is_known() ? 0 : heed_peers(peers, epoch).value_or(0);
   if (own_.epoch != epoch) own_ = {};
@@ -153,7 +162,8 @@ std::optional<std::int64_t> TimeSolver::check_pilots(std::span<const PeerTime> p
       std::abs(motion_->error_s) + kMotionDoubtSigmas * motion_->sigma_s < seconds(kGalileoPeriodMs);
   if (event == PilotLock::Event::kShown ||
       (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
-    establish(kPilotDoubtS, epoch, by_signal_ || pilots_.is_pinned() || period_is_clear);
+    establish(PilotLock::shows(own_.vote) ? kPilotDoubtS : kPeersPilotDoubtS, epoch,
+              by_signal_ || pilots_.is_pinned() || period_is_clear);
     pilots_.forget_search();
   }
   if (pilots_.is_pinned()) return 0;

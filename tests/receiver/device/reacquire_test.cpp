@@ -72,6 +72,12 @@ TEST(Pilots, GiveEachDeviceItsOwnTimeWhenRangingGivesNoClocks) {
   EXPECT_GT(verdict.tally.available.value(), 0.95);
 }
 
+TEST(Pilots, ThatEchoesKeepFromLockingDoNotHoldUpTheSubframe) {
+  const auto verdict = run(R"(["G", "E"])", 34, R"(ranging = {timestamps = false}
+    venue = [{devices = 5, cn0_dbhz = [35, 40], rician_k_db = -20, walking = 1, churn_per_min = 0}])");
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
 TEST(Pilots, HoldThroughATrainsAcceleration) {
   const auto verdict =
       run(kAll, 38, event("kind = 'carry', at_s = 31, for_s = 20, speed_m_s = 40, accel_m_s2 = 2"));

@@ -125,6 +125,18 @@ TEST(TimeSolver, PeersWhoMayShareAStepAreNotBelievedAtOnce) {
   EXPECT_TRUE(solver.is_known());
 }
 
+TEST(TimeSolver, AClockOffsetFromBeforeAStepCannotEndTheDoubt) {
+  TimeSolver solver = established();
+  TimeVote vote = pilots(System::kBeidou, 10);
+  vote.status = TimeStatus::kConfirmed;
+  std::vector<PeerTime> stale(20, {vote, 0, false});
+  EXPECT_EQ(solver.note_step(0.1, 602), 0);
+  for (Epoch epoch = 602; epoch < 606; ++epoch) EXPECT_EQ(solver.decide(stale, epoch), 0);
+  EXPECT_FALSE(solver.is_known());
+  stale.push_back({vote, 100, true});
+  EXPECT_EQ(solver.decide(stale, 606), 100);
+}
+
 TEST(TimeSolver, ANewcomerTakesItsPeersTimeButDoesNotPassItOn) {
   TimeSolver solver;
   EXPECT_EQ(solver.decide(crowd({.status = TimeStatus::kConfirmed}, -37), 600), -37);

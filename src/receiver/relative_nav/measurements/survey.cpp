@@ -79,6 +79,7 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   const std::int64_t offset_ns = clock_offset_ns(result);
   if (std::abs(node.base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget_clock(*slot);
   if (!node.base_ns && offset_ns > node.least_base_ns.value_or(0) - kEarliestNs) node.base_ns = offset_ns;
+  node.ranged_at = result.sent;
 }
 
 void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
@@ -226,6 +227,7 @@ void Survey::forget(int slot) {
 void Survey::forget_clock(int slot) {
   if (!nodes_[slot].base_ns) return;
   nodes_[slot].base_ns.reset();
+  nodes_[slot].ranged_at = 0;
   nodes_[slot].base_rate = 0;
   renewed_.clocks.set(slot);
   for (Edge& edge : edges_) {

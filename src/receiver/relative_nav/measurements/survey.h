@@ -13,7 +13,8 @@ struct Node {
   LocalNs heard_at = kLongAgo;
   // Its oscillator's reading minus this device's, to well under a millisecond, if timestamps give it.
   std::optional<std::int64_t> base_ns;
-  double base_rate = 0;  // by which that has grown since `base_at`, once the clocks have been solved
+  LocalNs ranged_at = 0;  // when an exchange of this device's own last showed that
+  double base_rate = 0;   // by which that has grown since `base_at`, once the clocks have been solved
   LocalNs base_at = 0;
   // The same from the arrival of its last reports: too low by the least of their delays.
   std::optional<std::int64_t> least_base_ns;
