@@ -16,6 +16,7 @@ struct Place {
   double speed_m_s = 0;    // that its Doppler shows and no sensor does
   double lasting_m = 0;    // the part of the level that is the same in every epoch
   bool is_strong = false;  // so that a search finds it at once
+  double vertical_m = kUnbounded;
 };
 
 // What the hypothesis that the own signal is a repeater's amounts to in one epoch.
@@ -42,6 +43,8 @@ class OwnSignal {
   // By peers, whichever of them are wrong. `own` is what was observed in this epoch.
   void compare(const Place& by_peers, const std::optional<Place>& own);
 
+  // The place that the signal has left, while that is in doubt.
+  const std::optional<Place>& anchor() const { return anchor_; }
   // `assisted` is the place that the assistance claims, with its limit.
   OwnDoubt doubt(const Witnesses& witnesses, const Place& assisted) const;
 

@@ -18,6 +18,7 @@ constexpr std::size_t kLeastApart = kEnvelope.repeater_devices - 1;
 constexpr double kRepeatedRatio = 4;
 constexpr double kSoundRatio = 1.5;
 constexpr double kNearlyAll = 0.75;
+constexpr std::size_t kMostUnder = 1024;
 // The ranges place all who can be placed within this many epochs.
 constexpr int kPlacingEpochs = 2 * kEnvelope.later_inquiry_s;
 
@@ -76,6 +77,14 @@ void RepeaterWatch::observe(std::span<const Receiver> receivers, std::size_t dev
   std::vector<Receiver> ranged;
   std::ranges::copy_if(receivers, std::back_inserter(ranged), &Receiver::is_ranged);
   search(ranged);
+  // Whoever has once received the repeater's signal stays under it.
+  const std::vector<DeviceId> known = under_;
+  for (const Receiver& member : receivers) {
+    if (std::ranges::count(known, member.device) == 0) continue;
+    for (const Receiver& receiver : agreeing(receivers, member))
+      if (std::ranges::count(under_, receiver.device) == 0 && under_.size() < kMostUnder)
+        under_.push_back(receiver.device);
+  }
   is_undecided_ = false;
   if (receivers.size() < kLeastApart || epochs_ == kPlacingEpochs) return;
   ++epochs_;
@@ -87,7 +96,7 @@ void RepeaterWatch::observe(std::span<const Receiver> receivers, std::size_t dev
 
 bool RepeaterWatch::is_clear(DeviceId device) const {
   const auto own = std::ranges::find(receivers_, device, &Receiver::device);
-  if (own == receivers_.end()) return false;
+  if (own == receivers_.end() || std::ranges::count(under_, device) > 0) return false;
   bool is_compared = false;
   for (const Receiver& other : receivers_) {
     if (std::ranges::count(under_, other.device) == 0) continue;
@@ -112,8 +121,8 @@ void RepeaterWatch::search(std::span<const Receiver> receivers) {
     if (is_under(centre)) continue;
     group = agreeing(receivers, centre);
     if (group.size() < kLeastApart || !is_repeated(group, receivers.size())) continue;
-    under_.clear();
-    for (const Receiver& receiver : group) under_.push_back(receiver.device);
+    for (const Receiver& receiver : group)
+      if (!is_under(receiver) && under_.size() < kMostUnder) under_.push_back(receiver.device);
     return;
   }
 }

@@ -99,7 +99,9 @@ Vec3 travel_m(const Setting& setting, const Solution& solution) {
 bool reach(integrity::Levels& levels, const Vec3& place_m, const Region& region, Threat threat) {
   const double apart_m = (region.centre_m - place_m).head<2>().norm();
   if (apart_m > region.level_m) levels.horizontal.cover({apart_m + region.level_m, threat});
-  return apart_m > region.level_m;
+  const double above_m = std::abs(region.centre_m.z() - place_m.z());
+  if (above_m > region.vertical_m) levels.vertical.cover({above_m + region.vertical_m, threat});
+  return apart_m > region.level_m || above_m > region.vertical_m;
 }
 
 struct Choice {
@@ -139,6 +141,7 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
       horizontal_m2(*sums.own, setting.own_geometry) < horizontal_m2(*sums.pool, setting.geometry))
     return bound_at(setting, sums, *sums.own, evidence);
   const Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
+  if (pooled.is_disputed && !setting.doubt.is_open) return bound_at(setting, sums, *sums.own, evidence);
   double witnesses = 0;
   for (const Contribution* grid : sums.pool->grids) witnesses += grid->witness;
   const bool is_preferred = witnesses >= kLeastWitnesses;

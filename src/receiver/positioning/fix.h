@@ -17,6 +17,7 @@ struct Geometry {
 struct Region {
   Vec3 centre_m = Vec3::Zero();
   double level_m = integrity::kUnbounded;
+  double vertical_m = integrity::kUnbounded;
 };
 
 // Everything besides the grids and their alignments that a fix depends on.
@@ -35,7 +36,7 @@ struct Setting {
   integrity::WrongPeers wrong_peers;
   integrity::OwnDoubt doubt;
   Region own_place;            // by the own grid, even if that may not be named
-  std::vector<Region> lately;  // by the last fixes, at this one's instant
+  std::vector<Region> lately;  // by the last fixes and before a jump, at this one's instant
   double usual_power = 1;
   double own_unseen_s = 1;  // for how long before the fix the own window leaves a ride open
   integrity::Misfit earlier;

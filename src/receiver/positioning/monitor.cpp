@@ -91,9 +91,11 @@ void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const 
 integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {
   const integrity::Question question{
       own.position_m, own.time_limit_s, own.wrong_satellites, {}, own_harshness_.earlier(own.ranges)};
-  return {reference.moved(own.position_m).ecef,
-          integrity::separate(own.ranges, question).levels.horizontal.metres,
-          (reference.velocity_m_s + own.velocity_m_s).norm()};
+  const integrity::Levels levels = integrity::separate(own.ranges, question).levels;
+  return {.ecef = reference.moved(own.position_m).ecef,
+          .level_m = levels.horizontal.metres,
+          .speed_m_s = (reference.velocity_m_s + own.velocity_m_s).norm(),
+          .vertical_m = levels.vertical.metres};
 }
 
 void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky,
@@ -135,8 +137,11 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   const auto region_of = [&](const integrity::Place& place) {
     Reference there = setting.reference;
     there.ecef = place.ecef;
-    return Region{setting.reference.offset_to(there), place.level_m};
+    return Region{setting.reference.offset_to(there), place.level_m, place.vertical_m};
   };
+  // Peers who have jumped with the signal must first acquit it.
+  if (own_signal.anchor())
+    setting.lately.push_back({region_of(*own_signal.anchor()).centre_m, own_signal.anchor()->level_m});
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));

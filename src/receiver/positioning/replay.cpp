@@ -42,9 +42,9 @@ void visit_record(Archive& archive, Record& record) {
   integrity::OwnDoubt& doubt = setting.doubt;
   fields(setting.wrong_peers.likely, setting.wrong_peers.unlucky, doubt.is_open, doubt.spare_witnesses,
          doubt.offset_m, doubt.offset_level_m, doubt.ranged_m, doubt.wrong_peers, doubt.is_displaced,
-         setting.own_place.centre_m, setting.own_place.level_m, setting.usual_power, setting.own_unseen_s,
-         setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
-         setting.most_confidence);
+         setting.own_place.centre_m, setting.own_place.level_m, setting.own_place.vertical_m,
+         setting.usual_power, setting.own_unseen_s, setting.earlier.chi2, setting.earlier.freedom,
+         setting.own_earlier.chi2, setting.own_earlier.freedom, setting.most_confidence);
   archive.length(setting.lately);
   for (Region& region : setting.lately) fields(region.centre_m, region.level_m);
   archive.length(setting.sky);
