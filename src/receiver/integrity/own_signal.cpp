@@ -32,6 +32,10 @@ void move(Place& place, const Vec2& way_m) { place.ecef += east_north_at(place).
 
 double noise_m(const Place& a, const Place& b) { return kStepShare * std::max(a.level_m, b.level_m); }
 
+bool lies_outside(const Place& assisted, const Place& place) {
+  return way_m(assisted, place).norm() > assisted.level_m + kStepShare * place.level_m;
+}
+
 // A vague place replaces a sharp one only if it contradicts it.
 void keep_sharper(std::optional<Place>& held, const Place& fresh) {
   if (!held || fresh.level_m <= held->level_m || way_m(*held, fresh).norm() > fresh.level_m) held = fresh;
@@ -46,6 +50,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
       witnesses.wrong_peers.likely > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
     comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   unseen_s_ += elapsed_s;
+  sighted_.reset();
   if (sightings_ == 0) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
   for (std::optional<Place>* place : {&track_, &anchor_}) {
     if (!*place) continue;
@@ -65,6 +70,7 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     came_unseen_ =
         came_unseen_ || (witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s);
   }
+  sighted_ = own;
   const Place track = track_.value_or(own);
   const Vec2 step_m = way_m(track, own);
   const double unseen_s = std::exchange(unseen_s_, 0);
@@ -90,7 +96,8 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
   }
 }
 
-void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) {
+void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
+  const std::optional<Place>& own = sighted_;
   if (!own) {
     // The own signal is too weak to place. A sound one is where the peers are, and a doubted one stays so.
     keep_sharper(anchor_ ? anchor_ : track_, by_peers);
@@ -116,7 +123,13 @@ void OwnSignal::compare(const Place& by_peers, const std::optional<Place>& own) 
   // The peers side with the signal. That counts if they can tell the two places apart, or those are as one.
   const bool are_as_one =
       by_peers.level_m < track_->level_m && way_m(*anchor_, *track_).norm() < noise_m(*anchor_, *track_);
-  acquittals_ = are_as_one || way_m(*anchor_, by_peers).norm() > by_peers.level_m ? acquittals_ + 1 : 0;
+  // After a jump that no vehicle made, they cannot prevail against the assistance too: it may have moved them
+  // all.
+  const bool is_overruled =
+      is_unexplained_ && lies_outside(assisted, *own) && !lies_outside(assisted, *anchor_);
+  const bool is_acquitted =
+      are_as_one || (!is_overruled && way_m(*anchor_, by_peers).norm() > by_peers.level_m);
+  acquittals_ = is_acquitted ? acquittals_ + 1 : 0;
   if (acquittals_ < kAcquittals) return;
   anchor_.reset();
   acquittals_ = 0;
@@ -133,8 +146,7 @@ OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const Place& assisted) con
   }
   // Neighbours who find no signal may only have been led too far from it, if the assistance is right.
   const bool is_astray = track_ && comparisons_.weight == 0 && witnesses.is_crowd &&
-                         witnesses.deaf >= witnesses.needed &&
-                         way_m(assisted, *track_).norm() > assisted.level_m + kStepShare * track_->level_m;
+                         witnesses.deaf >= witnesses.needed && lies_outside(assisted, *track_);
   if (is_astray || came_unseen_) return {.is_open = true};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.

@@ -40,12 +40,12 @@ class OwnSignal {
   void blur(double metres);
   // By the own grid alone.
   void observe(const Place& own, const Witnesses& witnesses);
-  // By peers, whichever of them are wrong. `own` is what was observed in this epoch.
-  void compare(const Place& by_peers, const std::optional<Place>& own);
+  // By peers, whichever of them are wrong. `assisted` is the place that the assistance claims, with its
+  // limit.
+  void compare(const Place& by_peers, const Place& assisted);
 
   // The place that the signal has left, while that is in doubt.
   const std::optional<Place>& anchor() const { return anchor_; }
-  // `assisted` is the place that the assistance claims, with its limit.
   OwnDoubt doubt(const Witnesses& witnesses, const Place& assisted) const;
 
  private:
@@ -57,9 +57,10 @@ class OwnSignal {
     double lasting_m = 0;
   };
 
-  std::optional<Place> track_;   // of the own signal
-  std::optional<Place> anchor_;  // the true place, if the signal has left it
-  bool is_unexplained_ = false;  // by any vehicle
+  std::optional<Place> sighted_;  // in this epoch
+  std::optional<Place> track_;    // of the own signal
+  std::optional<Place> anchor_;   // the true place, if the signal has left it
+  bool is_unexplained_ = false;   // by any vehicle
   int acquittals_ = 0;
   int sightings_ = 0;
   int unfound_epochs_ = 0;

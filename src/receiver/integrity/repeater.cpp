@@ -16,7 +16,8 @@ constexpr std::size_t kLeastApart = kEnvelope.repeater_devices - 1;
 // The spread of a group's places by their ranges, over that by their signals. It is 1 for sound devices, and
 // under 2 for sound ones who were picked for agreeing.
 constexpr double kRepeatedRatio = 4;
-constexpr double kSoundRatio = 1.5;
+constexpr double kAllRepeatedRatio = 2.2;
+constexpr double kSoundRatio = 1.3;
 constexpr double kNearlyAll = 0.75;
 constexpr std::size_t kMostUnder = 1024;
 // The ranges place all who can be placed within this many epochs.
@@ -117,12 +118,22 @@ void RepeaterWatch::search(std::span<const Receiver> receivers) {
     if (outposts.size() > 1 && spread_ratio(outposts) < kSoundRatio) under_.clear();
   }
 
+  const auto add = [&](std::span<const Receiver> found) {
+    for (const Receiver& receiver : found)
+      if (!is_under(receiver) && under_.size() < kMostUnder) under_.push_back(receiver.device);
+  };
+  // Echoes may scatter the signals too far to agree. All devices together were picked for nothing, so less
+  // will do.
+  if (receivers.size() >= kLeastApart && spread_ratio(receivers) > kAllRepeatedRatio &&
+      apart(receivers).size() >= kLeastApart) {
+    add(receivers);
+    return;
+  }
   for (const Receiver& centre : receivers) {
     if (is_under(centre)) continue;
     group = agreeing(receivers, centre);
     if (group.size() < kLeastApart || !is_repeated(group, receivers.size())) continue;
-    for (const Receiver& receiver : group)
-      if (!is_under(receiver) && under_.size() < kMostUnder) under_.push_back(receiver.device);
+    add(group);
     return;
   }
 }

@@ -202,7 +202,7 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
 }
 
 void Monitor::learn(const Findings& findings) {
-  if (findings.by_peers) own_signal_.compare(*findings.by_peers, own_);
+  if (findings.by_peers) own_signal_.compare(*findings.by_peers, assisted_);
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) harshness_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);

@@ -69,7 +69,7 @@ class OwnSignalTest : public testing::Test {
                  double elapsed_s = 1) {
     signal_.advance(elapsed_s, Vec2::Zero(), witnesses_);
     signal_.observe(own, witnesses_);
-    if (by_peers) signal_.compare(*by_peers, own);
+    if (by_peers) signal_.compare(*by_peers, at(0, 300));
     return signal_.doubt(witnesses_, at(0, 300));
   }
 
@@ -124,6 +124,11 @@ TEST_F(OwnSignalTest, AStrongSignalThatAppearsLateInACrowdNeedsThePeersWord) {
   own.is_strong = true;
   EXPECT_TRUE(epoch(own).is_open);
   EXPECT_FALSE(epoch(own, at(0, 40)).is_open);
+}
+
+TEST_F(OwnSignalTest, PeersWhoJumpedTooCannotPrevailAgainstTheAssistance) {
+  epoch(at(0, 80));
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(epoch(at(1400, 80), at(1400, 60)).is_displaced);
 }
 
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
