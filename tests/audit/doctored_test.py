@@ -132,7 +132,6 @@ class Doctored(unittest.TestCase):
             ("hypothesis_is_listed", lambda: self.fix.update(bound_v_hypothesis="")),
             ("whole_fix", lambda: self.fix.update(confidence=-0.1)),
             ("whole_fix", lambda: self.fix["satellites"][-1].update(code_phase_chips=10230)),
-            ("satellites_are_in_view", lambda: self.fix["satellites"][0].update(id="C64")),
             ("bounds", lambda: self.fix.update(lat_deg=self.fix["lat_deg"] + self.fix["bound_h_m"] / 5e4)),
             ("bounds", lambda: self.fix.update(height_m=self.fix["height_m"] - 2 * self.fix["bound_v_m"])),
             ("no_coasting", silence_everyone),

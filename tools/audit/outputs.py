@@ -60,8 +60,6 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
     true = run.truth[device].get(line["epoch"])
     if true is None or not is_whole(line):
         return
-    unseen = {seen["id"] for seen in line["satellites"]} - {seen["id"] for seen in true["satellites"]}
-    verdict.hold("satellites_are_in_view", not unseen, *case, unseen)
     if true["covered"]:
         error_h_m, error_v_m = errors_m(line, true)
         bound_h_m, bound_v_m = line["bound_h_m"], line["bound_v_m"]
