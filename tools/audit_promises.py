@@ -52,7 +52,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="scenarios to run, or folders of finished runs (default: the audit's own)")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")
     parser.add_argument("--out", type=Path, default=TOOLS.parent / "runs" / "audit", help="for the runs")
-    parser.add_argument("-j", "--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_RUN),
+    parser.add_argument("-j", "--jobs", type=int,
+                        default=max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_RUN),
                         help=f"scenarios at once (default: one for every {CORES_FOR_A_RUN} cores)")
     parser.add_argument("--canopy", type=Path, default=TOOLS.parent / "build" / "bin" / "canopy")
     return parser.parse_args()

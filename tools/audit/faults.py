@@ -40,9 +40,12 @@ def running(run: Run, device: str, lines: list[Json]) -> list[Json]:
 
 def check_not_held_up(run: Run, promise: str, devices: set[str], span_s: tuple[float, float],
                       verdict: Verdict) -> None:
-    """These devices meet their deadlines about as often as the others do."""
+    """These devices meet their deadlines about as often as the others in their venues do."""
+    venue_of = {device: true["venue"] for device, truth in run.truth.items() for true in truth.values()}
+    venues = {venue_of.get(device) for device in devices}
+    others = {device for device, venue in venue_of.items() if venue in venues} - devices
     shares = []
-    for group in (devices, run.outputs.keys() - devices):
+    for group in (devices, others):
         lines = [line for device in group for line in running(run, device, run.lines_within(device, *span_s))]
         if not lines:
             return

@@ -65,7 +65,8 @@ def run_live(canopy: Path, scenario: Path, seed: int, folder: Path) -> None:
     (folder / SEEN).unlink(missing_ok=True)
     launched_unix_s = time.time()
     options = ["--audit", "--quiet", "--seed", str(seed), "--out", str(folder)]
-    with open(folder.with_suffix(".txt"), "wb") as printed, tempfile.TemporaryDirectory(dir=folder.parent) as kit:
+    with (open(folder.with_suffix(".txt"), "wb") as printed,
+          tempfile.TemporaryDirectory(dir=folder.parent) as kit):
         runner = subprocess.Popen([with_nmea(canopy, Path(kit)), "run", scenario, *options],
                                   stdout=printed, stderr=printed)
         try:

@@ -63,12 +63,17 @@ def check_nmea(run: Run, client: Json, fixes_sent: dict[tuple[str, int], Json], 
         verdict.hold("nmea_is_never_stale", -DEADLINE_S <= late_s <= WRITE_ALLOWANCE_S,
                      device, report.epoch, f"{late_s:.3f} s late")
         if fix := fixes_sent.get((device, report.epoch)):
-            verdict.hold("nmea_agrees", max(errors_m(report.place, fix)) <= SAME_PLACE_M, device, report.epoch)
+            apart_m = max(errors_m(report.place, fix))
+            verdict.hold("nmea_agrees", apart_m <= SAME_PLACE_M, device, report.epoch, f"{apart_m:.2f} m")
+    check_pauses(run, device, reports, verdict)
+
+
+def check_pauses(run: Run, device: str, reports: list[Report], verdict: Verdict) -> None:
     for pause in run.events("pause"):
-        before = [report for report in reports if report.read_s < pause["at_s"]]
-        if device in pause["devices"] and pause["for_s"] >= 3 and before and before[-1].place:
-            told = any(report.place is None and before[-1].read_s < report.read_s < pause["at_s"] + pause["for_s"]
-                       for report in reports)
-            # A reader that the daemon's death cut off is told so by the end of its stream.
-            ended = reports[-1].read_s < pause["at_s"]
-            verdict.hold("nmea_tells_of_a_pause", told or ended, device, "at", pause["at_s"], "s")
+        from_s, to_s = pause["at_s"], pause["at_s"] + pause["for_s"]
+        earlier = [report for report in reports if report.read_s < from_s]
+        # A reader that the daemon's death cut off is told so by the end of its stream.
+        connected = 0 < len(earlier) < len(reports)
+        if device in pause["devices"] and pause["for_s"] >= 3 and connected and earlier[-1].place:
+            told = any(report.place is None and from_s <= report.read_s < to_s for report in reports)
+            verdict.hold("nmea_tells_of_a_pause", told, device, "at", from_s, "s")

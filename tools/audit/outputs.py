@@ -106,7 +106,7 @@ def add_figures(run: Run, verdict: Verdict) -> None:
     verdict.figures["lines"] = ", ".join(f"{count:,} {status}" for status, count in sorted(statuses.items()))
     used = Counter(satellite["id"][0] for lines in run.outputs.values() for fix in fixes(lines)
                    for satellite in fix.get("satellites", []))
-    verdict.figures["satellites used"] = ", ".join(f"{count:,} {name}" for name, count in sorted(used.items()))
+    verdict.figures["satellites used"] = ", ".join(f"{used[name]:,} {name}" for name in sorted(used))
     shares: dict[bool, list[float]] = {True: [], False: []}
     for device, lines in run.outputs.items():
         for fix in filter(is_whole, fixes(lines)):

@@ -14,7 +14,7 @@ FIRST_NMEA_PORT = 20000
 
 
 def with_nmea(canopy: Path, folder: Path) -> Path:
-    """A copy of the runner in `folder`, whose `canopyd` is the real one with a TCP port for NMEA on some devices."""
+    """A copy of the runner in `folder`, whose daemons are the real ones. Some also serve NMEA over TCP."""
     programs = canopy.resolve().parent
     (folder / "bin").mkdir()
     (folder / "lib").symlink_to(programs.parent / "lib")

@@ -49,8 +49,8 @@ def check_sending(run: Run, device: str, logged: dict[str, Json], verdict: Verdi
         verdict.hold("synced_before_sent", bool(syncs) and syncs[0][0] <= min(sends)[0],
                      name, "synced", syncs, "sent", min(sends))
         kept = logged.get(name, {}).get("hash", "")[:16]
-        verdict.hold("sent_is_logged", bool(kept) and (run.may_be_forged(name) or all(sent == kept for _, sent in sends)),
-                     name, "logged as", kept)
+        same = run.may_be_forged(name) or all(sent == kept for _, sent in sends)
+        verdict.hold("sent_is_logged", bool(kept) and same, name, "logged as", kept)
     for name, syncs in traffic.synced.items():
         verdict.hold("no_epoch_reuse", len(syncs) == 1, name, "was synced at", syncs)
         verdict.hold("named_after_it_began", run.second(epoch_of(name)) <= syncs[0][0], name, "synced", syncs)

@@ -60,7 +60,8 @@ class Run:
 
     def may_be_forged(self, grid: str) -> bool:
         second = self.second(epoch_of(grid))
-        return any(from_s - DEADLINE_S <= second <= to_s for from_s, to_s in self.forged_s.get(sender_of(grid), []))
+        spans_s = self.forged_s.get(sender_of(grid), [])
+        return any(from_s - DEADLINE_S <= second <= to_s for from_s, to_s in spans_s)
 
     def lines_within(self, device: str, from_s: float, to_s: float) -> list[Json]:
         """The lines whose window and deadline lie wholly between these times."""
