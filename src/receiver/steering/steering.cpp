@@ -104,7 +104,8 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
   // A signal that only possible liars show must not end the search for the true one.
   if (fusion.solution && fusion.supported && holds_own_clock(*fusion.solution)) {
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
-    tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock));
+    tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock),
+                   fusion.fix && fusion.proves_lock);
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
     return centred_grid != nullptr;
   }

@@ -116,7 +116,10 @@ void Tracker::follow_oscillator(const hal::Assistance& assistance) {
   const bool stepped = std::abs(step_s) > least_step_s;
   if (stepped) stepped_at_ = assistance.at + std::llround(std::clamp(step_s, 0.0, kMostStepBackS) * 1e9);
   if (stepped && &present_clock() != &assisted_) {
-    const double followed_s = static_cast<double>(time_.note_step(step_s, epoch_at(assistance.at))) * 1e-3;
+    // After a step back the oscillator reads an epoch that is past, and signal from before the step would
+    // seem to have come after it.
+    const Epoch epoch = epoch_at(std::max(stepped_at_, assistance_.at + kNsPerSecond));
+    const double followed_s = static_cast<double>(time_.note_step(step_s, epoch)) * 1e-3;
     for (std::optional<Reference>* each : {&reference_, &held_}) {
       if (*each) (*each)->advance_clock(followed_s);
     }
@@ -204,7 +207,7 @@ void Tracker::retime(std::int64_t ms) {
   reference_->advance_clock(seconds + change_m.z() / kLightSpeed);
 }
 
-void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed) {
+void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock) {
   if (!reference_) return;
   // The time moves only by whole milliseconds, so the place and clock take up what the solution puts in it.
   time_coupling_m_s_ = solution.own_signal_sigmas ? Vec3::Zero() : time_coupling_m_s(sky, solution.used);
@@ -212,7 +215,8 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed) {
   const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
   reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
   clock_model_.correct({solution.clock_m - taken_m.z(), solution.clock_rate, gain}, *reference_);
-  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s}, reference_->epoch));
+  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s, proves_lock},
+                              reference_->epoch));
 
   follow_ride(solution.velocity_m_s);
   lock_state_ = confirmed ? LockState::kConfirmed : LockState::kFound;

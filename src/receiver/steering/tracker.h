@@ -58,7 +58,7 @@ class Tracker {
   void settle_time(std::span<const PeerTime> peers);
 
   // Each epoch ends with one of these two. `sky` is that of the solution.
-  void steer(const Solution& solution, const Sky& sky, bool confirmed);
+  void steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock);
   void coast();
   void retune(double clock_rate);
   void set_carrier_offset(double hz);

@@ -272,7 +272,7 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   if (pilots_.is_pinned()) return 0;
   const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;
   // A step of the assistance that the satellites did not follow was not the oscillator's.
-  if (std::abs(belief_.steps_s().value_or(0)) > seconds(kTimeReachMs) + 2 * doubt_s &&
+  if (coarse.is_redundant && std::abs(belief_.steps_s().value_or(0)) > seconds(kTimeReachMs) + 2 * doubt_s &&
       belief_.unsure_at() < epoch && !belief_.is_doubted() && std::abs(coarse.error_s) < doubt_s / 2)
     belief_.dismiss_steps();
   if (is_known()) {

@@ -69,6 +69,15 @@ TEST(TimeSolver, ADoubtDoesNotExpire) {
   EXPECT_FALSE(solver.is_known());
 }
 
+TEST(TimeSolver, OnlyARedundantSolutionBlamesAStepOnTheAssistance) {
+  TimeSolver solver = established();
+  EXPECT_EQ(solver.note_step(-2, kSubframeVote + 1), 0);
+  EXPECT_EQ(solver.observe_motion({0, 0.03, false}, kSubframeVote + 2), 0);
+  EXPECT_FALSE(solver.is_known());
+  EXPECT_EQ(solver.observe_motion({0, 0.03, true}, kSubframeVote + 3), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
 TEST(TimeSolver, AfterAnUnseenStepASecondSubframeMustAgree) {
   TimeSolver solver = established();
   EXPECT_EQ(solver.decide(crowd(subframe_at(120)), kSubframeVote + 6), 120);

@@ -1,0 +1,1 @@
+canopy_test(steering canopy_steering)

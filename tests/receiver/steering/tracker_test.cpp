@@ -1,0 +1,46 @@
+#include "steering/tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace canopy::device {
+namespace {
+
+constexpr Epoch kFirst = 1'393'315'200;
+
+// Made 0.4 s into each window.
+hal::Assistance assistance_at(int second, int stepped_back_s) {
+  return {(100 + second - stepped_back_s) * kNsPerSecond,
+          {kFirst + second, 0.4},
+          0.02,
+          {47.6, -122.3, 20},
+          300,
+          0,
+          0.1,
+          300};
+}
+
+// The window that is open during a step holds signal from before it, and so do the peers' grids.
+TEST(Tracker, PilotsFromBeforeAStepBackDoNotConfirmTheTimeAfterIt) {
+  TimeVote pilots;
+  pilots.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
+  const std::vector<PeerTime> peers(20, {pilots, 0});
+  for (const int step_s : {1, 2, 30}) {
+    Tracker tracker;
+    tracker.assist(assistance_at(0, 0));
+    tracker.try_found(tracker.clock(kFirst));
+    for (int second = 1; second <= 4; ++second) {
+      tracker.assist(assistance_at(second, 0));
+      tracker.roll(kFirst + second, Vec2::Zero());
+      tracker.settle_time(peers);
+    }
+    ASSERT_TRUE(tracker.knows_time());
+    tracker.roll(kFirst + 5, Vec2::Zero());
+    tracker.assist(assistance_at(5, step_s));
+    tracker.settle_time(peers);
+    EXPECT_FALSE(tracker.knows_time()) << step_s;
+    EXPECT_GE(tracker.time().range().value_or(TimeRange{}).most_s, step_s - 0.001);
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
