@@ -25,7 +25,7 @@ from audit.verdict import Verdict
 TOOLS = Path(__file__).resolve().parent
 SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml"
              for name in ("machine", "crashes", "lies", "radios", "wrong-time", "instants")]
-CORES_FOR_A_RUN = 8
+CORES_FOR_A_RUN = 5
 
 
 def judge(canopy: Path, folder: Path) -> Verdict:
@@ -51,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("targets", nargs="*", type=Path, default=SCENARIOS, metavar="SCENARIO_OR_RUN",
                         help="scenarios to run, or folders of finished runs (default: the audit's own)")
     parser.add_argument("--seed", type=int, default=random.randrange(10**9), help="default: a fresh one")
+    parser.add_argument("--systems", help="such as G, for scenarios that name none (default: all three)")
     parser.add_argument("--out", type=Path, default=TOOLS.parent / "runs" / "audit", help="for the runs")
     parser.add_argument("-j", "--jobs", type=int,
                         default=max(1, len(os.sched_getaffinity(0)) // CORES_FOR_A_RUN),
@@ -64,7 +65,7 @@ def audit_one(arguments: argparse.Namespace, target: Path) -> set[str]:
     folder = target if target.is_dir() else arguments.out / target.stem
     if not target.is_dir():
         print(f"running {target} with --seed {arguments.seed}", file=sys.stderr)
-        run_live(arguments.canopy, target, arguments.seed, folder)
+        run_live(arguments.canopy, target, arguments.seed, arguments.systems, folder)
     verdict = judge(arguments.canopy, folder)
     print(f"{folder}\n{verdict.text()}", flush=True)
     return set(verdict.broken)

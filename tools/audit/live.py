@@ -57,7 +57,7 @@ def attend(canopy: Path, runner: "subprocess.Popen[bytes]", start_ns: int, fault
             "clients": [client.to_json(start_ns) for client in witness.clients]}
 
 
-def run_live(canopy: Path, scenario: Path, seed: int, folder: Path) -> None:
+def run_live(canopy: Path, scenario: Path, seed: int, systems: str | None, folder: Path) -> None:
     outside = scenario.with_suffix(".outside.toml")
     faults = tomllib.loads(outside.read_text())["fault"] if outside.exists() else []
     duration_s = tomllib.loads(scenario.read_text()).get("duration_s", 120)
@@ -67,6 +67,10 @@ def run_live(canopy: Path, scenario: Path, seed: int, folder: Path) -> None:
     options = ["--audit", "--quiet", "--seed", str(seed), "--out", str(folder)]
     with (open(folder.with_suffix(".txt"), "wb") as printed,
           tempfile.TemporaryDirectory(dir=folder.parent) as kit):
+        if systems:
+            text = f"systems = {json.dumps(systems.split(','))}\n{scenario.read_text()}"
+            scenario = Path(kit) / scenario.name
+            scenario.write_text(text)
         runner = subprocess.Popen([with_nmea(canopy, Path(kit)), "run", scenario, *options],
                                   stdout=printed, stderr=printed)
         try:
