@@ -15,8 +15,8 @@ fail() {
 command -v patchelf >/dev/null || fail "patchelf is not installed"
 [[ -x $build/bin/canopy && -x $build/bin/canopyd ]] || fail "$build has no programs: build them with ./run --version"
 
-mkdir -p "$bundle"/{bin,lib/canopy,scenarios}
-cp "$root"/scenarios/*.toml "$bundle/scenarios"
+mkdir -p "$bundle"/{bin,lib/canopy}
+cp -r "$root/scenarios" "$bundle"
 install -s "$build"/lib/canopy/libcanopy_diskshim.so "$bundle/lib/canopy"
 for program in canopy canopyd; do
   install -s "$build/bin/$program" "$bundle/bin"

@@ -208,6 +208,7 @@ TEST_F(RealRun, TheBundleRunsFromAnyPathOnItsOwnLibraries) {
   ASSERT_EQ(made.status, 0) << made.err;
   const fs::path moved = scratch / "moved here";
   fs::rename(scratch / "made", moved);
+  EXPECT_TRUE(fs::exists(moved / "scenarios/places/thin-link.toml"));
   EXPECT_THAT(testing::run_program({"ldd", moved / "bin/canopyd"}).out,
               HasSubstr((moved / "bin/../lib/canopy/libsodium").string()));
   const Outcome outcome = testing::run_program(
