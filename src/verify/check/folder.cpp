@@ -1,6 +1,8 @@
 #include "check/folder.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -9,6 +11,7 @@
 #include "check/formats.h"
 #include "check/read_ahead.h"
 #include "check/text.h"
+#include "os/descriptor.h"
 #include "store/reader.h"
 
 namespace canopy::check {
@@ -54,6 +57,12 @@ RunInfo read_run(const fs::path& folder) {
   }
 }
 
+// A run holds a lock on its folder for as long as it writes there.
+bool is_being_written(const fs::path& folder) {
+  const os::Descriptor probe(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return probe && ::flock(probe.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
   DeviceRecords records{folder.audit(device), folder.truth(device), folder.outputs(device), {}};
   int copy = 0;
@@ -66,7 +75,9 @@ DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
 
 }  // namespace
 
-RunFolder::RunFolder(fs::path path) : path_(std::move(path)), run_(read_run(path_)) {}
+RunFolder::RunFolder(fs::path path) : path_(std::move(path)), run_(read_run(path_)) {
+  run_.logs_lag = !run_.complete && (run_.virtual_time || is_being_written(path_));
+}
 
 std::vector<DeviceId> RunFolder::devices() const {
   std::set<DeviceId> devices;

@@ -133,6 +133,9 @@ struct RunInfo {
   std::vector<EventInfo> events;
   std::vector<Downtime> down;
   bool complete = true;  // false until the run has ended in order: its files may stop anywhere
+  // The logs may lack grids that other records name: the run is still going, or it was in virtual time, which
+  // writes them last, and was killed. Not part of run.json.
+  bool logs_lag = false;
   CpuUse cpu;
 };
 

@@ -1,7 +1,10 @@
 // `canopy check` on folders.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
+#include "os/descriptor.h"
 #include "support/made_run.h"
 #include "support/program.h"
 
@@ -78,6 +81,25 @@ TEST_F(Command, ACutLineIsAnErrorUnlessTheRunWasCutOffToo) {
   run.info.complete = false;
   scratch.write("run.json", run_to_json(run.info).dump());
   EXPECT_EQ(check().status, 0);
+}
+
+TEST_F(Command, ALogMayLagOnlyWhileTheRunGoesOnOrIfItsDisksWereSimulated) {
+  run.devices[2].log.resize(20);
+  run.info.complete = false;
+  run.info.virtual_time = false;
+  run.write(scratch.path());
+  EXPECT_THAT(check().out, HasSubstr("is not in its sender's log"));
+  {
+    const os::Descriptor runner(::open(scratch.path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    ASSERT_EQ(::flock(runner.get(), LOCK_EX), 0);
+    EXPECT_EQ(check().status, 0);
+  }
+  run.info.virtual_time = true;
+  scratch.write("run.json", run_to_json(run.info).dump());
+  EXPECT_EQ(check().status, 0);
+  run.info.complete = true;
+  scratch.write("run.json", run_to_json(run.info).dump());
+  EXPECT_EQ(check().status, 1);
 }
 
 TEST_F(Command, AFolderThatLostItsFilesDoesNotPass) {

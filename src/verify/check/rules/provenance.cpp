@@ -160,7 +160,8 @@ void Provenance::add_output(const OutputLine& output) {
 }
 
 // The log's ten minutes end with its newest grid, unless that bears an epoch still to come.
-Epoch Provenance::kept_from(const Sender& sender) {
+Epoch Provenance::kept_from(const Sender& sender) const {
+  if (run_.logs_lag) return std::numeric_limits<Epoch>::max();
   return sender.logged.empty() ? 0
                                : std::min(sender.logged.rbegin()->first, sender.last_present) - kLogKeepsS;
 }

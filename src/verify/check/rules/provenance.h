@@ -46,7 +46,7 @@ class Provenance {
   void verify(const Sender& sender, const GridName& name, std::optional<std::uint64_t> hash,
               std::string_view how);
   SenderLog evidence(const Sender& sender) const;
-  static Epoch kept_from(const Sender& sender);
+  Epoch kept_from(const Sender& sender) const;
 
   const RunInfo& run_;
   Tally& tally_;
