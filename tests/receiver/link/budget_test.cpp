@@ -1,28 +1,16 @@
 // Who exchanges with whom, and at what load.
-#include <gtest/gtest.h>
-
-#include "mock_cluster.h"
+#include "load_test.h"
 
 namespace canopy::link::testing {
 namespace {
 
 using Node = MockCluster::Node;
 
-class LinkBudget : public ::testing::Test {
- protected:
-  void TearDown() override {
-    EXPECT_LE(cluster.peak_load(held_from_second), 1.0);
-    for (const Node* node : cluster.running()) EXPECT_EQ(node->repeated_grids, 0);
-    RecordProperty("peak_load", std::to_string(cluster.peak_load(held_from_second)));
-    RecordProperty("fewest_grids", fewest());
-    RecordProperty("median_grids", median());
-  }
-  int fewest() { return cluster.grid_counts().front(); }
-  int median() { return cluster.grid_counts()[cluster.running().size() / 2]; }
+using LinkBudget = LoadTest;
 
-  // --gtest_random_seed=N --gtest_shuffle tries other draws.
-  MockCluster cluster{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))};
-  std::int64_t held_from_second = 0;
+TEST_FLAG_GET(random_seed))
+};
+std::int64_t held_from_second = 0;
 };
 
 TEST_F(LinkBudget, SixtyDevicesAllExchangeFromTheirSecondSecond) {

@@ -1,31 +1,17 @@
 // Who hears whom by multicast, and at what load.
-#include <gtest/gtest.h>
-
-#include "mock_cluster.h"
+#include "load_test.h"
 
 namespace canopy::link::testing {
 namespace {
 
 using Node = MockCluster::Node;
 
-class LinkMulticast : public ::testing::Test {
+class LinkMulticast : public LoadTest {
  protected:
   LinkMulticast() {
     cluster.offer.multicast = true;
     cluster.grid_bytes = 180;
   }
-  void TearDown() override {
-    EXPECT_LE(cluster.peak_load(held_from_second), 1.0);
-    for (const Node* node : cluster.running()) EXPECT_EQ(node->repeated_grids, 0);
-    RecordProperty("peak_load", std::to_string(cluster.peak_load(held_from_second)));
-    RecordProperty("fewest_grids", fewest());
-    RecordProperty("median_grids", median());
-  }
-  int fewest() { return cluster.grid_counts().front(); }
-  int median() { return cluster.grid_counts()[cluster.running().size() / 2]; }
-
-  MockCluster cluster{static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed))};
-  std::int64_t held_from_second = 0;
 };
 
 // Signatures are slow to check, so most of these use a third of the usual budget.
