@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 
 #include "base/statistics.h"
-#include "support/cluster.h"
 #include "fusion/gate.h"
+#include "support/cluster.h"
 
 namespace canopy::device {
 namespace {

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Generates a field trial of standing receivers, and pools it with surveyed offsets and no timestamps.
 
-The recordings start seconds apart and differ in rate. They are kept in the folder, and reused if they are there.
+The recordings start seconds apart and differ in rate. They stay in the folder, and a later run reuses them.
 """
 import argparse
 import json
@@ -21,10 +21,12 @@ def generate(folder: Path, receiver: int) -> dict[str, float]:
     stem = folder / str(receiver)
     if not stem.with_suffix(".sigmf-meta").exists():
         subprocess.run([CANOPY, "generate", folder / "site.toml", "--device", str(receiver), "--out", stem,
-                        "--from", str(receiver * 0.73 % 5), "--rate", str(RATES_HZ[receiver % len(RATES_HZ)])],
+                        "--from", str(receiver * 0.73 % 5),
+                        "--rate", str(RATES_HZ[receiver % len(RATES_HZ)])],
                        check=True, stdout=subprocess.DEVNULL)
     with stem.with_suffix(".truth.jsonl").open() as lines:
-        return json.loads(next(lines))
+        truth: dict[str, float] = json.loads(next(lines))
+        return truth
 
 
 def offset_m(origin: dict[str, float], place: dict[str, float]) -> list[float]:
@@ -55,13 +57,15 @@ def main() -> None:
         places = list(threads.map(lambda receiver: generate(folder, receiver), ids))
 
     origin = places[0]
-    trial = f"navigation = '1.rnx'\n{systems}true_origin = {[origin[key] for key in ('lat_deg', 'lon_deg', 'height_m')]}\n"
+    true_origin = [origin[key] for key in ("lat_deg", "lon_deg", "height_m")]
+    trial = f"navigation = '1.rnx'\n{systems}true_origin = {true_origin}\n"
     if "E" in args.systems:
         trial += "galileo_codes = '1.galileo.txt'\n"
     for receiver, place in zip(ids, places):
         trial += f"[[receiver]]\nsamples = '{receiver}.sigmf-meta'\noffset_m = {offset_m(origin, place)}\n"
     (folder / "trial.toml").write_text(trial)
-    subprocess.run([CANOPY, "pool", folder / "trial.toml", "--out", folder / "run", "--jobs", str(args.jobs)], check=True)
+    subprocess.run([CANOPY, "pool", folder / "trial.toml", "--out", folder / "run", "--jobs", str(args.jobs)],
+                   check=True)
 
 
 if __name__ == "__main__":

@@ -34,7 +34,12 @@ class ByteWriter {
     out_.resize(at + sizeof value);
     std::memcpy(out_.data() + at, &value, sizeof value);
   }
-  void put_bytes(ByteView bytes) { out_.insert(out_.end(), bytes.begin(), bytes.end()); }
+  // Not insert(), in which GCC 12 sees a write out of bounds.
+  void put_bytes(ByteView bytes) {
+    const std::size_t at = out_.size();
+    out_.resize(at + bytes.size());
+    std::ranges::copy(bytes, out_.data() + at);
+  }
 
  private:
   Bytes& out_;

@@ -38,11 +38,6 @@ class Code {
 
 enum class Component : std::uint8_t { kData, kPilot };
 
-// The one that a receiver correlates.
-constexpr Component tracked_component(System system) {
-  return signal_of(system).has_pilot() ? Component::kPilot : Component::kData;
-}
-
 // Galileo's secondary code CS25, which all its satellites share. The first chip is the highest of 25 bits.
 inline constexpr std::uint32_t kGalileoSecondary = 0x380AD90 >> 3;
 

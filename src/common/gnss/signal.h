@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <string>
 
 #include "base/types.h"
 #include "gnss/satellite.h"
@@ -64,8 +63,5 @@ inline constexpr int kBitsPerSubframe = 300;
 
 // Chips as +1 (binary 0) and -1 (binary 1). gnss/codes.h has every system's codes.
 const std::array<std::int8_t, kCodeChips>& ca_code(int prn);
-
-// "G07".
-std::string satellite_id(int prn);
 
 }  // namespace canopy::gnss

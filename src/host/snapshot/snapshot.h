@@ -35,7 +35,7 @@ class HeldFrames final : public hal::SampleSource {
 
   int ms() const { return static_cast<int>(samples.size()) / samples_per_frame_; }
   int samples_per_frame() const override { return samples_per_frame_; }
-  std::int64_t end_frame() override { return ms() + hal::kMsPerQuarter * hal::kQuarters; }
+  std::int64_t end_frame() override { return ms() + hal::kMsPerBlock; }
   std::span<const hal::Sample> frame(std::int64_t index) override;
 
   std::vector<hal::Sample> samples;

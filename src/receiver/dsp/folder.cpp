@@ -47,7 +47,7 @@ void Folder::begin_block(const hal::Replica& replica) {
   tune(replica);
   offset_ = static_cast<int>(replica.first_sample & (kFrame - 1));
   const std::int64_t first_frame = (replica.first_sample - offset_) / kFrame;
-  see_frames(first_frame, first_frame + kBlockMs + (offset_ > 0 ? 1 : 0));
+  see_frames(first_frame, first_frame + hal::kMsPerBlock + (offset_ > 0 ? 1 : 0));
   const std::complex<double> turn = phasor(replica.doppler_hz * gnss::kCodePeriodS);
   std::complex<double> carrier =
       phasor(replica.carrier_cycles + replica.doppler_hz * kFrameCentre / hal::kSampleRateHz);

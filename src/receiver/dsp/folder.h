@@ -27,8 +27,6 @@ class Folder {
   const Folded& signal() const { return signal_; }
 
  private:
-  static constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
-
   struct Tuned {
     Carrier carrier;
     std::optional<double> hz;
@@ -46,7 +44,7 @@ class Folder {
   std::vector<const hal::Sample*> seen_;        // frames from that one on; null if lost
   int offset_ = 0;                              // of the block's first sample in its frame
   const hal::Sample* const* frames_ = nullptr;  // the block's, in seen_
-  std::array<FoldTerm, kBlockMs> terms_{};
+  std::array<FoldTerm, hal::kMsPerBlock> terms_{};
 };
 
 }  // namespace canopy::dsp

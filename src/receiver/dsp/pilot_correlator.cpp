@@ -11,7 +11,6 @@ namespace {
 
 using Complex = std::complex<float>;
 
-constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
 constexpr gnss::Modulation kModulation = gnss::Modulation::kBoc11;
 constexpr double kFrameS = 1e-3;
 // Five quarter chips span the five taps at any code phase, and give them to 0.5% of the peak.
@@ -130,7 +129,7 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
     frame = std::max(frame, blocks.front().first_frame);
     const std::span<const hal::Sample> samples = source_.frame(frame);
     const bool arrived = std::ssize(samples) == hal::samples_per_ms(band_);
-    const bool goes_on = frame + 1 < blocks.back().first_frame + kBlockMs;
+    const bool goes_on = frame + 1 < blocks.back().first_frame + hal::kMsPerBlock;
     std::span<const hal::Sample> upcoming =
         goes_on ? source_.frame(frame + 1) : std::span<const hal::Sample>();
     if (arrived) filter_chips(samples, taps, filtered_);
@@ -141,7 +140,8 @@ void PilotCorrelator::sweep(std::span<Block> blocks, const Visit& visit) {
       block.begin_frame(ms);
       visit(block, ms, arrived && filtered_.energy > 0);
     }
-    while (!blocks.empty() && frame - blocks.front().first_frame == kBlockMs - 1) blocks = blocks.subspan(1);
+    while (!blocks.empty() && frame - blocks.front().first_frame == hal::kMsPerBlock - 1)
+      blocks = blocks.subspan(1);
   }
 }
 
@@ -220,8 +220,8 @@ void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int
   sweep(blocks, [&](Block& block, int ms, bool delivered) {
     const std::span<Complex> own = prompts.subspan(block.index * shifts, shifts);
     if (delivered) add_shifts(block, own);
-    if (ms < kBlockMs - 1) return;
-    const float fill = fills[block.index] = static_cast<float>(block.frames) / kBlockMs;
+    if (ms < hal::kMsPerBlock - 1) return;
+    const float fill = fills[block.index] = static_cast<float>(block.frames) / hal::kMsPerBlock;
     const float scale = block.frames > 0 ? std::sqrt(fill / block.noise) : 0;
     for (Complex& prompt : own) prompt *= scale;
   });

@@ -9,8 +9,6 @@
 namespace canopy::dsp {
 namespace {
 
-constexpr int kBlockMs = hal::kMsPerQuarter * hal::kQuarters;
-
 // The conjugate spectra of the code from this chip on, a millisecond apart.
 std::vector<FloatFrame> code_spectra(const ChipCode& code, int first_chip, std::size_t count) {
   std::vector<float> chips(count * gnss::kChipsPerMs + kFrame);
@@ -45,16 +43,16 @@ void transform_chips(const ChipFrame::Phase& phase, const FloatFrame& unturn, Fl
 void scan_pilot(hal::SampleSource& source, hal::Band band, const ChipCode& code, const hal::Replica& replica,
                 std::span<hal::LagProfile> sums) {
   const std::int64_t into_frame = replica.first_sample & (kFrame - 1);
-  std::vector<ChipFrame> frames(kBlockMs);
+  std::vector<ChipFrame> frames(hal::kMsPerBlock);
   float noise = 0;
   float fill = 0;
-  for (int ms = 0; ms < kBlockMs; ++ms) {
+  for (int ms = 0; ms < hal::kMsPerBlock; ++ms) {
     const std::span<const hal::Sample> samples =
         source.frame((replica.first_sample - into_frame) / kFrame + ms);
     if (std::ssize(samples) != hal::samples_per_ms(band)) continue;
     filter_chips(samples, chip_taps(gnss::Modulation::kBoc11, band), frames[ms]);
     noise += frames[ms].energy;
-    fill += 1.0F / kBlockMs;
+    fill += 1.0F / hal::kMsPerBlock;
   }
   if (noise <= 0) return;
 
@@ -62,9 +60,9 @@ void scan_pilot(hal::SampleSource& source, hal::Band band, const ChipCode& code,
   const double period_chips = gnss::signal_of(replica.system).tiered_period_ms() * gnss::kChipsPerMs;
   const double chips = std::fmod(replica.code_phase_chips, period_chips) + 2 * period_chips -
                        static_cast<double>(into_frame) * hal::kLagChips +
-                       kBlockMs * gnss::kChipsPerMs / 2.0 * replica.doppler_hz / gnss::kCarrierHz;
+                       hal::kMsPerBlock * gnss::kChipsPerMs / 2.0 * replica.doppler_hz / gnss::kCarrierHz;
   const auto first_chip = static_cast<int>(chips);
-  const std::vector<FloatFrame> codes = code_spectra(code, first_chip, sums.size() + kBlockMs - 1);
+  const std::vector<FloatFrame> codes = code_spectra(code, first_chip, sums.size() + hal::kMsPerBlock - 1);
 
   // A lag takes the power of the two quarter chips around it. Together the lags have them all, so no peak
   // falls into a null of the subcarrier.
@@ -74,16 +72,16 @@ void scan_pilot(hal::SampleSource& source, hal::Band band, const ChipCode& code,
         static_cast<int>(kChipPhases * (lag * hal::kLagChips + chips - first_chip) + (kChipPhases - 1) / 2.0);
   }
   const float scale = fill / (2 * noise * kFrame * kFrame);
-  std::vector<FloatFrame> spectra(kBlockMs);
+  std::vector<FloatFrame> spectra(hal::kMsPerBlock);
   FloatFrame work;
   FloatFrame lags;
   for (int phase = 0; phase < kChipPhases; ++phase) {
-    for (int ms = 0; ms < kBlockMs; ++ms) {
+    for (int ms = 0; ms < hal::kMsPerBlock; ++ms) {
       fill_phasors(-replica.doppler_hz * ms * 1e-3, -replica.doppler_hz / gnss::kChipRateHz, work);
       transform_chips(frames[ms].phases[phase], work, spectra[ms]);
     }
     for (std::size_t shift = 0; shift < sums.size(); ++shift) {
-      sum_products(spectra, std::span(codes).subspan(shift, kBlockMs), work);
+      sum_products(spectra, std::span(codes).subspan(shift, hal::kMsPerBlock), work);
       fft(work, lags);
       for (int lag = 0; lag < hal::kSamplesPerMs; ++lag) {
         // A later phase of the filter is an earlier quarter chip of the code.

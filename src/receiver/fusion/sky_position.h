@@ -1,9 +1,9 @@
 // Where each grid alone puts its sender. The relative geometry takes its orientation from these.
 #pragma once
 
+#include "correlation/grid.h"
 #include "correlation/sky.h"
 #include "relative_nav/neighbourhood.h"
-#include "correlation/grid.h"
 
 namespace canopy::device {
 

@@ -25,7 +25,7 @@ struct Relative {
   double offset_sigma_m = 0;
   // The same in the ranges' own frame, whose rotation and mirror image are arbitrary. None until it is
   // placed.
-  std::optional<Vec2> layout_m;
+  std::optional<Vec2> layout_m{};
   Vec2 velocity_m_s = Vec2::Zero();  // the peer's over the ground, as far as sensors and ranges show it
   // When this device last ranged with it. Otherwise the offset came through others, and its whole
   // milliseconds can lag a step of either oscillator by some seconds.

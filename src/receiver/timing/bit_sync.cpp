@@ -5,7 +5,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr int kBitMs = hal::kMsPerQuarter * hal::kQuarters;
+constexpr int kBitMs = hal::kMsPerBlock;
 constexpr int kReachBits = kTimeReachMs / kBitMs;
 constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
 

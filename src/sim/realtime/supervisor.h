@@ -16,7 +16,7 @@ inline constexpr double kPrepareS = 1;
 // How every daemon of the run is started.
 struct DaemonSetup {
   std::filesystem::path program;
-  std::filesystem::path key_folder;  // holds the member list
+  std::filesystem::path key_folder;     // holds the member list
   std::filesystem::path galileo_codes;  // empty without Galileo
   std::filesystem::path messages_file;
   os::Descriptor messages;
