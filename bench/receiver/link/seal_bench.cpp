@@ -131,8 +131,11 @@ void time_key_agreement() {
 }  // namespace
 }  // namespace canopy::link
 
-int main() {
+int main() try {
   canopy::link::race(300);
   canopy::link::race(100);
   canopy::link::time_key_agreement();
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 1;
 }
