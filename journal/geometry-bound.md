@@ -72,3 +72,9 @@ The first version (`b92e0f9`) held in 300 hostile trials of the bench, and then 
 
 The second fit of [biased-outsiders.md](biased-outsiders.md) is gone. One more start, among the peers and with a bias, and a loss
 without the worst fifth of the ranges, find the same place.
+
+## Forged reports
+
+Five forgers among 30 who reported noise left 7% of the fixes good. We first excused their ranges from the tests of the whole layout,
+which restored the geometry but not the pool: their clock offsets were taken for a jump every second, and spoiled everyone's clocks. A
+jump shows whoever measures it, and a forgery only in the sender's own report. Leaving those reports out gave 97%.

@@ -24,3 +24,7 @@ almost blind to height, and only a limit on how wrong a barometer can be would n
 
 **Wrong guess.** One range that is shorter than a gap in the heights seemed proof enough to level it. In a tower, one wrong range moved
 a group by 46 m. It now takes three.
+
+**Two more, from scenarios aimed at tall venues.** A device 229 m above a hall, under other weather, showed 255 m, and was levelled to nothing. A gap
+now shrinks only as far as the ranges ask, unless most of it is impossible. And the limit on a hidden height assumed that the places were
+right. From outside a hall, 205 m of height passed for distance, at 1.5 times the bound, so the limit now uses the layout's width.

@@ -3,6 +3,7 @@
 #include <Eigen/Eigenvalues>
 #include <Eigen/LU>
 
+#include "base/statistics.h"
 #include "fusion/joint.h"
 #include "relative_nav/math/planar.h"
 
@@ -22,6 +23,9 @@ constexpr double kOutlierSigmas = 2.5;
 constexpr double kFading = 0.3;
 // With less of the expected power, slices are aimed at the wrong place, and would seem to confirm it.
 constexpr double kLeastPowerShare = 0.5;
+
+// The stated variances count as this many ranges, which steadies the factor where a grid has few.
+constexpr double kPriorRanges = 2;
 
 struct Reading {
   const Slice* slice;
@@ -163,7 +167,8 @@ void remove_shared_errors(std::span<Fit> fits, std::size_t satellites) {
   std::vector<double> weights(satellites, 1 / kTypicalScatterM2);
   for (const Fit& fit : fits) {
     for (const Reading& reading : fit.readings) {
-      sums_m[reading.satellite] += reading.weight * reading.residual_m;
+      const double most_m = 2 * kOutlierSigmas / std::sqrt(reading.weight);
+      sums_m[reading.satellite] += reading.weight * std::clamp(reading.residual_m, -most_m, most_m);
       weights[reading.satellite] += reading.weight;
     }
   }
@@ -174,18 +179,19 @@ void remove_shared_errors(std::span<Fit> fits, std::size_t satellites) {
   }
 }
 
-// How much worse the ranges of all grids fit than their weights say, as under a venue's strong echoes.
-double variance_factor(std::span<const Fit> fits, std::size_t satellites) {
-  constexpr double kPriorRanges = 10;
-  double chi2 = 0;
-  double freedom = 0;
+// How much worse a typical grid's ranges fit than their weights say, as under a venue's strong echoes.
+double variance_factor(std::span<const Fit> fits) {
+  // Each grid has helped to set the shared errors.
+  const double own_share = 1 / std::max(2.0, static_cast<double>(fits.size()));
+  std::vector<double> factors;
   for (const Fit& fit : fits) {
+    double chi2 = 0;
     for (const Reading& reading : fit.readings)
       chi2 += std::min(reading.weight * square(reading.residual_m), square(2 * kOutlierSigmas));
-    freedom += std::max(0.0, static_cast<double>(fit.readings.size()) - 3);
+    const double freedom = std::max(0.0, static_cast<double>(fit.readings.size()) - 3) * (1 - own_share);
+    factors.push_back((chi2 + kPriorRanges) / (freedom + kPriorRanges));
   }
-  return (chi2 + kPriorRanges) /
-         (std::max(freedom / 2, freedom - static_cast<double>(satellites)) + kPriorRanges);
+  return factors.empty() ? 1 : ranked(factors, factors.size() / 2);
 }
 
 }  // namespace
@@ -200,7 +206,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     const PowerShare share = power_share(fits.emplace_back(read(*named, sky)).readings, Vec3::Zero());
     if (share.sigma < kLeastPowerShare / 2 && !share.is_there()) continue;
     const double weight = 1 / square(share.sigma);
-    scale += weight * share.value;
+    scale += weight * std::min(share.value, 1 + kElsewhereSigmas * share.sigma);
     weights += weight;
   }
   scale /= weights;
@@ -210,7 +216,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     if (locate(fit, scale)) located.push_back(std::move(fit));
   }
   remove_shared_errors(located, sky.size());
-  const double factor = std::sqrt(variance_factor(located, sky.size()));
+  const double factor = std::sqrt(variance_factor(located));
 
   std::vector<relative_nav::SkyPosition> positions;
   for (const Fit& fit : located) {

@@ -35,36 +35,48 @@ void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed) {
 }
 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller
-// side to the level of the larger.
+// side: as far as the ranges ask, or to the level of the larger if they leave the gap under half of its size.
 void RelativeHeights::level_one_gap(const Survey& survey) {
-  std::vector<std::pair<double, double>> impossible_m;  // the lower and the upper end
+  struct Impossible {
+    double low_m;
+    double high_m;
+    double range_m;
+  };
+  std::vector<Impossible> impossible;
   for (const Edge& edge : survey.edges()) {
     if (!edge.fresh || !heights_m_[edge.from] || !heights_m_[edge.to]) continue;
     const auto [low_m, high_m] = std::minmax(*heights_m_[edge.from], *heights_m_[edge.to]);
     if (high_m - low_m > (1 + kRangeToleranceShare) * edge.range_m + kRangeToleranceM) {
-      impossible_m.emplace_back(low_m, high_m);
+      impossible.push_back({low_m, high_m, edge.range_m});
     }
   }
-  if (impossible_m.empty()) return;
+  if (impossible.empty()) return;
   std::vector<double> sorted_m;
   for (const std::optional<double>& height_m : heights_m_) {
     if (height_m) sorted_m.push_back(*height_m);
   }
   std::ranges::sort(sorted_m);
+  const auto crosses = [&](const Impossible& range, std::size_t i) {
+    return range.low_m < sorted_m[i] && range.high_m >= sorted_m[i];
+  };
   std::size_t cut = 0;
   double most_m = 0;
   for (std::size_t i = 1; i < sorted_m.size(); ++i) {
     const double gap_m = sorted_m[i] - sorted_m[i - 1];
-    const auto crossing = std::ranges::count_if(impossible_m, [&](const auto& ends_m) {
-      return ends_m.first < sorted_m[i] && ends_m.second >= sorted_m[i];
-    });
+    const auto crossing =
+        std::ranges::count_if(impossible, [&](const Impossible& range) { return crosses(range, i); });
     if (gap_m < kLeastGapM || crossing < kLeastRanges || gap_m * static_cast<double>(crossing) <= most_m)
       continue;
     most_m = gap_m * static_cast<double>(crossing);
     cut = i;
   }
   if (cut == 0) return;
-  const double step_m = sorted_m[(cut + sorted_m.size()) / 2] - sorted_m[cut / 2];
+  const double shown_m = sorted_m[(cut + sorted_m.size()) / 2] - sorted_m[cut / 2];
+  double shortest_m = shown_m;
+  for (const Impossible& range : impossible) {
+    if (crosses(range, cut)) shortest_m = std::min(shortest_m, range.range_m);
+  }
+  const double step_m = shown_m - (2 * shortest_m < shown_m + kRangeToleranceM ? 0 : shortest_m);
   const bool upper_moves = 2 * cut >= sorted_m.size();
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!heights_m_[slot] || (*heights_m_[slot] >= sorted_m[cut]) != upper_moves) continue;

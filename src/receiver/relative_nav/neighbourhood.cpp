@@ -135,7 +135,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.heights.solve(state.survey, renewed.devices);
   state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
   state.tracker.solve(state.survey,
-                      {renewed.devices, state.clocks.noise(), state.heights.heights_m(),
+                      {renewed.devices, state.clocks, state.heights.heights_m(),
                        state.orientation.rotation().mean.transpose(), by_slot(sky, state.survey)},
                       instant);
   state.orientation.solve(state.survey, state.tracker, instant);

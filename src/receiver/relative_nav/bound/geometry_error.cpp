@@ -8,6 +8,7 @@
 #include "relative_nav/bound/separation.h"
 #include "relative_nav/bound/sky_check.h"
 #include "relative_nav/heights.h"
+#include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
@@ -30,7 +31,11 @@ struct Bound {
 };
 
 double reach_of(const LayoutTracker& tracker, int slot) {
-  return std::min(tracker.quality(slot).reach_m, kUnknownReachM);
+  // A forged range can make a path too short.
+  const BySlot<Place>& places = tracker.layout().places;
+  const double placed_m =
+      places[slot].placed ? (places[slot].position_m - places[kSelf].position_m).norm() : 0;
+  return std::min(std::max(tracker.quality(slot).reach_m, placed_m), kUnknownReachM);
 }
 
 // Where the rotation is so poorly known that grids miss each other, the peak may follow any few of them.
@@ -179,10 +184,12 @@ Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
 
 // Any barometer may be wrong by any amount. The difference that two show may then be false, and hide a true
 // one. A true difference h lengthens a range b by h^2 / 2b, so where ranges of b join the two devices and fit
-// within x deviations s, h is under sqrt(2 b s x), and so under sqrt(b s) (1 + x / 2).
+// within x deviations s, h is under sqrt(2 b s x), and so under sqrt(b s) (1 + x / 2). Where the layout is
+// narrower than b, one end can also come nearer, and only the change across that width shows.
 void bound_height(const Weights& weights, const LayoutTracker& tracker,
                   const BySlot<std::optional<double>>& heights_m, GeometryError& error) {
   const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
+  const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(tracker.layout(), true)), 1e-6));
   double shown_m = 0;
   double hidden_m = 0;
   double peers = 0;
@@ -194,7 +201,9 @@ void bound_height(const Weights& weights, const LayoutTracker& tracker,
     if (heights_m[slot] && heights_m[kSelf])
       shown_m += weight * std::abs(*heights_m[slot] - *heights_m[kSelf]);
     const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
-    hidden_m += weight * std::sqrt(range_m * tracker.noise().sigma_m(range_m));
+    const double unseen_m =
+        range_m * std::sqrt(tracker.noise().sigma_m(range_m) / std::min(range_m + 1e-3, width_m));
+    hidden_m += weight * std::min(unseen_m, reach_of(tracker, slot) / (1 + kSigmas / 2));
   }
   error.vertical_bias_m += shown_m + hidden_m;
   error.vertical_sigma_m = std::hypot(peers * kBarometerSigmaM, hidden_m / 2, kClimbM);

@@ -42,13 +42,16 @@ struct Influences {
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
   Hypothesis hypothesis{sky, {}, {}, {}, {}};
   const Core core = core_of(layout);
-  layout.places[kSelf].biased |= problem.faults.own_ranges;
+  const auto is_beyond = [&](int slot) {
+    return (layout.places[slot].position_m - core.middle_m).norm() > kOutsideRadii * core.radius_m;
+  };
+  // From outside, a height that a wrong barometer hides lengthens all ranges alike too.
+  layout.places[kSelf].biased |= problem.faults.own_ranges || is_beyond(kSelf);
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!layout.places[slot].placed) continue;
     const FaultTest& test = problem.tracker.findings().tests[slot];
     hypothesis.bias_sigma_m[slot] = kCircleRanges * test.shortest_m / kSigmas;
-    hypothesis.outside[slot] = test.is_outside() || (layout.places[slot].position_m - core.middle_m).norm() >
-                                                        kOutsideRadii * core.radius_m;
+    hypothesis.outside[slot] = test.is_outside() || is_beyond(slot);
     // All may be wrong the same way, so the weights must not average these down.
     const double weight = std::max(std::abs(problem.lever.coefficients[slot]), square(1.0 / kSlots));
     const double reach_m = problem.tracker.quality(slot).reach_m;

@@ -33,6 +33,8 @@ constexpr double kFlickerMS = 0.7 * kMetresPerPpb;
 
 // An offset this far from its prediction is a jump.
 constexpr double kJumpSigmas = 5;
+// Of the eight offsets in a report, over those that hit.
+constexpr int kLeastMisses = 3;
 constexpr int kMostRefits = 2;
 // After a longer pause the clocks start afresh, and one that is known worse than this is unknown.
 constexpr double kMostCoastS = 4;
@@ -51,6 +53,7 @@ void Clocks::solve(Survey& survey, const SlotSet& renewed, LocalNs instant) {
   predict(std::clamp(dt_s, -kMostCoastS, kMostCoastS));
 
   std::vector<Row> rows = make_rows(survey);
+  drop_misreports(rows);
   cut_jumps(rows, true);
   fit(rows);
   for (int refit = 0; refit < kMostRefits && cut_jumps(rows, false); ++refit) fit(rows);
@@ -103,21 +106,42 @@ double Clocks::residual_m(const Row& row) const {
          clocks_[row.edge->from].phase_after_m(row.dt_s);
 }
 
+bool Clocks::misses_prediction(const Row& row) const {
+  const Clock& from = clocks_[row.edge->from];
+  const Clock& to = clocks_[row.edge->to];
+  const double predicted_m2 =
+      from.phase_m2 + to.phase_m2 + square(1 + row.dt_s) * (from.rate_m2_s2 + to.rate_m2_s2);
+  return square(residual_m(row)) > square(kJumpSigmas) * (row.variance_m2 + 2 * predicted_m2);
+}
+
+// A jump shows whoever measures it. A forged or broken report shows only in the sender's own measurements.
+void Clocks::drop_misreports(std::vector<Row>& rows) {
+  // Misses less hits.
+  BySlot<int> as_asker{};
+  BySlot<int> as_asked{};
+  for (const Row& row : rows) {
+    if (!row.edge->fresh || !clocks_[row.edge->from].known || !clocks_[row.edge->to].known) continue;
+    const int vote = misses_prediction(row) ? 1 : -1;
+    as_asker[row.edge->from] += vote;
+    if (!clocks_[row.edge->from].misreports) as_asked[row.edge->to] += vote;
+  }
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (as_asker[slot] >= kLeastMisses && as_asked[slot] < 0) clocks_[slot].misreports = true;
+    if (as_asker[slot] <= -kLeastMisses) clocks_[slot].misreports = false;
+  }
+  std::erase_if(rows, [&](const Row& row) { return clocks_[row.edge->from].misreports; });
+}
+
 // Before the fit, new rows are held against the prediction, where a jump stands out alone. After it, all rows
 // are held against the result, which finds jumps of oscillators that had no prediction.
 bool Clocks::cut_jumps(std::vector<Row>& rows, bool before_fit) {
   std::vector<Check> checks;
   bool any_failed = false;
   for (const Row& row : rows) {
-    const Clock& from = clocks_[row.edge->from];
-    const Clock& to = clocks_[row.edge->to];
-    double variance_m2 = row.variance_m2;
-    if (before_fit) {
-      if (!row.edge->fresh || !from.known || !to.known) continue;
-      variance_m2 +=
-          2 * (from.phase_m2 + to.phase_m2 + square(1 + row.dt_s) * (from.rate_m2_s2 + to.rate_m2_s2));
-    }
-    const bool failed = square(residual_m(row)) > square(kJumpSigmas) * variance_m2;
+    if (before_fit && !(row.edge->fresh && clocks_[row.edge->from].known && clocks_[row.edge->to].known))
+      continue;
+    const bool failed =
+        before_fit ? misses_prediction(row) : square(residual_m(row)) > square(kJumpSigmas) * row.variance_m2;
     any_failed |= failed;
     checks.push_back({row.edge->from, row.edge->to, failed, row.edge->at});
   }

@@ -22,6 +22,8 @@ struct Clock {
   double phase_m2 = 0;
   double rate_m2_s2 = 0;
 
+  // The offsets that it reports miss the prediction, and those that others measure to it do not.
+  bool misreports = false;
   // Its last jump came before this, and older measurements are of no use.
   LocalNs steady_since = kLongAgo;
   LocalNs measured_at = kLongAgo;
@@ -52,6 +54,8 @@ class Clocks {
   void predict(double dt_s);
   std::vector<Row> make_rows(const Survey& survey) const;
   double residual_m(const Row& row) const;
+  bool misses_prediction(const Row& row) const;
+  void drop_misreports(std::vector<Row>& rows);
   bool cut_jumps(std::vector<Row>& rows, bool before_fit);
   void fit(std::span<const Row> rows);
   void review(std::span<const Row> rows);

@@ -23,11 +23,24 @@ constexpr double kContradictingShare = 0.5 / kPeersPerWrong;
 
 }  // namespace
 
-bool has_short_ranges(const RangeGraph& graph, const Layout& layout) {
+SlotSet excused_of(const BySlot<FaultTest>& tests, const Layout& layout) {
+  std::vector<int> slots;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (layout.places[slot].placed && tests[slot].lost()) slots.push_back(slot);
+  }
+  std::ranges::sort(slots, std::greater(), [&](int slot) { return tests[slot].outlier_share; });
+  SlotSet excused;
+  for (const int slot : std::span(slots).first(std::min(std::ssize(slots), layout.count() / kPeersPerWrong)))
+    excused.set(slot);
+  return excused;
+}
+
+bool has_short_ranges(const RangeGraph& graph, const Layout& layout, const SlotSet& excused) {
   double count = 0;
   double short_count = 0;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || layout.places[range.from].biased || layout.places[range.to].biased) continue;
+    if (range.touches(excused)) continue;
     const Misfit misfit = layout.misfit(range);
     ++count;
     if (misfit.residual_m < -kLeastShortM && misfit.sigmas2() > square(kShortSigmas)) ++short_count;
@@ -35,14 +48,14 @@ bool has_short_ranges(const RangeGraph& graph, const Layout& layout) {
   return short_count > kMostShortShare * count;
 }
 
-bool has_new_misfit(const RangeGraph& graph, const Layout& layout) {
+bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet& excused) {
   double old_count = kPriorRanges;
   double old_sum = kPriorRanges * kUsualLoss;
   double old_squares = kPriorRanges * (kUsualLoss + square(kUsualLoss));
   double new_count = 0;
   double new_sum = 0;
   for (const Range& range : graph.ranges()) {
-    if (!layout.holds(range)) continue;
+    if (!layout.holds(range) || range.touches(excused)) continue;
     Misfit misfit = layout.misfit(range);
     misfit.variance_m2 = range.noise_m2 + layout.spread_m2;
     const double loss = std::min(misfit.loss(), kMostLoss);

@@ -1,15 +1,21 @@
 // Signs that a layout is wrong as a whole, which no single device's residuals give.
 #pragma once
 
+#include "relative_nav/layout/fault_tests.h"
 #include "relative_nav/layout/sky_places.h"
 
 namespace canopy::relative_nav {
 
-// No fault makes a range too short, so a layout that has more than a few such lies folded, or lags a ride.
-bool has_short_ranges(const RangeGraph& graph, const Layout& layout);
+// The peers whose ranges fit no place, worst first and as many as can be wrong. Their reports may be forged,
+// and say nothing of the rest.
+SlotSet excused_of(const BySlot<FaultTest>& tests, const Layout& layout);
+
+// No sound radio makes a range too short, so a layout that has more than a few such lies folded, or lags a
+// ride.
+bool has_short_ranges(const RangeGraph& graph, const Layout& layout, const SlotSet& excused = {});
 
 // Whether the last second's ranges fit much worse than the older ones, as when many devices are picked up.
-bool has_new_misfit(const RangeGraph& graph, const Layout& layout);
+bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet& excused);
 
 // Whether the sky puts enough devices elsewhere to look for a better layout.
 bool is_contradicted(const SkyPlaces& sky, const Layout& layout);

@@ -56,6 +56,7 @@ struct Range {
 
   // As if the heights were right.
   double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }
+  bool touches(const SlotSet& slots) const { return slots[from] || slots[to]; }
   int other(int slot) const { return slot == from ? to : from; }
 };
 

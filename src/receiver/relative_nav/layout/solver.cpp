@@ -149,13 +149,13 @@ void doubt_heights(const RangeGraph& graph, Layout& layout) {
   if (!layout.doubts_heights) layout.height_share = 1;
 }
 
-void learn_spread(const RangeGraph& graph, Layout& layout) {
+void learn_spread(const RangeGraph& graph, const SlotSet& excused, Layout& layout) {
   double sum = 0;
   double count = 0;
   double variance_m2 = 0;
   double pairs = 0;
   for (const Range& range : graph.ranges()) {
-    if (!layout.holds(range)) continue;
+    if (!layout.holds(range) || range.touches(excused)) continue;
     const Misfit misfit = layout.misfit(range);
     sum += misfit.weight() * square(misfit.residual_m);
     variance_m2 += misfit.variance_m2;

@@ -31,7 +31,7 @@ inline constexpr int kWarmSteps = 3;
 std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps);
 
 // Moves the spread towards the value at which the weighted residuals are as large as Gaussian ones would be.
-void learn_spread(const RangeGraph& graph, Layout& layout);
+void learn_spread(const RangeGraph& graph, const SlotSet& excused, Layout& layout);
 
 // Frees the share of the heights in a layout that is much longer than it is high, and that they bend.
 void doubt_heights(const RangeGraph& graph, Layout& layout);

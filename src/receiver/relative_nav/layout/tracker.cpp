@@ -41,7 +41,7 @@ double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_f
 void LayoutTracker::solve(const Survey& survey, const Inputs& inputs, LocalNs instant) {
   to_frame_ = inputs.to_frame;
   sky_ = inputs.sky;
-  noise_ = inputs.noise;
+  noise_ = inputs.clocks.noise();
   framed_sky_ = {};
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
@@ -87,9 +87,10 @@ void LayoutTracker::test_and_mend() {
   for (int slot = 0; slot < kSlots; ++slot) untried[slot] = steady_since_[slot] >= instant_ - kNsPerSecond;
   findings_ = review(graph_, framed_sky_, untried, layout_, adjustment_);
 
-  new_misfit_ = has_new_misfit(graph_, layout_);
-  if (!new_misfit_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, layout_);
-  fits_ = !new_misfit_ && !has_short_ranges(graph_, layout_);
+  const SlotSet excused = excused_of(findings_.tests, layout_);
+  new_misfit_ = has_new_misfit(graph_, layout_, excused);
+  if (!new_misfit_ || layout_.spread_lessons < kFirstLessons) learn_spread(graph_, excused, layout_);
+  fits_ = !new_misfit_ && !has_short_ranges(graph_, layout_, excused);
 }
 
 void LayoutTracker::assess() {
@@ -157,13 +158,14 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
   for (const Edge& edge : survey.edges()) {
     if (edge.rank >= most_rank || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
       continue;
+    if (inputs.clocks.of(edge.from).misreports) continue;
     const std::optional<double>& from_m = inputs.heights_m[edge.from];
     const std::optional<double>& to_m = inputs.heights_m[edge.to];
     const double height_m2 = from_m && to_m ? square(*to_m - *from_m) : 0;
     const double steepness2 = std::min(1.0, height_m2 / (square(edge.range_m) + 1));
     const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
-    const double noise_m2 = square(inputs.noise.sigma_m(edge.range_m)) + steepness2 * kHeightErrorM2 +
-                            step_error2(to_frame_) * step_m.squaredNorm();
+    const double noise_m2 = square(inputs.clocks.noise().sigma_m(edge.range_m)) +
+                            steepness2 * kHeightErrorM2 + step_error2(to_frame_) * step_m.squaredNorm();
     ranges.push_back({edge.from, edge.to, 1, edge.fresh, 0, seconds(edge.at - instant_), edge.range_m,
                       height_m2, noise_m2, to_frame_ * step_m});
   }

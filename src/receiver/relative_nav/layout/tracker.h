@@ -25,7 +25,7 @@ class LayoutTracker {
   // What the ranges need besides the survey.
   struct Inputs {
     const SlotSet& renewed;
-    const RangingNoise& noise;
+    const Clocks& clocks;
     const BySlot<std::optional<double>>& heights_m;
     // Turns a step east and north into the frame, and shrinks it as far as that rotation is unknown.
     Mat2 to_frame;
