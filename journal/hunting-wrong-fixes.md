@@ -34,7 +34,7 @@ narrow bound. Repeating one fault, for short spells, made many edges for each CP
 
 Once a kind was understood, a scenario written for it was a thousand times richer again. The sidelobe failure was
 one violation in 618,000 fixes, at 1.07 times its bound, and looked like a tail. Ten pairs of devices at 41 to 46
-dB-Hz with four clock jumps gave 1,682 violations in 27,284 fixes. These are the files in `tests/sweep/regressions`.
+dB-Hz with four clock jumps gave 1,682 violations in 27,284 fixes. These are the files in `tests/verify/sweep/regressions`.
 Each was checked to fail on the old code; two that I wrote from the diagnosis did not, and were replaced by the
 failing scenario itself, cut short.
 

@@ -21,7 +21,7 @@ times before the first large one, so we expected it to pass. Each row is 2,000 o
 None of these was a tail of the noise. Every one was a state that the bound's model does not contain: a wrong lock, a
 wrong place among the peers, a wrong time, or a repeater trusted. Widening the Gaussian terms would have fixed none. Each
 fix names a witness that must be present before a fix goes out, and most failing scenarios are kept in
-`tests/sweep/regressions`.
+`tests/verify/sweep/regressions`.
 
 The rate of failing scenarios fell from 6 in 2,000 to between 1 and 3, with new causes each time. That is
 the mark of a long tail of kinds, not of one last bug. A clean sweep would bound the rate of the rest at about 3 in 2,000

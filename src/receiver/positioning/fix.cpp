@@ -140,7 +140,7 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
   if (!can_fix(sums.pool) ||
       horizontal_m2(*sums.own, setting.own_geometry) < horizontal_m2(*sums.pool, setting.geometry))
     return bound_at(setting, sums, *sums.own, evidence);
-  const Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
+  Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
   if (pooled.is_disputed && !setting.doubt.is_open) return bound_at(setting, sums, *sums.own, evidence);
   double witnesses = 0;
   for (const Contribution* grid : sums.pool->grids) witnesses += grid->witness;

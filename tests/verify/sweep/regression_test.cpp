@@ -1,6 +1,6 @@
-// Each file in regressions/ once broke a promise. Its first line says how. Each runs with GPS alone and with
-// all three systems, under the twin rule: a wrong fix counts even without witnesses, unless twins/ has the
-// file's twin.
+// Each file under regressions/ once broke a promise. Its first line says how. Each runs with GPS alone and
+// with all three systems, under the twin rule: a wrong fix counts even without witnesses, unless twins/ has
+// the file's twin.
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
@@ -9,24 +9,36 @@
 namespace canopy::sweep {
 namespace {
 
-const std::filesystem::path kFolder = CANOPY_SOURCE_DIR "/tests/verify/sweep/regressions";
+namespace fs = std::filesystem;
 
-std::vector<std::string> scenario_names() {
-  std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(kFolder)) {
-    if (entry.is_regular_file()) names.push_back(entry.path().stem());
+const fs::path kFolder = CANOPY_SOURCE_DIR "/tests/verify/sweep/regressions";
+
+std::vector<fs::path> scenario_files() {
+#ifdef __SANITIZE_ADDRESS__
+  // All of them would take hours under the sanitizers, so the shortest of each threat stands for the rest.
+  return {kFolder / "clocks/two_peaks_after_a_small_step.toml",
+          kFolder / "geometry/ranging_ramp.toml",
+          kFolder / "liars/liar_on_a_starved_link.toml",
+          kFolder / "repeaters/repeater_before_a_crowd.toml",
+          kFolder / "rides/sideways_ride_half_power.toml",
+          kFolder / "signal/one_reflection_alone.toml"};
+#else
+  std::vector<fs::path> files;
+  for (const fs::path& file : fs::recursive_directory_iterator(kFolder)) {
+    if (file.extension() == ".toml" && file.parent_path() != kFolder / "twins") files.push_back(file);
   }
-  std::ranges::sort(names);
-  return names;
+  std::ranges::sort(files);
+  return files;
+#endif
 }
 
-class Regression : public testing::TestWithParam<std::tuple<std::string, bool>> {};
+class Regression : public testing::TestWithParam<std::tuple<fs::path, bool>> {};
 
 TEST_P(Regression, BreaksNoPromise) {
-  const auto& [name, three_systems] = GetParam();
+  const auto& [file, three_systems] = GetParam();
   const std::vector<world::Change> systems{{"systems", three_systems ? "['G', 'E', 'C']" : "['G']"}};
-  const world::World world(world::load_scenario(kFolder / (name + ".toml"), systems));
-  const bool has_twin = std::filesystem::exists(kFolder / "twins" / (name + ".toml"));
+  const world::World world(world::load_scenario(file, systems));
+  const bool has_twin = fs::exists(kFolder / "twins" / file.filename());
   const run::Options options{.signal = run::Signal::kCorrelator, .audit = true, .twin_rule = !has_twin};
   const check::Tally tally = check::conclude(simulation::simulate_and_check(world, options)).tally;
   EXPECT_EQ(tally.breaches(), 0) << check::describe(tally);
@@ -34,9 +46,10 @@ TEST_P(Regression, BreaksNoPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
-                         testing::Combine(testing::ValuesIn(scenario_names()), testing::Bool()),
+                         testing::Combine(testing::ValuesIn(scenario_files()), testing::Bool()),
                          [](const auto& run) {
-                           return std::get<0>(run.param) + (std::get<1>(run.param) ? "_GEC" : "_G");
+                           return std::get<0>(run.param).stem().string() +
+                                  (std::get<1>(run.param) ? "_GEC" : "_G");
                          });
 
 }  // namespace
