@@ -130,8 +130,11 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Sum& sum, integr
 
 bool can_fix(const std::optional<Sum>& sum) { return sum && sum->solution.used.size() >= kLeastSatellites; }
 
+// The mean square error. The geometry's covariance is that of the layout that it chose, and its bias reaches
+// the others that the ranges leave open. The truth is taken to lie half-way to those.
 double horizontal_m2(const Sum& sum, const Geometry& geometry) {
-  return sum.solution.expected_m2.topLeftCorner<2, 2>().trace() + geometry.expected_m2.trace();
+  return sum.solution.expected_m2.topLeftCorner<2, 2>().trace() + geometry.expected_m2.trace() +
+         square(geometry.allowance.plane_m / 2);
 }
 
 // The own grid's position is taken if it is the more accurate, or has the much narrower bound.
