@@ -29,7 +29,7 @@ every true line. So there are no lines before the time is known.
 Grids were harder, since a weak cluster must pool them to find the time at all. We thought of a random `part` for each
 run. But two parts of one epoch must cover disjoint signal, and two runs cannot promise that. The slices now travel without an id, in
 the field that carries cold-start candidates, and steer but never enter a fix. At first they were not logged either, which
-the [audit](audit.md#provisional-grids) judged to break the second promise.
+the [audit](../testing/audit.md#provisional-grids) judged to break the second promise.
 
 ## A step of the assistance
 

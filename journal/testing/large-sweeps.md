@@ -31,7 +31,7 @@ Two fixes cost good fixes. Holding the bound open for five seconds after the own
 in a station, and 1.4 with the worst echoes. Requiring each subframe, when assistance time is worse than 50 ms, costs
 3 points there, and delays a newcomer's first fix by up to 12 s.
 
-One root cause was not found at first ([it was a fold](unseen-rides.md)). After most clocks stepped back 48 ms, one device sat 55 m off in its own layout for ten
+One root cause was not found at first ([it was a fold](../position/unseen-rides.md)). After most clocks stepped back 48 ms, one device sat 55 m off in its own layout for ten
 seconds, with a stated error of 4 m. We suspect that the others' sky positions were biased while their whole milliseconds
 were wrong. Its own grid now covers the case, once at 0.96 of the bound.
 
@@ -46,14 +46,14 @@ were tried. Each added the distance from the line, up to 30 m, to the bound.
 | The device lies over 6 median deviations off the peers' main axis | 2 | 99.8% to 99.2% |
 | The thinnest of 18 directions by median deviation, with a ratio of 4.5 | 1 | 98.8% to 94.2% on another seed |
 
-Neither removes the fault, and both cost ordinary halls, so neither was kept. It was [fixed in the geometry](biased-outsiders.md).
+Neither removes the fault, and both cost ordinary halls, so neither was kept. It was [fixed in the geometry](../position/biased-outsiders.md).
 
 ## Aimed search in place of more sweeps
 
 A random sweep costs nine CPU-hours and found one to three kinds. So we stopped sweeping and searched: scenarios written against
 one assumption in the code, `--focus` on one kind of fault, and `--near` on whatever came close to its bound, round after round.
-That found over twenty kinds; see [outsiders](biased-outsiders.md), [rides](unseen-rides.md),
-[witnesses](witnesses.md) and [clock steps](clock-steps.md). A ratio of 0.85 often had a violation within two rounds.
+That found over twenty kinds; see [outsiders](../position/biased-outsiders.md), [rides](../position/unseen-rides.md),
+[witnesses](../position/witnesses.md) and [clock steps](../signal/clock-steps.md). A ratio of 0.85 often had a violation within two rounds.
 
 The sweep at 28c521b was clean, yet that commit broke bounds by up to 7.6 times in scenarios that we built afterwards. A clean sweep
 says that failures are rare among *these* scenarios, and no more.

@@ -8,4 +8,4 @@ median bound 36.8 m, no violation in 4,710 fixes, and 75.7 devices a core (166 f
 
 It is a yardstick for speed, not a safe version. Its worst error in that run was 0.87 of the bound, and the first random
 sweep, a few commits later, found 62 violations in 450,000 fixes. Most came from relative geometry: see
-[own-grid-as-witness.md](own-grid-as-witness.md).
+[own-grid-as-witness.md](../position/own-grid-as-witness.md).

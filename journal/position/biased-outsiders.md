@@ -1,7 +1,7 @@
 # Ranges that are too long: a second fit, not a better test
 
 **Problem.** In sweep seed 8001418, devices whose ranges were all 18 m too long sat 30 m beside a line of peers, and one
-broke its bound five times. Two guards in the device had failed ([large-sweeps.md](large-sweeps.md)).
+broke its bound five times. Two guards in the device had failed ([large-sweeps.md](../testing/large-sweeps.md)).
 
 A sweep met this once in 2,000 scenarios of 13 CPU-seconds. So we first gave `neighbourhood_bench` random trials with only
 what ranges find hard (`hostile`, `hostile_biased`), at about 0.2 CPU-seconds each. Below, the *ratio* is the geometry's

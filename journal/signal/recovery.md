@@ -19,7 +19,7 @@ had no good fix and why. All runs are virtual, on the correlator signal. Errors 
 **A level stays within three times the last epoch's power.** To forget it altogether at a step was the other choice. We did
 not try it, because the loss of power was then the only sign of a ride, and had to last. No satellite now weighs more than
 a typical one in that sign, or twice that in the scale of sky positions. The sign has since moved to
-[a least bound](unseen-rides.md).
+[a least bound](../position/unseen-rides.md).
 
 **Probation ends when peers pin the device.** That needs 20 different peers, far enough round it to show a bias to 4 m,
 no rival place and few outliers. Probation exists because a wrong place can fit a few ranges, or a bias can explain one

@@ -1,0 +1,70 @@
+# Journal
+
+Each entry is one design decision: the problem, what was tried with its numbers, and why one option won. An entry
+tells what was known when it was written. The [manual](../README.md) describes the product as it is.
+
+## Correlating, acquiring and finding the time
+
+- [Fold first, then correlate](signal/correlator.md)
+- [Pilots at one value a chip](signal/pilot-correlator.md)
+- [Slices of Galileo's and BeiDou's pilots](signal/pilot-slices.md)
+- [Cancelling carriers in the samples](signal/jammer.md)
+- [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)
+- [Cold start by ballots](signal/cold-start.md)
+- [Searching for a velocity, and for a tuner's offset](signal/velocity-and-tuner.md)
+- [Finding the whole milliseconds](signal/finding-the-time.md)
+- [Only the signal establishes the time](signal/time-from-the-signal.md)
+- [Steps of the oscillator that the device does not see](signal/clock-steps.md)
+- [Peaks that are not the signal](signal/false-peaks.md)
+- [Recovery after a fault](signal/recovery.md)
+- [Positions from 12 ms snapshots](signal/snapshots.md)
+- [Snapshots with three systems](signal/snapshots-three-systems.md)
+- [Our RINEX reader and orbits, or RTKLIB's](signal/rtklib.md)
+
+## Geometry, fusion and the bounds
+
+- [How wide the bounds must be](position/bounds.md)
+- [What a fix's witnesses prove](position/witnesses.md)
+- [The device's own grid as a witness against its geometry](position/own-grid-as-witness.md)
+- [Hunting wrong fixes](position/hunting-wrong-fixes.md)
+- [Rides that nothing has seen yet, and a turn that the sky gets wrong](position/unseen-rides.md)
+- [Height: learn the venue's bias, and trust no barometer in the bound](position/height.md)
+- [Relative geometry: a window of raw ranges, solved afresh](position/geometry.md)
+- [The geometry's bound: solution separation in place of fitted tails](position/geometry-bound.md)
+- [Ranges that are too long: a second fit, not a better test](position/biased-outsiders.md)
+- [Timestamps that may not be the samples' clock](position/foreign-timestamps.md)
+- [Summing peers whose clocks are unknown](position/distances-in-the-sum.md)
+- [Each grid carries its own reference, and weights come from earlier epochs](position/reference-in-every-grid.md)
+- [Measuring the distance to the limit](position/fusion-limit.md)
+- [What the wider envelope costs, and what did not win it back](position/what-the-envelope-costs.md)
+
+## The link, the daemon and the source
+
+- [Direct sharing, against relayed sums and all-to-all](system/sharing.md)
+- [Peers and the byte budget](system/peer-link.md)
+- [Multicast](system/multicast.md)
+- [A key for each device](system/device-keys.md)
+- [The durable log](system/log.md)
+- [Getting samples into the daemon](system/front-end.md)
+- [Who enforces the deadline](system/client-deadline.md)
+- [Readers that know no deadline](system/readers-without-a-deadline.md)
+- [Pooling recordings offline](system/offline-pooling.md)
+- [The layout of the source](system/layout.md)
+
+## The simulator and the checks
+
+- [The baseline](testing/baseline.md)
+- [The world as a function of a key](testing/world-as-a-function.md)
+- [One channel for two signal modes](testing/signal-modes.md)
+- [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
+- [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
+- [How the world stands around real processes](testing/runner-real-time.md)
+- [Spreading devices over machines](testing/runner-teams.md)
+- [From 10 machines to 1,000](testing/runner-climb.md)
+- [A checker that fits in 50 KB a machine](testing/checker.md)
+- [Checks that could not fail](testing/checks-that-can-fail.md)
+- [A second checker](testing/audit.md)
+- [Proving that each safeguard is held by a test](testing/safeguards.md)
+- [What each large sweep found](testing/large-sweeps.md)
+- [The aimed search](testing/aimed-search.md)
+- [The report is drawn in the browser, from integers](testing/report.md)
