@@ -81,7 +81,8 @@ class Copy:
     def failures(self, suite: str) -> list[str]:
         run("cmake", "--build", self.build, f"-j{self.jobs}", "--target", f"{suite}_test")
         results = self.build / "results.xml"
-        subprocess.run(["ctest", "--test-dir", self.build / "tests" / suite, f"-j{self.jobs}", "--quiet",
+        folder = next((self.build / "tests").rglob(f"{suite}/CTestTestfile.cmake")).parent
+        subprocess.run(["ctest", "--test-dir", folder, f"-j{self.jobs}", "--quiet",
                         "--timeout", "300", "--test-output-size-failed", "100000", "--output-junit", results])
         cases = ElementTree.parse(results).findall("testcase")
         if not cases:
