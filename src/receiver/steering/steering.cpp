@@ -44,7 +44,8 @@ Fusion Steering::fuse_at_reference(Pool pool, const Inbox& inbox) {
   const Reference reference = tracker_.clock(epoch);
   if (std::abs(reference.since_middle_s(pool.instant)) > Tracker::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);
-  return device::fuse(pool, reference, sky(reference), tracker_.time_range().limit_s());
+  return device::fuse(pool, reference, sky(reference),
+                      tracker_.time().narrowed_s(tracker_.time_range().limit_s()));
 }
 
 Fusion Steering::fuse(const Pool& pool, const Inbox& inbox) {

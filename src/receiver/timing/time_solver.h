@@ -23,6 +23,9 @@ class TimeSolver {
   // As in TimeBelief.
   const std::optional<TimeRange>& range() const { return belief_.range(); }
   bool is_known() const { return belief_.is_known(); }
+  // A limit on the error of a known time, narrowed by the pooled bit edge. It is for a solution, whose
+  // hypotheses cover a step, and not for deadlines.
+  double narrowed_s(double limit_s) const;
   // Whether pilots show at this time.
   bool is_exact() const { return pilots_.is_locked(); }
   // Whether this epoch's pilots are worth sending: at a wrong time they hold only noise.
