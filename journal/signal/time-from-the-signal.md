@@ -103,10 +103,15 @@ by itself where it is certain, which also took a station's start from 4 s to 3.
 
 **Off its frequency, a strong pilot fits wrong times.** A wrong secondary code spreads the pilot into lines, 10 Hz apart for Galileo, and one of them then
 falls on the replica's frequency. A proposal now needs BeiDou's support where there is any, and counts only after a solution has set the frequency.
+That was not enough: a later hunt found a device at 35 dB-Hz certain of a time 160 ms wrong, with BeiDou's support at odds of e^11. An epoch whose GPS
+carrier is 12 Hz off no longer enters the search, and BeiDou alone must reach e^20.
 
 **Peers' word through a stale clock.** Deaf devices whose oscillators stepped by 85 ms took their peers' time back, wrong by the same step, and gave late
 lines. We had assumed that ranging shows a step within two epochs. But most offsets come through other peers, and their whole milliseconds stayed
 old for several seconds. Peers' word now needs an exchange of the device's own since the step.
+
+**A shortcut that we removed.** A step of the assistance by seconds was dismissed at once if the satellites' motion did not follow it. An audit then found grids
+logged two seconds early. After a true step of 2 s only the slowest satellites stay in their slices, and four such peaks showed no error at all.
 
 **Jitter stalled it.** On a loaded machine a live daemon once spent 30 s finding the time. We could not repeat that, but reading the code gave a
 cause: each step of the assistance threw away the subframe under way, and steps both ways added up in the range. The subframe is now kept, and

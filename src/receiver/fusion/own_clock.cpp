@@ -81,9 +81,12 @@ void solve_own_time(std::span<const OwnImage> images, const Sky& sky, Solution& 
 
 }  // namespace
 
-void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, Solution& solution) {
+void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, bool peers_are_steered,
+                     Solution& solution) {
   if (std::ranges::all_of(grids, [](const Contribution* grid) { return grid->alignment.clock_known; }))
     return;
+  // Peers that have only just found the signal are each off their frequency, which is no ride.
+  if (!peers_are_steered) solution.velocity_m_s.setZero();
   constexpr double kRadPerHz = 2 * kPi * kHalfBlockS;
   const Clocks clocks_m = Clocks::LinSpaced(-kReachM, kReachM);
   Clocks logs = Clocks::Zero();

@@ -11,6 +11,7 @@ namespace canopy::device {
 
 // Replaces the solution's clock, clock rate and time, unless all of `grids` have known clocks. `joint` is the
 // sum that it was solved from.
-void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, Solution& solution);
+void solve_own_clock(Contributions grids, const Joint& joint, const Sky& sky, bool peers_are_steered,
+                     Solution& solution);
 
 }  // namespace canopy::device

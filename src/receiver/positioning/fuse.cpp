@@ -14,6 +14,12 @@ constexpr double kMostAlignmentSigmaM = 60;
 // Enough, with the barometer, to say where to look.
 constexpr std::size_t kLeastToSteer = 3;
 
+bool are_mostly_confirmed(std::span<const NamedGrid* const> grids) {
+  const auto confirmed = std::ranges::count(grids, LockState::kConfirmed,
+                                            [](const NamedGrid* named) { return named->grid.lock_state; });
+  return 4 * confirmed >= 3 * std::ssize(grids);
+}
+
 std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
   std::vector<Contribution> contributions;
   contributions.reserve(pool.grids.size());
@@ -175,7 +181,8 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   }
   const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
   fusion.solution = sum.solution;
-  if (!verdict.by_own) solve_own_clock(candidates, sum.joint, sky, *fusion.solution);
+  if (!verdict.by_own)
+    solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(pool.grids), *fusion.solution);
   fusion.proves_lock = proves_lock(sum);
   fusion.supported = bound.is_supported;
   fusion.is_disputed = verdict.is_disputed;

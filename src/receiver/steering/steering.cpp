@@ -8,6 +8,15 @@ constexpr double kFollowBeyondM = 100;
 // Half way to the first null of a 20 ms sum.
 constexpr double kRetuneBeyondHz = 25;
 
+// The clock rate that a strong signal's own carrier shows, if the window was far off it.
+std::optional<double> rate_if_off_frequency(const Window& window) {
+  // A pilot at a wrong time has lines at other frequencies.
+  const std::span<const Track> gps = gps_tracks(window.tracks());
+  const double offset_hz = common_offset_hz(gps.empty() ? window.tracks() : gps).value_or(0);
+  if (std::abs(offset_hz) <= kRetuneBeyondHz) return std::nullopt;
+  return window.reference().clock_rate - offset_hz / gnss::kCarrierHz;
+}
+
 }  // namespace
 
 const Sky& Steering::sky(const Reference& reference) {
@@ -20,8 +29,10 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   context_ = context;
   tracker_.roll(context.epoch, walking_m_s);
   searches_.begin(context, tracker_, navigation_, aided_);
-  if (const auto& reference = tracker_.reference(); reference && context.to_s > 0)
+  if (const auto& reference = tracker_.reference(); reference && context.to_s > 0) {
+    tracker_.assume_fitted_to(sky(*reference));
     searches_.begin_at_reference(tracker_, sky(*reference), context.to_s);
+  }
 }
 
 void Steering::annotate(std::span<const Track> tracks, Grid& grid) {
@@ -102,6 +113,12 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
   const Reference clock = tracker_.clock(context_.epoch);
   const bool centred = own.window != nullptr && tracker_.reference() &&
                        distance_m(own.window->reference(), clock) <= kFollowBeyondM;
+  const std::optional<double> own_rate = centred ? rate_if_off_frequency(*own.window) : std::nullopt;
+  // A solution reads the frequency only within 50 Hz, and a new find can be further off.
+  if (own_rate && fusion.solution && !tracker_.proven() && tracker_.lock_state() == LockState::kFound) {
+    fusion.solution->clock_rate = *own_rate - clock.clock_rate;
+    fusion.solution->velocity_m_s.setZero();
+  }
   // A signal that only possible liars show must not end the search for the true one.
   if (fusion.solution && fusion.supported && holds_own_clock(*fusion.solution)) {
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
@@ -110,9 +127,11 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
     return centred_grid != nullptr;
   }
-  if (const auto offset_hz = centred ? common_offset_hz(own.window->tracks()) : std::nullopt;
-      offset_hz && std::abs(*offset_hz) > kRetuneBeyondHz)
-    tracker_.retune(own.window->reference().clock_rate - *offset_hz / gnss::kCarrierHz);
+  if (own_rate) tracker_.retune(*own_rate);
+  // The time has just moved out from under this epoch's grids and searches, which then say nothing.
+  if (own.window != nullptr && tracker_.reference() && !tracker_.is_following() &&
+      std::abs(clock.since_middle_s(own.window->reference().middle)) > Tracker::kSameWindowS)
+    return false;
   if (!fusion.solution) own_signal_sigmas_ = 0;
   tracker_.coast();
   if (const auto found = searches_.conclude(tracker_, context_.epoch, pool, inbox))

@@ -1,6 +1,7 @@
 #include "steering/tracker.h"
 
 #include <Eigen/Cholesky>
+#include <numeric>
 
 namespace canopy::device {
 namespace {
@@ -21,9 +22,8 @@ constexpr double kMostStepBackS = 2;
 // The assistance's frequency gives the ramp while the signal does not.
 constexpr double kAssistedRampGain = 0.5;
 
-// A new reference that is this near in time keeps the whole milliseconds of the old one.
-constexpr std::int64_t kSameTimeMs = 45;
-// One whose code is further off than this, and than the oscillator can have drifted, shows a step.
+// A new reference whose code is further off than this, and than the oscillator can have drifted, shows a
+// step.
 constexpr double kSteadyClockM = 150;
 constexpr double kDriftMS = 15;
 
@@ -167,7 +167,8 @@ void Tracker::replace(Reference reference) {
   const auto [ahead_ms, rest_m] = split_time(seconds_ahead(reference, before));
   const double unseen_s = held_ ? static_cast<double>(before.epoch - held_at_) : 0;
   const double drift_m = kDriftMS * std::max(unseen_s - 1, 0.0);
-  if (held_ && std::abs(ahead_ms) <= kSameTimeMs)
+  // A search cannot tell whole milliseconds this near, so those of the old reference are kept.
+  if (held_ && std::abs(static_cast<double>(ahead_ms)) * 1e-3 <= kSameWindowS)
     reference.advance_clock(static_cast<double>(-ahead_ms) * 1e-3);
   const Epoch epoch = before.epoch;
   // The oscillator has stepped, perhaps by whole milliseconds too.
@@ -192,6 +193,13 @@ void Tracker::follow(const PeerAid& aid) {
   lock_state_ = LockState::kFollowing;
   carried_m_s_ = aid.carried_m_s;
   sources_ = aid.sources;
+}
+
+void Tracker::assume_fitted_to(const Sky& sky) {
+  if (is_steered() || lock_state_ != LockState::kFound) return;
+  std::vector<std::size_t> all(sky.size());
+  std::iota(all.begin(), all.end(), 0);
+  time_coupling_m_s_ = time_coupling_m_s(sky, all);
 }
 
 void Tracker::settle_time(std::span<const PeerTime> peers) {

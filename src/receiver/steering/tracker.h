@@ -11,6 +11,8 @@ class Tracker {
  public:
   // The doubt in a time that has been found from the satellites' motion alone.
   static constexpr double kCoarseTimeS = 0.28;
+  // Grids are summed only if their windows are this near.
+  static constexpr double kSameWindowS = 0.045;
   static constexpr double kMostFixDoubtS = TimeBelief::kMostFixDoubtS;
 
   void assist(const hal::Assistance& assistance);
@@ -46,6 +48,8 @@ class Tracker {
   // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
   void follow(const PeerAid& aid);
+  // Until a solution says which satellites hold it, a reference is taken to have been fitted to all of these.
+  void assume_fitted_to(const Sky& sky);
   // Takes in this device's own evidence of the whole milliseconds, and gives its vote.
   TimeVote observe_time(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
     return time_.observe(tracks, grid, search);

@@ -12,6 +12,8 @@ constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
 constexpr double kEdgeMemory = 0.97;  // for each epoch
 // From 12.5 Hz on, a bit that stays looks like one that changes, and the true time would be ruled out.
 constexpr double kMostBitOffsetHz = 9;
+// A satellite this strong shows its own frequency to 2 Hz, so its bits are read at any offset.
+constexpr double kLeastTurnedLevel = 8;
 // A log-likelihood ratio. It keeps a burst or a dropout in one strong satellite from deciding.
 constexpr double kMostBitEvidence = 2;
 constexpr double kBitGain = 1.5;  // 2 for a steady signal of exactly the expected level
@@ -63,12 +65,13 @@ double log_cosh(double x) { return std::abs(x) + std::log1p(std::exp(-2 * std::a
 
 // Changes between neighbouring bits need neither the carrier's phase nor the bit edge.
 void add_changes(const Track& track, double level, Changes& changes) {
+  const std::complex<float> turn = bit_turn(track, level);
   std::array<std::complex<float>, hal::kQuarters> before{};
   for (std::size_t b = 0; b + 1 < track.blocks.size(); ++b) {
     const auto sums = staggered_sums(track.blocks[b], track.blocks[b + 1]);
     auto& here = changes[track.blocks[b].bit];
     for (int q = 0; q < hal::kQuarters; ++q) {
-      const double product = (std::conj(before[q]) * sums[q]).real();
+      const double product = (std::conj(before[q] * turn) * sums[q]).real();
       const double evidence =
           std::clamp(kBitGain * level / (1 + 2 * level) * product, -kMostBitEvidence, kMostBitEvidence);
       here[q].if_same += evidence;
@@ -112,6 +115,17 @@ std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& bloc
   return sums;
 }
 
+std::span<const Track> gps_tracks(std::span<const Track> tracks) {
+  return {tracks.begin(), std::ranges::find_if(tracks, [](const Track& track) {
+            return track.id.system != gnss::System::kGps;
+          })};
+}
+
+std::complex<float> bit_turn(const Track& track, double level) {
+  const double hz = level >= kLeastTurnedLevel ? common_offset_hz({&track, 1}).value_or(0) : 0;
+  return std::polar(1.0F, static_cast<float>(2 * kPi * hz * gnss::kBitS));
+}
+
 double edge_prior(std::complex<double> edge, int error_ms) {
   // The edge's model is rough, and must not rule out a time that other evidence shows clearly.
   constexpr double kLeast = -8;
@@ -131,11 +145,9 @@ int known_bit_change(std::int64_t bit) {
 
 void BitSync::observe(std::span<const Track> tracks, const Grid& grid) {
   const Epoch epoch = grid.reference.epoch;
-  const std::span<const Track> gps(tracks.begin(), std::ranges::find_if(tracks, [](const Track& track) {
-                                     return track.id.system != gnss::System::kGps;
-                                   }));
-  const bool reads_bits = place_in_subframe(epoch) < kSubframeEpochs &&
-                          std::abs(common_offset_hz(gps).value_or(0)) < kMostBitOffsetHz;
+  const std::span<const Track> gps = gps_tracks(tracks);
+  const bool reads_bits = place_in_subframe(epoch) < kSubframeEpochs;
+  const bool is_tuned = reads_bits && std::abs(common_offset_hz(gps).value_or(0)) < kMostBitOffsetHz;
   if (!reads_bits || seen_to_ != epoch - 1) {
     subframe_.clear();
     seen_from_ = epoch;
@@ -149,7 +161,7 @@ void BitSync::observe(std::span<const Track> tracks, const Grid& grid) {
     if (slice == grid.slices.end()) continue;
     const double level = std::max<double>(slice->level, 0.5 * slice->taps[hal::kPromptTap]);
     edge_ += edge_evidence(track, level);
-    if (reads_bits) add_changes(track, level, changes);
+    if (reads_bits && (is_tuned || level >= kLeastTurnedLevel)) add_changes(track, level, changes);
     information += kBitGain * square(level) / (2 + 4 * level);
   }
   if (!reads_bits) return;

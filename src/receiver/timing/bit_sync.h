@@ -45,6 +45,12 @@ class BitSync {
 // The 20 ms sums that start in each quarter of the block before `next`.
 std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next);
 
+// The first of a window's tracks.
+std::span<const Track> gps_tracks(std::span<const Track> tracks);
+
+// How far the carrier turns in a bit, as far as a satellite with this power in a block shows it.
+std::complex<float> bit_turn(const Track& track, double level);
+
 // +1 if the data bit with this number, counted from the start of GPS time, is known to equal the one before
 // it, -1 if known to differ, and 0 if that depends on the message.
 int known_bit_change(std::int64_t bit);

@@ -25,7 +25,7 @@ constexpr double kUnlimited = 1e9;
 // One device's search is certain at these: by all pilots among 800 times, and by those that rule out
 // Galileo's eight other periods. Some of the evidence must be of this epoch, as the time may have stepped.
 constexpr double kCertainSearch = kCertainEvidence + 4;
-constexpr double kCertainPinning = 11;
+constexpr double kCertainPinning = kCertainEvidence;
 constexpr double kLeastFreshShare = 0.05;
 
 }  // namespace
@@ -85,8 +85,10 @@ PilotLock::Proposal PilotLock::propose(const PilotEvidence& search, const TimeRa
            (likely.holds(ms * 1e-3, 1e-3) ? 0 : kUnlikelyPenalty);
   };
   TimeScores posterior;
+  // Galileo alone cannot choose between its periods, so it keeps to the nearest.
+  const int reach_ms = evidence_.has_pinning() ? kTimeReachMs : kGalileoPeriodMs / 2;
   for (int ms = -kTimeReachMs; ms <= kTimeReachMs; ++ms)
-    posterior.add(ms, weight(ms) + edge_prior(bit_edge, ms));
+    posterior.add(ms, std::abs(ms) <= reach_ms ? weight(ms) + edge_prior(bit_edge, ms) : -kUnlimited);
   const int ms = posterior.best(1).error_ms;
   const double total = evidence_.log_likelihood(ms);
   return {{ms, std::max(weight(ms), 0.0)},

@@ -11,6 +11,8 @@ namespace canopy::device {
 // other time this is standard normal or less, however strong the signal.
 double pilot_sigmas(std::span<const Track> tracks, gnss::System system);
 
+inline constexpr int kGalileoPeriodMs = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
+
 // Whether a system's secondary code is longer than any error that leaves the GPS signal in place.
 constexpr bool pins_time(gnss::System system) {
   return gnss::signal_of(system).tiered_period_ms() > 10 * kTimeReachMs;

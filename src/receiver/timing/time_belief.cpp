@@ -6,13 +6,6 @@ Epoch TimeBelief::unsure_at() const {
   return std::max(doubted_at_.value_or(0), steps_.empty() ? 0 : steps_.back().epoch);
 }
 
-std::optional<double> TimeBelief::steps_s() const {
-  if (steps_.empty()) return std::nullopt;
-  double sum_s = 0;
-  for (const Step& step : steps_) sum_s += step.seconds;
-  return sum_s;
-}
-
 void TimeBelief::cover(double step_s) {
   if (range_) (step_s < 0 ? range_->least_s : range_->most_s) += step_s;
 }
@@ -41,12 +34,6 @@ void TimeBelief::add_step(double step_s, Epoch epoch, double jitter_s) {
   if (steps_.size() == kMostSteps) steps_.erase(steps_.begin());
   steps_.push_back({epoch, step_s});
   cover(step_s);
-}
-
-void TimeBelief::dismiss_steps() {
-  // Of steps both ways, only their sum has been ruled out.
-  uncover(steps_s().value_or(0));
-  steps_.clear();
 }
 
 void TimeBelief::doubt(Epoch epoch) {

@@ -39,16 +39,13 @@ class TimeBelief {
   bool is_doubted() const { return doubted_at_.has_value(); }
   // The latest epoch with a doubt or a step that is still open, or zero.
   Epoch unsure_at() const;
-  // The sum of the open steps, if there are any.
-  std::optional<double> steps_s() const;
+  bool has_open_step() const { return !steps_.empty(); }
 
   // Evidence from this epoch on puts the time within so much. It says nothing of steps since then.
   void establish(double within_s, Epoch evidence_from);
   // The assistance's time has stepped against the oscillator's, and either may be the wrong one. A step of up
   // to `jitter_s` that soon comes back leaves only what remains of it.
   void add_step(double step_s, Epoch epoch, double jitter_s);
-  // It was the assistance.
-  void dismiss_steps();
   void doubt(Epoch epoch);
   // Makes the range cover this much around the clock too.
   void include(double within_s);

@@ -7,13 +7,13 @@
 namespace canopy::device {
 namespace {
 
-constexpr int kGalileoPeriodMs = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
 constexpr double kPilotDoubtS = 1e-5;  // far more than the code leaves
 // Peers' pilots come through the ranging's timestamps, which may lie a little off the samples.
 constexpr double kPeersPilotDoubtS = 1e-3;
 // A move to the pilots' likeliest time is only a trial. Noise alone gives the best of all times about 4.
 constexpr double kPilotNoiseWeight = 4;
 constexpr double kPilotLead = 4;
+constexpr double kMostSearchOffsetHz = 12;
 
 // A subframe places the time within a bit, and the pooled bit edge then does better.
 constexpr double kSubframeDoubtS = 0.012;
@@ -110,15 +110,18 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
   TimeVote& vote = own_.vote;
   if (range() && !is_known()) vote.status = TimeStatus::kDoubted;
   if (is_known() && by_signal_)
-    vote.status = belief_.steps_s() ? TimeStatus::kDoubted : TimeStatus::kConfirmed;
+    vote.status = belief_.has_open_step() ? TimeStatus::kDoubted : TimeStatus::kConfirmed;
   for (const gnss::System system : gnss::kSystems) {
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
   if (pilots_.is_pinned()) return vote;
 
+  // Off their frequency, strong pilots fit wrong times.
+  const bool is_tuned = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMostSearchOffsetHz;
   const PilotLock::Proposal found =
-      pilots_.propose(search, is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_);
+      pilots_.propose(is_tuned ? search : PilotEvidence{},
+                      is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_);
   vote.proposal = found.proposal;
   own_.proposal_is_certain = found.is_certain;
   bits_.observe(tracks, grid);
@@ -137,10 +140,12 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
 std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
   // A stale clock offset makes a step of this oscillator look like a fault of the assistance.
   std::vector<PeerTime> fresh;
-  if (belief_.steps_s()) {
+  if (belief_.has_open_step()) {
     std::ranges::copy_if(peers, std::back_inserter(fresh), &PeerTime::is_fresh);
     peers = fresh;
   }
+  // Offsets that came through others can also be a whole wrap of their 32 bits off.
+  if (!is_known() && std::ranges::none_of(peers, &PeerTime::is_fresh)) peers = {};
   if (std::exchange(decided_at_, epoch) == epoch)
     return is_known() ? 0 : heed_peers(peers, epoch).value_or(0);
   if (own_.epoch != epoch) own_ = {};
@@ -158,7 +163,7 @@ std::optional<std::int64_t> TimeSolver::check_pilots(std::span<const PeerTime> p
   // The satellites' motion can rule out Galileo's other periods. A reflection could fake that, so the
   // assistance must agree.
   const bool period_is_clear =
-      motion_ && assisted_.holds(0, 0) &&
+      motion_ && motion_->is_sound && assisted_.holds(0, 0) &&
       std::abs(motion_->error_s) + kMotionDoubtSigmas * motion_->sigma_s < seconds(kGalileoPeriodMs);
   if (event == PilotLock::Event::kShown ||
       (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
@@ -195,7 +200,7 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
   if (!words.error_ms) return std::nullopt;
   // The satellites' motion must agree with the words, and rule out their being a whole word off.
   const double apart_s = motion_ ? std::abs(motion_->error_s - seconds(*words.error_ms)) : 1;
-  const bool is_alone = motion_ && apart_s < seconds(kWordMs / 4) &&
+  const bool is_alone = motion_ && motion_->is_sound && apart_s < seconds(kWordMs / 4) &&
                         seconds(kWordMs) - apart_s > kMotionDoubtSigmas * motion_->sigma_s;
   return is_alone ? std::optional(accept_bits(*words.error_ms, true, epoch)) : std::nullopt;
 }
@@ -279,10 +284,6 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   motion_ = coarse;
   if (pilots_.is_pinned()) return 0;
   const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;
-  // A step of the assistance that the satellites did not follow was not the oscillator's.
-  if (coarse.is_redundant && std::abs(belief_.steps_s().value_or(0)) > seconds(kTimeReachMs) + 2 * doubt_s &&
-      belief_.unsure_at() < epoch && !belief_.is_doubted() && std::abs(coarse.error_s) < doubt_s / 2)
-    belief_.dismiss_steps();
   if (is_known()) {
     // Echoes and reflections bias the estimate, so what it was when the time was established is allowed for.
     motion_baseline_s_ =

@@ -12,9 +12,9 @@ namespace canopy::device {
 struct CoarseTime {
   double error_s = 0;
   double sigma_s = 0;
-  // More satellites show than a fit needs. A step of seconds moves most of them out of their slices, and the
-  // few that are left fit a time near zero.
-  bool is_redundant = true;
+  // From a solution that gave a fix. After a large step, the few peaks that stay in their slices show no
+  // error.
+  bool is_sound = false;
 };
 
 // Each function that returns milliseconds has taken them as added to the clock. The caller must add them.

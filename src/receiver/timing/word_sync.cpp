@@ -29,9 +29,14 @@ void check_words(const Track& track, Epoch epoch, int quarter, std::span<Start, 
   std::uint32_t bits = 0;  // up to a common sign, which parity ignores
   int run = 0;
   std::complex<float> before;
+  double power = 0;
+  for (const Block& block : track.blocks) power += std::norm(block.taps[hal::kPromptTap]) - block.fill;
+  power /= static_cast<double>(track.blocks.size());
+  if (!(power > kLeastPower)) return;
+  const std::complex<float> turn = bit_turn(track, power);
   for (std::size_t b = 0; b + 1 < track.blocks.size(); ++b) {
     const std::complex<float> sum = staggered_sums(track.blocks[b], track.blocks[b + 1])[quarter];
-    const std::complex<float> product = std::conj(before) * sum;
+    const std::complex<float> product = std::conj(before * turn) * sum;
     before = sum;
     const bool clear = std::abs(product.real()) > std::max(kLeastPower, kLeastCosine * std::abs(product));
     run = clear ? run + 1 : 1;

@@ -79,7 +79,7 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   const std::int64_t offset_ns = clock_offset_ns(result);
   if (std::abs(node.base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget_clock(*slot);
   if (!node.base_ns && offset_ns > node.least_base_ns.value_or(0) - kEarliestNs) node.base_ns = offset_ns;
-  node.ranged_at = result.sent;
+  if (node.base_ns) node.ranged_at = result.sent;
 }
 
 void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
