@@ -34,3 +34,44 @@ scenario at each, found more than load did.
 - It took a restart of 0.3 s for a loss of peers, because no `missed` line lay between the two processes' fixes.
 - It called a fix 0.4 s stale when it had itself read nothing for 0.53 s. The recorder had that fix at 147 ms. The kernel
   now stamps each line of `canopy watch`, and the allowance is the same.
+
+## Three systems, and time from the signal
+
+The device no longer takes its epoch from the assistance, so the old scenarios were run again and two were added: `radios` and
+`wrong-time`. The runner gives no daemon an NMEA port. We could have added an option to it, or started daemons by hand on
+recordings, which have no peers' faults. The audit instead runs a copy of the runner beside a four-line `canopyd` that adds the
+port, so NMEA is read under every fault and the runner stays ignorant of it.
+
+| Found | How | Cause |
+|---|---|---|
+| A deadline on the wire was 1.96 s late, twice in 2,245 lines | `instants`, in real time | A step back was dated by the stepped oscillator, so pilots from before it confirmed the old time |
+| Grids were logged and sent for epochs that were 1 or 2 s away | `instants` with GPS alone, on one seed of two | The step moved most satellites out of their slices, the rest fitted a time near zero, and the step was blamed on the assistance. A peer then took that device's word |
+| The same, at exactly 4.295 s | `instants` with three systems, on two seeds of four | Reports carry clock offsets modulo 2^32 ns |
+| Deadlines were 0.1 to 0.8 ms late, in 79 of 6,824 lines | `radios` | With distances alone, peers' pilots vouched for a clock that they could not see |
+| A fix was 187 m off with a bound of 171 m | `radios`, seed 3 | It was the first fix of a restarted device as two partitions healed, among forgers |
+
+`canopy check` passed the first four, since the client library hides an early or repeated line and no kill happened to follow
+the early grid. The new check that found two of them is the simplest: no grid may be synced before its window has begun.
+Kills, torn disks, frozen runners and stalled readers again broke nothing, and no valid NMEA sentence was late.
+
+### Provisional grids
+
+A device that could not name its epoch sent its slices without logging them. They were argued to be votes and not grids, since
+they have no id and enter no fix. But they have a grid's bytes, peers sum them, and the census counts their senders as witnesses,
+which can change a bound. That broke the second promise as it is worded.
+
+We could have reworded the promise, or stopped sending them. The first gives up a promise for a convenience, and with the
+second a weak cluster cannot find the time. They now wait for the log like any grid, under a part that has no id. This costs one
+sync a second while the time is unknown, and a device with a full disk no longer helps its cluster to start.
+
+### A sync that seemed late
+
+One run of `canopy check` reported two grids sent before their syncs, at one instant, and its records were not kept. It did not
+recur in the audit's runs. The kernel stamps datagrams on the wall clock, and the relay converted them by that clock's offset
+at the time of reading, so a step forward in between would do exactly this. That is a likely cause and not a proven one. The
+relay now takes the later of the times that the old and the new offset give.
+
+### More of its own mistakes
+
+- It required a fix's satellites to be in the device's own sky. A joint image also holds those that only its peers can see.
+- It compared devices with a full disk to every other device, while their whole venue was restarting. It now compares within the venue.
