@@ -17,12 +17,18 @@ using hal::Status;
 
 enum class Who { kDrawn, kOthers, kAll };
 
-class Faults : public ::testing::Test {
+const auto kSystems = ::testing::Values("['G']", "['G', 'E', 'C']");
+
+class Cluster : public ::testing::Test {
  protected:
+  virtual std::string systems() const = 0;
+
   // Twenty devices for 28 s. `rest` goes on in their venue's table.
   void run(const std::string& rest) {
     const auto scenario = scratch_.write(
-        "fault.toml", "duration_s = 28\n[[venue]]\nname = 'hall'\ndevices = 20\nchurn_per_min = 0\n" + rest);
+        "fault.toml", "systems = " + systems() +
+                          "\nduration_s = 28\n[[venue]]\nname = 'hall'\ndevices = 20\nchurn_per_min = 0\n" +
+                          rest);
     const testing::Outcome outcome =
         testing::run_canopy({"run", scenario, "--virtual", "--signal", "correlator", "--audit", "-j", "1",
                              "--out", scratch_ / "run"});
@@ -87,57 +93,69 @@ class Faults : public ::testing::Test {
   std::vector<check::DeviceRecords> devices_;
 };
 
-TEST_F(Faults, ASlowDiskStopsPublishingButNotFixing) {
+class Faults : public Cluster, public ::testing::WithParamInterface<const char*> {
+  std::string systems() const override { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Systems, Faults, kSystems,
+                         [](const auto& run) { return run.index == 0 ? "G" : "GEC"; });
+
+TEST_P(Faults, ASlowDiskStopsPublishingButNotFixing) {
   run_event("kind = 'disk'\nsync_ms = 700\nshare = 0.25");
   expect_listening_but_not_publishing();
 }
 
-TEST_F(Faults, AFullDiskStopsPublishingButNotFixing) {
+TEST_P(Faults, AFullDiskStopsPublishingButNotFixing) {
   run_event("kind = 'disk'\nfull = true\nshare = 0.25");
   expect_listening_but_not_publishing();
 }
 
-TEST_F(Faults, DuplicatedDatagramsCountOnce) {
+TEST_P(Faults, DuplicatedDatagramsCountOnce) {
   run("[link]\nduplicate = 0.5");
   EXPECT_GT(mean(Who::kAll, 12, 27, &OutputLine::peers), 15);
 }
 
-TEST_F(Faults, GridsThatComeAnEpochLateAreLeftOut) {
+TEST_P(Faults, GridsThatComeAnEpochLateAreLeftOut) {
   run_event("kind = 'link'\ndelay_ms = [500, 1200]\nshare = 0.25");
   EXPECT_EQ(use_of_drawn(13, 19), 0);
   EXPECT_GT(share(Status::kFix, Who::kOthers, 13, 19), 0.9);
 }
 
-TEST_F(Faults, APauseOverTheDeadlineCostsThatEpoch) {
+TEST_P(Faults, APauseOverTheDeadlineCostsThatEpoch) {
   run("[[event]]\nkind = 'pause'\nat_s = 15.05\nfor_s = 0.25\nshare = 0.5");
   EXPECT_EQ(share(Status::kMissed, Who::kDrawn, 14, 15), 1);
   EXPECT_EQ(share(Status::kMissed, Who::kOthers, 12, 27), 0);
   EXPECT_GT(share(Status::kFix, Who::kDrawn, 16, 27), 0.9);
 }
 
-TEST_F(Faults, TheEpochsOfALongPauseAreMissed) {
+TEST_P(Faults, TheEpochsOfALongPauseAreMissed) {
   run_event("kind = 'pause'\nshare = 0.25");
   EXPECT_EQ(share(Status::kMissed, Who::kDrawn, 11, 19), 1);
   EXPECT_GT(share(Status::kFix, Who::kDrawn, 24, 27), 0.9);
 }
 
-class Restarts : public Faults, public ::testing::WithParamInterface<const char*> {};
+class Restarts : public Cluster, public ::testing::WithParamInterface<std::tuple<const char*, const char*>> {
+  std::string systems() const override { return std::get<0>(GetParam()); }
+};
 
 // Killed just after publishing, and back within the same epoch, with a wall clock that is an hour off.
 TEST_P(Restarts, ReuseNoEpochAndFixAgain) {
   run(fmt::format(
       "[[event]]\nkind = 'kill'\nat_s = 12.9\nfor_s = 0.05\nshare = 0.25\ndisk = '{0}'\nclock_step_s = 3600\n"
       "[[event]]\nkind = 'kill'\nat_s = 18.9\nfor_s = 0.05\nshare = 0.25\ndisk = '{0}'\nclock_step_s = -3600",
-      GetParam()));
+      std::get<1>(GetParam())));
   EXPECT_EQ(share(Status::kFix, Who::kDrawn, 12, 13), 0);
   EXPECT_GT(share(Status::kFix, Who::kAll, 24, 27), 0.9);
   EXPECT_GT(use_of_drawn(24, 27), 0.8);
 }
 
-INSTANTIATE_TEST_SUITE_P(Disk, Restarts, ::testing::Values("keep", "torn", "old", "empty"),
-                         [](const auto& test) { return std::string(test.param); });
+INSTANTIATE_TEST_SUITE_P(Disk, Restarts,
+                         ::testing::Combine(kSystems, ::testing::Values("keep", "torn", "old", "empty")),
+                         [](const auto& run) {
+                           return std::get<1>(run.param) + std::string(run.index < 4 ? "_G" : "_GEC");
+                         });
 
-TEST_F(Faults, ACutOffDeviceGoesSoloAndSaysSo) {
+TEST_P(Faults, ACutOffDeviceGoesSoloAndSaysSo) {
   run("cn0_dbhz = [20, 24]\n[[event]]\nkind = 'isolate'\nat_s = 12\nfor_s = 8\nshare = 0.3");
   EXPECT_EQ(mean(Who::kDrawn, 13, 19, &OutputLine::peers), 0);
   EXPECT_GT(share(Status::kFix, Who::kDrawn, 16, 19), 0.8);
@@ -147,7 +165,7 @@ TEST_F(Faults, ACutOffDeviceGoesSoloAndSaysSo) {
   EXPECT_LT(mean(Who::kDrawn, 13, 19, confidence), mean(Who::kOthers, 13, 19, confidence) - 0.01);
 }
 
-TEST_F(Faults, PeersUnderARepeaterAreLeftOut) {
+TEST_P(Faults, PeersUnderARepeaterAreLeftOut) {
   run_event("kind = 'liar'\noffset_m = 80\nshare = 0.15");
   EXPECT_GT(use_of_drawn(8, 11), 0.8);
   EXPECT_EQ(use_of_drawn(13, 19), 0);
@@ -155,7 +173,7 @@ TEST_F(Faults, PeersUnderARepeaterAreLeftOut) {
 }
 
 // The repeater makes them exactly as loud as the rest, so only where their peaks lie can give them away.
-TEST_F(Faults, QuietPeersUnderARepeaterAreLeftOutToo) {
+TEST_P(Faults, QuietPeersUnderARepeaterAreLeftOutToo) {
   run("cn0_dbhz = [20, 24]\n"
       "[[venue]]\nname = 'annex'\ndevices = 3\nchurn_per_min = 0\ncn0_dbhz = [0, 4]\n"
       "[[event]]\nkind = 'liar'\nvenue = 'annex'\nat_s = 12\nfor_s = 8\noffset_m = 150");
@@ -164,7 +182,7 @@ TEST_F(Faults, QuietPeersUnderARepeaterAreLeftOutToo) {
 }
 
 // A third of a microsecond is 100 m of code delay.
-TEST_F(Faults, PeersWhoseClocksJumpDoNotSmearTheSum) {
+TEST_P(Faults, PeersWhoseClocksJumpDoNotSmearTheSum) {
   run("cn0_dbhz = [20, 24]\n[[event]]\nkind = 'clock_jump'\nat_s = 15.01\nfor_s = 1\njump_us = 0.33\nshare = "
       "0.15");
   EXPECT_LT(mean(Who::kOthers, 15, 17,
@@ -175,14 +193,14 @@ TEST_F(Faults, PeersWhoseClocksJumpDoNotSmearTheSum) {
             8);
 }
 
-TEST_F(Faults, ATunnelGivesNoFix) {
+TEST_P(Faults, ATunnelGivesNoFix) {
   run_event("kind = 'fade'\ndb = 99");
   EXPECT_EQ(share(Status::kNoFix, Who::kAll, 12, 20), 1);
   EXPECT_GT(share(Status::kFix, Who::kAll, 24, 27), 0.9);
 }
 
 // In eight seconds they move 120 m, which no bound of a coasted fix would hold.
-TEST_F(Faults, FixesFollowATrainOrStop) {
+TEST_P(Faults, FixesFollowATrainOrStop) {
   run_event("kind = 'carry'\nspeed_m_s = 15");
   EXPECT_GT(share(Status::kFix, Who::kAll, 8, 11), 0.9);
   EXPECT_GT(share(Status::kFix, Who::kAll, 25, 27), 0.9);

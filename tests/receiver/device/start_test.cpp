@@ -7,35 +7,40 @@
 namespace canopy::device {
 namespace {
 
+using Start = testing::TestWithParam<std::string>;
+
+INSTANTIATE_TEST_SUITE_P(Systems, Start, testing::Values("['G']", "['G', 'E', 'C']"),
+                         [](const auto& run) { return run.index == 0 ? "G" : "GEC"; });
+
 check::Verdict run(const std::string& scenario, bool solo = false) {
-  const world::World world(world::parse_scenario(scenario));
+  const world::World world(world::parse_scenario("systems = " + Start::GetParam() + "\n" + scenario));
   check::Verdict verdict = check::conclude(
       simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   return verdict;
 }
 
-TEST(Start, FromThreeKilometresAndTwoSeconds) {
+TEST_P(Start, FromThreeKilometresAndTwoSeconds) {
   const auto verdict =
       run("duration_s = 36\nassist = {position_m = 3000, time_ms = 2000}\nvenue = [{devices = 20}]");
   EXPECT_LE(verdict.cluster_start_s, 25);
   EXPECT_GT(verdict.tally.available.value(), 0.95);
 }
 
-TEST(Start, FromAssistanceThatIsNineKilometresWrong) {
+TEST_P(Start, FromAssistanceThatIsNineKilometresWrong) {
   const auto verdict = run(R"(duration_s = 12
     venue = [{devices = 15}]
     event = [{kind = "bad_assist", at_s = 0, for_s = 12, position_m = 9000}])");
   EXPECT_LE(verdict.cluster_start_s, 10);
 }
 
-TEST(Start, AClusterStartsWhereNoDeviceCanAlone) {
+TEST_P(Start, AClusterStartsWhereNoDeviceCanAlone) {
   const std::string scenario = "duration_s = 25\nvenue = [{devices = 40, cn0_dbhz = [6, 10], walking = 0.3}]";
   EXPECT_LE(run(scenario).cluster_start_s, 22);
   EXPECT_EQ(run("duration_s = 25\nvenue = [{devices = 4, cn0_dbhz = [6, 10]}]", true).tally.fixes, 0U);
 }
 
-TEST(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
+TEST_P(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
   const auto verdict = run(R"(duration_s = 36
     assist = {frequency_ppm = 2, time_ms = 200}
     venue = [{devices = 10, cn0_dbhz = [45, 45], churn_per_min = 0}])",
