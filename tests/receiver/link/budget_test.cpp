@@ -8,11 +8,6 @@ using Node = MockCluster::Node;
 
 using LinkBudget = LoadTest;
 
-TEST_FLAG_GET(random_seed))
-};
-std::int64_t held_from_second = 0;
-};
-
 TEST_F(LinkBudget, SixtyDevicesAllExchangeFromTheirSecondSecond) {
   cluster.loss = 0;
   cluster.add(60);
