@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include <csignal>
 #include <cstdio>
 
@@ -6,6 +8,10 @@
 int main(int argc, char** argv) {
   constexpr int kBadInput = 2;
   constexpr int kFailure = 3;
+  // Each epoch frees what the next allocates again. Given back to the kernel, it would be faulted in anew.
+  constexpr int kKeptBytes = 4 << 20;
+  ::mallopt(M_TRIM_THRESHOLD, kKeptBytes);
+  ::mallopt(M_MMAP_THRESHOLD, kKeptBytes / 4);
   std::signal(SIGPIPE, SIG_IGN);
   try {
     if (const auto options = canopy::daemon::parse_options(argc, argv)) canopy::daemon::run_device(*options);
