@@ -28,9 +28,8 @@ void InputMonitor::count_frames() {
   if (!has_samples_ || end != end_frame_.value_or(0)) frame_seen_ns_ = os::monotonic_ns();
   if (!has_samples_ || end <= 0) return;
   for (std::int64_t k = std::max(end_frame_.value_or(end), end - kMostFramesChecked); k < end; ++k) {
-    if (front_end_.frame(k).empty()) ++lost_frames_;
+    if (front_end_.is_lost(k)) ++lost_frames_;
   }
-  front_end_.take_overrun();  // nothing was computed from those frames
   end_frame_ = end;
 }
 

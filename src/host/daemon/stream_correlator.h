@@ -14,6 +14,7 @@ class StreamCorrelator final : public hal::Correlator {
 
   hal::Capabilities capabilities() const override { return correlator_.capabilities(); }
   std::int64_t end_sample() override { return correlator_.end_sample(); }
+  void allow_sleep(const hal::SleepPlan& samples) override { correlator_.allow_sleep(samples); }
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                         std::span<std::complex<float>> prompts, std::span<float> fills) override;

@@ -72,6 +72,18 @@ void Feeder::skip_to(std::int64_t end) {
   }
 }
 
+hal::SleepPlan Feeder::sleep_plan() {
+  hal::SleepPlan copy;
+  if (layout_.sleep_plan.read(sleep_plan_seen_, [&](const hal::SleepPlan& plan) { copy = plan; }))
+    sleep_plan_ = copy;
+  return sleep_plan_;
+}
+
+void Feeder::sleep_through(std::int64_t index) {
+  layout_.tags[index % kRingFrames].store(-(index + 1), std::memory_order_release);
+  skip_to(index + 1);
+}
+
 void Feeder::set_navigation(const gnss::NavigationData& navigation) {
   if (navigation.ephemerides.size() > kMaxEphemerides) {
     throw InputError(fmt::format("a front end carries at most {} ephemerides, not {}", kMaxEphemerides,

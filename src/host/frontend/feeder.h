@@ -43,6 +43,10 @@ class Feeder {
   void commit_frame(std::int64_t index);
   // Says that the frames before `end` that were not committed are lost.
   void skip_to(std::int64_t end);
+  // The frames that canopyd last said it does not need. A front end may sleep through them to save power, if
+  // it asks again every 0.1 s. Those that it leaves out with sleep_through() do not count as lost.
+  hal::SleepPlan sleep_plan();
+  void sleep_through(std::int64_t index);
 
   // The latest of each is kept, so a restarted canopyd has them at once.
   void set_navigation(const gnss::NavigationData& navigation);  // at most kMaxEphemerides
@@ -72,6 +76,8 @@ class Feeder {
   int samples_per_frame_;
   std::uint64_t requests_taken_ = 0;
   std::uint64_t groups_seen_ = 0;
+  std::uint64_t sleep_plan_seen_ = 0;
+  hal::SleepPlan sleep_plan_;
 };
 
 }  // namespace canopy::frontend

@@ -52,10 +52,12 @@ struct alignas(4096) Layout {
   std::atomic<std::uint64_t> daemon_address;  // the IPv4 address above the low 16 bits, which are the port
   Ring<RangingRequest, 64> ranging_requests;
   Slot<GroupBlock> groups;
+  Slot<hal::SleepPlan> sleep_plan;
 
   std::atomic<std::int64_t> end_frame;
   std::atomic<std::int64_t> newest_begun;  // the frame that is being written, or was last
-  // Frame m is in place m % kRingFrames while that place's tag is m + 1.
+  // Frame m is in place m % kRingFrames while that place's tag is m + 1. It is -(m + 1) if the front
+  // end slept through it.
   std::array<std::atomic<std::int64_t>, kRingFrames> tags;
 
   Slot<ClockReading> clock;

@@ -158,6 +158,15 @@ std::span<const hal::Sample> Receiver::frame(std::int64_t index) {
   return layout_.frame_place(index, samples_per_frame_);
 }
 
+void Receiver::allow_sleep(const hal::SleepPlan& frames) {
+  layout_.sleep_plan.write([&](hal::SleepPlan& plan) { plan = frames; });
+}
+
+bool Receiver::is_lost(std::int64_t index) const {
+  return index < 0 ||
+         std::abs(layout_.tags[index % kRingFrames].load(std::memory_order_relaxed)) != index + 1;
+}
+
 bool Receiver::take_overrun() {
   std::atomic_thread_fence(std::memory_order_acquire);
   const std::int64_t oldest = std::exchange(oldest_handed_out_, std::numeric_limits<std::int64_t>::max());

@@ -22,6 +22,9 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   int samples_per_frame() const override { return samples_per_frame_; }
   std::int64_t end_frame() override;
   std::span<const hal::Sample> frame(std::int64_t index) override;
+  void allow_sleep(const hal::SleepPlan& frames) override;
+  // Whether a frame is neither there nor left out with this side's leave.
+  bool is_lost(std::int64_t index) const;
 
   // Whether the feeder has written over any frame handed out since the last call. That takes a stall of this
   // process in the middle of reading, and whatever it computed from those frames must be thrown away.

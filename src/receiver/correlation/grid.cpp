@@ -11,6 +11,9 @@ namespace {
 constexpr unsigned kFormat = 2;
 // The lowest level of a cell, in standard deviations below the noise floor.
 constexpr double kFloorSigmas = 2.6;
+// In the first byte, between the format and the lock state.
+constexpr unsigned kNeedsSignalBit = 4;
+constexpr unsigned kGapBit = 8;
 constexpr double kLooksStep = 0.25;
 
 // A positive number in a few bits, with a constant ratio between neighbouring codes.
@@ -227,7 +230,9 @@ Bytes encode_grid(const Grid& grid) {
   const std::span<const Slice> gps(grid.slices.begin(), first_pilot);
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(static_cast<std::uint8_t>(kFormat << 4U | static_cast<unsigned>(grid.lock_state)));
+  out.put(static_cast<std::uint8_t>(kFormat << 4U | (grid.has_gap ? kGapBit : 0) |
+                                    (grid.needs_signal ? kNeedsSignalBit : 0) |
+                                    static_cast<unsigned>(grid.lock_state)));
   write_reference(out, grid.reference);
   write_time_vote(out, grid.time);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
@@ -246,6 +251,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
     return std::nullopt;
   Grid grid;
   grid.lock_state = static_cast<LockState>(head & 3U);
+  grid.has_gap = (head & kGapBit) != 0;
+  grid.needs_signal = (head & kNeedsSignalBit) != 0;
   grid.reference = read_reference(in, epoch);
   grid.time = read_time_vote(in);
   grid.looks = in.get<std::uint8_t>() * kLooksStep;

@@ -34,6 +34,9 @@ struct Slice {
   float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
 };
 
+// What a device that has signal to spare leaves out of the middle of its window.
+inline constexpr double kGapS = 0.46;
+
 // How far the sender trusts its reference.
 enum class LockState : std::uint8_t {
   kFollowing,  // coasted, or taken from a peer and not yet confirmed
@@ -48,6 +51,8 @@ struct Grid {
   double looks = 0;                     // the number of 20 ms blocks in each cell
   std::vector<Slice> slices;            // in order of id
   hal::Band band = hal::Band::kNarrow;  // of the pilots
+  bool has_gap = false;                 // of kGapS
+  bool needs_signal = false;            // its sender asks its peers to take their whole windows
 };
 
 struct NamedGrid {

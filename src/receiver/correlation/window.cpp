@@ -39,16 +39,27 @@ std::complex<float> pilot_turn(const Track& track) {
 
 }  // namespace
 
-Window::Window(const Reference& reference, const Sky& sky, double to_s) : reference_(reference) {
+hal::Interval samples_in(const Gap& gap, const Reference& reference) {
+  return {hal::sample_at_or_before(reference.local_at(gap.from_s)),
+          hal::sample_at_or_before(reference.local_at(gap.to_s))};
+}
+
+Window::Window(const Reference& reference, const Sky& sky, double to_s, const Gap& gap)
+    : reference_(reference) {
+  const auto is_taken = [skipped = samples_in(gap, reference)](const BitBlock& block) {
+    const std::int64_t first = block.replica.first_sample;
+    return std::max(first, skipped.first) >= std::min(first + hal::kSamplesPerBlock, skipped.end);
+  };
   for (const Satellite& satellite : sky) {
     const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, 0, to_s);
-    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
+    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block, is_taken(block)});
     tracks_.push_back({satellite.id, {}});
     tracks_.back().blocks.reserve(blocks.size());
     std::vector<hal::Replica>& lookout = lookouts_.emplace_back();
     if (gnss::signal_of(satellite.id).has_pilot()) continue;
-    for (std::size_t b = blocks.size() / 2; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b)
-      lookout.push_back(blocks[b].replica);
+    for (std::size_t b = blocks.size() / 2; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b) {
+      if (is_taken(blocks[b])) lookout.push_back(blocks[b].replica);
+    }
   }
   std::ranges::sort(pending_, {}, [](const Pending& p) { return p.block.replica.first_sample; });
 }
@@ -73,19 +84,18 @@ void Window::advance(hal::Correlator& correlator) {
   const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
   look_elsewhere(correlator, last_start);
   std::vector<hal::Replica> replicas;
-  for (std::size_t i = done_; i < pending_.size() && pending_[i].block.replica.first_sample <= last_start;
-       ++i) {
-    replicas.push_back(pending_[i].block.replica);
+  std::size_t end = done_;
+  for (; end < pending_.size() && pending_[end].block.replica.first_sample <= last_start; ++end) {
+    if (pending_[end].is_taken) replicas.push_back(pending_[end].block.replica);
   }
-  if (replicas.empty()) return;
   for (Track& track : tracks_) {
     if (gnss::signal_of(track.id).has_pilot()) track.band = correlator.capabilities().band;
   }
   std::vector<hal::BlockGrid> grids(replicas.size());
-  correlator.correlate(replicas, grids);
-  for (const hal::BlockGrid& grid : grids) {
-    const Pending& pending = pending_[done_++];
-    tracks_[pending.track].blocks.push_back(integrate(pending.block.bit, grid));
+  if (!replicas.empty()) correlator.correlate(replicas, grids);
+  for (auto grid = grids.begin(); done_ < end; ++done_) {
+    const auto& [track, block, is_taken] = pending_[done_];
+    tracks_[track].blocks.push_back(is_taken ? integrate(block.bit, *grid++) : Block{block.bit});
   }
 }
 

@@ -23,9 +23,19 @@ struct Track {
   hal::Band band = hal::Band::kNarrow;
 };
 
+// Seconds of a window in which no signal is taken.
+struct Gap {
+  double from_s = 0;
+  double to_s = 0;
+};
+
+// The samples of a gap in this reference's window.
+hal::Interval samples_in(const Gap& gap, const Reference& reference);
+
 class Window {
  public:
-  Window(const Reference& reference, const Sky& sky, double to_s);
+  // Blocks that reach into the gap stay empty, as if their samples had been lost.
+  Window(const Reference& reference, const Sky& sky, double to_s, const Gap& gap = {});
 
   // Correlates the blocks whose samples have arrived.
   void advance(hal::Correlator& correlator);
@@ -41,6 +51,7 @@ class Window {
   struct Pending {
     std::size_t track;
     BitBlock block;
+    bool is_taken;
   };
 
   void look_elsewhere(hal::Correlator& correlator, std::int64_t last_start);

@@ -129,6 +129,7 @@ class Device::Core {
     to_s_ = schedule_.window_s(writer_.lag_s(), navigator_.neighbours() == 0);
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
                      ports_.correlator.capabilities());
+    ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
     fuse_at_ = clock_.local_at(schedule_.fuse_s(tracker.time().range().value_or(TimeRange{})));

@@ -32,8 +32,17 @@ void Navigator::begin(Epoch epoch, double to_s, const hal::Capabilities& capabil
   window_.reset();
   own_.reset();
   steering_.begin({epoch, to_s, neighbours_, capabilities.systems}, neighbourhood_.own_motion().velocity_m_s);
+  gap_ = steering_.is_searching() ? Gap{} : duty_cycle_.gap(to_s);
   if (const auto& reference = tracker().reference(); reference && to_s > 0)
-    window_.emplace(*reference, steering_.sky(*reference), to_s);
+    window_.emplace(*reference, steering_.sky(*reference), to_s, gap_);
+}
+
+// Only a device that has fixes knows where its next window lies.
+hal::SleepPlan Navigator::sleep_plan() const {
+  if (!window_ || !duty_cycle_.had_fix() || steering_.is_searching()) return {};
+  const Reference& reference = window_->reference();
+  return {{samples_in(gap_, reference), samples_in({to_s_, 1}, reference),
+           samples_in(gap_, reference.for_epoch(epoch_ + 1))}};
 }
 
 void Navigator::advance(hal::Correlator& correlator) {
@@ -52,6 +61,8 @@ Navigator::Slices Navigator::slice() {
   steering_.annotate(window_->tracks(), grid);
   if (grid.slices.empty()) return slices;
   grid.band = capabilities_.band;
+  grid.has_gap = gap_.to_s > gap_.from_s;
+  grid.needs_signal = duty_cycle_.needs_signal();
   slices.grid = {epoch_,           'a', satellites_in(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),
                  encode_grid(grid)};
   // The device sums its own grid as peers will decode it, so that a replay from the logs gives the same fix.
@@ -110,7 +121,9 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   fusion_ = steering_.fuse(pool(), inbox);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
-  if (const hal::Reason reason = objection(fusion_); reason != hal::Reason::kNone) {
+  const hal::Reason reason = objection(fusion_);
+  duty_cycle_.observe(fusion_, reason == hal::Reason::kNone, grids_);
+  if (reason != hal::Reason::kNone) {
     const bool log_failed = own_ && !own_is_durable && grids_.empty();
     answer.output = hal::no_fix(settings_.id, epoch_, log_failed ? hal::Reason::kLogFailing : reason);
     return answer;

@@ -4,6 +4,7 @@
 #include "correlation/pilot_integration.h"
 #include "correlation/power_history.h"
 #include "device/device.h"
+#include "device/duty_cycle.h"
 #include "steering/steering.h"
 
 namespace canopy::device {
@@ -26,6 +27,8 @@ class Navigator {
   // grids.
   void begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities);
   void advance(hal::Correlator& correlator);
+  // For the open epoch, and for the next in case that one opens late.
+  hal::SleepPlan sleep_plan() const;
 
   struct Slices {
     std::optional<hal::GridRecord> grid;
@@ -59,10 +62,12 @@ class Navigator {
   PowerHistory levels_;
   PilotIntegrator pilots_;
   Monitor monitor_;
+  DutyCycle duty_cycle_;
 
   // Of the open epoch.
   Epoch epoch_ = 0;
   double to_s_ = 0;
+  Gap gap_;
   LocalNs instant_ = 0;
   std::optional<Window> window_;
   std::optional<NamedGrid> own_;

@@ -22,7 +22,8 @@ std::unique_ptr<Resampler> resampler_if_needed(hal::SampleSource& source, hal::B
 
 struct SampleCorrelator::Stages {
   Stages(hal::SampleSource& source, const gnss::CodeBook& codes)
-      : capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
+      : front_end(source),
+        capabilities{codes.systems(), hal::nearest_band(source.samples_per_frame() * 1000.0)},
         resampler(resampler_if_needed(source, capabilities.band)),
         clean(resampler ? *resampler : source),
         decimator(clean),
@@ -43,6 +44,7 @@ struct SampleCorrelator::Stages {
       throw std::invalid_argument("only a pilot can be shifted");
   }
 
+  hal::SampleSource& front_end;
   hal::Capabilities capabilities;
   std::unique_ptr<Resampler> resampler;
   JammerFilter clean;
@@ -59,6 +61,17 @@ SampleCorrelator::~SampleCorrelator() = default;
 hal::Capabilities SampleCorrelator::capabilities() const { return stages_->capabilities; }
 
 std::int64_t SampleCorrelator::end_sample() { return stages_->clean.end_frame() * kFrame; }
+
+// A few frames are kept at each end, for the resampler's filter and a pilot's block that is moved back.
+void SampleCorrelator::allow_sleep(const hal::SleepPlan& samples) {
+  constexpr int kKeptFrames = 3;
+  hal::SleepPlan frames = samples;
+  for (auto& [first, end] : frames.intervals) {
+    first = first / kFrame + 1 + kKeptFrames;
+    end = end / kFrame - kKeptFrames;
+  }
+  stages_->front_end.allow_sleep(frames);
+}
 
 void SampleCorrelator::correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) {
   if (grids.size() < replicas.size()) throw std::invalid_argument("there are more replicas than grids");

@@ -18,6 +18,7 @@ class SampleCorrelator final : public hal::Correlator {
 
   hal::Capabilities capabilities() const override;
   std::int64_t end_sample() override;
+  void allow_sleep(const hal::SleepPlan& samples) override;
   // These throw std::invalid_argument for a replica that is malformed, or that they have no code for.
   void correlate(std::span<const hal::Replica> replicas, std::span<hal::BlockGrid> grids) override;
   void correlate_shifts(std::span<const hal::Replica> pilots, int shifts,

@@ -83,6 +83,7 @@ double loudness(const Grid& grid) {
 
 Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky) {
   Contribution result{id, alignment, grid.looks, loudness(grid), {}};
+  result.has_gap = grid.has_gap;
   const double noise_sigma = 1 / std::sqrt(grid.looks);
 
   std::array<const Slice*, kMaxSatellites> slices{};

@@ -54,6 +54,7 @@ struct Contribution {
   double loudness = 0;  // the highest power in a typical satellite's slice
   std::array<ShiftedSlice, kMaxSatellites> slices;
   double witness = 0;  // how much of one its sender is, from 0 to 1
+  bool has_gap = false;
 };
 
 // Leaves out slices that miss the peak, or that hold a jammer's line or a strong satellite's

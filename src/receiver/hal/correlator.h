@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "gnss/signal.h"
+#include "hal/sleep.h"
 
 namespace canopy::hal {
 
@@ -91,6 +92,10 @@ class Correlator {
   // Samples before this one have been delivered or lost. At least the last 300 ms are held; older ones may
   // count as lost.
   virtual std::int64_t end_sample() = 0;
+
+  // The core will not ask for these samples, so the front end may sleep through them. Each call replaces the
+  // last.
+  virtual void allow_sleep(const SleepPlan& /*samples*/) {}
 
   // One grid for each replica. Every block ends at or before end_sample().
   // A pilot's block may be moved back to the start of its first sample's millisecond, which changes no phase.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/types.h"
+#include "hal/sleep.h"
 
 namespace canopy::hal {
 
@@ -27,6 +28,8 @@ class SampleSource {
   // Empty if the frame was dropped or is no longer held. At least the last 400 are held. The view lasts until
   // the next call of end_frame(), or until a frame kViewedFrames or more from it is asked for.
   virtual std::span<const Sample> frame(std::int64_t index) = 0;
+  // No one needs these frames, and they may be left out. Each call replaces the last.
+  virtual void allow_sleep(const SleepPlan& /*frames*/) {}
 };
 
 }  // namespace canopy::hal

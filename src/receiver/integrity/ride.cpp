@@ -20,6 +20,10 @@ constexpr double kSigmas = 2;
 constexpr double kMemoryEpochs = 10;
 // A satellite that has grown stronger than this cannot make up for the loss of another.
 constexpr double kMostRise = 2;
+// A ride that starts anywhere in a gap leaves half of the power. The gap counts by degrees, and only well
+// above that, so that noise does not carry the start across it.
+constexpr double kPastGapFrom = 0.6;
+constexpr double kPastGapTo = 0.8;
 
 struct Ratio {
   double value = 0;
@@ -87,10 +91,13 @@ std::size_t last_seen_from(std::span<const Prompts> satellites, std::size_t leng
 
 }  // namespace
 
-double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices) {
+double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices,
+                     double gap_s) {
   const Ratio ratio = ratio_of(powers, devices);
   const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
-  return 1 - window_s * std::clamp((share - kKeptShare) / (1 - kKeptShare), 0.0, 1.0);
+  const double before = std::clamp((share - kKeptShare) / (1 - kKeptShare), 0.0, 1.0);
+  const double past_gap = std::clamp((before - kPastGapFrom) / (kPastGapTo - kPastGapFrom), 0.0, 1.0);
+  return 1 - (window_s + past_gap * gap_s) * before;
 }
 
 double unseen_ride_s(std::span<const Prompts> satellites, double block_s) {

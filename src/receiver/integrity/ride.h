@@ -30,8 +30,9 @@ class PowerMonitor {
 };
 
 // For how long before the fix a ride can have gone unseen. The images hold the first `window_s` of the epoch,
-// from this many devices.
-double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices);
+// from this many devices. If a gap of `gap_s` lies in their middle, they reach that much further.
+double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices,
+                     double gap_s = 0);
 
 // One satellite's prompt in each block of the own window. Noise has a variance equal to the block's fill.
 struct Prompts {

@@ -55,12 +55,14 @@ integrity::Allowance allowance_of(const Sum& sum, const Geometry& geometry) {
 
 double unseen_ride_s(const Sum& sum, double usual) {
   double window_s = 0;
+  double gap_s = 0;
   double squared_shares = 0;
   for (std::size_t i = 0; i < sum.grids.size(); ++i) {
     window_s += sum.joint.shares[i] * sum.grids[i]->looks * gnss::kBitS;
+    gap_s += sum.grids[i]->has_gap ? sum.joint.shares[i] * kGapS : 0;
     squared_shares += square(sum.joint.shares[i]);
   }
-  return integrity::unseen_ride_s(powers_of(sum.joint), usual, window_s, 1 / squared_shares);
+  return integrity::unseen_ride_s(powers_of(sum.joint), usual, window_s, 1 / squared_shares, gap_s);
 }
 
 integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {

@@ -29,6 +29,7 @@ class SearchScheduler {
              bool aided);
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
+  bool is_searching() const { return pilot_search_ || doppler_search_ || round_ || without_gps_; }
   void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();

@@ -24,6 +24,7 @@ class Steering {
 
   // Moves the reference on to an epoch, and starts the searches that it needs.
   void begin(const SearchContext& context, const Vec2& walking_m_s);
+  bool is_searching() const { return searches_.is_searching(); }
   void advance(hal::Correlator& correlator) { searches_.advance(correlator); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches() { return searches_.finish(); }

@@ -37,9 +37,11 @@ class SampledSignal final : public Signal, private hal::SampleSource {
 
   int samples_per_frame() const override { return generator_.samples_per_frame(); }
   std::int64_t end_frame() override { return end_frame_; }
+  void allow_sleep(const hal::SleepPlan& frames) override { sleep_ = frames; }
 
   std::span<const hal::Sample> frame(std::int64_t index) override {
     if (index < 0 || index >= end_frame_ || index < end_frame_ - kHeldFrames) return {};
+    if (sleep_.around(index) != nullptr) return {};
     Slot& slot = slots_[index % hal::kViewedFrames];
     const auto samples =
         std::span(ring_).subspan(index % hal::kViewedFrames * samples_per_frame(), samples_per_frame());
@@ -49,6 +51,7 @@ class SampledSignal final : public Signal, private hal::SampleSource {
 
   generator::IqGenerator generator_;
   std::int64_t end_frame_ = 0;
+  hal::SleepPlan sleep_;
   std::array<Slot, hal::kViewedFrames> slots_{};
   std::vector<hal::Sample> ring_;
   dsp::SampleCorrelator correlator_;

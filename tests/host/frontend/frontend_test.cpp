@@ -46,6 +46,21 @@ TEST_F(FrontEnd, FramesFromTheFutureStayHidden) {
   EXPECT_TRUE(receiver.frame(-1).empty());
 }
 
+TEST_F(FrontEnd, FramesThatItSleptThroughAreAbsentButNotLost) {
+  Receiver receiver = start();
+  EXPECT_EQ(feeder_.sleep_plan().around(15), nullptr);
+  receiver.allow_sleep({{{{10, 20}}}});
+  ASSERT_NE(feeder_.sleep_plan().around(19), nullptr);
+  EXPECT_EQ(feeder_.sleep_plan().around(20), nullptr);
+  feed(0, 10);
+  for (std::int64_t index = 10; index < 20; ++index) feeder_.sleep_through(index);
+  feed(21, 30);
+  host_ns_ = 30 * kNsPerMs;
+  ASSERT_EQ(receiver.end_frame(), 30);
+  EXPECT_TRUE(receiver.frame(15).empty());
+  for (std::int64_t index = 0; index < 30; ++index) EXPECT_EQ(receiver.is_lost(index), index == 20) << index;
+}
+
 TEST_F(FrontEnd, HoldsFourHundredFramesWhileTheFeederIsFarAhead) {
   Receiver receiver = start();
   feed(0, 5000 + kMaxFramesAhead);

@@ -192,6 +192,16 @@ TEST(Ride, TwoStrongSatellitesAcrossTheWayDoNotHideIt) {
   EXPECT_EQ(unseen_ride_s(satellites, 0.02), 1);
 }
 
+// The signal is taken until 0.18 s and from 0.68 s. The ride leaves a tenth of the power from its start on.
+TEST(Ride, IsNeverDatedLaterThanItStartedInAWindowWithAGap) {
+  const auto unseen_s = [](double start_s) {
+    const double before = (std::min(start_s, 0.18) + std::max(start_s - 0.68, 0.0)) / 0.36;
+    return unseen_ride_s(std::vector<Power>(25, {0.1 + 0.9 * before, 1, 0.02}), 1, 0.36, 40, 0.46);
+  };
+  for (int ms = 0; ms <= 860; ms += 10) EXPECT_GE(unseen_s(ms * 1e-3), 1 - ms * 1e-3) << ms;
+  EXPECT_LT(unseen_s(0.86), 0.22);
+}
+
 TEST(Ride, HalfOfThePoolsPowerLeavesOverHalfOfTheWindowOpen) {
   EXPECT_LT(unseen_ride_s(std::vector<Power>(25, {1, 1, 0.02}), 1, 0.84, 40), 0.2);
   EXPECT_GT(unseen_ride_s(std::vector<Power>(25, {0.5, 1, 0.02}), 1, 0.84, 40), 0.58);

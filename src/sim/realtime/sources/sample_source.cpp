@@ -1,3 +1,4 @@
+#include <condition_variable>
 #include <map>
 #include <mutex>
 
@@ -10,10 +11,15 @@ namespace {
 // A device is topped up to nearly all that its front end holds, so the threads can stand aside while the
 // daemons rush for their deadline.
 constexpr std::int64_t kAheadFrames = frontend::kMaxFramesAhead;
-constexpr double kTopUpS = 0.05;
+constexpr double kTopUpS = 0.07;
 // Samples that are later than this are lost, as in a front end that overruns.
 constexpr std::int64_t kLatestFrames = 40;
-constexpr double kIdleS = 0.01;
+// Waking a thread costs as much as tens of a device's frames. So one thread watches the queue and serves many
+// devices at each wake, and the others sleep until it falls behind, or until they must look for the run's
+// end.
+constexpr double kWatchS = 0.02;
+constexpr double kBehindS = 0.03;
+constexpr std::chrono::milliseconds kStandBy(500);
 
 class SampleSource final : public SignalSource {
  public:
@@ -32,7 +38,7 @@ class SampleSource final : public SignalSource {
     const double now_s = stage_.clock.now_s();
     Queue::node_type next = take_due(now_s);
     if (!next) {
-      stage_.clock.sleep_until(now_s + kIdleS);
+      wait(now_s);
     } else if (now_s < next.mapped().rig->leave_s) {
       top_up(next.mapped(), now_s);
       next.key() = now_s + kTopUpS;
@@ -49,24 +55,45 @@ class SampleSource final : public SignalSource {
     std::shared_ptr<Rig> rig;
     generator::IqGenerator generator;
     std::int64_t next_frame = 0;
+    bool asleep = false;
   };
   using Queue = std::multimap<double, Stream>;
 
   Queue::node_type take_due(double now_s) {
     const std::lock_guard lock(mutex_);
     if (waiting_.empty() || waiting_.begin()->first > now_s) return {};
+    if (waiting_.begin()->first < now_s - kBehindS) behind_.notify_one();
     return waiting_.extract(waiting_.begin());
+  }
+
+  void wait(double now_s) {
+    if (const std::unique_lock watch(watch_, std::try_to_lock); watch) {
+      stage_.clock.sleep_until(now_s + kWatchS);
+    } else {
+      std::unique_lock lock(mutex_);
+      behind_.wait_for(lock, kStandBy);
+    }
   }
 
   void top_up(Stream& stream, double now_s) {
     Rig& rig = *stream.rig;
     const std::int64_t now = rig.truth.oscillator().local_ns(now_s) / kNsPerMs;
-    const std::int64_t end = std::max(stream.next_frame, now + kAheadFrames);
+    const hal::SleepPlan plan = rig.feeder.sleep_plan();
+    // The device may yet wake its front end, so a sleep is not written ahead until its end is near.
+    const hal::Interval* sleep = plan.around(now + kAheadFrames);
+    const bool was_asleep = std::exchange(stream.asleep, sleep != nullptr);
+    const std::int64_t end =
+        std::max(stream.next_frame, stream.asleep ? std::max(now, sleep->first) : now + kAheadFrames);
+    const std::int64_t oldest = now - kLatestFrames - (was_asleep ? kAheadFrames : 0);
     const auto dead_at = [&](double time_s) { return rig.truth.process_conditions(time_s).dead; };
     if (!dead_at(now_s) || !dead_at(now_s + kAheadFrames * 1e-3 + kTopUpS)) {
-      const std::int64_t first = std::max(stream.next_frame, now - kLatestFrames);
+      const std::int64_t first = std::max(stream.next_frame, oldest);
       for (std::int64_t frame = first; frame < end; ++frame) {
-        if (stream.generator.fill(frame, rig.feeder.begin_frame(frame))) rig.feeder.commit_frame(frame);
+        if (plan.around(frame) != nullptr) {
+          rig.feeder.sleep_through(frame);
+        } else if (stream.generator.fill(frame, rig.feeder.begin_frame(frame))) {
+          rig.feeder.commit_frame(frame);
+        }
       }
       lost_ += first - stream.next_frame;
       made_ += end - first;
@@ -77,6 +104,8 @@ class SampleSource final : public SignalSource {
 
   const Stage& stage_;
   std::mutex mutex_;
+  std::mutex watch_;  // held by the thread that wakes next
+  std::condition_variable behind_;
   Queue waiting_;  // by when each is next topped up
   std::atomic<std::uint64_t> made_ = 0;
   std::atomic<std::uint64_t> lost_ = 0;
