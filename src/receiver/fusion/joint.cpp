@@ -77,7 +77,6 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
 // peaks count only if together they are more than noise, and if they are not dwarfed by three others.
 void drop_faint(std::vector<JointImage>& images) {
   constexpr double kFaintShare = 0.2;
-  constexpr double kSureDeflection = 5.5;
   constexpr double kLeastSigmas = 4;
   constexpr std::size_t kClearPeaks = 3;
   std::vector<double> clear;

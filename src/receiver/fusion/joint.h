@@ -10,6 +10,9 @@ using Contributions = std::span<const Contribution* const>;
 
 using integrity::Variance;
 
+// Noise does not make a peak this far over its deviation.
+inline constexpr double kSureDeflection = 5.5;
+
 // One satellite's joint image, and its peak.
 struct JointImage {
   const Shape* shape = &gps_shape();  // the sharpest of its slices

@@ -131,6 +131,30 @@ std::optional<Rows> consistent_rows(const Sky& sky, const Rows& all, const Prior
   return best;
 }
 
+// A pilot's side peak passes for its main one, so from a reference that is far enough off, many can agree on
+// a wrong place. The others then have their peaks out of the fit or at the ends of their images. If more do
+// than the envelope lets be wrong, any pilot may be on a side peak. A system that is left out whole does not
+// count.
+bool may_be_on_side_peaks(const Sky& sky, std::span<const JointImage> images, const Rows& rows) {
+  gnss::SystemSet systems{gnss::System::kGps};
+  for (const Range& range : rows.ranges) systems.insert(range.system);
+  int elsewhere = 0;
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    if (systems.contains(sky[s].id.system) && images[s].deflection >= kSureDeflection &&
+        !std::ranges::binary_search(rows.satellites, s))
+      ++elsewhere;
+  }
+  return elsewhere > venue_limits(sky).wrong_satellites;
+}
+
+void allow_for_side_peaks(std::span<Range> ranges) {
+  for (Range& range : ranges) {
+    if (!gnss::signal_of(range.system).has_pilot()) continue;
+    range.shared_m2.expected += integrity::kSidePeakM2;
+    range.shared_m2.overbound += integrity::kSidePeakM2;
+  }
+}
+
 // Doppler gives the oscillator's rate, and any motion that all devices share without their sensors noticing.
 void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& solution) {
   constexpr double kLeastSigmas = 4;
@@ -216,6 +240,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
     solution.residuals_m.push_back(range.advance_m - integrity::gradient(range).dot(fit.state));
   for (const std::size_t s : all.satellites)
     if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);
+  if (may_be_on_side_peaks(sky, images, *rows)) allow_for_side_peaks(rows->ranges);
   solution.used = std::move(rows->satellites);
   solution.ranges = std::move(rows->ranges);
   solution.time_limit_s = priors.time_limit_s;

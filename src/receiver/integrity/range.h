@@ -4,6 +4,7 @@
 #include <Eigen/Cholesky>
 
 #include "base/types.h"
+#include "gnss/signal.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
@@ -29,6 +30,10 @@ struct Range {
 
 // The excess path, the orbit, whose record may add `record_m` to the usual error, and the troposphere.
 Variance shared_variance(double excess_limit_m, double record_m, double sin_elevation);
+
+// The variance of a pilot that is as likely on either side peak as on its main one. They lie 0.65 chip apart
+// in the narrow band, and less in the wide.
+inline constexpr double kSidePeakM2 = 2.0 / 3 * square(0.65 * gnss::kChipM);
 
 // The broadcast model is within this share of the true ionospheric delay.
 inline constexpr double kIonosphereShare = 0.3;
