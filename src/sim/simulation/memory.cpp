@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "hal/correlator.h"
 #include "hal/samples.h"
 
 namespace canopy::simulation {
@@ -15,6 +16,8 @@ namespace {
 
 // A little less than a device with no peers takes, so that no run that would fit is refused.
 constexpr double kLeastDeviceBytes = 500e3;
+// A wide front end's latest frames are also held at the narrow rate, for GPS.
+constexpr double kNarrowedBytes = sizeof(hal::Sample) * hal::kSamplesPerMs * hal::kViewedFrames;
 
 constexpr std::string_view kAdvice =
     "use fewer devices, or share a run in real time between machines with --hosts";
@@ -47,15 +50,14 @@ void require_memory(const world::World& world, const run::Options& options, doub
   void* frame = nullptr;
   backtrace(&frame, 1);
 
-  const double held_samples = options.signal == run::Signal::kSamples
-                                  ? hal::kViewedFrames * 1e-3 * world.scenario().sample_rate_hz
-                                  : 0;
+  const bool has_samples = options.signal == run::Signal::kSamples;
+  const bool is_wide = hal::nearest_band(world.scenario().sample_rate_hz) == hal::Band::kWide;
   const int devices = most_at_once(world);
-  const double needed_bytes = devices * (kLeastDeviceBytes + held_samples * sizeof(hal::Sample));
+  const double needed_bytes = devices * (kLeastDeviceBytes + (has_samples && is_wide ? kNarrowedBytes : 0));
   if (needed_bytes <= usable_bytes) return;
   throw InputError(fmt::format(
       "{} devices at once need at least {:.1f} GB of memory in virtual time, and there are {:.1f}: {}{}",
-      devices, needed_bytes / 1e9, usable_bytes / 1e9, held_samples > 0 ? "try --signal correlator, " : "",
+      devices, needed_bytes / 1e9, usable_bytes / 1e9, has_samples ? "try --signal correlator, " : "",
       kAdvice));
 }
 

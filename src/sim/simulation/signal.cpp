@@ -1,5 +1,7 @@
 #include "simulation/signal.h"
 
+#include <atomic>
+
 #include "dsp/sample_correlator.h"
 #include "generator/correlator/simulated_correlator.h"
 #include "generator/iq_generator.h"
@@ -23,16 +25,17 @@ class DrawnSignal final : public Signal {
 class SampledSignal final : public Signal, private hal::SampleSource {
  public:
   SampledSignal(const world::World& world, DeviceId id)
-      : generator_(world, id),
-        ring_(hal::kViewedFrames * generator_.samples_per_frame()),
-        correlator_(*this, world.codes()) {}
+      : generator_(world, id), correlator_(*this, world.codes()) {}
   void set_now(LocalNs now) override { end_frame_ = std::max(end_frame_, now / kNsPerMs); }
   hal::Correlator& correlator() override { return correlator_; }
 
  private:
+  // A device's step runs on one thread and keeps no view, so a thread's devices share one ring of these.
   struct Slot {
+    std::uint64_t owner = 0;
     std::int64_t frame = -1;
     bool delivered = false;
+    std::vector<hal::Sample> samples;
   };
 
   int samples_per_frame() const override { return generator_.samples_per_frame(); }
@@ -42,18 +45,22 @@ class SampledSignal final : public Signal, private hal::SampleSource {
   std::span<const hal::Sample> frame(std::int64_t index) override {
     if (index < 0 || index >= end_frame_ || index < end_frame_ - kHeldFrames) return {};
     if (sleep_.around(index) != nullptr) return {};
-    Slot& slot = slots_[index % hal::kViewedFrames];
-    const auto samples =
-        std::span(ring_).subspan(index % hal::kViewedFrames * samples_per_frame(), samples_per_frame());
-    if (slot.frame != index) slot = {index, generator_.fill(index, samples)};
-    return slot.delivered ? samples : std::span<hal::Sample>();
+    thread_local std::array<Slot, hal::kViewedFrames> slots;
+    Slot& slot = slots[index % hal::kViewedFrames];
+    if (slot.owner != serial_ || slot.frame != index) {
+      slot.samples.resize(samples_per_frame());
+      slot.owner = serial_;
+      slot.frame = index;
+      slot.delivered = generator_.fill(index, slot.samples);
+    }
+    return slot.delivered ? slot.samples : std::span<hal::Sample>();
   }
 
+  static inline std::atomic<std::uint64_t> made_ = 0;
+  const std::uint64_t serial_ = ++made_;
   generator::IqGenerator generator_;
   std::int64_t end_frame_ = 0;
   hal::SleepPlan sleep_;
-  std::array<Slot, hal::kViewedFrames> slots_{};
-  std::vector<hal::Sample> ring_;
   dsp::SampleCorrelator correlator_;
 };
 
