@@ -188,13 +188,23 @@ double common_second_peak_m2(std::span<const JointImage> images) {
   return square(kSigmaOfTwinsM * std::max(with_loss, alone));
 }
 
+// A pilot's side peaks lie half a chip from its main one. Near the middle of the taps the main peak would outshine
+// them from the edge. Further out it is beyond the taps, so any number of such peaks may be side peaks.
+double side_peak_m2(const JointImage& image) {
+  constexpr double kSurelyMainM = 0.12 * gnss::kChipM;
+  constexpr double kOpenM = 0.2 * gnss::kChipM;
+  constexpr double kSigmaM = 0.25 * gnss::kChipM;
+  if (!image.shape->has_side_peaks()) return 0;
+  return square(kSigmaM * std::clamp((std::abs(image.advance_m) - kSurelyMainM) / (kOpenM - kSurelyMainM), 0.0, 1.0));
+}
+
 Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
                           double twins_m2) {
   const double bend2 = square(curvature(image));
   const double weakness = integrity::weak_peak_factor(image.deflection);
   // Interpolation is less exact towards the ends of the image.
   const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / image.shape->tap_m()) +
-                          std::max(second_peak_m2(image), twins_m2);
+                          std::max({second_peak_m2(image), twins_m2, side_peak_m2(image)});
   return {
       (slope.noise * (1 + 3 / square(image.deflection)) + slope.scatter_gain * scatter_m2.expected) / bend2 +
           shape_m2,

@@ -184,6 +184,7 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   if (!verdict.by_own)
     solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(pool.grids), *fusion.solution);
   fusion.proves_lock = proves_lock(sum);
+
   fusion.supported = bound.is_supported;
   fusion.is_disputed = verdict.is_disputed;
   if (bound.by_peers_level_m < kWidestBoundM)
