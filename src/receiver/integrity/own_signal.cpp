@@ -83,6 +83,7 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     return;
   }
   track_ = own;
+  const double tested_m = tested_level_m() + comparisons_.gap_m.norm();
   comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * (unseen_s - kSteadyS);
   const bool vehicle_seen = std::max(own.speed_m_s, track.speed_m_s) > kRidingMS;
@@ -91,6 +92,7 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
     if (off_m <= noise_m(*anchor_, own) && off_m < way_m(*anchor_, track).norm() / 2) anchor_.reset();
   } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
     anchor_ = track;
+    anchor_tested_m_ = tested_m;
     // No real vehicle starts and stops again within moments.
     is_unexplained_ = !vehicle_seen && (!vehicle_could || unseen_s <= kEnvelope.later_inquiry_s);
   }
@@ -101,6 +103,7 @@ void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
   if (!own) {
     // The own signal is too weak to place. A sound one is where the peers are, and a doubted one stays so.
     keep_sharper(anchor_ ? anchor_ : track_, by_peers);
+    if (anchor_) anchor_tested_m_ = by_peers.level_m + way_m(*anchor_, by_peers).norm();
     if (!anchor_ && track_->level_m >= by_peers.level_m) unseen_s_ = 0;
     return;
   }
@@ -116,6 +119,7 @@ void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
   if (gap_m.norm() > noise_m(by_peers, *own)) {
     is_unexplained_ = is_unexplained_ && anchor_;
     keep_sharper(anchor_, by_peers);
+    anchor_tested_m_ = by_peers.level_m + way_m(*anchor_, by_peers).norm();
     acquittals_ = 0;
     return;
   }
@@ -135,27 +139,34 @@ void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
   acquittals_ = 0;
 }
 
+double OwnSignal::tested_level_m() const {
+  return comparisons_.weight > 0 ? std::sqrt(1 / comparisons_.weight + square(comparisons_.lasting_m))
+                                 : kUnbounded;
+}
+
 OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const Place& assisted) const {
+  // Neighbours who find no signal may only have been led too far from it, if the assistance is right.
+  const std::optional<Place>& believed = anchor_ ? anchor_ : track_;
+  const bool is_astray = believed && comparisons_.weight == 0 && witnesses.is_crowd &&
+                         witnesses.deaf >= witnesses.needed && lies_outside(assisted, *believed);
+  const bool needs_peers = is_astray || came_unseen_;
   if (anchor_ && track_) {
+    // The place that the signal left is only as sure as the signal was before.
+    const double tested_m = needs_peers || witnesses.can_object() ? anchor_tested_m_ : 0;
     // After a jump that only a repeater can make, a pocket of peers who agree may be under it too.
     return {.is_open = true,
             .is_displaced = true,
             .offset_m = way_m(*anchor_, *track_).norm(),
-            .offset_level_m = anchor_->level_m,
+            .offset_level_m = std::max(anchor_->level_m, tested_m),
             .wrong_peers = is_unexplained_ ? most_wrong_peers_ : 0};
   }
-  // Neighbours who find no signal may only have been led too far from it, if the assistance is right.
-  const bool is_astray = track_ && comparisons_.weight == 0 && witnesses.is_crowd &&
-                         witnesses.deaf >= witnesses.needed && lies_outside(assisted, *track_);
-  if (is_astray || came_unseen_) return {.is_open = true};
+  if (needs_peers) return {.is_open = true};
   if (!witnesses.can_object()) return {};
   // Witnesses who cannot publish might be objecting, and the memory is then out of date.
-  const bool is_tested = comparisons_.weight > 0 && witnesses.withholding < witnesses.needed;
   return {.is_open = true,
           .spare_witnesses = witnesses.spare(),
           .offset_m = comparisons_.gap_m.norm(),
-          .offset_level_m =
-              is_tested ? std::sqrt(1 / comparisons_.weight + square(comparisons_.lasting_m)) : kUnbounded};
+          .offset_level_m = witnesses.withholding < witnesses.needed ? tested_level_m() : kUnbounded};
 }
 
 }  // namespace canopy::integrity

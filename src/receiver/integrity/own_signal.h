@@ -57,10 +57,13 @@ class OwnSignal {
     double lasting_m = 0;
   };
 
-  std::optional<Place> sighted_;  // in this epoch
-  std::optional<Place> track_;    // of the own signal
-  std::optional<Place> anchor_;   // the true place, if the signal has left it
-  bool is_unexplained_ = false;   // by any vehicle
+  double tested_level_m() const;
+
+  std::optional<Place> sighted_;         // in this epoch
+  std::optional<Place> track_;           // of the own signal
+  std::optional<Place> anchor_;          // the true place, if the signal has left it
+  double anchor_tested_m_ = kUnbounded;  // how far peers have borne that place out
+  bool is_unexplained_ = false;          // by any vehicle
   int acquittals_ = 0;
   int sightings_ = 0;
   int unfound_epochs_ = 0;

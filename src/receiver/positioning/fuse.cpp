@@ -190,6 +190,11 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   if (bound.by_peers_level_m < kWidestBoundM)
     fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0,
                                 integrity::horizontal_level_m(setting.geometry.allowance)};
+  if (leaves_peaks_unexplained(sum, sky)) {
+    fusion.supported = false;
+    fusion.reason = hal::Reason::kSatellitesDisagree;
+    return fusion;
+  }
   fusion.reason = refusal(verdict, sum);
   if (fusion.reason != hal::Reason::kNone) return fusion;
   setting.most_confidence = pool.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());

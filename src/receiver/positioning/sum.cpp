@@ -4,6 +4,13 @@
 
 namespace canopy::device {
 
+namespace {
+
+// No noise makes a peak this high.
+constexpr double kClearDeflection = 8;
+
+}  // namespace
+
 bool has_signal(const Joint& joint) {
   constexpr double kLeastSigmas = 7;
   std::vector<double> deflections;
@@ -29,7 +36,7 @@ bool proves_lock(const Sum& sum) {
   const Joint& joint = sum.joint;
   const Solution& solution = sum.solution;
   if (solution.used.size() < kLeastSatellites) return false;
-  constexpr double kClearDeflection = 8;
+
   const auto clear = [&](std::size_t s) { return joint.images[s].deflection >= kClearDeflection; };
   if (solution.excluded.empty() && std::ranges::all_of(solution.used, clear)) return true;
   // A search can line up any three true peaks at a false place, and a fourth if that is a reflection, so the
@@ -46,6 +53,19 @@ bool proves_lock(const Sum& sum) {
   std::ranges::sort(deflections, std::greater{});
   return solution.used.size() > kLeastSatellites &&
          sigmas_over_noise(std::span(deflections).subspan(kFitted)) > kLeastSigmas;
+}
+
+bool leaves_peaks_unexplained(const Sum& sum, const Sky& sky) {
+  int count = 0;
+  for (std::size_t s = 0; s < sky.size(); ++s) {
+    const JointImage& image = sum.joint.images[s];
+    const double reach_m = image.shape->readable_reach_m();
+    const double expected_m = sky[s].direction.dot(sum.solution.position_m) + sum.solution.clock_m;
+    if (image.deflection >= kClearDeflection && std::abs(image.advance_m) > reach_m &&
+        std::abs(expected_m) < reach_m / 2)
+      ++count;
+  }
+  return count > sum.solution.wrong_satellites;
 }
 
 integrity::Influence influence_on(const Sum& sum, Contributions others) {

@@ -22,6 +22,10 @@ bool has_signal(const Joint& joint);
 // Whether a search could not have lined these peaks up at a false place.
 bool proves_lock(const Sum& sum);
 
+// Whether more clear peaks lie at the ends of their taps, where the solution does not put them, than may be
+// wrong. The peaks that it rests on are then likely to be side peaks.
+bool leaves_peaks_unexplained(const Sum& sum, const Sky& sky);
+
 // Each device's part in the sum's peaks, and then the part that each of `others` would have. The devices'
 // standing is left to the caller.
 integrity::Influence influence_on(const Sum& sum, Contributions others);

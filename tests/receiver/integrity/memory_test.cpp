@@ -131,6 +131,12 @@ TEST_F(OwnSignalTest, PeersWhoJumpedTooCannotPrevailAgainstTheAssistance) {
   for (int i = 0; i < 20; ++i) EXPECT_TRUE(epoch(at(1400, 80), at(1400, 60)).is_displaced);
 }
 
+TEST_F(OwnSignalTest, AJumpDoesNotVouchForThePlaceBeforeIt) {
+  witnesses_ = crowd(30, 20);
+  epoch(at(0, 80));
+  EXPECT_EQ(epoch(at(150, 80)).offset_level_m, kUnbounded);
+}
+
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
   witnesses_ = crowd(10, 10);
   EXPECT_LT(epoch(at(0, 80), at(0, 40)).offset_level_m, 50);
