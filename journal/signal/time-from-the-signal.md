@@ -110,6 +110,12 @@ carrier is 12 Hz off no longer enters the search, and BeiDou alone must reach e^
 lines. We had assumed that ranging shows a step within two epochs. But most offsets come through other peers, and their whole milliseconds stayed
 old for several seconds. Peers' word now needs an exchange of the device's own since the step.
 
+**The only opinion was a forger's.** Peers' word needed most of those with an opinion. In a cold cluster that was one forger, and lines came 0.8 s late.
+It now needs more peers than the envelope lets be wrong.
+
+**An old lock and one lucky epoch.** A weak lock of the pilots takes several epochs to end, and one reading of 3.5 deviations within them cleared a step of
+114 ms. After a step or a doubt the whole evidence must now be new.
+
 **A shortcut that we removed.** A step of the assistance by seconds was dismissed at once if the satellites' motion did not follow it. An audit then found grids
 logged two seconds early. After a true step of 2 s only the slowest satellites stay in their slices, and four such peaks showed no error at all.
 

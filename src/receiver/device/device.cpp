@@ -22,6 +22,8 @@ constexpr double kGiveUpS = 0.5;
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
+// A device that hears no one takes as long a window as one without neighbours.
+constexpr LocalNs kAloneAfterNs = 3 * kNsPerSecond;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 
 enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
@@ -102,6 +104,7 @@ class Device::Core {
       if (!received.message.report.empty())
         neighbourhood_.add_report(received.from, received.message.report, time.local);
       if (received.message.grid) time_grid(received.message.grid->epoch);
+      heard_at_ = time.local;
       inbox_.add(received);
       navigator_.hear(received);
     }
@@ -126,7 +129,8 @@ class Device::Core {
     const Tracker& tracker = navigator_.tracker();
     const Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
     clock_ = tracker.clock(epoch);
-    to_s_ = schedule_.window_s(writer_.lag_s(), navigator_.neighbours() == 0);
+    to_s_ = schedule_.window_s(writer_.lag_s(),
+                               navigator_.neighbours() == 0 || now() - heard_at_ > kAloneAfterNs);
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
                      ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
@@ -234,6 +238,7 @@ class Device::Core {
   OutputSequencer outputs_;
   Health health_;
   LocalNs next_step_ = started_;
+  LocalNs heard_at_ = started_;
   LocalNs range_at_ = 0;
   Schedule schedule_;
 

@@ -50,8 +50,9 @@ Fusion Steering::fuse_at_reference(Pool pool, const Inbox& inbox) {
   if (!tracker_.reference()) return no_fusion(hal::Reason::kSearching);
   const Epoch epoch = context_.epoch;
   pool.carried_m_s = tracker_.carried_m_s();
-  tracker_.settle_time(time_votes(pool, inbox.grids_of(epoch, true), tracker_.clock(epoch),
-                                  tracker_.fresh_ranging_from(pool.instant)));
+  const std::vector<PeerTime> votes = time_votes(pool, inbox.grids_of(epoch, true), tracker_.clock(epoch),
+                                                 tracker_.fresh_ranging_from(pool.instant));
+  tracker_.settle_time({votes, context_.neighbours});
   const Reference reference = tracker_.clock(epoch);
   if (std::abs(reference.since_middle_s(pool.instant)) > Tracker::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);

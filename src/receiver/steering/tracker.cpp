@@ -202,7 +202,7 @@ void Tracker::assume_fitted_to(const Sky& sky) {
   time_coupling_m_s_ = time_coupling_m_s(sky, all);
 }
 
-void Tracker::settle_time(std::span<const PeerTime> peers) {
+void Tracker::settle_time(PeerVotes peers) {
   if (reference_) retime(time_.decide(peers, reference_->epoch));
 }
 

@@ -59,7 +59,7 @@ class Tracker {
     return std::max(stepped_at_, instant - 3 * kNsPerSecond / 2);
   }
   // Pools that evidence.
-  void settle_time(std::span<const PeerTime> peers);
+  void settle_time(PeerVotes peers);
 
   // Each epoch ends with one of these two. `sky` is that of the solution.
   void steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock);

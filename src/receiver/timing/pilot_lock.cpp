@@ -1,7 +1,6 @@
 #include "timing/pilot_lock.h"
 
 #include "timing/bit_sync.h"
-#include "timing/time_poll.h"
 
 namespace canopy::device {
 namespace {
@@ -34,6 +33,7 @@ void PilotLock::Test::update(double sigmas) {
   const double expected =
       locked ? std::clamp(recent_sigmas / 2, kLeastHeldSigmas, kMostHeldSigmas) : kSoughtSigmas;
   score = std::clamp(score + expected * (sigmas - expected / 2), 0.0, kMostScore);
+  fresh_score = std::clamp(fresh_score + expected * (sigmas - expected / 2), 0.0, kMostScore);
   locked = score > (locked ? kMostScore - kCertainEvidence : kCertainEvidence);
   recent_sigmas = locked ? (recent_sigmas + sigmas) / 2 : 0;
 }
@@ -56,7 +56,7 @@ bool PilotLock::is_search_due() const {
   return searched_epochs_ < kEagerSearches || searched_epochs_ % kSearchEvery == 0;
 }
 
-PilotLock::Event PilotLock::test(const TimeVote& own, std::span<const PeerTime> peers) {
+PilotLock::Event PilotLock::test(const TimeVote& own, PeerVotes peers) {
   const bool was_locked = is_locked();
   const bool was_pinned = is_pinned();
   Event event = Event::kNone;
@@ -65,7 +65,7 @@ PilotLock::Event PilotLock::test(const TimeVote& own, std::span<const PeerTime> 
     Test& test = tests_[gnss::index_of(system)];
     const double sigmas = pool_pilot_sigmas(own, peers, system);
     test.update(sigmas);
-    if (test.locked && sigmas > kSoughtSigmas)
+    if (test.locked && test.fresh_score > kCertainEvidence && sigmas > kSoughtSigmas)
       event = std::max(event, pins_time(system) ? Event::kShown : Event::kShownInPeriod);
   }
   return (was_locked && !is_locked()) || (was_pinned && !is_pinned()) ? Event::kLost : event;
@@ -98,9 +98,13 @@ PilotLock::Proposal PilotLock::propose(const PilotEvidence& search, const TimeRa
 
 void PilotLock::pin() {
   for (const gnss::System system : gnss::kSystems) {
-    if (pins_time(system)) tests_[gnss::index_of(system)] = {kMostScore, kSoughtSigmas, true};
+    if (pins_time(system)) tests_[gnss::index_of(system)] = {kMostScore, kMostScore, kSoughtSigmas, true};
   }
   forget_search();
+}
+
+void PilotLock::question() {
+  for (Test& test : tests_) test.fresh_score = 0;
 }
 
 void PilotLock::forget_search() {

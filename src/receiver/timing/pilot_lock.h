@@ -3,6 +3,7 @@
 
 #include "timing/pilot_sync.h"
 #include "timing/time_belief.h"
+#include "timing/time_poll.h"
 
 namespace canopy::device {
 
@@ -26,7 +27,7 @@ class PilotLock {
   bool is_search_due() const;
 
   // Tests the clock's time with one epoch's votes.
-  Event test(const TimeVote& own, std::span<const PeerTime> peers);
+  Event test(const TimeVote& own, PeerVotes peers);
 
   struct Proposal {
     TimeProposal proposal{};
@@ -37,6 +38,8 @@ class PilotLock {
   // The clock has been set to a certain proposal.
   void pin();
 
+  // The time may have stepped. A lock outlasts that, but only new evidence can show the time again.
+  void question();
   void forget_search();
   void shift(std::int64_t ms);
 
@@ -44,6 +47,7 @@ class PilotLock {
   // Page's sequential test of whether one system's pilots show.
   struct Test {
     double score = 0;
+    double fresh_score = 0;  // since the time was last in question
     double recent_sigmas = 0;
     bool locked = false;
     void update(double sigmas);

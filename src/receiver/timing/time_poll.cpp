@@ -1,60 +1,66 @@
 #include "timing/time_poll.h"
 
 #include <numeric>
+#include <utility>
 
 #include "base/statistics.h"
+#include "integrity/threats.h"
 #include "timing/bit_sync.h"
 
 namespace canopy::device {
 namespace {
 
-// The envelope's limit on wrong neighbours: one in this many.
-constexpr std::size_t kWrongOneIn = 5;
 // A log-likelihood ratio. Beyond it, faults of the model are likelier than those of noise.
 constexpr double kMostWeight = 40;
 
+std::size_t most_wrong(std::size_t heard, std::size_t neighbours) {
+  return integrity::most_wrong_peers(std::max(heard, neighbours), heard).likely;
+}
+
 // Lowers the values that wrong peers could have raised to the highest of the rest.
-void cap_highest(std::vector<double>& values) {
-  if (values.empty()) return;
-  const double cap = ranked(std::vector(values), values.size() - 1 - values.size() / kWrongOneIn);
+void cap_highest(std::vector<double>& values, std::size_t neighbours) {
+  const std::size_t wrong = most_wrong(values.size(), neighbours);
+  const double cap = wrong < values.size() ? ranked(std::vector(values), values.size() - 1 - wrong) : 0;
   for (double& value : values) value = std::min(value, cap);
 }
 
-// The same at both ends (Winsor's rule), which keeps the mean of noise at zero.
-void winsorize(std::vector<double>& values) {
-  for (int end = 0; end < 2; ++end) {
-    cap_highest(values);
-    for (double& value : values) value = -value;
-  }
+// The same at both ends (Winsor's rule) keeps the mean of noise at zero. Among a few, it would multiply one
+// value.
+void winsorize(std::vector<double>& values, std::size_t neighbours) {
+  cap_highest(values, neighbours);
+  if (values.size() <= 4 * most_wrong(values.size(), neighbours)) return;
+  for (double& value : values) value = -value;
+  cap_highest(values, neighbours);
+  for (double& value : values) value = -value;
 }
 
 }  // namespace
 
-std::complex<double> pool_bit_edge(const TimeVote& own, std::span<const PeerTime> peers) {
+std::complex<double> pool_bit_edge(const TimeVote& own, PeerVotes peers) {
   std::vector<double> lengths;
-  for (const PeerTime& peer : peers) lengths.push_back(std::abs(peer.vote.bit_edge));
-  cap_highest(lengths);
+  for (const PeerTime& peer : peers.votes) lengths.push_back(std::abs(peer.vote.bit_edge));
+  cap_highest(lengths, peers.neighbours);
   std::complex<double> edge = own.bit_edge;
-  for (std::size_t i = 0; i < peers.size(); ++i) {
-    edge += std::polar(lengths[i], std::arg(peers[i].vote.bit_edge) +
-                                       static_cast<double>(peers[i].ahead_ms) * kEdgeRadPerMs);
+  for (std::size_t i = 0; i < peers.votes.size(); ++i) {
+    edge += std::polar(lengths[i], std::arg(peers.votes[i].vote.bit_edge) +
+                                       static_cast<double>(peers.votes[i].ahead_ms) * kEdgeRadPerMs);
   }
   return edge;
 }
 
-double pool_pilot_sigmas(const TimeVote& own, std::span<const PeerTime> peers, gnss::System system) {
+double pool_pilot_sigmas(const TimeVote& own, PeerVotes peers, gnss::System system) {
   std::vector<double> sigmas;
-  for (const PeerTime& peer : peers) {
+  for (const PeerTime& peer : peers.votes) {
     const double theirs = peer.vote.pilot_sigmas[gnss::index_of(system)];
     if (peer.ahead_ms == 0 && theirs != 0) sigmas.push_back(theirs);
   }
-  winsorize(sigmas);
+  winsorize(sigmas, peers.neighbours);
   const double alone = own.pilot_sigmas[gnss::index_of(system)];
   return std::max(alone, std::reduce(sigmas.begin(), sigmas.end(), alone) /
                              std::sqrt(static_cast<double>(sigmas.size()) + 1));
 }
 
-void add_proposals(const TimeVote& own, std::span<const PeerTime> peers, bool from_subframe, int spread_ms,
+void add_proposals(const TimeVote& own, PeerVotes peers, bool from_subframe, int spread_ms,
                    TimeScores& tally) {
   std::vector<std::int64_t> errors_ms;
   std::vector<double> weights;
@@ -63,8 +69,8 @@ void add_proposals(const TimeVote& own, std::span<const PeerTime> peers, bool fr
     errors_ms.push_back(vote.proposal.error_ms + ahead_ms);
     weights.push_back(vote.from_subframe == from_subframe ? std::min(vote.proposal.weight, kMostWeight) : 0);
   };
-  for (const PeerTime& peer : peers) take(peer.vote, peer.ahead_ms);
-  cap_highest(weights);
+  for (const PeerTime& peer : peers.votes) take(peer.vote, peer.ahead_ms);
+  cap_highest(weights, peers.neighbours);
   take(own, 0);
   for (std::size_t i = 0; i < weights.size(); ++i) {
     // Falls off slightly, so that the highest score lies in the middle of the proposals.
@@ -73,29 +79,32 @@ void add_proposals(const TimeVote& own, std::span<const PeerTime> peers, bool fr
   }
 }
 
-std::optional<std::int64_t> confirmed_peers_ahead_ms(std::span<const PeerTime> peers) {
+std::optional<std::int64_t> confirmed_peers_ahead_ms(PeerVotes peers) {
   std::vector<double> aheads_ms;
   std::ptrdiff_t opinions = 0;
-  for (const PeerTime& peer : peers) {
+  for (const PeerTime& peer : peers.votes) {
     if (peer.vote.status != TimeStatus::kUnknown) ++opinions;
     if (peer.vote.status == TimeStatus::kConfirmed) aheads_ms.push_back(static_cast<double>(peer.ahead_ms));
   }
   const double middle_ms = median(aheads_ms);
   std::ptrdiff_t agreeing = 0;
   std::ptrdiff_t fresh_lead = 0;
-  for (const PeerTime& peer : peers) {
+  for (const PeerTime& peer : peers.votes) {
     if (peer.vote.status != TimeStatus::kConfirmed) continue;
     const bool agrees = std::abs(static_cast<double>(peer.ahead_ms) - middle_ms) <= hal::kMsPerQuarter;
     agreeing += agrees ? 1 : 0;
     if (peer.is_fresh) fresh_lead += agrees ? 1 : -1;
   }
-  if (2 * agreeing <= opinions || fresh_lead <= 0) return std::nullopt;
+  // While no one else has an opinion, the only ones may be forged.
+  const std::size_t wrong = most_wrong(peers.votes.size(), peers.neighbours);
+  if (2 * agreeing <= opinions || std::cmp_less_equal(agreeing, wrong) || fresh_lead <= 0)
+    return std::nullopt;
   return std::llround(middle_ms);
 }
 
-std::int64_t median_ahead_ms(std::span<const PeerTime> peers) {
+std::int64_t median_ahead_ms(PeerVotes peers) {
   std::vector<double> aheads_ms{0};
-  for (const PeerTime& peer : peers) aheads_ms.push_back(static_cast<double>(peer.ahead_ms));
+  for (const PeerTime& peer : peers.votes) aheads_ms.push_back(static_cast<double>(peer.ahead_ms));
   return std::llround(median(aheads_ms));
 }
 

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "timing/time_poll.h"
-
 namespace canopy::device {
 namespace {
 
@@ -38,7 +36,7 @@ constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-
 }  // namespace
 
 int TimeSolver::pilot_search_reach_ms() const {
-  if (pilots_.is_pinned() || (is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
+  if ((is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
   return is_known() ? static_cast<int>(range().value_or(TimeRange{}).limit_s() * 1e3) + 1 : kTimeReachMs;
 }
 
@@ -52,6 +50,7 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
   const auto [last_epoch, last_s] = std::exchange(last_step_, {epoch, step_s});
   const bool repeats =
       epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < std::abs(step_s) / 4;
+  pilots_.question();
   // The subframe under way is kept, or jittery assistance would never let one finish. The range covers its
   // step.
   if (!repeats) {
@@ -67,6 +66,7 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
 
 void TimeSolver::doubt(Epoch epoch) {
   if (range() && !belief_.is_doubted()) forget_evidence();
+  pilots_.question();
   belief_.doubt(epoch);
 }
 
@@ -115,7 +115,7 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
-  if (pilots_.is_pinned()) return vote;
+  if (is_settled()) return vote;
 
   // Off their frequency, strong pilots fit wrong times.
   const bool is_tuned = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMostSearchOffsetHz;
@@ -137,15 +137,15 @@ TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, co
   return vote;
 }
 
-std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
+std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
   // A stale clock offset makes a step of this oscillator look like a fault of the assistance.
   std::vector<PeerTime> fresh;
   if (belief_.has_open_step()) {
-    std::ranges::copy_if(peers, std::back_inserter(fresh), &PeerTime::is_fresh);
-    peers = fresh;
+    std::ranges::copy_if(peers.votes, std::back_inserter(fresh), &PeerTime::is_fresh);
+    peers.votes = fresh;
   }
   // Offsets that came through others can also be a whole wrap of their 32 bits off.
-  if (!is_known() && std::ranges::none_of(peers, &PeerTime::is_fresh)) peers = {};
+  if (!is_known() && std::ranges::none_of(peers.votes, &PeerTime::is_fresh)) peers.votes = {};
   if (std::exchange(decided_at_, epoch) == epoch)
     return is_known() ? 0 : heed_peers(peers, epoch).value_or(0);
   if (own_.epoch != epoch) own_ = {};
@@ -157,7 +157,7 @@ std::int64_t TimeSolver::decide(std::span<const PeerTime> peers, Epoch epoch) {
   return refine(peers);
 }
 
-std::optional<std::int64_t> TimeSolver::check_pilots(std::span<const PeerTime> peers, Epoch epoch) {
+std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoch) {
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
   if (event == PilotLock::Event::kLost) doubt(epoch);
   // The satellites' motion can rule out Galileo's other periods. A reflection could fake that, so the
@@ -171,7 +171,7 @@ std::optional<std::int64_t> TimeSolver::check_pilots(std::span<const PeerTime> p
               by_signal_ || pilots_.is_pinned() || period_is_clear);
     pilots_.forget_search();
   }
-  if (pilots_.is_pinned()) return 0;
+  if (is_settled()) return 0;
   if (!own_.proposal_is_certain) return std::nullopt;
   const std::int64_t ms = move(own_.vote.proposal.error_ms);
   establish(kPilotDoubtS, epoch, true);
@@ -179,7 +179,7 @@ std::optional<std::int64_t> TimeSolver::check_pilots(std::span<const PeerTime> p
   return ms;
 }
 
-std::optional<std::int64_t> TimeSolver::check_subframe(std::span<const PeerTime> peers, Epoch epoch) {
+std::optional<std::int64_t> TimeSolver::check_subframe(PeerVotes peers, Epoch epoch) {
   if (!BitSync::ends_subframe_start(epoch)) return std::nullopt;
   add_proposals(own_.vote, peers, true, kSubframeSpreadMs, subframe_tally_);
   const TimeScores::Best best = subframe_tally_.best(kSubframeResolutionMs);
@@ -244,7 +244,7 @@ double TimeSolver::edge_sigma_ms() const {
   return 1 / (kEdgeRadPerMs * std::sqrt(std::abs(pooled_edge_) + 1e-9));
 }
 
-std::optional<std::int64_t> TimeSolver::heed_peers(std::span<const PeerTime> peers, Epoch epoch) {
+std::optional<std::int64_t> TimeSolver::heed_peers(PeerVotes peers, Epoch epoch) {
   const std::optional<std::int64_t> ahead_ms = confirmed_peers_ahead_ms(peers);
   if (!ahead_ms) return std::nullopt;
   if (is_known()) {
@@ -259,7 +259,7 @@ std::optional<std::int64_t> TimeSolver::heed_peers(std::span<const PeerTime> pee
 }
 
 // Moves to the best guess, which establishes nothing.
-std::int64_t TimeSolver::refine(std::span<const PeerTime> peers) {
+std::int64_t TimeSolver::refine(PeerVotes peers) {
   TimeScores tally;
   add_proposals(own_.vote, peers, false, 0, tally);
   const TimeScores::Best best = tally.best(1);
@@ -282,7 +282,7 @@ std::int64_t TimeSolver::refine(std::span<const PeerTime> peers) {
 
 std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   motion_ = coarse;
-  if (pilots_.is_pinned()) return 0;
+  if (is_settled()) return 0;
   const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;
   if (is_known()) {
     // Echoes and reflections bias the estimate, so what it was when the time was established is allowed for.

@@ -48,7 +48,7 @@ class TimeSolver {
   // Takes in this device's own signal of one epoch, and gives its vote.
   TimeVote observe(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search);
   // Pools the votes of an epoch. A second call for the same epoch only heeds confirmed peers.
-  [[nodiscard]] std::int64_t decide(std::span<const PeerTime> peers, Epoch epoch);
+  [[nodiscard]] std::int64_t decide(PeerVotes peers, Epoch epoch);
   [[nodiscard]] std::int64_t observe_motion(const CoarseTime& coarse, Epoch epoch);
 
  private:
@@ -60,12 +60,14 @@ class TimeSolver {
     WordSync words{};
   };
 
+  // Whether the pilots make all other evidence needless.
+  bool is_settled() const { return pilots_.is_pinned() && is_known(); }
   // Each gives the milliseconds to add, if it has decided this epoch.
-  std::optional<std::int64_t> check_pilots(std::span<const PeerTime> peers, Epoch epoch);
+  std::optional<std::int64_t> check_pilots(PeerVotes peers, Epoch epoch);
   std::optional<std::int64_t> check_words(Epoch epoch);
-  std::optional<std::int64_t> check_subframe(std::span<const PeerTime> peers, Epoch epoch);
-  std::optional<std::int64_t> heed_peers(std::span<const PeerTime> peers, Epoch epoch);
-  std::int64_t refine(std::span<const PeerTime> peers);
+  std::optional<std::int64_t> check_subframe(PeerVotes peers, Epoch epoch);
+  std::optional<std::int64_t> heed_peers(PeerVotes peers, Epoch epoch);
+  std::int64_t refine(PeerVotes peers);
 
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
   std::int64_t sharpened(int error_ms) const;

@@ -28,7 +28,7 @@ TimeVote pilots(System system, double sigmas) {
 
 TimeSolver established() {
   TimeSolver solver;
-  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote), 0);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote), 0);
   EXPECT_TRUE(solver.is_known());
   return solver;
 }
@@ -69,37 +69,37 @@ TEST(TimeSolver, ADoubtDoesNotExpire) {
   EXPECT_FALSE(solver.is_known());
 }
 
-TEST(TimeSolver, OnlyARedundantSolutionBlamesAStepOnTheAssistance) {
+TEST(TimeSolver, NoSolutionBlamesAStepOnTheAssistance) {
   TimeSolver solver = established();
   EXPECT_EQ(solver.note_step(-2, kSubframeVote + 1), 0);
   EXPECT_EQ(solver.observe_motion({0, 0.03, false}, kSubframeVote + 2), 0);
   EXPECT_FALSE(solver.is_known());
   EXPECT_EQ(solver.observe_motion({0, 0.03, true}, kSubframeVote + 3), 0);
-  EXPECT_TRUE(solver.is_known());
+  EXPECT_FALSE(solver.is_known());
 }
 
 TEST(TimeSolver, AfterAnUnseenStepASecondSubframeMustAgree) {
   TimeSolver solver = established();
-  EXPECT_EQ(solver.decide(crowd(subframe_at(120)), kSubframeVote + 6), 120);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(120))}, kSubframeVote + 6), 120);
   EXPECT_FALSE(solver.is_known());
-  EXPECT_EQ(solver.decide(crowd(subframe_at(120)), kSubframeVote + 12), 120);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(120))}, kSubframeVote + 12), 120);
   EXPECT_FALSE(solver.is_known());
-  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote + 18), 0);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + 18), 0);
   EXPECT_TRUE(solver.is_known());
 }
 
 TEST(TimeSolver, ASubframeThatContradictsTheAssistanceNeedsASecond) {
   TimeSolver solver;
   solver.assist({-0.02, 0.02}, 0);
-  EXPECT_EQ(solver.decide(crowd(subframe_at(200)), kSubframeVote), 200);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(200))}, kSubframeVote), 200);
   EXPECT_FALSE(solver.range());
-  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote + 6), 0);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + 6), 0);
   EXPECT_TRUE(solver.is_known());
 }
 
 TEST(TimeSolver, OneSubframeCannotMoveTheDeadlineLater) {
   TimeSolver solver = established();
-  EXPECT_EQ(solver.decide(crowd(subframe_at(-200)), kSubframeVote + 6), -200);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(-200))}, kSubframeVote + 6), -200);
   EXPECT_GE(solver.range().value_or(TimeRange{}).most_s, 0.2);
 }
 
@@ -110,7 +110,7 @@ TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
   const TimeRange range = solver.range().value_or(TimeRange{});
   EXPECT_LT(range.least_s, 0);
   EXPECT_GT(range.most_s, 5);
-  EXPECT_EQ(solver.decide(crowd(subframe_at(0)), kSubframeVote + 6), 0);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + 6), 0);
   EXPECT_TRUE(solver.is_known());
 }
 
@@ -127,10 +127,10 @@ TEST(TimeSolver, PeersWhoMayShareAStepAreNotBelievedAtOnce) {
   TimeSolver solver = established();
   const auto confirmed = crowd({.status = TimeStatus::kConfirmed});
   EXPECT_EQ(solver.note_step(0.1, 602), 0);
-  EXPECT_EQ(solver.decide(confirmed, 602), 0);
-  EXPECT_EQ(solver.decide(confirmed, 603), 0);
+  EXPECT_EQ(solver.decide({confirmed}, 602), 0);
+  EXPECT_EQ(solver.decide({confirmed}, 603), 0);
   EXPECT_FALSE(solver.is_known());
-  EXPECT_EQ(solver.decide(confirmed, 604), 0);
+  EXPECT_EQ(solver.decide({confirmed}, 604), 0);
   EXPECT_TRUE(solver.is_known());
 }
 
@@ -140,34 +140,45 @@ TEST(TimeSolver, AClockOffsetFromBeforeAStepCannotEndTheDoubt) {
   vote.status = TimeStatus::kConfirmed;
   std::vector<PeerTime> stale(20, {vote, 0, false});
   EXPECT_EQ(solver.note_step(0.1, 602), 0);
-  for (Epoch epoch = 602; epoch < 606; ++epoch) EXPECT_EQ(solver.decide(stale, epoch), 0);
+  for (Epoch epoch = 602; epoch < 606; ++epoch) EXPECT_EQ(solver.decide({stale}, epoch), 0);
   EXPECT_FALSE(solver.is_known());
-  stale.push_back({vote, 100, true});
-  EXPECT_EQ(solver.decide(stale, 606), 100);
+  stale.insert(stale.end(), 5, {vote, 100, true});
+  EXPECT_EQ(solver.decide({stale}, 606), 100);
 }
 
 TEST(TimeSolver, ANewcomerTakesItsPeersTimeButDoesNotPassItOn) {
   TimeSolver solver;
-  EXPECT_EQ(solver.decide(crowd({.status = TimeStatus::kConfirmed}, -37), 600), -37);
+  EXPECT_EQ(solver.decide({crowd({.status = TimeStatus::kConfirmed}, -37)}, 600), -37);
   EXPECT_TRUE(solver.is_known());
   EXPECT_EQ(solver.observe({}, {}, {}).status, TimeStatus::kUnknown);
 }
 
 TEST(TimeSolver, OnlyALongSecondaryCodeEstablishesTheTime) {
   TimeSolver solver;
-  EXPECT_EQ(solver.decide(crowd(pilots(System::kGalileo, 5)), 602), 0);
+  EXPECT_EQ(solver.decide({crowd(pilots(System::kGalileo, 5))}, 602), 0);
   EXPECT_TRUE(solver.is_exact());
   EXPECT_FALSE(solver.is_known());
   TimeSolver other;
-  EXPECT_EQ(other.decide(crowd(pilots(System::kBeidou, 5)), 602), 0);
+  EXPECT_EQ(other.decide({crowd(pilots(System::kBeidou, 5))}, 602), 0);
   EXPECT_TRUE(other.is_known());
 }
 
 TEST(TimeSolver, StrongPilotsThatVanishRaiseADoubtInThatEpoch) {
   TimeSolver solver;
   for (Epoch epoch = 602; epoch < 606; ++epoch)
-    EXPECT_EQ(solver.decide(crowd(pilots(System::kBeidou, 5)), epoch), 0);
-  EXPECT_EQ(solver.decide(crowd(pilots(System::kBeidou, 0.25)), 606), 0);
+    EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 5))}, epoch), 0);
+  EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 0.25))}, 606), 0);
+  EXPECT_FALSE(solver.is_known());
+}
+
+TEST(TimeSolver, ALockFromBeforeAStepDoesNotShowTheTimeAgain) {
+  TimeSolver solver;
+  for (Epoch epoch = 602; epoch < 612; ++epoch)
+    EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 0.75))}, epoch), 0);
+  ASSERT_TRUE(solver.is_known());
+  EXPECT_EQ(solver.note_step(0.1, 612), 0);
+  EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 0.75))}, 613), 0);
+  EXPECT_TRUE(solver.is_exact());
   EXPECT_FALSE(solver.is_known());
 }
 
@@ -179,11 +190,20 @@ TEST(TimePoll, AFifthOfThePeersCannotMakeEvidence) {
   forged.from_subframe = true;
   for (PeerTime& peer : peers) peer.vote.status = TimeStatus::kDoubted;
   peers.insert(peers.end(), 4, {forged, 0});
-  EXPECT_LE(pool_pilot_sigmas({}, peers, System::kBeidou), 0);
-  EXPECT_FALSE(confirmed_peers_ahead_ms(peers));
+  EXPECT_LE(pool_pilot_sigmas({}, {peers}, System::kBeidou), 0);
+  EXPECT_FALSE(confirmed_peers_ahead_ms({peers}));
   TimeScores tally;
-  add_proposals({}, peers, true, 0, tally);
+  add_proposals({}, {peers}, true, 0, tally);
   EXPECT_EQ(tally.at(200), 0);
+}
+
+TEST(TimePoll, TheOnlyPeerWithAnOpinionMayBeAForger) {
+  TimeVote forged = pilots(System::kBeidou, 27);
+  forged.status = TimeStatus::kConfirmed;
+  const std::vector<PeerTime> first_heard = crowd(forged, 0, 2);
+  EXPECT_FALSE(confirmed_peers_ahead_ms({first_heard, 10}));
+  EXPECT_EQ(pool_pilot_sigmas({}, {first_heard, 10}, System::kBeidou), 0);
+  EXPECT_EQ(confirmed_peers_ahead_ms({first_heard, 4}), 0);
 }
 
 // Nine pilots. A block holds `power` times its noise, turns at `hz` and, if `wrong`, has a random sign.
