@@ -9,6 +9,8 @@ namespace {
 // A sound device passes this chi-square of three degrees of freedom 999 times in 1,000.
 constexpr double kGateChi2 = 16.3;
 constexpr int kMostPasses = 5;
+// One such device outweighs a whole cluster of the others, since weights go with the square of power.
+constexpr double kFarStronger = 8;
 // Two devices that disagree cannot tell which is wrong.
 constexpr std::size_t kLeastToGate = 3;
 
@@ -41,11 +43,24 @@ std::vector<double> misfits(Contributions contributions, const Sky& sky, const J
   return result;
 }
 
+// Far stronger devices draw the sum's peaks onto their own and then fit best, so the first sum leaves them
+// out if they could all be wrong. They are tried against it like the rest.
+std::vector<const Contribution*> first_guess(Contributions contributions) {
+  std::vector<const Contribution*> all(contributions.begin(), contributions.end());
+  const std::size_t suspects = all.size() / integrity::kEnvelope.neighbours_per_wrong;
+  if (suspects == 0) return all;
+  std::vector<const Contribution*> ranked = all;
+  std::ranges::sort(ranked, std::greater(), &Contribution::loudness);
+  const double limit = kFarStronger * ranked[suspects]->loudness;
+  std::erase_if(all, [&](const Contribution* each) { return each->loudness > limit; });
+  return all;
+}
+
 }  // namespace
 
 Gated gate(Contributions contributions, const Sky& sky) {
-  Gated gated{{contributions.begin(), contributions.end()},
-              join(contributions, sky.size(), venue_limits(sky))};
+  Gated gated{first_guess(contributions), {}};
+  gated.joint = join(gated.kept, sky.size(), venue_limits(sky));
   if (contributions.size() < kLeastToGate) return gated;
   for (int pass = 0; pass < kMostPasses; ++pass) {
     // Wrong devices pull the sum towards them and make sound ones look wrong, so the worst go first and
