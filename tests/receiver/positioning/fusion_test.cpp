@@ -35,7 +35,7 @@ TEST(Fusion, WithoutPeersClocksTheOwnGridSetsTheClockAndThePoolThePosition) {
     }
     Sum sum = cluster.sums(cluster.all()).pool.value_or(Sum{});
     EXPECT_LT((sum.solution.position_m - cluster.truth_m).head<2>().norm(), 6);
-    solve_own_clock(cluster.all(), sum.joint, cluster.sky, sum.solution);
+    solve_own_clock(cluster.all(), sum.joint, cluster.sky, true, sum.solution);
     // A grid of noise leaves the clock where it was.
     EXPECT_NEAR(sum.solution.clock_m, level > 0 ? 60 : 0, 7);
   }
