@@ -71,6 +71,13 @@ recur in the audit's runs. The kernel stamps datagrams on the wall clock, and th
 at the time of reading, so a step forward in between would do exactly this. That is a likely cause and not a proven one. The
 relay now takes the later of the times that the old and the new offset give.
 
+### Tests that a default made easier
+
+When scenarios came to have three systems by default, the tests of faults and of the cold start followed without a line of them
+changing. They now run both ways, and two of the twenty failed with GPS alone. In one, liars with 20 dB more power drew the
+gate's first sum onto their own peaks and stayed in 6% of fixes, so the gate now starts without them. In the other, a lone device
+at 45 dB-Hz had 3 bounds of 60 above 600 m, where the release had none above 220 m.
+
 ### More of its own mistakes
 
 - It required a fix's satellites to be in the device's own sky. A joint image also holds those that only its peers can see.
