@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "gnss/geodesy.h"
+#include "gnss/signal.h"
 
 namespace canopy::integrity {
 namespace {
@@ -67,14 +68,17 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
   // The first sightings may be off the peak, and show less than the signal's power.
   if (sightings_ < kEnvelope.later_inquiry_s) {
     ++sightings_;
-    came_unseen_ =
-        came_unseen_ || (witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s);
+    is_unplaced_ =
+        is_unplaced_ || (witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s);
   }
   sighted_ = own;
   const Place track = track_.value_or(own);
   const Vec2 step_m = way_m(track, own);
   const double unseen_s = std::exchange(unseen_s_, 0);
   if (step_m.norm() <= noise_m(track, own)) {
+    // The signal has stayed far from a place that no peer bore out. Either may be a repeater's, or both.
+    const bool is_far = anchor_ && way_m(*anchor_, own).norm() > gnss::kChipM;
+    if (is_far && witnesses.is_crowd && anchor_tested_m_ == kUnbounded) is_unplaced_ = true;
     // A vague place must not blur a sharp track.
     const double gain = std::min(square(track.level_m / own.level_m), 1.0) *
                         std::max(kTrackGain, 1 - 1 / std::max(unseen_s, 1.0));
@@ -87,14 +91,17 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
   comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
   const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * (unseen_s - kSteadyS);
   const bool vehicle_seen = std::max(own.speed_m_s, track.speed_m_s) > kRidingMS;
+  // No real vehicle starts and stops again within moments.
+  const bool is_abrupt = unseen_s <= kEnvelope.later_inquiry_s;
+  const bool was_in_crowd = most_wrong_peers_ * kEnvelope.neighbours_per_wrong >= kEnvelope.sound_neighbours;
+
   if (anchor_) {
     const double off_m = way_m(*anchor_, own).norm();
     if (off_m <= noise_m(*anchor_, own) && off_m < way_m(*anchor_, track).norm() / 2) anchor_.reset();
-  } else if (!vehicle_could || (witnesses.is_crowd && !vehicle_seen)) {
+  } else if (!vehicle_could || (!vehicle_seen && (witnesses.is_crowd || (was_in_crowd && is_abrupt)))) {
     anchor_ = track;
     anchor_tested_m_ = tested_m;
-    // No real vehicle starts and stops again within moments.
-    is_unexplained_ = !vehicle_seen && (!vehicle_could || unseen_s <= kEnvelope.later_inquiry_s);
+    is_unexplained_ = !vehicle_seen && (!vehicle_could || is_abrupt);
   }
 }
 
@@ -107,7 +114,7 @@ void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
     if (!anchor_ && track_->level_m >= by_peers.level_m) unseen_s_ = 0;
     return;
   }
-  came_unseen_ = false;
+  is_unplaced_ = false;
   sightings_ = kEnvelope.later_inquiry_s;
   const Vec2 gap_m = way_m(by_peers, *own);
   const double weight = 1 / square(by_peers.level_m);
@@ -149,7 +156,7 @@ OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const Place& assisted) con
   const std::optional<Place>& believed = anchor_ ? anchor_ : track_;
   const bool is_astray = believed && comparisons_.weight == 0 && witnesses.is_crowd &&
                          witnesses.deaf >= witnesses.needed && lies_outside(assisted, *believed);
-  const bool needs_peers = is_astray || came_unseen_;
+  const bool needs_peers = is_astray || is_unplaced_;
   if (anchor_ && track_) {
     // The place that the signal left is only as sure as the signal was before.
     const double tested_m = needs_peers || witnesses.can_object() ? anchor_tested_m_ : 0;

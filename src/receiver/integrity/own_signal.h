@@ -67,7 +67,7 @@ class OwnSignal {
   int acquittals_ = 0;
   int sightings_ = 0;
   int unfound_epochs_ = 0;
-  bool came_unseen_ = false;  // the signal may have jumped before the device had found it
+  bool is_unplaced_ = false;  // no place that the signal has shown need be the true one
   std::size_t most_wrong_peers_ = 0;
   double unseen_s_ = 0;  // since anything placed the signal
   Comparisons comparisons_;

@@ -78,7 +78,7 @@ class OwnSignalTest : public testing::Test {
 };
 
 TEST_F(OwnSignalTest, AJumpStaysInDoubtUntilTheSignalComesBack) {
-  EXPECT_FALSE(epoch(at(0, 100)).is_open);
+  EXPECT_FALSE(epoch(at(0, 100), at(0, 40)).is_open);
   for (int i = 0; i < 10'000; ++i) epoch(at(500, 100));
   EXPECT_NEAR(epoch(at(500, 100)).offset_m, 500, 1);
   EXPECT_FALSE(epoch(at(10, 100)).is_open);
@@ -135,6 +135,18 @@ TEST_F(OwnSignalTest, AJumpDoesNotVouchForThePlaceBeforeIt) {
   witnesses_ = crowd(30, 20);
   epoch(at(0, 80));
   EXPECT_EQ(epoch(at(150, 80)).offset_level_m, kUnbounded);
+}
+
+TEST_F(OwnSignalTest, OfTwoPlacesThatNoPeerBoreOutNeitherIsBelieved) {
+  for (const double east_m : {0, 0, 430, 430, 0, 0}) epoch(at(east_m, 80));
+  const OwnDoubt doubt = epoch(at(0, 80));
+  EXPECT_TRUE(doubt.is_open);
+  EXPECT_EQ(doubt.offset_level_m, kUnbounded);
+}
+
+TEST_F(OwnSignalTest, OneStrayPlaceLeavesNoDoubt) {
+  for (const double east_m : {0, 0, 200}) epoch(at(east_m, 80));
+  EXPECT_FALSE(epoch(at(0, 80)).is_open);
 }
 
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
