@@ -3,6 +3,12 @@
 #include "fusion/sky_position.h"
 
 namespace canopy::device {
+namespace {
+
+// Of a sound barometer, at most.
+constexpr double kBarometerBiasM = 40;
+
+}  // namespace
 
 Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood)
     : settings_(settings),
@@ -19,7 +25,10 @@ void Navigator::add_readings(const hal::Readings& readings) {
   if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
   if (readings.assistance) {
     hal::Assistance assistance = *readings.assistance;
-    assistance.position.height_m = height_m_.value_or(assistance.position.height_m);
+    // The barometer is usually the better guess, but may be wrong by any amount.
+    if (height_m_ &&
+        std::abs(*height_m_ - assistance.position.height_m) <= assistance.position_limit_m + kBarometerBiasM)
+      assistance.position.height_m = *height_m_;
     steering_.assist(assistance);
     assisted_ = true;
   }

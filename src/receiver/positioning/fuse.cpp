@@ -91,8 +91,11 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
   setting.reference = reference;
   setting.sky = sky;
   setting.priors.time_limit_s = time_limit_s;
-  if (own.height_m) {
-    setting.priors.up_m = *own.height_m - gnss::to_geodetic(reference.ecef).height_m;
+  // Peaks that show here are not from a height that the slices do not reach, and a thin solution would follow
+  // it.
+  const double up_m = own.height_m.value_or(NAN) - gnss::to_geodetic(reference.ecef).height_m;
+  if (std::abs(up_m) <= 2 * kTapM) {
+    setting.priors.up_m = up_m;
     setting.priors.up_sigma_m = own.height_sigma_m;
     setting.priors.least_satellites = kLeastToSteer;
   }
