@@ -15,7 +15,7 @@ constexpr double kQuickRampGain = 0.8;
 constexpr double kRampChangeHz = 4;
 constexpr double kFrequencyStepHz = 35;
 
-// The code's clock is good to about this in one epoch. A tuner's offset is taken as zero until the code has
+// The code's clock is at best good to this in one epoch. A tuner's offset is taken as zero until the code has
 // clearly drifted from the carrier, since any noise in it would misalign the Doppler of peers' grids.
 constexpr double kDivergenceSigmaMS = 8;
 constexpr double kDivergenceSigmas = 4;
@@ -49,21 +49,21 @@ void ClockModel::correct(const ClockError& error, Reference& reference) {
     }
     // An oscillator that is faster than assumed makes GPS time fall behind.
     divergences_m_s_.push_back(error.bias_m - left_.bias_m + kLightSpeed * (error.rate + left_.rate) / 2);
-    follow_divergence(reference);
+    follow_divergence(std::max(error.sigma_m, left_.sigma_m), reference);
   }
   ++updates_;
   last_epoch_ = reference.epoch;
-  left_ = {(1 - error.gain) * error.bias_m, (1 - rate_gain) * error.rate};
+  left_ = {(1 - error.gain) * error.bias_m, (1 - rate_gain) * error.rate, error.gain, error.sigma_m};
 }
 
-void ClockModel::follow_divergence(Reference& reference) {
+void ClockModel::follow_divergence(double bias_sigma_m, Reference& reference) {
   const std::size_t count = divergences_m_s_.size();
   if (count < kLeastDivergences) return;
   // The median passes over a step of the oscillator. The mean is sharper, as successive errors cancel in it.
   const double middle_m_s = median(std::vector(divergences_m_s_));
   const double mean_m_s =
       std::reduce(divergences_m_s_.begin(), divergences_m_s_.end()) / static_cast<double>(count);
-  const double sigma_m_s = kDivergenceSigmaMS / std::sqrt(static_cast<double>(count));
+  const double sigma_m_s = std::max(kDivergenceSigmaMS, bias_sigma_m) / std::sqrt(static_cast<double>(count));
   const bool is_full = count == kMostDivergences;
   const bool is_clear = std::abs(middle_m_s) > kDivergenceSigmas * sigma_m_s;
   const bool is_smooth = std::abs(mean_m_s - middle_m_s) < 2 * sigma_m_s;

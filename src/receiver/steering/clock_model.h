@@ -12,6 +12,7 @@ struct ClockError {
   double bias_m = 0;  // by the code
   double rate = 0;    // by the carrier
   double gain = 1;
+  double sigma_m = 0;  // of the bias
 };
 
 class ClockModel {
@@ -22,7 +23,7 @@ class ClockModel {
   void correct(const ClockError& error, Reference& reference);
 
  private:
-  void follow_divergence(Reference& reference);
+  void follow_divergence(double bias_sigma_m, Reference& reference);
 
   int updates_ = 0;
   Epoch last_epoch_ = 0;

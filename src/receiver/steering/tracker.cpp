@@ -222,7 +222,9 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   const Vec3 taken_m = time_coupling_m_s_ * solution.time_s;
   const double gain = proven_ ? kWanderM2 / (kWanderM2 + solution.expected_m2.trace()) : 1;
   reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
-  clock_model_.correct({solution.clock_m - taken_m.z(), solution.clock_rate, gain}, *reference_);
+  clock_model_.correct(
+      {solution.clock_m - taken_m.z(), solution.clock_rate, gain, std::sqrt(solution.expected_m2.trace())},
+      *reference_);
   retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s, proves_lock},
                               reference_->epoch));
 
