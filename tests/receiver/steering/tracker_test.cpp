@@ -31,12 +31,12 @@ TEST(Tracker, PilotsFromBeforeAStepBackDoNotConfirmTheTimeAfterIt) {
     for (int second = 1; second <= 4; ++second) {
       tracker.assist(assistance_at(second, 0));
       tracker.roll(kFirst + second, Vec2::Zero());
-      tracker.settle_time(peers);
+      tracker.settle_time({peers, peers.size()});
     }
     ASSERT_TRUE(tracker.knows_time());
     tracker.roll(kFirst + 5, Vec2::Zero());
     tracker.assist(assistance_at(5, step_s));
-    tracker.settle_time(peers);
+    tracker.settle_time({peers, peers.size()});
     EXPECT_FALSE(tracker.knows_time()) << step_s;
     EXPECT_GE(tracker.time().range().value_or(TimeRange{}).most_s, step_s - 0.001);
   }
