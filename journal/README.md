@@ -23,6 +23,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 
 ## Geometry, fusion and the bounds
 
+- [One derived bound, raced against the guards](position/derived-bound.md)
 - [How wide the bounds must be](position/bounds.md)
 - [What a fix's witnesses prove](position/witnesses.md)
 - [The device's own grid as a witness against its geometry](position/own-grid-as-witness.md)

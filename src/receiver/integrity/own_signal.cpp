@@ -50,6 +50,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
   if (comparisons_.weight == 0 ||
       witnesses.wrong_peers.likely > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
     comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
+  comparisons_.wrong_peers = std::min(comparisons_.wrong_peers, witnesses.wrong_peers.likely);
   unseen_s_ += elapsed_s;
   sighted_.reset();
   if (sightings_ == 0) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
@@ -130,7 +131,11 @@ void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
     acquittals_ = 0;
     return;
   }
-  if (!anchor_) return;
+  if (!anchor_) {
+    // A sound signal is where the peers are, and a sharper track shows a smaller jump.
+    if (by_peers.level_m < track_->level_m) track_ = {by_peers.ecef, by_peers.level_m, track_->speed_m_s};
+    return;
+  }
   // The peers side with the signal. That counts if they can tell the two places apart, or those are as one.
   const bool are_as_one =
       by_peers.level_m < track_->level_m && way_m(*anchor_, *track_).norm() < noise_m(*anchor_, *track_);

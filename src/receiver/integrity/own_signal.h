@@ -53,7 +53,7 @@ class OwnSignal {
   struct Comparisons {
     Vec2 gap_m = Vec2::Zero();
     double weight = 0;            // the sum of the inverse squared levels
-    std::size_t wrong_peers = 0;  // that they allowed for
+    std::size_t wrong_peers = 0;  // the fewest that any allowed for
     double lasting_m = 0;
   };
 

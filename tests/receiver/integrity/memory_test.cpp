@@ -150,6 +150,7 @@ TEST_F(OwnSignalTest, OneStrayPlaceLeavesNoDoubt) {
 }
 
 TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
+  epoch(at(0, 80), at(0, 40));
   witnesses_ = crowd(10, 10);
   EXPECT_LT(epoch(at(0, 80), at(0, 40)).offset_level_m, 50);
   witnesses_ = crowd(40, 30);
