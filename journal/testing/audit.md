@@ -71,6 +71,9 @@ recur in the audit's runs. The kernel stamps datagrams on the wall clock, and th
 at the time of reading, so a step forward in between would do exactly this. That is a likely cause and not a proven one. The
 relay now takes the later of the times that the old and the new offset give.
 
+That host's wall clock was later seen to jump by 12 s, and then to step by 0.5 ms ten times a second. This fooled the audit too,
+which placed the run's start by the wall clock and found most deadlines 0.3 ms late. It now reads the runner's monotonic start.
+
 ### Tests that a default made easier
 
 When scenarios came to have three systems by default, the tests of faults and of the cold start followed without a line of them

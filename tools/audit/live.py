@@ -1,4 +1,5 @@
 """Runs one scenario in real time, with the audit's clients and faults, and saves what they saw."""
+import contextlib
 import json
 import subprocess
 import tempfile
@@ -20,14 +21,10 @@ MOST_OVERRUN_S = 120
 def wait_for_start_ns(runner: "subprocess.Popen[bytes]", folder: Path, launched_unix_s: float) -> int:
     """The start of the run's first epoch, on the monotonic clock."""
     while runner.poll() is None and time.time() < launched_unix_s + MOST_OVERRUN_S:
-        try:
-            start_unix_s = json.loads((folder / "run.json").read_text())["machine"]["start_unix_s"]
-        except (OSError, ValueError, KeyError):
-            start_unix_s = 0
-        if start_unix_s > launched_unix_s:
-            # The least of a few, since a reading can be interrupted.
-            offset_ns = min(-time.time_ns() + time.monotonic_ns() for _ in range(9))
-            return round(float(start_unix_s) * 1e9) + offset_ns
+        with contextlib.suppress(OSError, ValueError, KeyError):
+            machine = json.loads((folder / "run.json").read_text())["machine"]
+            if machine["start_unix_s"] > launched_unix_s:
+                return int(machine["start_monotonic_ns"])
         time.sleep(0.05)
     raise ValueError(f"the run in {folder} did not start")
 

@@ -48,7 +48,7 @@ class Machine::State {
  public:
   State(const world::World& world, const run::Options& options, const MachineSettings& settings,
         const run::Folder& folder, run::Progress& progress)
-      : clock_(settings.start_unix_s),
+      : clock_(settings.clock),
         stage_{world, options, folder, clock_, progress, settings.from_s, !settings.hosts.empty()},
         threads_(settings.threads),
         host_index_(settings.host_index),

@@ -1,6 +1,7 @@
 // One machine's share of a run in real time: a canopyd process for each device, and the world around them.
 #pragma once
 
+#include "realtime/clock.h"
 #include "realtime/network/mesh.h"
 #include "realtime/sources/signal_source.h"
 #include "realtime/supervisor.h"
@@ -14,6 +15,7 @@ struct MachineSettings {
   double from_s = 0;      // later than 0 for a machine that comes late, or comes back
   std::uint64_t run = 0;  // a hash of all that the machines must agree on
   int threads = 1;
+  Clock clock{start_unix_s};
 };
 
 struct Outcome {

@@ -30,6 +30,7 @@ std::uint64_t run_hash(const run::Manifest& manifest, const Share& share, double
 json machine_json(const MachineSettings& settings) {
   return {{"run", fmt::format("{:016x}", settings.run)},
           {"start_unix_s", settings.start_unix_s},
+          {"start_monotonic_ns", settings.clock.monotonic_ns(0)},
           {"processor", processor_name()},
           {"threads", settings.threads}};
 }
