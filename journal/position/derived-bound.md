@@ -17,11 +17,11 @@ way of finding the time, and lack the exchange of data bits, since those changed
 | Wrong fixes in the eight fault scenarios, four seeds each | 359 of 23,840 | 0 of 18,186 |
 | Worst error over bound there | 9.2 | 0.72 |
 | Four under open sky beside thirty deaf: their availability | 0% | 100% |
-| `station`, 16 skies of 60 s: good fixes; median bounds | 99.8%; 36 and 74 m | @ST@ |
-| `deep`, the same | 99.5%; 45 and 75 m | @DP@ |
-| Lines, with the solver and the gate | 1,739 | @LN@ |
-| Named constants in them | 113 | @KN@ |
-| Tests of evidence beside the hypotheses | about 57 | 15: eight screens, and seven that open or widen a doubt |
+| `station`, 16 skies of 60 s: good fixes; median bounds | 99.8%; 36 and 74 m | 92.9%; 50 and 98 m |
+| `deep`, the same | 99.5%; 45 and 75 m | 47%; 76 and 146 m |
+| Lines, with the solver and the gate | 1,739 | 3,237 |
+| Named constants in them | 113 | 103 |
+| Tests of evidence beside the hypotheses | about 57 | 14: seven screens, and seven that open or widen a doubt |
 | CPU of fusion and bound among 60 devices, by `perf`'s own-symbol samples | 0.07 ms | 0.17 ms, and 0.46 with three systems |
 
 The code is not smaller. It has two wrong satellites, three systems, a measured variance and a census, which the old one had not. What changed is
