@@ -147,6 +147,34 @@ bool may_be_on_side_peaks(const Sky& sky, std::span<const JointImage> images, co
   return elsewhere > venue_limits(sky).wrong_satellites;
 }
 
+// From such a reference the peaks lie anywhere across their images. This is the log of how much likelier the
+// residuals of the pilots, or of GPS, are under a true lock, with whatever scatter suits them best.
+double lock_evidence(std::span<const JointImage> images, const Rows& rows, const Fit& fit, bool of_pilots) {
+  double freedom = 0;
+  double squares_m2 = 0;
+  double width_m = 0;
+  for (std::size_t i = 0; i < rows.ranges.size(); ++i) {
+    const Shape& shape = *images[rows.satellites[i]].shape;
+    if (shape.has_side_peaks() != of_pilots) continue;
+    const Range& range = rows.ranges[i];
+    const State row = integrity::gradient(range);
+    freedom += 1 - row.dot(fit.covariance * row) / range.expected_m2();
+    squares_m2 += square(range.advance_m - row.dot(fit.state));
+    width_m = 2 * shape.readable_reach_m();
+  }
+  // GPS could agree with the wrong place but for the satellites that may be wrong.
+  const double counted = freedom - (of_pilots ? 0 : integrity::kSeveralSystems.wrong_satellites);
+  if (!(counted > 0)) return 0;
+  return counted / 2 * std::log(square(width_m) * freedom / (2 * kPi * std::numbers::e * squares_m2));
+}
+
+bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, const Fit& fit) {
+  const auto has_side_peaks = [&](std::size_t s) { return images[s].shape->has_side_peaks(); };
+  return std::ranges::none_of(rows.satellites, has_side_peaks) ||
+         lock_evidence(images, rows, fit, true) + lock_evidence(images, rows, fit, false) >
+             std::log(integrity::kTrueLockOdds);
+}
+
 void allow_for_side_peaks(std::span<Range> ranges) {
   for (Range& range : ranges) {
     if (!gnss::signal_of(range.system).has_pilot()) continue;
@@ -240,7 +268,8 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
     solution.residuals_m.push_back(range.advance_m - integrity::gradient(range).dot(fit.state));
   for (const std::size_t s : all.satellites)
     if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);
-  if (may_be_on_side_peaks(sky, images, *rows)) allow_for_side_peaks(rows->ranges);
+  if (may_be_on_side_peaks(sky, images, *rows) || !shows_main_peaks(images, *rows, fit))
+    allow_for_side_peaks(rows->ranges);
   solution.used = std::move(rows->satellites);
   solution.ranges = std::move(rows->ranges);
   solution.time_limit_s = priors.time_limit_s;
