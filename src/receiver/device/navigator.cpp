@@ -118,7 +118,9 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{});
   monitor_.begin(epoch_, inbox.all_grids(), tracker().assistance(), list_is_late,
                  neighbourhood_.own_motion().velocity_m_s + tracker().carried_m_s());
-  monitor_.watch(grids_, neighbourhood_, clock, steering_.sky(clock));
+  std::vector<const NamedGrid*> latest = inbox.all_grids();
+  if (own_) latest.push_back(&*own_);
+  monitor_.watch(latest, neighbourhood_, clock, steering_.sky(clock));
   if (own_) {
     const Reference& looked = own_->grid.reference;
     const bool knows_time = tracker().knows_time();

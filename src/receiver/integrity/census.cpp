@@ -57,6 +57,13 @@ void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz) {
   neighbour.variance_hz2 = square(sigma_hz);
 }
 
+std::vector<DeviceId> Census::neighbours() const {
+  std::vector<DeviceId> ids;
+  ids.reserve(neighbours_.size());
+  for (const auto& [id, neighbour] : neighbours_) ids.push_back(id);
+  return ids;
+}
+
 double Census::witness(DeviceId peer) const {
   const auto found = neighbours_.find(peer);
   return found == neighbours_.end() ? 0 : found->second.witness();

@@ -35,7 +35,7 @@ class Census {
 
   // Ends an epoch, on a link with this budget. The list is late if a stranger has been heard.
   Witnesses count(double link_kbit_s, bool list_is_late);
-  bool is_neighbour(DeviceId peer) const { return neighbours_.contains(peer); }
+  std::vector<DeviceId> neighbours() const;
   // From 0 to 1.
   double witness(DeviceId peer) const;
 

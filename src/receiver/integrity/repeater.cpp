@@ -1,141 +1,169 @@
 #include "integrity/repeater.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
 namespace {
 
-// Signals agree within two deviations of one device's place under the worst echoes.
-constexpr double kAgreementM = 2 * kOneSystem.echo_scatter_m;
-// Ranges may place two devices this much nearer than they are.
-constexpr double kApartM = 0.8 * kEnvelope.repeater_baseline_m;
-// One of the envelope's devices may have lost a message.
-constexpr std::size_t kLeastApart = kEnvelope.repeater_devices - 1;
-// The spread of a group's places by their ranges, over that by their signals. It is 1 for sound devices, and
-// under 2 for sound ones who were picked for agreeing.
-constexpr double kRepeatedRatio = 4;
-constexpr double kAllRepeatedRatio = 2.2;
-constexpr double kSoundRatio = 1.3;
-constexpr double kNearlyAll = 0.75;
-constexpr std::size_t kMostUnder = 1024;
-// The ranges place all who can be placed within this many epochs.
-constexpr int kPlacingEpochs = 2 * kEnvelope.later_inquiry_s;
+// The envelope's witnesses have been in reach for this long, so one who is silent for longer is none.
+constexpr int kWitnessEpochs = 4;
+// Fading moves a typical satellite's power by less than this from one grid to the next.
+constexpr double kRiseRatio = 2.5;
+// Log odds. The hypothesis opens on less evidence than it takes to close it, or to name a repeater.
+constexpr double kDecisiveOdds = 6;
+constexpr double kTellingOdds = 3;
+// Fewer can be misplaced by one wrong range.
+constexpr std::size_t kLeastApart = 3;
 
-double spread_m2(std::span<const Receiver> group, Vec2 Receiver::*place) {
-  Vec2 mean = Vec2::Zero();
-  for (const Receiver& receiver : group) mean += receiver.*place / static_cast<double>(group.size());
-  double sum = 0;
-  for (const Receiver& receiver : group) sum += (receiver.*place - mean).squaredNorm();
-  return sum;
-}
-
-double spread_ratio(std::span<const Receiver> group) {
-  return spread_m2(group, &Receiver::by_ranges_m) / spread_m2(group, &Receiver::by_signal_m);
-}
-
-std::vector<Receiver> agreeing(std::span<const Receiver> receivers, const Receiver& centre) {
+// Those whose signals agree with the centre's, and up to `unplaced` of those whose signals may.
+std::vector<Receiver> group_about(const Receiver& centre, std::span<const Receiver> receivers,
+                                  std::size_t unplaced) {
   std::vector<Receiver> group;
-  std::ranges::copy_if(receivers, std::back_inserter(group), [&](const Receiver& receiver) {
-    return (receiver.by_signal_m - centre.by_signal_m).norm() < kAgreementM;
-  });
-  return group;
-}
-
-// Takes the farthest from those taken so far, while that is far enough.
-std::vector<Receiver> apart(std::span<const Receiver> group) {
-  std::vector<Receiver> taken;
-  std::vector<double> nearest_m;
-  nearest_m.reserve(group.size());
-  for (const Receiver& receiver : group)
-    nearest_m.push_back((receiver.by_ranges_m - group.front().by_ranges_m).norm());
-  while (taken.size() < kEnvelope.repeater_devices) {
-    const auto farthest = std::ranges::max_element(nearest_m);
-    if (!taken.empty() && *farthest < kApartM) break;
-    taken.push_back(group[static_cast<std::size_t>(farthest - nearest_m.begin())]);
-    for (std::size_t i = 0; i < group.size(); ++i) {
-      const double distance_m = (group[i].by_ranges_m - taken.back().by_ranges_m).norm();
-      nearest_m[i] = taken.size() == 1 ? distance_m : std::min(nearest_m[i], distance_m);
-    }
+  for (const Receiver& receiver : receivers) {
+    if (receiver.signal ? !(centre.signal && agree(*receiver.signal, *centre.signal)) : unplaced == 0)
+      continue;
+    unplaced -= receiver.signal ? 0 : 1;
+    group.push_back(receiver);
   }
-  return taken;
-}
-
-// A huddle hides the spread of the few who stand apart. Those few speak alone only if the group is nearly
-// everybody, since in a crowd some would agree by chance.
-bool is_repeated(std::span<const Receiver> group, std::size_t receivers) {
-  const std::vector<Receiver> outposts = apart(group);
-  if (outposts.size() < kLeastApart) return false;
-  const bool is_nearly_all = static_cast<double>(group.size()) >= kNearlyAll * static_cast<double>(receivers);
-  return spread_ratio(group) > kRepeatedRatio || (is_nearly_all && spread_ratio(outposts) > kRepeatedRatio);
+  return group;
 }
 
 }  // namespace
 
-void RepeaterWatch::observe(std::span<const Receiver> receivers, std::size_t devices) {
-  receivers_.assign(receivers.begin(), receivers.end());
-  std::vector<Receiver> ranged;
-  std::ranges::copy_if(receivers, std::back_inserter(ranged), &Receiver::is_ranged);
-  search(ranged);
-  // Whoever has once received the repeater's signal stays under it.
-  const std::vector<DeviceId> known = under_;
-  for (const Receiver& member : receivers) {
-    if (std::ranges::count(known, member.device) == 0) continue;
-    for (const Receiver& receiver : agreeing(receivers, member))
-      if (std::ranges::count(under_, receiver.device) == 0 && under_.size() < kMostUnder)
-        under_.push_back(receiver.device);
-  }
-  is_undecided_ = false;
-  if (receivers.size() < kLeastApart || epochs_ == kPlacingEpochs) return;
-  ++epochs_;
-  is_undecided_ = ranged.size() < devices && std::ranges::any_of(receivers, [&](const Receiver& centre) {
-                    return static_cast<double>(agreeing(receivers, centre).size()) >=
-                           kNearlyAll * static_cast<double>(receivers.size());
-                  });
+// Half of the envelope's power, for shadowing and fading.
+bool RepeaterWatch::is_strong(double cn0_hz) {
+  static const double least_hz = std::pow(10, kEnvelope.repeater_cn0_dbhz / 10) / 2;
+  return cn0_hz >= least_hz;
 }
 
-bool RepeaterWatch::is_clear(DeviceId device) const {
-  const auto own = std::ranges::find(receivers_, device, &Receiver::device);
-  if (own == receivers_.end() || std::ranges::count(under_, device) > 0) return false;
+// A repeater that begins raises the power, or moves the signal so far that it is lost and comes back, or
+// moves it off the middle of the slices. A smaller move leaves the places to be compared.
+bool RepeaterWatch::shows_change(std::span<const Sighting> sightings) const {
+  const bool had_strong_peer = std::ranges::any_of(
+      records_, [&](const auto& entry) { return entry.first != self_ && is_strong(entry.second.cn0_hz); });
+  int balance = 0;
+  for (const Sighting& sighting : sightings) {
+    if (!is_strong(sighting.cn0_hz)) continue;
+    const auto found = records_.find(sighting.device);
+    const bool is_new = found == records_.end();
+    if (!is_new && epoch_ - sighting.age <= found->second.epoch) continue;
+    const bool has_risen = is_new || sighting.cn0_hz > kRiseRatio * found->second.cn0_hz;
+    if (has_risen && sighting.device == self_) return true;
+    if (is_new && had_strong_peer) continue;
+    balance += has_risen || (found->second.place && !sighting.place) ? 1 : -1;
+  }
+  return balance > 1;
+}
+
+void RepeaterWatch::record(const Sighting& sighting) {
+  const int epoch = epoch_ - sighting.age;
+  const auto [entry, is_new] = records_.try_emplace(sighting.device);
+  Record& record = entry->second;
+  if (!is_new && epoch <= record.epoch) return;
+  record.epoch = epoch;
+  record.cn0_hz = sighting.cn0_hz;
+  if (epoch < changed_epoch_) return;
+  if (is_strong(sighting.cn0_hz)) {
+    record.faint_grids = 0;
+    if (!sighting.place) return;
+    record.place = sighting.place;
+    record.placed_epoch = epoch;
+  } else {
+    // One who has lost a strong signal finds it again, or follows a peer to it, within the inquiry.
+    record.faint_grids = sighting.is_confirmed ? kEnvelope.later_inquiry_s : record.faint_grids + 1;
+    record.place.reset();
+  }
+}
+
+// Those who are strong, and those who have yet to show since the last change that they are not.
+std::vector<Receiver> RepeaterWatch::candidates(std::span<const RangedPlace> devices) const {
+  const bool is_recent = epoch_ - changed_epoch_ < kWitnessEpochs;
+  std::vector<Receiver> receivers;
+  for (const RangedPlace& device : devices) {
+    const auto found = records_.find(device.device);
+    const Record record = found == records_.end() ? Record{} : found->second;
+    if (is_strong(record.cn0_hz) || (is_recent && record.faint_grids < kEnvelope.later_inquiry_s))
+      receivers.push_back({device, record.place});
+  }
+  return receivers;
+}
+
+void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices) {
+  ++epoch_;
+  const bool has_changed = shows_change(sightings);
+  if (has_changed) changed_epoch_ = epoch_;
+  if (has_changed && state_ == Repeater::kExcluded) state_ = Repeater::kPossible;
+  for (auto& [device, record] : records_) {
+    if (has_changed) record.faint_grids = 0;
+    if (has_changed || epoch_ - record.placed_epoch >= kWitnessEpochs) record.place.reset();
+  }
+  for (const Sighting& sighting : sightings) record(sighting);
+  std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch > kWitnessEpochs; });
+
+  const std::vector<Receiver> receivers = candidates(devices);
+  if (state_ == Repeater::kSeen) review(receivers);
+  search(receivers, devices.size());
+}
+
+// A repeater that was seen is there until its devices' signals follow their ranges, or no two of them
+// are still strong and apart.
+void RepeaterWatch::review(std::span<const Receiver> receivers) {
+  std::vector<Receiver> group;
+  std::ranges::copy_if(receivers, std::back_inserter(group), [&](const Receiver& receiver) {
+    return std::ranges::count(under_, receiver.ranged.device) > 0;
+  });
+  if (may_stand_apart(group, 2) && log_odds_of_sound(group) < kDecisiveOdds) return;
+  under_.clear();
+  state_ = Repeater::kPossible;
+}
+
+void RepeaterWatch::search(std::span<const Receiver> receivers, std::size_t devices) {
+  // A link that carries a sample of the neighbours carries a sample of those who expose the repeater.
+  const std::size_t needed = std::clamp(
+      (kEnvelope.repeater_devices * records_.size() + devices - 1) / std::max<std::size_t>(devices, 1),
+      kLeastApart, kEnvelope.repeater_devices);
+  // While the unplaced are few, the hypothesis of wrong peers covers them.
+  auto unplaced = static_cast<std::size_t>(
+      std::ranges::count_if(receivers, [](const Receiver& receiver) { return !receiver.signal; }));
+  if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
+
+  const double open_below = state_ == Repeater::kExcluded ? -kTellingOdds : kDecisiveOdds;
+  bool is_open = false;
+  bool has_unplaced_centre = false;
+  for (const Receiver& centre : may_stand_apart(receivers, needed) ? receivers : receivers.first(0)) {
+    if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;
+    std::vector<Receiver> group = group_about(centre, receivers, unplaced);
+    if (group.size() < needed) continue;
+    const double odds = log_odds_of_sound(group);
+    if (odds >= (is_open ? -kDecisiveOdds : open_below) || !may_stand_apart(group, needed)) continue;
+    is_open = true;
+    std::erase_if(group, [](const Receiver& receiver) { return !receiver.signal; });
+    if (odds > -kDecisiveOdds || !may_stand_apart(group, std::max(needed - 1, kLeastApart))) continue;
+    under_.clear();
+    for (const Receiver& receiver : group) under_.push_back(receiver.ranged.device);
+    state_ = Repeater::kSeen;
+    return;
+  }
+  if (state_ != Repeater::kSeen) state_ = is_open ? Repeater::kPossible : Repeater::kExcluded;
+}
+
+bool RepeaterWatch::is_elsewhere() const {
+  const auto own = records_.find(self_);
+  if (own == records_.end() || !own->second.place || own->second.placed_epoch != epoch_) return false;
   bool is_compared = false;
-  for (const Receiver& other : receivers_) {
-    if (std::ranges::count(under_, other.device) == 0) continue;
-    if ((other.by_signal_m - own->by_signal_m).norm() < 2 * kAgreementM) return false;
+  for (const DeviceId device : under_) {
+    const auto other = records_.find(device);
+    if (other == records_.end() || !other->second.place) continue;
+    // Two who agree with a third can be twice as far apart.
+    SignalPlace halfway = *own->second.place;
+    halfway.ecef = (halfway.ecef + other->second.place->ecef) / 2;
+    if (agree(halfway, *other->second.place)) return false;
     is_compared = true;
   }
   return is_compared;
-}
-
-void RepeaterWatch::search(std::span<const Receiver> receivers) {
-  std::vector<Receiver> group;
-  const auto is_under = [&](const Receiver& receiver) {
-    return std::ranges::count(under_, receiver.device) > 0;
-  };
-  std::ranges::copy_if(receivers, std::back_inserter(group), is_under);
-  if (!group.empty()) {
-    const std::vector<Receiver> outposts = apart(group);
-    if (outposts.size() > 1 && spread_ratio(outposts) < kSoundRatio) under_.clear();
-  }
-
-  const auto add = [&](std::span<const Receiver> found) {
-    for (const Receiver& receiver : found)
-      if (!is_under(receiver) && under_.size() < kMostUnder) under_.push_back(receiver.device);
-  };
-  // Echoes may scatter the signals too far to agree. All devices together were picked for nothing, so less
-  // will do.
-  if (receivers.size() >= kLeastApart && spread_ratio(receivers) > kAllRepeatedRatio &&
-      apart(receivers).size() >= kLeastApart) {
-    add(receivers);
-    return;
-  }
-  for (const Receiver& centre : receivers) {
-    if (is_under(centre)) continue;
-    group = agreeing(receivers, centre);
-    if (group.size() < kLeastApart || !is_repeated(group, receivers.size())) continue;
-    add(group);
-    return;
-  }
 }
 
 }  // namespace canopy::integrity

@@ -1,40 +1,66 @@
 // A repeater gives all who are under it the signal of one antenna. However many they are, it shows as devices
-// whose signals agree on a place while their ranges keep them apart.
+// whose signals agree on a place while their ranges keep them apart. This keeps that hypothesis open until
+// the neighbours' signals exclude it.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "base/types.h"
+#include "integrity/coincidence.h"
 
 namespace canopy::integrity {
 
-// A device whose own grid is strong enough to place it.
-struct Receiver {
+// What one grid says of its sender's signal.
+struct Sighting {
   DeviceId device = 0;
-  Vec2 by_signal_m = Vec2::Zero();
-  Vec2 by_ranges_m = Vec2::Zero();  // with any origin, rotation and mirror image
-  bool is_ranged = true;
+  int age = 0;                // in epochs
+  double cn0_hz = 0;          // of a typical satellite, where the sender looked
+  bool is_confirmed = false;  // the sender knows that it looked where the signal is
+  std::optional<SignalPlace> place;
+};
+
+enum class Repeater : std::uint8_t {
+  kExcluded,
+  kPossible,  // enough devices may be strong and apart, and their signals have not been seen to differ
+  kSeen,
 };
 
 class RepeaterWatch {
  public:
-  // `devices` counts this one and its neighbours.
-  void observe(std::span<const Receiver> receivers, std::size_t devices);
+  explicit RepeaterWatch(DeviceId self) : self_(self) {}
 
-  // Those who were last seen to share one signal. Only their signals' parting again takes them off.
-  std::span<const DeviceId> under() const { return under_; }
-  // Whether nearly all signals agree, and the ranges have yet to show whether their devices do.
-  bool is_undecided() const { return is_undecided_; }
-  // Whether this epoch's signals put a device well away from those who are under the repeater.
-  bool is_clear(DeviceId device) const;
+  // Whether a signal is strong enough for the envelope to let it expose a repeater.
+  static bool is_strong(double cn0_hz);
+
+  // Ends an epoch. `devices` are this one and its neighbours.
+  void observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices);
+
+  Repeater state() const { return state_; }
+  // Whether the own signal is well away from that of a repeater that has been seen.
+  bool is_elsewhere() const;
 
  private:
-  void search(std::span<const Receiver> ranged);
+  struct Record {
+    int epoch = 0;  // of the latest grid
+    double cn0_hz = 0;
+    int faint_grids = 0;  // in a row since the last change
+    std::optional<SignalPlace> place = std::nullopt;
+    int placed_epoch = 0;
+  };
 
-  std::vector<Receiver> receivers_;
-  std::vector<DeviceId> under_;
-  bool is_undecided_ = false;
-  int epochs_ = 0;  // in which there were enough receivers to tell
+  bool shows_change(std::span<const Sighting> sightings) const;
+  void record(const Sighting& sighting);
+  std::vector<Receiver> candidates(std::span<const RangedPlace> devices) const;
+  void review(std::span<const Receiver> receivers);
+  void search(std::span<const Receiver> receivers, std::size_t devices);
+
+  DeviceId self_;
+  int epoch_ = 0;
+  int changed_epoch_ = std::numeric_limits<int>::min() / 2;  // in which a repeater may last have begun
+  std::map<DeviceId, Record> records_;
+  Repeater state_ = Repeater::kExcluded;
+  std::vector<DeviceId> under_;  // those who were seen to share one signal
 };
 
 }  // namespace canopy::integrity

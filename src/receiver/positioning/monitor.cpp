@@ -1,7 +1,7 @@
 #include "positioning/monitor.h"
 
 #include "base/statistics.h"
-#include "fusion/sky_position.h"
+#include "positioning/sightings.h"
 
 namespace canopy::device {
 namespace {
@@ -13,12 +13,6 @@ constexpr double kSureSigmas = 4;
 constexpr double kLockedM = 1.5 * gnss::kChipM;
 // The level of what a second's error in the time does to a position.
 constexpr double kTimeCouplingMS = 3000;
-
-// Half of the power at which the envelope lets a single grid speak, for shadowing and fading.
-bool is_strong(const NamedGrid& named) {
-  static const double least = std::pow(10, integrity::kEnvelope.repeater_cn0_dbhz / 10) * gnss::kBitS / 2;
-  return named.loudness >= least;
-}
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -149,7 +143,14 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 
 // Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
 integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const {
-  if (is_near_repeater_ && !repeater_.is_clear(self_)) return {.is_open = true, .is_displaced = true};
+  if (repeater_.state() == integrity::Repeater::kSeen && !repeater_.is_elsewhere())
+    return {.is_open = true, .is_displaced = true};
+  // While a repeater is possible, only the assistance limits how far off its antenna is.
+  if (repeater_.state() == integrity::Repeater::kPossible) {
+    return {.is_open = true,
+            .ranged_m = own_ ? (own_->ecef - assisted_.ecef).norm() + integrity::kEnvelope.assistance_m
+                             : integrity::kUnbounded};
+  }
   integrity::OwnDoubt doubt = own_signal.doubt(witnesses_, assisted_);
   if (doubt.spare_witnesses < integrity::kUnbounded) doubt.ranged_m = ranged_m();
   return doubt;
@@ -177,28 +178,18 @@ double Monitor::ranged_m() const {
 
 void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
                     const Reference& origin, const Sky& sky) {
-  std::vector<integrity::Receiver> receivers;
   ranged_.clear();
-  for (const NamedGrid* const& named : grids) {
-    const DeviceId device = named->id.device;
-    const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device);
-    const std::optional<Vec2> layout_m = device == self_ ? Vec2::Zero().eval()
-                                         : relative      ? relative->layout_m
-                                                         : std::nullopt;
+  for (const NamedGrid* named : grids) {
+    const std::optional<relative_nav::Relative> relative = neighbourhood.relative(named->id.device);
+    if (!relative || !relative->layout_m || named->provisional || named->id.epoch != epoch_) continue;
     const Strength strength = strength_of(named->grid);
-    if (device != self_ && layout_m && strength.cn0_hz > kSureSigmas * strength.sigma_hz)
-      ranged_.emplace_back(named->grid.reference.ecef, layout_m->norm());
-    if (!is_strong(*named)) continue;
-    for (const relative_nav::SkyPosition& position : sky_positions({&named, 1}, origin, sky))
-      receivers.push_back(
-          {device, position.position_m, layout_m.value_or(Vec2::Zero()), layout_m.has_value()});
+    if (strength.cn0_hz > kSureSigmas * strength.sigma_hz)
+      ranged_.emplace_back(named->grid.reference.ecef, relative->layout_m->norm());
   }
-  repeater_.observe(receivers, witnesses_.neighbours + 1);
-  is_near_repeater_ =
-      repeater_.is_undecided() || std::ranges::any_of(repeater_.under(), [&](DeviceId device) {
-        return device == self_ || census_.is_neighbour(device);
-      });
-  if (is_near_repeater_) witnesses_.wrong_peers = {witnesses_.neighbours, witnesses_.neighbours};
+  repeater_.observe(sightings_of(grids, origin, sky),
+                    ranged_places(self_, census_.neighbours(), neighbourhood));
+  if (repeater_.state() != integrity::Repeater::kExcluded)
+    witnesses_.wrong_peers = {witnesses_.neighbours, witnesses_.neighbours};
 }
 
 void Monitor::learn(const Findings& findings) {

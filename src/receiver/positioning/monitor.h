@@ -13,7 +13,7 @@ namespace canopy::device {
 
 class Monitor {
  public:
-  explicit Monitor(DeviceId self) : self_(self) {}
+  explicit Monitor(DeviceId self) : self_(self), repeater_(self) {}
 
   void list(std::span<const DeviceId> neighbours) { census_.list(neighbours); }
   void hear(const link::Received& received);
@@ -25,7 +25,7 @@ class Monitor {
   void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s,
                bool knows_time);
 
-  // Looks for a repeater among the grids that are strong enough to place their senders.
+  // Looks for a repeater in this device's grid and the latest of each peer.
   void watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
              const Reference& origin, const Sky& sky);
 
@@ -75,7 +75,6 @@ class Monitor {
   std::optional<integrity::Place> own_;
   double own_unseen_s_ = 1;
   std::vector<std::pair<Vec3, double>> ranged_;  // where each peer with signal looks, and how far off it is
-  bool is_near_repeater_ = false;
   std::vector<integrity::Range> own_ranges_;
 };
 

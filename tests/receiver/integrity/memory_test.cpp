@@ -4,7 +4,6 @@
 
 #include "gnss/geodesy.h"
 #include "integrity/own_signal.h"
-#include "integrity/repeater.h"
 #include "integrity/ride.h"
 
 namespace canopy::integrity {
@@ -155,42 +154,6 @@ TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
   EXPECT_LT(epoch(at(0, 80), at(0, 40)).offset_level_m, 50);
   witnesses_ = crowd(40, 30);
   EXPECT_EQ(epoch(at(0, 80)).offset_level_m, kUnbounded);
-}
-
-// Devices on a circle, whose signals put them on one of `signal_m`.
-std::vector<Receiver> ring(DeviceId count, double ranges_m, double signal_m) {
-  std::vector<Receiver> receivers;
-  for (DeviceId id = 1; id <= count; ++id) {
-    const Vec2 way(std::cos(2 * kPi * id / count), std::sin(2 * kPi * id / count));
-    receivers.push_back({id, signal_m * way, ranges_m * Vec2(way.y(), way.x())});
-  }
-  return receivers;
-}
-
-TEST(RepeaterWatch, SeesOneSignalAtFivePlacesUntilTheSignalsPart) {
-  RepeaterWatch watch;
-  watch.observe(ring(5, 60, 60), 5);
-  EXPECT_TRUE(watch.under().empty());
-  watch.observe(ring(5, 60, 12), 5);
-  EXPECT_EQ(watch.under().size(), 5U);
-  watch.observe({}, 5);
-  EXPECT_EQ(watch.under().size(), 5U);
-  watch.observe(ring(5, 60, 55), 5);
-  EXPECT_TRUE(watch.under().empty());
-}
-
-TEST(RepeaterWatch, WaitsForTheRangesWhileAllSignalsAgree) {
-  RepeaterWatch watch;
-  watch.observe(ring(8, 15, 12), 12);
-  EXPECT_TRUE(watch.is_undecided());
-  watch.observe(ring(12, 15, 12), 12);
-  EXPECT_FALSE(watch.is_undecided());
-}
-
-TEST(RepeaterWatch, AHuddleIsNoRepeater) {
-  RepeaterWatch watch;
-  watch.observe(ring(30, 15, 3), 30);
-  EXPECT_TRUE(watch.under().empty());
 }
 
 TEST(Ride, IsDatedByTheLastBlockThatHeldTheSignal) {

@@ -1,0 +1,40 @@
+// Whether a group's signals come from one place, or from the places that its ranges give.
+#pragma once
+
+#include <limits>
+#include <optional>
+
+#include "base/types.h"
+
+namespace canopy::integrity {
+
+// Where a device's own grid puts it.
+struct SignalPlace {
+  Vec3 ecef = Vec3::Zero();
+  double sigma_m = 0;  // on each horizontal axis
+};
+
+// Where the ranges and the barometers put a device.
+struct RangedPlace {
+  DeviceId device = 0;
+  std::optional<Vec2> layout_m;  // from this device, with any rotation and mirror image
+  double up_m = 0;
+  double reach_m = std::numeric_limits<double>::infinity();  // from this device at most, failing a layout
+};
+
+struct Receiver {
+  RangedPlace ranged;
+  std::optional<SignalPlace> signal;
+};
+
+// Whether noise and echoes can make the two places of one antenna's signal.
+bool agree(const SignalPlace& a, const SignalPlace& b);
+
+// Whether so many of the group may stand as far from one another as those who expose a repeater.
+bool may_stand_apart(std::span<const Receiver> group, std::size_t count);
+
+// The log of the likelihood that the signals follow the ranges, over that of their coming from one place.
+// Each takes the variance that suits it best, so no model of the echoes enters.
+double log_odds_of_sound(std::span<const Receiver> group);
+
+}  // namespace canopy::integrity

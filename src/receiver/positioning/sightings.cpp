@@ -1,0 +1,51 @@
+#include "positioning/sightings.h"
+
+#include "fusion/sky_position.h"
+
+namespace canopy::device {
+namespace {
+
+double cn0_hz(const NamedGrid& named) { return named.loudness / gnss::kBitS; }
+
+}  // namespace
+
+bool is_strong(const NamedGrid& named) { return integrity::RepeaterWatch::is_strong(cn0_hz(named)); }
+
+std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
+                                              const Reference& origin, const Sky& sky) {
+  std::vector<const NamedGrid*> strong;
+  std::ranges::copy_if(grids, std::back_inserter(strong),
+                       [](const NamedGrid* named) { return is_strong(*named) && !named->provisional; });
+  const std::vector<relative_nav::SkyPosition> positions = sky_positions(strong, origin, sky);
+
+  std::vector<integrity::Sighting> sightings;
+  sightings.reserve(grids.size());
+  for (const NamedGrid* named : grids) {
+    // A sender whose time is wrong may name any epoch.
+    const Epoch age = named->provisional ? 0 : std::clamp<Epoch>(origin.epoch - named->id.epoch, 0, 60);
+    integrity::Sighting& sighting = sightings.emplace_back();
+    sighting.device = named->id.device;
+    sighting.age = static_cast<int>(age);
+    sighting.cn0_hz = cn0_hz(*named);
+    sighting.is_confirmed = named->grid.lock_state == LockState::kConfirmed;
+    const auto position = std::ranges::find(positions, sighting.device, &relative_nav::SkyPosition::device);
+    if (position == positions.end()) continue;
+    const Vec3 offset_m(position->position_m.x(), position->position_m.y(), 0);
+    sighting.place = {origin.moved(offset_m).ecef, position->sigma_m};
+  }
+  return sightings;
+}
+
+std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,
+                                                  const relative_nav::Neighbourhood& neighbourhood) {
+  std::vector<integrity::RangedPlace> places{{self, Vec2::Zero(), 0, 0}};
+  for (const DeviceId device : neighbours) {
+    integrity::RangedPlace& place = places.emplace_back();
+    place.device = device;
+    if (const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device))
+      place = {device, relative->layout_m, relative->offset_m.z(), relative->offset_sigma_m};
+  }
+  return places;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,132 @@
+#include "integrity/repeater.h"
+
+#include <gtest/gtest.h>
+
+#include "gnss/geodesy.h"
+
+namespace canopy::integrity {
+namespace {
+
+constexpr double kStrongHz = 1000;
+constexpr double kFaintHz = 20;
+
+// Devices on a ring, the first of which is the one that watches.
+struct Ring {
+  int count = 7;
+  double ranged_m = 80;  // the radius by the ranges
+  double signal_m = 80;  // and by the signals, turned and mirrored
+  double cn0_hz = kStrongHz;
+
+  Vec2 direction(int i) const {
+    const double angle = 360 * kRadPerDeg * i / count;
+    return {std::cos(angle), std::sin(angle)};
+  }
+
+  std::vector<RangedPlace> devices() const {
+    std::vector<RangedPlace> places;
+    places.reserve(count);
+    for (int i = 0; i < count; ++i)
+      places.push_back({static_cast<DeviceId>(i + 1), ranged_m * (direction(i) - direction(0))});
+    return places;
+  }
+
+  std::vector<Sighting> sightings() const {
+    constexpr double kEchoM = 8;
+    const gnss::Geodetic centre{47, 8, 400};
+    std::vector<Sighting> all;
+    for (int i = 0; i < count; ++i) {
+      const Vec2 place_m = signal_m * direction(i).reverse() + kEchoM * direction(3 * i);
+      const Vec3 ecef =
+          gnss::to_ecef(centre) + gnss::enu_from_ecef(centre).topRows<2>().transpose() * place_m;
+      all.push_back({static_cast<DeviceId>(i + 1), 0, cn0_hz, false,
+                     cn0_hz < kStrongHz ? std::nullopt : std::optional<SignalPlace>({ecef, kEchoM})});
+    }
+    return all;
+  }
+};
+
+Repeater show(RepeaterWatch& watch, const Ring& ring, int epochs = 1) {
+  for (int epoch = 0; epoch < epochs; ++epoch) watch.observe(ring.sightings(), ring.devices());
+  return watch.state();
+}
+
+TEST(RepeaterWatch, SeesOneSignalAtSeveralPlacesUntilTheSignalsPart) {
+  RepeaterWatch watch(1);
+  EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
+  EXPECT_EQ(show(watch, {.signal_m = 0}), Repeater::kSeen);
+  EXPECT_FALSE(watch.is_elsewhere());
+  EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
+}
+
+TEST(RepeaterWatch, AShrunkenLayoutDoesNotClearARepeater) {
+  RepeaterWatch watch(1);
+  show(watch, {.signal_m = 0});
+  EXPECT_EQ(show(watch, {.ranged_m = 35, .signal_m = 0}, 30), Repeater::kSeen);
+}
+
+TEST(RepeaterWatch, WaitsForTheRangesHoweverLongTheyTake) {
+  RepeaterWatch watch(1);
+  const Ring huddle{.ranged_m = 10, .signal_m = 10};
+  std::vector<RangedPlace> unranged = huddle.devices();
+  for (RangedPlace& place : std::span(unranged).subspan(1)) place.layout_m.reset();
+  for (int epoch = 0; epoch < 100; ++epoch) watch.observe(huddle.sightings(), unranged);
+  EXPECT_EQ(watch.state(), Repeater::kPossible);
+  for (RangedPlace& place : std::span(unranged).subspan(1)) place.reach_m = 20;
+  watch.observe(huddle.sightings(), unranged);
+  EXPECT_EQ(watch.state(), Repeater::kExcluded);
+}
+
+TEST(RepeaterWatch, FloorsKeepDevicesApart) {
+  RepeaterWatch watch(1);
+  const Ring huddle{.ranged_m = 2, .signal_m = 0};
+  std::vector<RangedPlace> tower = huddle.devices();
+  for (RangedPlace& place : tower) place.up_m = 70.0 * (place.device - 1);
+  watch.observe(huddle.sightings(), tower);
+  EXPECT_EQ(watch.state(), Repeater::kPossible);
+}
+
+TEST(RepeaterWatch, StrongSignalsThatCannotBePlacedExcludeNothing) {
+  RepeaterWatch watch(1);
+  const Ring ring;
+  show(watch, ring);
+  std::vector<Sighting> unplaced = ring.sightings();
+  for (Sighting& sighting : unplaced) sighting.place.reset();
+  for (int epoch = 0; epoch < 30; ++epoch) {
+    watch.observe(unplaced, ring.devices());
+    EXPECT_EQ(watch.state(), Repeater::kPossible);
+  }
+}
+
+TEST(RepeaterWatch, TheFirstToFindAStrongSignalWaitsUntilTheRestHaveLookedThere) {
+  RepeaterWatch watch(1);
+  const Ring faint{.cn0_hz = kFaintHz};
+  EXPECT_EQ(show(watch, faint, 10), Repeater::kExcluded);
+  std::vector<Sighting> sightings = faint.sightings();
+  sightings.front() = Ring{}.sightings().front();
+  for (const Repeater expected : {Repeater::kPossible, Repeater::kPossible, Repeater::kExcluded}) {
+    watch.observe(sightings, faint.devices());
+    EXPECT_EQ(watch.state(), expected);
+  }
+}
+
+TEST(RepeaterWatch, LateGridsSayNothingOfARepeaterThatHasJustBegun) {
+  RepeaterWatch watch(1);
+  const Ring ring;
+  std::vector<Sighting> sightings = ring.sightings();
+  for (Sighting& sighting : std::span(sightings).subspan(1)) sighting.age = 1;
+  for (int epoch = 0; epoch < 5; ++epoch) watch.observe(sightings, ring.devices());
+  EXPECT_EQ(watch.state(), Repeater::kExcluded);
+  sightings.front().cn0_hz *= 10;
+  watch.observe(sightings, ring.devices());
+  EXPECT_EQ(watch.state(), Repeater::kPossible);
+}
+
+TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
+  RepeaterWatch watch(1);
+  EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
+  RepeaterWatch other(1);
+  EXPECT_EQ(show(other, {.count = 4, .signal_m = 0}), Repeater::kExcluded);
+}
+
+}  // namespace
+}  // namespace canopy::integrity
