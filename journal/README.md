@@ -27,6 +27,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [How wide the bounds must be](position/bounds.md)
 - [What a fix's witnesses prove](position/witnesses.md)
 - [The device's own grid as a witness against its geometry](position/own-grid-as-witness.md)
+- [One repeater over many: open until excluded](position/repeaters.md)
 - [Hunting wrong fixes](position/hunting-wrong-fixes.md)
 - [Rides that nothing has seen yet, and a turn that the sky gets wrong](position/unseen-rides.md)
 - [Height: learn the venue's bias, and trust no barometer in the bound](position/height.md)

@@ -1,0 +1,53 @@
+# One repeater over many: open until excluded
+
+All runs here are in virtual time, with the correlator signal.
+
+## The problem
+
+The envelope covers any number of devices under one repeater, if five of them are strong and 70 m apart. The first watch (07e84d4) was a
+detector. It looked in each epoch for four devices whose signals lay within 44 m while their layout was four times as spread, and it waited
+for a missing layout for six epochs. A hunt of 2.5 million fixes broke the bound through it in nine scenarios, by up to five times and 1.4 km.
+
+Printing what the watch saw in each epoch showed one fault with four faces: it took the absence of a detection for the absence of a repeater.
+
+| What the watch saw | Example |
+|---|---|
+| Strong grids with no place. At the onset the peak is far from the middle of each slice. | 97 neighbours at 50 dB-Hz, 9 of them placed, and a fix 264 m off. |
+| Too few strong grids. A far antenna makes all lose the signal, and the first to find it again outvote the rest. | 6 of 12 had found it, and a fix was 1,427 m off. |
+| No layout, or a shrunken one. Ranges of 60 m do not span a tower, and its 70 m were mostly vertical. | The six epochs ran out, and 24 wrong fixes followed. |
+| Places that scatter by more than 44 m, under the worst echoes. | Seven devices fixed at the antenna, 1,440 m off. |
+
+## What replaced it
+
+The hypothesis is now the envelope's own sentence, and evidence has to close it. Whatever is unknown about a neighbour, be it its power, its
+signal's place or its distance, counts as fitting the hypothesis. [The manual](../../docs/integrity.md#one-repeater-over-many) has the rule.
+
+The test between one place and the ranges' places has no noise model, because none held. Under echoes of 20 dB the places of seven
+devices scattered by 50 to 100 m, several times what their fits claimed. A rigid fit of the layout and a fit of one point each estimate their own variance, and their
+ratio is the evidence.
+
+Odds are not added over epochs. A standing device's echoes persist, so a sum would count one chance likeness again and again. The state
+only holds between two thresholds.
+
+## What went wrong on the way
+
+- **Four apart was too few to name a repeater.** A newcomer's first layout spread the four strong devices of `skylight` over 170 m, and it
+  refused. Five must now be possible, and four of them placed.
+- **A repeater that was seen in a huddle could never be cleared,** since a huddle gives no odds. It now also ends when no two are apart.
+- **A peer that is heard for the first time is no rise in power.** On a link of 30 kbit/s the sample of peers rotates, and each turn cost 4 s of wide bounds.
+- **Taking the farthest device in turn finds too few.** It found four where five stood apart, which excluded a repeater for one epoch and gave the only
+  violation in 150 random scenarios. The search is now exact, and one that runs out of steps excludes nothing.
+
+## The numbers
+
+NUMBERS
+
+Sound devices pay at a cold start. In eleven sound scenarios of 7 to 40 devices, most of them strong and at the envelope's edges, the repeater stayed
+possible for the first 0 to 8 s of signal. It stayed so for good only at the devices that had no layout, 4 of 20 where ranges reached 50 m. They
+state 10 km there. Devices under 22 dB-Hz never pay.
+
+## Not done
+
+- The signals' heights are not compared, so a narrow tower of strong devices never excludes the repeater.
+- A weak device refuses beside a repeater that was seen, even if its pool without the strong devices lies far from the antenna.
+- Each copy of a venue has an antenna of its own. Groups of three or four under separate antennas show nothing here, and the envelope's words do not cover them.
