@@ -37,6 +37,8 @@ only holds between two thresholds.
 - **A peer that is heard for the first time is no rise in power.** On a link of 30 kbit/s the sample of peers rotates, and each turn cost 4 s of wide bounds.
 - **Taking the farthest device in turn finds too few.** It found four where five stood apart, which excluded a repeater for one epoch and gave the only
   violation in 150 random scenarios. The search is now exact, and one that runs out of steps excludes nothing.
+- **Signals that differ were first taken to exclude a repeater.** With no direct path, five devices under one antenna lay 50 to 300 m apart for seconds,
+  no group was left, and a weak neighbour fixed 711 m off. Where there are ranges, the signals must now follow them.
 
 ## The numbers
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gnss/signal.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
@@ -29,6 +30,24 @@ std::vector<Receiver> group_about(const Receiver& centre, std::span<const Receiv
     group.push_back(receiver);
   }
   return group;
+}
+
+// Echoes and side peaks can scatter one antenna's places by more than their fits admit. So signals that
+// merely differ exclude nothing where ranges are at hand. They must follow those: all of them, or else those
+// within half a chip of one, which leaves out peers who are far wrong.
+bool follow_their_ranges(std::span<const Receiver> receivers, std::size_t needed) {
+  std::vector<Receiver> known;
+  std::ranges::copy_if(receivers, std::back_inserter(known),
+                       [](const Receiver& receiver) { return receiver.signal && receiver.ranged.layout_m; });
+  if (!may_stand_apart(known, std::max(needed - 1, kLeastApart)) || log_odds_of_sound(known) >= kDecisiveOdds)
+    return true;
+  return std::ranges::any_of(known, [&](const Receiver& centre) {
+    std::vector<Receiver> near;
+    std::ranges::copy_if(known, std::back_inserter(near), [&](const Receiver& receiver) {
+      return (receiver.signal->ecef - centre.signal->ecef).norm() < gnss::kChipM / 2;
+    });
+    return log_odds_of_sound(near) >= kDecisiveOdds;
+  });
 }
 
 }  // namespace
@@ -125,15 +144,19 @@ void RepeaterWatch::search(std::span<const Receiver> receivers, std::size_t devi
   const std::size_t needed = std::clamp(
       (kEnvelope.repeater_devices * records_.size() + devices - 1) / std::max<std::size_t>(devices, 1),
       kLeastApart, kEnvelope.repeater_devices);
+  if (!may_stand_apart(receivers, needed)) {
+    if (state_ == Repeater::kPossible) state_ = Repeater::kExcluded;
+    return;
+  }
   // While the unplaced are few, the hypothesis of wrong peers covers them.
   auto unplaced = static_cast<std::size_t>(
       std::ranges::count_if(receivers, [](const Receiver& receiver) { return !receiver.signal; }));
   if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
 
   const double open_below = state_ == Repeater::kExcluded ? -kTellingOdds : kDecisiveOdds;
-  bool is_open = false;
+  bool is_open = state_ == Repeater::kPossible && !follow_their_ranges(receivers, needed);
   bool has_unplaced_centre = false;
-  for (const Receiver& centre : may_stand_apart(receivers, needed) ? receivers : receivers.first(0)) {
+  for (const Receiver& centre : receivers) {
     if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;
     std::vector<Receiver> group = group_about(centre, receivers, unplaced);
     if (group.size() < needed) continue;
