@@ -42,7 +42,7 @@ only holds between two thresholds.
 
 ## The numbers
 
-NUMBERS
+The nine scenarios give no violation now.
 
 Sound devices pay at a cold start. In eleven sound scenarios of 7 to 40 devices, most of them strong and at the envelope's edges, the repeater stayed
 possible for the first 0 to 8 s of signal. It stayed so for good only at the devices that had no layout, 4 of 20 where ranges reached 50 m. They
