@@ -1,6 +1,7 @@
 #include "world/envelope.h"
 
 #include <algorithm>
+#include <set>
 
 #include "world/witnesses.h"
 
@@ -42,24 +43,24 @@ int reflected_satellites(const World& world, DeviceId id, std::span<const Device
 }
 
 // The repeaters in force whose own devices give them away to this one.
-std::vector<int> exposed_repeaters(const World& world, const Device& device, double time_s) {
-  const std::vector<Event>& events = world.scenario().events;
-  std::vector<int> exposed;
-  for (int index = 0; index < std::ssize(events); ++index) {
-    if (events[index].kind == EventKind::kRepeater && events[index].active(time_s) &&
-        repeater_exposed(world, device, index, time_s)) {
-      exposed.push_back(index);
-    }
+std::set<Repeater> exposed_repeaters(const World& world, const Device& device,
+                                     std::span<const DeviceId> neighbours, double time_s) {
+  std::set<Repeater> repeaters;
+  for (const DeviceId id : neighbours) {
+    const std::optional<int> event = world.device(id).latest_event(EventKind::kRepeater, time_s);
+    if (event) repeaters.insert({*event, world.member(id).site});
   }
-  return exposed;
+  std::erase_if(repeaters,
+                [&](Repeater repeater) { return !repeater_exposed(world, device, repeater, time_s); });
+  return repeaters;
 }
 
 bool peers_covered(const World& world, const Device& device, std::span<const DeviceId> neighbours,
                    const Rules& rules, double time_s) {
-  const std::vector<int> exposed = exposed_repeaters(world, device, time_s);
+  const std::set<Repeater> exposed = exposed_repeaters(world, device, neighbours, time_s);
   const auto hidden_move = [&](const Device& drawn) {
     const std::optional<int> event = drawn.latest_event(time_s, moves_signal);
-    return event && std::ranges::find(exposed, *event) == exposed.end() ? event : std::nullopt;
+    return event && !exposed.contains({*event, drawn.member().site}) ? event : std::nullopt;
   };
   const auto wrong = [&](const Device& drawn) {
     return hidden_move(drawn) || drawn.latest_event(EventKind::kBadRanging, time_s);

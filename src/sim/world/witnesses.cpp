@@ -100,12 +100,12 @@ double count_witnesses(const World& world, const Device& device, double time_s) 
   return count;
 }
 
-bool repeater_exposed(const World& world, const Device& device, int event, double time_s) {
+bool repeater_exposed(const World& world, const Device& device, Repeater repeater, double time_s) {
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
   std::vector<Vec3> places;
   for (const DeviceId id : neighbours) {
     const Device& other = world.device(id);
-    if (other.latest_event(time_s, moves_signal) != event ||
+    if (other.latest_event(time_s, moves_signal) != repeater.event || other.member().site != repeater.site ||
         other.latest_event(EventKind::kBadRanging, time_s))
       continue;
     if (other.median_cn0_dbhz(time_s) >= kExposingDbhz &&

@@ -18,8 +18,16 @@ bool in_reach(const World& world, const Device& device, const Device& other, dou
 // The sound neighbours that are witnesses. Those from 5 to 10 dB-Hz count in proportion to their power.
 double count_witnesses(const World& world, const Device& device, double time_s);
 
+// An event has an antenna at each venue and copy that it draws from.
+struct Repeater {
+  int event = 0;
+  int site = 0;
+
+  auto operator<=>(const Repeater&) const = default;
+};
+
 // Whether five of the repeater's strong devices, witnesses but for it, stand 70 m from one another.
-bool repeater_exposed(const World& world, const Device& device, int event, double time_s);
+bool repeater_exposed(const World& world, const Device& device, Repeater repeater, double time_s);
 
 // Whether the event moved the device's signal by 400 m or more, after 10 s of running at 15 dB-Hz or more,
 // and the same process still runs.

@@ -123,5 +123,13 @@ TEST(Envelope, ARepeaterOverEveryoneIsCoveredWhereStrongDevicesStandApart) {
   EXPECT_FALSE(inside("radius_m = 120", "db = 4"));
 }
 
+TEST(Envelope, OnlyDevicesUnderOneAntennaExposeIt) {
+  const auto inside = [](const std::string& venue) {
+    return covered(World(steady(12, venue + event("repeater", "offset_m = 200"))), 1, 65);
+  };
+  EXPECT_TRUE(inside("radius_m = 140\n"));
+  EXPECT_FALSE(inside("radius_m = 5\ncopies = 9\nspacing_m = 100\n"));
+}
+
 }  // namespace
 }  // namespace canopy::world
