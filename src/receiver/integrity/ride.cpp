@@ -1,6 +1,7 @@
 #include "integrity/ride.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/types.h"
 
@@ -105,6 +106,11 @@ double unseen_ride_s(std::span<const Prompts> satellites, double block_s) {
   std::size_t first = 0;
   for (const std::size_t length : {1, 3, 5}) first = std::max(first, last_seen_from(satellites, length));
   return 1 - static_cast<double>(first) * block_s;
+}
+
+double PowerMonitor::usual() const {
+  constexpr double kLeastEpochs = 2;
+  return epochs_ < kLeastEpochs ? std::numeric_limits<double>::infinity() : std::max(usual_, last_);
 }
 
 void PowerMonitor::learn(std::span<const Power> powers) {

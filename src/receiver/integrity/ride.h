@@ -2,7 +2,6 @@
 // from then on. So the share of the usual power that a window holds is the share of it that came before.
 #pragma once
 
-#include <algorithm>
 #include <complex>
 #include <span>
 #include <vector>
@@ -19,8 +18,9 @@ struct Power {
 class PowerMonitor {
  public:
   // The found power over the expected, which hidden satellites keep under 1.
-  // The expectation lags a recovery, so the last epoch counts in full if it was higher.
-  double usual() const { return std::max(usual_, last_); }
+  // The expectation lags a recovery, so the last epoch counts in full if it was higher. In the first epochs
+  // it is only the window's own power, which can show no loss.
+  double usual() const;
   void learn(std::span<const Power> powers);
 
  private:

@@ -45,7 +45,8 @@ TEST_P(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
     assist = {frequency_ppm = 2, time_ms = 200}
     venue = [{devices = 10, cn0_dbhz = [45, 45], churn_per_min = 0}])",
                            true);
-  EXPECT_GT(verdict.tally.available.value(), 0.95);
+  // A second without a fix counts as an infinite error.
+  EXPECT_LT(verdict.tally.error_h_m.percentile(97), 25);
   EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 5);
 }
 

@@ -184,6 +184,8 @@ TEST(Ride, IsNeverDatedLaterThanItStartedInAWindowWithAGap) {
   EXPECT_LT(unseen_s(0.86), 0.22);
 }
 
+TEST(Ride, AFirstWindowsPowerShowsNothing) { EXPECT_EQ(PowerMonitor().usual(), kUnbounded); }
+
 TEST(Ride, HalfOfThePoolsPowerLeavesOverHalfOfTheWindowOpen) {
   EXPECT_LT(unseen_ride_s(std::vector<Power>(25, {1, 1, 0.02}), 1, 0.84, 40), 0.2);
   EXPECT_GT(unseen_ride_s(std::vector<Power>(25, {0.5, 1, 0.02}), 1, 0.84, 40), 0.58);
