@@ -164,7 +164,10 @@ TEST_F(Keys, RunningDaemonsLoseNoFixToARevocationOrARoll) {
           << id << " " << output.epoch - from << " " << output.reason;
       EXPECT_TRUE(output.epoch < roll || std::ranges::count(output.fix.grids, 4, &hal::GridId::device) == 0);
     }
-    // A fix may leave out peers that would widen its bound, so the link's own counts show that it went on.
+  }
+  // A fix may leave out peers that would widen its bound, so the link's own counts show that it went on. They
+  // are asked for last, since the client would call every output late that came while it was not reading.
+  for (int id = 1; id <= 3; ++id) {
     const int accepted = status(id).value("accepted_total", -1);
     EXPECT_TRUE(eventually([&] { return status(id).value("accepted_total", -1) >= accepted + 2; }, 10)) << id;
     EXPECT_EQ(status(id).value("unauthentic_total", -1), 0) << id;
