@@ -173,7 +173,7 @@ class Device::Core {
     if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
     if (provisional) shortlist_ = encode_provisional(clock_.epoch, provisional->payload);
     if (!message.grid) message.votes = std::move(shortlist_);
-    message.withholds_grid = !message.grid && navigator_.is_witness();
+    message.withholds_grid = !message.grid && !provisional && navigator_.is_witness();
     message.report = neighbourhood_.make_report(now());
     link_.publish(message, link_time());
   }
