@@ -39,6 +39,8 @@ only holds between two thresholds.
   violation in 150 random scenarios. The search is now exact, and one that runs out of steps excludes nothing.
 - **Signals that differ were first taken to exclude a repeater.** With no direct path, five devices under one antenna lay 50 to 300 m apart for seconds,
   no group was left, and a weak neighbour fixed 711 m off. Where there are ranges, the signals must now follow them.
+- **A repeater that was seen made every peer wrong,** as the first watch had it. With 18% of 40 devices under an antenna 150 m off, the sound ones then had
+  no fix either: 0.4% good. Placing the faint grids too, and suspecting only those near the antenna, gives 84%.
 
 ## The numbers
 
@@ -51,5 +53,4 @@ state 10 km there. Devices under 22 dB-Hz never pay.
 ## Not done
 
 - The signals' heights are not compared, so a narrow tower of strong devices never excludes the repeater.
-- A weak device refuses beside a repeater that was seen, even if its pool without the strong devices lies far from the antenna.
 - Each copy of a venue has an antenna of its own. Groups of three or four under separate antennas show nothing here, and the envelope's words do not cover them.

@@ -173,20 +173,20 @@ void RepeaterWatch::search(std::span<const Receiver> receivers, std::size_t devi
   if (state_ != Repeater::kSeen) state_ = is_open ? Repeater::kPossible : Repeater::kExcluded;
 }
 
-bool RepeaterWatch::is_elsewhere() const {
-  const auto own = records_.find(self_);
-  if (own == records_.end() || !own->second.place || own->second.placed_epoch != epoch_) return false;
+bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
+  if (state_ != Repeater::kSeen) return state_ == Repeater::kPossible;
+  if (!sighting.place) return true;
   bool is_compared = false;
   for (const DeviceId device : under_) {
     const auto other = records_.find(device);
     if (other == records_.end() || !other->second.place) continue;
     // Two who agree with a third can be twice as far apart.
-    SignalPlace halfway = *own->second.place;
+    SignalPlace halfway = *sighting.place;
     halfway.ecef = (halfway.ecef + other->second.place->ecef) / 2;
-    if (agree(halfway, *other->second.place)) return false;
+    if (agree(halfway, *other->second.place)) return true;
     is_compared = true;
   }
-  return is_compared;
+  return !is_compared;
 }
 
 }  // namespace canopy::integrity

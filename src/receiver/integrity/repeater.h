@@ -37,8 +37,8 @@ class RepeaterWatch {
   void observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices);
 
   Repeater state() const { return state_; }
-  // Whether the own signal is well away from that of a repeater that has been seen.
-  bool is_elsewhere() const;
+  // False once the repeater is excluded, or has been seen and the signal is well away from it.
+  bool may_be_under(const Sighting& sighting) const;
 
  private:
   struct Record {

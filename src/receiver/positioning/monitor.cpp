@@ -143,7 +143,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 
 // Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
 integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const {
-  if (repeater_.state() == integrity::Repeater::kSeen && !repeater_.is_elsewhere())
+  if (repeater_.state() == integrity::Repeater::kSeen && may_be_repeated_)
     return {.is_open = true, .is_displaced = true};
   // While a repeater is possible, only the assistance limits how far off its antenna is.
   if (repeater_.state() == integrity::Repeater::kPossible) {
@@ -186,10 +186,19 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
     if (strength.cn0_hz > kSureSigmas * strength.sigma_hz)
       ranged_.emplace_back(named->grid.reference.ecef, relative->layout_m->norm());
   }
-  repeater_.observe(sightings_of(grids, origin, sky),
-                    ranged_places(self_, census_.neighbours(), neighbourhood));
-  if (repeater_.state() != integrity::Repeater::kExcluded)
-    witnesses_.wrong_peers = {witnesses_.neighbours, witnesses_.neighbours};
+  std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, false);
+  repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood));
+  if (repeater_.state() == integrity::Repeater::kSeen) sightings = sightings_of(grids, origin, sky, true);
+  // Those under a repeater that shows itself come on top of the fifth.
+  may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;
+  std::size_t suspects = 0;
+  for (const integrity::Sighting& sighting : sightings) {
+    const bool is_suspect = repeater_.may_be_under(sighting);
+    if (sighting.device == self_) may_be_repeated_ = is_suspect;
+    suspects += is_suspect && sighting.device != self_ ? 1 : 0;
+  }
+  for (std::size_t* wrong : {&witnesses_.wrong_peers.likely, &witnesses_.wrong_peers.unlucky})
+    *wrong = std::min(*wrong + suspects, std::max(*wrong, witnesses_.neighbours));
 }
 
 void Monitor::learn(const Findings& findings) {

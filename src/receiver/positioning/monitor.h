@@ -74,6 +74,7 @@ class Monitor {
   integrity::Place assisted_;
   std::optional<integrity::Place> own_;
   double own_unseen_s_ = 1;
+  bool may_be_repeated_ = false;                 // the own signal
   std::vector<std::pair<Vec3, double>> ranged_;  // where each peer with signal looks, and how far off it is
   std::vector<integrity::Range> own_ranges_;
 };

@@ -12,11 +12,12 @@ double cn0_hz(const NamedGrid& named) { return named.loudness / gnss::kBitS; }
 bool is_strong(const NamedGrid& named) { return integrity::RepeaterWatch::is_strong(cn0_hz(named)); }
 
 std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
-                                              const Reference& origin, const Sky& sky) {
-  std::vector<const NamedGrid*> strong;
-  std::ranges::copy_if(grids, std::back_inserter(strong),
-                       [](const NamedGrid* named) { return is_strong(*named) && !named->provisional; });
-  const std::vector<relative_nav::SkyPosition> positions = sky_positions(strong, origin, sky);
+                                              const Reference& origin, const Sky& sky, bool places_faint) {
+  std::vector<const NamedGrid*> placed;
+  std::ranges::copy_if(grids, std::back_inserter(placed), [&](const NamedGrid* named) {
+    return (places_faint || is_strong(*named)) && !named->provisional;
+  });
+  const std::vector<relative_nav::SkyPosition> positions = sky_positions(placed, origin, sky);
 
   std::vector<integrity::Sighting> sightings;
   sightings.reserve(grids.size());

@@ -10,9 +10,10 @@ namespace canopy::device {
 
 bool is_strong(const NamedGrid& named);
 
-// One for each grid, which may be late or provisional. `origin` is this epoch's reference.
+// One for each grid, which may be late or provisional. `origin` is this epoch's reference. Faint grids
+// are placed only on demand, since that takes time.
 std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
-                                              const Reference& origin, const Sky& sky);
+                                              const Reference& origin, const Sky& sky, bool places_faint);
 
 // Of this device, and then of its neighbours.
 std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,

@@ -54,7 +54,9 @@ TEST(RepeaterWatch, SeesOneSignalAtSeveralPlacesUntilTheSignalsPart) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
   EXPECT_EQ(show(watch, {.signal_m = 0}), Repeater::kSeen);
-  EXPECT_FALSE(watch.is_elsewhere());
+  EXPECT_TRUE(watch.may_be_under(Ring{.signal_m = 30}.sightings().front()));
+  EXPECT_TRUE(watch.may_be_under(Ring{.cn0_hz = kFaintHz}.sightings().front()));
+  EXPECT_FALSE(watch.may_be_under(Ring{.signal_m = 150}.sightings().front()));
   EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
 }
 
