@@ -17,6 +17,11 @@ constexpr double kFrameS = 1e-3;
 constexpr int kLattice = hal::kPilotTaps;
 // Between calls, carriers are kept until there are more than this: two for each satellite of a full sky.
 constexpr std::size_t kMostCarriers = 64;
+// A block reaches into this many primary periods more than its length, as it starts within one, is shifted by
+// most of another, and ends in a third. Galileo's period is the shortest.
+constexpr int kSparePeriods = 3;
+constexpr int kMostPeriods =
+    hal::kMsPerBlock / gnss::signal_of(gnss::System::kGalileo).code_period_ms() + kSparePeriods;
 
 template <int Lattice, int Taps>
 const TapInterpolator<Lattice, Taps>& interpolator(hal::Band band) {
@@ -60,6 +65,27 @@ struct PilotCorrelator::Block {
   float noise = 0;
   int frames = 0;
   int ms_sum = 0;
+
+  // For each shift within a primary period, the prompt's part in each period from the first, without its
+  // sign.
+  std::vector<std::array<Complex, kMostPeriods>> by_period;
+  int first_period = 0;
+
+  std::size_t period_ms() const { return code->primary_chips() / gnss::kChipsPerMs; }
+
+  void apply_signs(std::span<Complex> prompts, float scale) const {
+    const std::size_t periods = hal::kMsPerBlock / period_ms() + kSparePeriods;
+    std::vector<float> signs(prompts.size() / period_ms() + periods);
+    for (std::size_t k = 0; k < signs.size(); ++k)
+      signs[k] = scale * code->sign(first_period + static_cast<int>(k));
+    for (std::size_t first = 0; first < by_period.size(); ++first) {
+      for (std::size_t shift = first, ahead = 0; shift < prompts.size(); shift += period_ms(), ++ahead) {
+        Complex sum;
+        for (std::size_t k = 0; k < periods; ++k) sum += signs[ahead + k] * by_period[first][k];
+        prompts[shift] = sum;
+      }
+    }
+  }
 
   void begin_frame(int ms) {
     if (ms > 0) unturn = product(unturn, unturn_step);
@@ -186,7 +212,7 @@ void PilotCorrelator::correlate(std::span<const hal::Replica> replicas, std::spa
 }
 
 // Shifts that are a primary period apart meet the same chips, and differ only in the secondary code's signs.
-void PilotCorrelator::add_shifts(Block& block, std::span<Complex> prompts) const {
+void PilotCorrelator::add_shifts(Block& block) const {
   const ChipCode& code = *block.code;
   const std::pair<int, double> place = block.place.lattice(2);
   const auto prompt = [&](int chip, bool flipped) {
@@ -194,20 +220,15 @@ void PilotCorrelator::add_shifts(Block& block, std::span<Complex> prompts) const
     for (int k = 0; k < 2; ++k) taps[k] = product(taps[k], unturn_to(place.first + k, block.carrier_hz));
     return product(interpolator<2, 1>(band_)(taps, place.second)[0], Complex(block.unturn));
   };
-  const std::size_t period_ms = code.primary_chips() / gnss::kChipsPerMs;
-  for (std::size_t first = 0; first < std::min(period_ms, prompts.size()); ++first) {
+  for (std::size_t first = 0; first < block.by_period.size(); ++first) {
     const int chips = block.place.chip + static_cast<int>(first) * gnss::kChipsPerMs;
     const int chip = chips % code.primary_chips();
     const Complex plain = prompt(chip, false);
     // The part that lies in the next period.
     const Complex next = code.wraps(chip) ? (plain - prompt(chip, true)) / 2.0F : 0;
-    int period = block.place.period + chips / code.primary_chips();
-    float sign = code.sign(period);
-    for (std::size_t shift = first; shift < prompts.size(); shift += period_ms) {
-      const float next_sign = code.sign(++period);
-      prompts[shift] += sign * (plain - next) + next_sign * next;
-      sign = next_sign;
-    }
+    const int period = block.place.period + chips / code.primary_chips() - block.first_period;
+    block.by_period[first].at(period) += plain - next;
+    block.by_period[first].at(period + 1) += next;
   }
   block.noise += filtered_.energy;
   ++block.frames;
@@ -216,14 +237,16 @@ void PilotCorrelator::add_shifts(Block& block, std::span<Complex> prompts) const
 void PilotCorrelator::correlate_shifts(std::span<const hal::Replica> pilots, int shifts,
                                        std::span<Complex> prompts, std::span<float> fills) {
   std::vector<Block> blocks = begin_blocks(pilots);
-  std::fill_n(prompts.begin(), pilots.size() * shifts, 0);
   sweep(blocks, [&](Block& block, int ms, bool delivered) {
-    const std::span<Complex> own = prompts.subspan(block.index * shifts, shifts);
-    if (delivered) add_shifts(block, own);
+    if (ms == 0) {
+      block.first_period = block.place.period;
+      block.by_period.resize(std::min<std::size_t>(block.period_ms(), shifts));
+    }
+    if (delivered) add_shifts(block);
     if (ms < hal::kMsPerBlock - 1) return;
     const float fill = fills[block.index] = static_cast<float>(block.frames) / hal::kMsPerBlock;
     const float scale = block.frames > 0 ? std::sqrt(fill / block.noise) : 0;
-    for (Complex& prompt : own) prompt *= scale;
+    block.apply_signs(prompts.subspan(block.index * shifts, shifts), scale);
   });
 }
 

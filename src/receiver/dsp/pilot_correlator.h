@@ -30,7 +30,7 @@ class PilotCorrelator {
   void sweep(std::span<Block> blocks, const Visit& visit);
   void add_frame(Block& block, int ms) const;
   void finish_quarter(Block& block, int quarter, hal::BlockGrid& grid) const;
-  void add_shifts(Block& block, std::span<std::complex<float>> prompts) const;
+  void add_shifts(Block& block) const;
 
   ChipFrame filtered_;
   hal::SampleSource& source_;
