@@ -7,6 +7,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 
 - [Fold first, then correlate](signal/correlator.md)
 - [Pilots at one value a chip](signal/pilot-correlator.md)
+- [Sleeping through the middle of the window](signal/duty-cycle.md)
 - [Slices of Galileo's and BeiDou's pilots](signal/pilot-slices.md)
 - [Cancelling carriers in the samples](signal/jammer.md)
 - [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)
@@ -61,6 +62,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
+- [Why devices per core varied fourfold](testing/devices-per-core.md)
 - [Spreading devices over machines](testing/runner-teams.md)
 - [From 10 machines to 1,000](testing/runner-climb.md)
 - [A checker that fits in 50 KB a machine](testing/checker.md)

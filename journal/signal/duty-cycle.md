@@ -37,7 +37,8 @@ These ran in virtual time on correlator outputs, over two to four skies. Each pa
 | 38 deviations, and each device minds only its own bound | About 25% | Each newcomer's first grids woke all for five epochs. |
 | The same, with four epochs' grace for a newcomer | 80% | `station` 99.98 and 99.43%: too much lost. |
 | The same, with the gap counted in the pool's ride term | 80% | `station` 99.98 and 99.92%, `station-60` 99.96 and 99.90%. With GPS alone and a limit of 52 m, 99.62 and 99.28%. |
-| The same, with a limit of 46 m | 7% with GPS alone | 99.55 and 99.52% with GPS alone. Chosen. |
+| The same, with a limit of 46 m | 7% with GPS alone | 99.55 and 99.52% with GPS alone. |
+| The same, at 49 deviations | ASLEEP | Chosen, for the price below. |
 
 I had guessed that noise would cost the fixes. It was the ride term: it took a grid's blocks to lie at the start of the window, and so
 allowed for 0.64 s of unseen travel. A grid now says that it has a gap. More than half of the usual power means that a ride began
@@ -46,9 +47,12 @@ after the gap, and the gap counts only from 60 to 80% on, so that noise cannot c
 I had also guessed that GPS alone had the most to spare, as its pooled peaks stand highest, at 52 to 60 deviations. But its bound is
 50 m with ten satellites, and 60 m asleep. So GPS alone hardly sleeps, and misses its CPU target.
 
-`station-20`, `deep`, `open-sky`, `distance-only`, `skylight` and all of `places/` but `third-of-sky` never sleep.
+`station-20`, `deep`, `open-sky`, `distance-only`, `skylight` and all of `places/` but `third-of-sky` never sleep, even at 38 deviations. At that
+threshold `bad-day` gave 94.47 and 94.71%, `shared-air` 99.94 and 99.81%, `slow-link` 98.65 and 98.75%, `street` 99.86% both ways, and
+`third-of-sky` 86.42 and 86.38%.
 
 ## The price
 
 On `station`, sleep widens the median bound by 0.8 to 1.4 m and the vertical bound from 55 to 63 m. The error's 95th percentile grows by
-0.3 to 0.6 m, and that of the Doppler from 1.7 to 2.1 Hz.
+0.3 to 0.6 m, and that of the Doppler from 1.7 to 2.1 Hz. That takes its bound past the target of 35 m, which matters more than
+CPU. So the threshold was raised until forty such devices stay awake.

@@ -12,9 +12,10 @@ struct DutyCycleParameters {
   // A window that a slow log or link has cut shorter than this has too little left beside a gap.
   double least_window_s = 0.81;
   // The median satellite's pooled peak over its noise, for a full window. Twenty devices at 15 to 20 dB-Hz
-  // reach 32, and lose good fixes by sleeping. Forty reach 46, and do not.
-  double sleep_above_sigmas = 38;
-  double wake_below_sigmas = 34;
+  // reach 32, and lose good fixes by sleeping. Forty reach 46 and keep them, but their median bound passes
+  // 35 m. Sixty reach 51.
+  double sleep_above_sigmas = 49;
+  double wake_below_sigmas = 44;
   // With GPS alone a bound is about 50 m, and sleep takes some past the 75 m of a good fix.
   double widest_bound_m = 46;
   // The levels, the time and the layout have this long to settle after any change.

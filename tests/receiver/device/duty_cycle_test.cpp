@@ -13,7 +13,7 @@ class Sleep : public ::testing::Test {
   Sleep() {
     peer_.grid.looks = 43;
     fusion_.fix.emplace().bound_h_m = 35;
-    set_sigmas(50);
+    set_sigmas(55);
   }
 
   void set_sigmas(double sigmas) { fusion_.findings.powers.assign(20, {1, 1, 1 / sigmas}); }
@@ -40,7 +40,7 @@ TEST_F(Sleep, LeavesAsMuchAtEachEndOfTheWindow) {
 TEST_F(Sleep, IsNotEndedByTheNoiseThatItAdds) {
   ASSERT_TRUE(sleeps_after(10));
   peer_.grid.looks = 18;
-  set_sigmas(32);
+  set_sigmas(35);
   EXPECT_TRUE(sleeps_after(10));
   EXPECT_FALSE(cycle_.needs_signal());
 }
