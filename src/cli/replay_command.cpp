@@ -27,7 +27,7 @@ struct Request {
 };
 
 hal::Output audited_fix(const Request& request) {
-  const std::optional<store::Answer> answer = store::find_answer(request.run, request.epoch);
+  const std::optional<store::RecordedOutput> answer = store::find_answer(request.run, request.epoch);
   if (!answer)
     throw InputError(fmt::format("{} is not an --audit file with a fix for epoch {}", request.run.string(),
                                  request.epoch));
@@ -65,7 +65,7 @@ Bytes recorded_alignment(const Request& request) {
 std::optional<std::string> other_build(const Request& request) {
   std::string build;
   if (fs::is_regular_file(request.audit_file())) {
-    build = store::find_answer(request.audit_file(), request.epoch).value_or(store::Answer{}).version;
+    build = store::find_answer(request.audit_file(), request.epoch).value_or(store::RecordedOutput{}).version;
   }
   if (build.empty() && !request.by_hand()) {
     const auto run = nlohmann::json::parse(std::ifstream(request.run / "run.json"), nullptr, false);

@@ -56,14 +56,14 @@ struct Port : hal::Network {
 
 Bytes member_datagram(ByteReader& in, int second) {
   const auto byte = [&] { return in.get<std::uint8_t>(); };
-  const Envelope envelope{byte() % kDevices,
-                          byte(),
-                          byte(),
-                          kStartSecond + second + in.get<std::int8_t>() / 8,
-                          byte() % 2U,
-                          {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte(), byte() > 127},
-                          byte() > 127 ? Cast::kMulticast : Cast::kUnicast};
-  return sealer_of(envelope.from).seal(kSelf, envelope, in.get_bytes(byte()));
+  const Header header{byte() % kDevices,
+                      byte(),
+                      byte(),
+                      kStartSecond + second + in.get<std::int8_t>() / 8,
+                      byte() % 2U,
+                      {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte(), byte() > 127},
+                      byte() > 127 ? Cast::kMulticast : Cast::kUnicast};
+  return sealer_of(header.from).seal(kSelf, header, in.get_bytes(byte()));
 }
 
 void drive(ByteView input) {

@@ -172,7 +172,7 @@ TEST_P(Faults, PeersUnderARepeaterAreLeftOut) {
   EXPECT_GT(share(Status::kFix, Who::kOthers, 13, 19), 0.9);
 }
 
-// The repeater makes them exactly as loud as the rest, so only where their peaks lie can give them away.
+// The repeater makes them exactly as strong as the rest, so only where their peaks lie can give them away.
 TEST_P(Faults, QuietPeersUnderARepeaterAreLeftOutToo) {
   run("cn0_dbhz = [20, 24]\n"
       "[[venue]]\nname = 'annex'\ndevices = 3\nchurn_per_min = 0\ncn0_dbhz = [0, 4]\n"

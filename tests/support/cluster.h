@@ -45,7 +45,7 @@ class Cluster {
   // A device that is `offset_m` from this one and looks at the reference, but whose signal is that of a point
   // `wrong_m` further. `level` is the power of a 20 ms block over its noise.
   void add(double level, const Vec3& offset_m = Vec3::Zero(), const Vec3& wrong_m = Vec3::Zero()) {
-    std::vector<Track> tracks;
+    std::vector<BlockSeries> tracks;
     for (std::size_t s = 0; s < sky.size(); ++s) {
       tracks.push_back(
           track(sky[s].id.prn, level,
@@ -130,12 +130,12 @@ class Cluster {
     return std::pow(10, std::normal_distribution<>(0, 2.5)(random_) / 20) * signal;
   }
 
-  Track track(int prn, double level, double advance_m) {
+  BlockSeries track(int prn, double level, double advance_m) {
     std::normal_distribution<> normal(0, std::sqrt(0.5));
     const auto noise = [&] { return std::complex<double>(normal(random_), normal(random_)); };
     const Signal signal = std::sqrt(level) * (echo_delay_m > 0 ? with_echoes(advance_m) : ray(advance_m));
     powers_[prn] = signal.cwiseAbs2().maxCoeff();
-    Track result{{gnss::System::kGps, prn}, std::vector<Block>(42)};
+    BlockSeries result{{gnss::System::kGps, prn}, std::vector<Block>(42)};
     for (Block& block : result.blocks) {
       Eigen::Matrix<std::complex<double>, hal::kTaps, 1> white;
       // The eigenvalues rise, and the first three are next to nothing.

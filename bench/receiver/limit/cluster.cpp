@@ -65,7 +65,7 @@ void Cluster::correlate(DeviceId id) {
   if (handicaps_.quantisation)
     grid = device::decode_grid(device::encode_grid(grid), reference.epoch).value_or(device::Grid{});
   member.levels.learn(grid);
-  member.named = {{id, reference.epoch}, grid, device::loudness(grid)};
+  member.named = {{id, reference.epoch}, grid, device::peak_power(grid)};
 }
 
 void Cluster::run_second(int second) {

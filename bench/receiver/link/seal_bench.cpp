@@ -41,7 +41,7 @@ Bytes body() { return encode_message({SharedGrid{0, 'a', Bytes(kGridBytes)}, Byt
 Cost sealed(Cast cast) {
   Sealer sender(kSender, shared_keyring(kKey, kSender));
   Sealer receiver(1, shared_keyring(kKey, 1));
-  const Envelope envelope{.from = kSender, .terms = {}, .cast = cast};
+  const Header envelope{.from = kSender, .terms = {}, .cast = cast};
   const Bytes content = body();
   Bytes datagram;
   const double seal_us = microseconds([&] { datagram = sender.seal(1, envelope, content); });

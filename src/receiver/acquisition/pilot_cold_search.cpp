@@ -12,7 +12,7 @@ constexpr std::size_t kSatellites = 8;
 constexpr int kBlocksInEpoch = 5;
 // Each pass over the frequencies is so much deeper than the last. The deepest finds 16 dB-Hz, and is as long
 // as the code stays in its lag at the worst guess.
-constexpr int kDeepening = 3;
+constexpr int kDepthFactor = 3;
 constexpr int kMostDepth = 81;
 constexpr int kMostShifts = 63;
 // Noise passes this once in 1,000 trials of 2e6 cells.
@@ -24,14 +24,14 @@ constexpr double kLooksInBlock = 2;
 
 PilotColdSearch::PilotColdSearch(std::uint64_t entropy, bool in_cluster)
     : random_(entropy), planner_(random_()), depth_(1) {
-  while (in_cluster && depth_ < kMostDepth && random_() % 4 != 0) depth_ *= kDeepening;
+  while (in_cluster && depth_ < kMostDepth && random_() % 4 != 0) depth_ *= kDepthFactor;
 }
 
 void PilotColdSearch::start_trial(Epoch epoch, const Sky& sky, double limit_hz, double limit_s) {
   const int reach_ms = static_cast<int>(std::min(limit_s * 1e3, double{kTimeReachMs})) + 1;
   const int shifts = std::min(2 * reach_ms + 1, kMostShifts);
   if (deck_.empty()) {
-    if (std::exchange(deepen_, true)) depth_ = depth_ < kMostDepth ? depth_ * kDeepening : 1;
+    if (std::exchange(extend_, true)) depth_ = depth_ < kMostDepth ? depth_ * kDepthFactor : 1;
     for (const Guess& guess : planner_.quick(limit_hz).guesses) {
       for (int first_ms = -reach_ms; first_ms <= reach_ms; first_ms += shifts)
         deck_.push_back({guess.oscillator_hz, first_ms});
@@ -111,8 +111,8 @@ void PilotColdSearch::try_neighbours(const Trial& trial) {
   for (int step = -kSteps; step <= kSteps; ++step) {
     if (step != 0) deck_.push_back({trial.guess.oscillator_hz + step * kGuessStepHz, trial.guess.edge_ms});
   }
-  depth_ = std::min(trial.depth, kDeepening);
-  deepen_ = false;
+  depth_ = std::min(trial.depth, kDepthFactor);
+  extend_ = false;
 }
 
 std::optional<Reference> PilotColdSearch::finish() {

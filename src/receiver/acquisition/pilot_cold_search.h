@@ -43,7 +43,7 @@ class PilotColdSearch {
   std::mt19937_64 random_;
   SearchPlanner planner_;
   int depth_;
-  bool deepen_ = false;  // at the next pass
+  bool extend_ = false;  // at the next pass
   std::vector<Guess> deck_;
   std::vector<Trial> trials_;
   std::optional<Find> best_;  // while its neighbouring frequencies are tried

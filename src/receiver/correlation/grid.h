@@ -58,7 +58,7 @@ struct Grid {
 struct NamedGrid {
   hal::GridId id;
   Grid grid;
-  double loudness = 0;
+  double peak_power = 0;
   // Its sender could not name the epoch, so it is in no log. It may show where to look, but enters no fix.
   bool provisional = false;
 };
@@ -68,8 +68,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);
 
 gnss::SatelliteSet satellites_in(const Grid& grid);
 
-// A grid this many times louder than a sound one is taken to be under a repeater. That adds 20 dB, and sound
-// devices differ by a few dB.
-inline constexpr double kLoudRatio = 8;
+// A grid this many times stronger than a sound one is taken to be under a repeater. That adds 20 dB, and
+// sound devices differ by a few dB.
+inline constexpr double kRepeaterPowerRatio = 8;
 
 }  // namespace canopy::device

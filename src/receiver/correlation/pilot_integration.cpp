@@ -111,7 +111,7 @@ struct Autocorrelation {
 };
 
 struct Pilot {
-  Pilot(const Track& track, Slice& its_slice) : slice(&its_slice) {
+  Pilot(const BlockSeries& track, Slice& its_slice) : slice(&its_slice) {
     const auto blocks =
         std::span(track.blocks).first(std::min<std::size_t>(track.blocks.size(), kMostBlocks));
     Series re = Series::Zero();
@@ -180,12 +180,12 @@ void sum_lags(const Pilot& pilot, const Filters& filters, const Table& shares) {
 
 }  // namespace
 
-void PilotIntegrator::integrate(std::span<const Track> tracks, Grid& grid) {
+void PilotIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& grid) {
   std::vector<Pilot> pilots;
   pilots.reserve(grid.slices.size());
   for (Slice& slice : grid.slices) {
     if (gnss::signal_of(slice.id).has_pilot())
-      pilots.emplace_back(*std::ranges::find(tracks, slice.id, &Track::id), slice);
+      pilots.emplace_back(*std::ranges::find(tracks, slice.id, &BlockSeries::id), slice);
   }
   if (pilots.empty()) return;
 

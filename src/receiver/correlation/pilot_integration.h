@@ -13,7 +13,7 @@ namespace canopy::device {
 class PilotIntegrator {
  public:
   // Replaces the taps, looks and gain of each pilot's slice. The slices have their levels.
-  void integrate(std::span<const Track> tracks, Grid& grid);
+  void integrate(std::span<const BlockSeries> tracks, Grid& grid);
 
   // How the carrier's phase can fade: that of a stander, a walker, an unsteady oscillator, or at once.
   static constexpr int kFadingModels = 4;

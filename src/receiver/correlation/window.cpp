@@ -27,7 +27,7 @@ Block integrate(int bit, const hal::BlockGrid& grid) {
 }
 
 // With no data bits between them, whole blocks measure the Doppler four times as well as their halves.
-std::complex<float> pilot_turn(const Track& track) {
+std::complex<float> pilot_turn(const BlockSeries& track) {
   std::complex<float> sum;
   float pairs = 0;
   for (std::size_t b = 1; b < track.blocks.size(); ++b) {
@@ -88,7 +88,7 @@ void Window::advance(hal::Correlator& correlator) {
   for (; end < pending_.size() && pending_[end].block.replica.first_sample <= last_start; ++end) {
     if (pending_[end].is_taken) replicas.push_back(pending_[end].block.replica);
   }
-  for (Track& track : tracks_) {
+  for (BlockSeries& track : tracks_) {
     if (gnss::signal_of(track.id).has_pilot()) track.band = correlator.capabilities().band;
   }
   std::vector<hal::BlockGrid> grids(replicas.size());
@@ -102,12 +102,12 @@ void Window::advance(hal::Correlator& correlator) {
 void Window::blank_bursts() {
   constexpr double kBurstRatio = 2.5;
   std::size_t length = tracks_.empty() ? 0 : tracks_.front().blocks.size();
-  for (const Track& track : tracks_) length = std::min(length, track.blocks.size());
+  for (const BlockSeries& track : tracks_) length = std::min(length, track.blocks.size());
   std::vector<double> powers(length);  // of each block's typical satellite, or zero in a gap
   std::vector<double> across;
   for (std::size_t b = 0; b < length; ++b) {
     across.clear();
-    for (const Track& track : tracks_) {
+    for (const BlockSeries& track : tracks_) {
       if (gnss::signal_of(track.id).has_pilot()) continue;
       const Block& block = track.blocks[b];
       float power = 0;
@@ -122,7 +122,7 @@ void Window::blank_bursts() {
   for (std::size_t b = 0; b < length; ++b) {
     if (!(powers[b] > limit)) continue;
     // The satellites' blocks are staggered, and some have one more at the end.
-    for (Track& track : tracks_) {
+    for (BlockSeries& track : tracks_) {
       const std::size_t end = b + 1 == length ? track.blocks.size() : b + 2;
       for (std::size_t k = std::max<std::size_t>(b, 1) - 1; k < end; ++k) {
         track.blocks[k] = {track.blocks[k].bit};
@@ -131,11 +131,11 @@ void Window::blank_bursts() {
   }
 }
 
-Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
+Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> tracks) {
   Grid grid;
   grid.reference = reference;
   std::size_t outshone = 0;
-  for (const Track& track : tracks) {
+  for (const BlockSeries& track : tracks) {
     Slice slice;
     slice.id = track.id;
     float looks = 0;
@@ -167,11 +167,11 @@ Grid slice_tracks(const Reference& reference, std::span<const Track> tracks) {
   return grid;
 }
 
-std::optional<double> common_offset_hz(std::span<const Track> tracks) {
+std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks) {
   constexpr double kLeastSigmas = 4.5;
   std::complex<double> sum;
   double variance = 0;
-  for (const Track& track : tracks) {
+  for (const BlockSeries& track : tracks) {
     for (const Block& block : track.blocks) {
       for (int q = 1; q < hal::kQuarters; ++q) {
         const std::complex<double> product = std::conj(block.quarters[q - 1]) * block.quarters[q];

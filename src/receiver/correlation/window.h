@@ -15,7 +15,7 @@ struct Block {
 };
 
 // One satellite's blocks, in order and without holes.
-struct Track {
+struct BlockSeries {
   gnss::SatelliteId id;
   std::vector<Block> blocks;
   // The highest power at any code phase outside the taps, if it stands out from the noise.
@@ -39,13 +39,13 @@ class Window {
 
   // Correlates the blocks whose samples have arrived.
   void advance(hal::Correlator& correlator);
-  // Drops the blocks in which most satellites are far louder than in the rest of the window. A repeater that
-  // is on for a few blocks would move the peaks, and hardly raise the mean power.
+  // Drops the blocks in which most satellites are far stronger than in the rest of the window. A repeater
+  // that is on for a few blocks would move the peaks, and hardly raise the mean power.
   void blank_bursts();
   bool complete() const { return done_ == pending_.size(); }
 
   const Reference& reference() const { return reference_; }
-  const std::vector<Track>& tracks() const { return tracks_; }
+  const std::vector<BlockSeries>& tracks() const { return tracks_; }
 
  private:
   struct Pending {
@@ -60,13 +60,13 @@ class Window {
   std::vector<std::vector<hal::Replica>> lookouts_;  // for each track, until they are scanned
   std::vector<Pending> pending_;                     // in order of time
   std::size_t done_ = 0;
-  std::vector<Track> tracks_;
+  std::vector<BlockSeries> tracks_;
 };
 
 // The mean power of each track's blocks. Levels, lock state and time are left for the caller.
-Grid slice_tracks(const Reference& reference, std::span<const Track> tracks);
+Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> tracks);
 
 // The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.
-std::optional<double> common_offset_hz(std::span<const Track> tracks);
+std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks);
 
 }  // namespace canopy::device

@@ -81,7 +81,7 @@ Navigator::Slices Navigator::slice() {
   return slices;
 }
 
-Pool Navigator::pool() const {
+FusionInput Navigator::input() const {
   return {neighbourhood_, instant_, grids_, settings_.id, tracker().carried_m_s(), settings_.audit, monitor_};
 }
 
@@ -129,7 +129,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
                                : tracker().assistance().time_limit_s;
     monitor_.observe(*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time);
   }
-  fusion_ = steering_.fuse(pool(), inbox);
+  fusion_ = steering_.fuse(input(), inbox);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
   const hal::Reason reason = objection(fusion_);
@@ -152,8 +152,8 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
 
 void Navigator::close(const Inbox& inbox) {
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
-  const OwnSignal own{window_ ? &*window_ : nullptr, own_ ? &*own_ : nullptr};
-  if (steering_.close(pool(), inbox, std::move(fusion_), own) && own_) levels_.learn(own_->grid);
+  const OwnCorrelations own{window_ ? &*window_ : nullptr, own_ ? &*own_ : nullptr};
+  if (steering_.close(input(), inbox, std::move(fusion_), own) && own_) levels_.learn(own_->grid);
   grids_.clear();
 }
 

@@ -47,7 +47,7 @@ class Navigator {
   void close(const Inbox& inbox);
 
  private:
-  Pool pool() const;
+  FusionInput input() const;
   void choose_grids(const Inbox& inbox, bool own_is_durable);
   hal::Reason objection(const Fusion& fusion);
 

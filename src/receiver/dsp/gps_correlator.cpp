@@ -39,7 +39,7 @@ hal::BlockGrid GpsCorrelator::correlate(const hal::Replica& replica) {
   float noise_per_energy = 0;
   int coloured_samples = 0;
   for (int quarter = 0; quarter < hal::kQuarters; ++quarter) {
-    const Folder::Coverage coverage = folder_.fold_quarter(quarter);
+    const CodeFolder::Coverage coverage = folder_.fold_quarter(quarter);
     if (coverage.samples == 0) continue;
     const double first = CodeReplica::kPhases * code_advance(replica, coverage.centre) -
                          kLatticeStep * (kLatticeTaps - 1) / 2.0;
@@ -65,9 +65,9 @@ void GpsCorrelator::scan(const hal::Replica& replica, hal::LagProfile& sum) {
   folder_.begin_block(replica);
   lags_.re.fill(0);
   lags_.im.fill(0);
-  Folder::Coverage block;
+  CodeFolder::Coverage block;
   for (int quarter = 0; quarter < hal::kQuarters; ++quarter) {
-    const Folder::Coverage coverage = folder_.fold_quarter(quarter);
+    const CodeFolder::Coverage coverage = folder_.fold_quarter(quarter);
     if (coverage.samples == 0) continue;
     accumulate(folder_.signal(), lags_);
     block.samples += coverage.samples;

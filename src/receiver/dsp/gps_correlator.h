@@ -1,7 +1,7 @@
 // Correlates samples with GPS C/A codes, which repeat so soon that the samples can be folded first.
 #pragma once
 
-#include "dsp/folder.h"
+#include "dsp/code_folder.h"
 
 namespace canopy::dsp {
 
@@ -16,7 +16,7 @@ class GpsCorrelator {
   void scan(const hal::Replica& replica, hal::LagProfile& sum);
 
  private:
-  Folder folder_;
+  CodeFolder folder_;
   FloatFrame lags_;
   FloatFrame spectrum_;
 };

@@ -75,14 +75,14 @@ double present_level(const Slice& slice, const Grid& grid) {
   return peak > 2.5 * slice.level + 5 / std::sqrt(grid.looks) ? peak : slice.level;
 }
 
-double loudness(const Grid& grid) {
+double peak_power(const Grid& grid) {
   std::array<float, kMaxSatellites> peaks{};
   for (std::size_t i = 0; i < grid.slices.size(); ++i) peaks[i] = grid.slices[i].taps.maxCoeff();
   return typical_satellite(std::span(peaks).first(grid.slices.size()));
 }
 
 Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky) {
-  Contribution result{id, alignment, grid.looks, loudness(grid), {}};
+  Contribution result{id, alignment, grid.looks, peak_power(grid), {}};
   result.has_gap = grid.has_gap;
   const double noise_sigma = 1 / std::sqrt(grid.looks);
 

@@ -51,7 +51,7 @@ struct Contribution {
   hal::GridId id;
   Alignment alignment;
   double looks = 0;
-  double loudness = 0;  // the highest power in a typical satellite's slice
+  double peak_power = 0;  // the highest power in a typical satellite's slice
   std::array<ShiftedSlice, kMaxSatellites> slices;
   double witness = 0;  // how much of one its sender is, from 0 to 1
   bool has_gap = false;
@@ -61,7 +61,7 @@ struct Contribution {
 // cross-correlation.
 Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky);
 
-double loudness(const Grid& grid);
+double peak_power(const Grid& grid);
 
 // The slice's level, or its peak if that is too far above to be an accident of the noise.
 double present_level(const Slice& slice, const Grid& grid);

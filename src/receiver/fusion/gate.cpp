@@ -23,7 +23,7 @@ std::vector<double> misfits(Contributions contributions, const Sky& sky, const J
   const double scatter_m2 = std::min(joint.scatter_m2.expected, square(venue_limits(sky).echo_scatter_m) / 2);
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!joint.images[s].readable) continue;
-    const Prober prober(joint.images[s]);
+    const PeakProbe prober(joint.images[s]);
     const Vec3 gradient(sky[s].direction.x(), sky[s].direction.y(), 1);
     const Mat3 outer = gradient * gradient.transpose();
     for (std::size_t i = 0; i < contributions.size(); ++i) {
@@ -50,9 +50,9 @@ std::vector<const Contribution*> first_guess(Contributions contributions) {
   const std::size_t suspects = all.size() / integrity::kEnvelope.neighbours_per_wrong;
   if (suspects == 0) return all;
   std::vector<const Contribution*> ranked = all;
-  std::ranges::sort(ranked, std::greater(), &Contribution::loudness);
-  const double limit = kFarStronger * ranked[suspects]->loudness;
-  std::erase_if(all, [&](const Contribution* each) { return each->loudness > limit; });
+  std::ranges::sort(ranked, std::greater(), &Contribution::peak_power);
+  const double limit = kFarStronger * ranked[suspects]->peak_power;
+  std::erase_if(all, [&](const Contribution* each) { return each->peak_power > limit; });
   return all;
 }
 

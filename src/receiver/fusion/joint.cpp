@@ -188,14 +188,16 @@ double common_second_peak_m2(std::span<const JointImage> images) {
   return square(kSigmaOfTwinsM * std::max(with_loss, alone));
 }
 
-// A pilot's side peaks lie half a chip from its main one. Near the middle of the taps the main peak would outshine
-// them from the edge. Further out it is beyond the taps, so any number of such peaks may be side peaks.
+// A pilot's side peaks lie half a chip from its main one. Near the middle of the taps the main peak would
+// outshine them from the edge. Further out it is beyond the taps, so any number of such peaks may be side
+// peaks.
 double side_peak_m2(const JointImage& image) {
   constexpr double kSurelyMainM = 0.12 * gnss::kChipM;
   constexpr double kOpenM = 0.2 * gnss::kChipM;
   constexpr double kSigmaM = 0.25 * gnss::kChipM;
   if (!image.shape->has_side_peaks()) return 0;
-  return square(kSigmaM * std::clamp((std::abs(image.advance_m) - kSurelyMainM) / (kOpenM - kSurelyMainM), 0.0, 1.0));
+  return square(kSigmaM *
+                std::clamp((std::abs(image.advance_m) - kSurelyMainM) / (kOpenM - kSurelyMainM), 0.0, 1.0));
 }
 
 Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
@@ -237,12 +239,12 @@ double information(const Shape& shape, double level, double looks, double scatte
   return 1 / ((1 + gain * level) / (2 * looks * square(level) * shape.sharpness()) + scatter_m2);
 }
 
-Prober::Prober(const JointImage& image)
+PeakProbe::PeakProbe(const JointImage& image)
     : value_(image.shape->value_weights(image.advance_m)),
       slope_(image.shape->slope_weights(image.advance_m)),
       rounding_gain_(image.shape->slice_slope_weights(image.advance_m).squaredNorm()) {}
 
-Probe Prober::operator()(const Contribution& contribution, std::size_t satellite) const {
+Probe PeakProbe::operator()(const Contribution& contribution, std::size_t satellite) const {
   const ShiftedSlice& slice = contribution.slices[satellite];
   Probe probe;
   probe.power = value_.dot(slice.taps);
@@ -252,7 +254,7 @@ Probe Prober::operator()(const Contribution& contribution, std::size_t satellite
       square(slice.step) / 12 * rounding_gain_;
   // Where echoes cancel the direct path, the power falls but their pull on the peak does not.
   const double power = std::max<double>(probe.power, 0);
-  const double unfaded = std::max(power, std::min(contribution.loudness, 4 * power));
+  const double unfaded = std::max(power, std::min(contribution.peak_power, 4 * power));
   probe.scatter_gain = square(2 * slice.shape->sharpness()) * power * unfaded;
   return probe;
 }
@@ -283,7 +285,7 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
   for (std::size_t s = 0; s < satellites; ++s) {
     const JointImage& image = joint.images[s];
     if (!image.readable) continue;
-    const Prober prober(image);
+    const PeakProbe prober(image);
     for (std::size_t i = 0; i < contributions.size(); ++i) {
       const double weight = joint.weights[i][s];
       if (weight == 0) continue;

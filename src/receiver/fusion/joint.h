@@ -59,9 +59,9 @@ struct Probe {
 };
 
 // Probes every device's slice of one satellite at its image's peak.
-class Prober {
+class PeakProbe {
  public:
-  explicit Prober(const JointImage& image);
+  explicit PeakProbe(const JointImage& image);
   Probe operator()(const Contribution& contribution, std::size_t satellite) const;
 
  private:

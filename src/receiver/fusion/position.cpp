@@ -9,7 +9,7 @@ namespace {
 
 using integrity::kTime;
 using integrity::kUp;
-using integrity::Range;
+using integrity::Pseudorange;
 using integrity::State;
 using integrity::StateMatrix;
 
@@ -21,7 +21,7 @@ constexpr double kMedianSquare = 0.455;
 
 // The ranges that are in the fit, and where each is in the sky.
 struct Rows {
-  std::vector<Range> ranges;
+  std::vector<Pseudorange> ranges;
   std::vector<std::size_t> satellites;
 
   void erase(std::size_t i) {
@@ -52,7 +52,7 @@ struct Fit {
   State ionosphere;
 };
 
-Fit fit_ranges(std::span<const Range> ranges, double time_limit_s, const Priors* barometer) {
+Fit fit_ranges(std::span<const Pseudorange> ranges, double time_limit_s, const Priors* barometer) {
   StateMatrix normal = integrity::prior_information(integrity::kSystemOffsetM2.expected);
   normal(kTime, kTime) += 1 / integrity::time_variance_ms2(time_limit_s);
   State right = State::Zero();
@@ -61,7 +61,7 @@ Fit fit_ranges(std::span<const Range> ranges, double time_limit_s, const Priors*
     normal(kUp, kUp) += 1 / square(barometer->up_sigma_m);
     right[kUp] = *barometer->up_m / square(barometer->up_sigma_m);
   }
-  for (const Range& range : ranges) {
+  for (const Pseudorange& range : ranges) {
     const State row = integrity::gradient(range);
     const State weighted = row / range.expected_m2();
     normal.noalias() += weighted * row.transpose();
@@ -73,10 +73,10 @@ Fit fit_ranges(std::span<const Range> ranges, double time_limit_s, const Priors*
 }
 
 // The squared deviations by which each range lies from what the others predict.
-std::vector<double> misfits(std::span<const Range> ranges, const Fit& fit) {
+std::vector<double> misfits(std::span<const Pseudorange> ranges, const Fit& fit) {
   std::vector<double> squares;
   squares.reserve(ranges.size());
-  for (const Range& range : ranges) {
+  for (const Pseudorange& range : ranges) {
     const State row = integrity::gradient(range);
     const double variance = range.expected_m2() - row.dot(fit.covariance * row);
     squares.push_back(square(range.advance_m - row.dot(fit.state)) / std::max(variance, 1e-6));
@@ -85,9 +85,9 @@ std::vector<double> misfits(std::span<const Range> ranges, const Fit& fit) {
 }
 
 // How many times the expected variance the ranges show, as far as the envelope allows it.
-double harshness(std::span<const Range> ranges, std::vector<double> squares) {
+double harshness(std::span<const Pseudorange> ranges, std::vector<double> squares) {
   double most = 0;
-  for (const Range& range : ranges) most += range.overbound_m2() / range.expected_m2();
+  for (const Pseudorange& range : ranges) most += range.overbound_m2() / range.expected_m2();
   return std::clamp(median(squares) / kMedianSquare, 1.0,
                     std::max(most / static_cast<double>(ranges.size()), 1.0));
 }
@@ -98,7 +98,7 @@ bool exclude_outliers(Rows& rows, const Priors& priors, std::size_t most) {
     const std::vector<double> squares =
         misfits(rows.ranges, fit_ranges(rows.ranges, priors.time_limit_s, nullptr));
     const auto worst = static_cast<std::size_t>(std::ranges::max_element(squares) - squares.begin());
-    const Range& range = rows.ranges[worst];
+    const Pseudorange& range = rows.ranges[worst];
     // Between the expected variance and the envelope's, unless the others show the venue to be harsher.
     const double scale =
         std::max(harshness(rows.ranges, squares), std::min(range.overbound_m2() / range.expected_m2(), 2.0));
@@ -137,7 +137,7 @@ std::optional<Rows> consistent_rows(const Sky& sky, const Rows& all, const Prior
 // count.
 bool may_be_on_side_peaks(const Sky& sky, std::span<const JointImage> images, const Rows& rows) {
   gnss::SystemSet systems{gnss::System::kGps};
-  for (const Range& range : rows.ranges) systems.insert(range.system);
+  for (const Pseudorange& range : rows.ranges) systems.insert(range.system);
   int elsewhere = 0;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (systems.contains(sky[s].id.system) && images[s].deflection >= kSureDeflection &&
@@ -156,7 +156,7 @@ double lock_evidence(std::span<const JointImage> images, const Rows& rows, const
   for (std::size_t i = 0; i < rows.ranges.size(); ++i) {
     const Shape& shape = *images[rows.satellites[i]].shape;
     if (shape.has_side_peaks() != of_pilots) continue;
-    const Range& range = rows.ranges[i];
+    const Pseudorange& range = rows.ranges[i];
     const State row = integrity::gradient(range);
     freedom += 1 - row.dot(fit.covariance * row) / range.expected_m2();
     squares_m2 += square(range.advance_m - row.dot(fit.state));
@@ -175,8 +175,8 @@ bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, cons
              std::log(integrity::kTrueLockOdds);
 }
 
-void allow_for_side_peaks(std::span<Range> ranges) {
-  for (Range& range : ranges) {
+void allow_for_side_peaks(std::span<Pseudorange> ranges) {
+  for (Pseudorange& range : ranges) {
     if (!gnss::signal_of(range.system).has_pilot()) continue;
     range.shared_m2.expected += integrity::kSidePeakM2;
     range.shared_m2.overbound += integrity::kSidePeakM2;
@@ -264,7 +264,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   const double likely_scale = std::lerp(1.0, scale, freedom / (freedom + 10));
   solution.expected_m2 =
       (likely_scale * fit.covariance + fit.ionosphere * fit.ionosphere.transpose() / 3).topLeftCorner<3, 3>();
-  for (const Range& range : rows->ranges)
+  for (const Pseudorange& range : rows->ranges)
     solution.residuals_m.push_back(range.advance_m - integrity::gradient(range).dot(fit.state));
   for (const std::size_t s : all.satellites)
     if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);
@@ -296,7 +296,7 @@ Accuracy expected_accuracy(const Solution& solution, const Mat2& geometry_m2) {
 }
 
 Bounds bound_error(const Solution& solution) {
-  const integrity::Levels levels =
+  const integrity::ProtectionLevels levels =
       integrity::separate(solution.ranges,
                           {solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}})
           .levels;

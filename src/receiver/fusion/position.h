@@ -31,9 +31,9 @@ struct Solution {
   double signal_up_m = 0;
   double signal_up_sigma_m = 0;
 
-  std::vector<std::size_t> used;         // indices into the sky
-  std::vector<integrity::Range> ranges;  // for each used satellite
-  std::vector<double> residuals_m;       // likewise
+  std::vector<std::size_t> used;               // indices into the sky
+  std::vector<integrity::Pseudorange> ranges;  // for each used satellite
+  std::vector<double> residuals_m;             // likewise
   std::vector<gnss::SatelliteId> excluded;
   // What the ranges are to be bounded under.
   double time_limit_s = 0;

@@ -5,14 +5,14 @@
 namespace canopy::integrity {
 namespace {
 
-Question question_for(const Source& source, const Evidence& evidence) {
+SeparationInput question_for(const Source& source, const Evidence& evidence) {
   return {evidence.fix_m, evidence.time_limit_s, evidence.wrong_satellites, source.allowance, source.earlier};
 }
 
 // By the pool, whichever of the suspects are wrong. `all` is with none wrong.
-Separation bound_pool(const Evidence& evidence, const Levels& all, Suspects suspects) {
+Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Suspects suspects) {
   if (!evidence.pool || !all.is_bounded()) return {all};
-  Question question = question_for(*evidence.pool, evidence);
+  SeparationInput question = question_for(*evidence.pool, evidence);
   Separation separation{all};
   if (suspects.peers > 0 || suspects.self) {
     separation = separate_peers(evidence.pool->ranges, evidence.influence, suspects, question);
@@ -26,7 +26,7 @@ Separation bound_pool(const Evidence& evidence, const Levels& all, Suspects susp
                                 .levels.named(Threat::kUnluckySample));
   }
   // Where the geometry's term is the larger part of a level, the hypothesis is that the ranges mislead.
-  Level& horizontal = separation.levels.horizontal;
+  ProtectionLevel& horizontal = separation.levels.horizontal;
   if (2 * square(horizontal_level_m(evidence.pool->allowance)) > square(horizontal.metres))
     horizontal.set_by = Threat::kGeometry;
   return separation;
@@ -34,30 +34,30 @@ Separation bound_pool(const Evidence& evidence, const Levels& all, Suspects susp
 
 // The own grid's levels, moved by as much as its signal can be off: what is remembered, or a step too small
 // to have been seen.
-Levels bound_displaced(const Levels& alone, const OwnDoubt& doubt) {
+ProtectionLevels bound_displaced(const ProtectionLevels& alone, const OwnDoubt& doubt) {
   // A place that is known to be a chip or more off is of no use, whatever its bound.
-  if (doubt.offset_m > gnss::kChipM) return Levels::unbounded(Threat::kOwnSignal);
-  const auto widened = [&](const Level& level) {
+  if (doubt.offset_m > gnss::kChipM) return ProtectionLevels::unbounded(Threat::kOwnSignal);
+  const auto widened = [&](const ProtectionLevel& level) {
     const double unseen_m = level.metres + alone.horizontal.metres / 2;
     const double remembered_m = doubt.offset_m + std::hypot(level.metres, doubt.offset_level_m);
-    return Level{std::max(unseen_m, std::min(remembered_m, level.metres + doubt.ranged_m)),
-                 Threat::kOwnSignal};
+    return ProtectionLevel{std::max(unseen_m, std::min(remembered_m, level.metres + doubt.ranged_m)),
+                           Threat::kOwnSignal};
   };
   return {widened(alone.horizontal), widened(alone.vertical)};
 }
 
 }  // namespace
 
-Levels bound_alone(const Source& source, const Evidence& evidence) {
+ProtectionLevels bound_alone(const Source& source, const Evidence& evidence) {
   Separation separation = separate(source.ranges, question_for(source, evidence));
   separation.levels.horizontal.cover({source.ride_m + separation.beside_ride_m, Threat::kRide});
   return separation.levels;
 }
 
 Bound bound(const Evidence& evidence) {
-  const Levels none = Levels::unbounded(Threat::kPeers);
-  const Levels alone = evidence.own ? bound_alone(*evidence.own, evidence) : none;
-  const Levels all = evidence.pool ? bound_alone(*evidence.pool, evidence) : none;
+  const ProtectionLevels none = ProtectionLevels::unbounded(Threat::kPeers);
+  const ProtectionLevels alone = evidence.own ? bound_alone(*evidence.own, evidence) : none;
+  const ProtectionLevels all = evidence.pool ? bound_alone(*evidence.pool, evidence) : none;
   const OwnDoubt& doubt = evidence.doubt;
 
   const Separation by_peers = doubt.is_open
@@ -76,7 +76,7 @@ Bound bound(const Evidence& evidence) {
   if (!doubt.is_open) return result;
 
   // It is a repeater's.
-  Levels displaced = by_peers.levels;
+  ProtectionLevels displaced = by_peers.levels;
   displaced.narrow(bound_displaced(alone, doubt));
   result.levels.cover(displaced);
   const double level_m = by_peers.levels.horizontal.metres;

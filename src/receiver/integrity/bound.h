@@ -9,7 +9,7 @@ namespace canopy::integrity {
 
 // The ranges of one sum of grids, and what comes on top of their errors.
 struct Source {
-  std::vector<Range> ranges;
+  std::vector<Pseudorange> ranges;
   Allowance allowance;
   double ride_m = 0;  // how far a ride can have taken the device unseen
   Misfit earlier{};
@@ -28,7 +28,7 @@ struct Evidence {
 };
 
 struct Bound {
-  Levels levels;
+  ProtectionLevels levels;
   // False if the pool's signal is there only while devices that could all be wrong are in it.
   bool is_supported = false;
   // Where peers alone put the device, if the own signal is in doubt, and how far from there it can be.
@@ -37,7 +37,7 @@ struct Bound {
 };
 
 // The levels of the own grid, about `fix_m`, if the own signal is sound.
-Levels bound_alone(const Source& own, const Evidence& evidence);
+ProtectionLevels bound_alone(const Source& own, const Evidence& evidence);
 
 Bound bound(const Evidence& evidence);
 

@@ -49,25 +49,26 @@ bool agree(const SignalPlace& a, const SignalPlace& b) {
          std::max(kLeastAgreementM, kAgreementSigmas * std::hypot(a.sigma_m, b.sigma_m));
 }
 
-bool may_stand_apart(std::span<const Receiver> group, std::size_t count) {
+bool may_stand_apart(std::span<const StrongDevice> group, std::size_t count) {
   std::vector<const RangedPlace*> places;
   places.reserve(group.size());
-  for (const Receiver& receiver : group) places.push_back(&receiver.ranged);
+  for (const StrongDevice& receiver : group) places.push_back(&receiver.ranged);
   int steps = kMostSteps;
   return any_apart(places, count, steps);
 }
 
-double log_odds_of_sound(std::span<const Receiver> group) {
-  std::vector<Receiver> known;
-  std::ranges::copy_if(group, std::back_inserter(known),
-                       [](const Receiver& receiver) { return receiver.signal && receiver.ranged.layout_m; });
+double log_odds_of_sound(std::span<const StrongDevice> group) {
+  std::vector<StrongDevice> known;
+  std::ranges::copy_if(group, std::back_inserter(known), [](const StrongDevice& receiver) {
+    return receiver.signal && receiver.ranged.layout_m;
+  });
   if (known.size() < 2) return 0;
   const auto count = static_cast<Eigen::Index>(known.size());
   const Vec3 origin = known.front().signal->ecef;
   const Mat3 to_enu = gnss::enu_from_ecef(gnss::to_geodetic(origin));
   Eigen::Matrix2Xd signals_m(2, count);
   Eigen::Matrix2Xd layout_m(2, count);
-  for (Eigen::Index i = 0; const Receiver& receiver : known) {
+  for (Eigen::Index i = 0; const StrongDevice& receiver : known) {
     signals_m.col(i) = to_enu.topRows<2>() * (receiver.signal->ecef - origin);
     layout_m.col(i++) = *receiver.ranged.layout_m;
   }

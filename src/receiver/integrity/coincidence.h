@@ -22,7 +22,7 @@ struct RangedPlace {
   double reach_m = std::numeric_limits<double>::infinity();  // from this device at most, failing a layout
 };
 
-struct Receiver {
+struct StrongDevice {
   RangedPlace ranged;
   std::optional<SignalPlace> signal;
 };
@@ -31,10 +31,10 @@ struct Receiver {
 bool agree(const SignalPlace& a, const SignalPlace& b);
 
 // Whether so many of the group may stand as far from one another as those who expose a repeater.
-bool may_stand_apart(std::span<const Receiver> group, std::size_t count);
+bool may_stand_apart(std::span<const StrongDevice> group, std::size_t count);
 
 // The log of the likelihood that the signals follow the ranges, over that of their coming from one place.
 // Each takes the variance that suits it best, so no model of the echoes enters.
-double log_odds_of_sound(std::span<const Receiver> group);
+double log_odds_of_sound(std::span<const StrongDevice> group);
 
 }  // namespace canopy::integrity

@@ -23,22 +23,28 @@ constexpr int kAcquittals = 3;
 // Doppler shows a vehicle from this speed on.
 constexpr double kRidingMS = 3;
 
-Eigen::Matrix<double, 2, 3> east_north_at(const Place& place) {
+Eigen::Matrix<double, 2, 3> east_north_at(const SignalPosition& place) {
   return gnss::enu_from_ecef(gnss::to_geodetic(place.ecef)).topRows<2>();
 }
 
-Vec2 way_m(const Place& from, const Place& to) { return east_north_at(from) * (to.ecef - from.ecef); }
+Vec2 way_m(const SignalPosition& from, const SignalPosition& to) {
+  return east_north_at(from) * (to.ecef - from.ecef);
+}
 
-void move(Place& place, const Vec2& way_m) { place.ecef += east_north_at(place).transpose() * way_m; }
+void move(SignalPosition& place, const Vec2& way_m) {
+  place.ecef += east_north_at(place).transpose() * way_m;
+}
 
-double noise_m(const Place& a, const Place& b) { return kStepShare * std::max(a.level_m, b.level_m); }
+double noise_m(const SignalPosition& a, const SignalPosition& b) {
+  return kStepShare * std::max(a.level_m, b.level_m);
+}
 
-bool lies_outside(const Place& assisted, const Place& place) {
+bool lies_outside(const SignalPosition& assisted, const SignalPosition& place) {
   return way_m(assisted, place).norm() > assisted.level_m + kStepShare * place.level_m;
 }
 
 // A vague place replaces a sharp one only if it contradicts it.
-void keep_sharper(std::optional<Place>& held, const Place& fresh) {
+void keep_sharper(std::optional<SignalPosition>& held, const SignalPosition& fresh) {
   if (!held || fresh.level_m <= held->level_m || way_m(*held, fresh).norm() > fresh.level_m) held = fresh;
 }
 
@@ -54,7 +60,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
   unseen_s_ += elapsed_s;
   sighted_.reset();
   if (sightings_ == 0) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
-  for (std::optional<Place>* place : {&track_, &anchor_}) {
+  for (std::optional<SignalPosition>* place : {&track_, &anchor_}) {
     if (!*place) continue;
     move(**place, travel_m);
     (*place)->level_m += kReckoningShare * travel_m.norm();
@@ -65,7 +71,7 @@ void OwnSignal::blur(double metres) {
   if (track_) track_->level_m += metres;
 }
 
-void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
+void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
   // The first sightings may be off the peak, and show less than the signal's power.
   if (sightings_ < kEnvelope.later_inquiry_s) {
     ++sightings_;
@@ -73,7 +79,7 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
         is_unplaced_ || (witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s);
   }
   sighted_ = own;
-  const Place track = track_.value_or(own);
+  const SignalPosition track = track_.value_or(own);
   const Vec2 step_m = way_m(track, own);
   const double unseen_s = std::exchange(unseen_s_, 0);
   if (step_m.norm() <= noise_m(track, own)) {
@@ -106,8 +112,8 @@ void OwnSignal::observe(const Place& own, const Witnesses& witnesses) {
   }
 }
 
-void OwnSignal::compare(const Place& by_peers, const Place& assisted) {
-  const std::optional<Place>& own = sighted_;
+void OwnSignal::compare(const SignalPosition& by_peers, const SignalPosition& assisted) {
+  const std::optional<SignalPosition>& own = sighted_;
   if (!own) {
     // The own signal is too weak to place. A sound one is where the peers are, and a doubted one stays so.
     keep_sharper(anchor_ ? anchor_ : track_, by_peers);
@@ -156,9 +162,9 @@ double OwnSignal::tested_level_m() const {
                                  : kUnbounded;
 }
 
-OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const Place& assisted) const {
+OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const SignalPosition& assisted) const {
   // Neighbours who find no signal may only have been led too far from it, if the assistance is right.
-  const std::optional<Place>& believed = anchor_ ? anchor_ : track_;
+  const std::optional<SignalPosition>& believed = anchor_ ? anchor_ : track_;
   const bool is_astray = believed && comparisons_.weight == 0 && witnesses.is_crowd &&
                          witnesses.deaf >= witnesses.needed && lies_outside(assisted, *believed);
   const bool needs_peers = is_astray || is_unplaced_;

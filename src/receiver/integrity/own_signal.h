@@ -5,12 +5,12 @@
 #include <optional>
 
 #include "integrity/census.h"
-#include "integrity/level.h"
+#include "integrity/protection_level.h"
 
 namespace canopy::integrity {
 
 // Where a signal puts the device.
-struct Place {
+struct SignalPosition {
   Vec3 ecef = Vec3::Zero();
   double level_m = 0;      // horizontal
   double speed_m_s = 0;    // that its Doppler shows and no sensor does
@@ -39,14 +39,14 @@ class OwnSignal {
   // The track may be this much further off than its level has said.
   void blur(double metres);
   // By the own grid alone.
-  void observe(const Place& own, const Witnesses& witnesses);
+  void observe(const SignalPosition& own, const Witnesses& witnesses);
   // By peers, whichever of them are wrong. `assisted` is the place that the assistance claims, with its
   // limit.
-  void compare(const Place& by_peers, const Place& assisted);
+  void compare(const SignalPosition& by_peers, const SignalPosition& assisted);
 
   // The place that the signal has left, while that is in doubt.
-  const std::optional<Place>& anchor() const { return anchor_; }
-  OwnDoubt doubt(const Witnesses& witnesses, const Place& assisted) const;
+  const std::optional<SignalPosition>& anchor() const { return anchor_; }
+  OwnDoubt doubt(const Witnesses& witnesses, const SignalPosition& assisted) const;
 
  private:
   // The mean gap between the own signal and the peers' since its last jump.
@@ -59,11 +59,11 @@ class OwnSignal {
 
   double tested_level_m() const;
 
-  std::optional<Place> sighted_;         // in this epoch
-  std::optional<Place> track_;           // of the own signal
-  std::optional<Place> anchor_;          // the true place, if the signal has left it
-  double anchor_tested_m_ = kUnbounded;  // how far peers have borne that place out
-  bool is_unexplained_ = false;          // by any vehicle
+  std::optional<SignalPosition> sighted_;  // in this epoch
+  std::optional<SignalPosition> track_;    // of the own signal
+  std::optional<SignalPosition> anchor_;   // the true place, if the signal has left it
+  double anchor_tested_m_ = kUnbounded;    // how far peers have borne that place out
+  bool is_unexplained_ = false;            // by any vehicle
   int acquittals_ = 0;
   int sightings_ = 0;
   int unfound_epochs_ = 0;

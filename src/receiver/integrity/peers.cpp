@@ -18,13 +18,13 @@ constexpr double kPresenceSigmas = 6;
 constexpr double kMostDeflection = 4.5;
 
 // The ranges that the devices with a weight of 1 would give without the others. None if they show no signal.
-std::vector<Range> ranges_of(std::span<const Range> ranges, const Influence& influence,
-                             const Eigen::VectorXd& kept) {
+std::vector<Pseudorange> ranges_of(std::span<const Pseudorange> ranges, const Influence& influence,
+                                   const Eigen::VectorXd& kept) {
   const Eigen::ArrayXd power = influence.power.matrix() * kept;
   const Eigen::ArrayXd pull_m = influence.pull_m.matrix() * kept;
   const Eigen::ArrayXd noise = influence.noise.matrix() * kept;
   const Eigen::ArrayXd variance = influence.variance.matrix() * kept;
-  std::vector<Range> rest;
+  std::vector<Pseudorange> rest;
   rest.reserve(ranges.size());
   double presence = 0;
   for (Eigen::Index s = 0; s < power.size(); ++s) {
@@ -35,7 +35,7 @@ std::vector<Range> ranges_of(std::span<const Range> ranges, const Influence& inf
     // A peak that the whole sum only just shows is not lost for leaving a few devices out.
     const double least = std::min(kLeastDeflection, 0.6 * influence.deflection[s]);
     if (!(deflection >= least && std::abs(step_m) <= kMostStepM)) continue;
-    Range& range = rest.emplace_back(ranges[static_cast<std::size_t>(s)]);
+    Pseudorange& range = rest.emplace_back(ranges[static_cast<std::size_t>(s)]);
     const double growth = variance[s] / square(power[s]);
     const double weaker = weak_peak_factor(deflection) / weak_peak_factor(influence.deflection[s]);
     range.advance_m += step_m;
@@ -55,14 +55,14 @@ struct Pulls {
   Vec3 own_sigma_m;  // of the part of the position's error that pooling averages
 };
 
-Pulls pulls_of(std::span<const Range> ranges, const Influence& influence, double time_limit_s) {
+Pulls pulls_of(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s) {
   Eigen::Matrix<double, kStates, Eigen::Dynamic> weighted(kStates, ranges.size());
   Eigen::VectorXd weights(ranges.size());
   Eigen::VectorXd own_m2(ranges.size());
   StateMatrix normal = prior_information();
   normal(kTime, kTime) += 1 / time_variance_ms2(time_limit_s);
   for (Eigen::Index s = 0; s < weights.size(); ++s) {
-    const Range& range = ranges[static_cast<std::size_t>(s)];
+    const Pseudorange& range = ranges[static_cast<std::size_t>(s)];
     weights[s] = 1 / range.overbound_m2();
     own_m2[s] = range.own_m2.overbound;
     weighted.col(s) = weights[s] * gradient(range);
@@ -95,8 +95,8 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 
 }  // namespace
 
-Separation separate_peers(std::span<const Range> ranges, const Influence& influence, const Suspects& suspects,
-                          const Question& question) {
+Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
+                          const Suspects& suspects, const SeparationInput& question) {
   // Leaving out a small share of the weight widens the deviation by half of that share.
   const double widening = std::sqrt(-2 * std::log(kLastingRisk)) / 2;
   const Threat threat = suspects.self ? Threat::kOwnSignal : Threat::kPeers;

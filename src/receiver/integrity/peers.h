@@ -30,8 +30,8 @@ struct Suspects {
 
 // The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. The centre
 // is the solution without the heaviest.
-Separation separate_peers(std::span<const Range> ranges, const Influence& influence, const Suspects& suspects,
-                          const Question& question);
+Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
+                          const Suspects& suspects, const SeparationInput& question);
 
 // Noise that lifts a peak also makes it look more precise than it is. This scales the deviation of a peak
 // with this deflection to cover that.

@@ -19,7 +19,7 @@ Variance shared_variance(double excess_limit_m, double record_m, double sin_elev
   return {square(kTypicalExcessM) + model_m2, square(kExcessTail * excess_limit_m) + model_m2};
 }
 
-State gradient(const Range& range) {
+State gradient(const Pseudorange& range) {
   State row = State::Zero();
   row.head<3>() = range.direction;
   row[kClock] = 1;

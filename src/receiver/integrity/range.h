@@ -15,7 +15,7 @@ struct Variance {
   double overbound = 0;
 };
 
-struct Range {
+struct Pseudorange {
   gnss::System system = gnss::System::kGps;
   Vec3 direction = Vec3::Zero();  // to the satellite: east, north, up
   double rate_m_s = 0;
@@ -46,7 +46,7 @@ inline constexpr int kStates = kTime + static_cast<int>(gnss::kSystems.size());
 using State = Eigen::Matrix<double, kStates, 1>;
 using StateMatrix = Eigen::Matrix<double, kStates, kStates>;
 
-State gradient(const Range& range);
+State gradient(const Pseudorange& range);
 // The deviation of a system's offset. The systems' times differ by 3 m and a receiver delays each by 1 m
 // more. Echoes also delay a wide peak more than a narrow one.
 inline constexpr Variance kSystemOffsetM2{4 * 4, 12 * 12};

@@ -20,10 +20,10 @@ constexpr double kTellingOdds = 3;
 constexpr std::size_t kLeastApart = 3;
 
 // Those whose signals agree with the centre's, and up to `unplaced` of those whose signals may.
-std::vector<Receiver> group_about(const Receiver& centre, std::span<const Receiver> receivers,
-                                  std::size_t unplaced) {
-  std::vector<Receiver> group;
-  for (const Receiver& receiver : receivers) {
+std::vector<StrongDevice> group_about(const StrongDevice& centre, std::span<const StrongDevice> receivers,
+                                      std::size_t unplaced) {
+  std::vector<StrongDevice> group;
+  for (const StrongDevice& receiver : receivers) {
     if (receiver.signal ? !(centre.signal && agree(*receiver.signal, *centre.signal)) : unplaced == 0)
       continue;
     unplaced -= receiver.signal ? 0 : 1;
@@ -35,15 +35,16 @@ std::vector<Receiver> group_about(const Receiver& centre, std::span<const Receiv
 // Echoes and side peaks can scatter one antenna's places by more than their fits admit. So signals that
 // merely differ exclude nothing where ranges are at hand. They must follow those: all of them, or else those
 // within half a chip of one, which leaves out peers who are far wrong.
-bool follow_their_ranges(std::span<const Receiver> receivers, std::size_t needed) {
-  std::vector<Receiver> known;
-  std::ranges::copy_if(receivers, std::back_inserter(known),
-                       [](const Receiver& receiver) { return receiver.signal && receiver.ranged.layout_m; });
+bool follow_their_ranges(std::span<const StrongDevice> receivers, std::size_t needed) {
+  std::vector<StrongDevice> known;
+  std::ranges::copy_if(receivers, std::back_inserter(known), [](const StrongDevice& receiver) {
+    return receiver.signal && receiver.ranged.layout_m;
+  });
   if (!may_stand_apart(known, std::max(needed - 1, kLeastApart)) || log_odds_of_sound(known) >= kDecisiveOdds)
     return true;
-  return std::ranges::any_of(known, [&](const Receiver& centre) {
-    std::vector<Receiver> near;
-    std::ranges::copy_if(known, std::back_inserter(near), [&](const Receiver& receiver) {
+  return std::ranges::any_of(known, [&](const StrongDevice& centre) {
+    std::vector<StrongDevice> near;
+    std::ranges::copy_if(known, std::back_inserter(near), [&](const StrongDevice& receiver) {
       return (receiver.signal->ecef - centre.signal->ecef).norm() < gnss::kChipM / 2;
     });
     return log_odds_of_sound(near) >= kDecisiveOdds;
@@ -98,9 +99,9 @@ void RepeaterWatch::record(const Sighting& sighting) {
 }
 
 // Those who are strong, and those who have yet to show since the last change that they are not.
-std::vector<Receiver> RepeaterWatch::candidates(std::span<const RangedPlace> devices) const {
+std::vector<StrongDevice> RepeaterWatch::candidates(std::span<const RangedPlace> devices) const {
   const bool is_recent = epoch_ - changed_epoch_ < kWitnessEpochs;
-  std::vector<Receiver> receivers;
+  std::vector<StrongDevice> receivers;
   for (const RangedPlace& device : devices) {
     const auto found = records_.find(device.device);
     const Record record = found == records_.end() ? Record{} : found->second;
@@ -122,16 +123,16 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   for (const Sighting& sighting : sightings) record(sighting);
   std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch > kWitnessEpochs; });
 
-  const std::vector<Receiver> receivers = candidates(devices);
+  const std::vector<StrongDevice> receivers = candidates(devices);
   if (state_ == Repeater::kSeen) review(receivers);
   search(receivers, devices.size());
 }
 
 // A repeater that was seen is there until its devices' signals follow their ranges, or no two of them
 // are still strong and apart.
-void RepeaterWatch::review(std::span<const Receiver> receivers) {
-  std::vector<Receiver> group;
-  std::ranges::copy_if(receivers, std::back_inserter(group), [&](const Receiver& receiver) {
+void RepeaterWatch::review(std::span<const StrongDevice> receivers) {
+  std::vector<StrongDevice> group;
+  std::ranges::copy_if(receivers, std::back_inserter(group), [&](const StrongDevice& receiver) {
     return std::ranges::count(under_, receiver.ranged.device) > 0;
   });
   if (may_stand_apart(group, 2) && log_odds_of_sound(group) < kDecisiveOdds) return;
@@ -139,7 +140,7 @@ void RepeaterWatch::review(std::span<const Receiver> receivers) {
   state_ = Repeater::kPossible;
 }
 
-void RepeaterWatch::search(std::span<const Receiver> receivers, std::size_t devices) {
+void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t devices) {
   // A link that carries a sample of the neighbours carries a sample of those who expose the repeater.
   const std::size_t needed = std::clamp(
       (kEnvelope.repeater_devices * records_.size() + devices - 1) / std::max<std::size_t>(devices, 1),
@@ -150,23 +151,23 @@ void RepeaterWatch::search(std::span<const Receiver> receivers, std::size_t devi
   }
   // While the unplaced are few, the hypothesis of wrong peers covers them.
   auto unplaced = static_cast<std::size_t>(
-      std::ranges::count_if(receivers, [](const Receiver& receiver) { return !receiver.signal; }));
+      std::ranges::count_if(receivers, [](const StrongDevice& receiver) { return !receiver.signal; }));
   if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
 
   const double open_below = state_ == Repeater::kExcluded ? -kTellingOdds : kDecisiveOdds;
   bool is_open = state_ == Repeater::kPossible && !follow_their_ranges(receivers, needed);
   bool has_unplaced_centre = false;
-  for (const Receiver& centre : receivers) {
+  for (const StrongDevice& centre : receivers) {
     if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;
-    std::vector<Receiver> group = group_about(centre, receivers, unplaced);
+    std::vector<StrongDevice> group = group_about(centre, receivers, unplaced);
     if (group.size() < needed) continue;
     const double odds = log_odds_of_sound(group);
     if (odds >= (is_open ? -kDecisiveOdds : open_below) || !may_stand_apart(group, needed)) continue;
     is_open = true;
-    std::erase_if(group, [](const Receiver& receiver) { return !receiver.signal; });
+    std::erase_if(group, [](const StrongDevice& receiver) { return !receiver.signal; });
     if (odds > -kDecisiveOdds || !may_stand_apart(group, std::max(needed - 1, kLeastApart))) continue;
     under_.clear();
-    for (const Receiver& receiver : group) under_.push_back(receiver.ranged.device);
+    for (const StrongDevice& receiver : group) under_.push_back(receiver.ranged.device);
     state_ = Repeater::kSeen;
     return;
   }

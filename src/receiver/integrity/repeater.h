@@ -51,9 +51,9 @@ class RepeaterWatch {
 
   bool shows_change(std::span<const Sighting> sightings) const;
   void record(const Sighting& sighting);
-  std::vector<Receiver> candidates(std::span<const RangedPlace> devices) const;
-  void review(std::span<const Receiver> receivers);
-  void search(std::span<const Receiver> receivers, std::size_t devices);
+  std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
+  void review(std::span<const StrongDevice> receivers);
+  void search(std::span<const StrongDevice> receivers, std::size_t devices);
 
   DeviceId self_;
   int epoch_ = 0;

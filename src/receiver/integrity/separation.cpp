@@ -18,7 +18,7 @@ constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
 constexpr double kUnknownVarianceCost = 3;
 
 // A clear peak of one device, under typical echoes, has half of this deviation.
-bool is_weak(const Range& range) { return range.own_m2.expected > square(0.06 * gnss::kChipM); }
+bool is_weak(const Pseudorange& range) { return range.own_m2.expected > square(0.06 * gnss::kChipM); }
 
 // A weighted fit that is free of some of the measurements.
 struct Subset {
@@ -33,13 +33,13 @@ struct Subset {
 // one more measurement, after the ranges.
 class Fit {
  public:
-  Fit(std::span<const Range> ranges, double time_limit_s) {
+  Fit(std::span<const Pseudorange> ranges, double time_limit_s) {
     const auto count = std::ssize(ranges) + 1;
     Eigen::Matrix<double, kStates, Eigen::Dynamic> rows(kStates, count);
     Eigen::VectorXd variances(count);
     misfits_.setZero(count, 2);
     for (Eigen::Index i = 0; i < std::ssize(ranges); ++i) {
-      const Range& range = ranges[static_cast<std::size_t>(i)];
+      const Pseudorange& range = ranges[static_cast<std::size_t>(i)];
       rows.col(i) = gradient(range);
       variances[i] = range.overbound_m2();
       misfits_.row(i) << range.advance_m, kIonosphereShare * range.ionosphere_m;
@@ -125,9 +125,9 @@ class Quantiles {
 
 class Leveller {
  public:
-  Leveller(std::span<const Range> ranges, const Question& question, const Subset& best)
+  Leveller(std::span<const Pseudorange> ranges, const SeparationInput& question, const Subset& best)
       : question_(question) {
-    for (const Range& range : ranges) expected_share_ += range.expected_m2() / range.overbound_m2();
+    for (const Pseudorange& range : ranges) expected_share_ += range.expected_m2() / range.overbound_m2();
     expected_share_ /= static_cast<double>(ranges.size());
     // No venue is taken to be better than a typical one. Ranges that fit no hypothesis are worse than the
     // envelope allows, and their misfit is then the scale.
@@ -138,7 +138,7 @@ class Leveller {
     return {risk / kUnknownVarianceCost, subset.freedom + question_.earlier.freedom};
   }
 
-  Levels operator()(const Subset& subset, const Quantiles& quantiles, Threat threat) const {
+  ProtectionLevels operator()(const Subset& subset, const Quantiles& quantiles, Threat threat) const {
     // Earlier residuals add certainty, but cannot speak for a venue that has grown harsher.
     const double earlier_chi2 = std::max(
         question_.earlier.chi2, subset.chi2 / std::max(subset.freedom, 1) * question_.earlier.freedom / 2);
@@ -157,7 +157,7 @@ class Leveller {
   }
 
   // A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
-  Levels rare(const Subset& subset, const Subset& rival, Threat threat) const {
+  ProtectionLevels rare(const Subset& subset, const Subset& rival, Threat threat) const {
     const double scale = std::max(expected_share_, subset.chi2 / std::max(subset.freedom, 1));
     const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
     const double chance = std::min(row_of(threat).prior * std::exp(std::max(evidence, 0.0)), 1.0);
@@ -166,7 +166,7 @@ class Leveller {
   }
 
  private:
-  const Question& question_;
+  const SeparationInput& question_;
   double expected_share_ = 0;
   double least_share_ = 0;
 };
@@ -182,9 +182,9 @@ std::vector<Subset> without_satellites(const Fit& fit, int wrong) {
   return subsets;
 }
 
-Levels cover_time_step(const Fit& fit, const Subset& best, const Leveller& leveller) {
+ProtectionLevels cover_time_step(const Fit& fit, const Subset& best, const Leveller& leveller) {
   const Subset stepped = fit.without(fit.time());
-  Levels levels = leveller.rare(stepped, fit.all(), Threat::kTimeStep);
+  ProtectionLevels levels = leveller.rare(stepped, fit.all(), Threat::kTimeStep);
   for (Eigen::Index i = 0; i < fit.time(); ++i) {
     Subset rival = best;
     rival.freedom = stepped.freedom;
@@ -193,13 +193,13 @@ Levels cover_time_step(const Fit& fit, const Subset& best, const Leveller& level
   return levels;
 }
 
-Levels cover_systems(std::span<const Range> ranges, const Fit& fit, double time_limit_s,
-                     const Leveller& leveller) {
-  Levels levels;
+ProtectionLevels cover_systems(std::span<const Pseudorange> ranges, const Fit& fit, double time_limit_s,
+                               const Leveller& leveller) {
+  ProtectionLevels levels;
   for (const gnss::System system : gnss::kSystems) {
-    std::vector<Range> others;
+    std::vector<Pseudorange> others;
     std::ranges::copy_if(ranges, std::back_inserter(others),
-                         [&](const Range& range) { return range.system != system; });
+                         [&](const Pseudorange& range) { return range.system != system; });
     // Without a second system that can give a position, there is nothing to hold one against.
     if (others.size() == ranges.size() || others.size() <= kTime + 1) continue;
     levels.cover(leveller.rare(Fit(others, time_limit_s).all(), fit.all(), Threat::kSystem));
@@ -209,21 +209,21 @@ Levels cover_systems(std::span<const Range> ranges, const Fit& fit, double time_
 
 }  // namespace
 
-Misfit misfit_of(std::span<const Range> ranges, double time_limit_s) {
+Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
   const Subset all = Fit(ranges, time_limit_s).all();
   return all.freedom > 0 ? Misfit{all.chi2, static_cast<double>(all.freedom)} : Misfit{};
 }
 
-Separation separate(std::span<const Range> ranges, const Question& question) {
+Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
   if (std::ssize(ranges) < kTime + question.wrong_satellites)
-    return {Levels::unbounded(Threat::kSatellites), kUnbounded};
+    return {ProtectionLevels::unbounded(Threat::kSatellites), kUnbounded};
   const Fit fit(ranges, question.time_limit_s);
   const std::vector<Subset> subsets = without_satellites(fit, question.wrong_satellites);
   const Subset& best = *std::ranges::min_element(subsets, {}, &Subset::chi2);
   const Leveller leveller(ranges, question, best);
   const ThreatRow& beside = row_of(question.beside);
   const Quantiles quantiles = leveller.quantiles(beside.risk / beside.prior, best);
-  Levels levels;
+  ProtectionLevels levels;
   for (const Subset& subset : subsets) levels.cover(leveller(subset, quantiles, Threat::kSatellites));
   // Two rare threats do not come together.
   if (beside.prior == 1) {
@@ -232,7 +232,7 @@ Separation separate(std::span<const Range> ranges, const Question& question) {
   }
   const double by_signal_m = levels.horizontal.metres - question.allowance.plane_m;
   if (by_signal_m > kMeaninglessM) {
-    levels = Levels::unbounded(levels.horizontal.set_by);
+    levels = ProtectionLevels::unbounded(levels.horizontal.set_by);
   } else if (by_signal_m > kLinearM && std::ranges::any_of(ranges, is_weak)) {
     levels.horizontal.metres += kImageM;
     levels.vertical.metres += kImageM;

@@ -2,7 +2,7 @@
 // algorithm and possible improvements" (2015). Each hypothesis has a solution that is free of its fault.
 #pragma once
 
-#include "integrity/level.h"
+#include "integrity/protection_level.h"
 #include "integrity/range.h"
 
 namespace canopy::integrity {
@@ -14,7 +14,7 @@ struct Misfit {
   double freedom = 0;
 };
 
-struct Question {
+struct SeparationInput {
   Vec3 fix_m = Vec3::Zero();  // the place to bound the error of, from the reference
   double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
   int wrong_satellites = 1;   // 1 or 2
@@ -24,15 +24,15 @@ struct Question {
 };
 
 struct Separation {
-  Levels levels;
+  ProtectionLevels levels;
   // The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride.
   double beside_ride_m = 0;
   Vec3 centre_m = Vec3::Zero();  // the solution that fits best
 };
 
-Misfit misfit_of(std::span<const Range> ranges, double time_limit_s);
+Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 
 // Covers the threats from satellites, from one whole system and from a step of the time.
-Separation separate(std::span<const Range> ranges, const Question& question);
+Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question);
 
 }  // namespace canopy::integrity

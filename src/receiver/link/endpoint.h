@@ -30,7 +30,7 @@ struct Endpoint {
     return static_cast<int>(offer.header_bytes) + datagram_bytes(cast, self, body_bytes);
   }
 
-  Envelope next_envelope(Cast cast, const Terms& terms, const LinkTime& now) {
+  Header next_header(Cast cast, const Terms& terms, const LinkTime& now) {
     counter = (counter + 1) & kCounterMask;
     // A new session keeps counters rising within each. Its low bits stay, so that peers' echoes stay good.
     if (counter == 0) session += kEchoMask + 1;

@@ -44,14 +44,14 @@ LocalNs window_start(const LinkTime& now) {
 
 }  // namespace
 
-void Multicast::take_terms(Contact& contact, const Envelope& envelope, LocalNs now) {
+void Multicast::take_terms(Contact& contact, const Header& header, LocalNs now) {
   Subscription& group = contact.group;
-  if (envelope.terms.demand > cost(contact, now) || !group.is_heard(now)) plan_is_old_ = true;
+  if (header.terms.demand > cost(contact, now) || !group.is_heard(now)) plan_is_old_ = true;
   heard_at_ = now;
   group.heard_at = now;
   group.silent_at = kLongAgo;
-  group.demand = envelope.terms.demand;
-  group.rangings = envelope.terms.ranging;
+  group.demand = header.terms.demand;
+  group.rangings = header.terms.ranging;
 }
 
 bool Multicast::works(LocalNs now) const {
@@ -190,7 +190,7 @@ bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
 }
 
 void Multicast::send(hal::GroupId group, const Terms& terms, ByteView body, const LinkTime& now) {
-  const Bytes datagram = end_.sealer.seal(group, end_.next_envelope(Cast::kMulticast, terms, now), body);
+  const Bytes datagram = end_.sealer.seal(group, end_.next_header(Cast::kMulticast, terms, now), body);
   if (datagram.empty()) return;
   end_.budget.charge(now.local, end_.wire_bytes(Cast::kMulticast, body.size()));
   end_.network.send_to_group(group, datagram);

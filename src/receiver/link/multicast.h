@@ -12,7 +12,7 @@ class Multicast {
   explicit Multicast(Endpoint& endpoint) : end_(endpoint) {}
 
   // From an authentic, fresh datagram of a group that it has joined.
-  void take_terms(Contact& contact, const Envelope& envelope, LocalNs now);
+  void take_terms(Contact& contact, const Header& header, LocalNs now);
   // Whether the link offers multicast and delivers it. An access point may filter it.
   bool works(LocalNs now) const;
   void replan() { plan_is_old_ = true; }

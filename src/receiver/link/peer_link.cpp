@@ -85,14 +85,14 @@ void PeerLink::State::note_heard(Contact& contact, LocalNs now) {
 // A signature is dear to check. A host also hands over its own multicasts, and those of other programs'
 // groups.
 bool PeerLink::State::is_of_interest(const Sealed& sealed, LocalNs now) {
-  const Envelope& envelope = sealed.envelope;
-  if (envelope.cast == Cast::kUnicast) return true;
-  if (envelope.from == end.self) return false;
-  const Contact* contact = end.roster.find(envelope.from);
+  const Header& header = sealed.header;
+  if (header.cast == Cast::kUnicast) return true;
+  if (header.from == end.self) return false;
+  const Contact* contact = end.roster.find(header.from);
   if (contact != nullptr && contact->group.joined) {
     if (sealed.has_message() || !discovers() || !contact->group.is_heard(now)) return true;
   }
-  return discovers() && !sealed.has_message() && discovery.is_news(envelope.from, now);
+  return discovers() && !sealed.has_message() && discovery.is_news(header.from, now);
 }
 
 std::optional<Received> PeerLink::State::accept(ByteView datagram, double waited_s, const LinkTime& now) {
@@ -106,21 +106,20 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, double waited
   if (!is_of_interest(*sealed, now.local)) return std::nullopt;
   std::optional<Opened> opened = end.sealer.open(*sealed);
   if (!opened) {
-    const bool outsider = end.sealer.has_keys() && !end.sealer.is_member(sealed->envelope.from, stamp(now));
+    const bool outsider = end.sealer.has_keys() && !end.sealer.is_member(sealed->header.from, stamp(now));
     return reject(outsider ? counters.uncertified : counters.unauthentic);
   }
-  const Envelope& envelope = opened->envelope;
+  const Header& header = opened->header;
   // Datagrams wait while the process is paused. Otherwise an old stamp only shows that a clock is wrong.
-  const double age_s = now.gps - gnss::GpsTime{envelope.second, 0};
+  const double age_s = now.gps - gnss::GpsTime{header.second, 0};
   const double overdue_s = std::max(std::min(age_s - doubt_s(now), waited_s) - kUsualAgeS, 0.0);
-  if (overdue_s > kMostOverdueS || end.sealer.is_retired(envelope.second, stamp(now))) {
+  if (overdue_s > kMostOverdueS || end.sealer.is_retired(header.second, stamp(now))) {
     return reject(counters.stale);
   }
-  Contact* contact = end.roster.find_or_add(envelope.from);
+  Contact* contact = end.roster.find_or_add(header.from);
   if (contact == nullptr) return reject(counters.over_limit);
 
-  const ReplayGuard::Verdict verdict =
-      contact->guard.admit(envelope, now.local - contact->heard_at > kLeaseNs);
+  const ReplayGuard::Verdict verdict = contact->guard.admit(header, now.local - contact->heard_at > kLeaseNs);
   if (verdict == ReplayGuard::Verdict::kRepeated) return reject(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kOldSession) return reject(counters.stale);
   note_heard(*contact, now.local);
@@ -134,26 +133,25 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, double waited
   contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
   if (!contact->allowance.take()) return reject(counters.over_limit);
 
-  if (envelope.cast == Cast::kMulticast) {
-    if (envelope.terms.ranging == 0) discovery.hear_newcomer();
-    if (contact->group.joined && envelope.terms.demand > 0)
-      multicast.take_terms(*contact, envelope, now.local);
+  if (header.cast == Cast::kMulticast) {
+    if (header.terms.ranging == 0) discovery.hear_newcomer();
+    if (contact->group.joined && header.terms.demand > 0) multicast.take_terms(*contact, header, now.local);
   } else {
     if (contact->granted.highest(now.local) == 0) {
       const auto bytes = static_cast<double>(datagram.size() + end.offer.header_bytes);
       end.budget.charge(now.local, static_cast<int>(kUnaskedWeight * bytes));
     }
-    unicast.take_terms(*contact, envelope, overdue_s, now);
+    unicast.take_terms(*contact, header, overdue_s, now);
     // Only the echo tells a datagram from one that was delivered before this process started.
-    if (opened->message && envelope.echo != (end.session & kEchoMask)) return reject(counters.stale);
+    if (opened->message && header.echo != (end.session & kEchoMask)) return reject(counters.stale);
   }
   if (!opened->message) return std::nullopt;
   if (contact->group.joined && contact->granted.highest(now.local) > 0) {
-    const std::size_t hash = hash_of(*opened->message, envelope.second);
+    const std::size_t hash = hash_of(*opened->message, header.second);
     if (std::exchange(contact->message_hash, hash) == hash) return reject(counters.repeated);
   }
   ++counters.accepted;
-  return Received{envelope.from, std::move(*opened->message)};
+  return Received{header.from, std::move(*opened->message)};
 }
 
 void PeerLink::State::merge_neighbours() {

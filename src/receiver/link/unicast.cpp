@@ -23,9 +23,9 @@ constexpr double kMostAirS = 0.35;
 
 }  // namespace
 
-void Unicast::take_terms(Contact& contact, const Envelope& envelope, double overdue_s, const LinkTime& now) {
-  if (envelope.counter < contact.terms_counter) return;
-  Terms terms = envelope.terms;
+void Unicast::take_terms(Contact& contact, const Header& header, double overdue_s, const LinkTime& now) {
+  if (header.counter < contact.terms_counter) return;
+  Terms terms = header.terms;
   // Two that both have multicast need no link.
   const bool needless = terms.multicasting && allowance_.multicasting;
   if (needless) terms.wanted = false;
@@ -38,7 +38,7 @@ void Unicast::take_terms(Contact& contact, const Envelope& envelope, double over
   if (!terms.wanted) contact.owed_answer = false;
   contact.deaf_since = terms.hearing ? std::nullopt : std::optional(contact.deaf_since.value_or(now.local));
   contact.terms = terms;
-  contact.terms_counter = envelope.counter;
+  contact.terms_counter = header.counter;
   contact.terms_until = now.local + kLeaseNs - to_ns(overdue_s);
   contact.next_probe = terms.wanted || needless ? now.local : now.local + kRefusedBackoffNs;
   if (terms.hearing) contact.unanswered = 0;
@@ -136,9 +136,9 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   contact.sent_at = now.local;
   contact.sent_message = !body.empty();
 
-  Envelope envelope = end_.next_envelope(Cast::kUnicast, terms, now);
-  envelope.echo = contact.guard.session() & kEchoMask;
-  end_.network.send(contact.id, end_.sealer.seal(contact.id, envelope, body));
+  Header header = end_.next_header(Cast::kUnicast, terms, now);
+  header.echo = contact.guard.session() & kEchoMask;
+  end_.network.send(contact.id, end_.sealer.seal(contact.id, header, body));
   ++end_.counters.sent;
   return true;
 }

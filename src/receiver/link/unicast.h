@@ -21,7 +21,7 @@ class Unicast {
   explicit Unicast(Endpoint& endpoint) : end_(endpoint) {}
 
   // From an authentic, new datagram that has waited `overdue_s` longer than is usual.
-  void take_terms(Contact& contact, const Envelope& envelope, double overdue_s, const LinkTime& now);
+  void take_terms(Contact& contact, const Header& header, double overdue_s, const LinkTime& now);
   void allow(const Allowance& allowance);
   void replan() { plan_is_old_ = true; }
   // Chooses peers if that is due. True if it was.

@@ -120,59 +120,59 @@ std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
   return bodies;
 }
 
-void put_clear_part(ByteWriter& out, const Envelope& envelope) {
-  put_varint(out, envelope.from);
-  out.put(envelope.session);
-  put_flagged(out, envelope.counter, envelope.cast == Cast::kMulticast);
-  out.put(envelope.second);
+void put_clear_part(ByteWriter& out, const Header& header) {
+  put_varint(out, header.from);
+  out.put(header.session);
+  put_flagged(out, header.counter, header.cast == Cast::kMulticast);
+  out.put(header.second);
 }
 
-void put_secret_part(ByteWriter& out, const Envelope& envelope, ByteView body) {
-  if (envelope.cast == Cast::kUnicast) {
-    put_flagged(out, envelope.echo, envelope.terms.multicasting);
-    put_terms(out, envelope.terms);
+void put_secret_part(ByteWriter& out, const Header& header, ByteView body) {
+  if (header.cast == Cast::kUnicast) {
+    put_flagged(out, header.echo, header.terms.multicasting);
+    put_terms(out, header.terms);
   } else {
-    out.put(static_cast<std::uint8_t>(std::clamp(envelope.terms.demand, 0, kMaxRateBytes) / kRateStepBytes));
-    out.put(saturate<std::uint8_t>(envelope.terms.ranging));
+    out.put(static_cast<std::uint8_t>(std::clamp(header.terms.demand, 0, kMaxRateBytes) / kRateStepBytes));
+    out.put(saturate<std::uint8_t>(header.terms.ranging));
   }
   out.put_bytes(body);
 }
 
-bool Sealed::has_message() const { return secret.size() > secret_header_bytes(envelope.cast); }
+bool Sealed::has_message() const { return secret.size() > secret_header_bytes(header.cast); }
 
 std::optional<Sealed> split(ByteView datagram) {
   ByteReader in(datagram);
-  Envelope envelope;
-  envelope.from = get_varint(in);
-  envelope.session = in.get<std::uint32_t>();
+  Header header;
+  header.from = get_varint(in);
+  header.session = in.get<std::uint32_t>();
   const auto [counter, multicast] = get_flagged(in);
-  envelope.counter = counter;
-  envelope.cast = multicast ? Cast::kMulticast : Cast::kUnicast;
-  envelope.second = in.get<std::uint32_t>();
-  const std::size_t proof = proof_bytes(envelope.cast);
-  if (envelope.from == 0 || datagram.size() > hal::kMaxDatagramBytes ||
-      in.remaining() < secret_header_bytes(envelope.cast) + proof) {
+  header.counter = counter;
+  header.cast = multicast ? Cast::kMulticast : Cast::kUnicast;
+  header.second = in.get<std::uint32_t>();
+  const std::size_t proof = proof_bytes(header.cast);
+  if (header.from == 0 || datagram.size() > hal::kMaxDatagramBytes ||
+      in.remaining() < secret_header_bytes(header.cast) + proof) {
     return std::nullopt;
   }
   const ByteView clear = datagram.first(datagram.size() - in.remaining());
-  return Sealed{envelope, clear, in.get_bytes(in.remaining() - proof), datagram.last(proof)};
+  return Sealed{header, clear, in.get_bytes(in.remaining() - proof), datagram.last(proof)};
 }
 
-std::optional<Opened> decode(const Envelope& clear, ByteView secret) {
+std::optional<Opened> decode(const Header& clear, ByteView secret) {
   Opened opened{clear, std::nullopt};
-  Envelope& envelope = opened.envelope;
+  Header& header = opened.header;
   ByteReader in(secret);
-  if (envelope.cast == Cast::kUnicast) {
+  if (header.cast == Cast::kUnicast) {
     const auto [echo, multicasting] = get_flagged(in);
-    envelope.echo = echo;
-    envelope.terms = get_terms(in);
-    envelope.terms.multicasting = multicasting;
+    header.echo = echo;
+    header.terms = get_terms(in);
+    header.terms.multicasting = multicasting;
   } else {
-    envelope.terms.demand = in.get<std::uint8_t>() * kRateStepBytes;
-    envelope.terms.ranging = in.get<std::uint8_t>();
+    header.terms.demand = in.get<std::uint8_t>() * kRateStepBytes;
+    header.terms.ranging = in.get<std::uint8_t>();
   }
   if (in.remaining() > 0) {
-    opened.message = decode_message(in, envelope.second);
+    opened.message = decode_message(in, header.second);
     if (!opened.message) return std::nullopt;
   }
   return opened;

@@ -33,7 +33,7 @@ struct Terms {
 
 // Everything in a datagram but the message. All but `echo` and `terms` travel in the clear, and make the
 // nonce.
-struct Envelope {
+struct Header {
   DeviceId from = 0;
   std::uint32_t session = 0;  // random for each start of the sender
   std::uint32_t counter = 0;
@@ -44,7 +44,7 @@ struct Envelope {
 };
 
 struct Opened {
-  Envelope envelope;
+  Header header;
   std::optional<Message> message;  // none in a greeting or a beacon
 };
 
@@ -53,13 +53,13 @@ Bytes encode_message(const Message& message, std::uint32_t second);
 // The message whole, and then ever less of it for a budget that is used up.
 std::vector<Bytes> encode_variants(Message message, std::uint32_t second);
 
-void put_clear_part(ByteWriter& out, const Envelope& envelope);
-// `body` is from encode_message with the envelope's second, or empty.
-void put_secret_part(ByteWriter& out, const Envelope& envelope, ByteView body);
+void put_clear_part(ByteWriter& out, const Header& header);
+// `body` is from encode_message with the header's second, or empty.
+void put_secret_part(ByteWriter& out, const Header& header, ByteView body);
 
 // A datagram's clear fields, which nothing has vouched for yet, and the bytes of its three parts.
 struct Sealed {
-  Envelope envelope;
+  Header header;
   ByteView clear;
   ByteView secret;
   ByteView proof;  // a tag or a signature
@@ -70,7 +70,7 @@ struct Sealed {
 // Nothing if the datagram is too short, too long, or from no device.
 std::optional<Sealed> split(ByteView datagram);
 // From the decrypted secret part. Nothing if it is malformed.
-std::optional<Opened> decode(const Envelope& clear, ByteView secret);
+std::optional<Opened> decode(const Header& clear, ByteView secret);
 
 // The size of a datagram with this body, without IP and UDP headers.
 int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes);

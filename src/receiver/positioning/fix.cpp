@@ -98,7 +98,7 @@ Vec3 travel_m(const Setting& setting, const Solution& solution) {
 }
 
 // Widens the levels to cover a region, if `place_m` is outside it.
-bool reach(integrity::Levels& levels, const Vec3& place_m, const Region& region, Threat threat) {
+bool reach(integrity::ProtectionLevels& levels, const Vec3& place_m, const Region& region, Threat threat) {
   const double apart_m = (region.centre_m - place_m).head<2>().norm();
   if (apart_m > region.level_m) levels.horizontal.cover({apart_m + region.level_m, threat});
   const double above_m = std::abs(region.centre_m.z() - place_m.z());
@@ -159,7 +159,7 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
 hal::Fix describe(const Setting& setting, const Choice& choice, const Geometry& geometry) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
-  const integrity::Levels& levels = choice.bound.levels;
+  const integrity::ProtectionLevels& levels = choice.bound.levels;
   const Vec3 offset_m = solution.position_m + travel_m(setting, solution);
   const Accuracy accuracy = expected_accuracy(solution, geometry.expected_m2);
   const bool is_doubtful =

@@ -20,19 +20,19 @@ bool are_mostly_confirmed(std::span<const NamedGrid* const> grids) {
   return 4 * confirmed >= 3 * std::ssize(grids);
 }
 
-std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference, const Sky& sky) {
+std::vector<Contribution> shift_all(const FusionInput& input, const Reference& reference, const Sky& sky) {
   std::vector<Contribution> contributions;
-  contributions.reserve(pool.grids.size());
-  for (const NamedGrid* named : pool.grids) {
-    const auto relative = relative_to(pool, named->id.device);
+  contributions.reserve(input.grids.size());
+  for (const NamedGrid* named : input.grids) {
+    const auto relative = relative_to(input, named->id.device);
     // A peer whose clock is unknown can be summed only once its own signal has set that clock.
     if (!relative || (!relative->clock_known && named->grid.lock_state == LockState::kFollowing)) continue;
     const Alignment alignment =
-        align(reference, named->grid.reference, *relative, pool.instant, pool.carried_m_s);
+        align(reference, named->grid.reference, *relative, input.instant, input.carried_m_s);
     if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
       continue;
     contributions.push_back(shift_grid(named->id, named->grid, alignment, sky));
-    contributions.back().witness = pool.monitor.witness(named->id.device);
+    contributions.back().witness = input.monitor.witness(named->id.device);
     if (std::ranges::none_of(contributions.back().slices, &ShiftedSlice::usable)) contributions.pop_back();
   }
   return contributions;
@@ -40,12 +40,12 @@ std::vector<Contribution> shift_all(const Pool& pool, const Reference& reference
 
 // The layout remembers east and north as they were at earlier references. Near a pole they turn as the
 // reference moves, which swings this device about the middle of its peers.
-double polar_swing_m(const Pool& pool, const Reference& reference,
+double polar_swing_m(const FusionInput& input, const Reference& reference,
                      std::span<const relative_nav::Share> shares) {
   constexpr double kStepM = 100;
   Vec2 lever_m = Vec2::Zero();
   for (const relative_nav::Share& share : shares) {
-    if (const auto peer = pool.neighbourhood.relative(share.device))
+    if (const auto peer = input.neighbourhood.relative(share.device))
       lever_m += share.weight * peer->offset_m.head<2>();
   }
   return lever_m.norm() * kStepM / std::max(reference.ecef.head<2>().norm(), kStepM / 2);
@@ -55,8 +55,8 @@ bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
-Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& sum, Contributions dissenting,
-                     std::size_t wrong_peers) {
+Geometry geometry_of(const FusionInput& input, const Reference& reference, const Sum& sum,
+                     Contributions dissenting, std::size_t wrong_peers) {
   // They are no part of the fix, but its bound rests on them if all who are could be wrong.
   constexpr double kDissentingShare = 1e-6;
   std::vector<relative_nav::Share> shares;
@@ -65,12 +65,12 @@ Geometry geometry_of(const Pool& pool, const Reference& reference, const Sum& su
     shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
   for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
 
-  const relative_nav::GeometryError error = pool.neighbourhood.geometry_error(
-      shares, {static_cast<int>(wrong_peers), pool.monitor.witnesses().is_crowd,
-               !pool.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s});
+  const relative_nav::GeometryError error = input.neighbourhood.geometry_error(
+      shares, {static_cast<int>(wrong_peers), input.monitor.witnesses().is_crowd,
+               !input.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s});
   const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
   const double bias_m =
-      is_known ? error.ambiguity_m + polar_swing_m(pool, reference, shares) : integrity::kUnbounded;
+      is_known ? error.ambiguity_m + polar_swing_m(input, reference, shares) : integrity::kUnbounded;
   return {error.expected_m2,
           {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
           error.ride_m};
@@ -84,10 +84,11 @@ Geometry own_geometry(const Setting& setting) {
   return {travel_m2, {travel_m2, 0, square(kClimbSigmaM), std::abs(setting.travel_m.z())}, 0};
 }
 
-Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
-  const relative_nav::OwnMotion own = pool.neighbourhood.own_motion();
+Setting make_setting(const FusionInput& input, const Reference& reference, const Sky& sky,
+                     double time_limit_s) {
+  const relative_nav::OwnMotion own = input.neighbourhood.own_motion();
   Setting setting;
-  setting.self = pool.self;
+  setting.self = input.self;
   setting.reference = reference;
   setting.sky = sky;
   setting.priors.time_limit_s = time_limit_s;
@@ -99,10 +100,10 @@ Setting make_setting(const Pool& pool, const Reference& reference, const Sky& sk
     setting.priors.up_sigma_m = own.height_sigma_m;
     setting.priors.least_satellites = kLeastToSteer;
   }
-  setting.velocity_m_s = own.velocity_m_s + pool.carried_m_s;
+  setting.velocity_m_s = own.velocity_m_s + input.carried_m_s;
   setting.travel_m = own.travel_m;
   setting.own_geometry = own_geometry(setting);
-  setting.travel_m.head<2>() += pool.carried_m_s * kMiddleToFixS;
+  setting.travel_m.head<2>() += input.carried_m_s * kMiddleToFixS;
 
   return setting;
 }
@@ -134,22 +135,22 @@ hal::Reason refusal(const Verdict& verdict, const Sum& sum) {
 
 }  // namespace
 
-std::optional<relative_nav::Relative> relative_to(const Pool& pool, DeviceId device) {
-  if (device != pool.self) return pool.neighbourhood.relative(device);
+std::optional<relative_nav::Relative> relative_to(const FusionInput& input, DeviceId device) {
+  if (device != input.self) return input.neighbourhood.relative(device);
   relative_nav::Relative own;
-  own.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s;
+  own.velocity_m_s = input.neighbourhood.own_motion().velocity_m_s;
   return own;
 }
 
-Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s) {
-  const std::vector<Contribution> contributions = shift_all(pool, reference, sky);
+Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky, double time_limit_s) {
+  const std::vector<Contribution> contributions = shift_all(input, reference, sky);
   if (contributions.empty()) return no_fusion(hal::Reason::kNoGrid);
-  Setting setting = make_setting(pool, reference, sky, time_limit_s);
+  Setting setting = make_setting(input, reference, sky, time_limit_s);
   std::vector<const Contribution*> candidates;
   Sums sums;
   for (const Contribution& contribution : contributions) {
     candidates.push_back(&contribution);
-    if (contribution.id.device == pool.self)
+    if (contribution.id.device == input.self)
       sums.own = solve_sum({&candidates.back(), 1}, sky, setting.priors);
   }
 
@@ -157,16 +158,16 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   Gated gated = gate(candidates, sky);
   fusion.gated = candidates.size() - gated.kept.size();
   fusion.reason = has_signal(gated.joint) ? hal::Reason::kSatellitesDisagree : hal::Reason::kWeakSignal;
-  if (std::ranges::any_of(gated.kept, [&](const Contribution* c) { return c->id.device != pool.self; }))
+  if (std::ranges::any_of(gated.kept, [&](const Contribution* c) { return c->id.device != input.self; }))
     sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
   if (!sums.own && !sums.pool) return fusion;
-  pool.monitor.brief(setting, sums);
+  input.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
     const auto [likely, unlucky] = setting.wrong_peers;
-    setting.geometry = geometry_of(pool, reference, *sums.pool, sums.dissenting, likely);
+    setting.geometry = geometry_of(input, reference, *sums.pool, sums.dissenting, likely);
     if (unlucky > likely)
-      setting.unlucky_geometry = geometry_of(pool, reference, *sums.pool, sums.dissenting, unlucky);
+      setting.unlucky_geometry = geometry_of(input, reference, *sums.pool, sums.dissenting, unlucky);
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
 
@@ -185,7 +186,7 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
   fusion.solution = sum.solution;
   if (!verdict.by_own)
-    solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(pool.grids), *fusion.solution);
+    solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(input.grids), *fusion.solution);
   fusion.proves_lock = proves_lock(sum);
 
   fusion.supported = bound.is_supported;
@@ -200,10 +201,10 @@ Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double
   }
   fusion.reason = refusal(verdict, sum);
   if (fusion.reason != hal::Reason::kNone) return fusion;
-  setting.most_confidence = pool.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
+  setting.most_confidence = input.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
   verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
   fusion.fix = std::move(verdict.fix);
-  if (pool.audit) fusion.alignment = record_alignment(setting, sums);
+  if (input.audit) fusion.alignment = record_alignment(setting, sums);
   return fusion;
 }
 

@@ -6,7 +6,7 @@
 namespace canopy::device {
 
 // The grids at hand, and what is known of their senders.
-struct Pool {
+struct FusionInput {
   const relative_nav::Neighbourhood& neighbourhood;
   LocalNs instant = 0;  // for which the neighbourhood was solved
   std::span<const NamedGrid* const> grids;
@@ -17,7 +17,7 @@ struct Pool {
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
-std::optional<relative_nav::Relative> relative_to(const Pool& pool, DeviceId device);
+std::optional<relative_nav::Relative> relative_to(const FusionInput& input, DeviceId device);
 
 struct Fusion {
   std::optional<Solution> solution;  // if there was signal: enough to say where to look next
@@ -35,6 +35,6 @@ struct Fusion {
 inline Fusion no_fusion(hal::Reason reason) { return {std::nullopt, std::nullopt, reason, {}}; }
 
 // `time_limit_s` is the doubt in the whole milliseconds of the reference's time.
-Fusion fuse(const Pool& pool, const Reference& reference, const Sky& sky, double time_limit_s);
+Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky, double time_limit_s);
 
 }  // namespace canopy::device

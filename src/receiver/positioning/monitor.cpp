@@ -34,14 +34,14 @@ Strength strength_of(const Grid& grid) {
   return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights)} : Strength{0, most_hz};
 }
 
-double unseen_ride_s(const Grid& grid, std::span<const Track> tracks) {
+double unseen_ride_s(const Grid& grid, std::span<const BlockSeries> tracks) {
   std::vector<integrity::Prompts> satellites;
   satellites.reserve(tracks.size());
   std::vector<double> levels;
   levels.reserve(grid.slices.size());
   for (const Slice& slice : grid.slices) levels.push_back(slice.level);
   const double typical = median(levels);
-  for (const Track& track : tracks) {
+  for (const BlockSeries& track : tracks) {
     // A slice that was left out may have been on a Doppler sidelobe, and counts as lost.
     const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
     const bool is_lost = slice == grid.slices.end();
@@ -82,17 +82,17 @@ void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const 
   own_ranges_.clear();
 }
 
-integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {
-  const integrity::Question question{
+integrity::SignalPosition Monitor::place_of(const Solution& own, const Reference& reference) const {
+  const integrity::SeparationInput question{
       own.position_m, own.time_limit_s, own.wrong_satellites, {}, own_harshness_.earlier(own.ranges)};
-  const integrity::Levels levels = integrity::separate(own.ranges, question).levels;
+  const integrity::ProtectionLevels levels = integrity::separate(own.ranges, question).levels;
   return {.ecef = reference.moved(own.position_m).ecef,
           .level_m = levels.horizontal.metres,
           .speed_m_s = (reference.velocity_m_s + own.velocity_m_s).norm(),
           .vertical_m = levels.vertical.metres};
 }
 
-void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky,
+void Monitor::observe(const NamedGrid& own, std::span<const BlockSeries> tracks, const Sky& sky,
                       double time_limit_s, bool knows_time) {
   own_unseen_s_ = unseen_ride_s(own.grid, tracks);
   const Contribution contribution = shift_grid(own.id, own.grid, {}, sky);
@@ -108,7 +108,7 @@ void Monitor::observe(const NamedGrid& own, std::span<const Track> tracks, const
     own_signal_.blur(kTimeCouplingMS * std::abs(late_s));
   }
   untimed_ = knows_time ? std::nullopt : std::optional(reference);
-  integrity::Place place = place_of(sum->solution, reference);
+  integrity::SignalPosition place = place_of(sum->solution, reference);
   place.is_strong = is_strong(own);
   if (knows_time && place.level_m < kWidestBoundM) own_ = place;
   place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
@@ -120,15 +120,15 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   // A place that is too unsure to be remembered may still have jumped.
   integrity::OwnSignal own_signal = own_signal_;
   if (sums.own && !own_) {
-    const integrity::Place place = place_of(sums.own->solution, setting.reference);
+    const integrity::SignalPosition place = place_of(sums.own->solution, setting.reference);
     if (place.level_m < kWidestBoundM) own_signal.observe(place, witnesses_);
   }
   setting.doubt = doubt(own_signal);
   setting.usual_power = power_.usual();
   setting.own_unseen_s = own_unseen_s_;
-  if (sums.pool) setting.earlier = harshness_.earlier(sums.pool->solution.ranges);
+  if (sums.pool) setting.earlier = venue_noise_.earlier(sums.pool->solution.ranges);
   if (sums.own) setting.own_earlier = own_harshness_.earlier(sums.own->solution.ranges);
-  const auto region_of = [&](const integrity::Place& place) {
+  const auto region_of = [&](const integrity::SignalPosition& place) {
     Reference there = setting.reference;
     there.ecef = place.ecef;
     return Region{setting.reference.offset_to(there), place.level_m, place.vertical_m};
@@ -137,7 +137,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   if (own_signal.anchor())
     setting.lately.push_back({region_of(*own_signal.anchor()).centre_m, own_signal.anchor()->level_m});
   if (own_) setting.own_place = region_of(*own_);
-  for (const integrity::Place& place : recent_.places(setting.reference.epoch))
+  for (const integrity::SignalPosition& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));
 }
 
@@ -204,7 +204,7 @@ void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav:
 void Monitor::learn(const Findings& findings) {
   if (findings.by_peers) own_signal_.compare(*findings.by_peers, assisted_);
   if (!findings.powers.empty()) power_.learn(findings.powers);
-  if (!findings.ranges.empty()) harshness_.learn(findings.ranges, findings.time_limit_s);
+  if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);
 }
 

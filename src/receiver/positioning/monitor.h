@@ -3,10 +3,10 @@
 #pragma once
 
 #include "correlation/window.h"
-#include "integrity/harshness.h"
 #include "integrity/repeater.h"
+#include "integrity/venue_noise.h"
 #include "positioning/fix.h"
-#include "positioning/recent.h"
+#include "positioning/recent_fixes.h"
 #include "sharing/inbox.h"
 
 namespace canopy::device {
@@ -22,7 +22,7 @@ class Monitor {
   void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const hal::Assistance& assistance,
              bool list_is_late, const Vec2& velocity_m_s);
   // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
-  void observe(const NamedGrid& own, std::span<const Track> tracks, const Sky& sky, double time_limit_s,
+  void observe(const NamedGrid& own, std::span<const BlockSeries> tracks, const Sky& sky, double time_limit_s,
                bool knows_time);
 
   // Looks for a repeater in this device's grid and the latest of each peer.
@@ -44,9 +44,9 @@ class Monitor {
 
   // What an epoch's fusion found.
   struct Findings {
-    std::optional<integrity::Place> by_peers;
+    std::optional<integrity::SignalPosition> by_peers;
     std::vector<integrity::Power> powers;  // of the pool
-    std::vector<integrity::Range> ranges;
+    std::vector<integrity::Pseudorange> ranges;
     double time_limit_s = 0;
   };
   // Ends the epoch.
@@ -54,7 +54,7 @@ class Monitor {
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
 
  private:
-  integrity::Place place_of(const Solution& own, const Reference& reference) const;
+  integrity::SignalPosition place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnDoubt doubt(const integrity::OwnSignal& own_signal) const;
   double ranged_m() const;
 
@@ -63,20 +63,20 @@ class Monitor {
   integrity::RepeaterWatch repeater_;
   integrity::OwnSignal own_signal_;
   integrity::PowerMonitor power_;
-  integrity::Harshness harshness_;
-  integrity::Harshness own_harshness_;
-  Recent recent_;
+  integrity::VenueNoise venue_noise_;
+  integrity::VenueNoise own_harshness_;
+  RecentFixes recent_;
   std::optional<Reference> untimed_;  // of the last own place, if the time was not known then
 
   // Of the open epoch.
   Epoch epoch_ = 0;
   integrity::Witnesses witnesses_;
-  integrity::Place assisted_;
-  std::optional<integrity::Place> own_;
+  integrity::SignalPosition assisted_;
+  std::optional<integrity::SignalPosition> own_;
   double own_unseen_s_ = 1;
   bool may_be_repeated_ = false;                 // the own signal
   std::vector<std::pair<Vec3, double>> ranged_;  // where each peer with signal looks, and how far off it is
-  std::vector<integrity::Range> own_ranges_;
+  std::vector<integrity::Pseudorange> own_ranges_;
 };
 
 }  // namespace canopy::device

@@ -5,7 +5,7 @@
 namespace canopy::device {
 namespace {
 
-double cn0_hz(const NamedGrid& named) { return named.loudness / gnss::kBitS; }
+double cn0_hz(const NamedGrid& named) { return named.peak_power / gnss::kBitS; }
 
 }  // namespace
 

@@ -77,7 +77,7 @@ integrity::Influence influence_on(const Sum& sum, Contributions others) {
   for (Eigen::Index r = 0; r < ranges; ++r) {
     const std::size_t s = sum.solution.used[static_cast<std::size_t>(r)];
     const JointImage& image = sum.joint.images[s];
-    const Prober prober(image);
+    const PeakProbe prober(image);
     influence.deflection[r] = image.deflection;
     for (Eigen::Index d = 0; d < devices; ++d) {
       const auto i = static_cast<std::size_t>(d < summed ? d : d - summed);

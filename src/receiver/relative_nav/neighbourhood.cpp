@@ -36,7 +36,7 @@ struct Neighbourhood::State {
   LayoutTracker tracker;
   Orientation orientation;
   StampCheck stamp_check;
-  Schedule schedule;
+  RangingSchedule schedule;
   std::shared_ptr<const hal::Site> site;
   bool has_peers = false;
   bool height_is_relative = false;

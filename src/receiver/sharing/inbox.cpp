@@ -22,7 +22,7 @@ Bytes encode_provisional(Epoch epoch, ByteView payload) {
 std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared) {
   std::optional<Grid> grid = decode_grid(shared.payload, shared.epoch);
   if (!grid) return std::nullopt;
-  const double level = loudness(*grid);
+  const double level = peak_power(*grid);
   return NamedGrid{{sender, shared.epoch, shared.part}, std::move(*grid), level};
 }
 

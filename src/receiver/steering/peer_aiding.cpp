@@ -15,24 +15,25 @@ Vec2 carried_m_s(const NamedGrid& named, const relative_nav::Relative& relative)
   return unexplained_m_s.norm() > kLeastCarriedMS ? unexplained_m_s : Vec2::Zero();
 }
 
-std::vector<PeerAid> aids_of(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
+std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid* const> grids, Epoch epoch,
                              LockState lock_state, const std::set<DeviceId>& distrusted) {
   std::vector<double> levels;
-  for (const NamedGrid* named : grids) levels.push_back(named->loudness);
-  const double limit = kLoudRatio * std::max(median(levels), 0.1);
+  for (const NamedGrid* named : grids) levels.push_back(named->peak_power);
+  const double limit = kRepeaterPowerRatio * std::max(median(levels), 0.1);
   std::vector<PeerAid> aids;
   for (std::size_t i = 0; i < grids.size() && aids.size() < kMostAsked; ++i) {
     // Starts at another peer in each epoch.
     const NamedGrid& named = *grids[(i + static_cast<std::size_t>(epoch) * kMostAsked) % grids.size()];
-    if (named.grid.lock_state != lock_state || named.loudness > limit || distrusted.contains(named.id.device))
+    if (named.grid.lock_state != lock_state || named.peak_power > limit ||
+        distrusted.contains(named.id.device))
       continue;
-    const auto relative = relative_to(pool, named.id.device);
+    const auto relative = relative_to(input, named.id.device);
     if (!relative || !relative->clock_known || !(relative->clock_sigma_m < kFarM)) continue;
-    PeerAid aid{inherit(named.grid.reference, *relative, pool.instant, epoch),
+    PeerAid aid{inherit(named.grid.reference, *relative, input.instant, epoch),
                 lock_state,
                 carried_m_s(named, *relative),
                 {named.id.device}};
-    aid.reference.velocity_m_s = pool.neighbourhood.own_motion().velocity_m_s + aid.carried_m_s;
+    aid.reference.velocity_m_s = input.neighbourhood.own_motion().velocity_m_s + aid.carried_m_s;
     aids.push_back(std::move(aid));
   }
   return aids;
@@ -50,10 +51,10 @@ double distance_m(const Reference& a, const Reference& b) {
                    square((a.clock_rate - b.clock_rate) * gnss::kCarrierHz * kMetresPerHz));
 }
 
-std::optional<PeerAid> find_aid(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
-                                const std::set<DeviceId>& distrusted) {
-  std::vector<PeerAid> aids = aids_of(pool, grids, epoch, LockState::kConfirmed, {});
-  if (aids.empty()) aids = aids_of(pool, grids, epoch, LockState::kFound, distrusted);
+std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedGrid* const> grids,
+                                Epoch epoch, const std::set<DeviceId>& distrusted) {
+  std::vector<PeerAid> aids = aids_of(input, grids, epoch, LockState::kConfirmed, {});
+  if (aids.empty()) aids = aids_of(input, grids, epoch, LockState::kFound, distrusted);
   if (aids.empty()) return std::nullopt;
   std::vector<double> sums(aids.size());
   for (std::size_t a = 0; a < aids.size(); ++a) {
@@ -71,14 +72,15 @@ std::optional<PeerAid> find_aid(const Pool& pool, std::span<const NamedGrid* con
   return aid;
 }
 
-std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch) {
+std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
+                                    Epoch epoch) {
   std::vector<Reference> places;
   for (const NamedGrid* named : grids) {
-    const auto relative = pool.neighbourhood.relative(named->id.device);
+    const auto relative = input.neighbourhood.relative(named->id.device);
     if (named->grid.lock_state != LockState::kConfirmed || !relative || relative->clock_known) continue;
-    places.push_back(inherit(named->grid.reference, *relative, pool.instant, epoch));
+    places.push_back(inherit(named->grid.reference, *relative, input.instant, epoch));
     places.back().velocity_m_s =
-        pool.neighbourhood.own_motion().velocity_m_s + carried_m_s(*named, *relative);
+        input.neighbourhood.own_motion().velocity_m_s + carried_m_s(*named, *relative);
     if (places.size() == kMostAsked) break;
   }
   if (places.empty()) return std::nullopt;
@@ -89,15 +91,15 @@ std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid*
   });
 }
 
-std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
+std::vector<PeerTime> time_votes(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                  const Reference& reference, LocalNs fresh_from) {
   std::vector<PeerTime> votes;
   for (const NamedGrid* named : grids) {
-    if (named->id.device == pool.self) continue;
-    const auto relative = relative_to(pool, named->id.device);
+    if (named->id.device == input.self) continue;
+    const auto relative = relative_to(input, named->id.device);
     if (!relative || !relative->clock_known) continue;
     const Alignment alignment =
-        align(reference, named->grid.reference, *relative, pool.instant, Vec2::Zero());
+        align(reference, named->grid.reference, *relative, input.instant, Vec2::Zero());
     if (!(std::abs(alignment.clock_m) < kFarM && std::abs(alignment.late_s) < 1)) continue;
     votes.push_back(
         {named->grid.time, -split_time(alignment.late_s).whole_ms, relative->ranged_at >= fresh_from});

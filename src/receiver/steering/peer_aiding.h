@@ -17,19 +17,20 @@ struct PeerAid {
 
 // The most central of the references that confirmed peers imply, or failing any, that the finders imply who
 // are not `distrusted`. This is only a place to look: a fix there must stand on its own.
-std::optional<PeerAid> find_aid(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch,
-                                const std::set<DeviceId>& distrusted);
+std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedGrid* const> grids,
+                                Epoch epoch, const std::set<DeviceId>& distrusted);
 
 // Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's
 // delay, and its clock rate means nothing.
-std::optional<Reference> find_place(const Pool& pool, std::span<const NamedGrid* const> grids, Epoch epoch);
+std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
+                                    Epoch epoch);
 
 // How far apart two references look along the code axis, with Doppler counted at 4 m for each hertz. Whole
 // milliseconds count only by how far the satellites move in them.
 double distance_m(const Reference& a, const Reference& b);
 
 // The time votes of the peers that look near `reference`. Those ranged with since `fresh_from` are fresh.
-std::vector<PeerTime> time_votes(const Pool& pool, std::span<const NamedGrid* const> grids,
+std::vector<PeerTime> time_votes(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                  const Reference& reference, LocalNs fresh_from);
 
 }  // namespace canopy::device

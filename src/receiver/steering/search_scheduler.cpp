@@ -188,18 +188,18 @@ Reference SearchScheduler::with_tuner_offset(Reference found, const Tracker& tra
   return found;
 }
 
-std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch, const Pool& pool,
-                                                   const Inbox& inbox) {
+std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch,
+                                                   const FusionInput& input, const Inbox& inbox) {
   resting_ = false;
   lost_satellites_ = false;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
-  unaided_ = pool.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
-  place_ = find_place(pool, inbox.all_grids(), epoch);
+  unaided_ = input.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
+  place_ = find_place(input, inbox.all_grids(), epoch);
   cooperative_.begin(tracker.assisted(epoch));
-  if (result_) cooperative_.add(result_->shortlist, {}, pool.instant);
+  if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
   for (const auto& [sender, shortlist] : inbox.shortlists()) {
-    if (const auto relative = relative_to(pool, sender); relative && relative->clock_known)
-      cooperative_.add(shortlist, *relative, pool.instant);
+    if (const auto relative = relative_to(input, sender); relative && relative->clock_known)
+      cooperative_.add(shortlist, *relative, input.instant);
   }
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;

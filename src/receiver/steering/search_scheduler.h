@@ -36,7 +36,7 @@ class SearchScheduler {
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
 
   // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
-  std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const Pool& pool,
+  std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const FusionInput& input,
                                     const Inbox& inbox);
   // After an epoch whose solution has steered the reference. `own` is null unless it is centred there.
   void follow_up(Tracker& tracker, const Solution& solution, const Grid* own,

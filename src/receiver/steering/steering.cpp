@@ -11,7 +11,7 @@ constexpr double kRetuneBeyondHz = 25;
 // The clock rate that a strong signal's own carrier shows, if the window was far off it.
 std::optional<double> rate_if_off_frequency(const Window& window) {
   // A pilot at a wrong time has lines at other frequencies.
-  const std::span<const Track> gps = gps_tracks(window.tracks());
+  const std::span<const BlockSeries> gps = gps_tracks(window.tracks());
   const double offset_hz = common_offset_hz(gps.empty() ? window.tracks() : gps).value_or(0);
   if (std::abs(offset_hz) <= kRetuneBeyondHz) return std::nullopt;
   return window.reference().clock_rate - offset_hz / gnss::kCarrierHz;
@@ -35,7 +35,7 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   }
 }
 
-void Steering::annotate(std::span<const Track> tracks, Grid& grid) {
+void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid) {
   grid.lock_state = tracker_.lock_state();
   grid.time = tracker_.observe_time(tracks, grid, searches_.time_evidence());
   if (!context_.systems.contains(gnss::System::kGps)) return;
@@ -46,33 +46,34 @@ void Steering::annotate(std::span<const Track> tracks, Grid& grid) {
   });
 }
 
-Fusion Steering::fuse_at_reference(Pool pool, const Inbox& inbox) {
+Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
   if (!tracker_.reference()) return no_fusion(hal::Reason::kSearching);
   const Epoch epoch = context_.epoch;
-  pool.carried_m_s = tracker_.carried_m_s();
-  const std::vector<PeerTime> votes = time_votes(pool, inbox.grids_of(epoch, true), tracker_.clock(epoch),
-                                                 tracker_.fresh_ranging_from(pool.instant));
+  input.carried_m_s = tracker_.carried_m_s();
+  const std::vector<PeerTime> votes = time_votes(input, inbox.grids_of(epoch, true), tracker_.clock(epoch),
+                                                 tracker_.fresh_ranging_from(input.instant));
   tracker_.settle_time({votes, context_.neighbours});
   const Reference reference = tracker_.clock(epoch);
-  if (std::abs(reference.since_middle_s(pool.instant)) > Tracker::kCoarseTimeS)
+  if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);
-  return device::fuse(pool, reference, sky(reference),
+  return device::fuse(input, reference, sky(reference),
                       tracker_.time().narrowed_s(tracker_.time_range().limit_s()));
 }
 
-Fusion Steering::fuse(const Pool& pool, const Inbox& inbox) {
-  const std::optional<PeerAid> aid = find_aid(pool, inbox.all_grids(), context_.epoch, tracker_.distrusted());
+Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
+  const std::optional<PeerAid> aid =
+      find_aid(input, inbox.all_grids(), context_.epoch, tracker_.distrusted());
   aided_ = aid && aid->lock_state == LockState::kConfirmed;
   const bool differs = aid && (!tracker_.reference() ||
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
   const bool has_own_view = tracker_.lock_state() != LockState::kFollowing;
-  if (!differs || (has_own_view && !aided_)) return fuse_at_reference(pool, inbox);
+  if (!differs || (has_own_view && !aided_)) return fuse_at_reference(input, inbox);
 
-  Fusion own_view = has_own_view ? fuse_at_reference(pool, inbox) : Fusion{};
-  if (own_view.fix && (own_view.findings.by_peers || pool.monitor.trusts_own_signal())) return own_view;
+  Fusion own_view = has_own_view ? fuse_at_reference(input, inbox) : Fusion{};
+  if (own_view.fix && (own_view.findings.by_peers || input.monitor.trusts_own_signal())) return own_view;
   const Tracker before = tracker_;
   tracker_.follow(*aid);
-  Fusion followed = fuse_at_reference(pool, inbox);
+  Fusion followed = fuse_at_reference(input, inbox);
   if (!has_own_view || (followed.fix && (followed.findings.by_peers || !own_view.fix))) return followed;
   tracker_ = before;
   return own_view;
@@ -90,10 +91,11 @@ bool Steering::holds_own_clock(const Solution& solution) {
          (tracker_.proven() && own_signal_sigmas_ > kLeastMeanSigmas);
 }
 
-bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const OwnSignal& own) {
-  std::vector<const NamedGrid*> grids(pool.grids.begin(), pool.grids.end());
+bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion,
+                     const OwnCorrelations& own) {
+  std::vector<const NamedGrid*> grids(input.grids.begin(), input.grids.end());
   const auto fuse_again = [&] {
-    Pool changed = pool;
+    FusionInput changed = input;
     changed.grids = grids;
     fusion = fuse_at_reference(changed, inbox);
   };
@@ -135,7 +137,7 @@ bool Steering::close(const Pool& pool, const Inbox& inbox, Fusion fusion, const 
     return false;
   if (!fusion.solution) own_signal_sigmas_ = 0;
   tracker_.coast();
-  if (const auto found = searches_.conclude(tracker_, context_.epoch, pool, inbox))
+  if (const auto found = searches_.conclude(tracker_, context_.epoch, input, inbox))
     tracker_.try_found(*found);
   return false;
 }

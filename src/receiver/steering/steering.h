@@ -7,7 +7,7 @@
 namespace canopy::device {
 
 // This device's own signal of an epoch. Either may be null.
-struct OwnSignal {
+struct OwnCorrelations {
   const Window* window = nullptr;
   const NamedGrid* grid = nullptr;
 };
@@ -29,16 +29,16 @@ class Steering {
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches() { return searches_.finish(); }
   // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show.
-  void annotate(std::span<const Track> tracks, Grid& grid);
+  void annotate(std::span<const BlockSeries> tracks, Grid& grid);
 
   // Settles the time, and fuses at the own reference or at the peers', whichever serves better.
-  Fusion fuse(const Pool& pool, const Inbox& inbox);
+  Fusion fuse(const FusionInput& input, const Inbox& inbox);
   // Steers by that fusion, or else coasts and takes up what the searches found. True if the own grid was
   // centred on a signal.
-  bool close(const Pool& pool, const Inbox& inbox, Fusion fusion, const OwnSignal& own);
+  bool close(const FusionInput& input, const Inbox& inbox, Fusion fusion, const OwnCorrelations& own);
 
  private:
-  Fusion fuse_at_reference(Pool pool, const Inbox& inbox);
+  Fusion fuse_at_reference(FusionInput input, const Inbox& inbox);
   bool holds_own_clock(const Solution& solution);
 
   gnss::NavigationData navigation_;

@@ -51,7 +51,7 @@ class Tracker {
   // Until a solution says which satellites hold it, a reference is taken to have been fitted to all of these.
   void assume_fitted_to(const Sky& sky);
   // Takes in this device's own evidence of the whole milliseconds, and gives its vote.
-  TimeVote observe_time(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
+  TimeVote observe_time(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search) {
     return time_.observe(tracks, grid, search);
   }
   // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.

@@ -69,16 +69,16 @@ std::map<Epoch, Bytes> find_alignments(const fs::path& file, std::span<const Epo
   return find_all(file, Tag::kAlignment, epochs);
 }
 
-bool append_answer(const fs::path& file, Epoch epoch, const Answer& answer) {
+bool append_answer(const fs::path& file, Epoch epoch, const RecordedOutput& answer) {
   const std::string text = answer.version + '\n' + answer.json_line;
   return append(file, Tag::kAnswer, epoch, Bytes(text.begin(), text.end()));
 }
 
-std::optional<Answer> find_answer(const fs::path& file, Epoch epoch) {
+std::optional<RecordedOutput> find_answer(const fs::path& file, Epoch epoch) {
   const std::optional<Bytes> text = find(file, Tag::kAnswer, epoch);
   if (!text) return {};
   const auto newline = std::ranges::find(*text, '\n');
-  return Answer{{text->begin(), newline}, {newline + (newline == text->end() ? 0 : 1), text->end()}};
+  return RecordedOutput{{text->begin(), newline}, {newline + (newline == text->end() ? 0 : 1), text->end()}};
 }
 
 }  // namespace canopy::store

@@ -23,11 +23,11 @@ std::optional<Bytes> find_alignment(const std::filesystem::path& file, Epoch epo
 std::map<Epoch, Bytes> find_alignments(const std::filesystem::path& file, std::span<const Epoch> epochs);
 
 // What canopyd made of an alignment, so that a daemon started by hand can be replayed from this file alone.
-struct Answer {
+struct RecordedOutput {
   std::string version;  // of the build
   std::string json_line;
 };
-bool append_answer(const std::filesystem::path& file, Epoch epoch, const Answer& answer);
-std::optional<Answer> find_answer(const std::filesystem::path& file, Epoch epoch);
+bool append_answer(const std::filesystem::path& file, Epoch epoch, const RecordedOutput& answer);
+std::optional<RecordedOutput> find_answer(const std::filesystem::path& file, Epoch epoch);
 
 }  // namespace canopy::store

@@ -43,7 +43,7 @@ Epoch place_in_subframe(Epoch epoch) { return (epoch + 1) % kSubframeS; }
 
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
 // over four starts points at the edge.
-std::complex<double> edge_evidence(const Track& track, double level) {
+std::complex<double> edge_evidence(const BlockSeries& track, double level) {
   std::array<double, hal::kQuarters> power{};
   for (std::size_t b = 1; b < track.blocks.size(); ++b) {
     if (track.blocks[b - 1].fill < 1 || track.blocks[b].fill < 1) continue;
@@ -64,7 +64,7 @@ using Changes = std::map<int, std::array<Change, hal::kQuarters>>;
 double log_cosh(double x) { return std::abs(x) + std::log1p(std::exp(-2 * std::abs(x))) - std::numbers::ln2; }
 
 // Changes between neighbouring bits need neither the carrier's phase nor the bit edge.
-void add_changes(const Track& track, double level, Changes& changes) {
+void add_changes(const BlockSeries& track, double level, Changes& changes) {
   const std::complex<float> turn = bit_turn(track, level);
   std::array<std::complex<float>, hal::kQuarters> before{};
   for (std::size_t b = 0; b + 1 < track.blocks.size(); ++b) {
@@ -115,13 +115,13 @@ std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& bloc
   return sums;
 }
 
-std::span<const Track> gps_tracks(std::span<const Track> tracks) {
-  return {tracks.begin(), std::ranges::find_if(tracks, [](const Track& track) {
+std::span<const BlockSeries> gps_tracks(std::span<const BlockSeries> tracks) {
+  return {tracks.begin(), std::ranges::find_if(tracks, [](const BlockSeries& track) {
             return track.id.system != gnss::System::kGps;
           })};
 }
 
-std::complex<float> bit_turn(const Track& track, double level) {
+std::complex<float> bit_turn(const BlockSeries& track, double level) {
   const double hz = level >= kLeastTurnedLevel ? common_offset_hz({&track, 1}).value_or(0) : 0;
   return std::polar(1.0F, static_cast<float>(2 * kPi * hz * gnss::kBitS));
 }
@@ -143,9 +143,9 @@ int known_bit_change(std::int64_t bit) {
   return before == now ? 1 : -1;
 }
 
-void BitSync::observe(std::span<const Track> tracks, const Grid& grid) {
+void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   const Epoch epoch = grid.reference.epoch;
-  const std::span<const Track> gps = gps_tracks(tracks);
+  const std::span<const BlockSeries> gps = gps_tracks(tracks);
   const bool reads_bits = place_in_subframe(epoch) < kSubframeEpochs;
   const bool is_tuned = reads_bits && std::abs(common_offset_hz(gps).value_or(0)) < kMostBitOffsetHz;
   if (!reads_bits || seen_to_ != epoch - 1) {
@@ -156,7 +156,7 @@ void BitSync::observe(std::span<const Track> tracks, const Grid& grid) {
   edge_ *= kEdgeMemory;
   Changes changes;
   double information = 0;
-  for (const Track& track : gps) {
+  for (const BlockSeries& track : gps) {
     const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
     if (slice == grid.slices.end()) continue;
     const double level = std::max<double>(slice->level, 0.5 * slice->taps[hal::kPromptTap]);

@@ -19,7 +19,7 @@ inline constexpr int kSubframeResolutionMs = 15;
 class BitSync {
  public:
   // `grid` holds the slices of `tracks`.
-  void observe(std::span<const Track> tracks, const Grid& grid);
+  void observe(std::span<const BlockSeries> tracks, const Grid& grid);
   // The reference's time has been advanced by this much.
   void shift(std::int64_t ms);
   void forget_edge() { edge_ = {}; }
@@ -46,10 +46,10 @@ class BitSync {
 std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next);
 
 // The first of a window's tracks.
-std::span<const Track> gps_tracks(std::span<const Track> tracks);
+std::span<const BlockSeries> gps_tracks(std::span<const BlockSeries> tracks);
 
 // How far the carrier turns in a bit, as far as a satellite with this power in a block shows it.
-std::complex<float> bit_turn(const Track& track, double level);
+std::complex<float> bit_turn(const BlockSeries& track, double level);
 
 // +1 if the data bit with this number, counted from the start of GPS time, is known to equal the one before
 // it, -1 if known to differ, and 0 if that depends on the message.

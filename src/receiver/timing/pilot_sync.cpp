@@ -26,7 +26,7 @@ struct Products {
   double looks = 0;
 };
 
-Products multiply(const Track& track) {
+Products multiply(const BlockSeries& track) {
   Products products;
   for (std::size_t b = 0; b < track.blocks.size(); ++b) {
     const Block& block = track.blocks[b];
@@ -74,9 +74,9 @@ double any_phase_sigmas(std::span<const Products> satellites) {
 
 }  // namespace
 
-double pilot_sigmas(std::span<const Track> tracks, gnss::System system) {
+double pilot_sigmas(std::span<const BlockSeries> tracks, gnss::System system) {
   std::vector<Products> satellites;
-  for (const Track& track : tracks) {
+  for (const BlockSeries& track : tracks) {
     if (track.id.system != system) continue;
     if (const Products products = multiply(track); products.pairs >= 1) satellites.push_back(products);
   }

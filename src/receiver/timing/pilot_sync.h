@@ -9,7 +9,7 @@ namespace canopy::device {
 
 // How far a system's pilots confirm the time that they were correlated at, in standard deviations. At any
 // other time this is standard normal or less, however strong the signal.
-double pilot_sigmas(std::span<const Track> tracks, gnss::System system);
+double pilot_sigmas(std::span<const BlockSeries> tracks, gnss::System system);
 
 inline constexpr int kGalileoPeriodMs = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
 

@@ -105,7 +105,8 @@ void TimeSolver::establish(double within_s, Epoch evidence_from, bool by_signal)
   motion_baseline_s_.reset();
 }
 
-TimeVote TimeSolver::observe(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search) {
+TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& grid,
+                             const PilotEvidence& search) {
   own_ = {grid.reference.epoch};
   TimeVote& vote = own_.vote;
   if (range() && !is_known()) vote.status = TimeStatus::kDoubted;

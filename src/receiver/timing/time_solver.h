@@ -46,7 +46,7 @@ class TimeSolver {
   void forget_evidence();
 
   // Takes in this device's own signal of one epoch, and gives its vote.
-  TimeVote observe(std::span<const Track> tracks, const Grid& grid, const PilotEvidence& search);
+  TimeVote observe(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search);
   // Pools the votes of an epoch. A second call for the same epoch only heeds confirmed peers.
   [[nodiscard]] std::int64_t decide(PeerVotes peers, Epoch epoch);
   [[nodiscard]] std::int64_t observe_motion(const CoarseTime& coarse, Epoch epoch);

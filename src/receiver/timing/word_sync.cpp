@@ -25,7 +25,8 @@ struct Start {
   int failures = 0;
 };
 
-void check_words(const Track& track, Epoch epoch, int quarter, std::span<Start, gnss::kLnavWordBits> starts) {
+void check_words(const BlockSeries& track, Epoch epoch, int quarter,
+                 std::span<Start, gnss::kLnavWordBits> starts) {
   std::uint32_t bits = 0;  // up to a common sign, which parity ignores
   int run = 0;
   std::complex<float> before;
@@ -51,11 +52,11 @@ void check_words(const Track& track, Epoch epoch, int quarter, std::span<Start, 
 
 }  // namespace
 
-WordSync find_words(std::span<const Track> tracks, Epoch epoch, double edge_ms) {
+WordSync find_words(std::span<const BlockSeries> tracks, Epoch epoch, double edge_ms) {
   const auto edge_quarters = static_cast<int>(std::lround(-edge_ms / hal::kMsPerQuarter));
   const int quarter = (edge_quarters + hal::kQuarters) % hal::kQuarters;
   std::array<Start, gnss::kLnavWordBits> starts;  // by the reference's number of the bit, within a word
-  for (const Track& track : tracks) {
+  for (const BlockSeries& track : tracks) {
     if (track.id.system == gnss::System::kGps) check_words(track, epoch, quarter, starts);
   }
   WordSync sync;

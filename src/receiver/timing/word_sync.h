@@ -16,6 +16,6 @@ struct WordSync {
 };
 
 // `edge_ms` is the time error within a data bit.
-WordSync find_words(std::span<const Track> tracks, Epoch epoch, double edge_ms);
+WordSync find_words(std::span<const BlockSeries> tracks, Epoch epoch, double edge_ms);
 
 }  // namespace canopy::device

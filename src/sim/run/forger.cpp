@@ -12,14 +12,14 @@ Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
   if (!opened || !opened->message) return {datagram.begin(), datagram.end()};
 
   // A multicast has one face for all, so it changes with the second.
-  const std::uint32_t second = opened->envelope.second;
+  const std::uint32_t second = opened->header.second;
   const bool opposite = world_.scenario().events[*event].two_faced && (to == 0 ? second : to) % 2 == 1;
   Forged& latest = latest_[opposite ? 1 : 0];
   if (Bytes honest = link::encode_message(*opened->message, second); honest != latest.honest) {
     const Lie lie{world_, *event, id_, time_s, opposite ? -1.0 : 1.0};
     latest = {std::move(honest), link::encode_message(forge(lie, *opened->message), second)};
   }
-  return sealer_->seal(to, opened->envelope, latest.forged);
+  return sealer_->seal(to, opened->header, latest.forged);
 }
 
 }  // namespace canopy::run

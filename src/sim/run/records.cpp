@@ -91,7 +91,7 @@ std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind,
                             .kind = kind,
                             .time_s = time_s,
                             .peer = sent ? to : from,
-                            .grid = {opened->envelope.from, grid.epoch, std::string(1, grid.part)},
+                            .grid = {opened->header.from, grid.epoch, std::string(1, grid.part)},
                             .hash = check::payload_hash(grid.payload)};
 }
 

@@ -20,10 +20,10 @@ struct Signal {
 Grid integrated(const Signal& signal, float level, PilotIntegrator& integrator, std::mt19937_64& random) {
   const Shape& shape = shape_of(gnss::System::kGalileo, hal::Band::kWide);
   std::normal_distribution<float> noise(0, std::sqrt(0.5F));
-  std::vector<Track> tracks;
+  std::vector<BlockSeries> tracks;
   for (int prn = 1; prn <= kPilots; ++prn) {
-    Track& track = tracks.emplace_back(
-        Track{{gnss::System::kGalileo, prn}, std::vector<Block>(kBlocks), 0, hal::Band::kWide});
+    BlockSeries& track = tracks.emplace_back(
+        BlockSeries{{gnss::System::kGalileo, prn}, std::vector<Block>(kBlocks), 0, hal::Band::kWide});
     for (int b = 0; b < kBlocks; ++b) {
       track.blocks[b].fill = 1;
       const auto carrier =

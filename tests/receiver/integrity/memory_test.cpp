@@ -55,7 +55,7 @@ TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
 
 class OwnSignalTest : public testing::Test {
  protected:
-  static Place at(double east_m, double level_m, double speed_m_s = 0) {
+  static SignalPosition at(double east_m, double level_m, double speed_m_s = 0) {
     const gnss::Geodetic origin{47.6, -122.3, 20};
     return {gnss::to_ecef(origin) + gnss::enu_from_ecef(origin).row(0).transpose() * east_m, level_m,
             speed_m_s};
@@ -64,7 +64,7 @@ class OwnSignalTest : public testing::Test {
     return {neighbours, most_wrong_peers(neighbours, neighbours), neighbours >= 10, known, 0, 0, 5.5};
   }
 
-  OwnDoubt epoch(const Place& own, const std::optional<Place>& by_peers = std::nullopt,
+  OwnDoubt epoch(const SignalPosition& own, const std::optional<SignalPosition>& by_peers = std::nullopt,
                  double elapsed_s = 1) {
     signal_.advance(elapsed_s, Vec2::Zero(), witnesses_);
     signal_.observe(own, witnesses_);
@@ -119,7 +119,7 @@ TEST_F(OwnSignalTest, ADeafCrowdDoesNotAcquitASignalThatTheAssistanceContradicts
 
 TEST_F(OwnSignalTest, AStrongSignalThatAppearsLateInACrowdNeedsThePeersWord) {
   for (int i = 0; i < 15; ++i) signal_.advance(1, Vec2::Zero(), witnesses_);
-  Place own = at(0, 80);
+  SignalPosition own = at(0, 80);
   own.is_strong = true;
   EXPECT_TRUE(epoch(own).is_open);
   EXPECT_FALSE(epoch(own, at(0, 40)).is_open);

@@ -4,15 +4,16 @@
 
 #include <random>
 
-#include "integrity/harshness.h"
+#include "integrity/venue_noise.h"
 
 namespace canopy::integrity {
 namespace {
 
 // A venue whose excess paths have this mean, under an envelope that allows `limit_m`.
-std::vector<Range> some_ranges(int count, int systems, double excess_m, double limit_m, unsigned seed = 1) {
+std::vector<Pseudorange> some_ranges(int count, int systems, double excess_m, double limit_m,
+                                     unsigned seed = 1) {
   std::mt19937_64 random(seed);
-  std::vector<Range> ranges;
+  std::vector<Pseudorange> ranges;
   for (int i = 0; i < count; ++i) {
     const double azimuth = 2.4 * i;
     const double elevation = (10 + 75.0 * i / count) * kRadPerDeg;
@@ -30,23 +31,23 @@ std::vector<Range> some_ranges(int count, int systems, double excess_m, double l
 }
 
 // Written apart from the downdates, as the reference for them.
-Vec3 fitted_m(std::span<const Range> ranges) {
+Vec3 fitted_m(std::span<const Pseudorange> ranges) {
   StateMatrix normal = prior_information();
   normal(kTime, kTime) += 1 / time_variance_ms2(0);
   State right = State::Zero();
-  for (const Range& range : ranges) {
+  for (const Pseudorange& range : ranges) {
     normal += gradient(range) * gradient(range).transpose() / range.overbound_m2();
     right += gradient(range) * range.advance_m / range.overbound_m2();
   }
   return (inverse(normal) * right).head<3>();
 }
 
-Separation separate_at_fit(std::span<const Range> ranges, int wrong, const Misfit& earlier = {}) {
+Separation separate_at_fit(std::span<const Pseudorange> ranges, int wrong, const Misfit& earlier = {}) {
   return separate(ranges, {fitted_m(ranges), 0, wrong, {}, earlier});
 }
 
 TEST(Separation, DowndatesGiveTheFitWithoutTheTwoWrongSatellites) {
-  std::vector<Range> ranges = some_ranges(26, 3, 3, 10);
+  std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
   ranges[3].advance_m -= 150;
   ranges[17].advance_m -= 90;
   const Vec3 centre_m = separate_at_fit(ranges, 2).centre_m;
@@ -59,10 +60,10 @@ TEST(Separation, CoversAnyTwoWrongSatellitesOfAnySize) {
   for (const double excess_m : {15, 40, 120, 1000}) {
     for (std::size_t i = 0; i < 18; ++i) {
       for (std::size_t j = 0; j < i; j += 4) {
-        std::vector<Range> ranges = some_ranges(18, 3, 3, 10);
+        std::vector<Pseudorange> ranges = some_ranges(18, 3, 3, 10);
         ranges[i].advance_m -= excess_m;
         ranges[j].advance_m -= excess_m;
-        const Levels levels = separate_at_fit(ranges, 2).levels;
+        const ProtectionLevels levels = separate_at_fit(ranges, 2).levels;
         EXPECT_LT(fitted_m(ranges).head<2>().norm(), levels.horizontal.metres);
         EXPECT_LT(std::abs(fitted_m(ranges).z()), levels.vertical.metres);
       }
@@ -77,23 +78,23 @@ TEST(Separation, TooFewSatellitesBoundNothing) {
 }
 
 TEST(Separation, NotANumberIsNoBound) {
-  std::vector<Range> ranges = some_ranges(10, 1, 3, 4);
+  std::vector<Pseudorange> ranges = some_ranges(10, 1, 3, 4);
   ranges[2].advance_m = NAN;
   EXPECT_FALSE(separate(ranges, {}).levels.is_bounded());
 }
 
 TEST(Separation, AStepOfTheTimeIsCoveredAndNamed) {
-  std::vector<Range> ranges = some_ranges(10, 1, 3, 4);
-  for (Range& range : ranges) range.advance_m -= range.rate_m_s * 0.3;
-  const Level level = separate_at_fit(ranges, 1).levels.horizontal;
+  std::vector<Pseudorange> ranges = some_ranges(10, 1, 3, 4);
+  for (Pseudorange& range : ranges) range.advance_m -= range.rate_m_s * 0.3;
+  const ProtectionLevel level = separate_at_fit(ranges, 1).levels.horizontal;
   EXPECT_GT(level.metres, fitted_m(ranges).head<2>().norm());
   EXPECT_GT(level.metres, 2 * separate_at_fit(some_ranges(10, 1, 3, 4), 1).levels.horizontal.metres);
 }
 
 TEST(Separation, AWholeSystemThatPointsElsewhereIsCovered) {
   for (const double offset_m : {30, 100, 300}) {
-    std::vector<Range> ranges = some_ranges(27, 3, 3, 10);
-    for (Range& range : ranges)
+    std::vector<Pseudorange> ranges = some_ranges(27, 3, 3, 10);
+    for (Pseudorange& range : ranges)
       if (range.system == gnss::System::kGalileo) range.advance_m += range.direction.x() * offset_m;
     EXPECT_GT(separate_at_fit(ranges, 2).levels.horizontal.metres, fitted_m(ranges).head<2>().norm() + 5);
   }
@@ -105,9 +106,9 @@ TEST(Separation, AMildVenueHasTheNarrowerBound) {
   EXPECT_LT(mild_m, 0.6 * harsh_m);
 }
 
-TEST(Harshness, AMinuteOfResidualsCountsAsOneEpochMore) {
-  Harshness harshness;
-  const std::vector<Range> ranges = some_ranges(16, 3, 3, 10);
+TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
+  VenueNoise harshness;
+  const std::vector<Pseudorange> ranges = some_ranges(16, 3, 3, 10);
   for (int epoch = 0; epoch < 60; ++epoch) harshness.learn(ranges, 0);
   const Misfit earlier = harshness.earlier(ranges);
   EXPECT_NEAR(earlier.freedom, misfit_of(ranges, 0).freedom, 1.5);
@@ -115,11 +116,11 @@ TEST(Harshness, AMinuteOfResidualsCountsAsOneEpochMore) {
             0.9 * separate_at_fit(ranges, 2).levels.horizontal.metres);
 }
 
-TEST(Harshness, SaysNothingOfAnotherSum) {
-  Harshness harshness;
-  std::vector<Range> ranges = some_ranges(16, 3, 3, 10);
+TEST(VenueNoise, SaysNothingOfAnotherSum) {
+  VenueNoise harshness;
+  std::vector<Pseudorange> ranges = some_ranges(16, 3, 3, 10);
   for (int epoch = 0; epoch < 60; ++epoch) harshness.learn(ranges, 0);
-  for (Range& range : ranges) range.own_m2.overbound = 400;
+  for (Pseudorange& range : ranges) range.own_m2.overbound = 400;
   EXPECT_EQ(harshness.earlier(ranges).freedom, 0);
 }
 

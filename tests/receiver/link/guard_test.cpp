@@ -35,11 +35,11 @@ class LinkGuard : public ::testing::Test, public hal::Network {
     link->set_budget(300);
   }
   LinkTime now() const { return {tick * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0} + 0.1 * tick, 0.02}; }
-  Envelope envelope(DeviceId from = kPeer) {
+  Header header_of(DeviceId from = kPeer) {
     const Terms terms{.wanted = true, .hearing = true, .rank = 0, .demand = 300, .grant = 300};
     return {from, 77, ++counter, static_cast<std::uint32_t>(now().gps.seconds), kSession, terms};
   }
-  Bytes sealed(const Envelope& header, const NetworkKey& key = kKey, DeviceId to = kSelf) const {
+  Bytes sealed(const Header& header, const NetworkKey& key = kKey, DeviceId to = kSelf) const {
     return Sealer(header.from, shared_keyring(key, header.from))
         .seal(to, header, encode_message(message, header.second));
   }
@@ -65,7 +65,7 @@ class LinkGuard : public ::testing::Test, public hal::Network {
 };
 
 TEST_F(LinkGuard, AMessageArrivesWholeAndUnreadableOnTheWay) {
-  const Bytes datagram = sealed(envelope());
+  const Bytes datagram = sealed(header_of());
   EXPECT_EQ(std::search_n(datagram.begin(), datagram.end(), 4, 0x55), datagram.end());
   EXPECT_EQ(datagram.size(),
             datagram_bytes(Cast::kUnicast, kPeer, encode_message(message, kStartSecond).size()));
@@ -83,7 +83,7 @@ TEST_F(LinkGuard, AStrangerInTheNeighbourListGetsNothingInAndNoMessageOut) {
   const NetworkKey other_key = {9};
   link->set_neighbours(std::array{kPeer});
   for (int second = 0; second < 20; ++second) {
-    EXPECT_EQ(deliver({sealed(envelope(), other_key)}), 0);
+    EXPECT_EQ(deliver({sealed(header_of(), other_key)}), 0);
     link->publish(message, now());
     wait(1);
   }
@@ -97,9 +97,9 @@ TEST_F(LinkGuard, AStrangerInTheNeighbourListGetsNothingInAndNoMessageOut) {
 }
 
 TEST_F(LinkGuard, OnlyAMemberThatIsStillUnlistedShowsTheListToBeLate) {
-  deliver({sealed(envelope(), NetworkKey{9})});
+  deliver({sealed(header_of(), NetworkKey{9})});
   EXPECT_FALSE(link->hears_unlisted(now().local));
-  deliver({sealed(envelope())});
+  deliver({sealed(header_of())});
   EXPECT_TRUE(link->hears_unlisted(now().local));
   EXPECT_FALSE(link->hears_unlisted(now().local + 3 * kNsPerSecond));
   link->set_neighbours(std::array{kPeer});
@@ -109,7 +109,7 @@ TEST_F(LinkGuard, OnlyAMemberThatIsStillUnlistedShowsTheListToBeLate) {
 TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
   for (int second = 0; second < 5; ++second) {
     wait(1);
-    deliver({sealed(envelope())});
+    deliver({sealed(header_of())});
   }
   EXPECT_FALSE(link->hears_unlisted(now().local));
 }
@@ -121,7 +121,7 @@ TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
     return parts && sealer.open(*parts);
   };
   for (const Cast cast : {Cast::kUnicast, Cast::kMulticast}) {
-    Envelope header = envelope();
+    Header header = header_of();
     header.cast = cast;
     const Bytes datagram = sealed(header);
     EXPECT_TRUE(opens(datagram));
@@ -133,8 +133,8 @@ TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
       EXPECT_FALSE(opens(ByteView(datagram).first(bit / 8))) << bit;
     }
   }
-  EXPECT_EQ(deliver({sealed(envelope(), kKey, 2)}), 0);
-  EXPECT_EQ(deliver({sealed(envelope())}), 1);
+  EXPECT_EQ(deliver({sealed(header_of(), kKey, 2)}), 0);
+  EXPECT_EQ(deliver({sealed(header_of())}), 1);
 }
 
 TEST_F(LinkGuard, AMemberCannotSendUnderAnothersIdOrAnInventedOne) {
@@ -145,7 +145,7 @@ TEST_F(LinkGuard, AMemberCannotSendUnderAnothersIdOrAnInventedOne) {
   wait(1);
   for (const Cast cast : {Cast::kUnicast, Cast::kMulticast}) {
     for (const DeviceId claimed : {kPeer, kInvented, kMember}) {
-      Envelope header = envelope(claimed);
+      Header header = header_of(claimed);
       header.cast = cast;
       const Bytes datagram =
           Sealer(claimed, certified(kMember)).seal(kSelf, header, encode_message(message, header.second));
@@ -158,19 +158,19 @@ TEST_F(LinkGuard, AMemberCannotSendUnderAnothersIdOrAnInventedOne) {
 }
 
 TEST_F(LinkGuard, AThirdMemberCannotReadAUnicastAndItsSenderDoesNotTakeItBack) {
-  const Bytes datagram = sealed(envelope());
+  const Bytes datagram = sealed(header_of());
   EXPECT_FALSE(Sealer(7, certified(7)).read(kPeer, datagram));
   EXPECT_FALSE(Sealer(kPeer, certified(kPeer)).open(split(datagram).value_or(Sealed{})));
 }
 
 TEST_F(LinkGuard, AClockThatIsWrongByAnyAmountKeepsNoOneOut) {
   for (const std::int64_t error_s : {-1'000'000, 86'400, -10, 0}) {
-    Envelope header = envelope();
+    Header header = header_of();
     header.second += error_s;
     EXPECT_EQ(deliver({sealed(header)}), 1) << error_s;
   }
   wait(4);
-  Envelope restarted = envelope();
+  Header restarted = header_of();
   restarted.session = 78;
   restarted.second -= 100;
   EXPECT_EQ(deliver({sealed(restarted)}), 1);
@@ -178,33 +178,33 @@ TEST_F(LinkGuard, AClockThatIsWrongByAnyAmountKeepsNoOneOut) {
 
 TEST_F(LinkGuard, WhatWaitedThroughALongPauseIsRefused) {
   wait(1);
-  const Bytes old = sealed(envelope());
+  const Bytes old = sealed(header_of());
   tick += 80;
-  EXPECT_EQ(deliver({old, sealed(envelope())}), 1);
+  EXPECT_EQ(deliver({old, sealed(header_of())}), 1);
   EXPECT_EQ(link->counters().stale, 1);
 }
 
 TEST_F(LinkGuard, AReplayOfAnUnknownSessionCannotLockTheTrueOneOut) {
-  Envelope recorded = envelope();
+  Header recorded = header_of();
   recorded.session = 76;
   recorded.second -= 1000;
-  EXPECT_EQ(deliver({sealed(envelope()), sealed(recorded)}), 1);
+  EXPECT_EQ(deliver({sealed(header_of()), sealed(recorded)}), 1);
   wait(4);
   deliver({sealed(recorded)});
-  EXPECT_EQ(deliver({sealed(envelope())}), 1);
+  EXPECT_EQ(deliver({sealed(header_of())}), 1);
   wait(4);
   EXPECT_EQ(deliver({sealed(recorded)}), 0);
 }
 
 TEST_F(LinkGuard, ReorderedDatagramsGetInOnceEach) {
-  const Bytes first = sealed(envelope());
-  const Bytes second = sealed(envelope());
+  const Bytes first = sealed(header_of());
+  const Bytes second = sealed(header_of());
   EXPECT_EQ(deliver({second, second, first, first, second}), 2);
   EXPECT_EQ(link->counters().repeated, 3);
 }
 
 TEST_F(LinkGuard, AReplayFailsAtEveryLaterTimeEvenOnceTheSenderIsForgotten) {
-  const Bytes datagram = sealed(envelope());
+  const Bytes datagram = sealed(header_of());
   EXPECT_EQ(deliver({datagram}), 1);
   for (int second = 0; second < 60; ++second) {
     wait(1);
@@ -213,10 +213,10 @@ TEST_F(LinkGuard, AReplayFailsAtEveryLaterTimeEvenOnceTheSenderIsForgotten) {
 }
 
 TEST_F(LinkGuard, AReplayFailsAfterEitherEndRestarts) {
-  const Bytes datagram = sealed(envelope());
+  const Bytes datagram = sealed(header_of());
   EXPECT_EQ(deliver({datagram}), 1);
   wait(1);
-  Envelope restarted = envelope();
+  Header restarted = header_of();
   restarted.session = 78;
   EXPECT_EQ(deliver({sealed(restarted)}), 1);
   EXPECT_EQ(deliver({datagram}), 0);
@@ -232,10 +232,10 @@ TEST_F(LinkGuard, AFloodFromOneMemberIsCutShortAndCrowdsNoOtherOut) {
   for (int step = 0; step < 100; ++step) {
     std::vector<Bytes> flood(50);
     for (Bytes& datagram : flood)
-      datagram = member.seal(kSelf, envelope(), encode_message(message, now().gps.seconds));
+      datagram = member.seal(kSelf, header_of(), encode_message(message, now().gps.seconds));
     accepted += deliver(flood);
     if (step % 10 == 0) {
-      EXPECT_EQ(deliver({sealed(envelope(kPeer + 1))}), 1);
+      EXPECT_EQ(deliver({sealed(header_of(kPeer + 1))}), 1);
     }
   }
   EXPECT_LE(accepted, kSenderBurst + 6 * 11);
@@ -254,13 +254,13 @@ TEST_F(LinkGuard, MadeUpSendersGetNoAnswerAndCannotKeepANeighbourOut) {
   std::size_t accepted = 0;
   for (DeviceId id = 1000; id < 11'000; id += 100) {
     std::vector<Bytes> flood;
-    for (DeviceId k = 0; k < 100; ++k) flood.push_back(sealed(envelope(id + k)));
+    for (DeviceId k = 0; k < 100; ++k) flood.push_back(sealed(header_of(id + k)));
     accepted += deliver(flood);
   }
   EXPECT_LE(accepted, Roster::kMaxContacts);
   EXPECT_LE(sent.size(), 3);
   link->set_neighbours(std::array{kPeer, kPeer + 1});
-  EXPECT_EQ(deliver({sealed(envelope()), sealed(envelope(kPeer + 1))}), 2);
+  EXPECT_EQ(deliver({sealed(header_of()), sealed(header_of(kPeer + 1))}), 2);
 }
 
 }  // namespace

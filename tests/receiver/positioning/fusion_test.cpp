@@ -2,7 +2,7 @@
 
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
-#include "positioning/recent.h"
+#include "positioning/recent_fixes.h"
 #include "positioning/replay.h"
 #include "support/cluster.h"
 
@@ -130,8 +130,8 @@ TEST(Peers, EqualPeersWidenTheBoundLittle) {
   EXPECT_LT(fix_of(cluster, cluster.all(), 30).bound_h_m, 1.3 * fix_of(cluster, cluster.all()).bound_h_m);
 }
 
-TEST(Recent, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
-  Recent recent;
+TEST(RecentFixes, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
+  RecentFixes recent;
   hal::Fix fix;
   fix.confidence = 1;
   Epoch epoch = 0;

@@ -9,8 +9,8 @@
 #include "relative_nav/math/cholesky.h"
 #include "relative_nav/math/rotation_fit.h"
 #include "relative_nav/measurements/changes.h"
+#include "relative_nav/measurements/dead_reckoning.h"
 #include "relative_nav/measurements/schedule.h"
-#include "relative_nav/measurements/track.h"
 #include "world/random.h"
 
 namespace canopy::relative_nav {
@@ -44,7 +44,7 @@ TEST(Cholesky, RefusesWhatIsNotPositive) {
   }
 }
 
-TEST(Schedule, MeasuresEachPairOnceAndAsksEachDeviceAlike) {
+TEST(RangingSchedule, MeasuresEachPairOnceAndAsksEachDeviceAlike) {
   constexpr DeviceId kDevices = 41;
   std::set<std::pair<DeviceId, DeviceId>> pairs;
   std::map<DeviceId, int> asked;
@@ -62,13 +62,13 @@ TEST(Schedule, MeasuresEachPairOnceAndAsksEachDeviceAlike) {
   for (const auto& [device, count] : asked) EXPECT_EQ(count, 20) << device;
 }
 
-TEST(Schedule, ServesOnePeerOrNone) {
+TEST(RangingSchedule, ServesOnePeerOrNone) {
   EXPECT_EQ(ranging_target(5, {}, 0), 0);
   EXPECT_EQ(ranging_target(5, std::array<DeviceId, 1>{3}, 7), 3);
 }
 
-TEST(Track, BridgesALostSampleAndIgnoresALateOne) {
-  Track track;
+TEST(DeadReckoning, BridgesALostSampleAndIgnoresALateOne) {
+  DeadReckoning track;
   track.add(10 * kNsPerSecond, {1, 0}, 1);
   track.add(12 * kNsPerSecond, {0, 1}, 1);
   track.add(11 * kNsPerSecond, {50, 50}, 1);

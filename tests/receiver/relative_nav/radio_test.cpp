@@ -84,10 +84,10 @@ TEST(StampClock, DatesExchangesAcrossAWrap) {
   }
 }
 
-TEST(Schedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {
+TEST(RangingSchedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {
   std::vector<DeviceId> peers(60);
   std::iota(peers.begin(), peers.end(), 2);
-  Schedule schedule;
+  RangingSchedule schedule;
   std::set<DeviceId> tried;
   int answered = 0;
   for (int turn = 0; turn < 1200; ++turn) {

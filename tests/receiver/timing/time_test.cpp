@@ -207,12 +207,12 @@ TEST(TimePoll, TheOnlyPeerWithAnOpinionMayBeAForger) {
 }
 
 // Nine pilots. A block holds `power` times its noise, turns at `hz` and, if `wrong`, has a random sign.
-std::vector<Track> pilot_tracks(unsigned seed, double power, double hz, bool wrong) {
+std::vector<BlockSeries> pilot_tracks(unsigned seed, double power, double hz, bool wrong) {
   std::mt19937 random(seed);
   std::normal_distribution<float> noise(0, std::sqrt(0.5F));
-  std::vector<Track> tracks;
+  std::vector<BlockSeries> tracks;
   for (int prn = 1; prn <= 9; ++prn) {
-    Track& track = tracks.emplace_back();
+    BlockSeries& track = tracks.emplace_back();
     track.id = {System::kBeidou, prn};
     for (int b = 0; b < 42; ++b) {
       const double sign = wrong && random() % 2 == 0 ? -1 : 1;
@@ -246,16 +246,16 @@ TEST(PilotSync, PowerAtAWrongTimeConfirmsNothing) {
 }
 
 // Eight strong satellites that send different words, seen by a reference that is `error_ms` early.
-std::vector<Track> word_tracks(Epoch epoch, int error_ms) {
+std::vector<BlockSeries> word_tracks(Epoch epoch, int error_ms) {
   std::mt19937 random(7);
-  std::vector<Track> tracks;
+  std::vector<BlockSeries> tracks;
   for (int prn = 1; prn <= 8; ++prn) {
     std::vector<float> bits;  // from a word before the epoch's start
     for (std::uint32_t word = 0; bits.size() < 150;) {
       word = gnss::lnav_word(random() & 0xFFFFFF, word);
       for (int k = gnss::kLnavWordBits - 1; k >= 0; --k) bits.push_back((word >> k & 1) != 0 ? -1 : 1);
     }
-    Track& track = tracks.emplace_back();
+    BlockSeries& track = tracks.emplace_back();
     track.id = {System::kGps, prn};
     const auto first =
         static_cast<int>(epoch * gnss::kBitsPerSecond % gnss::kLnavWordBits) + gnss::kLnavWordBits;

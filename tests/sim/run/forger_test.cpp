@@ -50,11 +50,11 @@ class Forging {
 
   device::Sky sky() const { return device::sky_at(world.flown_navigation(), grid.reference); }
   link::Message heard_by(DeviceId to, double time_s = kNowS) {
-    link::Envelope envelope;
-    envelope.from = id;
-    envelope.second = static_cast<std::uint32_t>(grid.reference.epoch);
+    link::Header header;
+    header.from = id;
+    header.second = static_cast<std::uint32_t>(grid.reference.epoch);
     const Bytes datagram = link::Sealer(id, link::shared_keyring(network_key(world), id))
-                               .seal(to, envelope, encode_message(honest, envelope.second));
+                               .seal(to, header, encode_message(honest, header.second));
     const Bytes forged = forger.alter(to, datagram, time_s);
     EXPECT_EQ(forged.size(), datagram.size());
     return link::open_datagram(network_key(world), to, forged).value_or(link::Received{}).message;

@@ -91,7 +91,7 @@ void JammerFilter::cancel(std::span<const hal::Sample, kFrame> samples) {
   }
   for (int sweep = sweeps_needed(); sweep > 0; --sweep) {
     for (Tone& tone : tones_) {
-      const Envelope more = remove_envelope(*tone.carrier, residual_, sweep > 1);
+      const ToneEnvelope more = remove_envelope(*tone.carrier, residual_, sweep > 1);
       tone.fit.level += more.level;
       tone.fit.slope += more.slope;
     }

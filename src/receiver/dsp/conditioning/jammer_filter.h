@@ -29,7 +29,7 @@ class JammerFilter final : public hal::SampleSource {
   struct Tone {
     double bin = 0;       // its frequency, in cycles over kFrame samples
     double strength = 0;  // smoothed power over that of the noise in a bin
-    Envelope fit;         // in the present samples
+    ToneEnvelope fit;     // in the present samples
     std::unique_ptr<FloatFrame> carrier;
   };
 

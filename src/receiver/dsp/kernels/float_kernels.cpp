@@ -132,7 +132,7 @@ float sum_of_squares(const float* values, int count) {
   return total(hn::Add(hn::Add(sums[0], sums[1]), hn::Add(sums[2], sums[3])));
 }
 
-void remove_envelope(const FloatFrame& carrier, FloatFrame& frame, float shaping, Envelope& envelope) {
+void remove_envelope(const FloatFrame& carrier, FloatFrame& frame, float shaping, ToneEnvelope& envelope) {
   const Floats d;
   const auto first_time = hn::Mul(hn::Iota(d, 0.5F - kFrame / 2.0F), hn::Set(d, 2.0F / kFrame));
   const auto time_step = hn::Set(d, 2.0F * kLanes / kFrame);
@@ -231,8 +231,8 @@ float mean_power(std::span<const std::complex<float>> values) {
          static_cast<float>(count);
 }
 
-Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat) {
-  Envelope envelope;
+ToneEnvelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat) {
+  ToneEnvelope envelope;
   HWY_DYNAMIC_DISPATCH(remove_envelope)(carrier, frame, flat ? 0.0F : 1.0F, envelope);
   return envelope;
 }

@@ -55,12 +55,12 @@ void to_samples(std::span<const std::complex<float>> values, float gain, std::sp
 float mean_power(std::span<const std::complex<float>> values);
 
 // (level + slope * t) * carrier, where t runs from -1 to 1 over the frame.
-struct Envelope {
+struct ToneEnvelope {
   std::complex<float> level;
   std::complex<float> slope;
 };
 // Subtracts the parabolic envelope that fits best, and returns its straight part. The bend takes up the beat
 // of two carriers that are too close to be told apart. A flat envelope has only a level.
-Envelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat);
+ToneEnvelope remove_envelope(const FloatFrame& carrier, FloatFrame& frame, bool flat);
 
 }  // namespace canopy::dsp

@@ -17,18 +17,18 @@ constexpr std::size_t kMaxRememberedPeers = 4096;
 static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kSignatureBytes == crypto_sign_BYTES);
 
 // A pair has a key for each direction, so its nonce need not name the ends.
-auto pair_nonce(const Envelope& envelope) {
+auto pair_nonce(const Header& header) {
   using Nonce = std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
   return std::bit_cast<Nonce>(
-      std::array{envelope.second, envelope.session, envelope.counter | kProtocolVersion << 24});
+      std::array{header.second, header.session, header.counter | kProtocolVersion << 24});
 }
 
 // Encrypts or decrypts a multicast's secret part. The signature, which covers the result, is its
 // authenticator.
-void apply_group_key(const Secret& key, const Envelope& envelope, ByteView in, std::uint8_t* out) {
+void apply_group_key(const Secret& key, const Header& header, ByteView in, std::uint8_t* out) {
   using Nonce = std::array<std::uint8_t, crypto_stream_xchacha20_NONCEBYTES>;
   const auto nonce = std::bit_cast<Nonce>(
-      std::array{kProtocolVersion, envelope.from, envelope.second, envelope.session, envelope.counter, 0U});
+      std::array{kProtocolVersion, header.from, header.second, header.session, header.counter, 0U});
   crypto_stream_xchacha20_xor(out, in.data(), in.size(), nonce.data(), key.data());
 }
 
@@ -93,20 +93,20 @@ const Sealer::PairKeys* Sealer::pair_keys(Keys& keys, DeviceId id) {
   return &*peer->pair;
 }
 
-Bytes Sealer::seal(DeviceId to, const Envelope& envelope, ByteView body) {
-  Keys* keys = keys_at(envelope.second);
+Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
+  Keys* keys = keys_at(header.second);
   if (keys == nullptr) return {};
   Bytes datagram;
-  datagram.reserve(datagram_bytes(envelope.cast, envelope.from, body.size()));
+  datagram.reserve(datagram_bytes(header.cast, header.from, body.size()));
   ByteWriter out(datagram);
-  put_clear_part(out, envelope);
+  put_clear_part(out, header);
   const std::size_t clear_bytes = datagram.size();
-  put_secret_part(out, envelope, body);
+  put_secret_part(out, header, body);
   const std::size_t secret_bytes = datagram.size() - clear_bytes;
 
-  if (envelope.cast == Cast::kMulticast) {
+  if (header.cast == Cast::kMulticast) {
     std::uint8_t* secret = datagram.data() + clear_bytes;
-    apply_group_key(keys->credentials.group_key, envelope, {secret, secret_bytes}, secret);
+    apply_group_key(keys->credentials.group_key, header, {secret, secret_bytes}, secret);
     out.put_bytes(keys->credentials.identity.sign(datagram));
     return datagram;
   }
@@ -115,46 +115,46 @@ Bytes Sealer::seal(DeviceId to, const Envelope& envelope, ByteView body) {
   datagram.resize(datagram.size() + kTagBytes);
   std::uint8_t* secret = datagram.data() + clear_bytes;
   crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, secret_bytes, datagram.data(),
-                                            clear_bytes, nullptr, pair_nonce(envelope).data(),
+                                            clear_bytes, nullptr, pair_nonce(header).data(),
                                             pair->send.data());
   return datagram;
 }
 
 std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& sealed) {
-  const Envelope& envelope = sealed.envelope;
+  const Header& header = sealed.header;
   std::array<std::uint8_t, hal::kMaxDatagramBytes> plain;
-  if (envelope.cast == Cast::kMulticast) {
-    apply_group_key(keys.credentials.group_key, envelope, sealed.secret, plain.data());
+  if (header.cast == Cast::kMulticast) {
+    apply_group_key(keys.credentials.group_key, header, sealed.secret, plain.data());
   } else {
     const PairKeys* pair = pair_keys(keys, peer);
     if (pair == nullptr ||
         crypto_aead_chacha20poly1305_ietf_decrypt_detached(
             plain.data(), nullptr, sealed.secret.data(), sealed.secret.size(), sealed.proof.data(),
-            sealed.clear.data(), sealed.clear.size(), pair_nonce(envelope).data(),
-            (envelope.from == self_ ? pair->send : pair->receive).data()) != 0) {
+            sealed.clear.data(), sealed.clear.size(), pair_nonce(header).data(),
+            (header.from == self_ ? pair->send : pair->receive).data()) != 0) {
       return std::nullopt;
     }
   }
-  return decode(envelope, ByteView(plain).first(sealed.secret.size()));
+  return decode(header, ByteView(plain).first(sealed.secret.size()));
 }
 
 std::optional<Opened> Sealer::open(const Sealed& sealed) {
-  const Envelope& envelope = sealed.envelope;
-  Keys* keys = keys_at(envelope.second);
-  if (keys == nullptr || envelope.from == self_) return std::nullopt;
-  if (envelope.cast == Cast::kMulticast) {
-    const Peer* peer = find_peer(*keys, envelope.from);
+  const Header& header = sealed.header;
+  Keys* keys = keys_at(header.second);
+  if (keys == nullptr || header.from == self_) return std::nullopt;
+  if (header.cast == Cast::kMulticast) {
+    const Peer* peer = find_peer(*keys, header.from);
     if (peer == nullptr) return std::nullopt;
     ++public_key_operations_;
     const ByteView content(sealed.clear.data(), sealed.clear.size() + sealed.secret.size());
     if (!is_signed(peer->public_key, content, sealed.proof)) return std::nullopt;
   }
-  return decrypt(*keys, envelope.from, sealed);
+  return decrypt(*keys, header.from, sealed);
 }
 
 std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {
   const std::optional<Sealed> sealed = split(datagram);
-  Keys* keys = sealed ? keys_at(sealed->envelope.second) : nullptr;
+  Keys* keys = sealed ? keys_at(sealed->header.second) : nullptr;
   return keys != nullptr ? decrypt(*keys, peer, *sealed) : std::nullopt;
 }
 
@@ -162,7 +162,7 @@ std::optional<Received> open_datagram(const NetworkKey& key, DeviceId to, ByteVi
   const std::optional<Sealed> sealed = split(datagram);
   std::optional<Opened> opened = sealed ? Sealer(to, shared_keyring(key, to)).open(*sealed) : std::nullopt;
   if (!opened) return std::nullopt;
-  return Received{opened->envelope.from, std::move(opened->message).value_or(Message{})};
+  return Received{opened->header.from, std::move(opened->message).value_or(Message{})};
 }
 
 }  // namespace canopy::link

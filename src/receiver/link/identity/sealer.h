@@ -20,8 +20,8 @@ class Sealer {
   // Whether a datagram's second picks a generation that was replaced well before `now_second`.
   bool is_retired(std::uint32_t second, std::uint32_t now_second);
 
-  // The envelope's second picks the generation. A multicast ignores `to`. Empty if either end is no member.
-  Bytes seal(DeviceId to, const Envelope& envelope, ByteView body);
+  // The header's second picks the generation. A multicast ignores `to`. Empty if either end is no member.
+  Bytes seal(DeviceId to, const Header& header, ByteView body);
   // Nothing unless another member made the datagram, for this device or for a group.
   std::optional<Opened> open(const Sealed& sealed);
   // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks no

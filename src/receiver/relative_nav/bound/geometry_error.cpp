@@ -2,8 +2,8 @@
 
 #include <numeric>
 
+#include "relative_nav/bound/averaged_rotation.h"
 #include "relative_nav/bound/minima.h"
-#include "relative_nav/bound/remembered.h"
 #include "relative_nav/bound/ride.h"
 #include "relative_nav/bound/separation.h"
 #include "relative_nav/bound/sky_check.h"
@@ -86,7 +86,7 @@ Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& rem
 
 Bound bound_layout(const Problem& problem, const Vec2& estimate_m) {
   const SkyCheck sky = check_sky(problem);
-  const Remembered remembered = bound_remembered(problem);
+  const AveragedRotation remembered = bound_remembered(problem);
   const Linear linear = bound_linear(problem, sky, remembered.term, estimate_m);
   const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};
   Ambiguity mirror;

@@ -12,7 +12,7 @@ constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // How far this device can have been from its place along `direction` when it made one range.
 double leeway_m(const Range& range, const Layout& layout, const Vec2& direction) {
-  const Misfit misfit = layout.misfit(range);
+  const RangeResidual misfit = layout.misfit(range);
   const double tolerance_m = kNoiseSigmas * std::sqrt(range.noise_m2 + layout.spread_m2);
   const Vec2 away_m = (range.to == kSelf ? 1 : -1) * layout.offset_m(range);
   const double along_m = away_m.dot(direction);

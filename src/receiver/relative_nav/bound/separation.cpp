@@ -41,7 +41,7 @@ struct Influences {
 // This device's own faults, and the limits that hold whatever is measured.
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
   Hypothesis hypothesis{sky, {}, {}, {}, {}};
-  const Core core = core_of(layout);
+  const CentralCircle core = core_of(layout);
   const auto is_beyond = [&](int slot) {
     return (layout.places[slot].position_m - core.middle_m).norm() > kOutsideRadii * core.radius_m;
   };

@@ -51,7 +51,7 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     const Range& range = graph.ranges()[i];
     if (!layout.holds(range)) continue;
     if (hypothesis != nullptr && hypothesis->leaves_out(range, layout)) continue;
-    const Misfit misfit = layout.misfit(range);
+    const RangeResidual misfit = layout.misfit(range);
     const Row& row =
         rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(), misfit.residual_m};
     if (layout.doubts_heights || layout.places[range.from].suspect() || layout.places[range.to].suspect()) {

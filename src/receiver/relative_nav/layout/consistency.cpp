@@ -41,7 +41,7 @@ bool has_short_ranges(const RangeGraph& graph, const Layout& layout, const SlotS
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || layout.places[range.from].biased || layout.places[range.to].biased) continue;
     if (range.touches(excused)) continue;
-    const Misfit misfit = layout.misfit(range);
+    const RangeResidual misfit = layout.misfit(range);
     ++count;
     if (misfit.residual_m < -kLeastShortM && misfit.sigmas2() > square(kShortSigmas)) ++short_count;
   }
@@ -56,7 +56,7 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet
   double new_sum = 0;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || range.touches(excused)) continue;
-    Misfit misfit = layout.misfit(range);
+    RangeResidual misfit = layout.misfit(range);
     misfit.variance_m2 = range.noise_m2 + layout.spread_m2;
     const double loss = std::min(misfit.loss(), kMostLoss);
     if (range.dt_s > kNewS) {

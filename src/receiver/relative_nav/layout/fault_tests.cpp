@@ -65,7 +65,7 @@ BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout)
   BySlot<Sums> sums;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range)) continue;
-    const Misfit misfit = layout.misfit(range);
+    const RangeResidual misfit = layout.misfit(range);
     const double weight = misfit.weight();
     const Vec2 weighted = weight * misfit.gradient;
     const Mat2 outer = weighted * misfit.gradient.transpose();
@@ -126,7 +126,7 @@ void explain_change(int slot, const RangeGraph& graph, Layout& layout) {
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
     if (!layout.holds(range)) continue;
-    const Misfit misfit = layout.misfit(range);
+    const RangeResidual misfit = layout.misfit(range);
     ++count;
     outliers += is_outlier(misfit) ? 1 : 0;
     directions += slot == range.to ? misfit.gradient : Vec2(-misfit.gradient);

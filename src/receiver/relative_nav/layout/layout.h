@@ -60,7 +60,7 @@ struct Range {
   int other(int slot) const { return slot == from ? to : from; }
 };
 
-struct Misfit {
+struct RangeResidual {
   double residual_m;  // measured less modelled
   double variance_m2;
   Vec2 gradient;             // of the modelled range, by the position of `to`
@@ -102,7 +102,7 @@ struct Layout {
     return to.position_m - from.position_m + range.step_m + (to.drift_m_s - from.drift_m_s) * range.dt_s;
   }
 
-  Misfit misfit(const Range& range) const {
+  RangeResidual misfit(const Range& range) const {
     const Place& from = places[range.from];
     const Place& to = places[range.to];
     const Vec2 offset_m = this->offset_m(range);
@@ -115,7 +115,7 @@ struct Layout {
   // Of any range between placed devices. One that it does not hold is still no shorter than the larger bias
   // makes it.
   double loss(const Range& range) const {
-    Misfit fit = misfit(range);
+    RangeResidual fit = misfit(range);
     if (holds(range)) return fit.loss();
     const double smaller_m = std::min(places[range.from].bias_m, places[range.to].bias_m);
     fit.residual_m = std::min(fit.residual_m + smaller_m, std::max(fit.residual_m, 0.0));

@@ -129,7 +129,7 @@ class Search {
     for (const int i : graph_.at(slot_)) {
       const Range& range = graph_.ranges()[i];
       if (!layout_.holds(range)) continue;
-      Misfit misfit = layout_.misfit(range);
+      RangeResidual misfit = layout_.misfit(range);
       misfit.variance_m2 += square(slack_m);
       Vec3 gradient(0, 0, place_.biased ? 1 : 0);
       gradient.head<2>() = slot_ == range.to ? misfit.gradient : Vec2(-misfit.gradient);

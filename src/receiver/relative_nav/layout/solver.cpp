@@ -37,7 +37,7 @@ constexpr double kMostRise = 0.1;
 
 }  // namespace
 
-Core core_of(const Layout& layout) {
+CentralCircle core_of(const Layout& layout) {
   std::vector<Vec2> points_m;
   for (const Place& place : layout.places) {
     if (place.placed) points_m.push_back(place.position_m);
@@ -70,7 +70,7 @@ void superpose(const Layout& model, Layout& layout) {
 }
 
 SlotSet anchors_of(const RangeGraph& graph, const Layout& layout) {
-  const Core core = core_of(layout);
+  const CentralCircle core = core_of(layout);
   SlotSet placed;
   SlotSet sound;
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -156,7 +156,7 @@ void learn_spread(const RangeGraph& graph, const SlotSet& excused, Layout& layou
   double pairs = 0;
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || range.touches(excused)) continue;
-    const Misfit misfit = layout.misfit(range);
+    const RangeResidual misfit = layout.misfit(range);
     sum += misfit.weight() * square(misfit.residual_m);
     variance_m2 += misfit.variance_m2;
     pairs += 1.0 / range.repeats;

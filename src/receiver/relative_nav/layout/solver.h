@@ -7,11 +7,11 @@
 namespace canopy::relative_nav {
 
 // The circle about the median that holds most devices, and so none that a fault has put outside the rest.
-struct Core {
+struct CentralCircle {
   Vec2 middle_m;
   double radius_m;
 };
-Core core_of(const Layout& layout);
+CentralCircle core_of(const Layout& layout);
 
 // Turns, mirrors and shifts `layout` onto as much of `model` as it can.
 void superpose(const Layout& model, Layout& layout);

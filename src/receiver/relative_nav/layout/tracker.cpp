@@ -178,7 +178,7 @@ std::vector<Change> LayoutTracker::find_changed() const {
   std::vector<Check> checks;
   for (const Range& range : graph_.ranges()) {
     if (!range.fresh || !layout_.holds(range)) continue;
-    Misfit misfit = layout_.misfit(range);
+    RangeResidual misfit = layout_.misfit(range);
     for (const int slot : {range.from, range.to}) {
       misfit.variance_m2 += qualities_[slot].variance_m2 + 2 * qualities_[slot].drift_m2_s2;
     }

@@ -19,8 +19,8 @@ DeviceId ranging_target(DeviceId self, std::span<const DeviceId> peers, std::uin
   return peers[(ahead + (phase + turn * stride) % share) % peers.size()];
 }
 
-DeviceId Schedule::next(DeviceId self, std::span<const DeviceId> peers,
-                        const std::function<bool(DeviceId)>& is_near) {
+DeviceId RangingSchedule::next(DeviceId self, std::span<const DeviceId> peers,
+                               const std::function<bool(DeviceId)>& is_near) {
   // The rest are still tried, since only a range can show that the layout has a peer too far away.
   constexpr std::uint64_t kTurnsPerRetry = 6;
   std::erase_if(misses_, [&](DeviceId peer) { return !std::ranges::binary_search(peers, peer); });
@@ -37,7 +37,7 @@ DeviceId Schedule::next(DeviceId self, std::span<const DeviceId> peers,
   return target;
 }
 
-void Schedule::note_answer(DeviceId peer) {
+void RangingSchedule::note_answer(DeviceId peer) {
   misses_.erase(peer);
   unanswered_ = 0;
 }

@@ -12,7 +12,7 @@ namespace canopy::relative_nav {
 DeviceId ranging_target(DeviceId self, std::span<const DeviceId> peers, std::uint64_t turn);
 
 // Ranging may reach less far than the link, so most turns go to the peers that answer.
-class Schedule {
+class RangingSchedule {
  public:
   // `is_near` says whether a peer lies within the reach that ranging has shown.
   DeviceId next(DeviceId self, std::span<const DeviceId> peers, const std::function<bool(DeviceId)>& is_near);

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "relative_nav/measurements/changes.h"
+#include "relative_nav/measurements/dead_reckoning.h"
 #include "relative_nav/measurements/report.h"
 #include "relative_nav/measurements/stamp_clock.h"
-#include "relative_nav/measurements/track.h"
 
 namespace canopy::relative_nav {
 
@@ -22,7 +22,7 @@ struct Node {
   std::array<std::int64_t, 4> arrival_bases_ns{};  // of the last to arrive
   bool foreign_timestamps = false;                 // by its own report
   bool refuted_timestamps = false;                 // by the satellite signal
-  Track track;                                     // on its own oscillator
+  DeadReckoning track;                             // on its own oscillator
   std::optional<double> height_m;
 
   // The best of the two bases.

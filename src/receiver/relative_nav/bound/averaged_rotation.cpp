@@ -1,4 +1,4 @@
-#include "relative_nav/bound/remembered.h"
+#include "relative_nav/bound/averaged_rotation.h"
 
 #include <Eigen/LU>
 #include <numeric>
@@ -63,14 +63,14 @@ SlotSet worst_peers(int count, const Score& score) {
 
 }  // namespace
 
-Remembered bound_remembered(const Problem& problem) {
+AveragedRotation bound_remembered(const Problem& problem) {
   const RotationEvidence& evidence = problem.evidence;
   const Faults& faults = problem.faults;
   Groups groups = evidence.groups;
   for (MatchGroup& group : groups) drop_own_if_in_question(faults, group);
   const bool mirrored = problem.rotation.best.determinant() < 0;
   const RotationFit fit = fit_rotation(groups, mirrored, problem.rotation.best);
-  Remembered result;
+  AveragedRotation result;
   result.mirror = weigh_mirror(problem, groups, fit);
   if (!evidence.keeps_hand()) result.mirror.loss = std::min(result.mirror.loss, 0.0);
 

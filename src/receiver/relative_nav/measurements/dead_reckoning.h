@@ -7,7 +7,7 @@ namespace canopy::relative_nav {
 
 constexpr double seconds(LocalNs ns) { return static_cast<double>(ns) * 1e-9; }
 
-class Track {
+class DeadReckoning {
  public:
   // The mean velocity over the `span_s` that end at `at`. A sample that is not the newest is ignored.
   void add(LocalNs at, const Vec2& velocity_m_s, double span_s);

@@ -1,4 +1,4 @@
-#include "integrity/harshness.h"
+#include "integrity/venue_noise.h"
 
 namespace canopy::integrity {
 namespace {
@@ -11,20 +11,20 @@ constexpr double kMemoryEpochs = 300;
 constexpr double kMostChange = 1.5;
 constexpr double kUnlikeMemoryEpochs = 3;
 
-double typical_overbound_m2(std::span<const Range> ranges) {
+double typical_overbound_m2(std::span<const Pseudorange> ranges) {
   double information = 0;
-  for (const Range& range : ranges) information += 1 / range.overbound_m2();
+  for (const Pseudorange& range : ranges) information += 1 / range.overbound_m2();
   return static_cast<double>(ranges.size()) / information;
 }
 
 }  // namespace
 
-bool Harshness::is_like(std::span<const Range> ranges) const {
+bool VenueNoise::is_like(std::span<const Pseudorange> ranges) const {
   const double ratio = typical_overbound_m2(ranges) / overbound_m2_;
   return ratio < kMostChange && ratio > 1 / kMostChange;
 }
 
-void Harshness::learn(std::span<const Range> ranges, double time_limit_s) {
+void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s) {
   const Misfit misfit = misfit_of(ranges, time_limit_s);
   if (misfit.freedom == 0) return;
   // A short spell of other ranges is passed over. A long one takes the memory's place.
@@ -38,7 +38,7 @@ void Harshness::learn(std::span<const Range> ranges, double time_limit_s) {
   misfit_.freedom += misfit.freedom / kWanderEpochs;
 }
 
-Misfit Harshness::earlier(std::span<const Range> ranges) const {
+Misfit VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
   return is_like(ranges) ? misfit_ : Misfit{};
 }
 

@@ -10,7 +10,7 @@
 
 namespace canopy::device {
 
-class Recent {
+class RecentFixes {
  public:
   void add(Epoch epoch, const hal::Fix& fix) {
     const Vec3 velocity_m_s = gnss::enu_from_ecef(fix.position).transpose() * fix.velocity_enu_m_s;
@@ -33,8 +33,8 @@ class Recent {
 
   // Where the fixes of the two epochs before put the device now. A repeater that starts or stops mixes two
   // signals in one window, and one that does both spoils two.
-  std::vector<integrity::Place> places(Epoch epoch) const {
-    std::vector<integrity::Place> places;
+  std::vector<integrity::SignalPosition> places(Epoch epoch) const {
+    std::vector<integrity::SignalPosition> places;
     for (const Entry& fix : fixes_) {
       const Epoch age = epoch - fix.epoch;
       if (age == 1 || age == 2)

@@ -1,4 +1,4 @@
-#include "relative_nav/measurements/track.h"
+#include "relative_nav/measurements/dead_reckoning.h"
 
 #include <algorithm>
 
@@ -11,7 +11,7 @@ constexpr double kMostExtrapolationS = 3;
 
 }  // namespace
 
-void Track::add(LocalNs at, const Vec2& velocity_m_s, double span_s) {
+void DeadReckoning::add(LocalNs at, const Vec2& velocity_m_s, double span_s) {
   if (!velocity_m_s.allFinite()) return;
   // The oscillator has stepped back, or there is nothing recent to join this sample to.
   if (!samples_.empty() && std::abs(at - samples_.back().at) > kKeptNs) samples_.clear();
@@ -28,13 +28,13 @@ void Track::add(LocalNs at, const Vec2& velocity_m_s, double span_s) {
   if (samples_.size() > kMostSamples || at - samples_.front().at > kKeptNs) samples_.erase(samples_.begin());
 }
 
-Vec2 Track::position_m(LocalNs at) const {
+Vec2 DeadReckoning::position_m(LocalNs at) const {
   if (samples_.empty()) return Vec2::Zero();
   const Sample& next = *std::ranges::lower_bound(samples_.begin(), samples_.end() - 1, at, {}, &Sample::at);
   return next.position_m + next.velocity_m_s * std::min(seconds(at - next.at), kMostExtrapolationS);
 }
 
-Vec2 Track::velocity_m_s(LocalNs at, double span_s) const {
+Vec2 DeadReckoning::velocity_m_s(LocalNs at, double span_s) const {
   const auto half = static_cast<LocalNs>(span_s * 0.5e9);
   return (position_m(at + half) - position_m(at - half)) / span_s;
 }

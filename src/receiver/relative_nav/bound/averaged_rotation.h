@@ -5,11 +5,11 @@
 
 namespace canopy::relative_nav {
 
-struct Remembered {
+struct AveragedRotation {
   Term term;      // of the lever, about `Rotation::best`
   Mirror mirror;  // no loss if the layout may have turned over since
 };
 
-Remembered bound_remembered(const Problem& problem);
+AveragedRotation bound_remembered(const Problem& problem);
 
 }  // namespace canopy::relative_nav

@@ -1,4 +1,4 @@
-#include "dsp/folder.h"
+#include "dsp/code_folder.h"
 
 #include "dsp/kernels/float_kernels.h"
 
@@ -17,7 +17,7 @@ std::int8_t to_phasor_scale(double value) {
 
 }  // namespace
 
-void Folder::tune(const hal::Replica& replica) {
+void CodeFolder::tune(const hal::Replica& replica) {
   std::unique_ptr<Tuned>& tuned = tuned_[replica.prn - 1];
   if (!tuned) tuned = std::make_unique<Tuned>();
   carrier_ = &tuned->carrier;
@@ -30,7 +30,7 @@ void Folder::tune(const hal::Replica& replica) {
   to_carrier(phasors, tuned->carrier);
 }
 
-void Folder::see_frames(std::int64_t first, std::int64_t end) {
+void CodeFolder::see_frames(std::int64_t first, std::int64_t end) {
   const auto seen_end = [&] { return first_seen_ + std::ssize(seen_); };
   if (first < first_seen_ || first > seen_end() || end - first_seen_ > hal::kViewedFrames) {
     seen_.clear();
@@ -43,7 +43,7 @@ void Folder::see_frames(std::int64_t first, std::int64_t end) {
   frames_ = &seen_[first - first_seen_];
 }
 
-void Folder::begin_block(const hal::Replica& replica) {
+void CodeFolder::begin_block(const hal::Replica& replica) {
   tune(replica);
   offset_ = static_cast<int>(replica.first_sample & (kFrame - 1));
   const std::int64_t first_frame = (replica.first_sample - offset_) / kFrame;
@@ -58,7 +58,7 @@ void Folder::begin_block(const hal::Replica& replica) {
   }
 }
 
-Folder::Coverage Folder::fold_quarter(int quarter) {
+CodeFolder::Coverage CodeFolder::fold_quarter(int quarter) {
   Coverage coverage;
   // Each millisecond of the block is the end of one frame and then the start of the next.
   for (int next = 0; next < (offset_ > 0 ? 2 : 1); ++next) {

@@ -5,15 +5,15 @@
 
 namespace canopy::integrity {
 
-class Harshness {
+class VenueNoise {
  public:
   // Once an epoch.
-  void learn(std::span<const Range> ranges, double time_limit_s);
+  void learn(std::span<const Pseudorange> ranges, double time_limit_s);
   // The residuals that still speak for these ranges, counted as independent ones.
-  Misfit earlier(std::span<const Range> ranges) const;
+  Misfit earlier(std::span<const Pseudorange> ranges) const;
 
  private:
-  bool is_like(std::span<const Range> ranges) const;
+  bool is_like(std::span<const Pseudorange> ranges) const;
 
   Misfit misfit_;
   double overbound_m2_ = 0;  // of the typical range that it was measured on

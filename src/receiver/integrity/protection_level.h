@@ -10,37 +10,39 @@ namespace canopy::integrity {
 
 inline constexpr double kUnbounded = std::numeric_limits<double>::infinity();
 
-struct Level {
+struct ProtectionLevel {
   double metres = 0;
   Threat set_by = Threat::kSatellites;
 
   // Not-a-number counts as no bound at all.
-  void cover(const Level& other) {
+  void cover(const ProtectionLevel& other) {
     if (!(other.metres <= metres)) *this = {other.metres >= 0 ? other.metres : kUnbounded, other.set_by};
   }
-  void narrow(const Level& other) {
+  void narrow(const ProtectionLevel& other) {
     if (other.metres < metres) *this = other;
   }
 };
 
-struct Levels {
-  Level horizontal;
-  Level vertical;
+struct ProtectionLevels {
+  ProtectionLevel horizontal;
+  ProtectionLevel vertical;
 
-  static Levels unbounded(Threat threat) { return {{kUnbounded, threat}, {kUnbounded, threat}}; }
+  static ProtectionLevels unbounded(Threat threat) { return {{kUnbounded, threat}, {kUnbounded, threat}}; }
   bool is_bounded() const { return horizontal.metres < kUnbounded && vertical.metres < kUnbounded; }
 
   // Either hypothesis may be the true one.
-  void cover(const Levels& other) {
+  void cover(const ProtectionLevels& other) {
     horizontal.cover(other.horizontal);
     vertical.cover(other.vertical);
   }
   // Both hold under the same hypothesis.
-  void narrow(const Levels& other) {
+  void narrow(const ProtectionLevels& other) {
     horizontal.narrow(other.horizontal);
     vertical.narrow(other.vertical);
   }
-  Levels named(Threat threat) const { return {{horizontal.metres, threat}, {vertical.metres, threat}}; }
+  ProtectionLevels named(Threat threat) const {
+    return {{horizontal.metres, threat}, {vertical.metres, threat}};
+  }
 };
 
 // Errors that come on top of the ranges': a Gaussian that covers their tails, and a bias of either sign.

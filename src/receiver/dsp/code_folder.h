@@ -11,14 +11,14 @@
 
 namespace canopy::dsp {
 
-class Folder {
+class CodeFolder {
  public:
   struct Coverage {
     int samples = 0;    // delivered, of the quarter's
     double centre = 0;  // their mean index in the block
   };
 
-  explicit Folder(hal::SampleSource& source) : source_(source) {}
+  explicit CodeFolder(hal::SampleSource& source) : source_(source) {}
 
   void forget_frames() { seen_.clear(); }
   void begin_block(const hal::Replica& replica);
