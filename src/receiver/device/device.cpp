@@ -48,9 +48,9 @@ class Device::Core {
         outputs_(settings.id, ports.outputs) {}
 
   LocalNs step() {
-    guard_.note_step(now(), next_step_);
+    guard_.watch(now());
     take_readings();
-    if (!navigator_.assisted()) return next_step_ = now() + kIdleStepNs;
+    if (!navigator_.assisted()) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
     if (!settings_.solo) listen();
     if (phase_ == Phase::kWaiting) open_epoch();
     if (phase_ == Phase::kCorrelating && now() >= work_from_) correlate();
@@ -58,7 +58,7 @@ class Device::Core {
     if (phase_ == Phase::kListening && now() >= fuse_at_) finish_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
-    return next_step_ = next_step();
+    return guard_.plan(next_step(guard_.watch(now())));
   }
 
   Health health() const {
@@ -152,8 +152,9 @@ class Device::Core {
     if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
     Navigator::Slices slices = navigator_.slice();
     shortlist_ = std::move(slices.shortlist);
+    const LocalNs present = guard_.watch(now());
     has_grid_ = slices.grid && guard_.can_log(clock_);
-    logged_ = has_grid_ && writer_.submit(*slices.grid, guard_.oldest_unused(now()), now());
+    logged_ = has_grid_ && writer_.submit(*slices.grid, guard_.oldest_unused(present), present);
     provisional_ = slices.grid && !has_grid_ && !settings_.solo;
     if (provisional_) writer_.submit_provisional(*slices.grid, now());
     phase_ = Phase::kLogging;
@@ -193,12 +194,13 @@ class Device::Core {
   }
 
   void deliver(Navigator::Answer answer) {
+    const LocalNs present = guard_.watch(now());
     if (const hal::Reason reason = guard_.objection(clock_.epoch);
         answer.output.status == hal::Status::kFix && reason != hal::Reason::kNone)
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
     health_.reason = answer.output.reason;
     health_.reason_code = answer.output.reason_code;
-    const std::optional<LocalNs> due = guard_.due(clock_.epoch, now());
+    const std::optional<LocalNs> due = guard_.due(clock_.epoch, present);
     if (!due) return;
     // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
     // since the last assistance would make it late unseen.
@@ -211,8 +213,7 @@ class Device::Core {
     }
   }
 
-  LocalNs next_step() const {
-    const LocalNs present = now();
+  LocalNs next_step(LocalNs present) const {
     LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
     if (phase_ == Phase::kCorrelating) {
       const LocalNs cutoff = clock_.local_at(to_s_ + kFrontEndDelayS);
@@ -237,7 +238,6 @@ class Device::Core {
   GridWriter writer_;
   OutputSequencer outputs_;
   Health health_;
-  LocalNs next_step_ = started_;
   LocalNs heard_at_ = started_;
   LocalNs range_at_ = 0;
   Schedule schedule_;

@@ -7,13 +7,14 @@ namespace {
 
 // Nothing is logged under the name of an epoch while the time is in more doubt than this.
 constexpr double kMostNamingDoubtS = 0.6;
-// A step that comes later than this may be a leap of the oscillator.
+// A reading that is later than expected by this much may be a leap of the oscillator.
 constexpr double kLeapS = 0.2;
 
 }  // namespace
 
-void EpochGuard::note_step(LocalNs now, LocalNs planned) {
-  if (static_cast<double>(now - planned) * 1e-9 > kLeapS) leapt_at_ = now;
+LocalNs EpochGuard::watch(LocalNs now) {
+  if (static_cast<double>(now - expected_) * 1e-9 > kLeapS) leapt_at_ = now;
+  return expected_ = now;
 }
 
 bool EpochGuard::can_log(const Reference& clock) const {

@@ -10,8 +10,11 @@ class EpochGuard {
  public:
   EpochGuard(const Tracker& tracker, LocalNs started) : tracker_(tracker), started_(started) {}
 
-  // The device runs at `now`, and had asked to at `planned`.
-  void note_step(LocalNs now, LocalNs planned);
+  // Takes in a reading of the oscillator, and returns it. A leap can come during a step as well as between
+  // two.
+  LocalNs watch(LocalNs now);
+  // The device asks to sleep until then. Returns that time.
+  LocalNs plan(LocalNs next) { return expected_ = next; }
 
   // Whether the grid of a window that was placed by `clock` may be logged.
   bool can_log(const Reference& clock) const;
@@ -30,6 +33,7 @@ class EpochGuard {
 
   const Tracker& tracker_;
   LocalNs started_;
+  LocalNs expected_ = started_;
   LocalNs leapt_at_ = 0;
   std::optional<Epoch> oldest_unused_;
 };

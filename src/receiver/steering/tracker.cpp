@@ -225,7 +225,8 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   clock_model_.correct(
       {solution.clock_m - taken_m.z(), solution.clock_rate, gain, std::sqrt(solution.expected_m2.trace())},
       *reference_);
-  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s, proves_lock},
+  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s, proves_lock,
+                               solution.used.size() >= kLeastSatellites},
                               reference_->epoch));
 
   follow_ride(solution.velocity_m_s);

@@ -192,7 +192,16 @@ std::optional<std::int64_t> TimeSolver::check_subframe(PeerVotes peers, Epoch ep
   if (motion_ && std::abs(motion_->error_s - seconds(best.error_ms)) >
                      kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2))
     return std::nullopt;
+  if (!is_subframe_clear(best.error_ms)) return std::nullopt;
   return accept_bits(best.error_ms, false, epoch);
+}
+
+// Nearly all the known bits are the same in the next subframe, so something else must say which one this is.
+bool TimeSolver::is_subframe_clear(int error_ms) const {
+  constexpr double kOtherS = gnss::kBitsPerSubframe * gnss::kBitS - kSubframeDoubtS;
+  if (range().value_or(assisted_).shifted(seconds(error_ms)).limit_s() < kOtherS) return true;
+  return motion_ && motion_->is_redundant &&
+         std::abs(motion_->error_s - seconds(error_ms)) + kMotionDoubtSigmas * motion_->sigma_s < kOtherS;
 }
 
 std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {

@@ -15,6 +15,8 @@ struct CoarseTime {
   // From a solution that gave a fix. After a large step, the few peaks that stay in their slices show no
   // error.
   bool is_sound = false;
+  // From more satellites than a wrong time can be fitted to.
+  bool is_redundant = false;
 };
 
 // Each function that returns milliseconds has taken them as added to the clock. The caller must add them.
@@ -69,6 +71,7 @@ class TimeSolver {
   std::optional<std::int64_t> heed_peers(PeerVotes peers, Epoch epoch);
   std::int64_t refine(PeerVotes peers);
 
+  bool is_subframe_clear(int error_ms) const;
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
   std::int64_t sharpened(int error_ms) const;
   double edge_sigma_ms() const;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "device/epoch_guard.h"
 #include "device/output_sequencer.h"
 #include "sharing/grid_writer.h"
 #include "sharing/inbox.h"
@@ -82,6 +83,23 @@ TEST(GridWriter, AProvisionalGridWaitsForTheLogAndUsesUpNoEpoch) {
   EXPECT_TRUE(writer.submit(record_of(10), 10, 0));
   writer.submit_provisional(record_of(3), 0);
   EXPECT_FALSE(writer.submit(record_of(10), 10, 0));
+}
+
+TEST(EpochGuard, NoticesALeapDuringAStepUntilNewerAssistanceComes) {
+  Tracker tracker;
+  hal::Assistance assistance;
+  assistance.time.seconds = kEpoch;
+  assistance.at = kNsPerSecond;
+  tracker.assist(assistance);
+  EpochGuard guard(tracker, 0);
+  guard.watch(guard.plan(kNsPerSecond));
+  EXPECT_EQ(guard.objection(kEpoch), hal::Reason::kNone);
+  guard.watch(3 * kNsPerSecond);
+  guard.watch(guard.plan(3100 * kNsPerMs));
+  EXPECT_EQ(guard.objection(kEpoch), hal::Reason::kClockJump);
+  assistance.at = 4 * kNsPerSecond;
+  tracker.assist(assistance);
+  EXPECT_EQ(guard.objection(kEpoch), hal::Reason::kNone);
 }
 
 struct FakeSink : hal::OutputSink {

@@ -103,6 +103,28 @@ TEST(TimeSolver, OneSubframeCannotMoveTheDeadlineLater) {
   EXPECT_GE(solver.range().value_or(TimeRange{}).most_s, 0.2);
 }
 
+TEST(TimeSolver, ASubframeIsNotTakenForAnotherWithoutSatellitesToSpare) {
+  TimeSolver solver;
+  solver.assist({5.98, 6.02}, 0);
+  EXPECT_EQ(solver.observe_motion({0, 0.2, false, false}, kSubframeVote - 1), 0);
+  for (const Epoch later : {0, 6, 12})
+    EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + later), 0);
+  EXPECT_FALSE(solver.range());
+  EXPECT_EQ(solver.observe_motion({0, 0.2, false, true}, kSubframeVote + 13), 0);
+  for (const Epoch later : {18, 24})
+    EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + later), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
+TEST(TimeSolver, AFalseFindOneSubframeOffDoesNotReplaceAHeldTime) {
+  TimeSolver solver = established();
+  solver.shift(-6);
+  for (const Epoch later : {6, 12})
+    EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + later), 0);
+  EXPECT_FALSE(solver.is_known());
+  EXPECT_TRUE(solver.range().value_or(TimeRange{}).holds(6, 0));
+}
+
 TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
   TimeSolver solver = established();
   EXPECT_EQ(solver.note_step(5, kSubframeVote + 1), 0);
