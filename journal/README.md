@@ -38,7 +38,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Timestamps that may not be the samples' clock](position/foreign-timestamps.md)
 - [Summing peers whose clocks are unknown](position/distances-in-the-sum.md)
 - [Each grid carries its own reference, and weights come from earlier epochs](position/reference-in-every-grid.md)
-- [Measuring the distance to the limit](position/fusion-limit.md)
+- [Measuring the distance to the limit](position/fusion-limit.md), and [its results](position/fusion-limit-results.md)
 - [What the wider envelope costs, and what did not win it back](position/what-the-envelope-costs.md)
 
 ## The link, the daemon and the source

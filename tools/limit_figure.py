@@ -90,7 +90,7 @@ def draw(curves: Curves, path: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bench", type=Path, default=ROOT / "build" / "bin" / "limit_bench")
-    parser.add_argument("--out", type=Path, default=ROOT / "docs" / "images" / "fusion-limit.png")
+    parser.add_argument("--out", type=Path, default=ROOT / "runs" / "fusion-limit.png")
     parser.epilog = "Other options go to limit_bench. The numbers are written beside the figure, as CSV."
     args, passed_on = parser.parse_known_args()
     bench = subprocess.run([args.bench, "curve", *passed_on], check=True, stdout=subprocess.PIPE, text=True)

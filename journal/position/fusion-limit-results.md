@@ -1,16 +1,18 @@
 # Fusion against its limit
 
-How much pooling gains, and how far the device is from a receiver that is handed the truth. All figures here use the
-[correlator-level signal](signal.md) in virtual time, so they do not depend on the machine.
+These results are of release 0.1.0, with GPS alone, and have not been measured again. `limit_bench` no longer has the rows with data bits.
 
-![Median error and availability against C/N0, for 1, 20, 60 and 200 devices, beside the truth-fed limit](images/fusion-limit.png)
+How much pooling gains, and how far the device is from a receiver that is handed the truth. All figures here use the
+[correlator-level signal](../../docs/signal.md) in virtual time, so they do not depend on the machine.
+
+![Median error and availability against C/N0, for 1, 20, 60 and 200 devices, beside the truth-fed limit](fusion-limit.png)
 
 ```sh
 ./test                              # builds limit_bench too
 tools/limit_figure.py --worlds 6    # needs python3-matplotlib, and about 90 CPU minutes
 ```
 
-The script also writes [the numbers](images/fusion-limit.csv), and reads these from them:
+The script also writes [the numbers](fusion-limit.csv), and reads these from them:
 
 | Median error | Solo needs | 60 devices need | Gain | Gain over the solo limit | Loss to the limit | Loss to the limit with data bits |
 |---|---|---|---|---|---|---|
@@ -33,7 +35,7 @@ start.
 
 | Receiver | Is handed | Estimates by |
 |---|---|---|
-| The device | Nothing | All that `canopyd` does, [coherent fusion](coherent.md) included |
+| The device | Nothing | All that `canopyd` does, coherent fusion included |
 | Truth-fed limit | True relative states and Doppler, and every device's unrounded 20 ms power over the whole second | The likeliest position and clock over all slices. It never refuses |
 | The limit with data bits | The same, and the true data bits, which it wipes off to integrate for half a second | The same |
 
