@@ -82,16 +82,24 @@ struct Surveyor {
     return result;
   }
 
-  bool visible(gnss::SatelliteId id, double time_s, const Vec3& direction) const {
-    if (direction.z() < std::sin(scenario.elevation_mask_deg * kRadPerDeg)) return false;
+  bool is_up(gnss::SatelliteId id, double time_s, const Vec3& direction) const {
+    return direction.z() >= std::sin(scenario.elevation_mask_deg * kRadPerDeg) &&
+           gnss::select_ephemeris(flown, id, start + time_s) != nullptr;
+  }
+
+  bool is_blocked(const Vec3& direction) const {
     const Interval sector = scenario.venues[site.venue].sky_blocked_deg;
     const auto clockwise = [](double deg) { return deg - 360 * std::floor(deg / 360); };
     const double span_deg = sector.high - sector.low;
     const double azimuth_deg = std::atan2(direction.x(), direction.y()) / kRadPerDeg;
-    if (span_deg >= 360 || clockwise(azimuth_deg - sector.low) < clockwise(span_deg)) return false;
-    return gnss::select_ephemeris(flown, id, start + time_s) != nullptr;
+    return span_deg >= 360 || clockwise(azimuth_deg - sector.low) < clockwise(span_deg);
   }
 };
+
+bool contain(const std::vector<Interval>& spans_s, double time_s) {
+  return std::ranges::any_of(spans_s,
+                             [&](Interval span) { return time_s >= span.low && time_s < span.high; });
+}
 
 }  // namespace
 
@@ -105,18 +113,26 @@ Sky::Sky(const Scenario& scenario, const gnss::NavigationData& flown, gnss::GpsT
     track.knots = surveyor.knots(record);
     for (int second = -static_cast<int>(kKnotS); second < scenario.duration_s + kKnotS; ++second) {
       const auto time_s = static_cast<double>(second);
-      if (!surveyor.visible(id, time_s, path(id, time_s, {}).direction)) continue;
-      if (track.visible_s.empty() || track.visible_s.back().high != time_s)
-        track.visible_s.push_back({time_s, 0});
-      track.visible_s.back().high = time_s + 1;
+      const Vec3 direction = path(id, time_s, {}).direction;
+      if (!surveyor.is_up(id, time_s, direction)) continue;
+      std::vector<Interval>& spans_s = surveyor.is_blocked(direction) ? track.blocked_s : track.visible_s;
+      if (spans_s.empty() || spans_s.back().high != time_s) spans_s.push_back({time_s, 0});
+      spans_s.back().high = time_s + 1;
     }
     if (!track.visible_s.empty()) satellites_.push_back(id);
   }
 }
 
 bool Sky::visible(gnss::SatelliteId id, double time_s) const {
-  return std::ranges::any_of(tracks_.at(id.index()).visible_s,
-                             [&](Interval span) { return time_s >= span.low && time_s < span.high; });
+  return contain(tracks_.at(id.index()).visible_s, time_s);
+}
+
+std::vector<gnss::SatelliteId> Sky::blocked(double time_s) const {
+  std::vector<gnss::SatelliteId> ids;
+  for (std::size_t index = 0; index < tracks_.size(); ++index) {
+    if (contain(tracks_[index].blocked_s, time_s)) ids.push_back(gnss::SatelliteId::from_index(index));
+  }
+  return ids;
 }
 
 DirectPath Sky::path(gnss::SatelliteId id, double time_s, const Motion& antenna) const {

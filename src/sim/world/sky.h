@@ -26,7 +26,9 @@ class Sky {
   const std::vector<gnss::SatelliteId>& satellites() const { return satellites_; }
   // Above the mask and outside the blocked sector. Otherwise there is no signal at all.
   bool visible(gnss::SatelliteId satellite, double time_s) const;
-  // Smooth in time, and about 30 ns a call. It must be one of satellites().
+  // Those above the mask, but in the blocked sector.
+  std::vector<gnss::SatelliteId> blocked(double time_s) const;
+  // Smooth in time, and about 30 ns a call. It must be one of satellites() or of blocked().
   DirectPath path(gnss::SatelliteId satellite, double time_s, const Motion& antenna) const;
 
  private:
@@ -35,6 +37,7 @@ class Sky {
   struct Track {
     std::vector<Knot> knots;
     std::vector<Interval> visible_s;
+    std::vector<Interval> blocked_s;
   };
 
   std::vector<gnss::SatelliteId> satellites_;

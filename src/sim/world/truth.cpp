@@ -1,6 +1,7 @@
 #include "world/truth.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "world/envelope.h"
 
@@ -27,15 +28,18 @@ std::vector<TrueSatellite> true_satellites(const Device& device, double from_s) 
   const SignalConditions conditions = device.signal_conditions(from_s + 0.5);
   std::vector<TrueSatellite> satellites;
   satellites.reserve(sky.satellites().size());
-  for (const gnss::SatelliteId id : sky.satellites()) {
-    if (!sky.visible(id, from_s)) continue;
+  const auto add = [&](gnss::SatelliteId id, double cn0_dbhz) {
     const double pseudorange_m = sky.path(id, from_s + 1, last).pseudorange_m;
     const double change_m = pseudorange_m - sky.path(id, from_s, first).pseudorange_m;
     const int code_chips = gnss::signal_of(id).code_chips;
     const double periods = -pseudorange_m / (gnss::kChipM * code_chips);
-    satellites.push_back({id, (periods - std::floor(periods)) * code_chips, -change_m / gnss::kWavelengthM,
-                          conditions.cn0_dbhz[id.index()]});
+    satellites.push_back(
+        {id, (periods - std::floor(periods)) * code_chips, -change_m / gnss::kWavelengthM, cn0_dbhz});
+  };
+  for (const gnss::SatelliteId id : sky.satellites()) {
+    if (sky.visible(id, from_s)) add(id, conditions.cn0_dbhz[id.index()]);
   }
+  for (const gnss::SatelliteId id : sky.blocked(from_s)) add(id, -std::numeric_limits<double>::infinity());
   return satellites;
 }
 

@@ -9,7 +9,7 @@ struct TrueSatellite {
   gnss::SatelliteId id;
   double code_phase_chips = 0;
   double doppler_hz = 0;
-  double cn0_dbhz = 0;
+  double cn0_dbhz = 0;  // minus infinity in a blocked sector
 };
 
 struct Truth {

@@ -109,7 +109,6 @@ std::string format_truth(const TruthLine& truth) {
   if (truth.before) line += fmt::format(R"("before":{{{}}},)", format_place(*truth.before));
   if (truth.after) line += fmt::format(R"("after":{{{}}},)", format_place(*truth.after));
   line += R"("satellites":[)";
-  constexpr double kNoSignalDbHz = -999;  // JSON has no infinity
   for (const SatelliteLine& satellite : truth.satellites) {
     fmt::format_to(std::back_inserter(line),
                    R"({}{{"id":"{}","code_phase_chips":{:.5f},"doppler_hz":{:.3f},"cn0_dbhz":{:.1f}}})",

@@ -16,6 +16,9 @@ struct Place {
   double height_m = 0;
 };
 
+// The C/N0 of a satellite in a blocked sector. JSON has no infinity.
+inline constexpr double kNoSignalDbHz = -999;
+
 struct SatelliteLine {
   int prn = 0;
   double code_phase_chips = 0;
@@ -24,6 +27,7 @@ struct SatelliteLine {
   gnss::System system = gnss::System::kGps;
 
   gnss::SatelliteId id() const { return {system, prn}; }
+  bool blocked() const { return cn0_dbhz <= kNoSignalDbHz; }
 };
 
 struct TruthLine {

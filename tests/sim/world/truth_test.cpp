@@ -18,6 +18,20 @@ TEST(Truth, ALineIsForTheEndOfItsWindow) {
   EXPECT_GE(truth.satellites.size(), 8);
 }
 
+TEST(Truth, BlockedSatellitesAreListedWithoutSignal) {
+  const Truth open = truth_at(World(steady(1)), 1, 30, 0);
+  const World world(steady(1, "sky_blocked_deg = [270, 90]"));
+  const Truth half = truth_at(world, 1, 30, 0);
+  ASSERT_EQ(half.satellites.size(), open.satellites.size());
+  EXPECT_FALSE(world.sky(0).blocked(30).empty());
+  for (const TrueSatellite& satellite : half.satellites) {
+    const auto same = std::ranges::find(open.satellites, satellite.id, &TrueSatellite::id);
+    ASSERT_NE(same, open.satellites.end());
+    EXPECT_EQ(satellite.code_phase_chips, same->code_phase_chips);
+    EXPECT_EQ(std::isfinite(satellite.cn0_dbhz), world.sky(0).visible(satellite.id, 30));
+  }
+}
+
 TEST(Truth, CodePhaseAdvancesWithDoppler) {
   const World world(steady(1));
   const Truth before = truth_at(world, 1, 30, 0);

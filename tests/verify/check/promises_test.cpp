@@ -209,6 +209,16 @@ TEST_F(Promises, SatellitesOfThreeSystemsMayShareANumberAndWrapAtTheirOwnCodeLen
   EXPECT_NEAR(run.summary().tally.code_phase_m.percentile(100), 299'800, 1500);
 }
 
+TEST_F(Promises, AReadingOfABlockedSatelliteIsWrongWhereverItLies) {
+  for (auto& [id, made] : run.devices) {
+    for (TruthLine& truth : made.truth) {
+      truth.satellites[0].cn0_dbhz = -std::numeric_limits<double>::infinity();
+      truth = parse_truth(id, format_truth(truth));
+    }
+  }
+  EXPECT_TRUE(std::isinf(run.summary().tally.code_phase_m.percentile(100)));
+}
+
 class WrongTime : public Promises {
  protected:
   // Device 1 is told a time that is 100 s ahead, and finds the right one in second 20.

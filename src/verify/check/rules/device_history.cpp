@@ -33,7 +33,9 @@ void check_bounds(bool covered, const OutputLine& fix, const FixError& error, Ta
 
 double median_cn0_dbhz(const TruthLine& truth) {
   std::vector<double> levels_dbhz;
-  for (const SatelliteLine& satellite : truth.satellites) levels_dbhz.push_back(satellite.cn0_dbhz);
+  for (const SatelliteLine& satellite : truth.satellites) {
+    if (!satellite.blocked()) levels_dbhz.push_back(satellite.cn0_dbhz);
+  }
   std::ranges::sort(levels_dbhz);
   return levels_dbhz.empty() ? -kInfinity : levels_dbhz[levels_dbhz.size() / 2];
 }
@@ -167,7 +169,7 @@ void DeviceHistory::count_eligible_fix(const TruthLine& truth, const OutputLine&
   if (truth.satellites.empty()) return;  // a survey gives only the place
   for (const SatelliteLine& read : fix.satellites) {
     const auto real = std::ranges::find(truth.satellites, read.id(), &SatelliteLine::id);
-    const bool absent = real == truth.satellites.end();
+    const bool absent = real == truth.satellites.end() || real->blocked();
     tally_.code_phase_m.add(absent ? kInfinity : code_phase_error_m(*real, read));
     tally_.doppler_hz.add(absent ? kInfinity : std::abs(read.doppler_hz - real->doppler_hz));
   }
