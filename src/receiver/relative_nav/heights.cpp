@@ -1,6 +1,7 @@
 #include "relative_nav/heights.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace canopy::relative_nav {
 namespace {
@@ -10,6 +11,9 @@ constexpr double kLeastGapM = 12;
 // A range is shorter than a true difference in height only by noise, which at 2 m and 1% stays within these.
 constexpr double kRangeToleranceM = 12;
 constexpr double kRangeToleranceShare = 0.06;
+
+// A fast lift, over the few seconds for which reports can be lost.
+constexpr double kLeastStepM = 40;
 
 // An oscillator that jumps during an exchange can shorten that one range by any amount.
 constexpr std::ptrdiff_t kLeastRanges = 3;
@@ -28,10 +32,20 @@ constexpr double kContradictionSigmas = 4;
 void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed) {
   for (int slot = 0; slot < kSlots; ++slot) {
     if (renewed[slot]) corrections_m_[slot] = 0;
+    if (renewed[slot]) readings_m_[slot].reset();
     heights_m_[slot] = survey.node(slot).height_m;
+    if (heights_m_[slot]) absorb_step(slot, *heights_m_[slot]);
     if (heights_m_[slot]) *heights_m_[slot] += corrections_m_[slot];
   }
   level_one_gap(survey);
+}
+
+// Nothing climbs as fast as a barometer steps, so the device stays at the height that it had.
+void RelativeHeights::absorb_step(int slot, double reading_m) {
+  const double step_m = reading_m - std::exchange(readings_m_[slot], reading_m).value_or(reading_m);
+  if (std::abs(step_m) < kLeastStepM) return;
+  corrections_m_[slot] -= step_m;
+  if (std::abs(corrections_m_[slot]) < kLeastGapM) corrections_m_[slot] = 0;
 }
 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller

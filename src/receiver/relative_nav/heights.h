@@ -15,8 +15,10 @@ class RelativeHeights {
   const BySlot<std::optional<double>>& heights_m() const { return heights_m_; }
 
  private:
+  void absorb_step(int slot, double reading_m);
   void level_one_gap(const Survey& survey);
 
+  BySlot<std::optional<double>> readings_m_;  // the last that each barometer gave
   BySlot<double> corrections_m_{};
   BySlot<std::optional<double>> heights_m_;
 };

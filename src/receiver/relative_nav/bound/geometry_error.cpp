@@ -7,18 +7,13 @@
 #include "relative_nav/bound/ride.h"
 #include "relative_nav/bound/separation.h"
 #include "relative_nav/bound/sky_check.h"
-#include "relative_nav/heights.h"
-#include "relative_nav/layout/consistency.h"
-#include "relative_nav/layout/paths.h"
+#include "relative_nav/bound/vertical.h"
 
 namespace canopy::relative_nav {
 namespace {
 
-// No radio link is longer. It stands in for the distance of a device that no range reaches.
-constexpr double kUnknownReachM = 1e5;
-// The noise of a motion sensor at rest, and a climb on stairs, from the instant to the fix.
+// The noise of a motion sensor at rest, from the instant to the fix.
 constexpr double kStandingErrorM = 0.1;
-constexpr double kClimbM = 0.3;
 // A grid that is shifted wrong by more than this misses the pool's peak, so its error does not average.
 constexpr double kAveragingM = 60;
 // A second solution is not worth its time unless it could be this much narrower before faults are allowed
@@ -29,14 +24,6 @@ struct Bound {
   Term term;
   GeometryCause cause;
 };
-
-double reach_of(const LayoutTracker& tracker, int slot) {
-  // A forged range can make a path too short.
-  const BySlot<Place>& places = tracker.layout().places;
-  const double placed_m =
-      places[slot].placed ? (places[slot].position_m - places[kSelf].position_m).norm() : 0;
-  return std::min(std::max(tracker.quality(slot).reach_m, placed_m), kUnknownReachM);
-}
 
 // Where the rotation is so poorly known that grids miss each other, the peak may follow any few of them.
 double unaveraged_m(const Problem& problem, const Term& rotated) {
@@ -182,33 +169,6 @@ Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
          rotation.covariance_m2(problem.lever_m);
 }
 
-// Any barometer may be wrong by any amount. The difference that two show may then be false, and hide a true
-// one. A true difference h lengthens a range b by h^2 / 2b, so where ranges of b join the two devices and fit
-// within x deviations s, h is under sqrt(2 b s x), and so under sqrt(b s) (1 + x / 2). Where the layout is
-// narrower than b, one end can also come nearer, and only the change across that width shows.
-void bound_height(const Weights& weights, const LayoutTracker& tracker,
-                  const BySlot<std::optional<double>>& heights_m, GeometryError& error) {
-  const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
-  const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(tracker.layout(), true)), 1e-6));
-  double shown_m = 0;
-  double hidden_m = 0;
-  double peers = 0;
-  error.vertical_bias_m = weights.strangers * kUnknownReachM;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    const double weight = weights.peers[slot];
-    if (weight == 0) continue;
-    peers += weight;
-    if (heights_m[slot] && heights_m[kSelf])
-      shown_m += weight * std::abs(*heights_m[slot] - *heights_m[kSelf]);
-    const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
-    const double unseen_m =
-        range_m * std::sqrt(tracker.noise().sigma_m(range_m) / std::min(range_m + 1e-3, width_m));
-    hidden_m += weight * std::min(unseen_m, reach_of(tracker, slot) / (1 + kSigmas / 2));
-  }
-  error.vertical_bias_m += shown_m + hidden_m;
-  error.vertical_sigma_m = std::hypot(peers * kBarometerSigmaM, hidden_m / 2, kClimbM);
-}
-
 }  // namespace
 
 GeometryError bound_geometry(const Weights& weights, const Faults& faults, const LayoutTracker& tracker,
@@ -242,7 +202,9 @@ GeometryError bound_geometry(const Weights& weights, const Faults& faults, const
   error.overbound_m2 = (bound.term.variance_m2 + travel_m2) * Mat2::Identity();
   error.ambiguity_m = bound.term.offset_m + unplaced_m;
   error.cause = unplaced_m > bound.term.level_m() ? GeometryCause::kReach : bound.cause;
-  bound_height(weights, tracker, heights_m, error);
+  const Term vertical = bound_height(weights, tracker, heights_m);
+  error.vertical_bias_m = vertical.offset_m;
+  error.vertical_sigma_m = std::sqrt(vertical.variance_m2);
   return error;
 }
 

@@ -3,6 +3,7 @@
 #include <Eigen/Eigenvalues>
 
 #include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -38,9 +39,34 @@ struct Influences {
   std::vector<Influence> pairs;
 };
 
+// Two levels are no further apart than the shortest range between them, so a difference in height can only
+// lie across a gap in the ranges. It passes for distance, and harms the lever by the gap times the weight
+// beyond it.
+void allow_other_level(const Problem& problem, Hypothesis& hypothesis) {
+  const BySlot<double> bottleneck_m = bottlenecks_m(problem.graph());
+  std::vector<int> slots;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.layout().places[slot].placed) slots.push_back(slot);
+  }
+  std::ranges::sort(slots, std::greater(), [&](int slot) { return bottleneck_m[slot]; });
+  double weight = 0;
+  double most_m = 0;
+  double gap_m = 0;
+  for (const int slot : slots) {
+    weight -= problem.lever.coefficients[slot];
+    if (weight * bottleneck_m[slot] <= most_m) continue;
+    gap_m = bottleneck_m[slot];
+    most_m = weight * gap_m;
+  }
+  for (const int slot : slots) hypothesis.other_level[slot] = bottleneck_m[slot] >= gap_m;
+  // To first order, a square of twice the gap's takes the whole distance away.
+  hypothesis.level_sigma_m2 = 2 * square(gap_m) / kSigmas;
+}
+
 // This device's own faults, and the limits that hold whatever is measured.
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
-  Hypothesis hypothesis{sky, {}, {}, {}, {}};
+  Hypothesis hypothesis{sky, {}, {}, {}, {}, {}};
+  allow_other_level(problem, hypothesis);
   const CentralCircle core = core_of(layout);
   const auto is_beyond = [&](int slot) {
     return (layout.places[slot].position_m - core.middle_m).norm() > kOutsideRadii * core.radius_m;

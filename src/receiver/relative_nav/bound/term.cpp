@@ -6,6 +6,14 @@
 
 namespace canopy::relative_nav {
 
+double reach_of(const LayoutTracker& tracker, int slot) {
+  // A forged range can make a path too short.
+  const BySlot<Place>& places = tracker.layout().places;
+  const double placed_m =
+      places[slot].placed ? (places[slot].position_m - places[kSelf].position_m).norm() : 0;
+  return std::min(std::max(tracker.quality(slot).reach_m, placed_m), kUnknownReachM);
+}
+
 std::array<SlotSet, 2> Problem::ends(const MatchGroup& matches) const {
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
   axes.computeDirect(extent_m2(layout(), true));

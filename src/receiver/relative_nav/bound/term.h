@@ -24,6 +24,12 @@ inline constexpr double kSkyOverbound = 1.4;
 // has a deviation of up to 10 m among three systems, or 4 m with one, which is under this on each axis.
 inline constexpr double kVenueSkySigmaM = 4;
 
+// No radio link is longer. It stands in for the distance of a device that no range reaches.
+inline constexpr double kUnknownReachM = 1e5;
+
+// How far a peer can be from this device, whatever the layout says.
+double reach_of(const LayoutTracker& tracker, int slot);
+
 // One question: how wrong can this lever be, under these faults?
 struct Problem {
   const LayoutTracker& tracker;

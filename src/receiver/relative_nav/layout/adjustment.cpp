@@ -27,7 +27,7 @@ Vec2 Lever::in(const Layout& layout) const {
   return sum_m;
 }
 
-Adjustment::Columns Adjustment::assign_columns(const Layout& layout, bool with_sky) {
+Adjustment::Columns Adjustment::assign_columns(const Layout& layout, bool for_bound) {
   Columns columns;
   const auto take = [&](bool wanted, int count) { return wanted ? (columns.excess += count) - count : -1; };
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -36,8 +36,9 @@ Adjustment::Columns Adjustment::assign_columns(const Layout& layout, bool with_s
     columns.drift[slot] = take(place.placed && place.drifting, 2);
     columns.bias[slot] = take(place.placed && place.biased, 1);
   }
-  columns.sky = take(with_sky, 3);
+  columns.sky = take(for_bound, 3);
   columns.heights = take(layout.doubts_heights, 1);
+  columns.level = take(for_bound, 1);
   return columns;
 }
 
@@ -52,9 +53,12 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     if (!layout.holds(range)) continue;
     if (hypothesis != nullptr && hypothesis->leaves_out(range, layout)) continue;
     const RangeResidual misfit = layout.misfit(range);
-    const Row& row =
-        rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(), misfit.residual_m};
-    if (layout.doubts_heights || layout.places[range.from].suspect() || layout.places[range.to].suspect()) {
+    const bool joins_levels =
+        hypothesis != nullptr && hypothesis->other_level[range.from] != hypothesis->other_level[range.to];
+    const Row& row = rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(),
+                                 misfit.residual_m, joins_levels ? 0.5 / std::max(range.range_m, 1.0) : 0};
+    if (joins_levels || layout.doubts_heights || layout.places[range.from].suspect() ||
+        layout.places[range.to].suspect()) {
       Terms terms;
       add_terms(std::span(terms).first(terms_of(range, row, terms)), row.residual_m, row.weight);
     } else {
@@ -81,6 +85,7 @@ int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const
     if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
   }
   if (columns_.heights >= 0) terms[count++] = {columns_.heights, row.height_gradient_m};
+  if (row.level_gradient > 0) terms[count++] = {columns_.level, row.level_gradient};
   terms[count++] = {columns_.excess, 1};
   return count;
 }
@@ -131,6 +136,7 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
   pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
   if (layout.doubts_heights) pull_to_zero(columns_.heights, layout.height_share - 1, kHeightShareSigma);
   if (hypothesis != nullptr) {
+    pull_to_zero(columns_.level, 0, std::max(hypothesis->level_sigma_m2, 1.0));
     for (const int axis : {0, 1, 2})
       pull_to_zero(columns_.sky + axis, 0, axis < 2 ? kAnyMoveM : kAnyRotationRad);
   }

@@ -15,6 +15,11 @@ struct Hypothesis {
 
   SlotSet outside;  // the devices whose ranges could hide a bias of more than a blocked path
 
+  // Wrong barometers may hide or feign a difference in height between these devices and the rest. This is the
+  // deviation of its square.
+  SlotSet other_level;
+  double level_sigma_m2 = 0;
+
   // Two biases may or may not add up on one range, which leaves it wrong by up to the smaller.
   bool leaves_out(const Range& range, const Layout& layout) const {
     const auto is_open = [&](int slot) { return layout.places[slot].biased && outside[slot]; };
@@ -75,6 +80,7 @@ class Adjustment {
     BySlot<int> bias{};
     int sky = -1;  // the shift's two, then the rotation
     int heights = -1;
+    int level = -1;
     int excess = 0;  // the last
   };
   struct Row {
@@ -82,6 +88,7 @@ class Adjustment {
     double height_gradient_m = 0;
     double weight = 0;
     double residual_m = 0;
+    double level_gradient = 0;  // per metre, if it joins the two levels
   };
   struct SkyRow {
     Vec2 rotation_gradient_m = Vec2::Zero();
@@ -91,9 +98,9 @@ class Adjustment {
     int column;
     double value;
   };
-  using Terms = std::array<Term, 12>;
+  using Terms = std::array<Term, 13>;
 
-  static Columns assign_columns(const Layout& layout, bool with_sky);
+  static Columns assign_columns(const Layout& layout, bool for_bound);
   int terms_of(const Range& range, const Row& row, Terms& terms) const;
   void add_terms(std::span<const Term> terms, double residual_m, double weight);
   void add_plain_range(const Range& range, const Row& row);

@@ -1,0 +1,51 @@
+#include "relative_nav/bound/vertical.h"
+
+#include "relative_nav/heights.h"
+#include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/paths.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// A climb on stairs, from the instant to the fix.
+constexpr double kClimbM = 0.3;
+
+}  // namespace
+
+// Ranges see only the square of a difference in height, so the one that two barometers show may have the
+// wrong sign, and may hide more. A hidden h lengthens a range b by h^2 / 2b, so where ranges of b join the
+// two devices and fit within x deviations s, h is under sqrt(2 b s x), and so under sqrt(b s) (1 + x / 2).
+// Where the layout is narrower than b, or does not fit, a height can pass for distance, and only the reach
+// limits it.
+Term bound_height(const Weights& weights, const LayoutTracker& tracker,
+                  const BySlot<std::optional<double>>& heights_m) {
+  const Layout& layout = tracker.layout();
+  const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
+  const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1e-6));
+  double offset_m = weights.strangers * kUnknownReachM;
+  double sigma_m = 0;
+  double peers = 0;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    const double weight = weights.peers[slot];
+    if (weight == 0) continue;
+    peers += weight;
+    const double shown_m =
+        heights_m[slot] && heights_m[kSelf] ? std::abs(*heights_m[slot] - *heights_m[kSelf]) : 0;
+    const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
+    // The fit may have taken the lengthening for blocked paths, or for a bias at either end.
+    const double fit_sigma_m = std::sqrt(square(tracker.noise().sigma_m(range_m)) + layout.spread_m2);
+    const double bias_m = layout.places[slot].bias_m + layout.places[kSelf].bias_m;
+    const double hidden_m = std::sqrt(range_m * fit_sigma_m);
+    const Term fitted{std::sqrt(square(shown_m) + 2 * range_m * bias_m + square(hidden_m)),
+                      square(hidden_m / 2)};
+    // The reach is a limit that the truth can lie at, so no part of it may pass for noise.
+    const Term reach{reach_of(tracker, slot), 0};
+    const Term& height =
+        tracker.fits() && range_m < width_m && fitted.level_m() < reach.level_m() ? fitted : reach;
+    offset_m += weight * (shown_m + height.offset_m);
+    sigma_m += weight * std::sqrt(height.variance_m2);
+  }
+  return {offset_m, square(peers * kBarometerSigmaM) + square(sigma_m) + square(kClimbM)};
+}
+
+}  // namespace canopy::relative_nav
