@@ -59,7 +59,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
   comparisons_.wrong_peers = std::min(comparisons_.wrong_peers, witnesses.wrong_peers.likely);
   unseen_s_ += elapsed_s;
   sighted_.reset();
-  if (sightings_ == 0) unfound_epochs_ = std::min(unfound_epochs_ + 1, kEnvelope.before_jump_s);
+  age_epochs_ = std::min(age_epochs_ + 1, kEnvelope.before_jump_s);
   for (std::optional<SignalPosition>* place : {&track_, &anchor_}) {
     if (!*place) continue;
     move(**place, travel_m);
@@ -72,12 +72,13 @@ void OwnSignal::blur(double metres) {
 }
 
 void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
-  // The first sightings may be off the peak, and show less than the signal's power.
-  if (sightings_ < kEnvelope.later_inquiry_s) {
-    ++sightings_;
-    is_unplaced_ =
-        is_unplaced_ || (witnesses.is_crowd && own.is_strong && unfound_epochs_ == kEnvelope.before_jump_s);
-  }
+  // A signal that is found late, or after a loss, and is strong for the first time may have jumped unseen.
+  // The first sightings may be off the peak, and show less than its power.
+  const bool is_found = !track_ || unseen_s_ > kEnvelope.later_inquiry_s;
+  if (is_found) late_sightings_ = age_epochs_ == kEnvelope.before_jump_s ? kEnvelope.later_inquiry_s : 0;
+  if (late_sightings_ > 0 && own.is_strong && !is_familiar_ && witnesses.is_crowd) is_unplaced_ = true;
+  late_sightings_ = std::max(late_sightings_ - 1, 0);
+  is_familiar_ = is_familiar_ || own.is_strong;
   sighted_ = own;
   const SignalPosition track = track_.value_or(own);
   const Vec2 step_m = way_m(track, own);
@@ -122,7 +123,7 @@ void OwnSignal::compare(const SignalPosition& by_peers, const SignalPosition& as
     return;
   }
   is_unplaced_ = false;
-  sightings_ = kEnvelope.later_inquiry_s;
+  is_familiar_ = true;
   const Vec2 gap_m = way_m(by_peers, *own);
   const double weight = 1 / square(by_peers.level_m);
   comparisons_.weight = (1 - 1 / kMostComparisons) * comparisons_.weight + weight;
@@ -170,7 +171,8 @@ OwnDoubt OwnSignal::doubt(const Witnesses& witnesses, const SignalPosition& assi
   const bool needs_peers = is_astray || is_unplaced_;
   if (anchor_ && track_) {
     // The place that the signal left is only as sure as the signal was before.
-    const double tested_m = needs_peers || witnesses.can_object() ? anchor_tested_m_ : 0;
+    const double tested_m =
+        needs_peers || witnesses.can_object() ? std::max(anchor_tested_m_, comparisons_.lasting_m) : 0;
     // After a jump that only a repeater can make, a pocket of peers who agree may be under it too.
     return {.is_open = true,
             .is_displaced = true,

@@ -65,8 +65,9 @@ class OwnSignal {
   double anchor_tested_m_ = kUnbounded;    // how far peers have borne that place out
   bool is_unexplained_ = false;            // by any vehicle
   int acquittals_ = 0;
-  int sightings_ = 0;
-  int unfound_epochs_ = 0;
+  int late_sightings_ = 0;
+  bool is_familiar_ = false;  // it has been strong, or compared with the peers'
+  int age_epochs_ = 0;
   bool is_unplaced_ = false;  // no place that the signal has shown need be the true one
   std::size_t most_wrong_peers_ = 0;
   double unseen_s_ = 0;  // since anything placed the signal
