@@ -126,3 +126,13 @@ a step that comes back cancels.
 ## Left
 
 With GPS alone and a weak signal, a silent loss of whole bits shows only at the next subframe. The bound covers it until then.
+
+## A subframe does not say which subframe it is
+
+We had counted the time of week among the known bits, and so took two agreeing subframes for proof against any assistance. A scenario with four
+satellites, one of them a reflection, showed otherwise: a client's line came 6 s late. Our first guess was that the satellites' motion had dragged
+the time, but a trace showed it moving by 0.4 s at most. The cold search had fitted a place and a time to four peaks, which always succeeds, and landed
+6 s off. Only a few of the known bits differ between successive subframes, so the rest confirmed that time twice.
+
+A subframe now gives the time only within its period. The held time or the assistance must exclude the neighbouring subframes, or else the motion
+of at least five satellites must. A device with fewer has no fix to lose. The scenario is the regression `one_subframe_off`.

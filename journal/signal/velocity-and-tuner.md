@@ -37,3 +37,17 @@ It took four kinds of evidence, each found by a case that the others failed.
 
 The last case started after 25 s with the first three rules, after 20 s once the pool's mean power replaced its median, and after 8 s with the fourth
 rule. That is as soon as sound tuners start. The daemon on a recording 1,000 Hz off gave 2 fixes in 40 s. It now gives the same 32 as on the clean one.
+
+## A tuner's offset without peers' clocks
+
+A hunt found a device that fixed alone after 38 s, and never among 47 peers whose ranging gave distances only. We first suspected the time, as its
+reason was `finding_time`. But its finds were noise, and it had simply never tried its own frequency. A tuner's range holds 156 guesses, and one deep
+round in four tried nine of them. That suits a lone device, which most likely has no signal. Where peers have fixes the signal is there, and eight
+empty rounds point at the tuner. So each later round now tries six narrow guesses and nine wide ones, at two thirds more work until the find.
+
+| Distances alone, correlator signal, good fixes from 30 to 50 s | One round in four is wide | Every round is both |
+|---|---|---|
+| 24 devices at 15 to 20 dB-Hz, tuners within 500 Hz, 3 skies | 64% | 95% |
+| 40 devices at 10 to 15 dB-Hz, sound tuners, 3 skies | 79% | 85% |
+
+The second row shows only that sound tuners lose nothing. The order of guesses is still random, so a lone search can still win by luck.

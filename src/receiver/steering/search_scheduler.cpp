@@ -113,6 +113,11 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
     plan.guesses = {{}};
   } else if (quick) {
     plan = planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0));
+  } else if (place_ && !tracker.proven() && rounds_ > kNarrowRounds) {
+    // Peers show that the signal is there, so by now the tuner is as likely a cause as a fade.
+    plan = planner_.deep(limit_hz, 2 * kUnaidedGuesses / 3);
+    std::ranges::copy(planner_.deep(limit_hz + kMostCarrierOffsetHz, kUnaidedGuesses).guesses,
+                      std::back_inserter(plan.guesses));
   } else {
     const bool wide = rounds_ > kNarrowRounds && random_() % kWideOneIn == 0;
     plan = planner_.deep(

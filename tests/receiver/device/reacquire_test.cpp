@@ -108,6 +108,13 @@ TEST(Tuner, IsFoundAlone) {
   EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 10);
 }
 
+TEST(Tuner, IsFoundInAWeakSignalWhenRangingGivesNoClocks) {
+  const auto verdict = run(kAll, 40, R"(clock = {carrier_offset_hz = [-500, 500]}
+    ranging = {timestamps = false}
+    venue = [{devices = 16, cn0_dbhz = [15, 20], churn_per_min = 0}])");
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
 TEST(Tuner, IsFoundByEachDeviceOfACluster) {
   const auto sound = run(kAll, 36, kRoom);
   const auto off = run(kAll, 36, std::string("clock = {carrier_offset_hz = [-1000, 1000]}\n") + kRoom);
