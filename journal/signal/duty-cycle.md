@@ -38,7 +38,7 @@ These ran in virtual time on correlator outputs, over two to four skies. Each pa
 | The same, with four epochs' grace for a newcomer | 80% | `station` 99.98 and 99.43%: too much lost. |
 | The same, with the gap counted in the pool's ride term | 80% | `station` 99.98 and 99.92%, `station-60` 99.96 and 99.90%. With GPS alone and a limit of 52 m, 99.62 and 99.28%. |
 | The same, with a limit of 46 m | 7% with GPS alone | 99.55 and 99.52% with GPS alone. |
-| The same, at 49 deviations | ASLEEP | Chosen, for the price below. |
+| The same, at 49 deviations | 13% in `station`, 46% in `station-60` | `station` 99.98% both ways, `station-60` 99.96 and 99.94%. Chosen, for the price below. |
 
 I had guessed that noise would cost the fixes. It was the ride term: it took a grid's blocks to lie at the start of the window, and so
 allowed for 0.64 s of unseen travel. A grid now says that it has a gap. More than half of the usual power means that a ride began
@@ -56,3 +56,12 @@ threshold `bad-day` gave 94.47 and 94.71%, `shared-air` 99.94 and 99.81%, `slow-
 On `station`, sleep widens the median bound by 0.8 to 1.4 m and the vertical bound from 55 to 63 m. The error's 95th percentile grows by
 0.3 to 0.6 m, and that of the Doppler from 1.7 to 2.1 Hz. That takes its bound past the target of 35 m, which matters more than
 CPU. So the threshold was raised until forty such devices stay awake.
+
+After the cold start, `canopyd` with three systems and 59 peers took 1.7 times the CPU of 0.1 with no sleep, 1.25 times at 38 deviations, and
+1.43 times at 49. The target of 1.0 is missed: with no correlator at all it would still take 0.68.
+
+## The cold start
+
+While devices search for the time, their CPU triples. A sixth of a cold start went to the secondary codes' signs, which were applied to every
+shift in every millisecond. The parts of each primary period are now summed over the block first. For 45 devices over 9 s, the
+correlator's samples fell from 2,735 to 2,434. Two cores are still overloaded for some seconds when 45 devices start together.
