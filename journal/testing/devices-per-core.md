@@ -11,8 +11,12 @@ the devices are, and a wake from idle is dear in a virtual machine. In a profile
 | One thread for each 24 devices | Dropped before a race. Strong signals at 25 Msps need a core for every few devices. |
 | One thread watches the queue, and wakes others when it is 30 ms behind | Chosen. The kernel's samples fell from 258 to 16. |
 
-The rest of the spread is real. A device's cost grows with its peers, a cold start costs more than a fix, and the count of a short run
-includes the start.
+Forty devices with GPS alone then ran for 16 s on an idle machine of 32 cores, three times each. The world served 81 to 84 devices a core
+in 0.1 and 231 to 316 afterwards, part of which is the cheaper generator. In all it was 40 to 43, and 49 to 64. The figure of 26 did not recur.
+
+The threads are not the whole cause. The same `canopyd` of 0.1 served 79 to 88 devices a core there, and 141 to 149 on a fully loaded machine,
+in longer runs of 60 devices. A short run counts more of the cold start. I suspect too that a process which wakes on an idle virtual core
+finds its caches cold, but did not measure that.
 
 ## Memory in virtual time
 
