@@ -15,6 +15,7 @@ constexpr double kStiffness = 30;
 constexpr double kFreeMoveM = 60;
 // For a bound nothing may be damped, and these only keep the equations regular.
 constexpr double kAnyMoveM = 1e5;
+constexpr double kAnyBiasRateMS = 1e3;
 constexpr double kAnyRotationRad = 10;
 
 }  // namespace
@@ -35,6 +36,7 @@ Adjustment::Columns Adjustment::assign_columns(const Layout& layout, bool for_bo
     columns.position[slot] = take(place.placed, 2);
     columns.drift[slot] = take(place.placed && place.drifting, 2);
     columns.bias[slot] = take(place.placed && place.biased, 1);
+    columns.bias_rate[slot] = take(for_bound && place.placed && place.biased && place.drifting, 1);
   }
   columns.sky = take(for_bound, 3);
   columns.heights = take(layout.doubts_heights, 1);
@@ -83,6 +85,7 @@ int Adjustment::terms_of(const Range& range, const Row& row, Terms& terms) const
       terms[count++] = {columns_.drift[slot] + 1, towards.y() * range.dt_s};
     }
     if (columns_.bias[slot] >= 0) terms[count++] = {columns_.bias[slot], 1};
+    if (columns_.bias_rate[slot] >= 0) terms[count++] = {columns_.bias_rate[slot], range.dt_s};
   }
   if (columns_.heights >= 0) terms[count++] = {columns_.heights, row.height_gradient_m};
   if (row.level_gradient > 0) terms[count++] = {columns_.level, row.level_gradient};
@@ -153,6 +156,7 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
     if (!place.biased) continue;
     if (hypothesis != nullptr) {
       pull_to_zero(columns_.bias[slot], 0, hypothesis->bias_sigma_m[slot]);
+      if (place.drifting) pull_to_zero(columns_.bias_rate[slot], 0, kAnyBiasRateMS);
     } else {
       pull_to_zero(columns_.bias[slot], place.bias_m, place.bias_sigma_m());
     }

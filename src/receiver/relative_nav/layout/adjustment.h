@@ -78,6 +78,7 @@ class Adjustment {
     BySlot<int> position{};
     BySlot<int> drift{};
     BySlot<int> bias{};
+    BySlot<int> bias_rate{};  // for a bound, since a bias that grows can pass for a drift
     int sky = -1;  // the shift's two, then the rotation
     int heights = -1;
     int level = -1;
@@ -98,7 +99,7 @@ class Adjustment {
     int column;
     double value;
   };
-  using Terms = std::array<Term, 13>;
+  using Terms = std::array<Term, 15>;
 
   static Columns assign_columns(const Layout& layout, bool for_bound);
   int terms_of(const Range& range, const Row& row, Terms& terms) const;
