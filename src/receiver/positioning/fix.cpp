@@ -10,6 +10,12 @@ constexpr double kFrontEndLossDb = 0.1;
 // With three witnesses or more, a pooled position is worth a bound this many times the own grid's.
 constexpr double kPooledPreference = 1.3;
 constexpr double kLeastWitnesses = 3;
+// A position, a clock and the offsets of further systems take about this many ranges.
+constexpr double kFittedStates = 5;
+// The expected variances count as this many residuals, which steadies the factor where a sum has few.
+constexpr double kPriorRanges = 2;
+// Of fixes, those whose geometry is as poor as the covariance that overbounds it.
+constexpr double kMisledShare = 0.1;
 // Of two places that contradict each other, either may be the true one.
 constexpr double kDisputedConfidence = 0.5;
 
@@ -132,18 +138,44 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Sum& sum, integr
 
 bool can_fix(const std::optional<Sum>& sum) { return sum && sum->solution.used.size() >= kLeastSatellites; }
 
-// The mean square error. The geometry's covariance is that of the layout that it chose, and its bias reaches
-// the others that the ranges leave open. The truth is taken to lie half-way to those.
-double horizontal_m2(const Sum& sum, const Geometry& geometry) {
-  return sum.solution.expected_m2.topLeftCorner<2, 2>().trace() + geometry.expected_m2.trace() +
-         square(geometry.allowance.plane_m / 2);
+// The mean square error that a sum's signal leaves. The expected covariance is at least that of typical
+// echoes, and the residuals show where a venue has fewer.
+double horizontal_m2(const Sum& sum) {
+  const Solution& solution = sum.solution;
+  double squares = 0;
+  for (std::size_t i = 0; i < solution.ranges.size(); ++i)
+    squares += square(solution.residuals_m[i]) / solution.ranges[i].expected_m2();
+  const double freedom = std::max(static_cast<double>(solution.ranges.size()) - kFittedStates, 0.0);
+  // Two deviations above the estimate, so that a lucky fit does not pass for a clean venue.
+  const double counted = freedom + kPriorRanges;
+  const double scale = std::min((squares + kPriorRanges) / counted * (1 + 2 * std::sqrt(2 / counted)), 1.0);
+  return scale * solution.expected_m2.topLeftCorner<2, 2>().trace();
+}
+
+// The two positions differ by the own grid's extra noise and by the geometry's error, and each is expected to
+// hold its variance's share of that difference. The geometry usually errs as its layout expects, or half-way
+// to the others that the ranges leave open. Sometimes it errs as much as its bound allows for, and the
+// difference shows when.
+bool is_own_more_accurate(const Setting& setting, const Sum& own, const Sum& pool) {
+  const double noise_m2 = horizontal_m2(own) + setting.own_geometry.expected_m2.trace() - horizontal_m2(pool);
+  if (noise_m2 <= 0) return true;
+  const integrity::Allowance& allowance = setting.geometry.allowance;
+  const double usual_m2 = setting.geometry.expected_m2.trace() + square(allowance.plane_m / 2);
+  if (!(usual_m2 <= noise_m2)) return true;
+  const double misled_m2 = std::max(usual_m2, allowance.plane_m2.trace() + square(allowance.plane_m));
+  const double apart_m2 = (own.solution.position_m - pool.solution.position_m).head<2>().squaredNorm();
+  const auto lead_of_own = [&](double geometry_m2) {
+    const double both_m2 = noise_m2 + geometry_m2;
+    const double likelihood = std::exp(apart_m2 / (noise_m2 + misled_m2) - apart_m2 / both_m2) / both_m2;
+    return likelihood * (geometry_m2 - noise_m2) / both_m2;
+  };
+  return (1 - kMisledShare) * lead_of_own(usual_m2) + kMisledShare * lead_of_own(misled_m2) > 0;
 }
 
 // The own grid's position is taken if it is the more accurate, or has the much narrower bound.
 Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence) {
   if (sums.pool && !can_fix(sums.own)) return bound_at(setting, sums, *sums.pool, evidence);
-  if (!can_fix(sums.pool) ||
-      horizontal_m2(*sums.own, setting.own_geometry) < horizontal_m2(*sums.pool, setting.geometry))
+  if (!can_fix(sums.pool) || is_own_more_accurate(setting, *sums.own, *sums.pool))
     return bound_at(setting, sums, *sums.own, evidence);
   Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
   if (pooled.is_disputed && !setting.doubt.is_open) return bound_at(setting, sums, *sums.own, evidence);
