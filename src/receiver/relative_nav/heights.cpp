@@ -27,25 +27,37 @@ constexpr double kMemoryEpochs = 300;
 constexpr double kMostClimbM = 4;  // in an epoch. A larger step is the barometer's own, or a lift's
 constexpr double kContradictionSigmas = 4;
 
+bool is_level_with_most(double height_m, const BySlot<std::optional<double>>& heights_m) {
+  int balance = 0;
+  for (const std::optional<double>& other_m : heights_m) {
+    if (other_m) balance += std::abs(*other_m - height_m) < kLeastStepM / 2 ? 1 : -1;
+  }
+  return balance >= 0;
+}
+
 }  // namespace
 
-void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed) {
+void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const SlotSet& misplaced) {
+  const BySlot<std::optional<double>> before_m = heights_m_;
   for (int slot = 0; slot < kSlots; ++slot) {
     if (renewed[slot]) corrections_m_[slot] = 0;
     if (renewed[slot]) readings_m_[slot].reset();
     heights_m_[slot] = survey.node(slot).height_m;
-    if (heights_m_[slot]) absorb_step(slot, *heights_m_[slot]);
-    if (heights_m_[slot]) *heights_m_[slot] += corrections_m_[slot];
+    if (!heights_m_[slot]) continue;
+    const double reading_m = *heights_m_[slot];
+    const double step_m = reading_m - std::exchange(readings_m_[slot], reading_m).value_or(reading_m);
+    // Nothing climbs so fast, so the barometer has gone wrong, and the device is at the height that it had.
+    // Or the barometer has come right, if that height did not suit the ranges or the new one is that of the
+    // rest.
+    if (std::abs(step_m) > kLeastStepM) {
+      const double kept_m = corrections_m_[slot] - step_m;
+      const bool has_come_right =
+          misplaced[slot] || std::abs(kept_m) < kLeastGapM || is_level_with_most(reading_m, before_m);
+      corrections_m_[slot] = has_come_right ? 0 : kept_m;
+    }
+    *heights_m_[slot] += corrections_m_[slot];
   }
   level_one_gap(survey);
-}
-
-// Nothing climbs as fast as a barometer steps, so the device stays at the height that it had.
-void RelativeHeights::absorb_step(int slot, double reading_m) {
-  const double step_m = reading_m - std::exchange(readings_m_[slot], reading_m).value_or(reading_m);
-  if (std::abs(step_m) < kLeastStepM) return;
-  corrections_m_[slot] -= step_m;
-  if (std::abs(corrections_m_[slot]) < kLeastGapM) corrections_m_[slot] = 0;
 }
 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller

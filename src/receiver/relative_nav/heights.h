@@ -11,11 +11,11 @@ inline constexpr double kBarometerSigmaM = 1.05;
 // Brings the barometers of a neighbourhood to one level, as far as ranges show that they are not.
 class RelativeHeights {
  public:
-  void solve(const Survey& survey, const SlotSet& renewed);
+  // `misplaced` are the devices whose ranges did not fit the last heights.
+  void solve(const Survey& survey, const SlotSet& renewed, const SlotSet& misplaced);
   const BySlot<std::optional<double>>& heights_m() const { return heights_m_; }
 
  private:
-  void absorb_step(int slot, double reading_m);
   void level_one_gap(const Survey& survey);
 
   BySlot<std::optional<double>> readings_m_;  // the last that each barometer gave

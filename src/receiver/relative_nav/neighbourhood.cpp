@@ -132,7 +132,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   const Survey::Renewed renewed = state.survey.advance(instant);
   state.clocks.solve(state.survey, renewed.clocks, instant);
   state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
-  state.heights.solve(state.survey, renewed.devices);
+  state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
   state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
   state.tracker.solve(state.survey,
                       {renewed.devices, state.clocks, state.heights.heights_m(),
@@ -172,10 +172,7 @@ RangingState Neighbourhood::ranging_state() const {
   const State& state = *state_;
   if (!state.has_peers) return RangingState::kAlone;
   if (state.schedule.unanswered() > kMostUnanswered) return RangingState::kNone;
-  if (state.tracker.layout().places[kSelf].bias_m > kSamePlaceM ||
-      state.tracker.findings().tests[kSelf].lost()) {
-    return RangingState::kDisagrees;
-  }
+  if (state.tracker.misplaced()[kSelf]) return RangingState::kDisagrees;
   const bool timed =
       std::ranges::any_of(state.relatives, [](const auto& peer) { return peer && peer->clock_known; });
   return timed ? RangingState::kTimestamps : RangingState::kDistances;

@@ -3,6 +3,7 @@
 #include <Eigen/Eigenvalues>
 #include <Eigen/LU>
 
+#include "relative_nav/bound/raised.h"
 #include "relative_nav/bound/sky_check.h"
 #include "relative_nav/layout/consistency.h"
 
@@ -132,6 +133,8 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
         slot == kSelf && problem.faults.own_signal ? minima.biased_by_ranges : minima.biased_with_sky;
     if (slot != kSelf || !problem.faults.own_ranges || Term::of(biased).level_m() > linear_m)
       result.add(biased, std::abs(coefficient));
+    if (coefficient != 0)
+      result.add(place_if_raised(problem.graph(), problem.layout(), slot), std::abs(coefficient));
     if (alternative) moved_m += coefficient * alternative->moves_m[slot];
   }
   if (alternative) result.include(moved_m.norm(), alternative->loss);

@@ -188,6 +188,13 @@ std::vector<Change> LayoutTracker::find_changed() const {
   return find_changes(checks, kLeastFailures, kLeastShare);
 }
 
+SlotSet LayoutTracker::misplaced() const {
+  SlotSet slots;
+  for (int slot = 0; slot < kSlots; ++slot)
+    slots[slot] = layout_.places[slot].bias_m > kSamePlaceM || findings_.tests[slot].lost();
+  return slots;
+}
+
 Vec2 LayoutTracker::plain_drift_m_s(int slot) const {
   const Vec2& drift_m_s = layout_.places[slot].drift_m_s;
   const double noise_m2_s2 = kNoiseChi2 * qualities_[slot].drift_m2_s2 / 2;

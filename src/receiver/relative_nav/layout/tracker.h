@@ -52,6 +52,8 @@ class LayoutTracker {
   const Adjustment* adjustment() const { return adjustment_ ? &*adjustment_ : nullptr; }
   // False if the ranges themselves show that the layout is wrong.
   bool fits() const { return fits_; }
+  // The devices whose ranges fit no place, or are all too long.
+  SlotSet misplaced() const;
   // The longest distance over which a pair has lately been ranged.
   double longest_range_m() const { return longest_range_m_; }
 

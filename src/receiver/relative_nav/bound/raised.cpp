@@ -1,0 +1,95 @@
+#include "relative_nav/bound/raised.h"
+
+#include <Eigen/LU>
+
+#include "relative_nav/layout/placement.h"
+#include "relative_nav/math/planar.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+constexpr int kSteps = 6;
+// The first steps are made with this much slack in the ranges, so that the loss rejects none of them yet.
+constexpr double kFirstSlackM = 30;
+
+// One range of the device, as the layout has it.
+struct Leg {
+  Vec2 away_m;  // from the peer to the device
+  double height_m2;
+  double length_m;  // without the peer's bias and the common excess
+  double variance_m2;
+};
+
+// The state is the device's move east and north in the frame, and the square of its hidden height over twice
+// the mean length, which is about the metres that it adds to a range.
+struct RaisedFit {
+  Mat3 normal;
+  Vec3 right = Vec3::Zero();
+  double loss = 0;
+};
+
+// No device is further from its place than across the circle of a range.
+Mat3 prior_normal(double length_m) { return square(kSigmas / (2 * length_m)) * Mat3::Identity(); }
+
+RaisedFit linearise(std::span<const Leg> legs, double length_m, const Vec3& state, double slack_m) {
+  RaisedFit fit{prior_normal(length_m)};
+  for (const Leg& leg : legs) {
+    const Vec2 away_m = leg.away_m + state.head<2>();
+    const double distance_m = std::sqrt(away_m.squaredNorm() + leg.height_m2 + 2 * length_m * state.z() + 1);
+    const RangeResidual residual{leg.length_m - distance_m, leg.variance_m2 + square(slack_m), {}, 0};
+    const Vec3 gradient = Vec3(away_m.x(), away_m.y(), length_m) / distance_m;
+    fit.normal += residual.weight() * gradient * gradient.transpose();
+    fit.right += residual.weight() * residual.residual_m * gradient;
+    fit.loss += residual.loss();
+  }
+  return fit;
+}
+
+double variance_m2(const Mat3& normal) { return major_variance(normal.inverse().topLeftCorner<2, 2>()); }
+
+}  // namespace
+
+// A bias adds to a range, and a height adds to its square. From high above, ranges change little with the
+// place, so the same ranges put the device further from the middle of its peers, and less surely.
+Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slot) {
+  const double bias_m = layout.places[slot].bias_m;
+  if (bias_m < kSamePlaceM) return {};
+  std::vector<Leg> legs;
+  Mat3 biased_normal = Mat3::Zero();
+  double biased_loss = 0;
+  double length_m = 0;
+  for (const int i : graph.at(slot)) {
+    const Range& range = graph.ranges()[i];
+    if (!layout.holds(range)) continue;
+    const RangeResidual residual = layout.misfit(range);
+    const double sign = range.to == slot ? 1 : -1;
+    legs.push_back({sign * layout.offset_m(range), layout.height_share * range.height_m2,
+                    range.range_m - layout.places[range.other(slot)].bias_m - layout.excess_m,
+                    residual.variance_m2});
+    const Vec3 gradient(sign * residual.gradient.x(), sign * residual.gradient.y(), 1);
+    biased_normal += residual.weight() * gradient * gradient.transpose();
+    biased_loss += residual.loss();
+    length_m += legs.back().length_m;
+  }
+  if (legs.empty()) return {};
+  length_m = std::max(length_m / static_cast<double>(legs.size()), bias_m);
+
+  Vec3 state(0, 0, bias_m - square(bias_m) / (2 * length_m));
+  for (int step = 0; step < kSteps; ++step) {
+    const RaisedFit fit = linearise(legs, length_m, state, kFirstSlackM * std::pow(0.4, step));
+    state += fit.normal.inverse() * fit.right;
+    state.z() = std::max(state.z(), 0.0);
+  }
+  const RaisedFit fit = linearise(legs, length_m, state, 0);
+  const double loss = (fit.loss - biased_loss) / kRangeOverbound;
+  Ambiguity result;
+  if (loss >= kDecisiveLoss) return result;
+  result.include(state.head<2>().norm(), loss);
+  // The analysis about the present place already has the variance under a bias.
+  result.variance_m2 +=
+      kRangeOverbound *
+      std::max(0.0, variance_m2(fit.normal) - variance_m2(biased_normal + prior_normal(length_m)));
+  return result;
+}
+
+}  // namespace canopy::relative_nav
