@@ -41,6 +41,8 @@ only holds between two thresholds.
   no group was left, and a weak neighbour fixed 711 m off. Where there are ranges, the signals must now follow them.
 - **A repeater that was seen made every peer wrong,** as the first watch had it. With 18% of 40 devices under an antenna 150 m off, the sound ones then had
   no fix either: 0.4% good. Placing the faint grids too, and suspecting only those near the antenna, gives 84%.
+- **A vague layout named a repeater.** At 70% loss, 35 sound devices above one another had one to three ranges each, were laid out 80 m wide and refused.
+  Layouts under real repeaters were as vague, at 20 to 70 m. Such places now keep the hypothesis open, and only firm ones name it.
 
 ## The numbers
 

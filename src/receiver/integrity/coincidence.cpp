@@ -23,9 +23,9 @@ bool may_be_apart(const RangedPlace& a, const RangedPlace& b) {
   const auto reach_m = [](const RangedPlace& place) {
     return place.layout_m ? place.layout_m->norm() : place.reach_m;
   };
-  const double flat_m2 =
-      a.layout_m && b.layout_m ? (*a.layout_m - *b.layout_m).squaredNorm() : square(reach_m(a) + reach_m(b));
-  return flat_m2 + square(a.up_m - b.up_m) >= square(kApartM);
+  const double flat_m =
+      a.layout_m && b.layout_m ? (*a.layout_m - *b.layout_m).norm() : reach_m(a) + reach_m(b);
+  return square(flat_m + a.layout_sigma_m + b.layout_sigma_m) + square(a.up_m - b.up_m) >= square(kApartM);
 }
 
 // A search that runs out of steps has excluded nothing.
@@ -47,6 +47,10 @@ bool any_apart(std::span<const RangedPlace* const> places, std::size_t count, in
 bool agree(const SignalPlace& a, const SignalPlace& b) {
   return (a.ecef - b.ecef).norm() <
          std::max(kLeastAgreementM, kAgreementSigmas * std::hypot(a.sigma_m, b.sigma_m));
+}
+
+bool is_firm(const RangedPlace& place) {
+  return place.layout_m && place.layout_sigma_m < kEnvelope.repeater_baseline_m - kApartM;
 }
 
 bool may_stand_apart(std::span<const StrongDevice> group, std::size_t count) {

@@ -20,6 +20,7 @@ struct RangedPlace {
   std::optional<Vec2> layout_m;  // from this device, with any rotation and mirror image
   double up_m = 0;
   double reach_m = std::numeric_limits<double>::infinity();  // from this device at most, failing a layout
+  double layout_sigma_m = 0;
 };
 
 struct StrongDevice {
@@ -29,6 +30,9 @@ struct StrongDevice {
 
 // Whether noise and echoes can make the two places of one antenna's signal.
 bool agree(const SignalPlace& a, const SignalPlace& b);
+
+// Whether the ranges place a device so well that a signal elsewhere speaks against the signal.
+bool is_firm(const RangedPlace& place);
 
 // Whether so many of the group may stand as far from one another as those who expose a repeater.
 bool may_stand_apart(std::span<const StrongDevice> group, std::size_t count);

@@ -164,8 +164,11 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
     const double odds = log_odds_of_sound(group);
     if (odds >= (is_open ? -kDecisiveOdds : open_below) || !may_stand_apart(group, needed)) continue;
     is_open = true;
-    std::erase_if(group, [](const StrongDevice& receiver) { return !receiver.signal; });
-    if (odds > -kDecisiveOdds || !may_stand_apart(group, std::max(needed - 1, kLeastApart))) continue;
+    std::erase_if(group,
+                  [](const StrongDevice& receiver) { return !receiver.signal || !is_firm(receiver.ranged); });
+    if (log_odds_of_sound(group) > -kDecisiveOdds ||
+        !may_stand_apart(group, std::max(needed - 1, kLeastApart)))
+      continue;
     under_.clear();
     for (const StrongDevice& receiver : group) under_.push_back(receiver.ranged.device);
     state_ = Repeater::kSeen;

@@ -44,7 +44,8 @@ std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const
     integrity::RangedPlace& place = places.emplace_back();
     place.device = device;
     if (const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device))
-      place = {device, relative->layout_m, relative->offset_m.z(), relative->offset_sigma_m};
+      place = {device, relative->layout_m, relative->offset_m.z(), relative->offset_sigma_m,
+               relative->layout_sigma_m};
   }
   return places;
 }

@@ -87,6 +87,8 @@ std::optional<Relative> Neighbourhood::State::describe(int slot, LocalNs instant
   const double ambiguity_m = minima[slot].with_sky.distance_m + minima[kSelf].with_sky.distance_m;
   const double variance_m2 = quality.variance_m2 + tracker.quality(kSelf).variance_m2 +
                              square(ambiguity_m) / 8 + orientation.rotation().covariance_m2(offset_m).trace();
+  relative.layout_sigma_m =
+      std::sqrt((quality.variance_m2 + square(minima[slot].with_sky.distance_m) / 8) / 2);
   relative.offset_sigma_m = std::min(relative.offset_sigma_m, std::sqrt(variance_m2 / 2));
   return relative;
 }

@@ -26,6 +26,7 @@ struct Relative {
   // The same in the ranges' own frame, whose rotation and mirror image are arbitrary. None until it is
   // placed.
   std::optional<Vec2> layout_m{};
+  double layout_sigma_m = 0;         // of its own place there, on each axis
   Vec2 velocity_m_s = Vec2::Zero();  // the peer's over the ground, as far as sensors and ranges show it
   // When this device last ranged with it. Otherwise the offset came through others, and its whole
   // milliseconds can lag a step of either oscillator by some seconds.

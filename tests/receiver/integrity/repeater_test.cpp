@@ -78,6 +78,17 @@ TEST(RepeaterWatch, WaitsForTheRangesHoweverLongTheyTake) {
   EXPECT_EQ(watch.state(), Repeater::kExcluded);
 }
 
+TEST(RepeaterWatch, AVagueLayoutNeitherNamesARepeaterNorExcludesOne) {
+  for (const double ranged_m : {20, 80}) {
+    RepeaterWatch watch(1);
+    const Ring ring{.ranged_m = ranged_m, .signal_m = 0};
+    std::vector<RangedPlace> vague = ring.devices();
+    for (RangedPlace& place : vague) place.layout_sigma_m = 30;
+    watch.observe(ring.sightings(), vague);
+    EXPECT_EQ(watch.state(), Repeater::kPossible);
+  }
+}
+
 TEST(RepeaterWatch, FloorsKeepDevicesApart) {
   RepeaterWatch watch(1);
   const Ring huddle{.ranged_m = 2, .signal_m = 0};
