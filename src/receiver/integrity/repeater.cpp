@@ -129,11 +129,11 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
 }
 
 // A repeater that was seen is there until its devices' signals follow their ranges, or no two of them
-// are still strong and apart.
+// are still strong and surely apart.
 void RepeaterWatch::review(std::span<const StrongDevice> receivers) {
   std::vector<StrongDevice> group;
   std::ranges::copy_if(receivers, std::back_inserter(group), [&](const StrongDevice& receiver) {
-    return std::ranges::count(under_, receiver.ranged.device) > 0;
+    return is_firm(receiver.ranged) && std::ranges::count(under_, receiver.ranged.device) > 0;
   });
   if (may_stand_apart(group, 2) && log_odds_of_sound(group) < kDecisiveOdds) return;
   under_.clear();
@@ -177,8 +177,13 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
   if (state_ != Repeater::kSeen) state_ = is_open ? Repeater::kPossible : Repeater::kExcluded;
 }
 
+Repeater RepeaterWatch::state() const {
+  return state_ == Repeater::kPossible && link_kbit_s_ < kEnvelope.witness_kbit_s ? Repeater::kExcluded
+                                                                                  : state_;
+}
+
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
-  if (state_ != Repeater::kSeen) return state_ == Repeater::kPossible;
+  if (state() != Repeater::kSeen) return state() == Repeater::kPossible;
   if (!sighting.place) return true;
   bool is_compared = false;
   for (const DeviceId device : under_) {

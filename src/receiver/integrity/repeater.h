@@ -36,7 +36,10 @@ class RepeaterWatch {
   // Ends an epoch. `devices` are this one and its neighbours.
   void observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices);
 
-  Repeater state() const { return state_; }
+  // A link that is too thin for witnesses leaves only the repeater that has been seen.
+  void set_link(double kbit_s) { link_kbit_s_ = kbit_s; }
+
+  Repeater state() const;
   // False once the repeater is excluded, or has been seen and the signal is well away from it.
   bool may_be_under(const Sighting& sighting) const;
 
@@ -56,6 +59,7 @@ class RepeaterWatch {
   void search(std::span<const StrongDevice> receivers, std::size_t devices);
 
   DeviceId self_;
+  double link_kbit_s_ = std::numeric_limits<double>::infinity();
   int epoch_ = 0;
   int changed_epoch_ = std::numeric_limits<int>::min() / 2;  // in which a repeater may last have begun
   std::map<DeviceId, Record> records_;

@@ -74,6 +74,7 @@ void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const 
     census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz);
   }
   witnesses_ = census_.count(assistance.link_kbit_s, list_is_late);
+  repeater_.set_link(assistance.link_kbit_s);
   assisted_ = {gnss::to_ecef(assistance.position), assistance.position_limit_m};
   own_signal_.advance(static_cast<double>(std::max<Epoch>(epoch - epoch_, 1)), velocity_m_s, witnesses_);
   epoch_ = epoch;

@@ -98,6 +98,16 @@ TEST(RepeaterWatch, FloorsKeepDevicesApart) {
   EXPECT_EQ(watch.state(), Repeater::kPossible);
 }
 
+TEST(RepeaterWatch, OnALinkTooThinForWitnessesOnlyWhatIsSeenCounts) {
+  RepeaterWatch watch(1);
+  watch.set_link(12);
+  std::vector<Sighting> unplaced = Ring{}.sightings();
+  for (Sighting& sighting : unplaced) sighting.place.reset();
+  watch.observe(unplaced, Ring{}.devices());
+  EXPECT_EQ(watch.state(), Repeater::kExcluded);
+  EXPECT_EQ(show(watch, {.signal_m = 0}), Repeater::kSeen);
+}
+
 TEST(RepeaterWatch, StrongSignalsThatCannotBePlacedExcludeNothing) {
   RepeaterWatch watch(1);
   const Ring ring;
