@@ -37,3 +37,11 @@ their mean pull, would narrow every pooled level by about 15%. But a forger can 
 Leaving out the fifth that pulls hardest moves a sum of sound peers by about 2.7 deviations, and that is also how far a real fifth can move it unseen. So
 that hypothesis is tight to about one deviation in nine. With half a sky there are too few residuals to show that the venue is better than the
 envelope's worst, and no height to lean on. These are the price of the envelope, and only more signal or a narrower envelope would change them.
+
+## Wide levels on strong peaks
+
+A level over 250 m grew by the width of an image only if some peak was weak, on the view that only noise makes false peaks. The independent hunt found
+three GPS-only locks, 500 to 700 m from the truth, whose peaks were all strong and two or three of them wrong, by up to 1.6 times the bound. From that far the
+true peaks are outside the images, and what is read in their place is strong too. So the growth now applies to any peaks, and to the vertical level by itself. It
+touches no good fix. A fourth case, at 1.04, is a lone walker with one reflection and two echo errors of four deviations. That is the tail of the echoes
+under GPS alone, and it is not fixed: covering it by the image's reach would take the deviation from 22 to 32 m, and every lone GPS bound with it.

@@ -8,17 +8,14 @@
 namespace canopy::integrity {
 namespace {
 
-// Past this a level rests on too few peaks to contradict each other. Any number of weak ones may then be
-// noise, anywhere across the image in which they were sought.
+// A level that is wider than this lets the true peaks lie outside the images in which they were sought. Any
+// number of those that were read may then be noise or echoes, anywhere across their images.
 constexpr double kLinearM = 0.85 * gnss::kChipM;
 constexpr double kImageM = 1.25 * gnss::kChipM;
 // Past this the peaks say nothing of the place.
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
 // A region that also measures the variance is left this many times as often as one that knows it.
 constexpr double kUnknownVarianceCost = 3;
-
-// A clear peak of one device, under typical echoes, has half of this deviation.
-bool is_weak(const Pseudorange& range) { return range.own_m2.expected > square(0.06 * gnss::kChipM); }
 
 // A weighted fit that is free of some of the measurements.
 struct Subset {
@@ -233,10 +230,11 @@ Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& 
   const double by_signal_m = levels.horizontal.metres - question.allowance.plane_m;
   if (by_signal_m > kMeaninglessM) {
     levels = ProtectionLevels::unbounded(levels.horizontal.set_by);
-  } else if (by_signal_m > kLinearM && std::ranges::any_of(ranges, is_weak)) {
+  } else if (by_signal_m > kLinearM) {
     levels.horizontal.metres += kImageM;
-    levels.vertical.metres += kImageM;
   }
+  if (by_signal_m > kLinearM || levels.vertical.metres - question.allowance.up_m > kLinearM)
+    levels.vertical.metres += kImageM;
   return {levels, leveller.rare(fit.all(), fit.all(), Threat::kRide).horizontal.metres, best.position_m};
 }
 
