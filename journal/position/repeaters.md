@@ -43,6 +43,8 @@ only holds between two thresholds.
   no fix either: 0.4% good. Placing the faint grids too, and suspecting only those near the antenna, gives 84%.
 - **A vague layout named a repeater.** At 70% loss, 35 sound devices above one another had one to three ranges each, were laid out 80 m wide and refused.
   Layouts under real repeaters were as vague, at 20 to 70 m. Such places now keep the hypothesis open, and only firm ones name it.
+- **One faint grid took a strong device off the list.** Under half a sky, one of eight lost its lock for two epochs, and four fixes were 1.7 km off. It now takes three.
+- **A link of 30 kbit/s that loses 58% brought one grid a second,** so no group ever formed. Pairs with the own signal are now remembered for that case.
 
 ## The numbers
 

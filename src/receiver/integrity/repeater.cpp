@@ -1,6 +1,7 @@
 #include "integrity/repeater.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "gnss/signal.h"
@@ -88,13 +89,15 @@ void RepeaterWatch::record(const Sighting& sighting) {
   if (epoch < changed_epoch_) return;
   if (is_strong(sighting.cn0_hz)) {
     record.faint_grids = 0;
+    record.was_strong = true;
     if (!sighting.place) return;
     record.place = sighting.place;
     record.placed_epoch = epoch;
   } else {
     // One who has lost a strong signal finds it again, or follows a peer to it, within the inquiry.
-    record.faint_grids = sighting.is_confirmed ? kEnvelope.later_inquiry_s : record.faint_grids + 1;
-    record.place.reset();
+    const bool is_surely_faint = sighting.is_confirmed && !record.was_strong;
+    record.faint_grids = is_surely_faint ? kEnvelope.later_inquiry_s : record.faint_grids + 1;
+    record.was_strong = record.was_strong && record.faint_grids < kEnvelope.later_inquiry_s;
   }
 }
 
@@ -105,7 +108,8 @@ std::vector<StrongDevice> RepeaterWatch::candidates(std::span<const RangedPlace>
   for (const RangedPlace& device : devices) {
     const auto found = records_.find(device.device);
     const Record record = found == records_.end() ? Record{} : found->second;
-    if (is_strong(record.cn0_hz) || (is_recent && record.faint_grids < kEnvelope.later_inquiry_s))
+    if (is_strong(record.cn0_hz) || record.was_strong ||
+        (is_recent && record.faint_grids < kEnvelope.later_inquiry_s))
       receivers.push_back({device, record.place});
   }
   return receivers;
@@ -126,6 +130,35 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   const std::vector<StrongDevice> receivers = candidates(devices);
   if (state_ == Repeater::kSeen) review(receivers);
   search(receivers, devices.size());
+  compare_pairs(devices);
+}
+
+// A starved link carries too few grids at a time to make a group. One neighbour who is apart and whose signal
+// was last seen at this device's own place then keeps the hypothesis open.
+void RepeaterWatch::compare_pairs(std::span<const RangedPlace> devices) {
+  const auto own = records_.find(self_);
+  std::map<DeviceId, double> kept_m;
+  bool is_shared = false;
+  for (const RangedPlace& device : devices) {
+    if (device.device == self_ || own == records_.end() || !own->second.was_strong) continue;
+    const auto last = agreeing_m_.find(device.device);
+    std::optional<double> gap_m = last == agreeing_m_.end() ? std::nullopt : std::optional(last->second);
+    if (const auto peer = records_.find(device.device); peer != records_.end()) {
+      const std::optional<SignalPlace>& here = own->second.place;
+      const std::optional<SignalPlace>& there = peer->second.place;
+      if (here && there) gap_m = (here->ecef - there->ecef).norm();
+      if (!peer->second.was_strong || (here && there && !agree(*here, *there))) gap_m.reset();
+    }
+    if (!gap_m) continue;
+    kept_m[device.device] = *gap_m;
+    const std::array<StrongDevice, 2> pair{{{{self_, Vec2::Zero()}, std::nullopt}, {device, std::nullopt}}};
+    is_shared =
+        is_shared || (may_stand_apart(pair, 2) && (!device.layout_m || 2 * *gap_m < device.layout_m->norm()));
+  }
+  agreeing_m_ = std::move(kept_m);
+  const std::size_t heard = records_.size();
+  is_shared_unheard_ = is_shared && devices.size() > kEnvelope.repeater_devices && heard > 1 &&
+                       heard <= 2 * kLeastApart && 4 * heard < 3 * devices.size();
 }
 
 // A repeater that was seen is there until its devices' signals follow their ranges, or no two of them
@@ -178,8 +211,9 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
 }
 
 Repeater RepeaterWatch::state() const {
-  return state_ == Repeater::kPossible && link_kbit_s_ < kEnvelope.witness_kbit_s ? Repeater::kExcluded
-                                                                                  : state_;
+  if (state_ == Repeater::kSeen) return state_;
+  const bool is_open = state_ == Repeater::kPossible || is_shared_unheard_;
+  return is_open && link_kbit_s_ >= kEnvelope.witness_kbit_s ? Repeater::kPossible : Repeater::kExcluded;
 }
 
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {

@@ -47,7 +47,8 @@ class RepeaterWatch {
   struct Record {
     int epoch = 0;  // of the latest grid
     double cn0_hz = 0;
-    int faint_grids = 0;  // in a row since the last change
+    bool was_strong = false;  // and has not been faint for a whole inquiry since
+    int faint_grids = 0;      // in a row since the last change
     std::optional<SignalPlace> place = std::nullopt;
     int placed_epoch = 0;
   };
@@ -57,6 +58,7 @@ class RepeaterWatch {
   std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
   void review(std::span<const StrongDevice> receivers);
   void search(std::span<const StrongDevice> receivers, std::size_t devices);
+  void compare_pairs(std::span<const RangedPlace> devices);
 
   DeviceId self_;
   double link_kbit_s_ = std::numeric_limits<double>::infinity();
@@ -64,7 +66,9 @@ class RepeaterWatch {
   int changed_epoch_ = std::numeric_limits<int>::min() / 2;  // in which a repeater may last have begun
   std::map<DeviceId, Record> records_;
   Repeater state_ = Repeater::kExcluded;
-  std::vector<DeviceId> under_;  // those who were seen to share one signal
+  std::vector<DeviceId> under_;            // those who were seen to share one signal
+  std::map<DeviceId, double> agreeing_m_;  // how far from the own signal, of those that last agreed with it
+  bool is_shared_unheard_ = false;
 };
 
 }  // namespace canopy::integrity

@@ -89,6 +89,30 @@ TEST(RepeaterWatch, AVagueLayoutNeitherNamesARepeaterNorExcludesOne) {
   }
 }
 
+TEST(RepeaterWatch, OneLostGridDoesNotMakeAStrongDeviceFaint) {
+  RepeaterWatch watch(1);
+  const Ring ring{.count = 5};
+  std::vector<Sighting> sightings = ring.sightings();
+  for (Sighting& sighting : sightings) sighting.place.reset();
+  for (int epoch = 0; epoch < 10; ++epoch) watch.observe(sightings, ring.devices());
+  sightings.back() = {sightings.back().device, 0, kFaintHz, true, std::nullopt};
+  for (const Repeater expected : {Repeater::kPossible, Repeater::kPossible, Repeater::kExcluded}) {
+    watch.observe(sightings, ring.devices());
+    EXPECT_EQ(watch.state(), expected);
+  }
+}
+
+TEST(RepeaterWatch, OnAStarvedLinkOneNeighbourWithTheSameSignalKeepsItOpen) {
+  for (const auto& [signal_m, expected] :
+       {std::pair(0.0, Repeater::kPossible), {80.0, Repeater::kExcluded}}) {
+    RepeaterWatch watch(1);
+    const Ring ring{.count = 14, .signal_m = signal_m};
+    const std::vector<Sighting> all = ring.sightings();
+    for (int epoch = 0; epoch < 20; ++epoch) watch.observe(std::array{all[0], all[7]}, ring.devices());
+    EXPECT_EQ(watch.state(), expected);
+  }
+}
+
 TEST(RepeaterWatch, FloorsKeepDevicesApart) {
   RepeaterWatch watch(1);
   const Ring huddle{.ranged_m = 2, .signal_m = 0};
