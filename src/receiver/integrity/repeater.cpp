@@ -199,6 +199,8 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
     is_open = true;
     std::erase_if(group,
                   [](const StrongDevice& receiver) { return !receiver.signal || !is_firm(receiver.ranged); });
+    // The odds are of horizontal places, and a tower's horizontal layout is mostly noise.
+    for (StrongDevice& receiver : group) receiver.ranged.up_m = 0;
     if (log_odds_of_sound(group) > -kDecisiveOdds ||
         !may_stand_apart(group, std::max(needed - 1, kLeastApart)))
       continue;
