@@ -83,10 +83,11 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
                     setting.own_earlier};
   if (!sums.pool) return evidence;
 
-  // The own window shows any ride of this device. Failing that, the pool's power shows a ride of all, and the
-  // ranges one of some.
+  // The own window dates any ride of this device, unless it never shows the signal: the ride may then be
+  // older. The pool's power shows a ride of all, and the ranges one of some.
   const double pool_ride_m = integrity::kEnvelope.ride_m_s * unseen_ride_s(*sums.pool, setting.usual_power);
-  const double ride_m = std::min(own_ride_m, std::max(pool_ride_m, setting.geometry.ride_m));
+  const double by_peers_m = std::max(pool_ride_m, setting.geometry.ride_m);
+  const double ride_m = setting.own_unseen_s < 1 ? std::min(own_ride_m, by_peers_m) : by_peers_m;
   evidence.pool = {sums.pool->solution.ranges, allowance_of(*sums.pool, setting.geometry), ride_m,
                    setting.earlier};
   evidence.unlucky_allowance = allowance_of(*sums.pool, setting.unlucky_geometry);
