@@ -36,8 +36,9 @@ Term bound_height(const Weights& weights, const LayoutTracker& tracker,
     const double fit_sigma_m = std::sqrt(square(tracker.noise().sigma_m(range_m)) + layout.spread_m2);
     const double bias_m = layout.places[slot].bias_m + layout.places[kSelf].bias_m;
     const double hidden_m = std::sqrt(range_m * fit_sigma_m);
-    const Term fitted{std::sqrt(square(shown_m) + 2 * range_m * bias_m + square(hidden_m)),
-                      square(hidden_m / 2)};
+    // Across a gap of half the layout's width, a few devices can also move aside and hide all of it.
+    const double absorbed_m2 = 2 * range_m < width_m ? 2 * range_m * bias_m : square(range_m + bias_m);
+    const Term fitted{std::sqrt(square(shown_m) + absorbed_m2 + square(hidden_m)), square(hidden_m / 2)};
     // The reach is a limit that the truth can lie at, so no part of it may pass for noise.
     const Term reach{reach_of(tracker, slot), 0};
     const Term& height =
