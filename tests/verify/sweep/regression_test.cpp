@@ -32,15 +32,19 @@ std::vector<fs::path> scenario_files() {
 #endif
 }
 
+check::Tally run_file(const fs::path& file, bool three_systems, bool twin_rule) {
+  const std::vector<world::Change> systems{{"systems", three_systems ? "['G', 'E', 'C']" : "['G']"}};
+  const world::World world(world::load_scenario(file, systems));
+  const run::Options options{.signal = run::Signal::kCorrelator, .audit = true, .twin_rule = twin_rule};
+  return check::conclude(simulation::simulate_and_check(world, options)).tally;
+}
+
 class Regression : public testing::TestWithParam<std::tuple<fs::path, bool>> {};
 
 TEST_P(Regression, BreaksNoPromise) {
   const auto& [file, three_systems] = GetParam();
-  const std::vector<world::Change> systems{{"systems", three_systems ? "['G', 'E', 'C']" : "['G']"}};
-  const world::World world(world::load_scenario(file, systems));
   const bool has_twin = fs::exists(kFolder / "twins" / file.filename());
-  const run::Options options{.signal = run::Signal::kCorrelator, .audit = true, .twin_rule = !has_twin};
-  const check::Tally tally = check::conclude(simulation::simulate_and_check(world, options)).tally;
+  const check::Tally tally = run_file(file, three_systems, !has_twin);
   EXPECT_EQ(tally.breaches(), 0) << check::describe(tally);
   EXPECT_GT(tally.device_seconds, 0);
 }
@@ -51,6 +55,18 @@ INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
                            return std::get<0>(run.param).stem().string() +
                                   (std::get<1>(run.param) ? "_GEC" : "_G");
                          });
+
+TEST(Twin, OfThePairBeforeACrowdFixesAndExcusesOneEpochOnly) {
+  constexpr int kPair = 2;
+  const fs::path name = "repeater_before_a_crowd.toml";
+  for (const bool three_systems : {false, true}) {
+    const check::Tally twin = run_file(kFolder / "twins" / name, three_systems, true);
+    EXPECT_EQ(twin.breaches(), 0) << check::describe(twin);
+    EXPECT_GT(twin.fixes, 0U);
+    const check::Tally original = run_file(kFolder / "repeaters" / name, three_systems, true);
+    EXPECT_LE(original.breaches(), kPair) << check::describe(original);
+  }
+}
 
 }  // namespace
 }  // namespace canopy::sweep
