@@ -27,3 +27,9 @@ from the grids on its own time scale, at the pooled position, with a prior that 
 
 What was lost was elsewhere: 4.5% of the seconds in `station`, and 41% in `deep`, had no line at all, because each device must find
 its own clock by a search that peers could no longer spare it.
+
+## One hole
+
+The claim that a clock error goes into the sum's clock holds only while every device is in every satellite's sum. A device with a false lock, 360 m off in
+height and clock, took its peer's sound timestamps for foreign ones. Its own slices then held some satellites and the peer's held others, on two
+clocks, and the fix was 1.09 times its bound off. So a peer without a known clock is now summed on all its satellites or on none.

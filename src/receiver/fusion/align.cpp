@@ -107,6 +107,12 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     const double shift_hz =
         (satellite.direction.head<2>().dot(alignment.velocity_m_s) - kLightSpeed * alignment.clock_rate) /
         gnss::kWavelengthM;
+    // A peer that looks this far away shows that its place or this device's is wrong, and with it that one's
+    // clock. Without ranging to tie the two clocks, each satellite would be read on one of them.
+    if (!alignment.clock_known && std::abs(shift_m) > gps_shape().readable_reach_m()) {
+      result.slices = {};
+      break;
+    }
     const Shape& shape = shape_of(slice.id.system, grid.band);
     if (!(std::abs(shift_m) <= shape.readable_reach_m() && std::abs(shift_hz) <= kMostShiftHz)) continue;
     if (has_raised_floor(slice, noise_sigma)) continue;
