@@ -7,7 +7,7 @@
 
 namespace canopy::device {
 
-// journal/duty-cycle.md has the races behind these.
+// journal/signal/duty-cycle.md has the races behind these.
 struct DutyCycleParameters {
   // A window that a slow log or link has cut shorter than this has too little left beside a gap.
   double least_window_s = 0.81;
