@@ -46,6 +46,8 @@ only holds between two thresholds.
 - **One faint grid took a strong device off the list.** Under half a sky, one of eight lost its lock for two epochs, and four fixes were 1.7 km off. It now takes three.
 - **A link of 30 kbit/s that loses 58% brought one grid a second,** so no group ever formed. Pairs with the own signal are now remembered for that case.
 - **Heights alone named a repeater** in a sound tower of 60 floors and 13 m radius. Naming one now takes horizontal distances.
+- **An exclusion outlived its evidence.** Ten devices without ranges came under a repeater of 2 dB, so nothing rose and the odds were even. A group that
+  holds most strong signals and cannot be tested now opens the hypothesis again.
 
 ## The numbers
 
@@ -55,7 +57,7 @@ only holds between two thresholds.
 | Random halls of 6 to 20 under one repeater, the same 40 | 5, with 48 wrong fixes | 0 |
 
 The random halls ran for 26 s, with offsets of 60 m to 2 km, gains from 0 dB, links and ranging at the envelope's edge, and restarts, fades or
-pauses about the onset. Four hundred of them ran during the work, and two broke the bound. Both are told above.
+pauses about the onset. About six hundred of them ran during the work, and three broke the bound. All three are told above.
 
 Sound devices pay at a cold start. In eleven sound scenarios of 7 to 40 devices, most of them strong and at the envelope's edges, the repeater stayed
 possible for the first 0 to 8 s of signal. It stayed so for good only at the devices that had no layout, 4 of 20 where ranges reached 50 m. They

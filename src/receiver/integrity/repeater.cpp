@@ -33,6 +33,18 @@ std::vector<StrongDevice> group_about(const StrongDevice& centre, std::span<cons
   return group;
 }
 
+// An earlier exclusion says nothing of a group in which most strong signals now agree, if the ranges cannot
+// test it.
+bool is_untested(std::span<const StrongDevice> group, std::size_t strong) {
+  std::size_t placed = 0;
+  std::size_t ranged = 0;
+  for (const StrongDevice& receiver : group) {
+    placed += receiver.signal ? 1 : 0;
+    ranged += receiver.signal && is_firm(receiver.ranged) ? 1 : 0;
+  }
+  return 2 * placed > strong && 2 * ranged < placed;
+}
+
 // Echoes and side peaks can scatter one antenna's places by more than their fits admit. So signals that
 // merely differ exclude nothing where ranges are at hand. They must follow those: all of them, or else those
 // within half a chip of one, which leaves out peers who are far wrong.
@@ -187,7 +199,6 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
       std::ranges::count_if(receivers, [](const StrongDevice& receiver) { return !receiver.signal; }));
   if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
 
-  const double open_below = state_ == Repeater::kExcluded ? -kTellingOdds : kDecisiveOdds;
   bool is_open = state_ == Repeater::kPossible && !follow_their_ranges(receivers, needed);
   bool has_unplaced_centre = false;
   for (const StrongDevice& centre : receivers) {
@@ -195,6 +206,8 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
     std::vector<StrongDevice> group = group_about(centre, receivers, unplaced);
     if (group.size() < needed) continue;
     const double odds = log_odds_of_sound(group);
+    const bool was_excluded = state_ == Repeater::kExcluded && !is_untested(group, receivers.size());
+    const double open_below = was_excluded ? -kTellingOdds : kDecisiveOdds;
     if (odds >= (is_open ? -kDecisiveOdds : open_below) || !may_stand_apart(group, needed)) continue;
     is_open = true;
     std::erase_if(group,

@@ -113,6 +113,17 @@ TEST(RepeaterWatch, OnAStarvedLinkOneNeighbourWithTheSameSignalKeepsItOpen) {
   }
 }
 
+TEST(RepeaterWatch, SignalsThatComeTogetherReopenItWithoutRangesOrMorePower) {
+  RepeaterWatch watch(1);
+  const Ring ring{.signal_m = 120};
+  std::vector<RangedPlace> unranged = ring.devices();
+  for (RangedPlace& place : std::span(unranged).subspan(1)) place.layout_m.reset();
+  watch.observe(ring.sightings(), unranged);
+  EXPECT_EQ(watch.state(), Repeater::kExcluded);
+  watch.observe(Ring{.signal_m = 0}.sightings(), unranged);
+  EXPECT_EQ(watch.state(), Repeater::kPossible);
+}
+
 TEST(RepeaterWatch, FloorsKeepDevicesApart) {
   RepeaterWatch watch(1);
   const Ring huddle{.ranged_m = 2, .signal_m = 0};
