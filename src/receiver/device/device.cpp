@@ -108,6 +108,7 @@ class Device::Core {
       inbox_.add(received);
       navigator_.hear(received);
     }
+    if (link_.take_greeting()) navigator_.hear_greeting();
   }
 
   void time_grid(Epoch epoch) {

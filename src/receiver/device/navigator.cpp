@@ -116,7 +116,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{});
-  monitor_.begin(epoch_, inbox.all_grids(), tracker().assistance(), list_is_late,
+  monitor_.begin(epoch_, inbox.all_grids(), neighbourhood_, tracker().assistance(), list_is_late,
                  neighbourhood_.own_motion().velocity_m_s + tracker().carried_m_s());
   std::vector<const NamedGrid*> latest = inbox.all_grids();
   if (own_) latest.push_back(&*own_);

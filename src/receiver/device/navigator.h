@@ -19,6 +19,7 @@ class Navigator {
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
   void hear(const link::Received& received) { monitor_.hear(received); }
+  void hear_greeting() { monitor_.hear_greeting(); }
   // Whether the open epoch's grid holds enough signal to make this device a witness.
   bool is_witness() const { return own_ && Monitor::is_witness(own_->grid); }
   std::uint64_t grids_gated() const { return grids_gated_; }

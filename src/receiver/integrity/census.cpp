@@ -1,6 +1,7 @@
 #include "integrity/census.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace canopy::integrity {
 namespace {
@@ -16,6 +17,8 @@ constexpr double kKbitSPerPeer = 5;
 constexpr double kMemoryGrids = 8;
 // The inquiry starts with the first epoch, and its answer goes out at the end of the next.
 constexpr int kFirstInquiryEpochs = kEnvelope.first_inquiry_s - 3;
+// Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
+constexpr int kSilenceEpochs = 10;
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
@@ -57,6 +60,10 @@ void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz) {
   neighbour.variance_hz2 = square(sigma_hz);
 }
 
+void Census::lacks_clock(DeviceId peer) {
+  if (const auto found = neighbours_.find(peer); found != neighbours_.end()) found->second.lacks_clock = true;
+}
+
 std::vector<DeviceId> Census::neighbours() const {
   std::vector<DeviceId> ids;
   ids.reserve(neighbours_.size());
@@ -88,18 +95,26 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
       witnesses.known += witness;
       witnesses.deaf += 1 - witness;
       witnesses.withholding += neighbour.withholds_grid ? 1 : 0;
-      if (neighbour.heard_epochs++ < kFirstInquiryEpochs) witnesses.undecided += 1 - witness;
+      if (neighbour.heard_epochs++ < kFirstInquiryEpochs)
+        witnesses.undecided += 1 - witness;
+      else if (neighbour.lacks_clock)
+        witnesses.untestable += 1 - witness;
     } else {
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
     neighbour.was_heard = is_heard(neighbour);
+    neighbour.lacks_clock = false;
     if (neighbour.silent_epochs) ++*neighbour.silent_epochs;
     ++neighbour.known_epochs;
   }
-  // The first few voices after a silence may be followed by everybody's.
-  reopened_epochs_ = 2 * voices > heard ? kEnvelope.later_inquiry_s : std::max(reopened_epochs_ - 1, 0);
-  const bool inquiring = epochs_ < kFirstInquiryEpochs || reopened_epochs_ > 0;
+  // The first few voices after a silence may be followed by everybody's. Greetings come a round trip sooner.
+  const bool is_first_greeting = is_greeted_ && heard == 0 && ungreeted_epochs_ == kSilenceEpochs;
+  ungreeted_epochs_ = std::exchange(is_greeted_, false) ? 0 : std::min(ungreeted_epochs_ + 1, kSilenceEpochs);
+  reopened_epochs_ =
+      2 * voices > heard || is_first_greeting ? kEnvelope.later_inquiry_s : std::max(reopened_epochs_ - 1, 0);
+  witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
+  const bool inquiring = witnesses.is_first_inquiry || reopened_epochs_ > 0;
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
   witnesses.undecided += real(inquiring ? unheard : newly_listed);
 
@@ -113,7 +128,7 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
   if (link_kbit_s < kEnvelope.witness_kbit_s && epochs_ == kFirstInquiryEpochs)
-    witnesses.known = witnesses.undecided = 0;
+    witnesses.known = witnesses.undecided = witnesses.untestable = 0;
   // A small group that hears a stranger may have met a crowd of any size.
   if (list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;

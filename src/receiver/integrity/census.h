@@ -19,9 +19,11 @@ struct Witnesses {
   double undecided = 0;    // new neighbours, who may yet find a signal
   double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
   double deaf = 0;         // heard, and with no signal where they look
+  double untestable = 0;  // with no lock and no clock from ranging, so that they cannot be told where to look
+  bool is_first_inquiry = false;
 
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
-  double spare() const { return known + undecided - needed; }
+  double spare() const { return known + undecided + untestable - needed; }
   bool can_object() const { return is_crowd && spare() >= 0; }
 };
 
@@ -30,8 +32,12 @@ class Census {
   void list(std::span<const DeviceId> neighbours);
   // A message has come.
   void hear(DeviceId peer, bool withholds_grid);
+  // A datagram without a message has come from anyone.
+  void hear_greeting() { is_greeted_ = true; }
   // Its grid has this mean C/N0, in Hz, where its sender looked.
   void measure(DeviceId peer, double cn0_hz, double sigma_hz);
+  // In this epoch neither its own signal nor ranging has set its clock. Its silence then proves nothing.
+  void lacks_clock(DeviceId peer);
 
   // Ends an epoch, on a link with this budget. The list is late if a stranger has been heard.
   Witnesses count(double link_kbit_s, bool list_is_late);
@@ -47,6 +53,7 @@ class Census {
     int heard_epochs = 0;  // in which it counted as heard
     bool was_heard = false;
     bool withholds_grid = false;
+    bool lacks_clock = false;
     double cn0_hz = 0;
     double variance_hz2 = 0;
     double grids = 0;
@@ -56,6 +63,8 @@ class Census {
 
   std::map<DeviceId, Neighbour> neighbours_;
   int epochs_ = 0;
+  bool is_greeted_ = false;  // in this epoch
+  int ungreeted_epochs_ = 0;
   int reopened_epochs_ = 0;  // for which the unheard may be witnesses again
 };
 

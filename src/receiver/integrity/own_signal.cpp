@@ -68,7 +68,7 @@ void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses&
 }
 
 void OwnSignal::blur(double metres) {
-  if (track_) track_->level_m += metres;
+  if (track_ && !track_->is_timed) track_->level_m += metres;
 }
 
 void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
@@ -91,6 +91,7 @@ void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
     const double gain = std::min(square(track.level_m / own.level_m), 1.0) *
                         std::max(kTrackGain, 1 - 1 / std::max(unseen_s, 1.0));
     track_ = {track.ecef, std::lerp(track.level_m, own.level_m, gain), own.speed_m_s};
+    track_->is_timed = track.is_timed || own.is_timed;
     move(*track_, gain * step_m);
     return;
   }

@@ -17,6 +17,7 @@ struct SignalPosition {
   double lasting_m = 0;    // the part of the level that is the same in every epoch
   bool is_strong = false;  // so that a search finds it at once
   double vertical_m = kUnbounded;
+  bool is_timed = true;  // found at a known time, or borne out by a place that was
 };
 
 // What the hypothesis that the own signal is a repeater's amounts to in one epoch.
@@ -36,7 +37,7 @@ class OwnSignal {
  public:
   // Starts an epoch, `elapsed_s` after the last, with what the device has sensed of its way since.
   void advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses);
-  // The track may be this much further off than its level has said.
+  // Places that were found at an unknown time may be this much further off than their levels have said.
   void blur(double metres);
   // By the own grid alone.
   void observe(const SignalPosition& own, const Witnesses& witnesses);

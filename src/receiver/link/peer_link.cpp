@@ -50,6 +50,7 @@ struct PeerLink::State {
   std::vector<DeviceId> listed_by_hardware;
   std::vector<DeviceId> neighbours;
   bool neighbours_are_new = false;
+  bool is_greeted = false;
   std::vector<DeviceId> peers;
   int rangings_per_second = 0;
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
@@ -145,6 +146,7 @@ std::optional<Received> PeerLink::State::accept(ByteView datagram, double waited
     // Only the echo tells a datagram from one that was delivered before this process started.
     if (opened->message && header.echo != (end.session & kEchoMask)) return reject(counters.stale);
   }
+  is_greeted = is_greeted || !opened->message;
   if (!opened->message) return std::nullopt;
   if (contact->group.joined && contact->granted.highest(now.local) > 0) {
     const std::size_t hash = hash_of(*opened->message, header.second);
@@ -296,6 +298,8 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
 std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
 const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
+
+bool PeerLink::take_greeting() { return std::exchange(state_->is_greeted, false); }
 
 bool PeerLink::hears_unlisted(LocalNs now) const {
   const auto listed = state_->end.roster.listed();

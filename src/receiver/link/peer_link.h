@@ -55,6 +55,8 @@ class PeerLink {
   int rangings_per_second() const;
   // Whether a device that is not in the neighbour list has just been heard, which shows the list to be late.
   bool hears_unlisted(LocalNs now) const;
+  // Whether a datagram without a message has come since the last call. Links begin with those.
+  bool take_greeting();
   const LinkCounters& counters() const;
 
   static constexpr std::size_t kMaxPeers = 127;

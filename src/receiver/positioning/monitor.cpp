@@ -67,11 +67,19 @@ void Monitor::hear(const link::Received& received) {
   census_.hear(received.from, received.message.withholds_grid);
 }
 
-void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers, const hal::Assistance& assistance,
+void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers,
+                    const relative_nav::Neighbourhood& neighbourhood, const hal::Assistance& assistance,
                     bool list_is_late, const Vec2& velocity_m_s) {
   for (const NamedGrid* peer : peers) {
     const Strength strength = strength_of(peer->grid);
     census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz);
+  }
+  for (const DeviceId id : census_.neighbours()) {
+    const std::optional<relative_nav::Relative> relative = neighbourhood.relative(id);
+    const auto is_locked = [&](const NamedGrid* peer) {
+      return peer->id.device == id && peer->grid.lock_state == LockState::kConfirmed;
+    };
+    if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) census_.lacks_clock(id);
   }
   witnesses_ = census_.count(assistance.link_kbit_s, list_is_late);
   repeater_.set_link(assistance.link_kbit_s);
@@ -111,6 +119,7 @@ void Monitor::observe(const NamedGrid& own, std::span<const BlockSeries> tracks,
   untimed_ = knows_time ? std::nullopt : std::optional(reference);
   integrity::SignalPosition place = place_of(sum->solution, reference);
   place.is_strong = is_strong(own);
+  place.is_timed = knows_time;
   if (knows_time && place.level_m < kWidestBoundM) own_ = place;
   place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
   own_signal_.observe(place, witnesses_);
@@ -120,11 +129,12 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.wrong_peers = witnesses_.wrong_peers;
   // A place that is too unsure to be remembered may still have jumped.
   integrity::OwnSignal own_signal = own_signal_;
-  if (sums.own && !own_) {
-    const integrity::SignalPosition place = place_of(sums.own->solution, setting.reference);
-    if (place.level_m < kWidestBoundM) own_signal.observe(place, witnesses_);
+  std::optional<integrity::SignalPosition> own = own_;
+  if (sums.own && !own) {
+    own = place_of(sums.own->solution, setting.reference);
+    if (own->level_m < kWidestBoundM) own_signal.observe(*own, witnesses_);
   }
-  setting.doubt = doubt(own_signal);
+  setting.doubt = doubt(own_signal, own);
   setting.usual_power = power_.usual();
   setting.own_unseen_s = own_unseen_s_;
   if (sums.pool) setting.earlier = venue_noise_.earlier(sums.pool->solution.ranges);
@@ -143,26 +153,28 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 }
 
 // Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
-integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal) const {
+integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal,
+                                   const std::optional<integrity::SignalPosition>& own) const {
   if (repeater_.state() == integrity::Repeater::kSeen && may_be_repeated_)
     return {.is_open = true, .is_displaced = true};
   // While a repeater is possible, only the assistance limits how far off its antenna is.
-  if (repeater_.state() == integrity::Repeater::kPossible) {
-    return {.is_open = true,
-            .ranged_m = own_ ? (own_->ecef - assisted_.ecef).norm() + integrity::kEnvelope.assistance_m
-                             : integrity::kUnbounded};
-  }
+  if (repeater_.state() == integrity::Repeater::kPossible)
+    return {.is_open = true, .ranged_m = own ? assisted_m(own->ecef) : integrity::kUnbounded};
   integrity::OwnDoubt doubt = own_signal.doubt(witnesses_, assisted_);
-  if (doubt.spare_witnesses < integrity::kUnbounded) doubt.ranged_m = ranged_m();
+  if (own && doubt.spare_witnesses < integrity::kUnbounded) doubt.ranged_m = ranged_m(own->ecef);
   return doubt;
+}
+
+double Monitor::assisted_m(const Vec3& own_ecef) const {
+  return (own_ecef - assisted_.ecef).norm() + integrity::kEnvelope.assistance_m;
 }
 
 // A sound witness has its signal within a chip of where it looks, and this device is no further from it than
 // their range. Those whose distance contradicts the own signal give no limit.
-double Monitor::ranged_m() const {
+double Monitor::ranged_m(const Vec3& own_ecef) const {
   std::vector<double> limits_m;
-  for (const auto& [ecef, distance_m] : own_ ? ranged_ : decltype(ranged_){}) {
-    const double apart_m = (ecef - own_->ecef).norm();
+  for (const auto& [ecef, distance_m] : ranged_) {
+    const double apart_m = (ecef - own_ecef).norm();
     if (std::abs(apart_m - distance_m) < gnss::kChipM)
       limits_m.push_back(apart_m + distance_m + gnss::kChipM);
   }
@@ -170,11 +182,10 @@ double Monitor::ranged_m() const {
       std::min(witnesses_.wrong_peers.unlucky, static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
   if (limits_m.size() > wrong) return ranked(limits_m, wrong);
   // Witnesses that cannot be ranged neither confirm nor contradict, and leave only the assistance's own
-  // limit.
-  const bool is_settled =
-      witnesses_.undecided < witnesses_.needed && witnesses_.withholding < witnesses_.needed;
-  return own_ && is_settled ? (own_->ecef - assisted_.ecef).norm() + integrity::kEnvelope.assistance_m
-                            : integrity::kUnbounded;
+  // limit. A device that has just started waits for a better one.
+  const bool is_waiting = (witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
+                          witnesses_.withholding >= witnesses_.needed;
+  return is_waiting ? integrity::kUnbounded : assisted_m(own_ecef);
 }
 
 void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,

@@ -17,9 +17,11 @@ class Monitor {
 
   void list(std::span<const DeviceId> neighbours) { census_.list(neighbours); }
   void hear(const link::Received& received);
+  void hear_greeting() { census_.hear_greeting(); }
 
   // Starts an epoch's fusion. `velocity_m_s` is the device's over the ground, as far as it knows it.
-  void begin(Epoch epoch, std::span<const NamedGrid* const> peers, const hal::Assistance& assistance,
+  void begin(Epoch epoch, std::span<const NamedGrid* const> peers,
+             const relative_nav::Neighbourhood& neighbourhood, const hal::Assistance& assistance,
              bool list_is_late, const Vec2& velocity_m_s);
   // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
   void observe(const NamedGrid& own, std::span<const BlockSeries> tracks, const Sky& sky, double time_limit_s,
@@ -37,7 +39,7 @@ class Monitor {
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
-  bool trusts_own_signal() const { return !doubt(own_signal_).is_open; }
+  bool trusts_own_signal() const { return !doubt(own_signal_, own_).is_open; }
   double most_confidence(Epoch epoch, std::size_t grids) const {
     return recent_.most_confidence(epoch, grids);
   }
@@ -55,8 +57,10 @@ class Monitor {
 
  private:
   integrity::SignalPosition place_of(const Solution& own, const Reference& reference) const;
-  integrity::OwnDoubt doubt(const integrity::OwnSignal& own_signal) const;
-  double ranged_m() const;
+  integrity::OwnDoubt doubt(const integrity::OwnSignal& own_signal,
+                            const std::optional<integrity::SignalPosition>& own) const;
+  double ranged_m(const Vec3& own_ecef) const;
+  double assisted_m(const Vec3& own_ecef) const;
 
   DeviceId self_;
   integrity::Census census_;

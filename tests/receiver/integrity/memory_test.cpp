@@ -45,6 +45,23 @@ TEST(Census, TheFirstVoicesAfterASilenceStandForAll) {
   EXPECT_TRUE(run_census(census, 1, 20, 2, 2).can_object());
 }
 
+TEST(Census, AGreetingEndsASilenceButEndlessGreetingsDoNotKeepTheInquiryOpen) {
+  Census census;
+  run_census(census, 30, 20, 0, 0);
+  for (int epoch = 0; epoch < 30; ++epoch) {
+    census.hear_greeting();
+    EXPECT_EQ(run_census(census, 1, 20, 0, 0).can_object(), epoch < kEnvelope.later_inquiry_s) << epoch;
+  }
+}
+
+TEST(Census, NeighboursWithoutAClockAreNotTakenForDeaf) {
+  Census census;
+  EXPECT_FALSE(run_census(census, 30, 20, 20, 0).can_object());
+  for (DeviceId id = 1; id <= 10; ++id) census.lacks_clock(id);
+  EXPECT_TRUE(run_census(census, 1, 20, 20, 0).can_object());
+  EXPECT_FALSE(run_census(census, 1, 20, 20, 0).can_object());
+}
+
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   Census small;
   EXPECT_FALSE(run_census(small, 1, 9, 9, 9).can_object());
