@@ -67,9 +67,18 @@ Nearly every wrong fix after the first design was in what the device remembers o
 | Peers who agree clear a doubt at once | They had jumped too, or were a pocket of liars | Three comparisons, under the largest crowd seen |
 | The place before a jump is true | The device had started under the repeater | It is only as sure as peers had made it |
 | Only a signal with a known time can be tracked | A lone GPS device needs 8 s or more for the time | It is tracked from the first lock |
+| A correction of the time blurs the track | An oscillator's jump of 0.7 s blurred a well-timed track by 2 km, and hid a repeater's 1,190 m (13 times the bound) | Only a track that no timed place has borne out is blurred |
+| A neighbour who finds nothing is deaf | Without timestamps, 17 neighbours at 7 to 12 dB-Hz never locked, and all 23 fixes of a device under a repeater were wrong | A neighbour without a clock may be a witness |
+| The first grid ends a silence | The link greets first, and the grids came 70 ms after the fix | A greeting reopens the inquiry |
+| Only the own grid need be held against the track | Two other liars made the pool sharper than the own grid, which could not see its jump of 215 m | The bound reaches a track that is sharper than the sighting |
 
 ## What no rule settles
 
 A sound device among deaf neighbours and a device under a repeater among weak ones who have not found the signal have the same inputs for a
 long time. So have a blind ride and a repeater that starts. The envelope asks for a fix in the first case and none in the second. Where the
 evidence leans to a repeater we refuse, since a wrong fix costs more than a lost one. [integrity.md](../../docs/integrity.md#limits) lists these cases.
+
+Counting neighbours without a clock has a price. In a hunt's scenario with 13 deaf neighbours and no timestamps, the one strong device went from
+its solo bound to 100 times that. We chose it over 23 wrong fixes. The cure would be a search by the weak neighbours over place and clock
+together, which we have not built. A device used to refuse whenever enough newcomers were undecided, and so lost 18 fixes in that scenario.
+It now waits only in its first inquiry, and afterwards states the assistance's limit.

@@ -159,6 +159,10 @@ void OwnSignal::compare(const SignalPosition& by_peers, const SignalPosition& as
   acquittals_ = 0;
 }
 
+std::optional<SignalPosition> OwnSignal::sharper_track() const {
+  return sighted_ && track_->level_m < kStepShare * sighted_->level_m ? track_ : std::nullopt;
+}
+
 double OwnSignal::tested_level_m() const {
   return comparisons_.weight > 0 ? std::sqrt(1 / comparisons_.weight + square(comparisons_.lasting_m))
                                  : kUnbounded;

@@ -47,6 +47,8 @@ class OwnSignal {
 
   // The place that the signal has left, while that is in doubt.
   const std::optional<SignalPosition>& anchor() const { return anchor_; }
+  // The place that the signal had, if this epoch's sighting is too vague to show that it is still there.
+  std::optional<SignalPosition> sharper_track() const;
   OwnDoubt doubt(const Witnesses& witnesses, const SignalPosition& assisted) const;
 
  private:

@@ -147,6 +147,10 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   // Peers who have jumped with the signal must first acquit it.
   if (own_signal.anchor())
     setting.lately.push_back({region_of(*own_signal.anchor()).centre_m, own_signal.anchor()->level_m});
+  // Without witnesses the pool may rest on the own signal, and show a jump that the own grid is too vague
+  // for.
+  if (const auto track = own_signal.sharper_track(); track && witnesses_.is_crowd && !setting.doubt.is_open)
+    setting.lately.push_back({region_of(*track).centre_m, track->level_m});
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::SignalPosition& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));
