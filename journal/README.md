@@ -7,7 +7,6 @@ tells what was known when it was written. The [manual](../README.md) describes t
 
 - [Fold first, then correlate](signal/correlator.md)
 - [Pilots at one value a chip](signal/pilot-correlator.md)
-- [Sleeping through the middle of the window](signal/duty-cycle.md)
 - [Slices of Galileo's and BeiDou's pilots](signal/pilot-slices.md)
 - [Cancelling carriers in the samples](signal/jammer.md)
 - [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)
@@ -21,14 +20,13 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Positions from 12 ms snapshots](signal/snapshots.md)
 - [Snapshots with three systems](signal/snapshots-three-systems.md)
 - [Our RINEX reader and orbits, or RTKLIB's](signal/rtklib.md)
+- [Sleeping through the middle of the window](signal/duty-cycle.md)
 
 ## Geometry, fusion and the bounds
 
-- [One derived bound, raced against the guards](position/derived-bound.md)
 - [How wide the bounds must be](position/bounds.md)
 - [What a fix's witnesses prove](position/witnesses.md)
 - [The device's own grid as a witness against its geometry](position/own-grid-as-witness.md)
-- [One repeater over many: open until excluded](position/repeaters.md)
 - [Hunting wrong fixes](position/hunting-wrong-fixes.md)
 - [Rides that nothing has seen yet, and a turn that the sky gets wrong](position/unseen-rides.md)
 - [Height: learn the venue's bias, and trust no barometer in the bound](position/height.md)
@@ -38,8 +36,11 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Timestamps that may not be the samples' clock](position/foreign-timestamps.md)
 - [Summing peers whose clocks are unknown](position/distances-in-the-sum.md)
 - [Each grid carries its own reference, and weights come from earlier epochs](position/reference-in-every-grid.md)
-- [Measuring the distance to the limit](position/fusion-limit.md), and [its results](position/fusion-limit-results.md)
+- [Measuring the distance to the limit](position/fusion-limit.md)
 - [What the wider envelope costs, and what did not win it back](position/what-the-envelope-costs.md)
+- [One derived bound, raced against the guards](position/derived-bound.md)
+- [Fusion against its limit](position/fusion-limit-results.md)
+- [One repeater over many: open until excluded](position/repeaters.md)
 
 ## The link, the daemon and the source
 
@@ -62,7 +63,6 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Three systems' samples at under twice the cost of one](testing/weak-signals-on-combs.md)
 - [Pilots at the wrong millisecond, without samples](testing/pilots-in-the-correlator-mode.md)
 - [How the world stands around real processes](testing/runner-real-time.md)
-- [Why devices per core varied fourfold](testing/devices-per-core.md)
 - [Spreading devices over machines](testing/runner-teams.md)
 - [From 10 machines to 1,000](testing/runner-climb.md)
 - [A checker that fits in 50 KB a machine](testing/checker.md)
@@ -72,3 +72,4 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [What each large sweep found](testing/large-sweeps.md)
 - [The aimed search](testing/aimed-search.md)
 - [The report is drawn in the browser, from integers](testing/report.md)
+- [Why devices per core varied fourfold](testing/devices-per-core.md)

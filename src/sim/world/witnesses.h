@@ -23,6 +23,7 @@ struct Repeater {
   int event = 0;
   int site = 0;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted <=>.
   auto operator<=>(const Repeater&) const = default;
 };
 

@@ -79,7 +79,7 @@ class Adjustment {
     BySlot<int> drift{};
     BySlot<int> bias{};
     BySlot<int> bias_rate{};  // for a bound, since a bias that grows can pass for a drift
-    int sky = -1;  // the shift's two, then the rotation
+    int sky = -1;             // the shift's two, then the rotation
     int heights = -1;
     int level = -1;
     int excess = 0;  // the last
