@@ -126,12 +126,21 @@ class Device::Core {
     range_at_ = now() + kIdleStepNs * hal::kRangingsPerSecond / rate;
   }
 
+  // Without peers' clocks a device must read the subframe by itself, and a third of its known bits come after
+  // the time to send.
+  bool is_alone(Epoch epoch) const {
+    const Tracker& tracker = navigator_.tracker();
+    const bool reads_subframe = tracker.is_steered() && !tracker.knows_time() &&
+                                BitSync::starts_subframe(epoch) &&
+                                neighbourhood_.ranging_state() == relative_nav::RangingState::kDistances;
+    return reads_subframe || navigator_.neighbours() == 0 || now() - heard_at_ > kAloneAfterNs;
+  }
+
   void open_epoch() {
     const Tracker& tracker = navigator_.tracker();
     const Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
     clock_ = tracker.clock(epoch);
-    to_s_ = schedule_.window_s(writer_.lag_s(),
-                               navigator_.neighbours() == 0 || now() - heard_at_ > kAloneAfterNs);
+    to_s_ = schedule_.window_s(writer_.lag_s(), is_alone(epoch));
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
                      ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());

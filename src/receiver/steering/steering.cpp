@@ -17,6 +17,13 @@ std::optional<double> rate_if_off_frequency(const Window& window) {
   return window.reference().clock_rate - offset_hz / gnss::kCarrierHz;
 }
 
+// Whether the own slices show the peers' solution so clearly that the own search would only find it again.
+bool is_shown_by_own_signal(const Fusion& fusion) {
+  constexpr double kClearSigmas = 8;
+  return fusion.reason == hal::Reason::kUnconfirmed && fusion.solution &&
+         fusion.solution->own_signal_sigmas.value_or(0) > kClearSigmas;
+}
+
 }  // namespace
 
 const Sky& Steering::sky(const Reference& reference) {
@@ -74,7 +81,14 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
   const Tracker before = tracker_;
   tracker_.follow(*aid);
   Fusion followed = fuse_at_reference(input, inbox);
-  if (!has_own_view || (followed.fix && (followed.findings.by_peers || !own_view.fix))) return followed;
+  if (!has_own_view) return followed;
+  // Ranging may leave open on which side of distant peers the device is. Its own signal then says that best.
+  const auto& by_peers = followed.findings.by_peers;
+  const bool peers_allow_own =
+      own_view.proves_lock && by_peers &&
+      (by_peers->ecef - before.clock(context_.epoch).ecef).norm() < by_peers->lasting_m &&
+      by_peers->lasting_m > kFollowBeyondM;
+  if (followed.fix && !peers_allow_own && (by_peers || !own_view.fix)) return followed;
   tracker_ = before;
   return own_view;
 }
@@ -123,7 +137,8 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
     fusion.solution->velocity_m_s.setZero();
   }
   // A signal that only possible liars show must not end the search for the true one.
-  if (fusion.solution && fusion.supported && holds_own_clock(*fusion.solution)) {
+  if (fusion.solution && (fusion.supported || is_shown_by_own_signal(fusion)) &&
+      holds_own_clock(*fusion.solution)) {
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
     tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock),
                    fusion.fix && fusion.proves_lock);

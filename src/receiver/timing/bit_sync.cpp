@@ -189,6 +189,8 @@ std::optional<TimeProposal> BitSync::subframe(Epoch epoch, std::complex<double> 
   return TimeProposal{best.error_ms, std::max(weight, 0.0)};
 }
 
+bool BitSync::starts_subframe(Epoch epoch) { return epoch % kSubframeS == 0; }
+
 bool BitSync::ends_subframe_start(Epoch epoch) { return place_in_subframe(epoch) == kSubframeEpochs - 1; }
 
 Epoch BitSync::subframe_evidence_from(Epoch epoch) { return epoch - kSubframeEpochs + 1; }

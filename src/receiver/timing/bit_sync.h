@@ -29,6 +29,7 @@ class BitSync {
   // The best fit to the known bits of a subframe's start, if that ended in this epoch and was seen whole.
   std::optional<TimeProposal> subframe(Epoch epoch, std::complex<double> pooled_edge) const;
 
+  static bool starts_subframe(Epoch epoch);
   // Whether subframes are voted on in this epoch.
   static bool ends_subframe_start(Epoch epoch);
   // The first epoch whose signal can enter the evidence that is voted on in `epoch`.

@@ -84,6 +84,20 @@ TEST(Pilots, HoldThroughATrainsAcceleration) {
   EXPECT_GT(verdict.tally.available.value(), 0.95);
 }
 
+TEST(Subframe, IsReadWholeWhenRangingGivesNoClocks) {
+  const auto verdict = run(kGps, 16, R"(seed = 2
+    ranging = {timestamps = false}
+    venue = [{devices = 30, cn0_dbhz = [16, 20], churn_per_min = 0}])");
+  EXPECT_GE(verdict.tally.fixes, 30U * 8 * 95 / 100);
+}
+
+TEST(Aiding, ByPeersInAnUnknownDirectionDoesNotCostADeviceItsSignal) {
+  const auto verdict = run(kGps, 40, R"(link = {range_m = 9500}
+    venue = [{name = "hall", devices = 14, cn0_dbhz = [18, 22], churn_per_min = 0},
+             {name = "room", devices = 1, east_m = 8000, cn0_dbhz = [28, 31], churn_per_min = 0}])");
+  EXPECT_GE(verdict.tally.fixes, 15U * 32 - 5);
+}
+
 TEST(CheapClocks, DoNotStall) {
   const auto verdict = run(kGps, 45, R"(clock = {offset_ppm = [-50, 50], ramp_ppb_s = [-8, 8]}
     assist = {time_ms = 100}
