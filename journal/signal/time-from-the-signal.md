@@ -136,3 +136,18 @@ the time, but a trace showed it moving by 0.4 s at most. The cold search had fit
 
 A subframe now gives the time only within its period. The held time or the assistance must exclude the neighbouring subframes, or else the motion
 of at least five satellites must. A device with fewer has no fix to lose. The scenario is the regression `one_subframe_off`.
+
+## Peers that made a device slower than it is alone
+
+The hunt for lost solo fixes found three causes. Each was traced in one device, on the correlator signal.
+
+**The pooled window cut the time of week short.** Sending by 0.88 s leaves about six fewer known bits than a lone window, and a single device's score
+then straddles the threshold. With timestamps the votes add up, but with distances alone each device reads the subframe by itself. It now takes the
+lone window in that one epoch of six until it has the time. Of 121 devices at 15 to 20 dB-Hz, 76 had the time after one subframe and 119 after
+three, against 57 and 108. Its grid comes too late for peers in that epoch, which is why devices with timestamps do not do this.
+
+**A lock that too few peers supported was dropped,** although the own slices showed it at 10 to 25 deviations. The search then found it again, a
+bit early or late, and the time's evidence began afresh. Such a solution now steers. It still gives no fix.
+
+**Peers 8 km away drew a device off its signal.** Ranging gave their distance and no direction, so their word for its place was kilometres wrong,
+yet their grids gave a solution there. The device had 10 to 22 fixes of 32 over three seeds. It now keeps a lock that the geometry's error allows, and has all 32.
