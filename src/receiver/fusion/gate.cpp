@@ -14,11 +14,20 @@ constexpr double kFarStronger = 8;
 // Two devices that disagree cannot tell which is wrong.
 constexpr std::size_t kLeastToGate = 3;
 
+// The weighted slopes of one device's slices, in east, north and clock.
+struct Score {
+  Vec3 sum = Vec3::Zero();
+  Mat3 covariance = 1e-12 * Mat3::Identity();
+
+  double chi2() const { return sum.dot(covariance.ldlt().solve(sum)); }
+};
+
 // For each device, the chi-square of the test that its signal is elsewhere in east, north or clock. It needs
-// no knowledge of the power.
+// no knowledge of the power. A pilot that is far off has no slope left and only adds noise, so the wide peaks
+// are also tested by themselves.
 std::vector<double> misfits(Contributions contributions, const Sky& sky, const Joint& joint) {
-  std::vector<Vec3> scores(contributions.size(), Vec3::Zero());
-  std::vector<Mat3> covariances(contributions.size(), 1e-12 * Mat3::Identity());
+  std::vector<Score> wide(contributions.size());
+  std::vector<Score> pilots(contributions.size());
   // Wrong devices raise the measured scatter, and must not hide in it.
   const double scatter_m2 = std::min(joint.scatter_m2.expected, square(venue_limits(sky).echo_scatter_m) / 2);
   for (std::size_t s = 0; s < sky.size(); ++s) {
@@ -32,14 +41,17 @@ std::vector<double> misfits(Contributions contributions, const Sky& sky, const J
       const Probe probe = prober(*contributions[i], s);
       const double variance = probe.noise_variance + probe.scatter_gain * scatter_m2;
       const double weight = slice.level * slice.shape->sharpness() / gps_shape().sharpness() / variance;
-      scores[i] += weight * probe.slope * gradient;
-      covariances[i] += square(weight) * variance * outer;
+      Score& score = (slice.shape->has_side_peaks() ? pilots : wide)[i];
+      score.sum += weight * probe.slope * gradient;
+      score.covariance += square(weight) * variance * outer;
     }
   }
   std::vector<double> result;
   result.reserve(contributions.size());
-  for (std::size_t i = 0; i < contributions.size(); ++i)
-    result.push_back(scores[i].dot(covariances[i].ldlt().solve(scores[i])));
+  for (std::size_t i = 0; i < contributions.size(); ++i) {
+    const Score all{wide[i].sum + pilots[i].sum, wide[i].covariance + pilots[i].covariance};
+    result.push_back(std::max(all.chi2(), wide[i].chi2()));
+  }
   return result;
 }
 
