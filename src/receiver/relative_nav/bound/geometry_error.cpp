@@ -68,6 +68,7 @@ Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& rem
   };
   consider(Turned::kNo, problem.rotation.best, remembered);
   consider(Turned::kBySky, sky.matrix, {});
+  best.term.offset_m = std::max(best.term.offset_m, separation.move_if_level_m());
   return best;
 }
 

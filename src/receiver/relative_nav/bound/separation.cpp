@@ -1,6 +1,7 @@
 #include "relative_nav/bound/separation.h"
 
 #include <Eigen/Eigenvalues>
+#include <limits>
 
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
@@ -271,6 +272,23 @@ Mat2 Separation::least_covariance_m2(Turned turned) const {
   const Adjustment::Response response = respond(whole_, turned);
   return response.covariance_m2 +
          venue_variance_m2(problem_, whole_, response, hypothesis_.sky) * Mat2::Identity();
+}
+
+// A steep range hardly shows its flat part, so a linear step from there falls short of the level place.
+double Separation::move_if_level_m() const {
+  double height_m2 = std::numeric_limits<double>::infinity();
+  double range_m = height_m2;
+  for (const Range& range : problem_.graph().ranges()) {
+    if (!layout_.holds(range) || hypothesis_.other_level[range.from] == hypothesis_.other_level[range.to])
+      continue;
+    height_m2 = std::min(height_m2, range.height_m2);
+    range_m = std::min(range_m, range.range_m);
+  }
+  if (!std::isfinite(range_m)) return 0;
+  double weight = 0;
+  for (int slot = 1; slot < kSlots; ++slot)
+    weight -= hypothesis_.other_level[slot] ? problem_.lever.coefficients[slot] : 0;
+  return weight * (range_m - std::sqrt(std::max(square(range_m) - height_m2, 0.0)));
 }
 
 std::optional<Separation::Estimate> Separation::without_worst(Turned turned) const {

@@ -18,6 +18,9 @@ class Separation {
   // With no peer or pair left out.
   Mat2 least_covariance_m2(Turned turned) const;
 
+  // How far the lever moves if the height that barometers show across its gap is false.
+  double move_if_level_m() const;
+
   struct Estimate {
     Vec2 lever_m;
     // The worst set was sought over all directions, so every direction is widened as much as the worst.
