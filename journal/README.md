@@ -30,6 +30,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Hunting wrong fixes](position/hunting-wrong-fixes.md)
 - [Rides that nothing has seen yet, and a turn that the sky gets wrong](position/unseen-rides.md)
 - [Height: learn the venue's bias, and trust no barometer in the bound](position/height.md)
+- [Heights that wrong barometers hide, and when to leave the pool](position/hidden-heights.md)
 - [Relative geometry: a window of raw ranges, solved afresh](position/geometry.md)
 - [The geometry's bound: solution separation in place of fitted tails](position/geometry-bound.md)
 - [Ranges that are too long: a second fit, not a better test](position/biased-outsiders.md)

@@ -43,6 +43,32 @@ TEST(RelativeHeights, BarometersThatRangesContradictAreLevelled) {
   EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.95), 3);
 }
 
+// The height of a device whose barometer reads `before_m` and then `after_m`, among two peers at 500 m.
+double height_across_a_step(double before_m, double after_m, bool was_misplaced) {
+  Survey survey(1);
+  for (const DeviceId peer : {2, 3}) {
+    survey.add_report(peer, {kNsPerSecond, Vec2::Zero(), 500, {}}, kNsPerSecond);
+  }
+  RelativeHeights heights;
+  for (const double reading_m : {before_m, after_m}) {
+    hal::Readings readings;
+    readings.barometer.emplace_back().height_m = reading_m;
+    survey.add_readings(readings, kNsPerSecond);
+    heights.solve(survey, {}, SlotSet().set(kSelf, was_misplaced));
+  }
+  return heights.heights_m()[kSelf].value_or(NAN);
+}
+
+TEST(RelativeHeights, ADeviceKeepsItsHeightWhenItsBarometerSteps) {
+  EXPECT_NEAR(height_across_a_step(300, 990, false), 300, 0.1);
+  EXPECT_NEAR(height_across_a_step(300, 310, false), 310, 0.1);
+}
+
+TEST(RelativeHeights, AStepIsBelievedIfItMendsAMisfitOrJoinsThePeers) {
+  EXPECT_NEAR(height_across_a_step(500, 750, true), 750, 0.1);
+  EXPECT_NEAR(height_across_a_step(560, 502, false), 502, 0.1);
+}
+
 TEST(RelativeHeights, ATowersAreLeftAlone) {
   EXPECT_LT(of_fixes(
                 run("spire", 2), [](const Outcome& o) { return std::abs(o.error_m.z()); }, 1),
