@@ -37,6 +37,7 @@ class Draft(random.Random):
             self.ranging |= {"sigma_m": 2, "blocked_excess_m": 15 if self.several else 8,
                              "blocked": self.pick([0.3, 0.6, 1])}
         self.assist: Table = {}
+        self.clock: Table = {}
         self.venues: list[Table] = []
         self.events: list[Table] = []
 
@@ -144,7 +145,8 @@ class Draft(random.Random):
                            for key, v in table.items())
 
         tables = [("[origin]", self.origin), ("[link]", self.link), ("[ranging]", self.ranging),
-                  ("[assist]", self.assist), *(("[[venue]]", venue) for venue in self.venues),
+                  ("[assist]", self.assist), ("[clock]", self.clock),
+                  *(("[[venue]]", venue) for venue in self.venues),
                   *(("[[event]]", event) for event in self.events)]
         head = lines(self.top | {"duration_s": self.duration_s})
         return head + "".join(f"{title}\n{lines(table)}" for title, table in tables if table)

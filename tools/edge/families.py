@@ -172,6 +172,27 @@ def ordinary(d: Draft) -> None:
     d.layout(d.pick([2, 5, 10]), d.pick([14, 18, 24, 35]))
 
 
+def hardware(d: Draft) -> None:
+    """A narrow band, cheap clocks, radios of mixed kinds, a busy channel, or vague assistance."""
+    d.duration_s = 30
+    d.layout(d.pick([2, 4, 7]), d.pick([19, 24, 32]))
+    quirks: list[tuple[Table, Table]] = [
+        (d.top, {"sample_rate_hz": d.pick([2_046_000, 2_048_000, 3_000_000])}),
+        (d.clock, {"offset_ppm": [-10, 10], "ramp_ppb_s": [-20, 20]}),
+        (d.clock, {"carrier_offset_hz": [-300, 300]}),
+        (d.ranging, {"timestamps": True, "distance_only": 0.5}),
+        (d.ranging, {"timestamps": True, "foreign_timestamps": 0.4}),
+        (d.link, {"air_mbit_s": d.pick([0.1, 1])}), (d.assist, {"position_m": 3000, "time_ms": 2000}),
+        (d.venues[0], {"reference_pressure": True})]
+    for table, keys in d.sample(quirks, d.randint(1, 3)):
+        table |= keys
+    if d.chance(0.3):
+        d.event("bad_barometer", share=d.pick([1, 0.4]), offset_m=d.signed(d.scale(20, 1000)))
+    if d.chance(0.2):
+        d.event("crowd", devices=4)
+    sometimes(d, 0.4, reflect, block_sky, break_clock, carry)
+
+
 def minutes(d: Draft) -> None:
     """A slow fault that outlasts any memory."""
     d.duration_s = 400
@@ -201,4 +222,4 @@ def front_end(d: Draft) -> None:
 # Each family with its share of the seeds. The cheap ones get more.
 FAMILIES: dict[Callable[[Draft], None], int] = {
     sky: 5, clocks: 5, wrong_peers: 3, shared_repeater: 1, rides: 2, shapes: 3, alone: 2, ordinary: 1,
-    minutes: 1, front_end: 1}
+    hardware: 3, minutes: 1, front_end: 1}
