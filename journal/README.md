@@ -72,5 +72,6 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Proving that each safeguard is held by a test](testing/safeguards.md)
 - [What each large sweep found](testing/large-sweeps.md)
 - [The aimed search](testing/aimed-search.md)
+- [The independent hunt](testing/independent-hunt.md)
 - [The report is drawn in the browser, from integers](testing/report.md)
 - [Why devices per core varied fourfold](testing/devices-per-core.md)
