@@ -8,7 +8,7 @@
 
 namespace canopy::integrity {
 
-// Where a device's own grid puts it.
+// Where a device's own grid puts it, on the ellipsoid: the height that it assumed changes between epochs.
 struct SignalPlace {
   Vec3 ecef = Vec3::Zero();
   double sigma_m = 0;  // on each horizontal axis

@@ -19,6 +19,7 @@ std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> 
   });
   const std::vector<relative_nav::SkyPosition> positions = sky_positions(placed, origin, sky);
 
+  const double height_m = gnss::to_geodetic(origin.ecef).height_m;
   std::vector<integrity::Sighting> sightings;
   sightings.reserve(grids.size());
   for (const NamedGrid* named : grids) {
@@ -31,7 +32,7 @@ std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> 
     sighting.is_confirmed = named->grid.lock_state == LockState::kConfirmed;
     const auto position = std::ranges::find(positions, sighting.device, &relative_nav::SkyPosition::device);
     if (position == positions.end()) continue;
-    const Vec3 offset_m(position->position_m.x(), position->position_m.y(), 0);
+    const Vec3 offset_m(position->position_m.x(), position->position_m.y(), -height_m);
     sighting.place = {origin.moved(offset_m).ecef, position->sigma_m};
   }
   return sightings;
