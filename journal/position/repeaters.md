@@ -6,7 +6,7 @@ All runs here are in virtual time, with the correlator signal.
 
 The envelope covers any number of devices under one repeater, if five of them are strong and 70 m apart. The first watch (07e84d4) was a
 detector. It looked in each epoch for four devices whose signals lay within 44 m while their layout was four times as spread, and it waited
-for a missing layout for six epochs. A hunt of 2.5 million fixes broke the bound through it in nine scenarios, by up to five times and 1.4 km.
+for a missing layout for six epochs. Hunts of over 2.5 million fixes broke the bound through it in nine scenarios, by up to five times and 1.4 km.
 
 Printing what the watch saw in each epoch showed one fault with four faces: it took the absence of a detection for the absence of a repeater.
 
@@ -47,7 +47,8 @@ only holds between two thresholds.
 - **A link of 30 kbit/s that loses 58% brought one grid a second,** so no group ever formed. Pairs with the own signal are now remembered for that case.
 - **Heights alone named a repeater** in a sound tower of 60 floors and 13 m radius. Naming one now takes horizontal distances.
 - **An exclusion outlived its evidence.** Ten devices without ranges came under a repeater of 2 dB, so nothing rose and the odds were even. A group that
-  holds most strong signals and cannot be tested now opens the hypothesis again.
+  holds most strong signals and cannot be tested now opens the hypothesis again. Its last wrong fix came from comparing places of two
+  epochs in three dimensions, though each took its height from a reference that had moved.
 
 ## The numbers
 
@@ -57,11 +58,11 @@ only holds between two thresholds.
 | Random halls of 6 to 20 under one repeater, the same 40 | 5, with 48 wrong fixes | 0 |
 
 The random halls ran for 26 s, with offsets of 60 m to 2 km, gains from 0 dB, links and ranging at the envelope's edge, and restarts, fades or
-pauses about the onset. About six hundred of them ran during the work, and three broke the bound. All three are told above.
+pauses about the onset. About eight hundred of them ran during the work, and three broke the bound. All three are told above.
 
 Sound devices pay at a cold start. In eleven sound scenarios of 7 to 40 devices, most of them strong and at the envelope's edges, the repeater stayed
 possible for the first 0 to 8 s of signal. It stayed so for good only at the devices that had no layout, 4 of 20 where ranges reached 50 m. They
-state 10 km there. Devices under 22 dB-Hz never pay.
+state 10 km there. A neighbourhood with nobody above 22 dB-Hz never pays.
 
 ## Not done
 
