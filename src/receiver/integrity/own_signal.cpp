@@ -76,7 +76,9 @@ void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
   // The first sightings may be off the peak, and show less than its power.
   const bool is_found = !track_ || unseen_s_ > kEnvelope.later_inquiry_s;
   if (is_found) late_sightings_ = age_epochs_ == kEnvelope.before_jump_s ? kEnvelope.later_inquiry_s : 0;
-  if (late_sightings_ > 0 && own.is_strong && !is_familiar_ && witnesses.is_crowd) is_unplaced_ = true;
+  // So may a weaker one that witnesses had no time to test, who cover the device even after they have gone.
+  const bool is_covered = own.is_strong || witnesses.known >= witnesses.needed;
+  if (late_sightings_ > 0 && is_covered && !is_familiar_ && witnesses.is_crowd) is_unplaced_ = true;
   late_sightings_ = std::max(late_sightings_ - 1, 0);
   is_familiar_ = is_familiar_ || own.is_strong;
   sighted_ = own;

@@ -93,6 +93,15 @@ class OwnSignalTest : public testing::Test {
   Witnesses witnesses_ = crowd(30, 0);
 };
 
+TEST_F(OwnSignalTest, ALateSignalAmongWitnessesStaysInDoubtAfterTheyHaveGone) {
+  witnesses_ = crowd(30, 20);
+  for (int s = 0; s < 20; ++s) signal_.advance(1, Vec2::Zero(), witnesses_);
+  epoch(at(0, 200));
+  witnesses_ = crowd(30, 0);
+  for (int s = 0; s < 20; ++s) EXPECT_TRUE(epoch(at(0, 200)).is_open);
+  EXPECT_FALSE(epoch(at(0, 200), at(0, 50)).is_open);
+}
+
 TEST_F(OwnSignalTest, AJumpStaysInDoubtUntilTheSignalComesBack) {
   EXPECT_FALSE(epoch(at(0, 100), at(0, 40)).is_open);
   for (int i = 0; i < 10'000; ++i) epoch(at(500, 100));
