@@ -30,7 +30,6 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Hunting wrong fixes](position/hunting-wrong-fixes.md)
 - [Rides that nothing has seen yet, and a turn that the sky gets wrong](position/unseen-rides.md)
 - [Height: learn the venue's bias, and trust no barometer in the bound](position/height.md)
-- [Heights that wrong barometers hide, and when to leave the pool](position/hidden-heights.md)
 - [Relative geometry: a window of raw ranges, solved afresh](position/geometry.md)
 - [The geometry's bound: solution separation in place of fitted tails](position/geometry-bound.md)
 - [Ranges that are too long: a second fit, not a better test](position/biased-outsiders.md)
@@ -41,6 +40,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [What the wider envelope costs, and what did not win it back](position/what-the-envelope-costs.md)
 - [One derived bound, raced against the guards](position/derived-bound.md)
 - [Fusion against its limit](position/fusion-limit-results.md)
+- [Heights that wrong barometers hide, and when to leave the pool](position/hidden-heights.md)
 - [One repeater over many: open until excluded](position/repeaters.md)
 
 ## The link, the daemon and the source
@@ -72,6 +72,6 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Proving that each safeguard is held by a test](testing/safeguards.md)
 - [What each large sweep found](testing/large-sweeps.md)
 - [The aimed search](testing/aimed-search.md)
-- [The independent hunt](testing/independent-hunt.md)
 - [The report is drawn in the browser, from integers](testing/report.md)
 - [Why devices per core varied fourfold](testing/devices-per-core.md)
+- [The independent hunt](testing/independent-hunt.md)

@@ -301,8 +301,7 @@ Bounds bound_error(const Solution& solution) {
                           {solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}})
           .levels;
   const Accuracy accuracy = expected_accuracy(solution, Mat2::Zero());
-  return {levels.horizontal.metres, levels.vertical.metres,   accuracy.confidence,
-          accuracy.sigma_m,         levels.horizontal.set_by, levels.vertical.set_by};
+  return {levels.horizontal.metres, levels.vertical.metres, accuracy.confidence, accuracy.sigma_m};
 }
 
 }  // namespace canopy::device

@@ -63,8 +63,6 @@ struct Bounds {
   double vertical_m = 0;
   double confidence = 0;
   Vec3 sigma_m = Vec3::Zero();
-  integrity::Threat horizontal_by{};
-  integrity::Threat vertical_by{};
 };
 
 // For one receiver whose signal is sound, at the instant of that signal.
