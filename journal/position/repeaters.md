@@ -49,6 +49,8 @@ only holds between two thresholds.
 - **An exclusion outlived its evidence.** Ten devices without ranges came under a repeater of 2 dB, so nothing rose and the odds were even. A group that
   holds most strong signals and cannot be tested now opens the hypothesis again. Its last wrong fix came from comparing places of two
   epochs in three dimensions, though each took its height from a reference that had moved.
+- **In a crowd some five always agree.** Of 136 strong devices at 40% loss, 93 still held a repeater possible after 48 s. Leaving groups of under a fifth to
+  their witnesses brought that to 1 within 17 s. A young layout still named one falsely, in 22 of 4,000 device-seconds.
 
 ## The numbers
 

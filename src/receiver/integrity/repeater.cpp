@@ -204,7 +204,8 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
   for (const StrongDevice& centre : receivers) {
     if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;
     std::vector<StrongDevice> group = group_about(centre, receivers, unplaced);
-    if (group.size() < needed) continue;
+    // In a crowd some always agree by chance. A fifth of the strong ones have the rest as witnesses.
+    if (group.size() < needed || group.size() * kEnvelope.neighbours_per_wrong <= receivers.size()) continue;
     const double odds = log_odds_of_sound(group);
     const bool was_excluded = state_ == Repeater::kExcluded && !is_untested(group, receivers.size());
     const double open_below = was_excluded ? -kTellingOdds : kDecisiveOdds;

@@ -124,6 +124,15 @@ TEST(RepeaterWatch, SignalsThatComeTogetherReopenItWithoutRangesOrMorePower) {
   EXPECT_EQ(watch.state(), Repeater::kPossible);
 }
 
+TEST(RepeaterWatch, AFewWithoutRangesDoNotHoldUpAStrongCrowd) {
+  RepeaterWatch watch(1);
+  const Ring ring{.count = 60, .ranged_m = 140, .signal_m = 140};
+  std::vector<RangedPlace> devices = ring.devices();
+  for (RangedPlace& place : std::span(devices).subspan(20, 8)) place.layout_m.reset();
+  watch.observe(ring.sightings(), devices);
+  EXPECT_EQ(watch.state(), Repeater::kExcluded);
+}
+
 TEST(RepeaterWatch, FloorsKeepDevicesApart) {
   RepeaterWatch watch(1);
   const Ring huddle{.ranged_m = 2, .signal_m = 0};
