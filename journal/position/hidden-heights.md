@@ -29,6 +29,11 @@ them when their barometers stepped, and both bounds then failed by 1.04.
    near. The linear step from so steep a place recovered only 80 m, and the bound failed by 1.03. The offset is now at least the
    whole move to the level place.
 
+Another 500 scenarios then broke the bound for one fix each in two. In one, the peers stood on eight floors, and the raised place was
+ruled out because its model lacked the product of the hidden and the shown height. Allowing for that at every device took the median
+bound under 200 m of bad ranging from under 25 m to 28 m, so only the device itself gets it. The other is open: a deaf pair 250 m
+below a hall, placed flat on its wrong side, at 1.26 of the bound in the one epoch in which that layout passed for fitting.
+
 One case stays thin. Two groups that overlap in height, with 60 m hidden between them, reach 0.98 of the vertical bound. Taking every
 gap as a hard limit would cover it, and would add about the length of a usual gap to every station's vertical bound. It was not built.
 

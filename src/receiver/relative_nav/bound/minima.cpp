@@ -3,8 +3,8 @@
 #include <Eigen/Eigenvalues>
 #include <Eigen/LU>
 
-#include "relative_nav/bound/raised.h"
 #include "relative_nav/bound/sky_check.h"
+#include "relative_nav/bound/wrong_height.h"
 #include "relative_nav/layout/consistency.h"
 
 namespace canopy::relative_nav {

@@ -1,10 +1,9 @@
 #include "relative_nav/bound/separation.h"
 
 #include <Eigen/Eigenvalues>
-#include <limits>
 
+#include "relative_nav/bound/wrong_height.h"
 #include "relative_nav/layout/consistency.h"
-#include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -39,30 +38,6 @@ struct Influences {
   std::vector<Influence> peers;
   std::vector<Influence> pairs;
 };
-
-// Two levels are no further apart than the shortest range between them, so a difference in height can only
-// lie across a gap in the ranges. It passes for distance, and harms the lever by the gap times the weight
-// beyond it.
-void allow_other_level(const Problem& problem, Hypothesis& hypothesis) {
-  const BySlot<double> bottleneck_m = bottlenecks_m(problem.graph());
-  std::vector<int> slots;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    if (problem.layout().places[slot].placed) slots.push_back(slot);
-  }
-  std::ranges::sort(slots, std::greater(), [&](int slot) { return bottleneck_m[slot]; });
-  double weight = 0;
-  double most_m = 0;
-  double gap_m = 0;
-  for (const int slot : slots) {
-    weight -= problem.lever.coefficients[slot];
-    if (weight * bottleneck_m[slot] <= most_m) continue;
-    gap_m = bottleneck_m[slot];
-    most_m = weight * gap_m;
-  }
-  for (const int slot : slots) hypothesis.other_level[slot] = bottleneck_m[slot] >= gap_m;
-  // To first order, a square of twice the gap's takes the whole distance away.
-  hypothesis.level_sigma_m2 = 2 * square(gap_m) / kSigmas;
-}
 
 // This device's own faults, and the limits that hold whatever is measured.
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
@@ -274,22 +249,7 @@ Mat2 Separation::least_covariance_m2(Turned turned) const {
          venue_variance_m2(problem_, whole_, response, hypothesis_.sky) * Mat2::Identity();
 }
 
-// A steep range hardly shows its flat part, so a linear step from there falls short of the level place.
-double Separation::move_if_level_m() const {
-  double height_m2 = std::numeric_limits<double>::infinity();
-  double range_m = height_m2;
-  for (const Range& range : problem_.graph().ranges()) {
-    if (!layout_.holds(range) || hypothesis_.other_level[range.from] == hypothesis_.other_level[range.to])
-      continue;
-    height_m2 = std::min(height_m2, range.height_m2);
-    range_m = std::min(range_m, range.range_m);
-  }
-  if (!std::isfinite(range_m)) return 0;
-  double weight = 0;
-  for (int slot = 1; slot < kSlots; ++slot)
-    weight -= hypothesis_.other_level[slot] ? problem_.lever.coefficients[slot] : 0;
-  return weight * (range_m - std::sqrt(std::max(square(range_m) - height_m2, 0.0)));
-}
+double Separation::move_if_level_m() const { return relative_nav::move_if_level_m(problem_, hypothesis_); }
 
 std::optional<Separation::Estimate> Separation::without_worst(Turned turned) const {
   const Adjustment::Response first = respond(whole_, turned);

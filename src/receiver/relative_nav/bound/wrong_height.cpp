@@ -1,7 +1,9 @@
-#include "relative_nav/bound/raised.h"
+#include "relative_nav/bound/wrong_height.h"
 
 #include <Eigen/LU>
+#include <limits>
 
+#include "relative_nav/layout/paths.h"
 #include "relative_nav/layout/placement.h"
 #include "relative_nav/math/planar.h"
 
@@ -49,6 +51,48 @@ double variance_m2(const Mat3& normal) { return major_variance(normal.inverse().
 
 }  // namespace
 
+// Two levels are no further apart than the shortest range between them, so a difference in height can only
+// lie across a gap in the ranges. It passes for distance, and harms the lever by the gap times the weight
+// beyond it.
+void allow_other_level(const Problem& problem, Hypothesis& hypothesis) {
+  const BySlot<double> bottleneck_m = bottlenecks_m(problem.graph());
+  std::vector<int> slots;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.layout().places[slot].placed) slots.push_back(slot);
+  }
+  std::ranges::sort(slots, std::greater(), [&](int slot) { return bottleneck_m[slot]; });
+  double weight = 0;
+  double most_m = 0;
+  double gap_m = 0;
+  for (const int slot : slots) {
+    weight -= problem.lever.coefficients[slot];
+    if (weight * bottleneck_m[slot] <= most_m) continue;
+    gap_m = bottleneck_m[slot];
+    most_m = weight * gap_m;
+  }
+  for (const int slot : slots) hypothesis.other_level[slot] = bottleneck_m[slot] >= gap_m;
+  // To first order, a square of twice the gap's takes the whole distance away.
+  hypothesis.level_sigma_m2 = 2 * square(gap_m) / kSigmas;
+}
+
+// A steep range hardly shows its flat part, so a linear step from there falls short of the level place.
+double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis) {
+  double height_m2 = std::numeric_limits<double>::infinity();
+  double range_m = height_m2;
+  for (const Range& range : problem.graph().ranges()) {
+    if (!problem.layout().holds(range) ||
+        hypothesis.other_level[range.from] == hypothesis.other_level[range.to])
+      continue;
+    height_m2 = std::min(height_m2, range.height_m2);
+    range_m = std::min(range_m, range.range_m);
+  }
+  if (!std::isfinite(range_m)) return 0;
+  double weight = 0;
+  for (int slot = 1; slot < kSlots; ++slot)
+    weight -= hypothesis.other_level[slot] ? problem.lever.coefficients[slot] : 0;
+  return weight * (range_m - std::sqrt(std::max(square(range_m) - height_m2, 0.0)));
+}
+
 // A bias adds to a range, and a height adds to its square. From high above, ranges change little with the
 // place, so the same ranges put the device further from the middle of its peers, and less surely.
 Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slot) {
@@ -63,9 +107,13 @@ Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slo
     if (!layout.holds(range)) continue;
     const RangeResidual residual = layout.misfit(range);
     const double sign = range.to == slot ? 1 : -1;
+    // A hidden height also adds to or takes from a shown one, whose sign the layout does not keep. A peer
+    // that carries weight has a sky position to test its place by, but this device may have none.
+    const double steepness2 =
+        slot != kSelf ? 0 : 1 - square(std::max(0.0, 1 - bias_m / std::max(range.range_m, 1.0)));
     legs.push_back({sign * layout.offset_m(range), layout.height_share * range.height_m2,
                     range.range_m - layout.places[range.other(slot)].bias_m - layout.excess_m,
-                    residual.variance_m2});
+                    residual.variance_m2 + steepness2 * range.height_m2});
     const Vec3 gradient(sign * residual.gradient.x(), sign * residual.gradient.y(), 1);
     biased_normal += residual.weight() * gradient * gradient.transpose();
     biased_loss += residual.loss();

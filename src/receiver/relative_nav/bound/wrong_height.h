@@ -1,0 +1,17 @@
+// What a height that wrong barometers hide or feign does to the places in the plane.
+#pragma once
+
+#include "relative_nav/bound/term.h"
+
+namespace canopy::relative_nav {
+
+// Frees the difference in height across the gap in the ranges that most of the lever spans.
+void allow_other_level(const Problem& problem, Hypothesis& hypothesis);
+
+// How far the lever moves if the height that barometers show across that gap is false.
+double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis);
+
+// How far from its place a device with a bias lies, if it is in truth above or below its peers.
+Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slot);
+
+}  // namespace canopy::relative_nav
