@@ -89,6 +89,8 @@ void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
     // The signal has stayed far from a place that no peer bore out. Either may be a repeater's, or both.
     const bool is_far = anchor_ && way_m(*anchor_, own).norm() > gnss::kChipM;
     if (is_far && witnesses.is_crowd && anchor_tested_m_ == kUnbounded) is_unplaced_ = true;
+    // Dead reckoning may have blurred the track enough to hide a jump, of which the peers' word knew nothing.
+    if (is_found) comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
     // A vague place must not blur a sharp track.
     const double gain = std::min(square(track.level_m / own.level_m), 1.0) *
                         std::max(kTrackGain, 1 - 1 / std::max(unseen_s, 1.0));

@@ -102,6 +102,13 @@ TEST_F(OwnSignalTest, ALateSignalAmongWitnessesStaysInDoubtAfterTheyHaveGone) {
   EXPECT_FALSE(epoch(at(0, 200), at(0, 50)).is_open);
 }
 
+TEST_F(OwnSignalTest, ThePeersWordDoesNotOutlastALossOfTheSignal) {
+  witnesses_ = crowd(30, 20);
+  epoch(at(0, 100), at(0, 50));
+  EXPECT_LE(epoch(at(0, 100)).offset_level_m, 51);
+  EXPECT_EQ(epoch(at(0, 100), std::nullopt, 6).offset_level_m, kUnbounded);
+}
+
 TEST_F(OwnSignalTest, AJumpStaysInDoubtUntilTheSignalComesBack) {
   EXPECT_FALSE(epoch(at(0, 100), at(0, 40)).is_open);
   for (int i = 0; i < 10'000; ++i) epoch(at(500, 100));
