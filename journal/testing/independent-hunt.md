@@ -12,7 +12,7 @@ kinds below are model-labelled, and a cause that is called likely was inferred f
 |---|---|---|---|
 | The families, drawn blind | 703 | 135,000 | Five failures, of four kinds. |
 | Written starting points and earlier finds, climbed by small changes | 4,346 | 288,000 | Two of the first five broke a bound, after 18 and 102 runs of about a second or less. |
-| The families, each seed climbed | 10,546 | 907,000 | 19 of 704 seeds failed. This is `tools/edge_scenarios.py`. |
+| The families, each seed climbed | 12,170 | 1,007,000 | 19 of 782 seeds failed. This is `tools/edge_scenarios.py`. |
 
 The runs were spread over about a dozen commits, as the faults were being fixed. All but 235 used the correlator mode.
 
@@ -32,7 +32,7 @@ The last column names a file in `tests/verify/sweep/regressions/`, which runs si
 |---|---|---|
 | A device 200 m above or below its peers takes their height. | 1.5 times the bound | `far_below_with_wrong_barometer` |
 | A barometer's step, even one that all share, loses a relative height for good. | 1.3 | `weather_step_flattens_the_layout` |
-| A deaf device's wrong barometer shortens the horizontal part of its ranges. | 1.03 | |
+| A deaf device's wrong barometer shortens the horizontal part of its ranges. | 1.03 | `deaf_device_wrong_barometer` |
 | Two reflections or a wrong barometer lock the fix onto the pilots' side peaks. | 1.8 | `locked_on_side_peaks` |
 | With GPS alone, one reflection moves the fix by up to five times its excess. | 1.6 | `reflection_on_a_clean_channel` |
 | With distances alone, a device fixes from its peers before it finds its own signal, and drifts. | 1.2 | `runaway_with_distances_alone` |
@@ -44,6 +44,10 @@ The last column names a file in `tests/verify/sweep/regressions/`, which runs si
 | A device that fixes alone is silent, or calls its signal weak, among peers. | 30 of 30 fixes lost | |
 | Strong devices refuse because other devices' barometers are wrong. | Every fix lost | |
 | The pooled fix is chosen though the geometry makes it worse. | p95 of 6.7 m against 2.5 | |
+
+Two kinds are still open, with their files in `tests/verify/sweep/open/`. The small repeater is inside the envelope, because its device once had ten
+witnesses. But they had not resolved 40 m before they went, and a sound device with such inputs owes its solo bound, so the two promises appear to
+conflict there. No twin has been written to prove it. The deaf device's own file passes, but `deaf_pair_far_below` is a harder case of that kind.
 
 Most finds have no liar, repeater or forger. Many come from two inputs that the bound treats as harmless:
 
