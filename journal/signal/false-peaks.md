@@ -29,3 +29,9 @@ One of those failing scenarios was also only 63% available, at 40 dB-Hz. Devices
 confirmed grids, and could not be confirmed without placed peers. Walkers break the tie, so no shipped scenario showed it.
 With 17 standing devices in a hall of 170 m, taking found grids too raised the good-fix rate from 15% to 100% at
 40 dB-Hz, and from 85% to 99.3% at 15 to 20.
+
+## A first lock among blocked satellites
+
+The independent hunt found two locks 1.5 and 2 km off. Each had four strong peaks that the search had lined up, and two to four peaks of 2.5 to 4 deviations on
+satellites behind a wall. The rest had to stand 6 deviations over noise, but that is a Gaussian's figure, and a sum of four squared deflections passes it about once in
+ten thousand tries. A device that is searching tries every second. The test now takes the tail of the gamma distribution, at the odds that a lock on pilots needs.
