@@ -71,6 +71,7 @@ Nearly every wrong fix after the first design was in what the device remembers o
 | A neighbour who finds nothing is deaf | Without timestamps, 17 neighbours at 7 to 12 dB-Hz never locked, and all 23 fixes of a device under a repeater were wrong | A neighbour without a clock may be a witness |
 | Only a strong late signal is suspect | A deaf device got a repeater's at 27 dB-Hz, and its 34 witnesses went two epochs later | Any late signal that has witnesses waits for their word |
 | The peers' word holds until the signal jumps | A jump of 430 m went unseen in 6 s without signal on a ride, and a gap of 8 m from 45 s before set the bound | It ends with a loss too |
+| One solution of the own grid can stand for the other | The remembered one had a level over 440 m and missed a jump of 179 m, while the bound rested on a sharper one | That one is tested too |
 | The first grid ends a silence | The link greets first, and the grids came 70 ms after the fix | A greeting reopens the inquiry |
 | Only the own grid need be held against the track | Two other liars made the pool sharper than the own grid, which could not see its jump of 215 m | The bound reaches a track that is sharper than the sighting |
 

@@ -127,10 +127,10 @@ void Monitor::observe(const NamedGrid& own, std::span<const BlockSeries> tracks,
 
 void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.wrong_peers = witnesses_.wrong_peers;
-  // A place that is too unsure to be remembered may still have jumped.
+  // The bound may rest on a solution that is sharper than the remembered one, and must then show its jumps.
   integrity::OwnSignal own_signal = own_signal_;
   std::optional<integrity::SignalPosition> own = own_;
-  if (sums.own && !own) {
+  if (sums.own && !(own && own->level_m < kLockedM)) {
     own = place_of(sums.own->solution, setting.reference);
     if (own->level_m < kWidestBoundM) own_signal.observe(*own, witnesses_);
   }
