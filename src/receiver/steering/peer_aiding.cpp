@@ -9,6 +9,9 @@ constexpr std::size_t kMostAsked = 15;
 constexpr double kFarM = 300;
 // Slower than this, a peer's unexplained velocity is the error of its sensors.
 constexpr double kLeastCarriedMS = 5;
+// Twice the worst oscillator that the search covers. Ranging can take a run of lost samples for a far higher
+// rate, and a clock that ran at it would leave its range of the time unseen.
+constexpr double kMostOscillatorRate = 200e-6;
 
 Vec2 carried_m_s(const NamedGrid& named, const relative_nav::Relative& relative) {
   const Vec2 unexplained_m_s = named.grid.reference.velocity_m_s - relative.velocity_m_s;
@@ -33,6 +36,7 @@ std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid
                 lock_state,
                 carried_m_s(named, *relative),
                 {named.id.device}};
+    if (!(std::abs(aid.reference.clock_rate) <= kMostOscillatorRate)) continue;
     aid.reference.velocity_m_s = input.neighbourhood.own_motion().velocity_m_s + aid.carried_m_s;
     aids.push_back(std::move(aid));
   }

@@ -212,7 +212,13 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
   const double apart_s = motion_ ? std::abs(motion_->error_s - seconds(*words.error_ms)) : 1;
   const bool is_alone = motion_ && motion_->is_sound && apart_s < seconds(kWordMs / 4) &&
                         seconds(kWordMs) - apart_s > kMotionDoubtSigmas * motion_->sigma_s;
-  return is_alone ? std::optional(accept_bits(*words.error_ms, true, epoch)) : std::nullopt;
+  if (!is_alone) return std::nullopt;
+  // A reflection can fake a word's worth of motion. If the assistance names another word, a subframe decides.
+  const TimeRange assisted = assisted_.shifted(seconds(*words.error_ms));
+  const double named_s =
+      std::round((assisted.least_s + assisted.most_s) / 2 / seconds(kWordMs)) * seconds(kWordMs);
+  if (!assisted.holds(0, kSubframeDoubtS) && assisted.holds(named_s, kSubframeDoubtS)) return std::nullopt;
+  return accept_bits(*words.error_ms, true, epoch);
 }
 
 // Bits establish a time that something else allows too. One that contradicts the oscillator shows a step, of
