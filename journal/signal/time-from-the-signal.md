@@ -151,3 +151,17 @@ bit early or late, and the time's evidence began afresh. Such a solution now ste
 
 **Peers 8 km away drew a device off its signal.** Ranging gave their distance and no direction, so their word for its place was kilometres wrong,
 yet their grids gave a solution there. The device had 10 to 22 fixes of 32 over three seeds. It now keeps a lock that the geometry's error allows, and has all 32.
+
+## Two clocks that left their range
+
+Edge scenarios broke the deadline twice. Both times the device's range of the time did not hold the truth. Each was traced in one device, on the
+correlator signal, and is kept under `tests/verify/sweep/regressions/clocks`.
+
+**A reflection chose the word.** Among six satellites, a reflection of 376 m looked like 700 ms of motion, with a deviation of 40 ms. The words' parity
+then gave a time exactly 600 ms off, against assistance that was right, and 21 lines came late. Words are now refused when the assistance allows only
+another word. To demand the assistance's agreement always was not tried: it would make every device with wrong assistance wait for a subframe.
+The refusal has a cost. The motion still draws the clock beyond a subframe's reach, so the device can stay silent while the reflection lasts.
+Assistance that is vague enough to allow both words still leaves the choice to the motion.
+
+**Peers gave a clock rate of 5%.** Every device lost 1 ms of samples each second. One device then inherited that rate through its relative clock,
+and ran 57 ms off in two epochs while its range stayed under a millisecond wide. An inherited reference whose rate is over 200 ppm is now passed over.
