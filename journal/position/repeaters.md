@@ -51,6 +51,10 @@ only holds between two thresholds.
   epochs in three dimensions, though each took its height from a reference that had moved.
 - **In a crowd some five always agree.** Of 136 strong devices at 40% loss, 93 still held a repeater possible after 48 s. Leaving groups of under a fifth to
   their witnesses brought that to 1 within 17 s. A young layout still named one falsely, in 22 of 4,000 device-seconds.
+- **A mixed window followed the ranges.** A repeater began a quarter into a window. The twelve places lay between each device and the antenna, gave odds of +8.7, and
+  closed the hypothesis in the epoch that opened it: one fix was 1.55 times its bound. The window of a change now excludes nothing by its places, unless no strong signal came before it.
+- **The count missed those who had lost the signal.** Under an antenna 1.5 km off, without timestamps and at 60% loss, two of ten went faint or silent. No five of the rest stood
+  apart, so the hypothesis closed for six epochs, though six neighbours shared the own place. The count now closes it only if the signals do not tell of one antenna.
 
 ## The numbers
 

@@ -64,6 +64,16 @@ bool follow_their_ranges(std::span<const StrongDevice> receivers, std::size_t ne
   });
 }
 
+// Those who expose a repeater may lose its signal or fall silent for a while, and the count then misses them.
+// So the count excludes nothing while the others' signals tell of one antenna.
+bool tell_of_one_antenna(std::span<const StrongDevice> receivers) {
+  std::vector<StrongDevice> known;
+  std::ranges::copy_if(receivers, std::back_inserter(known), [](const StrongDevice& receiver) {
+    return receiver.signal && is_firm(receiver.ranged);
+  });
+  return may_stand_apart(known, 2) && log_odds_of_sound(known) < -kTellingOdds;
+}
+
 }  // namespace
 
 // Half of the envelope's power, for shadowing and fading.
@@ -130,6 +140,10 @@ std::vector<StrongDevice> RepeaterWatch::candidates(std::span<const RangedPlace>
 void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices) {
   ++epoch_;
   const bool has_changed = shows_change(sightings);
+  // The window of a change may hold each device's earlier signal beside the antenna's. Its places then lie
+  // between the two, and follow the ranges in part.
+  const bool is_mixed =
+      has_changed && std::ranges::any_of(records_, [](const auto& entry) { return entry.second.was_strong; });
   if (has_changed) changed_epoch_ = epoch_;
   if (has_changed && state_ == Repeater::kExcluded) state_ = Repeater::kPossible;
   for (auto& [device, record] : records_) {
@@ -141,7 +155,7 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
 
   const std::vector<StrongDevice> receivers = candidates(devices);
   if (state_ == Repeater::kSeen) review(receivers);
-  search(receivers, devices.size());
+  search(receivers, devices.size(), is_mixed);
   compare_pairs(devices);
 }
 
@@ -185,13 +199,14 @@ void RepeaterWatch::review(std::span<const StrongDevice> receivers) {
   state_ = Repeater::kPossible;
 }
 
-void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t devices) {
+void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t devices, bool is_mixed) {
   // A link that carries a sample of the neighbours carries a sample of those who expose the repeater.
   const std::size_t needed = std::clamp(
       (kEnvelope.repeater_devices * records_.size() + devices - 1) / std::max<std::size_t>(devices, 1),
       kLeastApart, kEnvelope.repeater_devices);
   if (!may_stand_apart(receivers, needed)) {
-    if (state_ == Repeater::kPossible) state_ = Repeater::kExcluded;
+    if (state_ == Repeater::kPossible && (receivers.size() < needed || !tell_of_one_antenna(receivers)))
+      state_ = Repeater::kExcluded;
     return;
   }
   // While the unplaced are few, the hypothesis of wrong peers covers them.
@@ -199,7 +214,7 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
       std::ranges::count_if(receivers, [](const StrongDevice& receiver) { return !receiver.signal; }));
   if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
 
-  bool is_open = state_ == Repeater::kPossible && !follow_their_ranges(receivers, needed);
+  bool is_open = state_ == Repeater::kPossible && (is_mixed || !follow_their_ranges(receivers, needed));
   bool has_unplaced_centre = false;
   for (const StrongDevice& centre : receivers) {
     if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;

@@ -57,7 +57,7 @@ class RepeaterWatch {
   void record(const Sighting& sighting);
   std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
   void review(std::span<const StrongDevice> receivers);
-  void search(std::span<const StrongDevice> receivers, std::size_t devices);
+  void search(std::span<const StrongDevice> receivers, std::size_t devices, bool is_mixed);
   void compare_pairs(std::span<const RangedPlace> devices);
 
   DeviceId self_;

@@ -60,6 +60,20 @@ TEST(RepeaterWatch, SeesOneSignalAtSeveralPlacesUntilTheSignalsPart) {
   EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
 }
 
+TEST(RepeaterWatch, TheWindowOfARiseExcludesNothing) {
+  RepeaterWatch watch(1);
+  ASSERT_EQ(show(watch, {}), Repeater::kExcluded);
+  const Ring risen{.cn0_hz = 10 * kStrongHz};
+  EXPECT_EQ(show(watch, risen), Repeater::kPossible);
+  EXPECT_EQ(show(watch, risen), Repeater::kExcluded);
+}
+
+TEST(RepeaterWatch, TooFewApartExcludeNothingWhileTheirSignalsAreAsOne) {
+  RepeaterWatch watch(1);
+  EXPECT_EQ(show(watch, {.ranged_m = 35, .signal_m = 0}, 10), Repeater::kPossible);
+  EXPECT_EQ(show(watch, {.ranged_m = 35, .signal_m = 35}), Repeater::kExcluded);
+}
+
 TEST(RepeaterWatch, AShrunkenLayoutDoesNotClearARepeater) {
   RepeaterWatch watch(1);
   show(watch, {.signal_m = 0});
