@@ -55,6 +55,7 @@ only holds between two thresholds.
   closed the hypothesis in the epoch that opened it: one fix was 1.55 times its bound. The window of a change now excludes nothing by its places, unless no strong signal came before it.
 - **The count missed those who had lost the signal.** Under an antenna 1.5 km off, without timestamps and at 60% loss, two of ten went faint or silent. No five of the rest stood
   apart, so the hypothesis closed for six epochs, though six neighbours shared the own place. The count now closes it only if the signals do not tell of one antenna.
+  Of 120 seeds, 8 broke the bound before. Holding only the count of all strong devices left 2, in which the count of each agreeing group fell short instead.
 
 ## The numbers
 

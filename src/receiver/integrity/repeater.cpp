@@ -204,9 +204,10 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
   const std::size_t needed = std::clamp(
       (kEnvelope.repeater_devices * records_.size() + devices - 1) / std::max<std::size_t>(devices, 1),
       kLeastApart, kEnvelope.repeater_devices);
+  const bool is_held =
+      state_ == Repeater::kPossible && receivers.size() >= needed && tell_of_one_antenna(receivers);
   if (!may_stand_apart(receivers, needed)) {
-    if (state_ == Repeater::kPossible && (receivers.size() < needed || !tell_of_one_antenna(receivers)))
-      state_ = Repeater::kExcluded;
+    if (state_ == Repeater::kPossible && !is_held) state_ = Repeater::kExcluded;
     return;
   }
   // While the unplaced are few, the hypothesis of wrong peers covers them.
@@ -214,7 +215,8 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
       std::ranges::count_if(receivers, [](const StrongDevice& receiver) { return !receiver.signal; }));
   if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
 
-  bool is_open = state_ == Repeater::kPossible && (is_mixed || !follow_their_ranges(receivers, needed));
+  bool is_open =
+      state_ == Repeater::kPossible && (is_held || is_mixed || !follow_their_ranges(receivers, needed));
   bool has_unplaced_centre = false;
   for (const StrongDevice& centre : receivers) {
     if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;
