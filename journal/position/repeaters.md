@@ -56,6 +56,7 @@ only holds between two thresholds.
 - **The count missed those who had lost the signal.** Under an antenna 1.5 km off, without timestamps and at 60% loss, two of ten went faint or silent. No five of the rest stood
   apart, so the hypothesis closed for six epochs, though six neighbours shared the own place. The count now closes it only if the signals do not tell of one antenna.
   Of 120 seeds, 8 broke the bound before. Holding only the count of all strong devices left 2, in which the count of each agreeing group fell short instead.
+  Holding both left none of those, and 2 of the next 40: there the odds were only −1.4 and −0.2 when the hypothesis closed. That case is open.
 
 ## The numbers
 
