@@ -53,6 +53,10 @@ only holds between two thresholds.
   their witnesses brought that to 1 within 17 s. A young layout still named one falsely, in 22 of 4,000 device-seconds.
 - **A mixed window followed the ranges.** A repeater began a quarter into a window. The twelve places lay between each device and the antenna, gave odds of +8.7, and
   closed the hypothesis in the epoch that opened it: one fix was 1.55 times its bound. The window of a change now excludes nothing by its places, unless no strong signal came before it.
+  That rule was too wide. The end of a fade is a rise too, and gave all twelve devices of `SleepingCluster` a bound of 10 km for an epoch. Trusting the epoch where a device
+  sees its own jump brought the wrong fix back (309 m against 197 m). Commit b8125b2 then let the test accept the lost epoch, which hid a refusal that sound devices did not
+  need, and was taken back. A mixed window is harmful only because it moves the places, and after the fade they were 2 to 14 m from where they had been. So the window now counts
+  when all but a fifth of the places agree with their earlier ones. Ninety variations of the mixed case, at offsets of 60, 120 and 328 m, break no bound with either rule.
 - **The count missed those who had lost the signal.** Under an antenna 1.5 km off, without timestamps and at 60% loss, two of ten went faint or silent. No five of the rest stood
   apart, so the hypothesis closed for six epochs, though six neighbours shared the own place. The count now closes it only if the signals do not tell of one antenna.
   Of 120 seeds, 8 broke the bound before. Holding only the count of all strong devices left 2, in which the count of each agreeing group fell short instead.

@@ -101,6 +101,22 @@ bool RepeaterWatch::shows_change(std::span<const Sighting> sightings) const {
   return balance > 1;
 }
 
+// The window of a change may hold each device's earlier signal beside the antenna's. Its places then lie
+// between the two, and follow the ranges in part. Places that stay where they were have taken no such share.
+bool RepeaterWatch::may_be_mixed(std::span<const Sighting> sightings) const {
+  if (std::ranges::none_of(records_, [](const auto& entry) { return entry.second.was_strong; })) return false;
+  std::size_t strong = 0;
+  std::size_t unmoved = 0;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.age > 0 || !is_strong(sighting.cn0_hz)) continue;
+    ++strong;
+    const auto found = records_.find(sighting.device);
+    if (found == records_.end() || !found->second.place || !sighting.place) continue;
+    unmoved += agree(*found->second.place, *sighting.place) ? 1 : 0;
+  }
+  return unmoved < kLeastApart || (strong - unmoved) * kEnvelope.neighbours_per_wrong > strong;
+}
+
 void RepeaterWatch::record(const Sighting& sighting) {
   const int epoch = epoch_ - sighting.age;
   const auto [entry, is_new] = records_.try_emplace(sighting.device);
@@ -140,10 +156,7 @@ std::vector<StrongDevice> RepeaterWatch::candidates(std::span<const RangedPlace>
 void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices) {
   ++epoch_;
   const bool has_changed = shows_change(sightings);
-  // The window of a change may hold each device's earlier signal beside the antenna's. Its places then lie
-  // between the two, and follow the ranges in part.
-  const bool is_mixed =
-      has_changed && std::ranges::any_of(records_, [](const auto& entry) { return entry.second.was_strong; });
+  const bool is_mixed = has_changed && may_be_mixed(sightings);
   if (has_changed) changed_epoch_ = epoch_;
   if (has_changed && state_ == Repeater::kExcluded) state_ = Repeater::kPossible;
   for (auto& [device, record] : records_) {

@@ -54,6 +54,7 @@ class RepeaterWatch {
   };
 
   bool shows_change(std::span<const Sighting> sightings) const;
+  bool may_be_mixed(std::span<const Sighting> sightings) const;
   void record(const Sighting& sighting);
   std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
   void review(std::span<const StrongDevice> receivers);

@@ -66,28 +66,15 @@ TEST_F(Sleep, NeedsAFixWithANarrowBound) {
   EXPECT_FALSE(sleeps_after(10));
 }
 
-// The figures count the last six seconds.
-check::Tally fade_on_samples(int for_s) {
+// A fade wakes the devices, and their front ends must then deliver the whole window again.
+TEST(SleepingCluster, KeepsItsFixesThroughAFadeOnSamples) {
   const world::World world(world::parse_scenario(R"(duration_s = 36
     venue = [{devices = 12, cn0_dbhz = [26, 30], churn_per_min = 0}]
-    event = [{kind = "fade", at_s = 31, db = 8, for_s = )" +
-                                                 std::to_string(for_s) + "}]"));
+    event = [{kind = "fade", at_s = 31, for_s = 3, db = 8}])"));
   const check::Verdict verdict =
       check::conclude(simulation::simulate_and_check(world, {.signal = run::Signal::kSamples}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
-  return verdict.tally;
-}
-
-// A fade wakes the devices, and their front ends must then deliver the whole window again.
-TEST(SleepingCluster, KeepsItsFixesThroughAFadeOnSamples) {
-  EXPECT_EQ(fade_on_samples(5).available.value(), 1);
-}
-
-// Power that rises at many strong devices at once may be a repeater's, so that epoch's bounds are wide.
-TEST(SleepingCluster, KeepsFixingAsAFadeEndsWithOneWideBound) {
-  const check::Tally tally = fade_on_samples(3);
-  EXPECT_GE(tally.available.value(), 5.0 / 6);
-  EXPECT_LT(tally.error_h_m.percentile(100), 50);
+  EXPECT_EQ(verdict.tally.available.value(), 1);
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ struct Ring {
   double ranged_m = 80;  // the radius by the ranges
   double signal_m = 80;  // and by the signals, turned and mirrored
   double cn0_hz = kStrongHz;
+  double shift_m = 0;  // of all the signals' places
 
   Vec2 direction(int i) const {
     const double angle = 360 * kRadPerDeg * i / count;
@@ -35,7 +36,7 @@ struct Ring {
     const gnss::Geodetic centre{47, 8, 400};
     std::vector<Sighting> all;
     for (int i = 0; i < count; ++i) {
-      const Vec2 place_m = signal_m * direction(i).reverse() + kEchoM * direction(3 * i);
+      const Vec2 place_m = signal_m * direction(i).reverse() + kEchoM * direction(3 * i) + Vec2(shift_m, 0);
       const Vec3 ecef =
           gnss::to_ecef(centre) + gnss::enu_from_ecef(centre).topRows<2>().transpose() * place_m;
       all.push_back({static_cast<DeviceId>(i + 1), 0, cn0_hz, false,
@@ -60,10 +61,16 @@ TEST(RepeaterWatch, SeesOneSignalAtSeveralPlacesUntilTheSignalsPart) {
   EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
 }
 
-TEST(RepeaterWatch, TheWindowOfARiseExcludesNothing) {
+TEST(RepeaterWatch, ARiseThatLeavesThePlacesWhereTheyWereIsNoRepeater) {
   RepeaterWatch watch(1);
   ASSERT_EQ(show(watch, {}), Repeater::kExcluded);
-  const Ring risen{.cn0_hz = 10 * kStrongHz};
+  EXPECT_EQ(show(watch, {.cn0_hz = 10 * kStrongHz}), Repeater::kExcluded);
+}
+
+TEST(RepeaterWatch, TheWindowOfARiseThatMovesThePlacesExcludesNothing) {
+  RepeaterWatch watch(1);
+  ASSERT_EQ(show(watch, {}), Repeater::kExcluded);
+  const Ring risen{.cn0_hz = 10 * kStrongHz, .shift_m = 80};
   EXPECT_EQ(show(watch, risen), Repeater::kPossible);
   EXPECT_EQ(show(watch, risen), Repeater::kExcluded);
 }
