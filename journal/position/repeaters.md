@@ -57,6 +57,7 @@ only holds between two thresholds.
   sees its own jump brought the wrong fix back (309 m against 197 m). Commit b8125b2 then let the test accept the lost epoch, which hid a refusal that sound devices did not
   need, and was taken back. A mixed window is harmful only because it moves the places, and after the fade they were 2 to 14 m from where they had been. So the window now counts
   when all but a fifth of the places agree with their earlier ones. Ninety variations of the mixed case, at offsets of 60, 120 and 328 m, break no bound with either rule.
+  Places agree within 44 m, so the price is margin where a repeater begins just as a fade ends: none of over 200 such seeds broke a bound, but two came to 0.79 and 0.74 of it, from 0.20 and 0.21.
 - **The count missed those who had lost the signal.** Under an antenna 1.5 km off, without timestamps and at 60% loss, two of ten went faint or silent. No five of the rest stood
   apart, so the hypothesis closed for six epochs, though six neighbours shared the own place. The count now closes it only if the signals do not tell of one antenna.
   Of 120 seeds, 8 broke the bound before. Holding only the count of all strong devices left 2, in which the count of each agreeing group fell short instead.

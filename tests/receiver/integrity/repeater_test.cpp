@@ -75,6 +75,19 @@ TEST(RepeaterWatch, TheWindowOfARiseThatMovesThePlacesExcludesNothing) {
   EXPECT_EQ(show(watch, risen), Repeater::kExcluded);
 }
 
+TEST(RepeaterWatch, ARiseIsMixedOnceOverAFifthOfThePlacesMoveBeyondTheirFits) {
+  // Places agree within twice the echo scatter of the envelope, which is 44 m.
+  const std::vector<Sighting> moved = Ring{.cn0_hz = 10 * kStrongHz, .shift_m = 46}.sightings();
+  for (int count = 0; count <= 7; ++count) {
+    RepeaterWatch watch(1);
+    ASSERT_EQ(show(watch, {}), Repeater::kExcluded);
+    std::vector<Sighting> risen = Ring{.cn0_hz = 10 * kStrongHz}.sightings();
+    std::copy_n(moved.begin(), count, risen.begin());
+    watch.observe(risen, Ring{}.devices());
+    EXPECT_EQ(watch.state(), count > 1 ? Repeater::kPossible : Repeater::kExcluded) << count;
+  }
+}
+
 TEST(RepeaterWatch, TooFewApartExcludeNothingWhileTheirSignalsAreAsOne) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.ranged_m = 35, .signal_m = 0}, 10), Repeater::kPossible);
