@@ -59,7 +59,7 @@ function(canopy_modules_in result)
 endfunction()
 
 function(canopy_enforce_isolation)
-  canopy_modules_in(simulator sim verify)
+  canopy_modules_in(simulator sim verify apps)
   canopy_forbid(canopyd world ${simulator})
   # None of these layers may use one after it. The simulator and the checker are the last, and use each other.
   set(later receiver host)

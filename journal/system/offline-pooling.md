@@ -6,7 +6,7 @@ A first field trial has recordings and a tape measure, but no link and no rangin
 real time, a common start and ranging timestamps, and without them gave no fix and no reason.
 
 The figures below are for twelve generated recordings of 70 s at 15 to 20 dB-Hz, with three systems, three sample rates, starts up
-to 5 s apart, and oscillators known to 2 ppm. Each list is seeds 1 to 4 of `bench/sim/pool/surveyed.py FOLDER --seconds 70`, on one
+to 5 s apart, and oscillators known to 2 ppm. Each list is seeds 1 to 4 of `bench/apps/pool/surveyed.py FOLDER --seconds 70`, on one
 sky. No row had a fix outside its bounds.
 
 ## One timeline
