@@ -49,6 +49,12 @@ struct Fix {
   // The fault hypothesis that set each bound, as docs/integrity.md names them.
   std::string bound_h_hypothesis{};
   std::string bound_v_hypothesis{};
+  // The horizontal and the vertical error that 95% of such fixes stay within. Zero if not stated.
+  double radius95_m = 0;
+  double height95_m = 0;
+  // The bounds that hold if the device's own signal and all of its peers are sound. Zero if not stated.
+  double sound_bound_h_m = 0;
+  double sound_bound_v_m = 0;
 
   void exclude(gnss::SatelliteId satellite) {
     if (excluded_prn == 0 && satellite.system == gnss::System::kGps) excluded_prn = satellite.prn;
