@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "os/file.h"
 #include "pool/keys.h"
@@ -143,8 +144,11 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
   add_offsets(trial);
   trial.systems = standalone::choose_systems(systems, galileo_codes, "`galileo_codes`", warn);
   trial.navigation = trial.systems.keep_used(gnss::read_navigation(navigation));
+  if (const std::string left_out = gnss::describe_left_out(trial.navigation, trial.receivers.front().start());
+      !left_out.empty())
+    warn(left_out);
   for (const Receiver& receiver : trial.receivers) {
-    gnss::require_coverage(trial.navigation, receiver.start(), navigation);
+    gnss::require_coverage(trial.navigation, receiver.start(), navigation, trial.systems.used);
     if (tables.size() > 1 && receiver.settings.sensors.empty() && !trial.distances.includes(receiver.id)) {
       warn(fmt::format("receiver {} has no `offset_m`, distance or `sensors`, so it cannot pool",
                        receiver.id));

@@ -40,14 +40,9 @@ bool within(double limit, std::initializer_list<double> values) {
   return std::ranges::all_of(values, [limit](double value) { return std::abs(value) <= limit; });
 }
 
-bool has_signal(SatelliteId satellite) {
-  // BeiDou's lower numbers are its second generation, and its highest are geostationary. Neither sends B1C.
-  constexpr int kFirstB1cPrn = 19;
-  constexpr int kLastB1cPrn = 58;
-  if (satellite.system == System::kBeidou)
-    return satellite.prn >= kFirstB1cPrn && satellite.prn <= kLastB1cPrn;
-  return satellite.system <= kSystems.back() && satellite.prn >= 1 &&
-         satellite.prn <= signal_of(satellite).max_prn;
+bool has_signal(const Ephemeris& record) {
+  return record.system <= kSystems.back() && record.prn >= 1 &&
+         record.prn <= signal_of(record.id()).max_prn && record.health != kSendsNoSignal;
 }
 
 bool has_size_of_its_system(const Ephemeris& eph) {
@@ -156,7 +151,7 @@ NavigationData vetted(const NavigationData& data) {
   result.ephemerides.clear();
   std::map<SatelliteId, std::vector<Ephemeris>> by_satellite;
   for (const Ephemeris& eph : data.ephemerides) {
-    if (!has_signal(eph.id())) continue;
+    if (!has_signal(eph)) continue;
     if (is_orbit(eph)) {
       by_satellite[eph.id()].push_back(eph);
     } else if (!usable(eph)) {
@@ -176,7 +171,7 @@ NavigationData vetted(const NavigationData& data) {
 const Ephemeris* select_ephemeris(const NavigationData& data, SatelliteId satellite, GpsTime time) {
   Selection selection;
   for (const Ephemeris& eph : data.ephemerides) {
-    if (eph.id() == satellite && has_signal(satellite)) selection.offer(eph, time);
+    if (eph.id() == satellite && has_signal(eph)) selection.offer(eph, time);
   }
   return selection.record(time);
 }
@@ -188,7 +183,7 @@ const Ephemeris* select_ephemeris(const NavigationData& data, int prn, GpsTime t
 std::vector<const Ephemeris*> select_ephemerides(const NavigationData& data, GpsTime time) {
   std::array<Selection, kSatelliteIndices> selections;
   for (const Ephemeris& eph : data.ephemerides) {
-    if (has_signal(eph.id())) selections[eph.id().index()].offer(eph, time);
+    if (has_signal(eph)) selections[eph.id().index()].offer(eph, time);
   }
   std::vector<const Ephemeris*> records;
   for (const Selection& selection : selections) {

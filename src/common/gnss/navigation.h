@@ -49,6 +49,9 @@ struct NavigationData {
 inline constexpr double kWorstAccuracyM = 48;
 inline constexpr double kNoAccuracyPredictionM = 8192;
 
+// The health of a record whose satellite has no signal on L1 at all. No message has this value.
+inline constexpr int kSendsNoSignal = 1024;
+
 inline bool usable(const Ephemeris& record) {
   return record.health == 0 && record.accuracy_m <= kWorstAccuracyM;
 }

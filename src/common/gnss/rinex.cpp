@@ -12,8 +12,6 @@
 namespace canopy::gnss {
 namespace {
 
-constexpr std::string_view kVersionLabel = "RINEX VERSION / TYPE";
-
 // The messages that serve the signals on L1. BeiDou's D1 is sent on B1I, from the same clock and orbit.
 enum class Message { kLnav, kInav, kD1, kCnv1 };
 
@@ -69,6 +67,19 @@ void assign_orbit(const Rows& orbit, Ephemeris& eph) {
   eph.idot = orbit[4][0];
 }
 
+// BeiDou's geostationary satellites and its second generation send no B1C. Until April 2026 the second
+// generation had the PRNs under 19, and its records have a group delay of their own for B2I, which the third
+// does not send. A satellite is left out only where all of that agrees. Otherwise its signal decides.
+bool sends_no_b1c(const Ephemeris& eph, Message message, const Rows& rows) {
+  constexpr double kLeastInclinationDeg = 20;
+  constexpr int kSecondGenerationPrns = 18;
+  constexpr GpsTime kApril2026{2412 * kSecondsPerWeek, 0};
+  const double b2i_delay_s = rows[5][3];
+  return std::abs(eph.i0) < kLeastInclinationDeg * kRadPerDeg ||
+         (message == Message::kD1 && eph.toe < kApril2026 && eph.prn <= kSecondGenerationPrns &&
+          b2i_delay_s != eph.tgd);
+}
+
 class Parser {
  public:
   Parser(std::string_view text, std::string_view name) : lines_(text, name), name_(name) {}
@@ -77,7 +88,7 @@ class Parser {
     if (!lines_.next()) throw InputError(fmt::format("{}: the file is empty", name_));
     read_header();
     while (lines_.next()) {
-      if (lines_.label() == kVersionLabel) {
+      if (lines_.label() == kRinexVersionLabel) {
         read_header();  // of a file that was joined to this one
       } else if (version_ == 4) {
         read_tagged_record();
@@ -108,7 +119,7 @@ class Parser {
 
   void read_version() {
     if (lines_.starts_with("\x1F\x9D")) lines_.fail("this is a .Z file: uncompress it first, with `gzip -d`");
-    if (lines_.label() != kVersionLabel) {
+    if (lines_.label() != kRinexVersionLabel) {
       lines_.fail(
           "not RINEX, which is plain or gzipped ASCII text that starts with a RINEX VERSION / TYPE line");
     }
@@ -123,8 +134,10 @@ class Parser {
       return lines_.bounded(lines_.number(6 * index, 6), 0, high, what);
     };
     leap_seconds_ = field(0, 127, "the count of leap seconds");
-    const int next = field(1, 127, "the next count of leap seconds");
-    if (std::abs(next - *leap_seconds_) != 1) return;
+    // Writers leave fields out, so only a step of one second on a stated day announces anything.
+    const double step = lines_.number(6, 6) - *leap_seconds_;
+    if (std::abs(step) != 1 || lines_.word(18, 6).empty()) return;
+    const int next = *leap_seconds_ + static_cast<int>(step);
     data_.next_leap_seconds = next;
     data_.next_leap = {field(2, 9999, "the leap second's week") * kSecondsPerWeek +
                            field(3, 7, "the leap second's day") * 86400 + next,
@@ -194,6 +207,8 @@ class Parser {
     if (message == Message::kCnv1) required = {4, 4, 4, 4, 2, 0, 3, 2, 1};
     Rows rows{};
     for (std::size_t row = 0; row < required.size(); ++row) {
+      // Nothing in a record's last line is needed, and some writers leave all of it blank.
+      if (row + 1 == required.size() && lines_.record_ends_with_blank_line()) break;
       lines_.continue_record();
       rows[row] = fields(required[row]);
     }
@@ -218,8 +233,9 @@ class Parser {
     const int toe_of_week_s = lines_.bounded(rows[2][0], 0, kSecondsPerWeek, "the record's toe");
     eph.toc = toc + signal_of(system).behind_gps_s;
     eph.toe = eph.toc + std::remainder(static_cast<double>(toe_of_week_s - toc.seconds), kSecondsPerWeek);
-    if (assign_status(message, rows, eph) && eph.prn <= signal_of(system).max_prn)
-      data_.ephemerides.push_back(eph);
+    if (!assign_status(message, rows, eph) || eph.prn > signal_of(system).max_prn) return;
+    if (system == System::kBeidou && sends_no_b1c(eph, message, rows)) eph.health = kSendsNoSignal;
+    data_.ephemerides.push_back(eph);
   }
 
   RinexLines lines_;

@@ -16,6 +16,7 @@ namespace canopy::gnss {
 namespace {
 
 constexpr std::size_t kFieldWidth = 19;
+constexpr std::string_view kIndent = "   ";  // of a record's lines after its first
 
 std::string_view trimmed(std::string_view text) {
   constexpr std::string_view kSpace = " \t\r";
@@ -72,7 +73,14 @@ bool RinexLines::next() {
 
 void RinexLines::continue_record() {
   if (!next()) fail("the file is cut off inside a record");
-  if (!line_.starts_with("   ")) fail("the record above is cut off: it has too few lines");
+  if (!line_.starts_with(kIndent)) fail("the record above is cut off: it has too few lines");
+}
+
+bool RinexLines::record_ends_with_blank_line() const {
+  const std::size_t line_end = rest_.find_first_of("\r\n");
+  if (line_end == std::string_view::npos || !trimmed(rest_.substr(0, line_end)).empty()) return false;
+  RinexLines ahead = *this;
+  return !ahead.next() || !ahead.starts_with(kIndent) || ahead.label() == kRinexVersionLabel;
 }
 
 std::string_view RinexLines::columns(std::size_t first, std::size_t width) const {

@@ -8,6 +8,9 @@
 
 namespace canopy::gnss {
 
+// Of a file's first line.
+inline constexpr std::string_view kRinexVersionLabel = "RINEX VERSION / TYPE";
+
 // The file's text, gzipped or not. Throws InputError.
 std::string read_rinex_text(const std::filesystem::path& path);
 
@@ -21,6 +24,8 @@ class RinexLines {
   bool next();
   // Moves to a record's next line, which must be there.
   void continue_record();
+  // Whether a whole blank line comes next, and after it no more of the record.
+  bool record_ends_with_blank_line() const;
   [[noreturn]] void fail(std::string_view cause) const;
 
   bool starts_with(std::string_view text) const { return line_.starts_with(text); }

@@ -5,6 +5,7 @@
 
 #include <regex>
 
+#include "gnss/left_out.h"
 #include "support/data.h"
 #include "support/refusal.h"
 #include "support/scratch.h"
@@ -85,6 +86,15 @@ TEST_P(RinexVersion, ACutAnywhereGivesAnErrorOrTheRightRecord) {
   EXPECT_GE(refused, text.size() - 25);
 }
 
+TEST_P(RinexVersion, ARecordsLastLineMayBeBlank) {
+  for (const char* blank : {"\n", "\n                       "}) {
+    const std::string variant = replaced(text, "\n +4\\.536.*", blank);
+    ASSERT_NE(variant, text);
+    expect_the_sample(parse_navigation(variant, "nav"));
+    EXPECT_EQ(parse_navigation(variant + variant, "nav").ephemerides.size(), 2);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(All, RinexVersion, ::testing::Values(2, 3, 4));
 
 TEST(Rinex, NamesTheLineAndTheCause) {
@@ -133,10 +143,42 @@ TEST(Rinex, TheHeaderCanTellOfALeapSecondThatTheTableLacks) {
   EXPECT_EQ(unlisted("    19", kToe), 1);
   EXPECT_EQ(unlisted("    17", kToe), 0);
   EXPECT_EQ(unlisted("    17    18  1929     7", kToe), 0);
+  EXPECT_EQ(unlisted("    19  2303     7", kToe), 1);
+  EXPECT_EQ(unlisted("    18    19  2303", kToe), 0);
   const GpsTime midnight{2304 * kSecondsPerWeek + 18, 0};
   EXPECT_EQ(unlisted("    18    19  2303     7", midnight - 1), 0);
   EXPECT_EQ(unlisted("    18    19  2303     7", midnight + 1), 1);
   EXPECT_EQ(unlisted("    18    17  2303     7", midnight), -1);
+}
+
+TEST(Rinex, BeidouIsChosenByItsRecordsAndNotByItsNumbers) {
+  const auto left_out = [](const char* satellite_and_date, const char* second_delay,
+                           const char* inclination) {
+    std::string text =
+        replaced(replaced(sample(3), "G07 2024 03 01", satellite_and_date), "5.153625", "5.282625");
+    text = replaced(replaced(text, " 2.980000000000E\\+02", second_delay), "9.6875", inclination);
+    const NavigationData data = parse_navigation(text, "nav");
+    const GpsTime toe = data.ephemerides.at(0).toe;
+    std::string said = describe_left_out(data, toe);
+    EXPECT_EQ(select_ephemerides(vetted(data), toe).empty(), !said.empty());
+    return said;
+  };
+  const char* const same = "-1.125000000000E-08";
+  const char* const other = " 2.000000000000E-09";
+  EXPECT_EQ(left_out("C07 2026 05 01", same, "9.6875"), "");
+  EXPECT_EQ(left_out("C07 2026 05 01", other, "9.6875"), "");
+  EXPECT_EQ(left_out("C07 2024 03 01", same, "9.6875"), "");
+  EXPECT_EQ(left_out("C60 2024 03 01", other, "9.6875"), "");
+  EXPECT_EQ(left_out("C07 2024 03 01", other, "9.6875"), "satellites left out: C07 (no signal on L1)");
+  EXPECT_EQ(left_out("C01 2026 05 01", same, "0.6875"), "satellites left out: C01 (no signal on L1)");
+}
+
+TEST(Rinex, SaysWhyASatelliteIsLeftOut) {
+  const auto said = [](const char* pattern, const char* by) {
+    return describe_left_out(parse_navigation(replaced(sample(3), pattern, by), "nav"), kToe);
+  };
+  EXPECT_THAT(said(" 0.000000000000E\\+00-1.125", " 1.000000000000E+00-1.125"), HasSubstr("G07 (unhealthy)"));
+  EXPECT_THAT(said("5.153625", "4.153625"), HasSubstr("G07 (a record that is impossible"));
 }
 
 TEST(Rinex, AToeJustAcrossTheWeekStaysBesideItsToc) {
