@@ -42,7 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace canopy::recording;
   const std::string_view text(reinterpret_cast<const char*>(data), size);
   attempt([&] { parse_sigmf(text, "absent/made.sigmf-meta", ignore); });
-  attempt([&] { parse_wav({data, size}, "made.wav"); });
+  attempt([&] { parse_wav({data, size}, size, "made.wav"); });
   attempt([&] { parse_snapper(text, "made.json"); });
   attempt([&] { read_as_samples({data, size}); });
   return 0;

@@ -48,7 +48,7 @@ Description describe_raw(const fs::path& path, const FormatOptions& options) {
     std::ifstream file(path, std::ios::binary);
     if (!file) os::fail(path.string());
     start.resize(file.read(reinterpret_cast<char*>(start.data()), std::ssize(start)).gcount());
-    return parse_wav(start, path);
+    return parse_wav(start, std::filesystem::file_size(path), path);
   }
   if (options.type.empty()) {
     throw InputError(

@@ -13,7 +13,7 @@ namespace {
 using Coding = SampleType::Coding;
 
 std::vector<SampleType> all_types() {
-  constexpr std::array<std::pair<Coding, int>, 16> kValues = {{{Coding::kSigned, 1},
+  constexpr std::array<std::pair<Coding, int>, 18> kValues = {{{Coding::kSigned, 1},
                                                                {Coding::kUnsigned, 1},
                                                                {Coding::kSigned, 2},
                                                                {Coding::kUnsigned, 2},
@@ -25,6 +25,8 @@ std::vector<SampleType> all_types() {
                                                                {Coding::kUnsigned, 8},
                                                                {Coding::kSigned, 16},
                                                                {Coding::kUnsigned, 16},
+                                                               {Coding::kSigned, 24},
+                                                               {Coding::kUnsigned, 24},
                                                                {Coding::kSigned, 32},
                                                                {Coding::kUnsigned, 32},
                                                                {Coding::kFloat, 32},
@@ -86,6 +88,15 @@ void decode_integers(const SampleType& type, ByteView bytes, std::span<float> va
   decode_words<std::make_unsigned_t<T>>(type, bytes, values);
 }
 
+void decode_24_bits(const SampleType& type, ByteView bytes, std::span<float> values) {
+  constexpr int kHalf = 1 << 23;
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const ByteView word = bytes.subspan(3 * i, 3);
+    const int code = word[type.big_endian ? 0 : 2] << 16 | word[1] << 8 | word[type.big_endian ? 2 : 0];
+    values[i] = static_cast<float>((type.coding == Coding::kSigned ? code ^ kHalf : code) - kHalf);
+  }
+}
+
 }  // namespace
 
 std::string type_name(const SampleType& type) {
@@ -109,7 +120,8 @@ SampleType parse_sample_type(std::string_view typed) {
     if (name == full || name + (type.bits == 4 ? "_be" : "_le") == full || name == full + "_le") return type;
   }
   throw InputError(fmt::format(
-      "\"{}\" is no sample format. Give c (IQ) or r (real), then i8, u8, i16, u16, i32, u32, f32 or f64, or "
+      "\"{}\" is no sample format. Give c (IQ) or r (real), then i8, u8, i16, u16, i24, u24, i32, u32, f32 "
+      "or f64, or "
       "for packed bits i1, u1, i2, u2, s2, i4, u4 or s4, then _le or _be: for example ci8, cu8, ci16_le or "
       "cf32_le",
       typed.substr(0, 40)));
@@ -132,6 +144,8 @@ void decode(const SampleType& type, ByteView bytes, std::vector<float>& values) 
       return decode_integers<std::int8_t>(type, bytes, values);
     case 16:
       return decode_integers<std::int16_t>(type, bytes, values);
+    case 24:
+      return decode_24_bits(type, bytes, values);
     default:
       return decode_integers<std::int32_t>(type, bytes, values);
   }

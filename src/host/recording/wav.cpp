@@ -38,7 +38,16 @@ Format read_format(ByteView chunk) {
           static_cast<double>(rate_hz)};
 }
 
-Description read_chunks(ByteView start) {
+// A header has 32 bits for the length of the samples. A recorder that was stopped leaves them at zero. Past
+// 4 GiB it leaves their largest value or lets them wrap, and the samples then run on for whole multiples of
+// that.
+std::uint64_t sample_bytes(std::uint64_t stated, std::uint64_t in_file) {
+  constexpr std::uint64_t kWrap = std::uint64_t{1} << 32;
+  if (stated == 0 || stated == kWrap - 1 || stated > in_file) return in_file;
+  return stated + (in_file - stated) / kWrap * kWrap;
+}
+
+Description read_chunks(ByteView start, std::uint64_t file_bytes) {
   if (start.size() < 12 || (tag_of(start) != "RIFF" && tag_of(start) != "RF64") ||
       tag_of(start.subspan(8)) != "WAVE") {
     throw InputError("not a WAV file. For bare samples, give --header-bytes 0");
@@ -52,8 +61,7 @@ Description read_chunks(ByteView start) {
       description.format = read_format(start.subspan(at, std::min<std::uint64_t>(size, start.size() - at)));
     if (tag == "data" && description.format.rate_hz > 0) {
       description.first_byte = at;
-      // A recorder that was stopped leaves the size at zero, and one past 4 GiB at its largest.
-      if (size != 0 && size != std::numeric_limits<std::uint32_t>::max()) description.most_bytes = size;
+      description.most_bytes = sample_bytes(size, file_bytes - at);
       return description;
     }
     at += size + size % 2;
@@ -63,9 +71,9 @@ Description read_chunks(ByteView start) {
 
 }  // namespace
 
-Description parse_wav(ByteView start, const std::filesystem::path& path) {
+Description parse_wav(ByteView start, std::uint64_t file_bytes, const std::filesystem::path& path) {
   try {
-    Description description = read_chunks(start);
+    Description description = read_chunks(start, file_bytes);
     description.data = path;
     return description;
   } catch (const InputError& error) {

@@ -9,6 +9,6 @@ namespace canopy::recording {
 inline constexpr std::size_t kMaxWavHeaderBytes = 1 << 16;
 
 // `start` is the start of the file `path`. Two channels are I and Q, and one is real. Throws InputError.
-Description parse_wav(ByteView start, const std::filesystem::path& path);
+Description parse_wav(ByteView start, std::uint64_t file_bytes, const std::filesystem::path& path);
 
 }  // namespace canopy::recording

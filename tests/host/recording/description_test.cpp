@@ -90,6 +90,19 @@ TEST_F(Describing, ReadsAWavHeader) {
   }
 }
 
+TEST_F(Describing, ReadsAllOfA24BitWavWhoseLengthHasWrapped) {
+  using namespace std::string_literals;
+  const std::string header =
+      "RIFF\0\0\0\0WAVEfmt \x10\0\0\0\1\0\2\0\0\x9f\x24\0\0\0\0\0\6\0\x18\0data\x08\0\0\0"s;
+  const std::uint64_t sample_bytes = (std::uint64_t{1} << 32) + 8;
+  constexpr std::uint64_t kLaterChunkBytes = 100;
+  std::filesystem::resize_file(scratch.write("a.wav", header),
+                               header.size() + sample_bytes + kLaterChunkBytes);
+  const Description description = described("a.wav");
+  EXPECT_EQ(type_name(description.format.type), "ci24_le");
+  EXPECT_EQ(description.most_bytes, sample_bytes);
+}
+
 TEST_F(Describing, OptionsOverrideSigmf) {
   options.if_hz = 0;
   options.type = "cu8";

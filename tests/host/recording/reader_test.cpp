@@ -30,6 +30,8 @@ TEST(SampleType, DecodesEachCodingAndOrder) {
   EXPECT_THAT(decoded("ci8", {0x7f, 0x80}), ElementsAre(127, -128));
   EXPECT_THAT(decoded("cu8", {0xff, 0x80}), ElementsAre(127, 0));
   EXPECT_THAT(decoded("ri16", {0xfe, 0xff}), ElementsAre(-2));
+  EXPECT_THAT(decoded("ci24", {0xfe, 0xff, 0xff, 0x03, 0x02, 0x01}), ElementsAre(-2, 0x010203));
+  EXPECT_THAT(decoded("ru24_be", {0x80, 0x01, 0x02}), ElementsAre(258));
   EXPECT_THAT(decoded("ri16_be", {0x01, 0x02}), ElementsAre(258));
   EXPECT_THAT(decoded("ru16_be", {0x7f, 0xff}), ElementsAre(-1));
   EXPECT_THAT(decoded("ri32_le", {0, 0, 0xff, 0xff}), ElementsAre(-65536));
