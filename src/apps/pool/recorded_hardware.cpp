@@ -74,8 +74,10 @@ void RecordedHardware::add_logged_readings() {
 
 std::optional<standalone::SensorLine> RecordedHardware::read_line() {
   const std::string file = receiver_.settings.sensors;
-  for (std::string text; std::getline(log_, text);) {
+  line_.resize(standalone::kMaxSensorLineBytes + 1);
+  while (log_.getline(line_.data(), std::ssize(line_))) {
     ++line_number_;
+    const std::string_view text(line_.data(), log_.gcount() - (log_.eof() ? 0 : 1));
     if (text.empty() || text == "\r") continue;
     try {
       return standalone::parse_sensor_line(os::without_byte_order_mark(text));
@@ -84,6 +86,11 @@ std::optional<standalone::SensorLine> RecordedHardware::read_line() {
     }
   }
   if (log_.bad()) os::fail("cannot read " + file);
+  if (!log_.eof()) {
+    throw InputError(fmt::format(
+        "{}:{}: the line is longer than the limit of {} bytes. A sensor log has one reading on each line",
+        file, line_number_ + 1, standalone::kMaxSensorLineBytes));
+  }
   return {};
 }
 

@@ -35,6 +35,7 @@ class RecordedHardware final : public hal::Hardware {
   LocalNs next_navigation_ = 0;
   LocalNs next_motion_ = 0;
   std::ifstream log_;
+  std::vector<char> line_;
   std::size_t line_number_ = 0;
   std::optional<standalone::SensorLine> next_line_;
 };

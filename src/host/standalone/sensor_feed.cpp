@@ -13,7 +13,6 @@ namespace canopy::standalone {
 namespace {
 
 constexpr std::int64_t kPumpNs = 25 * kNsPerMs;
-constexpr std::size_t kMaxLineBytes = 256 << 10;
 constexpr int kMaxLinesInATurn = 4096;
 constexpr LocalNs kMostLiveLeadNs = 2 * kNsPerSecond;
 
@@ -66,7 +65,7 @@ void SensorFeed::pump(LocalNs now) {
 
 std::optional<std::string> SensorFeed::next_text() {
   std::array<char, 4096> chunk;
-  while (unread_.find('\n') == std::string::npos && unread_.size() <= kMaxLineBytes) {
+  while (unread_.find('\n') == std::string::npos && unread_.size() <= kMaxSensorLineBytes) {
     const ssize_t size = ::read(lines_.get(), chunk.data(), chunk.size());
     if (size == 0 && !unread_.empty() && !settings_.live()) break;
     if (size <= 0) return {};

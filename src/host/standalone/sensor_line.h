@@ -9,6 +9,8 @@
 
 namespace canopy::standalone {
 
+inline constexpr std::size_t kMaxSensorLineBytes = 256 << 10;
+
 struct SensorLine {
   LocalNs at = 0;  // when the device may first know it
   std::variant<hal::MotionSample, hal::BarometerSample, hal::RangingResult, std::vector<frontend::Neighbour>>
