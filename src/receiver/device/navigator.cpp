@@ -24,7 +24,8 @@ void Navigator::add_readings(const hal::Readings& readings) {
   }
   if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
   if (readings.assistance) {
-    hal::Assistance assistance = *readings.assistance;
+    assistance_ = *readings.assistance;
+    hal::Assistance assistance = assistance_;
     // The barometer is usually the better guess, but may be wrong by any amount.
     if (height_m_ &&
         std::abs(*height_m_ - assistance.position.height_m) <= assistance.position_limit_m + kBarometerBiasM)
@@ -108,6 +109,20 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
   return hal::Reason::kNone;
 }
 
+void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, bool list_is_late) {
+  std::optional<Monitor::Own> own;
+  if (own_) {
+    const Reference& looked = own_->grid.reference;
+    const bool knows_time = tracker().knows_time();
+    const double limit_s = knows_time
+                               ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
+                               : tracker().assistance().time_limit_s;
+    own.emplace(Monitor::Own{*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time});
+  }
+  monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_, assistance_,
+                   tracker().carried_m_s(), list_is_late});
+}
+
 Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, bool list_is_late) {
   const Reference clock = tracker().clock(epoch_);
   instant_ = clock.middle;
@@ -116,19 +131,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{});
-  monitor_.begin(epoch_, inbox.all_grids(), neighbourhood_, tracker().assistance(), list_is_late,
-                 neighbourhood_.own_motion().velocity_m_s + tracker().carried_m_s());
-  std::vector<const NamedGrid*> latest = inbox.all_grids();
-  if (own_) latest.push_back(&*own_);
-  monitor_.watch(latest, neighbourhood_, clock, steering_.sky(clock));
-  if (own_) {
-    const Reference& looked = own_->grid.reference;
-    const bool knows_time = tracker().knows_time();
-    const double limit_s = knows_time
-                               ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
-                               : tracker().assistance().time_limit_s;
-    monitor_.observe(*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time);
-  }
+  update_monitor(clock, inbox, list_is_late);
   fusion_ = steering_.fuse(input(), inbox);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};

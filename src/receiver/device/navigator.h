@@ -50,12 +50,14 @@ class Navigator {
  private:
   FusionInput input() const;
   void choose_grids(const Inbox& inbox, bool own_is_durable);
+  void update_monitor(const Reference& clock, const Inbox& inbox, bool list_is_late);
   hal::Reason objection(const Fusion& fusion);
 
   Settings settings_;
   relative_nav::Neighbourhood& neighbourhood_;
   hal::Capabilities capabilities_;
   bool assisted_ = false;
+  hal::Assistance assistance_;  // as it came, without the barometer's height
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;

@@ -67,9 +67,25 @@ void Monitor::hear(const link::Received& received) {
   census_.hear(received.from, received.message.withholds_grid);
 }
 
-void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers,
-                    const relative_nav::Neighbourhood& neighbourhood, const hal::Assistance& assistance,
-                    bool list_is_late, const Vec2& velocity_m_s) {
+void Monitor::update(const Observation& observation) {
+  // By the oscillator, since the epoch's number can leap when the device finds the time.
+  const double elapsed_s = middle_ ? std::max(-observation.reference.since_middle_s(*middle_), 1.0) : 1;
+  middle_ = observation.reference.middle;
+  epoch_ = observation.reference.epoch;
+  own_.reset();
+  own_unseen_s_ = 1;
+  own_ranges_.clear();
+  assisted_ = {gnss::to_ecef(observation.assistance.position), observation.assistance.position_limit_m};
+  count_witnesses(observation);
+  const Vec2 velocity_m_s = observation.neighbourhood.own_motion().velocity_m_s + observation.carried_m_s;
+  own_signal_.advance(elapsed_s, velocity_m_s * elapsed_s, witnesses_);
+  watch_for_repeater(observation);
+  if (observation.own) observe(*observation.own);
+}
+
+void Monitor::count_witnesses(const Observation& observation) {
+  const std::span<const NamedGrid* const> peers = observation.peers;
+  const relative_nav::Neighbourhood& neighbourhood = observation.neighbourhood;
   for (const NamedGrid* peer : peers) {
     const Strength strength = strength_of(peer->grid);
     census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz);
@@ -81,14 +97,7 @@ void Monitor::begin(Epoch epoch, std::span<const NamedGrid* const> peers,
     };
     if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) census_.lacks_clock(id);
   }
-  witnesses_ = census_.count(assistance.link_kbit_s, list_is_late);
-  repeater_.set_link(assistance.link_kbit_s);
-  assisted_ = {gnss::to_ecef(assistance.position), assistance.position_limit_m};
-  own_signal_.advance(static_cast<double>(std::max<Epoch>(epoch - epoch_, 1)), velocity_m_s, witnesses_);
-  epoch_ = epoch;
-  own_.reset();
-  own_unseen_s_ = 1;
-  own_ranges_.clear();
+  witnesses_ = census_.count(observation.assistance.link_kbit_s, observation.list_is_late);
 }
 
 integrity::SignalPosition Monitor::place_of(const Solution& own, const Reference& reference) const {
@@ -101,8 +110,8 @@ integrity::SignalPosition Monitor::place_of(const Solution& own, const Reference
           .vertical_m = levels.vertical.metres};
 }
 
-void Monitor::observe(const NamedGrid& own, std::span<const BlockSeries> tracks, const Sky& sky,
-                      double time_limit_s, bool knows_time) {
+void Monitor::observe(const Own& seen) {
+  const auto& [own, tracks, sky, time_limit_s, knows_time] = seen;
   own_unseen_s_ = unseen_ride_s(own.grid, tracks);
   const Contribution contribution = shift_grid(own.id, own.grid, {}, sky);
   const Contribution* const only = &contribution;
@@ -192,8 +201,13 @@ double Monitor::ranged_m(const Vec3& own_ecef) const {
   return is_waiting ? integrity::kUnbounded : assisted_m(own_ecef);
 }
 
-void Monitor::watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
-                    const Reference& origin, const Sky& sky) {
+void Monitor::watch_for_repeater(const Observation& observation) {
+  const relative_nav::Neighbourhood& neighbourhood = observation.neighbourhood;
+  const Reference& origin = observation.reference;
+  const Sky& sky = observation.sky;
+  std::vector<const NamedGrid*> grids(observation.peers.begin(), observation.peers.end());
+  if (observation.own) grids.push_back(&observation.own->grid);
+  repeater_.set_link(observation.assistance.link_kbit_s);
   ranged_.clear();
   for (const NamedGrid* named : grids) {
     const std::optional<relative_nav::Relative> relative = neighbourhood.relative(named->id.device);

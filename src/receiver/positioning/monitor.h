@@ -19,17 +19,27 @@ class Monitor {
   void hear(const link::Received& received);
   void hear_greeting() { census_.hear_greeting(); }
 
-  // Starts an epoch's fusion. `velocity_m_s` is the device's over the ground, as far as it knows it.
-  void begin(Epoch epoch, std::span<const NamedGrid* const> peers,
-             const relative_nav::Neighbourhood& neighbourhood, const hal::Assistance& assistance,
-             bool list_is_late, const Vec2& velocity_m_s);
-  // Reads the device's own grid on its own axes, under the sky of its reference. It need not be durable.
-  void observe(const NamedGrid& own, std::span<const BlockSeries> tracks, const Sky& sky, double time_limit_s,
-               bool knows_time);
-
-  // Looks for a repeater in this device's grid and the latest of each peer.
-  void watch(std::span<const NamedGrid* const> grids, const relative_nav::Neighbourhood& neighbourhood,
-             const Reference& origin, const Sky& sky);
+  // The device's own grid, which need not be durable, and what it takes to read it on its own axes.
+  struct Own {
+    const NamedGrid& grid;
+    std::span<const BlockSeries> tracks;
+    Sky sky;  // of the grid's reference
+    double time_limit_s = 0;
+    bool knows_time = false;
+  };
+  // What the device holds when an epoch's fusion starts.
+  struct Observation {
+    const Reference& reference;
+    const Sky& sky;
+    std::span<const NamedGrid* const> peers;  // the latest grid of each
+    const std::optional<Own>& own;
+    const relative_nav::Neighbourhood& neighbourhood;
+    const hal::Assistance& assistance;
+    Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
+    bool list_is_late = false;        // a device that is not in the list of neighbours has just been heard
+  };
+  // Called once in each epoch, before the fusion.
+  void update(const Observation& observation);
 
   // Whether a grid holds enough signal for its sender to count as a witness.
   static bool is_witness(const Grid& grid);
@@ -56,6 +66,9 @@ class Monitor {
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
 
  private:
+  void count_witnesses(const Observation& observation);
+  void watch_for_repeater(const Observation& observation);
+  void observe(const Own& own);
   integrity::SignalPosition place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnDoubt doubt(const integrity::OwnSignal& own_signal,
                             const std::optional<integrity::SignalPosition>& own) const;
@@ -74,6 +87,7 @@ class Monitor {
 
   // Of the open epoch.
   Epoch epoch_ = 0;
+  std::optional<LocalNs> middle_;
   integrity::Witnesses witnesses_;
   integrity::SignalPosition assisted_;
   std::optional<integrity::SignalPosition> own_;
