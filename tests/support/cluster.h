@@ -81,7 +81,7 @@ class Cluster {
     setting.reference = some_reference();
     setting.sky = sky;
     setting.priors.up_m = truth_m.z();
-    setting.wrong_peers.likely = neighbours / integrity::kEnvelope.neighbours_per_wrong;
+    setting.wrong_peers = integrity::most_wrong_peers(neighbours, neighbours);
     return setting;
   }
 

@@ -5,31 +5,44 @@
 namespace canopy::integrity {
 namespace {
 
-SeparationInput question_for(const Source& source, const Evidence& evidence) {
-  return {evidence.fix_m, evidence.time_limit_s, evidence.wrong_satellites, source.allowance, source.earlier};
+SeparationInput question_for(const Source& source, const Margin& margin, const Evidence& evidence) {
+  return {evidence.fix_m,   evidence.time_limit_s, evidence.wrong_satellites,
+          margin.allowance, source.earlier,        margin.wrong.share / margin.wrong.chance};
 }
 
-// By the pool, whichever of the suspects are wrong. `all` is with none wrong.
+// The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry.
+ProtectionLevels bound_whole(const Source& source, const Evidence& evidence) {
+  ProtectionLevels levels;
+  for (const Margin& margin : source.margins) {
+    const Separation separation = separate(source.ranges, question_for(source, margin, evidence));
+    levels.cover(separation.levels);
+    if (separation.beside_ride_m)
+      levels.horizontal.cover({margin.ride_m + *separation.beside_ride_m, Threat::kRide});
+  }
+  return levels;
+}
+
+// By the pool, whichever of the suspects are wrong. They are at least as many as each rung says. `all` is
+// with none wrong.
 Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Suspects suspects) {
   if (!evidence.pool || !all.is_bounded()) return {all};
-  SeparationInput question = question_for(*evidence.pool, evidence);
-  Separation separation{all};
-  if (suspects.peers > 0 || suspects.self) {
-    separation = separate_peers(evidence.pool->ranges, evidence.influence, suspects, question);
-    separation.levels.cover(all);
-  }
-  if (evidence.wrong_peers.unlucky > suspects.peers && separation.levels.is_bounded()) {
-    suspects.peers = evidence.wrong_peers.unlucky;
-    question.allowance = evidence.unlucky_allowance;
-    question.beside = Threat::kUnluckySample;
-    separation.levels.cover(separate_peers(evidence.pool->ranges, evidence.influence, suspects, question)
-                                .levels.named(Threat::kUnluckySample));
+  const Source& pool = *evidence.pool;
+  Separation worst{all};
+  for (const Margin& margin : pool.margins) {
+    suspects.peers = std::max(suspects.peers, margin.wrong.count);
+    if (suspects.peers == 0 && !suspects.self) continue;
+    const Separation rest =
+        separate_peers(pool.ranges, evidence.influence, suspects, question_for(pool, margin, evidence));
+    const bool is_first = &margin == &pool.margins.front();
+    if (is_first) worst.centre_m = rest.centre_m;
+    worst.levels.cover(is_first ? rest.levels : rest.levels.named(Threat::kUnluckySample));
+    if (!worst.levels.is_bounded()) break;
   }
   // Where the geometry's term is the larger part of a level, the hypothesis is that the ranges mislead.
-  ProtectionLevel& horizontal = separation.levels.horizontal;
-  if (2 * square(horizontal_level_m(evidence.pool->allowance)) > square(horizontal.metres))
+  ProtectionLevel& horizontal = worst.levels.horizontal;
+  if (2 * square(horizontal_level_m(pool.margins.front().allowance)) > square(horizontal.metres))
     horizontal.set_by = Threat::kGeometry;
-  return separation;
+  return worst;
 }
 
 // The own grid's levels, moved by as much as its signal can be off: what is remembered, or a step too small
@@ -48,29 +61,21 @@ ProtectionLevels bound_displaced(const ProtectionLevels& alone, const OwnDoubt& 
 
 }  // namespace
 
-ProtectionLevels bound_alone(const Source& source, const Evidence& evidence) {
-  Separation separation = separate(source.ranges, question_for(source, evidence));
-  separation.levels.horizontal.cover({source.ride_m + separation.beside_ride_m, Threat::kRide});
-  return separation.levels;
-}
-
 Bound bound(const Evidence& evidence) {
   const ProtectionLevels none = ProtectionLevels::unbounded(Threat::kPeers);
-  const ProtectionLevels alone = evidence.own ? bound_alone(*evidence.own, evidence) : none;
-  const ProtectionLevels all = evidence.pool ? bound_alone(*evidence.pool, evidence) : none;
+  const ProtectionLevels alone = evidence.own ? bound_whole(*evidence.own, evidence) : none;
+  const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, evidence) : none;
   const OwnDoubt& doubt = evidence.doubt;
 
-  const Separation by_peers = doubt.is_open
-                                  ? bound_pool(evidence, all,
-                                               {std::max(evidence.wrong_peers.likely, doubt.wrong_peers),
-                                                true, doubt.spare_witnesses})
-                                  : Separation{none};
+  const Separation by_peers =
+      doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true, doubt.spare_witnesses})
+                    : Separation{none};
 
   // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
-  const bool is_implied = by_peers.levels.is_bounded() &&
-                          doubt.spare_witnesses >= static_cast<double>(evidence.wrong_peers.unlucky);
-  Bound result{is_implied ? by_peers.levels
-                          : bound_pool(evidence, all, {evidence.wrong_peers.likely}).levels};
+  const bool is_implied =
+      by_peers.levels.is_bounded() &&
+      doubt.spare_witnesses >= static_cast<double>(evidence.pool->margins.back().wrong.count);
+  Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels};
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;

@@ -7,11 +7,17 @@
 
 namespace canopy::integrity {
 
-// The ranges of one sum of grids, and what comes on top of their errors.
+// What comes on top of the ranges' errors, beside one count of wrong peers.
+struct Margin {
+  WrongPeers::Rung wrong{};
+  Allowance allowance{};
+  double ride_m = 0;  // how far a ride can have taken the device unseen
+};
+
+// The ranges of one sum of grids.
 struct Source {
   std::vector<Pseudorange> ranges;
-  Allowance allowance;
-  double ride_m = 0;  // how far a ride can have taken the device unseen
+  std::vector<Margin> margins;  // one for each rung of the wrong peers; the own grid has one
   Misfit earlier{};
 };
 
@@ -22,8 +28,6 @@ struct Evidence {
   std::optional<Source> own;   // the own grid alone, which needs no peer and no geometry
   std::optional<Source> pool;  // all grids
   Influence influence;         // on the pool
-  WrongPeers wrong_peers;
-  Allowance unlucky_allowance;  // the pool's, with as many wrong as an unlucky sample holds
   OwnDoubt doubt;
 };
 
@@ -35,9 +39,6 @@ struct Bound {
   Vec3 by_peers_m = Vec3::Zero();
   double by_peers_level_m = kUnbounded;
 };
-
-// The levels of the own grid, about `fix_m`, if the own signal is sound.
-ProtectionLevels bound_alone(const Source& own, const Evidence& evidence);
 
 Bound bound(const Evidence& evidence);
 

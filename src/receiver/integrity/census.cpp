@@ -132,7 +132,7 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
   // A small group that hears a stranger may have met a crowd of any size.
   if (list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;
-    witnesses.wrong_peers = {heard, heard};
+    witnesses.wrong_peers = WrongPeers::exactly(heard);
     witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   return witnesses;

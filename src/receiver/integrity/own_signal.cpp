@@ -51,12 +51,12 @@ void keep_sharper(std::optional<SignalPosition>& held, const SignalPosition& fre
 }  // namespace
 
 void OwnSignal::advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses) {
-  most_wrong_peers_ = std::max(most_wrong_peers_, witnesses.wrong_peers.likely);
+  most_wrong_peers_ = std::max(most_wrong_peers_, witnesses.wrong_peers.likely());
   // Those who bore the signal out may all be among the wrong ones of a larger crowd.
   if (comparisons_.weight == 0 ||
-      witnesses.wrong_peers.likely > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
-    comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
-  comparisons_.wrong_peers = std::min(comparisons_.wrong_peers, witnesses.wrong_peers.likely);
+      witnesses.wrong_peers.likely() > comparisons_.wrong_peers + 1 + comparisons_.wrong_peers / 4)
+    comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely()};
+  comparisons_.wrong_peers = std::min(comparisons_.wrong_peers, witnesses.wrong_peers.likely());
   unseen_s_ += elapsed_s;
   sighted_.reset();
   age_epochs_ = std::min(age_epochs_ + 1, kEnvelope.before_jump_s);
@@ -90,7 +90,7 @@ void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
     const bool is_far = anchor_ && way_m(*anchor_, own).norm() > gnss::kChipM;
     if (is_far && witnesses.is_crowd && anchor_tested_m_ == kUnbounded) is_unplaced_ = true;
     // Dead reckoning may have blurred the track enough to hide a jump, of which the peers' word knew nothing.
-    if (is_found) comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
+    if (is_found) comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely()};
     // A vague place must not blur a sharp track.
     const double gain = std::min(square(track.level_m / own.level_m), 1.0) *
                         std::max(kTrackGain, 1 - 1 / std::max(unseen_s, 1.0));
@@ -101,7 +101,7 @@ void OwnSignal::observe(const SignalPosition& own, const Witnesses& witnesses) {
   }
   track_ = own;
   const double tested_m = tested_level_m() + comparisons_.gap_m.norm();
-  comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely};
+  comparisons_ = {Vec2::Zero(), 0, witnesses.wrong_peers.likely()};
   const bool vehicle_could = step_m.norm() < noise_m(track, own) + kEnvelope.ride_m_s * (unseen_s - kSteadyS);
   const bool vehicle_seen = std::max(own.speed_m_s, track.speed_m_s) > kRidingMS;
   // No real vehicle starts and stops again within moments.

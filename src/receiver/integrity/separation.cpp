@@ -158,8 +158,8 @@ class Leveller {
     const double scale = std::max(expected_share_, subset.chi2 / std::max(subset.freedom, 1));
     const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
     const double chance = std::min(row_of(threat).prior * std::exp(std::max(evidence, 0.0)), 1.0);
-    if (chance <= row_of(threat).risk) return {};
-    return (*this)(subset, quantiles(row_of(threat).risk / chance, subset), threat);
+    const double risk = row_of(threat).risk * question_.risk_factor / chance;
+    return risk < 1 ? (*this)(subset, quantiles(risk, subset), threat) : ProtectionLevels{};
   }
 
  private:
@@ -213,20 +213,16 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
 
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
   if (std::ssize(ranges) < kTime + question.wrong_satellites)
-    return {ProtectionLevels::unbounded(Threat::kSatellites), kUnbounded};
+    return {ProtectionLevels::unbounded(Threat::kSatellites)};
   const Fit fit(ranges, question.time_limit_s);
   const std::vector<Subset> subsets = without_satellites(fit, question.wrong_satellites);
   const Subset& best = *std::ranges::min_element(subsets, {}, &Subset::chi2);
   const Leveller leveller(ranges, question, best);
-  const ThreatRow& beside = row_of(question.beside);
-  const Quantiles quantiles = leveller.quantiles(beside.risk / beside.prior, best);
+  const Quantiles quantiles = leveller.quantiles(std::min(kLastingRisk * question.risk_factor, 1.0), best);
   ProtectionLevels levels;
   for (const Subset& subset : subsets) levels.cover(leveller(subset, quantiles, Threat::kSatellites));
-  // Two rare threats do not come together.
-  if (beside.prior == 1) {
-    levels.cover(cover_time_step(fit, best, leveller));
-    levels.cover(cover_systems(ranges, fit, question.time_limit_s, leveller));
-  }
+  levels.cover(cover_time_step(fit, best, leveller));
+  levels.cover(cover_systems(ranges, fit, question.time_limit_s, leveller));
   const double by_signal_m = levels.horizontal.metres - question.allowance.plane_m;
   if (by_signal_m > kMeaninglessM) {
     levels = ProtectionLevels::unbounded(levels.horizontal.set_by);
@@ -235,7 +231,8 @@ Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& 
   }
   if (by_signal_m > kLinearM || levels.vertical.metres - question.allowance.up_m > kLinearM)
     levels.vertical.metres += kImageM;
-  return {levels, leveller.rare(fit.all(), fit.all(), Threat::kRide).horizontal.metres, best.position_m};
+  const double beside_ride_m = leveller.rare(fit.all(), fit.all(), Threat::kRide).horizontal.metres;
+  return {levels, beside_ride_m > 0 ? std::optional(beside_ride_m) : std::nullopt, best.position_m};
 }
 
 }  // namespace canopy::integrity

@@ -2,6 +2,8 @@
 // algorithm and possible improvements" (2015). Each hypothesis has a solution that is free of its fault.
 #pragma once
 
+#include <optional>
+
 #include "integrity/protection_level.h"
 #include "integrity/range.h"
 
@@ -19,14 +21,16 @@ struct SeparationInput {
   double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
   int wrong_satellites = 1;   // 1 or 2
   Allowance allowance;
-  Misfit earlier{};                     // independent residuals from the same venue
-  Threat beside = Threat::kSatellites;  // a threat that is taken to be present too
+  Misfit earlier{};  // independent residuals from the same venue
+  // Multiplies every threat's risk. Beside a count of wrong peers it is that rung's share over its chance.
+  double risk_factor = 1;
 };
 
 struct Separation {
   ProtectionLevels levels;
   // The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride.
-  double beside_ride_m = 0;
+  // Nothing if a ride is too rare to count.
+  std::optional<double> beside_ride_m{};
   Vec3 centre_m = Vec3::Zero();  // the solution that fits best
 };
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <string_view>
+#include <vector>
 
 #include "gnss/satellite.h"
 
@@ -69,9 +70,9 @@ struct ThreatRow {
   double prior;
   double risk;  // on each of the two bounds
 };
-inline constexpr double kLastingRisk = 2.8e-8;
+inline constexpr double kLastingRisk = 3.2e-8;
 inline constexpr double kRareRisk = 4e-9;
-// That a sample holds even more wrong peers than an unlucky one.
+// That a sample of the neighbours holds more wrong peers than the last rung of WrongPeers.
 inline constexpr double kSampleRisk = 4e-9;
 // Pilots count as being on their main peaks once the residuals favour that by these odds. A false lock passes
 // with less than their inverse, which is a rare threat's risk if one epoch in 250 looks far from the signal.
@@ -87,8 +88,8 @@ inline constexpr std::array<ThreatRow, 9> kThreats = {{
     {"own_signal", 1, kLastingRisk},
     // The ranges misplace this device among its peers.
     {"geometry", 1, kLastingRisk},
-    // The link hears a sample of a crowd, and has drawn far more than a fifth of wrong peers.
-    {"unlucky_sample", 2e-5, kRareRisk},
+    // The link hears a sample of a crowd, and has drawn more wrong peers than the first rung of WrongPeers.
+    {"unlucky_sample", 1, kLastingRisk},
     // Every satellite of one system is wrong. The prior is of the order that ARAIM takes for a constellation.
     {"system", 1e-5, kRareRisk},
     // The oscillator has stepped by whole milliseconds, which keeps the signal and moves every satellite.
@@ -96,21 +97,35 @@ inline constexpr std::array<ThreatRow, 9> kThreats = {{
     // Both at once. The prior is under the risk, so this counts only when the ranges speak for it.
     {"time_step_and_satellite", 2e-9, kRareRisk},
     // A vehicle starts or stops at the envelope's limit, within the hundredth of a second in which that is
-    // the
-    // hardest to see. The prior is for a device to which that happens every three hours.
+    // the hardest to see. The prior is for a device to which that happens every three hours.
     {"ride", 1e-6, kRareRisk},
 }};
-static_assert(2 * (kLastingRisk + 5 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
+static_assert(2 * (kLastingRisk + 4 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
 
 constexpr const ThreatRow& row_of(Threat threat) { return kThreats[static_cast<std::size_t>(threat)]; }
 
-// How many of the peers that are heard can be wrong.
+// How many of the peers that are heard can be wrong, as a ladder of counts. A high count is rare, so the
+// errors beside it need fewer deviations for the same risk.
 struct WrongPeers {
-  std::size_t likely = 0;
-  std::size_t unlucky = 0;  // with the prior of Threat::kUnluckySample
+  struct Rung {
+    std::size_t count = 0;
+    double chance = 1;  // that more are wrong than the rung below allows for
+    double share = 1;   // of every threat's risk; the rungs' shares add up to 1
+  };
+  std::vector<Rung> rungs = std::vector<Rung>(1);  // by rising count
+
+  // Any number up to `count` may be wrong, and none is rarer than another.
+  static WrongPeers exactly(std::size_t count) { return {{Rung{count}}}; }
+
+  // The count that is passed in at most one sample of 50,000.
+  std::size_t likely() const;
+  // The count that is passed with at most kSampleRisk.
+  std::size_t most() const { return rungs.back().count; }
+  // With `extra` more that may all be wrong, and no more than `limit` in all.
+  WrongPeers plus(std::size_t extra, std::size_t limit) const;
 };
 
-// For `heard` peers that the link drew by lot from `neighbours`.
-WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t heard);
+// Among `drawn` peers that the link drew by lot from `neighbours`.
+WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn);
 
 }  // namespace canopy::integrity

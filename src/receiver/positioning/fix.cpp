@@ -75,22 +75,25 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
   integrity::Evidence evidence;
   evidence.time_limit_s = setting.priors.time_limit_s;
   evidence.wrong_satellites = venue_limits(setting.sky).wrong_satellites;
-  evidence.wrong_peers = setting.wrong_peers;
   evidence.doubt = setting.doubt;
   const double own_ride_m = integrity::kEnvelope.ride_m_s * setting.own_unseen_s;
   if (sums.own)
-    evidence.own = {sums.own->solution.ranges, allowance_of(*sums.own, setting.own_geometry), own_ride_m,
+    evidence.own = {sums.own->solution.ranges,
+                    {{{}, allowance_of(*sums.own, setting.own_geometry), own_ride_m}},
                     setting.own_earlier};
   if (!sums.pool) return evidence;
 
   // The own window dates any ride of this device, unless it never shows the signal: the ride may then be
   // older. The pool's power shows a ride of all, and the ranges one of some.
   const double pool_ride_m = integrity::kEnvelope.ride_m_s * unseen_ride_s(*sums.pool, setting.usual_power);
-  const double by_peers_m = std::max(pool_ride_m, setting.geometry.ride_m);
-  const double ride_m = setting.own_unseen_s < 1 ? std::min(own_ride_m, by_peers_m) : by_peers_m;
-  evidence.pool = {sums.pool->solution.ranges, allowance_of(*sums.pool, setting.geometry), ride_m,
-                   setting.earlier};
-  evidence.unlucky_allowance = allowance_of(*sums.pool, setting.unlucky_geometry);
+  evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
+  for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
+    const Geometry& geometry = setting.geometries[rung];
+    const double by_peers_m = std::max(pool_ride_m, geometry.ride_m);
+    evidence.pool->margins.push_back(
+        {setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry),
+         setting.own_unseen_s < 1 ? std::min(own_ride_m, by_peers_m) : by_peers_m});
+  }
   evidence.influence = influence_on(*sums.pool, sums.dissenting);
   for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {
     for (const Contribution* grid : *grids)
@@ -125,7 +128,8 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Sum& sum, integr
   if (sums.own && sums.pool) {
     const double apart_m =
         (travel_m(setting, sums.own->solution) - travel_m(setting, sums.pool->solution)).norm();
-    (&sum == &*sums.own ? evidence.pool : evidence.own)->allowance.plane_m += apart_m;
+    for (integrity::Margin& margin : (&sum == &*sums.own ? evidence.pool : evidence.own)->margins)
+      margin.allowance.plane_m += apart_m;
   }
   Choice choice{&sum, integrity::bound(evidence)};
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
@@ -160,8 +164,8 @@ double horizontal_m2(const Sum& sum) {
 bool is_own_more_accurate(const Setting& setting, const Sum& own, const Sum& pool) {
   const double noise_m2 = horizontal_m2(own) + setting.own_geometry.expected_m2.trace() - horizontal_m2(pool);
   if (noise_m2 <= 0) return true;
-  const integrity::Allowance& allowance = setting.geometry.allowance;
-  const double usual_m2 = setting.geometry.expected_m2.trace() + square(allowance.plane_m / 2);
+  const integrity::Allowance& allowance = setting.geometry().allowance;
+  const double usual_m2 = setting.geometry().expected_m2.trace() + square(allowance.plane_m / 2);
   if (!(usual_m2 <= noise_m2)) return true;
   const double misled_m2 = std::max(usual_m2, allowance.plane_m2.trace() + square(allowance.plane_m));
   const double apart_m2 = (own.solution.position_m - pool.solution.position_m).head<2>().squaredNorm();
@@ -234,7 +238,7 @@ std::vector<const Contribution*> Sums::grids() const {
 Verdict make_fix(const Setting& setting, const Sums& sums) {
   const Choice choice = choose(setting, sums, evidence_of(setting, sums));
   const bool by_own = sums.own && choice.sum == &*sums.own;
-  Verdict verdict{describe(setting, choice, by_own ? setting.own_geometry : setting.geometry), choice.bound,
+  Verdict verdict{describe(setting, choice, by_own ? setting.own_geometry : setting.geometry()), choice.bound,
                   by_own, choice.is_disputed};
   for (const Contribution* grid : sums.grids()) {
     verdict.fix.grids.push_back(grid->id);

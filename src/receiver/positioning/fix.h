@@ -28,8 +28,8 @@ struct Setting {
   Priors priors;
   Vec2 velocity_m_s = Vec2::Zero();  // this device's at the middle instant, as the alignments assumed it
   Vec3 travel_m = Vec3::Zero();      // from there to the fix's instant, likewise
-  Geometry geometry;                 // of the pool
-  Geometry unlucky_geometry;         // the same, if the peers are an unlucky sample
+  // Of the pool, for each rung of the wrong peers.
+  std::vector<Geometry> geometries = std::vector<Geometry>(1);
   Geometry own_geometry;
 
   // From the integrity monitor's memory.
@@ -42,6 +42,9 @@ struct Setting {
   integrity::Misfit earlier;
   integrity::Misfit own_earlier;
   double most_confidence = 1;
+
+  // Of the pool, with the fewest wrong peers that are allowed for.
+  const Geometry& geometry() const { return geometries.front(); }
 };
 
 // At least one of the two sums is there.

@@ -113,7 +113,7 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
 std::vector<const Contribution*> dissenting(Contributions candidates, const Gated& gated,
                                             const Setting& setting) {
   std::vector<const Contribution*> others;
-  double margin = -static_cast<double>(setting.wrong_peers.unlucky);
+  double margin = -static_cast<double>(setting.wrong_peers.most());
   for (const Contribution* candidate : candidates) {
     const bool is_kept = std::ranges::find(gated.kept, candidate) != gated.kept.end();
     if (!is_kept) others.push_back(candidate);
@@ -164,10 +164,9 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   input.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
-    const auto [likely, unlucky] = setting.wrong_peers;
-    setting.geometry = geometry_of(input, reference, *sums.pool, sums.dissenting, likely);
-    if (unlucky > likely)
-      setting.unlucky_geometry = geometry_of(input, reference, *sums.pool, sums.dissenting, unlucky);
+    setting.geometries.clear();
+    for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs)
+      setting.geometries.push_back(geometry_of(input, reference, *sums.pool, sums.dissenting, rung.count));
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
 
@@ -193,7 +192,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   fusion.is_disputed = verdict.is_disputed;
   if (bound.by_peers_level_m < kWidestBoundM)
     fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0,
-                                integrity::horizontal_level_m(setting.geometry.allowance)};
+                                integrity::horizontal_level_m(setting.geometry().allowance)};
   if (leaves_peaks_unexplained(sum, sky)) {
     fusion.supported = false;
     fusion.reason = hal::Reason::kSatellitesDisagree;

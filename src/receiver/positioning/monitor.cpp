@@ -192,7 +192,7 @@ double Monitor::ranged_m(const Vec3& own_ecef) const {
       limits_m.push_back(apart_m + distance_m + gnss::kChipM);
   }
   const std::size_t wrong =
-      std::min(witnesses_.wrong_peers.unlucky, static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
+      std::min(witnesses_.wrong_peers.most(), static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
   if (limits_m.size() > wrong) return ranked(limits_m, wrong);
   // Witnesses that cannot be ranged neither confirm nor contradict, and leave only the assistance's own
   // limit. A device that has just started waits for a better one.
@@ -227,8 +227,8 @@ void Monitor::watch_for_repeater(const Observation& observation) {
     if (sighting.device == self_) may_be_repeated_ = is_suspect;
     suspects += is_suspect && sighting.device != self_ ? 1 : 0;
   }
-  for (std::size_t* wrong : {&witnesses_.wrong_peers.likely, &witnesses_.wrong_peers.unlucky})
-    *wrong = std::min(*wrong + suspects, std::max(*wrong, witnesses_.neighbours));
+  integrity::WrongPeers& wrong = witnesses_.wrong_peers;
+  wrong = wrong.plus(suspects, std::max(wrong.most(), witnesses_.neighbours));
 }
 
 void Monitor::learn(const Findings& findings) {

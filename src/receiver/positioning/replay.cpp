@@ -7,7 +7,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 2;
+constexpr std::uint8_t kFormat = 3;
 
 // What a grid was to the fix.
 struct Use {
@@ -35,16 +35,22 @@ void visit_record(Archive& archive, Record& record) {
   double up_m = priors.up_m.value_or(NAN);
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites);
   if (!std::isnan(up_m)) priors.up_m = up_m;
-  for (Geometry* g : {&setting.geometry, &setting.unlucky_geometry, &setting.own_geometry}) {
-    fields(g->expected_m2, g->allowance.plane_m2, g->allowance.plane_m, g->allowance.up_m2, g->allowance.up_m,
-           g->ride_m);
-  }
+  const auto geometry = [&](Geometry& g) {
+    fields(g.expected_m2, g.allowance.plane_m2, g.allowance.plane_m, g.allowance.up_m2, g.allowance.up_m,
+           g.ride_m);
+  };
+  geometry(setting.own_geometry);
+  archive.length(setting.wrong_peers.rungs);
+  for (auto& [count, chance, share] : setting.wrong_peers.rungs) fields(count, chance, share);
+  // A fix without a pool has one geometry, whatever the rungs.
+  setting.geometries.resize(std::max<std::size_t>(setting.wrong_peers.rungs.size(), 1));
+  std::ranges::for_each(setting.geometries, geometry);
   integrity::OwnDoubt& doubt = setting.doubt;
-  fields(setting.wrong_peers.likely, setting.wrong_peers.unlucky, doubt.is_open, doubt.spare_witnesses,
-         doubt.offset_m, doubt.offset_level_m, doubt.ranged_m, doubt.wrong_peers, doubt.is_displaced,
-         setting.own_place.centre_m, setting.own_place.level_m, setting.own_place.vertical_m,
-         setting.usual_power, setting.own_unseen_s, setting.earlier.chi2, setting.earlier.freedom,
-         setting.own_earlier.chi2, setting.own_earlier.freedom, setting.most_confidence);
+  fields(doubt.is_open, doubt.spare_witnesses, doubt.offset_m, doubt.offset_level_m, doubt.ranged_m,
+         doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m, setting.own_place.level_m,
+         setting.own_place.vertical_m, setting.usual_power, setting.own_unseen_s, setting.earlier.chi2,
+         setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
+         setting.most_confidence);
   archive.length(setting.lately);
   for (Region& region : setting.lately) fields(region.centre_m, region.level_m);
   archive.length(setting.sky);
@@ -107,7 +113,8 @@ class Replay {
           format, kFormat));
     }
     visit_record(reader, record_);
-    if (!reader.in.ok() || reader.in.remaining() != 0 || setting().sky.size() > kMaxSatellites) {
+    if (!reader.in.ok() || reader.in.remaining() != 0 || setting().sky.size() > kMaxSatellites ||
+        setting().wrong_peers.rungs.empty()) {
       throw InputError("the alignment record is damaged");
     }
     if (!std::ranges::is_permutation(grids, record_.uses, {}, {}, &Use::id)) {

@@ -14,7 +14,7 @@ namespace {
 constexpr double kMostWeight = 40;
 
 std::size_t most_wrong(std::size_t heard, std::size_t neighbours) {
-  return integrity::most_wrong_peers(std::max(heard, neighbours), heard).likely;
+  return integrity::most_wrong_peers(std::max(heard, neighbours), heard).likely();
 }
 
 // Lowers the values that wrong peers could have raised to the highest of the rest.

@@ -125,13 +125,27 @@ TEST(VenueNoise, SaysNothingOfAnotherSum) {
 }
 
 TEST(Threats, AllWhoAreHeardHoldAFifthAndASampleMayHoldMore) {
-  EXPECT_EQ(most_wrong_peers(4, 4).unlucky, 0U);
-  EXPECT_EQ(most_wrong_peers(39, 39).likely, 7U);
-  EXPECT_EQ(most_wrong_peers(39, 39).unlucky, 7U);
-  EXPECT_EQ(most_wrong_peers(200, 5).likely, 5U);
+  EXPECT_EQ(most_wrong_peers(4, 4).most(), 0U);
+  EXPECT_EQ(most_wrong_peers(39, 39).likely(), 7U);
+  EXPECT_EQ(most_wrong_peers(39, 39).most(), 7U);
+  EXPECT_EQ(most_wrong_peers(200, 5).likely(), 5U);
   // Of 59 with 11 wrong, 19 hold ten or more once in 74,000 draws and nine or more once in 3,700.
-  EXPECT_EQ(most_wrong_peers(59, 19).likely, 9U);
-  EXPECT_EQ(most_wrong_peers(59, 19).unlucky, 11U);
+  EXPECT_EQ(most_wrong_peers(59, 19).likely(), 9U);
+  EXPECT_EQ(most_wrong_peers(59, 19).most(), 11U);
+}
+
+TEST(Threats, TheRungsShareTheRiskAndEachIsAsRareAsItsCount) {
+  const WrongPeers wrong = most_wrong_peers(59, 19);
+  ASSERT_GT(wrong.rungs.size(), 2U);
+  EXPECT_EQ(wrong.rungs.front().chance, 1);
+  EXPECT_NEAR(1 / wrong.rungs.back().chance, 74'000, 1000);
+  for (const WrongPeers& ladder : {wrong, wrong.plus(2, 10)}) {
+    double shares = 0;
+    for (const WrongPeers::Rung& rung : ladder.rungs) shares += rung.share;
+    EXPECT_DOUBLE_EQ(shares, 1);
+  }
+  EXPECT_EQ(wrong.plus(2, 10).most(), 10U);
+  EXPECT_EQ(most_wrong_peers(39, 39).rungs.size(), 1U);
 }
 
 }  // namespace
