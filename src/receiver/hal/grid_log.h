@@ -17,7 +17,12 @@ struct GridRecord {
   gnss::SatelliteSet satellites;
   std::uint16_t from_ms = 0;  // the span of signal within the window
   std::uint16_t to_ms = 0;
-  Bytes payload;  // exactly what peers receive
+  Bytes payload;  // the signal of that span alone
+  // The sum of the epoch's parts up to this one, if peers are sent that. It has no id of its own.
+  Bytes sum{};
+
+  // Exactly what peers receive under this part's letter.
+  const Bytes& published() const { return sum.empty() ? payload : sum; }
 };
 
 enum class Durability { kPending, kDurable, kFailed };
@@ -33,6 +38,12 @@ class GridLog {
   virtual Durability durability(Ticket ticket) = 0;
   // Whether the log had a grid of this epoch when it was opened, other than a provisional one.
   virtual bool held_at_open(Epoch epoch) const = 0;
+
+  // Keeps what the integrity monitor must remember across a restart, at most 1,200 bytes. The device calls it
+  // once an epoch. The state shares the next grid's sync, and gets its own if another call comes first.
+  virtual void keep_state(ByteView state) = 0;
+  // The latest intact state that the log had when it was opened. Empty if it had none.
+  virtual Bytes state_at_open() const = 0;
 };
 
 }  // namespace canopy::hal

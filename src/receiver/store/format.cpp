@@ -21,10 +21,12 @@ struct Frame {
   ByteView body;
 };
 
+bool is_grid(Tag tag) { return tag == Tag::kGpsGrid || tag == Tag::kWholeGrid || tag == Tag::kGrid; }
+
 std::optional<Frame> frame_at(ByteView bytes) {
   ByteReader in(bytes);
   const auto tag = static_cast<Tag>(in.get<std::uint32_t>());
-  if (tag != Tag::kHeader && tag != Tag::kGpsGrid && tag != Tag::kGrid && tag != Tag::kAlignment &&
+  if (tag != Tag::kHeader && !is_grid(tag) && tag != Tag::kState && tag != Tag::kAlignment &&
       tag != Tag::kAnswer)
     return {};
   const ByteView body = in.get_bytes(in.get<std::uint32_t>());
@@ -57,8 +59,10 @@ std::optional<hal::GridRecord> decode_record(Tag tag, ByteView body) {
   }
   record.from_ms = in.get<std::uint16_t>();
   record.to_ms = in.get<std::uint16_t>();
-  const ByteView payload = in.get_bytes(in.remaining());
+  const ByteView payload = in.get_bytes(tag == Tag::kGrid ? in.get<std::uint16_t>() : in.remaining());
   record.payload.assign(payload.begin(), payload.end());
+  const ByteView sum = in.get_bytes(in.remaining());
+  record.sum.assign(sum.begin(), sum.end());
   if (!in.ok()) return {};
   return record;
 }
@@ -109,7 +113,9 @@ Bytes encode_record(const hal::GridRecord& record) {
   for (const gnss::System system : gnss::kSystems) out.put(record.satellites.mask(system));
   out.put(record.from_ms);
   out.put(record.to_ms);
+  out.put(static_cast<std::uint16_t>(record.payload.size()));
   out.put_bytes(record.payload);
+  out.put_bytes(record.sum);
   return encode_frame(Tag::kGrid, body);
 }
 
@@ -117,7 +123,8 @@ LogContent decode_segment(ByteView bytes) {
   LogContent content;
   content.damaged_bytes = scan_frames(bytes, [&](Tag tag, ByteView body) {
     if (tag == Tag::kHeader) content.device = decode_header(body);
-    if (tag != Tag::kGrid && tag != Tag::kGpsGrid) return;
+    if (tag == Tag::kState) content.state = Bytes(body.begin(), body.end());
+    if (!is_grid(tag)) return;
     if (std::optional<hal::GridRecord> record = decode_record(tag, body))
       (record->part == hal::kProvisionalPart ? content.provisional : content.grids)
           .push_back(std::move(*record));

@@ -9,15 +9,17 @@
 
 namespace canopy::store {
 
-inline constexpr std::uint32_t kFormatVersion = 2;
+inline constexpr std::uint32_t kFormatVersion = 3;
 inline constexpr std::size_t kSegmentBytes = 32768;
 inline constexpr std::size_t kMaxPayloadBytes = 1200;
 
 // A frame is a tag, a length, a body and a checksum.
 enum class Tag : std::uint32_t {
   kHeader = 0x59504E43,
-  kGpsGrid = 0x44495247,  // of format 1
-  kGrid = 0x32445247,
+  kGpsGrid = 0x44495247,    // of format 1
+  kWholeGrid = 0x32445247,  // of format 2, which has no sums
+  kGrid = 0x33445247,
+  kState = 0x54415453,
   kAlignment = 0x4E474C41,
   kAnswer = 0x52534E41
 };

@@ -25,6 +25,10 @@ LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device)
       held_at_open_.push_back(grid.epoch);
       ++segment.epochs;
     }
+    if (content.state) {
+      state_at_open_ = *content.state;
+      state_segment_ = number;
+    }
     segments_.push_back(segment);
     next_number_ = number + 1;
   }
@@ -35,19 +39,26 @@ bool LogWriter::held_at_open(Epoch epoch) const {
   return std::binary_search(held_at_open_.begin(), held_at_open_.end(), epoch);
 }
 
-bool LogWriter::write(std::span<const hal::GridRecord> records) {
+bool LogWriter::write(std::span<const hal::GridRecord> records, const std::optional<Bytes>& state) {
   std::vector<Bytes> frames;
   std::size_t size = 0;
   for (const hal::GridRecord& record : records) {
-    if (record.payload.size() > kMaxPayloadBytes) return false;
+    if (record.payload.size() + record.sum.size() > kMaxPayloadBytes) return false;
     size += frames.emplace_back(encode_record(record)).size();
   }
-  if ((!writable_ || offset_ + size > kSegmentBytes) && !start_segment()) return false;
-  for (std::size_t i = 0; i < frames.size(); ++i) {
-    if (!disk_.write(offset_, frames[i])) return give_up_segment();
-    offset_ += frames[i].size();
-    if (std::exchange(last_epoch_, records[i].epoch) != records[i].epoch) ++unsynced_epochs_;
+  if (state) {
+    if (state->size() > kMaxPayloadBytes) return false;
+    size += frames.emplace_back(encode_frame(Tag::kState, *state)).size();
   }
+  if ((!writable_ || offset_ + size > kSegmentBytes) && !start_segment()) return false;
+  for (const Bytes& frame : frames) {
+    if (!disk_.write(offset_, frame)) return give_up_segment();
+    offset_ += frame.size();
+  }
+  for (const hal::GridRecord& record : records) {
+    if (std::exchange(last_epoch_, record.epoch) != record.epoch) ++unsynced_epochs_;
+  }
+  has_unsynced_state_ = has_unsynced_state_ || state;
   return true;
 }
 
@@ -55,6 +66,7 @@ bool LogWriter::sync() {
   if (!writable_) return false;
   if (!disk_.sync()) return give_up_segment();
   segments_.back().epochs += std::exchange(unsynced_epochs_, 0);
+  if (std::exchange(has_unsynced_state_, false)) state_segment_ = segments_.back().number;
   return true;
 }
 
@@ -78,7 +90,8 @@ bool LogWriter::start_segment() {
 bool LogWriter::give_up_segment() {
   writable_ = false;
   unsynced_epochs_ = 0;
-  if (segments_.back().epochs == 0) {
+  has_unsynced_state_ = false;
+  if (segments_.back().epochs == 0 && segments_.back().number != state_segment_) {
     disk_.remove(segment_name(segments_.back().number));
     segments_.pop_back();
   }
@@ -89,7 +102,7 @@ void LogWriter::remove_old_segments() {
   std::deque<Segment> kept;
   std::size_t epochs = 0;
   for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {
-    if (epochs < kKeptEpochs && segment->epochs > 0) {
+    if ((epochs < kKeptEpochs && segment->epochs > 0) || segment->number == state_segment_) {
       epochs += segment->epochs;
       kept.push_front(*segment);
     } else {

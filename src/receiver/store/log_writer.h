@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "hal/grid_log.h"
 #include "store/disk.h"
@@ -16,12 +17,13 @@ class LogWriter {
   // Throws InputError if the folder is another device's, or a later release's.
   LogWriter(Disk& disk, DeviceId device);
 
-  // Records are durable only if write() and the sync() after it both succeed.
-  bool write(std::span<const hal::GridRecord> records);
+  // Records and a state are durable only if write() and the sync() after it both succeed.
+  bool write(std::span<const hal::GridRecord> records, const std::optional<Bytes>& state = {});
   bool sync();
 
-  // Safe to call from any thread.
+  // These two are safe to call from any thread.
   bool held_at_open(Epoch epoch) const;
+  const Bytes& state_at_open() const { return state_at_open_; }
 
  private:
   struct Segment {
@@ -36,7 +38,10 @@ class LogWriter {
   Disk& disk_;
   DeviceId device_;
   std::vector<Epoch> held_at_open_;  // sorted
+  Bytes state_at_open_;
   std::deque<Segment> segments_;
+  std::uint64_t state_segment_ = 0;  // holds the latest durable state, and is kept even if it has no grid
+  bool has_unsynced_state_ = false;
   std::uint64_t next_number_ = 1;
   bool writable_ = false;  // whether the last segment is this writer's and has never failed
   std::size_t offset_ = 0;

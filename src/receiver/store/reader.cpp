@@ -22,6 +22,7 @@ LogContent read_log(const Disk& disk) {
   for (const std::uint64_t number : segment_numbers(disk)) {
     LogContent segment = decode_segment(disk.read(segment_name(number)));
     if (segment.device != 0) log.device = segment.device;
+    if (segment.state) log.state = std::move(segment.state);
     log.damaged_bytes += segment.damaged_bytes;
     std::move(segment.grids.begin(), segment.grids.end(), std::back_inserter(log.grids));
     std::ranges::move(segment.provisional, std::back_inserter(log.provisional));

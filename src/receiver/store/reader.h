@@ -15,6 +15,7 @@ struct LogContent {
   std::vector<hal::GridRecord> grids;  // every intact record, in the order written
   std::size_t damaged_bytes = 0;
   std::vector<hal::GridRecord> provisional{};  // which have no id, and are not among `grids`
+  std::optional<Bytes> state{};                // the integrity monitor's latest
 };
 
 // Throws InputError if there is no such folder, or it holds a later release's format.

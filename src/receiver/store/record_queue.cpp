@@ -17,7 +17,16 @@ RecordQueue::Ticket RecordQueue::push(const hal::GridRecord& record) {
   return ticket;
 }
 
-RecordQueue::Batch RecordQueue::take() { return std::exchange(waiting_, {}); }
+void RecordQueue::push_state(ByteView state) {
+  is_state_overdue_ = is_state_overdue_ || waiting_.state || is_without_records_;
+  waiting_.state.emplace(state.begin(), state.end());
+}
+
+RecordQueue::Batch RecordQueue::take() {
+  is_state_overdue_ = false;
+  is_without_records_ = waiting_.records.empty();
+  return std::exchange(waiting_, {});
+}
 
 void RecordQueue::settle(const Batch& batch, bool durable) {
   for (const Ticket ticket : batch.tickets) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "hal/grid_log.h"
 
@@ -16,11 +17,15 @@ class RecordQueue {
   struct Batch {
     std::vector<Ticket> tickets;
     std::vector<hal::GridRecord> records;
+    std::optional<Bytes> state;
   };
 
   // When the queue is full the oldest waiting record fails: the newest is the one still worth publishing.
   Ticket push(const hal::GridRecord& record);
-  bool empty() const { return waiting_.tickets.empty(); }
+  // The state waits for a record, whose sync it can share. It stops waiting when a newer one replaces it.
+  void push_state(ByteView state);
+  // Whether there is nothing to sync yet.
+  bool empty() const { return waiting_.tickets.empty() && !is_state_overdue_; }
   Batch take();
   void settle(const Batch& batch, bool durable);
   hal::Durability durability(Ticket ticket) const;
@@ -31,6 +36,9 @@ class RecordQueue {
   void set(Ticket ticket, hal::Durability state);
 
   Batch waiting_;
+  bool is_state_overdue_ = false;
+  bool is_without_records_ =
+      false;  // the last batch was a state alone, so the next state waits for no record
   std::array<hal::Durability, kRemembered> states_{};
   Ticket next_ = 1;
 };

@@ -17,7 +17,7 @@ std::vector<hal::GridRecord> SimulatedLog::advance(std::int64_t now_ns) {
   }
   if (!done_at_ns_ && !queue_.empty()) {
     batch_ = queue_.take();
-    written_ = writer_.write(batch_.records);
+    written_ = writer_.write(batch_.records, batch_.state);
     done_at_ns_ = now_ns + (written_ ? sync_ns_ : 0);
   }
   return durable;

@@ -16,6 +16,8 @@ class SimulatedLog final : public hal::GridLog {
   Ticket append(const hal::GridRecord& record) override;
   hal::Durability durability(Ticket ticket) override { return queue_.durability(ticket); }
   bool held_at_open(Epoch epoch) const override { return writer_.held_at_open(epoch); }
+  void keep_state(ByteView state) override { queue_.push_state(state); }
+  Bytes state_at_open() const override { return writer_.state_at_open(); }
 
   // How long syncs that start from now on take.
   void set_sync_ns(std::int64_t duration_ns) { sync_ns_ = duration_ns; }

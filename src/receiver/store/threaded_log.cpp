@@ -22,6 +22,14 @@ ThreadedLog::Ticket ThreadedLog::append(const hal::GridRecord& record) {
   return ticket;
 }
 
+void ThreadedLog::keep_state(ByteView state) {
+  std::unique_lock lock(mutex_);
+  queue_.push_state(state);
+  const bool is_due = !queue_.empty();
+  lock.unlock();
+  if (is_due) wake_.notify_one();
+}
+
 hal::Durability ThreadedLog::durability(Ticket ticket) {
   const std::lock_guard lock(mutex_);
   return queue_.durability(ticket);
@@ -46,7 +54,7 @@ void ThreadedLog::work() {
     syncing_ = true;
     lock.unlock();
 
-    const bool durable = writer_.write(batch.records) && writer_.sync();
+    const bool durable = writer_.write(batch.records, batch.state) && writer_.sync();
 
     lock.lock();
     queue_.settle(batch, durable);

@@ -21,6 +21,8 @@ class ThreadedLog final : public hal::GridLog {
   Ticket append(const hal::GridRecord& record) override;
   hal::Durability durability(Ticket ticket) override;
   bool held_at_open(Epoch epoch) const override { return writer_.held_at_open(epoch); }
+  void keep_state(ByteView state) override;
+  Bytes state_at_open() const override { return writer_.state_at_open(); }
 
   // Whether any ticket is pending.
   bool busy();

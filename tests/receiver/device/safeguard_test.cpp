@@ -45,6 +45,8 @@ struct FakeLog : hal::GridLog {
   }
   hal::Durability durability(Ticket /*ticket*/) override { return state; }
   bool held_at_open(Epoch epoch) const override { return epoch == 12; }
+  void keep_state(ByteView /*state*/) override {}
+  Bytes state_at_open() const override { return {}; }
 
   std::vector<Epoch> epochs;
   hal::Durability state = hal::Durability::kPending;

@@ -166,6 +166,25 @@ TEST(FormatOne, OpensWholeAndTakesNewGrids) {
   EXPECT_EQ(read_log(disk).grids.size(), 5);
 }
 
+// Commit e6ce5a8 wrote this segment in a run with three systems, and printed the lines. They must never
+// change.
+TEST(FormatTwo, OpensWholeAndTakesNewGrids) {
+  const testing::Scratch folder;
+  std::filesystem::copy(CANOPY_SOURCE_DIR "/tests/receiver/store/format-2", folder.path());
+  const testing::Outcome log = testing::run_canopy({"log", folder.path()});
+  EXPECT_EQ(log.status, 0);
+  EXPECT_EQ(log.out, testing::read_text(folder / "expected.jsonl"));
+  EXPECT_THAT(log.err, IsEmpty());
+
+  FolderDisk disk(folder.path(), FolderDisk::Access::kWrite);
+  const std::vector<hal::GridRecord> before = read_log(disk).grids;
+  ASSERT_FALSE(before.empty());
+  LogWriter writer(disk, kDevice);
+  EXPECT_TRUE(writer.held_at_open(before.back().epoch));
+  ASSERT_TRUE(commit(writer, before.back().epoch + 1));
+  EXPECT_EQ(read_log(disk).grids.size(), before.size() + 1);
+}
+
 TEST(LogCommand, NamesAMissingFolder) {
   const testing::Scratch scratch;
   const testing::Outcome log = testing::run_canopy({"log", scratch / "absent"});

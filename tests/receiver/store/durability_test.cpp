@@ -14,6 +14,7 @@ namespace {
 using hal::Durability;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 using testing::refusal;
 
 Durability settle(SimulatedLog& log, Epoch epoch) {
@@ -49,6 +50,48 @@ TEST(Log, KeepsAProvisionalGridAcrossRestartsWithoutNamingItsEpoch) {
   EXPECT_THAT(epochs_in(content), ElementsAre(7));
   ASSERT_EQ(content.provisional.size(), 1);
   EXPECT_EQ(content.provisional[0].payload, guess.payload);
+}
+
+TEST(Log, KeepsTheSumThatWasSentBesideItsLastPart) {
+  SimulatedDisk disk;
+  hal::GridRecord part = grid(7);
+  part.part = 'b';
+  part.sum = {4, 5, 6};
+  LogWriter writer(disk, kDevice);
+  ASSERT_TRUE(writer.write({&part, 1}) && writer.sync());
+  const hal::GridRecord read = read_log(disk).grids.at(0);
+  EXPECT_EQ(read.payload, part.payload);
+  EXPECT_EQ(read.published(), part.sum);
+}
+
+TEST(Log, AStateSharesTheNextGridsSyncOrGetsItsOwn) {
+  SimulatedDisk disk;
+  SimulatedLog log(disk, kDevice);
+  EXPECT_THAT(log.state_at_open(), IsEmpty());
+  log.keep_state(Bytes{1});
+  log.advance(0);
+  EXPECT_FALSE(log.next_event_ns());
+  EXPECT_EQ(settle(log, 1), Durability::kDurable);
+  EXPECT_EQ(LogWriter(disk, kDevice).state_at_open(), Bytes{1});
+
+  log.keep_state(Bytes{2});
+  for (const std::uint8_t second : {3, 4}) {
+    log.keep_state(Bytes{second});
+    log.advance(second * kNsPerSecond);
+    log.advance(second * kNsPerSecond + 100 * kNsPerMs);
+    EXPECT_EQ(LogWriter(disk, kDevice).state_at_open(), Bytes{second});
+  }
+}
+
+TEST(Log, TheLatestStateOutlastsRestartsAndFailuresThatLogNoGrid) {
+  SimulatedDisk disk;
+  LogWriter first(disk, kDevice);
+  ASSERT_TRUE(first.write({}, Bytes{1}) && first.sync());
+  disk.set_syncs_fail(true);
+  EXPECT_FALSE(first.write({}, Bytes{2}) && first.sync());
+  LogWriter second(disk, kDevice);
+  EXPECT_FALSE(second.write({}, Bytes{3}) && second.sync());
+  EXPECT_EQ(LogWriter(disk, kDevice).state_at_open(), Bytes{1});
 }
 
 TEST(Log, SlowDiskDropsTheOldestWaitingGridsAndRecovers) {
