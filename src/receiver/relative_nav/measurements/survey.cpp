@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "hal/network.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -20,6 +22,8 @@ constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
 constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
 // An oscillator that leaps further ahead spoils its track, and not only its clock.
 constexpr LocalNs kMostLeapNs = kNsPerSecond;
+// Half of the shortest time between one device's rangings. Two reports round a ranging's time differently.
+constexpr LocalNs kSameRangingNs = kNsPerSecond / hal::kRangingsPerSecond / 2;
 constexpr double kMotionSpanS = 0.1;
 constexpr Tag kNoTag = 0xffff;
 
@@ -28,6 +32,17 @@ void unwrap_base(Node& node, std::uint32_t wrapped_ns) {
   if (node.base_ns || !node.least_base_ns || node.foreign_timestamps) return;
   const std::int64_t least_ns = *node.least_base_ns - kEarliestNs;
   node.base_ns = least_ns + static_cast<std::uint32_t>(wrapped_ns - static_cast<std::uint32_t>(least_ns));
+}
+
+// False if an earlier report of the node has brought the same ranging.
+bool remember_ranging(Node& node, const Ranging& ranging) {
+  const auto is_same = [&](const std::pair<Tag, LocalNs>& known) {
+    return known.first == ranging.peer && std::abs(known.second - ranging.at) < kSameRangingNs;
+  };
+  if (std::ranges::any_of(node.last_rangings, is_same)) return false;
+  std::shift_right(node.last_rangings.begin(), node.last_rangings.end(), 1);
+  node.last_rangings.front() = {ranging.peer, ranging.at};
+  return true;
 }
 
 }  // namespace
@@ -69,8 +84,8 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
         nodes_[*slot].base_rate * seconds(result.peer_replied - result.peer_received) * kLightSpeed / 2;
     ranging->range_m = std::clamp(ranging->range_m, kShortestRangeM, kLongestRangeM);
   }
-  if (unreported_.size() == kMaxReportRangings) unreported_.erase(unreported_.begin());
-  unreported_.push_back(*ranging);
+  if (own_rangings_.size() == kMaxReportRangings) own_rangings_.erase(own_rangings_.begin());
+  own_rangings_.push_back({*ranging, now});
   add_waiting(kSelf, *ranging);
 
   // This device has the whole offset, where reports carry its low bits.
@@ -108,21 +123,26 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
   std::shift_right(node.arrival_bases_ns.begin(), node.arrival_bases_ns.end(), 1);
   node.arrival_bases_ns.front() = least_ns;
   node.least_base_ns = std::ranges::max(node.arrival_bases_ns);
-  for (const Ranging& ranging : report.rangings) add_waiting(slot, ranging);
+  for (const Ranging& ranging : report.rangings) {
+    if (remember_ranging(node, ranging)) add_waiting(slot, ranging);
+  }
 }
 
 Report Survey::take_report(LocalNs now) {
-  // A report gives times in whole milliseconds, in half of which two cheap oscillators can part by 15 m.
-  for (Ranging& ranging : unreported_) {
+  const Node& self = nodes_[kSelf];
+  Report report{
+      now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m, {}, self.foreign_timestamps};
+  for (OwnRanging& own : own_rangings_) {
+    if (std::exchange(own.reported, true) && std::abs(now - own.arrived_at) >= kNsPerSecond) continue;
+    Ranging& ranging = report.rangings.emplace_back(own.ranging);
     const std::optional<int> slot = slot_of_tag(ranging.peer);
     if (!slot || !ranging.offset_ns) continue;
+    // A report gives times in whole milliseconds, in half of which two cheap oscillators can part by 15 m.
     const LocalNs step_ns = (ranging.at + kNsPerMs / 2) / kNsPerMs * kNsPerMs - ranging.at;
     *ranging.offset_ns +=
         static_cast<std::uint32_t>(std::llround(nodes_[*slot].base_rate * static_cast<double>(step_ns)));
   }
-  const Node& self = nodes_[kSelf];
-  return {now, self.track.velocity_m_s(now - kNsPerSecond / 2, 1), self.height_m,
-          std::exchange(unreported_, {}), self.foreign_timestamps};
+  return report;
 }
 
 Survey::Renewed Survey::advance(LocalNs instant) {
@@ -132,6 +152,7 @@ Survey::Renewed Survey::advance(LocalNs instant) {
   std::erase_if(
       edges_, [&](const Edge& edge) { return edge.at < instant - kWindowNs || edge.at > instant + kLeadNs; });
   for (Edge& edge : edges_) edge.fresh = false;
+  stranger_ranges_.clear();
   spread_bases();
   std::vector<Check> checks;
   for (const Waiting& waiting : waiting_) admit(waiting, instant, checks);
@@ -185,6 +206,7 @@ void Survey::spread_bases() {
 void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks) {
   const Ranging& ranging = waiting.ranging;
   const std::optional<int> slot = slot_of_tag(ranging.peer);
+  if (!slot) stranger_ranges_.push_back({ranging.peer, waiting.from, ranging.range_m});
   if (!slot || *slot == waiting.from) return;
   const Node& from = nodes_[waiting.from];
   const Node& to = nodes_[*slot];

@@ -20,9 +20,11 @@ struct Node {
   std::optional<std::int64_t> least_base_ns;
   std::array<LocalNs, 4> last_reports{};           // the newest first
   std::array<std::int64_t, 4> arrival_bases_ns{};  // of the last to arrive
-  bool foreign_timestamps = false;                 // by its own report
-  bool refuted_timestamps = false;                 // by the satellite signal
-  DeadReckoning track;                             // on its own oscillator
+  // The peer and the time of the rangings in its last reports, which may overlap.
+  std::array<std::pair<Tag, LocalNs>, 2 * kMaxReportRangings> last_rangings{};
+  bool foreign_timestamps = false;  // by its own report
+  bool refuted_timestamps = false;  // by the satellite signal
+  DeadReckoning track;              // on its own oscillator
   std::optional<double> height_m;
 
   // The best of the two bases.
@@ -42,13 +44,20 @@ struct Edge {
   bool fresh = true;  // admitted by the last advance()
 };
 
+// A ranging with a neighbour whose reports this device does not get.
+struct StrangerRange {
+  Tag stranger = 0;
+  int from = 0;
+  double range_m = 0;
+};
+
 class Survey {
  public:
   explicit Survey(DeviceId self);
 
   void add_readings(const hal::Readings& readings, LocalNs now);
   void add_report(DeviceId from, const Report& report, LocalNs now);
-  // This device's measurements since the last call.
+  // This device's measurements of the last second, and any older ones that no report has carried yet.
   Report take_report(LocalNs now);
 
   // Since the last advance().
@@ -69,11 +78,19 @@ class Survey {
   // By the reference barometer of this device's venue.
   std::optional<double> reference_error_m() const { return reference_error_m_; }
   std::span<const Edge> edges() const { return edges_; }
+  // Those that arrived before the last advance() and after the one before it.
+  std::span<const StrangerRange> stranger_ranges() const { return stranger_ranges_; }
 
  private:
   struct Waiting {
     Ranging ranging;
     std::uint8_t from = 0;
+  };
+
+  struct OwnRanging {
+    Ranging ranging;
+    LocalNs arrived_at = 0;
+    bool reported = false;
   };
 
   int claim_slot(DeviceId id, LocalNs now);
@@ -93,7 +110,8 @@ class Survey {
   std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
-  std::vector<Ranging> unreported_;
+  std::vector<StrangerRange> stranger_ranges_;
+  std::vector<OwnRanging> own_rangings_;  // the last few, oldest first
 };
 
 }  // namespace canopy::relative_nav

@@ -1,0 +1,56 @@
+#include "relative_nav/measurements/survey.h"
+
+#include <gtest/gtest.h>
+
+#include "hal/network.h"
+#include "relative_nav/proximity.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+constexpr LocalNs kStart = 1000 * kNsPerSecond;
+constexpr LocalNs kTurn = kNsPerSecond / hal::kRangingsPerSecond;
+
+void range(Survey& survey, DeviceId peer, double distance_m, LocalNs at) {
+  hal::Readings readings;
+  readings.ranging.push_back({.peer = peer, .sent = at, .distance_m = distance_m});
+  survey.add_readings(readings, at);
+}
+
+TEST(Survey, EveryReportCarriesTheLastSecondAndNoRangingCountsTwice) {
+  Survey sender(1);
+  Survey receiver(2);
+  constexpr int kTurns = 3 * hal::kRangingsPerSecond;
+  for (int turn = 0; turn < kTurns; ++turn) {
+    const LocalNs now = kStart + turn * kTurn;
+    range(sender, 2, 20, now);
+    const Report report = sender.take_report(now + kNsPerMs);
+    EXPECT_EQ(report.rangings.size(), std::min(turn + 1, hal::kRangingsPerSecond));
+    receiver.add_report(1, unpack(pack(report)).value_or(Report{}), now + kNsPerMs);
+  }
+  receiver.advance(kStart + 2 * kNsPerSecond);
+  EXPECT_EQ(receiver.edges().size(), kTurns);
+}
+
+TEST(Survey, ALateReportStillCarriesWhatNoneHas) {
+  Survey survey(1);
+  range(survey, 2, 20, kStart);
+  EXPECT_EQ(survey.take_report(kStart + 12 * kTurn).rangings.size(), 1);
+  EXPECT_TRUE(survey.take_report(kStart + 13 * kTurn).rangings.empty());
+}
+
+TEST(Proximity, KnowsANeighbourThatIsNoPeerForHalfAMinute) {
+  Survey survey(1);
+  const LayoutTracker tracker;
+  Proximity proximity;
+  range(survey, 7, 42, kStart);
+  for (int second = 0; second <= 31; ++second) {
+    survey.advance(kStart + second * kNsPerSecond);
+    proximity.update(survey, tracker);
+    EXPECT_EQ(proximity.distance_m(7), second <= 30 ? std::optional(42.0) : std::nullopt);
+  }
+  EXPECT_FALSE(proximity.distance_m(8));
+}
+
+}  // namespace
+}  // namespace canopy::relative_nav
