@@ -1,4 +1,4 @@
-canopy_library(daemon canopy_client canopy_device canopy_dsp canopy_formats canopy_standalone
+canopy_library(daemon canopy_claims canopy_client canopy_device canopy_dsp canopy_formats canopy_standalone
                canopy_store CLI11::CLI11 nlohmann_json::nlohmann_json PkgConfig::sodium PkgConfig::toml)
 set(version_file ${CMAKE_CURRENT_BINARY_DIR}/version.cpp)
 add_custom_target(write_version BYPRODUCTS ${version_file}

@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "gnss/geodesy.h"
 #include "gnss/satellite.h"
+#include "hal/claims.h"
 #include "hal/reason.h"
 
 namespace canopy::hal {
@@ -49,6 +50,7 @@ struct Fix {
   // The fault hypothesis that set each bound, as docs/integrity.md names them.
   std::string bound_h_hypothesis{};
   std::string bound_v_hypothesis{};
+  Claims claims{};  // only in an audit, and never sent to a client
   // The horizontal and the vertical error that 95% of such fixes stay within. Zero if not stated.
   double radius95_m = 0;
   double height95_m = 0;

@@ -76,13 +76,15 @@ Bound bound(const Evidence& evidence) {
       by_peers.levels.is_bounded() &&
       doubt.spare_witnesses >= static_cast<double>(evidence.pool->margins.back().wrong.count);
   Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels};
+  result.parts = {alone, result.levels, by_peers.levels,
+                  doubt.is_open ? bound_displaced(alone, doubt) : none};
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;
 
   // It is a repeater's.
   ProtectionLevels displaced = by_peers.levels;
-  displaced.narrow(bound_displaced(alone, doubt));
+  displaced.narrow(result.parts.remembered);
   result.levels.cover(displaced);
   const double level_m = by_peers.levels.horizontal.metres;
   result.by_peers_m = by_peers.centre_m;

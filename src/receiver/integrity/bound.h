@@ -38,6 +38,14 @@ struct Bound {
   // Where peers alone put the device, if the own signal is in doubt, and how far from there it can be.
   Vec3 by_peers_m = Vec3::Zero();
   double by_peers_level_m = kUnbounded;
+  // The levels that it was made of, for the claims of an audit. A level that it does not rest on is
+  // unbounded.
+  struct Parts {
+    ProtectionLevels own_grid;    // if the own signal is sound
+    ProtectionLevels pool;        // likewise
+    ProtectionLevels by_peers;    // if it is not
+    ProtectionLevels remembered;  // likewise
+  } parts{};
 };
 
 Bound bound(const Evidence& evidence);

@@ -61,5 +61,8 @@ inline double major_variance(const Mat2& m2) {
 inline double horizontal_level_m(const Allowance& allowance) {
   return allowance.plane_m + std::sqrt(-2 * std::log(kLastingRisk) * major_variance(allowance.plane_m2));
 }
+inline double vertical_level_m(const Allowance& allowance) {
+  return allowance.up_m + std::sqrt(-2 * std::log(kLastingRisk) * allowance.up_m2);
+}
 
 }  // namespace canopy::integrity

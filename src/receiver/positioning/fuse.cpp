@@ -4,6 +4,7 @@
 
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
+#include "positioning/claims.h"
 
 namespace canopy::device {
 namespace {
@@ -202,6 +203,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   if (fusion.reason != hal::Reason::kNone) return fusion;
   setting.most_confidence = input.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
   verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
+  if (input.audit) verdict.fix.claims = claims_of(input, setting, sums, verdict);
   fusion.fix = std::move(verdict.fix);
   if (input.audit) fusion.alignment = record_alignment(setting, sums);
   return fusion;

@@ -231,6 +231,15 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   wrong = wrong.plus(suspects, std::max(wrong.most(), witnesses_.neighbours));
 }
 
+void Monitor::claim(hal::Claims& claims) const {
+  if (repeater_.state() == integrity::Repeater::kExcluded)
+    claims.limit("no_repeater", hal::Quantity::kWrongBeyondFifth, 0);
+  if (!witnesses_.can_object()) {
+    const double under_ten = std::nextafter(static_cast<double>(integrity::kEnvelope.sound_neighbours), 0.0);
+    claims.limit("witnesses", hal::Quantity::kWitnesses, under_ten);
+  }
+}
+
 void Monitor::learn(const Findings& findings) {
   if (findings.by_peers) own_signal_.compare(*findings.by_peers, assisted_);
   if (!findings.powers.empty()) power_.learn(findings.powers);

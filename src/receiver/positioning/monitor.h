@@ -46,6 +46,8 @@ class Monitor {
 
   // Fills in what a fix takes from memory.
   void brief(Setting& setting, const Sums& sums) const;
+  // Adds what it takes to be true in this epoch to the claims of an audit.
+  void claim(hal::Claims& claims) const;
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.

@@ -107,6 +107,7 @@ int run_share(const world::World& world, const run::Options& options, const Shar
                                  .run = run_hash(manifest, share, start_unix_s),
                                  .threads = threads};
   manifest.machine = machine_json(settings);
+  info.clock_zero_ns = settings.clock.monotonic_ns(0);
   const std::optional<check::RunInfo> earlier = earlier_part(folder, manifest);
   if (earlier && earlier->complete) {
     info = *earlier;

@@ -8,6 +8,7 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
                    std::string built_commit)
     : info(run_info(world, options)),
       scenario(world::to_json(world.scenario())),
+      scenario_toml(options.audit ? world::to_toml(world.scenario()) : ""),
       coherent(options.coherent),
       twin_rule(options.twin_rule),
       commit(std::move(built_commit)) {
@@ -18,6 +19,7 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
 nlohmann::json Manifest::to_json() const {
   nlohmann::json json = check::run_to_json(info);
   json["scenario"] = scenario;
+  if (!scenario_toml.empty()) json["scenario_toml"] = scenario_toml;
   json["commit"] = commit;
   json["options"]["coherent"] = coherent;
   json["options"]["twin_rule"] = twin_rule;

@@ -13,6 +13,7 @@ struct Manifest {
 
   check::RunInfo info;
   nlohmann::json scenario;
+  std::string scenario_toml;  // in an audit, from which the checker builds the world again
   bool coherent;
   bool twin_rule;
   std::string commit;

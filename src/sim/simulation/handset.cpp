@@ -231,7 +231,10 @@ ByteView Handset::receive() {
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {
-  client_.receive(output, clock_.deadline_ns(output.epoch, due, to_ns(now_s_)), to_ns(now_s_));
+  const std::int64_t deadline_ns = clock_.deadline_ns(output.epoch, due, to_ns(now_s_));
+  if (options_.audit && output.status == hal::Status::kFix)
+    keeper_->keep_claims({output.epoch, deadline_ns, output.fix.claims});
+  client_.receive(output, deadline_ns, to_ns(now_s_));
 }
 
 }  // namespace canopy::simulation

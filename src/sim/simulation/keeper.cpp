@@ -16,6 +16,10 @@ class FolderKeeper final : public Keeper {
     const std::filesystem::path file = store::alignment_path(folder_.path(), id_);
     if (!store::append_alignment(file, epoch, alignment)) os::fail("cannot write " + file.string());
   }
+  void keep_claims(const claims::Record& record) override {
+    const std::filesystem::path file = claims::path_beside(store::alignment_path(folder_.path(), id_));
+    if (!claims::append(file, record)) os::fail("cannot write " + file.string());
+  }
   void archive(const store::SimulatedDisk& disk) override { disk.dump(folder_.next_archive(id_)); }
   void tidy() override { records_.flush(kFlushBytes); }
   void close(const store::SimulatedDisk& disk) override {
@@ -39,6 +43,7 @@ class CheckerKeeper final : public Keeper, private run::Records {
   void became_durable(const hal::GridRecord& grid) override {
     checker_.add_logged(check::logged_grid(id_, grid));
   }
+  void keep_claims(const claims::Record& record) override { checker_.add_claims(id_, record); }
 
  private:
   void add_output(const hal::Output& output, double latency_ms) override {

@@ -17,6 +17,7 @@ class Keeper {
   virtual run::Records& records() = 0;
   virtual void became_durable(const hal::GridRecord& /*grid*/) {}
   virtual void keep_alignment(Epoch /*epoch*/, ByteView /*alignment*/) {}
+  virtual void keep_claims(const claims::Record& /*record*/) {}
   // An event is about to damage the disk.
   virtual void archive(const store::SimulatedDisk& /*disk*/) {}
   // Called often: a chance to write out what has piled up.

@@ -134,7 +134,7 @@ check::Summary simulate_and_check(const world::World& world, const run::Options&
   require_memory(world, options);
   check::RunInfo info = run::run_info(world, options);
   info.virtual_time = true;
-  check::Checker checker(std::move(info));
+  check::Checker checker(std::move(info), check::kWarmUpS, &world);
   Simulation simulation(world, options, 1, [&](DeviceId id) { return keep_in_checker(checker, id); });
   while (simulation.run_round()) {
   }

@@ -22,26 +22,6 @@ bool settings_covered(const Venue& venue, const RangingSettings& ranging, const 
          ranging.blocked_excess_m <= limits.blocked_excess_m;
 }
 
-// Among the signals that the device can pool: its own and its neighbours'.
-int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
-                         double time_s) {
-  std::vector<std::pair<int, int>> seen;  // event and site
-  gnss::SatelliteSet satellites;
-  const auto add = [&](const Member& member) {
-    for (const int index : member.events) {
-      const Event& event = world.scenario().events[index];
-      if (event.kind != EventKind::kReflection || !event.active(time_s)) continue;
-      if (std::ranges::find(seen, std::pair(index, member.site)) != seen.end()) continue;
-      seen.emplace_back(index, member.site);
-      for (const gnss::SatelliteId each : world.event_satellites(index, member.site).ids())
-        satellites.insert(each);
-    }
-  };
-  add(world.member(id));
-  for (const DeviceId other : neighbours) add(world.member(other));
-  return static_cast<int>(satellites.size());
-}
-
 // The repeaters in force whose own devices give them away to this one.
 std::set<Repeater> exposed_repeaters(const World& world, const Device& device,
                                      std::span<const DeviceId> neighbours, double time_s) {
@@ -123,6 +103,25 @@ bool covered_by(const Rules& rules, const World& world, DeviceId id, std::int64_
 }
 
 }  // namespace
+
+int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
+                         double time_s) {
+  std::vector<std::pair<int, int>> seen;  // event and site
+  gnss::SatelliteSet satellites;
+  const auto add = [&](const Member& member) {
+    for (const int index : member.events) {
+      const Event& event = world.scenario().events[index];
+      if (event.kind != EventKind::kReflection || !event.active(time_s)) continue;
+      if (std::ranges::find(seen, std::pair(index, member.site)) != seen.end()) continue;
+      seen.emplace_back(index, member.site);
+      for (const gnss::SatelliteId each : world.event_satellites(index, member.site).ids())
+        satellites.insert(each);
+    }
+  };
+  add(world.member(id));
+  for (const DeviceId other : neighbours) add(world.member(other));
+  return static_cast<int>(satellites.size());
+}
 
 EnvelopeLimits envelope_limits(gnss::SystemSet systems) {
   return systems.size() > 1 ? kSeveralSystems : kOneSystem;

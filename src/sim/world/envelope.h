@@ -19,6 +19,10 @@ EnvelopeLimits envelope_limits(gnss::SystemSet systems);
 inline constexpr double kMaxBadAssistM = 10000;
 inline constexpr double kMaxCarryMS = 100;
 
+// How many satellites are a reflection in the device's own signal, or in that of any of these neighbours.
+int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
+                         double time_s);
+
 // Whether the device is inside the envelope for all of true time [second, second + 1).
 bool covered(const World& world, DeviceId id, std::int64_t second);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "check/claims/judge.h"
 #include "check/promises.h"
 #include "check/rules/line_rules.h"
 #include "check/rules/provenance.h"
@@ -25,7 +26,7 @@ std::string without_copy_number(const std::string& venue, const RunInfo& run) {
 
 class Checker::State {
  public:
-  State(RunInfo run, double warm_up_s) : warm_up_s_(warm_up_s) {
+  State(RunInfo run, double warm_up_s, const world::World* world) : warm_up_s_(warm_up_s), world_(world) {
     summary_.run = std::move(run);
     summary_.good_of_drawn.resize(summary_.run.events.size());
     for (EventInfo& event : summary_.run.events) std::ranges::sort(event.devices);
@@ -34,7 +35,15 @@ class Checker::State {
   void add_truth(TruthLine truth) {
     provenance_.add_presence(truth.device, truth.epoch);
     DeviceHistory& history = history_of(truth.device);
+    const auto claims = waiting_claims_.extract({truth.device, truth.epoch});
+    if (claims && truth.covered)
+      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.tally);
     history.add_truth(std::move(truth));
+  }
+
+  void add_claims(DeviceId device, claims::Record record) {
+    const Epoch epoch = record.epoch;
+    if (world_ != nullptr) waiting_claims_.try_emplace({device, epoch}, std::move(record));
   }
 
   void add_output(OutputLine output) {
@@ -69,6 +78,13 @@ class Checker::State {
  private:
   DeviceHistory& history_of(DeviceId device) {
     return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
+  }
+
+  // A machine that has lost power has another monotonic clock, and only its latest is recorded.
+  std::optional<std::int64_t> clock_zero_ns(Epoch epoch) const {
+    const RunInfo& run = summary_.run;
+    if (run.virtual_time) return 0;
+    return run.down.empty() || epoch >= run.down.back().to ? run.clock_zero_ns : std::nullopt;
   }
 
   // With one peer outside the tunnel, a fix can be honest. A peer on another machine may be that one.
@@ -114,20 +130,25 @@ class Checker::State {
   }
 
   double warm_up_s_;
+  const world::World* world_;
+  std::map<std::pair<DeviceId, Epoch>, claims::Record> waiting_claims_;
   Summary summary_;
   Provenance provenance_{summary_.run, summary_.tally};
   std::map<DeviceId, DeviceHistory> devices_;
   std::map<std::string, std::set<Epoch>> fixed_epochs_;
 };
 
-Checker::Checker(RunInfo run, double warm_up_s)
-    : state_(std::make_unique<State>(std::move(run), warm_up_s)) {}
+Checker::Checker(RunInfo run, double warm_up_s, const world::World* world)
+    : state_(std::make_unique<State>(std::move(run), warm_up_s, world)) {}
 Checker::~Checker() = default;
 
 void Checker::add_truth(TruthLine truth) { state_->add_truth(std::move(truth)); }
 void Checker::add_output(OutputLine output) { state_->add_output(std::move(output)); }
 void Checker::add_logged(const LoggedGrid& grid, int copy) { state_->provenance().add_logged(grid, copy); }
 void Checker::add_audit(const AuditRecord& record) { state_->provenance().add_audit(record); }
+void Checker::add_claims(DeviceId device, claims::Record record) {
+  state_->add_claims(device, std::move(record));
+}
 Summary Checker::finish(const SecondsObserver& observe) { return state_->finish(observe); }
 
 }  // namespace canopy::check

@@ -6,6 +6,8 @@
 
 #include "check/rules/device_history.h"
 #include "check/summary.h"
+#include "claims/file.h"
+#include "world/world.h"
 
 namespace canopy::check {
 
@@ -17,7 +19,8 @@ using SecondsObserver = std::function<void(DeviceId, const Seconds&)>;
 // order of time and before the outputs that rest on them. One thread at a time.
 class Checker {
  public:
-  explicit Checker(RunInfo run, double warm_up_s = kWarmUpS);
+  // Claims are judged against `world`, and are ignored without one.
+  explicit Checker(RunInfo run, double warm_up_s = kWarmUpS, const world::World* world = nullptr);
   ~Checker();
 
   // In order of epochs.
@@ -27,6 +30,8 @@ class Checker {
   // A grid that became durable. `copy` tells apart the archives of a log, which may repeat each other.
   void add_logged(const LoggedGrid& grid, int copy = 0);
   void add_audit(const AuditRecord& record);
+  // Before the truth of the same epoch.
+  void add_claims(DeviceId device, claims::Record record);
 
   // Call once. `observe` is shown each device's seconds in turn. The caller may then fill in run.cpu.
   Summary finish(const SecondsObserver& observe = {});

@@ -152,6 +152,23 @@ std::string machines(const json& names, std::string_view what, std::size_t most)
                      names.size() > most ? ", ..." : "");
 }
 
+std::string claims(const json& all) {
+  if (all["claims"].empty()) return "";
+  std::string out =
+      "Claims of covered fixes\n" + row("", fmt::format("{:>10}{:>8}{:>8}", "checked", "false", "worst"));
+  for (const auto& [kind, counts] : all["claims"].items()) {
+    const json& worst = counts["worst_ratio"];
+    const std::string rare =
+        counts["rare_allowed"] == 0
+            ? ""
+            : fmt::format("; {} rare misses, where its risk allows {}", text(counts["rare_misses"]),
+                          decimal(counts["rare_allowed"], 3));
+    out += row(text(kind), fmt::format("{:>10}{:>8}{:>8}{}{}", text(counts["checked"]), text(counts["false"]),
+                                       decimal(worst["value"], 2), where(worst), rare));
+  }
+  return out + "\n";
+}
+
 std::string promises(const json& all) {
   if (all["broken"].empty()) return "No promise was broken.\n";
   std::string out;
@@ -181,7 +198,7 @@ std::vector<std::string> broken_lines(const Tally& tally) {
 
 std::string describe(const Tally& tally) {
   const json all = figures(tally);
-  return headline(all) + percentiles(all) + breakdowns(all) + "\n" + promises(all);
+  return headline(all) + percentiles(all) + breakdowns(all) + "\n" + claims(all) + promises(all);
 }
 
 std::string describe(const Verdict& verdict) {
@@ -202,7 +219,7 @@ std::string describe(const Verdict& verdict) {
   out += machines(all["unfinished_machines"], "Machines whose records stop early", kMaxListed);
   out += machines(all["missing_machines"], "MISSING machines, whose promises cannot be checked",
                   run.hosts.size());
-  return out + promises(all);
+  return out + claims(all) + promises(all);
 }
 
 }  // namespace canopy::check

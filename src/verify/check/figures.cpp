@@ -71,6 +71,18 @@ json broken_promises(const Tally& tally) {
   return object;
 }
 
+json claims(const Tally& tally) {
+  json object = json::object();
+  for (const auto& [kind, counts] : tally.claims) {
+    object[kind] = {{"checked", counts.checked},
+                    {"false", counts.wrong},
+                    {"rare_misses", counts.rare},
+                    {"rare_allowed", counts.allowed},
+                    {"worst_ratio", worst(counts.worst)}};
+  }
+  return object;
+}
+
 json worst_venues(const Verdict& verdict) {
   std::vector<std::pair<std::string, Rate>> copies(verdict.good_by_copy.begin(), verdict.good_by_copy.end());
   std::erase_if(copies, [](const auto& copy) { return copy.second.of == 0; });
@@ -133,6 +145,8 @@ json figures(const Tally& tally) {
           {"fixes", tally.fixes},
           {"cluster_epochs", tally.cluster_epochs},
           {"violations", tally.violations},
+          {"false_claims", tally.false_claims()},
+          {"claims", claims(tally)},
           {"uncovered_fixes", tally.uncovered_fixes},
           {"uncovered_violations", tally.uncovered_violations},
           {"tunnel_fixes", tally.tunnel_fixes},

@@ -12,6 +12,7 @@
 #include "check/read_ahead.h"
 #include "check/text.h"
 #include "os/descriptor.h"
+#include "store/alignments.h"
 #include "store/reader.h"
 
 namespace canopy::check {
@@ -44,14 +45,17 @@ auto read_lines(const fs::path& file, bool complete, Parse parse) {
   return records;
 }
 
-RunInfo read_run(const fs::path& folder) {
+RunInfo read_run(const fs::path& folder, std::string& scenario_toml) {
   const fs::path file = folder / "run.json";
   std::ifstream in(file);
   if (!in || !fs::is_regular_file(file)) {
     throw InputError(fmt::format("{} is not a run's folder: it has no readable run.json", folder.string()));
   }
   try {
-    return run_from_json(nlohmann::json::parse(in));
+    const nlohmann::json object = nlohmann::json::parse(in);
+    RunInfo run = run_from_json(object);
+    scenario_toml = object.value("scenario_toml", "");
+    return run;
   } catch (const std::exception& error) {
     throw InputError(fmt::format("{}: {}", file.string(), error.what()));
   }
@@ -64,7 +68,8 @@ bool is_being_written(const fs::path& folder) {
 }
 
 DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
-  DeviceRecords records{folder.audit(device), folder.truth(device), folder.outputs(device), {}};
+  DeviceRecords records{
+      folder.audit(device), folder.truth(device), folder.outputs(device), {}, folder.claims(device), device};
   int copy = 0;
   for (const std::vector<hal::GridRecord>& log : folder.logs(device)) {
     for (const hal::GridRecord& record : log) records.logged.emplace_back(logged_grid(device, record), copy);
@@ -75,8 +80,14 @@ DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
 
 }  // namespace
 
-RunFolder::RunFolder(fs::path path) : path_(std::move(path)), run_(read_run(path_)) {
+RunFolder::RunFolder(fs::path path) : path_(std::move(path)) {
+  run_ = read_run(path_, scenario_toml_);
   run_.logs_lag = !run_.complete && (run_.virtual_time || is_being_written(path_));
+}
+
+std::unique_ptr<const world::World> RunFolder::build_world() const {
+  if (scenario_toml_.empty()) return nullptr;
+  return std::make_unique<world::World>(world::parse_scenario(scenario_toml_, path_ / "run.json"));
 }
 
 std::vector<DeviceId> RunFolder::devices() const {
@@ -110,6 +121,10 @@ std::vector<AuditRecord> RunFolder::audit(DeviceId device) const {
                     [&](std::string_view line) { return parse_audit(device, line); });
 }
 
+std::vector<claims::Record> RunFolder::claims(DeviceId device) const {
+  return read_lines(claims::path_beside(store::alignment_path(path_, device)), run_.complete, claims::parse);
+}
+
 std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const {
   std::vector<std::vector<hal::GridRecord>> copies;
   for (const fs::path& folder : store::log_folders(path_, device)) {
@@ -125,13 +140,15 @@ std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const
 Summary check_folder(const RunFolder& folder, double warm_up_s,
                      const std::function<void(const DeviceRecords&)>& observe,
                      const SecondsObserver& observe_seconds) {
-  Checker checker(folder.run(), warm_up_s);
+  const std::unique_ptr<const world::World> world = folder.build_world();
+  Checker checker(folder.run(), warm_up_s, world.get());
   read_ahead(
       folder.devices(), [&](DeviceId device) { return read_device(folder, device); },
       [&](DeviceRecords records) {
         if (observe) observe(records);
         for (const auto& [grid, copy] : records.logged) checker.add_logged(grid, copy);
         for (const AuditRecord& record : records.audit) checker.add_audit(record);
+        for (claims::Record& record : records.claims) checker.add_claims(records.device, std::move(record));
         for (TruthLine& truth : records.truth) checker.add_truth(std::move(truth));
         for (OutputLine& output : records.outputs) checker.add_output(std::move(output));
       });

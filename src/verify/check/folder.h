@@ -14,18 +14,22 @@ class RunFolder {
 
   const std::filesystem::path& path() const { return path_; }
   const RunInfo& run() const { return run_; }
+  // The world that claims are judged against. Null unless the run was audited.
+  std::unique_ptr<const world::World> build_world() const;
   // Every device that has a file or folder here, in increasing order.
   std::vector<DeviceId> devices() const;
 
   std::vector<TruthLine> truth(DeviceId device) const;
   std::vector<OutputLine> outputs(DeviceId device) const;
   std::vector<AuditRecord> audit(DeviceId device) const;
+  std::vector<claims::Record> claims(DeviceId device) const;
   // The grids in the device's own folder and in each of its archives.
   std::vector<std::vector<hal::GridRecord>> logs(DeviceId device) const;
 
  private:
   std::filesystem::path path_;
   RunInfo run_;
+  std::string scenario_toml_;
 };
 
 struct DeviceRecords {
@@ -33,6 +37,8 @@ struct DeviceRecords {
   std::vector<TruthLine> truth;
   std::vector<OutputLine> outputs;
   std::vector<std::pair<LoggedGrid, int>> logged;  // with the number of the log's copy
+  std::vector<claims::Record> claims{};
+  DeviceId device = 0;
 };
 
 // `observe` is shown each device's records in turn.

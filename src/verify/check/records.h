@@ -140,6 +140,8 @@ struct RunInfo {
   // The logs may lack grids that other records name: the run is still going, or it was in virtual time, which
   // writes them last, and was killed. Not part of run.json.
   bool logs_lag = false;
+  // What the monotonic clock of this machine read at the start of a run in real time.
+  std::optional<std::int64_t> clock_zero_ns;
   CpuUse cpu;
 };
 

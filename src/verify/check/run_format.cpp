@@ -68,6 +68,8 @@ RunInfo read_run(const json& object) {
   for (const json& event : object.at("events")) run.events.push_back(event_from_json(event));
   for (const json& time : object.at("down")) run.down.push_back({epoch(time, "from"), epoch(time, "to")});
   object.at("complete").get_to(run.complete);
+  if (const json zero = object.value("clock_zero_ns", json()); !zero.is_null())
+    run.clock_zero_ns = zero.get<std::int64_t>();
   const json& cpu = object.at("cpu");
   run.cpu = {cpu.at("device_seconds"), cpu.at("canopyd_s"), cpu.at("world_s")};
   return run;
@@ -94,6 +96,7 @@ json run_to_json(const RunInfo& run) {
           {"events", events},
           {"down", down},
           {"complete", run.complete},
+          {"clock_zero_ns", run.clock_zero_ns ? json(*run.clock_zero_ns) : json()},
           {"cpu",
            {{"device_seconds", run.cpu.device_seconds},
             {"canopyd_s", run.cpu.canopyd_s},

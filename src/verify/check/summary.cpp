@@ -59,6 +59,7 @@ void from_json(const json& object, RunInfo& run) { run = run_from_json(object); 
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worst, value, device, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breaches, count, examples)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClaimTally, checked, wrong, rare, allowed, worst, is_region)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConfidenceTenth, within_15_m, confidence_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CutOffs, count, before_sum, after_sum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, good, available, missed, coherent, pooled, peers_sum,
@@ -68,7 +69,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tally, good, available, missed, 
                                                 violations, uncovered_fixes, uncovered_violations,
                                                 tunnel_fixes, cluster_epochs, grids_verified,
                                                 grids_unverifiable, error_over_bound, link_kbit_s,
-                                                first_fix_s, restart_fix_s, cut_offs, plot, broken)
+                                                first_fix_s, restart_fix_s, cut_offs, plot, claims, broken)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, good, fixing)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VenueTally, good, fixed_epochs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoggedGrids, epochs, fingerprints)

@@ -39,9 +39,19 @@ void merge_whole_run(Tally& sum, const Tally& other) {
   sum.cut_offs.before_sum += other.cut_offs.before_sum;
   sum.cut_offs.after_sum += other.cut_offs.after_sum;
   for (const auto& [cell, count] : other.plot) sum.plot[cell] += count;
+  for (const auto& [kind, counts] : other.claims) sum.claims[kind].merge(counts);
 }
 
 }  // namespace
+
+void ClaimTally::merge(const ClaimTally& other) {
+  checked += other.checked;
+  wrong += other.wrong;
+  rare += other.rare;
+  allowed += other.allowed;
+  worst.merge(other.worst);
+  is_region = is_region || other.is_region;
+}
 
 void Tally::merge(const Tally& other) {
   merge_eligible(*this, other);
@@ -70,6 +80,12 @@ void Tally::count_reason(const std::string& reason, std::uint64_t count) {
 std::uint64_t Tally::breaches() const {
   std::uint64_t total = 0;
   for (const auto& [promise, found] : broken) total += found.count;
+  return total;
+}
+
+std::uint64_t Tally::false_claims() const {
+  std::uint64_t total = 0;
+  for (const auto& [kind, counts] : claims) total += counts.wrong;
   return total;
 }
 

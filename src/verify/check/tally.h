@@ -44,6 +44,18 @@ struct Breaches {
   std::vector<std::string> examples;
 };
 
+// The claims of one kind, of covered fixes.
+struct ClaimTally {
+  std::uint64_t checked = 0;  // those whose premise was true
+  std::uint64_t wrong = 0;    // each is also a breach
+  std::uint64_t rare = 0;     // misses of claims that were stated with a risk of their own
+  double allowed = 0;         // the sum of those risks
+  Worst worst;                // the true value over the claimed one
+  bool is_region = false;
+
+  void merge(const ClaimTally& other);
+};
+
 struct ConfidenceTenth {
   Rate within_15_m;
   double confidence_sum = 0;
@@ -97,12 +109,14 @@ struct Tally {
   Histogram restart_fix_s;
   CutOffs cut_offs;
   std::map<std::pair<int, int>, std::uint64_t> plot;  // covered fixes by cell of (bound_h_m, error)
+  std::map<std::string, ClaimTally> claims;           // by kind
   std::map<std::string, Breaches> broken;             // by the promise's name
 
   void merge(const Tally& other);
   void breach(std::string_view promise, std::string example);
   void count_reason(const std::string& reason, std::uint64_t count);
   std::uint64_t breaches() const;
+  std::uint64_t false_claims() const;
 };
 
 }  // namespace canopy::check

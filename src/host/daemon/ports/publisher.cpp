@@ -1,5 +1,6 @@
 #include "daemon/ports/publisher.h"
 
+#include "claims/file.h"
 #include "client/json.h"
 #include "daemon/note.h"
 #include "daemon/version.h"
@@ -37,7 +38,10 @@ void Publisher::emit(const hal::Output& output, LocalNs due) {
 void Publisher::keep_alignment(Epoch epoch, ByteView alignment) {
   const bool failed =
       !store::append_alignment(audit_, epoch, alignment) ||
-      (held_ && !store::append_answer(audit_, epoch, {built_version(), json_line(held_->output)}));
+      (held_ && !store::append_answer(audit_, epoch, {built_version(), json_line(held_->output)})) ||
+      (held_ &&
+       !claims::append(claims::path_beside(audit_),
+                       {epoch, clock_.host_deadline_ns(epoch, held_->due), held_->output.fix.claims}));
   release();
   if (!std::exchange(audit_failing_, failed) && failed) note("cannot write alignments to " + audit_.string());
 }

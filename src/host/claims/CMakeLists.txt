@@ -1,0 +1,1 @@
+canopy_library(claims canopy_hal canopy_os nlohmann_json::nlohmann_json)

@@ -1,0 +1,27 @@
+// The audit file of a device's claims, with one line of JSON for each fix.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "hal/claims.h"
+
+namespace canopy::claims {
+
+struct Record {
+  Epoch epoch = 0;
+  // The last instant at which a client may hand on this fix, on the host's monotonic clock.
+  std::int64_t deadline_ns = 0;
+  hal::Claims claims;
+};
+
+// The file of claims lies beside the device's file of alignments.
+std::filesystem::path path_beside(std::filesystem::path alignments);
+
+// Creates the file and its folder if need be, for its owner alone to read. Does not sync.
+bool append(const std::filesystem::path& file, const Record& record);
+
+// Throws InputError.
+Record parse(std::string_view line);
+
+}  // namespace canopy::claims

@@ -1,0 +1,102 @@
+// What a fix rests on, stated as plain data in an audit. The device only writes claims. A checker that knows
+// the truth holds each against it, even where a wider level hides a miss. docs/claims.md lists the kinds.
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+namespace canopy::hal {
+
+inline constexpr double kNoLimit = std::numeric_limits<double>::infinity();
+
+// The hypothesis under which a claim is made. The claim is judged only if every condition is true. A device
+// is "wrong" while a liar or a repeater gives it another place's signal, or it ranges wrongly or forges.
+struct Premise {
+  enum class OwnSignal : std::uint8_t { kAny, kSound, kMoved };  // for the whole window
+  // A ride counts if it has changed the speed of this device or of a peer within `ride_s` before the fix, or
+  // if they are carried at different speeds.
+  enum class Ride : std::uint8_t { kAny, kNone, kSome };
+
+  OwnSignal own_signal = OwnSignal::kAny;
+  Ride ride = Ride::kAny;
+  double ride_s = 10;
+  bool no_clock_step = false;  // no oscillator of this device or of a neighbour has ever stepped
+  std::optional<std::size_t> wrong_peers{};  // at most this many of the peers are wrong
+};
+
+// One device's true place, times a weight.
+struct Place {
+  DeviceId device = 0;  // 0 is the device that makes the claim
+  double weight = 1;
+  double at_s = 1;         // from the start of the epoch's window; earlier epochs are negative
+  bool of_signal = false;  // the place whose signal it receives: a repeater's antenna, if it is under one
+};
+
+struct Claim {
+  std::string kind;  // under which it is counted
+  Premise premise;
+  std::vector<DeviceId> peers;  // whom the premise and the quantity speak of; if empty, Claims::peers
+};
+
+// The sum of `places` lies within these distances of `ecef_m`. By default that sum is the device's own place
+// at the instant of the fix. With weights that add up to zero it is a step, such as a peer's offset.
+struct Region : Claim {
+  Vec3 ecef_m = Vec3::Zero();
+  double horizontal_m = kNoLimit;
+  double vertical_m = kNoLimit;
+  std::vector<Place> places{Place{}};
+};
+
+// What a limit can be set on. Where a value changes within the window, the kindest instant counts.
+enum class Quantity : std::uint8_t {
+  kOwnSignalOffsetM,     // how far a liar or a repeater has moved the own signal; 0 if it is sound
+  kWrongPeers,           // among the claim's peers
+  kWrongBeyondFifth,     // wrong neighbours, less the fifth that the envelope allows
+  kNeighbours,           // within the link's range, heard or not
+  kWitnesses,            // as the envelope counts them
+  kReflectedSatellites,  // in the signal of this device or of any of the claim's peers
+  kTimeErrorS,           // of Claims::fix_instant, either way
+};
+
+// The quantity lies between `least` and `most`.
+struct Limit : Claim {
+  Quantity quantity = Quantity::kOwnSignalOffsetM;
+  double most = kNoLimit;
+  double least = -kNoLimit;
+  // Zero for a claim that shares the fix's risk, so that one miss fails a run. Otherwise the bound allows for
+  // a miss with this probability, and the checker holds the misses to that rate.
+  double risk = 0;
+};
+
+struct Claims {
+  std::vector<DeviceId> peers;  // whose grids the fix names
+  LocalNs fix_instant = 0;      // the oscillator's reading that the device takes for the end of the window
+  std::vector<Region> regions;
+  std::vector<Limit> limits;
+
+  // Each returns the new claim, so that the caller can set its other members.
+  Region& region(std::string_view kind, const Vec3& ecef_m, double horizontal_m, double vertical_m = kNoLimit,
+                 const Premise& premise = {}) {
+    Region& added = regions.emplace_back();
+    added.kind = kind;
+    added.premise = premise;
+    added.ecef_m = ecef_m;
+    added.horizontal_m = horizontal_m;
+    added.vertical_m = vertical_m;
+    return added;
+  }
+  Limit& limit(std::string_view kind, Quantity quantity, double most, const Premise& premise = {}) {
+    Limit& added = limits.emplace_back();
+    added.kind = kind;
+    added.premise = premise;
+    added.quantity = quantity;
+    added.most = most;
+    return added;
+  }
+};
+
+}  // namespace canopy::hal

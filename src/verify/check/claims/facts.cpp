@@ -1,0 +1,171 @@
+#include "check/claims/facts.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "world/envelope.h"
+
+namespace canopy::check {
+namespace {
+
+using hal::Premise;
+using hal::Quantity;
+using world::EventKind;
+
+constexpr double kInstantS = 1e-6;
+// The truth is asked for no further from the window than this, whatever a file says.
+constexpr double kMostAwayS = 1e6;
+
+bool is_moved(const world::Device& device, double time_s) {
+  return device.latest_event(time_s, world::moves_signal).has_value();
+}
+
+double carried_m_s(const world::Device& device, double time_s) {
+  return device.motion(time_s).velocity.x() - device.walk(time_s).velocity.x();
+}
+
+}  // namespace
+
+Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims)
+    : world_(world),
+      device_(world.device(device)),
+      claims_(claims),
+      from_s_(static_cast<double>(epoch - world.first_epoch())),
+      instants_s_{from_s_, from_s_ + 1 - kInstantS},
+      enu_from_ecef_(gnss::enu_from_ecef(gnss::to_geodetic(device_.ecef(from_s_ + 1)))) {
+  for (const world::Event& event : world.scenario().events) {
+    for (const double edge_s : {event.at_s, event.end_s()}) {
+      if (edge_s > from_s_ && edge_s < from_s_ + 1) instants_s_.push_back(edge_s);
+    }
+  }
+}
+
+const world::Device& Facts::device_named(DeviceId id) const {
+  if (id == 0) return device_;
+  if (!world_.has_device(id))
+    throw InputError(
+        fmt::format("a claim of device {} names device {}, which does not exist", device_.id(), id));
+  return world_.device(id);
+}
+
+std::span<const DeviceId> Facts::peers_of(const hal::Claim& claim) const {
+  return claim.peers.empty() ? claims_.peers : claim.peers;
+}
+
+const std::vector<DeviceId>& Facts::neighbours() const {
+  if (!neighbours_) neighbours_ = world_.neighbours(device_.id(), from_s_ + 0.5);
+  return *neighbours_;
+}
+
+bool Facts::has_one_source(const world::Device& device) const {
+  const std::optional<int> first = device.latest_event(from_s_, world::moves_signal);
+  return std::ranges::all_of(
+      instants_s_, [&](double time_s) { return device.latest_event(time_s, world::moves_signal) == first; });
+}
+
+bool Facts::has_ride(const hal::Claim& claim) const {
+  const double to_s = from_s_ + 1;
+  const auto rides = [&](DeviceId id) {
+    const world::Device& device = device_named(id);
+    const auto changes_speed = [&](int index) {
+      const world::Event& event = world_.scenario().events[index];
+      if (event.kind != EventKind::kCarry) return false;
+      const double ramp_s = event.accel_m_s2 ? std::abs(event.speed_m_s) / *event.accel_m_s2 : 0;
+      const auto is_recent = [&](double edge_s) {
+        return edge_s < to_s && edge_s + ramp_s >= to_s - claim.premise.ride_s;
+      };
+      return is_recent(event.at_s) || is_recent(event.end_s());
+    };
+    constexpr double kRoundingMS = 1e-6;
+    return std::ranges::any_of(device.member().events, changes_speed) ||
+           std::abs(carried_m_s(device, to_s) - carried_m_s(device_, to_s)) > kRoundingMS;
+  };
+  const auto is_carry = [](const world::Event& event) { return event.kind == EventKind::kCarry; };
+  return std::ranges::any_of(world_.scenario().events, is_carry) &&
+         (rides(0) || std::ranges::any_of(peers_of(claim), rides));
+}
+
+// A device can take its time from peers, so a step of any oscillator in the scenario counts.
+bool Facts::has_clock_step() const {
+  return std::ranges::any_of(world_.scenario().events, [&](const world::Event& event) {
+    const bool steps =
+        event.kind == EventKind::kClockJump || (event.kind == EventKind::kSampleGap && event.silent);
+    return steps && event.at_s < from_s_ + 1;
+  });
+}
+
+bool Facts::premise_holds(const hal::Claim& claim) const {
+  const Premise& premise = claim.premise;
+  if (premise.own_signal != Premise::OwnSignal::kAny) {
+    const bool must_be_moved = premise.own_signal == Premise::OwnSignal::kMoved;
+    if (!has_one_source(device_) || is_moved(device_, from_s_) != must_be_moved) return false;
+  }
+  if (premise.no_clock_step && has_clock_step()) return false;
+  if (premise.ride != Premise::Ride::kAny && has_ride(claim) != (premise.ride == Premise::Ride::kSome))
+    return false;
+  if (!premise.wrong_peers) return true;
+  const auto is_ever_wrong = [&](DeviceId id) {
+    return !std::ranges::all_of(instants_s_,
+                                [&](double time_s) { return world::sound(device_named(id), time_s); });
+  };
+  return static_cast<std::size_t>(std::ranges::count_if(peers_of(claim), is_ever_wrong)) <=
+         *premise.wrong_peers;
+}
+
+std::optional<Vec3> Facts::error_m(const hal::Region& region) const {
+  // The places are summed about the device's own, so that the rounding of their weights is not multiplied by
+  // the Earth's radius. The weights add up to a whole number.
+  const Vec3 origin = device_.ecef(from_s_ + 1);
+  Vec3 sum_m = Vec3::Zero();
+  double weights = 0;
+  for (const hal::Place& place : region.places) {
+    const world::Device& device = device_named(place.device);
+    if (place.of_signal && !has_one_source(device)) return std::nullopt;
+    const double time_s = from_s_ + std::clamp(place.at_s, -kMostAwayS, kMostAwayS);
+    const Vec3 ecef =
+        place.of_signal ? device.site().to_ecef(device.antenna(time_s).position) : device.ecef(time_s);
+    sum_m += place.weight * (ecef - origin);
+    weights += place.weight;
+  }
+  return enu_from_ecef_ * (sum_m + std::round(weights) * origin - region.ecef_m);
+}
+
+double Facts::value_at(const hal::Limit& limit, double time_s) const {
+  const auto count_wrong = [&](std::span<const DeviceId> ids) {
+    return static_cast<double>(
+        std::ranges::count_if(ids, [&](DeviceId id) { return !world::sound(device_named(id), time_s); }));
+  };
+  switch (limit.quantity) {
+    case Quantity::kOwnSignalOffsetM:
+      return (device_.antenna(time_s).position - device_.motion(time_s).position).norm();
+    case Quantity::kWrongPeers:
+      return count_wrong(peers_of(limit));
+    case Quantity::kWrongBeyondFifth:
+      return count_wrong(neighbours()) - std::floor(static_cast<double>(neighbours().size()) / 5);
+    case Quantity::kNeighbours:
+      return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
+    case Quantity::kWitnesses:
+      return world::count_witnesses(world_, device_, time_s);
+    case Quantity::kReflectedSatellites:
+      for (const DeviceId id : peers_of(limit)) device_named(id);
+      return world::reflected_satellites(world_, device_.id(), peers_of(limit), time_s);
+    case Quantity::kTimeErrorS:
+      return 1e-9 * std::abs(static_cast<double>(claims_.fix_instant) -
+                             static_cast<double>(device_.oscillator().local_ns(from_s_ + 1)));
+  }
+  return 0;
+}
+
+world::Interval Facts::value(const hal::Limit& limit) const {
+  world::Interval range{hal::kNoLimit, -hal::kNoLimit};
+  for (const double time_s : instants_s_) {
+    const double value = value_at(limit, time_s);
+    range = {std::min(range.low, value), std::max(range.high, value)};
+    // One instant at which the limit holds settles it, and witnesses are dear to count.
+    if (value >= limit.least && value <= limit.most) break;
+  }
+  return range;
+}
+
+}  // namespace canopy::check

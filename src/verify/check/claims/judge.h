@@ -1,0 +1,15 @@
+// Holds the claims of one covered fix against the truth.
+#pragma once
+
+#include "check/tally.h"
+#include "claims/file.h"
+#include "world/world.h"
+
+namespace canopy::check {
+
+// `clock_zero_ns` is what the monotonic clock of the device's host read at the start of the run. Without it
+// the deadline is not judged.
+void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
+                  std::optional<std::int64_t> clock_zero_ns, Tally& tally);
+
+}  // namespace canopy::check
