@@ -131,11 +131,11 @@ TEST_F(Damage, AnotherDevicesFolderIsRefused) {
 }
 
 TEST_F(Damage, LaterFormatIsRefusedAndKept) {
-  const Bytes later = encode_frame(Tag::kHeader, Bytes{3, 0, 0, 0, kDevice, 0, 0, 0});
+  const Bytes later = encode_frame(Tag::kHeader, Bytes{4, 0, 0, 0, kDevice, 0, 0, 0});
   os::write_file(folder_ / segment_name(2), later);
   FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
-  EXPECT_THAT(refusal([&] { LogWriter(disk, kDevice); }), HasSubstr("format 3"));
-  EXPECT_THAT(refusal([&] { read_log(disk); }), HasSubstr("format 3"));
+  EXPECT_THAT(refusal([&] { LogWriter(disk, kDevice); }), HasSubstr("format 4"));
+  EXPECT_THAT(refusal([&] { read_log(disk); }), HasSubstr("format 4"));
   EXPECT_EQ(disk.read(segment_name(2)), later);
 }
 
