@@ -291,8 +291,17 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   state.multicast.publish(bodies, now);
   state.unicast.offer(bodies.front().size(), now.local);
   state.plan(now);
-  state.unicast.publish(bodies, message.grid.has_value(), now);
+  state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
   state.end.network.flush();
+}
+
+double PeerLink::round_s() const { return state_->unicast.round_s(); }
+void PeerLink::set_longest_round(double seconds) { state_->unicast.set_longest_round(seconds); }
+
+void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalNs until) {
+  if (!message.grid) return;
+  state_->unicast.publish_until(encode_variants(message, stamp(now)), message.grid->epoch, now, until);
+  state_->end.network.flush();
 }
 
 std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }

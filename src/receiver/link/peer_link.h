@@ -46,8 +46,18 @@ class PeerLink {
   // upkeep of its own, such as a newcomer's first greeting.
   std::vector<Received> poll(const LinkTime& now);
 
-  // Sends to every chosen peer. Called once a second, or twice if a grid goes out in two parts.
+  // Sends to every chosen peer that has not had a grid of this epoch from publish_until(). Called once a
+  // second.
   void publish(const Message& message, const LinkTime& now);
+
+  // On a shared channel, unicasts leave one after another. A round is one message to every peer.
+  // The time that a round takes, or 0 if messages do not wait for each other.
+  double round_s() const;
+  // The link takes no more peers than a round of this length can serve.
+  void set_longest_round(double seconds);
+  // Begins or continues a round, for a message with a grid. Sends to as many of the peers that still lack a
+  // grid of its epoch as keep the channel busy until `until`.
+  void publish_until(const Message& message, const LinkTime& now, LocalNs until);
 
   // The neighbours that this device exchanges with: at most kMaxPeers, sorted by id. Ranging goes to these.
   std::span<const DeviceId> peers() const;

@@ -8,13 +8,6 @@ namespace {
 // A neighbour that cannot hear this device never displaces one that can.
 constexpr int kDeafPenalty = 10'000;
 
-// The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
-std::uint32_t ring_position(DeviceId id) {
-  id = (id ^ id >> 16) * 0x85ebca6bU;
-  id = (id ^ id >> 13) * 0xc2b2ae35U;
-  return id ^ id >> 16;
-}
-
 std::uint32_t ring_distance(DeviceId a, DeviceId b) {
   const std::uint32_t forward = ring_position(a) - ring_position(b);
   return std::min(forward, 0U - forward);

@@ -21,6 +21,13 @@ inline constexpr int kIncumbentBonus = 6;
 inline constexpr double kEvictionsPerSecond = 2;
 inline constexpr double kEvictionBurst = 4;
 
+// The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
+constexpr std::uint32_t ring_position(DeviceId id) {
+  id = (id ^ id >> 16) * 0x85ebca6bU;
+  id = (id ^ id >> 13) * 0xc2b2ae35U;
+  return id ^ id >> 16;
+}
+
 // Of a neighbour's multicast group.
 struct Subscription {
   bool joined = false;
@@ -57,7 +64,8 @@ struct Contact {
   bool sent_message = false;  // the last datagram to it was more than a greeting
   RecentPeaks<5> granted;     // a grant is reserved for the lease and the time that it takes to arrive
   ByteMeter<12> used;         // of its grant
-  int unanswered = 0;         // probes
+  std::optional<Epoch> served_early;  // the last epoch in which it had its turn before the end of the round
+  int unanswered = 0;                 // probes
   LocalNs next_probe = kLongAgo;
 
   bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }

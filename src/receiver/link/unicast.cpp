@@ -17,9 +17,6 @@ constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr int kMaxExtraGrant = 160;
-// On a shared channel, the time that one message to all peers may take to leave. A device can end its window
-// about this much earlier for late grids.
-constexpr double kMostAirS = 0.35;
 
 }  // namespace
 
@@ -65,10 +62,15 @@ void Unicast::allow(const Allowance& allowance) {
   plan_is_old_ = true;
 }
 
+// On a shared channel, every neighbour may send once before each of this device's datagrams.
+double Unicast::turn_s(int bytes) const {
+  return static_cast<double>(end_.roster.listed().size() + 1) * end_.offer.air_s(bytes);
+}
+
 std::size_t Unicast::most_peers() const {
   const std::size_t most = std::min<std::size_t>(allowance_.peers, kMaxRank);
-  const double turn_s = static_cast<double>(end_.roster.listed().size() + 1) * end_.offer.air_s(demand_);
-  return turn_s > 0 ? std::min(most, static_cast<std::size_t>(std::max(kMostAirS / turn_s, 1.0))) : most;
+  const double turn = turn_s(demand_);
+  return turn > 0 ? std::min(most, static_cast<std::size_t>(std::max(longest_round_s_ / turn, 1.0))) : most;
 }
 
 bool Unicast::plan(LocalNs now) {
@@ -119,6 +121,7 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   if (!end_.sealer.is_member(contact.id, stamp(now))) return true;
   room_ -= bytes;
   end_.budget.charge(now.local, bytes);
+  air_free_at_ = std::max(air_free_at_, now.local) + to_ns(turn_s(bytes));
 
   const int links =
       std::max(static_cast<int>(end_.roster.chosen().size() + end_.roster.subscriptions().size()), 1);
@@ -203,15 +206,41 @@ void Unicast::probe(const LinkTime& now) {
   }
 }
 
-void Unicast::publish(std::span<const Bytes> bodies, bool has_grid, const LinkTime& now) {
-  if (is_paying_for_greetings(now.local)) return;
-  const LocalNs window_ns = !has_grid && now.limit_s > kUnsureLimitS ? kUnsureWindowNs : kWindowNs;
-  room_ = end_.budget.room(now.local, window_ns);
-  for (Contact* contact : end_.roster.chosen()) {
-    for (const Bytes& body : bodies) {
-      if (send_granted(*contact, body, now, window_ns)) break;
-    }
+// In the order of their turns. It is a hash of the pair, so that a peer keeps its turn from round to round,
+// and has an early turn with some senders and a late one with others.
+std::vector<Contact*> Unicast::unserved(std::optional<Epoch> epoch) const {
+  std::vector<Contact*> peers;
+  std::ranges::copy_if(end_.roster.chosen(), std::back_inserter(peers),
+                       [&](const Contact* contact) { return !epoch || contact->served_early != epoch; });
+  if (round_s() > 0) {
+    std::ranges::sort(peers, {}, [&](const Contact* contact) {
+      return ring_position(contact->id ^ ring_position(end_.self));
+    });
   }
+  return peers;
+}
+
+void Unicast::serve(Contact& contact, std::span<const Bytes> bodies, const LinkTime& now, LocalNs window_ns) {
+  for (const Bytes& body : bodies) {
+    if (send_granted(contact, body, now, window_ns)) return;
+  }
+}
+
+void Unicast::publish_until(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now, LocalNs until) {
+  if (round_s() == 0 || is_paying_for_greetings(now.local)) return;
+  room_ = end_.budget.room(now.local, kWindowNs);
+  for (Contact* contact : unserved(epoch)) {
+    if (std::max(air_free_at_, now.local) >= until) return;
+    contact->served_early = epoch;
+    serve(*contact, bodies, now, kWindowNs);
+  }
+}
+
+void Unicast::publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now) {
+  if (is_paying_for_greetings(now.local)) return;
+  const LocalNs window_ns = !epoch && now.limit_s > kUnsureLimitS ? kUnsureWindowNs : kWindowNs;
+  room_ = end_.budget.room(now.local, window_ns);
+  for (Contact* contact : unserved(epoch)) serve(*contact, bodies, now, window_ns);
 }
 
 }  // namespace canopy::link

@@ -32,7 +32,12 @@ class Unicast {
   // Followed by plan(), and then by publish().
   void offer(std::size_t body_bytes, LocalNs now);
   // Each peer gets the first of `bodies` that its grant covers.
-  void publish(std::span<const Bytes> bodies, bool has_grid, const LinkTime& now);
+  // `epoch` is that of their grid, if they have one.
+  void publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now);
+  // These three are those of PeerLink.
+  void publish_until(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now, LocalNs until);
+  double round_s() const { return static_cast<double>(end_.roster.chosen().size()) * turn_s(demand_); }
+  void set_longest_round(double seconds) { longest_round_s_ = seconds; }
 
   // The bytes a second that its links take, both ways.
   int load() const { return sending() + granted_total_; }
@@ -40,6 +45,9 @@ class Unicast {
  private:
   int sending() const { return static_cast<int>(end_.roster.chosen().size()) * demand_; }
   std::size_t most_peers() const;
+  double turn_s(int bytes) const;
+  std::vector<Contact*> unserved(std::optional<Epoch> epoch) const;
+  void serve(Contact& contact, std::span<const Bytes> bodies, const LinkTime& now, LocalNs window_ns);
   void probe_afresh(LocalNs now);
   bool is_paying_for_greetings(LocalNs now) const;
   int grant_for(Contact& contact, LocalNs now) const;
@@ -56,6 +64,9 @@ class Unicast {
   int granted_total_ = 0;
   int extra_grant_ = 0;
   int room_ = 0;  // for this call's sends
+  // A device that sends one grid an epoch can end its window about this much earlier for the round.
+  double longest_round_s_ = 0.35;
+  LocalNs air_free_at_ = kLongAgo;  // when all that was sent will have left a shared channel
 
   bool plan_is_old_ = true;
   LocalNs planned_at_ = kLongAgo;
