@@ -118,16 +118,23 @@ Figures over_skies(std::span<const Figures> skies) {
   return all;
 }
 
-std::string main_limits(const Figures& figures) {
+std::vector<std::string> main_causes(const Figures& figures) {
   constexpr std::size_t kShown = 2;
   constexpr double kLeastShare = 0.0005;
-  std::vector<std::pair<std::string, double>> limits(figures.limits.begin(), figures.limits.end());
-  std::ranges::stable_sort(limits, std::greater(), [](const auto& limit) { return limit.second; });
-  std::vector<std::string> texts;
-  for (const auto& [cause, share] : limits) {
-    if (share >= kLeastShare && texts.size() < kShown)
-      texts.push_back(fmt::format("{} ({:.1f}%)", cause, 100 * share));
+  std::vector<std::string> causes;
+  for (const auto& [cause, share] : figures.limits) {
+    if (share >= kLeastShare) causes.push_back(cause);
   }
+  std::ranges::stable_sort(causes, std::greater(),
+                           [&](const auto& cause) { return figures.limits.at(cause); });
+  causes.resize(std::min(causes.size(), kShown));
+  return causes;
+}
+
+std::string main_limits(const Figures& figures) {
+  std::vector<std::string> texts;
+  for (const std::string& cause : main_causes(figures))
+    texts.push_back(fmt::format("{} ({:.1f}%)", cause, 100 * figures.limits.at(cause)));
   return fmt::format("{}", fmt::join(texts, "; "));
 }
 

@@ -50,7 +50,9 @@ FiguresByVenue measure(const world::World& world, const check::Verdict& verdict,
 // Adds "worst_good_fix_rate".
 Figures over_skies(std::span<const Figures> skies);
 
-// The largest of the limits, as in "error over 15 m (4.2%)".
+// The names of the largest limits, with the largest first.
+std::vector<std::string> main_causes(const Figures& figures);
+// The same with their shares, as in "error over 15 m (4.2%)".
 std::string main_limits(const Figures& figures);
 
 void to_json(nlohmann::json& json, const Figures& figures);

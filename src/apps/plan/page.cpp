@@ -139,6 +139,9 @@ std::string format_page(const Request& request, std::span<const Case> cases) {
     html += fmt::format("<h2>{}</h2>\n<div class=wide>{}{}</div>\n", escaped(table.title),
                         table.venue.empty() ? "" : draw_plot(table), draw_table(table));
   }
+  const std::vector<std::string> advice = advice_lines(cases);
+  if (!advice.empty()) html += "<h2>What to change</h2>\n";
+  for (const std::string& line : advice) html += fmt::format("<p>{}</p>\n", escaped(line));
   return html + "</html>\n";
 }
 

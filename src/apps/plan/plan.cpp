@@ -117,13 +117,12 @@ Figures Case::figures(const std::string& venue, FiguresByVenue Sky::*mode) const
 std::vector<Case> run_plan(const Request& request,
                            const std::function<void(std::size_t, std::size_t)>& progress) {
   std::vector<Case> cases;
-  std::vector<world::Scenario> scenarios;
   for (const std::filesystem::path& file : request.scenarios) {
     for (const Changes& changes : combinations(request)) {
       const world::World world(world::load_scenario(file, changes));
       if (!request.real_time) simulation::require_memory(world, request.options);
-      scenarios.push_back(world.scenario());
-      Case& added = cases.emplace_back(Case{file.stem(), "", {}, std::vector<Sky>(request.skies)});
+      Case& added =
+          cases.emplace_back(Case{file.stem(), "", {}, std::vector<Sky>(request.skies), world.scenario()});
       for (const auto& [key, value] : changes)
         added.changes += fmt::format("{}{}={}", added.changes.empty() ? "" : " ", key, value);
       for (const world::Venue& venue : world.scenario().venues) added.venues.push_back(venue.name);
@@ -140,8 +139,9 @@ std::vector<Case> run_plan(const Request& request,
     for (; started < total && static_cast<int>(workers.running()) < request.jobs; ++started) {
       workers.start(started, [&] {
         const int number = number_of(started);
-        const Sky sky = run_sky(
-            request, under_sky(scenarios[started / request.skies], number, keeps_origin(request)), number);
+        const Sky sky =
+            run_sky(request, under_sky(cases[started / request.skies].setting, number, keeps_origin(request)),
+                    number);
         return nlohmann::json(sky).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
       });
     }

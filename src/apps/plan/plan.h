@@ -35,6 +35,7 @@ struct Case {
   std::string changes;  // as in "venue.devices=5 link.loss=0.1"
   std::vector<std::string> venues;
   std::vector<Sky> skies;
+  world::Scenario setting;  // with those changes, and before a sky is chosen
 
   // Over skies. An empty name is the whole scenario.
   Figures figures(const std::string& venue, FiguresByVenue Sky::*mode) const;

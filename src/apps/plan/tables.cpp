@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
+
+#include "plan/advice.h"
 
 namespace canopy::plan {
 namespace {
@@ -81,6 +84,22 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
   return tables;
 }
 
+std::vector<std::string> advice_lines(std::span<const Case> cases) {
+  std::vector<std::string> lines;
+  std::set<std::string> explained;
+  for (const Case& one : cases) {
+    for (const std::string& venue : one.venues) {
+      for (const std::string& cause : main_causes(one.figures(venue, &Sky::pooled))) {
+        if (explained.insert(cause).second) lines.push_back(explain(cause, one.setting));
+      }
+    }
+  }
+  if (std::ranges::none_of(cases, [](const Case& one) { return assumptions(one.setting).empty(); }))
+    lines.emplace_back(assumptions(cases.front().setting));
+  std::erase(lines, "");
+  return lines;
+}
+
 std::vector<std::string> fault_lines(std::span<const Case> cases) {
   std::vector<std::string> lines;
   for (const Case& one : cases) {
@@ -97,6 +116,8 @@ std::vector<std::string> fault_lines(std::span<const Case> cases) {
 std::string describe(const Request& request, std::span<const Case> cases) {
   std::string out = label(request) + "\n";
   for (const Table& table : make_tables(request, cases)) out += aligned(table);
+  const std::vector<std::string> advice = advice_lines(cases);
+  if (!advice.empty()) out += fmt::format("\n{}\n", fmt::join(advice, "\n"));
   out += passed(cases) ? "\nNo promise was broken.\n" : "\n";
   for (const std::string& line : fault_lines(cases))
     out += fmt::format("BROKEN {}\n", check::printable(line));
@@ -108,7 +129,8 @@ std::string format_json(const Request& request, std::span<const Case> cases) {
   json all = {{"signal", signal_name(request)},
               {"time", request.real_time ? "real" : "virtual"},
               {"coherent", request.options.coherent},
-              {"passed", passed(cases)}};
+              {"passed", passed(cases)},
+              {"advice", advice_lines(cases)}};
   for (const Case& one : cases) {
     const auto modes = [&](const std::string& venue) {
       json both = {{"pooled", one.figures(venue, &Sky::pooled)}};

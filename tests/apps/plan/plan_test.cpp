@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "integrity/threats.h"
+#include "plan/advice.h"
 #include "plan/page.h"
 #include "plan/tables.h"
 #include "support/scratch.h"
@@ -75,6 +77,22 @@ TEST(OverSkies, RatesAreTheMeanAndTheRestTheMedian) {
   EXPECT_EQ(main_limits(all), "dark (30.0%)");
 }
 
+TEST(Advice, ExplainsEveryHypothesisWithARemedy) {
+  for (const integrity::ThreatRow& threat : integrity::kThreats)
+    EXPECT_THAT(explain("bound over 75 m: " + std::string(threat.name), {}), HasSubstr(". Try "))
+        << threat.name;
+  EXPECT_THAT(explain("error over 15 m", {}), HasSubstr("more devices"));
+  EXPECT_THAT(explain("no fix: samples_lost", {}), HasSubstr("the front end lost samples"));
+}
+
+TEST(Advice, OffersOnlyWhatTheScenarioLacks) {
+  const char* const sample = "bound over 75 m: unlucky_sample";
+  EXPECT_THAT(explain(sample, changed("link.multicast=false")), HasSubstr("multicast"));
+  EXPECT_THAT(explain(sample, changed("link.multicast=true")), Not(HasSubstr("multicast")));
+  EXPECT_THAT(explain("no fix: silent", changed("ranging.timestamps=false")), HasSubstr("timestamps"));
+  EXPECT_THAT(explain("no fix: silent", {}), Not(HasSubstr("timestamps")));
+}
+
 TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   const testing::Scratch scratch;
   std::ofstream(scratch / "site.toml")
@@ -95,7 +113,8 @@ TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   EXPECT_EQ(json["cases"][1]["pooled"]["availability"], 0.5);
   EXPECT_EQ(json["cases"][1]["venues"]["<street>"]["solo"]["availability"], 1);
   EXPECT_EQ(json["cases"][1]["venues"]["tunnel"]["pooled"]["error_p50_m"], "inf");
-  EXPECT_THAT(describe(request, cases), HasSubstr("no fix: "));
+  EXPECT_THAT(describe(request, cases), ::testing::AllOf(HasSubstr("no fix: "), HasSubstr("Try more devices"),
+                                                         HasSubstr("handsets lack")));
   EXPECT_THAT(
       format_page(request, cases),
       ::testing::AllOf(HasSubstr("<circle"), HasSubstr("&#60;street&#62;"), Not(HasSubstr("<street>"))));

@@ -1,0 +1,128 @@
+#include "plan/advice.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "hal/reason.h"
+
+namespace canopy::plan {
+namespace {
+
+enum Remedy {
+  kDevices,
+  kSystems,
+  kSignal,
+  kSky,
+  kMulticast,
+  kLink,
+  kRanging,
+  kTimestamps,
+  kDisk,
+  kAssistance
+};
+
+struct Advice {
+  std::vector<std::string_view> causes;  // reason codes, hypotheses, or how a cause begins
+  std::string_view meaning;
+  std::vector<Remedy> remedies;  // the likeliest to help comes first
+};
+
+const std::vector<Advice>& all_advice() {
+  static const std::vector<Advice> advice = {
+      {{"satellites", "system", "time_step", "time_step_and_satellite", "satellites_disagree",
+        "bound_too_wide"},
+       "too few satellites are clear enough to show whether one of them is a reflection",
+       {kSystems, kDevices, kSky}},
+      {{"peers", "unconfirmed", "peers_disagree"},
+       "the fix rests on so few peers that it would move far if a fifth of them were wrong",
+       {kDevices, kMulticast, kSignal}},
+      {{"unlucky_sample"},
+       "the link carries only a sample of the neighbours, and many in a small sample could be wrong",
+       {kMulticast, kLink}},
+      {{"own_signal", "own_signal_suspect"},
+       "the device cannot rule out that its signal comes from a repeater, since its peers place it too "
+       "loosely",
+       {kRanging, kMulticast, kDevices}},
+      {{"geometry", "no_geometry"},
+       "the ranges leave open where the device stands among its peers",
+       {kRanging, kDevices, kLink}},
+      {{"ride"},
+       "the signal is too weak, or ends too early in the second, to show that no train or lift has carried "
+       "the device off",
+       {kSignal, kRanging, kMulticast}},
+      {{"searching", "finding_time", "silent", "starting", "skipped", "clock_jump"},
+       "the device has not yet found the signal and the exact time, so it cannot name an epoch",
+       {kTimestamps, kDevices, kSignal, kAssistance}},
+      {{"weak_signal", "no_grid"},
+       "even the pooled signal does not stand out from the noise",
+       {kDevices, kMulticast, kSystems, kSignal}},
+      {{"log_failing"}, "the disk does not make a grid durable in time to use it", {kDisk}},
+      {{"error"},
+       "noise and echoes move the fix, and too few devices average them out",
+       {kDevices, kSystems, kSky}},
+  };
+  return advice;
+}
+
+// Empty if the scenario has it already.
+std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
+  switch (remedy) {
+    case kDevices:
+      return "more devices (venue.devices)";
+    case kSystems:
+      return scenario.systems.size() < std::ssize(gnss::kSystems) ? "all three systems (systems)" : "";
+    case kSignal:
+      return "a stronger signal (venue.cn0_dbhz)";
+    case kSky:
+      return std::ranges::any_of(scenario.venues,
+                                 [](const world::Venue& venue) {
+                                   return venue.sky_blocked_deg.low != venue.sky_blocked_deg.high;
+                                 })
+                 ? "more of the sky (venue.sky_blocked_deg)"
+                 : "";
+    case kMulticast:
+      return scenario.link.multicast ? "" : "multicast (link.multicast)";
+    case kLink:
+      return "a faster link (link.kbit_s)";
+    case kRanging:
+      return "ranging that reaches further (ranging.range_m)";
+    case kTimestamps:
+      return scenario.ranging.timestamps ? "" : "ranging with timestamps (ranging.timestamps)";
+    case kDisk:
+      return "a disk that syncs faster and has room";
+    case kAssistance:
+      return "closer assistance (assist.frequency_ppm, assist.time_ms)";
+  }
+  return "";
+}
+
+}  // namespace
+
+std::string explain(std::string_view cause, const world::Scenario& scenario) {
+  const std::size_t colon = cause.rfind(": ");
+  const std::string_view name =
+      colon == std::string_view::npos ? cause.substr(0, cause.find(' ')) : cause.substr(colon + 2);
+  for (const Advice& advice : all_advice()) {
+    if (std::ranges::count(advice.causes, name) == 0) continue;
+    std::vector<std::string_view> remedies;
+    for (const Remedy remedy : advice.remedies) {
+      if (const std::string_view text = text_of(remedy, scenario); !text.empty()) remedies.push_back(text);
+    }
+    return fmt::format("\"{}\" means that {}. Try {}.", cause, advice.meaning, fmt::join(remedies, ", or "));
+  }
+  // The rest come from a fault in the scenario's events, and no choice of a planner's changes them.
+  const hal::Reason reason = hal::parse_reason(name);
+  return reason == hal::Reason::kUnknown
+             ? ""
+             : fmt::format("\"{}\" means that {}.", cause, hal::reason_sentence(reason));
+}
+
+std::string_view assumptions(const world::Scenario& scenario) {
+  if (!scenario.ranging.timestamps) return "";
+  return "This plan assumes ranging with timestamps, which today's handsets lack. With few devices or a weak "
+         "signal, "
+         "availability can be far lower without them. Compare with --set ranging.timestamps=true,false.";
+}
+
+}  // namespace canopy::plan
