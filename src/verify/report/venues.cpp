@@ -55,9 +55,16 @@ void Group::add(const check::DeviceRecords& records, std::span<const Outcome> ou
 
 void Group::add(const check::Seconds& seconds) {
   for (const auto& [epoch, second] : seconds) {
-    Count& count = second.fix ? hypotheses_[second.hypothesis] : reasons_[second.reason];
-    ++count.all;
-    if (second.eligible) ++count.eligible;
+    const auto count_in = [eligible = second.eligible](Count& count) {
+      ++count.all;
+      if (eligible) ++count.eligible;
+    };
+    count_in(second.fix ? hypotheses_[second.hypothesis] : reasons_[second.reason]);
+    if (second.fix && second.bound_h_m > check::kGoodBoundM) {
+      count_in(poor_[second.hypothesis.empty() ? "unknown" : second.hypothesis]);
+    } else if (second.fix && run_.scored && second.error_h_m > check::kGoodErrorM) {
+      count_in(poor_[""]);
+    }
     const auto t = std::min(static_cast<std::size_t>(epoch - run_.start_epoch), fixing_.size() - 1);
     if (second.running) fixing_[t].add(second.fix);
     if (second.eligible) good_[t].add(run_.scored ? second.good : second.available);
@@ -84,6 +91,7 @@ json Group::to_json() const {
   return {{"rate", whole.value()},
           {"reasons", rows(reasons_)},
           {"hypotheses", rows(hypotheses_)},
+          {"poor", rows(poor_)},
           {"series",
            {{"step_s", step_s_},
             {"good", lowest_percent(good_, step_s_)},

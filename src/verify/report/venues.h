@@ -38,6 +38,9 @@ class Group {
   std::vector<check::Rate> good_;    // in a run without truth, available
   std::map<std::string, Count> reasons_;
   std::map<std::string, Count> hypotheses_;
+  // Fixes that are not good, by the hypothesis that set too wide a bound. The empty name is too large an
+  // error.
+  std::map<std::string, Count> poor_;
 };
 
 class Venues {

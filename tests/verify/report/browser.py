@@ -98,3 +98,9 @@ class PageTest(unittest.TestCase):
     def selected(self) -> tuple[int, int]:
         """The device and the second, as the controls show them."""
         return int(self.find("#device").get_attribute("value")), int(self.find("#now").text.split()[0])
+
+    def touch(self, steps: list[list[tuple[float, float]]]) -> None:
+        moves = [("touchMove", step) for step in steps[1:]]
+        for kind, fingers in [("touchStart", steps[0]), *moves, ("touchEnd", [])]:
+            points = [{"x": x, "y": y, "id": k} for k, (x, y) in enumerate(fingers)]
+            self.browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})

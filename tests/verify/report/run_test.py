@@ -228,12 +228,6 @@ class SimulatedRun(PageTest):
         self.wait(lambda: self.script("return byId('map').getBoundingClientRect().top") < top)
         self.assertEqual(self.scale(), scale)
 
-    def touch(self, steps: list[list[tuple[float, float]]]) -> None:
-        moves = [("touchMove", step) for step in steps[1:]]
-        for kind, fingers in [("touchStart", steps[0]), *moves, ("touchEnd", [])]:
-            points = [{"x": x, "y": y, "id": k} for k, (x, y) in enumerate(fingers)]
-            self.browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
-
     def test_two_fingers_zoom_and_one_scrolls_the_page(self) -> None:
         self.open(self.page, size=PHONE)
         place = self.centre("#map")
@@ -256,6 +250,17 @@ class SimulatedRun(PageTest):
     def test_play_advances_time(self) -> None:
         self.click("#play")
         self.wait(lambda: self.selected()[1] != 25)
+
+    def test_the_page_stands_still_through_an_outage(self) -> None:
+        self.open(self.page, "#device=1&second=32", PHONE)
+        tops = [self.script("select({second: arguments[0]}); return byId('timeline').offsetTop", second)
+                for second in range(28, 38)]
+        self.assertLess(max(tops) - min(tops), 25)
+
+    def test_a_link_leads_to_the_worst_venue(self) -> None:
+        self.choose_venue("All")
+        self.click("#worst-venue")
+        self.wait(lambda: Select(self.find("#venue")).options[1].is_selected())
 
     def test_plots_hold_every_fix(self) -> None:
         for plot in ("#horizontal", "#vertical"):

@@ -97,6 +97,48 @@ class OtherRuns(PageTest):
         self.assertEqual(self.selected()[1], 33_501)
         self.assertIn("no fix (weak_signal)", self.find("#detail").text)
 
+    def test_a_tap_on_a_devices_own_plot_keeps_that_device(self) -> None:
+        outage = {"status": "no_fix", "reason": "too little signal", "reason_code": "weak_signal"}
+        folder = self.make_up("taps", 2, 400, lambda device, _: outage if device == 2 else {})
+        self.open(self.report(folder), "#device=1&second=0", PHONE)
+        place = self.centre("#track")
+        for right in range(60, 300, 40):
+            before = self.selected()[1]
+            self.touch([[(place["left"] + right, place["top"] + 60)]])
+            self.wait(lambda: self.selected()[1] > before)
+            self.assertEqual(self.selected()[0], 1)
+
+    def test_jumps_land_on_the_map_after_a_swipe_or_a_zoom(self) -> None:
+        wrong = {(3, 4): {"lat_deg": 47.004}, (2, 7): {"lat_deg": 46.99}}
+        page = self.report(self.make_up("far", 3, 10, lambda *line: wrong.get(line, {})))
+        self.open(page, "#device=1&second=0", PHONE)
+        place = self.centre("#map")
+        self.touch([[(180, place["top"] + 200 - up)] for up in range(0, 101, 4)])
+        self.wait(lambda: self.script("return byId('map').getBoundingClientRect().top") < place["top"] - 20)
+        self.assertFalse(self.script("return view.isMoved"))
+        for control, selection in zip(("#next-wrong", "#worst"), wrong, strict=True):
+            self.find("#map").send_keys("++++++")
+            self.script("arguments[0].click()", self.find(control))
+            self.wait(lambda: self.selected() == selection)
+            self.assertTrue(self.script("return [view.selected.truth, view.selected.fix]"
+                                        ".every((place) => view.above.shows(place))"))
+
+    def test_a_device_is_shown_at_a_second_in_which_it_is_present(self) -> None:
+        folder = self.make_up("leaves", 2, 10, lambda *_: {})
+        for part in ("truth", "outputs"):
+            file = folder / part / "2.jsonl"
+            file.write_text("".join(file.read_text().splitlines(keepends=True)[:4]))
+        self.open(self.report(folder), "#device=1&second=9")
+        self.browser.find_element("xpath", "//table[@id='devices']//button[.='2']").click()
+        self.assertEqual(self.selected(), (2, 3))
+
+    def test_causes_count_poor_fixes(self) -> None:
+        wide = {"bound_h_m": 90, "bound_h_hypothesis": "ride"}
+        poor = {(1, 2): wide, (1, 3): wide, (2, 5): {"lat_deg": 47.0002}}
+        self.open(self.report(self.make_up("poor", 2, 10, lambda *line: poor.get(line, {}))))
+        self.assertEqual(dict(zip(self.texts("#poor a"), self.texts("#poor td:nth-child(3)"), strict=True)),
+                         {"bound over 75 m: ride": "2", "error over 15 m": "1"})
+
     def test_pooled_recordings_with_and_without_truth(self) -> None:
         site = self.scratch / "site.toml"
         site.write_text("duration_s = 12\nsystems = ['G']\n[[venue]]\nname = 'site'\ndevices = 1\n"

@@ -1,5 +1,5 @@
 // Moves and zooms a view by mouse, touch and keyboard. A plain wheel or an upward swipe still scrolls the page.
-// The view has pan(right, down), zoom(factor, [x, y]), reset() and pick([x, y]), all in the element's pixels.
+// The view has pan(right, down), zoom(factor, [x, y]), reset(), save() and pick([x, y]), all in the element's pixels.
 
 const ZOOM_STEP = 1.4;
 const PAN_STEP_PIXELS = 40;
@@ -8,6 +8,7 @@ const TAP_PIXELS = 5;
 function listenToPointers(element, view) {
   const pointers = new Map();
   let travelled = 0;
+  let restore = null;
   const grip = () => {
     const [a, b = a] = pointers.values();
     return { middle: [(a[0] + b[0]) / 2, (a[1] + b[1]) / 2], spread: Math.hypot(a[0] - b[0], a[1] - b[1]) };
@@ -15,6 +16,7 @@ function listenToPointers(element, view) {
   element.onpointerdown = (event) => {
     if (event.button !== 0) return;
     travelled = pointers.size ? Infinity : 0;
+    restore = pointers.size ? null : view.save();
     pointers.set(event.pointerId, [event.offsetX, event.offsetY]);
     element.setPointerCapture(event.pointerId);
   };
@@ -28,7 +30,12 @@ function listenToPointers(element, view) {
     view.pan(right, down);
     if (before.spread && after.spread) view.zoom(after.spread / before.spread, after.middle);
   };
-  element.onpointerup = element.onpointercancel = (event) => pointers.delete(event.pointerId);
+  element.onpointerup = (event) => pointers.delete(event.pointerId);
+  // The browser takes a swipe over only after its first moves, which were meant for the page too.
+  element.onpointercancel = (event) => {
+    pointers.delete(event.pointerId);
+    restore?.();
+  };
   element.onclick = (event) => {
     if (travelled < TAP_PIXELS) view.pick([event.offsetX, event.offsetY]);
   };

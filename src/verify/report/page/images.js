@@ -138,6 +138,20 @@ function sayWhyNoImages(note, { venue, device, second }, state) {
   addLink(note, { venue, device, second: nearest }, `Go to second ${nearest}, which has them.`);
 }
 
+// The {device, second} whose images have the most satellites, if the page has any images.
+function fullestFrame() {
+  let fullest = null;
+  for (const [id, frames] of Object.entries(run.images.frames)) {
+    for (const [second, frame] of Object.entries(frames)) {
+      const device = deviceById.get(+id);
+      const count = Array.isArray(frame) ? frame.flatMap((system) => system[2]).length : 0;
+      if (count > (fullest?.count ?? 0) && stateAt(device, +second))
+        fullest = { device, second: +second, count };
+    }
+  }
+  return fullest;
+}
+
 function drawImages(selection) {
   const { device, second } = selection;
   const note = byId("images-note");

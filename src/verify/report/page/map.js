@@ -125,6 +125,25 @@ class MapView {
     this.extent = spans.map(([low, high]) => 1.05 * (high - low) + 50);
   }
 
+  // Brings the selected device and its fix into view, at the user's zoom if both fit.
+  reveal() {
+    const { truth, fix = truth } = this.selected ?? {};
+    const isShown = () => this.above.shows(truth) && this.above.shows(fix);
+    if (!truth || isShown()) return;
+    this.centre = [0, 1].map((k) => (truth[k] + fix[k]) / 2);
+    this.draw();
+    if (isShown()) return;
+    this.isMoved = false;
+    this.fit();
+    this.draw();
+  }
+
+  // Returns a function that puts the view back as it is.
+  save() {
+    const { centre, extent, isMoved } = this;
+    return () => Object.assign(this, { centre, extent, isMoved }).drawSoon();
+  }
+
   reset() {
     this.isMoved = false;
     this.fit();

@@ -45,7 +45,7 @@ function showVenue({ venue }) {
   for (const { id } of devicesOf(venue)) add(byId("device"), "option", { value: id }, id);
   for (const name of document.querySelectorAll(".venue-name")) name.textContent = venue.name ?? "all venues";
   timeline.drawVenue(venue);
-  listDevices(venue, (device) => select({ device }));
+  listDevices(venue, chooseDevice);
   listCauses(venue);
 }
 
@@ -63,6 +63,23 @@ function show(next, before = selection) {
   drawImages(next);
   view.show(next);
   timeline.mark(second);
+  holdHeights();
+}
+
+// These panels change with every second. They never shrink, so that what lies below them stays in place.
+const CHANGING_PANELS = ["detail", "images-panel"];
+
+function holdHeights() {
+  for (const panel of CHANGING_PANELS.map(byId))
+    panel.style.minHeight = `${panel.getBoundingClientRect().height}px`;
+}
+
+// Makes room for the tallest images from the start, though the selected second may have none.
+function reserveHeights() {
+  for (const panel of CHANGING_PANELS.map(byId)) panel.style.minHeight = "";
+  const fullest = fullestFrame();
+  if (fullest) drawImages(fullest);
+  holdHeights();
 }
 
 function select(change) {
@@ -77,18 +94,26 @@ function followAddress() {
   const { unknown, ...next } = selectionAt(location.hash);
   byId("unknown").textContent = unknown.length ? `This run has no ${unknown.join(" and no ")}.` : "";
   show(next);
+  view.reveal();
 }
 
 // Where a pixel is several seconds, a click near the start of an outage or a wrong fix lands on it.
-function seek(second, secondsPerPixel) {
+// On the selected device's own plot, that is only ever one of its own.
+function seek(second, secondsPerPixel, keepsDevice) {
   const away = (found) => Math.abs(found.second - second);
   const isNear = (point) =>
     point[4] !== GOOD && point[4] !== POOR && Math.abs(point[0] - second) <= 3 * secondsPerPixel;
-  const near = secondsPerPixel > 0.5 ? findAll(devicesOf(selection.venue), isNear) : [];
+  const devices = keepsDevice ? [selection.device].filter(Boolean) : devicesOf(selection.venue);
+  const near = secondsPerPixel > 0.5 ? findAll(devices, isNear) : [];
   const own = near.filter(({ device }) => device === selection.device);
   const [found] = (own.length ? own : near).sort((a, b) => away(a) - away(b));
   const regular = Math.floor(Math.min(Math.max(second, 0), lastSecond) / map.stride_s) * map.stride_s;
   select(found ?? { second: regular });
+}
+
+function chooseDevice(device) {
+  select({ device, second: secondWith(device, selection.second) });
+  view.reveal();
 }
 
 function chooseVenue(venue) {
@@ -107,6 +132,7 @@ function goToWrongFix(direction) {
     direction * (second - selection.second || device.id - selection.device.id) > 0;
   const found = cases.find(isBeyond) ?? cases[0];
   select({ ...found, venue: selection.venue === wholeRun ? wholeRun : venueOf(found.device) });
+  view.reveal();
 }
 
 function togglePlay() {
@@ -119,7 +145,7 @@ function togglePlay() {
   byId("play").textContent = player ? "Pause" : "Play";
 }
 
-const venueChoices = [wholeRun, ...[...venues].sort((a, b) => (a.rate ?? 2) - (b.rate ?? 2))];
+const venueChoices = [wholeRun, ...worstVenuesFirst];
 
 function fillControls() {
   for (const { name = "All", rate } of venueChoices)
@@ -128,7 +154,7 @@ function fillControls() {
   slider.oninput = () => select({ second: slider.valueAsNumber });
   byId("play").onclick = togglePlay;
   byId("venue").onchange = (event) => chooseVenue(venueChoices[event.target.selectedIndex]);
-  byId("device").onchange = (event) => select({ device: deviceById.get(+event.target.value) });
+  byId("device").onchange = (event) => chooseDevice(deviceById.get(+event.target.value));
   byId("all-bounds").onchange = byId("all-links").onchange = () => view.draw();
   byId("wrong-fixes").hidden = !wrongCases.length;
   byId("previous-wrong").onclick = () => goToWrongFix(-1);
@@ -144,13 +170,16 @@ function fillControls() {
 
 // A link to the address that the page already has raises no event, though the selection may have moved on.
 document.addEventListener("click", (event) => {
-  if (event.target.closest("a")?.hash === location.hash) followAddress();
+  const link = event.target.closest("a");
+  if (link?.hash === location.hash) followAddress();
+  if (link?.closest("#jumps")) byId("map").scrollIntoView({ block: "nearest" });
 });
 
 document.body.classList.toggle("images-only", new URLSearchParams(location.hash.slice(1)).has("images-only"));
 document.body.classList.toggle("no-images", !hasImages);
 writeHeader();
 fillControls();
+reserveHeights();
 followAddress();
 drawBounds();
 window.onhashchange = followAddress;
@@ -161,5 +190,6 @@ window.onresize = () => {
   if (document.body.clientWidth === drawnWidth) return;
   drawnWidth = document.body.clientWidth;
   drawBounds();
+  reserveHeights();
   show(selection, {});
 };

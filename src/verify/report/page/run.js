@@ -10,6 +10,7 @@ const run = JSON.parse(byId("run").textContent);
 const { figures, map, limits } = run;
 const deviceById = new Map(map.devices.map((device) => [device.id, device]));
 const [wholeRun, ...venues] = run.venues;
+const worstVenuesFirst = [...venues].sort((a, b) => (a.rate ?? 2) - (b.rate ?? 2));
 const lastSecond = map.devices.reduce((last, { points }) => Math.max(last, points.at(-1)[0]), 0);
 const RATE_NAME = figures.scored ? "Good-fix rate" : "Availability";
 
@@ -61,6 +62,13 @@ function stateAt(device, second) {
   const point = points[low - 1];
   if (!point || second > points.at(-1)[0] || second - point[0] >= map.stride_s) return null;
   return stateOfPoint(device, point);
+}
+
+// `second`, if the device is present then, and otherwise the nearest second in which it is.
+function secondWith(device, second) {
+  if (stateAt(device, second)) return second;
+  const away = ([each]) => Math.abs(each - second);
+  return device.points.reduce((a, b) => (away(b) < away(a) ? b : a))[0];
 }
 
 function peersOf({ device, mask = "" }) {

@@ -1,4 +1,4 @@
-// A venue's devices, the reasons why they had no fix, and the hypotheses that set their bounds.
+// A venue's devices, the reasons why they had no fix or a poor one, and the hypotheses that set their bounds.
 
 // Each cell is a text, or a function that fills it in.
 function fillTable(id, headings, rows) {
@@ -48,24 +48,42 @@ function listCounts(id, heading, counts, describe) {
   );
 }
 
+// The rows of the Causes tables in which a point of a device counts.
+function causesOf(device, point) {
+  const state = stateOfPoint(device, point);
+  if (!state.fix) {
+    const [status, code, sentence] = state.reason;
+    return [`reason ${code || sentence || status}`];
+  }
+  const { bound, hypothesis } = state.horizontal;
+  const poor = bound > limits.good_bound_m ? hypothesis || "unknown" : "";
+  return [`hypothesis ${hypothesis}`, ...(state.grade === GOOD ? [] : [`poor ${poor}`])];
+}
+
 // Each name leads to its last case, since the first is mostly one of the warm-up.
 function listCauses(venue) {
   const lastCase = new Map();
   for (const device of devicesOf(venue)) {
     for (const point of device.points) {
-      const [status, code, sentence] = point[4] === NO_FIX ? map.reasons[point[5]] : [];
-      const key = status ? `reason ${code || sentence || status}` : `hypothesis ${map.hypotheses[point[10]]}`;
-      if (!(lastCase.get(key)?.second >= point[0]))
-        lastCase.set(key, { venue, device, second: point[0], sentence: code && sentence });
+      const [, code, sentence] = point[4] === NO_FIX ? map.reasons[point[5]] : [];
+      for (const key of causesOf(device, point)) {
+        if (!(lastCase.get(key)?.second >= point[0]))
+          lastCase.set(key, { venue, device, second: point[0], sentence: code && sentence });
+      }
     }
   }
-  const describe = (kind) => (cell, name) => {
-    const found = lastCase.get(`${kind} ${name}`);
-    if (!found) return cell.append(name);
-    addLink(cell, found, name || "not recorded");
-    if (found.sentence) add(cell, "div", { class: "note" }, found.sentence);
-  };
+  const describe =
+    (kind, label = (name) => name || "not recorded") =>
+    (cell, name) => {
+      const found = lastCase.get(`${kind} ${name}`);
+      if (!found) return cell.append(label(name));
+      addLink(cell, found, label(name));
+      if (found.sentence) add(cell, "div", { class: "note" }, found.sentence);
+    };
+  const poorLabel = (name) =>
+    name ? `bound over ${limits.good_bound_m} m: ${name}` : `error over ${limits.good_error_m} m`;
   listCounts("reasons", "Seconds without a fix", venue.reasons, describe("reason"));
+  listCounts("poor", "Fixes that were not good", venue.poor, describe("poor", poorLabel));
   listCounts(
     "hypotheses",
     "Hypothesis that set the horizontal bound",

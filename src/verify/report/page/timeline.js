@@ -89,7 +89,8 @@ class Timeline {
     ]);
     chart.svg.onclick = (event) => {
       const perPixel = xAxis.to / (chart.right - chart.left);
-      this.onSeek((event.clientX - chart.svg.getBoundingClientRect().left - chart.left) * perPixel, perPixel);
+      const right = event.clientX - chart.svg.getBoundingClientRect().left - chart.left;
+      this.onSeek(right * perPixel, perPixel, id === "track");
     };
     return chart;
   }

@@ -68,6 +68,13 @@ function writeJumps() {
     const start = { device: deviceById.get(+outage.device), second: outage.epoch - run.start_epoch };
     addLink(jumps, start, `Longest outage: ${outage.value} s`).id = "outage";
   }
+  const [venue] = worstVenuesFirst;
+  if (venues.length > 1 && venue.rate !== null) {
+    const [worst] = devicesOf(venue).sort((a, b) => (a.rate ?? 2) - (b.rate ?? 2));
+    const second = findAll([worst], (point) => point[4] !== GOOD).at(-1)?.second ?? firstSecondOf(worst);
+    addLink(jumps, { venue, device: worst, second }, `Worst venue: ${venue.name}, ${percent(venue.rate)}`).id =
+      "worst-venue";
+  }
 }
 
 function writeHeader() {
