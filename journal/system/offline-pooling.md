@@ -54,3 +54,22 @@ and the survey only bounds its error: by the distance between the two, plus the 
 Offsets turned by 40°, or with east and north swapped, gave the figures of the distances. At first a survey turned by 10° was worse than
 none, at 74, 94, 89 and 60% against 91, 84, 91 and 85%. I had compared the survey's bound with the ranges' Gaussian taken at 5.3 sigmas, but
 a Gaussian joins the signal's noise in quadrature and costs far less than that.
+
+## Slips in the survey
+
+I had concluded above that a wrong survey narrows nothing. That holds for a survey that is turned, and is false for one wrong offset. The
+distances come from the offsets, so with two offsets exchanged every range fits the wrong place exactly, the layout agrees with the survey, and
+the two receivers get each other's position at confidence 0.99. Scoring by `true_origin` hid it, since the truth came from the same offsets.
+
+| Option | Why not, or what it gave |
+|---|---|
+| Let the device's own grid object | One epoch at 15 to 20 dB-Hz has a region of over 100 m, wider than most slips |
+| Run `--solo` first, and average its fixes | Doubles the time of every sound trial, and says nothing of a receiver that cannot fix alone. Not built |
+| Place each receiver by its logged grids, after the pooled pass | Chosen. It costs a sound trial no second pass, and a receiver needs no fix of its own |
+
+On twelve receivers and 45 s, the averaged places agreed with the survey to 2.7 m on each axis. It found exchanged offsets (222 and 217 m), a
+wrong sign (87 m) and feet (3.3 times), and after the second pass no fix was wrong.
+
+I first compared distances alone, since that needs no orientation. By calculation that misses a wrong sign across the line to a compact
+group: 120 m of error at 200 m changes the distances by under 10 m. So offsets are compared as vectors, under the best turn and mirror image.
+The stated sigmas were 4 to 9 m, which put the threshold near 35 m. The pairs' median misfit scales them down where a site allows.

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <thread>
 
@@ -18,15 +18,35 @@ struct Request {
                         .commit = built_commit()};
 };
 
+void warn(const std::string& text) { fmt::print(stderr, "canopy: {}\n", text); }
+
 void pool_trial(const Request& request) {
-  const pool::Trial trial = pool::read_trial(
-      request.trial, [](const std::string& text) { fmt::print(stderr, "canopy: {}\n", text); });
+  const pool::Trial trial = pool::read_trial(request.trial, warn);
   run::Folder folder(request.out);
-  if (const run::StopSignals signals; !pool::pool_recordings(trial, request.options, folder))
-    throw CLI::RuntimeError(kInterrupted);
+  const pool::Outcome outcome = [&] {
+    const run::StopSignals signals;
+    return pool::pool_recordings(trial, request.options, folder);
+  }();
+  if (!outcome.complete) throw CLI::RuntimeError(kInterrupted);
   const check::Verdict verdict = check::conclude(check::check_folder(folder.path()));
-  fmt::print("{}\nTo see it as a page: canopy report {}\n", check::describe(verdict), request.out.string());
-  if (!verdict.passed()) throw CLI::RuntimeError(1);
+  fmt::print("{}\n", check::describe(verdict));
+  if (request.options.search_effort > 1) {
+    fmt::print(
+        "The search for the signal had {} times the work of a live daemon's, which --search-effort 1 "
+        "gives.\n",
+        request.options.search_effort);
+  }
+  fmt::print("To see it as a page: canopy report {}\n", request.out.string());
+  std::fflush(stdout);
+  if (!outcome.unchecked.empty()) {
+    warn(
+        fmt::format("the survey could not be checked for receivers {}, whose own signal was not found. A "
+                    "slip in it gives "
+                    "them wrong fixes",
+                    fmt::join(outcome.unchecked, ", ")));
+  }
+  for (const std::string& fault : outcome.faults) warn(fault);
+  if (!verdict.passed() || !outcome.faults.empty()) throw CLI::RuntimeError(1);
 }
 
 }  // namespace
@@ -37,6 +57,11 @@ void add_pool_command(CLI::App& app) {
   command->add_option("TRIAL", request->trial, "The trial's TOML file")->required();
   command->add_option("--out", request->out, "The run's folder: new, empty, or an earlier run's")->required();
   command->add_flag("--solo", request->options.solo, "Use each recording alone: the baseline");
+  command
+      ->add_option("--search-effort", request->options.search_effort,
+                   "Times the work of a live daemon's deep search")
+      ->check(CLI::Range(1, 100))
+      ->capture_default_str();
   command->add_flag("-q,--quiet", request->options.quiet, "Show no progress");
   command->add_option("-j,--jobs", request->options.threads, "Threads; default: one for each core")
       ->check(CLI::Range(1, 1024));

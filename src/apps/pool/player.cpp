@@ -9,20 +9,21 @@ namespace {
 constexpr LocalNs kOverrunNs = 300 * kNsPerMs;
 // A deadline lies early by the device's doubt about the time, so a smaller offset may be no error at all.
 constexpr double kLeastMoveS = 0.03;
-// No deadline presses here. At this, a weak receiver tries every frequency of a TCXO within a few seconds.
-constexpr unsigned kSearchEffort = 12;
 
 // The datagrams never leave this process, so nothing is secret, and a trial gives the same outputs every
 // time.
-device::Settings settings_of(const Receiver& receiver, bool solo) {
-  return {
-      .id = receiver.id, .entropy = receiver.id, .solo = solo, .audit = true, .search_effort = kSearchEffort};
+device::Settings settings_of(const Receiver& receiver, const Options& options) {
+  return {.id = receiver.id,
+          .entropy = receiver.id,
+          .solo = options.solo,
+          .audit = true,
+          .search_effort = options.search_effort};
 }
 
 }  // namespace
 
-Player::Player(const Trial& trial, const Receiver& receiver, bool solo, const run::Folder& folder,
-               run::Progress& progress)
+Player::Player(const Trial& trial, const Receiver& receiver, const Options& options,
+               const run::Folder& folder, run::Progress& progress)
     : navigation_(trial.navigation),
       receiver_(receiver),
       start_(receiver.start()),
@@ -32,7 +33,7 @@ Player::Player(const Trial& trial, const Receiver& receiver, bool solo, const ru
       log_(disk_, receiver.id),
       keeper_(simulation::keep_in_folder(folder, receiver.id, progress)),
       results_(trial, receiver, keeper_->records()),
-      device_(settings_of(receiver, solo), {hardware_, correlator_, *this, log_, *this}) {}
+      device_(settings_of(receiver, options), {hardware_, correlator_, *this, log_, *this}) {}
 
 bool Player::finished() const {
   const std::optional<LocalNs> length_ns = samples_.length_ns();

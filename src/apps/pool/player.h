@@ -5,9 +5,11 @@
 
 #include "device/device.h"
 #include "dsp/sample_correlator.h"
+#include "pool/pool.h"
 #include "pool/recorded_hardware.h"
 #include "pool/recorded_samples.h"
 #include "pool/results.h"
+#include "store/reader.h"
 #include "store/simulated_log.h"
 
 namespace canopy::pool {
@@ -24,7 +26,7 @@ struct Datagram {
 class Player final : private hal::Network, private hal::OutputSink {
  public:
   // Throws InputError.
-  Player(const Trial& trial, const Receiver& receiver, bool solo, const run::Folder& folder,
+  Player(const Trial& trial, const Receiver& receiver, const Options& options, const run::Folder& folder,
          run::Progress& progress);
 
   DeviceId id() const { return receiver_.id; }
@@ -33,6 +35,8 @@ class Player final : private hal::Network, private hal::OutputSink {
   bool is_playing(gnss::GpsTime time) const { return time - start_ >= 0 && !finished(); }
   bool finished() const;
   bool has_named_an_epoch() const { return first_epoch_.has_value(); }
+  std::optional<hal::Reason> why_no_fix() const { return results_.why_no_fix(); }
+  std::vector<hal::GridRecord> logged_grids() const { return store::read_log(disk_).grids; }
   void advance(gnss::GpsTime until);
 
   void set_neighbours(std::vector<DeviceId> neighbours) { hardware_.set_neighbours(std::move(neighbours)); }

@@ -6,6 +6,7 @@
 
 #include "check/formats.h"
 #include "pool/player.h"
+#include "pool/survey_check.h"
 #include "simulation/workers.h"
 
 namespace canopy::pool {
@@ -55,6 +56,7 @@ void write_run(const run::Folder& folder, const check::RunInfo& info, const Tria
                const Options& options) {
   nlohmann::json json = check::run_to_json(info);
   json["commit"] = options.commit;
+  json["search_effort"] = options.search_effort;
   for (const Receiver& receiver : trial.receivers) {
     json["scenario"]["recordings"][std::to_string(receiver.id)] =
         std::filesystem::absolute(receiver.settings.samples.data).string();
@@ -119,21 +121,32 @@ void explain(const Receiver& receiver, const Player& player, run::Progress& prog
         fmt::format("receiver {} never found the signal and the time: check its `time`, `position`, format "
                     "and `frequency_limit_ppm`, and try `canopy acquire` on it",
                     receiver.id));
-  } else if (std::abs(moved_s) > receiver.settings.time_limit_s) {
+    return;
+  }
+  if (const std::optional<hal::Reason> reason = player.why_no_fix()) {
+    progress.say(fmt::format("receiver {} had no fix, mostly for `{}`: {}", receiver.id,
+                             hal::reason_code(*reason), hal::reason_sentence(*reason)));
+  }
+  if (std::abs(moved_s) > receiver.settings.time_limit_s) {
     progress.say(fmt::format(
         "receiver {}'s signal is {:.2f} s {} than its start time says: that is wrong, or samples were lost",
         receiver.id, std::abs(moved_s), moved_s > 0 ? "later" : "earlier"));
   }
 }
 
-}  // namespace
+struct Pass {
+  bool complete = false;
+  bool has_fix = false;
+  Logs logs;
+};
 
-bool pool_recordings(const Trial& trial, const Options& options, run::Folder& folder) {
+// Plays every recording once, and writes the folder anew.
+Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
   check::RunInfo info = run_info(trial, options);
   run::Progress progress(info.duration_s, options.quiet);
   Players players;
   for (const Receiver& receiver : trial.receivers) {
-    players[receiver.id] = std::make_unique<Player>(trial, receiver, options.solo, folder, progress);
+    players[receiver.id] = std::make_unique<Player>(trial, receiver, options, folder, progress);
   }
   folder.clear();
   write_run(folder, info, trial, options);
@@ -149,17 +162,42 @@ bool pool_recordings(const Trial& trial, const Options& options, run::Folder& fo
     progress.say("no two recordings overlap in time, so nothing was pooled: check their start times");
   }
 
+  Pass pass{.complete = info.complete, .logs = {}};
   EpochSpan all = players.begin()->second->epochs();
   for (const Receiver& receiver : trial.receivers) {
     Player& player = *players.at(receiver.id);
     if (info.complete) explain(receiver, player, progress);
+    pass.has_fix = pass.has_fix || !player.why_no_fix();
+    pass.logs[receiver.id] = player.logged_grids();
     player.close(static_cast<int>(players.size()));
     all = {std::min(all.first, player.epochs().first), std::max(all.end, player.epochs().end)};
   }
   info.start_epoch = all.first;
   info.duration_s = static_cast<double>(all.end - all.first);
   write_run(folder, info, trial, options);
-  return info.complete;
+  return pass;
+}
+
+}  // namespace
+
+Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder) {
+  Outcome outcome;
+  for (;;) {
+    const Pass pass = play(trial, options, folder);
+    outcome.complete = pass.complete;
+    if (!pass.complete) return outcome;
+    const SignalPlaces places = signal_places(trial, pass.logs);
+    const std::vector<std::string> slips = remove_slips(trial, places);
+    outcome.faults.insert(outcome.faults.end(), slips.begin(), slips.end());
+    if (!slips.empty()) continue;
+    for (const Receiver& receiver : trial.receivers) {
+      if (trial.distances.includes(receiver.id) && !places.contains(receiver.id))
+        outcome.unchecked.push_back(receiver.id);
+    }
+    if (!pass.has_fix)
+      outcome.faults.emplace_back("no receiver had a fix. The messages above say why for each");
+    return outcome;
+  }
 }
 
 }  // namespace canopy::pool

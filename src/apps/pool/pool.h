@@ -11,10 +11,21 @@ struct Options {
   bool solo = false;
   bool quiet = false;
   int threads = 1;
+  // Times the work of a live daemon's deep search. No deadline presses here, and at this a weak receiver
+  // tries every frequency of a TCXO within a few seconds.
+  unsigned search_effort = 12;
   std::string commit;  // of this build, for run.json
 };
 
-// Writes a run's folder. False if the user stopped it. Throws InputError.
-bool pool_recordings(const Trial& trial, const Options& options, run::Folder& folder);
+struct Outcome {
+  bool complete = false;  // the user did not stop it
+  // What the user must put right: slips in the survey, and why there was no fix at all.
+  std::vector<std::string> faults;
+  std::vector<DeviceId> unchecked;  // surveyed receivers whose own signal was too weak to place them
+};
+
+// Writes a run's folder. If the signal contradicts the survey, the trial is pooled again without that part.
+// Throws InputError.
+Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder);
 
 }  // namespace canopy::pool

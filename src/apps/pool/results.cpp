@@ -23,21 +23,34 @@ void Results::add(const hal::Output& output, double latency_ms, Epoch first) {
   miss_until(first, output.epoch, next_ ? hal::Reason::kSkipped : hal::Reason::kSearching);
   next_ = output.epoch + 1;
   records_.add_output(output, latency_ms);
-  if (output.status == hal::Status::kFix) fixes_[output.epoch] = output.fix.position;
+  if (output.status == hal::Status::kFix) {
+    fixes_[output.epoch] = output.fix.position;
+  } else {
+    ++reasons_[output.reason_code];
+  }
+}
+
+std::optional<hal::Reason> Results::why_no_fix() const {
+  if (!fixes_.empty()) return {};
+  if (reasons_.empty()) return hal::Reason::kSearching;
+  return std::ranges::max_element(reasons_, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 // Without truth, the device's own fixes put it on the report's map, and run.json says that nothing is scored.
 check::Place Results::place_at(Epoch epoch) const {
-  const auto& track = receiver_.has_truth() ? receiver_.true_track : fixes_;
-  const gnss::Geodetic place =
-      receiver_.true_place.value_or(track.empty() ? receiver_.settings.position : near(track, epoch));
+  const bool has_truth = receiver_.has_truth() && !receiver_.truth_is_void;
+  const auto& track = has_truth ? receiver_.true_track : fixes_;
+  const gnss::Geodetic place = has_truth && receiver_.true_place ? *receiver_.true_place
+                               : track.empty()                   ? receiver_.settings.position
+                                                                 : near(track, epoch);
   return {place.lat_deg, place.lon_deg, place.height_m};
 }
 
 void Results::finish(EpochSpan epochs, int receivers) {
   miss_until(epochs.first, epochs.end, next_ ? hal::Reason::kSkipped : hal::Reason::kSearching);
   for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) {
-    const bool known = receiver_.true_place || receiver_.true_track.contains(epoch);
+    const bool known =
+        (receiver_.true_place && !receiver_.truth_is_void) || receiver_.true_track.contains(epoch);
     check::TruthLine truth;
     truth.device = receiver_.id;
     truth.epoch = epoch;

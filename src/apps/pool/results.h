@@ -20,6 +20,8 @@ class Results {
   void add(const hal::Output& output, double latency_ms, Epoch first);
   // `second` counts from the recording's start.
   void count_link_bytes(std::int64_t second, std::size_t bytes) { link_bytes_[second] += bytes; }
+  // The commonest reason, if no epoch had a fix.
+  std::optional<hal::Reason> why_no_fix() const;
   // The truth lines wait for this, since only now is it known which epochs the recording spans.
   void finish(EpochSpan epochs, int receivers);
 
@@ -32,6 +34,7 @@ class Results {
   run::Records& records_;
   std::optional<Epoch> next_;
   std::map<Epoch, gnss::Geodetic> fixes_;
+  std::map<hal::Reason, int> reasons_;
   std::map<std::int64_t, std::size_t> link_bytes_;
 };
 

@@ -98,6 +98,11 @@ bool Distances::add(DeviceId a, DeviceId b, double distance_m) {
   return metres_.emplace(std::minmax(a, b), distance_m).first->second == distance_m;
 }
 
+void Distances::remove(DeviceId id) {
+  std::erase_if(metres_,
+                [&](const auto& entry) { return entry.first.first == id || entry.first.second == id; });
+}
+
 std::optional<double> Distances::between(DeviceId a, DeviceId b) const {
   const auto found = metres_.find(std::minmax(a, b));
   return found == metres_.end() ? std::nullopt : std::optional(found->second);

@@ -136,6 +136,7 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
       if (!receiver.offset_m)
         table.refuse("truth", "is required without `offset_m`, since the trial has a `true_origin`");
       receiver.true_place = moved(*origin, *receiver.offset_m);
+      receiver.truth_is_surveyed = true;
     }
     check_against_earlier(table, receiver, trial.receivers);
     trial.receivers.push_back(std::move(receiver));

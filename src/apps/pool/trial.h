@@ -20,6 +20,8 @@ struct Receiver {
   // For scoring. No device sees these.
   std::optional<gnss::Geodetic> true_place;
   std::map<Epoch, gnss::Geodetic> true_track;
+  bool truth_is_surveyed = false;  // `true_place` comes from `offset_m`
+  bool truth_is_void = false;      // the signal contradicts that offset
 
   gnss::GpsTime start() const { return settings.samples.start.value_or(gnss::GpsTime{}); }
   bool has_truth() const { return true_place || !true_track.empty(); }
@@ -30,6 +32,8 @@ class Distances {
  public:
   // False if the pair has another already.
   bool add(DeviceId a, DeviceId b, double distance_m);
+  void remove(DeviceId a, DeviceId b) { metres_.erase(std::minmax(a, b)); }
+  void remove(DeviceId id);
   std::optional<double> between(DeviceId a, DeviceId b) const;
   bool empty() const { return metres_.empty(); }
   bool includes(DeviceId id) const;

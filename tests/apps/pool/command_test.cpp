@@ -81,6 +81,26 @@ TEST_F(Pooling, SurveyedRecordingsThatStartApartPoolThoughOneStartTimeIsWrong) {
   EXPECT_THAT(run_canopy({"export", "nmea", run_, "--device", "2"}).out, HasSubstr(",A,4"));
 }
 
+TEST_F(Pooling, AReceiverWithASlipInItsOffsetIsNamedAndStillRight) {
+  generate(0);
+  const testing::Outcome outcome = pool("", [&](int id) {
+    return (id == 3 ? "offset_m = [90, -150, 0]\n" : offset_line(id)) +
+           fmt::format("truth = '{}.truth.jsonl'\n", id);
+  });
+  EXPECT_EQ(outcome.status, 1);
+  EXPECT_THAT(outcome.err, HasSubstr("receiver 3's signal comes from"));
+  EXPECT_EQ(figures()["violations"], 0);
+  EXPECT_GT(figures()["fixes"], 20);
+}
+
+TEST_F(Pooling, ATrialWithoutAFixSaysWhy) {
+  generate(0);
+  const testing::Outcome outcome = pool("position = [10, 20, 0]\n", [&](int id) { return offset_line(id); });
+  EXPECT_EQ(outcome.status, 1);
+  EXPECT_THAT(outcome.err,
+              ::testing::AllOf(HasSubstr("never found the signal"), HasSubstr("no receiver had a fix")));
+}
+
 TEST_F(Pooling, SensorLogsPoolAlikeOnAnyCoresAndAreNotScoredWithoutTruth) {
   generate(0);
   const auto sensors = [](int id) { return fmt::format("sensors = '{}.sensors.jsonl'\n", id); };

@@ -1,0 +1,64 @@
+#include "pool/signal_places.h"
+
+#include "base/statistics.h"
+#include "fusion/sky_position.h"
+#include "sharing/inbox.h"
+
+namespace canopy::pool {
+namespace {
+
+// The median of fewer places says little about their scatter.
+constexpr std::size_t kLeastSightings = 5;
+// For Gaussian errors: the median squared distance in the plane over one axis's variance, and the variance of
+// a median over that of a mean.
+constexpr double kMedianSquaredDistance = 1.386;
+constexpr double kMedianInefficiency = 1.571;
+
+template <typename Value>
+double median_of(std::span<const relative_nav::SkyPosition> sightings, Value value) {
+  std::vector<double> values(sightings.size());
+  std::ranges::transform(sightings, values.begin(), value);
+  return median(values);
+}
+
+// The part of the stated variance that does not show as scatter between epochs is the same in all of them.
+SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
+  const Vec2 middle_m(median_of(sightings, [](const auto& seen) { return seen.position_m.x(); }),
+                      median_of(sightings, [](const auto& seen) { return seen.position_m.y(); }));
+  const double scatter_m2 =
+      median_of(sightings, [&](const auto& seen) { return (seen.position_m - middle_m).squaredNorm(); }) /
+      kMedianSquaredDistance;
+  const double stated_m2 = median_of(sightings, [](const auto& seen) { return square(seen.sigma_m); });
+  return {middle_m, std::sqrt(std::max(stated_m2 - scatter_m2, square(kLeastLastingM)) +
+                              kMedianInefficiency * scatter_m2 / static_cast<double>(sightings.size()))};
+}
+
+}  // namespace
+
+SignalPlaces signal_places(const Trial& trial, const Logs& logs) {
+  std::map<std::pair<Epoch, char>, std::vector<device::NamedGrid>> by_part;
+  for (const auto& [id, records] : logs) {
+    for (const hal::GridRecord& record : records) {
+      if (auto named = device::open_grid(id, {record.epoch, record.part, record.payload}))
+        by_part[{record.epoch, record.part}].push_back(std::move(*named));
+    }
+  }
+  const gnss::NavigationData navigation = gnss::vetted(trial.navigation);
+  std::map<DeviceId, std::vector<relative_nav::SkyPosition>> sightings;
+  for (const auto& [part, grids] : by_part) {
+    std::vector<const device::NamedGrid*> pointers;
+    for (const device::NamedGrid& named : grids) pointers.push_back(&named);
+    device::Reference origin = grids.front().grid.reference;
+    const device::Sky sky = device::sky_at(navigation, origin, trial.systems.used);
+    origin.ecef = gnss::to_ecef(trial.receivers.front().settings.position);
+    for (const relative_nav::SkyPosition& seen : device::sky_positions(pointers, origin, sky))
+      sightings[seen.device].push_back(seen);
+  }
+  SignalPlaces places;
+  for (const auto& [id, seen] : sightings) {
+    if (seen.size() >= kLeastSightings) places[id] = average(seen);
+  }
+  return places;
+}
+
+}  // namespace canopy::pool

@@ -1,0 +1,24 @@
+// Where each receiver's own signal puts it, averaged over a trial. No peer's signal and no survey enters
+// that.
+#pragma once
+
+#include "hal/grid_log.h"
+#include "pool/trial.h"
+
+namespace canopy::pool {
+
+// A standing antenna's echoes hardly change, so they leave at least this error in any average.
+inline constexpr double kLeastLastingM = 3;
+
+// East and north of a point that is the same for all. Errors that all receivers share are left in.
+struct SignalPlace {
+  Vec2 position_m = Vec2::Zero();
+  double sigma_m = 0;  // on each axis
+};
+using SignalPlaces = std::map<DeviceId, SignalPlace>;
+using Logs = std::map<DeviceId, std::vector<hal::GridRecord>>;
+
+// A receiver whose grids seldom hold a signal has no place.
+SignalPlaces signal_places(const Trial& trial, const Logs& logs);
+
+}  // namespace canopy::pool

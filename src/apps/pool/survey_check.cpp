@@ -1,0 +1,185 @@
+#include "pool/survey_check.h"
+
+#include <fmt/core.h>
+
+#include <Eigen/Geometry>
+
+#include "base/statistics.h"
+
+namespace canopy::pool {
+namespace {
+
+// A sound survey of 256 receivers passes this in all but one trial of a thousand.
+constexpr double kSigmas = 5;
+constexpr double kFeetPerMetre = 3.28084;
+// A scale nearer to 1 than this is no mistake of units.
+constexpr double kLeastWrongScale = 1.25;
+
+// A surveyed distance, in the horizontal plane where the heights are known, beside that of the signals.
+struct Pair {
+  DeviceId a;
+  DeviceId b;
+  double surveyed_m;
+  double seen_m;
+  double tolerance_m;
+};
+
+std::vector<Pair> pairs_of(const Trial& trial, const SignalPlaces& places) {
+  std::vector<Pair> pairs;
+  for (const Receiver& a : trial.receivers) {
+    for (const Receiver& b : trial.receivers) {
+      const std::optional<double> distance_m = trial.distances.between(a.id, b.id);
+      if (a.id >= b.id || !distance_m || !places.contains(a.id) || !places.contains(b.id)) continue;
+      const double rise_m = a.up_m && b.up_m ? *a.up_m - *b.up_m : 0;
+      const SignalPlace& from = places.at(a.id);
+      const SignalPlace& to = places.at(b.id);
+      pairs.push_back({a.id, b.id, std::sqrt(std::max(0.0, square(*distance_m) - square(rise_m))),
+                       (to.position_m - from.position_m).norm(),
+                       kSigmas * std::hypot(from.sigma_m, to.sigma_m) + 2 * trial.site.limit_m});
+    }
+  }
+  return pairs;
+}
+
+// The stated sigmas allow for typical echoes. With enough pairs, their median misfit shows where a site has
+// fewer, and a smaller slip can then be seen.
+SignalPlaces sharpened(const Trial& trial, SignalPlaces places) {
+  constexpr std::size_t kLeastPairs = 15;
+  constexpr double kSigmasPerMedian = 1.483;
+  constexpr double kMargin = 1.5;  // for the error of a median of so few
+  std::vector<double> misfits;
+  for (const Pair& pair : pairs_of(trial, places))
+    misfits.push_back(kSigmas * std::abs(pair.surveyed_m - pair.seen_m) / pair.tolerance_m);
+  if (misfits.size() < kLeastPairs) return places;
+  const double factor = std::min(1.0, kMargin * kSigmasPerMedian * median(misfits));
+  for (auto& [id, place] : places) place.sigma_m = std::max(kLeastLastingM, factor * place.sigma_m);
+  return places;
+}
+
+// The receiver that is in the most of some pairs, and in how many.
+std::pair<DeviceId, std::size_t> commonest(std::span<const Pair> pairs) {
+  std::map<DeviceId, std::size_t> counts{{0, 0}};
+  for (const Pair& pair : pairs) {
+    ++counts[pair.a];
+    ++counts[pair.b];
+  }
+  return *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+}
+
+std::vector<Pair> contradicted(std::vector<Pair> pairs, double scale = 1) {
+  std::erase_if(pairs, [&](const Pair& pair) {
+    return std::abs(pair.surveyed_m / scale - pair.seen_m) <= pair.tolerance_m;
+  });
+  return pairs;
+}
+
+// How many times too long the survey is, if one such factor explains most of what the signals contradict, and
+// one wrong receiver does not.
+std::optional<double> wrong_scale(const std::vector<Pair>& pairs) {
+  std::vector<double> ratios;
+  for (const Pair& pair : pairs) ratios.push_back(pair.surveyed_m / std::max(pair.seen_m, 1.0));
+  const double scale = ratios.empty() ? 1 : median(ratios);
+  const std::vector<Pair> wrong = contradicted(pairs);
+  const bool explains = std::max(scale, 1 / scale) > kLeastWrongScale &&
+                        commonest(wrong).second < wrong.size() &&
+                        2 * contradicted(pairs, scale).size() < wrong.size();
+  return explains ? std::optional(scale) : std::nullopt;
+}
+
+// For each offset that the signal contradicts once the survey is turned by `turn`: how far apart the two are.
+std::map<DeviceId, double> misfits_m(const hal::Site& site, const SignalPlaces& places, const Mat2& turn) {
+  std::map<DeviceId, Vec2> gaps_m;
+  std::array<std::vector<double>, 2> axes_m;
+  for (const auto& [id, offset_m] : site.offsets_m) {
+    if (!places.contains(id)) continue;
+    const Vec2& gap_m = gaps_m[id] = places.at(id).position_m - turn * offset_m.head<2>();
+    for (const int axis : {0, 1}) axes_m[axis].push_back(gap_m[axis]);
+  }
+  if (gaps_m.empty()) return {};
+  const Vec2 origin_m(median(axes_m[0]), median(axes_m[1]));
+  std::map<DeviceId, double> misfits;
+  for (const auto& [id, gap_m] : gaps_m) {
+    const double apart_m = (gap_m - origin_m).norm();
+    if (apart_m > kSigmas * places.at(id).sigma_m + site.limit_m) misfits[id] = apart_m;
+  }
+  return misfits;
+}
+
+// The devices find the layout's orientation themselves, so a survey that is turned or mirrored as a whole is
+// no slip. Of the orientations that fit the most offsets, the least turned counts.
+std::map<DeviceId, double> wrong_offsets_m(const hal::Site& site, const SignalPlaces& places) {
+  std::map<DeviceId, double> fewest = misfits_m(site, places, Mat2::Identity());
+  for (const double mirror : {1.0, -1.0}) {
+    for (int step = 0; step <= 360 && !fewest.empty(); ++step) {
+      const int degrees = step % 2 == 0 ? step / 2 : -(step + 1) / 2;
+      const Mat2 turn = Eigen::Rotation2Dd(degrees * kRadPerDeg).matrix() * Vec2(1, mirror).asDiagonal();
+      if (auto misfits = misfits_m(site, places, turn); misfits.size() < fewest.size())
+        fewest = std::move(misfits);
+    }
+  }
+  return fewest;
+}
+
+void forget_place(Trial& trial, DeviceId id) {
+  trial.distances.remove(id);
+  trial.site.offsets_m.erase(id);
+  Receiver& receiver = *std::ranges::find(trial.receivers, id, &Receiver::id);
+  receiver.offset_m.reset();
+  receiver.up_m.reset();
+  receiver.truth_is_void = receiver.truth_is_surveyed;
+}
+
+}  // namespace
+
+std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen) {
+  const SignalPlaces places = sharpened(trial, seen);
+  if (const std::optional<double> scale = wrong_scale(pairs_of(trial, places))) {
+    for (const Receiver& receiver : trial.receivers) forget_place(trial, receiver.id);
+    return {fmt::format(
+        "the survey's scale is wrong: its distances are {:.2g} times those between the receivers' signals. "
+        "Give "
+        "them in metres{}. The survey was left out",
+        *scale, std::abs(std::log(*scale / kFeetPerMetre)) < std::log(kLeastWrongScale) ? ", not feet" : "")};
+  }
+  std::vector<std::string> slips;
+  for (const auto& [id, apart_m] : wrong_offsets_m(trial.site, places)) {
+    slips.push_back(fmt::format(
+        "receiver {}'s signal comes from {:.0f} m away from its `offset_m`: check the signs, and that it "
+        "is this recording's. That offset was left out",
+        id, apart_m));
+    forget_place(trial, id);
+  }
+  const auto scores_by_offset = [](const Receiver& receiver) {
+    return receiver.truth_is_surveyed && !receiver.truth_is_void;
+  };
+  if (!misfits_m(trial.site, places, Mat2::Identity()).empty() &&
+      std::ranges::any_of(trial.receivers, scores_by_offset)) {
+    slips.emplace_back(
+        "the offsets fit the receivers' signals only when turned or mirrored, so `true_origin` cannot score "
+        "the "
+        "fixes: give each offset as east, north and up");
+    for (Receiver& receiver : trial.receivers) receiver.truth_is_void = receiver.truth_is_surveyed;
+  }
+  // A receiver with several wrong distances may have more that are wrong by less, so all of its distances go.
+  for (;;) {
+    const std::vector<Pair> wrong = contradicted(pairs_of(trial, places));
+    if (wrong.empty()) return slips;
+    const auto [id, count] = commonest(wrong);
+    if (count > 1) {
+      slips.push_back(fmt::format(
+          "receiver {}'s signal contradicts {} of its distances: check that they are this recording's. "
+          "All its distances were left out",
+          id, count));
+      forget_place(trial, id);
+    } else {
+      const Pair& pair = wrong.front();
+      slips.push_back(fmt::format(
+          "receivers {} and {} are {:.0f} m apart by the survey, and {:.0f} m by their signals. That "
+          "distance was left out",
+          pair.a, pair.b, pair.surveyed_m, pair.seen_m));
+      trial.distances.remove(pair.a, pair.b);
+    }
+  }
+}
+
+}  // namespace canopy::pool

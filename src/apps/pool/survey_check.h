@@ -1,0 +1,15 @@
+// Holds a trial's survey against the receivers' own signals.
+//
+// A ranging radio that errs gives ranges that fit no place. A slip in a survey gives ranges that all fit a
+// wrong place, which no device can see in one epoch of a weak signal. A whole trial's signal does show it.
+#pragma once
+
+#include "pool/signal_places.h"
+
+namespace canopy::pool {
+
+// Takes out of `trial` each offset and distance that the places `seen` contradict, and the truth that came
+// from such an offset. Returns a sentence for each slip.
+std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen);
+
+}  // namespace canopy::pool

@@ -1,0 +1,96 @@
+#include "pool/survey_check.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace canopy::pool {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+// Twelve receivers whose signals place them to 3 m.
+class SurveyCheck : public ::testing::Test {
+ protected:
+  SurveyCheck() {
+    std::mt19937 random(seed);
+    std::normal_distribution<double> noise_m(0, 3);
+    for (DeviceId id = 1; id <= 12; ++id) {
+      const double turn = 2.4 * id;
+      const Vec2 place_m = 10.0 * id * Vec2(std::cos(turn), std::sin(turn));
+      offsets_m[id] = {place_m.x(), place_m.y(), 0};
+      places[id] = {place_m + Vec2(500 + noise_m(random), noise_m(random)), 7};
+    }
+  }
+
+  void survey(bool has_offsets) {
+    for (const auto& [id, offset_m] : offsets_m) {
+      Receiver& receiver = trial.receivers.emplace_back();
+      receiver.id = id;
+      receiver.truth_is_surveyed = has_offsets;
+      if (has_offsets) trial.site.offsets_m[id] = offset_m;
+      for (const auto& [other, other_m] : offsets_m) {
+        if (other < id) trial.distances.add(id, other, (offset_m - other_m).norm());
+      }
+    }
+  }
+  std::vector<std::string> slips(bool has_offsets = true) {
+    survey(has_offsets);
+    return remove_slips(trial, places);
+  }
+
+  unsigned seed = 1;
+  std::map<DeviceId, Vec3> offsets_m;
+  SignalPlaces places;
+  Trial trial;
+};
+
+TEST_F(SurveyCheck, LeavesASoundSurveyAlone) {
+  EXPECT_THAT(slips(), IsEmpty());
+  EXPECT_EQ(trial.site.offsets_m.size(), 12);
+}
+
+TEST_F(SurveyCheck, NamesTwoOffsetsThatWereExchanged) {
+  std::swap(offsets_m[3], offsets_m[4]);
+  EXPECT_THAT(slips(), ElementsAre(HasSubstr("receiver 3's"), HasSubstr("receiver 4's")));
+  EXPECT_FALSE(trial.distances.includes(3));
+  EXPECT_TRUE(trial.receivers[2].truth_is_void);
+  EXPECT_FALSE(trial.receivers[4].truth_is_void);
+  EXPECT_THAT(remove_slips(trial, places), IsEmpty());
+}
+
+TEST_F(SurveyCheck, NamesAWrongSign) {
+  offsets_m[2].y() *= -1;
+  EXPECT_THAT(slips(), ElementsAre(HasSubstr("receiver 2's")));
+}
+
+TEST_F(SurveyCheck, NamesExchangedReceiversByTheirDistancesAlone) {
+  std::swap(offsets_m[7], offsets_m[8]);
+  EXPECT_THAT(slips(false),
+              ::testing::UnorderedElementsAre(HasSubstr("receiver 7's"), HasSubstr("receiver 8's")));
+}
+
+TEST_F(SurveyCheck, TakesOutOneWrongDistanceAndKeepsItsReceivers) {
+  trial.distances.add(5, 9, 400);
+  EXPECT_THAT(slips(false), ElementsAre(HasSubstr("receivers 5 and 9 are 400 m apart")));
+  EXPECT_FALSE(trial.distances.between(5, 9));
+  EXPECT_TRUE(trial.distances.includes(5));
+}
+
+TEST_F(SurveyCheck, KnowsFeet) {
+  for (auto& [id, offset_m] : offsets_m) offset_m /= 0.3048;
+  EXPECT_THAT(slips(false), ElementsAre(HasSubstr("not feet")));
+  EXPECT_TRUE(trial.distances.empty());
+}
+
+TEST_F(SurveyCheck, AMirroredSurveyStillPoolsButCannotScore) {
+  for (auto& [id, offset_m] : offsets_m) std::swap(offset_m.x(), offset_m.y());
+  EXPECT_THAT(slips(), ElementsAre(HasSubstr("turned or mirrored")));
+  EXPECT_EQ(trial.site.offsets_m.size(), 12);
+  EXPECT_TRUE(trial.receivers[0].truth_is_void);
+}
+
+}  // namespace
+}  // namespace canopy::pool
