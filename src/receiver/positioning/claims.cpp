@@ -56,7 +56,7 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sum& po
         .places = places;
   };
   state("lever", Premise::Ride::kNone, 0);
-  state("ride", Premise::Ride::kSome, setting.geometry().ride_m);
+  state("ride", Premise::Ride::kSome, setting.geometry().peers_ride_m);
 }
 
 // The own grid places its signal, sound or not, if the venue is no harsher than the residuals have shown.

@@ -90,9 +90,9 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
     const Geometry& geometry = setting.geometries[rung];
     const double by_peers_m = std::max(pool_ride_m, geometry.ride_m);
-    evidence.pool->margins.push_back(
-        {setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry),
-         setting.own_unseen_s < 1 ? std::min(own_ride_m, by_peers_m) : by_peers_m});
+    const double ride_m = setting.own_unseen_s < 1 ? std::min(own_ride_m, by_peers_m) : by_peers_m;
+    evidence.pool->margins.push_back({setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry),
+                                      std::max(ride_m, geometry.peers_ride_m)});
   }
   evidence.influence = influence_on(*sums.pool, sums.dissenting);
   for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {

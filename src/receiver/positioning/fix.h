@@ -10,7 +10,8 @@ namespace canopy::device {
 struct Geometry {
   Mat2 expected_m2 = Mat2::Zero();
   integrity::Allowance allowance;
-  double ride_m = 0;  // how far a ride that no range has shown can take this device from the others
+  double ride_m = 0;        // how far a ride that no range has shown can take this device from the others
+  double peers_ride_m = 0;  // the part of that which the own window cannot date
 };
 
 // A place from the reference, and how far from it the device can be.

@@ -74,7 +74,8 @@ Geometry geometry_of(const FusionInput& input, const Reference& reference, const
       is_known ? error.ambiguity_m + polar_swing_m(input, reference, shares) : integrity::kUnbounded;
   return {error.expected_m2,
           {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
-          error.ride_m};
+          error.ride_m,
+          error.peers_ride_m};
 }
 
 // The own grid needs no geometry but the device's own way to the fix's instant, which its sensors give.

@@ -37,7 +37,7 @@ void visit_record(Archive& archive, Record& record) {
   if (!std::isnan(up_m)) priors.up_m = up_m;
   const auto geometry = [&](Geometry& g) {
     fields(g.expected_m2, g.allowance.plane_m2, g.allowance.plane_m, g.allowance.up_m2, g.allowance.up_m,
-           g.ride_m);
+           g.ride_m, g.peers_ride_m);
   };
   geometry(setting.own_geometry);
   archive.length(setting.wrong_peers.rungs);

@@ -5,6 +5,7 @@
 #include "relative_nav/clocks/stamp_check.h"
 #include "relative_nav/heights.h"
 #include "relative_nav/measurements/schedule.h"
+#include "relative_nav/proximity.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -35,6 +36,7 @@ struct Neighbourhood::State {
   BarometerBias barometer_bias;
   LayoutTracker tracker;
   Orientation orientation;
+  Proximity proximity;
   StampCheck stamp_check;
   RangingSchedule schedule;
   std::shared_ptr<const hal::Site> site;
@@ -141,6 +143,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
                        state.orientation.rotation().mean.transpose(), by_slot(sky, state.survey)},
                       instant);
   state.orientation.solve(state.survey, state.tracker, instant);
+  state.proximity.update(state.survey, state.tracker);
 
   for (int slot = 0; slot < kSlots; ++slot) {
     state.ids[slot] = state.survey.node(slot).id;
@@ -166,6 +169,10 @@ std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {
   const auto found = std::ranges::find(state_->ids, peer);
   if (peer == 0 || found == state_->ids.end()) return std::nullopt;
   return state_->relatives[found - state_->ids.begin()];
+}
+
+std::optional<double> Neighbourhood::distance_m(DeviceId neighbour) const {
+  return state_->proximity.distance_m(neighbour);
 }
 
 OwnMotion Neighbourhood::own_motion() const { return state_->motion; }

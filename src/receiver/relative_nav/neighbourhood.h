@@ -91,6 +91,8 @@ struct GeometryError {
   // A hypothesis of its own: the whole error, if a ride has begun or ended too lately for the layout to have
   // followed it. Ranges never show a ride of the whole cluster.
   double ride_m = 0;
+  // The part of that which the own signal cannot date: a ride of the peers, or one that has ended.
+  double peers_ride_m = 0;
   GeometryCause cause = GeometryCause::kRanges;
 };
 
@@ -115,7 +117,7 @@ class Neighbourhood {
   // Whom to range with next among `peers`, or 0. Called up to 8 times a second, evenly.
   DeviceId next_ranging_target(std::span<const DeviceId> peers, LocalNs now);
 
-  // This device's raw measurements since its last report. Called about once a second.
+  // This device's raw measurements of the last second. It may be called at any time.
   Bytes make_report(LocalNs now);
   // False if the report is malformed. Reports can be lost, late and out of order.
   bool add_report(DeviceId from, ByteView report, LocalNs now);
@@ -132,6 +134,8 @@ class Neighbourhood {
 
   // The results of the last solve(). A peer that has not been heard lately has none.
   std::optional<Relative> relative(DeviceId peer) const;
+  // Roughly, for any neighbour that this device or a peer has lately ranged with. No bound may rest on it.
+  std::optional<double> distance_m(DeviceId neighbour) const;
   OwnMotion own_motion() const;
   RangingState ranging_state() const;
   GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const;

@@ -60,7 +60,21 @@ TEST(Bound, HoldsWhenARoomOfLiarsTurnsTheLayout) {
 TEST(Bound, AllowsForARideThatRangesHaveYetToShow) {
   const Outcomes outcomes = run("carry_train", 1, 5, 14);
   EXPECT_GT(of_fixes(outcomes, &Outcome::ride_m, 0.05), 10);
-  EXPECT_LT(of_fixes(outcomes, &Outcome::ride_m, 0.5), 50);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::ride_m, 0.5), 70);
+}
+
+TEST(Bound, HoldsWhenRidersLeaveRangingReachTogether) {
+  for (const int speed_m_s : {25, 100}) {
+    const std::string scenario =
+        "duration_s = 18\n[link]\nrange_m = 1000\n[ranging]\nrange_m = 40\n" +
+        venue(8, "name = 'platform'\nradius_m = 15\nfloors = 1") +
+        venue(6, "name = 'car'\nradius_m = 3\nfloors = 1\nwalking = 0\neast_m = 40") +
+        fmt::format("[[event]]\nat_s = 10.6\nfor_s = 9\nkind = 'carry'\nvenue = 'car'\nspeed_m_s = {}\n",
+                    speed_m_s);
+    const Outcomes outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 0, .observers = 14});
+    EXPECT_GT(of_fixes(outcomes, &Outcome::horizontal_m, 1), 2 * speed_m_s);
+    EXPECT_LT(worst_ratio(outcomes), 1) << speed_m_s;
+  }
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The error that the relative geometry adds to a fix. docs/geometry.md derives it.
+// The error that the relative geometry adds to a fix. docs/geometry-bound.md derives it.
 #pragma once
 
 #include "relative_nav/orientation.h"

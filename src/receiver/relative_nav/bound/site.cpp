@@ -66,6 +66,7 @@ GeometryError narrow_by_site(GeometryError error, const hal::Site& site, DeviceI
     error.ambiguity_m = horizontal_m;
   }
   error.ride_m = std::min(error.ride_m, horizontal_m);
+  error.peers_ride_m = std::min(error.peers_ride_m, horizontal_m);
   if (const double vertical_m = vertical.without(removable);
       vertical_m < error.vertical_bias_m + kSigmas * error.vertical_sigma_m) {
     error.vertical_sigma_m = 0;
