@@ -221,18 +221,32 @@ double likely_power(const Probe& probe, const ShiftedSlice& slice) {
   return std::max(0.0, slice.level + trust * (probe.power - slice.level));
 }
 
+// Without signal, the squared deflection of an image's highest point has about this mean and spread.
+constexpr double kNoiseMean = 1.8;
+constexpr double kNoiseSigma = 1.9;
+
+// The cap keeps one or two strong satellites from vouching for the rest.
+double capped_squares(std::span<const double> deflections) {
+  constexpr double kMostDeflection = 4.5;
+  double sum = 0;
+  for (const double deflection : deflections) sum += square(std::clamp(deflection, 0.0, kMostDeflection));
+  return sum;
+}
+
 }  // namespace
 
 double sigmas_over_noise(std::span<const double> deflections) {
-  // Without signal, the squared deflection of an image's highest point has about this mean and spread. The
-  // cap keeps one or two strong satellites from vouching for the rest.
-  constexpr double kNoiseMean = 1.8;
-  constexpr double kNoiseSigma = 1.9;
-  constexpr double kMostDeflection = 4.5;
-  double sum = 0;
-  for (const double deflection : deflections)
-    sum += square(std::clamp(deflection, 0.0, kMostDeflection)) - kNoiseMean;
-  return deflections.empty() ? 0 : sum / (kNoiseSigma * std::sqrt(static_cast<double>(deflections.size())));
+  const auto count = static_cast<double>(deflections.size());
+  return count == 0 ? 0
+                    : (capped_squares(deflections) - count * kNoiseMean) / (kNoiseSigma * std::sqrt(count));
+}
+
+// A squared deflection is nearly exponential, so this is Chernoff's bound on the tail of a gamma
+// distribution.
+double log_odds_over_noise(std::span<const double> deflections) {
+  const auto count = static_cast<double>(deflections.size());
+  const double ratio = capped_squares(deflections) / (count * kNoiseMean);
+  return ratio > 1 ? count * (ratio - 1 - std::log(ratio)) : 0;
 }
 
 double information(const Shape& shape, double level, double looks, double scatter_m2, double gain) {

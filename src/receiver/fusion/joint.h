@@ -49,6 +49,8 @@ const integrity::VenueLimits& venue_limits(const Sky& sky);
 
 // How far these peaks, taken together, stand above what noise alone would give.
 double sigmas_over_noise(std::span<const double> deflections);
+// Minus the log of the chance that noise does as well, which holds for a few peaks too.
+double log_odds_over_noise(std::span<const double> deflections);
 
 // What one slice says at one place on the code axis.
 struct Probe {

@@ -74,8 +74,9 @@ inline constexpr double kLastingRisk = 3.2e-8;
 inline constexpr double kRareRisk = 4e-9;
 // That a sample of the neighbours holds more wrong peers than the last rung of WrongPeers.
 inline constexpr double kSampleRisk = 4e-9;
-// Pilots count as being on their main peaks once the residuals favour that by these odds. A false lock passes
-// with less than their inverse, which is a rare threat's risk if one epoch in 250 looks far from the signal.
+// A first lock counts as true, and pilots as on their main peaks, once the evidence has these odds. A false
+// lock passes with less than their inverse, which is a rare threat's risk if one epoch in 250 looks far from
+// the signal.
 inline constexpr double kTrueLockOdds = 1e6;
 
 // In the order of Threat. The barometer has no row, because no bound rests on it.

@@ -42,7 +42,6 @@ bool proves_lock(const Sum& sum) {
   // A search can line up any three true peaks at a false place, and a fourth if that is a reflection, so the
   // others must show the signal without them.
   constexpr std::size_t kFitted = 4;
-  constexpr double kLeastSigmas = 6;
   std::vector<double> deflections;
   for (std::size_t s = 0; s < joint.images.size(); ++s) {
     // A peak that was left out speaks against this place.
@@ -52,7 +51,7 @@ bool proves_lock(const Sum& sum) {
   }
   std::ranges::sort(deflections, std::greater{});
   return solution.used.size() > kLeastSatellites &&
-         sigmas_over_noise(std::span(deflections).subspan(kFitted)) > kLeastSigmas;
+         log_odds_over_noise(std::span(deflections).subspan(kFitted)) > std::log(integrity::kTrueLockOdds);
 }
 
 bool leaves_peaks_unexplained(const Sum& sum, const Sky& sky) {
