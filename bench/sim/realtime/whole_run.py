@@ -22,6 +22,10 @@ VENUES = {
   {name = "platform", east_m = 2000, devices = [30, 45], cn0_dbhz = [13, 22]},
   {name = "passage", north_m = 2000, devices = [15, 25], cn0_dbhz = [17, 26]},
 ]""",
+    "district": """venue = [
+  {name = "station", devices = [10, 60], copies = 6},
+  {name = "hall", east_m = 20000, devices = 150},
+]""",
     "crowd": 'venue = [{name = "concourse", devices = 60}]',
 }
 
