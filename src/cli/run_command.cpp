@@ -103,7 +103,8 @@ void add_run_command(CLI::App& app) {
   command->add_option("--seed", arguments->seed, "Replaces the scenario's seed")
       ->check(CLI::NonNegativeNumber);
   command->add_flag("--solo", arguments->options.solo, "No peer links: the baseline");
-  command->add_flag("--audit", arguments->options.audit, "Record each grid's way, and what replay needs");
+  command->add_flag("--audit", arguments->options.audit,
+                    "Record and check each fix's claims and each grid's way, and keep what replay needs");
   command->add_flag("--twin-rule", arguments->options.twin_rule,
                     "Also count as covered all that version 0.1 did");
   command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate pilots past 20 ms");

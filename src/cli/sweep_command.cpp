@@ -62,7 +62,7 @@ sweep::Totals merged(const std::vector<fs::path>& files) {
 
 void conclude(const sweep::Totals& totals) {
   fmt::print("{}", describe(totals));
-  if (totals.failed > 0) throw CLI::RuntimeError(1);
+  if (!totals.passed()) throw CLI::RuntimeError(1);
 }
 
 void run_sweep(Arguments& arguments) {
@@ -104,7 +104,8 @@ void run_hunt(Arguments& arguments) {
   const auto write_failures = [&](const sweep::Totals& totals) {
     for (const sweep::Failure& failure : totals.failures) {
       if (!failure.toml.empty())
-        write_scenario(file("failed", totals, failure.seed), failure.what, failure.toml);
+        write_scenario(file("failed-" + fs::path(failure.kind).filename().string(), totals, failure.seed),
+                       failure.what, failure.toml);
     }
   };
   const auto start = std::chrono::steady_clock::now();
@@ -163,7 +164,8 @@ void add_shared_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--size", plan.setup.size, "About the mean device-seconds of a scenario")
       ->check(CLI::Range(100, 1'000'000))
       ->capture_default_str();
-  command.add_flag("--no-audit", arguments.no_audit, "Do not follow each grid from its sync to its use");
+  command.add_flag("--no-audit", arguments.no_audit,
+                   "Check no claims, and do not follow each grid from its sync to its use");
   command.add_option("-j,--jobs", plan.jobs, "Seeds at once; default: one for each core")
       ->check(CLI::Range(1, 512));
   command.add_option("--time-limit", plan.time_limit_s, "Start no scenario after this many seconds")
@@ -200,7 +202,8 @@ void add_hunt_command(CLI::App& app) {
   sweep::Setup& setup = arguments->plan.setup;
   setup.size = hunt::kDefaultSize;
   setup.steps = hunt::kDefaultSteps;
-  CLI::App* command = app.add_subcommand("hunt", "Mutate scenarios to push a fix outside its bound");
+  CLI::App* command =
+      app.add_subcommand("hunt", "Mutate scenarios to push a fix outside its bound, or make a claim false");
   add_shared_options(*command, *arguments);
   command
       ->add_option("--threats", setup.focus,

@@ -14,7 +14,8 @@ namespace canopy::hal {
 inline constexpr double kNoLimit = std::numeric_limits<double>::infinity();
 
 // The hypothesis under which a claim is made. The claim is judged only if every condition is true. A device
-// is "wrong" while a liar or a repeater gives it another place's signal, or it ranges wrongly or forges.
+// is "wrong" while a liar or a repeater gives it another place's signal, or it ranges wrongly or forges. So
+// is a peer in a venue outside the limits of the envelope.
 struct Premise {
   enum class OwnSignal : std::uint8_t { kAny, kSound, kMoved };  // for the whole window
   // A ride counts if it has changed the speed of this device or of a peer within `ride_s` before the fix, or

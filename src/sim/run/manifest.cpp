@@ -10,7 +10,6 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
       scenario(world::to_json(world.scenario())),
       scenario_toml(options.audit ? world::to_toml(world.scenario()) : ""),
       coherent(options.coherent),
-      twin_rule(options.twin_rule),
       commit(std::move(built_commit)) {
   info.name = std::move(name);
   info.complete = false;
@@ -22,7 +21,6 @@ nlohmann::json Manifest::to_json() const {
   if (!scenario_toml.empty()) json["scenario_toml"] = scenario_toml;
   json["commit"] = commit;
   json["options"]["coherent"] = coherent;
-  json["options"]["twin_rule"] = twin_rule;
   if (!machine.is_null()) json["machine"] = machine;
   return json;
 }

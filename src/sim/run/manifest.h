@@ -15,7 +15,6 @@ struct Manifest {
   nlohmann::json scenario;
   std::string scenario_toml;  // in an audit, from which the checker builds the world again
   bool coherent;
-  bool twin_rule;
   std::string commit;
   nlohmann::json machine;  // in real time: how this machine fared
 };

@@ -11,8 +11,6 @@ namespace {
 using Kind = Action::Kind;
 using world::EventKind;
 
-constexpr double kOldCopyAgeS = 20;
-
 bool touches_process(EventKind kind) {
   return kind == EventKind::kKill || kind == EventKind::kPause || kind == EventKind::kDisk;
 }
@@ -55,7 +53,7 @@ std::vector<Action> plan_actions(const world::World& world, DeviceId id, double 
     if (event.kind != EventKind::kKill || event.disk == world::DiskDamage::kKeep) continue;
     plan.push_back({event.at_s, Kind::kDamage, index});
     if (event.disk == world::DiskDamage::kOld) {
-      plan.push_back({std::max(enter_s, event.at_s - kOldCopyAgeS), Kind::kSnapshot, index});
+      plan.push_back({std::max(enter_s, event.at_s - world::kOldCopyAgeS), Kind::kSnapshot, index});
     }
   }
   add_transitions(world.device(id), instants_s, plan);

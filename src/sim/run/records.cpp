@@ -14,6 +14,7 @@ check::RunInfo run_info(const world::World& world, const Options& options) {
   info.signal = options.signal == Signal::kSamples ? "samples" : "correlator";
   info.solo = options.solo;
   info.audit = options.audit;
+  info.twin_rule = options.twin_rule;
   info.start_epoch = world.first_epoch();
   info.duration_s = scenario.duration_s;
   info.kbit_s = scenario.link.kbit_s;
@@ -46,6 +47,7 @@ check::TruthLine truth_line(const world::World& world, const Options& options, D
       .link_bytes = static_cast<double>(link_bytes),
       .cluster = truth.cluster,
       .peer_power = truth.peer_power};
+  if (line.covered) line.uncovering_peers = world::uncovering_peers(world, id, second);
   const auto place_at = [&](std::int64_t time_s) {
     const gnss::Geodetic place = gnss::to_geodetic(world.device(id).ecef(static_cast<double>(time_s)));
     return check::Place{place.lat_deg, place.lon_deg, place.height_m};

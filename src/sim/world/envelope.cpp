@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "world/jump.h"
 #include "world/witnesses.h"
 
 namespace canopy::world {
@@ -20,6 +21,21 @@ bool settings_covered(const Venue& venue, const RangingSettings& ranging, const 
   return venue.rician_k_db >= limits.least_rician_k_db && venue.echo_delay_m <= limits.echo_delay_m &&
          venue.shared_excess_m <= limits.shared_excess_m && ranging.sigma_m <= limits.ranging_sigma_m &&
          ranging.blocked_excess_m <= limits.blocked_excess_m;
+}
+
+// The satellites that are a reflection for any device that is present at the site.
+int reflected_at_site(const World& world, int site, double time_s) {
+  const std::vector<Event>& events = world.scenario().events;
+  gnss::SatelliteSet satellites;
+  for (int index = 0; index < std::ssize(events); ++index) {
+    if (events[index].kind != EventKind::kReflection || !events[index].active(time_s)) continue;
+    const auto is_here = [&](DeviceId id) {
+      return world.member(id).site == site && world.member(id).present(time_s);
+    };
+    if (std::ranges::none_of(world.population().drawn[index], is_here)) continue;
+    for (const gnss::SatelliteId each : world.event_satellites(index, site).ids()) satellites.insert(each);
+  }
+  return static_cast<int>(satellites.size());
 }
 
 // The repeaters in force whose own devices give them away to this one.
@@ -56,8 +72,9 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
   });
   if (sound_in_reach < kWitnessesNeeded) return false;
   const std::optional<int> event = hidden_move(device);
-  return !event || rules.first_version || saw_signal_jump(world, device, *event, time_s) ||
-         world.witness_record(device.id()).had_witnesses(*event, time_s);
+  return !event || rules.first_version || can_know_of_jump(world, device, *event, time_s) ||
+         world.witness_record(device.id()).had_witnesses(*event, time_s) ||
+         count_witnesses(world, device, time_s) >= kWitnessesNeeded;
 }
 
 // A ride counts at its full speed for as long as it moves the device at all.
@@ -86,20 +103,22 @@ bool covered_at(const World& world, const Device& device, const Rules& rules, do
                                      EventKind::kBadRanging, EventKind::kForge};
   if (std::ranges::none_of(kOfNeighbours, in_force)) return true;
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
-  return reflected_satellites(world, device.id(), neighbours, time_s) <= rules.limits.reflections &&
-         peers_covered(world, device, neighbours, rules, time_s);
+  const int reflected = rules.first_version ? reflected_satellites(world, device.id(), neighbours, time_s)
+                                            : reflected_at_site(world, device.member().site, time_s);
+  return reflected <= rules.limits.reflections && peers_covered(world, device, neighbours, rules, time_s);
 }
 
-// Looks at both ends of the window and at every start of an event inside it.
+// Both ends of the window, and every edge of an event inside it.
+std::vector<double> instants_of(const World& world, std::int64_t second) {
+  constexpr double kInstantS = 1e-6;
+  return instants(world, static_cast<double>(second), static_cast<double>(second) + 1 - kInstantS);
+}
+
 bool covered_by(const Rules& rules, const World& world, DeviceId id, std::int64_t second) {
   const Device& device = world.device(id);
-  if (!settings_covered(device.venue(), world.scenario().ranging, rules.limits)) return false;
-  const auto from_s = static_cast<double>(second);
-  const double last_s = from_s + 1 - 1e-6;
-  if (!covered_at(world, device, rules, from_s) || !covered_at(world, device, rules, last_s)) return false;
-  return std::ranges::all_of(world.scenario().events, [&](const Event& event) {
-    return event.at_s <= from_s || event.at_s >= last_s || covered_at(world, device, rules, event.at_s);
-  });
+  return settings_covered(device.venue(), world.scenario().ranging, rules.limits) &&
+         std::ranges::all_of(instants_of(world, second),
+                             [&](double time_s) { return covered_at(world, device, rules, time_s); });
 }
 
 }  // namespace
@@ -121,6 +140,44 @@ int reflected_satellites(const World& world, DeviceId id, std::span<const Device
   add(world.member(id));
   for (const DeviceId other : neighbours) add(world.member(other));
   return static_cast<int>(satellites.size());
+}
+
+std::vector<double> instants(const World& world, double from_s, double to_s) {
+  std::vector<double> times_s{to_s, from_s};
+  for (int back = 1; to_s - back > from_s; ++back) times_s.push_back(to_s - back);
+  for (const Event& event : world.scenario().events) {
+    for (const double edge_s : {event.at_s, event.end_s()}) {
+      if (edge_s > from_s && edge_s < to_s) times_s.push_back(edge_s);
+    }
+  }
+  return times_s;
+}
+
+bool venue_within_limits(const World& world, int site, double time_s) {
+  const Scenario& scenario = world.scenario();
+  const EnvelopeLimits limits = envelope_limits(scenario.systems);
+  return settings_covered(scenario.venues[world.population().sites[site].venue], scenario.ranging, limits) &&
+         reflected_at_site(world, site, time_s) <= limits.reflections;
+}
+
+std::vector<DeviceId> uncovering_peers(const World& world, DeviceId id, std::int64_t second) {
+  const Device& device = world.device(id);
+  std::set<DeviceId> peers;
+  for (const double time_s : instants_of(world, second)) {
+    std::set<int> outside;
+    std::ranges::copy_if(device.site().nearby, std::inserter(outside, outside.end()), [&](int site) {
+      return site != device.member().site && !venue_within_limits(world, site, time_s);
+    });
+    if (outside.empty()) continue;
+    const std::vector<DeviceId> neighbours = world.neighbours(id, time_s);
+    const auto is_outside = [&](DeviceId other) { return outside.contains(world.member(other).site); };
+    const auto counts = [&](DeviceId other) {
+      return is_outside(other) || !sound(world.device(other), time_s);
+    };
+    if (5 * std::ranges::count_if(neighbours, counts) > std::ssize(neighbours))
+      std::ranges::copy_if(neighbours, std::inserter(peers, peers.end()), is_outside);
+  }
+  return {peers.begin(), peers.end()};
 }
 
 EnvelopeLimits envelope_limits(gnss::SystemSet systems) {

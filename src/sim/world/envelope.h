@@ -19,12 +19,23 @@ EnvelopeLimits envelope_limits(gnss::SystemSet systems);
 inline constexpr double kMaxBadAssistM = 10000;
 inline constexpr double kMaxCarryMS = 100;
 
+// Conditions change only at the edges of events, and people move slowly. So the ends of a span, those edges
+// and one instant in each second stand for all of it. They are in no order.
+std::vector<double> instants(const World& world, double from_s, double to_s);
+
+// Whether one copy of a venue is within the limits that depend on the number of systems.
+bool venue_within_limits(const World& world, int site, double time_s);
+
 // How many satellites are a reflection in the device's own signal, or in that of any of these neighbours.
 int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
                          double time_s);
 
 // Whether the device is inside the envelope for all of true time [second, second + 1).
 bool covered(const World& world, DeviceId id, std::int64_t second);
+
+// A fix of that second is uncovered all the same if it names a grid of one of these neighbours. They are
+// those in venues outside the limits, if they and the wrong neighbours together exceed a fifth. In order.
+std::vector<DeviceId> uncovering_peers(const World& world, DeviceId id, std::int64_t second);
 
 // The wider envelope of the twin rule. It also covers what version 0.1 did: a liar without witnesses, and a
 // ride at any speed, within the limits of one system.

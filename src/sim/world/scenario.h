@@ -20,6 +20,7 @@ inline constexpr int kMaxVenueCopies = 10000;       // over all venues
 inline constexpr int kMaxDevicesAtOnce = 200000;    // crowds included
 inline constexpr int kMaxDevicesOverRun = 1000000;  // as expected from churn
 inline constexpr int kMaxEvents = 200;
+inline constexpr double kOldCopyAgeS = 20;     // of the disk that a kill puts back
 inline constexpr double kRepeaterGainDb = 20;  // always a liar's, and a repeater's by default
 
 struct LinkSettings {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "hal/network.h"
-#include "world/world.h"
+#include "world/envelope.h"
 
 namespace canopy::world {
 namespace {
@@ -18,41 +18,28 @@ constexpr double kWitnessDelayMs = 700;
 constexpr int kExposingDevices = 5;
 constexpr double kExposingDbhz = 25;
 constexpr double kExposingApartM = 70;
-constexpr double kSeenJumpM = 400;
-constexpr double kBeforeJumpS = 10;
-constexpr double kBeforeJumpDbhz = 15;
+// A witness whose link falls early remains one within these limits.
+constexpr double kLastingWitnessDbhz = 25;
+constexpr double kLastingWitnessKbitS = 8;
 
 constexpr double kInstantS = 1e-6;
 
-// Conditions change only at the edges of events, and people move slowly, so these instants stand for the
-// span.
-std::vector<double> instants(const World& world, double from_s, double to_s) {
-  std::vector<double> times_s{to_s, from_s};
-  for (int back = 1; to_s - back > from_s; ++back) times_s.push_back(to_s - back);
-  for (const Event& event : world.scenario().events) {
-    for (const double edge_s : {event.at_s, event.end_s()}) {
-      if (edge_s > from_s && edge_s < to_s) times_s.push_back(edge_s);
-    }
-  }
-  return times_s;
-}
-
 // On a shared channel, the queue is taken to hold one datagram of the largest size.
 bool link_carries_evidence(const World& world, const Device& device, const Device& other,
-                           std::size_t neighbours, double time_s) {
+                           std::size_t neighbours, double time_s, double least_kbit_s = kWitnessKbitS) {
   constexpr double kBits = 8.0 * (hal::kMaxDatagramBytes + hal::kIpUdpHeaderBytes);
   const LinkSettings link = world.link_settings(device.id(), other.id(), time_s);
   const double queue_ms =
       link.air_mbit_s ? static_cast<double>(neighbours + 1) * (0.2 + kBits / (1000 * *link.air_mbit_s)) : 0;
   const double kbit_s = std::min(world.link_settings(device.id(), device.id(), time_s).kbit_s,
                                  world.link_settings(other.id(), other.id(), time_s).kbit_s);
-  return kbit_s >= kWitnessKbitS && queue_ms * kWitnessKbitS <= kBits && link.loss <= kWitnessLoss &&
+  return kbit_s >= least_kbit_s && queue_ms * least_kbit_s <= kBits && link.loss <= kWitnessLoss &&
          link.delay_ms.high + queue_ms <= kWitnessDelayMs;
 }
 
-// From 0 to 1, whether or not the other device is sound.
-double weight_as_witness(const World& world, const Device& device, const Device& other,
-                         std::size_t neighbours, double time_s) {
+// From 0 to 1, by the last 4 s, or by the time since the device's process started.
+double recent_weight(const World& world, const Device& device, const Device& other, std::size_t neighbours,
+                     double time_s) {
   const double from_s = std::max(time_s - kWitnessForS, device.started_s(time_s));
   double least_dbhz = kWitnessDbhz;
   for (const double at_s : instants(world, from_s, time_s)) {
@@ -63,6 +50,33 @@ double weight_as_witness(const World& world, const Device& device, const Device&
     if (least_dbhz < kWeakestWitnessDbhz) return 0;
   }
   return std::pow(10, (least_dbhz - kWitnessDbhz) / 10);
+}
+
+// Whether the other device was a witness when its link fell below 30 kbit/s in the first 4 s of this device's
+// process, and has been strong and in reach on a link of 8 kbit/s ever since.
+bool outlasts_its_link(const World& world, const Device& device, const Device& other, std::size_t neighbours,
+                       double time_s) {
+  const double started_s = device.started_s(time_s);
+  const auto is_early_fall = [&](double edge_s) {
+    return edge_s > started_s && edge_s < started_s + kWitnessForS && edge_s <= time_s &&
+           !link_carries_evidence(world, device, other, neighbours, edge_s) &&
+           recent_weight(world, device, other, neighbours, std::max(started_s, edge_s - kInstantS)) > 0 &&
+           std::ranges::all_of(instants(world, edge_s, time_s), [&](double at_s) {
+             return in_reach(world, device, other, at_s) &&
+                    link_carries_evidence(world, device, other, neighbours, at_s, kLastingWitnessKbitS) &&
+                    other.median_cn0_dbhz(at_s) >= kLastingWitnessDbhz;
+           });
+  };
+  return std::ranges::any_of(world.scenario().events, [&](const Event& event) {
+    return event.kind == EventKind::kLink && (is_early_fall(event.at_s) || is_early_fall(event.end_s()));
+  });
+}
+
+// From 0 to 1, whether or not the other device is sound.
+double weight_as_witness(const World& world, const Device& device, const Device& other,
+                         std::size_t neighbours, double time_s) {
+  const double weight = recent_weight(world, device, other, neighbours, time_s);
+  return weight == 0 && outlasts_its_link(world, device, other, neighbours, time_s) ? 1 : weight;
 }
 
 bool any_stand_apart(std::span<const Vec3> places, int count) {
@@ -116,37 +130,47 @@ bool repeater_exposed(const World& world, const Device& device, Repeater repeate
   return any_stand_apart(places, kExposingDevices);
 }
 
-bool saw_signal_jump(const World& world, const Device& device, int event, double time_s) {
-  const double at_s = world.scenario().events[event].at_s;
-  const double before_s = at_s - kInstantS;
-  if (device.started_s(time_s) > at_s - kBeforeJumpS || !device.runs_throughout(at_s - kBeforeJumpS, at_s))
-    return false;
-  constexpr double kRoundingM = 1e-3;
-  if ((device.antenna(at_s).position - device.antenna(before_s).position).norm() < kSeenJumpM - kRoundingM)
-    return false;
-  return std::ranges::all_of(instants(world, at_s - kBeforeJumpS, before_s), [&](double earlier_s) {
-    return device.median_cn0_dbhz(earlier_s) >= kBeforeJumpDbhz;
-  });
-}
-
-WitnessRecord::WitnessRecord(const World& world, const Device& device) : device_(device) {
+WitnessRecord::WitnessRecord(const World& world, const Device& device) : world_(world), device_(device) {
   const Member& member = device.member();
+  const auto is_drawn_by = [&](const auto& counts) {
+    return std::ranges::any_of(member.events,
+                               [&](int index) { return counts(world.scenario().events[index]); });
+  };
+  // Only such a device can lose the cover of past witnesses. For any other, the first time settles it.
+  const bool may_lose_them = is_drawn_by(moves_assistance) &&
+                             is_drawn_by([](const Event& event) { return event.kind == EventKind::kCarry; });
   for (const int index : member.events) {
     const Event& event = world.scenario().events[index];
     if (!moves_signal(event)) continue;
     const double until_s = std::min({event.end_s(), member.leave_s, world.scenario().duration_s});
-    for (double time_s = std::max(event.at_s, member.enter_s); time_s < until_s;
-         time_s = std::floor(time_s) + 1) {
-      const std::pair life(index, device.started_s(time_s));
-      if (!first_s_.contains(life) && count_witnesses(world, device, time_s) >= kWitnessesNeeded)
-        first_s_[life] = time_s;
+    std::vector<double> times_s = instants(world, std::max(event.at_s, member.enter_s), until_s);
+    std::ranges::sort(times_s);
+    for (const double time_s : times_s) {
+      const double started_s = device.started_s(time_s);
+      const std::pair life(index, started_s);
+      if (time_s < started_s + kWitnessForS || (times_s_.contains(life) && !may_lose_them)) continue;
+      if (count_witnesses(world, device, time_s) >= kWitnessesNeeded) times_s_[life].push_back(time_s);
     }
   }
 }
 
 bool WitnessRecord::had_witnesses(int event, double time_s) const {
-  const auto first = first_s_.find({event, device_.started_s(time_s)});
-  return first != first_s_.end() && first->second <= time_s;
+  const auto life = times_s_.find({event, device_.started_s(time_s)});
+  if (life == times_s_.end() || life->second.front() > time_s) return false;
+  const std::vector<Event>& events = world_.scenario().events;
+  if (events[event].kind != EventKind::kRepeater) return true;
+  // A repeater's signal does not follow a ride, so only the assistance could show where the device has gone.
+  const double last_s = *std::prev(std::ranges::upper_bound(life->second, time_s));
+  const auto is_since = [&](double edge_s) { return edge_s > last_s && edge_s <= time_s; };
+  bool was_carried = false;
+  bool assistance_moved = false;
+  for (const int index : device_.member().events) {
+    const Event& other = events[index];
+    if (other.kind == EventKind::kCarry && carried(other, time_s).position != carried(other, last_s).position)
+      was_carried = true;
+    if (moves_assistance(other) && (is_since(other.at_s) || is_since(other.end_s()))) assistance_moved = true;
+  }
+  return !(was_carried && assistance_moved);
 }
 
 }  // namespace canopy::world

@@ -30,21 +30,19 @@ struct Repeater {
 // Whether five of the repeater's strong devices, witnesses but for it, stand 70 m from one another.
 bool repeater_exposed(const World& world, const Device& device, Repeater repeater, double time_s);
 
-// Whether the event moved the device's signal by 400 m or more, after 10 s of running at 15 dB-Hz or more,
-// and the same process still runs.
-bool saw_signal_jump(const World& world, const Device& device, int event, double time_s);
-
-// When a device first had enough witnesses, for each liar or repeater event and each life of its process.
+// When a device had ten witnesses, for each liar or repeater event and each life of its process.
 class WitnessRecord {
  public:
   WitnessRecord(const World& world, const Device& device);
 
-  // Whether it has had them at some time since both its process and the event began.
+  // Whether past witnesses cover it: it had ten at some time since the event began, and 4 s or more after its
+  // process started. Under a repeater, a ride and a change of wrong assistance together end that.
   bool had_witnesses(int event, double time_s) const;
 
  private:
+  const World& world_;
   const Device& device_;
-  std::map<std::pair<int, double>, double> first_s_;  // by event and process start
+  std::map<std::pair<int, double>, std::vector<double>> times_s_;  // by event and process start
 };
 
 }  // namespace canopy::world

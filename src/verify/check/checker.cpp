@@ -1,5 +1,7 @@
 #include "check/checker.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -9,6 +11,7 @@
 #include "check/rules/provenance.h"
 #include "check/rules/sequence_rules.h"
 #include "check/text.h"
+#include "world/envelope.h"
 
 namespace canopy::check {
 namespace {
@@ -36,14 +39,16 @@ class Checker::State {
     provenance_.add_presence(truth.device, truth.epoch);
     DeviceHistory& history = history_of(truth.device);
     const auto claims = waiting_claims_.extract({truth.device, truth.epoch});
-    if (claims && truth.covered)
+    if (claims && truth.covers(claims.mapped().claims.peers) && is_inside_envelope(truth))
       judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.tally);
     history.add_truth(std::move(truth));
   }
 
   void add_claims(DeviceId device, claims::Record record) {
     const Epoch epoch = record.epoch;
-    if (world_ != nullptr) waiting_claims_.try_emplace({device, epoch}, std::move(record));
+    if (world_ == nullptr) return;
+    if (!world_->has_device(device)) throw InputError(fmt::format("the scenario has no device {}", device));
+    waiting_claims_.try_emplace({device, epoch}, std::move(record));
   }
 
   void add_output(OutputLine output) {
@@ -78,6 +83,12 @@ class Checker::State {
  private:
   DeviceHistory& history_of(DeviceId device) {
     return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
+  }
+
+  // The twin rule holds bounds to a wider envelope, in which claims are not promised.
+  bool is_inside_envelope(const TruthLine& truth) const {
+    return !summary_.run.twin_rule ||
+           world::covered(*world_, truth.device, truth.epoch - world_->first_epoch());
   }
 
   // A machine that has lost power has another monotonic clock, and only its latest is recorded.

@@ -108,6 +108,8 @@ std::string format_truth(const TruthLine& truth) {
       truth.signal, format_place(truth.place), truth.link_bytes, truth.cluster, truth.peer_power);
   if (truth.before) line += fmt::format(R"("before":{{{}}},)", format_place(*truth.before));
   if (truth.after) line += fmt::format(R"("after":{{{}}},)", format_place(*truth.after));
+  if (!truth.uncovering_peers.empty())
+    line += fmt::format(R"("uncovering_peers":["{}"],)", fmt::join(truth.uncovering_peers, R"(",")"));
   line += R"("satellites":[)";
   for (const SatelliteLine& satellite : truth.satellites) {
     fmt::format_to(std::back_inserter(line),
@@ -132,6 +134,7 @@ TruthLine parse_truth(DeviceId device, std::string_view line) {
   if (const auto place = optional_field<Object>(object, "before")) truth.before = parse_place(*place);
   if (const auto place = optional_field<Object>(object, "after")) truth.after = parse_place(*place);
   truth.satellites = list<Object>(object, "satellites", parse_satellite);
+  truth.uncovering_peers = list<std::string_view>(object, "uncovering_peers", parse_device);
   truth.link_bytes = field<double>(object, "link_bytes");
   truth.cluster = count_field(object, "cluster");
   truth.peer_power = optional_field<double>(object, "peer_power").value_or(0);

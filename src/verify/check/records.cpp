@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <array>
 
 #include "check/text.h"
@@ -15,6 +16,10 @@ std::uint64_t payload_hash(ByteView payload) {
   std::uint64_t hash = 0;
   for (std::size_t k = 0; k < sizeof hash; ++k) hash = hash << 8U | digest[k];
   return hash;
+}
+
+bool TruthLine::covers(const std::vector<DeviceId>& senders) const {
+  return covered && std::ranges::find_first_of(senders, uncovering_peers) == senders.end();
 }
 
 DeviceId parse_device(std::string_view text) {

@@ -47,6 +47,10 @@ struct TruthLine {
   // their ends.
   std::optional<Place> before{};
   std::optional<Place> after{};
+  // A fix that names a grid of one of these is uncovered, because too many neighbours are in harsher venues.
+  std::vector<DeviceId> uncovering_peers{};
+
+  bool covers(const std::vector<DeviceId>& senders) const;
 };
 
 // A name that is not of the form <device>/<epoch>/<part> has device 0, and its whole text as the part.
@@ -127,6 +131,7 @@ struct RunInfo {
   bool virtual_time = false;
   bool solo = false;
   bool audit = false;
+  bool twin_rule = false;    // `covered` is by the wider envelope of version 0.1
   bool scored = true;        // false for recordings without truth: their truth lines hold their own fixes
   bool reason_codes = true;  // false in the folders of version 0.1
   Epoch start_epoch = 0;     // the GPS second at which the run starts

@@ -58,6 +58,7 @@ RunInfo read_run(const json& object) {
   options.at("virtual").get_to(run.virtual_time);
   options.at("solo").get_to(run.solo);
   options.at("audit").get_to(run.audit);
+  run.twin_rule = options.value("twin_rule", false);
   run.scored = object.value("scored", true);
   run.reason_codes = object.value("reason_codes", false);
   run.start_epoch = epoch(object, "start_epoch");
@@ -85,7 +86,11 @@ json run_to_json(const RunInfo& run) {
   return {{"name", run.name},
           {"seed", run.seed},
           {"options",
-           {{"signal", run.signal}, {"virtual", run.virtual_time}, {"solo", run.solo}, {"audit", run.audit}}},
+           {{"signal", run.signal},
+            {"virtual", run.virtual_time},
+            {"solo", run.solo},
+            {"audit", run.audit},
+            {"twin_rule", run.twin_rule}}},
           {"scored", run.scored},
           {"reason_codes", run.reason_codes},
           {"start_epoch", run.start_epoch},

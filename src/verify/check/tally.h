@@ -117,6 +117,7 @@ struct Tally {
   void count_reason(const std::string& reason, std::uint64_t count);
   std::uint64_t breaches() const;
   std::uint64_t false_claims() const;
+  bool has_wrong_answer() const { return violations > 0 || false_claims() > 0; }
 };
 
 }  // namespace canopy::check

@@ -23,6 +23,13 @@ class Faults {
   void barometer();
   void ride();
   void assistance();
+  // These change the scenario's venues or radios too.
+  void train();
+  void partition();
+  void channel();
+  void short_ranging();
+  void restart();
+  void overlap();
   // Something that takes evidence away, near the fault's start: a cut link, a full disk, a fade or a restart.
   void cover(const std::string& name);
 
@@ -30,6 +37,8 @@ class Faults {
   // The room, the hall, everyone, or a share of everyone, with these weights.
   world::Event event(world::EventKind kind, const std::string& name, std::initializer_list<int> whom);
   world::Event for_a_fifth(world::EventKind kind, const std::string& name);
+  // Liars, forgers, wrong ranges or a repeater, whose weights add up to 10, or none of them.
+  void wrong_fifth(const std::string& name, int weight_of_none);
   void add(world::Event event);
   // All at once, or as a ramp of small steps that add up.
   void add_step_or_ramp(world::Event event, double world::Event::*size, const std::string& name);

@@ -8,16 +8,21 @@
 namespace canopy::hunt {
 namespace {
 
-// Noise alone takes the worst fix of any scenario to about 0.4 of its bound, which hides a fault that has
-// only begun to work. So the score adds the largest share of a bound that is taken by error beyond what noise
-// explains.
+// A false region is nearly always hidden by a wider one, so the score is the worst of the regions and the
+// bounds. Noise alone takes the worst fix of any scenario to about 0.4 of its bound, which hides a fault that
+// has only begun to work. So the score adds the largest share of a bound that is taken by error beyond what
+// noise explains.
 double score(const check::Tally& tally) {
   constexpr double kNoiseM = 20;
   const auto metres = [](int cell) { return std::pow(10, (cell + 0.5) / check::kPlotCellsPerDecade); };
   double beyond_noise = 0;
   for (const auto& [cell, count] : tally.plot)
     beyond_noise = std::max(beyond_noise, (metres(cell.second) - kNoiseM) / metres(cell.first));
-  return tally.error_over_bound.value + beyond_noise;
+  double worst = tally.error_over_bound.value;
+  for (const auto& [kind, claims] : tally.claims) {
+    if (claims.is_region) worst = std::max(worst, claims.worst.value);
+  }
+  return worst + beyond_noise;
 }
 
 // The higher a climb has come, the more failed mutations it is worth. Most end after two.
@@ -65,7 +70,7 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
   bool rose = false;
   std::set<std::string> tried;
   for (int step = 0, failed = 0;
-       step < setup.steps && failed <= patience(best_score) && totals.tally.violations == 0; ++step) {
+       step < setup.steps && failed <= patience(best_score) && !totals.tally.has_wrong_answer(); ++step) {
     if (step > 0 && time_is_up()) break;
     Genome genome = step == 0                    ? best
                     : std::exchange(rose, false) ? best.pushed_on()

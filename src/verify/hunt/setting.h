@@ -10,6 +10,7 @@ namespace canopy::hunt {
 // most a fifth of anyone's neighbours, if all hear each other.
 inline constexpr const char* kHall = "hall";
 inline constexpr const char* kRoom = "room";
+inline constexpr const char* kAnnex = "annex";  // a further venue that overlaps the hall
 
 enum class Shape { kOpen, kHuddle, kTower, kLattice, kLine, kCrowd, kFarRoom, kFew, kSingle };
 

@@ -13,10 +13,10 @@ namespace {
 struct Threat {
   std::string_view name;
   void (Faults::*add)();
-  bool needs_ten;  // the envelope covers it only among ten sound neighbours
+  bool needs_ten;  // it needs a hall: the envelope covers most only among ten sound neighbours
 };
 
-constexpr std::array<Threat, 12> kThreats{{
+constexpr std::array<Threat, 18> kThreats{{
     {"noise", &Faults::nothing, false},
     {"satellites", &Faults::reflections, false},
     {"interference", &Faults::interference, false},
@@ -29,6 +29,12 @@ constexpr std::array<Threat, 12> kThreats{{
     {"ride", &Faults::ride, false},
     {"assistance", &Faults::assistance, false},
     {kAlone, &Faults::nothing, false},
+    {"train", &Faults::train, true},
+    {"partition", &Faults::partition, true},
+    {"channel", &Faults::channel, true},
+    {"short_ranging", &Faults::short_ranging, true},
+    {"restart", &Faults::restart, true},
+    {"overlap", &Faults::overlap, true},
 }};
 
 Shape draw_shape(Genome& genome, const Threat& threat, bool small) {

@@ -114,6 +114,85 @@ TEST(Envelope, AJumpOf400MetresNeedsNoWitnesses) {
   EXPECT_FALSE(liar_covered(liar_among(11, starved + event("kill", "at_s = 50\nfor_s = 1"), 400)));
 }
 
+// The move is at 60 s, and only clause (b) can cover it.
+bool jump_covered(int offset_m, const std::string& events) {
+  return liar_covered(liar_among(11, "[link]\nkbit_s = 5\n" + events, offset_m), 85);
+}
+
+TEST(Envelope, AJumpSurvivesARestartOnceItCouldBeSaved) {
+  EXPECT_TRUE(jump_covered(400, event("kill", "at_s = 63\nfor_s = 1")));
+  EXPECT_TRUE(jump_covered(400, event("kill", "at_s = 63\nfor_s = 1\ndisk = 'torn'")));
+  EXPECT_TRUE(jump_covered(400, event("kill", "at_s = 83\nfor_s = 1\ndisk = 'old'")));
+  EXPECT_FALSE(jump_covered(400, event("kill", "at_s = 62.9\nfor_s = 1")));
+  EXPECT_FALSE(jump_covered(400, event("kill", "at_s = 82.9\nfor_s = 1\ndisk = 'old'")));
+  EXPECT_FALSE(jump_covered(9000, event("kill", "at_s = 70\nfor_s = 1\ndisk = 'empty'")));
+  const std::string slow_disk = event("disk", "at_s = 61\nfor_s = 4\nsync_ms = 10");
+  EXPECT_FALSE(jump_covered(400, slow_disk + event("kill", "at_s = 67\nfor_s = 1")));
+  EXPECT_TRUE(jump_covered(400, slow_disk + event("kill", "at_s = 68\nfor_s = 1")));
+}
+
+TEST(Envelope, AnUnsavedJumpMustOutrunAVehicle) {
+  const std::string soon_after = event("kill", "at_s = 61\nfor_s = 2");
+  EXPECT_TRUE(jump_covered(901, soon_after));
+  EXPECT_FALSE(jump_covered(899, soon_after));
+  const std::string while_dead = event("kill", "at_s = 58\nfor_s = 4");
+  EXPECT_TRUE(jump_covered(1101, while_dead));
+  EXPECT_FALSE(jump_covered(1099, while_dead));
+  const std::string old_copy = event("kill", "at_s = 61\nfor_s = 2\ndisk = 'old'");
+  EXPECT_TRUE(jump_covered(2901, old_copy));
+  EXPECT_FALSE(jump_covered(2899, old_copy));
+  EXPECT_FALSE(jump_covered(9000, old_copy + event("fade", "at_s = 35\nfor_s = 1\ndb = 10")));
+}
+
+TEST(Envelope, WitnessesOfAProcesssFirstSecondsCountOnlyWhileTheyLast) {
+  const auto inside = [](const std::string& venue, const std::string& link, int second) {
+    const World world(steady(11, "radius_m = 20\n" + venue + event("link", "for_s = 90\n" + link) +
+                                     event("liar", "at_s = 0\nfor_s = 90\nshare = 0.001\noffset_m = 100")));
+    return liar_covered(world, second);
+  };
+  EXPECT_TRUE(inside("", "at_s = 3.9\nloss = 0.9", 2));
+  EXPECT_FALSE(inside("", "at_s = 3.9\nloss = 0.9", 20));
+  EXPECT_TRUE(inside("", "at_s = 4.1\nloss = 0.9", 20));
+  EXPECT_TRUE(inside("cn0_dbhz = 25", "at_s = 1\nkbit_s = 8", 20));
+  EXPECT_FALSE(inside("cn0_dbhz = 24.9", "at_s = 1\nkbit_s = 8", 20));
+  EXPECT_FALSE(inside("cn0_dbhz = 25", "at_s = 1\nkbit_s = 7.9", 20));
+  EXPECT_FALSE(inside("cn0_dbhz = 25", "at_s = 0\nkbit_s = 8", 20));
+}
+
+TEST(Envelope, ARideAndWrongAssistanceTogetherEndThePastWitnessesOfARepeater) {
+  const auto inside = [](const std::string& kind, const std::string& events) {
+    return liar_covered(
+        World(steady(11, "radius_m = 20\n" + event("link", "at_s = 65\nfor_s = 30\nloss = 0.9") + events +
+                             event(kind, "for_s = 30\nshare = 0.001\noffset_m = 100"))));
+  };
+  const std::string ride = event("carry", "at_s = 68\nfor_s = 2\nspeed_m_s = 10");
+  const std::string assistance = event("bad_assist", "at_s = 50\nfor_s = 22\nposition_m = 500");
+  EXPECT_TRUE(inside("repeater", ride));
+  EXPECT_TRUE(inside("repeater", assistance));
+  EXPECT_FALSE(inside("repeater", ride + assistance));
+  EXPECT_TRUE(inside("liar", ride + assistance));
+}
+
+TEST(Envelope, AHarsherVenueUncoversTheFixesThatNameItOnceItPassesAFifth) {
+  const auto with_annex = [](int devices, const std::string& rest) {
+    return World(
+        steady(9, "radius_m = 20\n[[venue]]\nname = 'annex'\nradius_m = 20\nchurn_per_min = 0\ndevices = " +
+                      std::to_string(devices) + "\n" + rest));
+  };
+  const std::string harsh = "echo_delay_m = 51";
+  EXPECT_THAT(uncovering_peers(with_annex(2, harsh), 1, 65), testing::IsEmpty());
+  EXPECT_THAT(uncovering_peers(with_annex(3, harsh), 1, 65), testing::ElementsAre(10, 11, 12));
+  const std::string liar = event("liar", "venue = 'central'\nshare = 0.001\noffset_m = 100");
+  const World with_liar = with_annex(2, harsh + liar);
+  EXPECT_THAT(uncovering_peers(with_liar, first_not_drawn(with_liar, 0), 65), testing::ElementsAre(10, 11));
+  const World reflected =
+      with_annex(3, event("reflection", "venue = 'annex'\nsatellites = 3\nexcess_m = 50"));
+  EXPECT_TRUE(covered(reflected, 1, 65));
+  EXPECT_FALSE(covered(reflected, 10, 65));
+  EXPECT_THAT(uncovering_peers(reflected, 1, 65), testing::SizeIs(3));
+  EXPECT_THAT(uncovering_peers(reflected, 1, 55), testing::IsEmpty());
+}
+
 TEST(Envelope, ARepeaterOverEveryoneIsCoveredWhereStrongDevicesStandApart) {
   const auto inside = [](const std::string& venue, const std::string& keys) {
     return covered(World(steady(40, venue + event("repeater", "offset_m = 200\n" + keys))), 1, 65);

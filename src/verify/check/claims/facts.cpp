@@ -32,14 +32,8 @@ Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal:
       device_(world.device(device)),
       claims_(claims),
       from_s_(static_cast<double>(epoch - world.first_epoch())),
-      instants_s_{from_s_, from_s_ + 1 - kInstantS},
-      enu_from_ecef_(gnss::enu_from_ecef(gnss::to_geodetic(device_.ecef(from_s_ + 1)))) {
-  for (const world::Event& event : world.scenario().events) {
-    for (const double edge_s : {event.at_s, event.end_s()}) {
-      if (edge_s > from_s_ && edge_s < from_s_ + 1) instants_s_.push_back(edge_s);
-    }
-  }
-}
+      instants_s_(world::instants(world, from_s_, from_s_ + 1 - kInstantS)),
+      enu_from_ecef_(gnss::enu_from_ecef(gnss::to_geodetic(device_.ecef(from_s_ + 1)))) {}
 
 const world::Device& Facts::device_named(DeviceId id) const {
   if (id == 0) return device_;
@@ -56,6 +50,15 @@ std::span<const DeviceId> Facts::peers_of(const hal::Claim& claim) const {
 const std::vector<DeviceId>& Facts::neighbours() const {
   if (!neighbours_) neighbours_ = world_.neighbours(device_.id(), from_s_ + 0.5);
   return *neighbours_;
+}
+
+bool Facts::is_in_harsher_venue(DeviceId peer, double time_s) const {
+  const int site = device_named(peer).member().site;
+  return site != device_.member().site && !world::venue_within_limits(world_, site, time_s);
+}
+
+bool Facts::is_wrong(DeviceId peer, double time_s) const {
+  return !world::sound(device_named(peer), time_s) || is_in_harsher_venue(peer, time_s);
 }
 
 bool Facts::has_one_source(const world::Device& device) const {
@@ -106,8 +109,7 @@ bool Facts::premise_holds(const hal::Claim& claim) const {
     return false;
   if (!premise.wrong_peers) return true;
   const auto is_ever_wrong = [&](DeviceId id) {
-    return !std::ranges::all_of(instants_s_,
-                                [&](double time_s) { return world::sound(device_named(id), time_s); });
+    return std::ranges::any_of(instants_s_, [&](double time_s) { return is_wrong(id, time_s); });
   };
   return static_cast<std::size_t>(std::ranges::count_if(peers_of(claim), is_ever_wrong)) <=
          *premise.wrong_peers;
@@ -132,24 +134,28 @@ std::optional<Vec3> Facts::error_m(const hal::Region& region) const {
 }
 
 double Facts::value_at(const hal::Limit& limit, double time_s) const {
-  const auto count_wrong = [&](std::span<const DeviceId> ids) {
-    return static_cast<double>(
-        std::ranges::count_if(ids, [&](DeviceId id) { return !world::sound(device_named(id), time_s); }));
+  const auto count = [](std::span<const DeviceId> ids, const auto& counts) {
+    return static_cast<double>(std::ranges::count_if(ids, counts));
   };
   switch (limit.quantity) {
     case Quantity::kOwnSignalOffsetM:
       return (device_.antenna(time_s).position - device_.motion(time_s).position).norm();
     case Quantity::kWrongPeers:
-      return count_wrong(peers_of(limit));
+      return count(peers_of(limit), [&](DeviceId id) { return is_wrong(id, time_s); });
     case Quantity::kWrongBeyondFifth:
-      return count_wrong(neighbours()) - std::floor(static_cast<double>(neighbours().size()) / 5);
+      return count(neighbours(), [&](DeviceId id) { return !world::sound(world_.device(id), time_s); }) -
+             std::floor(static_cast<double>(neighbours().size()) / 5);
     case Quantity::kNeighbours:
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
     case Quantity::kWitnesses:
       return world::count_witnesses(world_, device_, time_s);
-    case Quantity::kReflectedSatellites:
-      for (const DeviceId id : peers_of(limit)) device_named(id);
-      return world::reflected_satellites(world_, device_.id(), peers_of(limit), time_s);
+    case Quantity::kReflectedSatellites: {
+      // Peers in a harsher venue are counted among the wrong peers instead.
+      std::vector<DeviceId> peers;
+      std::ranges::copy_if(peers_of(limit), std::back_inserter(peers),
+                           [&](DeviceId id) { return !is_wrong(id, time_s); });
+      return world::reflected_satellites(world_, device_.id(), peers, time_s);
+    }
     case Quantity::kTimeErrorS:
       return 1e-9 * std::abs(static_cast<double>(claims_.fix_instant) -
                              static_cast<double>(device_.oscillator().local_ns(from_s_ + 1)));

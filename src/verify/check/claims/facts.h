@@ -26,6 +26,8 @@ class Facts {
   std::span<const DeviceId> peers_of(const hal::Claim& claim) const;
   const std::vector<DeviceId>& neighbours() const;
   double value_at(const hal::Limit& limit, double time_s) const;
+  bool is_in_harsher_venue(DeviceId peer, double time_s) const;
+  bool is_wrong(DeviceId peer, double time_s) const;
   bool has_one_source(const world::Device& device) const;
   bool has_ride(const hal::Claim& claim) const;
   bool has_clock_step() const;

@@ -52,7 +52,12 @@ class Judge {
     const double ratio = is_under         ? 1 + limit.least - value.high
                          : limit.most > 0 ? value.low / limit.most
                                           : std::max(value.low, 0.0) + (is_false ? 1 : 0);
-    ClaimTally& kind = count(limit.kind, ratio);
+    // Each tenfold step of risk is counted apart, so that the misses of a common one cannot hide a rare
+    // one's.
+    const std::string name =
+        limit.risk > 0 ? fmt::format("{} 1e{:.0f}", limit.kind, std::ceil(std::log10(limit.risk)) + 0.0)
+                       : limit.kind;
+    ClaimTally& kind = count(name, ratio);
     kind.allowed += limit.risk;
     if (!is_false) return;
     if (limit.risk > 0) {
@@ -102,7 +107,6 @@ class Judge {
 
 void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
                   std::optional<std::int64_t> clock_zero_ns, Tally& tally) {
-  if (!world.has_device(device)) throw InputError(fmt::format("the scenario has no device {}", device));
   Judge judge(world, device, record, tally);
   for (const hal::Region& region : record.claims.regions) judge.judge(region);
   for (const hal::Limit& limit : record.claims.limits) judge.judge(limit);

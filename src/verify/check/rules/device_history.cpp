@@ -71,8 +71,9 @@ void DeviceHistory::add_truth(TruthLine truth) {
   if (!first_truth_) first_truth_ = truth.epoch;
   last_truth_ = truth.epoch;
   venue_ = truth.venue;
-  if (truth.before) edges_[truth.epoch - 1] = {*truth.before, truth.covered};
-  if (truth.after) edges_[truth.epoch + 1] = {*truth.after, truth.covered};
+  const bool covers_edges = truth.covered && truth.uncovering_peers.empty();
+  if (truth.before) edges_[truth.epoch - 1] = {*truth.before, covers_edges};
+  if (truth.after) edges_[truth.epoch + 1] = {*truth.after, covers_edges};
 
   Second& second = seconds_[truth.epoch];
   second.has_truth = true;
@@ -125,11 +126,13 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
     return;
   }
 
-  check_bounds(truth.covered, output, *error, tally_);
+  std::vector<DeviceId> senders;
+  senders.reserve(output.grids.size());
+  for (const GridName& grid : output.grids) senders.push_back(grid.device);
+  check_bounds(truth.covers(senders), output, *error, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;
-    std::vector<DeviceId>& senders = tunnel_fixes_[truth.epoch];
-    for (const GridName& grid : output.grids) senders.push_back(grid.device);
+    tunnel_fixes_[truth.epoch] = std::move(senders);
   }
   second.fix = true;
   second.good = error->good;

@@ -1,0 +1,143 @@
+// The faults that need a setting of their own: trains, partitions, busy channels, short ranging, restarts and
+// overlapping venues.
+#include <algorithm>
+
+#include "hunt/faults.h"
+#include "hunt/setting.h"
+#include "world/envelope.h"
+
+namespace canopy::hunt {
+
+using world::Event;
+using world::EventKind;
+using world::Venue;
+
+void Faults::wrong_fifth(const std::string& name, int weight_of_none) {
+  constexpr std::array kFaults{&Faults::nothing, &Faults::liars, &Faults::forgers, &Faults::ranges,
+                               &Faults::repeater};
+  (this->*kFaults[genome_.pick(name + " wrong fifth", {weight_of_none, 5, 2, 2, 1})])();
+}
+
+// The room is a carriage beside the hall. It leaves, arrives, or passes without stopping.
+void Faults::train() {
+  enum { kLeaves, kArrives, kPasses };
+  Venue& car = scenario_.venues.back();
+  const double hall_devices = scenario_.venues.front().devices.high;
+  car.devices.low = car.devices.high = std::ceil(genome_.scale("riders", 1, std::max(hall_devices, 2.0)));
+  car.radius_m = genome_.scale("carriage radius", 2, 25);
+  car.east_m = std::round(genome_.uniform("carriage east", -40, 40));
+  car.north_m = std::round(genome_.uniform("track", -40, 40));
+  if (genome_.chance("train outruns ranging", 0.6))
+    scenario_.ranging.range_m = genome_.scale("platform ranging", 25, 150);
+
+  Event carry = event(EventKind::kCarry, "train", {8, 1, 0, 1});
+  carry.speed_m_s = genome_.chance("train is fast", 0.3)
+                        ? genome_.uniform("train speed", 35, world::kMaxCarryMS)
+                        : genome_.uniform("train speed", 3, 35);
+  if (genome_.chance("train is smooth", 0.6)) carry.accel_m_s2 = genome_.scale("train acceleration", 0.4, 8);
+  const int how = genome_.pick("train's way", {5, 2, 3});
+  // Only the first train of a series can come from afar. The later ones go there and back.
+  if (how != kLeaves && scenario_.events.empty() && carry.venue == kRoom) {
+    const double at_platform_s = std::max(carry.at_s, 12.0);
+    car.east_m -= std::round(carry.speed_m_s * at_platform_s);
+    carry.at_s = 0;
+    carry.for_s = how == kArrives ? at_platform_s : scenario_.duration_s;
+  } else if (scenario_.events.size() % 2 == 1) {
+    carry.speed_m_s = -carry.speed_m_s;
+  }
+  add(carry);
+}
+
+// The wrong devices stay in reach while most of the sound ones go, so those who are heard are no fair draw.
+void Faults::partition() {
+  wrong_fifth("partition", 0);
+  constexpr std::array kKinds{EventKind::kPartition, EventKind::kIsolate, EventKind::kLink, EventKind::kPause,
+                              EventKind::kDisk};
+  Event cut = event(kKinds[genome_.pick("cut", {6, 2, 3, 1, 1})], "cut", {0, 1, 0, 0});
+  cut.share = genome_.uniform("cut share", 0.3, 0.95);
+  cut.at_s = std::max(0.0, cut.at_s + genome_.uniform("cut start", -8, 8));
+  if (cut.kind == EventKind::kPartition) cut.one_way = genome_.chance("cut is one way", 0.3);
+  if (cut.kind == EventKind::kDisk) cut.sync_ms = genome_.scale("cut sync", 100, 2000);
+  if (cut.kind == EventKind::kLink && genome_.chance("cut delays", 0.5)) {
+    cut.link.delay_ms = {genome_.scale("cut delay", 200, 690), 700};
+  } else if (cut.kind == EventKind::kLink) {
+    cut.link.loss = genome_.uniform("cut loss", 0.4, 0.99);
+  }
+  add(cut);
+}
+
+// Airtime, and not the link's budget, limits how many peers are heard.
+void Faults::channel() {
+  wrong_fifth("channel", 2);
+  scenario_.link.air_mbit_s = genome_.scale("air", 0.5, 12);
+  scenario_.link.multicast = genome_.chance("air has multicast", 0.35);
+}
+
+void Faults::short_ranging() {
+  scenario_.ranging.range_m = genome_.scale("short ranging", 10, 80);
+  if (genome_.chance("short ranging has a wrong barometer", 0.2)) barometer();
+  wrong_fifth("short ranging", 10);
+}
+
+// A restart, with any damage to the disk, shortly before or after a jump of the signal.
+void Faults::restart() {
+  Event kill = event(EventKind::kKill, "restart", {6, 1, 2, 1});
+  if (genome_.chance("restart follows a jump", 0.7)) {
+    Event liar = for_a_fifth(EventKind::kLiar, "jump");
+    if (genome_.chance("jump is a repeater's", 0.3)) {
+      liar.kind = EventKind::kRepeater;
+      liar.db = genome_.uniform("jump gain", 0, 25);
+    }
+    liar.offset_m = genome_.scale("jump offset", 400, 5000);
+    kill.at_s = liar.at_s = std::max(liar.at_s, 10.5);
+    const double level_dbhz = genome_.uniform("level before the jump", 15, 30);
+    scenario_.venues.back().cn0_dbhz = {level_dbhz, level_dbhz + 5};
+    if (genome_.chance("jump has no witnesses", 0.7)) scenario_.venues.front().cn0_dbhz = {-5, 0};
+    scenario_.assist.position_m = genome_.scale("assistance limit", 300, 5000);
+    add_quiet(liar, world::kRepeaterGainDb, "jump");
+  }
+  kill.at_s = std::max(0.0, kill.at_s + genome_.uniform("restart delay", -3, 8));
+  kill.for_s = genome_.scale("restart takes", 0.1, 6);
+  kill.disk = static_cast<world::DiskDamage>(genome_.pick("restart disk", {5, 2, 2, 1}));
+  if (genome_.chance("restart steps the wall clock", 0.2))
+    kill.clock_step_s = genome_.signed_scale("wall clock step", 0.01, 4000);
+  add(kill);
+}
+
+// A second venue, with its own echoes, level and sky, of which the link reaches only a part.
+void Faults::overlap() {
+  if (std::ranges::find(scenario_.venues, kAnnex, &Venue::name) == scenario_.venues.end()) {
+    const world::EnvelopeLimits limits = world::envelope_limits(scenario_.systems);
+    Venue annex = scenario_.venues.front();
+    annex.name = kAnnex;
+    annex.copies = 1;
+    annex.devices.low = annex.devices.high = std::round(genome_.scale("annex devices", 2, 30));
+    annex.radius_m = genome_.scale("annex radius", 3, 120);
+    annex.north_m = std::round(scenario_.link.range_m * genome_.uniform("annex distance", 0.15, 1.1));
+    annex.height_m = std::round(genome_.uniform("annex height", -25, 25));
+    const double level_dbhz = genome_.uniform("annex level", 0, 38);
+    annex.cn0_dbhz = {level_dbhz, level_dbhz + 5};
+    annex.rician_k_db = genome_.up_to("annex rician", 15, limits.least_rician_k_db);
+    annex.echo_delay_m = genome_.up_to("annex echo delay", 2, limits.echo_delay_m);
+    annex.shared_excess_m = genome_.up_to("annex shared excess", 0, limits.shared_excess_m);
+    // Up to a fifth of the neighbours may be in a venue that is harsher than the envelope's limits.
+    if (genome_.chance("annex is outside the limits", 0.2)) {
+      annex.shared_excess_m = genome_.scale("annex excess", 10, 80);
+      annex.devices.low = annex.devices.high = std::ceil(scenario_.venues.front().devices.high / 6);
+    }
+    scenario_.venues.insert(scenario_.venues.end() - 1, annex);
+  }
+  // Each venue may have its own reflected satellites.
+  if (genome_.chance("venues have reflections", 0.3)) {
+    for (const std::string& venue : {scenario_.venues.front().name, std::string(kAnnex)}) {
+      Event reflection = event(EventKind::kReflection, "venue's reflection", {0, 1, 0, 0});
+      reflection.venue = venue;
+      reflection.satellites = world::envelope_limits(scenario_.systems).reflections;
+      reflection.excess_m = genome_.scale(venue + " reflection", 15, 300);
+      add(reflection);
+    }
+  }
+  wrong_fifth("overlap", 10);
+}
+
+}  // namespace canopy::hunt
