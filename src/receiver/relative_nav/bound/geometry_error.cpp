@@ -195,8 +195,9 @@ GeometryError bound_geometry(const Weights& weights, const Faults& faults, const
     if (!(error.expected_m2.trace() < square(bound.term.level_m()))) {
       error.expected_m2 = square(bound.term.level_m()) / 2 * Mat2::Identity();
     }
-    error.ride_m = unseen_ride_m(whole, weights.travel_s);
-    error.peers_ride_m = unseen_ride_m(whole, 0);
+    const UnseenRide ride = unseen_ride(whole);
+    error.ride_m = ride.by_fix_m;
+    error.peers_ride_m = ride.by_signal_m;
   }
   const double travel_m2 = square(kStepError * weights.walked_m) + square(kStandingErrorM);
   const double unplaced_m = weighted_reach_m(sound, tracker, false);

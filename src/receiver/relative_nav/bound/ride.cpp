@@ -31,6 +31,10 @@ using Parting = Eigen::Array<float, kDirections, kGroups>;
 struct Directions {
   ByDirection x;
   ByDirection y;
+
+  ByDirection along(const Vec2& way_m) const {
+    return static_cast<float>(way_m.x()) * x + static_cast<float>(way_m.y()) * y;
+  }
 };
 
 // Ranges between two distant groups show least of a ride across the lever, so that direction is among these.
@@ -79,6 +83,27 @@ class Ties {
     }
   }
 
+  // This epoch's sky positions tie any two devices that have one, at the time of their signal. A peer's own
+  // noise is left out at the far end, since it hides a ride for only half of the peers.
+  void add_sky() {
+    const Mat2& turn = problem_.rotation.best;
+    const MatchGroup matches = matches_of(problem_.tracker.sky(), problem_.layout());
+    const Vec2 shift_m = median_shift_m(matches, turn);
+    const auto moved_m = [&](const Match& match) {
+      return directions_.along(turn.transpose() * (match.target_m - shift_m) - match.source_m);
+    };
+    Parting from_sky_m = Parting::Constant(kUntiedM);
+    for (const Match& match : matches) {
+      const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(match.variance_m2));
+      Parting tie_m = (moved_m(match).max(0) + noise_m).replicate<1, kGroups>();
+      if (can_forge(match.slot)) tie_m.col(match.slot % kGroups) = kUntiedM;
+      from_sky_m = from_sky_m.min(partings_m_[match.slot].max(tie_m));
+    }
+    for (const Match& match : matches) tighten(match.slot, from_sky_m.colwise() + (-moved_m(match)).max(0));
+    while (relax()) {
+    }
+  }
+
   // How far this device can have moved from its place relative to the peer, in each direction.
   const Parting& parting_m(int slot) const { return partings_m_[slot]; }
 
@@ -91,6 +116,7 @@ class Ties {
     Parting backward_m;  // of `to`, relative to `from`
   };
 
+  bool can_forge(int slot) const { return problem_.faults.peers > 0 && slot != kSelf; }
   bool can_tighten(int from, int to, float least_m) const {
     return least_m < std::max(widest_m_[from], widest_m_[to]);
   }
@@ -116,8 +142,7 @@ class Ties {
     const double height_m2 = layout.height_share * range.height_m2;
     const double length_m = std::sqrt(away_m.squaredNorm() + height_m2);
     const double tolerance_m = kNoiseSigmas * std::sqrt(range.noise_m2 + layout.spread_m2);
-    const ByDirection along_m =
-        static_cast<float>(away_m.x()) * directions_.x + static_cast<float>(away_m.y()) * directions_.y;
+    const ByDirection along_m = directions_.along(away_m);
     const auto root_m2 = [&](double radius_m) -> ByDirection {
       return along_m.square() + static_cast<float>(square(radius_m) - square(length_m));
     };
@@ -135,26 +160,29 @@ class Ties {
             reversed(ring_m).replicate<1, kGroups>()};
     tie.forward_m.col(range.pair % kGroups) = outer_m;
     tie.backward_m.col(range.pair % kGroups) = reversed(outer_m);
-    if (problem_.faults.peers > 0 && range.from != kSelf) {
+    if (can_forge(range.from)) {
       tie.forward_m.col(range.from % kGroups) = kUntiedM;
       tie.backward_m.col(range.from % kGroups) = kUntiedM;
     }
     return tie;
   }
 
+  // True if that is tighter in some direction.
+  bool tighten(int slot, const Parting& parting_m) {
+    if (!((partings_m_[slot] - parting_m).maxCoeff() > 0)) return false;
+    partings_m_[slot] = partings_m_[slot].min(parting_m);
+    widest_m_[slot] = partings_m_[slot].maxCoeff();
+    return true;
+  }
+
   // One pass of Bellman and Ford's method. True if it has tightened anything.
   bool relax() {
     bool tightened = false;
-    const auto follow = [&](int from, int to, const Parting& tie_m) {
-      const Parting parting_m = partings_m_[from].max(tie_m).min(partings_m_[to]);
-      if (!((partings_m_[to] - parting_m).maxCoeff() > 0)) return;
-      partings_m_[to] = parting_m;
-      widest_m_[to] = parting_m.maxCoeff();
-      tightened = true;
-    };
     for (const Tie& tie : ties_) {
-      if (tie.least_m < widest_m_[tie.to]) follow(tie.from, tie.to, tie.forward_m);
-      if (tie.least_m < widest_m_[tie.from]) follow(tie.to, tie.from, tie.backward_m);
+      if (tie.least_m < widest_m_[tie.to])
+        tightened |= tighten(tie.to, partings_m_[tie.from].max(tie.forward_m));
+      if (tie.least_m < widest_m_[tie.from])
+        tightened |= tighten(tie.from, partings_m_[tie.to].max(tie.backward_m));
     }
     return tightened;
   }
@@ -186,10 +214,7 @@ double lever_error_m(std::span<Weighted> partings) {
   return most_m;
 }
 
-}  // namespace
-
-double unseen_ride_m(const Problem& problem, double until_s) {
-  const Ties ties(problem, until_s);
+double worst_error_m(const Problem& problem, const Ties& ties) {
   std::vector<int> slots;
   for (int slot = 1; slot < kSlots; ++slot) {
     if (problem.lever.coefficients[slot] < 0) slots.push_back(slot);
@@ -208,6 +233,15 @@ double unseen_ride_m(const Problem& problem, double until_s) {
     }
   }
   return most_m;
+}
+
+}  // namespace
+
+UnseenRide unseen_ride(const Problem& problem) {
+  const double by_fix_m = worst_error_m(problem, Ties(problem, problem.lever.after_s));
+  Ties ties(problem, 0);
+  ties.add_sky();
+  return {by_fix_m, worst_error_m(problem, ties)};
 }
 
 }  // namespace canopy::relative_nav

@@ -6,8 +6,12 @@
 
 namespace canopy::relative_nav {
 
-// The most that a ride which the layout has not followed adds to the lever, whichever devices ride. The ride
-// may go on until `until_s` past the solved instant.
-double unseen_ride_m(const Problem& problem, double until_s);
+// The most that a ride which the layout has not followed adds to the lever, whichever devices ride.
+struct UnseenRide {
+  double by_fix_m;
+  double by_signal_m;  // if it does not go on after the devices took their signal
+};
+
+UnseenRide unseen_ride(const Problem& problem);
 
 }  // namespace canopy::relative_nav
