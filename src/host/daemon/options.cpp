@@ -98,6 +98,9 @@ void add_standalone_options(CLI::App& app, Typed& typed) {
       ->expected(3);
   app.add_option("--time", typed.time, "UTC of a recording's first sample. Without one, samples are live");
   for (const standalone::NumberSetting& setting : standalone::kNumberSettings) add_number(app, setting, s);
+  app.add_option("--sample-delay-s", s.sample_delay_s,
+                 "The most by which live samples lag the antenna. Default: measured on the wall clock")
+      ->check(CLI::Range(0.0, 0.5).description(""));
   app.add_option("--start-at", s.play_at_unix_s, "Play a recording's first sample at this Unix time");
   app.add_option("--peers", typed.peers, "Neighbours, each like 7=192.0.2.7:4710")->delimiter(',');
   add_path(app, "--sensors", s.sensors, "Ranging, neighbours, motion and height: a file or a named pipe");
@@ -178,6 +181,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
     throw InputError("give either --samples or --frontend");
   if (!typed.samples.empty()) options.standalone = resolve(typed, options);
   options.systems = systems_of(typed, options);
+  if (options.standalone) options.standalone->systems = options.systems.used;
   return options;
 }
 

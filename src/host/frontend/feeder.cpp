@@ -4,8 +4,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "frontend/layout.h"
 
 namespace canopy::frontend {
@@ -100,15 +98,7 @@ void Feeder::set_navigation(const gnss::NavigationData& navigation) {
 }
 
 void Feeder::set_assistance(const hal::Assistance& assistance) {
-  // Another thread may be in the middle of setting the clock.
-  ClockReading clock{};
-  std::uint64_t seen = 0;
-  while (layout_.clock.version != 0 &&
-         !layout_.clock.read(seen, [&](const ClockReading& now) { clock = now; })) {
-    std::this_thread::yield();
-  }
-  if (seen == 0) throw InputError("a front end sets its clock before its assistance");
-  layout_.assistance.write([&](AssistanceBlock& block) { block = {assistance, clock}; });
+  layout_.assistance.write([&](hal::Assistance& block) { block = assistance; });
 }
 
 void Feeder::set_neighbours(std::span<const Neighbour> neighbours) {

@@ -50,7 +50,7 @@ class Feeder {
 
   // The latest of each is kept, so a restarted canopyd has them at once.
   void set_navigation(const gnss::NavigationData& navigation);  // at most kMaxEphemerides
-  void set_assistance(const hal::Assistance& assistance);       // after the clock, and after any jump of it
+  void set_assistance(const hal::Assistance& assistance);       // also at once after any jump of the clock
   void set_neighbours(std::span<const Neighbour> neighbours);   // the first kMaxNeighbours
   void set_link(const RadioLink& link);
 

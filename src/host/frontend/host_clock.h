@@ -3,10 +3,10 @@
 #pragma once
 
 #include <cmath>
+#include <deque>
 #include <optional>
-#include <vector>
 
-#include "base/types.h"
+#include "hal/output.h"
 
 namespace canopy::frontend {
 
@@ -23,36 +23,36 @@ struct ClockReading {
 class HostClock {
  public:
   void follow(const ClockReading& clock, std::int64_t host_ns);
-  // The device has been given assistance, which was made when the clock stood so.
-  void note_assistance(const ClockReading& clock, double time_limit_s);
 
   // The oscillator's reading. After a jump back it stands still until the oscillator has caught up.
   LocalNs local(std::int64_t host_ns);
   // The host's time when the oscillator reads `local`.
-  std::int64_t host_time_ns(LocalNs local) const { return clock_.monotonic_ns_at(local); }
-  // The same for the deadline of an epoch, less any jump back that the device may not know of.
-  std::int64_t deadline_ns(Epoch epoch, LocalNs due, std::int64_t host_ns);
+  std::int64_t host_time_ns(LocalNs local) const {
+    return clock_.value_or(ClockReading{}).monotonic_ns_at(local);
+  }
+  // The same for the deadline of an output. If the oscillator has jumped back since the signal last showed
+  // the time, the device may not know of the jump, so the deadline is brought forward by as much.
+  std::int64_t deadline_ns(const hal::Output& output, LocalNs due);
 
  private:
+  // Until the oscillator read `until`, it had fallen `behind_ns` behind the host's clock.
   struct Former {
-    ClockReading clock;
-    std::int64_t at_ns;  // when a newer reading replaced it
-    bool early;          // the device was young
+    LocalNs until;
+    std::int64_t behind_ns;
   };
   struct Deadline {
     Epoch epoch;
     std::int64_t host_ns;
   };
 
-  std::int64_t jump_since_ns(const ClockReading& clock, LocalNs due) const;
+  LocalNs extrapolated(std::int64_t host_ns) const;
+  void remember(LocalNs until);
 
-  ClockReading clock_{};
+  std::optional<ClockReading> clock_;
   LocalNs latest_ = 0;
-  std::optional<ClockReading> assisted_clock_;
-  double time_limit_s_ = 0;
-  std::optional<std::int64_t> born_ns_;  // when it first followed the clock with assistance
-  std::vector<Former> formers_;
-  std::optional<Deadline> undoubted_;  // the last that no jump had put in doubt
+  std::int64_t behind_ns_ = 0;  // since the first reading
+  std::deque<Former> formers_;  // `behind_ns` increases along it
+  std::optional<Deadline> last_;
 };
 
 }  // namespace canopy::frontend

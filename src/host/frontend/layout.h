@@ -8,15 +8,10 @@
 namespace canopy::frontend {
 
 // "CNPYFE" and the version of the layout.
-inline constexpr std::uint64_t kLayoutMagic = 0x0003'4546'5950'4E43;
+inline constexpr std::uint64_t kLayoutMagic = 0x0004'4546'5950'4E43;
 // Those that canopyd may ask for, those written ahead, and a margin.
 inline constexpr int kHeldFrames = 420;
 inline constexpr int kRingFrames = kHeldFrames + kMaxFramesAhead + 20;
-
-struct AssistanceBlock {
-  hal::Assistance assistance;
-  ClockReading clock;  // as it stood when the assistance was set
-};
 
 struct NavigationBlock {
   gnss::Klobuchar ionosphere;
@@ -61,7 +56,7 @@ struct alignas(4096) Layout {
   std::array<std::atomic<std::int64_t>, kRingFrames> tags;
 
   Slot<ClockReading> clock;
-  Slot<AssistanceBlock> assistance;
+  Slot<hal::Assistance> assistance;
   Ring<hal::MotionSample, 128> motion;
   Ring<hal::BarometerSample, 128> barometer;
   Ring<ArrivingRanging, 128> ranging;

@@ -56,12 +56,12 @@ LocalNs Receiver::now() {
   return clock_seen_ == 0 ? 0 : clock_.local(host_now_());
 }
 
-std::int64_t Receiver::host_deadline_ns(Epoch epoch, LocalNs due) {
-  return clock_.deadline_ns(epoch, due, host_now_());
+std::int64_t Receiver::host_deadline_ns(const hal::Output& output, LocalNs due) {
+  return clock_.deadline_ns(output, due);
 }
 
-bool Receiver::has_passed(Epoch epoch, LocalNs due) {
-  return now() > due || host_now_() > host_deadline_ns(epoch, due);
+bool Receiver::has_passed(const hal::Output& output, LocalNs due) {
+  return now() > due || host_now_() > host_deadline_ns(output, due);
 }
 
 template <typename T, std::uint64_t N>
@@ -81,11 +81,9 @@ hal::Readings Receiver::poll() {
   hal::Readings readings;
   poll_navigation(readings);
   poll_neighbours(readings);
-  AssistanceBlock fresh{};
-  if (layout_.assistance.read(assistance_seen_, [&](const AssistanceBlock& block) { fresh = block; })) {
-    readings.assistance = fresh.assistance;
-    clock_.note_assistance(fresh.clock, fresh.assistance.time_limit_s);
-  }
+  hal::Assistance fresh;
+  if (layout_.assistance.read(assistance_seen_, [&](const hal::Assistance& block) { fresh = block; }))
+    readings.assistance = fresh;
   readings.motion = take_due(layout_.motion, motion_, time);
   readings.barometer = take_due(layout_.barometer, barometer_, time);
   for (const ArrivingRanging& ranging : take_due(layout_.ranging, ranging_, time)) {

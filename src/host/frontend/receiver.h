@@ -32,8 +32,8 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   // As HostClock gives them.
   std::int64_t host_time_ns(LocalNs local) const { return clock_.host_time_ns(local); }
-  std::int64_t host_deadline_ns(Epoch epoch, LocalNs due);
-  bool has_passed(Epoch epoch, LocalNs due);
+  std::int64_t host_deadline_ns(const hal::Output& output, LocalNs due);
+  bool has_passed(const hal::Output& output, LocalNs due);
   // Of a neighbour in the last list that poll() gave.
   std::optional<os::UdpAddress> address_of(DeviceId neighbour) const;
   void announce(const os::UdpAddress& address);

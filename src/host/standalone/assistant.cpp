@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "standalone/worker.h"
 
@@ -44,7 +45,8 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
           s.position_limit_m,
           s.frequency_ppm,
           s.frequency_limit_ppm,
-          s.link_kbit_s};
+          s.link_kbit_s,
+          s.live() ? s.sample_delay_s : 0};
 }
 
 double wall_clock_unix_s() {
@@ -68,7 +70,9 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
   }
   if (chosen_for_ && std::abs(time - *chosen_for_) < kChoiceLastsS) return;
   chosen_for_ = time;
-  gnss::require_coverage(file_, time, settings_.navigation);
+  gnss::require_coverage(file_, time, settings_.navigation, settings_.systems);
+  const std::string left_out = gnss::describe_left_out(file_, time);
+  if (std::exchange(left_out_, left_out) != left_out && !left_out.empty()) warn_(left_out);
   feeder_.set_navigation(records_near(file_, time));
 }
 

@@ -28,6 +28,7 @@ class Assistant {
   gnss::NavigationData file_;
   std::optional<std::filesystem::file_time_type> file_time_;
   std::optional<gnss::GpsTime> chosen_for_;
+  std::string left_out_;  // the last warning about satellites that are not used
   std::atomic<bool> reload_ = false;
 };
 

@@ -14,9 +14,11 @@ struct Settings {
   recording::Description samples;  // with no start time, they are live
   std::optional<double> play_at_unix_s;
   std::filesystem::path navigation;
+  gnss::SystemSet systems = gnss::SystemSet::all();
   gnss::Geodetic position;
   double position_limit_m = 3000;
   double time_limit_s = 0.2;
+  std::optional<double> sample_delay_s;  // the most by which live samples arrive after they were taken
   double frequency_ppm = 0;
   double frequency_limit_ppm = 2;
   double link_kbit_s = 300;

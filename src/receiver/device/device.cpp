@@ -45,7 +45,7 @@ class Device::Core {
         guard_(navigator_.tracker(), started_),
         inbox_(settings.id),
         writer_(ports.log),
-        outputs_(settings.id, ports.outputs) {}
+        outputs_(settings.id, guard_, ports.outputs) {}
 
   LocalNs step() {
     guard_.watch(now());
@@ -93,6 +93,7 @@ class Device::Core {
     hal::Readings readings = ports_.hardware.poll();
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     readings.neighbours = link_.take_neighbours();
+    readings.foreign_timestamps |= navigator_.tracker().timestamps().is_refuted();
     navigator_.add_readings(readings);
     neighbourhood_.add_readings(readings, now());
     if (navigator_.assisted()) link_.set_budget(navigator_.tracker().assistance().link_kbit_s);
@@ -138,15 +139,18 @@ class Device::Core {
 
   void open_epoch() {
     const Tracker& tracker = navigator_.tracker();
-    const Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
+    Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
+    // Behind late samples, an epoch is answered before the clock has left it.
+    if (phase_ != Phase::kWaiting && epoch == clock_.epoch && now() >= tracker.clock(epoch).local_at(to_s_))
+      ++epoch;
     clock_ = tracker.clock(epoch);
-    to_s_ = schedule_.window_s(writer_.lag_s(), is_alone(epoch));
+    to_s_ = schedule_.window_s(writer_.lag_s(), is_alone(epoch), guard_.lead_s());
     navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
                      ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
-    fuse_at_ = clock_.local_at(schedule_.fuse_s(tracker.time().range().value_or(TimeRange{})));
+    fuse_at_ = clock_.local_at(schedule_.fuse_s(guard_.lead_s()));
     prepared_ = false;
     phase_ = Phase::kCorrelating;
   }
@@ -174,8 +178,10 @@ class Device::Core {
     return logged_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
   }
 
+  LocalNs send_by() const { return std::min(clock_.local_at(kLatestSendS), fuse_at_); }
+
   void publish() {
-    const bool in_time = now() < clock_.local_at(kLatestSendS);
+    const bool in_time = now() < send_by();
     link::Message message{durable_grid(), {}, {}};
     const auto provisional = provisional_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
     if (!message.grid && !provisional && in_time && writer_.pending(clock_.epoch)) return;
@@ -190,7 +196,7 @@ class Device::Core {
   }
 
   void finish_epoch() {
-    const LocalNs deadline = clock_.local_at(kDeadlineS);
+    const LocalNs deadline = guard_.deadline(clock_.epoch);
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
       if (outputs_.has_sent() && navigator_.tracker().knows_time())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
@@ -231,7 +237,7 @@ class Device::Core {
                             : present < cutoff   ? cutoff
                                                  : present + kSampleWaitStepNs);
     } else {
-      next = std::min(next, phase_ == Phase::kLogging ? clock_.local_at(kLatestSendS) : fuse_at_);
+      next = std::min(next, phase_ == Phase::kLogging ? send_by() : fuse_at_);
     }
     return std::max(next, present + 1);
   }

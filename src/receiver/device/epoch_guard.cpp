@@ -9,12 +9,51 @@ namespace {
 constexpr double kMostNamingDoubtS = 0.6;
 // A reading that is later than expected by this much may be a leap of the oscillator.
 constexpr double kLeapS = 0.2;
+// A reading of the oscillator is good to this, as hal::Hardware says.
+constexpr double kReadingErrorS = 1e-3;
+// Behind a longer delay of the samples, the shortest window and its fusion do not fit before the deadline.
+constexpr double kMostSampleDelayS = 0.5;
+// While the time is in more doubt than this, there is no fix, and haste would only lose peers' grids.
+constexpr double kMostHurriedDoubtS = 0.2;
 
 }  // namespace
 
 LocalNs EpochGuard::watch(LocalNs now) {
   if (static_cast<double>(now - expected_) * 1e-9 > kLeapS) leapt_at_ = now;
+  measure_sample_delay();
   return expected_ = now;
+}
+
+// A delay that the front end cannot state is bounded by the host's time less the signal's. If that is
+// negative, samples have come before they were sent. The host's time is then wrong, and the last bound stays.
+void EpochGuard::measure_sample_delay() {
+  const double delay_s = tracker_.assisted_range().most_s - tracker_.time_range().least_s;
+  if (tracker_.knows_time() && delay_s >= 0) measured_delay_s_ = delay_s;
+}
+
+std::optional<double> EpochGuard::sample_delay_s() const {
+  const std::optional<double>& stated_s = tracker_.assistance().sample_delay_s;
+  return stated_s ? stated_s : measured_delay_s_;
+}
+
+bool EpochGuard::samples_may_be_late() const {
+  const std::optional<double> delay_s = sample_delay_s();
+  return !delay_s || *delay_s > kMostSampleDelayS;
+}
+
+double EpochGuard::most_ahead_s() const {
+  return tracker_.time().range().value_or(TimeRange{}).most_s + sample_delay_s().value_or(0) +
+         tracker_.timestamps().drift_s() + kReadingErrorS;
+}
+
+double EpochGuard::lead_s() const {
+  const TimeRange range = tracker_.time().range().value_or(TimeRange{});
+  const bool is_hopeless = samples_may_be_late() || range.most_s - range.least_s >= kMostHurriedDoubtS;
+  return is_hopeless ? 0 : std::max(most_ahead_s(), 0.0);
+}
+
+LocalNs EpochGuard::deadline(Epoch epoch) const {
+  return tracker_.clock(epoch).local_at(kDeadlineS - most_ahead_s());
 }
 
 bool EpochGuard::can_log(const Reference& clock) const {
@@ -40,10 +79,11 @@ hal::Reason EpochGuard::objection(Epoch epoch) const {
 
 std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
-  if (!range) return std::nullopt;
-  const Reference clock = tracker_.clock(epoch);
-  const LocalNs due = clock.local_at(kDeadlineS - range->most_s);
-  if (now < clock.local_at(1 - range->least_s) || (now > due && !tracker_.knows_time())) return std::nullopt;
+  if (!range || tracker_.timestamps().is_suspect()) return std::nullopt;
+  const LocalNs due = deadline(epoch);
+  // Behind late samples, the window has ended sooner than the clock says.
+  const LocalNs ended = tracker_.clock(epoch).local_at(1 - range->least_s - sample_delay_s().value_or(0));
+  if (now < ended || (now > due && !tracker_.knows_time())) return std::nullopt;
   return due;
 }
 

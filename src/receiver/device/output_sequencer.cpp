@@ -17,13 +17,16 @@ bool OutputSequencer::emit(hal::Output output, LocalNs now, LocalNs due) {
     send(hal::missed(self_, epoch, hal::Reason::kLate), due - (output.epoch - epoch) * kNsPerSecond);
   }
   output.device = self_;
-  const bool late = now > due;
-  if (late) output = hal::missed(self_, output.epoch, hal::Reason::kLate);
-  send(output, due);
+  const bool samples_late = guard_.samples_may_be_late();
+  const bool late = samples_late || now > due;
+  if (late)
+    output = hal::missed(self_, output.epoch, samples_late ? hal::Reason::kSamplesLate : hal::Reason::kLate);
+  send(std::move(output), due);
   return !late;
 }
 
-void OutputSequencer::send(const hal::Output& output, LocalNs due) {
+void OutputSequencer::send(hal::Output output, LocalNs due) {
+  output.time_shown_at = guard_.time_shown_at();
   last_ = output.epoch;
   ++(output.status == hal::Status::kFix     ? counts_.fixes
      : output.status == hal::Status::kNoFix ? counts_.no_fixes

@@ -2,12 +2,14 @@
 #pragma once
 
 #include "device/device.h"
+#include "device/epoch_guard.h"
 
 namespace canopy::device {
 
 class OutputSequencer {
  public:
-  OutputSequencer(DeviceId self, hal::OutputSink& sink) : self_(self), sink_(sink) {}
+  OutputSequencer(DeviceId self, const EpochGuard& guard, hal::OutputSink& sink)
+      : self_(self), guard_(guard), sink_(sink) {}
 
   // Drops an epoch that has had its output, and reports skipped and late ones as missed. True if `output`
   // went out as it is.
@@ -17,9 +19,10 @@ class OutputSequencer {
   void count_into(Health& health) const;
 
  private:
-  void send(const hal::Output& output, LocalNs due);
+  void send(hal::Output output, LocalNs due);
 
   DeviceId self_;
+  const EpochGuard& guard_;
   hal::OutputSink& sink_;
   std::optional<Epoch> last_;
   Health counts_;

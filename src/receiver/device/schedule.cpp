@@ -1,5 +1,8 @@
 #include "device/schedule.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "gnss/signal.h"
 
 namespace canopy::device {
@@ -23,16 +26,15 @@ constexpr double kHopelessS = 0.55;
 
 }  // namespace
 
-double Schedule::window_s(double log_lag_s, bool alone) const {
-  const double ready_by_s = alone ? kLatestSendS : kSendByS - head_start_s_;
+double Schedule::window_s(double log_lag_s, bool alone, double lead_s) const {
+  const double ready_by_s =
+      std::min(alone ? kLatestSendS : kSendByS - head_start_s_, fuse_s(lead_s) - gnss::kBitS);
   const double fitting_s = std::floor((ready_by_s - log_lag_s) / gnss::kBitS + 0.25) * gnss::kBitS;
   return std::clamp(fitting_s, kShortestWindowS, alone ? kLongestLoneWindowS : kLongestWindowS);
 }
 
-double Schedule::fuse_s(const TimeRange& sure) const {
-  // Where no output could be surely in time, hurrying would only lose peers' grids.
-  const double doubt_s = sure.most_s - sure.least_s < kMostMarginS ? std::max(sure.most_s, 0.0) : 0;
-  return kDeadlineS - std::clamp(0.03 + 1.3 * lateness_s_ + doubt_s, kLeastMarginS, kMostMarginS);
+double Schedule::fuse_s(double lead_s) const {
+  return kDeadlineS - std::max(std::min(0.03 + 1.3 * lateness_s_, kMostMarginS) + lead_s, kLeastMarginS);
 }
 
 void Schedule::note_late_grid(double arrival_s) {

@@ -2,8 +2,6 @@
 // Times are in seconds from the start of the window.
 #pragma once
 
-#include "timing/time_belief.h"
-
 namespace canopy::device {
 
 inline constexpr double kDeadlineS = 1.25;
@@ -12,9 +10,9 @@ inline constexpr double kShortestWindowS = 0.60;
 
 class Schedule {
  public:
-  // `alone` says that there is no one to send to.
-  double window_s(double log_lag_s, bool alone) const;
-  double fuse_s(const TimeRange& sure) const;
+  // `alone` says that there is no one to send to. The deadline comes `lead_s` before kDeadlineS.
+  double window_s(double log_lag_s, bool alone, double lead_s = 0) const;
+  double fuse_s(double lead_s) const;
 
   // A peer's grid has come: in time, or this long after the start of the next window.
   void note_timely_grid() { ++timely_; }

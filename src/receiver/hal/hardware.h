@@ -21,6 +21,10 @@ struct Assistance {
   double frequency_ppm = 0;  // positive if the oscillator runs fast
   double frequency_limit_ppm = 0;
   double link_kbit_s = 0;
+  // The most by which the oscillator's reading lags the samples at the antenna, as it does when samples are
+  // dated by their arrival. Nothing if the front end cannot say. The deadline then rests on `time`, which
+  // must be the host's present time within its limit.
+  std::optional<double> sample_delay_s = 0;
 };
 
 // A two-way exchange that this device asked for. Only the asker gets the result.
@@ -69,6 +73,8 @@ struct Readings {
   std::vector<MotionSample> motion;
   std::vector<BarometerSample> barometer;
   std::shared_ptr<const Site> site{};  // null if unchanged, or if there is none
+  // Whether the ranging radio's timestamps are known to count on another clock than the samples.
+  bool foreign_timestamps = false;
 };
 
 class Hardware {

@@ -73,6 +73,9 @@ struct Output {
   Reason reason_code = Reason::kNone;
   // Added by the host: leap seconds that its navigation data knows, and the table of gnss/time.h does not.
   int unlisted_leap_seconds = 0;
+  // The device may not know of a jump of its oscillator after this reading. A host that has a second clock
+  // brings the deadline forward by any jump back since then.
+  LocalNs time_shown_at = 0;
 };
 
 // Outputs without a position, each with its reason's sentence.
@@ -81,6 +84,12 @@ inline Output no_fix(DeviceId device, Epoch epoch, Reason reason) {
 }
 inline Output missed(DeviceId device, Epoch epoch, Reason reason) {
   return {device, epoch, Status::kMissed, std::string(reason_sentence(reason)), {}, reason};
+}
+
+inline Output missed_instead(const Output& output, Reason reason) {
+  Output result = missed(output.device, output.epoch, reason);
+  result.time_shown_at = output.time_shown_at;
+  return result;
 }
 
 class OutputSink {

@@ -33,6 +33,7 @@ enum class Reason {
 
   // With `missed`.
   kLate,
+  kSamplesLate,
   kSkipped,
   kSilent,
   kDown,

@@ -142,6 +142,7 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
     const Grid* centred_grid = centred && own.grid != nullptr ? &own.grid->grid : nullptr;
     tracker_.steer(*fusion.solution, sky(clock), fusion.fix && (tracker_.proven() || fusion.proves_lock),
                    fusion.fix && fusion.proves_lock);
+    tracker_.check_timestamps(centred_grid);
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
     return centred_grid != nullptr;
   }

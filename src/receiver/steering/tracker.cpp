@@ -2,6 +2,7 @@
 
 #include <Eigen/Cholesky>
 #include <numeric>
+#include <utility>
 
 namespace canopy::device {
 namespace {
@@ -26,6 +27,10 @@ constexpr double kAssistedRampGain = 0.5;
 // step.
 constexpr double kSteadyClockM = 150;
 constexpr double kDriftMS = 15;
+
+// Evidence of the time can be this much older than its epoch: peers' clocks are fitted to the exchanges of
+// 5.5 s, and a test of weak pilots takes some epochs to turn.
+constexpr double kEvidenceSpanS = 6;
 
 // A slower ride is within the Doppler of a walker's echoes. The faster is past the envelope's 100 m/s.
 constexpr double kLeastCarriedMS = 1.2;
@@ -139,10 +144,13 @@ void Tracker::follow_oscillator(const hal::Assistance& assistance) {
   }
 }
 
-void Tracker::brief_time_solver() {
+TimeRange Tracker::assisted_range() const {
   const double ahead_s = seconds_ahead(assistance_, present_clock());
-  const double limit_s = assistance_.time_limit_s;
-  time_.assist({ahead_s - limit_s, ahead_s + limit_s}, most_wander_s(limit_s, 1));
+  return {ahead_s - assistance_.time_limit_s, ahead_s + assistance_.time_limit_s};
+}
+
+void Tracker::brief_time_solver() {
+  time_.assist(assisted_range(), most_wander_s(assistance_.time_limit_s, 1));
 }
 
 TimeRange Tracker::time_range() const {
@@ -156,6 +164,7 @@ void Tracker::set_reference(const std::optional<Reference>& reference) {
   time_.shift(seconds_ahead(present_clock(), before));
   brief_time_solver();
   clock_model_.restart();
+  timestamps_.restart();
   time_coupling_m_s_.setZero();
   acceleration_m_s2_.setZero();
   proven_ = false;
@@ -203,7 +212,10 @@ void Tracker::assume_fitted_to(const Sky& sky) {
 }
 
 void Tracker::settle_time(PeerVotes peers) {
-  if (reference_) retime(time_.decide(peers, reference_->epoch));
+  if (!reference_) return;
+  const Epoch shown_in = time_.shown_in();
+  retime(time_.decide(peers, reference_->epoch));
+  if (time_.shown_in() != shown_in) time_shown_at_ = clock(time_.shown_in()).local_at(-kEvidenceSpanS);
 }
 
 // The reference was steered to suit its old time, so its place and clock move too.
@@ -236,6 +248,18 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   if (knows_time() || (!held_ && time_.range())) hold_clock();
   quiet_epochs_ = 0;
   sources_.clear();
+}
+
+void Tracker::check_timestamps(const Grid* own) {
+  if (!reference_) return;
+  const bool was_refuted = timestamps_.is_refuted();
+  timestamps_.observe(own, reference_->clock_rate, assistance_);
+  if (was_refuted || !timestamps_.is_refuted()) return;
+  // The clock and the time were those of the ranging radio, so the device starts again from its assistance.
+  held_.reset();
+  time_ = {};
+  sources_.clear();
+  abandon();
 }
 
 void Tracker::follow_ride(const Vec2& error_m_s) {
@@ -285,7 +309,10 @@ void Tracker::set_carrier_offset(double hz) {
 void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (epoch >= forgive_at_) distrusted_.clear();
   assisted_.velocity_m_s = velocity_m_s;
-  if (!reference_ || quiet_epochs_ > 0) time_.widen(assistance_.frequency_limit_ppm * 1e-6);
+  // In epochs that no solution steered, the clock has drifted by the error of its rate.
+  const Epoch passed = std::max<Epoch>(epoch - std::exchange(rolled_to_, epoch).value_or(epoch), 1);
+  const Epoch unsteered = passed - (is_steered() && quiet_epochs_ == 0 ? 1 : 0);
+  time_.widen(static_cast<double>(unsteered) * most_drift_s_per_s(present_clock().clock_rate, assistance_));
   if (!reference_) {
     if (held_) held_ = held_->predicted(epoch);
     return;

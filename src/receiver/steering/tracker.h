@@ -4,6 +4,7 @@
 #include "steering/clock_model.h"
 #include "steering/peer_aiding.h"
 #include "timing/time_solver.h"
+#include "timing/timestamp_check.h"
 
 namespace canopy::device {
 
@@ -44,6 +45,11 @@ class Tracker {
   bool knows_time() const { return time_.is_known(); }
   // Where GPS time lies from the clock, for a solution.
   TimeRange time_range() const;
+  // Where the assistance puts GPS time, from the clock.
+  TimeRange assisted_range() const;
+  // No evidence on which the range of the time rests is older than this reading of the oscillator.
+  LocalNs time_shown_at() const { return time_shown_at_; }
+  const TimestampCheck& timestamps() const { return timestamps_; }
 
   // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
@@ -64,6 +70,8 @@ class Tracker {
   // Each epoch ends with one of these two. `sky` is that of the solution.
   void steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock);
   void coast();
+  // After steer(). `own` is the device's own grid, or null unless that was centred on the reference.
+  void check_timestamps(const Grid* own);
   void retune(double clock_rate);
   void set_carrier_offset(double hz);
 
@@ -95,11 +103,14 @@ class Tracker {
   Vec2 acceleration_m_s2_ = Vec2::Zero();
   ClockModel clock_model_;
   TimeSolver time_;
+  LocalNs time_shown_at_ = 0;
+  TimestampCheck timestamps_;
   // The change of east, north and clock that best makes up for each second of time, in metres.
   Vec3 time_coupling_m_s_ = Vec3::Zero();
   std::vector<DeviceId> sources_;
   std::set<DeviceId> distrusted_;  // their reference came to nothing
   Epoch forgive_at_ = 0;
+  std::optional<Epoch> rolled_to_;
 };
 
 }  // namespace canopy::device

@@ -59,9 +59,14 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
     subframe_tally_.clear();
     pilots_.forget_search();
     proposed_.reset();
+    belief_.add_step(step_s, epoch, assisted_.most_s - assisted_.least_s);
+    return 0;
   }
-  belief_.add_step(repeats ? -step_s : step_s, epoch, repeats ? 0 : assisted_.most_s - assisted_.least_s);
-  return repeats ? std::llround(step_s * 1e3) : 0;
+  // The clock follows by whole milliseconds. The range covers both the rest of the step and no step at all.
+  const std::int64_t followed_ms = std::llround(step_s * 1e3);
+  belief_.add_step(step_s - seconds(followed_ms), epoch, 0);
+  belief_.add_step(-seconds(followed_ms), epoch, 0);
+  return followed_ms;
 }
 
 void TimeSolver::doubt(Epoch epoch) {
@@ -101,6 +106,7 @@ std::int64_t TimeSolver::move(std::int64_t ms) {
 
 void TimeSolver::establish(double within_s, Epoch evidence_from, bool by_signal) {
   belief_.establish(within_s, evidence_from);
+  shown_in_ = evidence_from;
   by_signal_ = by_signal;
   motion_baseline_s_.reset();
 }

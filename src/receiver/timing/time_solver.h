@@ -25,6 +25,8 @@ class TimeSolver {
   // As in TimeBelief.
   const std::optional<TimeRange>& range() const { return belief_.range(); }
   bool is_known() const { return belief_.is_known(); }
+  // The first epoch of the evidence that last established the range.
+  Epoch shown_in() const { return shown_in_; }
   // A limit on the error of a known time, narrowed by the pooled bit edge. It is for a solution, whose
   // hypotheses cover a step, and not for deadlines.
   double narrowed_s(double limit_s) const;
@@ -79,6 +81,7 @@ class TimeSolver {
   std::int64_t move(std::int64_t ms);
 
   TimeBelief belief_;
+  Epoch shown_in_ = 0;
   bool by_signal_ = false;             // and not by peers' word
   std::optional<TimeRange> proposed_;  // by one subframe, against the assistance
   TimeRange assisted_;

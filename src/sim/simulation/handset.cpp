@@ -64,11 +64,7 @@ void Handset::read_oscillator() {
   clock_.follow(reading_, reading_.monotonic_ns);
 }
 
-hal::Readings Handset::poll() {
-  hal::Readings readings = radio_.sensors().poll(now_s_);
-  if (readings.assistance) clock_.note_assistance(reading_, readings.assistance->time_limit_s);
-  return readings;
-}
+hal::Readings Handset::poll() { return radio_.sensors().poll(now_s_); }
 
 void Handset::advance(double until_s) {
   while (next_s_ < until_s) {
@@ -231,7 +227,7 @@ ByteView Handset::receive() {
 }
 
 void Handset::emit(const hal::Output& output, LocalNs due) {
-  const std::int64_t deadline_ns = clock_.deadline_ns(output.epoch, due, to_ns(now_s_));
+  const std::int64_t deadline_ns = clock_.deadline_ns(output, due);
   if (options_.audit && output.status == hal::Status::kFix)
     keeper_->keep_claims({output.epoch, deadline_ns, output.fix.claims});
   client_.receive(output, deadline_ns, to_ns(now_s_));

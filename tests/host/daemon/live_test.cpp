@@ -37,17 +37,18 @@ void drive(const std::string& recording, const std::string& pipe, std::int64_t s
 class LiveDaemon : public Daemons {
  protected:
   // Its wall clock is set back to the scenario's day.
-  Running start(double seconds) {
+  Running start(double seconds, const Words& more = {}) {
     generate(1, seconds);
     ::mkfifo(pipe_.c_str(), 0600);
     start_ns_ = os::monotonic_ns() + kNsPerSecond;
     step_wall_clock(gnss::unix_from_gps(gnss::parse_utc("2024-03-01T07:59:59Z")) -
                     standalone::wall_clock_unix_s());
-    return start_again();
+    return start_again(more);
   }
-  Running start_again() const {
-    return Running(bare(1) + Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000",
-                                   "--position", "47.6,-122.34,20", "--metrics", own_address(9471)},
+  Running start_again(const Words& more = {}) const {
+    return Running(bare(1) + more +
+                       Words{"--solo", "--samples", pipe_, "--format", "ci8", "--rate", "2048000",
+                             "--position", "47.6,-122.34,20", "--metrics", own_address(9471)},
                    shim_.environment());
   }
   void step_wall_clock(double seconds) { shim_.set_clock_step_s(wall_offset_s_ += seconds); }
@@ -56,10 +57,30 @@ class LiveDaemon : public Daemons {
       return status(1).value("problems", nlohmann::json::array()).dump().find(code) != std::string::npos;
     });
   }
-  std::jthread start_driver() {
-    return std::jthread([this](const std::stop_token& stop) {
-      drive(file(1, ".sigmf-data"), pipe_, start_ns_, lose_ms_, stop);
+  std::jthread start_driver(std::int64_t late_ms = 0) {
+    return std::jthread([this, late_ms](const std::stop_token& stop) {
+      drive(file(1, ".sigmf-data"), pipe_, start_ns_ + late_ms * kNsPerMs, lose_ms_, stop);
     });
+  }
+  // The lines that the daemon itself sends, until `count` of them are `wanted`. The client library would hide
+  // a repeated epoch, and the stated deadline.
+  std::vector<client::Line> read_lines(const Running& daemon, int count, bool (*wanted)(const hal::Output&)) {
+    os::Descriptor socket;
+    eventually(
+        [&] { return static_cast<bool>(socket = os::connect_stream(os::Endpoint(file(1, ".socket")))); });
+    std::vector<client::Line> lines;
+    std::string text;
+    EXPECT_TRUE(eventually([&] {
+      for (char next = 0; ::recv(socket.get(), &next, 1, 0) == 1;) {
+        text += next;
+        if (next != '\n') continue;
+        const hal::Output& output = lines.emplace_back(client::parse_json(std::exchange(text, ""))).output;
+        if (is_fix(output)) expect_within_bounds(output);
+        if (wanted(output)) --count;
+      }
+      return count <= 0;
+    })) << daemon.printed();
+    return lines;
   }
 
   std::string pipe_ = dir_ / "samples";
@@ -130,29 +151,41 @@ TEST_P(LosingSamples, IsNamedAndFixesReturn) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, LosingSamples, ::testing::Values(4, 200));
 
+// The parameter is how many milliseconds the samples lag the antenna.
+class LateSamples : public LiveDaemon, public ::testing::WithParamInterface<int> {};
+
+TEST_P(LateSamples, GiveFixesByTheTrueDeadline) {
+  const Running daemon = start(50, {"--time-limit-s", "0.2"});  // the default
+  const std::jthread driver = start_driver(GetParam());
+  const Epoch first = gnss::parse_utc("2024-03-01T08:00:00Z").seconds;
+  for (const client::Line& line : read_lines(daemon, 3, is_fix)) {
+    const std::int64_t true_ns = start_ns_ + (line.output.epoch - first) * kNsPerSecond + 1250 * kNsPerMs;
+    if (line.output.status == hal::Status::kMissed) continue;
+    EXPECT_LE(line.due_monotonic_ns.value_or(true_ns + 1), true_ns);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LateSamples, ::testing::Values(30, 100));
+
+TEST_F(LiveDaemon, PromisesNoDeadlineIfNothingBoundsTheDelayOfItsSamples) {
+  const Running daemon = start(50);
+  step_wall_clock(-1);
+  const std::jthread driver = start_driver(100);
+  const auto is_named = [](const hal::Output& output) {
+    return output.reason_code == hal::Reason::kSamplesLate;
+  };
+  for (const client::Line& line : read_lines(daemon, 3, is_named))
+    EXPECT_EQ(line.output.status, hal::Status::kMissed);
+}
+
 // The parameter says whether the disk is kept.
 class Restarting : public LiveDaemon, public ::testing::WithParamInterface<bool> {
  protected:
-  // The epochs that one start of the daemon answers itself, up to its second fix. The client library would
-  // hide a repeated one.
+  // The epochs that one start of the daemon answers itself, up to its second fix.
   std::vector<Epoch> answered(Running& daemon) {
     const std::jthread driver = start_driver();
-    os::Descriptor socket;
-    eventually(
-        [&] { return static_cast<bool>(socket = os::connect_stream(os::Endpoint(file(1, ".socket")))); });
     std::vector<Epoch> epochs;
-    int fixes = 0;
-    std::string line;
-    EXPECT_TRUE(eventually([&] {
-      for (char next = 0; ::recv(socket.get(), &next, 1, 0) == 1;) {
-        line += next;
-        if (next != '\n') continue;
-        const hal::Output output = client::parse_json(std::exchange(line, "")).output;
-        epochs.push_back(output.epoch);
-        if (is_fix(output)) expect_within_bounds(output), ++fixes;
-      }
-      return fixes >= 2;
-    })) << daemon.printed();
+    for (const client::Line& line : read_lines(daemon, 2, is_fix)) epochs.push_back(line.output.epoch);
     daemon.signal(SIGKILL);
     daemon.ending();
     return epochs;
@@ -167,7 +200,8 @@ TEST_P(Restarting, WithTheWallClockBackAnswersAndLogsNoEpochTwice) {
   if (!GetParam()) std::filesystem::remove_all(file(1, ".data"));
 
   step_wall_clock(-10);
-  Running second = start_again();
+  // A wall clock that is wrong cannot show how late the samples are.
+  Running second = start_again({"--sample-delay-s", "0.02"});
   EXPECT_THAT(answered(second), ::testing::Each(::testing::Gt(before.back())));
   const std::vector<hal::GridRecord> grids = store::read_log(file(1, ".data")).grids;
   ASSERT_GT(grids.size(), GetParam() ? logged.size() : 0);

@@ -106,96 +106,66 @@ TEST_F(FrontEnd, ClockFollowsItsRateAndNeverRunsBack) {
   EXPECT_EQ(receiver.now(), 6 * kNsPerSecond + 2000);
 }
 
-TEST_F(FrontEnd, JumpBackDelaysNoDeadlineUntilAssistanceShowsIt) {
+// An output of this epoch, from a device whose time the signal last showed at `shown_at`.
+hal::Output output_of(Epoch epoch, LocalNs shown_at) {
+  hal::Output output;
+  output.epoch = epoch;
+  output.time_shown_at = shown_at;
+  return output;
+}
+
+TEST_F(FrontEnd, JumpBackDelaysNoDeadlineUntilTheSignalShowsTheTimeAgain) {
   constexpr LocalNs kDue = 5250 * kNsPerMs;
   Receiver receiver = start();
-  feeder_.set_assistance({});
   host_ns_ = 5100 * kNsPerMs;
   feeder_.set_clock(host_ns_, host_ns_ - 600 * kNsPerMs);
   receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(4, kDue), kDue);
+  EXPECT_EQ(receiver.host_deadline_ns(output_of(4, 0), kDue), kDue);
   host_ns_ = kDue + 1;
-  EXPECT_TRUE(receiver.has_passed(4, kDue));
+  EXPECT_TRUE(receiver.has_passed(output_of(4, 0), kDue));
 
-  feeder_.set_assistance({});
-  receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(4, kDue), kDue + 600 * kNsPerMs);
-  EXPECT_FALSE(receiver.has_passed(4, kDue));
+  // The device has found the jump, so its next deadline is 600 ms earlier on its oscillator.
+  const hal::Output next = output_of(6, 5200 * kNsPerMs);
+  EXPECT_EQ(receiver.host_deadline_ns(next, 6650 * kNsPerMs), 7250 * kNsPerMs);
+  EXPECT_FALSE(receiver.has_passed(next, 6650 * kNsPerMs));
 }
 
-TEST_F(FrontEnd, JumpBackThatAssistanceCouldHideDelaysNoDeadline) {
-  hal::Assistance assistance;
-  assistance.time_limit_s = 0.02;
-  Receiver receiver = start();
-  feeder_.set_assistance(assistance);
-  receiver.poll();
-  host_ns_ = kNsPerSecond;
-  feeder_.set_clock(host_ns_, host_ns_ - 20 * kNsPerMs);
-  feeder_.set_assistance(assistance);
-  receiver.poll();
-  EXPECT_EQ(receiver.host_deadline_ns(2, 3 * kNsPerSecond), 3 * kNsPerSecond);
-  host_ns_ = 52 * kNsPerSecond;
-  EXPECT_EQ(receiver.host_deadline_ns(52, 53 * kNsPerSecond), 53 * kNsPerSecond);
-  host_ns_ = 62 * kNsPerSecond;
-  EXPECT_EQ(receiver.host_deadline_ns(62, 63 * kNsPerSecond), 63020 * kNsPerMs);
+TEST(HostClock, JumpsBackThatTheDeviceNeverSeesAddUpWithoutLimit) {
+  HostClock clock;
+  clock.follow({0, 0, 0}, 0);
+  for (int step = 1; step <= 1000; ++step) {
+    const std::int64_t host_ns = step * kNsPerSecond;
+    clock.follow({host_ns, host_ns - step * 900'000LL, 0}, host_ns);
+    ASSERT_EQ(clock.deadline_ns(output_of(step, 0), host_ns + 100 * kNsPerMs), host_ns + 100 * kNsPerMs);
+  }
 }
 
 TEST(HostClock, DeviceThatAllowsForAJumpBackKeepsItsDeadline) {
   constexpr std::int64_t kJumpNs = 300 * kNsPerMs;
   HostClock clock;
-  clock.note_assistance({}, 2);
-  EXPECT_EQ(clock.deadline_ns(0, 1250 * kNsPerMs, kNsPerSecond), 1250 * kNsPerMs);
-  const ClockReading jumped{2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0};
-  clock.follow(jumped, jumped.monotonic_ns);
-  clock.note_assistance(jumped, 2);
-  EXPECT_EQ(clock.deadline_ns(9, 10250 * kNsPerMs, 10 * kNsPerSecond), 10250 * kNsPerMs);
-  EXPECT_EQ(clock.deadline_ns(10, 11250 * kNsPerMs - kJumpNs, 11 * kNsPerSecond), 11249 * kNsPerMs);
+  clock.follow({0, 0, 0}, 0);
+  EXPECT_EQ(clock.deadline_ns(output_of(0, 0), 1250 * kNsPerMs), 1250 * kNsPerMs);
+  clock.follow({2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0}, 2 * kNsPerSecond);
+  EXPECT_EQ(clock.deadline_ns(output_of(9, 0), 10250 * kNsPerMs), 10250 * kNsPerMs);
+  // Counted seconds allow for a host's clock that is 100 ppm slow.
+  EXPECT_EQ(clock.deadline_ns(output_of(19, 0), 20250 * kNsPerMs - kJumpNs), 20249 * kNsPerMs);
 }
 
-TEST(HostClock, SmallJumpsBackAddUp) {
-  HostClock clock;
-  clock.note_assistance({}, 0.02);
-  for (int step = 1; step <= 20; ++step) {
-    const std::int64_t host_ns = step * kNsPerSecond;
-    const ClockReading reading{host_ns, host_ns - step * 900'000LL, 0};
-    clock.follow(reading, host_ns);
-    clock.note_assistance(reading, 0.02);
-    EXPECT_EQ(clock.deadline_ns(step, host_ns + 100 * kNsPerMs, host_ns), host_ns + 100 * kNsPerMs) << step;
-  }
-}
-
-TEST(HostClock, JumpBeforeTheFirstLineCostsOnlyTwoSubframes) {
+TEST(HostClock, JumpBeforeTheSignalShowedTheTimeCostsNothing) {
   constexpr std::int64_t kJumpNs = 120 * kNsPerMs;
   HostClock clock;
-  clock.note_assistance({}, 0.15);
-  const ClockReading jumped{2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0};
-  clock.follow(jumped, jumped.monotonic_ns);
-  clock.note_assistance(jumped, 0.15);
-  EXPECT_EQ(clock.deadline_ns(15, 16250 * kNsPerMs, 16 * kNsPerSecond), 16250 * kNsPerMs);
-  EXPECT_EQ(clock.deadline_ns(17, 18250 * kNsPerMs - kJumpNs, 18 * kNsPerSecond), 18210 * kNsPerMs);
-}
-
-TEST(HostClock, EarlyDeadlineOfAYoungDeviceDoesNotHoldItForAMinute) {
-  constexpr std::int64_t kJumpNs = 120 * kNsPerMs;
-  HostClock clock;
-  clock.note_assistance({}, 0.05);
-  EXPECT_EQ(clock.deadline_ns(0, 1175 * kNsPerMs, kNsPerSecond), 1175 * kNsPerMs);
-  const ClockReading jumped{2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0};
-  clock.follow(jumped, jumped.monotonic_ns);
-  clock.note_assistance(jumped, 0.05);
-  EXPECT_EQ(clock.deadline_ns(17, 18250 * kNsPerMs - kJumpNs, 18 * kNsPerSecond), 18210 * kNsPerMs);
+  clock.follow({0, 0, 0}, 0);
+  clock.follow({2 * kNsPerSecond, 2 * kNsPerSecond - kJumpNs, 0}, 2 * kNsPerSecond);
+  EXPECT_EQ(clock.deadline_ns(output_of(9, 3 * kNsPerSecond), 10250 * kNsPerMs - kJumpNs), 10250 * kNsPerMs);
 }
 
 TEST_F(FrontEnd, ClockThatJittersDoesNotEatUpTheDeadline) {
-  hal::Assistance assistance;
-  assistance.time_limit_s = 2;
   Receiver receiver = start();
   for (int second = 0; second < 600; ++second) {
     host_ns_ = second * kNsPerSecond;
     feeder_.set_clock(host_ns_, host_ns_ - second % 2 * 3 * kNsPerMs);
-    feeder_.set_assistance(assistance);
     receiver.poll();
-    ASSERT_EQ(receiver.host_deadline_ns(second, host_ns_), host_ns_);
+    ASSERT_EQ(receiver.host_deadline_ns(output_of(second, 0), host_ns_), host_ns_);
   }
 }
 

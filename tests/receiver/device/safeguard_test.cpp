@@ -115,7 +115,9 @@ struct FakeSink : hal::OutputSink {
 TEST(OutputSequencer, KeepsOrderAndReportsSkippedAndLateEpochsAsMissed) {
   using enum hal::Status;
   FakeSink sink;
-  OutputSequencer outlet(1, sink);
+  const Tracker tracker;
+  const EpochGuard guard(tracker, 0);
+  OutputSequencer outlet(1, guard, sink);
   const auto emit = [&](Epoch epoch, LocalNs now) { return outlet.emit({1, epoch, kFix, "", {}}, now, 100); };
   EXPECT_TRUE(emit(5, 100));
   EXPECT_FALSE(emit(5, 0));

@@ -39,9 +39,9 @@ void Publisher::keep_alignment(Epoch epoch, ByteView alignment) {
   const bool failed =
       !store::append_alignment(audit_, epoch, alignment) ||
       (held_ && !store::append_answer(audit_, epoch, {built_version(), json_line(held_->output)})) ||
-      (held_ &&
-       !claims::append(claims::path_beside(audit_),
-                       {epoch, clock_.host_deadline_ns(epoch, held_->due), held_->output.fix.claims}));
+      (held_ && !claims::append(
+                    claims::path_beside(audit_),
+                    {epoch, clock_.host_deadline_ns(held_->output, held_->due), held_->output.fix.claims}));
   release();
   if (!std::exchange(audit_failing_, failed) && failed) note("cannot write alignments to " + audit_.string());
 }
@@ -52,21 +52,20 @@ void Publisher::release() {
 
 // Not every reader is the client library, so an output that is late already stops here.
 void Publisher::publish_in_time(const hal::Output& output, LocalNs due) {
-  if (output.status == hal::Status::kMissed || !clock_.has_passed(output.epoch, due))
-    return publish(output, due);
+  if (output.status == hal::Status::kMissed || !clock_.has_passed(output, due)) return publish(output, due);
   // Only a step back of the oscillator brings a deadline forward.
   const hal::Reason reason = clock_.now() > due ? hal::Reason::kLate : clock_went_back_;
-  publish(hal::missed(output.device, output.epoch, reason), due);
+  publish(hal::missed_instead(output, reason), due);
 }
 
 void Publisher::publish(const hal::Output& output, LocalNs due) {
-  const std::int64_t deadline_ns = clock_.host_deadline_ns(output.epoch, due);
+  const std::int64_t deadline_ns = clock_.host_deadline_ns(output, due);
   const std::string line = json_line(output, deadline_ns);
   if (output.status == hal::Status::kMissed) {
     missed_lines_ += line;
   } else {
     flush();
-    const hal::Output late = hal::missed(output.device, output.epoch, hal::Reason::kLate);
+    const hal::Output late = hal::missed_instead(output, hal::Reason::kLate);
     json_port_.send_by(deadline_ns, line, json_line(late, deadline_ns));
   }
   if (nmea_ != nullptr) nmea_->forward(line);

@@ -64,6 +64,7 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
     reference_error_m_ =
         std::isfinite(sample.reference_error_m.value_or(0)) ? sample.reference_error_m : std::nullopt;
   }
+  known_foreign_ = readings.foreign_timestamps;
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
 }
 
@@ -73,7 +74,7 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   if (!ranging || result.peer == self.id) return;
   if (ranging->offset_ns) {
     stamp_clock_.observe(ranging->at, now);
-    self.foreign_timestamps = stamp_clock_.is_foreign();
+    self.foreign_timestamps = known_foreign_ || stamp_clock_.is_foreign();
     if (self.foreign_timestamps)
       *ranging = {ranging->peer, stamp_clock_.to_local(ranging->at, now), {}, ranging->range_m};
   }

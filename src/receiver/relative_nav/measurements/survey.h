@@ -107,6 +107,7 @@ class Survey {
   BySlot<Tag> tags_{};
   Renewed renewed_;
   StampClock stamp_clock_;
+  bool known_foreign_ = false;  // as the last readings said of this device's timestamps
   std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
