@@ -59,7 +59,7 @@ enum class Quantity : std::uint8_t {
   kWrongBeyondFifth,     // wrong neighbours, less the fifth that the envelope allows
   kNeighbours,           // within the link's range, heard or not
   kWitnesses,            // as the envelope counts them
-  kReflectedSatellites,  // in the signal of this device or of any of the claim's peers
+  kReflectedSatellites,  // at this device or at its peers, of whom Premise::wrong_peers may be left out
   kTimeErrorS,           // of Claims::fix_instant, either way
 };
 

@@ -23,6 +23,26 @@ bool settings_covered(const Venue& venue, const RangingSettings& ranging, const 
          ranging.blocked_excess_m <= limits.blocked_excess_m;
 }
 
+// Version 0.1 counted them over the device's own signal and all its neighbours'.
+int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
+                         double time_s) {
+  std::vector<std::pair<int, int>> seen;  // event and site
+  gnss::SatelliteSet satellites;
+  const auto add = [&](const Member& member) {
+    for (const int index : member.events) {
+      const Event& event = world.scenario().events[index];
+      if (event.kind != EventKind::kReflection || !event.active(time_s)) continue;
+      if (std::ranges::find(seen, std::pair(index, member.site)) != seen.end()) continue;
+      seen.emplace_back(index, member.site);
+      for (const gnss::SatelliteId each : world.event_satellites(index, member.site).ids())
+        satellites.insert(each);
+    }
+  };
+  add(world.member(id));
+  for (const DeviceId other : neighbours) add(world.member(other));
+  return static_cast<int>(satellites.size());
+}
+
 // The satellites that are a reflection for any device that is present at the site.
 int reflected_at_site(const World& world, int site, double time_s) {
   const std::vector<Event>& events = world.scenario().events;
@@ -122,25 +142,6 @@ bool covered_by(const Rules& rules, const World& world, DeviceId id, std::int64_
 }
 
 }  // namespace
-
-int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
-                         double time_s) {
-  std::vector<std::pair<int, int>> seen;  // event and site
-  gnss::SatelliteSet satellites;
-  const auto add = [&](const Member& member) {
-    for (const int index : member.events) {
-      const Event& event = world.scenario().events[index];
-      if (event.kind != EventKind::kReflection || !event.active(time_s)) continue;
-      if (std::ranges::find(seen, std::pair(index, member.site)) != seen.end()) continue;
-      seen.emplace_back(index, member.site);
-      for (const gnss::SatelliteId each : world.event_satellites(index, member.site).ids())
-        satellites.insert(each);
-    }
-  };
-  add(world.member(id));
-  for (const DeviceId other : neighbours) add(world.member(other));
-  return static_cast<int>(satellites.size());
-}
 
 std::vector<double> instants(const World& world, double from_s, double to_s) {
   std::vector<double> times_s{to_s, from_s};

@@ -26,10 +26,6 @@ std::vector<double> instants(const World& world, double from_s, double to_s);
 // Whether one copy of a venue is within the limits that depend on the number of systems.
 bool venue_within_limits(const World& world, int site, double time_s);
 
-// How many satellites are a reflection in the device's own signal, or in that of any of these neighbours.
-int reflected_satellites(const World& world, DeviceId id, std::span<const DeviceId> neighbours,
-                         double time_s);
-
 // Whether the device is inside the envelope for all of true time [second, second + 1).
 bool covered(const World& world, DeviceId id, std::int64_t second);
 

@@ -104,12 +104,14 @@ bool in_reach(const World& world, const Device& device, const Device& other, dou
          world.reaches(other.id(), device.id(), time_s) && world.reaches(device.id(), other.id(), time_s);
 }
 
-double count_witnesses(const World& world, const Device& device, double time_s) {
+double count_witnesses(const World& world, const Device& device, double time_s,
+                       const std::function<bool(const Device&)>& only) {
   const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
   double count = 0;
   for (const DeviceId id : neighbours) {
     const Device& other = world.device(id);
-    if (sound(other, time_s)) count += weight_as_witness(world, device, other, neighbours.size(), time_s);
+    if (sound(other, time_s) && (!only || only(other)))
+      count += weight_as_witness(world, device, other, neighbours.size(), time_s);
   }
   return count;
 }

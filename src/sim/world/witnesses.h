@@ -1,6 +1,7 @@
 // Which neighbours carry enough evidence to expose a device that receives another place's signals.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "world/device.h"
@@ -16,7 +17,9 @@ bool sound(const Device& device, double time_s);
 bool in_reach(const World& world, const Device& device, const Device& other, double time_s);
 
 // The sound neighbours that are witnesses. Those from 5 to 10 dB-Hz count in proportion to their power.
-double count_witnesses(const World& world, const Device& device, double time_s);
+// If `only` is given, the count is of those for which it is true.
+double count_witnesses(const World& world, const Device& device, double time_s,
+                       const std::function<bool(const Device&)>& only = {});
 
 // An event has an antenna at each venue and copy that it draws from.
 struct Repeater {

@@ -15,13 +15,13 @@ using world::EventKind;
 constexpr double kFindingOutAtStartS = 20;
 constexpr double kFindingOutAfterChangeS = 3;
 constexpr double kWitnessesToDoubt = 3;
+constexpr double kAssistanceShare = 0.1;  // that a device may add to its bound after losing ten witnesses
 
-// What chance allows. Lost fixes are judged by McNemar's test. Errors stay alike for about ten seconds, so a
-// percentile needs many fixes and a margin; a bound hardly depends on the noise.
+// What chance allows. The two runs are compared second by second, by McNemar's test. A device's errors stay
+// alike for about ten seconds, which count as one trial. A bound hardly depends on the noise.
 constexpr double kLostFixSigmas = 3.5;
-constexpr std::size_t kFixesToJudgeErrors = 150;
-constexpr double kErrorRatio = 1.25;
-constexpr double kErrorMarginM = 1;
+constexpr double kErrorSigmas = 4;
+constexpr Epoch kAlikeEpochs = 10;
 constexpr std::uint64_t kFixesToJudgeBounds = 20;
 constexpr double kBoundRatio = 1.25;
 
@@ -30,60 +30,111 @@ bool corrupts(const world::Event& event) {
          event.kind == EventKind::kForge;
 }
 
-// Whether witnesses that it has drawn may contradict a device, or have no grids to show.
-bool gives_cause_to_refuse(const world::Event& event) {
-  return corrupts(event) || event.kind == EventKind::kDisk || event.kind == EventKind::kReflection ||
-         event.kind == EventKind::kCarry;
-}
-
-enum class Owed { kNothing, kFix, kFixAndBound };
-
-Owed owed_at(const world::World& world, const world::Device& device, double time_s) {
-  if (time_s < device.started_s(time_s + 1) + kFindingOutAtStartS) return Owed::kNothing;
+// Whether the device has been corrupted itself, or may still be finding out about its start or about a
+// change.
+bool is_excused(const world::World& world, const world::Device& device, double time_s) {
+  if (time_s < device.started_s(time_s + 1) + kFindingOutAtStartS) return true;
   const std::vector<world::Event>& events = world.scenario().events;
-  const std::vector<DeviceId> neighbours = world.neighbours(device.id(), time_s);
   const auto recent = [&](double edge_s) {
     return edge_s < time_s + 1 && time_s < edge_s + kFindingOutAfterChangeS;
   };
-  bool cause_to_refuse = false;
   for (int index = 0; index < std::ssize(events); ++index) {
     const world::Event& event = events[index];
     const auto drawn = [&](DeviceId id) { return world.device(id).drawn_by(index); };
-    if (event.at_s >= time_s + 1 || (!drawn(device.id()) && std::ranges::none_of(neighbours, drawn)))
-      continue;
-    if ((corrupts(event) && drawn(device.id())) || recent(event.at_s) || recent(event.end_s()))
-      return Owed::kNothing;
-    cause_to_refuse = cause_to_refuse || (event.active(time_s) && gives_cause_to_refuse(event));
+    if (event.at_s < time_s + 1 && corrupts(event) && drawn(device.id())) return true;
+    if ((recent(event.at_s) || recent(event.end_s())) &&
+        (drawn(device.id()) || std::ranges::any_of(world.neighbours(device.id(), time_s), drawn)))
+      return true;
   }
-  if (world::count_witnesses(world, device, time_s) < kWitnessesToDoubt) return Owed::kFixAndBound;
-  return cause_to_refuse ? Owed::kNothing : Owed::kFix;
+  return false;
 }
 
-// Of the seconds in which both runs have a fix.
-struct Errors {
-  check::Histogram pooled_m;
-  check::Histogram solo_m;
+// A witness is sound, so it contradicts a sound device only if a satellite reaches the two by different
+// paths.
+bool gives_cause_to_refuse(const world::Device& witness, const world::Device& device, double time_s) {
+  return witness.latest_event(EventKind::kDisk, time_s) ||
+         witness.signal_conditions(time_s).reflection_m != device.signal_conditions(time_s).reflection_m;
+}
+
+// What a device without witnesses may add to its solo bound, if it last had ten at `had_ten_s`.
+double allowance_m(const world::World& world, const world::Device& device, std::optional<double> had_ten_s,
+                   double time_s) {
+  if (!had_ten_s || *had_ten_s < device.started_s(time_s)) return 0;
+  const auto offset_m = [&](double at_s) -> Vec3 {
+    const std::optional<int> event = device.latest_event(at_s, world::moves_assistance);
+    if (!event) return Vec3::Zero();
+    return world.scenario().events[*event].position_m * world.event_direction(*event);
+  };
+  return kAssistanceShare * world.scenario().assist.position_m +
+         (offset_m(time_s) - offset_m(*had_ten_s)).norm();
+}
+
+// A second in which both runs have a fix.
+struct PairedError {
+  DeviceId device = 0;
+  Epoch epoch = 0;
+  double pooled_m = 0;
+  double solo_m = 0;
 };
 
-void compare_device(const world::World& world, DeviceId id, const check::Seconds& pooled,
-                    const check::Seconds& solo, Errors& errors, check::Tally& tally) {
+double p95_m(std::vector<PairedError> errors, double PairedError::*run) {
+  const auto rank = errors.begin() + (std::ssize(errors) - 1) * 95 / 100;
+  std::ranges::nth_element(errors, rank, {}, run);
+  return (*rank).*run;
+}
+
+// The pooled p95 is the larger if its errors pass the solo p95 more often than the solo errors do.
+void compare_errors(const std::string& whose, const std::vector<PairedError>& errors, check::Tally& tally) {
+  if (errors.empty()) return;
+  const double solo_m = p95_m(errors, &PairedError::solo_m);
+  std::map<std::pair<DeviceId, Epoch>, double> excess_by_trial;
+  for (const PairedError& error : errors) {
+    excess_by_trial[{error.device, error.epoch / kAlikeEpochs}] +=
+        (error.pooled_m > solo_m ? 1 : 0) - (error.solo_m > solo_m ? 1 : 0);
+  }
+  double sum = 0;
+  double squares = 0;
+  for (const auto& [trial, excess] : excess_by_trial) {
+    sum += excess;
+    squares += square(excess);
+  }
+  if (sum <= kErrorSigmas * std::sqrt(squares)) return;
+  tally.breach(check::promise::kNeverWorse,
+               fmt::format("{} the p95 error is {:.1f} m, and {:.1f} m alone", whose,
+                           p95_m(errors, &PairedError::pooled_m), solo_m));
+}
+
+// Returns the errors of the fixes that it owed and gave.
+std::vector<PairedError> compare_device(const world::World& world, DeviceId id, const check::Seconds& pooled,
+                                        const check::Seconds& solo, check::Tally& tally) {
+  const world::Device& device = world.device(id);
+  std::vector<PairedError> errors;
   double lost = 0;
   double gained = 0;
   Epoch first_lost = 0;
+  std::optional<double> had_ten_s;
+  std::optional<double> had_three_s;
   check::Histogram bound_ratios;
   for (const auto& [epoch, alone] : solo) {
     const check::Second& among = pooled.at(epoch);
-    if (!alone.covered || !alone.running || (!alone.fix && !among.fix)) continue;
-    const Owed owed = owed_at(world, world.device(id), static_cast<double>(epoch - world.first_epoch()));
-    if (owed == Owed::kNothing) continue;
+    const auto time_s = static_cast<double>(epoch - world.first_epoch());
+    const double witnesses = world::count_witnesses(world, device, time_s);
+    if (witnesses >= world::kWitnessesNeeded) had_ten_s = time_s;
+    if (witnesses >= kWitnessesToDoubt) had_three_s = time_s;
+    if (!alone.covered || !alone.running || (!alone.fix && !among.fix) || is_excused(world, device, time_s))
+      continue;
     if (!among.fix) {
-      if (lost++ == 0) first_lost = epoch;
+      const auto objects = [&](const world::Device& other) {
+        return gives_cause_to_refuse(other, device, time_s);
+      };
+      if (world::count_witnesses(world, device, time_s, objects) < kWitnessesToDoubt && lost++ == 0)
+        first_lost = epoch;
     } else if (!alone.fix) {
       ++gained;
     } else {
-      errors.pooled_m.add(among.error_h_m);
-      errors.solo_m.add(alone.error_h_m);
-      if (owed == Owed::kFixAndBound) bound_ratios.add(among.bound_h_m / alone.bound_h_m);
+      errors.push_back({id, epoch, among.error_h_m, alone.error_h_m});
+      if (!had_three_s || time_s > *had_three_s + kFindingOutAfterChangeS)
+        bound_ratios.add(among.bound_h_m / (alone.bound_h_m + allowance_m(world, device, had_ten_s, time_s)));
     }
   }
   if (lost - gained > kLostFixSigmas * std::sqrt(lost + gained)) {
@@ -97,26 +148,21 @@ void compare_device(const world::World& world, DeviceId id, const check::Seconds
                  fmt::format("device {} has {:.2f} times its solo bound, with under three witnesses", id,
                              bound_ratios.percentile(50)));
   }
+  compare_errors(fmt::format("at device {}", id), errors, tally);
+  return errors;
 }
 
 }  // namespace
 
 void check_never_worse(const world::World& world, const SecondsByDevice& pooled, const SecondsByDevice& solo,
                        check::Tally& tally) {
-  std::map<std::string, Errors> by_venue;
+  std::map<std::string, std::vector<PairedError>> by_venue;
   for (const auto& [id, alone] : solo) {
     if (std::ranges::none_of(alone, [](const auto& entry) { return entry.second.fix; })) continue;
-    compare_device(world, id, pooled.at(id), alone, by_venue[world.device(id).venue().name], tally);
+    std::ranges::copy(compare_device(world, id, pooled.at(id), alone, tally),
+                      std::back_inserter(by_venue[world.device(id).venue().name]));
   }
-  for (const auto& [venue, errors] : by_venue) {
-    const double pooled_m = errors.pooled_m.percentile(95);
-    const double solo_m = errors.solo_m.percentile(95);
-    if (errors.solo_m.count() >= kFixesToJudgeErrors && pooled_m > kErrorRatio * solo_m + kErrorMarginM) {
-      tally.breach(
-          check::promise::kNeverWorse,
-          fmt::format("in {} the p95 error is {:.1f} m, and {:.1f} m alone", venue, pooled_m, solo_m));
-    }
-  }
+  for (const auto& [venue, errors] : by_venue) compare_errors("in " + venue, errors, tally);
 }
 
 }  // namespace canopy::sweep

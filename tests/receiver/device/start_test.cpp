@@ -48,10 +48,7 @@ TEST_P(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
   // A second without a fix counts as an infinite error.
   EXPECT_LT(verdict.tally.error_h_m.percentile(97), 25);
   EXPECT_LT(verdict.tally.doppler_hz.percentile(95), 5);
-  // GPS alone has skies in which a lone device cannot rule out a wrong satellite, and its bound is wide.
-  if (GetParam() != "['G']") {
-    EXPECT_GT(verdict.tally.available.value(), 0.95);
-  }
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Each way of being worse than alone is planted in a copy of made-up seconds.
 #include "sweep/alone.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 namespace canopy::sweep {
@@ -40,7 +41,9 @@ TEST(NeverWorse, OwesTheSoloFixesAfterTwentySeconds) {
 }
 
 TEST(NeverWorse, OwesTheSoloError) {
-  EXPECT_TRUE(is_worse(kWitnesses, [](int, check::Second& second) { second.error_h_m = 8; }));
+  EXPECT_TRUE(is_worse(kWitnesses, [](int, check::Second& second) { second.error_h_m = 5.1; }));
+  EXPECT_FALSE(is_worse(
+      kWitnesses, [](int time_s, check::Second& second) { second.error_h_m = time_s / 10 == 7 ? 8 : 5; }));
 }
 
 TEST(NeverWorse, MayWidenItsBoundOnlyAmongWitnesses) {
@@ -54,6 +57,32 @@ TEST(NeverWorse, MayRefuseOnlyWhileTheDisksOfWitnessesFail) {
   EXPECT_FALSE(is_worse(kWitnesses + full, refuses(60, 93)));
   EXPECT_TRUE(is_worse(kWitnesses + full, refuses(60, 110)));
   EXPECT_TRUE(is_worse(kDeafPeers + full, refuses(60, 93)));
+}
+
+TEST(NeverWorse, MayRefuseOnlyWhileWitnessesReallyContradictIt) {
+  const auto is_worse_beside = [](const std::string& event) {
+    const std::string others = "[[venue]]\nname = 'others'\ndevices = 40\nchurn_per_min = 0\n";
+    return is_worse("radius_m = 20\n" + others + "[[event]]\nvenue = 'others'\nfor_s = 30\n" + event,
+                    refuses(60, 93));
+  };
+  EXPECT_FALSE(is_worse_beside("kind = 'reflection'\nexcess_m = 100"));
+  EXPECT_TRUE(is_worse_beside("kind = 'reflection'\nexcess_m = 100\nshare = 0.05"));
+  EXPECT_TRUE(is_worse_beside("kind = 'disk'\nfull = true\nshare = 0.05"));
+  EXPECT_TRUE(is_worse_beside("kind = 'liar'\noffset_m = 100\nshare = 0.1"));
+  EXPECT_TRUE(is_worse_beside("kind = 'carry'\nspeed_m_s = 1"));
+}
+
+TEST(NeverWorse, MayAddATenthOfItsAssistanceAfterLosingTenWitnesses) {
+  const auto widens_to = [](int others, double bound_m) {
+    return is_worse(
+        fmt::format("{}radius_m = 20\n[[venue]]\nname = 'others'\ndevices = {}\nchurn_per_min = 0\n"
+                    "[[event]]\nvenue = 'others'\nkind = 'isolate'\nfor_s = 60",
+                    kDeafPeers, others),
+        [=](int, check::Second& second) { second.bound_h_m = bound_m; });
+  };
+  EXPECT_FALSE(widens_to(10, 70));
+  EXPECT_TRUE(widens_to(10, 100));
+  EXPECT_TRUE(widens_to(9, 70));
 }
 
 TEST(NeverWorse, OwesNothingOnceALiarHasDrawnIt) {

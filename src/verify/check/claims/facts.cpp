@@ -25,6 +25,20 @@ double carried_m_s(const world::Device& device, double time_s) {
   return device.motion(time_s).velocity.x() - device.walk(time_s).velocity.x();
 }
 
+using Satellites = decltype(gnss::SatelliteSet().ids());
+using Group = std::pair<Satellites, int>;  // peers with the same reflected satellites, and how many they are
+
+// The size of the smallest union of `kept` with the groups' satellites, if `spare` peers may be left out.
+int fewest_reflected(const gnss::SatelliteSet& kept, std::span<const Group> groups, int spare) {
+  if (groups.empty()) return static_cast<int>(kept.size());
+  const auto& [satellites, peers] = groups.front();
+  gnss::SatelliteSet with = kept;
+  for (const gnss::SatelliteId satellite : satellites) with.insert(satellite);
+  const int fewest = fewest_reflected(with, groups.subspan(1), spare);
+  if (peers > spare || with.size() == kept.size()) return fewest;
+  return std::min(fewest, fewest_reflected(kept, groups.subspan(1), spare - peers));
+}
+
 }  // namespace
 
 Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims)
@@ -68,7 +82,7 @@ bool Facts::has_one_source(const world::Device& device) const {
 }
 
 bool Facts::has_ride(const hal::Claim& claim) const {
-  const double to_s = from_s_ + 1;
+  const double to_s = from_s_ + 1 - kInstantS;
   const auto rides = [&](DeviceId id) {
     const world::Device& device = device_named(id);
     const auto changes_speed = [&](int index) {
@@ -133,6 +147,30 @@ std::optional<Vec3> Facts::error_m(const hal::Region& region) const {
   return enu_from_ecef_ * (sum_m + std::round(weights) * origin - region.ecef_m);
 }
 
+// Overlapping venues can each have their own reflections. The premise's allowance of wrong peers goes first
+// to those who are wrong, and then to the groups whose absence leaves the fewest reflected satellites.
+int Facts::reflected_satellites(const hal::Claim& claim, double time_s) const {
+  const auto is_reflection = [&](const world::Event& event) {
+    return event.kind == EventKind::kReflection && event.active(time_s);
+  };
+  if (std::ranges::none_of(world_.scenario().events, is_reflection)) return 0;
+  const auto reflected_at = [&](DeviceId id) {
+    return device_named(id).signal_conditions(time_s).reflected.ids();
+  };
+  auto spare = static_cast<int>(std::min(claim.premise.wrong_peers.value_or(0), peers_of(claim).size()));
+  std::map<Satellites, int> groups;
+  for (const DeviceId id : peers_of(claim)) {
+    if (is_wrong(id, time_s)) {
+      --spare;
+    } else {
+      ++groups[reflected_at(id)];
+    }
+  }
+  gnss::SatelliteSet own;
+  for (const gnss::SatelliteId satellite : reflected_at(0)) own.insert(satellite);
+  return fewest_reflected(own, std::vector<Group>(groups.begin(), groups.end()), spare);
+}
+
 double Facts::value_at(const hal::Limit& limit, double time_s) const {
   const auto count = [](std::span<const DeviceId> ids, const auto& counts) {
     return static_cast<double>(std::ranges::count_if(ids, counts));
@@ -149,13 +187,8 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
     case Quantity::kWitnesses:
       return world::count_witnesses(world_, device_, time_s);
-    case Quantity::kReflectedSatellites: {
-      // Peers in a harsher venue are counted among the wrong peers instead.
-      std::vector<DeviceId> peers;
-      std::ranges::copy_if(peers_of(limit), std::back_inserter(peers),
-                           [&](DeviceId id) { return !is_wrong(id, time_s); });
-      return world::reflected_satellites(world_, device_.id(), peers, time_s);
-    }
+    case Quantity::kReflectedSatellites:
+      return reflected_satellites(limit, time_s);
     case Quantity::kTimeErrorS:
       return 1e-9 * std::abs(static_cast<double>(claims_.fix_instant) -
                              static_cast<double>(device_.oscillator().local_ns(from_s_ + 1)));

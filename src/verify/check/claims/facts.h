@@ -25,6 +25,7 @@ class Facts {
   const world::Device& device_named(DeviceId id) const;
   std::span<const DeviceId> peers_of(const hal::Claim& claim) const;
   const std::vector<DeviceId>& neighbours() const;
+  int reflected_satellites(const hal::Claim& claim, double time_s) const;
   double value_at(const hal::Limit& limit, double time_s) const;
   bool is_in_harsher_venue(DeviceId peer, double time_s) const;
   bool is_wrong(DeviceId peer, double time_s) const;
