@@ -45,7 +45,9 @@ class Device::Core {
         guard_(navigator_.tracker(), started_),
         inbox_(settings.id),
         writer_(ports.log),
-        outputs_(settings.id, guard_, ports.outputs) {}
+        outputs_(settings.id, guard_, ports.outputs) {
+    navigator_.restore(ports.log.state_at_open());
+  }
 
   LocalNs step() {
     guard_.watch(now());
@@ -204,6 +206,7 @@ class Device::Core {
       deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.hears_unlisted(now())));
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
+      ports_.log.keep_state(navigator_.state());
     }
     inbox_.clear();
     open_epoch();

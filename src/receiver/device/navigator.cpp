@@ -24,8 +24,8 @@ void Navigator::add_readings(const hal::Readings& readings) {
   }
   if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
   if (readings.assistance) {
-    assistance_ = *readings.assistance;
-    hal::Assistance assistance = assistance_;
+    monitor_.assist(*readings.assistance);
+    hal::Assistance assistance = *readings.assistance;
     // The barometer is usually the better guess, but may be wrong by any amount.
     if (height_m_ &&
         std::abs(*height_m_ - assistance.position.height_m) <= assistance.position_limit_m + kBarometerBiasM)
@@ -119,7 +119,7 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, bool 
                                : tracker().assistance().time_limit_s;
     own.emplace(Monitor::Own{*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time});
   }
-  monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_, assistance_,
+  monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_,
                    tracker().carried_m_s(), list_is_late});
 }
 

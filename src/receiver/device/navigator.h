@@ -19,6 +19,9 @@ class Navigator {
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
   void hear(const link::Received& received) { monitor_.hear(received); }
+  // What the monitor must remember across a restart.
+  Bytes state() const { return monitor_.state(); }
+  void restore(ByteView state) { monitor_.restore(state); }
   void hear_greeting() { monitor_.hear_greeting(); }
   // Whether the open epoch's grid holds enough signal to make this device a witness.
   bool is_witness() const { return own_ && Monitor::is_witness(own_->grid); }
@@ -57,7 +60,6 @@ class Navigator {
   relative_nav::Neighbourhood& neighbourhood_;
   hal::Capabilities capabilities_;
   bool assisted_ = false;
-  hal::Assistance assistance_;  // as it came, without the barometer's height
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;

@@ -59,7 +59,7 @@ std::vector<double> misfits(Contributions contributions, const Sky& sky, const J
 // out if they could all be wrong. They are tried against it like the rest.
 std::vector<const Contribution*> first_guess(Contributions contributions) {
   std::vector<const Contribution*> all(contributions.begin(), contributions.end());
-  const std::size_t suspects = all.size() / integrity::kEnvelope.neighbours_per_wrong;
+  const std::size_t suspects = integrity::fifth_of(all.size());
   if (suspects == 0) return all;
   std::vector<const Contribution*> ranked = all;
   std::ranges::sort(ranked, std::greater(), &Contribution::peak_power);

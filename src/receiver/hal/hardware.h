@@ -25,6 +25,7 @@ struct Assistance {
   // dated by their arrival. Nothing if the front end cannot say. The deadline then rests on `time`, which
   // must be the host's present time within its limit.
   std::optional<double> sample_delay_s = 0;
+  double link_range_m = 0;  // no neighbour that is heard is further off; 0 if that is not known
 };
 
 // A two-way exchange that this device asked for. Only the asker gets the result.

@@ -1,7 +1,5 @@
 #include "integrity/bound.h"
 
-#include "gnss/signal.h"
-
 namespace canopy::integrity {
 namespace {
 
@@ -45,20 +43,6 @@ Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Sus
   return worst;
 }
 
-// The own grid's levels, moved by as much as its signal can be off: what is remembered, or a step too small
-// to have been seen.
-ProtectionLevels bound_displaced(const ProtectionLevels& alone, const OwnDoubt& doubt) {
-  // A place that is known to be a chip or more off is of no use, whatever its bound.
-  if (doubt.offset_m > gnss::kChipM) return ProtectionLevels::unbounded(Threat::kOwnSignal);
-  const auto widened = [&](const ProtectionLevel& level) {
-    const double unseen_m = level.metres + alone.horizontal.metres / 2;
-    const double remembered_m = doubt.offset_m + std::hypot(level.metres, doubt.offset_level_m);
-    return ProtectionLevel{std::max(unseen_m, std::min(remembered_m, level.metres + doubt.ranged_m)),
-                           Threat::kOwnSignal};
-  };
-  return {widened(alone.horizontal), widened(alone.vertical)};
-}
-
 }  // namespace
 
 Bound bound(const Evidence& evidence) {
@@ -68,16 +52,12 @@ Bound bound(const Evidence& evidence) {
   const OwnDoubt& doubt = evidence.doubt;
 
   const Separation by_peers =
-      doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true, doubt.spare_witnesses})
-                    : Separation{none};
+      doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true}) : Separation{none};
 
   // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
-  const bool is_implied =
-      by_peers.levels.is_bounded() &&
-      doubt.spare_witnesses >= static_cast<double>(evidence.pool->margins.back().wrong.count);
+  const bool is_implied = by_peers.levels.is_bounded();
   Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels};
-  result.parts = {alone, result.levels, by_peers.levels,
-                  doubt.is_open ? bound_displaced(alone, doubt) : none};
+  result.parts = {alone, result.levels, by_peers.levels, doubt.levels_about(evidence.fix_m)};
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;
@@ -90,6 +70,9 @@ Bound bound(const Evidence& evidence) {
   result.by_peers_m = by_peers.centre_m;
   result.by_peers_level_m =
       std::max(level_m - (by_peers.centre_m - evidence.fix_m).head<2>().norm(), level_m / 2);
+  const double vertical_m = by_peers.levels.vertical.metres;
+  result.by_peers_vertical_m =
+      std::max(vertical_m - std::abs(by_peers.centre_m.z() - evidence.fix_m.z()), vertical_m / 2);
   return result;
 }
 

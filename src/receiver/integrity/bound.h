@@ -2,7 +2,7 @@
 // excluded.
 #pragma once
 
-#include "integrity/own_signal.h"
+#include "integrity/own_doubt.h"
 #include "integrity/peers.h"
 
 namespace canopy::integrity {
@@ -38,6 +38,7 @@ struct Bound {
   // Where peers alone put the device, if the own signal is in doubt, and how far from there it can be.
   Vec3 by_peers_m = Vec3::Zero();
   double by_peers_level_m = kUnbounded;
+  double by_peers_vertical_m = kUnbounded;
   // The levels that it was made of, for the claims of an audit. A level that it does not rest on is
   // unbounded.
   struct Parts {

@@ -38,6 +38,10 @@ void Census::list(std::span<const DeviceId> neighbours) {
     neighbours_[id].is_listed = true;
 }
 
+void Census::note_link(double kbit_s) {
+  if (kbit_s >= kEnvelope.witness_kbit_s) was_wide_at_start_ = epochs_ <= kEnvelope.witness_s;
+}
+
 void Census::hear(DeviceId peer, bool withholds_grid) {
   if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(peer)) return;
   Neighbour& neighbour = neighbours_[peer];
@@ -127,7 +131,10 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
   witnesses.needed =
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
-  if (link_kbit_s < kEnvelope.witness_kbit_s && epochs_ == kFirstInquiryEpochs)
+  // Witnesses whose link falls before they have had time to speak remain witnesses on a thinner one.
+  witnesses.is_link_wide =
+      link_kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
+  if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
     witnesses.known = witnesses.undecided = witnesses.untestable = 0;
   // A small group that hears a stranger may have met a crowd of any size.
   if (list_is_late && !witnesses.is_crowd) {

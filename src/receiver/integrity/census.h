@@ -21,15 +21,22 @@ struct Witnesses {
   double deaf = 0;         // heard, and with no signal where they look
   double untestable = 0;  // with no lock and no clock from ranging, so that they cannot be told where to look
   bool is_first_inquiry = false;
+  bool is_link_wide = true;  // enough for witnesses
 
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
   double spare() const { return known + undecided + untestable - needed; }
+  // Ten may be there, and enough of them have shown their signal.
+  bool are_heard() const {
+    return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known >= needed;
+  }
   bool can_object() const { return is_crowd && spare() >= 0; }
 };
 
 class Census {
  public:
   void list(std::span<const DeviceId> neighbours);
+  // The link's budget, whenever the device is told it.
+  void note_link(double kbit_s);
   // A message has come.
   void hear(DeviceId peer, bool withholds_grid);
   // A datagram without a message has come from anyone.
@@ -63,7 +70,8 @@ class Census {
 
   std::map<DeviceId, Neighbour> neighbours_;
   int epochs_ = 0;
-  bool is_greeted_ = false;  // in this epoch
+  bool was_wide_at_start_ = false;  // the link, and never since
+  bool is_greeted_ = false;         // in this epoch
   int ungreeted_epochs_ = 0;
   int reopened_epochs_ = 0;  // for which the unheard may be witnesses again
 };

@@ -1,80 +1,78 @@
-// The one memory of the integrity monitor: how far this device's own signal is from its true place, as far as
-// jumps of that signal and the word of peers have shown. Only such evidence changes it, and time does not.
+// Whether the envelope may cover this device under a liar or a repeater, and where the device is if so.
+// docs/integrity.md has the state table, and the reason why each of its claims is true.
 #pragma once
 
-#include <optional>
-
 #include "integrity/census.h"
-#include "integrity/protection_level.h"
+#include "integrity/signal_track.h"
+#include "integrity/witnessed_place.h"
 
 namespace canopy::integrity {
 
-// Where a signal puts the device.
-struct SignalPosition {
-  Vec3 ecef = Vec3::Zero();
-  double level_m = 0;      // horizontal
-  double speed_m_s = 0;    // that its Doppler shows and no sensor does
-  double lasting_m = 0;    // the part of the level that is the same in every epoch
-  bool is_strong = false;  // so that a search finds it at once
-  double vertical_m = kUnbounded;
-  bool is_timed = true;  // found at a known time, or borne out by a place that was
-};
-
-// What the hypothesis that the own signal is a repeater's amounts to in one epoch.
-struct OwnDoubt {
-  bool is_open = false;
-  bool is_displaced = false;            // it has jumped, or peers have contradicted it
-  double spare_witnesses = kUnbounded;  // as many as this may be wrong beside it
-  // How far off the signal is by memory, and the level of that.
-  double offset_m = 0;
-  double offset_level_m = kUnbounded;
-  // How far off it can be by the distances to witnesses, which need no clock and no direction.
-  double ranged_m = kUnbounded;
-  std::size_t wrong_peers = 0;  // beside it, if that is more than the census says
-};
-
 class OwnSignal {
  public:
-  // Starts an epoch, `elapsed_s` after the last, with what the device has sensed of its way since.
-  void advance(double elapsed_s, const Vec2& travel_m, const Witnesses& witnesses);
-  // Places that were found at an unknown time may be this much further off than their levels have said.
-  void blur(double metres);
-  // By the own grid alone.
-  void observe(const SignalPosition& own, const Witnesses& witnesses);
-  // By peers, whichever of them are wrong. `assisted` is the place that the assistance claims, with its
-  // limit.
-  void compare(const SignalPosition& by_peers, const SignalPosition& assisted);
-
-  // The place that the signal has left, while that is in doubt.
-  const std::optional<SignalPosition>& anchor() const { return anchor_; }
-  // The place that the signal had, if this epoch's sighting is too vague to show that it is still there.
-  std::optional<SignalPosition> sharper_track() const;
-  OwnDoubt doubt(const Witnesses& witnesses, const SignalPosition& assisted) const;
-
- private:
-  // The mean gap between the own signal and the peers' since its last jump.
-  struct Comparisons {
-    Vec2 gap_m = Vec2::Zero();
-    double weight = 0;            // the sum of the inverse squared levels
-    std::size_t wrong_peers = 0;  // the fewest that any allowed for
-    double lasting_m = 0;
+  // Which clause of the envelope may cover the device, whoever is near it now. It never falls.
+  enum class Latch : std::uint8_t {
+    kClear,
+    kWitnessed,  // (a): this process has had witnesses
+    kMoved,      // (b): the signal may have jumped by 400 m. It outlasts a restart.
   };
 
-  double tested_level_m() const;
+  // What one epoch shows before its fusion.
+  struct Input {
+    double now_s = 0;  // the signal's instant, on the oscillator
+    double gps_s = 0;  // the same by the assistance
+    Place assisted;    // with the limit that it claims
+    double assisted_at_s = 0;
+    Vec2 sensed_m_s = Vec2::Zero();
+    Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
+    Witnesses witnesses;
+    std::optional<OwnSighting> sighting{};
+    double blur_m = 0;  // what a correction of the time adds to the levels of earlier sightings
+  };
+  void update(const Input& input);
+  // After the fusion: a place that holds the device whichever peers are wrong.
+  void compare(const Place& by_peers);
+  // More peers than a fifth may have been wrong when they placed the device.
+  void forget_peers() { witnessed_.clear(); }
 
-  std::optional<SignalPosition> sighted_;  // in this epoch
-  std::optional<SignalPosition> track_;    // of the own signal
-  std::optional<SignalPosition> anchor_;   // the true place, if the signal has left it
-  double anchor_tested_m_ = kUnbounded;    // how far peers have borne that place out
-  bool is_unexplained_ = false;            // by any vehicle
-  int acquittals_ = 0;
-  int late_sightings_ = 0;
-  bool is_familiar_ = false;  // it has been strong, or compared with the peers'
-  int age_epochs_ = 0;
-  bool is_unplaced_ = false;  // no place that the signal has shown need be the true one
-  std::size_t most_wrong_peers_ = 0;
-  double unseen_s_ = 0;  // since anything placed the signal
-  Comparisons comparisons_;
+  // The hypothesis that the own signal has been moved.
+  struct Hypothesis {
+    bool is_open = false;
+    bool is_displaced = false;  // evidence speaks for it
+    std::size_t wrong_peers = 0;
+    std::optional<Place> device{};  // where witnesses have put the device
+    std::optional<Place> left{};    // where the signal was, if it may have jumped from there
+  };
+  // `own` is the place that the own grid gives the fix, if it gives one.
+  Hypothesis hypothesis(const std::optional<Place>& own) const;
+  Latch latch() const { return latch_; }
+
+  // What must outlast a restart. restore() comes before the first update, and ignores what it cannot read.
+  Bytes state() const;
+  void restore(ByteView state) { restored_.assign(state.begin(), state.end()); }
+
+ private:
+  void read_state();
+  void observe(const OwnSighting& sighting);
+  void raise(Latch latch) { latch_ = std::max(latch_, latch); }
+  bool may_have_moved_unseen(const OwnSighting& first) const;
+  bool is_astray() const;
+  bool lies_outside_assistance(const Place& place) const;
+
+  Latch latch_ = Latch::kClear;
+  AssistedTrack assisted_;
+  SignalTrack track_;
+  WitnessedPlace witnessed_;
+  Input input_;  // of the open epoch
+  Bytes restored_;
+  bool has_started_ = false;
+  double running_s_ = 0;
+  std::size_t most_neighbours_ = 0;
+  std::size_t placed_among_ = 0;  // the neighbours when witnesses last placed the device
+  int strikes_ = 0;               // sightings in a row that were off the track
+  int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal
+  bool has_leapt_ = false;        // further than any vehicle goes
+  bool is_contradicted_ = false;
 };
 
 }  // namespace canopy::integrity

@@ -84,10 +84,9 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
     const Influence::Device& device = influence.devices[static_cast<std::size_t>(i)];
     if (device.is_self) {
       kept[i] = suspects.self ? 0 : 1;
-    } else if (suspects.peers > 0 && harm[i] > 0 && device.witness <= suspects.witnesses) {
+    } else if (suspects.peers > 0 && harm[i] > 0) {
       kept[i] = 0;
       --suspects.peers;
-      suspects.witnesses -= device.witness;
     }
   }
   return kept;

@@ -25,7 +25,6 @@ struct Influence {
 struct Suspects {
   std::size_t peers = 0;
   bool self = false;
-  double witnesses = kUnbounded;  // those peers are no more witnesses than this
 };
 
 // The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. The centre

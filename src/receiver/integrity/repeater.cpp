@@ -114,7 +114,7 @@ bool RepeaterWatch::may_be_mixed(std::span<const Sighting> sightings) const {
     if (found == records_.end() || !found->second.place || !sighting.place) continue;
     unmoved += agree(*found->second.place, *sighting.place) ? 1 : 0;
   }
-  return unmoved < kLeastApart || (strong - unmoved) * kEnvelope.neighbours_per_wrong > strong;
+  return unmoved < kLeastApart || strong - unmoved > fifth_of(strong);
 }
 
 void RepeaterWatch::record(const Sighting& sighting) {
@@ -226,7 +226,7 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
   // While the unplaced are few, the hypothesis of wrong peers covers them.
   auto unplaced = static_cast<std::size_t>(
       std::ranges::count_if(receivers, [](const StrongDevice& receiver) { return !receiver.signal; }));
-  if (unplaced * kEnvelope.neighbours_per_wrong <= devices) unplaced = std::min<std::size_t>(unplaced, 1);
+  if (unplaced <= fifth_of(devices)) unplaced = std::min<std::size_t>(unplaced, 1);
 
   bool is_open =
       state_ == Repeater::kPossible && (is_held || is_mixed || !follow_their_ranges(receivers, needed));
@@ -235,7 +235,7 @@ void RepeaterWatch::search(std::span<const StrongDevice> receivers, std::size_t 
     if (!centre.signal && std::exchange(has_unplaced_centre, true)) continue;
     std::vector<StrongDevice> group = group_about(centre, receivers, unplaced);
     // In a crowd some always agree by chance. A fifth of the strong ones have the rest as witnesses.
-    if (group.size() < needed || group.size() * kEnvelope.neighbours_per_wrong <= receivers.size()) continue;
+    if (group.size() < needed || group.size() <= fifth_of(receivers.size())) continue;
     const double odds = log_odds_of_sound(group);
     const bool was_excluded = state_ == Repeater::kExcluded && !is_untested(group, receivers.size());
     const double open_below = was_excluded ? -kTellingOdds : kDecisiveOdds;

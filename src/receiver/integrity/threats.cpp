@@ -18,7 +18,7 @@ struct Quantile {
 // summed from its end.
 Quantile quantile(std::size_t neighbours, std::size_t drawn, double risk) {
   neighbours = std::max(neighbours, drawn);
-  const std::size_t wrong = neighbours / kEnvelope.neighbours_per_wrong;
+  const std::size_t wrong = fifth_of(neighbours);
   const auto real = [](std::size_t count) { return static_cast<double>(count); };
   std::size_t count = std::min(wrong, drawn);
   double chance = 1;  // of exactly `count`

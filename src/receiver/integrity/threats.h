@@ -34,6 +34,9 @@ struct Envelope {
   std::size_t sound_neighbours = 10;
   double witness_cn0_dbhz = 10;  // weaker neighbours count in proportion to their power
   double witness_kbit_s = 30;
+  int witness_s = 4;                // for which it has been in reach
+  double early_witness_kbit_s = 8;  // for one whose link falls within that time of the device's start
+  double jump_m = 400;
   int before_jump_s = 10;  // for which the device has run
 
   // A sound device may take this long to learn that it has no witnesses: at its start, and after a change.
@@ -45,10 +48,15 @@ struct Envelope {
   double repeater_baseline_m = 70;
   // Wrong assistance is at most this far off.
   double assistance_m = 10'000;
+  // Otherwise its error changes by at most this share of the limit that it claims.
+  double assistance_wander_share = 0.1;
   // A vehicle reaches this speed at once, and no motion sensor notices.
   double ride_m_s = 100;
 };
 inline constexpr Envelope kEnvelope;
+
+// How many of so many devices may be wrong: at most a fifth.
+constexpr std::size_t fifth_of(std::size_t devices) { return devices / kEnvelope.neighbours_per_wrong; }
 
 enum class Threat : std::uint8_t {
   kSatellites,

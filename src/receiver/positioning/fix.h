@@ -14,12 +14,7 @@ struct Geometry {
   double peers_ride_m = 0;  // the part of that which the own window cannot date
 };
 
-// A place from the reference, and how far from it the device can be.
-struct Region {
-  Vec3 centre_m = Vec3::Zero();
-  double level_m = integrity::kUnbounded;
-  double vertical_m = integrity::kUnbounded;
-};
+using integrity::Region;
 
 // Everything besides the grids and their alignments that a fix depends on.
 struct Setting {

@@ -193,7 +193,8 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   fusion.supported = bound.is_supported;
   fusion.is_disputed = verdict.is_disputed;
   if (bound.by_peers_level_m < kWidestBoundM)
-    fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m, 0,
+    fusion.findings.by_peers = {reference.moved(bound.by_peers_m).ecef, bound.by_peers_level_m,
+                                bound.by_peers_vertical_m,
                                 integrity::horizontal_level_m(setting.geometry().allowance)};
   if (leaves_peaks_unexplained(sum, sky)) {
     fusion.supported = false;

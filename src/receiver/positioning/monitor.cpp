@@ -6,11 +6,6 @@
 namespace canopy::device {
 namespace {
 
-// Noise passes this in one grid of 30,000.
-constexpr double kSureSigmas = 4;
-
-// Peaks that prove a lock all lie within their slices, which places the signal well enough to see a jump.
-constexpr double kLockedM = 1.5 * gnss::kChipM;
 // The level of what a second's error in the time does to a position.
 constexpr double kTimeCouplingMS = 3000;
 
@@ -63,24 +58,37 @@ bool Monitor::is_witness(const Grid& grid) {
   return strength.cn0_hz > 2 * strength.sigma_hz;
 }
 
+void Monitor::assist(const hal::Assistance& assistance) {
+  assistance_ = assistance;
+  census_.note_link(assistance.link_kbit_s);
+}
+
 void Monitor::hear(const link::Received& received) {
   census_.hear(received.from, received.message.withholds_grid);
 }
 
 void Monitor::update(const Observation& observation) {
-  // By the oscillator, since the epoch's number can leap when the device finds the time.
-  const double elapsed_s = middle_ ? std::max(-observation.reference.since_middle_s(*middle_), 1.0) : 1;
-  middle_ = observation.reference.middle;
   epoch_ = observation.reference.epoch;
   own_.reset();
   own_unseen_s_ = 1;
   own_ranges_.clear();
-  assisted_ = {gnss::to_ecef(observation.assistance.position), observation.assistance.position_limit_m};
   count_witnesses(observation);
-  const Vec2 velocity_m_s = observation.neighbourhood.own_motion().velocity_m_s + observation.carried_m_s;
-  own_signal_.advance(elapsed_s, velocity_m_s * elapsed_s, witnesses_);
   watch_for_repeater(observation);
-  if (observation.own) observe(*observation.own);
+
+  // By the oscillator, since the epoch's number can leap when the device finds the time.
+  const auto seconds = [](LocalNs at) { return static_cast<double>(at) / kNsPerSecond; };
+  integrity::OwnSignal::Input input{
+      .now_s = seconds(observation.reference.middle),
+      .gps_s = static_cast<double>(assistance_.time.seconds),
+      .assisted = {gnss::to_ecef(assistance_.position), assistance_.position_limit_m},
+      .assisted_at_s = seconds(assistance_.at),
+      .sensed_m_s = observation.neighbourhood.own_motion().velocity_m_s,
+      .carried_m_s = observation.carried_m_s,
+      .witnesses = witnesses_};
+  if (observation.own) observe(*observation.own, input);
+  own_signal_.update(input);
+  const std::size_t wrong = std::max(witnesses_.wrong_peers.most(), hypothesis(own_).wrong_peers);
+  in_reach_ = place_in_reach(observation.peers, observation.reference, assistance_.link_range_m, wrong);
 }
 
 void Monitor::count_witnesses(const Observation& observation) {
@@ -97,20 +105,17 @@ void Monitor::count_witnesses(const Observation& observation) {
     };
     if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) census_.lacks_clock(id);
   }
-  witnesses_ = census_.count(observation.assistance.link_kbit_s, observation.list_is_late);
+  witnesses_ = census_.count(assistance_.link_kbit_s, observation.list_is_late);
 }
 
-integrity::SignalPosition Monitor::place_of(const Solution& own, const Reference& reference) const {
+integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {
   const integrity::SeparationInput question{
       own.position_m, own.time_limit_s, own.wrong_satellites, {}, own_harshness_.earlier(own.ranges)};
   const integrity::ProtectionLevels levels = integrity::separate(own.ranges, question).levels;
-  return {.ecef = reference.moved(own.position_m).ecef,
-          .level_m = levels.horizontal.metres,
-          .speed_m_s = (reference.velocity_m_s + own.velocity_m_s).norm(),
-          .vertical_m = levels.vertical.metres};
+  return {reference.moved(own.position_m).ecef, levels.horizontal.metres, levels.vertical.metres};
 }
 
-void Monitor::observe(const Own& seen) {
+void Monitor::observe(const Own& seen, integrity::OwnSignal::Input& input) {
   const auto& [own, tracks, sky, time_limit_s, knows_time] = seen;
   own_unseen_s_ = unseen_ride_s(own.grid, tracks);
   const Contribution contribution = shift_grid(own.id, own.grid, {}, sky);
@@ -123,82 +128,68 @@ void Monitor::observe(const Own& seen) {
   // A place that was found at a wrong time is wrong by the satellites' motion.
   if (untimed_) {
     const double late_s = untimed_->for_epoch(reference.epoch).since_middle_s(reference.middle);
-    own_signal_.blur(kTimeCouplingMS * std::abs(late_s));
+    input.blur_m = kTimeCouplingMS * std::abs(late_s);
   }
   untimed_ = knows_time ? std::nullopt : std::optional(reference);
-  integrity::SignalPosition place = place_of(sum->solution, reference);
-  place.is_strong = is_strong(own);
-  place.is_timed = knows_time;
+  integrity::Place place = place_of(sum->solution, reference);
   if (knows_time && place.level_m < kWidestBoundM) own_ = place;
   place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
-  own_signal_.observe(place, witnesses_);
+  input.sighting = {place, reference.velocity_m_s + sum->solution.velocity_m_s, is_strong(own)};
 }
 
 void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.wrong_peers = witnesses_.wrong_peers;
-  // The bound may rest on a solution that is sharper than the remembered one, and must then show its jumps.
-  integrity::OwnSignal own_signal = own_signal_;
-  std::optional<integrity::SignalPosition> own = own_;
-  if (sums.own && !(own && own->level_m < kLockedM)) {
-    own = place_of(sums.own->solution, setting.reference);
-    if (own->level_m < kWidestBoundM) own_signal.observe(*own, witnesses_);
-  }
-  setting.doubt = doubt(own_signal, own);
   setting.usual_power = power_.usual();
   setting.own_unseen_s = own_unseen_s_;
   if (sums.pool) setting.earlier = venue_noise_.earlier(sums.pool->solution.ranges);
   if (sums.own) setting.own_earlier = own_harshness_.earlier(sums.own->solution.ranges);
-  const auto region_of = [&](const integrity::SignalPosition& place) {
+
+  // The bound may rest on a solution that is sharper than the sighting, and must then show its jumps.
+  std::optional<integrity::Place> own = own_;
+  if (sums.own && !(own && own->level_m < kLockedM)) own = place_of(sums.own->solution, setting.reference);
+  const auto region_of = [&](const integrity::Place& place) {
     Reference there = setting.reference;
     there.ecef = place.ecef;
     return Region{setting.reference.offset_to(there), place.level_m, place.vertical_m};
   };
-  // Peers who have jumped with the signal must first acquit it.
-  if (own_signal.anchor())
-    setting.lately.push_back({region_of(*own_signal.anchor()).centre_m, own_signal.anchor()->level_m});
-  // Without witnesses the pool may rest on the own signal, and show a jump that the own grid is too vague
-  // for.
-  if (const auto track = own_signal.sharper_track(); track && witnesses_.is_crowd && !setting.doubt.is_open)
-    setting.lately.push_back({region_of(*track).centre_m, track->level_m});
+  const integrity::OwnSignal::Hypothesis moved = hypothesis(own);
+  setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
+  for (const integrity::Place& place : places_of_device(moved, own))
+    setting.doubt.regions.push_back(region_of(place));
+  if (moved.left) setting.lately.push_back(region_of(*moved.left));
   if (own_) setting.own_place = region_of(*own_);
-  for (const integrity::SignalPosition& place : recent_.places(setting.reference.epoch))
+  for (const integrity::Place& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));
 }
 
-// Only a signal that is strong, and elsewhere than a known repeater's, is surely not that repeater's.
-integrity::OwnDoubt Monitor::doubt(const integrity::OwnSignal& own_signal,
-                                   const std::optional<integrity::SignalPosition>& own) const {
-  if (repeater_.state() == integrity::Repeater::kSeen && may_be_repeated_)
-    return {.is_open = true, .is_displaced = true};
-  // While a repeater is possible, only the assistance limits how far off its antenna is.
-  if (repeater_.state() == integrity::Repeater::kPossible)
-    return {.is_open = true, .ranged_m = own ? assisted_m(own->ecef) : integrity::kUnbounded};
-  integrity::OwnDoubt doubt = own_signal.doubt(witnesses_, assisted_);
-  if (own && doubt.spare_witnesses < integrity::kUnbounded) doubt.ranged_m = ranged_m(own->ecef);
-  return doubt;
+integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integrity::Place>& own) const {
+  integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
+  moved.is_open = moved.is_open || may_be_repeated_;
+  moved.is_displaced =
+      moved.is_displaced || (may_be_repeated_ && repeater_.state() == integrity::Repeater::kSeen);
+  return moved;
 }
 
-double Monitor::assisted_m(const Vec3& own_ecef) const {
-  return (own_ecef - assisted_.ecef).norm() + integrity::kEnvelope.assistance_m;
-}
-
-// A sound witness has its signal within a chip of where it looks, and this device is no further from it than
-// their range. Those whose distance contradicts the own signal give no limit.
-double Monitor::ranged_m(const Vec3& own_ecef) const {
-  std::vector<double> limits_m;
-  for (const auto& [ecef, distance_m] : ranged_) {
-    const double apart_m = (ecef - own_ecef).norm();
-    if (std::abs(apart_m - distance_m) < gnss::kChipM)
-      limits_m.push_back(apart_m + distance_m + gnss::kChipM);
-  }
-  const std::size_t wrong =
-      std::min(witnesses_.wrong_peers.most(), static_cast<std::size_t>(std::max(witnesses_.spare(), 0.0)));
-  if (limits_m.size() > wrong) return ranked(limits_m, wrong);
-  // Witnesses that cannot be ranged neither confirm nor contradict, and leave only the assistance's own
-  // limit. A device that has just started waits for a better one.
+// The places that hold the device even if its own signal has been moved, and that need no pool.
+std::vector<integrity::Place> Monitor::places_of_device(const integrity::OwnSignal::Hypothesis& moved,
+                                                        const std::optional<integrity::Place>& own) const {
+  std::vector<integrity::Place> places;
+  if (!moved.is_open || !own) return places;
+  // A signal that is known to be elsewhere gives no fix by itself, whatever its bound.
+  const auto is_near = [&](const integrity::Place& place) {
+    return integrity::horizontal_m(place.ecef, own->ecef) < gnss::kChipM;
+  };
+  if (moved.device && (!moved.is_displaced || is_near(*moved.device))) places.push_back(*moved.device);
+  if (moved.is_displaced) return places;
+  if (in_reach_) places.push_back(*in_reach_);
+  // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
+  // fail.
   const bool is_waiting = (witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
                           witnesses_.withholding >= witnesses_.needed;
-  return is_waiting ? integrity::kUnbounded : assisted_m(own_ecef);
+  const double limit_m = assistance_.position_limit_m + integrity::kEnvelope.assistance_m;
+  if (!is_waiting || may_be_repeated_)
+    places.push_back({gnss::to_ecef(assistance_.position), limit_m, limit_m});
+  return places;
 }
 
 void Monitor::watch_for_repeater(const Observation& observation) {
@@ -207,18 +198,11 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   const Sky& sky = observation.sky;
   std::vector<const NamedGrid*> grids(observation.peers.begin(), observation.peers.end());
   if (observation.own) grids.push_back(&observation.own->grid);
-  repeater_.set_link(observation.assistance.link_kbit_s);
-  ranged_.clear();
-  for (const NamedGrid* named : grids) {
-    const std::optional<relative_nav::Relative> relative = neighbourhood.relative(named->id.device);
-    if (!relative || !relative->layout_m || named->provisional || named->id.epoch != epoch_) continue;
-    const Strength strength = strength_of(named->grid);
-    if (strength.cn0_hz > kSureSigmas * strength.sigma_hz)
-      ranged_.emplace_back(named->grid.reference.ecef, relative->layout_m->norm());
-  }
+  repeater_.set_link(assistance_.link_kbit_s);
   std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, false);
   repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood));
   if (repeater_.state() == integrity::Repeater::kSeen) sightings = sightings_of(grids, origin, sky, true);
+  if (repeater_.state() != integrity::Repeater::kExcluded) own_signal_.forget_peers();
   // Those under a repeater that shows itself come on top of the fifth.
   may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;
   std::size_t suspects = 0;
@@ -241,7 +225,7 @@ void Monitor::claim(hal::Claims& claims) const {
 }
 
 void Monitor::learn(const Findings& findings) {
-  if (findings.by_peers) own_signal_.compare(*findings.by_peers, assisted_);
+  if (findings.by_peers) own_signal_.compare(*findings.by_peers);
   if (!findings.powers.empty()) power_.learn(findings.powers);
   if (!findings.ranges.empty()) venue_noise_.learn(findings.ranges, findings.time_limit_s);
   if (!own_ranges_.empty()) own_harshness_.learn(own_ranges_, findings.time_limit_s);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "correlation/window.h"
+#include "integrity/own_signal.h"
 #include "integrity/repeater.h"
 #include "integrity/venue_noise.h"
 #include "positioning/fix.h"
@@ -16,6 +17,8 @@ class Monitor {
   explicit Monitor(DeviceId self) : self_(self), repeater_(self) {}
 
   void list(std::span<const DeviceId> neighbours) { census_.list(neighbours); }
+  // As it comes, without the barometer's height.
+  void assist(const hal::Assistance& assistance);
   void hear(const link::Received& received);
   void hear_greeting() { census_.hear_greeting(); }
 
@@ -34,7 +37,6 @@ class Monitor {
     std::span<const NamedGrid* const> peers;  // the latest grid of each
     const std::optional<Own>& own;
     const relative_nav::Neighbourhood& neighbourhood;
-    const hal::Assistance& assistance;
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
     bool list_is_late = false;        // a device that is not in the list of neighbours has just been heard
   };
@@ -51,14 +53,14 @@ class Monitor {
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
-  bool trusts_own_signal() const { return !doubt(own_signal_, own_).is_open; }
+  bool trusts_own_signal() const { return !hypothesis(own_).is_open; }
   double most_confidence(Epoch epoch, std::size_t grids) const {
     return recent_.most_confidence(epoch, grids);
   }
 
   // What an epoch's fusion found.
   struct Findings {
-    std::optional<integrity::SignalPosition> by_peers;
+    std::optional<integrity::Place> by_peers;
     std::vector<integrity::Power> powers;  // of the pool
     std::vector<integrity::Pseudorange> ranges;
     double time_limit_s = 0;
@@ -67,15 +69,18 @@ class Monitor {
   void learn(const Findings& findings);
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
 
+  // What must outlast a restart.
+  Bytes state() const { return own_signal_.state(); }
+  void restore(ByteView state) { own_signal_.restore(state); }
+
  private:
   void count_witnesses(const Observation& observation);
   void watch_for_repeater(const Observation& observation);
-  void observe(const Own& own);
-  integrity::SignalPosition place_of(const Solution& own, const Reference& reference) const;
-  integrity::OwnDoubt doubt(const integrity::OwnSignal& own_signal,
-                            const std::optional<integrity::SignalPosition>& own) const;
-  double ranged_m(const Vec3& own_ecef) const;
-  double assisted_m(const Vec3& own_ecef) const;
+  void observe(const Own& own, integrity::OwnSignal::Input& input);
+  integrity::Place place_of(const Solution& own, const Reference& reference) const;
+  integrity::OwnSignal::Hypothesis hypothesis(const std::optional<integrity::Place>& own) const;
+  std::vector<integrity::Place> places_of_device(const integrity::OwnSignal::Hypothesis& hypothesis,
+                                                 const std::optional<integrity::Place>& own) const;
 
   DeviceId self_;
   integrity::Census census_;
@@ -85,17 +90,16 @@ class Monitor {
   integrity::VenueNoise venue_noise_;
   integrity::VenueNoise own_harshness_;
   RecentFixes recent_;
+  hal::Assistance assistance_;
   std::optional<Reference> untimed_;  // of the last own place, if the time was not known then
 
   // Of the open epoch.
   Epoch epoch_ = 0;
-  std::optional<LocalNs> middle_;
   integrity::Witnesses witnesses_;
-  integrity::SignalPosition assisted_;
-  std::optional<integrity::SignalPosition> own_;
+  std::optional<integrity::Place> own_;
   double own_unseen_s_ = 1;
-  bool may_be_repeated_ = false;                 // the own signal
-  std::vector<std::pair<Vec3, double>> ranged_;  // where each peer with signal looks, and how far off it is
+  bool may_be_repeated_ = false;  // the own signal
+  std::optional<integrity::Place> in_reach_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };
 

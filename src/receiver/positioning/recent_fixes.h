@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "hal/output.h"
-#include "integrity/own_signal.h"
+#include "integrity/place.h"
 
 namespace canopy::device {
 
@@ -33,8 +33,8 @@ class RecentFixes {
 
   // Where the fixes of the two epochs before put the device now. A repeater that starts or stops mixes two
   // signals in one window, and one that does both spoils two.
-  std::vector<integrity::SignalPosition> places(Epoch epoch) const {
-    std::vector<integrity::SignalPosition> places;
+  std::vector<integrity::Place> places(Epoch epoch) const {
+    std::vector<integrity::Place> places;
     for (const Entry& fix : fixes_) {
       const Epoch age = epoch - fix.epoch;
       if (age == 1 || age == 2)

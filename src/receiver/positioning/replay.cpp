@@ -46,13 +46,14 @@ void visit_record(Archive& archive, Record& record) {
   setting.geometries.resize(std::max<std::size_t>(setting.wrong_peers.rungs.size(), 1));
   std::ranges::for_each(setting.geometries, geometry);
   integrity::OwnDoubt& doubt = setting.doubt;
-  fields(doubt.is_open, doubt.spare_witnesses, doubt.offset_m, doubt.offset_level_m, doubt.ranged_m,
-         doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m, setting.own_place.level_m,
-         setting.own_place.vertical_m, setting.usual_power, setting.own_unseen_s, setting.earlier.chi2,
-         setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
+  fields(doubt.is_open, doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m,
+         setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power, setting.own_unseen_s,
+         setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
          setting.most_confidence);
-  archive.length(setting.lately);
-  for (Region& region : setting.lately) fields(region.centre_m, region.level_m);
+  for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
+    archive.length(*regions);
+    for (Region& region : *regions) fields(region.centre_m, region.level_m, region.vertical_m);
+  }
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)
     fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);

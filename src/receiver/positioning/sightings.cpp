@@ -1,5 +1,7 @@
 #include "positioning/sightings.h"
 
+#include "base/statistics.h"
+#include "fusion/position.h"
 #include "fusion/sky_position.h"
 
 namespace canopy::device {
@@ -7,7 +9,34 @@ namespace {
 
 double cn0_hz(const NamedGrid& named) { return named.peak_power / gnss::kBitS; }
 
+// Whether most satellites have power where the sender looked. A place far from the signal lines up only a
+// few.
+bool is_locked(const Grid& grid) {
+  constexpr double kLeastSigmas = 2;
+  const auto shown = std::ranges::count_if(grid.slices, [](const Slice& slice) {
+    return slice.taps[hal::kPromptTap] * std::sqrt(slice.looks) > kLeastSigmas;
+  });
+  return grid.lock_state != LockState::kFollowing && shown > static_cast<std::ptrdiff_t>(kLeastSatellites) &&
+         2 * shown > std::ssize(grid.slices);
+}
+
 }  // namespace
+
+std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,
+                                               const Reference& origin, double link_range_m,
+                                               std::size_t wrong) {
+  std::vector<double> distances_m;
+  for (const NamedGrid* peer : peers) {
+    const auto age_s = static_cast<double>(origin.epoch - peer->id.epoch);
+    if (peer->provisional || age_s < 0 || !is_locked(peer->grid)) continue;
+    distances_m.push_back((peer->grid.reference.ecef - origin.ecef).norm() +
+                          integrity::kEnvelope.ride_m_s * (age_s + 1));
+  }
+  if (!(link_range_m > 0) || distances_m.size() <= wrong) return std::nullopt;
+  // One of the nearest `wrong` + 1 is sound.
+  const double level_m = ranked(distances_m, wrong) + kLockedM + link_range_m;
+  return integrity::Place{origin.ecef, level_m, level_m, level_m};
+}
 
 bool is_strong(const NamedGrid& named) { return integrity::RepeaterWatch::is_strong(cn0_hz(named)); }
 

@@ -3,10 +3,14 @@
 
 #include "correlation/grid.h"
 #include "correlation/sky.h"
+#include "integrity/place.h"
 #include "integrity/repeater.h"
 #include "relative_nav/neighbourhood.h"
 
 namespace canopy::device {
+
+// Peaks that prove a lock all lie within their slices, which places the signal this near to the reference.
+inline constexpr double kLockedM = 1.5 * gnss::kChipM;
 
 bool is_strong(const NamedGrid& named);
 
@@ -14,6 +18,12 @@ bool is_strong(const NamedGrid& named);
 // are placed only on demand, since that takes time.
 std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
                                               const Reference& origin, const Sky& sky, bool places_faint);
+
+// A place that the link's range keeps this device near, though any `wrong` of these peers are wrong. None if
+// the range is not known, or too few of them have signal.
+std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,
+                                               const Reference& origin, double link_range_m,
+                                               std::size_t wrong);
 
 // Of this device, and then of its neighbours.
 std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "gnss/geodesy.h"
-#include "integrity/own_signal.h"
+#include "integrity/census.h"
+#include "integrity/protection_level.h"
 #include "integrity/ride.h"
 
 namespace canopy::integrity {
@@ -70,123 +70,12 @@ TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   EXPECT_FALSE(run_census(slow, 20, 30, 2, 2, 12).can_object());
 }
 
-class OwnSignalTest : public testing::Test {
- protected:
-  static SignalPosition at(double east_m, double level_m, double speed_m_s = 0) {
-    const gnss::Geodetic origin{47.6, -122.3, 20};
-    return {gnss::to_ecef(origin) + gnss::enu_from_ecef(origin).row(0).transpose() * east_m, level_m,
-            speed_m_s};
+TEST(Census, WitnessesOutlastALinkThatFallsAtTheStart) {
+  for (const double first_kbit_s : {12.0, 300.0}) {
+    Census census;
+    census.note_link(first_kbit_s);
+    EXPECT_EQ(run_census(census, 30, 30, 4, 4, 12).are_heard(), first_kbit_s == 300);
   }
-  static Witnesses crowd(std::size_t neighbours, double known) {
-    return {neighbours, most_wrong_peers(neighbours, neighbours), neighbours >= 10, known, 0, 0, 5.5};
-  }
-
-  OwnDoubt epoch(const SignalPosition& own, const std::optional<SignalPosition>& by_peers = std::nullopt,
-                 double elapsed_s = 1) {
-    signal_.advance(elapsed_s, Vec2::Zero(), witnesses_);
-    signal_.observe(own, witnesses_);
-    if (by_peers) signal_.compare(*by_peers, at(0, 300));
-    return signal_.doubt(witnesses_, at(0, 300));
-  }
-
-  OwnSignal signal_;
-  Witnesses witnesses_ = crowd(30, 0);
-};
-
-TEST_F(OwnSignalTest, ALateSignalAmongWitnessesStaysInDoubtAfterTheyHaveGone) {
-  witnesses_ = crowd(30, 20);
-  for (int s = 0; s < 20; ++s) signal_.advance(1, Vec2::Zero(), witnesses_);
-  epoch(at(0, 200));
-  witnesses_ = crowd(30, 0);
-  for (int s = 0; s < 20; ++s) EXPECT_TRUE(epoch(at(0, 200)).is_open);
-  EXPECT_FALSE(epoch(at(0, 200), at(0, 50)).is_open);
-}
-
-TEST_F(OwnSignalTest, ThePeersWordDoesNotOutlastALossOfTheSignal) {
-  witnesses_ = crowd(30, 20);
-  epoch(at(0, 100), at(0, 50));
-  EXPECT_LE(epoch(at(0, 100)).offset_level_m, 51);
-  EXPECT_EQ(epoch(at(0, 100), std::nullopt, 6).offset_level_m, kUnbounded);
-}
-
-TEST_F(OwnSignalTest, AJumpStaysInDoubtUntilTheSignalComesBack) {
-  EXPECT_FALSE(epoch(at(0, 100), at(0, 40)).is_open);
-  for (int i = 0; i < 10'000; ++i) epoch(at(500, 100));
-  EXPECT_NEAR(epoch(at(500, 100)).offset_m, 500, 1);
-  EXPECT_FALSE(epoch(at(10, 100)).is_open);
-}
-
-TEST_F(OwnSignalTest, AVehicleThatDopplerShowsIsNoJump) {
-  epoch(at(0, 100));
-  EXPECT_FALSE(epoch(at(200, 100, 50), std::nullopt, 4).is_open);
-}
-
-TEST_F(OwnSignalTest, AloneItDoubtsOnlyWhatNoVehicleCouldDo) {
-  witnesses_ = crowd(0, 0);
-  epoch(at(0, 100));
-  EXPECT_FALSE(epoch(at(2000, 100), std::nullopt, 60).is_open);
-  EXPECT_TRUE(epoch(at(2500, 100)).is_displaced);
-}
-
-TEST_F(OwnSignalTest, AContradictionOutlastsItsWitnesses) {
-  witnesses_ = crowd(30, 20);
-  EXPECT_TRUE(epoch(at(150, 100), at(0, 40)).is_displaced);
-  witnesses_ = crowd(0, 0);
-  EXPECT_NEAR(epoch(at(150, 100)).offset_m, 150, 1);
-}
-
-TEST_F(OwnSignalTest, OnlyPeersWhoCanTellThePlacesApartClearAJump) {
-  witnesses_ = crowd(30, 20);
-  epoch(at(0, 80), at(0, 40));
-  EXPECT_TRUE(epoch(at(150, 80), at(150, 300)).is_displaced);
-  EXPECT_TRUE(epoch(at(150, 80), at(150, 40)).is_displaced);
-  epoch(at(150, 80), at(150, 40));
-  EXPECT_FALSE(epoch(at(150, 80), at(150, 40)).is_displaced);
-}
-
-TEST_F(OwnSignalTest, ADeafCrowdDoesNotAcquitASignalThatTheAssistanceContradicts) {
-  EXPECT_FALSE(epoch(at(800, 100)).is_open);
-  witnesses_.deaf = 30;
-  EXPECT_TRUE(epoch(at(800, 100)).is_open);
-}
-
-TEST_F(OwnSignalTest, AStrongSignalThatAppearsLateInACrowdNeedsThePeersWord) {
-  for (int i = 0; i < 15; ++i) signal_.advance(1, Vec2::Zero(), witnesses_);
-  SignalPosition own = at(0, 80);
-  own.is_strong = true;
-  EXPECT_TRUE(epoch(own).is_open);
-  EXPECT_FALSE(epoch(own, at(0, 40)).is_open);
-}
-
-TEST_F(OwnSignalTest, PeersWhoJumpedTooCannotPrevailAgainstTheAssistance) {
-  epoch(at(0, 80));
-  for (int i = 0; i < 20; ++i) EXPECT_TRUE(epoch(at(1400, 80), at(1400, 60)).is_displaced);
-}
-
-TEST_F(OwnSignalTest, AJumpDoesNotVouchForThePlaceBeforeIt) {
-  witnesses_ = crowd(30, 20);
-  epoch(at(0, 80));
-  EXPECT_EQ(epoch(at(150, 80)).offset_level_m, kUnbounded);
-}
-
-TEST_F(OwnSignalTest, OfTwoPlacesThatNoPeerBoreOutNeitherIsBelieved) {
-  for (const double east_m : {0, 0, 430, 430, 0, 0}) epoch(at(east_m, 80));
-  const OwnDoubt doubt = epoch(at(0, 80));
-  EXPECT_TRUE(doubt.is_open);
-  EXPECT_EQ(doubt.offset_level_m, kUnbounded);
-}
-
-TEST_F(OwnSignalTest, OneStrayPlaceLeavesNoDoubt) {
-  for (const double east_m : {0, 0, 200}) epoch(at(east_m, 80));
-  EXPECT_FALSE(epoch(at(0, 80)).is_open);
-}
-
-TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
-  epoch(at(0, 80), at(0, 40));
-  witnesses_ = crowd(10, 10);
-  EXPECT_LT(epoch(at(0, 80), at(0, 40)).offset_level_m, 50);
-  witnesses_ = crowd(40, 30);
-  EXPECT_EQ(epoch(at(0, 80)).offset_level_m, kUnbounded);
 }
 
 TEST(Ride, IsDatedByTheLastBlockThatHeldTheSignal) {

@@ -75,6 +75,13 @@ gnss::Geodetic assisted_position(const World& world, const Device& device, doubl
   return place;
 }
 
+// Devices are told twice the furthest that any link reaches, as a limit.
+double told_range_m(const Scenario& scenario) {
+  double range_m = scenario.link.range_m;
+  for (const Event& event : scenario.events) range_m = std::max(range_m, event.link.range_m.value_or(0));
+  return 2 * range_m;
+}
+
 // A pair is blocked for the whole run. Its excess is redrawn every ten seconds.
 double blocked_excess_m(const World& world, DeviceId a, DeviceId b, double time_s) {
   const RangingSettings& settings = world.scenario().ranging;
@@ -144,6 +151,7 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   assistance.frequency_ppm = assisted_frequency_ppm(world, device, time_s);
   assistance.frequency_limit_ppm = limits.frequency_ppm;
   assistance.link_kbit_s = world.link_settings(device.id(), device.id(), time_s).kbit_s;
+  assistance.link_range_m = told_range_m(world.scenario());
   return assistance;
 }
 

@@ -1,0 +1,65 @@
+// Where the own signal has been, so that a jump of it shows. It follows the signal as far as the signal's
+// Doppler or the assistance accounts for the way, and no further.
+#pragma once
+
+#include <deque>
+
+#include "base/bytes.h"
+#include "integrity/assisted_track.h"
+
+namespace canopy::integrity {
+
+// A step of the signal counts as a jump from half of the shortest one that the envelope covers. Noise must
+// then be as large to hide a jump as to feign one.
+inline constexpr double kHalfJumpM = kEnvelope.jump_m / 2;
+// No search finds a signal that is further than this from the device.
+inline constexpr double kFurthestSignalM = 2.5 * kEnvelope.assistance_m;
+
+// Where the own grid alone puts the device.
+struct OwnSighting {
+  Place place;
+  Vec2 velocity_m_s = Vec2::Zero();  // by its Doppler
+  bool is_strong = false;            // so that a search finds it at once
+};
+
+class SignalTrack {
+ public:
+  // How a sighting relates to the track.
+  enum class Step : std::uint8_t {
+    kStayed,
+    kSmall,   // beyond its noise, but too short for a jump that the envelope covers
+    kLarge,   // it may be such a jump
+    kHidden,  // it is where it was, but a ride during its loss may have undone a jump
+  };
+
+  bool empty() const { return places_.empty(); }
+  // Seconds since a sighting last lay on the track.
+  double unseen_s() const { return unseen_s_; }
+  // Where the signal is, unless it has jumped. The track must not be empty.
+  Place expected() const;
+
+  // `walked_m` is the way east and north that the sensors have felt.
+  void advance(double elapsed_s, const Vec2& walked_m);
+  Step compare(const Place& place, const AssistedTrack& assisted) const;
+  // Takes a sighting that has stayed.
+  void follow(const OwnSighting& sighting, const AssistedTrack& assisted);
+  void restart(const OwnSighting& sighting, const AssistedTrack& assisted);
+  // Widens the places so far.
+  void blur(double metres);
+
+  void write(ByteWriter& out, const AssistedTrack& assisted) const;
+  // The assistance has made the step `ridden_m` in the `down_s` since the track was written.
+  void read(ByteReader& in, double down_s, const Vec3& ridden_m, const AssistedTrack& assisted);
+
+ private:
+  Vec3 by_assistance(const Place& expected, const AssistedTrack& assisted) const;
+
+  std::deque<Place> places_;  // of the last sightings that stayed, each moved on to the latest
+  Vec2 velocity_m_s_ = Vec2::Zero();
+  // Since the last of them.
+  double unseen_s_ = 0;
+  Vec3 reckoned_m_ = Vec3::Zero();
+  Vec3 ridden_before_m_ = Vec3::Zero();  // AssistedTrack::ridden_m() at that time
+};
+
+}  // namespace canopy::integrity

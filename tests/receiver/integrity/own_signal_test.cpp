@@ -1,0 +1,281 @@
+#include "integrity/own_signal.h"
+
+#include <gtest/gtest.h>
+
+namespace canopy::integrity {
+namespace {
+
+using Latch = OwnSignal::Latch;
+
+Place at(double east_m, double level_m, double up_m = 0) {
+  const gnss::Geodetic origin{47.6, -122.3, 20};
+  return {gnss::to_ecef(origin) + gnss::enu_from_ecef(origin).transpose() * Vec3(east_m, 0, up_m), level_m,
+          level_m};
+}
+
+Witnesses crowd(std::size_t neighbours, double known) {
+  Witnesses witnesses;
+  witnesses.neighbours = neighbours;
+  witnesses.is_crowd = neighbours >= kEnvelope.sound_neighbours;
+  witnesses.known = known;
+  witnesses.needed = 5.5;
+  return witnesses;
+}
+
+bool holds(const std::optional<Place>& place, double east_m) {
+  return place && horizontal_m(place->ecef, at(east_m, 0).ecef) <= place->level_m;
+}
+
+// A device in a deaf crowd, whose assistance is right.
+class OwnSignalTest : public testing::Test {
+ protected:
+  OwnSignal::Hypothesis epoch(const std::optional<Place>& own, const std::optional<Place>& by_peers = {}) {
+    now_s_ += 1;
+    OwnSignal::Input input{now_s_,    now_s_, at(assisted_m_, 300), now_s_, {0, 0}, {doppler_m_s_, 0},
+                           witnesses_};
+    if (own) input.sighting = {*own, {doppler_m_s_, 0}, is_strong_};
+    signal_.update(input);
+    if (by_peers) signal_.compare(*by_peers);
+    return signal_.hypothesis(own);
+  }
+  OwnSignal::Hypothesis run(int epochs, const std::optional<Place>& own,
+                            const std::optional<Place>& by_peers = {}) {
+    for (int i = 1; i < epochs; ++i) epoch(own, by_peers);
+    return epoch(own, by_peers);
+  }
+  void restart(const Bytes& state, double down_s) {
+    signal_ = {};
+    signal_.restore(state);
+    now_s_ += down_s;
+  }
+  // Twenty witnesses place the device at 0, and then go deaf.
+  void meet_witnesses(double signal_m) {
+    witnesses_ = crowd(30, 20);
+    run(10, at(signal_m, 80), at(0, 40));
+    witnesses_ = crowd(30, 0);
+  }
+
+  OwnSignal signal_;
+  Witnesses witnesses_ = crowd(30, 0);
+  double now_s_ = 1000;
+  double assisted_m_ = 0;
+  double doppler_m_s_ = 0;
+  bool is_strong_ = false;
+};
+
+TEST_F(OwnSignalTest, ASteadySignalInADeafCrowdIsSound) { EXPECT_FALSE(run(100, at(0, 80)).is_open); }
+
+TEST_F(OwnSignalTest, ACrowdThatGivesNoOwnPlaceLeavesItOpen) { EXPECT_TRUE(run(30, std::nullopt).is_open); }
+
+TEST_F(OwnSignalTest, WitnessesCoverTheDeviceAfterTheyHaveGone) {
+  meet_witnesses(50);
+  const OwnSignal::Hypothesis moved = run(1000, at(50, 80));
+  EXPECT_TRUE(moved.is_open);
+  EXPECT_TRUE(holds(moved.device, 0));
+  EXPECT_LE(moved.device->level_m, 40 + 30);
+  witnesses_ = crowd(0, 0);
+  EXPECT_TRUE(epoch(at(50, 80)).is_open);
+}
+
+TEST_F(OwnSignalTest, WitnessesWhoNeverPlacedItLeaveNoPlace) {
+  witnesses_ = crowd(30, 20);
+  epoch(at(0, 80));
+  witnesses_ = crowd(30, 0);
+  EXPECT_TRUE(run(20, at(0, 80)).is_open);
+  EXPECT_FALSE(epoch(at(0, 80)).device);
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceHoldsUnderARepeaterThroughARideOfAnySpeed) {
+  for (const double speed_m_s : {0.5, 8.0, 100.0}) {
+    restart({}, 0);
+    assisted_m_ = 0;
+    meet_witnesses(10);
+    for (int s = 0; s < 60; ++s) {
+      assisted_m_ += speed_m_s;
+      EXPECT_TRUE(holds(epoch(at(10, 80)).device, assisted_m_)) << speed_m_s << " m/s, " << s << " s";
+    }
+  }
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceFollowsALiarsSignalThroughARideAndWrongAssistance) {
+  meet_witnesses(70);
+  doppler_m_s_ = 20;
+  for (int s = 1; s <= 60; ++s) {
+    assisted_m_ = 20 * s + (s > 30 ? 5000 : 0);
+    const OwnSignal::Hypothesis moved = epoch(at(70 + 20 * s, 80));
+    EXPECT_TRUE(holds(moved.device, 20 * s)) << s;
+    EXPECT_LT(moved.device->level_m, 150) << s;
+  }
+}
+
+TEST_F(OwnSignalTest, WrongAssistanceWidensTheWitnessedPlaceByItsStep) {
+  meet_witnesses(0);
+  assisted_m_ = 2000;
+  const OwnSignal::Hypothesis moved = run(10, at(0, 80));
+  EXPECT_TRUE(holds(moved.device, 0));
+  EXPECT_LE(horizontal_m(moved.device->ecef, at(0, 0).ecef) + moved.device->level_m, 2000 + 40 + 30);
+  EXPECT_FALSE(moved.is_displaced);
+  EXPECT_EQ(signal_.latch(), Latch::kWitnessed);
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceHasTheWitnessesHeight) {
+  witnesses_ = crowd(30, 20);
+  const Place device = *run(10, at(0, 80), at(0, 40, 150)).device;
+  EXPECT_NEAR(to_enu(device.ecef, device.ecef - at(0, 0).ecef).z(), 150, 1);
+  EXPECT_LE(device.vertical_m, 40 + 30);
+}
+
+TEST_F(OwnSignalTest, AveragingNarrowsOnlyTheNoise) {
+  witnesses_ = crowd(30, 20);
+  Place by_peers = at(0, 200);
+  by_peers.lasting_m = 30;
+  const double level_m = run(500, at(0, 40), by_peers).device->level_m;
+  EXPECT_LT(level_m, 75);
+  EXPECT_GT(level_m, std::hypot(30, 40, 30));
+}
+
+TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
+  witnesses_ = crowd(10, 10);
+  EXPECT_TRUE(run(2, at(0, 80), at(0, 40)).device);
+  witnesses_ = crowd(50, 30);
+  EXPECT_FALSE(epoch(at(0, 80)).device);
+}
+
+TEST_F(OwnSignalTest, AContradictionOutlastsItsWitnesses) {
+  witnesses_ = crowd(30, 20);
+  EXPECT_TRUE(epoch(at(150, 100), at(0, 40)).is_displaced);
+  witnesses_ = crowd(0, 0);
+  const OwnSignal::Hypothesis moved = run(100, at(150, 100));
+  EXPECT_TRUE(moved.is_displaced);
+  EXPECT_TRUE(holds(moved.device, 0));
+}
+
+TEST_F(OwnSignalTest, AJumpIsDisplacedUntilTheSignalComesBackAndLatchedForGood) {
+  run(10, at(0, 100));
+  const OwnSignal::Hypothesis moved = run(10'000, at(500, 100));
+  EXPECT_TRUE(moved.is_displaced);
+  EXPECT_TRUE(holds(moved.left, 0));
+  // The way back is a jump too, and the place before it is not known to be true.
+  const OwnSignal::Hypothesis back = epoch(at(10, 100));
+  EXPECT_FALSE(back.is_displaced);
+  EXPECT_TRUE(back.is_open);
+  EXPECT_FALSE(back.device);
+}
+
+TEST_F(OwnSignalTest, ASignalThatIsDrawnOffInStepsHasJumped) {
+  run(21, at(0, 440));
+  for (const double east_m : {150, 300, 445, 445, 445}) epoch(at(east_m, 440));
+  EXPECT_EQ(signal_.latch(), Latch::kMoved);
+}
+
+TEST_F(OwnSignalTest, OneStrayPlaceOpensItForThatEpochAlone) {
+  run(5, at(0, 200));
+  EXPECT_TRUE(epoch(at(250, 200)).is_open);
+  EXPECT_FALSE(epoch(at(0, 200)).is_open);
+}
+
+TEST_F(OwnSignalTest, PlacesTooVagueToExcludeAJumpKeepTheOldOneInReach) {
+  EXPECT_FALSE(run(10, at(0, 100)).left);
+  EXPECT_TRUE(holds(epoch(at(100, 300)).left, 0));
+}
+
+TEST_F(OwnSignalTest, ARideThatTheDopplerOrTheAssistanceShowsIsNoJump) {
+  doppler_m_s_ = 50;
+  for (int s = 0; s < 20; ++s) {
+    assisted_m_ = 50 * s;
+    EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open) << s;
+  }
+  doppler_m_s_ = 0;
+  for (int s = 0; s < 20; ++s) {
+    assisted_m_ += 90;
+    epoch(std::nullopt);
+  }
+  EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open);
+}
+
+TEST_F(OwnSignalTest, ARideCannotUndoAJumpUnseen) {
+  run(10, at(0, 60));
+  for (int s = 0; s < 10; ++s) {
+    assisted_m_ += 45;
+    epoch(std::nullopt);
+  }
+  epoch(at(0, 60));
+  EXPECT_EQ(signal_.latch(), Latch::kMoved);
+}
+
+TEST_F(OwnSignalTest, AloneItDoubtsOnlyWhatNoVehicleCouldDo) {
+  witnesses_ = crowd(0, 0);
+  epoch(at(0, 100));
+  run(60, std::nullopt);
+  EXPECT_FALSE(epoch(at(2000, 100)).is_open);
+  EXPECT_TRUE(epoch(at(2500, 100)).is_displaced);
+}
+
+TEST_F(OwnSignalTest, OnlyPeersWhoCanTellThePlacesApartClearAJump) {
+  witnesses_ = crowd(30, 20);
+  epoch(at(0, 80), at(0, 40));
+  EXPECT_TRUE(run(5, at(150, 80), at(150, 300)).is_displaced);
+  EXPECT_TRUE(run(2, at(150, 80), at(150, 40)).is_displaced);
+  EXPECT_FALSE(epoch(at(150, 80), at(150, 40)).is_displaced);
+}
+
+TEST_F(OwnSignalTest, PeersWhoJumpedTooCannotPrevailAgainstTheAssistance) {
+  epoch(at(0, 80));
+  for (int i = 0; i < 20; ++i) EXPECT_TRUE(epoch(at(1400, 80), at(1400, 60)).is_displaced);
+}
+
+TEST_F(OwnSignalTest, ADeafCrowdDoesNotAcquitASignalThatTheAssistanceContradicts) {
+  EXPECT_FALSE(epoch(at(800, 100)).is_open);
+  witnesses_.deaf = 30;
+  EXPECT_TRUE(epoch(at(800, 100)).is_open);
+}
+
+TEST_F(OwnSignalTest, ALateSignalMayHaveMovedIfItIsStrongOrAwayFromTheAssistance) {
+  for (const auto& [is_strong, east_m, is_open] :
+       {std::tuple(true, 0, true), {false, 250, true}, {false, 100, false}}) {
+    restart({}, 0);
+    is_strong_ = is_strong;
+    run(15, std::nullopt);
+    EXPECT_EQ(run(5, at(east_m, 80)).is_open, is_open) << east_m;
+  }
+}
+
+TEST_F(OwnSignalTest, AJumpOutlastsARestartOfAnyLength) {
+  run(10, at(0, 60));
+  run(2, at(420, 60));
+  restart(signal_.state(), 1e6);
+  EXPECT_TRUE(epoch(at(420, 60)).is_open);
+}
+
+TEST_F(OwnSignalTest, AnOldCopyShowsAJumpThatItDoesNotHold) {
+  run(10, at(0, 60));
+  const Bytes copy = signal_.state();
+  // The move of 3,000 m is undone but for 500 m by a ride at 100 m/s.
+  assisted_m_ = -2500;
+  restart(copy, 25);
+  EXPECT_TRUE(epoch(at(500, 60)).is_open);
+  EXPECT_EQ(signal_.latch(), Latch::kMoved);
+}
+
+TEST_F(OwnSignalTest, ASoundDeviceIsSoundAfterARestartThoughItHasRidden) {
+  is_strong_ = true;
+  for (const double down_s : {5.0, 100.0, 1e5}) {
+    run(20, at(assisted_m_, 60));
+    restart(signal_.state(), down_s);
+    assisted_m_ += 400;
+    run(3, std::nullopt);
+    EXPECT_FALSE(run(5, at(assisted_m_, 60)).is_open) << down_s;
+  }
+}
+
+TEST_F(OwnSignalTest, AStateThatIsCutShortIsNoPlace) {
+  run(10, at(0, 60));
+  const Bytes state = signal_.state();
+  for (std::size_t size = 0; size < state.size(); ++size) {
+    restart({state.begin(), state.begin() + static_cast<std::ptrdiff_t>(size)}, 1);
+    EXPECT_FALSE(epoch(at(150, 60)).left) << size;
+  }
+}
+
+}  // namespace
+}  // namespace canopy::integrity
