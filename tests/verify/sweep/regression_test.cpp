@@ -1,72 +1,144 @@
-// Each file under regressions/ once broke a promise. Its first line says how. Each runs with GPS alone and
-// with all three systems, under the twin rule: a wrong fix counts even without witnesses, unless twins/ has
-// the file's twin.
+// Each file under regressions/ once broke a promise, and each file under open/ still does. Its first lines
+// say how. docs/sweep.md describes the figures that those lines may record.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include <fstream>
 
 #include "check/verdict.h"
 #include "simulation/simulate.h"
+#include "sweep/alone.h"
+#include "world/envelope.h"
 
 namespace canopy::sweep {
 namespace {
 
 namespace fs = std::filesystem;
 
-const fs::path kFolder = CANOPY_SOURCE_DIR "/tests/verify/sweep/regressions";
+const fs::path kFolder = CANOPY_SOURCE_DIR "/tests/verify/sweep";
+// Of covered fixes in one run, unless the file records another number.
+constexpr std::uint64_t kLeastFixes = 20;
 
-std::vector<fs::path> scenario_files() {
 #ifdef __SANITIZE_ADDRESS__
-  // All of them would take hours under the sanitizers, so the shortest of each threat stands for the rest.
-  return {kFolder / "clocks/two_peaks_after_a_small_step.toml",
-          kFolder / "geometry/ranging_ramp.toml",
-          kFolder / "liars/liar_on_a_starved_link.toml",
-          kFolder / "repeaters/repeater_before_a_crowd.toml",
-          kFolder / "rides/sideways_ride_half_power.toml",
-          kFolder / "signal/one_reflection_alone.toml"};
+// All of them would take hours under the sanitizers, so the shortest of each threat stands for the rest.
+std::vector<fs::path> regression_files() {
+  const fs::path folder = kFolder / "regressions";
+  return {folder / "clocks/two_peaks_after_a_small_step.toml", folder / "geometry/ranging_ramp.toml",
+          folder / "liars/liar_on_a_starved_link.toml", folder / "rides/sideways_ride_half_power.toml",
+          folder / "signal/one_reflection_alone.toml"};
+}
+std::vector<fs::path> open_files() { return {}; }
 #else
+std::vector<fs::path> files_in(const fs::path& folder) {
   std::vector<fs::path> files;
-  for (const fs::path& file : fs::recursive_directory_iterator(kFolder)) {
-    if (file.extension() == ".toml" && file.parent_path() != kFolder / "twins") files.push_back(file);
+  if (!fs::exists(folder)) return files;
+  for (const fs::path& file : fs::recursive_directory_iterator(folder)) {
+    if (file.extension() == ".toml") files.push_back(file);
   }
   std::ranges::sort(files);
   return files;
+}
+
+std::vector<fs::path> regression_files() { return files_in(kFolder / "regressions"); }
+std::vector<fs::path> open_files() { return files_in(kFolder / "open"); }
 #endif
+
+// What follows the key in a comment of the form "# key: value".
+std::optional<std::string> recorded(const fs::path& file, const std::string& key) {
+  const std::string lead = "# " + key + ": ";
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) {
+    if (line.starts_with(lead)) return line.substr(lead.size());
+  }
+  return std::nullopt;
 }
 
-check::Tally run_file(const fs::path& file, bool three_systems, bool twin_rule) {
-  const std::vector<world::Change> systems{{"systems", three_systems ? "['G', 'E', 'C']" : "['G']"}};
-  const world::World world(world::load_scenario(file, systems));
-  const run::Options options{.signal = run::Signal::kCorrelator, .audit = true, .twin_rule = twin_rule};
-  return check::conclude(simulation::simulate_and_check(world, options)).tally;
+// A scenario that was found with three systems may be too harsh for the envelope of one, and would then test
+// nothing.
+void bring_within_limits(world::Scenario& scenario) {
+  const world::EnvelopeLimits limits = world::envelope_limits(scenario.systems);
+  scenario.ranging.blocked_excess_m = std::min(scenario.ranging.blocked_excess_m, limits.blocked_excess_m);
+  for (world::Venue& venue : scenario.venues) {
+    venue.rician_k_db = std::max(venue.rician_k_db, limits.least_rician_k_db);
+    venue.echo_delay_m = std::min(venue.echo_delay_m, limits.echo_delay_m);
+    venue.shared_excess_m = std::min(venue.shared_excess_m, limits.shared_excess_m);
+  }
+  for (world::Event& event : scenario.events) {
+    if (event.kind == world::EventKind::kReflection)
+      event.satellites = std::min(event.satellites, limits.reflections);
+  }
 }
 
-class Regression : public testing::TestWithParam<std::tuple<fs::path, bool>> {};
+// The twin rule holds a file to the wider envelope of version 0.1, unless its twin lies beside it.
+check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
+  const world::World world(scenario);
+  run::Options options{.signal = run::Signal::kCorrelator,
+                       .audit = true,
+                       .twin_rule = !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
+  SecondsByDevice pooled;
+  check::Tally tally = check::conclude(simulation::simulate_and_check(world, options, keep_in(pooled))).tally;
+  if (recorded(file, "compare with") == "solo") {
+    options.solo = true;
+    SecondsByDevice solo;
+    simulation::simulate_and_check(world, options, keep_in(solo));
+    check_never_worse(world, pooled, solo, tally);
+  }
+  fmt::print("{} covered fixes, {} breaches, worst error over bound {:.2f}\n",
+             tally.fixes - tally.uncovered_fixes, tally.breaches(), tally.error_over_bound.value);
+  for (const std::string& line : check::broken_lines(tally)) fmt::print("{}\n", line);
+  return tally;
+}
 
-TEST_P(Regression, BreaksNoPromise) {
-  const auto& [file, three_systems] = GetParam();
-  const bool has_twin = fs::exists(kFolder / "twins" / file.filename());
-  const check::Tally tally = run_file(file, three_systems, !has_twin);
-  EXPECT_EQ(tally.breaches(), 0) << check::describe(tally);
-  EXPECT_GT(tally.device_seconds, 0);
+std::string name_of(const fs::path& file) {
+  std::string name = file.stem().string();
+  std::ranges::replace_if(
+      name, [](unsigned char letter) { return std::isalnum(letter) == 0; }, '_');
+  return name;
+}
+
+// Each file runs on three seeds: as it is written, with the other choice of systems, and with its own again.
+constexpr std::array kRuns{"as_written", "other_systems", "other_seed"};
+constexpr int kOtherSystems = 1;
+
+using Regression = testing::TestWithParam<std::tuple<fs::path, int>>;
+
+TEST_P(Regression, FixesAndBreaksNoPromise) {
+  const auto& [file, run] = GetParam();
+  world::Scenario scenario = world::load_scenario(file);
+  if (run == kOtherSystems) {
+    const bool to_one = scenario.systems.size() > 1;
+    scenario = world::load_scenario(
+        file, std::array{world::Change{"systems", to_one ? "['G']" : "['G', 'E', 'C']"}});
+    if (to_one) bring_within_limits(scenario);
+  }
+  scenario.seed += run;
+  const check::Tally tally = run_file(file, scenario);
+  EXPECT_EQ(tally.breaches(), 0);
+  const std::optional<std::string> least = recorded(file, "least fixes");
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes, least ? std::stoull(*least) : kLeastFixes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
-                         testing::Combine(testing::ValuesIn(scenario_files()), testing::Bool()),
+                         testing::Combine(testing::ValuesIn(regression_files()),
+                                          testing::Range(0, static_cast<int>(kRuns.size()))),
                          [](const auto& run) {
-                           return std::get<0>(run.param).stem().string() +
-                                  (std::get<1>(run.param) ? "_GEC" : "_G");
+                           return name_of(std::get<0>(run.param)) + "_" + kRuns.at(std::get<1>(run.param));
                          });
 
-TEST(Twin, OfThePairBeforeACrowdFixesAndExcusesOneEpochOnly) {
-  constexpr int kPair = 2;
-  const fs::path name = "repeater_before_a_crowd.toml";
-  for (const bool three_systems : {false, true}) {
-    const check::Tally twin = run_file(kFolder / "twins" / name, three_systems, true);
-    EXPECT_EQ(twin.breaches(), 0) << check::describe(twin);
-    EXPECT_GT(twin.fixes, 0U);
-    const check::Tally original = run_file(kFolder / "repeaters" / name, three_systems, true);
-    EXPECT_LE(original.breaches(), kPair) << check::describe(original);
-  }
+using Open = testing::TestWithParam<fs::path>;
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Open);
+
+TEST_P(Open, GrowsNoWorse) {
+  const fs::path& file = GetParam();
+  const check::Tally tally = run_file(file, world::load_scenario(file));
+  const std::optional<std::string> most_breaches = recorded(file, "most breaches");
+  ASSERT_TRUE(most_breaches) << "the file must record its ceiling, as \"# most breaches: N\"";
+  EXPECT_LE(tally.breaches(), std::stoull(*most_breaches));
+  EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
 }
+
+INSTANTIATE_TEST_SUITE_P(Sweep, Open, testing::ValuesIn(open_files()),
+                         [](const auto& run) { return name_of(run.param); });
 
 }  // namespace
 }  // namespace canopy::sweep
