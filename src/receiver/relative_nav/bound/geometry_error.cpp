@@ -45,37 +45,44 @@ struct Linear {
 };
 
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
-Linear bound_linear(const Problem& problem, const SkyCheck& sky, const Term& remembered,
+Linear bound_linear(const Problem& problem, const SkyCheck& sky, std::span<const Swing> remembered,
                     const Vec2& estimate_m) {
   using Turned = Separation::Turned;
   const Separation separation(problem, sky.places);
   Linear best;
   if (!separation.ok()) return best;
   // A rotation moves the lever across itself, and ranges err mostly along it.
-  const Vec2 across = perpendicular(problem.lever_m).normalized();
-  const auto with = [&](const Mat2& covariance_m2, const Term& rotation) {
-    return major_variance(covariance_m2 + rotation.variance_m2 * across * across.transpose());
+  const auto with = [](const Separation::Estimate& rest, const Vec2& apart_m, std::span<const Swing> swings) {
+    Term worst;
+    for (const auto& [across, rotation] : swings) {
+      const Term term{
+          (apart_m + std::copysign(rotation.offset_m, apart_m.dot(across)) * across).norm(),
+          std::min(major_variance(rest.covariance_m2 + rotation.variance_m2 * across * across.transpose()),
+                   rest.variance_m2 + rotation.variance_m2)};
+      if (term.level_m() > worst.level_m()) worst = term;
+    }
+    return worst;
   };
-  const auto consider = [&](Turned turned, const Mat2& matrix, const Term& rotation) {
-    const Term least{rotation.offset_m, with(separation.least_covariance_m2(turned), rotation)};
+  const auto consider = [&](Turned turned, const Mat2& matrix, std::span<const Swing> swings) {
+    const Mat2 least_m2 = separation.least_covariance_m2(turned);
+    const Term least = with({{}, least_m2, major_variance(least_m2), 0}, Vec2::Zero(), swings);
     if (least.level_m() * kLeastWidening > best.term.level_m()) return;
     const std::optional<Separation::Estimate> rest = separation.without_worst(turned);
     if (!rest) return;
     const Vec2 apart_m = rest->lever_m - matrix.transpose() * estimate_m;
-    const Term term{(apart_m + std::copysign(rotation.offset_m, apart_m.dot(across)) * across).norm(),
-                    std::min(with(rest->covariance_m2, rotation), rest->variance_m2 + rotation.variance_m2)};
+    const Term term = with(*rest, apart_m, swings);
     if (term.level_m() < best.term.level_m()) best = {term, rest->frame_variance_m2};
   };
   consider(Turned::kNo, problem.rotation.best, remembered);
-  consider(Turned::kBySky, sky.matrix, {});
+  consider(Turned::kBySky, sky.matrix, std::array{Swing{Vec2::Zero(), {}}});
   best.term.offset_m = std::max(best.term.offset_m, separation.move_if_level_m());
   return best;
 }
 
-Bound bound_layout(const Problem& problem, const Vec2& estimate_m) {
+Bound bound_layout(const Problem& problem, const Problem& whole, const Vec2& estimate_m) {
   const SkyCheck sky = check_sky(problem);
-  const AveragedRotation remembered = bound_remembered(problem);
-  const Linear linear = bound_linear(problem, sky, remembered.term, estimate_m);
+  const AveragedRotation remembered = bound_remembered(problem, whole);
+  const Linear linear = bound_linear(problem, sky, remembered.swings, estimate_m);
   const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};
   Ambiguity mirror;
   const Mirror& less_likely = sky.mirror.loss > remembered.mirror.loss ? sky.mirror : remembered.mirror;
@@ -189,7 +196,7 @@ GeometryError bound_geometry(const Weights& weights, const Faults& faults, const
               GeometryCause::kReach};
   GeometryError error;
   if (layout.places[kSelf].placed && problem.lever.coefficients[kSelf] > 0) {
-    const Bound fitted = tracker.fits() ? bound_layout(problem, estimate_m) : bound;
+    const Bound fitted = tracker.fits() ? bound_layout(problem, whole, estimate_m) : bound;
     if (fitted.term.level_m() < bound.term.level_m()) bound = fitted;
     error.expected_m2 = expected_m2(whole, *tracker.adjustment());
     if (!(error.expected_m2.trace() < square(bound.term.level_m()))) {

@@ -1,0 +1,200 @@
+#include "relative_nav/bound/worst_turn.h"
+
+#include <utility>
+
+namespace canopy::relative_nav {
+namespace {
+
+// With less leverage than this, the angle is unknown.
+constexpr double kLeastLeverage = 1e-4;
+// The starts give the set's members to the lever's side and to the rotation's in this many proportions.
+constexpr int kSplits = 4;
+// So many of the best starts are improved by exchanges, while an exchange gains this factor.
+constexpr std::size_t kClimbs = 3;
+constexpr double kLeastGain = 1.002;
+// Cauchy's inequality limits the gain of an error that one side shares to a half, which two rooms reach. An
+// even hall has 0.3. The search takes a value between them, and each set that it finds is then judged
+// exactly.
+constexpr double kRoughSideGain = 0.4;
+
+}  // namespace
+
+void WorstTurn::Moments::add(const Moments& other, double sign) {
+  weight += sign * other.weight;
+  arm_m += sign * other.arm_m;
+  residual_m += sign * other.residual_m;
+  agreement_m2 += sign * other.agreement_m2;
+  pull_m2 += sign * other.pull_m2;
+}
+
+double WorstTurn::Moments::leverage() const {
+  return weight > 1e-9 ? agreement_m2 - arm_m.dot(arm_m + residual_m) / weight : 0;
+}
+
+double WorstTurn::Moments::pull() const {
+  return weight > 1e-9 ? pull_m2 - perpendicular(arm_m).dot(residual_m) / weight : 0;
+}
+
+void WorstTurn::Sums::add(const Sums& other, double sign) {
+  for (std::size_t g = 0; g < groups.size(); ++g) groups[g].add(other.groups[g], sign);
+  share += sign * other.share;
+  lever_m += sign * other.lever_m;
+}
+
+WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups) : problem_(problem) {
+  const Mat2& turn = problem.rotation.best;
+  for (std::size_t g = 0; g < groups.size(); ++g) {
+    MatchMoments sums;
+    for (const Match& match : groups[g]) sums.add(match, 1 / match.variance_m2);
+    const Vec2 shift_m = sums.shift_m(turn);
+    for (const Match& match : groups[g]) {
+      const double weight = 1 / match.variance_m2;
+      const Vec2 arm_m = turn * (match.source_m - sums.source_middle_m());
+      const Vec2 residual_m = match.target_m - turn * match.source_m - shift_m;
+      // An arm that only the layout has, and the other view does not bear out, is no leverage. A step that
+      // its sensor overstates is none either.
+      const double borne_m2 = arm_m.dot(residual_m);
+      const double agreement_m2 =
+          arm_m.squaredNorm() + (g == RotationEvidence::kSky ? borne_m2 : std::min(borne_m2, 0.0));
+      parts_[match.slot].groups[g] = {weight, weight * arm_m, weight * residual_m, weight * agreement_m2,
+                                      weight * perpendicular(arm_m).dot(residual_m)};
+    }
+  }
+  const BySlot<Place>& places = problem.layout().places;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    Sums& part = parts_[slot];
+    if (slot != kSelf) {
+      part.share = -problem.lever.coefficients[slot];
+      part.lever_m = part.share * (places[kSelf].position_m - places[slot].position_m);
+      if (part.share + part.groups[0].weight + part.groups[1].weight > 0) peers_.push_back(slot);
+    } else if (!problem.faults.own_signal) {
+      part.share = std::max(0.0, 1 - problem.lever.coefficients[kSelf]);
+    }
+    all_.add(part, 1);
+  }
+}
+
+Vec2 WorstTurn::lever_of(const Sums& rest) const {
+  // If no grid is left the pool bounds nothing, and the subtractions have left only rounding.
+  return rest.share > 1e-10 ? Vec2(rest.lever_m / rest.share) : Vec2::Zero();
+}
+
+// `sides_m2` is the squared pull of an error of one metre that the sky positions on one side share.
+Term WorstTurn::angle_of(const Sums& rest, double sides_m2) const {
+  const double leverage = rest.groups[0].leverage() + rest.groups[1].leverage() + kLeastLeverage;
+  const double pull = std::abs(rest.groups[0].pull() + rest.groups[1].pull());
+  const double concentration = std::max(leverage, kLeastLeverage);
+  // The tangent is no less than the angle.
+  return {std::min(pull / concentration, kPi) + problem_.evidence.slip_rad,
+          1 / concentration + square(kVenueSkySigmaM / concentration) * sides_m2};
+}
+
+double WorstTurn::rough_level_m(const Sums& rest) const {
+  const Moments& sky = rest.groups[RotationEvidence::kSky];
+  const double sides_m2 = square(kRoughSideGain) * std::max(sky.weight * sky.leverage(), 0.0);
+  return lever_of(rest).norm() * angle_of(rest, sides_m2).level_m();
+}
+
+Swing WorstTurn::swing_of(const Candidate& candidate) const {
+  const Moments& sky = candidate.rest.groups[RotationEvidence::kSky];
+  const Vec2 middle_m = sky.arm_m / std::max(sky.weight, 1e-9);
+  Mat2 sides = Mat2::Zero();  // the pulls of an error shared by the east half, and by the north half
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const Moments& part = parts_[slot].groups[RotationEvidence::kSky];
+    const Vec2 arm_m = part.arm_m - part.weight * middle_m;
+    for (const int axis : {0, 1}) {
+      if (!candidate.wrong[slot] && arm_m[axis] > 0) sides.col(axis) += arm_m;
+    }
+  }
+  const Term angle = angle_of(candidate.rest, sides.colwise().squaredNorm().maxCoeff());
+  const Vec2 lever_m = lever_of(candidate.rest);
+  const double length_m = lever_m.norm();
+  return {perpendicular(lever_m).normalized(),
+          {length_m * angle.offset_m, square(length_m) * angle.variance_m2}};
+}
+
+// A peer of a wrong room matters little while the others remain, so no exchange would find that room. The
+// starts take whole sides of the layout: this device's, which lengthens the lever, and then any end or the
+// rim, which hold the rotation.
+std::vector<WorstTurn::Candidate> WorstTurn::starts(int wrong_peers) const {
+  const BySlot<Place>& places = problem_.layout().places;
+  const auto order_by = [&](const auto& score) {
+    BySlot<double> scores{};
+    for (const int slot : peers_) scores[slot] = score(places[slot].position_m);
+    std::vector<int> order = peers_;
+    std::ranges::sort(order, std::greater(), [&](int slot) { return scores[slot]; });
+    return order;
+  };
+  const auto along = [&](const Vec2& way) {
+    return order_by([&](const Vec2& at_m) { return way.dot(at_m); });
+  };
+  const Vec2 lever_m = lever_of(all_);
+  const Vec2& own_m = places[kSelf].position_m;
+  const std::array for_lever{along(lever_m),
+                             order_by([&](const Vec2& at_m) { return -(at_m - own_m).squaredNorm(); })};
+  const std::array for_rotation{
+      along(-lever_m), along(perpendicular(lever_m)), along(-perpendicular(lever_m)),
+      order_by([&](const Vec2& at_m) { return (at_m - own_m + lever_m).squaredNorm(); })};
+
+  const auto filled = [&](Candidate candidate, std::span<const int> order, int count) {
+    for (int missing = count - static_cast<int>(candidate.wrong.count()); const int slot : order) {
+      if (candidate.wrong[slot]) continue;
+      if (missing-- <= 0) break;
+      candidate.wrong.set(slot);
+      candidate.rest.add(parts_[slot], -1);
+    }
+    candidate.level_m = rough_level_m(candidate.rest);
+    return candidate;
+  };
+  std::vector<Candidate> candidates;
+  for (const std::vector<int>& first : for_lever) {
+    for (int split = 0; split < kSplits; ++split) {
+      const Candidate partial = filled({{}, all_}, first, wrong_peers * split / kSplits);
+      for (const std::vector<int>& second : for_rotation)
+        candidates.push_back(filled(partial, second, wrong_peers));
+    }
+    candidates.push_back(filled({{}, all_}, first, wrong_peers));
+  }
+  return candidates;
+}
+
+// Takes in the sound peer whose loss would harm most, and gives back the member that then matters least.
+void WorstTurn::climb(Candidate& candidate, int wrong_peers) const {
+  const auto best_flip = [&](const Candidate& from, bool of_member) {
+    Candidate best = from;
+    best.level_m = -1;
+    for (const int slot : peers_) {
+      if (from.wrong[slot] != of_member) continue;
+      Sums rest = from.rest;
+      rest.add(parts_[slot], of_member ? 1 : -1);
+      if (const double level_m = rough_level_m(rest); level_m > best.level_m)
+        best = {SlotSet(from.wrong).flip(slot), rest, level_m};
+    }
+    return best;
+  };
+  for (int round = 0; round < 2 * wrong_peers; ++round) {
+    Candidate next = best_flip(candidate, false);
+    if (std::cmp_greater(next.wrong.count(), wrong_peers)) next = best_flip(next, true);
+    // Fewer may be wrong than can be, and that may be worse.
+    if (next.level_m < kLeastGain * candidate.level_m) next = best_flip(candidate, true);
+    if (next.level_m < kLeastGain * candidate.level_m) return;
+    candidate = next;
+  }
+}
+
+std::vector<Swing> WorstTurn::swings(int wrong_peers) const {
+  std::vector<Swing> found{swing_of({{}, all_})};
+  if (wrong_peers <= 0) return found;
+  std::vector<Candidate> candidates = starts(wrong_peers);
+  std::ranges::sort(candidates, std::greater(), &Candidate::level_m);
+  const auto repeats = std::ranges::unique(candidates, {}, &Candidate::wrong);
+  candidates.erase(repeats.begin(), repeats.end());
+  candidates.resize(std::min(candidates.size(), kClimbs));
+  for (Candidate& candidate : candidates) {
+    climb(candidate, wrong_peers);
+    found.push_back(swing_of(candidate));
+  }
+  return found;
+}
+
+}  // namespace canopy::relative_nav
