@@ -1,5 +1,6 @@
 # Each test configures the project with one forbidden link added, which must stop it.
-foreach(case "canopyd;world;world" "canopy_relative_nav;generator;world" "canopy_store;device;device")
+foreach(case "canopyd;world;world" "canopy_relative_nav;generator;(world|generator)" "canopy_store;device;device"
+             "canopy_run;check;check")
   list(POP_FRONT case target library named)
   set(name ${target}_cannot_link_${library})
   file(WRITE ${CMAKE_CURRENT_BINARY_DIR}/${name}.cmake

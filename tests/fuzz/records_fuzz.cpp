@@ -4,8 +4,8 @@
 #include <sstream>
 
 #include "check/checker.h"
-#include "check/formats.h"
 #include "check/verdict.h"
+#include "records/formats.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace canopy::check;

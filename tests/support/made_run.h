@@ -8,8 +8,8 @@
 #include <numeric>
 
 #include "check/checker.h"
-#include "check/formats.h"
 #include "client/json.h"
+#include "records/formats.h"
 #include "store/folder_disk.h"
 #include "store/log_writer.h"
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "simulation/simulate.h"
 #include "simulation/workers.h"
+#include "sweep/checked_run.h"
 
 namespace canopy::limit {
 namespace {
@@ -79,7 +79,7 @@ Score score_devices(const Effort& effort, const Setup& setup) {
   std::mutex mutex;
   for_each_world(effort, setup, [&](const world::World& world) {
     const check::Summary summary =
-        simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = setup.solo()});
+        sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = setup.solo()});
     const std::scoped_lock lock(mutex);
     tally.merge(summary.tally);
     for (const auto& [promise, breaches] : summary.tally.broken) {

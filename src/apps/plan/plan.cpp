@@ -7,7 +7,7 @@
 #include "check/folder.h"
 #include "realtime/session.h"
 #include "simulation/memory.h"
-#include "simulation/simulate.h"
+#include "sweep/checked_run.h"
 #include "sweep/workers.h"
 
 namespace canopy::plan {
@@ -83,7 +83,7 @@ Sky run_sky(const Request& request, const world::Scenario& scenario, int number)
     options.solo = solo;
     const check::SecondsObserver keep = sweep::keep_in(seconds);
     return check::conclude(request.real_time ? run_in_real_time(world, options, keep)
-                                             : simulation::simulate_and_check(world, options, keep));
+                                             : sweep::simulate_and_check(world, options, keep));
   };
   Sky sky{number, {}, {}, {}};
   const auto note = [&](const check::Verdict& verdict, std::string_view mode) {

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "check/formats.h"
 #include "pool/player.h"
 #include "pool/survey_check.h"
+#include "records/formats.h"
 #include "simulation/workers.h"
 
 namespace canopy::pool {
@@ -36,8 +36,8 @@ double stated_duration_s(const Trial& trial) {
   return duration_s;
 }
 
-check::RunInfo run_info(const Trial& trial, const Options& options) {
-  check::RunInfo info;
+records::RunInfo run_info(const Trial& trial, const Options& options) {
+  records::RunInfo info;
   info.name = trial.name;
   info.signal = "recordings";
   info.virtual_time = true;
@@ -52,9 +52,9 @@ check::RunInfo run_info(const Trial& trial, const Options& options) {
   return info;
 }
 
-void write_run(const run::Folder& folder, const check::RunInfo& info, const Trial& trial,
+void write_run(const run::Folder& folder, const records::RunInfo& info, const Trial& trial,
                const Options& options) {
-  nlohmann::json json = check::run_to_json(info);
+  nlohmann::json json = records::run_to_json(info);
   json["commit"] = options.commit;
   json["search_effort"] = options.search_effort;
   for (const Receiver& receiver : trial.receivers) {
@@ -142,7 +142,7 @@ struct Pass {
 
 // Plays every recording once, and writes the folder anew.
 Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
-  check::RunInfo info = run_info(trial, options);
+  records::RunInfo info = run_info(trial, options);
   run::Progress progress(info.duration_s, options.quiet);
   Players players;
   for (const Receiver& receiver : trial.receivers) {

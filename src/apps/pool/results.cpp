@@ -37,7 +37,7 @@ std::optional<hal::Reason> Results::why_no_fix() const {
 }
 
 // Without truth, the device's own fixes put it on the report's map, and run.json says that nothing is scored.
-check::Place Results::place_at(Epoch epoch) const {
+records::Place Results::place_at(Epoch epoch) const {
   const bool has_truth = receiver_.has_truth() && !receiver_.truth_is_void;
   const auto& track = has_truth ? receiver_.true_track : fixes_;
   const gnss::Geodetic place = has_truth && receiver_.true_place ? *receiver_.true_place
@@ -51,7 +51,7 @@ void Results::finish(EpochSpan epochs, int receivers) {
   for (Epoch epoch = epochs.first; epoch < epochs.end; ++epoch) {
     const bool known =
         (receiver_.true_place && !receiver_.truth_is_void) || receiver_.true_track.contains(epoch);
-    check::TruthLine truth;
+    records::TruthLine truth;
     truth.device = receiver_.id;
     truth.epoch = epoch;
     truth.venue = venue_;

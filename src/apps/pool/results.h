@@ -27,7 +27,7 @@ class Results {
 
  private:
   void miss_until(Epoch first, Epoch end, hal::Reason reason);
-  check::Place place_at(Epoch epoch) const;
+  records::Place place_at(Epoch epoch) const;
 
   std::string venue_;
   const Receiver& receiver_;

@@ -1,1 +1,1 @@
-canopy_library(capture canopy_generator canopy_run canopy_check canopy_os canopy_standalone)
+canopy_library(capture canopy_generator canopy_run canopy_records canopy_os canopy_standalone)

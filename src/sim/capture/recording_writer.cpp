@@ -7,9 +7,9 @@
 
 #include "capture/rinex_writer.h"
 #include "capture/sensor_writer.h"
-#include "check/formats.h"
 #include "generator/iq_generator.h"
 #include "os/descriptor.h"
+#include "records/formats.h"
 #include "run/records.h"
 #include "world/hardware/sensors.h"
 
@@ -161,7 +161,7 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   meta.write(metadata(world, request.device, first_frame, span_s));
   navigation.write(to_rinex(*world.broadcast_navigation()));
   for (const std::int64_t second : truth_seconds(span_s)) {
-    truth.write(check::format_truth(run::truth_line(world, {}, request.device, second, 0)));
+    truth.write(records::format_truth(run::truth_line(world, {}, request.device, second, 0)));
   }
   std::optional<NewFile> codes;
   if (const gnss::GalileoTable* table = world.codes().galileo())

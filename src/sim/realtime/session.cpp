@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "check/formats.h"
 #include "realtime/host.h"
 #include "realtime/machine.h"
 #include "realtime/network/rejoin.h"
+#include "records/formats.h"
 
 namespace canopy::realtime {
 namespace {
@@ -47,10 +47,10 @@ void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
                            {"datagrams_late", outcome.network.datagrams_late}});
 }
 
-std::optional<check::RunInfo> earlier_part(const run::Folder& folder, const run::Manifest& manifest) {
+std::optional<records::RunInfo> earlier_part(const run::Folder& folder, const run::Manifest& manifest) {
   const std::optional<json>& earlier = folder.earlier_run();
   if (!earlier || earlier->value("/machine/run"_json_pointer, json()) != manifest.machine["run"]) return {};
-  check::RunInfo info = check::run_from_json(*earlier);
+  records::RunInfo info = records::run_from_json(*earlier);
   if (info.host_index != manifest.info.host_index) {
     throw InputError(fmt::format("{} holds machine {} of this run: give each machine its own --out",
                                  folder.path().string(), info.host_index));
@@ -59,7 +59,7 @@ std::optional<check::RunInfo> earlier_part(const run::Folder& folder, const run:
 }
 
 // The records that the machine lacks, from `from` until it serves again.
-void note_downtime(check::RunInfo& info, Epoch from, double until_s) {
+void note_downtime(records::RunInfo& info, Epoch from, double until_s) {
   const Epoch to = info.start_epoch + static_cast<Epoch>(std::ceil(std::min(until_s, info.duration_s)));
   for (; !info.down.empty() && info.down.back().to >= from; info.down.pop_back()) {
     from = std::min(from, info.down.back().from);
@@ -93,7 +93,7 @@ void validate(const Share& share) {
 
 int run_share(const world::World& world, const run::Options& options, const Share& share, int threads,
               run::Manifest& manifest, run::Folder& folder, run::Progress& progress) {
-  check::RunInfo& info = manifest.info;
+  records::RunInfo& info = manifest.info;
   info.hosts = share.hosts;
   info.host_index = share.host_index;
   // Removing a large run takes seconds.
@@ -108,7 +108,7 @@ int run_share(const world::World& world, const run::Options& options, const Shar
                                  .threads = threads};
   manifest.machine = machine_json(settings);
   info.clock_zero_ns = settings.clock.monotonic_ns(0);
-  const std::optional<check::RunInfo> earlier = earlier_part(folder, manifest);
+  const std::optional<records::RunInfo> earlier = earlier_part(folder, manifest);
   if (earlier && earlier->complete) {
     info = *earlier;
     return 0;

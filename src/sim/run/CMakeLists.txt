@@ -1,1 +1,1 @@
-canopy_library(run canopy_world canopy_check canopy_client canopy_device canopy_frontend canopy_link canopy_os canopy_store)
+canopy_library(run canopy_world canopy_records canopy_client canopy_device canopy_frontend canopy_link canopy_os canopy_store)

@@ -1,7 +1,7 @@
 #include "run/file_records.h"
 
-#include "check/formats.h"
 #include "client/json.h"
+#include "records/formats.h"
 
 namespace canopy::run {
 namespace {
@@ -18,10 +18,12 @@ void FileRecords::add_output(const hal::Output& output, double latency_ms) {
   progress_.count(output);
 }
 
-void FileRecords::add_truth(const check::TruthLine& truth) { add(&Texts::truth, check::format_truth(truth)); }
+void FileRecords::add_truth(const records::TruthLine& truth) {
+  add(&Texts::truth, records::format_truth(truth));
+}
 
-void FileRecords::add_audit(const check::AuditRecord& record) {
-  add(&Texts::audit, check::format_audit(record));
+void FileRecords::add_audit(const records::AuditRecord& record) {
+  add(&Texts::audit, records::format_audit(record));
 }
 
 void FileRecords::add(std::string Texts::*file, std::string_view line) {

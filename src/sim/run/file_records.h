@@ -16,8 +16,8 @@ class FileRecords final : public Records {
       : folder_(folder), id_(id), progress_(progress) {}
 
   void add_output(const hal::Output& output, double latency_ms) override;
-  void add_truth(const check::TruthLine& truth) override;
-  void add_audit(const check::AuditRecord& record) override;
+  void add_truth(const records::TruthLine& truth) override;
+  void add_audit(const records::AuditRecord& record) override;
 
   // Writes what waits, if that is at least `least_bytes`.
   void flush(std::size_t least_bytes = 1);

@@ -7,8 +7,8 @@
 
 #include <fstream>
 
-#include "check/formats.h"
 #include "os/file.h"
+#include "records/formats.h"
 
 namespace canopy::run {
 namespace {
@@ -19,7 +19,7 @@ std::optional<nlohmann::json> read_run(const fs::path& file) {
   std::ifstream in(file);
   const nlohmann::json run = nlohmann::json::parse(in, nullptr, false);
   try {
-    check::run_from_json(run);
+    records::run_from_json(run);
   } catch (const InputError&) {
     return std::nullopt;
   }

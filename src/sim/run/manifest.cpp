@@ -1,6 +1,6 @@
 #include "run/manifest.h"
 
-#include "check/formats.h"
+#include "records/formats.h"
 
 namespace canopy::run {
 
@@ -16,7 +16,7 @@ Manifest::Manifest(const world::World& world, const Options& options, std::strin
 }
 
 nlohmann::json Manifest::to_json() const {
-  nlohmann::json json = check::run_to_json(info);
+  nlohmann::json json = records::run_to_json(info);
   json["scenario"] = scenario;
   if (!scenario_toml.empty()) json["scenario_toml"] = scenario_toml;
   json["commit"] = commit;

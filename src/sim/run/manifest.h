@@ -11,7 +11,7 @@ struct Manifest {
 
   nlohmann::json to_json() const;
 
-  check::RunInfo info;
+  records::RunInfo info;
   nlohmann::json scenario;
   std::string scenario_toml;  // in an audit, from which the checker builds the world again
   bool coherent;

@@ -7,9 +7,9 @@
 
 namespace canopy::run {
 
-check::RunInfo run_info(const world::World& world, const Options& options) {
+records::RunInfo run_info(const world::World& world, const Options& options) {
   const world::Scenario& scenario = world.scenario();
-  check::RunInfo info;
+  records::RunInfo info;
   info.seed = scenario.seed;
   info.signal = options.signal == Signal::kSamples ? "samples" : "correlator";
   info.solo = options.solo;
@@ -31,10 +31,10 @@ check::RunInfo run_info(const world::World& world, const Options& options) {
   return info;
 }
 
-check::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
-                            std::int64_t second, std::int64_t link_bytes) {
+records::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
+                              std::int64_t second, std::int64_t link_bytes) {
   world::Truth truth = world::truth_at(world, id, second, link_bytes);
-  check::TruthLine line{
+  records::TruthLine line{
       .device = id,
       .epoch = truth.epoch,
       .venue = std::move(truth.venue),
@@ -50,7 +50,7 @@ check::TruthLine truth_line(const world::World& world, const Options& options, D
   if (line.covered) line.uncovering_peers = world::uncovering_peers(world, id, second);
   const auto place_at = [&](std::int64_t time_s) {
     const gnss::Geodetic place = gnss::to_geodetic(world.device(id).ecef(static_cast<double>(time_s)));
-    return check::Place{place.lat_deg, place.lon_deg, place.height_m};
+    return records::Place{place.lat_deg, place.lon_deg, place.height_m};
   };
   const world::SecondSpan span = world::truth_seconds(world, id);
   if (second == span.first) line.before = place_at(second);
@@ -74,27 +74,27 @@ FirstOutput first_output(const world::World& world, double from_s) {
   return {world.first_epoch() + static_cast<Epoch>(second), second + 1.25};
 }
 
-check::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s) {
+records::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s) {
   return {.device = id,
-          .kind = check::AuditRecord::Kind::kSynced,
+          .kind = records::AuditRecord::Kind::kSynced,
           .time_s = time_s,
           .grid = {id, grid.epoch, std::string(1, grid.part)},
-          .hash = check::payload_hash(grid.payload)};
+          .hash = records::payload_hash(grid.payload)};
 }
 
-std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, link::Sealer& sealer,
-                                                  DeviceId from, DeviceId to, ByteView datagram,
-                                                  double time_s) {
-  const bool sent = kind == check::AuditRecord::Kind::kSent;
+std::optional<records::AuditRecord> datagram_record(records::AuditRecord::Kind kind, link::Sealer& sealer,
+                                                    DeviceId from, DeviceId to, ByteView datagram,
+                                                    double time_s) {
+  const bool sent = kind == records::AuditRecord::Kind::kSent;
   const std::optional<link::Opened> opened = sealer.read(sent ? to : from, datagram);
   if (!opened || !opened->message || !opened->message->grid) return std::nullopt;
   const link::SharedGrid& grid = *opened->message->grid;
-  return check::AuditRecord{.device = sent ? from : to,
-                            .kind = kind,
-                            .time_s = time_s,
-                            .peer = sent ? to : from,
-                            .grid = {opened->header.from, grid.epoch, std::string(1, grid.part)},
-                            .hash = check::payload_hash(grid.payload)};
+  return records::AuditRecord{.device = sent ? from : to,
+                              .kind = kind,
+                              .time_s = time_s,
+                              .peer = sent ? to : from,
+                              .grid = {opened->header.from, grid.epoch, std::string(1, grid.part)},
+                              .hash = records::payload_hash(grid.payload)};
 }
 
 }  // namespace canopy::run

@@ -1,8 +1,8 @@
 // Turns what the world knows into the records that the checker reads.
 #pragma once
 
-#include "check/records.h"
 #include "link/identity/sealer.h"
+#include "records/records.h"
 #include "run/options.h"
 #include "world/world.h"
 
@@ -13,14 +13,14 @@ class Records {
  public:
   virtual ~Records() = default;
   virtual void add_output(const hal::Output& output, double latency_ms) = 0;
-  virtual void add_truth(const check::TruthLine& truth) = 0;
-  virtual void add_audit(const check::AuditRecord& record) = 0;
+  virtual void add_truth(const records::TruthLine& truth) = 0;
+  virtual void add_audit(const records::AuditRecord& record) = 0;
 };
 
-check::RunInfo run_info(const world::World& world, const Options& options);
+records::RunInfo run_info(const world::World& world, const Options& options);
 
-check::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
-                            std::int64_t second, std::int64_t link_bytes);
+records::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
+                              std::int64_t second, std::int64_t link_bytes);
 
 // Arrival minus the true end of the epoch's window.
 double latency_ms(const world::World& world, Epoch epoch, double arrival_s);
@@ -32,12 +32,12 @@ struct FirstOutput {
 };
 FirstOutput first_output(const world::World& world, double from_s);
 
-check::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s);
+records::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, double time_s);
 
 // A datagram from `from` to `to`, as seen at the end whose keys `sealer` has. A multicast is sent to 0.
 // Nothing unless it carries a grid.
-std::optional<check::AuditRecord> datagram_record(check::AuditRecord::Kind kind, link::Sealer& sealer,
-                                                  DeviceId from, DeviceId to, ByteView datagram,
-                                                  double time_s);
+std::optional<records::AuditRecord> datagram_record(records::AuditRecord::Kind kind, link::Sealer& sealer,
+                                                    DeviceId from, DeviceId to, ByteView datagram,
+                                                    double time_s);
 
 }  // namespace canopy::run

@@ -1,1 +1,1 @@
-canopy_library(simulation canopy_run canopy_device canopy_dsp canopy_frontend canopy_generator Threads::Threads)
+canopy_library(simulation canopy_claims canopy_run canopy_device canopy_dsp canopy_frontend canopy_generator Threads::Threads)

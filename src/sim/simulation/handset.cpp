@@ -10,7 +10,7 @@
 namespace canopy::simulation {
 namespace {
 
-using AuditKind = check::AuditRecord::Kind;
+using AuditKind = records::AuditRecord::Kind;
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
 // About what a UDP socket's default buffer holds.

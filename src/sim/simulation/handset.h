@@ -72,7 +72,7 @@ class Handset final : private hal::Hardware, private hal::Network, private hal::
   void step(Process& process);
   void advance_log(Process& process);
   void write_truth(double until_s);
-  void audit(check::AuditRecord::Kind kind, DeviceId from, DeviceId to, ByteView datagram, double time_s);
+  void audit(records::AuditRecord::Kind kind, DeviceId from, DeviceId to, ByteView datagram, double time_s);
 
   const world::World& world_;
   const world::Device& truth_;

@@ -35,35 +35,10 @@ class FolderKeeper final : public Keeper {
   run::FileRecords records_;
 };
 
-class CheckerKeeper final : public Keeper, private run::Records {
- public:
-  CheckerKeeper(check::Checker& checker, DeviceId id) : checker_(checker), id_(id) {}
-
-  run::Records& records() override { return *this; }
-  void became_durable(const hal::GridRecord& grid) override {
-    checker_.add_logged(check::logged_grid(id_, grid));
-  }
-  void keep_claims(const claims::Record& record) override { checker_.add_claims(id_, record); }
-
- private:
-  void add_output(const hal::Output& output, double latency_ms) override {
-    checker_.add_output(check::output_line(output, latency_ms));
-  }
-  void add_truth(const check::TruthLine& truth) override { checker_.add_truth(truth); }
-  void add_audit(const check::AuditRecord& record) override { checker_.add_audit(record); }
-
-  check::Checker& checker_;
-  DeviceId id_;
-};
-
 }  // namespace
 
 std::unique_ptr<Keeper> keep_in_folder(const run::Folder& folder, DeviceId id, run::Progress& progress) {
   return std::make_unique<FolderKeeper>(folder, id, progress);
-}
-
-std::unique_ptr<Keeper> keep_in_checker(check::Checker& checker, DeviceId id) {
-  return std::make_unique<CheckerKeeper>(checker, id);
 }
 
 }  // namespace canopy::simulation

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "check/checker.h"
+#include "claims/file.h"
 #include "run/folder.h"
 #include "run/progress.h"
 #include "run/records.h"
@@ -27,6 +27,5 @@ class Keeper {
 };
 
 std::unique_ptr<Keeper> keep_in_folder(const run::Folder& folder, DeviceId id, run::Progress& progress);
-std::unique_ptr<Keeper> keep_in_checker(check::Checker& checker, DeviceId id);
 
 }  // namespace canopy::simulation

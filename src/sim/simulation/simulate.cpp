@@ -15,8 +15,6 @@ constexpr double kNever = std::numeric_limits<double>::infinity();
 constexpr double kShortestRoundS = 0.001;
 constexpr double kLongestRoundS = 0.1;
 
-using KeeperFactory = std::function<std::unique_ptr<Keeper>(DeviceId)>;
-
 std::vector<DeviceId> all_devices(const world::World& world) {
   std::vector<DeviceId> ids(world.device_count());
   std::iota(ids.rbegin(), ids.rend(), 1);
@@ -129,16 +127,11 @@ bool simulate(const world::World& world, const run::Options& options, int thread
   refuse_for_memory(world);
 }
 
-check::Summary simulate_and_check(const world::World& world, const run::Options& options,
-                                  const check::SecondsObserver& observe) try {
+void simulate(const world::World& world, const run::Options& options, const KeeperFactory& make_keeper) try {
   require_memory(world, options);
-  check::RunInfo info = run::run_info(world, options);
-  info.virtual_time = true;
-  check::Checker checker(std::move(info), check::kWarmUpS, &world);
-  Simulation simulation(world, options, 1, [&](DeviceId id) { return keep_in_checker(checker, id); });
+  Simulation simulation(world, options, 1, make_keeper);
   while (simulation.run_round()) {
   }
-  return checker.finish(observe);
 } catch (const std::bad_alloc&) {
   refuse_for_memory(world);
 }

@@ -2,10 +2,10 @@
 // whatever the number of threads.
 #pragma once
 
-#include "check/checker.h"
 #include "run/folder.h"
 #include "run/options.h"
 #include "run/progress.h"
+#include "simulation/keeper.h"
 #include "world/world.h"
 
 namespace canopy::simulation {
@@ -14,8 +14,9 @@ namespace canopy::simulation {
 bool simulate(const world::World& world, const run::Options& options, int threads, const run::Folder& folder,
               run::Progress& progress);
 
-// On the calling thread, with no files.
-check::Summary simulate_and_check(const world::World& world, const run::Options& options,
-                                  const check::SecondsObserver& observe = {});
+using KeeperFactory = std::function<std::unique_ptr<Keeper>(DeviceId)>;
+
+// On the calling thread, with no files: all that is seen of a device goes to its keeper.
+void simulate(const world::World& world, const run::Options& options, const KeeperFactory& make_keeper);
 
 }  // namespace canopy::simulation

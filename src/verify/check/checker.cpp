@@ -10,7 +10,7 @@
 #include "check/rules/line_rules.h"
 #include "check/rules/provenance.h"
 #include "check/rules/sequence_rules.h"
-#include "check/text.h"
+#include "records/text.h"
 #include "world/envelope.h"
 
 namespace canopy::check {

@@ -8,10 +8,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "check/formats.h"
 #include "check/read_ahead.h"
-#include "check/text.h"
 #include "os/descriptor.h"
+#include "records/formats.h"
+#include "records/text.h"
 #include "store/alignments.h"
 #include "store/reader.h"
 

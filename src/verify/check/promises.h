@@ -41,8 +41,5 @@ inline constexpr int kLineMarginS = 3;
 inline constexpr int kRateWindowS = 5;
 inline constexpr double kRecoveredWithin = 0.03;
 inline constexpr int kLogKeepsS = 600;
-// Longer runs are refused, so that no file can make the checker allocate without limit.
-inline constexpr double kMaxDurationS = 1e6;
-inline constexpr std::int64_t kMaxEpoch = 100'000'000'000;
 
 }  // namespace canopy::check

@@ -7,9 +7,9 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "check/formats.h"
 #include "check/promises.h"
 #include "os/file.h"
+#include "records/formats.h"
 
 namespace canopy::check {
 
@@ -53,9 +53,6 @@ void from_json(const json& pair, UsedGrids& used) {
   used.has_digest = !pair.at(1).is_null();
   if (used.has_digest) pair.at(1).get_to(used.digest);
 }
-
-void to_json(json& object, const RunInfo& run) { object = run_to_json(run); }
-void from_json(const json& object, RunInfo& run) { run = run_from_json(object); }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Worst, value, device, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Breaches, count, examples)

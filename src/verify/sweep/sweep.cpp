@@ -3,8 +3,8 @@
 #include <chrono>
 
 #include "check/verdict.h"
-#include "simulation/simulate.h"
 #include "sweep/alone.h"
+#include "sweep/checked_run.h"
 #include "sweep/workers.h"
 
 namespace canopy::sweep {
@@ -32,14 +32,14 @@ check::Tally judge(const world::World& world, const Setup& setup, bool solo) {
   options.signal = setup.signal == "samples" ? run::Signal::kSamples : run::Signal::kCorrelator;
   options.audit = setup.audit;
   SecondsByDevice pooled;
-  const check::Summary summary = simulation::simulate_and_check(world, options, keep_in(pooled));
+  const check::Summary summary = simulate_and_check(world, options, keep_in(pooled));
   check::Tally tally = check::conclude(summary).tally;
   tally.cluster_epochs = cluster_epochs(world.population(), summary);
   if (!solo) return tally;
 
   options.solo = true;
   SecondsByDevice alone;
-  simulation::simulate_and_check(world, options, keep_in(alone));
+  simulate_and_check(world, options, keep_in(alone));
   check_never_worse(world, pooled, alone, tally);
   return tally;
 }

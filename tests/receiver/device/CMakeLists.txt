@@ -1,1 +1,1 @@
-canopy_test(device canopy_device canopy_simulation)
+canopy_test(device canopy_device canopy_sweep)

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
-#include "simulation/simulate.h"
+#include "sweep/checked_run.h"
 
 namespace canopy::device {
 namespace {
@@ -72,7 +72,7 @@ TEST(SleepingCluster, KeepsItsFixesThroughAFadeOnSamples) {
     venue = [{devices = 12, cn0_dbhz = [26, 30], churn_per_min = 0}]
     event = [{kind = "fade", at_s = 31, for_s = 3, db = 8}])"));
   const check::Verdict verdict =
-      check::conclude(simulation::simulate_and_check(world, {.signal = run::Signal::kSamples}));
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kSamples}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   EXPECT_EQ(verdict.tally.available.value(), 1);
 }

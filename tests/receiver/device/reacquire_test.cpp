@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
-#include "simulation/simulate.h"
+#include "sweep/checked_run.h"
 
 namespace canopy::device {
 namespace {
@@ -16,8 +16,8 @@ constexpr const char* kRoom = "venue = [{devices = 8, cn0_dbhz = [24, 28], churn
 check::Verdict run(const char* systems, int duration_s, const std::string& rest, bool solo = false) {
   const world::World world(
       world::parse_scenario(fmt::format("systems = {}\nduration_s = {}\n{}", systems, duration_s, rest)));
-  check::Verdict verdict = check::conclude(
-      simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
+  check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
   EXPECT_TRUE(verdict.passed()) << rest << check::describe(verdict);
   return verdict;
 }

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
-#include "simulation/simulate.h"
+#include "sweep/checked_run.h"
 
 namespace canopy::device {
 namespace {
@@ -14,8 +14,8 @@ INSTANTIATE_TEST_SUITE_P(Systems, Start, testing::Values("['G']", "['G', 'E', 'C
 
 check::Verdict run(const std::string& scenario, bool solo = false) {
   const world::World world(world::parse_scenario("systems = " + Start::GetParam() + "\n" + scenario));
-  check::Verdict verdict = check::conclude(
-      simulation::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
+  check::Verdict verdict =
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = solo}));
   EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
   return verdict;
 }

@@ -3,6 +3,7 @@
 
 #include <chrono>
 
+#include "check/checker.h"
 #include "check/promises.h"
 #include "run/keys.h"
 #include "simulation/handset.h"

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "check/verdict.h"
-#include "simulation/simulate.h"
+#include "sweep/checked_run.h"
 
 namespace canopy::simulation {
 namespace {
@@ -13,7 +13,7 @@ double recovery_s(const std::string& event) {
                             "= [{at_s = 36, for_s = 8, " +
                             event + "}]"));
   const check::Verdict verdict =
-      check::conclude(simulate_and_check(world, {.signal = run::Signal::kCorrelator}));
+      check::conclude(sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator}));
   EXPECT_TRUE(verdict.passed());
   return verdict.events.front().recovery_s;
 }

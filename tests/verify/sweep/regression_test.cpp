@@ -6,8 +6,8 @@
 #include <fstream>
 
 #include "check/verdict.h"
-#include "simulation/simulate.h"
 #include "sweep/alone.h"
+#include "sweep/checked_run.h"
 #include "world/envelope.h"
 
 namespace canopy::sweep {
@@ -76,11 +76,11 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
                        .audit = true,
                        .twin_rule = !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
   SecondsByDevice pooled;
-  check::Tally tally = check::conclude(simulation::simulate_and_check(world, options, keep_in(pooled))).tally;
+  check::Tally tally = check::conclude(simulate_and_check(world, options, keep_in(pooled))).tally;
   if (recorded(file, "compare with") == "solo") {
     options.solo = true;
     SecondsByDevice solo;
-    simulation::simulate_and_check(world, options, keep_in(solo));
+    simulate_and_check(world, options, keep_in(solo));
     check_never_worse(world, pooled, solo, tally);
   }
   fmt::print("{} covered fixes, {} breaches, worst error over bound {:.2f}\n",

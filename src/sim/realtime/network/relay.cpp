@@ -10,7 +10,7 @@
 namespace canopy::realtime {
 namespace {
 
-using AuditKind = check::AuditRecord::Kind;
+using AuditKind = records::AuditRecord::Kind;
 
 // A datagram is handed over at most this much after its time.
 constexpr double kTurnS = 0.004;

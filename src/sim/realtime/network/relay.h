@@ -46,7 +46,7 @@ class Relay {
   void serve_link(Station& station, double now_s);
   void write_truth(Station& station, double until_s);
   void audit_syncs(Station& station);
-  void audit(Station& station, check::AuditRecord::Kind kind, DeviceId peer, ByteView datagram,
+  void audit(Station& station, records::AuditRecord::Kind kind, DeviceId peer, ByteView datagram,
              double time_s);
 
   const Stage& stage_;

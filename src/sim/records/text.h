@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-namespace canopy::check {
+namespace canopy::records {
 
 // Nothing unless all of the text is the number. `base` is for integers.
 template <typename T, typename... Base>
@@ -31,4 +31,4 @@ std::optional<std::array<std::string_view, N>> split(std::string_view text, char
   return fields;
 }
 
-}  // namespace canopy::check
+}  // namespace canopy::records

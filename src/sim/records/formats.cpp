@@ -1,14 +1,13 @@
-#include "check/formats.h"
+#include "records/formats.h"
 
 #include <fmt/format.h>
 #include <simdjson.h>
 
 #include <nlohmann/json.hpp>
 
-#include "check/promises.h"
-#include "check/text.h"
+#include "records/text.h"
 
-namespace canopy::check {
+namespace canopy::records {
 namespace {
 
 using Array = simdjson::dom::array;
@@ -196,4 +195,4 @@ AuditRecord parse_audit(DeviceId device, std::string_view line) {
   throw InputError("not of the form time_s,kind,peer,grid,hash: the line is cut off or malformed");
 }
 
-}  // namespace canopy::check
+}  // namespace canopy::records

@@ -4,10 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "check/formats.h"
-#include "check/promises.h"
+#include "records/formats.h"
 
-namespace canopy::check {
+namespace canopy::records {
 namespace {
 
 using nlohmann::json;
@@ -116,4 +115,7 @@ RunInfo run_from_json(const json& object) {
   }
 }
 
-}  // namespace canopy::check
+void to_json(nlohmann::json& json, const RunInfo& run) { json = run_to_json(run); }
+void from_json(const nlohmann::json& json, RunInfo& run) { run = run_from_json(json); }
+
+}  // namespace canopy::records

@@ -1,4 +1,4 @@
-#include "check/records.h"
+#include "records/records.h"
 
 #include <fmt/format.h>
 #include <sodium.h>
@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <array>
 
-#include "check/text.h"
+#include "records/text.h"
 
-namespace canopy::check {
+namespace canopy::records {
 
 std::uint64_t payload_hash(ByteView payload) {
   std::array<std::uint8_t, crypto_generichash_BYTES_MIN> digest{};
@@ -77,4 +77,4 @@ LoggedGrid logged_grid(DeviceId device, const hal::GridRecord& record) {
           payload_hash(record.payload)};
 }
 
-}  // namespace canopy::check
+}  // namespace canopy::records

@@ -3,9 +3,9 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "check/records.h"
+#include "records/records.h"
 
-namespace canopy::check {
+namespace canopy::records {
 
 // truth/<device>.jsonl
 std::string format_truth(const TruthLine& truth);
@@ -21,5 +21,8 @@ AuditRecord parse_audit(DeviceId device, std::string_view line);
 // run.json is this object, with any further keys.
 nlohmann::json run_to_json(const RunInfo& run);
 RunInfo run_from_json(const nlohmann::json& json);
+// The same, for nlohmann::json to find.
+void to_json(nlohmann::json& json, const RunInfo& run);
+void from_json(const nlohmann::json& json, RunInfo& run);
 
-}  // namespace canopy::check
+}  // namespace canopy::records

@@ -1,0 +1,167 @@
+// What a run records, as the checker reads it. docs/checking.md describes the files.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/types.h"
+#include "hal/grid_log.h"
+#include "hal/output.h"
+
+namespace canopy::records {
+
+// Longer runs are refused, so that no file can make the checker allocate without limit.
+inline constexpr double kMaxDurationS = 1e6;
+inline constexpr std::int64_t kMaxEpoch = 100'000'000'000;
+
+struct Place {
+  double lat_deg = 0;
+  double lon_deg = 0;
+  double height_m = 0;
+};
+
+// The C/N0 of a satellite in a blocked sector. JSON has no infinity.
+inline constexpr double kNoSignalDbHz = -999;
+
+struct SatelliteLine {
+  int prn = 0;
+  double code_phase_chips = 0;
+  double doppler_hz = 0;
+  double cn0_dbhz = 0;
+  gnss::System system = gnss::System::kGps;
+
+  gnss::SatelliteId id() const { return {system, prn}; }
+  bool blocked() const { return cn0_dbhz <= kNoSignalDbHz; }
+};
+
+struct TruthLine {
+  DeviceId device = 0;
+  Epoch epoch = 0;
+  std::string venue;  // with the number of its copy, as in "block.3"
+  double age_s = 0;
+  bool running = true;
+  bool covered = true;
+  bool signal = true;
+  Place place;
+  std::vector<SatelliteLine> satellites;
+  double link_bytes = 0;
+  int cluster = 0;        // devices within link range on all machines, this one included
+  double peer_power = 0;  // the signal power of the running devices that can reach it, over its own
+  // The windows in which a device enters and leaves have no line. Its first and last lines say where it is at
+  // their ends.
+  std::optional<Place> before{};
+  std::optional<Place> after{};
+  // A fix that names a grid of one of these is uncovered, because too many neighbours are in harsher venues.
+  std::vector<DeviceId> uncovering_peers{};
+
+  bool covers(const std::vector<DeviceId>& senders) const;
+};
+
+// A name that is not of the form <device>/<epoch>/<part> has device 0, and its whole text as the part.
+struct GridName {
+  DeviceId device = 0;
+  Epoch epoch = 0;
+  std::string part;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 misreads a defaulted <=>.
+  friend auto operator<=>(const GridName&, const GridName&) = default;
+};
+
+struct OutputLine {
+  DeviceId device = 0;
+  Epoch epoch = 0;
+  hal::Status status = hal::Status::kNoFix;
+  std::string reason;
+  std::string reason_code;
+  double latency_ms = 0;
+  bool pooled = false;
+  int peers = 0;
+  bool coherent = false;
+  std::vector<GridName> grids;
+  std::optional<Place> place;
+  double bound_h_m = 0;
+  double bound_v_m = 0;
+  std::string bound_h_hypothesis;
+  std::string bound_v_hypothesis;
+  double confidence = 0;
+  std::vector<SatelliteLine> satellites;
+};
+
+struct LoggedGrid {
+  GridName name;
+  gnss::SatelliteSet satellites;
+  int from_ms = 0;
+  int to_ms = 0;
+  std::uint64_t hash = 0;  // payload_hash()
+};
+
+// One thing seen from outside a device. Only datagrams that carry a grid are recorded.
+struct AuditRecord {
+  enum class Kind { kSynced, kSent, kDelivered };
+  DeviceId device = 0;  // whose disk synced, who sent, or who it was delivered to
+  Kind kind = Kind::kSynced;
+  double time_s = 0;  // true time since the run's start
+  DeviceId peer = 0;  // the other end; 0 for a sync
+  GridName grid;
+  std::uint64_t hash = 0;  // payload_hash()
+};
+
+struct EventInfo {
+  std::string kind;
+  double at_s = 0;
+  double for_s = 0;
+  std::string venue;              // its name without a copy's number; empty for every venue
+  std::vector<DeviceId> devices;  // those that it drew; this machine's are enough
+  double kbit_s = 0;              // the budget that a link event sets, or 0
+  double time_s = 0;              // how wrong a bad_assist event makes the time
+};
+
+struct CpuUse {
+  double device_seconds = 0;  // served on this machine
+  double canopyd_s = 0;
+  double world_s = 0;  // everything else: signal, links, recorder
+};
+
+// Epochs [from, to) of which this machine may have lost the records, because it had no power.
+struct Downtime {
+  Epoch from = 0;
+  Epoch to = 0;
+};
+
+// The part of run.json that the checker reads.
+struct RunInfo {
+  std::string name;  // of the scenario
+  std::uint64_t seed = 0;
+  std::string signal = "samples";  // or "correlator"
+  bool virtual_time = false;
+  bool solo = false;
+  bool audit = false;
+  bool twin_rule = false;    // `covered` is by the wider envelope of version 0.1
+  bool scored = true;        // false for recordings without truth: their truth lines hold their own fixes
+  bool reason_codes = true;  // false in the folders of version 0.1
+  Epoch start_epoch = 0;     // the GPS second at which the run starts
+  double duration_s = 0;
+  double kbit_s = 300;
+  std::vector<std::string> hosts;  // empty on one machine
+  int host_index = 0;
+  std::vector<EventInfo> events;
+  std::vector<Downtime> down;
+  bool complete = true;  // false until the run has ended in order: its files may stop anywhere
+  // The logs may lack grids that other records name: the run is still going, or it was in virtual time, which
+  // writes them last, and was killed. Not part of run.json.
+  bool logs_lag = false;
+  // What the monotonic clock of this machine read at the start of a run in real time.
+  std::optional<std::int64_t> clock_zero_ns;
+  CpuUse cpu;
+};
+
+// The first half of the BLAKE2b-128 that `canopy log` prints.
+std::uint64_t payload_hash(ByteView payload);
+// Throws InputError.
+DeviceId parse_device(std::string_view text);
+GridName parse_grid_name(std::string_view text);
+std::string to_string(const GridName& name);
+
+OutputLine output_line(const hal::Output& output, double latency_ms);
+LoggedGrid logged_grid(DeviceId device, const hal::GridRecord& record);
+
+}  // namespace canopy::records
