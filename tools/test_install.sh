@@ -23,6 +23,10 @@ rm -rf source
 grep -q "^ExecStart=$scratch/from-git/bin/canopyd" from-git/lib/systemd/system/canopyd.service
 grep -q '^ExecStart=/usr/bin/canopyd' from-deb/usr/lib/systemd/system/canopyd.service
 
+# The installed README names the installed scenarios, and each of its links leads to a file.
+grep -q '^scenarios=/usr/share/canopy/scenarios$' from-deb/usr/share/doc/canopy/README.md
+grep -oP '\]\(\K[^)#]+' from-git/share/doc/canopy/README.md | (cd from-git/share/doc/canopy && xargs ls >/dev/null)
+
 # A project that was written for release 0.1 still finds the package.
 mkdir old
 cat >old/CMakeLists.txt <<'END'
