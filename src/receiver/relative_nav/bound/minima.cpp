@@ -137,6 +137,11 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
       result.add(place_if_raised(problem.graph(), problem.layout(), slot), std::abs(coefficient));
     if (alternative) moved_m += coefficient * alternative->moves_m[slot];
   }
+  // A device has another place only if some of its pairs are blocked, and the linear analysis has already
+  // left out the pairs that matter most. Of the two variances for that one event, the larger counts.
+  const double own_m2 = kRangeOverbound * problem.tracker.quality(kSelf).variance_m2;
+  const double blocked_m2 = std::max(0.0, square(linear_m / kSigmas) - own_m2);
+  if (problem.faults.peers == 0) result.variance_m2 = std::max(0.0, result.variance_m2 - blocked_m2);
   if (alternative) result.include(moved_m.norm(), alternative->loss);
   result.include(folds(problem));
   return result;

@@ -47,6 +47,7 @@ FaultTest test_of(const Sums& sums, const Place& place) {
   const Vec2 drift_right = sums.drift_right - sums.position_drift * move_m + drift_weight * place.drift_m_s;
 
   FaultTest test;
+  test.covariance_m2 = inverse;
   // No bias is longer than a range that it is part of.
   test.shortest_m = std::max(sums.nearest.second, 1.0);
   test.bias_variance_m2 = 1 / (std::max(bias_weight, 0.0) + square(kSigmas / test.shortest_m));

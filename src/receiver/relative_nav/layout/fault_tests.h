@@ -11,8 +11,9 @@ struct FaultTest {
   double bias_chi2 = 0;
   double drift_chi2 = 0;
   double bias_variance_m2 = 0;
-  double shortest_m = 1;     // of its newest ranges
-  double outlier_share = 0;  // of its ranges, those that fit badly
+  Mat2 covariance_m2 = Mat2::Zero();  // of its position
+  double shortest_m = 1;              // of its newest ranges
+  double outlier_share = 0;           // of its ranges, those that fit badly
 
   // When, since the instant, it was last seen to be where it is: the time of its third newest range that
   // fits.

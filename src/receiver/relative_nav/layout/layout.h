@@ -37,6 +37,7 @@ struct Place {
   double bias_m = 0;
 
   bool suspect() const { return drifting || biased; }
+  bool is_clearly_biased() const { return bias_m >= 4; }
   // A bias can be of any size, so its prior widens with it.
   double bias_sigma_m() const { return std::max(kSuspectBiasM, bias_m); }
 };
@@ -52,7 +53,8 @@ struct Range {
   double range_m = 0;
   double height_m2 = 0;  // the square of the difference in height
   double noise_m2 = 0;
-  Vec2 step_m;  // what walking adds to the pair's offset between the instant and the ranging
+  Vec2 step_m;        // what walking adds to the pair's offset between the instant and the ranging
+  double rise_m = 0;  // of `to` above `from`
 
   // As if the heights were right.
   double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }
@@ -89,10 +91,9 @@ struct Layout {
 
   // Two biases may or may not add up on one range, so such a range says nothing.
   bool holds(const Range& range) const {
-    constexpr double kClearBiasM = 4;
     const Place& from = places[range.from];
     const Place& to = places[range.to];
-    return from.placed && to.placed && std::min(from.bias_m, to.bias_m) < kClearBiasM;
+    return from.placed && to.placed && !(from.is_clearly_biased() && to.is_clearly_biased());
   }
 
   // From one end to the other, when it was measured.

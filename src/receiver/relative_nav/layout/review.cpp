@@ -28,7 +28,7 @@ bool seek_better_places(const RangeGraph& graph, const SkyPlaces& sky, Layout& l
     const std::optional<SkyPlace>& seen = sky[slot];
     const bool search_widely = slot == kSelf || place.bias_m > kSamePlaceM || findings.tests[slot].lost() ||
                                findings.tests[slot].is_outside() || (seen && seen->is_elsewhere(before_m));
-    findings.minima[slot] = try_flip(slot, graph, layout, seen);
+    findings.minima[slot] = try_flip(slot, graph, findings.tests, layout, seen);
     if (search_widely) findings.minima[slot].include(locate(slot, graph, layout, seen));
     moved |= (place.position_m - before_m).norm() > kSamePlaceM;
   }

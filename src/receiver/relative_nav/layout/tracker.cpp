@@ -161,13 +161,14 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
     if (inputs.clocks.of(edge.from).misreports) continue;
     const std::optional<double>& from_m = inputs.heights_m[edge.from];
     const std::optional<double>& to_m = inputs.heights_m[edge.to];
-    const double height_m2 = from_m && to_m ? square(*to_m - *from_m) : 0;
+    const double rise_m = from_m && to_m ? *to_m - *from_m : 0;
+    const double height_m2 = square(rise_m);
     const double steepness2 = std::min(1.0, height_m2 / (square(edge.range_m) + 1));
     const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
     const double noise_m2 = square(inputs.clocks.noise().sigma_m(edge.range_m)) +
                             steepness2 * kHeightErrorM2 + step_error2(to_frame_) * step_m.squaredNorm();
     ranges.push_back({edge.from, edge.to, 1, edge.fresh, 0, seconds(edge.at - instant_), edge.range_m,
-                      height_m2, noise_m2, to_frame_ * step_m});
+                      height_m2, noise_m2, to_frame_ * step_m, rise_m});
   }
   return RangeGraph(std::move(ranges));
 }

@@ -1,0 +1,201 @@
+#include "relative_nav/layout/place_search.h"
+
+#include <Eigen/LU>
+
+#include "relative_nav/math/rotation_fit.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// The largest mean excess of a blocked pair that the envelope allows.
+constexpr double kMostExcessM = 15;
+// As in the bound: the variance that covers the tail of a sky position, over the one that it states.
+constexpr double kSkyOverbound = 1.4;
+// A nearer minimum lies in the same valley of the loss, where the linear analysis holds.
+constexpr double kOtherMinimumM = 2 * kSamePlaceM;
+// A descent converges in about half as many steps. Its slack shrinks threefold in each.
+constexpr int kSteps = 8;
+constexpr double kSettledM = 0.3;
+constexpr double kDamping = 0.01;  // Levenberg's, as a share of the trace
+
+// The weight with which least squares follows the slope of the envelope's loss: Cauchy's for a range that is
+// too short, and for a long one the Gaussian's, which gives way to the exponential's at two deviations.
+double weight_of(double residual_m, double variance_m2) {
+  if (residual_m <= 0) return RangeResidual{residual_m, variance_m2, {}, 0}.weight();
+  const double rising_m2 = square(square(residual_m)) / (4 * variance_m2);
+  return 1 / std::max(variance_m2, std::min(kMostExcessM * residual_m, rising_m2));
+}
+
+// The residuals of one pair at one candidate. Losses are negative log-likelihoods.
+struct PairFit {
+  double mean_m = 0;
+  double mean_square_m2 = 0;
+  double usual_loss = 0;
+  double direct_loss = 0;
+  double gain_if_blocked = 0;
+
+  void weigh(double variance_m2, double wide_variance_m2) {
+    // The scatter about the mean shows motion that the candidate lacks. It and a mean that is too short keep
+    // a heavy tail, since the partner may itself be misplaced.
+    const double excess_m = std::max(mean_m, 0.0);
+    const double rest_m = std::sqrt(std::abs(mean_square_m2 - square(excess_m)));
+    usual_loss = direct_loss = RangeResidual{-rest_m, wide_variance_m2, {}, 0}.loss();
+    if (excess_m == 0) return;
+    usual_loss += RangeResidual{excess_m, variance_m2, {}, 0}.loss();
+    const double gaussian = square(excess_m) / variance_m2 / 2;
+    const double flatter = std::log(static_cast<float>(square(kMostExcessM) / (2 * kPi * variance_m2))) / 2;
+    direct_loss += gaussian;
+    gain_if_blocked = std::max(0.0, gaussian - std::max(flatter, 0.0) - excess_m / kMostExcessM);
+  }
+};
+
+// The least loss over every set of blocked pairs, and every share p of them in the venue. With m of n pairs
+// blocked, the likeliest p is m / n, which costs -m ln p - (n - m) ln(1 - p).
+double envelope_loss(std::span<PairFit> fits) {
+  const auto pairs = static_cast<double>(fits.size());
+  const auto cost = [&](double some) { return some > 0 ? some * std::log(pairs / some) : 0; };
+  std::ranges::sort(fits, std::greater(), &PairFit::gain_if_blocked);
+  double sum = 0;
+  for (const PairFit& fit : fits) sum += fit.direct_loss;
+  double least = sum;
+  double blocked = 0;
+  for (const PairFit& fit : fits) {
+    if (fit.gain_if_blocked == 0) break;
+    sum -= fit.gain_if_blocked;
+    ++blocked;
+    least = std::min(least, sum + cost(blocked) + cost(pairs - blocked));
+  }
+  return least;
+}
+
+}  // namespace
+
+PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout,
+                         const std::optional<SkyPlace>& sky)
+    : sky_(sky) {
+  BySlot<std::uint8_t> numbers{};  // of each partner, from 1
+  legs_.reserve(graph.at(slot).size());
+  for (const int i : graph.at(slot)) {
+    const Range& range = graph.ranges()[i];
+    const Place& partner = layout.places[range.other(slot)];
+    if (!partner.placed) continue;
+    std::uint8_t& number = numbers[range.other(slot)];
+    if (number == 0) {
+      pairs_.push_back({range.noise_m2 / range.repeats + layout.spread_m2,
+                        range.noise_m2 + kRangeOverbound * layout.spread_m2, 1.0 / range.repeats,
+                        partner.is_clearly_biased()});
+      number = static_cast<std::uint8_t>(pairs_.size());
+    }
+    const double sign = range.from == slot ? 1 : -1;
+    legs_.push_back({number - 1, partner.position_m + partner.drift_m_s * range.dt_s + sign * range.step_m,
+                     sign * std::sqrt(layout.height_share) * range.rise_m, range.dt_s,
+                     range.range_m - partner.bias_m - layout.excess_m});
+  }
+}
+
+void PlaceSearch::add(const Place& place) { keep({place}); }
+
+void PlaceSearch::descend(const Place& start, double slack_m) { settle({start}, slack_m); }
+
+void PlaceSearch::descend_raised(const Vec2& start_m, double raised_m, double slack_m) {
+  settle({{.placed = true, .position_m = start_m}, raised_m}, slack_m);
+}
+
+PlaceSearch::Choice PlaceSearch::choose() const {
+  const Candidate* best = minima_.data();
+  for (const Candidate& minimum : minima_) {
+    if (!minimum.raised_m && minimum.loss() < best->loss()) best = &minimum;
+  }
+  if (minima_.front().loss() < best->loss() + kClearLoss) best = minima_.data();
+  Minima others;
+  for (const Candidate& minimum : minima_) {
+    const double apart_m = (minimum.place.position_m - best->place.position_m).norm();
+    if (apart_m < kOtherMinimumM) continue;
+    const double ranges_loss = minimum.envelope_loss - best->envelope_loss;
+    const bool needs_fault = minimum.raised_m || (minimum.place.biased && !best->place.biased);
+    (needs_fault ? others.biased_by_ranges : others.by_ranges).include(apart_m, ranges_loss);
+    (needs_fault ? others.biased_with_sky : others.with_sky)
+        .include(apart_m, ranges_loss + sky_evidence(minimum, *best));
+  }
+  return {best->place, others};
+}
+
+// What the device's sky place holds against `other`, if that place is right. Its error is then Gaussian. What
+// it holds against `best` keeps the heavy tail, so that a wrong sky place cannot outweigh all the ranges.
+double PlaceSearch::sky_evidence(const Candidate& other, const Candidate& best) const {
+  if (!sky_) return 0;
+  const double chi2 = sky_->chi2(other.place.position_m) - sky_->chi2(best.place.position_m);
+  return std::max(chi2 / kSkyOverbound / 2, other.sky_loss - best.sky_loss);
+}
+
+double PlaceSearch::Candidate::loss() const {
+  return usual_loss + sky_loss + kFaultLoss * ((place.biased ? 1 : 0) + (place.drifting ? 1 : 0));
+}
+
+Vec3 PlaceSearch::offset_m(const Leg& leg, const Candidate& candidate) {
+  const Vec2 flat_m = candidate.place.position_m + candidate.place.drift_m_s * leg.dt_s - leg.partner_m;
+  return {flat_m.x(), flat_m.y(), candidate.raised_m.value_or(0) - leg.rise_m};
+}
+
+void PlaceSearch::settle(Candidate candidate, double slack_m) {
+  for (int count = 0; count < kSteps; ++count, slack_m /= 3) {
+    if (step(candidate, slack_m) < kSettledM && slack_m < 1) break;
+  }
+  keep(candidate);
+}
+
+// One Gauss-Newton step in the position, and in the bias or the height if the candidate has either.
+double PlaceSearch::step(Candidate& candidate, double slack_m) const {
+  Place& place = candidate.place;
+  Mat3 normal = Mat3::Zero();
+  Vec3 right = Vec3::Zero();
+  for (const Leg& leg : legs_) {
+    const Pair& pair = pairs_[leg.pair];
+    if (pair.partner_is_biased && place.is_clearly_biased()) continue;
+    Vec3 gradient = offset_m(leg, candidate);
+    const double distance_m = gradient.norm() + 1e-6;
+    gradient *= 1 / distance_m;
+    if (!candidate.raised_m) gradient.z() = place.biased ? 1 : 0;
+    const double residual_m = leg.length_m - distance_m - place.bias_m;
+    const Vec3 weighted =
+        pair.share * weight_of(residual_m, pair.wide_variance_m2 + square(slack_m)) * gradient;
+    normal += weighted * gradient.transpose();
+    right += weighted * residual_m;
+  }
+  const Vec3 move_m = (normal + (kDamping * normal.trace() + 1e-9) * Mat3::Identity()).inverse() * right;
+  place.position_m += move_m.head<2>();
+  if (candidate.raised_m) *candidate.raised_m += move_m.z();
+  if (place.biased) place.bias_m = std::max(0.0, place.bias_m + move_m.z());
+  return move_m.norm();
+}
+
+void PlaceSearch::keep(Candidate candidate) {
+  std::vector<PairFit> fits(pairs_.size());
+  for (const Leg& leg : legs_) {
+    const double residual_m = leg.length_m - offset_m(leg, candidate).norm() - candidate.place.bias_m;
+    fits[leg.pair].mean_m += pairs_[leg.pair].share * residual_m;
+    fits[leg.pair].mean_square_m2 += pairs_[leg.pair].share * square(residual_m);
+  }
+  for (std::size_t i = 0; i < fits.size(); ++i) {
+    const Pair& pair = pairs_[i];
+    if (pair.partner_is_biased && candidate.place.is_clearly_biased()) {
+      // Two biases may or may not add up, so such a range says nothing. It must not count as a good fit.
+      fits[i].usual_loss = fits[i].direct_loss = kBlockedPairLoss;
+    } else {
+      fits[i].weigh(pair.variance_m2, pair.wide_variance_m2);
+    }
+  }
+  // The fifth of the partners that fit worst may be wrong together, and confirm each other.
+  if (std::ssize(fits) > kPeersPerWrong) {
+    const auto kept = fits.end() - std::ssize(fits) / kPeersPerWrong;
+    std::ranges::nth_element(fits, kept, {},
+                             [](const PairFit& fit) { return fit.direct_loss - fit.gain_if_blocked; });
+    fits.erase(kept, fits.end());
+  }
+  for (const PairFit& fit : fits) candidate.usual_loss += fit.usual_loss;
+  candidate.envelope_loss = envelope_loss(fits);
+  if (sky_) candidate.sky_loss = match_loss(sky_->chi2(candidate.place.position_m));
+  minima_.push_back(candidate);
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,93 @@
+// Searches the minima of one device's ranges, with all other devices held still.
+//
+// The best minimum is chosen by the layout's usual loss. Another is ruled out only if it is unlikely in every
+// venue of the envelope: a range is the distance plus Gaussian noise, or plus an exponential excess if its
+// pair is blocked, and any share of the pairs may be. So a range that is too long is weak evidence against a
+// place, and one that is too short is strong evidence. The rangings of a pair share their excess, and count
+// as one.
+#pragma once
+
+#include "relative_nav/layout/ambiguity.h"
+#include "relative_nav/layout/sky_places.h"
+
+namespace canopy::relative_nav {
+
+// One minimum, reached from two sides, does not come out at quite one point.
+inline constexpr double kSamePlaceM = 4;
+
+// The other minima of one device's loss.
+struct Minima {
+  Ambiguity with_sky;  // if its own sky place is right
+  Ambiguity by_ranges;
+  // The same for those that need a bias where it has none, or a wrong barometer.
+  Ambiguity biased_with_sky;
+  Ambiguity biased_by_ranges;
+
+  void include(const Minima& other) {
+    with_sky.include(other.with_sky);
+    by_ranges.include(other.by_ranges);
+    biased_with_sky.include(other.biased_with_sky);
+    biased_by_ranges.include(other.biased_by_ranges);
+  }
+};
+
+class PlaceSearch {
+ public:
+  PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout, const std::optional<SkyPlace>& sky);
+
+  // Adds a place as a minimum, without moving it.
+  void add(const Place& place);
+  // Adds the minimum that a descent from `start` reaches. The ranges are first taken to be `slack_m` less
+  // precise than they are, so that none is rejected before the place has come near.
+  void descend(const Place& start, double slack_m);
+  // The same if the device is higher than its barometer says, by an amount that starts at `raised_m`.
+  void descend_raised(const Vec2& start_m, double raised_m, double slack_m);
+
+  struct Choice {
+    Place place;
+    Minima others;
+  };
+  // Keeps the first minimum unless another is clearly better, so that a device does not hop between equals.
+  // A raised minimum is never chosen, since a layout takes its heights from the barometers.
+  Choice choose() const;
+
+ private:
+  // The device and one of its partners.
+  struct Pair {
+    double variance_m2;       // of the mean of its residuals, on a direct path
+    double wide_variance_m2;  // of one residual, with a margin for the partner's place
+    double share;             // of each ranging in that mean
+    bool partner_is_biased;
+  };
+  // One ranging, seen from the device.
+  struct Leg {
+    int pair;
+    Vec2 partner_m;  // at the time of the ranging, less the device's own steps since the instant
+    double rise_m;   // of the partner above the device
+    double dt_s;
+    double length_m;  // without the partner's bias and the excess that all ranges share
+  };
+  struct Candidate {
+    Place place;
+    std::optional<double> raised_m{};
+    double usual_loss = 0;     // of its ranges, by which the best is chosen
+    double envelope_loss = 0;  // by which the others are ruled out
+    double sky_loss = 0;
+
+    double loss() const;
+  };
+
+  // From the partner to the candidate, and upwards.
+  static Vec3 offset_m(const Leg& leg, const Candidate& candidate);
+  void settle(Candidate candidate, double slack_m);
+  double step(Candidate& candidate, double slack_m) const;
+  double sky_evidence(const Candidate& other, const Candidate& best) const;
+  void keep(Candidate candidate);
+
+  std::vector<Leg> legs_;
+  std::vector<Pair> pairs_;
+  std::optional<SkyPlace> sky_;
+  std::vector<Candidate> minima_;
+};
+
+}  // namespace canopy::relative_nav
