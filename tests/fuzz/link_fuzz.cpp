@@ -56,13 +56,16 @@ struct Port : hal::Network {
 
 Bytes member_datagram(ByteReader& in, int second) {
   const auto byte = [&] { return in.get<std::uint8_t>(); };
-  const Header header{byte() % kDevices,
-                      byte(),
-                      byte(),
-                      kStartSecond + second + in.get<std::int8_t>() / 8,
-                      byte() % 2U,
-                      {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte(), byte() > 127},
-                      byte() > 127 ? Cast::kMulticast : Cast::kUnicast};
+  Header header{byte() % kDevices,
+                byte(),
+                byte(),
+                kStartSecond + second + in.get<std::int8_t>() / 8,
+                {byte() > 0, byte() > 0, byte(), byte() * 4, byte() * 4, byte(), byte() > 127, byte() > 127,
+                 byte() > 127},
+                byte() > 127 ? Cast::kMulticast : Cast::kUnicast};
+  // The link's seed is zero, so its challenges count up from zero.
+  if (byte() > 127) header.challenge = byte();
+  if (byte() > 127) header.echo = byte();
   return sealer_of(header.from).seal(kSelf, header, in.get_bytes(byte()));
 }
 
@@ -81,6 +84,7 @@ void drive(ByteView input) {
       for (const std::uint8_t id : in.get_bytes(action / 8)) neighbours.push_back(id % kDevices);
       link.set_neighbours(neighbours);
     } else if (action % 8 == 1) {
+      link.note_signal(action > 32);
       link.publish({grid, Bytes(action), {}}, now);
     } else if (action % 32 == 3) {
       port.offered = {(action & 32) != 0, (action & 64) != 0, action >= 128 ? 6.0 : 0.0};

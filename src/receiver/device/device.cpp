@@ -192,6 +192,7 @@ class Device::Core {
     if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
     if (provisional) shortlist_ = encode_provisional(clock_.epoch, provisional->payload);
     if (!message.grid) message.votes = std::move(shortlist_);
+    link_.note_signal(navigator_.is_witness());
     message.withholds_grid = !message.grid && !provisional && navigator_.is_witness();
     message.report = neighbourhood_.make_report(now());
     link_.publish(message, link_time());
@@ -203,7 +204,7 @@ class Device::Core {
       if (outputs_.has_sent() && navigator_.tracker().knows_time())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
-      deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.hears_unlisted(now())));
+      deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.sample(now())));
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
       ports_.log.keep_state(navigator_.state());

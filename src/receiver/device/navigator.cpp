@@ -109,7 +109,7 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
   return hal::Reason::kNone;
 }
 
-void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, bool list_is_late) {
+void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, const link::Sample& sample) {
   std::optional<Monitor::Own> own;
   if (own_) {
     const Reference& looked = own_->grid.reference;
@@ -119,11 +119,11 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, bool 
                                : tracker().assistance().time_limit_s;
     own.emplace(Monitor::Own{*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time});
   }
-  monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_,
-                   tracker().carried_m_s(), list_is_late});
+  monitor_.update(
+      {clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_, tracker().carried_m_s(), sample});
 }
 
-Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, bool list_is_late) {
+Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, const link::Sample& sample) {
   const Reference clock = tracker().clock(epoch_);
   instant_ = clock.middle;
   choose_grids(inbox, own_is_durable);
@@ -131,7 +131,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, boo
   neighbourhood_.solve(
       instant_, clock.local_at(1),
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{});
-  update_monitor(clock, inbox, list_is_late);
+  update_monitor(clock, inbox, sample);
   fusion_ = steering_.fuse(input(), inbox);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};

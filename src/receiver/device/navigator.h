@@ -46,14 +46,14 @@ class Navigator {
   };
   // `own_is_durable` says whether a fix may name the device's own grid. The neighbour list is late if a
   // device that is not in it has just been heard.
-  Answer answer(const Inbox& inbox, bool own_is_durable, bool list_is_late);
+  Answer answer(const Inbox& inbox, bool own_is_durable, const link::Sample& sample);
   // The work after the answer, which has no deadline.
   void close(const Inbox& inbox);
 
  private:
   FusionInput input() const;
   void choose_grids(const Inbox& inbox, bool own_is_durable);
-  void update_monitor(const Reference& clock, const Inbox& inbox, bool list_is_late);
+  void update_monitor(const Reference& clock, const Inbox& inbox, const link::Sample& sample);
   hal::Reason objection(const Fusion& fusion);
 
   Settings settings_;

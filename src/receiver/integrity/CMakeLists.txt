@@ -1,1 +1,1 @@
-canopy_library(integrity canopy_gnss)
+canopy_library(integrity canopy_gnss canopy_link)

@@ -12,8 +12,6 @@ constexpr double kNeededWitnesses = 5.5;
 // In a small sample of a crowd, one peer who disagrees stands for many.
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
-// What a peer costs on the link, both ways.
-constexpr double kKbitSPerPeer = 5;
 constexpr double kMemoryGrids = 8;
 // The inquiry starts with the first epoch, and its answer goes out at the end of the next.
 constexpr int kFirstInquiryEpochs = kEnvelope.first_inquiry_s - 3;
@@ -80,19 +78,31 @@ double Census::witness(DeviceId peer) const {
   return found == neighbours_.end() ? 0 : found->second.witness();
 }
 
-Witnesses Census::count(double link_kbit_s, bool list_is_late) {
-  const auto is_heard = [](const Neighbour& neighbour) {
-    return neighbour.silent_epochs && *neighbour.silent_epochs < kEnvelope.later_inquiry_s;
-  };
+// Only the order on the ring is by lot. A partition, a slow link or the wrong neighbours themselves can
+// decide who is heard. So the silent among the drawn count as drawn, and all who are heard beyond them may be
+// wrong.
+WrongPeers Census::count_wrong(std::span<const DeviceId> drawn) const {
+  std::size_t heard = 0;
+  std::size_t beyond = 0;
+  for (const auto& [id, neighbour] : neighbours_) {
+    heard += neighbour.is_heard() ? 1 : 0;
+    beyond += neighbour.is_heard() && !std::ranges::binary_search(drawn, id) ? 1 : 0;
+  }
+  const std::size_t fifth = fifth_of(neighbours_.size());
+  return most_wrong_peers(neighbours_.size(), drawn.size()).plus(beyond, std::min(heard, fifth));
+}
+
+Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   std::erase_if(neighbours_,
-                [&](const auto& entry) { return !entry.second.is_listed && !is_heard(entry.second); });
+                [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_heard(); });
   Witnesses witnesses;
+  witnesses.wrong_peers = count_wrong(sample.drawn);
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
   std::size_t unheard = 0;
   std::size_t newly_listed = 0;
   for (auto& [id, neighbour] : neighbours_) {
-    if (is_heard(neighbour)) {
+    if (neighbour.is_heard()) {
       ++heard;
       voices += neighbour.was_heard ? 0 : 1;
       const double witness = neighbour.witness();
@@ -107,7 +117,7 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
-    neighbour.was_heard = is_heard(neighbour);
+    neighbour.was_heard = neighbour.is_heard();
     neighbour.lacks_clock = false;
     if (neighbour.silent_epochs) ++*neighbour.silent_epochs;
     ++neighbour.known_epochs;
@@ -124,20 +134,24 @@ Witnesses Census::count(double link_kbit_s, bool list_is_late) {
 
   witnesses.neighbours = neighbours_.size();
   witnesses.is_crowd = witnesses.neighbours >= kEnvelope.sound_neighbours;
-  witnesses.wrong_peers = most_wrong_peers(witnesses.neighbours, heard);
   // A link with room for more peers hears all who are in reach. A full one hears a sample.
-  const double sampled = std::max(real(heard), link_kbit_s / kKbitSPerPeer) /
-                         real(std::max<std::size_t>(witnesses.neighbours, 1));
+  const double sampled =
+      real(std::max(heard, sample.places)) / real(std::max<std::size_t>(witnesses.neighbours, 1));
   witnesses.needed =
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
+  // A sample can miss all ten witnesses, so the link asks the other neighbours. `needed` is for the sample,
+  // and they are counted on its scale.
+  const double scale = witnesses.needed / kNeededWitnesses;
+  witnesses.unheard = scale * sample.unheard_with_signal;
+  witnesses.undecided += scale * sample.unasked;
   // Witnesses whose link falls before they have had time to speak remain witnesses on a thinner one.
   witnesses.is_link_wide =
       link_kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
-    witnesses.known = witnesses.undecided = witnesses.untestable = 0;
+    witnesses.known = witnesses.unheard = witnesses.undecided = witnesses.untestable = 0;
   // A small group that hears a stranger may have met a crowd of any size.
-  if (list_is_late && !witnesses.is_crowd) {
+  if (sample.list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;
     witnesses.wrong_peers = WrongPeers::exactly(heard);
     witnesses.undecided += real(kEnvelope.sound_neighbours);

@@ -6,6 +6,7 @@
 
 #include "base/types.h"
 #include "integrity/threats.h"
+#include "link/sample.h"
 
 namespace canopy::integrity {
 
@@ -21,13 +22,14 @@ struct Witnesses {
   double deaf = 0;         // heard, and with no signal where they look
   double untestable = 0;  // with no lock and no clock from ranging, so that they cannot be told where to look
   bool is_first_inquiry = false;
+  double unheard = 0;        // that have said they have signal, but are no peers; scaled as `needed` is
   bool is_link_wide = true;  // enough for witnesses
 
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
-  double spare() const { return known + undecided + untestable - needed; }
+  double spare() const { return known + unheard + undecided + untestable - needed; }
   // Ten may be there, and enough of them have shown their signal.
   bool are_heard() const {
-    return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known >= needed;
+    return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known + unheard >= needed;
   }
   bool can_object() const { return is_crowd && spare() >= 0; }
 };
@@ -46,8 +48,8 @@ class Census {
   // In this epoch neither its own signal nor ranging has set its clock. Its silence then proves nothing.
   void lacks_clock(DeviceId peer);
 
-  // Ends an epoch, on a link with this budget. The list is late if a stranger has been heard.
-  Witnesses count(double link_kbit_s, bool list_is_late);
+  // Ends an epoch, on a link with this budget.
+  Witnesses count(double link_kbit_s, const link::Sample& sample);
   std::vector<DeviceId> neighbours() const;
   // From 0 to 1.
   double witness(DeviceId peer) const;
@@ -65,8 +67,11 @@ class Census {
     double variance_hz2 = 0;
     double grids = 0;
 
+    bool is_heard() const { return silent_epochs && *silent_epochs < kEnvelope.later_inquiry_s; }
     double witness() const;
   };
+
+  WrongPeers count_wrong(std::span<const DeviceId> drawn) const;
 
   std::map<DeviceId, Neighbour> neighbours_;
   int epochs_ = 0;

@@ -41,7 +41,7 @@ void Budget::set(double kbit_s, int wanted_bytes_s) {
   capacity_ = static_cast<int>(std::max(usable - kUpkeepBytesS * scale, 0.0));
 }
 
-int Budget::room(LocalNs now, LocalNs window_ns) {
+int Budget::room(LocalNs now, LocalNs window_start) {
   // What was used and granted under a larger budget is written off. Paying it back would silence the device,
   // which must speak at once to turn peers away and to keep the rest.
   if (has_shrunk_) {
@@ -51,7 +51,7 @@ int Budget::room(LocalNs now, LocalNs window_ns) {
   }
   int granted = granted_.sum(now);
   if (now - shrunk_at_ < 2 * kWindowSeconds * kNsPerSecond) granted = std::min(granted, window_bytes_ / 2);
-  return window_bytes_ - granted - charged_.since(now - window_ns);
+  return window_bytes_ - granted - charged_.since(window_start);
 }
 
 }  // namespace canopy::link

@@ -26,7 +26,7 @@ class Budget {
   // Bytes sent, and bytes received that no grant covers.
   void charge(LocalNs now, int bytes) { charged_.add(now, bytes); }
   // What may still be sent now, if every peer uses its whole grant.
-  int room(LocalNs now, LocalNs window_ns);
+  int room(LocalNs now, LocalNs window_start);
 
  private:
   double bytes_s_ = 0;

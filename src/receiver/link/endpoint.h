@@ -15,6 +15,12 @@ inline double doubt_s(const LinkTime& now) {
   constexpr double kMaxTimeLimitS = 600;
   return 2 * std::clamp(now.limit_s, 0.0, kMaxTimeLimitS);
 }
+// Back to the start of the earliest five whole seconds that the present may lie in.
+inline LocalNs window_start(const LinkTime& now) {
+  const double limit_s = doubt_s(now) / 2;
+  const double into_second_s = (now.gps - limit_s).fraction;
+  return now.local - to_ns(std::min(kWindowSeconds - 1 + into_second_s + 2 * limit_s, kWindowSeconds + 0.01));
+}
 
 struct Endpoint {
   Endpoint(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
@@ -23,18 +29,27 @@ struct Endpoint {
         sealer(id, keyring),
         session(static_cast<std::uint32_t>(nonce_seed)),
         counter(static_cast<std::uint32_t>(nonce_seed >> 32) & kCounterMask / 2),
+        unused_challenge(ring_position(session) ^ counter),
         roster(id) {}
+
+  bool discovers() const { return offer.multicast && offer.needs_discovery; }
+  // The time since the process first polled its link.
+  double age_s(const LinkTime& now) const {
+    return static_cast<double>(now.local - started_at.value_or(now.local)) / kNsPerSecond;
+  }
 
   // What a datagram of this device's costs, IP and UDP headers included.
   int wire_bytes(Cast cast, std::size_t body_bytes) const {
     return static_cast<int>(offer.header_bytes) + datagram_bytes(cast, self, body_bytes);
   }
 
-  Header next_header(Cast cast, const Terms& terms, const LinkTime& now) {
+  Header next_header(Cast cast, Terms terms, const LinkTime& now) {
     counter = (counter + 1) & kCounterMask;
-    // A new session keeps counters rising within each. Its low bits stay, so that peers' echoes stay good.
-    if (counter == 0) session += kEchoMask + 1;
-    return {self, session, counter, stamp(now), 0, terms, cast};
+    // A new session keeps counters rising within each.
+    if (counter == 0) ++session;
+    terms.has_signal = has_signal;
+    terms.warns = now.local < warns_until;
+    return {self, session, counter, stamp(now), terms, cast, now.gps.fraction};
   }
 
   DeviceId self;
@@ -44,6 +59,11 @@ struct Endpoint {
   // A nonce repeats only if two starts stamp the same second and draw the same 54 bits for these.
   std::uint32_t session;
   std::uint32_t counter;
+  std::uint32_t unused_challenge;
+  std::optional<LocalNs> started_at;
+  // For the terms of every datagram.
+  bool has_signal = false;
+  LocalNs warns_until = kLongAgo;
   Roster roster;
   Budget budget;
   LinkCounters counters;

@@ -22,6 +22,8 @@ constexpr LocalNs kFreshNs = 1500 * kNsPerMs;
 constexpr LocalNs kDeadLinkNs = 5 * kNsPerSecond;
 // A neighbour that was silent competes by its rank again after this long.
 constexpr LocalNs kRetryNs = 20 * kNsPerSecond;
+// A process that is younger than this sends no message, since the one before it may have sent this second's.
+constexpr double kLeastAgeS = 0.6;
 
 bool is_silent(const Contact& contact, LocalNs now) {
   const Subscription& group = contact.group;
@@ -33,13 +35,6 @@ bool is_silent(const Contact& contact, LocalNs now) {
 std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now) {
   if (is_silent(contact, now)) return {contact.group.joined ? now : contact.group.silent_at, contact.rank};
   return {kLongAgo, contact.rank - (contact.group.joined ? kIncumbentBonus : 0)};
-}
-
-// Back to the start of the earliest five whole seconds that the present may lie in.
-LocalNs window_start(const LinkTime& now) {
-  const double limit_s = doubt_s(now) / 2;
-  const double into_second_s = (now.gps - limit_s).fraction;
-  return now.local - to_ns(std::min(kWindowSeconds - 1 + into_second_s + 2 * limit_s, kWindowSeconds + 0.01));
 }
 
 }  // namespace
@@ -83,6 +78,7 @@ bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   planned_bytes_s_ = bytes_s;
   const bool offered = end_.offer.multicast;
   const int sending = offered ? std::max(demand_, kLeastDemand) : 0;
+  places_ = offered ? std::min<std::size_t>(std::max(bytes_s - sending, 0) / sending, most_groups) : 0;
   update_typical_demand(now);
   choose(now, bytes_s - sending, offered ? most_groups : 0);
 
@@ -158,12 +154,16 @@ void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
   started_at_ = started_at_.value_or(now.local);
   const bool starting = now.local - *started_at_ < kStartingNs;
   demand_ = std::max(offered_.bytes_s(now.local), starting ? kFirstDemand : kLeastDemand);
-  if (!end_.offer.multicast) return;
+  if (!end_.offer.multicast || end_.age_s(now) < kLeastAgeS) return;
   for (const Bytes& body : bodies) {
     if (send_within_rate(body, now)) return;
   }
   // At least the new rate must get out.
   send_within_rate({}, now);
+}
+
+void Multicast::send_terms(const LinkTime& now) {
+  if (end_.offer.multicast && demand_ > 0) send_within_rate({}, now);
 }
 
 int Multicast::notified_demand(LocalNs now) const {

@@ -20,9 +20,13 @@ class Multicast {
   bool plan(LocalNs now, int bytes_s, std::size_t most_groups);
   // The bytes a second, sent and received, that do not go to silent groups.
   int useful_load() const { return useful_load_; }
+  // The groups that fit if their messages are like this device's.
+  std::size_t places() const { return places_; }
 
   // Sends the first of `bodies` that the stated rate covers.
   void publish(std::span<const Bytes> bodies, const LinkTime& now);
+  // Tells the group of a change at once.
+  void send_terms(const LinkTime& now);
   // It states no rate, and the first offers no ranging either.
   void send_beacon(bool first, const LinkTime& now) {
     send(hal::kDiscoveryGroup, {.ranging = first ? 0 : 1}, {}, now);
@@ -54,6 +58,7 @@ class Multicast {
   TokenBucket evictions_;
   ByteMeter<8> released_;
   int useful_load_ = 0;
+  std::size_t places_ = 0;
   std::vector<hal::GroupId> groups_;
 };
 

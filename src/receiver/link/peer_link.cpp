@@ -1,13 +1,8 @@
-// Admits datagrams, and divides the budget between multicast and unicast. docs/link.md describes the
-// exchange.
+// Divides the budget between multicast and unicast, and drives the parts of the link. docs/link.md describes
+// the exchange.
 #include "link/peer_link.h"
 
-#include <string_view>
-#include <utility>
-
-#include "link/discovery.h"
-#include "link/multicast.h"
-#include "link/unicast.h"
+#include "link/admission.h"
 
 namespace canopy::link {
 namespace {
@@ -15,29 +10,24 @@ namespace {
 constexpr int kMaxDatagramsPerPoll = 1024;
 // About 15 ms, and more than a second's multicasts.
 constexpr std::uint64_t kMaxPublicKeyOperationsPerPoll = 192;
-constexpr double kSenderDatagramsPerSecond = 6;
-constexpr double kUsualAgeS = 1.4;  // a stamp is rounded down to its second, and then travels
-constexpr double kMostOverdueS = 4.6;
 constexpr LocalNs kForgetNs = 15 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
-constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
-// An unlisted device that has been silent for this long may have left and come back.
-constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
-// What arrives unasked counts extra, for its like that was lost on the way.
-constexpr double kUnaskedWeight = 1.5;
 // A grid of three systems and a report, sealed. It only decides how much ranging the budget leaves room for.
 constexpr int kUsualMessageBytes = 340;
 // Joined while multicast seems not to work, to see when it does.
 constexpr std::size_t kGroupsOnTrial = 2;
+// The most of the budget, and of a shared channel's time, that the search for witnesses takes.
+constexpr double kSearchShare = 0.15;
+// The envelope covers a device under a repeater once it has this many neighbours.
+constexpr std::size_t kCrowd = 10;
+// A device warns its peers for this long, so that a lost datagram is made up for.
+constexpr LocalNs kWarningNs = 1200 * kNsPerMs;
+// Peers lie a little further round the ring than their number, because some neighbours refuse or stay silent
+// and present peers are favoured. Each one that lies beyond the draw counts as wrong, so the draw is this
+// much larger.
+constexpr double kDrawnPerPlace = 1.15;
 
 static_assert(PeerLink::kMaxPeers < hal::kMaxGroups);
-
-// Tells a message from its copy that came the other way, while a link changes between unicast and multicast.
-std::size_t hash_of(const Message& message, std::uint32_t second) {
-  const ByteView content = message.report.empty() && message.grid ? message.grid->payload : message.report;
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(content.data()), content.size()}) +
-         second;
-}
 
 }  // namespace
 
@@ -46,119 +36,38 @@ struct PeerLink::State {
   Unicast unicast{end};
   Multicast multicast{end};
   Discovery discovery;
+  WitnessSearch search;
+  Greeter greeter{end, unicast, search};
+  Admission admission{end, unicast, greeter, multicast, discovery};
 
   std::vector<DeviceId> listed_by_hardware;
   std::vector<DeviceId> neighbours;
   bool neighbours_are_new = false;
-  bool is_greeted = false;
   std::vector<DeviceId> peers;
   int rangings_per_second = 0;
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   LocalNs tidied_at = kLongAgo;
-  DeviceId unlisted = 0;  // the last that was heard
-  LocalNs unlisted_at = kLongAgo;
+  bool was_small_group = false;
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
       : end(id, keyring, nonce_seed, port), discovery(nonce_seed) {}
 
-  bool discovers() const { return end.offer.multicast && end.offer.needs_discovery; }
-  bool is_of_interest(const Sealed& sealed, LocalNs now);
-  std::optional<Received> accept(ByteView datagram, double waited_s, const LinkTime& now);
-  void note_heard(Contact& contact, LocalNs now);
+  std::size_t places() const {
+    return end.counters.multicast ? multicast.places() + end.roster.chosen().size() : unicast.places();
+  }
+  // The bytes of one ask of the search for witnesses, or of its answer.
+  int ask_bytes() const { return end.wire_bytes(Cast::kUnicast, kChallengeBytes); }
   void merge_neighbours();
   void replan();
   void plan(const LinkTime& now);
+  void plan_search(LocalNs now);
   void list_peers(LocalNs now);
+  void warn_of_crowd(const LinkTime& now);
 };
-
-// A list that goes on lacking a device is not late: it leaves that one out.
-void PeerLink::State::note_heard(Contact& contact, LocalNs now) {
-  if (discovers()) discovery.hear(contact.id, now);
-  if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
-  contact.heard_at = now;
-  if (contact.listed) return;
-  contact.unlisted_since = contact.unlisted_since.value_or(now);
-  if (now - *contact.unlisted_since > kOldestListNs) return;
-  unlisted = contact.id;
-  unlisted_at = now;
-}
-
-// A signature is dear to check. A host also hands over its own multicasts, and those of other programs'
-// groups.
-bool PeerLink::State::is_of_interest(const Sealed& sealed, LocalNs now) {
-  const Header& header = sealed.header;
-  if (header.cast == Cast::kUnicast) return true;
-  if (header.from == end.self) return false;
-  const Contact* contact = end.roster.find(header.from);
-  if (contact != nullptr && contact->group.joined) {
-    if (sealed.has_message() || !discovers() || !contact->group.is_heard(now)) return true;
-  }
-  return discovers() && !sealed.has_message() && discovery.is_news(header.from, now);
-}
-
-std::optional<Received> PeerLink::State::accept(ByteView datagram, double waited_s, const LinkTime& now) {
-  const auto reject = [](std::uint64_t& count) {
-    ++count;
-    return std::nullopt;
-  };
-  LinkCounters& counters = end.counters;
-  const std::optional<Sealed> sealed = split(datagram);
-  if (!sealed) return reject(counters.unauthentic);
-  if (!is_of_interest(*sealed, now.local)) return std::nullopt;
-  std::optional<Opened> opened = end.sealer.open(*sealed);
-  if (!opened) {
-    const bool outsider = end.sealer.has_keys() && !end.sealer.is_member(sealed->header.from, stamp(now));
-    return reject(outsider ? counters.uncertified : counters.unauthentic);
-  }
-  const Header& header = opened->header;
-  // Datagrams wait while the process is paused. Otherwise an old stamp only shows that a clock is wrong.
-  const double age_s = now.gps - gnss::GpsTime{header.second, 0};
-  const double overdue_s = std::max(std::min(age_s - doubt_s(now), waited_s) - kUsualAgeS, 0.0);
-  if (overdue_s > kMostOverdueS || end.sealer.is_retired(header.second, stamp(now))) {
-    return reject(counters.stale);
-  }
-  Contact* contact = end.roster.find_or_add(header.from);
-  if (contact == nullptr) return reject(counters.over_limit);
-
-  const ReplayGuard::Verdict verdict = contact->guard.admit(header, now.local - contact->heard_at > kLeaseNs);
-  if (verdict == ReplayGuard::Verdict::kRepeated) return reject(counters.repeated);
-  if (verdict == ReplayGuard::Verdict::kOldSession) return reject(counters.stale);
-  note_heard(*contact, now.local);
-  if (verdict == ReplayGuard::Verdict::kNewSession) {
-    contact->terms_counter = 0;
-    contact->unanswered = 0;
-    contact->terms = {};
-    contact->told = {};
-    contact->deaf_since.reset();
-  }
-  contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
-  if (!contact->allowance.take()) return reject(counters.over_limit);
-
-  if (header.cast == Cast::kMulticast) {
-    if (header.terms.ranging == 0) discovery.hear_newcomer();
-    if (contact->group.joined && header.terms.demand > 0) multicast.take_terms(*contact, header, now.local);
-  } else {
-    if (contact->granted.highest(now.local) == 0) {
-      const auto bytes = static_cast<double>(datagram.size() + end.offer.header_bytes);
-      end.budget.charge(now.local, static_cast<int>(kUnaskedWeight * bytes));
-    }
-    unicast.take_terms(*contact, header, overdue_s, now);
-    // Only the echo tells a datagram from one that was delivered before this process started.
-    if (opened->message && header.echo != (end.session & kEchoMask)) return reject(counters.stale);
-  }
-  is_greeted = is_greeted || !opened->message;
-  if (!opened->message) return std::nullopt;
-  if (contact->group.joined && contact->granted.highest(now.local) > 0) {
-    const std::size_t hash = hash_of(*opened->message, header.second);
-    if (std::exchange(contact->message_hash, hash) == hash) return reject(counters.repeated);
-  }
-  ++counters.accepted;
-  return Received{header.from, std::move(*opened->message)};
-}
 
 void PeerLink::State::merge_neighbours() {
   neighbours = listed_by_hardware;
-  if (discovers()) {
+  if (end.discovers()) {
     const std::vector<DeviceId> found = discovery.found();
     neighbours.insert(neighbours.end(), found.begin(), found.end());
     std::ranges::sort(neighbours);
@@ -177,10 +86,13 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int capacity = end.budget.capacity() - (discovers() ? Discovery::load(end.budget.capacity()) : 0);
+  const int capacity = end.budget.capacity() -
+                       (end.discovers() ? Discovery::load(end.budget.capacity()) : 0) -
+                       static_cast<int>(search.reserved_asks_per_second(now.local) * 2 * ask_bytes());
   const bool multicasting = multicast.works(now.local);
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
-  unicast.allow({capacity - kept, kMaxPeers / 2, multicasting});
+  if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();
+  unicast.allow({capacity - kept, end.offer.multicast ? kMaxPeers / 2 : kMaxPeers, multicasting});
   bool changed = unicast.plan(now.local);
   if (changed) multicast.replan();
   // What unicast has yet to grant counts too, or multicast would never make room for it.
@@ -190,9 +102,28 @@ void PeerLink::State::plan(const LinkTime& now) {
   if (!changed) return;
   end.counters.multicast = multicasting;
   list_peers(now.local);
+  plan_search(now.local);
   if (now.local - tidied_at >= kTidyPeriodNs) {
     tidied_at = now.local;
     end.roster.forget(now.local, now.local - kForgetNs);
+  }
+}
+
+void PeerLink::State::plan_search(LocalNs now) {
+  const double by_budget = kSearchShare * end.budget.capacity() / (2 * ask_bytes());
+  const double turn_s = unicast.turn_s(ask_bytes());
+  search.update(now, end.roster.listed(), places(),
+                turn_s > 0 ? std::min(by_budget, kSearchShare / turn_s) : by_budget);
+}
+
+// The envelope covers a small group under a repeater from the moment that a crowd is in reach. The first of
+// the group to learn of more devices therefore tells the others, whose lists may be two seconds older.
+void PeerLink::State::warn_of_crowd(const LinkTime& now) {
+  const bool is_small_group = end.roster.listed().size() < kCrowd && !admission.hears_unlisted(now.local);
+  if (std::exchange(was_small_group, is_small_group) && !is_small_group) {
+    end.warns_until = now.local + kWarningNs;
+    greeter.greet_peers(now);
+    multicast.send_terms(now);
   }
 }
 
@@ -219,7 +150,7 @@ void PeerLink::State::list_peers(LocalNs now) {
   peers.erase(std::unique(peers.begin(), peers.end()), peers.end());
   const int offered = std::max((steps + kRangingSteps / 2) / kRangingSteps, 1);
   // In a crowd that starts at once, all would ask the few that have spoken.
-  const bool unknown = discovers() && !discovery.has_spoken() && end.roster.chosen().empty();
+  const bool unknown = end.discovers() && !discovery.has_spoken() && end.roster.chosen().empty();
   rangings_per_second = peers.empty() || unknown ? 0 : std::min(offered, end.budget.rangings_per_second());
 }
 
@@ -253,8 +184,9 @@ void PeerLink::set_budget(double kbit_s) {
 std::vector<Received> PeerLink::poll(const LinkTime& now) {
   State& state = *state_;
   Endpoint& end = state.end;
+  end.started_at = end.started_at.value_or(now.local);
   if (const hal::LinkOffer offer = end.network.offer(); offer != end.offer) {
-    const bool discovered = state.discovers();
+    const bool discovered = end.discovers();
     end.offer = offer;
     state.replan();
     if (discovered) state.merge_neighbours();
@@ -268,11 +200,11 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
       state.drained_at = now.local;
       break;
     }
-    if (std::optional<Received> received = state.accept(datagram, waited_s, now))
+    if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now))
       messages.push_back(std::move(*received));
   }
   const std::uint64_t sent_before = end.counters.sent;
-  if (state.discovers()) {
+  if (end.discovers()) {
     const bool first = !state.discovery.has_spoken();
     if (state.discovery.tick(now.local, end.wire_bytes(Cast::kMulticast, 0), end.budget.capacity())) {
       state.multicast.send_beacon(first, now);
@@ -280,7 +212,8 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     if (state.discovery.take_changed()) state.merge_neighbours();
   }
   state.plan(now);
-  state.unicast.greet(now);
+  state.warn_of_crowd(now);
+  state.greeter.greet(now);
   if (end.counters.sent != sent_before) end.network.flush();
   return messages;
 }
@@ -291,7 +224,8 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   state.multicast.publish(bodies, now);
   state.unicast.offer(bodies.front().size(), now.local);
   state.plan(now);
-  state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
+  if (!state.greeter.replaces_message(now.local))
+    state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);
   state.end.network.flush();
 }
 
@@ -299,7 +233,7 @@ double PeerLink::round_s() const { return state_->unicast.round_s(); }
 void PeerLink::set_longest_round(double seconds) { state_->unicast.set_longest_round(seconds); }
 
 void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalNs until) {
-  if (!message.grid) return;
+  if (!message.grid || state_->greeter.replaces_message(now.local)) return;
   state_->unicast.publish_until(encode_variants(message, stamp(now)), message.grid->epoch, now, until);
   state_->end.network.flush();
 }
@@ -308,12 +242,26 @@ std::span<const DeviceId> PeerLink::peers() const { return state_->peers; }
 int PeerLink::rangings_per_second() const { return state_->rangings_per_second; }
 const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
 
-bool PeerLink::take_greeting() { return std::exchange(state_->is_greeted, false); }
+bool PeerLink::take_greeting() { return state_->admission.take_greeting(); }
 
-bool PeerLink::hears_unlisted(LocalNs now) const {
-  const auto listed = state_->end.roster.listed();
-  return now - state_->unlisted_at < kOldestListNs &&
-         std::ranges::find(listed, state_->unlisted, &Contact::id) == listed.end();
+void PeerLink::note_signal(bool shows_signal) {
+  state_->search.note_signal(shows_signal);
+  state_->end.has_signal = state_->search.has_signal();
+}
+
+Sample PeerLink::sample(LocalNs now) const {
+  const State& state = *state_;
+  Sample sample{state.places(),
+                {},
+                state.search.unheard_with_signal(),
+                state.search.unasked(),
+                state.admission.hears_unlisted(now) || state.admission.is_warned(now)};
+  const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;
+  for (const Contact* contact : state.end.roster.listed()) {
+    if (contact->rank < drawn) sample.drawn.push_back(contact->id);
+  }
+  std::ranges::sort(sample.drawn);
+  return sample;
 }
 
 }  // namespace canopy::link

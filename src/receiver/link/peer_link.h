@@ -6,6 +6,7 @@
 #include "gnss/time.h"
 #include "hal/network.h"
 #include "link/identity/keys.h"
+#include "link/sample.h"
 
 namespace canopy::link {
 
@@ -63,8 +64,9 @@ class PeerLink {
   std::span<const DeviceId> peers() const;
   // The number of ranging exchanges a second that the budget has room for.
   int rangings_per_second() const;
-  // Whether a device that is not in the neighbour list has just been heard, which shows the list to be late.
-  bool hears_unlisted(LocalNs now) const;
+  // Once an epoch: whether this device's own grid shows signal.
+  void note_signal(bool shows_signal);
+  Sample sample(LocalNs now) const;
   // Whether a datagram without a message has come since the last call. Links begin with those.
   bool take_greeting();
   const LinkCounters& counters() const;

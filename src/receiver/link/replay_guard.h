@@ -1,61 +1,51 @@
-// Lets each of one sender's datagrams in at most once, in any order. It does not compare the sender's clock
-// with this device's, since either may be wrong by any amount.
+// Lets each of one sender's datagrams in at most once, in any order, and only within seconds of its sending.
+//
+// A datagram is recent if its stamp is recent by this device's clock. Either clock may be wrong by any
+// amount, so a sender can also prove that it is there by echoing a challenge. That gives the offset of its
+// clock, by which its later datagrams are dated.
 #pragma once
 
-#include <algorithm>
-
+#include "link/meters.h"
 #include "link/wire.h"
 
 namespace canopy::link {
 
+// A stamp is rounded down to its second, and then travels.
+inline constexpr double kUsualAgeS = 1.4;
+inline constexpr double kOldestAgeS = 6;
+
 class ReplayGuard {
  public:
-  enum class Verdict { kNew, kNewSession, kRepeated, kOldSession };
+  enum class Verdict { kNew, kNewSession, kRepeated, kUndated };
 
-  // Remembers the datagram if it is new. `silent` says that the sender has not been heard lately.
-  Verdict admit(const Header& header, bool silent) {
-    const bool restarted = !session_ || *session_ != header.session;
-    if (restarted) {
-      // Sessions are random, so only the sender's clock orders them. It may have stepped back in a restart.
-      if (session_ && header.second <= newest_second_ && !silent) return Verdict::kOldSession;
-      if (!change_session(header)) return Verdict::kOldSession;
-    }
-    const auto counter = static_cast<std::int32_t>(header.counter);
-    std::int32_t& lowest = *std::ranges::min_element(highest_);
-    if (counter < lowest || std::ranges::find(highest_, counter) != highest_.end()) return Verdict::kRepeated;
-    if (counter > std::ranges::max(highest_)) newest_second_ = header.second;
-    lowest = counter;
-    return restarted ? Verdict::kNewSession : Verdict::kNew;
+  // Remembers the datagram if it is new. `is_recent` is by this device's clock.
+  Verdict admit(const Header& header, bool is_recent, LocalNs now);
+  // Whether the datagram, which admit() has let in, was sent no earlier than an echo. It then cannot have
+  // reached an earlier process of this device.
+  bool follows_echo(const Header& header) const {
+    return echoed_ && (header.counter >= echoed_->counter || header.echo == echoed_->challenge);
   }
-
-  bool has_admitted() const { return session_.has_value(); }
-  std::uint32_t session() const { return session_.value_or(0); }
+  // Whether the sender's present session has echoed a challenge.
+  bool has_echoed() const { return echoed_.has_value(); }
+  // The challenge to send. If the last one is used up or old, it takes `unused` and advances that.
+  std::uint32_t challenge(std::uint32_t& unused, LocalNs now);
 
  private:
-  struct Earlier {
-    std::uint32_t session = 0;
-    std::int32_t highest = -1;
+  struct Echo {
+    std::uint32_t counter = 0;
+    std::uint32_t challenge = 0;
   };
 
-  // An earlier session may go on from where it was, so a replay that displaced it cannot lock it out.
-  bool change_session(const Header& header) {
-    const auto known = std::ranges::find(earlier_, header.session, &Earlier::session);
-    const std::int32_t floor = known == earlier_.end() ? -1 : known->highest;
-    if (static_cast<std::int32_t>(header.counter) <= floor) return false;
-    if (session_) {
-      const auto freed = std::min(known, earlier_.end() - 1);
-      std::shift_right(earlier_.begin(), freed + 1, 1);
-      earlier_.front() = {*session_, std::ranges::max(highest_)};
-    }
-    session_ = header.session;
-    highest_.fill(floor);
-    return true;
-  }
+  bool take_echo(const Header& header, LocalNs now);
+  bool take_counter(std::uint32_t counter);
 
   std::optional<std::uint32_t> session_;
-  std::uint32_t newest_second_ = 0;
   std::array<std::int32_t, 8> highest_{};  // counters; anything below them all counts as repeated
-  std::array<Earlier, 3> earlier_{};       // latest first
+  std::optional<Echo> echoed_;             // the first of the session
+  LocalNs zero_at_ = 0;                    // when the session's clock read zero, at the latest
+  std::uint32_t newest_second_ = 0;        // of any session
+  std::uint32_t challenge_ = 0;
+  LocalNs challenged_at_ = kLongAgo;
 };
 
 }  // namespace canopy::link

@@ -7,6 +7,8 @@ namespace {
 
 // A neighbour that cannot hear this device never displaces one that can.
 constexpr int kDeafPenalty = 10'000;
+// A device has at most one guest for this many places.
+constexpr std::size_t kPlacesPerGuest = 8;
 
 std::uint32_t ring_distance(DeviceId a, DeviceId b) {
   const std::uint32_t forward = ring_position(a) - ring_position(b);
@@ -14,8 +16,8 @@ std::uint32_t ring_distance(DeviceId a, DeviceId b) {
 }
 
 int standing(const Contact* contact) {
-  if (!contact->terms.hearing) return contact->priority() + kDeafPenalty;
-  return contact->priority() - (contact->chosen ? kIncumbentBonus : 0);
+  if (!contact->terms.hearing) return contact->rank + kDeafPenalty;
+  return contact->rank - (contact->chosen ? kIncumbentBonus : 0);
 }
 
 }  // namespace
@@ -57,25 +59,16 @@ Contact* Roster::find_or_add(DeviceId id) {
 }
 
 Contact& Roster::add(DeviceId id) {
-  const auto [entry, is_new] = contacts_.try_emplace(id);
-  Contact& contact = entry->second;
-  if (!is_new) return contact;
+  Contact& contact = contacts_[id];
   contact.id = id;
-  const auto known = std::ranges::find(forgotten_, id, &std::pair<DeviceId, ReplayGuard>::first);
-  if (known != forgotten_.end()) {
-    contact.guard = known->second;
-    forgotten_.erase(known);
-  }
   return contact;
 }
 
 void Roster::forget(LocalNs now, LocalNs heard_before) {
   for (auto entry = contacts_.begin(); entry != contacts_.end();) {
     Contact& contact = entry->second;
-    const bool idle = !contact.listed && !contact.chosen && !contact.group.joined &&
+    const bool idle = !contact.listed && !contact.is_served() && !contact.group.joined &&
                       contact.heard_at < heard_before && contact.granted.highest(now) == 0;
-    if (idle && contact.guard.has_admitted()) forgotten_.emplace_back(contact.id, contact.guard);
-    if (forgotten_.size() > kMaxContacts) forgotten_.pop_front();
     entry = idle ? contacts_.erase(entry) : std::next(entry);
   }
 }
@@ -94,10 +87,12 @@ void Roster::drop_worst(int own_demand) {
   chosen_.pop_back();
 }
 
-void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers) {
+void Roster::choose(LocalNs now, const Room& room) {
+  const int own_demand = room.own_demand;
+  const std::size_t max_peers = room.peers - std::min(guests_.size(), room.peers);
   for (Contact* contact : chosen_) contact->chosen = contact->willing(now);
   chosen_.clear();
-  spare_bytes_s_ = capacity;
+  spare_bytes_s_ = room.bytes_s - static_cast<int>(guests_.size()) * (own_demand + room.greeting_bytes);
   next_probe_ = kLongAgo;
   candidates_.clear();
   std::vector<Contact*> challengers;
@@ -129,11 +124,30 @@ void Roster::choose(LocalNs now, int capacity, int own_demand, std::size_t max_p
   free_places_ = std::min(spare_bytes_s_ / (2 * own_demand), static_cast<int>(max_peers - chosen_.size()));
   const bool can_evict = !chosen_.empty() && (evictions_.available() > 0 || !chosen_.back()->terms.hearing);
   cut_ = can_evict ? standing(chosen_.back()) : 0;
+  choose_guests(std::min<std::size_t>(std::max(room.bytes_s, 0) / (2 * own_demand), room.peers));
 }
 
-bool Roster::is_welcome(const Contact& contact) const {
-  return free_places_ > 0 || contact.priority() < cut_;
+// Two devices in one crowd give each other about the same rank, so a guest's must be far better than this
+// device's.
+void Roster::choose_guests(std::size_t places) {
+  std::vector<Contact*> asking;
+  std::ranges::copy_if(candidates_, std::back_inserter(asking), [&](const Contact* contact) {
+    return !contact->chosen && contact->terms.grant > 0 && std::cmp_greater_equal(contact->rank, places) &&
+           std::cmp_less(2 * contact->terms.rank + kRankStep, places);
+  });
+  std::ranges::stable_sort(asking, {}, [](const Contact* contact) {
+    return std::tuple(!contact->is_guest, !contact->terms.hearing, contact->terms.rank);
+  });
+  asking.resize(std::min(asking.size(), (places + kPlacesPerGuest / 2) / kPlacesPerGuest));
+  for (Contact* former : guests_) {
+    former->is_guest = false;
+    if (std::ranges::find(asking, former) == asking.end()) former->owed_answer = true;
+  }
+  guests_ = std::move(asking);
+  for (Contact* guest : guests_) guest->is_guest = true;
 }
+
+bool Roster::is_welcome(const Contact& contact) const { return free_places_ > 0 || contact.rank < cut_; }
 
 std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) {
   std::vector<Contact*> due;

@@ -1,7 +1,6 @@
 // What a device knows of each neighbour, and which of them it takes as peers.
 #pragma once
 
-#include <deque>
 #include <unordered_map>
 
 #include "link/meters.h"
@@ -49,8 +48,16 @@ struct Contact {
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
   LocalNs heard_at = kLongAgo;
   std::optional<LocalNs> unlisted_since;  // when it was first heard without being listed
+  LocalNs message_at = kLongAgo;          // when its last message was handed on
   std::size_t message_hash = 0;           // of the last that was handed on
   Subscription group;
+  bool has_signal = false;       // as it last said
+  LocalNs asked_at = kLongAgo;   // by the search for witnesses
+  LocalNs warned_at = kLongAgo;  // when its warning last counted
+
+  std::optional<std::uint32_t> echo;    // the challenge in its last datagram
+  bool owed_echo = false;               // that has not been sent back yet
+  std::optional<LocalNs> challenge_at;  // when it is due a challenge, even if it has echoed one
 
   Terms terms;  // its latest, by unicast
   std::uint32_t terms_counter = 0;
@@ -58,6 +65,7 @@ struct Contact {
   std::optional<LocalNs> deaf_since;  // since when its terms have said that it does not hear this device
 
   bool chosen = false;
+  bool is_guest = false;     // it gets this device's messages, and no grant for its own
   bool owed_answer = false;  // it should be told of a change now, not with the next message
   LocalNs sent_at = kLongAgo;
   Terms told;                 // the terms last sent to it
@@ -69,15 +77,13 @@ struct Contact {
   LocalNs next_probe = kLongAgo;
 
   bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }
+  bool is_served() const { return chosen || is_guest; }
   // Of one that is not willing: it has not refused, but neither does it answer.
   bool silent() const { return unanswered > 0 || terms.wanted; }
   // One that has not said yet is taken to be like this device.
   int demand(int own_demand) const {
     return terms.demand > 0 ? std::max(terms.demand, kLeastUnicastDemand) : own_demand;
   }
-  // Lower is better, and both ends of a link work out the same value. Taking the better of the two ranks
-  // lets a device with few neighbours into the peer sets of devices with many.
-  int priority() const { return terms.rank < kMaxRank ? std::min(rank, terms.rank) : rank; }
 };
 
 class Roster {
@@ -94,10 +100,20 @@ class Roster {
   // Drops those that are not listed or joined, hold no grant and were last heard before `heard_before`.
   void forget(LocalNs now, LocalNs heard_before);
 
-  // Moves towards the best of the willing that fit in `capacity` bytes a second.
-  void choose(LocalNs now, int capacity, int own_demand, std::size_t max_peers);
+  // What the links by unicast may take.
+  struct Room {
+    int bytes_s = 0;
+    std::size_t peers = 0;
+    int own_demand = 0;
+    int greeting_bytes = 0;
+  };
+  // Moves towards the best of the willing that fit. Only this device's own ranks decide whom it hears.
+  void choose(LocalNs now, const Room& room);
   // Best first.
   std::span<Contact* const> chosen() const { return chosen_; }
+  // Neighbours that are not chosen, and say that they have few better peers than this device. A device at the
+  // edge of a crowd would otherwise hear no one. A member that says so falsely is not heard for it.
+  std::span<Contact* const> guests() const { return guests_; }
   // Those that wanted a link when the peers were chosen, nearest on the ring first.
   std::span<Contact* const> candidates() const { return candidates_; }
   // Nearest on the ring first.
@@ -116,14 +132,14 @@ class Roster {
   Contact& add(DeviceId id);
   void take(Contact& contact, int own_demand);
   void drop_worst(int own_demand);
+  void choose_guests(std::size_t places);
 
   DeviceId self_;
   std::unordered_map<DeviceId, Contact> contacts_;
-  // What stops replays of the last kMaxContacts devices that were forgotten, oldest first.
-  std::deque<std::pair<DeviceId, ReplayGuard>> forgotten_;
   std::vector<DeviceId> neighbours_;  // as last given
   std::vector<Contact*> listed_;
   std::vector<Contact*> chosen_;
+  std::vector<Contact*> guests_;
   std::vector<Contact*> candidates_;
   std::vector<Contact*> subscriptions_;
   LocalNs next_probe_ = kLongAgo;  // none is due before then, unless the choice changes

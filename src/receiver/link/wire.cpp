@@ -2,51 +2,65 @@
 
 #include <utility>
 
+#include "base/bits.h"
 #include "hal/network.h"
 
 namespace canopy::link {
 namespace {
 
 constexpr std::size_t kClearBytesAfterSender = 4 + 3 + 4;
+constexpr std::size_t kUnicastTermsBytes = 4;
+constexpr std::size_t kMulticastTermsBytes = 3;
 constexpr std::size_t kMaxFieldBytes = 255;
-// In place of a grid's part letter.
-constexpr char kNoGrid = 0;
-constexpr char kWithheld = 1;
-constexpr std::uint8_t kWantedBit = 0x80;
-constexpr std::uint8_t kHearingBit = 0x40;
 
-std::size_t secret_header_bytes(Cast cast) { return cast == Cast::kUnicast ? 3 + 4 : 2; }
+constexpr unsigned kCounterBits = 23;
+constexpr unsigned kRankBits = 4;
+constexpr unsigned kRangingBits = 5;
+constexpr unsigned kRateBits = 8;
+constexpr unsigned kFractionBits = 8;
+
+// A message's first byte starts with one of these, or with the number of its grid's part after them.
+constexpr unsigned kPartBits = 4;
+constexpr unsigned kNoGrid = 0;
+constexpr unsigned kWithheld = 1;
+constexpr unsigned kFirstPart = 2;
+// It goes on with how far the grid's epoch lies before the datagram's second, or with kOtherEpoch.
+constexpr unsigned kLagBits = 2;
+constexpr unsigned kOtherEpoch = 3;
+
+// The shares of ranging that a datagram can state: every step up to 16, and then a fifth more each time.
+constexpr std::array<int, 1U << kRangingBits> kRangingShares = {
+    0,  1,  2,  3,  4,  5,  6,  7,  8,  9,  10, 11,  12,  13,  14,  15,
+    16, 19, 23, 27, 32, 39, 47, 56, 64, 78, 96, 112, 128, 160, 208, 256};
+
+std::size_t terms_bytes(Cast cast) {
+  return cast == Cast::kUnicast ? kUnicastTermsBytes : kMulticastTermsBytes;
+}
 std::size_t proof_bytes(Cast cast) { return cast == Cast::kUnicast ? kTagBytes : kSignatureBytes; }
 
-// 23 bits of a number, and a flag above them.
-void put_flagged(ByteWriter& out, std::uint32_t value, bool flag) {
-  out.put(static_cast<std::uint16_t>(value));
-  out.put(static_cast<std::uint8_t>((value >> 16 & 0x7f) | (flag ? 0x80 : 0)));
+void put_varint(BitWriter& out, std::uint32_t value) {
+  for (; value >= 0x80; value >>= 7U) out.put(value | 0x80U, 8);
+  out.put(value, 8);
 }
 
-std::pair<std::uint32_t, bool> get_flagged(ByteReader& in) {
-  const std::uint32_t low = in.get<std::uint16_t>();
-  const std::uint32_t high = in.get<std::uint8_t>();
-  return {low | (high & 0x7f) << 16, high >= 0x80};
-}
-
-void put_varint(ByteWriter& out, std::uint32_t value) {
-  for (; value >= 0x80; value >>= 7) out.put(static_cast<std::uint8_t>(value | 0x80));
-  out.put(static_cast<std::uint8_t>(value));
-}
-
-std::uint32_t get_varint(ByteReader& in) {
+std::uint32_t get_varint(BitReader& in) {
   std::uint32_t value = 0;
-  for (int shift = 0; shift < 32; shift += 7) {
-    const auto byte = in.get<std::uint8_t>();
-    value |= (byte & 0x7fU) << shift;
-    if (byte < 0x80) break;
+  for (unsigned shift = 0; shift < 32; shift += 7) {
+    value |= static_cast<std::uint32_t>(in.get(7)) << shift;
+    if (!in.get_flag()) break;
   }
   return value;
 }
 
-std::uint32_t zigzag(std::uint32_t difference) { return difference << 1 ^ (0U - (difference >> 31)); }
-std::uint32_t unzigzag(std::uint32_t code) { return code >> 1 ^ (0U - (code & 1)); }
+void put_rate(BitWriter& out, int bytes_s) {
+  out.put(std::clamp(bytes_s, 0, kMaxRateBytes) / kRateStepBytes, kRateBits);
+}
+int get_rate(BitReader& in) { return static_cast<int>(in.get(kRateBits)) * kRateStepBytes; }
+
+void put_ranging(BitWriter& out, int share) {
+  const auto* at_least = std::ranges::lower_bound(kRangingShares, std::min(share, kRangingShares.back()));
+  out.put(at_least - kRangingShares.begin(), kRangingBits);
+}
 
 void put_field(ByteWriter& out, ByteView field) {
   out.put(static_cast<std::uint8_t>(field.size()));
@@ -56,36 +70,45 @@ void put_field(ByteWriter& out, ByteView field) {
 Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 Bytes get_field(ByteReader& in) { return copy_of(in.get_bytes(in.get<std::uint8_t>())); }
 
-std::optional<Message> decode_message(ByteReader& in, std::uint32_t second) {
+std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
+  BitReader head(body);
+  const auto part = static_cast<unsigned>(head.get(kPartBits));
+  const auto lag = static_cast<unsigned>(head.get(kLagBits));
+  const bool has_votes = head.get_flag();
+  ByteReader in(head.rest());
   Message message;
-  if (const auto part = in.get<char>(); part == kWithheld) {
-    message.withholds_grid = true;
-  } else if (part != kNoGrid) {
-    const std::uint32_t epoch = second + unzigzag(get_varint(in));
-    message.grid = SharedGrid{epoch, part, get_field(in)};
+  message.withholds_grid = part == kWithheld;
+  if (part >= kFirstPart) {
+    const std::uint32_t epoch = lag == kOtherEpoch ? in.get<std::uint32_t>() : second - lag;
+    message.grid = SharedGrid{epoch, static_cast<char>('a' + part - kFirstPart), get_field(in)};
   }
-  message.report = get_field(in);
+  if (has_votes) message.votes = get_field(in);
   if (!in.ok() || in.remaining() > kMaxFieldBytes) return std::nullopt;
-  message.votes = copy_of(in.get_bytes(in.remaining()));
+  message.report = copy_of(in.get_bytes(in.remaining()));
   return message;
 }
 
-void put_terms(ByteWriter& out, const Terms& terms) {
-  const int flags = (terms.wanted ? kWantedBit : 0) | (terms.hearing ? kHearingBit : 0);
-  out.put(static_cast<std::uint8_t>(flags | std::min(terms.rank, kMaxRank)));
-  for (const int value : {terms.demand / kRateStepBytes, terms.grant / kRateStepBytes, terms.ranging}) {
-    out.put(saturate<std::uint8_t>(value));
+void put_unicast_terms(BitWriter& out, const Header& header) {
+  const Terms& terms = header.terms;
+  for (const bool flag : {terms.wanted, terms.hearing, terms.multicasting, header.challenge.has_value(),
+                          header.echo.has_value()}) {
+    out.put_flag(flag);
   }
+  out.put(std::clamp(terms.rank, 0, kMaxRank) / kRankStep, kRankBits);
+  put_rate(out, terms.grant);
+  if (header.challenge) out.put(*header.challenge, 8 * kChallengeBytes);
+  if (header.echo) out.put(*header.echo, 8 * kChallengeBytes);
 }
 
-Terms get_terms(ByteReader& in) {
-  const auto flags = in.get<std::uint8_t>();
-  return {.wanted = (flags & kWantedBit) != 0,
-          .hearing = (flags & kHearingBit) != 0,
-          .rank = flags & kMaxRank,
-          .demand = in.get<std::uint8_t>() * kRateStepBytes,
-          .grant = in.get<std::uint8_t>() * kRateStepBytes,
-          .ranging = in.get<std::uint8_t>()};
+void get_unicast_terms(BitReader& in, Header& header) {
+  Terms& terms = header.terms;
+  for (bool* flag : {&terms.wanted, &terms.hearing, &terms.multicasting}) *flag = in.get_flag();
+  const bool has_challenge = in.get_flag();
+  const bool has_echo = in.get_flag();
+  terms.rank = static_cast<int>(in.get(kRankBits)) * kRankStep;
+  terms.grant = get_rate(in);
+  if (has_challenge) header.challenge = in.get(8 * kChallengeBytes);
+  if (has_echo) header.echo = in.get(8 * kChallengeBytes);
 }
 
 }  // namespace
@@ -95,15 +118,23 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   if (std::max({grid_bytes, message.report.size(), message.votes.size()}) > kMaxFieldBytes) {
     throw std::length_error("a field of a peer message is longer than 255 bytes");
   }
-  Bytes body;
-  ByteWriter out(body);
-  out.put(message.grid ? message.grid->part : message.withholds_grid ? kWithheld : kNoGrid);
-  if (message.grid) {
-    put_varint(out, zigzag(static_cast<std::uint32_t>(message.grid->epoch) - second));
-    put_field(out, message.grid->payload);
+  const unsigned without_grid = message.withholds_grid ? kWithheld : kNoGrid;
+  const unsigned part = message.grid ? kFirstPart + message.grid->part - 'a' : without_grid;
+  if (message.grid && (part < kFirstPart || part >= 1U << kPartBits)) {
+    throw std::out_of_range("the part of a grid that is sent must be a letter from a to n");
   }
-  put_field(out, message.report);
-  out.put_bytes(message.votes);
+  const std::uint32_t epoch = message.grid ? static_cast<std::uint32_t>(message.grid->epoch) : second;
+  const unsigned lag = std::min(second - epoch, kOtherEpoch);
+  Bytes body;
+  BitWriter head(body);
+  head.put(part, kPartBits);
+  head.put(lag, kLagBits);
+  head.put_flag(!message.votes.empty());
+  ByteWriter out(body);
+  if (lag == kOtherEpoch) out.put(epoch);
+  if (message.grid) put_field(out, message.grid->payload);
+  if (!message.votes.empty()) put_field(out, message.votes);
+  out.put_bytes(message.report);
   return body;
 }
 
@@ -120,67 +151,73 @@ std::vector<Bytes> encode_variants(Message message, std::uint32_t second) {
   return bodies;
 }
 
-void put_clear_part(ByteWriter& out, const Header& header) {
+void put_clear_part(Bytes& datagram, const Header& header) {
+  BitWriter out(datagram);
   put_varint(out, header.from);
-  out.put(header.session);
-  put_flagged(out, header.counter, header.cast == Cast::kMulticast);
-  out.put(header.second);
+  out.put(header.session, 32);
+  out.put(header.counter, kCounterBits);
+  out.put_flag(header.cast == Cast::kMulticast);
+  out.put(header.second, 32);
 }
 
-void put_secret_part(ByteWriter& out, const Header& header, ByteView body) {
+void put_secret_part(Bytes& datagram, const Header& header, ByteView body) {
+  BitWriter out(datagram);
+  out.put_flag(header.terms.has_signal);
+  out.put_flag(header.terms.warns);
+  put_rate(out, header.terms.demand);
+  put_ranging(out, header.terms.ranging);
   if (header.cast == Cast::kUnicast) {
-    put_flagged(out, header.echo, header.terms.multicasting);
-    put_terms(out, header.terms);
+    put_unicast_terms(out, header);
   } else {
-    out.put(static_cast<std::uint8_t>(std::clamp(header.terms.demand, 0, kMaxRateBytes) / kRateStepBytes));
-    out.put(saturate<std::uint8_t>(header.terms.ranging));
+    out.put(saturate<std::uint8_t>(std::floor(header.fraction * (1U << kFractionBits))), kFractionBits);
   }
-  out.put_bytes(body);
+  ByteWriter(datagram).put_bytes(body);
 }
 
-bool Sealed::has_message() const { return secret.size() > secret_header_bytes(header.cast); }
+bool Sealed::is_beacon() const {
+  return header.cast == Cast::kMulticast && secret.size() == kMulticastTermsBytes;
+}
 
 std::optional<Sealed> split(ByteView datagram) {
-  ByteReader in(datagram);
+  BitReader in(datagram);
   Header header;
   header.from = get_varint(in);
-  header.session = in.get<std::uint32_t>();
-  const auto [counter, multicast] = get_flagged(in);
-  header.counter = counter;
-  header.cast = multicast ? Cast::kMulticast : Cast::kUnicast;
-  header.second = in.get<std::uint32_t>();
+  header.session = static_cast<std::uint32_t>(in.get(32));
+  header.counter = static_cast<std::uint32_t>(in.get(kCounterBits));
+  header.cast = in.get_flag() ? Cast::kMulticast : Cast::kUnicast;
+  header.second = static_cast<std::uint32_t>(in.get(32));
+  const ByteView rest = in.rest();
   const std::size_t proof = proof_bytes(header.cast);
   if (header.from == 0 || datagram.size() > hal::kMaxDatagramBytes ||
-      in.remaining() < secret_header_bytes(header.cast) + proof) {
+      rest.size() < terms_bytes(header.cast) + proof) {
     return std::nullopt;
   }
-  const ByteView clear = datagram.first(datagram.size() - in.remaining());
-  return Sealed{header, clear, in.get_bytes(in.remaining() - proof), datagram.last(proof)};
+  return Sealed{header, datagram.first(datagram.size() - rest.size()), rest.first(rest.size() - proof),
+                rest.last(proof)};
 }
 
 std::optional<Opened> decode(const Header& clear, ByteView secret) {
   Opened opened{clear, std::nullopt};
   Header& header = opened.header;
-  ByteReader in(secret);
+  BitReader in(secret);
+  header.terms.has_signal = in.get_flag();
+  header.terms.warns = in.get_flag();
+  header.terms.demand = get_rate(in);
+  header.terms.ranging = kRangingShares[in.get(kRangingBits)];
   if (header.cast == Cast::kUnicast) {
-    const auto [echo, multicasting] = get_flagged(in);
-    header.echo = echo;
-    header.terms = get_terms(in);
-    header.terms.multicasting = multicasting;
+    get_unicast_terms(in, header);
   } else {
-    header.terms.demand = in.get<std::uint8_t>() * kRateStepBytes;
-    header.terms.ranging = in.get<std::uint8_t>();
+    header.fraction = static_cast<double>(in.get(kFractionBits)) / (1U << kFractionBits);
   }
-  if (in.remaining() > 0) {
-    opened.message = decode_message(in, header.second);
-    if (!opened.message) return std::nullopt;
-  }
-  return opened;
+  if (!in.ok()) return std::nullopt;
+  if (in.rest().empty()) return opened;
+  opened.message = decode_message(in.rest(), header.second);
+  return opened.message ? std::optional(std::move(opened)) : std::nullopt;
 }
 
 int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes) {
   const std::size_t id_bytes = (std::bit_width(from | 1) + 6) / 7;
-  return static_cast<int>(id_bytes + kClearBytesAfterSender + secret_header_bytes(cast) + body_bytes +
+  return static_cast<int>(id_bytes + kClearBytesAfterSender + terms_bytes(cast) + body_bytes +
                           proof_bytes(cast));
 }
 

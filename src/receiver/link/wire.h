@@ -6,19 +6,22 @@
 
 namespace canopy::link {
 
-inline constexpr int kMaxRank = 63;
+// A datagram states a rank rounded down to this step.
+inline constexpr int kRankStep = 4;
+inline constexpr int kMaxRank = 15 * kRankStep;
 inline constexpr int kRateStepBytes = 4;
 inline constexpr int kMaxRateBytes = 255 * kRateStepBytes;
 inline constexpr int kRangingSteps = 32;  // in one exchange a second
 inline constexpr std::uint32_t kCounterMask = (1U << 23) - 1;
-inline constexpr std::uint32_t kEchoMask = (1U << 23) - 1;
+inline constexpr std::size_t kChallengeBytes = 3;
+inline constexpr std::uint32_t kChallengeMask = (1U << 8 * kChallengeBytes) - 1;
 inline constexpr std::size_t kTagBytes = 16;
 inline constexpr std::size_t kSignatureBytes = 64;
 
 enum class Cast : std::uint8_t { kUnicast, kMulticast };
 
 // What the sender says of its link with the receiver. Rates are in bytes a second, headers included. A
-// multicast carries only `demand` and `ranging`.
+// multicast carries only `demand`, `ranging`, `has_signal` and `warns`.
 struct Terms {
   bool wanted = false;   // it wants the link; false is a refusal
   bool hearing = false;  // it has heard the receiver lately
@@ -29,18 +32,23 @@ struct Terms {
   // number.
   int ranging = 0;
   bool multicasting = false;  // multicast works for it
+  bool has_signal = false;    // its own grids show signal
+  bool warns = false;         // it was in a small group, and has just met more devices
 };
 
-// Everything in a datagram but the message. All but `echo` and `terms` travel in the clear, and make the
-// nonce.
+// Everything in a datagram but the message. The first four fields and the cast travel in the clear, and make
+// the nonce.
 struct Header {
   DeviceId from = 0;
   std::uint32_t session = 0;  // random for each start of the sender
   std::uint32_t counter = 0;
   std::uint32_t second = 0;  // the sender's idea of GPS time
-  std::uint32_t echo = 0;    // the low bits of the receiver's session
   Terms terms;
   Cast cast = Cast::kUnicast;
+  double fraction = 0;  // of that second, in a multicast
+  // In a unicast: a number that the receiver is to send back, and the receiver's own number sent back.
+  std::optional<std::uint32_t> challenge{};
+  std::optional<std::uint32_t> echo{};
 };
 
 struct Opened {
@@ -48,14 +56,14 @@ struct Opened {
   std::optional<Message> message;  // none in a greeting or a beacon
 };
 
-// Throws std::length_error if a field is longer than 255 bytes.
+// Throws std::logic_error if a field is longer than 255 bytes, or the part is not one of a to n.
 Bytes encode_message(const Message& message, std::uint32_t second);
 // The message whole, and then ever less of it for a budget that is used up.
 std::vector<Bytes> encode_variants(Message message, std::uint32_t second);
 
-void put_clear_part(ByteWriter& out, const Header& header);
+void put_clear_part(Bytes& datagram, const Header& header);
 // `body` is from encode_message with the header's second, or empty.
-void put_secret_part(ByteWriter& out, const Header& header, ByteView body);
+void put_secret_part(Bytes& datagram, const Header& header, ByteView body);
 
 // A datagram's clear fields, which nothing has vouched for yet, and the bytes of its three parts.
 struct Sealed {
@@ -64,7 +72,8 @@ struct Sealed {
   ByteView secret;
   ByteView proof;  // a tag or a signature
 
-  bool has_message() const;
+  // A multicast without a message.
+  bool is_beacon() const;
 };
 
 // Nothing if the datagram is too short, too long, or from no device.
@@ -72,7 +81,7 @@ std::optional<Sealed> split(ByteView datagram);
 // From the decrypted secret part. Nothing if it is malformed.
 std::optional<Opened> decode(const Header& clear, ByteView secret);
 
-// The size of a datagram with this body, without IP and UDP headers.
+// The size of a datagram with this body and no challenge or echo, without IP and UDP headers.
 int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes);
 
 }  // namespace canopy::link

@@ -105,7 +105,7 @@ void Monitor::count_witnesses(const Observation& observation) {
     };
     if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) census_.lacks_clock(id);
   }
-  witnesses_ = census_.count(assistance_.link_kbit_s, observation.list_is_late);
+  witnesses_ = census_.count(assistance_.link_kbit_s, observation.sample);
 }
 
 integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {

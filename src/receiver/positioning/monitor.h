@@ -38,7 +38,7 @@ class Monitor {
     const std::optional<Own>& own;
     const relative_nav::Neighbourhood& neighbourhood;
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
-    bool list_is_late = false;        // a device that is not in the list of neighbours has just been heard
+    link::Sample sample;
   };
   // Called once in each epoch, before the fusion.
   void update(const Observation& observation);

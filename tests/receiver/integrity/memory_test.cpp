@@ -22,7 +22,7 @@ Witnesses run_census(Census& census, int epochs, DeviceId listed, DeviceId heard
       census.hear(id, false);
       census.measure(id, id <= strong ? 30 : 0, 2);
     }
-    witnesses = census.count(kbit_s, false);
+    witnesses = census.count(kbit_s, {.places = static_cast<std::size_t>(kbit_s / 5), .drawn = ids});
   }
   return witnesses;
 }
@@ -62,10 +62,41 @@ TEST(Census, NeighboursWithoutAClockAreNotTakenForDeaf) {
   EXPECT_FALSE(run_census(census, 1, 20, 20, 0).can_object());
 }
 
+TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
+  std::vector<DeviceId> ids(300);
+  std::iota(ids.begin(), ids.end(), 1);
+  const link::Sample sample{.places = 40, .drawn = {ids.begin(), ids.begin() + 40}};
+  const auto wrong_among = [&](DeviceId first, DeviceId last) {
+    Census census;
+    census.list(ids);
+    for (DeviceId id = first; id <= last; ++id) census.hear(id, false);
+    return census.count(300, sample).wrong_peers.most();
+  };
+  const std::size_t by_lot = most_wrong_peers(300, 40).most();
+  EXPECT_EQ(wrong_among(1, 40), by_lot);
+  EXPECT_EQ(wrong_among(11, 40), by_lot);
+  EXPECT_EQ(wrong_among(1, 45), by_lot + 5);
+  EXPECT_EQ(wrong_among(101, 150), 50);
+  EXPECT_EQ(wrong_among(101, 200), 60);
+}
+
+TEST(Census, DeafPeersExcludeNoWitnessesUntilTheOtherNeighboursHaveAnswered) {
+  Census census;
+  run_census(census, 30, 60, 8, 0, 40);
+  const auto count = [&](double with_signal, double unasked) {
+    for (DeviceId id = 1; id <= 8; ++id) census.hear(id, false);
+    return census.count(40, {8, {}, with_signal, unasked});
+  };
+  EXPECT_TRUE(count(0, 52).can_object());
+  EXPECT_FALSE(count(0, 52).are_heard());
+  EXPECT_TRUE(count(10, 0).are_heard());
+  EXPECT_FALSE(count(2, 0).can_object());
+}
+
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   Census small;
   EXPECT_FALSE(run_census(small, 1, 9, 9, 9).can_object());
-  EXPECT_TRUE(small.count(300, true).can_object());
+  EXPECT_TRUE(small.count(300, {.places = 60, .drawn = {}, .list_is_late = true}).can_object());
   Census slow;
   EXPECT_FALSE(run_census(slow, 20, 30, 2, 2, 12).can_object());
 }

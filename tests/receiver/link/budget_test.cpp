@@ -42,6 +42,40 @@ TEST_F(LinkBudget, RestartedDevicesHearEveryoneWithinASecond) {
   }
 }
 
+// The tenths of a second between restarts, the share of the devices that restart, and whether they multicast.
+class LinkCrashLoop : public LinkBudget, public ::testing::WithParamInterface<std::tuple<int, int, bool>> {};
+
+TEST_P(LinkCrashLoop, HoldsTheBudgetAndRecovers) {
+  const auto [period_ticks, percent, multicast] = GetParam();
+  const int devices = multicast ? 24 : 60;
+  cluster.offer.multicast = multicast;
+  cluster.kbit_s = multicast ? 100 : 300;
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(devices);
+  cluster.run(6.9);  // a round of messages has just been sent
+  for (int ticks = 0; ticks < 70; ticks += period_ticks) {
+    for (int i = 0; i < devices * percent / 100; ++i) cluster.start(*nodes[i]);
+    cluster.run(0.1 * period_ticks);
+  }
+  cluster.run(4.3);
+  EXPECT_GE(fewest(), devices - 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Periods, LinkCrashLoop,
+                         ::testing::Values(std::tuple(1, 100, false), std::tuple(3, 100, false),
+                                           std::tuple(4, 90, false), std::tuple(7, 50, false),
+                                           std::tuple(12, 100, false), std::tuple(23, 90, false),
+                                           std::tuple(1, 90, true), std::tuple(7, 90, true)));
+
+TEST_F(LinkBudget, MessagesThatMoveAcrossTheEdgeOfASecondHoldTheBudget) {
+  cluster.add(70);
+  cluster.publish_tick = 0;
+  cluster.run(8.5);
+  cluster.publish_tick = 9;
+  cluster.run(4.7);
+  EXPECT_GE(median(), 50);
+}
+
 TEST_F(LinkBudget, NewcomersReplaceLeaversInAFullCluster) {
   const std::vector<Node*> nodes = cluster.add(60);
   cluster.run(5.2);

@@ -1,70 +1,16 @@
-// What strangers, replays and misbehaving members can get into a device, and out of it.
+// What strangers and misbehaving members can get into a device, and out of it.
 #include <gmock/gmock.h>
 
-#include <deque>
-
-#include "link/identity/sealer.h"
 #include "link/roster.h"
-#include "mock_cluster.h"
+#include "lone_link.h"
 
 namespace canopy::link::testing {
 namespace {
 
-constexpr DeviceId kSelf = 1;
-constexpr DeviceId kPeer = 300;
-constexpr std::uint32_t kSession = 0x2bcdef;
-
-class LinkGuard : public ::testing::Test, public hal::Network {
- protected:
-  LinkGuard() { restart(kSession); }
-
-  void send(DeviceId /*to*/, ByteView datagram) override {
-    sent.emplace_back(datagram.begin(), datagram.end());
-  }
-  void flush() override {}
-  hal::LinkOffer offer() override { return {.multicast = multicast}; }
-  ByteView receive() override {
-    if (arriving.empty()) return {};
-    current = std::move(arriving.front());
-    arriving.pop_front();
-    return current;
-  }
-
-  void restart(std::uint64_t session) {
-    link = std::make_unique<PeerLink>(kSelf, keyring, session, *this);
-    link->set_budget(300);
-  }
-  LinkTime now() const { return {tick * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0} + 0.1 * tick, 0.02}; }
-  Header header_of(DeviceId from = kPeer) {
-    const Terms terms{.wanted = true, .hearing = true, .rank = 0, .demand = 300, .grant = 300};
-    return {from, 77, ++counter, static_cast<std::uint32_t>(now().gps.seconds), kSession, terms};
-  }
-  Bytes sealed(const Header& header, const NetworkKey& key = kKey, DeviceId to = kSelf) const {
-    return Sealer(header.from, shared_keyring(key, header.from))
-        .seal(to, header, encode_message(message, header.second));
-  }
-  // The number of messages that the link hands on, a tenth of a second later.
-  std::size_t deliver(const std::vector<Bytes>& datagrams) {
-    arriving.insert(arriving.end(), datagrams.begin(), datagrams.end());
-    ++tick;
-    return link->poll(now()).size();
-  }
-  void wait(int seconds) {
-    for (int i = 0; i < 10 * seconds; ++i) deliver({});
-  }
-
-  Message message{SharedGrid{kStartSecond - 1, 'a', Bytes(100, 0x55)}, {1, 2, 3}, {4, 5}};
-  Keyring keyring = certified(kSelf);
-  std::unique_ptr<PeerLink> link;
-  std::deque<Bytes> arriving;
-  Bytes current;
-  std::vector<Bytes> sent;
-  bool multicast = false;
-  int tick = 0;
-  std::uint32_t counter = 0;
-};
+using LinkGuard = LoneLink;
 
 TEST_F(LinkGuard, AMessageArrivesWholeAndUnreadableOnTheWay) {
+  befriend({kPeer});
   const Bytes datagram = sealed(header_of());
   EXPECT_EQ(std::search_n(datagram.begin(), datagram.end(), 4, 0x55), datagram.end());
   EXPECT_EQ(datagram.size(),
@@ -92,18 +38,18 @@ TEST_F(LinkGuard, AStrangerInTheNeighbourListGetsNothingInAndNoMessageOut) {
   ASSERT_FALSE(sent.empty());
   for (const Bytes& datagram : sent) {
     EXPECT_FALSE(open_datagram(other_key, kPeer, datagram));
-    EXPECT_EQ(datagram.size(), datagram_bytes(Cast::kUnicast, kSelf, 0));
+    EXPECT_EQ(datagram.size(), datagram_bytes(Cast::kUnicast, kSelf, kChallengeBytes));
   }
 }
 
 TEST_F(LinkGuard, OnlyAMemberThatIsStillUnlistedShowsTheListToBeLate) {
   deliver({sealed(header_of(), NetworkKey{9})});
-  EXPECT_FALSE(link->hears_unlisted(now().local));
+  EXPECT_FALSE(link->sample(now().local).list_is_late);
   deliver({sealed(header_of())});
-  EXPECT_TRUE(link->hears_unlisted(now().local));
-  EXPECT_FALSE(link->hears_unlisted(now().local + 3 * kNsPerSecond));
+  EXPECT_TRUE(link->sample(now().local).list_is_late);
+  EXPECT_FALSE(link->sample(now().local + 3 * kNsPerSecond).list_is_late);
   link->set_neighbours(std::array{kPeer});
-  EXPECT_FALSE(link->hears_unlisted(now().local));
+  EXPECT_FALSE(link->sample(now().local).list_is_late);
 }
 
 TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
@@ -111,18 +57,19 @@ TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
     wait(1);
     deliver({sealed(header_of())});
   }
-  EXPECT_FALSE(link->hears_unlisted(now().local));
+  EXPECT_FALSE(link->sample(now().local).list_is_late);
 }
 
 TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
+  befriend({kPeer});
   Sealer sealer(kSelf, keyring);
   const auto opens = [&](ByteView datagram) {
     const std::optional<Sealed> parts = split(datagram);
     return parts && sealer.open(*parts);
   };
-  for (const Cast cast : {Cast::kUnicast, Cast::kMulticast}) {
+  for (const Cast way : {Cast::kUnicast, Cast::kMulticast}) {
     Header header = header_of();
-    header.cast = cast;
+    header.cast = way;
     const Bytes datagram = sealed(header);
     EXPECT_TRUE(opens(datagram));
     EXPECT_EQ(std::search_n(datagram.begin(), datagram.end(), 4, 0x55), datagram.end());
@@ -141,12 +88,13 @@ TEST_F(LinkGuard, AMemberCannotSendUnderAnothersIdOrAnInventedOne) {
   constexpr DeviceId kMember = 7;
   constexpr DeviceId kInvented = 5000;
   multicast = true;
+  befriend({kMember, kPeer});
   link->set_neighbours(std::array{kMember, kPeer, kInvented});
   wait(1);
-  for (const Cast cast : {Cast::kUnicast, Cast::kMulticast}) {
+  for (const Cast way : {Cast::kUnicast, Cast::kMulticast}) {
     for (const DeviceId claimed : {kPeer, kInvented, kMember}) {
       Header header = header_of(claimed);
-      header.cast = cast;
+      header.cast = way;
       const Bytes datagram =
           Sealer(claimed, certified(kMember)).seal(kSelf, header, encode_message(message, header.second));
       EXPECT_EQ(deliver({datagram}), claimed == kMember ? 1 : 0) << claimed;
@@ -163,70 +111,36 @@ TEST_F(LinkGuard, AThirdMemberCannotReadAUnicastAndItsSenderDoesNotTakeItBack) {
   EXPECT_FALSE(Sealer(kPeer, certified(kPeer)).open(split(datagram).value_or(Sealed{})));
 }
 
-TEST_F(LinkGuard, AClockThatIsWrongByAnyAmountKeepsNoOneOut) {
-  for (const std::int64_t error_s : {-1'000'000, 86'400, -10, 0}) {
-    Header header = header_of();
-    header.second += error_s;
-    EXPECT_EQ(deliver({sealed(header)}), 1) << error_s;
-  }
-  wait(4);
-  Header restarted = header_of();
-  restarted.session = 78;
-  restarted.second -= 100;
-  EXPECT_EQ(deliver({sealed(restarted)}), 1);
-}
-
-TEST_F(LinkGuard, WhatWaitedThroughALongPauseIsRefused) {
-  wait(1);
-  const Bytes old = sealed(header_of());
-  tick += 80;
-  EXPECT_EQ(deliver({old, sealed(header_of())}), 1);
-  EXPECT_EQ(link->counters().stale, 1);
-}
-
-TEST_F(LinkGuard, AReplayOfAnUnknownSessionCannotLockTheTrueOneOut) {
-  Header recorded = header_of();
-  recorded.session = 76;
-  recorded.second -= 1000;
-  EXPECT_EQ(deliver({sealed(header_of()), sealed(recorded)}), 1);
-  wait(4);
-  deliver({sealed(recorded)});
-  EXPECT_EQ(deliver({sealed(header_of())}), 1);
-  wait(4);
-  EXPECT_EQ(deliver({sealed(recorded)}), 0);
-}
-
-TEST_F(LinkGuard, ReorderedDatagramsGetInOnceEach) {
-  const Bytes first = sealed(header_of());
-  const Bytes second = sealed(header_of());
-  EXPECT_EQ(deliver({second, second, first, first, second}), 2);
-  EXPECT_EQ(link->counters().repeated, 3);
-}
-
-TEST_F(LinkGuard, AReplayFailsAtEveryLaterTimeEvenOnceTheSenderIsForgotten) {
-  const Bytes datagram = sealed(header_of());
-  EXPECT_EQ(deliver({datagram}), 1);
-  for (int second = 0; second < 60; ++second) {
+TEST_F(LinkGuard, AMessageWithoutAGrantIsRefused) {
+  befriend({kPeer});
+  link->set_neighbours({});
+  for (int second = 0; second < 7; ++second) {
+    deliver({sealed(header_of())});
     wait(1);
-    EXPECT_EQ(deliver({datagram}), 0) << second;
   }
+  EXPECT_EQ(deliver({sealed(header_of())}), 0);
+  EXPECT_GT(link->counters().over_limit, 0);
 }
 
-TEST_F(LinkGuard, AReplayFailsAfterEitherEndRestarts) {
-  const Bytes datagram = sealed(header_of());
-  EXPECT_EQ(deliver({datagram}), 1);
-  wait(1);
-  Header restarted = header_of();
-  restarted.session = 78;
-  EXPECT_EQ(deliver({sealed(restarted)}), 1);
-  EXPECT_EQ(deliver({datagram}), 0);
-
-  restart(kSession + 1);
-  EXPECT_EQ(deliver({datagram}), 0);
+TEST_F(LinkGuard, ASmallGroupIsWarnedAtOnceOfAStrangerAndAForgerCannotKeepItInDoubt) {
+  befriend({kPeer});
+  sent.clear();
+  deliver({greeting(header_of(kPeer + 1))});
+  EXPECT_TRUE(last_sent_to(kPeer).terms.warns);
+  wait(3);
+  int doubtful_s = 0;
+  for (int second = 0; second < 18; ++second) {
+    Header header = header_of();
+    header.terms.warns = true;
+    deliver({greeting(header)});
+    doubtful_s += link->sample(now().local).list_is_late ? 1 : 0;
+    wait(1);
+  }
+  EXPECT_EQ(doubtful_s, 2);
 }
 
 TEST_F(LinkGuard, AFloodFromOneMemberIsCutShortAndCrowdsNoOtherOut) {
-  link->set_neighbours(std::array{kPeer, kPeer + 1});
+  befriend({kPeer, kPeer + 1});
   Sealer member(kPeer, certified(kPeer));
   std::size_t accepted = 0;
   for (int step = 0; step < 100; ++step) {
@@ -257,9 +171,9 @@ TEST_F(LinkGuard, MadeUpSendersGetNoAnswerAndCannotKeepANeighbourOut) {
     for (DeviceId k = 0; k < 100; ++k) flood.push_back(sealed(header_of(id + k)));
     accepted += deliver(flood);
   }
-  EXPECT_LE(accepted, Roster::kMaxContacts);
+  EXPECT_EQ(accepted, 0);
   EXPECT_LE(sent.size(), 3);
-  link->set_neighbours(std::array{kPeer, kPeer + 1});
+  befriend({kPeer, kPeer + 1});
   EXPECT_EQ(deliver({sealed(header_of()), sealed(header_of(kPeer + 1))}), 2);
 }
 

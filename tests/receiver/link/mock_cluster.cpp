@@ -8,7 +8,6 @@ namespace {
 
 constexpr double kRangeM = 300;
 constexpr int kListPeriodTicks = 20;
-constexpr int kPublishTick = 8;
 constexpr int kSecondPartTick = 4;
 
 }  // namespace
@@ -60,7 +59,12 @@ void MockCluster::start(Node& node) {
 
 void MockCluster::carry(Node& from, DeviceId to, ByteView datagram) {
   from.load_bytes[second()] += static_cast<int>(datagram.size() + from.offered.header_bytes);
-  deliver(from, node(to), datagram);
+  if (!from.claims_best_rank) return deliver(from, node(to), datagram);
+  Sealer& sealer = from.own_keys ? *from.own_keys : from.own_keys.emplace(from.id, keyring_of(from.id));
+  Opened opened = sealer.read(to, datagram).value_or(Opened{});
+  opened.header.terms.rank = 0;
+  const Bytes body = opened.message ? encode_message(*opened.message, opened.header.second) : Bytes();
+  deliver(from, node(to), sealer.seal(to, opened.header, body));
 }
 
 void MockCluster::spread(Node& from, hal::GroupId group, ByteView datagram) {
@@ -94,6 +98,11 @@ void MockCluster::range(Node& asker) {
   }
 }
 
+LinkTime MockCluster::time_of(const Node& node) const {
+  return {(tick_ + node.id) * 100 * kNsPerMs,
+          gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), 0.02};
+}
+
 void MockCluster::step(Node& node) {
   if (node.list_tick < 0 || tick_ % kListPeriodTicks == node.list_tick) {
     if (node.list_tick < 0) node.list_tick = static_cast<int>(random_() % kListPeriodTicks);
@@ -108,8 +117,7 @@ void MockCluster::step(Node& node) {
   }
   node.link->set_budget(node.kbit_s);
 
-  const LinkTime now{(tick_ + node.id) * 100 * kNsPerMs,
-                     gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), 0.02};
+  const LinkTime now = time_of(node);
   for (const Received& received : node.link->poll(now)) {
     const std::optional<SharedGrid>& grid = received.message.grid;
     if (!grid || grid->part != 'a') continue;
@@ -118,7 +126,8 @@ void MockCluster::step(Node& node) {
   range(node);
   const Epoch epoch = kStartSecond + second();
   if (!node.publishing) return;
-  if (tick_ % kTicksPerSecond == kPublishTick) {
+  if (tick_ % kTicksPerSecond == publish_tick) {
+    node.link->note_signal(node.has_signal);
     const std::size_t report_bytes = 95 - report_spread + random_() % (2 * report_spread + 1);
     node.link->publish({SharedGrid{epoch, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
   } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {

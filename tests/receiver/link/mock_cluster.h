@@ -7,6 +7,7 @@
 #include <set>
 
 #include "link/identity/member_list.h"
+#include "link/identity/sealer.h"
 #include "link/peer_link.h"
 
 namespace canopy::link::testing {
@@ -32,6 +33,8 @@ class MockCluster {
     double clock_error_s = 0;
     bool present = true;
     bool publishing = true;
+    bool has_signal = true;
+    bool claims_best_rank = false;  // its unicasts are altered to say so
     int side = 0;
     std::unique_ptr<PeerLink> link;  // null while the process is down
 
@@ -42,6 +45,7 @@ class MockCluster {
     std::map<std::int64_t, int> load_bytes;            // by second
     std::map<std::int64_t, std::set<DeviceId>> grids;  // their senders, by second
     int repeated_grids = 0;
+    std::optional<Sealer> own_keys;  // with which its datagrams are altered
 
     void send(DeviceId to, ByteView datagram) override { cluster->carry(*this, to, datagram); }
     void flush() override {}
@@ -62,6 +66,7 @@ class MockCluster {
   void start(Node& node);
   void run(double seconds);
 
+  LinkTime time_of(const Node& node) const;
   Node& node(DeviceId id) { return *nodes_.at(id - 1); }
   std::vector<Node*> running();
   // The largest mean over five whole seconds from `from_second` on, as a share of the device's budget.
@@ -79,6 +84,7 @@ class MockCluster {
   int grid_bytes = 125;
   int report_spread = 0;  // reports are 95 bytes, give or take this
   int second_part_bytes = 0;
+  int publish_tick = 8;  // of the ten in a second
 
  private:
   static constexpr int kTicksPerSecond = 10;

@@ -8,7 +8,7 @@ namespace canopy::link {
 namespace {
 
 // Part of every nonce, so that a datagram of another version is simply not authentic.
-constexpr std::uint32_t kProtocolVersion = 2;
+constexpr std::uint32_t kProtocolVersion = 3;
 // After a roll the old keys are honoured for this long, for devices whose clocks are behind.
 constexpr std::uint32_t kGraceS = 600;
 // Past this many, all are forgotten and agreed again when they are needed.
@@ -97,17 +97,16 @@ Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
   Keys* keys = keys_at(header.second);
   if (keys == nullptr) return {};
   Bytes datagram;
-  datagram.reserve(datagram_bytes(header.cast, header.from, body.size()));
-  ByteWriter out(datagram);
-  put_clear_part(out, header);
+  datagram.reserve(datagram_bytes(header.cast, header.from, body.size() + 2 * kChallengeBytes));
+  put_clear_part(datagram, header);
   const std::size_t clear_bytes = datagram.size();
-  put_secret_part(out, header, body);
+  put_secret_part(datagram, header, body);
   const std::size_t secret_bytes = datagram.size() - clear_bytes;
 
   if (header.cast == Cast::kMulticast) {
     std::uint8_t* secret = datagram.data() + clear_bytes;
     apply_group_key(keys->credentials.group_key, header, {secret, secret_bytes}, secret);
-    out.put_bytes(keys->credentials.identity.sign(datagram));
+    ByteWriter(datagram).put_bytes(keys->credentials.identity.sign(datagram));
     return datagram;
   }
   const PairKeys* pair = pair_keys(*keys, to);

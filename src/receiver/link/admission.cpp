@@ -1,0 +1,151 @@
+#include "link/admission.h"
+
+#include <string_view>
+
+namespace canopy::link {
+namespace {
+
+constexpr double kSenderDatagramsPerSecond = 6;
+// A stamp is trusted only if the two clocks differ by less than this, however wide their stated limits are.
+constexpr double kMostDoubtS = 1;
+// An unlisted device that has been silent for this long may have left and come back.
+constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
+// One peer's warnings count this seldom, so that a forger cannot keep a small group in doubt.
+constexpr LocalNs kWarningPeriodNs = 20 * kNsPerSecond;
+// What arrives unasked counts extra, for its like that was lost on the way.
+constexpr double kUnaskedWeight = 1.5;
+
+// Tells a message from its copy that came the other way, while a link changes between unicast and multicast.
+std::size_t hash_of(const Message& message, std::uint32_t second) {
+  const ByteView content = message.report.empty() && message.grid ? message.grid->payload : message.report;
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(content.data()), content.size()}) +
+         second;
+}
+
+double age_s(const Header& header, const LinkTime& now) {
+  return now.gps - gnss::GpsTime{header.second, header.fraction};
+}
+
+}  // namespace
+
+// A signature is dear to check. A host also hands over its own multicasts, and those of other programs'
+// groups.
+bool Admission::is_of_interest(const Sealed& sealed, LocalNs now) {
+  const Header& header = sealed.header;
+  if (header.cast == Cast::kUnicast) return true;
+  if (header.from == end_.self) return false;
+  const Contact* contact = end_.roster.find(header.from);
+  if (contact != nullptr && contact->group.joined) {
+    if (!sealed.is_beacon() || !end_.discovers() || !contact->group.is_heard(now)) return true;
+  }
+  return end_.discovers() && sealed.is_beacon() && discovery_.is_news(header.from, now);
+}
+
+// The sender of an authentic datagram, or null if the datagram is refused.
+Contact* Admission::admit(const Header& header, const LinkTime& now) {
+  const auto refuse = [](std::uint64_t& count) {
+    ++count;
+    return nullptr;
+  };
+  LinkCounters& counters = end_.counters;
+  if (end_.sealer.is_retired(header.second, stamp(now))) return refuse(counters.stale);
+  const double doubt = std::min(doubt_s(now), kMostDoubtS);
+  const double age = age_s(header, now);
+  const bool is_recent = age > -doubt && age < kOldestAgeS;
+  // A multicast echoes nothing, so only its stamp shows that no earlier process of this device took it.
+  if (header.cast == Cast::kMulticast && is_recent && age + doubt > end_.age_s(now))
+    return refuse(counters.stale);
+  Contact* contact = end_.roster.find_or_add(header.from);
+  if (contact == nullptr) return refuse(counters.over_limit);
+
+  const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent, now.local);
+  if (verdict == ReplayGuard::Verdict::kRepeated) return refuse(counters.repeated);
+  if (verdict == ReplayGuard::Verdict::kUndated) {
+    greeter_.hear_undated(*contact, header, now.local);
+    return refuse(counters.stale);
+  }
+  if (verdict == ReplayGuard::Verdict::kNewSession) {
+    contact->terms_counter = 0;
+    contact->unanswered = 0;
+    contact->terms = {};
+    contact->told = {};
+    contact->deaf_since.reset();
+  }
+  note_heard(*contact, header.terms, now.local);
+  contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
+  return contact->allowance.take() ? contact : refuse(counters.over_limit);
+}
+
+void Admission::note_heard(Contact& contact, const Terms& terms, LocalNs now) {
+  if (end_.discovers()) discovery_.hear(contact.id, now);
+  if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
+  contact.heard_at = now;
+  contact.has_signal = terms.has_signal;
+  if (terms.warns && now - contact.warned_at > kWarningPeriodNs) warned_at_ = contact.warned_at = now;
+  if (contact.listed) return;
+  // A list that goes on lacking a device is not late: it leaves that one out.
+  contact.unlisted_since = contact.unlisted_since.value_or(now);
+  if (now - *contact.unlisted_since > kOldestListNs) return;
+  unlisted_ = contact.id;
+  unlisted_at_ = now;
+}
+
+// Whether the message may be handed on. One that this device did not ask for would let a member choose to be
+// heard.
+bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
+  const auto refuse = [](std::uint64_t& count) {
+    ++count;
+    return false;
+  };
+  const bool is_granted = contact.granted.highest(now) > 0;
+  if (opened.header.cast == Cast::kUnicast) {
+    if (!contact.guard.follows_echo(opened.header)) return refuse(end_.counters.stale);
+    if (!is_granted) return refuse(end_.counters.over_limit);
+  }
+  if (!contact.group.joined || !is_granted || !opened.message) return true;
+  const std::size_t hash = hash_of(*opened.message, opened.header.second);
+  return std::exchange(contact.message_hash, hash) != hash || refuse(end_.counters.repeated);
+}
+
+std::optional<Received> Admission::accept(ByteView datagram, double waited_s, const LinkTime& now) {
+  const std::optional<Sealed> sealed = split(datagram);
+  if (sealed && !is_of_interest(*sealed, now.local)) return std::nullopt;
+  std::optional<Opened> opened = sealed ? end_.sealer.open(*sealed) : std::nullopt;
+  if (!opened) {
+    const bool outsider =
+        sealed && end_.sealer.has_keys() && !end_.sealer.is_member(sealed->header.from, stamp(now));
+    ++(outsider ? end_.counters.uncertified : end_.counters.unauthentic);
+    return std::nullopt;
+  }
+  const Header& header = opened->header;
+  Contact* contact = admit(header, now);
+  if (contact == nullptr) return std::nullopt;
+
+  if (header.cast == Cast::kMulticast) {
+    if (header.terms.ranging == 0) discovery_.hear_newcomer();
+    if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
+  } else {
+    if (contact->granted.highest(now.local) == 0) {
+      const auto bytes = static_cast<double>(datagram.size() + end_.offer.header_bytes);
+      end_.budget.charge(now.local, static_cast<int>(kUnaskedWeight * bytes));
+    }
+    // Datagrams wait while the process is paused. Otherwise an old stamp only shows that a clock is wrong.
+    const double overdue_s =
+        std::max(std::min(age_s(header, now) - doubt_s(now), waited_s) - kUsualAgeS, 0.0);
+    greeter_.hear(*contact, header, now.local);
+    unicast_.take_terms(*contact, header, overdue_s, now.local);
+  }
+  is_greeted_ = is_greeted_ || !opened->message;
+  if (!opened->message || !is_usable(*contact, *opened, now.local)) return std::nullopt;
+  contact->message_at = now.local;
+  ++end_.counters.accepted;
+  return Received{header.from, std::move(*opened->message)};
+}
+
+bool Admission::hears_unlisted(LocalNs now) const {
+  const auto listed = end_.roster.listed();
+  return now - unlisted_at_ < kOldestListNs &&
+         std::ranges::find(listed, unlisted_, &Contact::id) == listed.end();
+}
+
+}  // namespace canopy::link

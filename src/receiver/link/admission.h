@@ -1,0 +1,46 @@
+// Opens each datagram that arrives, refuses those that are not authentic, new and asked for, and hands the
+// terms of the rest to the part of the link that they are for.
+#pragma once
+
+#include "link/discovery.h"
+#include "link/greeter.h"
+#include "link/multicast.h"
+
+namespace canopy::link {
+
+// The hardware's list of neighbours is at most this old.
+inline constexpr LocalNs kOldestListNs = 2 * kNsPerSecond;
+
+class Admission {
+ public:
+  Admission(Endpoint& endpoint, Unicast& unicast, Greeter& greeter, Multicast& multicast,
+            Discovery& discovery)
+      : end_(endpoint), unicast_(unicast), greeter_(greeter), multicast_(multicast), discovery_(discovery) {}
+
+  // The datagram's message, if it has one that may be used. It has waited up to `waited_s` to be read.
+  std::optional<Received> accept(ByteView datagram, double waited_s, const LinkTime& now);
+
+  // Whether a device that is not in the neighbour list has just been heard.
+  bool hears_unlisted(LocalNs now) const;
+  // Whether a peer has just said so, or that its list has grown to a crowd.
+  bool is_warned(LocalNs now) const { return now - warned_at_ < kOldestListNs; }
+  bool take_greeting() { return std::exchange(is_greeted_, false); }
+
+ private:
+  bool is_of_interest(const Sealed& sealed, LocalNs now);
+  Contact* admit(const Header& header, const LinkTime& now);
+  void note_heard(Contact& contact, const Terms& terms, LocalNs now);
+  bool is_usable(Contact& contact, const Opened& opened, LocalNs now);
+
+  Endpoint& end_;
+  Unicast& unicast_;
+  Greeter& greeter_;
+  Multicast& multicast_;
+  Discovery& discovery_;
+  bool is_greeted_ = false;
+  DeviceId unlisted_ = 0;  // the last that was heard
+  LocalNs unlisted_at_ = kLongAgo;
+  LocalNs warned_at_ = kLongAgo;
+};
+
+}  // namespace canopy::link

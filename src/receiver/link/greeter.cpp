@@ -1,0 +1,188 @@
+#include "link/greeter.h"
+
+namespace canopy::link {
+namespace {
+
+constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
+constexpr LocalNs kLateMessageNs = 1250 * kNsPerMs;
+constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
+constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
+constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
+constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+
+// A process knows nothing of the bytes that the ones before it used, so it earns its first greetings by
+// running: one for each of its peers in this time. However often it restarts, they then cost less than its
+// messages.
+constexpr double kFirstRoundS = 0.28;
+// After this part of a second, the process before may have sent that second's messages.
+constexpr double kEarliestMessageS = 0.42;
+
+}  // namespace
+
+void Greeter::hear(Contact& contact, const Header& header, LocalNs now) {
+  if (header.counter < contact.terms_counter) return;
+  const Terms& terms = header.terms;
+  const bool needless = unicast_.is_needless(terms);
+  const bool wanted = terms.wanted && !needless;
+  const bool was_silent =
+      terms.hearing &&
+      (contact.unanswered > 1 || (contact.terms.wanted && now > contact.terms_until + kNsPerSecond));
+  const bool answer_is_on_its_way = contact.told.hearing && now - contact.sent_at < kRoundTripNs;
+  if (!contact.is_served() || (!terms.hearing && !answer_is_on_its_way)) contact.owed_answer = true;
+  if (!wanted) contact.owed_answer = false;
+  contact.echo = header.challenge;
+  contact.owed_echo = header.challenge.has_value();
+  if (contact.owed_echo && !wanted) owe_reply(contact);
+  contact.next_probe = wanted || needless ? now : now + kRefusedBackoffNs;
+  if (terms.hearing) contact.unanswered = 0;
+  if (was_silent && now - healed_at_ >= kHealPeriodNs) probe_afresh(now);
+}
+
+void Greeter::hear_undated(Contact& contact, const Header& header, LocalNs now) {
+  // While the sender's own datagrams arrive, this one is a replay.
+  if (now - contact.heard_at < kLateMessageNs || !contact.listed) return;
+  if (header.challenge) {
+    contact.echo = header.challenge;
+    contact.owed_echo = true;
+  }
+  if (header.cast == Cast::kUnicast) {
+    contact.challenge_at = now;
+  } else if (!contact.challenge_at) {
+    // All the members of its group may be about to challenge the sender, so they spread out.
+    const double turn = std::ldexp(ring_position(end_.self ^ header.counter), -32);
+    contact.challenge_at = now + to_ns(turn * probe_interval_s());
+  }
+  owe_reply(contact);
+}
+
+void Greeter::owe_reply(const Contact& contact) {
+  if (contact.listed && std::ranges::find(owed_replies_, contact.id) == owed_replies_.end())
+    owed_replies_.push_back(contact.id);
+}
+
+// One silent neighbour that answers suggests that a partition has ended, so the others get a try at once.
+void Greeter::probe_afresh(LocalNs now) {
+  healed_at_ = now;
+  unicast_.replan();
+  probes_.set(std::max(probes_.available(), end_.roster.free_places()));
+  for (Contact* contact : end_.roster.listed()) {
+    if (contact->willing(now) || !contact->silent()) continue;
+    contact->unanswered = std::min(contact->unanswered, 1);
+    contact->next_probe = kLongAgo;
+  }
+}
+
+bool Greeter::is_budget_tight() const {
+  return 3 * end_.roster.listed().size() > 2 * unicast_.budget_places();
+}
+
+bool Greeter::replaces_message(LocalNs now) const {
+  return is_budget_tight() && probed_at_ && now - *probed_at_ < kNsPerSecond;
+}
+
+// Where the budget is tight, the first greetings take the place of one second's messages. They wait for a
+// second whose messages cannot have been sent yet.
+bool Greeter::start(const LinkTime& now) {
+  if (!started_at_) {
+    const bool may_have_sent =
+        now.gps.fraction > kEarliestMessageS && end_.age_s(now) < kEarliestMessageS * 2;
+    if (end_.roster.listed().empty()) return false;
+    if (may_have_sent && is_budget_tight() && !unicast_.is_multicasting()) return false;
+    started_at_ = now.local;
+  }
+  const auto round = static_cast<double>(std::min(unicast_.places(), end_.roster.listed().size()));
+  first_greetings_.refill(now.local, std::max(round, 4.0) / kFirstRoundS, 2 * round);
+  return true;
+}
+
+bool Greeter::send(Contact& contact, bool wanted, const LinkTime& now) {
+  const LocalNs since_start = now.local - started_at_.value_or(now.local);
+  // Every peer gets its first greeting before any gets a second.
+  if (since_start < kRoundTripNs / 2 && contact.sent_at != kLongAgo) return false;
+  if (since_start < kNsPerSecond && !first_greetings_.take()) return false;
+  return unicast_.send_greeting(contact, wanted, now);
+}
+
+void Greeter::greet(const LinkTime& now) {
+  if (!start(now)) return;
+  unicast_.begin_sends(now);
+  answer(now);
+  reply(now);
+  if (!unicast_.is_multicasting()) probe(now);
+  while (Contact* contact = search_.take_target(now.local, end_.roster.listed())) {
+    contact->challenge_at = now.local;
+    send(*contact, contact->is_served(), now);
+  }
+}
+
+void Greeter::greet_peers(const LinkTime& now) {
+  unicast_.begin_sends(now);
+  for (Contact* contact : end_.roster.chosen()) send(*contact, true, now);
+}
+
+// Answers and refusals, and the renewal of terms while there is no message to carry them.
+void Greeter::answer(const LinkTime& now) {
+  // The first terms outlast the wait for the first message.
+  const bool renewing = now.local - probed_at_.value_or(kLongAgo) > kFirstRenewalNs;
+  for (Contact* contact : end_.roster.candidates()) {
+    const bool is_served = contact->is_served();
+    if (!is_served && !contact->owed_answer) continue;
+    if (!contact->willing(now.local)) {
+      contact->owed_answer = false;
+    } else if (contact->owed_answer) {
+      const bool wanted = is_served || (!contact->terms.hearing && end_.roster.is_welcome(*contact));
+      const bool knows =
+          contact->chosen && contact->terms.hearing && contact->told.hearing && contact->told.grant > 0;
+      if (knows && now.local - contact->sent_at < kRoundTripNs) {
+        contact->owed_answer = false;
+      } else {
+        send(*contact, wanted, now);
+      }
+    } else if (renewing && (contact->terms.hearing || contact->terms.grant > 0)) {
+      const LocalNs period = contact->sent_message ? kLateMessageNs : kGreetingPeriodNs;
+      if (now.local - contact->sent_at >= period) send(*contact, true, now);
+    }
+  }
+}
+
+// Echoes and challenges that no other datagram has carried.
+void Greeter::reply(const LinkTime& now) {
+  std::erase_if(owed_replies_, [&](DeviceId id) {
+    Contact* contact = end_.roster.find(id);
+    if (contact == nullptr || !contact->listed || (!contact->owed_echo && !contact->challenge_at))
+      return true;
+    const bool is_due = contact->owed_echo || now.local >= contact->challenge_at;
+    if (!is_due || now.local - contact->sent_at < kRoundTripNs) return false;
+    // The terms of an undated greeting are unknown, so the reply to it is a probe.
+    const bool probes =
+        contact->challenge_at && !unicast_.is_multicasting() && end_.roster.is_welcome(*contact);
+    return send(*contact, contact->is_served() || probes, now);
+  });
+}
+
+// However many neighbours miss one device, it gets about twice as many probes as each of them sends.
+double Greeter::probe_interval_s() const {
+  constexpr std::size_t kMostCounted = 63;
+  const auto neighbours = static_cast<double>(std::min(end_.roster.listed().size(), kMostCounted));
+  return std::max(neighbours / std::max(2 * end_.budget.probes_per_second(), 0.1), 1.0);
+}
+
+// Greets neighbours that have not asked. They cannot allow for it, so it is rationed.
+void Greeter::probe(const LinkTime& now) {
+  Roster& roster = end_.roster;
+  if (!probed_at_ && roster.free_places() > 0) {
+    probed_at_ = now.local;
+    probes_.set(roster.free_places());
+  }
+  const double rate = end_.budget.probes_per_second();
+  probes_.refill(now.local, rate, std::max(rate, 1.0));
+  if (probes_.available() == 0) return;
+  for (Contact* contact : roster.probe_targets(now.local, probes_.available())) {
+    if (!send(*contact, true, now)) break;
+    probes_.take();
+    contact->next_probe = now.local + to_ns(contact->unanswered == 0 ? 1 : probe_interval_s());
+    contact->unanswered = std::min(contact->unanswered + 1, 2);
+  }
+}
+
+}  // namespace canopy::link

@@ -1,0 +1,50 @@
+// Decides which unicasts without a message to send: answers, renewals, probes and challenges.
+#pragma once
+
+#include "link/unicast.h"
+#include "link/witness_search.h"
+
+namespace canopy::link {
+
+class Greeter {
+ public:
+  Greeter(Endpoint& endpoint, Unicast& unicast, WitnessSearch& search)
+      : end_(endpoint), unicast_(unicast), search_(search) {}
+
+  // From an authentic, new unicast, before Unicast::take_terms().
+  void hear(Contact& contact, const Header& header, LocalNs now);
+  // From an authentic datagram that may be a replay, or come from a sender whose clock differs.
+  void hear_undated(Contact& contact, const Header& header, LocalNs now);
+  // Sends what is due. Call at every step.
+  void greet(const LinkTime& now);
+  // Tells every peer of a change at once.
+  void greet_peers(const LinkTime& now);
+  // Greets as many neighbours as a new process does, for a link that has lost its multicast.
+  void start_again() { probed_at_.reset(); }
+
+  // Whether the device's first greetings take the place of this second's message.
+  bool replaces_message(LocalNs now) const;
+
+ private:
+  bool start(const LinkTime& now);
+  bool is_budget_tight() const;
+  bool send(Contact& contact, bool wanted, const LinkTime& now);
+  void owe_reply(const Contact& contact);
+  void reply(const LinkTime& now);
+  void answer(const LinkTime& now);
+  void probe(const LinkTime& now);
+  void probe_afresh(LocalNs now);
+  double probe_interval_s() const;
+
+  Endpoint& end_;
+  Unicast& unicast_;
+  WitnessSearch& search_;
+  std::optional<LocalNs> started_at_;  // when it began to greet
+  std::optional<LocalNs> probed_at_;   // when it began its first round of probes
+  TokenBucket first_greetings_;
+  TokenBucket probes_;
+  LocalNs healed_at_ = kLongAgo;
+  std::vector<DeviceId> owed_replies_;  // an echo or a challenge, whether or not they become peers
+};
+
+}  // namespace canopy::link

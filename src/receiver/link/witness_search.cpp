@@ -1,0 +1,72 @@
+#include "link/witness_search.h"
+
+namespace canopy::link {
+namespace {
+
+constexpr unsigned kSignalEpochs = 4;
+constexpr int kLeastEpochsWithSignal = 3;
+// The witnesses that the envelope gives a device under a repeater.
+constexpr std::size_t kWitnesses = 10;
+// Peers find the signal within seconds of each other, so a search that is younger than this displaces none.
+constexpr LocalNs kReserveAfterNs = 3 * kNsPerSecond;
+// No neighbour is asked more often.
+constexpr LocalNs kAskPeriodNs = 4 * kNsPerSecond;
+
+bool is_peer(const Contact& contact, LocalNs now) { return now - contact.message_at < kLeaseNs; }
+LocalNs polled_at(const Contact* contact) { return std::max(contact->asked_at, contact->heard_at); }
+
+}  // namespace
+
+void WitnessSearch::note_signal(bool shows_signal) {
+  signal_epochs_ = (signal_epochs_ << 1U | (shows_signal ? 1U : 0U)) & ((1U << kSignalEpochs) - 1);
+}
+
+bool WitnessSearch::has_signal() const { return std::popcount(signal_epochs_) >= kLeastEpochsWithSignal; }
+
+void WitnessSearch::update(LocalNs now, std::span<Contact* const> listed, std::size_t places,
+                           double most_asks_per_second) {
+  asks_per_second_ = most_asks_per_second;
+  // An answer holds until its neighbour has had two more turns.
+  const double cycle_s = static_cast<double>(listed.size()) / std::max(asks_per_second_, 0.1);
+  const LocalNs oldest = now - 2 * (kAskPeriodNs + static_cast<LocalNs>(cycle_s * kNsPerSecond));
+  std::size_t peers = 0;
+  std::size_t peers_with_signal = 0;
+  double asked = 0;
+  double answered = 0;
+  double with_signal = 0;
+  for (const Contact* contact : listed) {
+    if (is_peer(*contact, now)) {
+      ++peers;
+      peers_with_signal += contact->has_signal ? 1 : 0;
+    } else if (polled_at(contact) > oldest) {
+      ++asked;
+      answered += contact->heard_at > oldest ? 1 : 0;
+      with_signal += contact->heard_at > oldest && contact->has_signal ? 1 : 0;
+    }
+  }
+  // A link with many free places greets its silent neighbours anyway, and would hear those that are in reach.
+  const bool is_full = listed.size() > places && 2 * peers >= places;
+  const bool lacks_witnesses =
+      peers_with_signal < 2 || peers_with_signal * listed.size() < kWitnesses * peers;
+  const bool is_searching = is_full && lacks_witnesses && has_signal() && listed.size() >= kWitnesses;
+  searching_since_ = is_searching ? std::optional(searching_since_.value_or(now)) : std::nullopt;
+
+  // Those whose answers were lost are taken to be like those whose answers came.
+  unheard_with_signal_ = is_searching ? with_signal * asked / std::max(answered, 1.0) : 0;
+  unasked_ = is_full ? static_cast<double>(listed.size() - peers) - (is_searching ? asked : 0) : 0;
+}
+
+double WitnessSearch::reserved_asks_per_second(LocalNs now) const {
+  return searching_since_ && now - *searching_since_ > kReserveAfterNs ? asks_per_second_ : 0;
+}
+
+Contact* WitnessSearch::take_target(LocalNs now, std::span<Contact* const> listed) {
+  if (!searching_since_ || listed.empty()) return nullptr;
+  asks_.refill(now, asks_per_second_, std::max(asks_per_second_ / 4, 2.0));
+  Contact* longest_ago = *std::ranges::min_element(listed, {}, polled_at);
+  if (now - polled_at(longest_ago) < kAskPeriodNs || !asks_.take()) return nullptr;
+  longest_ago->asked_at = now;
+  return longest_ago;
+}
+
+}  // namespace canopy::link
