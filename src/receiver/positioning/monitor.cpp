@@ -198,9 +198,9 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   const Sky& sky = observation.sky;
   std::vector<const NamedGrid*> grids(observation.peers.begin(), observation.peers.end());
   if (observation.own) grids.push_back(&observation.own->grid);
-  repeater_.set_link(assistance_.link_kbit_s);
   std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, false);
-  repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood));
+  repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood),
+                    witnesses_.is_link_wide);
   if (repeater_.state() == integrity::Repeater::kSeen) sightings = sightings_of(grids, origin, sky, true);
   if (repeater_.state() != integrity::Repeater::kExcluded) own_signal_.forget_peers();
   // Those under a repeater that shows itself come on top of the fifth.
@@ -208,7 +208,8 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   std::size_t suspects = 0;
   for (const integrity::Sighting& sighting : sightings) {
     const bool is_suspect = repeater_.may_be_under(sighting);
-    if (sighting.device == self_) may_be_repeated_ = is_suspect;
+    if (sighting.device == self_ && repeater_.state() == integrity::Repeater::kSeen)
+      may_be_repeated_ = is_suspect;
     suspects += is_suspect && sighting.device != self_ ? 1 : 0;
   }
   integrity::WrongPeers& wrong = witnesses_.wrong_peers;
@@ -216,7 +217,7 @@ void Monitor::watch_for_repeater(const Observation& observation) {
 }
 
 void Monitor::claim(hal::Claims& claims) const {
-  if (repeater_.state() == integrity::Repeater::kExcluded)
+  if (repeater_.state() == integrity::Repeater::kExcluded && repeater_.has_heard_all())
     claims.limit("no_repeater", hal::Quantity::kWrongBeyondFifth, 0);
   if (!witnesses_.can_object()) {
     const double under_ten = std::nextafter(static_cast<double>(integrity::kEnvelope.sound_neighbours), 0.0);

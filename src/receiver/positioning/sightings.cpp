@@ -38,7 +38,7 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
   return integrity::Place{origin.ecef, level_m, level_m, level_m};
 }
 
-bool is_strong(const NamedGrid& named) { return integrity::RepeaterWatch::is_strong(cn0_hz(named)); }
+bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }
 
 std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
                                               const Reference& origin, const Sky& sky, bool places_faint) {

@@ -57,7 +57,10 @@ TEST(RepeaterWatch, SeesOneSignalAtSeveralPlacesUntilTheSignalsPart) {
   EXPECT_EQ(show(watch, {.signal_m = 0}), Repeater::kSeen);
   EXPECT_TRUE(watch.may_be_under(Ring{.signal_m = 30}.sightings().front()));
   EXPECT_TRUE(watch.may_be_under(Ring{.cn0_hz = kFaintHz}.sightings().front()));
-  EXPECT_FALSE(watch.may_be_under(Ring{.signal_m = 150}.sightings().front()));
+  Sighting away = Ring{.signal_m = 150}.sightings().front();
+  EXPECT_TRUE(watch.may_be_under(away));
+  away.cn0_hz = kFaintHz;
+  EXPECT_FALSE(watch.may_be_under(away));
   EXPECT_EQ(show(watch, {}), Repeater::kExcluded);
 }
 
@@ -123,16 +126,16 @@ TEST(RepeaterWatch, AVagueLayoutNeitherNamesARepeaterNorExcludesOne) {
   }
 }
 
-TEST(RepeaterWatch, OneLostGridDoesNotMakeAStrongDeviceFaint) {
+TEST(RepeaterWatch, AStrongDeviceThatLosesItsSignalCountsForSixteenEpochs) {
   RepeaterWatch watch(1);
   const Ring ring{.count = 5};
   std::vector<Sighting> sightings = ring.sightings();
   for (Sighting& sighting : sightings) sighting.place.reset();
   for (int epoch = 0; epoch < 10; ++epoch) watch.observe(sightings, ring.devices());
   sightings.back() = {sightings.back().device, 0, kFaintHz, true, std::nullopt};
-  for (const Repeater expected : {Repeater::kPossible, Repeater::kPossible, Repeater::kExcluded}) {
+  for (int lost = 1; lost <= 16; ++lost) {
     watch.observe(sightings, ring.devices());
-    EXPECT_EQ(watch.state(), expected);
+    EXPECT_EQ(watch.state(), lost < 16 ? Repeater::kPossible : Repeater::kExcluded) << lost;
   }
 }
 
@@ -178,12 +181,12 @@ TEST(RepeaterWatch, FloorsKeepDevicesApart) {
 
 TEST(RepeaterWatch, OnALinkTooThinForWitnessesOnlyWhatIsSeenCounts) {
   RepeaterWatch watch(1);
-  watch.set_link(12);
   std::vector<Sighting> unplaced = Ring{}.sightings();
   for (Sighting& sighting : unplaced) sighting.place.reset();
-  watch.observe(unplaced, Ring{}.devices());
+  watch.observe(unplaced, Ring{}.devices(), false);
   EXPECT_EQ(watch.state(), Repeater::kExcluded);
-  EXPECT_EQ(show(watch, {.signal_m = 0}), Repeater::kSeen);
+  watch.observe(Ring{.signal_m = 0}.sightings(), Ring{}.devices(), false);
+  EXPECT_EQ(watch.state(), Repeater::kSeen);
 }
 
 TEST(RepeaterWatch, StrongSignalsThatCannotBePlacedExcludeNothing) {

@@ -1,0 +1,112 @@
+#include "integrity/strong_signals.h"
+
+#include <algorithm>
+
+#include "integrity/threats.h"
+
+namespace canopy::integrity {
+namespace {
+
+// Fading moves a typical satellite's power by less than this from one grid to the next.
+constexpr double kRiseRatio = 2.5;
+// At the envelope's loss of 60%, one neighbour in 3,500 is silent for this long. An antenna does not move, so
+// places of any age can be compared.
+constexpr int kMemoryEpochs = 16;
+// A device may take longer than the envelope's inquiry to find out only while it has this many witnesses.
+constexpr std::ptrdiff_t kWitnessesToWait = 3;
+
+}  // namespace
+
+// Half of the envelope's power, for shadowing and fading.
+bool is_strong(double cn0_hz) {
+  static const double least_hz = std::pow(10, kEnvelope.repeater_cn0_dbhz / 10) / 2;
+  return cn0_hz >= least_hz;
+}
+
+// A repeater that begins raises the power, or moves the signal so far that it is lost and comes back, or
+// moves it off the middle of the slices. A smaller move leaves the places to be compared.
+bool StrongSignals::shows_change(std::span<const Sighting> sightings) const {
+  const bool had_strong_peer = std::ranges::any_of(
+      records_, [&](const auto& entry) { return entry.first != self_ && is_strong(entry.second.cn0_hz); });
+  int balance = 0;
+  for (const Sighting& sighting : sightings) {
+    if (!is_strong(sighting.cn0_hz)) continue;
+    const auto found = records_.find(sighting.device);
+    const bool is_new = found == records_.end();
+    if (!is_new && epoch_ - sighting.age <= found->second.epoch) continue;
+    const bool has_risen = is_new || sighting.cn0_hz > kRiseRatio * found->second.cn0_hz;
+    if (has_risen && sighting.device == self_) return true;
+    // A link that carries a sample of a strong crowd brings new peers all the time.
+    if (is_new && had_strong_peer) continue;
+    const bool was_placed = !is_new && found->second.placed_epoch == found->second.epoch;
+    balance += has_risen || (was_placed && !sighting.place) ? 1 : -1;
+  }
+  return balance > 1;
+}
+
+// The window of a change may hold each device's earlier signal beside the antenna's. Its places then lie
+// between the two, and follow the ranges in part. Places that stay where they were have taken no such share.
+bool StrongSignals::may_be_mixed(std::span<const Sighting> sightings) const {
+  std::size_t were_strong = 0;
+  std::size_t moved = 0;
+  for (const Sighting& sighting : sightings) {
+    const auto found = records_.find(sighting.device);
+    if (sighting.age > 0 || found == records_.end() || !is_strong(found->second.cn0_hz)) continue;
+    ++were_strong;
+    const std::optional<SignalPlace>& before = found->second.place;
+    moved += before && sighting.place && agree(*before, *sighting.place) ? 0 : 1;
+  }
+  return moved > fifth_of(were_strong);
+}
+
+void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
+  const int epoch = epoch_ - sighting.age;
+  Record& record = records_[sighting.device];
+  if (epoch <= record.epoch) return;
+  const bool was_strong = epoch - record.strong_epoch < kMemoryEpochs;
+  record.epoch = epoch;
+  record.cn0_hz = sighting.cn0_hz;
+  if (is_strong(sighting.cn0_hz)) record.strong_epoch = epoch;
+  if (epoch < changed_epoch_) return;
+  if (!is_strong(sighting.cn0_hz)) {
+    // One who has lost a strong signal finds it again, or follows a peer to it, within the inquiry.
+    record.faint_grids += sighting.is_confirmed && !was_strong ? kEnvelope.later_inquiry_s : 1;
+    return;
+  }
+  record.faint_grids = 0;
+  if (!sighting.place || !keeps_place) return;
+  record.place = sighting.place;
+  record.placed_epoch = epoch;
+}
+
+bool StrongSignals::add(std::span<const Sighting> sightings) {
+  ++epoch_;
+  const bool has_changed = shows_change(sightings);
+  const bool is_mixed = has_changed && may_be_mixed(sightings);
+  if (has_changed) {
+    changed_epoch_ = epoch_;
+    for (auto& [device, record] : records_) record.faint_grids = 0;
+  }
+  for (const Sighting& sighting : sightings) record(sighting, !is_mixed);
+  std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch >= kMemoryEpochs; });
+  return has_changed;
+}
+
+std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices) const {
+  const auto strong_peers = std::ranges::count_if(
+      records_, [&](const auto& entry) { return entry.first != self_ && is_strong(entry.second.cn0_hz); });
+  const int patience = strong_peers >= kWitnessesToWait ? kMemoryEpochs : kEnvelope.later_inquiry_s;
+  std::vector<StrongDevice> candidates;
+  for (const RangedPlace& device : devices) {
+    const auto found = records_.find(device.device);
+    const Record record = found == records_.end() ? Record{} : found->second;
+    const bool is_undecided =
+        epoch_ - changed_epoch_ <= patience && record.faint_grids < kEnvelope.later_inquiry_s;
+    if (!is_strong(record.cn0_hz) && epoch_ - record.strong_epoch >= patience && !is_undecided) continue;
+    const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, epoch_ - kMemoryEpochs);
+    candidates.push_back({device, is_placed ? record.place : std::nullopt});
+  }
+  return candidates;
+}
+
+}  // namespace canopy::integrity

@@ -1,0 +1,54 @@
+// Which neighbours may have a signal strong enough to expose a repeater, and where each signal was last seen.
+#pragma once
+
+#include <map>
+
+#include "integrity/coincidence.h"
+
+namespace canopy::integrity {
+
+// What one grid says of its sender's signal.
+struct Sighting {
+  DeviceId device = 0;
+  int age = 0;                // in epochs
+  double cn0_hz = 0;          // of a typical satellite, where the sender looked
+  bool is_confirmed = false;  // the sender knows that it looked where the signal is
+  std::optional<SignalPlace> place;
+};
+
+// Whether a signal is strong enough for the envelope to let it expose a repeater.
+bool is_strong(double cn0_hz);
+
+class StrongSignals {
+ public:
+  explicit StrongSignals(DeviceId self) : self_(self) {}
+
+  // Takes one epoch's grids. Returns whether they show a change such as the start of a repeater.
+  bool add(std::span<const Sighting> sightings);
+  // Those of `devices` that have not been shown to be faint.
+  std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
+  // The devices whose grids have come lately.
+  std::size_t heard() const { return records_.size(); }
+
+ private:
+  static constexpr int kNever = std::numeric_limits<int>::min() / 2;
+  struct Record {
+    int epoch = kNever;  // of the latest grid
+    double cn0_hz = 0;
+    int strong_epoch = kNever;
+    int faint_grids = 0;  // in a row since the last change
+    std::optional<SignalPlace> place;
+    int placed_epoch = kNever;
+  };
+
+  bool shows_change(std::span<const Sighting> sightings) const;
+  bool may_be_mixed(std::span<const Sighting> sightings) const;
+  void record(const Sighting& sighting, bool keeps_place);
+
+  DeviceId self_;
+  int epoch_ = 0;
+  int changed_epoch_ = kNever;
+  std::map<DeviceId, Record> records_;
+};
+
+}  // namespace canopy::integrity
