@@ -40,6 +40,11 @@ void take(const json& object, const char* key, T& value) {
 
 double rounded(double value, double per_unit) { return std::round(value * per_unit) / per_unit; }
 
+json in_millimetres(const Vec3& m) { return {rounded(m.x(), 1e3), rounded(m.y(), 1e3), rounded(m.z(), 1e3)}; }
+Vec3 vector_of(const json& list) {
+  return {list.at(0).get<double>(), list.at(1).get<double>(), list.at(2).get<double>()};
+}
+
 }  // namespace
 
 void to_json(json& object, const Premise& premise) {
@@ -70,21 +75,25 @@ void from_json(const json& object, Claim& claim) {
 }
 
 void to_json(json& list, const Place& place) {
-  list = {place.device, rounded(place.weight, 1e6), place.at_s, place.of_signal};
+  list = {place.device, rounded(place.weight, 1e7), place.at_s, place.of_signal};
+  if (!place.offset_m.isZero()) list.push_back(in_millimetres(place.offset_m));
 }
-void from_json(const json& list, Place& place) { place = {list.at(0), list.at(1), list.at(2), list.at(3)}; }
+void from_json(const json& list, Place& place) {
+  place = {list.at(0), list.at(1), list.at(2), list.at(3)};
+  if (list.size() > 4) place.offset_m = vector_of(list[4]);
+}
 
 void to_json(json& object, const Region& region) {
-  const Vec3& centre = region.ecef_m;
   object = static_cast<const Claim&>(region);
-  object["ecef_m"] = {rounded(centre.x(), 1e3), rounded(centre.y(), 1e3), rounded(centre.z(), 1e3)};
+  object["ecef_m"] = in_millimetres(region.ecef_m);
+  put(object, "of_offsets", region.of_offsets, false);
   object["places"] = region.places;
   if (region.horizontal_m < kNoLimit) object["horizontal_m"] = rounded(region.horizontal_m, 1e3);
   if (region.vertical_m < kNoLimit) object["vertical_m"] = rounded(region.vertical_m, 1e3);
 }
 void from_json(const json& object, Region& region) {
-  const json& centre = object.at("ecef_m");
-  region.ecef_m = Vec3(centre.at(0).get<double>(), centre.at(1).get<double>(), centre.at(2).get<double>());
+  region.ecef_m = vector_of(object.at("ecef_m"));
+  take(object, "of_offsets", region.of_offsets);
   object.get_to(static_cast<Claim&>(region));
   object.at("places").get_to(region.places);
   take(object, "horizontal_m", region.horizontal_m);

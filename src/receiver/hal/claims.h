@@ -35,6 +35,8 @@ struct Place {
   double weight = 1;
   double at_s = 1;         // from the start of the epoch's window; earlier epochs are negative
   bool of_signal = false;  // the place whose signal it receives: a repeater's antenna, if it is under one
+  Vec3 offset_m =
+      Vec3::Zero();  // in a region of offsets: this place less the claimant's, as claimed, in ECEF
 };
 
 struct Claim {
@@ -50,6 +52,9 @@ struct Region : Claim {
   double horizontal_m = kNoLimit;
   double vertical_m = kNoLimit;
   std::vector<Place> places{Place{}};
+  // If set, the region is instead of the error in the places' claimed offsets: its weighted mean over the
+  // devices that are not wrong, which is what remains under the true hypothesis. `ecef_m` is then zero.
+  bool of_offsets = false;
 };
 
 // What a limit can be set on. Where a value changes within the window, the kindest instant counts.

@@ -48,11 +48,13 @@ class Checker::State {
     const Epoch epoch = record.epoch;
     if (world_ == nullptr) return;
     if (!world_->has_device(device)) throw InputError(fmt::format("the scenario has no device {}", device));
+    if (!record.claims.regions.empty()) claimed_.emplace(device, epoch);
     waiting_claims_.try_emplace({device, epoch}, std::move(record));
   }
 
   void add_output(OutputLine output) {
     check_line(output, summary_.run, summary_.tally);
+    check_claims_were_stated(output);
     provenance_.add_output(output);
     DeviceHistory& history = history_of(output.device);
     history.add_output(std::move(output));
@@ -83,6 +85,15 @@ class Checker::State {
  private:
   DeviceHistory& history_of(DeviceId device) {
     return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
+  }
+
+  // A machine that loses power can lose the end of any file.
+  void check_claims_were_stated(const OutputLine& output) {
+    const RunInfo& run = summary_.run;
+    if (world_ == nullptr || !run.audit || output.status != hal::Status::kFix) return;
+    if (claimed_.erase({output.device, output.epoch}) == 0 && run.complete && run.down.empty())
+      breach_at(summary_.tally, promise::kClaimsStated, output.device, output.epoch,
+                "a fix that claims no region");
   }
 
   // The twin rule holds bounds to a wider envelope, in which claims are not promised.
@@ -143,6 +154,7 @@ class Checker::State {
   double warm_up_s_;
   const world::World* world_;
   std::map<std::pair<DeviceId, Epoch>, claims::Record> waiting_claims_;
+  std::set<std::pair<DeviceId, Epoch>> claimed_;  // until the fix has come
   Summary summary_;
   Provenance provenance_{summary_.run, summary_.tally};
   std::map<DeviceId, DeviceHistory> devices_;

@@ -30,7 +30,7 @@ class Checker {
   // A grid that became durable. `copy` tells apart the archives of a log, which may repeat each other.
   void add_logged(const LoggedGrid& grid, int copy = 0);
   void add_audit(const AuditRecord& record);
-  // Before the truth of the same epoch.
+  // Before the truth and the output of the same epoch.
   void add_claims(DeviceId device, claims::Record record);
 
   // Call once. `observe` is shown each device's seconds in turn. The caller may then fill in run.cpu.

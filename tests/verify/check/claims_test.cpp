@@ -98,6 +98,26 @@ TEST(Claims, ALeverIsAWeightedStepFromPeers) {
   EXPECT_EQ(lever(place(1) - 0.75 * place(2) - 0.25 * place(3)), Outcome::kFalse);
 }
 
+TEST(Claims, OffsetsAreJudgedOverTheSoundDevicesAlone) {
+  const world::World world = world_with(kLiar);
+  const auto with_errors = [&](int second, double of_peer_m, double of_liar_m) {
+    const auto place = [&](DeviceId id, double weight, double error_m) {
+      const Vec3 own = world.device(kInHall).ecef(second + 1);
+      return hal::Place{id, weight, 1, false,
+                        moved(world.device(id).ecef(second + 1), {error_m, 0, 0}) - own};
+    };
+    return outcome(world, kInHall, second, [&](hal::Claims& claims) {
+      hal::Region& lever = claims.region("made", Vec3::Zero(), 10);
+      lever.of_offsets = true;
+      lever.places = {place(kInHall, 0.25, 0), place(2, 0.25, of_peer_m), place(kInRoom, 0.5, of_liar_m)};
+    });
+  };
+  EXPECT_EQ(with_errors(kDuring, 19, 500), Outcome::kTrue);
+  EXPECT_EQ(with_errors(kDuring, 21, 0), Outcome::kFalse);
+  EXPECT_EQ(with_errors(kBefore, 21, 0), Outcome::kTrue);
+  EXPECT_EQ(with_errors(kBefore, 0, 21), Outcome::kFalse);
+}
+
 TEST(Claims, EachQuantityTripsJustPastItsTrueValue) {
   struct Case {
     std::string event;
@@ -241,7 +261,9 @@ TEST(ClaimsFile, KeepsEveryMember) {
   written.claims.peers = {2, 3};
   written.claims.fix_instant = 123'456'789'012'345'678;
   const Premise premise{Premise::OwnSignal::kMoved, Premise::Ride::kNone, 2, true, 3};
-  written.claims.region("region", {1, 2, 3}, 4, hal::kNoLimit, premise).places = {{5, -0.25, 0.5, true}};
+  written.claims.region("region", {1, 2, 3}, 4, hal::kNoLimit, premise).places = {
+      {5, -0.25, 0.5, true, {7, 8, 9}}};
+  written.claims.regions.back().of_offsets = true;
   hal::Limit& limit = written.claims.limit("limit", Quantity::kWitnesses, hal::kNoLimit);
   limit.least = 6;
   limit.risk = 1e-5;
@@ -260,7 +282,8 @@ TEST(ClaimsFile, KeepsEveryMember) {
   EXPECT_EQ(std::tuple(region.kind, region.ecef_m, region.horizontal_m, region.vertical_m),
             std::tuple("region", Vec3(1, 2, 3), 4, hal::kNoLimit));
   EXPECT_THAT(region.premise, ::testing::FieldsAre(premise.own_signal, premise.ride, 2, true, 3));
-  EXPECT_THAT(region.places, ElementsAre(::testing::FieldsAre(5, -0.25, 0.5, true)));
+  EXPECT_THAT(region.places, ElementsAre(::testing::FieldsAre(5, -0.25, 0.5, true, Vec3(7, 8, 9))));
+  EXPECT_TRUE(region.of_offsets);
   const hal::Limit& back = read.limits.at(0);
   EXPECT_EQ(std::tuple(back.kind, back.quantity, back.least, back.most, back.risk, back.peers),
             std::tuple(limit.kind, limit.quantity, limit.least, limit.most, limit.risk, limit.peers));

@@ -68,7 +68,8 @@ const std::vector<DeviceId>& Facts::neighbours() const {
 
 bool Facts::is_in_harsher_venue(DeviceId peer, double time_s) const {
   const int site = device_named(peer).member().site;
-  return site != device_.member().site && !world::venue_within_limits(world_, site, time_s);
+  return site != device_.member().site && !world::venue_within_limits(world_, site, time_s) &&
+         std::ranges::find(claims_.peers, peer) != claims_.peers.end();
 }
 
 bool Facts::is_wrong(DeviceId peer, double time_s) const {
@@ -129,7 +130,29 @@ bool Facts::premise_holds(const hal::Claim& claim) const {
          *premise.wrong_peers;
 }
 
+double Facts::time_of(const hal::Place& place) const {
+  return from_s_ + std::clamp(place.at_s, -kMostAwayS, kMostAwayS);
+}
+
+std::optional<Vec3> Facts::error_of_offsets_m(const hal::Region& region) const {
+  Vec3 sum_m = Vec3::Zero();
+  double weights = 0;
+  for (const hal::Place& place : region.places) {
+    const world::Device& device = device_named(place.device);
+    // The device's own ranges do not enter its own grid.
+    const auto is_left_out = [&](double time_s) {
+      return &device == &device_ ? is_moved(device, time_s) : is_wrong(place.device, time_s);
+    };
+    if (std::ranges::any_of(instants_s_, is_left_out)) continue;
+    sum_m += place.weight * (device.ecef(time_of(place)) - device_.ecef(time_of(place)) - place.offset_m);
+    weights += place.weight;
+  }
+  if (weights == 0) return std::nullopt;
+  return enu_from_ecef_ * sum_m / weights;
+}
+
 std::optional<Vec3> Facts::error_m(const hal::Region& region) const {
+  if (region.of_offsets) return error_of_offsets_m(region);
   // The places are summed about the device's own, so that the rounding of their weights is not multiplied by
   // the Earth's radius. The weights add up to a whole number.
   const Vec3 origin = device_.ecef(from_s_ + 1);
@@ -138,7 +161,7 @@ std::optional<Vec3> Facts::error_m(const hal::Region& region) const {
   for (const hal::Place& place : region.places) {
     const world::Device& device = device_named(place.device);
     if (place.of_signal && !has_one_source(device)) return std::nullopt;
-    const double time_s = from_s_ + std::clamp(place.at_s, -kMostAwayS, kMostAwayS);
+    const double time_s = time_of(place);
     const Vec3 ecef =
         place.of_signal ? device.site().to_ecef(device.antenna(time_s).position) : device.ecef(time_s);
     sum_m += place.weight * (ecef - origin);

@@ -15,7 +15,8 @@ class Facts {
   bool premise_holds(const hal::Claim& claim) const;
 
   // The true sum of a region's places less its centre: east, north and up. Nothing if the region is of a
-  // signal that changed its source within the window, and so has no one place.
+  // signal that changed its source within the window, and so has no one place, or if it is of offsets and no
+  // device is sound.
   std::optional<Vec3> error_m(const hal::Region& region) const;
 
   // The least and the most that a limit's quantity is within the window.
@@ -26,6 +27,8 @@ class Facts {
   std::span<const DeviceId> peers_of(const hal::Claim& claim) const;
   const std::vector<DeviceId>& neighbours() const;
   int reflected_satellites(const hal::Claim& claim, double time_s) const;
+  double time_of(const hal::Place& place) const;
+  std::optional<Vec3> error_of_offsets_m(const hal::Region& region) const;
   double value_at(const hal::Limit& limit, double time_s) const;
   bool is_in_harsher_venue(DeviceId peer, double time_s) const;
   bool is_wrong(DeviceId peer, double time_s) const;
