@@ -22,6 +22,8 @@ class AssistedTrack {
   const Vec3& ridden_m() const { return ridden_m_; }
   // The sum of all its steps that the velocity does not explain. Each is a ride or a fault of the assistance.
   const Vec3& unexplained_m() const { return unexplained_m_; }
+  // East and north, in its last step.
+  Vec2 velocity_m_s() const { return to_enu(latest_.ecef, velocity_m_s_).head<2>(); }
   // Where the assistance would be at `at_s`, if it went on as in its last step.
   Vec3 at(double at_s) const { return latest_.ecef + (at_s - at_s_.value_or(at_s)) * velocity_m_s_; }
 

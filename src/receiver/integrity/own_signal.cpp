@@ -130,13 +130,17 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   // Without present witnesses or a jump, the envelope covers only an event that the last witnesses saw.
   if (own && !witnesses.can_object() && !may_have_jumped && latch_ != Latch::kMoved)
     hypothesis.device = witnessed_.by_signal(*own);
+  hypothesis.device_m_s =
+      hypothesis.device ? Vec2(input_.sensed_m_s + input_.carried_m_s) : assisted_.velocity_m_s();
   if (!hypothesis.device) hypothesis.device = witnessed_.by_assistance(assisted_, input_.now_s);
   hypothesis.is_displaced =
       has_leapt_ || is_contradicted_ || (own && hypothesis.device && contradict(*own, *hypothesis.device));
 
-  // The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it.
-  const bool was_in_crowd = witnesses.is_crowd || most_neighbours_ >= kEnvelope.sound_neighbours;
-  hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && was_in_crowd) ||
+  // The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
+  // only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
+  const bool may_be_in_crowd = witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
+                                                      (latch_ == Latch::kMoved || hypothesis.device));
+  hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && may_be_in_crowd) ||
                        witnesses.can_object() || (witnesses.is_crowd && (may_have_jumped || is_astray()));
   if (hypothesis.is_displaced || latch_ == Latch::kMoved) hypothesis.wrong_peers = fifth_of(most_neighbours_);
   return hypothesis;

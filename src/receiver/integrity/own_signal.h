@@ -41,7 +41,8 @@ class OwnSignal {
     bool is_displaced = false;  // evidence speaks for it
     std::size_t wrong_peers = 0;
     std::optional<Place> device{};  // where witnesses have put the device
-    std::optional<Place> left{};    // where the signal was, if it may have jumped from there
+    Vec2 device_m_s = Vec2::Zero();
+    std::optional<Place> left{};  // where the signal was, if it may have jumped from there
   };
   // `own` is the place that the own grid gives the fix, if it gives one.
   Hypothesis hypothesis(const std::optional<Place>& own) const;

@@ -109,7 +109,6 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
                             bool is_link_wide) {
   is_link_wide_ = is_link_wide;
   const bool has_changed = signals_.add(sightings);
-  has_heard_all_ = signals_.heard() + fifth_of(devices.size()) >= devices.size();
   const Candidates strong = candidates_of(signals_, devices);
   const bool can_expose = devices.size() >= kEnvelope.repeater_devices;
 

@@ -25,8 +25,6 @@ class RepeaterWatch {
   Repeater state() const {
     return state_ == Repeater::kPossible && !is_link_wide_ ? Repeater::kExcluded : state_;
   }
-  // Whether the state speaks of all the neighbours. Otherwise it speaks of the sample whose grids have come.
-  bool has_heard_all() const { return has_heard_all_; }
   // Whether this grid may hold the antenna's signal.
   bool may_be_under(const Sighting& sighting) const;
 
@@ -34,7 +32,6 @@ class RepeaterWatch {
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
   bool is_link_wide_ = true;
-  bool has_heard_all_ = false;
   // Those who may share an antenna, or who were seen to. If it is empty, anybody may.
   std::vector<StrongDevice> suspects_;
 };

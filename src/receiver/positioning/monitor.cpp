@@ -8,6 +8,8 @@ namespace {
 
 // The level of what a second's error in the time does to a position.
 constexpr double kTimeCouplingMS = 3000;
+// Assistance is renewed about once a second, so it is at most this old at the instant of a fix.
+constexpr double kAssistanceAgeS = 2;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -152,10 +154,19 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
     there.ecef = place.ecef;
     return Region{setting.reference.offset_to(there), place.level_m, place.vertical_m};
   };
-  const integrity::OwnSignal::Hypothesis moved = hypothesis(own);
+  integrity::OwnSignal::Hypothesis moved = hypothesis(own);
+  // The fix goes on from the signal's instant at its own velocity, which a repeater's signal does not share
+  // with the device.
+  double slip_m_s = 0;
+  for (const std::optional<Sum>* sum : {&sums.own, &sums.pool}) {
+    if (*sum)
+      slip_m_s = std::max(slip_m_s,
+                          (setting.velocity_m_s + (*sum)->solution.velocity_m_s - moved.device_m_s).norm());
+  }
+  if (moved.device) moved.device->level_m += slip_m_s * kMiddleToFixS;
   setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
-  for (const integrity::Place& place : places_of_device(moved, own))
-    setting.doubt.regions.push_back(region_of(place));
+  for (const Fallback& fallback : fallbacks(moved, own))
+    setting.doubt.regions.push_back(region_of(fallback.place));
   if (moved.left) setting.lately.push_back(region_of(*moved.left));
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))
@@ -170,25 +181,26 @@ integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integri
   return moved;
 }
 
-// The places that hold the device even if its own signal has been moved, and that need no pool.
-std::vector<integrity::Place> Monitor::places_of_device(const integrity::OwnSignal::Hypothesis& moved,
-                                                        const std::optional<integrity::Place>& own) const {
-  std::vector<integrity::Place> places;
+std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hypothesis& moved,
+                                                  const std::optional<integrity::Place>& own) const {
+  std::vector<Fallback> places;
   if (!moved.is_open || !own) return places;
   // A signal that is known to be elsewhere gives no fix by itself, whatever its bound.
   const auto is_near = [&](const integrity::Place& place) {
     return integrity::horizontal_m(place.ecef, own->ecef) < gnss::kChipM;
   };
-  if (moved.device && (!moved.is_displaced || is_near(*moved.device))) places.push_back(*moved.device);
+  if (moved.device && (!moved.is_displaced || is_near(*moved.device)))
+    places.push_back({"witnessed_place", *moved.device});
   if (moved.is_displaced) return places;
-  if (in_reach_) places.push_back(*in_reach_);
+  if (in_reach_) places.push_back({"link_reach", *in_reach_});
   // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
   // fail.
   const bool is_waiting = (witnesses_.is_first_inquiry && witnesses_.undecided >= witnesses_.needed) ||
                           witnesses_.withholding >= witnesses_.needed;
-  const double limit_m = assistance_.position_limit_m + integrity::kEnvelope.assistance_m;
+  const double limit_m = assistance_.position_limit_m + integrity::kEnvelope.assistance_m +
+                         integrity::kEnvelope.ride_m_s * kAssistanceAgeS;
   if (!is_waiting || may_be_repeated_)
-    places.push_back({gnss::to_ecef(assistance_.position), limit_m, limit_m});
+    places.push_back({"assistance", {gnss::to_ecef(assistance_.position), limit_m, limit_m}});
   return places;
 }
 
@@ -206,10 +218,13 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   // Those under a repeater that shows itself come on top of the fifth.
   may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;
   std::size_t suspects = 0;
+  strong_peers_.clear();
   for (const integrity::Sighting& sighting : sightings) {
     const bool is_suspect = repeater_.may_be_under(sighting);
     if (sighting.device == self_ && repeater_.state() == integrity::Repeater::kSeen)
       may_be_repeated_ = is_suspect;
+    if (sighting.device != self_ && sighting.age == 0 && integrity::is_strong(sighting.cn0_hz))
+      strong_peers_.push_back(sighting.device);
     suspects += is_suspect && sighting.device != self_ ? 1 : 0;
   }
   integrity::WrongPeers& wrong = witnesses_.wrong_peers;
@@ -217,8 +232,17 @@ void Monitor::watch_for_repeater(const Observation& observation) {
 }
 
 void Monitor::claim(hal::Claims& claims) const {
-  if (repeater_.state() == integrity::Repeater::kExcluded && repeater_.has_heard_all())
-    claims.limit("no_repeater", hal::Quantity::kWrongBeyondFifth, 0);
+  using hal::Premise;
+  for (const auto& [kind, place] : fallbacks(hypothesis(own_), own_)) {
+    const Premise premise{.own_signal = Premise::OwnSignal::kMoved};
+    claims.region(kind, place.ecef, place.level_m, place.vertical_m, premise).places = {{.at_s = kMiddleS}};
+  }
+  // A device under a repeater that has not found the antenna's signal shows nothing, and misleads nobody.
+  if (repeater_.state() == integrity::Repeater::kExcluded && !strong_peers_.empty()) {
+    const std::size_t most =
+        std::max(witnesses_.wrong_peers.most(), integrity::fifth_of(witnesses_.neighbours));
+    claims.limit("no_repeater", hal::Quantity::kWrongPeers, static_cast<double>(most)).peers = strong_peers_;
+  }
   if (!witnesses_.can_object()) {
     const double under_ten = std::nextafter(static_cast<double>(integrity::kEnvelope.sound_neighbours), 0.0);
     claims.limit("witnesses", hal::Quantity::kWitnesses, under_ten);

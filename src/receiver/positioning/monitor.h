@@ -79,8 +79,13 @@ class Monitor {
   void observe(const Own& own, integrity::OwnSignal::Input& input);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnSignal::Hypothesis hypothesis(const std::optional<integrity::Place>& own) const;
-  std::vector<integrity::Place> places_of_device(const integrity::OwnSignal::Hypothesis& hypothesis,
-                                                 const std::optional<integrity::Place>& own) const;
+  // A place that holds the device even if its own signal has been moved, and that needs no pool.
+  struct Fallback {
+    const char* kind;  // of its claim
+    integrity::Place place;
+  };
+  std::vector<Fallback> fallbacks(const integrity::OwnSignal::Hypothesis& moved,
+                                  const std::optional<integrity::Place>& own) const;
 
   DeviceId self_;
   integrity::Census census_;
@@ -99,6 +104,7 @@ class Monitor {
   std::optional<integrity::Place> own_;
   double own_unseen_s_ = 1;
   bool may_be_repeated_ = false;  // the own signal
+  std::vector<DeviceId> strong_peers_;
   std::optional<integrity::Place> in_reach_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };
