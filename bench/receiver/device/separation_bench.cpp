@@ -5,7 +5,7 @@
 
 #include <random>
 
-#include "fusion/position.h"
+#include "fusion/accuracy.h"
 
 namespace canopy::device {
 namespace {

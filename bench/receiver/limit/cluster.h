@@ -3,7 +3,7 @@
 
 #include "correlation/power_history.h"
 #include "correlation/window.h"
-#include "fusion/position.h"
+#include "fusion/accuracy.h"
 #include "generator/correlator/simulated_correlator.h"
 #include "sharing/inbox.h"
 #include "survey.h"

@@ -63,8 +63,8 @@ void adopt(Fit& fit, const Fit& timed) {
   fit.guess.ecef = timed.guess.ecef;
   fit.bounds.horizontal_m += moved_m.head<2>().norm();
   fit.bounds.vertical_m += std::abs(moved_m.z());
-  fit.bounds.confidence = timed.bounds.confidence;
   fit.bounds.sigma_m = timed.bounds.sigma_m;
+  fit.bounds.accuracy = timed.bounds.accuracy;
 }
 
 hal::Fix make_fix(const Fit& fit, const Measurements& found) {
@@ -72,8 +72,12 @@ hal::Fix make_fix(const Fit& fit, const Measurements& found) {
   fix.position = gnss::to_geodetic(fit.guess.ecef);
   fix.bound_h_m = fit.bounds.horizontal_m;
   fix.bound_v_m = fit.bounds.vertical_m;
-  fix.confidence = fit.bounds.confidence;
-  fix.sigma_enu_m = fit.bounds.sigma_m;
+  fix.confidence = fit.bounds.accuracy.confidence;
+  fix.radius95_m = fit.bounds.accuracy.radius95_m;
+  fix.height95_m = fit.bounds.accuracy.height95_m;
+  fix.sound_bound_h_m = fix.bound_h_m;
+  fix.sound_bound_v_m = fix.bound_v_m;
+  fix.sigma_enu_m = fit.bounds.accuracy.sigma_m;
   for (const gnss::SatelliteId id : fit.excluded) fix.exclude(id);
   for (const gnss::SatelliteId id : fit.used) {
     const Measurement& used = *std::ranges::find(found, id, id_of);

@@ -1,7 +1,7 @@
 // The signals that a guess of place and clock predicts in a snapshot, and how measurements differ from them.
 #pragma once
 
-#include "fusion/position.h"
+#include "fusion/accuracy.h"
 #include "snapshot/measure.h"
 
 namespace canopy::snapshot {

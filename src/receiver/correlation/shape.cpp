@@ -50,6 +50,7 @@ Shape::Shape(gnss::Modulation modulation, hal::Band band)
   band_share_ = total / total_power(spectrum_of(gnss::Modulation::kBpsk, hal::Band::kNarrow));
   image_weights_ = make_weights(hal::kTaps, 1);
   slice_weights_ = has_side_peaks() ? make_weights(hal::kPilotTaps, kPilotStride) : image_weights_;
+  for (int k = 0; k < hal::kTaps; ++k) peak_[k] = static_cast<float>(power((k - hal::kPromptTap) * tap_m_));
   const double span_m = tap_m_ / kStepsPerTap * 8;
   sharpness_ = (power(0) - power(span_m)) / square(span_m);
 }

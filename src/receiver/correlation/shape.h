@@ -32,6 +32,8 @@ class Shape {
   Taps slice_of(double advance_m) const;
   // Its image, `advance_m` from the peak.
   double power(double advance_m) const;
+  // That at each of an image's taps, with the peak in the middle.
+  const Taps& peak() const { return peak_; }
   // Minus half the second derivative of that at the peak, in 1/m^2: the squared RMS bandwidth, less what the
   // gaps between the taps lose.
   double sharpness() const { return sharpness_; }
@@ -63,6 +65,7 @@ class Shape {
   double band_share_ = 1;
   Table image_weights_;
   Table slice_weights_;
+  Taps peak_;
   double sharpness_ = 0;
 };
 

@@ -147,7 +147,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, con
   const Solution& solution = *fusion_.solution;
   neighbourhood_.observe_height(
       fusion_.fix->position.height_m - solution.position_m.z() + solution.signal_up_m,
-      solution.signal_up_sigma_m);
+      solution.signal_up_sigma_m, solution.lasting_up_sigma_m);
   answer.alignment = std::move(fusion_.alignment);
   monitor_.note(*fusion_.fix);
   return answer;

@@ -54,6 +54,7 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
     image.expected_power += weight * slice.level;
     turn += weight * slice.turn;
     noise += square(weight) / slice.looks;
+    image.rounding_variance += square(weight * slice.step) / 12;
     turn_noise += square(weight) * slice.turn_variance;
     squared_shares += square(weight * slice.level);
   }
@@ -138,7 +139,7 @@ double curvature(const JointImage& image) {
     return image.shape->value_weights(image.advance_m + offset_m).dot(image.taps);
   };
   const double tap_m = image.shape->tap_m();
-  const double ideal_drop = 1 - image.shape->power(tap_m);
+  const double ideal_drop = 1 - image.shape->peak()[hal::kPromptTap + 1];
   const double power_from_drop = (at(0) - (at(tap_m) + at(-tap_m)) / 2) / ideal_drop;
   return 2 * image.shape->sharpness() *
          std::clamp(power_from_drop + image.noise_sigma, 0.2 * image.power, image.power);
@@ -200,17 +201,40 @@ double side_peak_m2(const JointImage& image) {
                 std::clamp((std::abs(image.advance_m) - kSurelyMainM) / (kOpenM - kSurelyMainM), 0.0, 1.0));
 }
 
-Variance advance_variance(const JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
-                          double twins_m2) {
+// An echo that is late and strong enough to move a wide peak far also bends it out of shape. Returns the
+// scatter that the misfit of the shape speaks for, which is far more than the venue's usual one in the tail
+// of the echoes. Noise bends the peak too, and its part is taken off.
+double scatter_by_shape_m2(const JointImage& image) {
+  // Under the envelope's worst echoes, the deviation that covers the errors, for a misfit as large as the
+  // peak.
+  constexpr double kMisfitM = 400;
+  // The squared misfit that noise passes in one image of 50, in variances of a tap.
+  constexpr double kNoiseMisfit = 9;
+  // No peak is read beyond the image's reach, so one device's error never needs more added to its deviation
+  // than this.
+  constexpr double kMostShareOfReach = 0.2;
+  if (image.shape->has_side_peaks()) return 0;
+  const Taps& ideal = image.shape->peak();
+  const Taps centred = image.shape->shifted(image.taps, image.advance_m);
+  const Taps fitted = ideal * (ideal.dot(centred) / ideal.squaredNorm());
+  const double noise =
+      kNoiseMisfit * (square(image.noise_sigma) * (1 + image.power) + image.rounding_variance);
+  const double misfit2 = std::max((centred - fitted).squaredNorm() - noise, 0.0) / fitted.squaredNorm();
+  return std::min(square(kMisfitM) * misfit2, square(kMostShareOfReach * image.shape->readable_reach_m()));
+}
+
+void set_variances(JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
+                   double twins_m2) {
   const double bend2 = square(curvature(image));
   const double weakness = integrity::weak_peak_factor(image.deflection);
   // Interpolation is less exact towards the ends of the image.
   const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / image.shape->tap_m()) +
                           std::max({second_peak_m2(image), twins_m2, side_peak_m2(image)});
-  return {
-      (slope.noise * (1 + 3 / square(image.deflection)) + slope.scatter_gain * scatter_m2.expected) / bend2 +
-          shape_m2,
-      (slope.noise * square(weakness) + slope.scatter_gain * scatter_m2.overbound + slope.alignment) / bend2 +
+  image.noise_m2 = slope.noise * (1 + 3 / square(image.deflection)) / bend2;
+  const double worst_scatter_m2 = scatter_m2.overbound + scatter_by_shape_m2(image);
+  image.advance_m2 = {
+      image.noise_m2 + slope.scatter_gain * scatter_m2.expected / bend2 + shape_m2,
+      (slope.noise * square(weakness) + slope.scatter_gain * worst_scatter_m2 + slope.alignment) / bend2 +
           shape_m2};
 }
 
@@ -320,7 +344,7 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
   const double twins_m2 = common_second_peak_m2(joint.images);
   for (std::size_t s = 0; s < satellites; ++s) {
     JointImage& image = joint.images[s];
-    if (image.readable) image.advance_m2 = advance_variance(image, slopes[s], scatter_m2, twins_m2);
+    if (image.readable) set_variances(image, slopes[s], scatter_m2, twins_m2);
   }
   for (double& share : joint.shares) share = total_share > 0 ? share / total_share : 0;
   return joint;

@@ -17,13 +17,15 @@ inline constexpr double kSureDeflection = 5.5;
 struct JointImage {
   const Shape* shape = &gps_shape();  // the sharpest of its slices
   Taps taps = Taps::Zero();
-  double noise_sigma = 0;  // of a tap without signal; zero if no slice was usable
+  double noise_sigma = 0;        // of a tap without signal; zero if no slice was usable
+  double rounding_variance = 0;  // of a tap, from the slices' encoding
   double power = 0;
   double expected_power = 0;  // from the senders' earlier epochs
   double deflection = 0;      // power over noise_sigma
   bool readable = false;      // whether the peak stands out and lies well inside the image
   double advance_m = 0;
   Variance advance_m2;  // from noise, echoes and misalignment: all that differs between devices
+  double noise_m2 = 0;  // the part of that which is new in every epoch
   double doppler_hz = 0;
   double doppler_hz2 = 0;
   double most_information = 0;  // that any one slice counts for

@@ -7,13 +7,12 @@
 namespace canopy::device {
 namespace {
 
+using integrity::best_fit;
+using integrity::BestFit;
 using integrity::kTime;
 using integrity::kUp;
 using integrity::Pseudorange;
-using integrity::State;
-using integrity::StateMatrix;
 
-constexpr double kConfidenceRadiusM = 15;
 // A range or a barometer that lies this many deviations from what the others say is left out.
 constexpr double kExclusionSigmas = 4;
 // The median of a squared Gaussian.
@@ -39,47 +38,20 @@ Rows make_rows(const Sky& sky, std::span<const JointImage> images) {
     rows.ranges.push_back(
         {satellite.id.system, satellite.direction, satellite.rate_m_s, satellite.ionosphere_m,
          images[s].advance_m, images[s].advance_m2,
-         integrity::shared_variance(excess_limit_m, satellite.excess_sigma_m, satellite.direction.z())});
+         integrity::shared_variance(excess_limit_m, satellite.excess_sigma_m, satellite.direction.z()),
+         images[s].noise_m2});
     rows.satellites.push_back(s);
   }
   return rows;
 }
 
-// The weighted fit that is expected to be the most accurate.
-struct Fit {
-  State state;
-  StateMatrix covariance;
-  State ionosphere;
-};
-
-Fit fit_ranges(std::span<const Pseudorange> ranges, double time_limit_s, const Priors* barometer) {
-  StateMatrix normal = integrity::prior_information(integrity::kSystemOffsetM2.expected);
-  normal(kTime, kTime) += 1 / integrity::time_variance_ms2(time_limit_s);
-  State right = State::Zero();
-  State ionosphere = State::Zero();
-  if (barometer != nullptr && barometer->up_m) {
-    normal(kUp, kUp) += 1 / square(barometer->up_sigma_m);
-    right[kUp] = *barometer->up_m / square(barometer->up_sigma_m);
-  }
-  for (const Pseudorange& range : ranges) {
-    const State row = integrity::gradient(range);
-    const State weighted = row / range.expected_m2();
-    normal.noalias() += weighted * row.transpose();
-    right += weighted * range.advance_m;
-    ionosphere += weighted * integrity::kIonosphereShare * range.ionosphere_m;
-  }
-  const StateMatrix covariance = integrity::inverse(normal);
-  return {covariance * right, covariance, covariance * ionosphere};
-}
-
 // The squared deviations by which each range lies from what the others predict.
-std::vector<double> misfits(std::span<const Pseudorange> ranges, const Fit& fit) {
+std::vector<double> misfits(std::span<const Pseudorange> ranges, const BestFit& fit) {
   std::vector<double> squares;
   squares.reserve(ranges.size());
   for (const Pseudorange& range : ranges) {
-    const State row = integrity::gradient(range);
-    const double variance = range.expected_m2() - row.dot(fit.covariance * row);
-    squares.push_back(square(range.advance_m - row.dot(fit.state)) / std::max(variance, 1e-6));
+    squares.push_back(square(fit.residual_m(range)) /
+                      std::max(range.expected_m2() - fit.fitted_m2(range), 1e-6));
   }
   return squares;
 }
@@ -95,8 +67,7 @@ double harshness(std::span<const Pseudorange> ranges, std::vector<double> square
 // Leaves out the worst range until the rest agree. False if that takes too many.
 bool exclude_outliers(Rows& rows, const Priors& priors, std::size_t most) {
   for (std::size_t excluded = 0; rows.ranges.size() >= priors.least_satellites; ++excluded) {
-    const std::vector<double> squares =
-        misfits(rows.ranges, fit_ranges(rows.ranges, priors.time_limit_s, nullptr));
+    const std::vector<double> squares = misfits(rows.ranges, best_fit(rows.ranges, priors.time_limit_s));
     const auto worst = static_cast<std::size_t>(std::ranges::max_element(squares) - squares.begin());
     const Pseudorange& range = rows.ranges[worst];
     // Between the expected variance and the envelope's, unless the others show the venue to be harsher.
@@ -149,7 +120,8 @@ bool may_be_on_side_peaks(const Sky& sky, std::span<const JointImage> images, co
 
 // From such a reference the peaks lie anywhere across their images. This is the log of how much likelier the
 // residuals of the pilots, or of GPS, are under a true lock, with whatever scatter suits them best.
-double lock_evidence(std::span<const JointImage> images, const Rows& rows, const Fit& fit, bool of_pilots) {
+double lock_evidence(std::span<const JointImage> images, const Rows& rows, const BestFit& fit,
+                     bool of_pilots) {
   double freedom = 0;
   double squares_m2 = 0;
   double width_m = 0;
@@ -157,9 +129,8 @@ double lock_evidence(std::span<const JointImage> images, const Rows& rows, const
     const Shape& shape = *images[rows.satellites[i]].shape;
     if (shape.has_side_peaks() != of_pilots) continue;
     const Pseudorange& range = rows.ranges[i];
-    const State row = integrity::gradient(range);
-    freedom += 1 - row.dot(fit.covariance * row) / range.expected_m2();
-    squares_m2 += square(range.advance_m - row.dot(fit.state));
+    freedom += 1 - fit.fitted_m2(range) / range.expected_m2();
+    squares_m2 += square(fit.residual_m(range));
     width_m = 2 * shape.readable_reach_m();
   }
   // GPS could agree with the wrong place but for the satellites that may be wrong.
@@ -168,7 +139,7 @@ double lock_evidence(std::span<const JointImage> images, const Rows& rows, const
   return counted / 2 * std::log(square(width_m) * freedom / (2 * kPi * std::numbers::e * squares_m2));
 }
 
-bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, const Fit& fit) {
+bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, const BestFit& fit) {
   const auto has_side_peaks = [&](std::size_t s) { return images[s].shape->has_side_peaks(); };
   return std::ranges::none_of(rows.satellites, has_side_peaks) ||
          lock_evidence(images, rows, fit, true) + lock_evidence(images, rows, fit, false) >
@@ -177,10 +148,31 @@ bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, cons
 
 void allow_for_side_peaks(std::span<Pseudorange> ranges) {
   for (Pseudorange& range : ranges) {
-    if (!gnss::signal_of(range.system).has_pilot()) continue;
-    range.shared_m2.expected += integrity::kSidePeakM2;
-    range.shared_m2.overbound += integrity::kSidePeakM2;
+    if (gnss::signal_of(range.system).has_pilot()) range.ambiguity_m2 = integrity::kSidePeakM2;
   }
+}
+
+// The variance of the part of the height's error that no mean over epochs removes: all but the noise's.
+double lasting_up_m2(std::span<const Pseudorange> ranges, const BestFit& fit,
+                     const integrity::VarianceFactors& factors) {
+  double sum_m2 = square(fit.ionosphere[kUp]) / 3;
+  for (const Pseudorange& range : ranges) {
+    const double variance_m2 = factors.variance_m2(range);
+    const double gain = fit.covariance.row(kUp).dot(integrity::gradient(range)) / variance_m2;
+    sum_m2 += square(gain) * std::max(variance_m2 - range.noise_m2, range.shared_m2.expected);
+  }
+  return sum_m2;
+}
+
+// A barometer whose bias was learnt from the signal holds the signal's lasting error, so the two do not
+// average as independent heights would. Returns what their covariance adds to the variance of their weighted
+// mean.
+double shared_with_barometer_m2(const Solution& solution, const BestFit& fused,
+                                const integrity::Barometer& barometer) {
+  const double barometer_m2 = square(barometer.sigma_m);
+  const double learnt = std::max(1 - barometer_m2 / square(kUnlearntBarometerM), 0.0);
+  const double weight = fused.covariance(kUp, kUp) / barometer_m2;
+  return 2 * weight * (1 - weight) * std::min(learnt * square(solution.lasting_up_sigma_m), barometer_m2);
 }
 
 // Doppler gives the oscillator's rate, and any motion that all devices share without their sensors noticing.
@@ -220,18 +212,6 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
     solution.residuals_hz.push_back(images[s].doppler_hz - gradient(s).dot(state));
 }
 
-double probability_within(const Mat2& covariance_m2, double radius_m) {
-  constexpr int kAngles = 8;
-  const double major = integrity::major_variance(covariance_m2);
-  const double minor = covariance_m2.trace() - major;
-  double sum = 0;
-  for (int i = 0; i < kAngles; ++i) {
-    const double along = square(std::cos((i + 0.5) * kPi / 2 / kAngles));
-    sum += 1 - std::exp(-square(radius_m) / (2 * (major * along + minor * (1 - along))));
-  }
-  return sum / kAngles;
-}
-
 }  // namespace
 
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
@@ -240,68 +220,47 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   const Rows all = make_rows(sky, images);
   std::optional<Rows> rows = consistent_rows(sky, all, priors);
   if (!rows) return std::nullopt;
-  Fit fit = fit_ranges(rows->ranges, priors.time_limit_s, nullptr);
-  const double scale = harshness(rows->ranges, misfits(rows->ranges, fit));
-
+  // The residuals under the expected variances show how harsh the venue is, and so give better weights.
+  const BestFit first = best_fit(rows->ranges, priors.time_limit_s);
+  if (may_be_on_side_peaks(sky, images, *rows) || !shows_main_peaks(images, *rows, first))
+    allow_for_side_peaks(rows->ranges);
   Solution solution;
+  // A few small residuals must not make the solution seem better known than in a typical venue.
+  const integrity::VarianceFactors shown = scatter_of(rows->ranges, first).factors();
+  const double mildness = std::min(std::max(shown.wide, shown.pilots), 1.0);
+  solution.factors = {shown.wide / mildness, shown.pilots / mildness};
+  BestFit fit = best_fit(rows->ranges, priors.time_limit_s, solution.factors);
+  solution.scatter = scatter_of(rows->ranges, fit, solution.factors);
+
   solution.signal_up_m = fit.state[kUp];
-  solution.signal_up_sigma_m = std::sqrt(scale * fit.covariance(kUp, kUp) + square(fit.ionosphere[kUp]) / 3);
-  const bool barometer_fits =
-      priors.up_m && std::abs(*priors.up_m - solution.signal_up_m) <
-                         kExclusionSigmas * std::hypot(priors.up_sigma_m, solution.signal_up_sigma_m);
-  const Priors* const barometer = barometer_fits ? &priors : nullptr;
-  if (barometer_fits) fit = fit_ranges(rows->ranges, priors.time_limit_s, barometer);
+  solution.signal_up_sigma_m = std::sqrt(fit.covariance(kUp, kUp) + square(fit.ionosphere[kUp]) / 3);
+  solution.lasting_up_sigma_m = std::sqrt(lasting_up_m2(rows->ranges, fit, solution.factors));
+  std::optional<integrity::Barometer> barometer;
+  if (priors.up_m && std::abs(*priors.up_m - solution.signal_up_m) <
+                         kExclusionSigmas * std::hypot(priors.up_sigma_m, solution.signal_up_sigma_m)) {
+    barometer = {*priors.up_m, priors.up_sigma_m};
+    fit = best_fit(rows->ranges, priors.time_limit_s, solution.factors, barometer);
+  }
   if (!fit.state.allFinite()) return std::nullopt;
 
   solution.position_m = fit.state.head<3>();
   solution.clock_m = fit.state[integrity::kClock];
   solution.time_s = fit.state[kTime] * 1e-3;
-  const Fit free = fit_ranges(rows->ranges, kFreeTimeS, barometer);
+  const BestFit free = best_fit(rows->ranges, kFreeTimeS, solution.factors, barometer);
   solution.free_time_s = free.state[kTime] * 1e-3;
-  solution.free_time_sigma_s = std::sqrt(2 * scale * free.covariance(kTime, kTime)) * 1e-3;
-  // The median of few residuals is noisy, so it counts by their number.
-  const double freedom = std::max(static_cast<double>(rows->ranges.size()) - kTime, 0.0);
-  const double likely_scale = std::lerp(1.0, scale, freedom / (freedom + 10));
-  solution.expected_m2 =
-      (likely_scale * fit.covariance + fit.ionosphere * fit.ionosphere.transpose() / 3).topLeftCorner<3, 3>();
-  for (const Pseudorange& range : rows->ranges)
-    solution.residuals_m.push_back(range.advance_m - integrity::gradient(range).dot(fit.state));
+  solution.free_time_sigma_s = std::sqrt(2 * free.covariance(kTime, kTime)) * 1e-3;
+  solution.ionosphere_m2 = fit.ionosphere.head<3>() * fit.ionosphere.head<3>().transpose() / 3;
+  solution.expected_m2 = fit.covariance.topLeftCorner<3, 3>() + solution.ionosphere_m2;
+  if (barometer) solution.expected_m2(kUp, kUp) += shared_with_barometer_m2(solution, fit, *barometer);
+  for (const Pseudorange& range : rows->ranges) solution.residuals_m.push_back(fit.residual_m(range));
   for (const std::size_t s : all.satellites)
     if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);
-  if (may_be_on_side_peaks(sky, images, *rows) || !shows_main_peaks(images, *rows, fit))
-    allow_for_side_peaks(rows->ranges);
   solution.used = std::move(rows->satellites);
   solution.ranges = std::move(rows->ranges);
   solution.time_limit_s = priors.time_limit_s;
   solution.wrong_satellites = venue_limits(sky).wrong_satellites;
   solve_motion(sky, images, solution);
   return solution;
-}
-
-Accuracy expected_accuracy(const Solution& solution, const Mat2& geometry_m2) {
-  Mat3 expected_m2 = solution.expected_m2;
-  expected_m2.topLeftCorner<2, 2>() += geometry_m2;
-  // The variance is itself an estimate, so errors are more often small, and more often large, than a
-  // Gaussian's. An open geometry is also right by luck more often than its variance suggests.
-  constexpr double kLuckyShare = 0.12;
-  Accuracy accuracy{0, expected_m2.diagonal().cwiseSqrt()};
-  for (const double scale : {0.55, 1.45}) {
-    const auto within = [&](const Mat3& m2) {
-      return probability_within(scale * m2.topLeftCorner<2, 2>(), kConfidenceRadiusM);
-    };
-    accuracy.confidence +=
-        ((1 - kLuckyShare) * within(expected_m2) + kLuckyShare * within(solution.expected_m2)) / 2;
-  }
-  return accuracy;
-}
-
-Bounds bound_error(const Solution& solution) {
-  const integrity::ProtectionLevels levels =
-      integrity::separate(solution.ranges,
-                          {solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}})
-          .levels;
-  const Accuracy accuracy = expected_accuracy(solution, Mat2::Zero());
-  return {levels.horizontal.metres, levels.vertical.metres, accuracy.confidence, accuracy.sigma_m};
 }
 
 }  // namespace canopy::device

@@ -8,20 +8,26 @@ namespace canopy::device {
 // A fix needs this many.
 inline constexpr std::size_t kLeastSatellites = 5;
 
+// The deviation of a barometer's height before its bias has been learnt.
+inline constexpr double kUnlearntBarometerM = 8.2;
+
 // What is known besides the peaks, relative to the reference.
 struct Priors {
   std::optional<double> up_m;  // from the barometer
   double time_limit_s = 0;     // on the whole milliseconds of the reference's time
-  double up_sigma_m = 8.2;     // of a barometer whose bias has not been learnt
+  double up_sigma_m = kUnlearntBarometerM;
   std::size_t least_satellites = kLeastSatellites;
 };
 
 // Corrections to the reference.
 struct Solution {
-  Vec3 position_m = Vec3::Zero();  // east, north, up
-  double clock_m = 0;              // GPS time past the reference's, within a code period
-  double time_s = 0;               // the same in whole periods, as far as the satellites' motion shows it
-  Mat3 expected_m2 = Mat3::Zero();
+  Vec3 position_m = Vec3::Zero();      // east, north, up
+  double clock_m = 0;                  // GPS time past the reference's, within a code period
+  double time_s = 0;                   // the same in whole periods, as far as the satellites' motion shows it
+  Mat3 expected_m2 = Mat3::Zero();     // in a venue that is no milder than a typical one
+  Mat3 ionosphere_m2 = Mat3::Zero();   // its part of that, which no residual shows
+  integrity::VarianceFactors factors;  // under which the ranges were weighed
+  integrity::Scatter scatter;          // of the residuals
 
   // The time if nothing were known of it, and the height without the barometer.
   double free_time_s = 0;
@@ -30,6 +36,7 @@ struct Solution {
   std::optional<double> own_signal_sigmas;
   double signal_up_m = 0;
   double signal_up_sigma_m = 0;
+  double lasting_up_sigma_m = 0;  // the part of that which a mean over epochs keeps
 
   std::vector<std::size_t> used;               // indices into the sky
   std::vector<integrity::Pseudorange> ranges;  // for each used satellite
@@ -49,23 +56,5 @@ struct Solution {
 // Nothing if too few peaks are readable, or if they contradict each other.
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
                                        const Priors& priors);
-
-struct Accuracy {
-  double confidence = 0;  // that the horizontal error is within 15 m
-  Vec3 sigma_m = Vec3::Zero();
-};
-
-// `geometry_m2` is what relative geometry is expected to add.
-Accuracy expected_accuracy(const Solution& solution, const Mat2& geometry_m2);
-
-struct Bounds {
-  double horizontal_m = 0;
-  double vertical_m = 0;
-  double confidence = 0;
-  Vec3 sigma_m = Vec3::Zero();
-};
-
-// For one receiver whose signal is sound, at the instant of that signal.
-Bounds bound_error(const Solution& solution);
 
 }  // namespace canopy::device

@@ -58,6 +58,8 @@ Bound bound(const Evidence& evidence) {
   const bool is_implied = by_peers.levels.is_bounded();
   Bound result{is_implied ? by_peers.levels : bound_pool(evidence, all, {}).levels};
   result.parts = {alone, result.levels, by_peers.levels, doubt.levels_about(evidence.fix_m)};
+  result.if_sound = all;
+  result.if_sound.narrow(alone);
   result.levels.narrow(alone);
   result.is_supported = result.levels.is_bounded() || !all.is_bounded();
   if (!doubt.is_open) return result;

@@ -18,7 +18,7 @@ struct Margin {
 struct Source {
   std::vector<Pseudorange> ranges;
   std::vector<Margin> margins;  // one for each rung of the wrong peers; the own grid has one
-  Misfit earlier{};
+  Earlier earlier{};
 };
 
 struct Evidence {
@@ -47,6 +47,8 @@ struct Bound {
     ProtectionLevels by_peers;    // if it is not
     ProtectionLevels remembered;  // likewise
   } parts{};
+  // The levels if the own signal and every pooled grid are sound.
+  ProtectionLevels if_sound{};
 };
 
 Bound bound(const Evidence& evidence);

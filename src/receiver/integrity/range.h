@@ -23,9 +23,11 @@ struct Pseudorange {
   double advance_m = 0;     // how much shorter it is than at the reference
   Variance own_m2;          // of what differs between devices: noise, echoes and misalignment
   Variance shared_m2;       // of what pooling cannot average away
+  double noise_m2 = 0;      // the part of the own variance that is new in every epoch
+  double ambiguity_m2 = 0;  // of being on a side peak, which small residuals do not rule out
 
   double expected_m2() const { return own_m2.expected + shared_m2.expected; }
-  double overbound_m2() const { return own_m2.overbound + shared_m2.overbound; }
+  double overbound_m2() const { return own_m2.overbound + shared_m2.overbound + ambiguity_m2; }
 };
 
 // The excess path, the orbit, whose record may add `record_m` to the usual error, and the troposphere.

@@ -124,7 +124,8 @@ class Leveller {
  public:
   Leveller(std::span<const Pseudorange> ranges, const SeparationInput& question, const Subset& best)
       : question_(question) {
-    for (const Pseudorange& range : ranges) expected_share_ += range.expected_m2() / range.overbound_m2();
+    for (const Pseudorange& range : ranges)
+      expected_share_ += (range.expected_m2() + range.ambiguity_m2) / range.overbound_m2();
     expected_share_ /= static_cast<double>(ranges.size());
     // No venue is taken to be better than a typical one. Ranges that fit no hypothesis are worse than the
     // envelope allows, and their misfit is then the scale.
@@ -132,13 +133,14 @@ class Leveller {
   }
 
   Quantiles quantiles(double risk, const Subset& subset) const {
-    return {risk / kUnknownVarianceCost, subset.freedom + question_.earlier.freedom};
+    return {risk / kUnknownVarianceCost, subset.freedom + question_.earlier.misfit.freedom};
   }
 
   ProtectionLevels operator()(const Subset& subset, const Quantiles& quantiles, Threat threat) const {
     // Earlier residuals add certainty, but cannot speak for a venue that has grown harsher.
-    const double earlier_chi2 = std::max(
-        question_.earlier.chi2, subset.chi2 / std::max(subset.freedom, 1) * question_.earlier.freedom / 2);
+    const double earlier_chi2 =
+        std::max(question_.earlier.misfit.chi2,
+                 subset.chi2 / std::max(subset.freedom, 1) * question_.earlier.misfit.freedom / 2);
     const double share = std::max(quantiles.share(subset.chi2 + earlier_chi2), least_share_);
     const Allowance& allowance = question_.allowance;
     const Mat2 plane_m2 = share * subset.m2.topLeftCorner<2, 2>() + allowance.plane_m2;

@@ -4,8 +4,8 @@
 
 #include <optional>
 
+#include "integrity/best_fit.h"
 #include "integrity/protection_level.h"
-#include "integrity/range.h"
 
 namespace canopy::integrity {
 
@@ -16,12 +16,18 @@ struct Misfit {
   double freedom = 0;
 };
 
+// The residuals of earlier epochs in the same venue, counted as independent ones.
+struct Earlier {
+  Misfit misfit{};    // under the envelope's variances, for the bound
+  Scatter scatter{};  // under the expected variances, for the accuracy
+};
+
 struct SeparationInput {
   Vec3 fix_m = Vec3::Zero();  // the place to bound the error of, from the reference
   double time_limit_s = 0;    // on the whole milliseconds, if they have not stepped
   int wrong_satellites = 1;   // 1 or 2
   Allowance allowance;
-  Misfit earlier{};  // independent residuals from the same venue
+  Earlier earlier{};
   // Multiplies every threat's risk. Beside a count of wrong peers it is that rung's share over its chance.
   double risk_factor = 1;
 };

@@ -10,6 +10,9 @@ constexpr double kMemoryEpochs = 300;
 // A sum whose variances have changed by this factor is made of other devices or other signal.
 constexpr double kMostChange = 1.5;
 constexpr double kUnlikeMemoryEpochs = 3;
+// The accuracy follows a change of the venue sooner, and noise renews a part of its residuals in every epoch.
+constexpr double kScatterMemoryEpochs = 60;
+constexpr double kScatterWanderEpochs = 10;
 
 double typical_overbound_m2(std::span<const Pseudorange> ranges) {
   double information = 0;
@@ -32,14 +35,17 @@ void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s)
   const double kept = 1 - 1 / (like ? kMemoryEpochs : kUnlikeMemoryEpochs);
   misfit_ = {kept * misfit_.chi2, kept * misfit_.freedom};
   if (!like && misfit_.freedom > 1) return;
-  if (!like) misfit_ = {};
+  if (!like) *this = {};
+  const Scatter scatter =
+      scatter_of(ranges, best_fit(ranges, time_limit_s, scatter_.factors()), scatter_.factors());
+  scatter_ = Scatter{}.plus(scatter_, 1 - 1 / kScatterMemoryEpochs).plus(scatter, 1 / kScatterWanderEpochs);
   overbound_m2_ = std::lerp(overbound_m2_, typical_overbound_m2(ranges), like ? 1 / kWanderEpochs : 1);
   misfit_.chi2 += misfit.chi2 / kWanderEpochs;
   misfit_.freedom += misfit.freedom / kWanderEpochs;
 }
 
-Misfit VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
-  return is_like(ranges) ? misfit_ : Misfit{};
+Earlier VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
+  return is_like(ranges) ? Earlier{misfit_, scatter_} : Earlier{};
 }
 
 }  // namespace canopy::integrity

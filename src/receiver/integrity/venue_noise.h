@@ -10,12 +10,13 @@ class VenueNoise {
   // Once an epoch.
   void learn(std::span<const Pseudorange> ranges, double time_limit_s);
   // The residuals that still speak for these ranges, counted as independent ones.
-  Misfit earlier(std::span<const Pseudorange> ranges) const;
+  Earlier earlier(std::span<const Pseudorange> ranges) const;
 
  private:
   bool is_like(std::span<const Pseudorange> ranges) const;
 
   Misfit misfit_;
+  Scatter scatter_;
   double overbound_m2_ = 0;  // of the typical range that it was measured on
 };
 

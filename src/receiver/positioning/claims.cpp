@@ -6,9 +6,6 @@ namespace {
 using hal::Premise;
 using hal::Quantity;
 
-// The time enters the solution in whole milliseconds, and the clock's state takes up the rest.
-constexpr double kTimeRoundingS = 1e-3;
-
 // Each hypothesis that is open has a region about the fix.
 void state_hypotheses(const Setting& setting, const Verdict& verdict, hal::Claims& claims) {
   const Vec3 fix = gnss::to_ecef(verdict.fix.position);
@@ -18,6 +15,8 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, hal::Claim
   };
   const integrity::Bound::Parts& parts = verdict.bound.parts;
   state("own_grid", parts.own_grid, {.own_signal = Premise::OwnSignal::kSound});
+  claims.region("sound_bound", fix, verdict.fix.sound_bound_h_m, verdict.fix.sound_bound_v_m,
+                {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = 0});
   state("pool", parts.pool,
         {.own_signal = Premise::OwnSignal::kSound, .wrong_peers = setting.wrong_peers.most()});
   state("by_peers", parts.by_peers, {.own_signal = Premise::OwnSignal::kMoved});
@@ -67,7 +66,8 @@ void state_venue(const Setting& setting, hal::Claims& claims) {
               {.ride = Premise::Ride::kNone, .ride_s = 1})
       .places = {{.at_s = kMiddleS, .of_signal = true}};
   claims.limit("wrong_satellites", Quantity::kReflectedSatellites,
-               static_cast<double>(venue_limits(setting.sky).wrong_satellites));
+               static_cast<double>(venue_limits(setting.sky).wrong_satellites),
+               {.wrong_peers = setting.wrong_peers.most()});
 }
 
 }  // namespace
@@ -79,8 +79,10 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
     if (grid.device != setting.self) claims.peers.push_back(grid.device);
   }
   claims.fix_instant = setting.reference.local_at(1);
-  claims.limit("time", Quantity::kTimeErrorS, setting.priors.time_limit_s + kTimeRoundingS,
-               {.no_clock_step = true});
+  // The solution takes the time's error for a Gaussian.
+  const double time_level_s = 1e-3 * std::sqrt(-2 * std::log(integrity::kLastingRisk) *
+                                               integrity::time_variance_ms2(setting.priors.time_limit_s));
+  claims.limit("time", Quantity::kTimeErrorS, time_level_s, {.no_clock_step = true});
   state_hypotheses(setting, verdict, claims);
   state_venue(setting, claims);
   if (sums.pool) {

@@ -1,5 +1,7 @@
 #include "positioning/fix.h"
 
+#include "positioning/blend.h"
+
 namespace canopy::device {
 namespace {
 
@@ -10,12 +12,6 @@ constexpr double kFrontEndLossDb = 0.1;
 // With three witnesses or more, a pooled position is worth a bound this many times the own grid's.
 constexpr double kPooledPreference = 1.3;
 constexpr double kLeastWitnesses = 3;
-// A position, a clock and the offsets of further systems take about this many ranges.
-constexpr double kFittedStates = 5;
-// The expected variances count as this many residuals, which steadies the factor where a sum has few.
-constexpr double kPriorRanges = 2;
-// Of fixes, those whose geometry is as poor as the covariance that overbounds it.
-constexpr double kMisledShare = 0.1;
 // Of two places that contradict each other, either may be the true one.
 constexpr double kDisputedConfidence = 0.5;
 
@@ -117,88 +113,71 @@ bool reach(integrity::ProtectionLevels& levels, const Vec3& place_m, const Regio
 }
 
 struct Choice {
-  const Sum* sum = nullptr;
-  integrity::Bound bound;
+  const Sum* sum =
+      nullptr;  // which has the larger weight, and gives the height, the motion and the satellites
+  Blend blend;
+  Vec3 position_m = Vec3::Zero();  // at the signal's instant
+  integrity::Bound bound{};
   bool is_disputed = false;
 };
 
-Choice bound_at(const Setting& setting, const Sums& sums, const Sum& sum, integrity::Evidence evidence) {
+Choice bound_at(const Setting& setting, const Sums& sums, const Blend& blend, integrity::Evidence evidence) {
+  const Sum& sum = blend.pool_weight < 0.5 ? *sums.own : *sums.pool;
   evidence.fix_m = sum.solution.position_m;
-  // The other sum's levels must also reach over the difference of the two sums' velocities.
   if (sums.own && sums.pool) {
+    evidence.fix_m.head<2>() = (1 - blend.pool_weight) * sums.own->solution.position_m.head<2>() +
+                               blend.pool_weight * sums.pool->solution.position_m.head<2>();
+    // The other sum's levels must also reach over the difference of the two sums' velocities.
     const double apart_m =
         (travel_m(setting, sums.own->solution) - travel_m(setting, sums.pool->solution)).norm();
     for (integrity::Margin& margin : (&sum == &*sums.own ? evidence.pool : evidence.own)->margins)
       margin.allowance.plane_m += apart_m;
   }
-  Choice choice{&sum, integrity::bound(evidence)};
+  Choice choice{&sum, blend, evidence.fix_m, integrity::bound(evidence)};
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
-  choice.is_disputed =
-      reach(choice.bound.levels, sum.solution.position_m, setting.own_place, Threat::kGeometry);
+  choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);
   // One outside the last fixes' regions may be of a window in which a repeater began.
-  const Vec3 fix_m = sum.solution.position_m + travel_m(setting, sum.solution);
+  const Vec3 fix_m = choice.position_m + travel_m(setting, sum.solution);
   for (const Region& region : setting.lately) reach(choice.bound.levels, fix_m, region, Threat::kOwnSignal);
   return choice;
 }
 
 bool can_fix(const std::optional<Sum>& sum) { return sum && sum->solution.used.size() >= kLeastSatellites; }
 
-// The mean square error that a sum's signal leaves. The expected covariance is at least that of typical
-// echoes, and the residuals show where a venue has fewer.
-double horizontal_m2(const Sum& sum) {
-  const Solution& solution = sum.solution;
-  double squares = 0;
-  for (std::size_t i = 0; i < solution.ranges.size(); ++i)
-    squares += square(solution.residuals_m[i]) / solution.ranges[i].expected_m2();
-  const double freedom = std::max(static_cast<double>(solution.ranges.size()) - kFittedStates, 0.0);
-  // Two deviations above the estimate, so that a lucky fit does not pass for a clean venue.
-  const double counted = freedom + kPriorRanges;
-  const double scale = std::min((squares + kPriorRanges) / counted * (1 + 2 * std::sqrt(2 / counted)), 1.0);
-  return scale * solution.expected_m2.topLeftCorner<2, 2>().trace();
+Blend own_alone(const Setting& setting, const Sum& own) {
+  return {0, error_model(own.solution, setting.own_earlier.scatter, setting.own_geometry.expected_m2)};
 }
 
-// The two positions differ by the own grid's extra noise and by the geometry's error, and each is expected to
-// hold its variance's share of that difference. The geometry usually errs as its layout expects, or half-way
-// to the others that the ranges leave open. Sometimes it errs as much as its bound allows for, and the
-// difference shows when.
-bool is_own_more_accurate(const Setting& setting, const Sum& own, const Sum& pool) {
-  const double noise_m2 = horizontal_m2(own) + setting.own_geometry.expected_m2.trace() - horizontal_m2(pool);
-  if (noise_m2 <= 0) return true;
-  const integrity::Allowance& allowance = setting.geometry().allowance;
-  const double usual_m2 = setting.geometry().expected_m2.trace() + square(allowance.plane_m / 2);
-  if (!(usual_m2 <= noise_m2)) return true;
-  const double misled_m2 = std::max(usual_m2, allowance.plane_m2.trace() + square(allowance.plane_m));
-  const double apart_m2 = (own.solution.position_m - pool.solution.position_m).head<2>().squaredNorm();
-  const auto lead_of_own = [&](double geometry_m2) {
-    const double both_m2 = noise_m2 + geometry_m2;
-    const double likelihood = std::exp(apart_m2 / (noise_m2 + misled_m2) - apart_m2 / both_m2) / both_m2;
-    return likelihood * (geometry_m2 - noise_m2) / both_m2;
-  };
-  return (1 - kMisledShare) * lead_of_own(usual_m2) + kMisledShare * lead_of_own(misled_m2) > 0;
+Blend most_accurate(const Setting& setting, const Sums& sums) {
+  if (!sums.pool || (can_fix(sums.own) && !can_fix(sums.pool))) return own_alone(setting, *sums.own);
+  const Solution& pool = sums.pool->solution;
+  const ErrorModel model = error_model(pool, setting.earlier.scatter, setting.geometry().expected_m2);
+  if (!can_fix(sums.own)) return {1, model};
+  return blend(own_alone(setting, *sums.own).model, model, setting.geometry().allowance,
+               (sums.own->solution.position_m - pool.position_m).head<2>().norm(), setting.doubt.is_open);
 }
 
-// The own grid's position is taken if it is the more accurate, or has the much narrower bound.
+// The most accurate position is taken, unless the own grid's has a much narrower bound.
 Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence) {
-  if (sums.pool && !can_fix(sums.own)) return bound_at(setting, sums, *sums.pool, evidence);
-  if (!can_fix(sums.pool) || is_own_more_accurate(setting, *sums.own, *sums.pool))
-    return bound_at(setting, sums, *sums.own, evidence);
-  Choice pooled = bound_at(setting, sums, *sums.pool, evidence);
-  if (pooled.is_disputed && !setting.doubt.is_open) return bound_at(setting, sums, *sums.own, evidence);
+  Choice pooled = bound_at(setting, sums, most_accurate(setting, sums), evidence);
+  if (pooled.blend.pool_weight == 0 || !can_fix(sums.own)) return pooled;
+  const auto at_own = [&] { return bound_at(setting, sums, own_alone(setting, *sums.own), evidence); };
+  if (pooled.is_disputed && !setting.doubt.is_open) return at_own();
   double witnesses = 0;
   for (const Contribution* grid : sums.pool->grids) witnesses += grid->witness;
   const bool is_preferred = witnesses >= kLeastWitnesses;
   const double to_beat_m = pooled.bound.levels.horizontal.metres / (is_preferred ? kPooledPreference : 1);
   if (!(setting.own_place.level_m < to_beat_m)) return pooled;
-  const Choice own = bound_at(setting, sums, *sums.own, evidence);
+  const Choice own = at_own();
   return own.bound.levels.horizontal.metres < to_beat_m ? own : pooled;
 }
 
-hal::Fix describe(const Setting& setting, const Choice& choice, const Geometry& geometry) {
+hal::Fix describe(const Setting& setting, const Choice& choice) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
   const integrity::ProtectionLevels& levels = choice.bound.levels;
-  const Vec3 offset_m = solution.position_m + travel_m(setting, solution);
-  const Accuracy accuracy = expected_accuracy(solution, geometry.expected_m2);
+  const Vec3 offset_m = choice.position_m + travel_m(setting, solution);
+  const Accuracy accuracy = expected_accuracy(choice.blend.model);
   const bool is_doubtful =
       (setting.doubt.is_displaced || levels.horizontal.metres > integrity::kEnvelope.assistance_m) &&
       choice.bound.by_peers_level_m == integrity::kUnbounded;
@@ -208,11 +187,15 @@ hal::Fix describe(const Setting& setting, const Choice& choice, const Geometry& 
   fix.position = gnss::to_geodetic(setting.reference.moved(offset_m).ecef);
   fix.bound_h_m = levels.horizontal.metres;
   fix.bound_v_m = levels.vertical.metres;
+  fix.sound_bound_h_m = std::min(choice.bound.if_sound.horizontal.metres, fix.bound_h_m);
+  fix.sound_bound_v_m = std::min(choice.bound.if_sound.vertical.metres, fix.bound_v_m);
   fix.bound_h_hypothesis = integrity::row_of(levels.horizontal.set_by).name;
   fix.bound_v_hypothesis = integrity::row_of(levels.vertical.set_by).name;
   fix.confidence = std::min({accuracy.confidence, setting.most_confidence,
                              choice.is_disputed || is_doubtful ? kDisputedConfidence : 1});
   fix.sigma_enu_m = accuracy.sigma_m;
+  fix.radius95_m = accuracy.radius95_m;
+  fix.height95_m = accuracy.height95_m;
   for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
   fix.velocity_enu_m_s.head<2>() =
       solution.velocity_m_s + (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
@@ -238,8 +221,8 @@ std::vector<const Contribution*> Sums::grids() const {
 Verdict make_fix(const Setting& setting, const Sums& sums) {
   const Choice choice = choose(setting, sums, evidence_of(setting, sums));
   const bool by_own = sums.own && choice.sum == &*sums.own;
-  Verdict verdict{describe(setting, choice, by_own ? setting.own_geometry : setting.geometry()), choice.bound,
-                  by_own, choice.is_disputed};
+  Verdict verdict{describe(setting, choice), choice.bound, by_own, choice.is_disputed,
+                  choice.blend.pool_weight};
   for (const Contribution* grid : sums.grids()) {
     verdict.fix.grids.push_back(grid->id);
     if (grid->id.device != setting.self) ++verdict.fix.peers;

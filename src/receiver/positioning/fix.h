@@ -35,8 +35,8 @@ struct Setting {
   std::vector<Region> lately;  // by the last fixes and before a jump, at this one's instant
   double usual_power = 1;
   double own_unseen_s = 1;  // for how long before the fix the own window leaves a ride open
-  integrity::Misfit earlier;
-  integrity::Misfit own_earlier;
+  integrity::Earlier earlier;
+  integrity::Earlier own_earlier;
   double most_confidence = 1;
 
   // Of the pool, with the fewest wrong peers that are allowed for.
@@ -56,8 +56,9 @@ struct Sums {
 struct Verdict {
   hal::Fix fix;  // its bounds may be infinite
   integrity::Bound bound;
-  bool by_own = false;       // the position is that of the own grid alone
+  bool by_own = false;       // the own grid has the larger weight, and its solution gives the rest of the fix
   bool is_disputed = false;  // it lies outside the own grid's region
+  double pool_weight = 0;    // in the horizontal position
 };
 
 // A wider bound than this is of no use.

@@ -177,7 +177,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   Verdict verdict = make_fix(setting, sums);
   const integrity::Bound bound = verdict.bound;
   // Peers that have neither placed the fix nor narrowed its bound are not named.
-  if (verdict.by_own && sums.pool && !setting.doubt.is_open) {
+  if (verdict.pool_weight == 0 && sums.pool && !setting.doubt.is_open) {
     Sums alone{sums.own, std::nullopt, {}};
     if (Verdict solo = make_fix(setting, alone); solo.fix.bound_h_m <= verdict.fix.bound_h_m) {
       verdict = std::move(solo);

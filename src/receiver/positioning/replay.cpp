@@ -48,8 +48,11 @@ void visit_record(Archive& archive, Record& record) {
   integrity::OwnDoubt& doubt = setting.doubt;
   fields(doubt.is_open, doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m,
          setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power, setting.own_unseen_s,
-         setting.earlier.chi2, setting.earlier.freedom, setting.own_earlier.chi2, setting.own_earlier.freedom,
          setting.most_confidence);
+  for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
+    fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
+           e->scatter.pilots.deviations, e->scatter.pilots.freedom);
+  }
   for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
     archive.length(*regions);
     for (Region& region : *regions) fields(region.centre_m, region.level_m, region.vertical_m);

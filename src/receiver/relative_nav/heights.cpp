@@ -21,6 +21,7 @@ constexpr std::ptrdiff_t kLeastRanges = 3;
 constexpr double kVenueSigmaM = 8;        // of the weather, before anything is measured
 constexpr double kReferenceSigmaM = 0.6;  // of a surveyed barometer, and the air between it and the device
 // The satellites' height has errors that no average removes: the ionosphere, and the excess paths of a venue.
+// They are at least this large.
 constexpr double kLastingSigmaM = 4;
 // Weather moves a barometer by some 3 m an hour, so the mean is of the last minutes.
 constexpr double kMemoryEpochs = 300;
@@ -120,18 +121,19 @@ void BarometerBias::advance(std::optional<double> barometer_m, std::optional<dou
   reference_error_m_ = reference_error_m;
 }
 
-void BarometerBias::observe(double height_m, double sigma_m) {
+void BarometerBias::observe(double height_m, double sigma_m, double lasting_sigma_m) {
   if (!barometer_m_ || !std::isfinite(height_m) || !(sigma_m > 0) || !std::isfinite(sigma_m)) return;
   const double weight = 1 / square(sigma_m);
   weight_ += weight;
   mean_m_ += weight / weight_ * (*barometer_m_ - height_m - mean_m_);
+  lasting_m2_ += weight / weight_ * (square(std::max(lasting_sigma_m, kLastingSigmaM)) - lasting_m2_);
 }
 
 BarometerBias::Estimate BarometerBias::estimate() const {
   const Estimate prior{reference_error_m_.value_or(0),
                        square(reference_error_m_ ? kReferenceSigmaM : kVenueSigmaM)};
   if (weight_ == 0) return prior;
-  const Estimate seen{mean_m_, 1 / weight_ + square(kLastingSigmaM)};
+  const Estimate seen{mean_m_, 1 / weight_ + lasting_m2_};
   const double both_m2 = prior.variance_m2 + seen.variance_m2;
   if (square(seen.bias_m - prior.bias_m) > square(kContradictionSigmas) * both_m2) return seen;
   const double share = prior.variance_m2 / both_m2;

@@ -30,7 +30,7 @@ class BarometerBias {
   // Once an epoch. `reference_error_m` is the venue's own measure of the bias.
   void advance(std::optional<double> barometer_m, std::optional<double> reference_error_m);
   // This epoch's height by the satellites alone.
-  void observe(double height_m, double sigma_m);
+  void observe(double height_m, double sigma_m, double lasting_sigma_m = 0);
 
   struct Estimate {
     double bias_m;
@@ -44,6 +44,7 @@ class BarometerBias {
   // Of the barometer less the satellites' heights.
   double mean_m_ = 0;
   double weight_ = 0;
+  double lasting_m2_ = 0;  // the variance that this mean keeps
 };
 
 }  // namespace canopy::relative_nav

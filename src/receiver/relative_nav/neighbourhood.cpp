@@ -161,8 +161,8 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM));
 }
 
-void Neighbourhood::observe_height(double height_m, double sigma_m) {
-  state_->barometer_bias.observe(height_m, sigma_m);
+void Neighbourhood::observe_height(double height_m, double sigma_m, double lasting_sigma_m) {
+  state_->barometer_bias.observe(height_m, sigma_m, lasting_sigma_m);
 }
 
 std::optional<Relative> Neighbourhood::relative(DeviceId peer) const {

@@ -130,7 +130,8 @@ class Neighbourhood {
   // time.
   void solve(LocalNs instant, LocalNs fix_instant, std::span<const SkyPosition> sky);
   // The height at the solved instant by the satellites alone, from which the barometer's bias is learned.
-  void observe_height(double height_m, double sigma_m);
+  // `lasting_sigma_m` is the part of its error that a mean over epochs keeps.
+  void observe_height(double height_m, double sigma_m, double lasting_sigma_m);
 
   // The results of the last solve(). A peer that has not been heard lately has none.
   std::optional<Relative> relative(DeviceId peer) const;

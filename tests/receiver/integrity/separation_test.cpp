@@ -42,7 +42,7 @@ Vec3 fitted_m(std::span<const Pseudorange> ranges) {
   return (inverse(normal) * right).head<3>();
 }
 
-Separation separate_at_fit(std::span<const Pseudorange> ranges, int wrong, const Misfit& earlier = {}) {
+Separation separate_at_fit(std::span<const Pseudorange> ranges, int wrong, const Earlier& earlier = {}) {
   return separate(ranges, {fitted_m(ranges), 0, wrong, {}, earlier});
 }
 
@@ -110,8 +110,8 @@ TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
   VenueNoise harshness;
   const std::vector<Pseudorange> ranges = some_ranges(16, 3, 3, 10);
   for (int epoch = 0; epoch < 60; ++epoch) harshness.learn(ranges, 0);
-  const Misfit earlier = harshness.earlier(ranges);
-  EXPECT_NEAR(earlier.freedom, misfit_of(ranges, 0).freedom, 1.5);
+  const Earlier earlier = harshness.earlier(ranges);
+  EXPECT_NEAR(earlier.misfit.freedom, misfit_of(ranges, 0).freedom, 1.5);
   EXPECT_LT(separate_at_fit(ranges, 2, earlier).levels.horizontal.metres,
             0.9 * separate_at_fit(ranges, 2).levels.horizontal.metres);
 }
@@ -121,7 +121,7 @@ TEST(VenueNoise, SaysNothingOfAnotherSum) {
   std::vector<Pseudorange> ranges = some_ranges(16, 3, 3, 10);
   for (int epoch = 0; epoch < 60; ++epoch) harshness.learn(ranges, 0);
   for (Pseudorange& range : ranges) range.own_m2.overbound = 400;
-  EXPECT_EQ(harshness.earlier(ranges).freedom, 0);
+  EXPECT_EQ(harshness.earlier(ranges).misfit.freedom, 0);
 }
 
 TEST(Threats, AllWhoAreHeardHoldAFifthAndASampleMayHoldMore) {

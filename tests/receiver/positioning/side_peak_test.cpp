@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "fusion/position.h"
+#include "fusion/accuracy.h"
 
 namespace canopy::device {
 namespace {

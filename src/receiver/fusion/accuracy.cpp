@@ -1,0 +1,125 @@
+#include "fusion/accuracy.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr double kConfidenceRadiusM = 15;
+constexpr double kTail95 = 0.05;
+constexpr double kLine95Sigmas = 1.96;
+// A solution that has residuals to spare knows its variance no better than this many would show it.
+constexpr double kMostFreedom = 40;
+// The variance of noise needs no residuals, and is as good as this many.
+constexpr double kNoiseFreedom = 30;
+// Without any residual, the expected variance is as good as this many.
+constexpr double kLeastFreedom = 3;
+// An open geometry is right by luck more often than its variance suggests.
+constexpr double kLuckyShare = 0.12;
+// Under strong echoes a pilot is read on whichever of its three peaks lies nearest to the reference, which
+// hides a part of its error from the residuals. The wide peaks show how strong the echoes are, and the
+// pilots' variance grows by this power of their factor.
+constexpr double kHiddenEchoExponent = 0.8;
+constexpr int kAngles = 8;
+constexpr int kNewtonSteps = 6;
+
+// The distribution of a horizontal error. A Gaussian error is, along each angle of its whitened form, a
+// Rayleigh variable, so the chance of passing a radius r is a sum of terms weight * exp(-r^2 / (2 variance)).
+class RadialError {
+ public:
+  void add(const Mat2& covariance_m2, double weight) {
+    const double major = integrity::major_variance(covariance_m2);
+    const double minor = covariance_m2.trace() - major;
+    for (int i = 0; i < kAngles; ++i) {
+      const double along = square(std::cos((i + 0.5) * kPi / 2 / kAngles));
+      terms_.push_back({weight / kAngles, 1 / (2 * (major * along + minor * (1 - along)))});
+    }
+  }
+
+  double within(double radius_m) const { return 1 - tail(square(radius_m)).first; }
+
+  // The logarithm of the tail is convex in r^2, so Newton's method approaches the root from below.
+  double passed_with(double chance) const {
+    double r2 = 0;
+    for (int step = 0; step < kNewtonSteps; ++step) {
+      const auto [value, slope] = tail(r2);
+      r2 += std::log(value / chance) * value / slope;
+    }
+    return std::sqrt(r2);
+  }
+
+ private:
+  struct Term {
+    double weight;
+    double rate;  // for each square metre
+  };
+
+  // The chance of passing r, and how fast it falls with r^2.
+  std::pair<double, double> tail(double r2) const {
+    double value = 0;
+    double slope = 0;
+    for (const Term& term : terms_) {
+      const double part = term.weight * std::exp(-term.rate * r2);
+      value += part;
+      slope += part * term.rate;
+    }
+    return {value, slope};
+  }
+
+  std::vector<Term> terms_;
+};
+
+}  // namespace
+
+ErrorModel error_model(const Solution& solution, const integrity::Scatter& earlier, const Mat2& geometry_m2) {
+  const integrity::Scatter all = solution.scatter.plus(earlier);
+  integrity::VarianceFactors factors = all.factors();
+  factors.pilots *= std::pow(std::max(factors.wide, 1.0), kHiddenEchoExponent);
+  // The solution's covariance is that of this epoch's factors alone. Each range's part in it is scaled to the
+  // variance that the earlier residuals make likely, and to the envelope's.
+  double stated = 0;
+  double likely = 0;
+  double most = 0;
+  double noise = 0;
+  for (const integrity::Pseudorange& range : solution.ranges) {
+    const double weight = 1 / solution.factors.variance_m2(range);
+    stated += weight;
+    noise += square(weight) * range.noise_m2;
+    likely += square(weight) * factors.variance_m2(range);
+    most += square(weight) * range.overbound_m2();
+  }
+  const Mat3 ranges_m2 = solution.expected_m2 - solution.ionosphere_m2;
+  ErrorModel model{likely / stated * ranges_m2, all.freedom(), most / likely, geometry_m2};
+  model.freedom += kNoiseFreedom * square(std::min(noise / likely, 1.0));
+  // The barometer's part in the height does not scale with the residuals.
+  const double up_m2 = ranges_m2(2, 2);
+  model.signal_m2(2, 2) =
+      up_m2 * std::lerp(1.0, likely / stated, std::min(up_m2 / square(solution.signal_up_sigma_m), 1.0));
+  model.signal_m2 += solution.ionosphere_m2;
+  return model;
+}
+
+Accuracy expected_accuracy(const ErrorModel& model) {
+  // The logarithm of a variance that was estimated on n degrees of freedom has a deviation of sqrt(2 / n),
+  // and the true one is higher by 1 / n on average.
+  const double spread = std::sqrt(2 / std::min(model.freedom + kLeastFreedom, kMostFreedom));
+  RadialError error;
+  for (const double scale : {std::exp(square(spread) / 2 - spread), std::exp(square(spread) / 2 + spread)}) {
+    const Mat2 signal_m2 = std::min(scale, model.most_scale) * model.signal_m2.topLeftCorner<2, 2>();
+    error.add(signal_m2 + scale * model.geometry_m2, (1 - kLuckyShare) / 2);
+    error.add(signal_m2, kLuckyShare / 2);
+  }
+  Vec3 variances_m2 = model.signal_m2.diagonal();
+  variances_m2.head<2>() += model.geometry_m2.diagonal();
+  return {error.within(kConfidenceRadiusM), variances_m2.cwiseSqrt(), error.passed_with(kTail95),
+          kLine95Sigmas * std::sqrt(variances_m2.z() * std::exp(square(spread)))};
+}
+
+Bounds bound_error(const Solution& solution) {
+  const integrity::ProtectionLevels levels =
+      integrity::separate(solution.ranges,
+                          {solution.position_m, solution.time_limit_s, solution.wrong_satellites, {}})
+          .levels;
+  return {levels.horizontal.metres, levels.vertical.metres, solution.expected_m2.diagonal().cwiseSqrt(),
+          expected_accuracy(error_model(solution, {}, Mat2::Zero()))};
+}
+
+}  // namespace canopy::device

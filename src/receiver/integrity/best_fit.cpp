@@ -1,0 +1,62 @@
+#include "integrity/best_fit.h"
+
+namespace canopy::integrity {
+namespace {
+
+// The expected variances count as this many residuals for the factor of all ranges, and that factor as this
+// many for each kind's own.
+constexpr double kPriorFreedom = 3;
+constexpr double kCommonFreedom = 6;
+
+Scatter::Kind sum_of(const Scatter::Kind& a, const Scatter::Kind& b, double weight) {
+  return {a.deviations + weight * b.deviations, a.freedom + weight * b.freedom};
+}
+
+}  // namespace
+
+BestFit best_fit(std::span<const Pseudorange> ranges, double time_limit_s, const VarianceFactors& factors,
+                 const std::optional<Barometer>& barometer) {
+  // Echoes that scatter the wide peaks also delay them all against the narrow ones.
+  StateMatrix normal = prior_information(kSystemOffsetM2.expected * square(std::max(factors.wide, 1.0)));
+  normal(kTime, kTime) += 1 / time_variance_ms2(time_limit_s);
+  State right = State::Zero();
+  State ionosphere = State::Zero();
+  if (barometer) {
+    normal(kUp, kUp) += 1 / square(barometer->sigma_m);
+    right[kUp] = barometer->up_m / square(barometer->sigma_m);
+  }
+  for (const Pseudorange& range : ranges) {
+    const State row = gradient(range);
+    const State weighted = row / factors.variance_m2(range);
+    normal.noalias() += weighted * row.transpose();
+    right += weighted * range.advance_m;
+    ionosphere += weighted * kIonosphereShare * range.ionosphere_m;
+  }
+  const StateMatrix covariance = inverse(normal);
+  return {covariance * right, covariance, covariance * ionosphere};
+}
+
+Scatter Scatter::plus(const Scatter& other, double weight) const {
+  return {sum_of(wide, other.wide, weight), sum_of(pilots, other.pilots, weight)};
+}
+
+VarianceFactors Scatter::factors() const {
+  const double common = (wide.deviations + pilots.deviations + kPriorFreedom) / (freedom() + kPriorFreedom);
+  const auto factor = [&](const Scatter::Kind& kind) {
+    return square((kind.deviations + kCommonFreedom * common) / (kind.freedom + kCommonFreedom));
+  };
+  return {factor(wide), factor(pilots)};
+}
+
+Scatter scatter_of(std::span<const Pseudorange> ranges, const BestFit& fit, const VarianceFactors& factors) {
+  Scatter scatter;
+  for (const Pseudorange& range : ranges) {
+    Scatter::Kind& kind = gnss::signal_of(range.system).has_pilot() ? scatter.pilots : scatter.wide;
+    const double freedom = std::max(1 - fit.fitted_m2(range) / factors.variance_m2(range), 0.0);
+    kind.deviations += std::abs(fit.residual_m(range)) * std::sqrt(kPi / 2 * freedom / range.expected_m2());
+    kind.freedom += freedom;
+  }
+  return scatter;
+}
+
+}  // namespace canopy::integrity
