@@ -92,7 +92,7 @@ void add_plan_command(CLI::App& app) {
       ->capture_default_str();
   command->add_flag("--no-solo", arguments->no_solo, "Leave out the runs without peer links");
   command->add_flag("--noncoherent", arguments->noncoherent, "Devices never integrate pilots past 20 ms");
-  command->add_flag("--real-time", request.real_time, "Real processes, sockets and logs, with an audit");
+  command->add_flag("--real-time", request.real_time, "Real processes, sockets and logs");
   command->add_option("--out", arguments->out, "A folder for plan.html, with the plots, and plan.json");
   command->add_flag("--json", arguments->json, "Print JSON in place of the tables");
   command->add_option("--print", arguments->print_sky, "Print this sky's scenario as TOML; run nothing")

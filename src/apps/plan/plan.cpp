@@ -61,9 +61,8 @@ class TemporaryFolder {
   std::string path_;
 };
 
-check::Summary run_in_real_time(const world::World& world, run::Options options,
+check::Summary run_in_real_time(const world::World& world, const run::Options& options,
                                 const check::SecondsObserver& observe) {
-  options.audit = true;
   const TemporaryFolder temporary;
   run::Folder folder(temporary.path());
   run::Manifest manifest(world, options, "plan", "");
@@ -81,6 +80,7 @@ Sky run_sky(const Request& request, const world::Scenario& scenario, int number)
   const auto run_once = [&](bool solo, sweep::SecondsByDevice& seconds) {
     run::Options options = request.options;
     options.solo = solo;
+    options.audit = true;
     const check::SecondsObserver keep = sweep::keep_in(seconds);
     return check::conclude(request.real_time ? run_in_real_time(world, options, keep)
                                              : sweep::simulate_and_check(world, options, keep));
