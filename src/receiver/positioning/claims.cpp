@@ -1,5 +1,7 @@
 #include "positioning/claims.h"
 
+#include <set>
+
 namespace canopy::device {
 namespace {
 
@@ -24,35 +26,50 @@ void state_hypotheses(const Setting& setting, const Verdict& verdict, hal::Claim
   if (!setting.doubt.is_open) claims.limit("own_signal_sound", Quantity::kOwnSignalOffsetM, 0);
 }
 
-void state_wrong_peers(const Setting& setting, hal::Claims& claims) {
+// The geometry uses the sky positions of grids that the fix does not name, so the wrong peers count among
+// all.
+std::vector<DeviceId> heard_peers(const FusionInput& input) {
+  std::set<DeviceId> peers;
+  for (const NamedGrid* grid : input.grids) peers.insert(grid->id.device);
+  peers.erase(input.self);
+  return {peers.begin(), peers.end()};
+}
+
+void state_wrong_peers(const FusionInput& input, const Setting& setting, hal::Claims& claims) {
   const std::vector<integrity::WrongPeers::Rung>& rungs = setting.wrong_peers.rungs;
-  claims.limit("wrong_peers", Quantity::kWrongPeers, static_cast<double>(rungs.back().count));
-  for (std::size_t i = 0; i + 1 < rungs.size(); ++i) {
-    claims.limit("wrong_peers_rung", Quantity::kWrongPeers, static_cast<double>(rungs[i].count)).risk =
-        rungs[i + 1].chance;
+  for (std::size_t i = 0; i < rungs.size(); ++i) {
+    const bool is_top = i + 1 == rungs.size();
+    hal::Limit& limit = claims.limit(is_top ? "wrong_peers" : "wrong_peers_rung", Quantity::kWrongPeers,
+                                     static_cast<double>(rungs[i].count));
+    limit.peers = heard_peers(input);
+    limit.risk = is_top ? 0 : rungs[i + 1].chance;
   }
 }
 
-// The lever is the step from the pool's weighted middle to this device, both at the middle of the signal.
-void state_lever(const FusionInput& input, const Setting& setting, const Sum& pool, hal::Claims& claims) {
-  std::vector<hal::Place> places{{.at_s = kMiddleS}};
-  Vec3 step_m = Vec3::Zero();
-  for (std::size_t i = 0; i < pool.grids.size(); ++i) {
-    const DeviceId peer = pool.grids[i]->id.device;
-    places.push_back({peer, -pool.joint.shares[i], kMiddleS});
-    step_m -= pool.joint.shares[i] * relative_to(input, peer)->offset_m;
-  }
+// The lever is the step from this device to the weighted middle of the pool's sound devices, at the middle of
+// the signal. The dissenting count only if all who are in the pool are wrong.
+void state_lever(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Claims& claims) {
+  constexpr double kDissentingShare = 1e-6;
+  std::vector<hal::Place> places;
+  const auto add = [&](DeviceId device, double share) {
+    const Vec3 offset_m =
+        setting.reference.moved(relative_to(input, device)->offset_m).ecef - setting.reference.ecef;
+    places.push_back({.device = device, .weight = share, .at_s = kMiddleS, .offset_m = offset_m});
+  };
+  for (std::size_t i = 0; i < sums.pool->grids.size(); ++i)
+    add(sums.pool->grids[i]->id.device, sums.pool->joint.shares[i]);
+  for (const Contribution* grid : sums.dissenting) add(grid->id.device, kDissentingShare);
   const auto state = [&](const char* kind, Premise::Ride ride, double reach_m) {
     const integrity::Allowance& allowance = setting.geometry().allowance;
     const Premise premise{
         .own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
         .ride = ride,
         .wrong_peers = setting.wrong_peers.rungs.front().count};
-    claims
-        .region(kind, setting.reference.moved(step_m).ecef - setting.reference.ecef,
-                integrity::horizontal_level_m(allowance) + reach_m, integrity::vertical_level_m(allowance),
-                premise)
-        .places = places;
+    hal::Region& lever = claims.region(kind, Vec3::Zero(), integrity::horizontal_level_m(allowance) + reach_m,
+                                       integrity::vertical_level_m(allowance), premise);
+    lever.places = places;
+    lever.peers = heard_peers(input);
+    lever.of_offsets = true;
   };
   state("lever", Premise::Ride::kNone, 0);
   state("ride", Premise::Ride::kSome, setting.geometry().peers_ride_m);
@@ -86,8 +103,8 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   state_hypotheses(setting, verdict, claims);
   state_venue(setting, claims);
   if (sums.pool) {
-    state_wrong_peers(setting, claims);
-    state_lever(input, setting, *sums.pool, claims);
+    state_wrong_peers(input, setting, claims);
+    state_lever(input, setting, sums, claims);
   }
   input.monitor.claim(claims);
   return claims;

@@ -43,13 +43,14 @@ std::vector<Contribution> shift_all(const FusionInput& input, const Reference& r
 // reference moves, which swings this device about the middle of its peers.
 double polar_swing_m(const FusionInput& input, const Reference& reference,
                      std::span<const relative_nav::Share> shares) {
-  constexpr double kStepM = 100;
   Vec2 lever_m = Vec2::Zero();
   for (const relative_nav::Share& share : shares) {
     if (const auto peer = input.neighbourhood.relative(share.device))
       lever_m += share.weight * peer->offset_m.head<2>();
   }
-  return lever_m.norm() * kStepM / std::max(reference.ecef.head<2>().norm(), kStepM / 2);
+  // Every reference lies within the assistance's limit of the truth, and a turn moves a unit vector by 2 at
+  // most.
+  return lever_m.norm() * std::min(2.0, integrity::kEnvelope.assistance_m / reference.ecef.head<2>().norm());
 }
 
 bool is_covariance(const Mat2& m2) {
