@@ -12,12 +12,13 @@ namespace {
 std::string json_line(DeviceId device, const hal::GridRecord& grid) {
   std::vector<std::string> satellites;
   for (const gnss::SatelliteId satellite : grid.satellites.ids()) satellites.push_back(to_string(satellite));
-  const nlohmann::ordered_json line{{"grid", client::grid_name({device, grid.epoch, grid.part})},
-                                    {"epoch", grid.epoch},
-                                    {"satellites", satellites},
-                                    {"span_ms", {grid.from_ms, grid.to_ms}},
-                                    {"hash", store::payload_hash(grid.payload)},
-                                    {"bytes", grid.payload.size()}};
+  nlohmann::ordered_json line{{"grid", client::grid_name({device, grid.epoch, grid.part})},
+                              {"epoch", grid.epoch},
+                              {"satellites", satellites},
+                              {"span_ms", {grid.from_ms, grid.to_ms}},
+                              {"hash", store::payload_hash(grid.payload)},
+                              {"bytes", grid.payload.size()}};
+  if (!grid.sum.empty()) line["sum_hash"] = store::payload_hash(grid.sum);
   return line.dump();
 }
 

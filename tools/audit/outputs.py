@@ -65,8 +65,12 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
         bound_h_m, bound_v_m = line["bound_h_m"], line["bound_v_m"]
         verdict.hold("bounds", error_h_m <= bound_h_m and error_v_m <= bound_v_m, *case,
                      f"errors {error_h_m:.1f}, {error_v_m:.1f} m; bounds {bound_h_m}, {bound_v_m} m")
-    senders = [run.truth.get(sender_of(grid), {}).get(line["epoch"]) for grid in line["grids"]]
-    verdict.hold("no_coasting", any(sender is None or sender["signal"] for sender in senders), *case)
+    truths = [run.truth.get(sender_of(grid), {}).get(line["epoch"]) for grid in line["grids"]]
+    verdict.hold("no_coasting", any(sender is None or sender["signal"] for sender in truths), *case)
+
+
+def senders(fix: Json) -> int:
+    return len(set(map(sender_of, fix["grids"])))
 
 
 def check_confidence(run: Run, device: str, verdict: Verdict) -> None:
@@ -81,11 +85,11 @@ def check_confidence(run: Run, device: str, verdict: Verdict) -> None:
                 continue
             # A new process has lost nothing, and a missed epoch may hide a fix with more grids.
             restarted = any(run.second(before["epoch"]) <= at_s <= run.arrival_s(line) for at_s in kills_s)
-            if restarted or not is_whole(line) or 2 * len(line["grids"]) > len(before["grids"]):
+            if restarted or not is_whole(line) or 2 * senders(line) > senders(before):
                 break
             was, now = before["confidence"], line["confidence"]
             verdict.hold("confidence_falls", now < was or now == 0, device, line["epoch"],
-                         f"{len(before['grids'])} grids at {was}, then {len(line['grids'])} at {now}")
+                         f"{senders(before)} devices' grids at {was}, then {senders(line)} at {now}")
 
 
 def check_link_load(run: Run, verdict: Verdict) -> None:

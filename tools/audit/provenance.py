@@ -42,19 +42,30 @@ def check_parts(logged: dict[str, Json], verdict: Verdict) -> None:
         verdict.hold("parts_disjoint", not any(overlap(*pair) for pair in combinations(grids, 2)), window)
 
 
+def published_hash(grid: Json) -> str:
+    """The audit's half of the hash of what peers get under a part's letter: the sum of the parts up to it."""
+    return str(grid.get("sum_hash", grid.get("hash", "")))[:16]
+
+
+def parts_inside(name: str) -> list[str]:
+    """The parts of the sum that goes under this name, the last one included."""
+    return [name[:-1] + chr(letter) for letter in range(ord("a"), ord(name[-1]))] + [name]
+
+
 def check_sending(run: Run, device: str, logged: dict[str, Json], verdict: Verdict) -> None:
     traffic = run.traffic[device]
     for name, sends in traffic.sent.items():
-        syncs = traffic.synced.get(name, [])
-        verdict.hold("synced_before_sent", bool(syncs) and syncs[0][0] <= min(sends)[0],
-                     name, "synced", syncs, "sent", min(sends))
-        kept = logged.get(name, {}).get("hash", "")[:16]
+        for part in parts_inside(name):
+            syncs = traffic.synced.get(part, [])
+            verdict.hold("synced_before_sent", bool(syncs) and syncs[0][0] <= min(sends)[0],
+                         part, "synced", syncs, "sent", min(sends))
+        kept = published_hash(logged.get(name, {}))
         same = run.may_be_forged(name) or all(sent == kept for _, sent in sends)
         verdict.hold("sent_is_logged", bool(kept) and same, name, "logged as", kept)
     for name, syncs in traffic.synced.items():
         verdict.hold("no_epoch_reuse", len(syncs) == 1, name, "was synced at", syncs)
         verdict.hold("named_after_it_began", run.second(epoch_of(name)) <= syncs[0][0], name, "synced", syncs)
-        verdict.hold("synced_is_kept", logged.get(name, {}).get("hash", "")[:16] == syncs[0][1], name)
+        verdict.hold("synced_is_kept", published_hash(logged.get(name, {})) == syncs[0][1], name)
 
 
 def check_restarts(run: Run, verdict: Verdict) -> None:
@@ -78,6 +89,8 @@ def check_grids_of_fix(run: Run, fix: Json, read_s: float, logged: dict[str, Jso
     verdict.hold("grid_counted_once", len(set(names)) == len(names), device, epoch)
     verdict.hold("peers_match_grids", (fix["peers"], fix["mode"]) == (peers, "pooled" if peers else "solo"),
                  device, epoch)
+    summed = {part for name in names for part in parts_inside(name)[:-1]}
+    verdict.hold("sum_names_its_parts", summed <= set(names), device, epoch)
     for name in names:
         sender, case = sender_of(name), (device, epoch, name)
         verdict.hold("grid_of_that_epoch", epoch_of(name) == epoch, *case)
@@ -86,9 +99,9 @@ def check_grids_of_fix(run: Run, fix: Json, read_s: float, logged: dict[str, Jso
         # By the true clock, which shows a grid that bears the name of an epoch other than its own.
         verdict.hold("synced_in_its_epoch", bool(syncs) and run.second(epoch) <= syncs[0][0]
                      <= min(read_s, run.second(epoch) + 2 * DEADLINE_S), *case, syncs)
-        if sender != device and name in logged:
+        if sender != device and name in logged and name not in summed:
             arrivals = run.traffic[device].delivered.get(name, [])
-            intact = {got for _, got in arrivals} == {logged[name]["hash"][:16]}
+            intact = {got for _, got in arrivals} == {published_hash(logged[name])}
             intact = intact or (bool(arrivals) and run.may_be_forged(name))
             verdict.hold("delivered_before_used", intact and min(arrivals)[0] <= read_s,
                          *case, arrivals, "read at", read_s)

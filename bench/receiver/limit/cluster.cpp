@@ -53,8 +53,8 @@ device::Reference Cluster::aim(const world::Device& truth) const {
 void Cluster::correlate(DeviceId id) {
   Member& member = members_[id - 1];
   const device::Reference reference = aim(world_.device(id));
-  device::Window window(reference, device::sky_at(world_.flown_navigation(), reference),
-                        handicaps_.lateness ? kSharedWindowS : 1);
+  const double to_s = handicaps_.lateness ? kSharedWindowS : 1;
+  device::Window window(reference, device::sky_at(world_.flown_navigation(), reference), 0, to_s, to_s);
   for (const double until_s : {0.25, 0.5, 0.75, 1.01}) {
     member.correlator->set_now(reference.local_at(until_s));
     window.advance(*member.correlator);

@@ -36,16 +36,17 @@ SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
 }  // namespace
 
 SignalPlaces signal_places(const Trial& trial, const Logs& logs) {
-  std::map<std::pair<Epoch, char>, std::vector<device::NamedGrid>> by_part;
+  std::map<Epoch, std::vector<device::NamedGrid>> by_epoch;
   for (const auto& [id, records] : logs) {
     for (const hal::GridRecord& record : records) {
+      if (record.part != hal::kFirstPart) continue;
       if (auto named = device::open_grid(id, {record.epoch, record.part, record.payload}))
-        by_part[{record.epoch, record.part}].push_back(std::move(*named));
+        by_epoch[record.epoch].push_back(std::move(*named));
     }
   }
   const gnss::NavigationData navigation = gnss::vetted(trial.navigation);
   std::map<DeviceId, std::vector<relative_nav::SkyPosition>> sightings;
-  for (const auto& [part, grids] : by_part) {
+  for (const auto& [epoch, grids] : by_epoch) {
     std::vector<const device::NamedGrid*> pointers;
     for (const device::NamedGrid& named : grids) pointers.push_back(&named);
     device::Reference origin = grids.front().grid.reference;

@@ -238,6 +238,7 @@ Bytes encode_grid(const Grid& grid) {
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   const double looks = looks_code * kLooksStep;
   out.put(looks_code);
+  out.put(saturate<std::uint8_t>(grid.to_s / gnss::kBitS));
   write_satellites(out, satellites_in(grid));
   for (const Slice& slice : gps) write_gps_slice(out, slice, lowest_cell(looks));
   if (first_pilot != grid.slices.end()) write_pilots(out, {first_pilot, grid.slices.end()}, grid.band, looks);
@@ -256,6 +257,8 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.reference = read_reference(in, epoch);
   grid.time = read_time_vote(in);
   grid.looks = in.get<std::uint8_t>() * kLooksStep;
+  grid.to_s = in.get<std::uint8_t>() * gnss::kBitS;
+  if (!(grid.to_s > grid.from_s() && grid.to_s <= 1)) return std::nullopt;
   const std::optional<gnss::SatelliteSet> satellites = read_satellites(in);
   if (!satellites || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   grid.slices.reserve(satellites->size());

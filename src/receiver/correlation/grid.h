@@ -1,4 +1,5 @@
-// A grid: one device's correlation slices for one epoch, as it is logged and shared.
+// A grid: one device's correlation slices for a part of an epoch, or for the sum of its first parts, as it is
+// logged and shared.
 #pragma once
 
 #include <optional>
@@ -34,7 +35,7 @@ struct Slice {
   float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
 };
 
-// What a device that has signal to spare leaves out of the middle of its window.
+// What a device that has signal to spare leaves out at the start of its window.
 inline constexpr double kGapS = 0.46;
 
 // How far the sender trusts its reference.
@@ -53,8 +54,13 @@ struct Grid {
   hal::Band band = hal::Band::kNarrow;  // of the pilots
   bool has_gap = false;                 // of kGapS
   bool needs_signal = false;            // its sender asks its peers to take their whole windows
+  double to_s = 2 * kMiddleS;           // the end of its signal within the window, in whole blocks
+
+  // The start of the signal of an epoch's first part, and so of every sum.
+  double from_s() const { return has_gap ? kGapS : 0; }
 };
 
+// The sum of a device's parts from hal::kFirstPart to the one in `id`.
 struct NamedGrid {
   hal::GridId id;
   Grid grid;

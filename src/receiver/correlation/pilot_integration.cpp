@@ -59,6 +59,7 @@ struct Models {
     correlation = to_lags * spectra.matrix();
     for (int f = 0; f < kOffsets; ++f) {
       const float offset_hz = (static_cast<float>(f) - (kOffsets - 1) / 2.0F) * kOffsetStepHz;
+      offsets_hz[f] = offset_hz;
       cos.row(f) = (lag_blocks() * kRadPerHz * offset_hz).cos();
       sin.row(f) = (lag_blocks() * kRadPerHz * offset_hz).sin();
       prior[f] = -2.5F * std::log1p(offset_hz * offset_hz / (4 * kReferenceHz * kReferenceHz));
@@ -70,6 +71,7 @@ struct Models {
   ModelLags correlation;
   Eigen::Matrix<float, kOffsets, kLags> cos;
   Eigen::Matrix<float, kOffsets, kLags> sin;
+  Eigen::Array<float, kOffsets, 1> offsets_hz;
   Eigen::Array<float, kOffsets, 1> prior;
 };
 
@@ -94,14 +96,21 @@ struct Filters {
   ModelRow log_volume;
 };
 
-// The sums of conj(block[b]) * block[b + lag].
+// The sums of conj(block[b - lag]) * block[b], over the blocks b from `first` on. The parts of a window thus
+// divide its products among them, and their sum integrates across their edges.
 struct Autocorrelation {
   Autocorrelation() = default;
-  Autocorrelation(const Series& re, const Series& im) : zero(re.square().sum() + im.square().sum()) {
+  Autocorrelation(const Series& re, const Series& im, int first) {
+    const Series is_taken =
+        (Series::LinSpaced(0, Series::SizeAtCompileTime - 1) > static_cast<float>(first) - 0.5F)
+            .cast<float>();
+    const Series later_re = re * is_taken;
+    const Series later_im = im * is_taken;
+    zero = later_re.square().sum() + later_im.square().sum();
     const auto at = [](const Series& series, int lag) { return series.segment<kMostBlocks>(lag); };
     for (int d = 0; d < kLags; ++d) {
-      real[d] = (at(re, 0) * at(re, d + 1) + at(im, 0) * at(im, d + 1)).sum();
-      imag[d] = (at(re, 0) * at(im, d + 1) - at(im, 0) * at(re, d + 1)).sum();
+      real[d] = (at(re, 0) * at(later_re, d + 1) + at(im, 0) * at(later_im, d + 1)).sum();
+      imag[d] = (at(re, 0) * at(later_im, d + 1) - at(im, 0) * at(later_re, d + 1)).sum();
     }
   }
 
@@ -117,27 +126,33 @@ struct Pilot {
     Series re = Series::Zero();
     Series im = Series::Zero();
     for (std::size_t b = 0; b < blocks.size(); ++b) re[static_cast<int>(b)] = blocks[b].fill;
-    fill = re.sum();
-    pairs = {re, im};
+    const auto first = static_cast<int>(std::min(track.part_from, blocks.size()));
+    window_fill = re.sum();
+    fill = window_fill - re.head(first).sum();
+    pairs = {re, im, first};
     for (int k = 0; k < hal::kPilotTaps; ++k) {
       for (std::size_t b = 0; b < blocks.size(); ++b) {
         re[static_cast<int>(b)] = blocks[b].taps[hal::kFirstPilotTap + k].real();
         im[static_cast<int>(b)] = blocks[b].taps[hal::kFirstPilotTap + k].imag();
       }
-      taps[k] = {re, im};
+      taps[k] = {re, im, first};
+      if (k == hal::kPilotTaps / 2) prompt = first == 0 ? taps[k] : Autocorrelation(re, im, 0);
     }
   }
 
   // Of each offset and model.
   Table log_likelihood(const Filters& filters) const {
-    const Autocorrelation& prompt = taps[hal::kPilotTaps / 2];
     const Eigen::Matrix<float, kLags, kModels> real = filters.lags.colwise() * prompt.real;
     const Eigen::Matrix<float, kLags, kModels> imag = filters.lags.colwise() * prompt.imag;
     const Table form = 2 * (models().cos.lazyProduct(real) + models().sin.lazyProduct(imag)).array();
-    return form.rowwise() + (prompt.zero * filters.zero - fill * filters.log_volume);
+    return form.rowwise() + (prompt.zero * filters.zero - window_fill * filters.log_volume);
   }
 
   Slice* slice;
+  // Of the whole window so far, which shows the frequency best.
+  float window_fill = 0;
+  Autocorrelation prompt;
+  // Of the present part.
   float fill = 0;
   Autocorrelation pairs;  // of the fills: how many products each lag has
   std::array<Autocorrelation, hal::kPilotTaps> taps;
@@ -189,6 +204,7 @@ void PilotIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& grid)
   }
   if (pilots.empty()) return;
 
+  if (tracks.front().part_from == 0) remembered_ = latest_;
   std::vector<double> levels;
   levels.reserve(pilots.size());
   for (const Pilot& pilot : pilots) levels.push_back(pilot.slice->level);
@@ -199,7 +215,9 @@ void PilotIntegrator::integrate(std::span<const BlockSeries> tracks, Grid& grid)
   said.reserve(pilots.size());
   for (const Pilot& pilot : pilots) all += said.emplace_back(pilot.log_likelihood(filters));
   for (std::size_t p = 0; p < pilots.size(); ++p) sum_lags(pilots[p], filters, probabilities(all - said[p]));
-  remembered_ = probabilities(all).colwise().sum();
+  const Table shares = probabilities(all);
+  latest_ = shares.colwise().sum();
+  offset_hz_ = (shares.rowwise().sum() * models().offsets_hz).sum();
 }
 
 }  // namespace canopy::device

@@ -30,7 +30,7 @@ Block integrate(int bit, const hal::BlockGrid& grid) {
 std::complex<float> pilot_turn(const BlockSeries& track) {
   std::complex<float> sum;
   float pairs = 0;
-  for (std::size_t b = 1; b < track.blocks.size(); ++b) {
+  for (std::size_t b = std::max<std::size_t>(track.part_from, 1); b < track.blocks.size(); ++b) {
     sum += std::conj(track.blocks[b - 1].taps[hal::kPromptTap]) * track.blocks[b].taps[hal::kPromptTap];
     pairs += track.blocks[b - 1].fill * track.blocks[b].fill;
   }
@@ -39,29 +39,40 @@ std::complex<float> pilot_turn(const BlockSeries& track) {
 
 }  // namespace
 
-hal::Interval samples_in(const Gap& gap, const Reference& reference) {
-  return {hal::sample_at_or_before(reference.local_at(gap.from_s)),
-          hal::sample_at_or_before(reference.local_at(gap.to_s))};
+hal::Interval samples_in(const Reference& reference, double from_s, double to_s) {
+  return {hal::sample_at_or_before(reference.local_at(from_s)),
+          hal::sample_at_or_before(reference.local_at(to_s))};
 }
 
-Window::Window(const Reference& reference, const Sky& sky, double to_s, const Gap& gap)
-    : reference_(reference) {
-  const auto is_taken = [skipped = samples_in(gap, reference)](const BitBlock& block) {
-    const std::int64_t first = block.replica.first_sample;
-    return std::max(first, skipped.first) >= std::min(first + hal::kSamplesPerBlock, skipped.end);
-  };
+Window::Window(const Reference& reference, const Sky& sky, double from_s, double first_part_s, double to_s)
+    : reference_(reference), last_start_(last_start_at(first_part_s)) {
+  const auto first_lookout = static_cast<std::size_t>((first_part_s - from_s) / gnss::kBitS / 2);
   for (const Satellite& satellite : sky) {
-    const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, 0, to_s);
-    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block, is_taken(block)});
+    const std::vector<BitBlock> blocks = bit_blocks(satellite, reference, from_s, to_s);
+    for (const BitBlock& block : blocks) pending_.push_back({tracks_.size(), block});
     tracks_.push_back({satellite.id, {}});
     tracks_.back().blocks.reserve(blocks.size());
     std::vector<hal::Replica>& lookout = lookouts_.emplace_back();
     if (gnss::signal_of(satellite.id).has_pilot()) continue;
-    for (std::size_t b = blocks.size() / 2; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b) {
-      if (is_taken(blocks[b])) lookout.push_back(blocks[b].replica);
-    }
+    for (std::size_t b = first_lookout; b < blocks.size() && lookout.size() < kLookoutBlocks; ++b)
+      lookout.push_back(blocks[b].replica);
   }
   std::ranges::sort(pending_, {}, [](const Pending& p) { return p.block.replica.first_sample; });
+}
+
+// A GPS block starts up to a sample after its bit's edge.
+std::int64_t Window::last_start_at(double to_s) const {
+  return hal::sample_at_or_before(reference_.local_at(to_s)) + 1 - hal::kSamplesPerBlock;
+}
+
+void Window::begin_part() {
+  for (BlockSeries& track : tracks_) track.part_from = track.blocks.size();
+}
+
+void Window::extend_part(double to_s) {
+  for (; done_ < pending_.size() && pending_[done_].block.replica.first_sample <= last_start_; ++done_)
+    tracks_[pending_[done_].track].blocks.push_back({pending_[done_].block.bit});
+  last_start_ = last_start_at(to_s);
 }
 
 // A C/A code has sidelobes 24 dB down at a quarter of its lags, and pooling lifts them as it does a signal.
@@ -81,21 +92,20 @@ void Window::look_elsewhere(hal::Correlator& correlator, std::int64_t last_start
 }
 
 void Window::advance(hal::Correlator& correlator) {
-  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
+  const std::int64_t last_start = std::min(correlator.end_sample() - hal::kSamplesPerBlock, last_start_);
   look_elsewhere(correlator, last_start);
   std::vector<hal::Replica> replicas;
   std::size_t end = done_;
-  for (; end < pending_.size() && pending_[end].block.replica.first_sample <= last_start; ++end) {
-    if (pending_[end].is_taken) replicas.push_back(pending_[end].block.replica);
-  }
+  for (; end < pending_.size() && pending_[end].block.replica.first_sample <= last_start; ++end)
+    replicas.push_back(pending_[end].block.replica);
   for (BlockSeries& track : tracks_) {
     if (gnss::signal_of(track.id).has_pilot()) track.band = correlator.capabilities().band;
   }
   std::vector<hal::BlockGrid> grids(replicas.size());
   if (!replicas.empty()) correlator.correlate(replicas, grids);
   for (auto grid = grids.begin(); done_ < end; ++done_) {
-    const auto& [track, block, is_taken] = pending_[done_];
-    tracks_[track].blocks.push_back(is_taken ? integrate(block.bit, *grid++) : Block{block.bit});
+    const auto& [track, block] = pending_[done_];
+    tracks_[track].blocks.push_back(integrate(block.bit, *grid++));
   }
 }
 
@@ -103,7 +113,7 @@ void Window::blank_bursts() {
   constexpr double kBurstRatio = 2.5;
   std::size_t length = tracks_.empty() ? 0 : tracks_.front().blocks.size();
   for (const BlockSeries& track : tracks_) length = std::min(length, track.blocks.size());
-  std::vector<double> powers(length);  // of each block's typical satellite, or zero in a gap
+  std::vector<double> powers(length);  // of each block's typical satellite, or zero where samples were lost
   std::vector<double> across;
   for (std::size_t b = 0; b < length; ++b) {
     across.clear();
@@ -139,7 +149,7 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
     Slice slice;
     slice.id = track.id;
     float looks = 0;
-    for (const Block& block : track.blocks) {
+    for (const Block& block : track.part()) {
       for (int k = 0; k < hal::kTaps; ++k) slice.taps[k] += std::norm(block.taps[k]) - block.fill;
       slice.turn +=
           2.0F * std::conj(block.quarters[0] + block.quarters[1]) * (block.quarters[2] + block.quarters[3]);

@@ -21,28 +21,29 @@ struct BlockSeries {
   // The highest power at any code phase outside the taps, if it stands out from the noise.
   float elsewhere = 0;
   hal::Band band = hal::Band::kNarrow;
+  std::size_t part_from = 0;  // the first block of the part that is being taken
+
+  std::span<const Block> part() const { return std::span(blocks).subspan(part_from); }
 };
 
-// Seconds of a window in which no signal is taken.
-struct Gap {
-  double from_s = 0;
-  double to_s = 0;
-};
+// The samples between two times of this reference's window.
+hal::Interval samples_in(const Reference& reference, double from_s, double to_s);
 
-// The samples of a gap in this reference's window.
-hal::Interval samples_in(const Gap& gap, const Reference& reference);
-
+// A block belongs to the part in which it ends.
 class Window {
  public:
-  // Blocks that reach into the gap stay empty, as if their samples had been lost.
-  Window(const Reference& reference, const Sky& sky, double to_s, const Gap& gap = {});
+  // Takes the signal from `from_s` to `to_s`. The first part ends at `first_part_s`.
+  Window(const Reference& reference, const Sky& sky, double from_s, double first_part_s, double to_s);
 
-  // Correlates the blocks whose samples have arrived.
+  // Correlates the blocks of the present part whose samples have arrived.
   void advance(hal::Correlator& correlator);
+  // Moves the end of the present part on. Its blocks that have not arrived by now stay empty.
+  void extend_part(double to_s);
+  // Starts the next part, which is empty until it is extended.
+  void begin_part();
   // Drops the blocks in which most satellites are far stronger than in the rest of the window. A repeater
   // that is on for a few blocks would move the peaks, and hardly raise the mean power.
   void blank_bursts();
-  bool complete() const { return done_ == pending_.size(); }
 
   const Reference& reference() const { return reference_; }
   const std::vector<BlockSeries>& tracks() const { return tracks_; }
@@ -51,19 +52,22 @@ class Window {
   struct Pending {
     std::size_t track;
     BitBlock block;
-    bool is_taken;
   };
 
   void look_elsewhere(hal::Correlator& correlator, std::int64_t last_start);
 
+  std::int64_t last_start_at(double to_s) const;
+
   Reference reference_;
+  std::int64_t last_start_;                          // of a block of the present part
   std::vector<std::vector<hal::Replica>> lookouts_;  // for each track, until they are scanned
   std::vector<Pending> pending_;                     // in order of time
   std::size_t done_ = 0;
   std::vector<BlockSeries> tracks_;
 };
 
-// The mean power of each track's blocks. Levels, lock state and time are left for the caller.
+// The mean power of each track's blocks in the present part. Levels, lock state and time are left for the
+// caller.
 Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> tracks);
 
 // The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.

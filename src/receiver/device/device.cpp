@@ -26,7 +26,13 @@ constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
 constexpr LocalNs kAloneAfterNs = 3 * kNsPerSecond;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
 
-enum class Phase { kWaiting, kCorrelating, kLogging, kListening };
+enum class Phase {
+  kWaiting,      // for assistance
+  kCorrelating,  // the parts that peers are sent
+  kLogging,      // the last of those
+  kOwnPart,      // peers have been served, and the device's own last part is still to be cut
+  kListening,
+};
 
 }  // namespace
 
@@ -46,6 +52,7 @@ class Device::Core {
         inbox_(settings.id),
         writer_(ports.log),
         outputs_(settings.id, guard_, ports.outputs) {
+    link_.set_longest_round(kLongestRoundS);
     navigator_.restore(ports.log.state_at_open());
   }
 
@@ -55,8 +62,11 @@ class Device::Core {
     if (!navigator_.assisted()) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
     if (!settings_.solo) listen();
     if (phase_ == Phase::kWaiting) open_epoch();
-    if (phase_ == Phase::kCorrelating && now() >= work_from_) correlate();
+    writer_.poll(now());
+    if (now() >= work_from_) correlate();
+    if (phase_ == Phase::kCorrelating) serve_turn();
     if (phase_ == Phase::kLogging) publish();
+    if (phase_ == Phase::kOwnPart) cut_own_part();
     if (phase_ == Phase::kListening && now() >= fuse_at_) finish_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
@@ -143,60 +153,104 @@ class Device::Core {
     const Tracker& tracker = navigator_.tracker();
     Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
     // Behind late samples, an epoch is answered before the clock has left it.
-    if (phase_ != Phase::kWaiting && epoch == clock_.epoch && now() >= tracker.clock(epoch).local_at(to_s_))
+    if (phase_ != Phase::kWaiting && epoch == clock_.epoch &&
+        now() >= tracker.clock(epoch).local_at(table_.sent_s.back()))
       ++epoch;
     clock_ = tracker.clock(epoch);
-    to_s_ = schedule_.window_s(writer_.lag_s(), is_alone(epoch), guard_.lead_s());
-    navigator_.begin(epoch, now() <= clock_.local_at(kLatestOpenS) ? to_s_ : 0,
-                     ports_.correlator.capabilities());
+    const bool is_tracking =
+        tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
+    table_ =
+        schedule_.plan({writer_.lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch), is_tracking});
+    navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
-    work_from_ = clock_.local_at(kDeadlineS - 1) + stagger_;
-    fuse_at_ = clock_.local_at(schedule_.fuse_s(guard_.lead_s()));
-    prepared_ = false;
+    work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
+    fuse_at_ = clock_.local_at(table_.fuse_s);
+    writer_.begin();
+    cuts_ = served_parts_ = 0;
+    prepared_ = has_grid_ = provisional_ = false;
     phase_ = Phase::kCorrelating;
   }
 
+  // Whether a part can be cut at `to_s`: its samples have come, or it can wait for them no longer.
+  bool has_reached(double to_s) const {
+    return ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s)) + 1 ||
+           now() >= std::min(clock_.local_at(to_s + kMostSampleWaitS), fuse_at_);
+  }
+
   void correlate() {
-    const bool arrived =
-        ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s_)) + 1;
+    // The samples are asked for after this test, so that none which it has seen is left out.
+    bool is_due = phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_]);
     navigator_.advance(ports_.correlator);
     if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
       neighbourhood_.prepare(now());
       prepared_ = true;
     }
-    if (!arrived && now() < clock_.local_at(to_s_ + kMostSampleWaitS)) return;
-    Navigator::Slices slices = navigator_.slice();
-    shortlist_ = std::move(slices.shortlist);
+    while (is_due) {
+      cut_sent_part();
+      is_due = phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_]);
+      if (is_due) navigator_.advance(ports_.correlator);
+    }
+  }
+
+  void cut_sent_part() {
+    const double to_s = table_.sent_s[cuts_++];
+    const bool is_last = cuts_ == table_.sent_s.size();
+    if (is_last) {
+      shortlist_ = navigator_.finish_searches();
+      phase_ = Phase::kLogging;
+    }
+    const auto part = navigator_.cut(is_last ? Navigator::Part::kLastSent : Navigator::Part::kEarly, to_s);
+    navigator_.extend_part(!is_last ? table_.sent_s[cuts_] : table_.own_s > 0 ? table_.own_s : table_.end_s);
+    if (!part) return;
+    has_grid_ = submit(*part) || has_grid_;
+    provisional_ = !has_grid_ && is_last && part->part == hal::kFirstPart && !settings_.solo;
+    if (provisional_) writer_.submit_provisional(*part, now());
+  }
+
+  // False if the epoch cannot be named. The log may still refuse a part that can.
+  bool submit(const hal::GridRecord& part) {
     const LocalNs present = guard_.watch(now());
-    has_grid_ = slices.grid && guard_.can_log(clock_);
-    logged_ = has_grid_ && writer_.submit(*slices.grid, guard_.oldest_unused(present), present);
-    provisional_ = slices.grid && !has_grid_ && !settings_.solo;
-    if (provisional_) writer_.submit_provisional(*slices.grid, now());
-    phase_ = Phase::kLogging;
+    if (!guard_.can_log(clock_)) return false;
+    writer_.submit(part, guard_.oldest_unused(present), present);
+    return true;
   }
 
-  std::optional<link::SharedGrid> durable_grid() {
-    return logged_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
+  // Keeps a shared channel busy with the newest durable sum until the next part should be durable.
+  void serve_turn() {
+    if (writer_.durable_parts() <= served_parts_) return;
+    served_parts_ = writer_.durable_parts();
+    const double next_s = table_.sent_s[writer_.pending() ? cuts_ - 1 : cuts_] + writer_.lag_s();
+    link_.publish_until({writer_.durable(), neighbourhood_.make_report(now()), {}}, link_time(),
+                        clock_.local_at(next_s));
   }
-
-  LocalNs send_by() const { return std::min(clock_.local_at(kLatestSendS), fuse_at_); }
 
   void publish() {
-    const bool in_time = now() < send_by();
-    link::Message message{durable_grid(), {}, {}};
-    const auto provisional = provisional_ ? writer_.durable(clock_.epoch, now()) : std::nullopt;
-    if (!message.grid && !provisional && in_time && writer_.pending(clock_.epoch)) return;
-    phase_ = Phase::kListening;
+    if (writer_.pending() && now() < clock_.local_at(table_.send_by_s)) return;
+    phase_ = table_.own_s > 0 ? Phase::kOwnPart : Phase::kListening;
     if (settings_.solo || now() > fuse_at_) return;
-    if (has_grid_) ++(message.grid ? health_.grids_published : health_.grids_withheld);
-    if (provisional) shortlist_ = encode_provisional(clock_.epoch, provisional->payload);
+    const std::optional<link::SharedGrid> durable = writer_.durable();
+    link::Message message{provisional_ ? std::nullopt : durable, neighbourhood_.make_report(now()), {}};
+    if (has_grid_) ++(durable ? health_.grids_published : health_.grids_withheld);
+    if (provisional_ && durable) shortlist_ = encode_provisional(clock_.epoch, durable->payload);
     if (!message.grid) message.votes = std::move(shortlist_);
     link_.note_signal(navigator_.is_witness());
-    message.withholds_grid = !message.grid && !provisional && navigator_.is_witness();
-    message.report = neighbourhood_.make_report(now());
+    message.withholds_grid = !durable && navigator_.is_witness();
     link_.publish(message, link_time());
   }
+
+  // The part is cut only if its sync can start at once, and so end before the fusion.
+  void cut_own_part() {
+    if (!has_reached(table_.own_s)) return;
+    navigator_.advance(ports_.correlator);
+    phase_ = Phase::kListening;
+    if (named_parts() > 0 && !writer_.pending() && now() < fuse_at_) {
+      if (const auto part = navigator_.cut(Navigator::Part::kOwn, table_.own_s)) submit(*part);
+    }
+    navigator_.extend_part(table_.end_s);
+  }
+
+  std::size_t named_parts() const { return provisional_ ? 0 : writer_.durable_parts(); }
 
   void finish_epoch() {
     const LocalNs deadline = guard_.deadline(clock_.epoch);
@@ -204,7 +258,7 @@ class Device::Core {
       if (outputs_.has_sent() && navigator_.tracker().knows_time())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
-      deliver(navigator_.answer(inbox_, durable_grid().has_value(), link_.sample(now())));
+      deliver(navigator_.answer(inbox_, named_parts(), link_.sample(now())));
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
       ports_.log.keep_state(navigator_.state());
@@ -235,13 +289,13 @@ class Device::Core {
 
   LocalNs next_step(LocalNs present) const {
     LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
-    if (phase_ == Phase::kCorrelating) {
-      const LocalNs cutoff = clock_.local_at(to_s_ + kFrontEndDelayS);
-      next = std::min(next, present < work_from_ ? work_from_
-                            : present < cutoff   ? cutoff
-                                                 : present + kSampleWaitStepNs);
+    if (phase_ == Phase::kCorrelating || phase_ == Phase::kOwnPart) {
+      const double to_s = phase_ == Phase::kOwnPart ? table_.own_s : table_.sent_s[cuts_];
+      const LocalNs cutoff = clock_.local_at(to_s + kFrontEndDelayS);
+      if (present < work_from_) next = std::min(next, work_from_);
+      next = std::min(next, present < cutoff ? cutoff : present + kSampleWaitStepNs);
     } else {
-      next = std::min(next, phase_ == Phase::kLogging ? send_by() : fuse_at_);
+      next = std::min(next, phase_ == Phase::kLogging ? clock_.local_at(table_.send_by_s) : fuse_at_);
     }
     return std::max(next, present + 1);
   }
@@ -265,12 +319,13 @@ class Device::Core {
   // Of the open epoch.
   Phase phase_ = Phase::kWaiting;
   Reference clock_;
-  double to_s_ = 0;
+  Timetable table_;
+  std::size_t cuts_ = 0;          // of the timetable's sent parts
+  std::size_t served_parts_ = 0;  // that were durable at the last turn
   LocalNs work_from_ = 0;
   LocalNs fuse_at_ = 0;
   bool prepared_ = false;
-  bool has_grid_ = false;
-  bool logged_ = false;
+  bool has_grid_ = false;     // under the epoch's name
   bool provisional_ = false;  // it went to the log under an epoch that is only a guess
   Bytes shortlist_;
 };

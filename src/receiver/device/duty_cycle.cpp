@@ -31,9 +31,8 @@ void DutyCycle::observe(const Fusion& fusion, bool has_fix, std::span<const Name
   calm_epochs_ = is_calm ? calm_epochs_ + 1 : 0;
 }
 
-Gap DutyCycle::gap(double to_s) const {
-  if (calm_epochs_ < kParameters.settling_epochs || to_s < kParameters.least_window_s) return {};
-  return {(to_s - kGapS) / 2, (to_s + kGapS) / 2};
+bool DutyCycle::sleeps(double to_s) const {
+  return calm_epochs_ >= kParameters.settling_epochs && to_s >= kParameters.least_window_s;
 }
 
 }  // namespace canopy::device

@@ -1,8 +1,7 @@
-// Lets the receiver sleep through the middle of its window while its whole neighbourhood has signal to spare.
-// What is left lies at both ends, so its mean time is the full window's, and a ride shows as early.
+// Lets the receiver sleep through the start of its window while its whole neighbourhood has signal to spare.
+// What is left runs unbroken from the geometry's instant to the fix's, so no ride can hide in a gap.
 #pragma once
 
-#include "correlation/window.h"
 #include "positioning/fuse.h"
 
 namespace canopy::device {
@@ -32,8 +31,8 @@ class DutyCycle {
   // For the own grid to say. No peer who hears it sleeps.
   bool needs_signal() const { return !has_margin_ && epochs_ > kParameters.joining_epochs; }
   bool had_fix() const { return had_fix_; }
-  // Of a window that ends at `to_s`. It is empty while the device stays awake.
-  Gap gap(double to_s) const;
+  // Whether to leave out the first kGapS of a window whose first part ends at `to_s`.
+  bool sleeps(double to_s) const;
 
  private:
   static constexpr DutyCycleParameters kParameters{};

@@ -1,6 +1,7 @@
 #include "device/navigator.h"
 
 #include "fusion/sky_position.h"
+#include "positioning/rides.h"
 
 namespace canopy::device {
 namespace {
@@ -14,6 +15,7 @@ Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neig
     : settings_(settings),
       neighbourhood_(neighbourhood),
       steering_(settings.entropy, settings.search_effort),
+      parts_(settings.id, settings.coherent),
       monitor_(settings.id) {}
 
 void Navigator::add_readings(const hal::Readings& readings) {
@@ -35,55 +37,60 @@ void Navigator::add_readings(const hal::Readings& readings) {
   }
 }
 
-void Navigator::begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities) {
+void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
+                      const hal::Capabilities& capabilities) {
   capabilities_ = capabilities;
   epoch_ = epoch;
-  to_s_ = to_s;
-  window_.reset();
-  own_.reset();
-  steering_.begin({epoch, to_s, neighbours_, capabilities.systems}, neighbourhood_.own_motion().velocity_m_s);
-  gap_ = steering_.is_searching() ? Gap{} : duty_cycle_.gap(to_s);
-  if (const auto& reference = tracker().reference(); reference && to_s > 0)
-    window_.emplace(*reference, steering_.sky(*reference), to_s, gap_);
+  end_s_ = timetable.end_s;
+  own_ = nullptr;
+  steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_, capabilities.systems},
+                  neighbourhood_.own_motion().velocity_m_s);
+  is_searching_ = true;
+  const double first_part_s = timetable.sent_s.front();
+  sleeps_ = !steering_.is_searching() && duty_cycle_.sleeps(first_part_s);
+  std::optional<Window> window;
+  if (const auto& reference = tracker().reference(); reference && !is_too_late)
+    window.emplace(*reference, steering_.sky(*reference), sleeps_ ? kGapS : 0, first_part_s, end_s_);
+  parts_.begin(std::move(window));
 }
 
 // Only a device that has fixes knows where its next window lies.
 hal::SleepPlan Navigator::sleep_plan() const {
-  if (!window_ || !duty_cycle_.had_fix() || steering_.is_searching()) return {};
-  const Reference& reference = window_->reference();
-  return {{samples_in(gap_, reference), samples_in({to_s_, 1}, reference),
-           samples_in(gap_, reference.for_epoch(epoch_ + 1))}};
+  if (parts_.window() == nullptr || !duty_cycle_.had_fix() || steering_.is_searching()) return {};
+  const Reference& reference = parts_.window()->reference();
+  const double gap_s = sleeps_ ? kGapS : 0;
+  return {{samples_in(reference, 0, gap_s), samples_in(reference, end_s_, 1),
+           samples_in(reference, 1, 1 + gap_s)}};
 }
 
 void Navigator::advance(hal::Correlator& correlator) {
-  if (window_) window_->advance(correlator);
-  steering_.advance(correlator);
+  parts_.advance(correlator);
+  if (is_searching_) steering_.advance(correlator);
 }
 
-Navigator::Slices Navigator::slice() {
-  Slices slices{std::nullopt, steering_.finish_searches()};
-  if (!window_) return slices;
-  window_->blank_bursts();
-  Grid grid = slice_tracks(window_->reference(), window_->tracks());
-  if (grid.slices.empty()) return slices;
-  levels_.apply(grid);
-  if (settings_.coherent) pilots_.integrate(window_->tracks(), grid);
-  steering_.annotate(window_->tracks(), grid);
-  if (grid.slices.empty()) return slices;
-  grid.band = capabilities_.band;
-  grid.has_gap = gap_.to_s > gap_.from_s;
-  grid.needs_signal = duty_cycle_.needs_signal();
-  slices.grid = {epoch_,           'a', satellites_in(grid), 0, saturate<std::uint16_t>(to_s_ * 1e3),
-                 encode_grid(grid)};
-  // The device sums its own grid as peers will decode it, so that a replay from the logs gives the same fix.
-  own_ = open_grid(settings_.id, {epoch_, slices.grid->part, slices.grid->payload});
-  if (own_) own_->grid.reference = grid.reference;  // with what the wire leaves out
-  if (!own_) slices.grid.reset();
-  return slices;
+Bytes Navigator::finish_searches() {
+  is_searching_ = false;
+  return steering_.finish_searches();
+}
+
+std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
+  return parts_.cut(to_s, part != Part::kOwn, [&](std::span<const BlockSeries> tracks, Grid& grid) {
+    if (part == Part::kOwn) {
+      const Grid& earlier = parts_.sum(parts_.count())->grid;
+      grid.lock_state = earlier.lock_state;
+      grid.time = earlier.time;
+    } else {
+      steering_.annotate(tracks, grid, part == Part::kLastSent);
+    }
+    grid.band = capabilities_.band;
+    grid.has_gap = sleeps_;
+    grid.needs_signal = duty_cycle_.needs_signal();
+  });
 }
 
 FusionInput Navigator::input() const {
-  return {neighbourhood_, instant_, grids_, settings_.id, tracker().carried_m_s(), settings_.audit, monitor_};
+  return {neighbourhood_,          instant_,        grids_,   settings_.id,
+          tracker().carried_m_s(), settings_.audit, monitor_, own_ride_};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
@@ -92,7 +99,7 @@ void Navigator::choose_grids(const Inbox& inbox, bool own_is_durable) {
   std::vector<const NamedGrid*> all = inbox.grids_of(epoch_, true);
   provisional_ = !tracker().knows_time() && 2 * (grids_.size() + (own_is_durable ? 1 : 0)) <= all.size();
   if (provisional_) grids_ = std::move(all);
-  if (own_ && (own_is_durable || provisional_)) grids_.push_back(&*own_);
+  if (own_ != nullptr && (own_is_durable || provisional_)) grids_.push_back(own_);
 }
 
 // Why a fix may not go out, if any.
@@ -111,19 +118,25 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
 
 void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, const link::Sample& sample) {
   std::optional<Monitor::Own> own;
-  if (own_) {
+  own_ride_ = {};
+  if (own_ != nullptr) {
     const Reference& looked = own_->grid.reference;
+    own_ride_ =
+        own_ride(own_->grid, parts_.window()->tracks(), steering_.sky(looked), parts_.carrier_offset_hz());
     const bool knows_time = tracker().knows_time();
     const double limit_s = knows_time
                                ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
                                : tracker().assistance().time_limit_s;
-    own.emplace(Monitor::Own{*own_, window_->tracks(), steering_.sky(looked), limit_s, knows_time});
+    own.emplace(Monitor::Own{*own_, steering_.sky(looked), limit_s, knows_time});
   }
   monitor_.update(
       {clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_, tracker().carried_m_s(), sample});
 }
 
-Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, const link::Sample& sample) {
+Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_parts,
+                                    const link::Sample& sample) {
+  const bool own_is_durable = durable_parts > 0;
+  own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());
   const Reference clock = tracker().clock(epoch_);
   instant_ = clock.middle;
   choose_grids(inbox, own_is_durable);
@@ -138,7 +151,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, con
   const hal::Reason reason = objection(fusion_);
   duty_cycle_.observe(fusion_, reason == hal::Reason::kNone, grids_);
   if (reason != hal::Reason::kNone) {
-    const bool log_failed = own_ && !own_is_durable && grids_.empty();
+    const bool log_failed = own_ != nullptr && !own_is_durable && grids_.empty();
     answer.output = hal::no_fix(settings_.id, epoch_, log_failed ? hal::Reason::kLogFailing : reason);
     return answer;
   }
@@ -155,8 +168,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, bool own_is_durable, con
 
 void Navigator::close(const Inbox& inbox) {
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
-  const OwnCorrelations own{window_ ? &*window_ : nullptr, own_ ? &*own_ : nullptr};
-  if (steering_.close(input(), inbox, std::move(fusion_), own) && own_) levels_.learn(own_->grid);
+  if (steering_.close(input(), inbox, std::move(fusion_), {parts_.window(), own_})) parts_.learn(own_->grid);
   grids_.clear();
 }
 

@@ -1,10 +1,10 @@
 // What a device does in one epoch, without the clock that says when: look, slice, fuse, and steer.
 #pragma once
 
-#include "correlation/pilot_integration.h"
-#include "correlation/power_history.h"
 #include "device/device.h"
 #include "device/duty_cycle.h"
+#include "device/own_parts.h"
+#include "device/schedule.h"
 #include "steering/steering.h"
 
 namespace canopy::device {
@@ -24,29 +24,36 @@ class Navigator {
   void restore(ByteView state) { monitor_.restore(state); }
   void hear_greeting() { monitor_.hear_greeting(); }
   // Whether the open epoch's grid holds enough signal to make this device a witness.
-  bool is_witness() const { return own_ && Monitor::is_witness(own_->grid); }
+  bool is_witness() const {
+    return parts_.count() > 0 && Monitor::is_witness(parts_.sum(parts_.count())->grid);
+  }
   std::uint64_t grids_gated() const { return grids_gated_; }
 
-  // Opens an epoch whose signal is taken up to `to_s` of its window. Zero takes none, and leaves only peers'
-  // grids.
-  void begin(Epoch epoch, double to_s, const hal::Capabilities& capabilities);
+  // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
+  void begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
+             const hal::Capabilities& capabilities);
   void advance(hal::Correlator& correlator);
-  // For the open epoch, and for the next in case that one opens late.
+  // For the open epoch, and for the start of the next, which has passed by the time that one opens.
   hal::SleepPlan sleep_plan() const;
 
-  struct Slices {
-    std::optional<hal::GridRecord> grid;
-    Bytes shortlist;
+  enum class Part : std::uint8_t {
+    kEarly,     // some peers are sent the sum up to it
+    kLastSent,  // the other peers are
+    kOwn,
   };
-  Slices slice();
+  // Ends the present part at `to_s`. Nothing if it holds no signal to log.
+  std::optional<hal::GridRecord> cut(Part part, double to_s);
+  // Takes the signal up to `to_s` into the present part.
+  void extend_part(double to_s) { parts_.extend_part(to_s); }
+  // Ends the searches, and returns the shortlist for peers, or nothing.
+  Bytes finish_searches();
 
   struct Answer {
     hal::Output output;
     Bytes alignment;
   };
-  // `own_is_durable` says whether a fix may name the device's own grid. The neighbour list is late if a
-  // device that is not in it has just been heard.
-  Answer answer(const Inbox& inbox, bool own_is_durable, const link::Sample& sample);
+  // A fix may name the first `durable_parts` of the own parts.
+  Answer answer(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample);
   // The work after the answer, which has no deadline.
   void close(const Inbox& inbox);
 
@@ -64,18 +71,18 @@ class Navigator {
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
   Steering steering_;
-  PowerHistory levels_;
-  PilotIntegrator pilots_;
+  OwnParts parts_;
   Monitor monitor_;
   DutyCycle duty_cycle_;
 
   // Of the open epoch.
   Epoch epoch_ = 0;
-  double to_s_ = 0;
-  Gap gap_;
+  double end_s_ = 0;
+  bool sleeps_ = false;
+  bool is_searching_ = false;  // the searches have not been finished
   LocalNs instant_ = 0;
-  std::optional<Window> window_;
-  std::optional<NamedGrid> own_;
+  const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
+  integrity::OwnRide own_ride_;
   std::vector<const NamedGrid*> grids_;
   bool provisional_ = false;  // grids_ holds provisional grids, which steer but give no fix
   Fusion fusion_;

@@ -1,18 +1,40 @@
-// When to end the window and when to fuse, from how long the log, the links and the CPU have lately taken.
-// Times are in seconds from the start of the window.
+// When to end each part of an epoch and when to fuse, from how long the log, the links and the CPU have
+// lately taken. Times are in seconds from the start of the window.
 #pragma once
+
+#include <vector>
 
 namespace canopy::device {
 
 inline constexpr double kDeadlineS = 1.25;
 inline constexpr double kLatestSendS = 1.05;
-inline constexpr double kShortestWindowS = 0.60;
+// No part is logged before this.
+inline constexpr double kShortestWindowS = 0.20;
+// On a shared channel, the time that one message to every peer may take.
+inline constexpr double kLongestRoundS = 0.72;
+
+struct Timetable {
+  // The ends of the parts that peers are sent. There are several only where they must be served in turns.
+  std::vector<double> sent_s;
+  // The end of a last part for the device's own fix, or 0 if the log would not have it in time.
+  double own_s = 0;
+  // The end of the window. Signal that is in no part still shows whether a ride has begun.
+  double end_s = 0;
+  double send_by_s = 0;  // a message leaves by then, with or without a grid
+  double fuse_s = 0;
+};
 
 class Schedule {
  public:
-  // `alone` says that there is no one to send to. The deadline comes `lead_s` before kDeadlineS.
-  double window_s(double log_lag_s, bool alone, double lead_s = 0) const;
-  double fuse_s(double lead_s) const;
+  struct Conditions {
+    double log_lag_s = 0;
+    double round_s = 0;  // for which one message to every peer holds a shared channel
+    double lead_s = 0;   // by which the deadline comes before kDeadlineS
+    bool is_alone = false;
+    // It has the signal and the time. Otherwise its searches need a long first part.
+    bool is_tracking = true;
+  };
+  Timetable plan(const Conditions& conditions) const;
 
   // A peer's grid has come: in time, or this long after the start of the next window.
   void note_timely_grid() { ++timely_; }
@@ -21,8 +43,11 @@ class Schedule {
   void close(double late_s);
 
  private:
+  double fuse_s(double lead_s) const;
+
   double timely_ = 0;
   double late_ = 0;
+  double just_late_ = 0;  // of the late ones, those that a slightly shorter window would have saved
   double head_start_s_ = 0;
   double lateness_s_ = 0;  // at its recent worst
 };

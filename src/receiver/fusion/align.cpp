@@ -83,7 +83,14 @@ double peak_power(const Grid& grid) {
 
 Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment& alignment, const Sky& sky) {
   Contribution result{id, alignment, grid.looks, peak_power(grid), {}};
-  result.has_gap = grid.has_gap;
+  result.from_s = grid.from_s();
+  result.to_s = grid.to_s;
+  // The alignment holds at the reference's instant, and the peer drifts from its reference until its
+  // signal's.
+  const double later_s = result.mean_s() - kMiddleS;
+  const Vec3 position_m =
+      alignment.position_m + later_s * Vec3(alignment.velocity_m_s.x(), alignment.velocity_m_s.y(), 0);
+  const double clock_m = alignment.clock_m - later_s * kLightSpeed * alignment.clock_rate;
   const double noise_sigma = 1 / std::sqrt(grid.looks);
 
   std::array<const Slice*, kMaxSatellites> slices{};
@@ -102,8 +109,8 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     if (slices[s] == nullptr) continue;
     const Slice& slice = *slices[s];
     const Satellite& satellite = sky[s];
-    const double shift_m = alignment.clock_m + satellite.direction.dot(alignment.position_m) -
-                           satellite.rate_m_s * alignment.late_s;
+    const double shift_m =
+        clock_m + satellite.direction.dot(position_m) - satellite.rate_m_s * alignment.late_s;
     const double shift_hz =
         (satellite.direction.head<2>().dot(alignment.velocity_m_s) - kLightSpeed * alignment.clock_rate) /
         gnss::kWavelengthM;

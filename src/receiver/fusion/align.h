@@ -54,7 +54,11 @@ struct Contribution {
   double peak_power = 0;  // the highest power in a typical satellite's slice
   std::array<ShiftedSlice, kMaxSatellites> slices;
   double witness = 0;  // how much of one its sender is, from 0 to 1
-  bool has_gap = false;
+  // The span of its signal within the window.
+  double from_s = 0;
+  double to_s = 2 * kMiddleS;
+
+  double mean_s() const { return (from_s + to_s) / 2; }
 };
 
 // Leaves out slices that miss the peak, or that hold a jammer's line or a strong satellite's

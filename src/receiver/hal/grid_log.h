@@ -10,10 +10,13 @@ namespace canopy::hal {
 // no id, uses up no epoch and enters no fix.
 inline constexpr char kProvisionalPart = '?';
 
+// An epoch's parts take the letters from this one on, in order of time.
+inline constexpr char kFirstPart = 'a';
+
 // The grid `<device>/<epoch>/<part>`.
 struct GridRecord {
   Epoch epoch = 0;
-  char part = 'a';
+  char part = kFirstPart;
   gnss::SatelliteSet satellites;
   std::uint16_t from_ms = 0;  // the span of signal within the window
   std::uint16_t to_ms = 0;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/types.h"
+#include "integrity/threats.h"
 
 namespace canopy::integrity {
 namespace {
@@ -11,20 +11,14 @@ namespace {
 // Satellites that lie across the way keep their power: this share of all at the envelope's speed. A slower
 // vehicle keeps more, but goes less far.
 constexpr double kKeptShare = 0.1;
-constexpr double kMostKeptShare = 0.2;
-constexpr double kPresenceSigmas = 3;
-// So that those few cannot speak for the rest.
-constexpr double kMostSatelliteSigmas = 2.2;
 // The deviation of one device's power on one satellite from one epoch to the next, as a share of it.
 constexpr double kFading = 0.35;
 constexpr double kSigmas = 2;
 constexpr double kMemoryEpochs = 10;
 // A satellite that has grown stronger than this cannot make up for the loss of another.
 constexpr double kMostRise = 2;
-// A ride that starts anywhere in a gap leaves half of the power. The gap counts by degrees, and only well
-// above that, so that noise does not carry the start across it.
-constexpr double kPastGapFrom = 0.6;
-constexpr double kPastGapTo = 0.8;
+// No measured power shows that all of the signal came before a ride.
+constexpr double kMostBefore = 0.99;
 
 struct Ratio {
   double value = 0;
@@ -47,65 +41,26 @@ Ratio ratio_of(std::span<const Power> powers, double devices) {
   return weights > 0 ? Ratio{sum / weights, std::sqrt(variance) / weights} : Ratio{};
 }
 
-// How far a satellite's power in some blocks exceeds what a ride could have left of it.
-struct Excess {
-  double sum = 0;
-  double variance = 0;
-
-  // Adds the blocks from `from` to `to`, in one coherent sum if the signal allows it.
-  void add(const Prompts& satellite, std::size_t from, std::size_t to) {
-    const std::size_t step = satellite.is_coherent ? to - from : 1;
-    const auto blocks = static_cast<double>(step);
-    const double usual = satellite.usual * blocks;
-    const double weight = usual / square(1 + kMostKeptShare * usual);
-    for (; from + step <= std::min(to, satellite.values.size()); from += step) {
-      std::complex<float> value;
-      double fill = 0;
-      for (std::size_t b = from; b < from + step; ++b) {
-        value += satellite.values[b];
-        fill += satellite.fills[b] / blocks;
-      }
-      const double ride_power = fill + kMostKeptShare * usual * square(fill);
-      sum += weight * (std::norm(value) / blocks - ride_power);
-      variance += square(weight * ride_power);
-    }
-  }
-};
-
-// Goes back from the window's end, `length` blocks at a time, until they hold more power than any ride could
-// have left. Gives the first of those blocks.
-std::size_t last_seen_from(std::span<const Prompts> satellites, std::size_t length) {
-  std::size_t end = 0;
-  for (const Prompts& satellite : satellites) end = std::max(end, satellite.values.size());
-  std::vector<Excess> excesses(satellites.size());
-  for (; end >= length; end -= length) {
-    Excess all;
-    for (std::size_t s = 0; s < satellites.size(); ++s) {
-      excesses[s].add(satellites[s], end - length, end);
-      all.sum += std::min(excesses[s].sum, kMostSatelliteSigmas * std::sqrt(excesses[s].variance));
-      all.variance += excesses[s].variance;
-    }
-    if (all.sum > kPresenceSigmas * std::sqrt(all.variance)) return end - length;
-  }
-  return 0;
-}
-
 }  // namespace
 
-double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices,
-                     double gap_s) {
-  const Ratio ratio = ratio_of(powers, devices);
+double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids) {
+  double squared_shares = 0;
+  for (const Span& grid : grids) squared_shares += square(grid.share);
+  const Ratio ratio = ratio_of(powers, 1 / squared_shares);
   const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
-  const double before = std::clamp((share - kKeptShare) / (1 - kKeptShare), 0.0, 1.0);
-  const double past_gap = std::clamp((before - kPastGapFrom) / (kPastGapTo - kPastGapFrom), 0.0, 1.0);
-  return 1 - (window_s + past_gap * gap_s) * before;
-}
-
-double unseen_ride_s(std::span<const Prompts> satellites, double block_s) {
-  // Short sums date the signal more finely, and long ones find a weaker one.
-  std::size_t first = 0;
-  for (const std::size_t length : {1, 3, 5}) first = std::max(first, last_seen_from(satellites, length));
-  return 1 - static_cast<double>(first) * block_s;
+  const double before = std::min((share - kKeptShare) / (1 - kKeptShare), kMostBefore);
+  const auto taken_by = [&](double time_s) {
+    double taken = 0;
+    for (const Span& grid : grids)
+      taken += grid.share * std::clamp((time_s - grid.from_s) / (grid.to_s - grid.from_s), 0.0, 1.0);
+    return taken;
+  };
+  // Bisects for the earliest time by which the grids had taken that share of their signal.
+  double start_s = 0;
+  for (double step_s = 0.5; step_s > 1e-3; step_s /= 2) {
+    if (taken_by(start_s + step_s) < before) start_s += step_s;
+  }
+  return kEnvelope.ride_m_s * (1 - start_s);
 }
 
 double PowerMonitor::usual() const {

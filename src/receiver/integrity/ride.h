@@ -1,14 +1,40 @@
-// A vehicle that starts or stops moves most satellites out of their Doppler cells, and their power is missing
-// from then on. So the share of the usual power that a window holds is the share of it that came before.
+// How far a vehicle that no sensor notices can have taken a device by the fix's instant. A change of velocity
+// moves the satellites along the way out of their Doppler cells, so signal that is still there excludes it.
+// docs/rides.md gives both claims with their reasons.
 #pragma once
 
 #include <complex>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "base/types.h"
+#include "integrity/threats.h"
+
 namespace canopy::integrity {
 
-// One satellite's peak.
+// One satellite's prompt in each 20 ms block of the own window, where noise has a variance of 1.
+struct Prompts {
+  Vec2 direction = Vec2::Zero();  // east and north of the unit vector towards it
+  double usual = 0;               // its power in a block of earlier epochs
+  double highest = 0;             // that, or its power in this window if that is higher
+  double floor = 0;               // power that is not the satellite's, such as a jammer's line
+  bool is_coherent = false;       // from one block to the next, as a pilot is
+  // A block that lacks samples has no value.
+  std::vector<std::optional<std::complex<float>>> values;
+};
+
+// What the own window leaves open.
+struct OwnRide {
+  double reach_m = kEnvelope.ride_m_s;  // of a ride within the window
+  // Whether the window shows the signal at all. If not, a ride may be older than it, and reach further.
+  bool is_dated = false;
+};
+
+// The satellites' blocks start `from_s` into the window.
+OwnRide own_ride(std::span<const Prompts> satellites, double from_s);
+
+// One satellite's peak in a sum of grids.
 struct Power {
   double found = 0;
   double expected = 0;  // from earlier epochs
@@ -29,20 +55,15 @@ class PowerMonitor {
   double epochs_ = 0;
 };
 
-// For how long before the fix a ride can have gone unseen. The images hold the first `window_s` of the epoch,
-// from this many devices. If a gap of `gap_s` lies in their middle, they reach that much further.
-double unseen_ride_s(std::span<const Power> powers, double usual, double window_s, double devices,
-                     double gap_s = 0);
-
-// One satellite's prompt in each block of the own window. Noise has a variance equal to the block's fill.
-struct Prompts {
-  double usual = 0;          // power in a full block
-  bool is_coherent = false;  // from one block to the next, as a pilot is
-  std::vector<std::complex<float>> values;
-  std::vector<float> fills;  // the share of each block that held samples
+// The signal of one grid in a sum.
+struct Span {
+  double share = 0;  // of the sum's power
+  double from_s = 0;
+  double to_s = 0;
 };
 
-// The same from one device's blocks, which show when the signal was last there. They are `block_s` long.
-double unseen_ride_s(std::span<const Prompts> satellites, double block_s);
+// How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the
+// share of its signal that came before the ride.
+double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids);
 
 }  // namespace canopy::integrity

@@ -2,6 +2,9 @@
 
 #include <set>
 
+#include "hal/grid_log.h"
+#include "positioning/rides.h"
+
 namespace canopy::device {
 namespace {
 
@@ -75,6 +78,28 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   state("ride", Premise::Ride::kSome, setting.geometry().peers_ride_m);
 }
 
+// From the middle of the signal to the fix, a device goes as its sensors and its reference say, give or take
+// the reach of a ride. The own window gives that reach for this device, and the pool's power for the pool as
+// a whole.
+void state_rides(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Claims& claims) {
+  const auto state = [&](const char* kind, const Vec2& way_m, double reach_m,
+                         const Premise& premise) -> auto& {
+    const Vec3 ecef_m = setting.reference.moved({way_m.x(), way_m.y(), 0}).ecef - setting.reference.ecef;
+    return claims.region(kind, ecef_m, reach_m + kWalkingMS * kMiddleToFixS, hal::kNoLimit, premise).places;
+  };
+  state("own_ride", setting.travel_m.head<2>(), setting.own_ride.reach_m,
+        {.own_signal = Premise::OwnSignal::kSound}) = {{}, {0, -1, kMiddleS}};
+  if (!sums.pool) return;
+  std::vector<hal::Place> places;
+  for (std::size_t i = 0; i < sums.pool->grids.size(); ++i) {
+    const DeviceId peer = sums.pool->grids[i]->id.device;
+    places.push_back({peer, sums.pool->joint.shares[i]});
+    places.push_back({peer, -sums.pool->joint.shares[i], kMiddleS});
+  }
+  state("pool_ride", input.carried_m_s * kMiddleToFixS, pool_ride_m(*sums.pool, setting.usual_power),
+        {.wrong_peers = 0}) = places;
+}
+
 // The own grid places its signal, sound or not, if the venue is no harsher than the residuals have shown.
 void state_venue(const Setting& setting, hal::Claims& claims) {
   const Region& own = setting.own_place;
@@ -93,7 +118,7 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
                       const Verdict& verdict) {
   hal::Claims claims;
   for (const hal::GridId& grid : verdict.fix.grids) {
-    if (grid.device != setting.self) claims.peers.push_back(grid.device);
+    if (grid.device != setting.self && grid.part == hal::kFirstPart) claims.peers.push_back(grid.device);
   }
   claims.fix_instant = setting.reference.local_at(1);
   // The solution takes the time's error for a Gaussian.
@@ -102,6 +127,7 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   claims.limit("time", Quantity::kTimeErrorS, time_level_s, {.no_clock_step = true});
   state_hypotheses(setting, verdict, claims);
   state_venue(setting, claims);
+  state_rides(input, setting, sums, claims);
   if (sums.pool) {
     state_wrong_peers(input, setting, claims);
     state_lever(input, setting, sums, claims);

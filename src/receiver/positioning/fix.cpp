@@ -1,6 +1,8 @@
 #include "positioning/fix.h"
 
+#include "correlation/parts.h"
 #include "positioning/blend.h"
+#include "positioning/rides.h"
 
 namespace canopy::device {
 namespace {
@@ -47,24 +49,14 @@ bool is_coherent(Contributions contributions, const Joint& joint) {
   return balance > 0;
 }
 
-// The geometry's, and the doubt in the Doppler velocity until the fix's instant.
+// The geometry's, and the doubt in the Doppler velocity until the fix's instant. The geometry holds at the
+// reference's instant, and people can start or stop walking between that and their signal's.
 integrity::Allowance allowance_of(const Sum& sum, const Geometry& geometry) {
   integrity::Allowance allowance = geometry.allowance;
-  allowance.plane_m2 += square(kMiddleToFixS) * sum.solution.velocity_m2_s2;
-  allowance.plane_m += kMiddleToFixS * sum.solution.ignored_m_s;
+  const double to_fix_s = signal_to_fix_s(sum);
+  allowance.plane_m2 += square(to_fix_s) * sum.solution.velocity_m2_s2;
+  allowance.plane_m += to_fix_s * sum.solution.ignored_m_s + kWalkingMS * std::abs(to_fix_s - kMiddleToFixS);
   return allowance;
-}
-
-double unseen_ride_s(const Sum& sum, double usual) {
-  double window_s = 0;
-  double gap_s = 0;
-  double squared_shares = 0;
-  for (std::size_t i = 0; i < sum.grids.size(); ++i) {
-    window_s += sum.joint.shares[i] * sum.grids[i]->looks * gnss::kBitS;
-    gap_s += sum.grids[i]->has_gap ? sum.joint.shares[i] * kGapS : 0;
-    squared_shares += square(sum.joint.shares[i]);
-  }
-  return integrity::unseen_ride_s(powers_of(sum.joint), usual, window_s, 1 / squared_shares, gap_s);
 }
 
 integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
@@ -72,7 +64,7 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
   evidence.time_limit_s = setting.priors.time_limit_s;
   evidence.wrong_satellites = venue_limits(setting.sky).wrong_satellites;
   evidence.doubt = setting.doubt;
-  const double own_ride_m = integrity::kEnvelope.ride_m_s * setting.own_unseen_s;
+  const double own_ride_m = setting.own_ride.reach_m;
   if (sums.own)
     evidence.own = {sums.own->solution.ranges,
                     {{{}, allowance_of(*sums.own, setting.own_geometry), own_ride_m}},
@@ -81,12 +73,12 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
 
   // The own window dates any ride of this device, unless it never shows the signal: the ride may then be
   // older. The pool's power shows a ride of all, and the ranges one of some.
-  const double pool_ride_m = integrity::kEnvelope.ride_m_s * unseen_ride_s(*sums.pool, setting.usual_power);
+  const double by_power_m = pool_ride_m(*sums.pool, setting.usual_power);
   evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
     const Geometry& geometry = setting.geometries[rung];
-    const double by_peers_m = std::max(pool_ride_m, geometry.ride_m);
-    const double ride_m = setting.own_unseen_s < 1 ? std::min(own_ride_m, by_peers_m) : by_peers_m;
+    const double by_peers_m = std::max(by_power_m, geometry.ride_m);
+    const double ride_m = setting.own_ride.is_dated ? std::min(own_ride_m, by_peers_m) : by_peers_m;
     evidence.pool->margins.push_back({setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry),
                                       std::max(ride_m, geometry.peers_ride_m)});
   }
@@ -99,8 +91,9 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
 }
 
 // From the signal's instant to the fix's.
-Vec3 travel_m(const Setting& setting, const Solution& solution) {
-  return setting.travel_m + Vec3(solution.velocity_m_s.x(), solution.velocity_m_s.y(), 0) * kMiddleToFixS;
+Vec3 travel_m(const Setting& setting, const Sum& sum) {
+  const Vec2& velocity_m_s = sum.solution.velocity_m_s;
+  return setting.travel_m + Vec3(velocity_m_s.x(), velocity_m_s.y(), 0) * signal_to_fix_s(sum);
 }
 
 // Widens the levels to cover a region, if `place_m` is outside it.
@@ -128,8 +121,7 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Blend& blend, in
     evidence.fix_m.head<2>() = (1 - blend.pool_weight) * sums.own->solution.position_m.head<2>() +
                                blend.pool_weight * sums.pool->solution.position_m.head<2>();
     // The other sum's levels must also reach over the difference of the two sums' velocities.
-    const double apart_m =
-        (travel_m(setting, sums.own->solution) - travel_m(setting, sums.pool->solution)).norm();
+    const double apart_m = (travel_m(setting, *sums.own) - travel_m(setting, *sums.pool)).norm();
     for (integrity::Margin& margin : (&sum == &*sums.own ? evidence.pool : evidence.own)->margins)
       margin.allowance.plane_m += apart_m;
   }
@@ -137,7 +129,7 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Blend& blend, in
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
   choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);
   // One outside the last fixes' regions may be of a window in which a repeater began.
-  const Vec3 fix_m = choice.position_m + travel_m(setting, sum.solution);
+  const Vec3 fix_m = choice.position_m + travel_m(setting, sum);
   for (const Region& region : setting.lately) reach(choice.bound.levels, fix_m, region, Threat::kOwnSignal);
   return choice;
 }
@@ -176,7 +168,7 @@ hal::Fix describe(const Setting& setting, const Choice& choice) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
   const integrity::ProtectionLevels& levels = choice.bound.levels;
-  const Vec3 offset_m = choice.position_m + travel_m(setting, solution);
+  const Vec3 offset_m = choice.position_m + travel_m(setting, sum);
   const Accuracy accuracy = expected_accuracy(choice.blend.model);
   const bool is_doubtful =
       (setting.doubt.is_displaced || levels.horizontal.metres > integrity::kEnvelope.assistance_m) &&
@@ -224,7 +216,7 @@ Verdict make_fix(const Setting& setting, const Sums& sums) {
   Verdict verdict{describe(setting, choice), choice.bound, by_own, choice.is_disputed,
                   choice.blend.pool_weight};
   for (const Contribution* grid : sums.grids()) {
-    verdict.fix.grids.push_back(grid->id);
+    std::ranges::copy(parts_up_to(grid->id), std::back_inserter(verdict.fix.grids));
     if (grid->id.device != setting.self) ++verdict.fix.peers;
   }
   return verdict;

@@ -34,7 +34,7 @@ struct Setting {
   Region own_place;            // by the own grid, even if that may not be named
   std::vector<Region> lately;  // by the last fixes and before a jump, at this one's instant
   double usual_power = 1;
-  double own_unseen_s = 1;  // for how long before the fix the own window leaves a ride open
+  integrity::OwnRide own_ride;
   integrity::Earlier earlier;
   integrity::Earlier own_earlier;
   double most_confidence = 1;

@@ -94,6 +94,7 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
   setting.self = input.self;
   setting.reference = reference;
   setting.sky = sky;
+  setting.own_ride = input.own_ride;
   setting.priors.time_limit_s = time_limit_s;
   // Peaks that show here are not from a height that the slices do not reach, and a thin solution would follow
   // it.
@@ -204,7 +205,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   }
   fusion.reason = refusal(verdict, sum);
   if (fusion.reason != hal::Reason::kNone) return fusion;
-  setting.most_confidence = input.monitor.most_confidence(reference.epoch, verdict.fix.grids.size());
+  setting.most_confidence = input.monitor.most_confidence(reference.epoch, senders_of(verdict.fix));
   verdict.fix.confidence = std::min(verdict.fix.confidence, setting.most_confidence);
   if (input.audit) verdict.fix.claims = claims_of(input, setting, sums, verdict);
   fusion.fix = std::move(verdict.fix);

@@ -14,6 +14,7 @@ struct FusionInput {
   Vec2 carried_m_s = Vec2::Zero();
   bool audit = false;
   const Monitor& monitor;
+  integrity::OwnRide own_ride{};
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.

@@ -31,28 +31,6 @@ Strength strength_of(const Grid& grid) {
   return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights)} : Strength{0, most_hz};
 }
 
-double unseen_ride_s(const Grid& grid, std::span<const BlockSeries> tracks) {
-  std::vector<integrity::Prompts> satellites;
-  satellites.reserve(tracks.size());
-  std::vector<double> levels;
-  levels.reserve(grid.slices.size());
-  for (const Slice& slice : grid.slices) levels.push_back(slice.level);
-  const double typical = median(levels);
-  for (const BlockSeries& track : tracks) {
-    // A slice that was left out may have been on a Doppler sidelobe, and counts as lost.
-    const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
-    const bool is_lost = slice == grid.slices.end();
-    integrity::Prompts& satellite = satellites.emplace_back();
-    satellite.usual = is_lost ? typical : std::max(slice->level, slice->taps[hal::kPromptTap]);
-    satellite.is_coherent = gnss::signal_of(track.id).has_pilot();
-    for (const Block& block : track.blocks) {
-      satellite.values.push_back(block.taps[hal::kPromptTap]);
-      satellite.fills.push_back(block.fill);
-    }
-  }
-  return integrity::unseen_ride_s(satellites, gnss::kBitS);
-}
-
 }  // namespace
 
 bool Monitor::is_witness(const Grid& grid) {
@@ -72,7 +50,6 @@ void Monitor::hear(const link::Received& received) {
 void Monitor::update(const Observation& observation) {
   epoch_ = observation.reference.epoch;
   own_.reset();
-  own_unseen_s_ = 1;
   own_ranges_.clear();
   count_witnesses(observation);
   watch_for_repeater(observation);
@@ -118,8 +95,7 @@ integrity::Place Monitor::place_of(const Solution& own, const Reference& referen
 }
 
 void Monitor::observe(const Own& seen, integrity::OwnSignal::Input& input) {
-  const auto& [own, tracks, sky, time_limit_s, knows_time] = seen;
-  own_unseen_s_ = unseen_ride_s(own.grid, tracks);
+  const auto& [own, sky, time_limit_s, knows_time] = seen;
   const Contribution contribution = shift_grid(own.id, own.grid, {}, sky);
   const Contribution* const only = &contribution;
   const std::optional<Sum> sum = solve_sum({&only, 1}, sky, {std::nullopt, time_limit_s});
@@ -142,7 +118,6 @@ void Monitor::observe(const Own& seen, integrity::OwnSignal::Input& input) {
 void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.wrong_peers = witnesses_.wrong_peers;
   setting.usual_power = power_.usual();
-  setting.own_unseen_s = own_unseen_s_;
   if (sums.pool) setting.earlier = venue_noise_.earlier(sums.pool->solution.ranges);
   if (sums.own) setting.own_earlier = own_harshness_.earlier(sums.own->solution.ranges);
 

@@ -25,7 +25,6 @@ class Monitor {
   // The device's own grid, which need not be durable, and what it takes to read it on its own axes.
   struct Own {
     const NamedGrid& grid;
-    std::span<const BlockSeries> tracks;
     Sky sky;  // of the grid's reference
     double time_limit_s = 0;
     bool knows_time = false;
@@ -102,7 +101,6 @@ class Monitor {
   Epoch epoch_ = 0;
   integrity::Witnesses witnesses_;
   std::optional<integrity::Place> own_;
-  double own_unseen_s_ = 1;
   bool may_be_repeated_ = false;  // the own signal
   std::vector<DeviceId> strong_peers_;
   std::optional<integrity::Place> in_reach_;

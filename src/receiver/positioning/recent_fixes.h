@@ -5,17 +5,23 @@
 #include <algorithm>
 #include <deque>
 
+#include "hal/grid_log.h"
 #include "hal/output.h"
 #include "integrity/place.h"
 
 namespace canopy::device {
+
+// The devices whose grids a fix names, its own among them.
+inline std::size_t senders_of(const hal::Fix& fix) {
+  return std::ranges::count(fix.grids, hal::kFirstPart, &hal::GridId::part);
+}
 
 class RecentFixes {
  public:
   void add(Epoch epoch, const hal::Fix& fix) {
     const Vec3 velocity_m_s = gnss::enu_from_ecef(fix.position).transpose() * fix.velocity_enu_m_s;
     fixes_.push_back(
-        {epoch, fix.grids.size(), fix.confidence, gnss::to_ecef(fix.position), velocity_m_s, fix.bound_h_m});
+        {epoch, senders_of(fix), fix.confidence, gnss::to_ecef(fix.position), velocity_m_s, fix.bound_h_m});
     if (std::ssize(fixes_) > kEpochs) fixes_.pop_front();
   }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "correlation/parts.h"
 #include "positioning/fix.h"
 
 namespace canopy::device {
@@ -47,8 +48,8 @@ void visit_record(Archive& archive, Record& record) {
   std::ranges::for_each(setting.geometries, geometry);
   integrity::OwnDoubt& doubt = setting.doubt;
   fields(doubt.is_open, doubt.wrong_peers, doubt.is_displaced, setting.own_place.centre_m,
-         setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power, setting.own_unseen_s,
-         setting.most_confidence);
+         setting.own_place.level_m, setting.own_place.vertical_m, setting.usual_power,
+         setting.own_ride.reach_m, setting.own_ride.is_dated, setting.most_confidence);
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
            e->scatter.pilots.deviations, e->scatter.pilots.freedom);
@@ -105,6 +106,20 @@ struct Reader {
   }
 };
 
+// Sums a device's logged parts up to `last`. A peer's sum of several was rounded once more for the link.
+Grid read_sum(const hal::GridId& last, bool was_sent, const GridLookup& lookup) {
+  std::optional<Grid> sum;
+  for (const hal::GridId& id : parts_up_to(last)) {
+    const std::optional<Grid> part = decode_grid(lookup(id), id.epoch);
+    if (!part || (sum && !add_part(*sum, *part)))
+      throw InputError(fmt::format("grid {}/{}/{} is malformed", id.device, id.epoch, id.part));
+    if (!sum) sum = part;
+  }
+  if (was_sent && last.part != hal::kFirstPart) sum = decode_grid(encode_grid(*sum), last.epoch);
+  if (!sum) throw InputError(fmt::format("the parts of device {} have no valid sum", last.device));
+  return *sum;
+}
+
 // A record with its grids read back and shifted.
 class Replay {
  public:
@@ -121,16 +136,17 @@ class Replay {
         setting().wrong_peers.rungs.empty()) {
       throw InputError("the alignment record is damaged");
     }
-    if (!std::ranges::is_permutation(grids, record_.uses, {}, {}, &Use::id)) {
+    std::vector<hal::GridId> parts;
+    for (const Use& use : record_.uses) std::ranges::copy(parts_up_to(use.id), std::back_inserter(parts));
+    if (!std::ranges::is_permutation(grids, parts)) {
       throw InputError("the alignment was recorded for other grids than the fix names");
     }
     contributions_.reserve(record_.uses.size());
     for (const Use& use : record_.uses) {
       const hal::GridId& id = use.id;
-      const std::optional<Grid> grid = decode_grid(lookup(id), id.epoch);
-      if (!grid) throw InputError(fmt::format("grid {}/{}/{} is malformed", id.device, id.epoch, id.part));
+      const Grid grid = read_sum(id, id.device != setting().self, lookup);
       Contribution& contribution =
-          contributions_.emplace_back(shift_grid(id, *grid, use.alignment, setting().sky));
+          contributions_.emplace_back(shift_grid(id, grid, use.alignment, setting().sky));
       contribution.witness = use.witness;
       if (use.is_pooled) pooled.push_back(&contribution);
       if (use.dissents) dissenting.push_back(&contribution);

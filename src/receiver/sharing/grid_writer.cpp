@@ -1,16 +1,23 @@
 #include "sharing/grid_writer.h"
 
+#include <algorithm>
+
 namespace canopy::device {
-namespace {
 
-constexpr double kLagMemory = 0.8;
-constexpr double kMostLagS = 0.3;
-
-}  // namespace
+void GridWriter::begin() {
+  parts_.clear();
+  durable_ = 0;
+  has_failed_ = false;
+}
 
 bool GridWriter::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now) {
-  if (record.epoch < oldest || (last_used_ && record.epoch <= *last_used_) || log_.held_at_open(record.epoch))
+  if (parts_.empty()) {
+    const bool is_used =
+        record.epoch < oldest || record.epoch <= last_used_ || log_.held_at_open(record.epoch);
+    if (is_used || record.part != hal::kFirstPart) return false;
+  } else if (has_failed_ || record.epoch != last_used_ || record.part != parts_.back().sum.part + 1) {
     return false;
+  }
   last_used_ = record.epoch;
   append(record, now);
   return true;
@@ -18,27 +25,34 @@ bool GridWriter::submit(const hal::GridRecord& record, Epoch oldest, LocalNs now
 
 void GridWriter::submit_provisional(hal::GridRecord record, LocalNs now) {
   record.part = hal::kProvisionalPart;
+  begin();
   append(record, now);
 }
 
 void GridWriter::append(const hal::GridRecord& record, LocalNs now) {
-  lag_s_ *= kLagMemory;
-  last_ = {{record.epoch, record.part, record.payload}, log_.append(record), now};
-}
-
-bool GridWriter::pending(Epoch epoch) {
-  return last_ && last_->grid.epoch == epoch && log_.durability(last_->ticket) == hal::Durability::kPending;
-}
-
-std::optional<link::SharedGrid> GridWriter::durable(Epoch epoch, LocalNs now) {
-  if (!last_ || last_->grid.epoch != epoch) return std::nullopt;
-  const hal::Durability durability = log_.durability(last_->ticket);
-  if (!last_->timed) {
-    lag_s_ = std::max(lag_s_, std::min(static_cast<double>(now - last_->submitted) * 1e-9, kMostLagS));
-    last_->timed = durability != hal::Durability::kPending;
+  if (parts_.empty()) {
+    std::shift_right(lags_s_.begin(), lags_s_.end(), 1);
+    lags_s_.front() = 0;
   }
-  if (durability != hal::Durability::kDurable) return std::nullopt;
-  return last_->grid;
+  parts_.push_back({{record.epoch, record.part, record.published()}, log_.append(record), now});
 }
+
+void GridWriter::poll(LocalNs now) {
+  while (pending()) {
+    const Part& part = parts_[durable_];
+    const hal::Durability durability = log_.durability(part.ticket);
+    lags_s_.front() = std::max(lags_s_.front(), static_cast<double>(now - part.waiting_since) * 1e-9);
+    has_failed_ = durability == hal::Durability::kFailed;
+    if (durability != hal::Durability::kDurable) return;
+    if (++durable_ < parts_.size()) parts_[durable_].waiting_since = now;
+  }
+}
+
+std::optional<link::SharedGrid> GridWriter::durable() const {
+  if (durable_ == 0) return std::nullopt;
+  return parts_[durable_ - 1].sum;
+}
+
+double GridWriter::lag_s() const { return std::ranges::max(lags_s_); }
 
 }  // namespace canopy::device

@@ -1,7 +1,9 @@
-// Takes each of the device's grids through the log. Only a grid that comes out may be published or used.
+// Takes each part of the device's epoch through the log. Only a part that comes out may be published or
+// named.
 #pragma once
 
-#include "correlation/grid.h"
+#include <array>
+
 #include "hal/grid_log.h"
 #include "link/message.h"
 
@@ -11,32 +13,41 @@ class GridWriter {
  public:
   explicit GridWriter(hal::GridLog& log) : log_(log) {}
 
-  // Logs the grid and returns true, unless its epoch has been used. `oldest` is the first epoch that an
-  // earlier run of this device cannot have used, whatever has become of its disk.
+  // Starts an epoch, which has no parts yet.
+  void begin();
+  // Logs a part and returns true. It refuses a first part whose epoch has been used, and a later one that
+  // does not follow the last. `oldest` is the first epoch that an earlier run of this device cannot have
+  // used, whatever has become of its disk.
   bool submit(const hal::GridRecord& record, Epoch oldest, LocalNs now);
   // Logs a grid whose epoch is only a guess, which leaves that epoch unused.
   void submit_provisional(hal::GridRecord record, LocalNs now);
-  // The epoch's grid, once it is durable.
-  std::optional<link::SharedGrid> durable(Epoch epoch, LocalNs now);
-  bool pending(Epoch epoch);
+  // Asks the log what has become of the parts. Called at every step.
+  void poll(LocalNs now);
 
-  // How long the log has lately taken, at worst.
-  double lag_s() const { return lag_s_; }
+  // The number of the epoch's parts that are durable, with all before them.
+  std::size_t durable_parts() const { return durable_; }
+  // What peers may be sent: the sum of those parts.
+  std::optional<link::SharedGrid> durable() const;
+  // Whether another part may yet become durable.
+  bool pending() const { return durable_ < parts_.size() && !has_failed_; }
+  // The longest that a part has waited for its sync in the last few epochs.
+  double lag_s() const;
 
  private:
-  struct Entry {
-    link::SharedGrid grid;
+  struct Part {
+    link::SharedGrid sum;
     hal::GridLog::Ticket ticket;
-    LocalNs submitted;
-    bool timed = false;
+    LocalNs waiting_since;  // it was submitted, and the part before it was durable
   };
 
   void append(const hal::GridRecord& record, LocalNs now);
 
   hal::GridLog& log_;
   std::optional<Epoch> last_used_;
-  std::optional<Entry> last_;
-  double lag_s_ = 0;
+  std::vector<Part> parts_;
+  std::size_t durable_ = 0;
+  bool has_failed_ = false;
+  std::array<double, 3> lags_s_{};  // of the last epochs that had a part, the latest first
 };
 
 }  // namespace canopy::device

@@ -2,6 +2,7 @@
 
 #include "acquisition/cooperative_search.h"
 #include "fusion/align.h"
+#include "hal/grid_log.h"
 
 namespace canopy::device {
 namespace {
@@ -28,8 +29,7 @@ std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shar
 
 void Inbox::add_grid(DeviceId sender, const link::SharedGrid& shared, bool provisional) {
   const auto held = grids_.find(sender);
-  if (grids_.size() >= kMostSenders || (held != grids_.end() && held->second.id.epoch >= shared.epoch))
-    return;
+  if (held == grids_.end() ? grids_.size() >= kMostSenders : held->second.id.epoch >= shared.epoch) return;
   if (auto named = open_grid(sender, shared)) {
     named->provisional = provisional;
     grids_.insert_or_assign(sender, std::move(*named));
@@ -43,8 +43,9 @@ void Inbox::add(const link::Received& received) {
   if (ByteReader in(message.votes); in.get<std::uint8_t>() == kProvisionalFormat) {
     const Epoch epoch = in.get<std::uint32_t>();
     const ByteView payload = in.get_bytes(in.remaining());
-    add_grid(received.from, {epoch, 'a', {payload.begin(), payload.end()}}, true);
-  } else if (!message.votes.empty() && shortlists_.size() < kMostSenders) {
+    add_grid(received.from, {epoch, hal::kFirstPart, {payload.begin(), payload.end()}}, true);
+  } else if (!message.votes.empty() &&
+             (shortlists_.size() < kMostSenders || shortlists_.contains(received.from))) {
     if (auto shortlist = decode_shortlist(message.votes))
       shortlists_.insert_or_assign(received.from, std::move(*shortlist));
   }

@@ -42,9 +42,10 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   }
 }
 
-void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid) {
+void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last) {
   grid.lock_state = tracker_.lock_state();
-  grid.time = tracker_.observe_time(tracks, grid, searches_.time_evidence());
+  grid.time = is_last ? tracker_.observe_time(tracks, grid, searches_.time_evidence())
+                      : TimeSolver(tracker_.time()).observe(tracks, grid, {});
   if (!context_.systems.contains(gnss::System::kGps)) return;
   // A find can be 100 m off, where pilots show only their side peaks. GPS first pulls it in.
   std::erase_if(grid.slices, [&](const Slice& slice) {

@@ -28,8 +28,9 @@ class Steering {
   void advance(hal::Correlator& correlator) { searches_.advance(correlator); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches() { return searches_.finish(); }
-  // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show.
-  void annotate(std::span<const BlockSeries> tracks, Grid& grid);
+  // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show. The
+  // time solver takes in the tracks once in an epoch, at the call that `is_last`.
+  void annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last);
 
   // Settles the time, and fuses at the own reference or at the peers', whichever serves better.
   Fusion fuse(const FusionInput& input, const Inbox& inbox);

@@ -74,7 +74,7 @@ LoggedGrid logged_grid(DeviceId device, const hal::GridRecord& record) {
           record.satellites,
           record.from_ms,
           record.to_ms,
-          payload_hash(record.payload)};
+          payload_hash(record.published())};
 }
 
 }  // namespace canopy::records

@@ -79,7 +79,7 @@ records::AuditRecord synced_record(DeviceId id, const hal::GridRecord& grid, dou
           .kind = records::AuditRecord::Kind::kSynced,
           .time_s = time_s,
           .grid = {id, grid.epoch, std::string(1, grid.part)},
-          .hash = records::payload_hash(grid.payload)};
+          .hash = records::payload_hash(grid.published())};
 }
 
 std::optional<records::AuditRecord> datagram_record(records::AuditRecord::Kind kind, link::Sealer& sealer,

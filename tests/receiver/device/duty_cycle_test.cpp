@@ -21,7 +21,7 @@ class Sleep : public ::testing::Test {
   bool sleeps_after(int epochs, double window_s = 0.86) {
     const NamedGrid* const grids = &peer_;
     for (int k = 0; k < epochs; ++k) cycle_.observe(fusion_, fusion_.fix.has_value(), {&grids, 1});
-    return cycle_.gap(window_s).to_s > 0;
+    return cycle_.sleeps(window_s);
   }
 
   DutyCycle cycle_;
@@ -29,11 +29,9 @@ class Sleep : public ::testing::Test {
   NamedGrid peer_;
 };
 
-TEST_F(Sleep, LeavesAsMuchAtEachEndOfTheWindow) {
+TEST_F(Sleep, WaitsForCalmEpochsAndALongWindow) {
   EXPECT_FALSE(sleeps_after(2));
   ASSERT_TRUE(sleeps_after(1));
-  EXPECT_NEAR(cycle_.gap(0.86).from_s, 0.2, 1e-9);
-  EXPECT_NEAR(cycle_.gap(0.86).to_s, 0.66, 1e-9);
   EXPECT_FALSE(sleeps_after(1, 0.7));
 }
 

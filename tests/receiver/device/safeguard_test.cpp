@@ -38,40 +38,87 @@ TEST(Inbox, IsBounded) {
   EXPECT_EQ(inbox.all_grids().size(), Inbox::kMostSenders);
 }
 
+TEST(Inbox, AFullOneStillTakesAHeldSendersNewerGrid) {
+  Inbox inbox(1);
+  link::Received received = grid_from(2, kEpoch - 1);
+  for (; received.from < 1000; ++received.from) inbox.add(received);
+  inbox.add(grid_from(2, kEpoch));
+  EXPECT_EQ(inbox.grids_of(kEpoch).size(), 1U);
+}
+
 struct FakeLog : hal::GridLog {
   Ticket append(const hal::GridRecord& record) override {
     epochs.push_back(record.epoch);
     return epochs.size();
   }
-  hal::Durability durability(Ticket /*ticket*/) override { return state; }
+  hal::Durability durability(Ticket ticket) override {
+    return ticket <= synced ? hal::Durability::kDurable : state;
+  }
   bool held_at_open(Epoch epoch) const override { return epoch == 12; }
   void keep_state(ByteView /*state*/) override {}
   Bytes state_at_open() const override { return {}; }
 
   std::vector<Epoch> epochs;
-  hal::Durability state = hal::Durability::kPending;
+  Ticket synced = 0;
+  hal::Durability state = hal::Durability::kPending;  // of later tickets
 };
 
-hal::GridRecord record_of(Epoch epoch) {
-  return {epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 860, {1, 2, 3}};
+hal::GridRecord record_of(Epoch epoch, char part = 'a', Bytes sum = {}) {
+  return {epoch, part, gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 860, {1, 2, 3}, std::move(sum)};
 }
 
 TEST(GridWriter, GivesAGridOnlyOnceItIsDurable) {
+  for (const auto outcome :
+       {hal::Durability::kPending, hal::Durability::kFailed, hal::Durability::kDurable}) {
+    FakeLog log;
+    GridWriter writer(log);
+    writer.submit(record_of(10), 0, 0);
+    writer.poll(0);
+    EXPECT_FALSE(writer.durable());
+    log.state = outcome;
+    writer.poll(0);
+    EXPECT_EQ(writer.durable().has_value(), outcome == hal::Durability::kDurable);
+    writer.begin();
+    EXPECT_FALSE(writer.durable());
+  }
+}
+
+TEST(GridWriter, GivesTheSumOfTheDurablePartsAndTimesEachSyncByItself) {
   FakeLog log;
-  GridWriter ledger(log);
-  ledger.submit(record_of(10), 0, 0);
-  EXPECT_FALSE(ledger.durable(10, 0));
+  GridWriter writer(log);
+  ASSERT_TRUE(writer.submit(record_of(10), 0, 0));
+  EXPECT_FALSE(writer.submit(record_of(10, 'c'), 0, 0));
+  ASSERT_TRUE(writer.submit(record_of(10, 'b', {4}), 0, 0));
+  ASSERT_TRUE(writer.submit(record_of(10, 'c', {5}), 0, 0));
+  for (log.synced = 1; log.synced <= 2; ++log.synced)
+    writer.poll(static_cast<LocalNs>(log.synced) * 300 * kNsPerMs);
+  const link::SharedGrid sum = writer.durable().value_or(link::SharedGrid{});
+  EXPECT_EQ(sum.part, 'b');
+  EXPECT_EQ(sum.payload, Bytes{4});
+  EXPECT_NEAR(writer.lag_s(), 0.3, 1e-9);
+}
+
+TEST(GridWriter, GivesNoPartAfterOneThatFailed) {
+  FakeLog log;
+  GridWriter writer(log);
+  writer.submit(record_of(10), 0, 0);
+  writer.submit(record_of(10, 'b'), 0, 0);
   log.state = hal::Durability::kFailed;
-  EXPECT_FALSE(ledger.durable(10, 0));
+  writer.poll(0);
   log.state = hal::Durability::kDurable;
-  EXPECT_TRUE(ledger.durable(10, 0));
-  EXPECT_FALSE(ledger.durable(11, 0));
+  writer.poll(0);
+  EXPECT_FALSE(writer.durable());
+  EXPECT_FALSE(writer.submit(record_of(10, 'c'), 0, 0));
 }
 
 TEST(GridWriter, NeverUsesAnEpochAgain) {
   FakeLog log;
-  GridWriter ledger(log);
-  for (const Epoch epoch : {9, 10, 10, 11, 12, 14, 13, 15}) ledger.submit(record_of(epoch), 10, 0);
+  GridWriter writer(log);
+  for (const Epoch epoch : {9, 10, 10, 11, 12, 14, 13, 15}) {
+    writer.begin();
+    writer.submit(record_of(epoch, 'b'), 10, 0);
+    writer.submit(record_of(epoch), 10, 0);
+  }
   EXPECT_EQ(log.epochs, (std::vector<Epoch>{10, 11, 14, 15}));
 }
 
@@ -79,11 +126,15 @@ TEST(GridWriter, AProvisionalGridWaitsForTheLogAndUsesUpNoEpoch) {
   FakeLog log;
   GridWriter writer(log);
   writer.submit_provisional(record_of(5000), 0);
-  EXPECT_FALSE(writer.durable(5000, 0));
+  writer.poll(0);
+  EXPECT_FALSE(writer.durable());
   log.state = hal::Durability::kDurable;
-  EXPECT_EQ(writer.durable(5000, 0).value_or(link::SharedGrid{}).part, hal::kProvisionalPart);
+  writer.poll(0);
+  EXPECT_EQ(writer.durable().value_or(link::SharedGrid{}).part, hal::kProvisionalPart);
+  writer.begin();
   EXPECT_TRUE(writer.submit(record_of(10), 10, 0));
   writer.submit_provisional(record_of(3), 0);
+  writer.begin();
   EXPECT_FALSE(writer.submit(record_of(10), 10, 0));
 }
 

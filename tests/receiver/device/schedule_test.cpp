@@ -1,45 +1,86 @@
 #include "device/schedule.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace canopy::device {
 namespace {
 
-// Forty peers that keep the same pace send over links whose delays are spread evenly.
-void run_epochs(Schedule& schedule, double least_delay_s, double most_delay_s) {
+using ::testing::DoubleNear;
+using ::testing::Pointwise;
+
+double sent_s(const Schedule& schedule) { return schedule.plan({}).sent_s.back(); }
+
+// Forty peers that keep the same pace send over links whose delays are spread evenly. Returns the share of
+// the last epoch's grids that came in time.
+double run_epochs(Schedule& schedule, double least_delay_s, double most_delay_s) {
+  int timely = 0;
   for (int epoch = 0; epoch < 30; ++epoch) {
+    timely = 0;
     for (int peer = 0; peer < 40; ++peer) {
-      const double arrival_s =
-          schedule.window_s(0, false) + least_delay_s + (most_delay_s - least_delay_s) * peer / 39;
-      if (arrival_s <= schedule.fuse_s({})) {
+      const double arrival_s = sent_s(schedule) + least_delay_s + (most_delay_s - least_delay_s) * peer / 39;
+      if (arrival_s <= schedule.plan({}).fuse_s) {
         schedule.note_timely_grid();
+        ++timely;
       } else {
         schedule.note_late_grid(arrival_s - 1);
       }
     }
     schedule.close(0);
   }
+  return timely / 40.0;
 }
 
-TEST(Schedule, EndsTheWindowEarlierWhileLinksAreSlow) {
+TEST(Schedule, SendsOnePartAndKeepsTheRestOfTheSecondForItself) {
+  const Timetable table = Schedule().plan({.log_lag_s = 0.002});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.86}));
+  EXPECT_DOUBLE_EQ(table.own_s, 1);
+  EXPECT_DOUBLE_EQ(table.fuse_s, 1.18);
+}
+
+TEST(Schedule, ALoneDeviceLogsOnePart) {
+  const Timetable table = Schedule().plan({.log_lag_s = 0.002, .is_alone = true});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {1.0}));
+  EXPECT_EQ(table.own_s, 0);
+}
+
+TEST(Schedule, EndsTheSentPartEarlierWhileLinksAreSlow) {
   Schedule schedule;
-  run_epochs(schedule, 0.1, 0.45);
-  EXPECT_NEAR(schedule.window_s(0, false), 0.75, 0.035);
+  EXPECT_GE(run_epochs(schedule, 0.1, 0.45), 0.9);
+  EXPECT_NEAR(sent_s(schedule), 0.73, 0.035);
+  EXPECT_GE(run_epochs(schedule, 0.6, 0.8), 0.85);
+  EXPECT_DOUBLE_EQ(schedule.plan({}).own_s, 1);
   run_epochs(schedule, 0.05, 0.3);
-  EXPECT_DOUBLE_EQ(schedule.window_s(0, false), 0.86);
+  EXPECT_DOUBLE_EQ(sent_s(schedule), 0.86);
 }
 
 TEST(Schedule, GivesUpNoSignalForGridsThatCouldNeverBeInTime) {
   Schedule schedule;
-  run_epochs(schedule, 0.8, 1.0);
-  EXPECT_DOUBLE_EQ(schedule.window_s(0, false), 0.86);
+  run_epochs(schedule, 1.0, 1.2);
+  EXPECT_DOUBLE_EQ(sent_s(schedule), 0.86);
 }
 
 TEST(Schedule, LeavesRoomForASlowLogAndForALateProcess) {
   Schedule schedule;
-  EXPECT_NEAR(schedule.window_s(0.2, false), 0.68, 1e-9);
+  EXPECT_NEAR(schedule.plan({.log_lag_s = 0.2}).sent_s.back(), 0.68, 1e-9);
   schedule.close(0.1);
-  EXPECT_LT(schedule.fuse_s({}) + 0.1, kDeadlineS - 0.05);
+  EXPECT_LT(schedule.plan({}).fuse_s + 0.1, kDeadlineS - 0.05);
+}
+
+TEST(Schedule, AVerySlowLogGetsOneSyncAndTheWindowStillReachesTheFix) {
+  const Timetable table = Schedule().plan({.log_lag_s = 0.42});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.46}));
+  EXPECT_EQ(table.own_s, 0);
+  EXPECT_DOUBLE_EQ(table.end_s, 1);
+}
+
+TEST(Schedule, ADeviceThatSearchesKeepsOneLongPart) {
+  const Timetable table = Schedule().plan({.log_lag_s = 0.42, .round_s = 0.7, .is_tracking = false});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.6}));
+}
+
+TEST(Schedule, ServesASharedChannelInTurns) {
+  const Timetable table = Schedule().plan({.round_s = 0.6});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.36, 0.48, 0.64, 0.8}));
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include "integrity/census.h"
 #include "integrity/protection_level.h"
-#include "integrity/ride.h"
 
 namespace canopy::integrity {
 namespace {
@@ -107,41 +106,6 @@ TEST(Census, WitnessesOutlastALinkThatFallsAtTheStart) {
     census.note_link(first_kbit_s);
     EXPECT_EQ(run_census(census, 30, 30, 4, 4, 12).are_heard(), first_kbit_s == 300);
   }
-}
-
-TEST(Ride, IsDatedByTheLastBlockThatHeldTheSignal) {
-  for (const std::size_t steady : {42, 30, 10, 0}) {
-    Prompts satellite{20, false, std::vector<std::complex<float>>(42, 1), std::vector<float>(42, 1)};
-    std::fill_n(satellite.values.begin(), steady, std::sqrt(21.0F));
-    const double since_s = 1 - 0.02 * static_cast<double>(steady);
-    const double unseen_s = unseen_ride_s(std::vector(10, satellite), 0.02);
-    EXPECT_GE(unseen_s, since_s);
-    EXPECT_TRUE(steady < 42 || unseen_s < 0.2);
-  }
-}
-
-TEST(Ride, TwoStrongSatellitesAcrossTheWayDoNotHideIt) {
-  std::vector satellites(
-      10, Prompts{3, false, std::vector<std::complex<float>>(42, 1), std::vector<float>(42, 1)});
-  satellites[0].values = satellites[1].values = std::vector<std::complex<float>>(42, 5);
-  EXPECT_EQ(unseen_ride_s(satellites, 0.02), 1);
-}
-
-// The signal is taken until 0.18 s and from 0.68 s. The ride leaves a tenth of the power from its start on.
-TEST(Ride, IsNeverDatedLaterThanItStartedInAWindowWithAGap) {
-  const auto unseen_s = [](double start_s) {
-    const double before = (std::min(start_s, 0.18) + std::max(start_s - 0.68, 0.0)) / 0.36;
-    return unseen_ride_s(std::vector<Power>(25, {0.1 + 0.9 * before, 1, 0.02}), 1, 0.36, 40, 0.46);
-  };
-  for (int ms = 0; ms <= 860; ms += 10) EXPECT_GE(unseen_s(ms * 1e-3), 1 - ms * 1e-3) << ms;
-  EXPECT_LT(unseen_s(0.86), 0.22);
-}
-
-TEST(Ride, AFirstWindowsPowerShowsNothing) { EXPECT_EQ(PowerMonitor().usual(), kUnbounded); }
-
-TEST(Ride, HalfOfThePoolsPowerLeavesOverHalfOfTheWindowOpen) {
-  EXPECT_LT(unseen_ride_s(std::vector<Power>(25, {1, 1, 0.02}), 1, 0.84, 40), 0.2);
-  EXPECT_GT(unseen_ride_s(std::vector<Power>(25, {0.5, 1, 0.02}), 1, 0.84, 40), 0.58);
 }
 
 }  // namespace

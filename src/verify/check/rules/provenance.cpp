@@ -20,6 +20,14 @@ bool overlap(const LoggedGrid& a, const LoggedGrid& b) {
   return a.satellites.intersects(b.satellites) && a.from_ms < b.to_ms && b.from_ms < a.to_ms;
 }
 
+// Parts take letters in order. A message under a letter holds the sum of the parts up to that one.
+GridName part_after(GridName grid, int steps) {
+  if (!grid.part.empty()) grid.part.back() = static_cast<char>(grid.part.back() + steps);
+  return grid;
+}
+
+bool has_earlier_part(const GridName& grid) { return grid.part.size() == 1 && grid.part.front() > 'a'; }
+
 // A forger makes no promise of what it sends. A grid leaves within two seconds of its window's start.
 bool may_be_forged(const RunInfo& run, const GridName& grid) {
   const auto from_s = static_cast<double>(grid.epoch - run.start_epoch);
@@ -120,9 +128,12 @@ void Provenance::add_sent(const AuditRecord& record) {
   const auto [sent, is_first] = sender.sent.try_emplace(record.grid, record.hash);
   if (!is_first && sent->second != record.hash)
     breach(promise::kEpochReuse, "and before that with other content");
-  const auto synced = sender.synced.find(record.grid);
-  if (synced == sender.synced.end() || synced->second.time_s > record.time_s) {
-    breach(promise::kSyncedFirst, "before it was synced");
+  for (GridName part = record.grid;; part = part_after(part, -1)) {
+    const auto synced = sender.synced.find(part);
+    if (synced == sender.synced.end() || synced->second.time_s > record.time_s)
+      breach(promise::kSyncedFirst,
+             part == record.grid ? "before it was synced" : "before a part inside it was synced");
+    if (!has_earlier_part(part)) break;
   }
 }
 
@@ -146,7 +157,14 @@ void Provenance::add_output(const OutputLine& output) {
   for (const GridName& grid : output.grids) {
     if (output.status != hal::Status::kFix || grid.device == 0) continue;
     Use& use = senders_[grid.device].used.try_emplace(grid, Use{output.device, {}}).first->second;
-    if (!run_.audit || grid.device == output.device) continue;
+    const auto is_named = [&](int steps) {
+      return std::ranges::count(output.grids, part_after(grid, steps)) > 0;
+    };
+    if (has_earlier_part(grid) && !is_named(-1))
+      breach_at(tally_, promise::kGridsNamed, output.device, output.epoch,
+                to_string(grid) + " is named without the part before it");
+    // A part that is inside a later one's sum arrived with that sum.
+    if (!run_.audit || grid.device == output.device || is_named(1)) continue;
     const auto hash = delivered_hash(output, grid);
     if (may_be_forged(run_, grid)) continue;
     if (hash && use.hash && hash != use.hash) {

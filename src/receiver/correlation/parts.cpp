@@ -1,0 +1,40 @@
+#include "correlation/parts.h"
+
+namespace canopy::device {
+namespace {
+
+// `turn_share` is the part's share of the blocks, which is what a Doppler turn's noise depends on.
+void add_slice(Slice& sum, const Slice& part, float turn_share) {
+  const float share = part.looks / (sum.looks + part.looks);
+  sum.taps += share * (part.taps - sum.taps);
+  sum.level += share * (part.level - sum.level);
+  sum.gain += share * (part.gain - sum.gain);
+  sum.step = std::hypot((1 - share) * sum.step, share * part.step);
+  sum.looks += part.looks;
+  sum.turn += turn_share * (part.turn - sum.turn);
+  sum.turn_variance =
+      (1 - turn_share) * (1 - turn_share) * sum.turn_variance + turn_share * turn_share * part.turn_variance;
+}
+
+}  // namespace
+
+std::vector<hal::GridId> parts_up_to(const hal::GridId& last) {
+  std::vector<hal::GridId> parts{last};
+  while (parts.front().part > hal::kFirstPart)
+    parts.insert(parts.begin(), {last.device, last.epoch, static_cast<char>(parts.front().part - 1)});
+  return parts;
+}
+
+bool add_part(Grid& sum, const Grid& part) {
+  if (part.to_s <= sum.to_s || !std::ranges::equal(sum.slices, part.slices, {}, &Slice::id, &Slice::id))
+    return false;
+  sum.looks += part.looks;
+  for (std::size_t s = 0; s < sum.slices.size(); ++s)
+    add_slice(sum.slices[s], part.slices[s], static_cast<float>(part.looks / sum.looks));
+  sum.to_s = part.to_s;
+  sum.lock_state = part.lock_state;
+  sum.time = part.time;
+  return true;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,55 @@
+#include "positioning/rides.h"
+
+namespace canopy::device {
+namespace {
+
+// A block with fewer of its samples than this says nothing of a ride.
+constexpr float kLeastFill = 0.75F;
+
+}  // namespace
+
+integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky,
+                            double offset_hz) {
+  const auto step = std::polar(1.0F, static_cast<float>(-2 * kPi * offset_hz * gnss::kBitS));
+  std::vector<integrity::Prompts> satellites;
+  satellites.reserve(grid.slices.size());
+  for (const Slice& slice : grid.slices) {
+    const auto track = std::ranges::find(tracks, slice.id, &BlockSeries::id);
+    const auto seen = std::ranges::find(sky, slice.id, &Satellite::id);
+    if (track == tracks.end() || seen == sky.end()) continue;
+    integrity::Prompts& satellite = satellites.emplace_back();
+    satellite.direction = seen->direction.head<2>();
+    satellite.floor = std::max(slice.taps.minCoeff(), 0.0F);
+    satellite.usual = slice.level;
+    satellite.highest = std::max<double>(slice.level, slice.taps[hal::kPromptTap] - satellite.floor);
+    satellite.is_coherent = gnss::signal_of(slice.id).has_pilot();
+    satellite.values.reserve(track->blocks.size());
+    for (std::complex<float> unturn = 1; const Block& block : track->blocks) {
+      unturn *= step;
+      satellite.values.push_back(
+          block.fill >= kLeastFill ? std::optional(unturn * block.taps[hal::kPromptTap]) : std::nullopt);
+    }
+  }
+  return integrity::own_ride(satellites, grid.from_s());
+}
+
+// A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
+double pool_ride_m(const Sum& pool, double usual) {
+  std::vector<integrity::Span> spans;
+  spans.reserve(pool.grids.size());
+  for (std::size_t i = 0; i < pool.grids.size(); ++i) {
+    const Contribution& grid = *pool.grids[i];
+    spans.push_back(
+        {pool.joint.shares[i], grid.from_s, std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s)});
+  }
+  return integrity::pool_ride_m(powers_of(pool.joint), usual, spans);
+}
+
+double signal_to_fix_s(const Sum& sum) {
+  double to_fix_s = kMiddleToFixS;
+  for (std::size_t i = 0; i < sum.grids.size(); ++i)
+    to_fix_s -= sum.joint.shares[i] * (sum.grids[i]->mean_s() - kMiddleS);
+  return to_fix_s;
+}
+
+}  // namespace canopy::device

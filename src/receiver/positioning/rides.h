@@ -1,0 +1,23 @@
+// Reads from a device's window and from a sum of grids how far an unnoticed ride can have gone.
+#pragma once
+
+#include "correlation/window.h"
+#include "positioning/sum.h"
+
+namespace canopy::device {
+
+// No one walks faster. It limits what a start or a stop between two instants adds to a device's way.
+inline constexpr double kWalkingMS = 2;
+
+// `grid` has the levels of the tracks, and `sky` is that of its reference. All carriers are `offset_hz` above
+// that reference's.
+integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky,
+                            double offset_hz);
+
+// `usual` is from integrity::PowerMonitor.
+double pool_ride_m(const Sum& pool, double usual);
+
+// From the mean time of a sum's signal to the fix's instant.
+double signal_to_fix_s(const Sum& sum);
+
+}  // namespace canopy::device
