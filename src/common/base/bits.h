@@ -40,6 +40,13 @@ class BitWriter {
     put(biased, bits);
   }
   void put_signed(std::int64_t value, unsigned order) { put_golomb(zigzag(value), order); }
+  // The Rice code, for a value near zero: its part above the low `order` bits in unary, and then those bits.
+  // The unary part must be under BitReader::kMostPeekedBits.
+  void put_rice(std::int64_t value, unsigned order) {
+    const std::uint64_t code = zigzag(value);
+    put(0, static_cast<unsigned>(code >> order));
+    put(code << 1U | 1U, order + 1);
+  }
   // For a value whose size cannot be foreseen: the number of its bits, and all of them but the highest.
   void put_sized(std::uint64_t value) {
     const auto bits = static_cast<unsigned>(std::bit_width(value));
@@ -93,6 +100,12 @@ class BitReader {
     return (std::uint64_t{1} << bits | get(bits)) - (std::uint64_t{1} << order);
   }
   std::int64_t get_signed(unsigned order) { return unzigzag(get_golomb(order)); }
+  int get_rice(unsigned order) {
+    const auto high = static_cast<unsigned>(std::countr_zero(peek() | std::uint64_t{1} << kMostPeekedBits));
+    if (high == kMostPeekedBits) fail();
+    skip(high + 1);
+    return static_cast<int>(unzigzag(high << order | get(order)));
+  }
   std::uint64_t get_sized() {
     const auto bits = static_cast<unsigned>(get(6));
     return bits == 0 ? 0 : std::uint64_t{1} << (bits - 1) | get(bits - 1);
@@ -109,6 +122,20 @@ class BitReader {
  private:
   ByteView in_;
   std::size_t position_ = 0;
+};
+
+// A number from -most to most, in equal steps. It takes order + 1 bits within 2^(order - 1) steps of zero.
+struct SteppedField {
+  double step;
+  unsigned order;
+  double most;
+
+  void put(BitWriter& out, double value) const {
+    out.put_signed(saturate<std::int32_t>(std::clamp(value, -most, most) / step), order);
+  }
+  double get(BitReader& in) const {
+    return std::clamp(static_cast<double>(in.get_signed(order)) * step, -most, most);
+  }
 };
 
 }  // namespace canopy

@@ -47,7 +47,8 @@ Bytes encode_shortlist(const Shortlist& shortlist) {
   Bytes bytes{kFormat};
   ByteWriter out(bytes);
   out.put(static_cast<std::uint32_t>(shortlist.centre.epoch));
-  write_reference(out, shortlist.centre);
+  BitWriter bits(bytes);
+  write_reference(bits, shortlist.centre);
   for (const Shortlist::List& list :
        std::span(shortlist.lists).first(std::min(shortlist.lists.size(), Shortlist::kMostLists))) {
     out.put(static_cast<std::int16_t>(list.guess.oscillator_hz));
@@ -62,7 +63,10 @@ std::optional<Shortlist> decode_shortlist(ByteView payload) {
   ByteReader in(payload);
   if (in.get<std::uint8_t>() != kFormat) return std::nullopt;
   const Epoch epoch = in.get<std::uint32_t>();
-  Shortlist shortlist{read_reference(in, epoch), {}};
+  BitReader bits(in.get_bytes(in.remaining()));
+  Shortlist shortlist{read_reference(bits, epoch), {}};
+  if (!bits.ok()) return std::nullopt;
+  in = ByteReader(bits.rest());
   while (in.remaining() > 0 && shortlist.lists.size() < Shortlist::kMostLists) {
     Shortlist::List& list = shortlist.lists.emplace_back();
     list.guess.oscillator_hz = in.get<std::int16_t>();

@@ -69,6 +69,9 @@ struct NamedGrid {
   bool provisional = false;
 };
 
+// A grid of 28 satellites takes about 110 bytes. One that would take more than this is rounded more coarsely.
+inline constexpr std::size_t kMostGridBytes = 180;
+
 Bytes encode_grid(const Grid& grid);
 std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);
 

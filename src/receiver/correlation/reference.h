@@ -1,7 +1,7 @@
 // Where a device looks for the signal in one epoch: its guess of its own place and clock.
 #pragma once
 
-#include "base/bytes.h"
+#include "base/bits.h"
 #include "gnss/time.h"
 
 namespace canopy::device {
@@ -24,6 +24,8 @@ struct Reference {
   // These two shape the replicas' carrier alone, and peers do not need them.
   double clock_ramp = 0;         // the change of clock_rate in a second
   double carrier_offset_hz = 0;  // what the tuner adds to the Doppler shift that the sample clock gives
+  // What rounded() took off `ecef`. The next rounding adds it back, so that slow travel is not rounded away.
+  Vec3 remainder_m = Vec3::Zero();
 
   gnss::GpsTime middle_time() const { return {epoch, kMiddleS}; }
   // The oscillator's reading `window_s` seconds into the window.
@@ -56,9 +58,9 @@ SplitTime split_time(double seconds);
 // Rounded to what the wire carries, so that a peer rebuilds exactly the replica that was used.
 Reference rounded(const Reference& reference);
 // The epoch is not written.
-void write_reference(ByteWriter& out, const Reference& reference);
+void write_reference(BitWriter& out, const Reference& reference);
 // Reading fails, with a cleared `ecef`, for a place that is not near the Earth's surface.
-Reference read_reference(ByteReader& in, Epoch epoch);
+Reference read_reference(BitReader& in, Epoch epoch);
 inline bool is_valid(const Reference& reference) { return !reference.ecef.isZero(); }
 
 }  // namespace canopy::device

@@ -18,50 +18,60 @@ constexpr Field kEdgeOctaves{7, -7, 0.125};
 constexpr Field kPilotSigmas{7, -4, 0.25};
 constexpr Field kErrorMs{10, -512, 1};
 constexpr Field kRootWeight{7, 0, 0.0625};
-constexpr Field kFlag{1, 0, 1};
 static_assert(-kErrorMs.least > kTimeReachMs);
 
-// Calls `visit(field, value)` on each number of a vote, in the order of the wire, and stores what it returns.
-template <typename Visit>
-TimeVote transcribe(TimeVote vote, Visit visit) {
-  constexpr auto kLastStatus = static_cast<double>(TimeStatus::kConfirmed);
-  vote.status =
-      static_cast<TimeStatus>(std::min(visit(kStatus, static_cast<double>(vote.status)), kLastStatus));
-  const double phase = visit(kEdgePhase, std::arg(vote.bit_edge));
-  const double octaves = visit(kEdgeOctaves, std::log2(std::abs(vote.bit_edge)));
-  vote.bit_edge = std::polar(octaves > kEdgeOctaves.least ? std::exp2(octaves) : 0, phase);
-  for (const gnss::System system : gnss::kSystems) {
-    double& sigmas = vote.pilot_sigmas[gnss::index_of(system)];
-    if (gnss::signal_of(system).has_pilot()) sigmas = visit(kPilotSigmas, sigmas);
-  }
-  vote.proposal.error_ms = static_cast<int>(visit(kErrorMs, vote.proposal.error_ms));
-  vote.proposal.weight = square(visit(kRootWeight, std::sqrt(vote.proposal.weight)));
-  vote.from_subframe = visit(kFlag, vote.from_subframe ? 1 : 0) > 0;
-  return vote;
+unsigned code_of(const Field& field, double value) {
+  return std::min<unsigned>(saturate<std::uint16_t>((value - field.least) / field.step),
+                            (1U << field.bits) - 1);
+}
+void put(BitWriter& out, const Field& field, double value) { out.put(code_of(field, value), field.bits); }
+double get(BitReader& in, const Field& field) {
+  return field.least + static_cast<double>(in.get(field.bits)) * field.step;
 }
 
 }  // namespace
 
-void write_time_vote(ByteWriter& out, const TimeVote& vote) {
-  std::uint64_t word = 0;
-  unsigned used = 0;
-  transcribe(vote, [&](const Field& field, double value) {
-    const unsigned code = saturate<std::uint16_t>((value - field.least) / field.step);
-    word |= std::uint64_t{std::min(code, (1U << field.bits) - 1)} << used;
-    used += field.bits;
-    return value;
-  });
-  for (std::size_t i = 0; i < kTimeVoteBytes; ++i) out.put(static_cast<std::uint8_t>(word >> (8 * i)));
+// A device that knows the time seldom has a bit edge or a proposal, so a flag stands for each.
+void write_time_vote(BitWriter& out, const TimeVote& vote) {
+  put(out, kStatus, static_cast<double>(vote.status));
+  for (const gnss::System system : gnss::kSystems) {
+    if (gnss::signal_of(system).has_pilot())
+      put(out, kPilotSigmas, vote.pilot_sigmas[gnss::index_of(system)]);
+  }
+  const double octaves = std::log2(std::abs(vote.bit_edge));
+  const bool has_edge = code_of(kEdgeOctaves, octaves) > 0;
+  out.put_flag(has_edge);
+  if (has_edge) {
+    put(out, kEdgePhase, std::arg(vote.bit_edge));
+    put(out, kEdgeOctaves, octaves);
+  }
+  const bool has_proposal = vote.proposal.weight > 0 || vote.proposal.error_ms != 0 || vote.from_subframe;
+  out.put_flag(has_proposal);
+  if (has_proposal) {
+    put(out, kErrorMs, vote.proposal.error_ms);
+    put(out, kRootWeight, std::sqrt(vote.proposal.weight));
+    out.put_flag(vote.from_subframe);
+  }
 }
 
-TimeVote read_time_vote(ByteReader& in) {
-  std::uint64_t word = 0;
-  for (std::size_t i = 0; i < kTimeVoteBytes; ++i) word |= std::uint64_t{in.get<std::uint8_t>()} << (8 * i);
-  return transcribe({}, [&](const Field& field, double) {
-    const std::uint64_t code = word & ((1U << field.bits) - 1);
-    word >>= field.bits;
-    return field.least + static_cast<double>(code) * field.step;
-  });
+TimeVote read_time_vote(BitReader& in) {
+  TimeVote vote;
+  vote.status =
+      static_cast<TimeStatus>(std::min(get(in, kStatus), static_cast<double>(TimeStatus::kConfirmed)));
+  for (const gnss::System system : gnss::kSystems) {
+    if (gnss::signal_of(system).has_pilot())
+      vote.pilot_sigmas[gnss::index_of(system)] = get(in, kPilotSigmas);
+  }
+  if (in.get_flag()) {
+    const double phase = get(in, kEdgePhase);
+    vote.bit_edge = std::polar(std::exp2(get(in, kEdgeOctaves)), phase);
+  }
+  if (in.get_flag()) {
+    vote.proposal.error_ms = static_cast<int>(get(in, kErrorMs));
+    vote.proposal.weight = square(get(in, kRootWeight));
+    vote.from_subframe = in.get_flag();
+  }
+  return vote;
 }
 
 }  // namespace canopy::device

@@ -4,7 +4,7 @@
 #include <array>
 #include <complex>
 
-#include "base/bytes.h"
+#include "base/bits.h"
 #include "gnss/satellite.h"
 
 namespace canopy::device {
@@ -37,9 +37,8 @@ struct TimeVote {
   bool from_subframe = false;
 };
 
-inline constexpr std::size_t kTimeVoteBytes = 6;
-void write_time_vote(ByteWriter& out, const TimeVote& vote);
-TimeVote read_time_vote(ByteReader& in);
+void write_time_vote(BitWriter& out, const TimeVote& vote);
+TimeVote read_time_vote(BitReader& in);
 
 // A peer's vote, and how many milliseconds its reference's time is ahead of this device's.
 struct PeerTime {

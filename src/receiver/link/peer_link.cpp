@@ -13,7 +13,7 @@ constexpr std::uint64_t kMaxPublicKeyOperationsPerPoll = 192;
 constexpr LocalNs kForgetNs = 15 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
 // A grid of three systems and a report, sealed. It only decides how much ranging the budget leaves room for.
-constexpr int kUsualMessageBytes = 340;
+constexpr int kUsualMessageBytes = 250;
 // Joined while multicast seems not to work, to see when it does.
 constexpr std::size_t kGroupsOnTrial = 2;
 // The most of the budget, and of a shared channel's time, that the search for witnesses takes.

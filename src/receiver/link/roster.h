@@ -10,7 +10,7 @@ namespace canopy::link {
 
 // A grid of ten GPS satellites and a short report, sealed. No device asks for less, so its first grant is
 // enough.
-inline constexpr int kLeastUnicastDemand = 216;
+inline constexpr int kLeastUnicastDemand = 148;
 // Terms hold this long after they arrive: two lost messages in a row break nothing.
 inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
 inline constexpr double kSenderBurst = 12;

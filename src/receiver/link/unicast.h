@@ -67,7 +67,7 @@ class Unicast {
   Endpoint& end_;
   Allowance allowance_;
   Demand offered_;
-  static constexpr int kFirstDemand = 264;  // a grid of GPS and a full report
+  static constexpr int kFirstDemand = 244;  // a grid of three systems and a full report
   int demand_ = kFirstDemand;
   int granted_total_ = 0;
   int even_grant_ = 0;  // if the allowance were shared out among all possible links

@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "gnss/geodesy.h"
 #include "support/cluster.h"
 
 namespace canopy::device {
@@ -42,6 +45,51 @@ TEST(Grid, KeepsEveryCellWithinHalfAStep) {
   EXPECT_EQ(read.time.proposal.error_ms, -2);
   for (std::size_t s = 0; s < 12; ++s) {
     EXPECT_LE((read.slices[s].taps - grid.slices[s].taps).cwiseAbs().maxCoeff(), 0.501 * read.slices[s].step);
+  }
+}
+
+TEST(Grid, OfRandomCellsAndEveryPrnFitsAMessage) {
+  std::mt19937 random(1);
+  std::normal_distribution<float> normal;
+  Grid grid{some_reference(), LockState::kFound, {}, 42, {}};
+  for (const gnss::System system : gnss::kSystems) {
+    for (int i = 11; i >= 0; --i) {
+      Slice& slice = grid.slices.emplace_back();
+      slice.id = {system, gnss::signal_of(system).max_prn - 2 * i - (i == 11 ? 9 : 0)};
+      slice.level = std::exp(3 * normal(random));
+      slice.looks = 42;
+      const float size = std::exp(3 * normal(random));
+      for (float& tap : slice.taps) tap = size * std::abs(normal(random));
+    }
+  }
+  const Bytes payload = encode_grid(grid);
+  EXPECT_LE(payload.size(), 250);
+  const Grid read = decode_grid(payload, kEpoch).value_or(Grid{});
+  ASSERT_EQ(satellites_in(read), satellites_in(grid));
+  for (std::size_t s = 0; s < read.slices.size(); ++s) {
+    EXPECT_NEAR(read.slices[s].taps[hal::kPromptTap], grid.slices[s].taps[hal::kPromptTap],
+                0.501 * read.slices[s].step);
+  }
+}
+
+TEST(Grid, ASignalThatHasVanishedIsRoundedAsFinelyAsNoise) {
+  Grid grid{
+      some_reference(), LockState::kFound, {}, 42, {{{gnss::System::kGps, 1}, peak_at(0, 0.2), {}, 500}}};
+  EXPECT_LT(decode_grid(encode_grid(grid), kEpoch).value_or(Grid{}).slices.at(0).step, 1 / std::sqrt(42));
+}
+
+TEST(Reference, RoundingLosesNoSlowTravelAnywhere) {
+  for (const gnss::Geodetic& place : {gnss::Geodetic{47.6, -122.3, 20}, {90, 0, 0}, {-33, 179.99999, 3000}}) {
+    Reference reference = some_reference();
+    reference.ecef = gnss::to_ecef(place);
+    reference.remainder_m.setZero();
+    const Vec3 start = reference.ecef;
+    const Vec3 step_m(0.1, 0.2, -0.1);
+    for (int epoch = 0; epoch < 100; ++epoch) {
+      reference.ecef += step_m;
+      reference = rounded(reference);
+    }
+    EXPECT_LT((reference.ecef - start - 100 * step_m).norm(), 1) << place.lat_deg;
   }
 }
 

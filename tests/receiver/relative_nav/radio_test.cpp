@@ -58,17 +58,17 @@ TEST(Radios, StateNamesRangingThatFailsOrDisagrees) {
   }));
 }
 
-TEST(Report, CarriesADistanceInFiveBytes) {
+TEST(Report, CarriesADistanceWithoutAClockOffset) {
   constexpr LocalNs kNow = 50 * kNsPerSecond;
   const Report sent{kNow, Vec2::Zero(), {}, {{7, kNow, std::nullopt, 41.7}, {8, kNow, 123, 5}}, true};
   const Bytes bytes = pack(sent);
-  EXPECT_EQ(bytes.size(), 12 + 5 + 9);
+  EXPECT_LE(bytes.size(), 18);
   const Report got = unpack(bytes).value_or(Report{});
   ASSERT_EQ(got.rangings.size(), 2);
   EXPECT_TRUE(got.foreign_timestamps);
   EXPECT_EQ(got.rangings[0].offset_ns, 123);
   EXPECT_FALSE(got.rangings[1].offset_ns);
-  EXPECT_NEAR(got.rangings[1].range_m, 41.7, 0.1);
+  EXPECT_NEAR(got.rangings[1].range_m, 41.7, 0.15);
   EXPECT_FALSE(to_ranging({.peer = 7, .sent = kNow, .distance_m = std::nan("")}));
 }
 

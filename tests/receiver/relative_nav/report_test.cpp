@@ -23,14 +23,14 @@ TEST(Report, KeepsEveryValueFarBelowItsNoise) {
   const Report sent = report_with(kMaxReportRangings);
   const Report got = unpack(pack(sent)).value_or(Report{});
   EXPECT_EQ(got.at, sent.at);
-  EXPECT_LT((got.velocity_m_s - sent.velocity_m_s).norm(), 0.01);
+  EXPECT_LT((got.velocity_m_s - sent.velocity_m_s).norm(), 0.03);
   EXPECT_NEAR(got.height_m.value_or(0), 3999.3, 0.11);
   ASSERT_EQ(got.rangings.size(), sent.rangings.size());
   for (std::size_t i = 0; i < sent.rangings.size(); ++i) {
     EXPECT_EQ(got.rangings[i].peer, sent.rangings[i].peer);
     EXPECT_EQ(got.rangings[i].offset_ns, sent.rangings[i].offset_ns);
     EXPECT_LE(std::abs(got.rangings[i].at - sent.rangings[i].at), kNsPerMs / 2);
-    EXPECT_NEAR(got.rangings[i].range_m, sent.rangings[i].range_m, 0.07 + 0.0004 * sent.rangings[i].range_m);
+    EXPECT_NEAR(got.rangings[i].range_m, sent.rangings[i].range_m, 0.101 + 0.001 * sent.rangings[i].range_m);
   }
 }
 
@@ -39,6 +39,17 @@ TEST(Report, FitsItsLimitByDroppingTheOldest) {
   const Bytes bytes = pack(sent);
   EXPECT_LE(bytes.size(), Neighbourhood::kMaxReportBytes);
   EXPECT_EQ(unpack(bytes).value_or(report_with(1)).rangings.back().peer, sent.rangings.back().peer);
+}
+
+TEST(Report, KeepsScatteredTagsAndTheLongestRange) {
+  Report sent = report_with(kMaxReportRangings);
+  for (std::size_t i = 0; i < sent.rangings.size(); ++i) sent.rangings[i].peer = tag_of(40'503 * (i + 1));
+  for (Ranging& ranging : sent.rangings) ranging.range_m = kLongestRangeM;
+  const Bytes bytes = pack(sent);
+  EXPECT_LE(bytes.size(), Neighbourhood::kMaxReportBytes);
+  const Report got = unpack(bytes).value_or(Report{});
+  EXPECT_TRUE(std::ranges::equal(got.rangings, sent.rangings, {}, &Ranging::peer, &Ranging::peer));
+  for (const Ranging& ranging : got.rangings) EXPECT_NEAR(ranging.range_m / kLongestRangeM, 1, 0.001);
 }
 
 TEST(Report, LeavesOutRangingsThatItCannotDate) {
@@ -53,10 +64,10 @@ TEST(Report, LeavesOutRangingsThatItCannotDate) {
 
 TEST(Report, RefusesEveryWrongLength) {
   Bytes bytes = pack(report_with(kMaxReportRangings));
+  const std::size_t length = bytes.size();
   bytes.resize(200);
   for (std::size_t size = 0; size <= bytes.size(); ++size) {
-    const bool whole = size == 12 + 9 * kMaxReportRangings;
-    EXPECT_EQ(unpack(ByteView(bytes).first(size)).has_value(), whole) << size;
+    EXPECT_EQ(unpack(ByteView(bytes).first(size)).has_value(), size == length) << size;
   }
 }
 

@@ -36,10 +36,10 @@ TimeSolver established() {
 TEST(TimeVote, SurvivesTheWire) {
   TimeVote vote{TimeStatus::kConfirmed, std::polar(9.0, 2.0), {0, -1.25, 12.5}, {-387, 16}, true};
   Bytes bytes;
-  ByteWriter out(bytes);
+  BitWriter out(bytes);
   write_time_vote(out, vote);
-  ASSERT_EQ(bytes.size(), kTimeVoteBytes);
-  ByteReader in(bytes);
+  ASSERT_LE(bytes.size(), 7);
+  BitReader in(bytes);
   const TimeVote read = read_time_vote(in);
   EXPECT_EQ(read.status, vote.status);
   EXPECT_LT(std::abs(read.bit_edge - vote.bit_edge), 0.6);

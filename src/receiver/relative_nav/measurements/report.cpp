@@ -2,45 +2,78 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
+#include "base/bits.h"
 
 namespace canopy::relative_nav {
 namespace {
 
-// Header: time in ms (5 bytes), velocity (2 + 2), height (2), flags (1).
-// Each ranging: tag (2), age in ms (11 bits) and range (13 bits), then the clock offset (4) if it has one.
-// Those that have one come first, and the flags' low bits count them.
-constexpr std::size_t kHeaderBytes = 12;
-constexpr std::size_t kRangingBytes = 5;
-constexpr std::size_t kOffsetBytes = 4;
-constexpr std::uint8_t kForeignFlag = 0x80;
-constexpr int kAgeBits = 11;
+// A report is: its time in ms, the foreign flag, the velocity, the height, and two lists of rangings, the
+// first with clock offsets and the second without. A list is in order of tag, so that it can hold the tags'
+// gaps.
+constexpr unsigned kCountBits = 4;
+constexpr unsigned kGapOrderBits = 4;
+constexpr unsigned kOffsetBits = 32;
+// A clock offset holds for its millisecond. A distance alone changes too slowly to need that.
+constexpr unsigned kAgeBits = 11;
+constexpr unsigned kUntimedAgeShift = 3;
+constexpr LocalNs kLatestMs = LocalNs{1} << 40;
 
-constexpr double kVelocityStepMS = 0.01;
-constexpr double kHeightStepM = 0.2;
-constexpr double kLowestM = -1000;
-constexpr std::uint16_t kNoHeight = 0;
+constexpr SteppedField kVelocity{.step = 0.04, .order = 4, .most = 300};
+constexpr SteppedField kHeight{.step = 0.2, .order = 9, .most = 13'000};
 
-// Ranges are coded by their logarithm, so that the step stays under a tenth of the noise, from 0.1 m at no
-// distance to 30 m at 60 km.
-constexpr double kRangeKneeM = 128;
-constexpr double kRangeStep = 1.0 / 1300;
+// Ranges are coded by their logarithm. A step is 0.2 m plus 0.2% of the range, and a good radio's noise is
+// five times that.
+constexpr double kRangeKneeM = 76;
+constexpr double kRangeStep = 0.002;
+constexpr unsigned kRangeOrder = 9;
 
-double range_code(double range_m) {
-  return std::log1p((range_m - kShortestRangeM) / kRangeKneeM) / kRangeStep;
+std::uint32_t range_code(double range_m) {
+  return saturate<std::uint16_t>(std::log1p((range_m - kShortestRangeM) / kRangeKneeM) / kRangeStep);
 }
-double range_of(std::uint32_t code) {
-  return kShortestRangeM + kRangeKneeM * (std::exp(code * kRangeStep) - 1);
-}
-
-void put_low_bytes(ByteWriter& writer, std::uint64_t value, int count) {
-  for (int i = 0; i < count; ++i) writer.put(static_cast<std::uint8_t>(value >> 8 * i));
+double range_of(std::uint64_t code) {
+  return kShortestRangeM + kRangeKneeM * std::expm1(static_cast<double>(code) * kRangeStep);
 }
 
-std::uint64_t get_low_bytes(ByteReader& reader, int count) {
-  std::uint64_t value = 0;
-  for (int i = 0; i < count; ++i) value |= std::uint64_t{reader.get<std::uint8_t>()} << 8 * i;
-  return value;
+std::int64_t age_ms(const Ranging& ranging, std::int64_t at_ms) {
+  return at_ms - (ranging.at + kNsPerMs / 2) / kNsPerMs;
+}
+
+void put_rangings(BitWriter& out, std::span<Ranging> rangings, std::int64_t at_ms) {
+  out.put(rangings.size(), kCountBits);
+  if (rangings.empty()) return;
+  std::ranges::sort(rangings, {}, &Ranging::peer);
+  const std::size_t mean_gap = (rangings.back().peer - rangings.front().peer) / rangings.size();
+  const auto gap_order = std::min<unsigned>(std::bit_width(mean_gap), (1U << kGapOrderBits) - 1);
+  Tag previous = rangings.front().peer;
+  out.put_sized(previous);
+  if (rangings.size() > 1) out.put(gap_order, kGapOrderBits);
+  for (const Ranging& ranging : rangings) {
+    if (&ranging != rangings.data()) out.put_golomb(ranging.peer - previous, gap_order);
+    previous = ranging.peer;
+    const unsigned shift = ranging.offset_ns ? 0 : kUntimedAgeShift;
+    out.put((age_ms(ranging, at_ms) + (1 << shift) / 2) >> shift, kAgeBits - shift);
+    out.put_golomb(range_code(ranging.range_m), kRangeOrder);
+    if (ranging.offset_ns) out.put(*ranging.offset_ns, kOffsetBits);
+  }
+}
+
+// Appends them to the report's, oldest first.
+void get_rangings(BitReader& in, bool are_timed, Report& report) {
+  const auto count = static_cast<std::ptrdiff_t>(in.get(kCountBits));
+  if (count == 0) return;
+  std::uint64_t tag = in.get_sized();
+  const auto gap_order = count > 1 ? static_cast<unsigned>(in.get(kGapOrderBits)) : 0;
+  const unsigned shift = are_timed ? 0 : kUntimedAgeShift;
+  for (std::ptrdiff_t i = 0; i < count; ++i) {
+    Ranging& ranging = report.rangings.emplace_back();
+    if (i > 0) tag += in.get_golomb(gap_order);
+    ranging.peer = static_cast<Tag>(tag);
+    ranging.at = report.at - static_cast<LocalNs>(in.get(kAgeBits - shift) << shift) * kNsPerMs;
+    ranging.range_m = std::min(range_of(in.get_golomb(kRangeOrder)), kLongestRangeM);
+    if (are_timed) ranging.offset_ns = in.get(kOffsetBits);
+  }
+  std::ranges::sort(report.rangings.end() - count, report.rangings.end(), {},
+                    [](const Ranging& ranging) { return std::pair(ranging.at, ranging.peer); });
 }
 
 }  // namespace
@@ -53,9 +86,8 @@ std::int64_t clock_offset_ns(const hal::RangingResult& result) {
 }
 
 std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
-  constexpr LocalNs kLatest = (LocalNs{1} << 40) * kNsPerMs;
   for (const LocalNs stamp : {result.sent, result.peer_received, result.peer_replied, result.received}) {
-    if (stamp < 0 || stamp >= kLatest) return std::nullopt;
+    if (stamp < 0 || stamp >= kLatestMs * kNsPerMs) return std::nullopt;
     if (result.distance_m) break;
   }
   const auto is_possible = [&](double range_m) {
@@ -75,57 +107,38 @@ std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
 
 Bytes pack(const Report& report) {
   Bytes bytes;
-  bytes.reserve(kHeaderBytes + kMaxReportRangings * (kRangingBytes + kOffsetBytes));
-  ByteWriter writer(bytes);
+  BitWriter out(bytes);
   const std::int64_t at_ms = report.at / kNsPerMs;
-  put_low_bytes(writer, at_ms, 5);
-  writer.put(saturate<std::int16_t>(report.velocity_m_s.x() / kVelocityStepMS));
-  writer.put(saturate<std::int16_t>(report.velocity_m_s.y() / kVelocityStepMS));
-  writer.put(report.height_m ? saturate<std::uint16_t>((*report.height_m - kLowestM) / kHeightStepM)
-                             : kNoHeight);
-  const auto age_ms = [&](const Ranging& ranging) { return at_ms - (ranging.at + kNsPerMs / 2) / kNsPerMs; };
+  out.put_sized(at_ms & (kLatestMs - 1));
+  out.put_flag(report.foreign_timestamps);
+  for (const double axis : report.velocity_m_s) kVelocity.put(out, axis);
+  out.put_flag(report.height_m.has_value());
+  if (report.height_m) kHeight.put(out, *report.height_m);
   std::vector<Ranging> kept;
   std::ranges::copy_if(std::span(report.rangings).last(std::min(report.rangings.size(), kMaxReportRangings)),
                        std::back_inserter(kept), [&](const Ranging& ranging) {
-                         return age_ms(ranging) >= 0 && age_ms(ranging) * kNsPerMs <= kMaxReportedAgeNs;
+                         const std::int64_t age = age_ms(ranging, at_ms);
+                         return age >= 0 && age * kNsPerMs <= kMaxReportedAgeNs;
                        });
-  const auto untimed = std::stable_partition(kept.begin(), kept.end(),
-                                             [](const Ranging& r) { return r.offset_ns.has_value(); });
-  writer.put(
-      static_cast<std::uint8_t>((untimed - kept.begin()) | (report.foreign_timestamps ? kForeignFlag : 0)));
-  for (const Ranging& ranging : kept) {
-    writer.put(ranging.peer);
-    put_low_bytes(writer, std::llround(range_code(ranging.range_m)) << kAgeBits | age_ms(ranging), 3);
-    if (ranging.offset_ns) writer.put(*ranging.offset_ns);
-  }
+  const auto untimed = std::ranges::partition(kept, [](const Ranging& r) { return r.offset_ns.has_value(); });
+  put_rangings(out, {kept.begin(), untimed.begin()}, at_ms);
+  put_rangings(out, untimed, at_ms);
   return bytes;
 }
 
 std::optional<Report> unpack(ByteView bytes) {
-  if (bytes.size() < kHeaderBytes) return std::nullopt;
-  const std::size_t timed = bytes[kHeaderBytes - 1] & ~kForeignFlag;
-  const std::size_t fixed_bytes = kHeaderBytes + timed * kOffsetBytes;
-  if (bytes.size() < fixed_bytes || (bytes.size() - fixed_bytes) % kRangingBytes != 0) return std::nullopt;
-  const std::size_t count = (bytes.size() - fixed_bytes) / kRangingBytes;
-  if (count > kMaxReportRangings || count < timed) return std::nullopt;
-
-  ByteReader reader(bytes);
+  BitReader in(bytes);
+  const std::uint64_t at_ms = in.get_sized();
+  if (at_ms >= kLatestMs) return std::nullopt;
   Report report;
-  report.at = static_cast<LocalNs>(get_low_bytes(reader, 5)) * kNsPerMs;
-  report.velocity_m_s.x() = reader.get<std::int16_t>() * kVelocityStepMS;
-  report.velocity_m_s.y() = reader.get<std::int16_t>() * kVelocityStepMS;
-  if (const auto height = reader.get<std::uint16_t>(); height != kNoHeight) {
-    report.height_m = kLowestM + height * kHeightStepM;
-  }
-  report.foreign_timestamps = (reader.get<std::uint8_t>() & kForeignFlag) != 0;
-  for (std::size_t i = 0; i < count; ++i) {
-    Ranging& ranging = report.rangings.emplace_back();
-    ranging.peer = reader.get<Tag>();
-    const auto packed = static_cast<std::uint32_t>(get_low_bytes(reader, 3));
-    ranging.at = report.at - (packed & ((1 << kAgeBits) - 1)) * kNsPerMs;
-    ranging.range_m = range_of(packed >> kAgeBits);
-    if (i < timed) ranging.offset_ns = reader.get<std::uint32_t>();
-  }
+  report.at = static_cast<LocalNs>(at_ms) * kNsPerMs;
+  report.foreign_timestamps = in.get_flag();
+  for (double& axis : report.velocity_m_s) axis = kVelocity.get(in);
+  if (in.get_flag()) report.height_m = kHeight.get(in);
+  report.rangings.reserve(kMaxReportRangings);
+  get_rangings(in, true, report);
+  get_rangings(in, false, report);
+  if (!in.is_done() || report.rangings.size() > kMaxReportRangings) return std::nullopt;
   return report;
 }
 

@@ -1,0 +1,272 @@
+// Every cell of a slice is rounded to whole steps by itself. The step follows from the slice's noise and
+// level, so it is not sent. Each cell is then predicted from those before it, and the miss is sent in a Rice
+// code. The prediction is in integers and loses nothing: a poor one costs bits, and cannot move a peak.
+#include "correlation/slice_codec.h"
+
+#include "base/statistics.h"
+
+namespace canopy::device {
+namespace {
+
+// A step, in deviations of a cell's noise beside the peak. Rounding adds a twelfth of its square to the
+// variance. GPS's noise is much the same from tap to tap and its rounding is not, so rounding costs it less.
+constexpr double kPilotStepSigmas = 0.6;
+constexpr double kGpsStepSigmas = 0.7;
+// Beside pilots, GPS holds a fifth of the information.
+constexpr double kGpsStepSigmasBesidePilots = 1.0;
+// A strong peak is this many steps high. Echoes then move it far more than rounding does.
+constexpr double kStrongSteps = 16;
+// A slice whose peak would be higher than the first, or needlessly lower than the second, states its own
+// step.
+constexpr double kMostSteps = 40;
+constexpr double kLeastStrongSteps = 7;
+constexpr int kMostOwnStep = 40;  // in half octaves, either way
+constexpr int kMostLevelCode = 40;
+// A pilot's turn is noisier than its taps, so it has wider steps.
+constexpr double kPilotTurnSteps = 2;
+constexpr double kPilotTurnStepSigmas = 0.7;
+// A miss of more steps than this is sent in a Golomb code, whose length grows only with its logarithm.
+constexpr int kEscape = 12;
+// These limits keep what a forger can state within the arithmetic of the sums.
+constexpr int kMostCell = 48;
+constexpr double kLeastLevel = 0.01;
+constexpr double kMostLevel = 4e4;
+constexpr double kFloorSigmas = 4;  // how far a cell can lie below the noise floor
+
+// A positive number in a few bits, with a constant ratio between neighbouring codes.
+struct LogScale {
+  double least;
+  double codes_per_octave;
+  unsigned bits;
+
+  int nearest(double value) const {
+    return std::min(saturate<std::int16_t>(std::log2(std::max(value, least) / least) * codes_per_octave) + 0,
+                    (1 << bits) - 1);
+  }
+  double value(int code) const { return least * std::exp2(code / codes_per_octave); }
+};
+
+constexpr LogScale kLevelScale{kLeastLevel, 6, 7};
+// A grid's pilots share their looks, which are given over the grid's, and their gain.
+constexpr LogScale kLooksScale{1, 4, 4};
+constexpr LogScale kGainScale{1, 3.4, 4};
+
+// A cell is predicted from two earlier ones, with weights in sixteenths. They were fitted to simulated grids
+// from 7 to 42 dB-Hz, and hardly change over that range.
+struct Prediction {
+  int cell;
+  std::array<int, 2> from;
+  std::array<int, 2> weights;
+  unsigned order;  // of the Rice code
+};
+// After the taps come the two parts of the turn, and last the level, which is known beforehand.
+constexpr int kReal = hal::kTaps;
+constexpr int kImaginary = hal::kTaps + 1;
+constexpr int kLevel = hal::kTaps + 2;
+using Cells = std::array<int, kLevel + 1>;
+
+static_assert(hal::kTaps == 9 && hal::kPromptTap == 4 && hal::kFirstPilotTap == 2);
+constexpr std::array<Prediction, 11> kGpsPredictions = {{{4, {kLevel, kLevel}, {16, 0}, 2},
+                                                         {3, {4, 4}, {12, 0}, 0},
+                                                         {5, {4, 3}, {17, -7}, 0},
+                                                         {2, {3, 4}, {15, -6}, 0},
+                                                         {6, {5, 4}, {15, -6}, 0},
+                                                         {1, {2, 3}, {12, -4}, 0},
+                                                         {7, {6, 5}, {12, -4}, 0},
+                                                         {0, {1, 2}, {11, -3}, 0},
+                                                         {8, {7, 6}, {11, -3}, 0},
+                                                         {kReal, {4, 4}, {8, 0}, 0},
+                                                         {kImaginary, {4, 4}, {0, 0}, 0}}};
+constexpr std::array<Prediction, 6> kPilotPredictions = {{{4, {kLevel, kLevel}, {16, 0}, 2},
+                                                          {3, {4, 4}, {4, 0}, 1},
+                                                          {5, {4, 3}, {6, -6}, 1},
+                                                          {2, {5, 5}, {4, 0}, 1},
+                                                          {6, {3, 3}, {4, 0}, 1},
+                                                          {kImaginary, {4, 4}, {0, 0}, 0}}};
+
+// What the slices of GPS, or those of the pilots, have in common.
+struct Family {
+  bool is_pilot = false;
+  double grid_looks = 0;
+  double looks = 0;
+  double gain = 1;
+  double step_sigmas = 0;
+  unsigned coarseness = 0;
+  double median_level = 0;
+
+  std::span<const Prediction> predictions() const {
+    return is_pilot ? std::span<const Prediction>(kPilotPredictions) : kGpsPredictions;
+  }
+  // A slice's level is sent as a number of these ratios from the median.
+  double level_octaves() const { return is_pilot ? 2.0 / 3 : 0.5; }
+  double level(int code) const {
+    return std::clamp(median_level * std::exp2(code * level_octaves()), kLeastLevel, kMostLevel);
+  }
+  double noise_step(double level) const { return step_sigmas * std::sqrt((1 + gain * level / 2) / looks); }
+  // `own` is the slice's own correction, in half octaves.
+  double step(double level, int own) const {
+    const double usual = std::sqrt(square(noise_step(level)) + square(level / kStrongSteps));
+    const int half_octaves = own + static_cast<int>(coarseness);
+    return half_octaves == 0 ? usual
+                             : std::min(usual * std::exp2(half_octaves / 2.0), kMostLevel / kStrongSteps);
+  }
+  // Of each part of the turn, before rounding.
+  double turn_variance(double level) const {
+    return is_pilot ? 0.5 * (1 + 2 * level) / (grid_looks * square(kPilotTurnGain))
+                    : 0.5 * (1 + level) / looks;
+  }
+  double turn_step(double level, double step) const {
+    if (!is_pilot) return step;
+    return std::max(kPilotTurnSteps * step / kPilotTurnGain,
+                    std::min(kPilotTurnStepSigmas * std::sqrt(turn_variance(level)), step));
+  }
+};
+
+bool is_pilot(const Slice& slice) { return gnss::signal_of(slice.id).has_pilot(); }
+
+int predict(const Prediction& prediction, const Cells& cells) {
+  return (prediction.weights[0] * cells[prediction.from[0]] +
+          prediction.weights[1] * cells[prediction.from[1]] + 8) >>
+         4;
+}
+
+int to_steps(double value, double step) {
+  return std::clamp<int>(saturate<std::int16_t>(value / step), -kMostCell, kMostCell);
+}
+
+void put_small(BitWriter& out, int value, unsigned order) {
+  const int limit = kEscape << order;
+  const int capped = std::clamp(value, -limit, limit);
+  out.put_rice(capped, order);
+  if (std::abs(capped) == limit) out.put_golomb(std::abs(value) - limit, order + 2);
+}
+
+int get_small(BitReader& in, unsigned order) {
+  const int capped = in.get_rice(order);
+  if (std::abs(capped) != kEscape << order) return capped;
+  const auto more = static_cast<int>(std::min<std::uint64_t>(in.get_golomb(order + 2), 4UL * kMostCell));
+  return capped < 0 ? capped - more : capped + more;
+}
+
+// The level comes from earlier epochs, so a signal that has just risen or fallen may need another step.
+int own_step(const Family& family, const Slice& slice, double level) {
+  const double peak = family.is_pilot
+                          ? slice.taps.segment<hal::kPilotTaps>(hal::kFirstPilotTap).cwiseAbs().maxCoeff()
+                          : slice.taps.cwiseAbs().maxCoeff();
+  const double usual = family.step(level, -static_cast<int>(family.coarseness));
+  const double fitting = family.step(peak, -static_cast<int>(family.coarseness));
+  const bool is_too_coarse = peak < kLeastStrongSteps * usual && fitting < usual / 2;
+  if (peak <= kMostSteps * usual && !is_too_coarse) return 0;
+  return std::clamp<int>(saturate<std::int16_t>(2 * std::log2(fitting / usual)), -kMostOwnStep, kMostOwnStep);
+}
+
+void write_family(BitWriter& out, Family family, std::span<const Slice> slices) {
+  std::vector<double> levels;
+  for (const Slice& slice : slices) levels.push_back(slice.level);
+  const int median_code = kLevelScale.nearest(median(levels));
+  family.median_level = kLevelScale.value(median_code);
+  std::vector<std::pair<int, int>> codes;  // of each slice's level and its own step
+  for (const Slice& slice : slices) {
+    const double octaves = std::log2(std::max<double>(slice.level, kLevelScale.least) / family.median_level);
+    const int level_code = std::clamp<int>(saturate<std::int8_t>(octaves / family.level_octaves()),
+                                           -kMostLevelCode, kMostLevelCode);
+    codes.emplace_back(level_code, own_step(family, slice, family.level(level_code)));
+  }
+  const bool has_own_steps = std::ranges::any_of(codes, [](const auto& code) { return code.second != 0; });
+  out.put(median_code, kLevelScale.bits);
+  out.put_flag(has_own_steps);
+  for (std::size_t s = 0; s < slices.size(); ++s) {
+    const auto [level_code, own] = codes[s];
+    put_small(out, level_code, 0);
+    if (has_own_steps) out.put_signed(own, 0);
+    const double level = family.level(level_code);
+    const double step = family.step(level, own);
+    Cells cells{};
+    for (int tap = 0; tap < hal::kTaps; ++tap) cells[tap] = to_steps(slices[s].taps[tap], step);
+    cells[kReal] = to_steps(slices[s].turn.real(), step);
+    cells[kImaginary] = to_steps(slices[s].turn.imag(), family.turn_step(level, step));
+    cells[kLevel] = std::min(to_steps(level, step), static_cast<int>(kStrongSteps));
+    for (const Prediction& prediction : family.predictions())
+      put_small(out, cells[prediction.cell] - predict(prediction, cells), prediction.order);
+  }
+}
+
+void read_family(BitReader& in, Family family, std::span<Slice> slices) {
+  family.median_level = kLevelScale.value(static_cast<int>(in.get(kLevelScale.bits)));
+  const bool has_own_steps = in.get_flag();
+  const double floor = -kFloorSigmas / std::sqrt(family.looks);
+  for (Slice& slice : slices) {
+    const double level = family.level(std::clamp(get_small(in, 0), -kMostLevelCode, kMostLevelCode));
+    const auto own =
+        has_own_steps ? std::clamp<std::int64_t>(in.get_signed(0), -kMostOwnStep, kMostOwnStep) : 0;
+    const double step = family.step(level, static_cast<int>(own));
+    Cells cells{};
+    cells[kLevel] = std::min(to_steps(level, step), static_cast<int>(kStrongSteps));
+    for (const Prediction& prediction : family.predictions()) {
+      const int cell = predict(prediction, cells) + get_small(in, prediction.order);
+      cells[prediction.cell] = std::clamp(cell, -kMostCell, kMostCell);
+    }
+    const double turn_step = family.turn_step(level, step);
+    for (int tap = 0; tap < hal::kTaps; ++tap)
+      slice.taps[tap] = static_cast<float>(std::max(cells[tap] * step, floor));
+    slice.turn = {family.is_pilot ? slice.taps[hal::kPromptTap] / 2 : static_cast<float>(cells[kReal] * step),
+                  static_cast<float>(cells[kImaginary] * turn_step)};
+    slice.level = static_cast<float>(level);
+    slice.step = static_cast<float>(step);
+    slice.looks = static_cast<float>(family.looks);
+    slice.gain = static_cast<float>(family.gain);
+    slice.turn_variance = static_cast<float>(family.turn_variance(level) + square(turn_step) / 12);
+  }
+}
+
+Family gps_family(double looks, bool has_pilots, unsigned coarseness) {
+  return {false, looks, looks, 1, has_pilots ? kGpsStepSigmasBesidePilots : kGpsStepSigmas, coarseness};
+}
+
+Family pilot_family(double grid_looks, int looks_code, int gain_code, unsigned coarseness) {
+  return {true,
+          grid_looks,
+          grid_looks * kLooksScale.value(looks_code),
+          kGainScale.value(gain_code),
+          kPilotStepSigmas,
+          coarseness};
+}
+
+}  // namespace
+
+void write_slices(BitWriter& out, const Grid& grid, double looks, unsigned coarseness) {
+  const auto first_pilot = std::ranges::find_if(grid.slices, is_pilot);
+  const std::span<const Slice> gps(grid.slices.begin(), first_pilot);
+  const std::span<const Slice> pilots(first_pilot, grid.slices.end());
+  out.put_golomb(coarseness, 0);
+  if (!gps.empty()) write_family(out, gps_family(looks, !pilots.empty(), coarseness), gps);
+  if (pilots.empty()) return;
+  const auto count = static_cast<double>(pilots.size());
+  double variance = 0;
+  double gain = 0;
+  for (const Slice& slice : pilots) {
+    variance += 1 / (slice.looks * count);
+    gain += slice.gain / count;
+  }
+  const int looks_code = kLooksScale.nearest(1 / (variance * looks));
+  const int gain_code = kGainScale.nearest(gain);
+  out.put(static_cast<unsigned>(grid.band), 1);
+  out.put(looks_code, kLooksScale.bits);
+  out.put(gain_code, kGainScale.bits);
+  write_family(out, pilot_family(looks, looks_code, gain_code, coarseness), pilots);
+}
+
+void read_slices(BitReader& in, Grid& grid) {
+  const auto first_pilot = std::ranges::find_if(grid.slices, is_pilot);
+  const std::span<Slice> gps(grid.slices.begin(), first_pilot);
+  const std::span<Slice> pilots(first_pilot, grid.slices.end());
+  const auto coarseness = static_cast<unsigned>(std::min<std::uint64_t>(in.get_golomb(0), kMostCoarseness));
+  if (!gps.empty()) read_family(in, gps_family(grid.looks, !pilots.empty(), coarseness), gps);
+  if (pilots.empty()) return;
+  grid.band = static_cast<hal::Band>(in.get(1));
+  const auto looks_code = static_cast<int>(in.get(kLooksScale.bits));
+  const auto gain_code = static_cast<int>(in.get(kGainScale.bits));
+  read_family(in, pilot_family(grid.looks, looks_code, gain_code, coarseness), pilots);
+}
+
+}  // namespace canopy::device
