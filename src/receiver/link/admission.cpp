@@ -117,7 +117,12 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     ++(outsider ? end_.counters.uncertified : end_.counters.unauthentic);
     return std::nullopt;
   }
-  const Header& header = opened->header;
+  Header& header = opened->header;
+  // A sender that understates its messages is given the room that they take.
+  if (opened->message) {
+    const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
+    header.terms.demand = std::max(header.terms.demand, bytes);
+  }
   Contact* contact = admit(header, now);
   if (contact == nullptr) return std::nullopt;
 

@@ -49,6 +49,10 @@ struct Header {
   // In a unicast: a number that the receiver is to send back, and the receiver's own number sent back.
   std::optional<std::uint32_t> challenge{};
   std::optional<std::uint32_t> echo{};
+
+  std::size_t handshake_bytes() const {
+    return (challenge ? kChallengeBytes : 0) + (echo ? kChallengeBytes : 0);
+  }
 };
 
 struct Opened {

@@ -56,7 +56,7 @@ class Forging {
     const Bytes datagram = link::Sealer(id, link::shared_keyring(network_key(world), id))
                                .seal(to, header, encode_message(honest, header.second));
     const Bytes forged = forger.alter(to, datagram, time_s);
-    EXPECT_EQ(forged.size(), datagram.size());
+    EXPECT_LE(forged.size(), datagram.size() - payload(honest).size() + device::kMostGridBytes);
     return link::open_datagram(network_key(world), to, forged).value_or(link::Received{}).message;
   }
   static Bytes payload(const link::Message& message) {
