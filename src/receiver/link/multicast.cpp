@@ -8,7 +8,7 @@ namespace {
 constexpr int kFirstDemand = 456;
 constexpr LocalNs kStartingNs = 2500 * kNsPerMs;
 // A grid of three systems alone. No device states less, so the first grid after a tunnel needs no notice.
-constexpr int kLeastDemand = 236;
+constexpr int kLeastDemand = 240;
 // A stated rate has reached its receivers, and they have made room, after this long.
 constexpr LocalNs kNoticeNs = 700 * kNsPerMs;
 constexpr std::size_t kStatementsKept = 4;

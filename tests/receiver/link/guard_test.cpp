@@ -139,6 +139,45 @@ TEST_F(LinkGuard, ASmallGroupIsWarnedAtOnceOfAStrangerAndAForgerCannotKeepItInDo
   EXPECT_EQ(doubtful_s, 2);
 }
 
+TEST_F(LinkGuard, AMessageThatMovesAcrossTheEdgeOfASecondStaysWithinItsGrant) {
+  befriend({kPeer});
+  wait(2);
+  tick += 10 - tick % 10;
+  const int first_tick = tick;
+  message.grid = {kStartSecond, 'a', Bytes(230)};
+  sent.clear();
+  // A slow disk holds five messages until just after the edge. The sixth leaves just before it.
+  for (const double at_s : {0.005, 1.005, 2.005, 3.005, 4.005, 4.99}) {
+    const LinkTime time{(first_tick * 100 + std::lround(at_s * 1000)) * kNsPerMs,
+                        gnss::GpsTime{kStartSecond, 0} + (0.1 * first_tick + at_s), 0.02};
+    tick = first_tick + static_cast<int>(10 * at_s);
+    arriving.push_back(greeting(header_of()));
+    link->poll(time);
+    link->publish(message, time);
+  }
+  EXPECT_EQ(std::ranges::count_if(sent, [](const Bytes& datagram) { return datagram.size() > 230; }), 5);
+}
+
+TEST_F(LinkGuard, OnASharedChannelEveryPeerHasOneTurnInARound) {
+  air_mbit_s = 0.2;
+  befriend({kPeer, kPeer + 1, kPeer + 2, kPeer + 3});
+  wait(1);
+  ASSERT_GT(link->round_s(), 0.1);
+  sent.clear();
+  const auto turns = [&](double count) {
+    return now().local + std::llround(count * link->round_s() / 4 * 1e9);
+  };
+  link->publish_until(message, now(), turns(0.1));
+  EXPECT_EQ(sent.size(), 1);
+  link->publish_until(message, now(), turns(0.1));
+  EXPECT_EQ(sent.size(), 1);
+  link->publish_until(message, now(), turns(1));
+  EXPECT_EQ(sent.size(), 2);
+  link->publish(message, now());
+  EXPECT_EQ(sent.size(), 4);
+  for (DeviceId peer = kPeer; peer < kPeer + 4; ++peer) EXPECT_EQ(last_sent_to(peer).from, kSelf);
+}
+
 TEST_F(LinkGuard, AFloodFromOneMemberIsCutShortAndCrowdsNoOtherOut) {
   befriend({kPeer, kPeer + 1});
   Sealer member(kPeer, certified(kPeer));

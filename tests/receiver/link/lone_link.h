@@ -21,7 +21,7 @@ class LoneLink : public ::testing::Test, public hal::Network {
     sent.emplace_back(datagram.begin(), datagram.end());
   }
   void flush() override {}
-  hal::LinkOffer offer() override { return {.multicast = multicast}; }
+  hal::LinkOffer offer() override { return {.multicast = multicast, .air_mbit_s = air_mbit_s}; }
   ByteView receive() override {
     if (arriving.empty()) return {};
     current = std::move(arriving.front());
@@ -92,6 +92,7 @@ class LoneLink : public ::testing::Test, public hal::Network {
   Bytes current;
   std::vector<Bytes> sent;
   bool multicast = false;  // the network offers it
+  double air_mbit_s = 0;
   int tick = 0;
   double own_error_s = 0;
   // Of the neighbours.

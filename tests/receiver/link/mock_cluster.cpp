@@ -8,6 +8,7 @@ namespace {
 
 constexpr double kRangeM = 300;
 constexpr int kListPeriodTicks = 20;
+constexpr int kPublishTick = 8;
 constexpr int kSecondPartTick = 4;
 
 }  // namespace
@@ -126,7 +127,7 @@ void MockCluster::step(Node& node) {
   range(node);
   const Epoch epoch = kStartSecond + second();
   if (!node.publishing) return;
-  if (tick_ % kTicksPerSecond == publish_tick) {
+  if (tick_ % kTicksPerSecond == kPublishTick) {
     node.link->note_signal(node.has_signal);
     const std::size_t report_bytes = 95 - report_spread + random_() % (2 * report_spread + 1);
     node.link->publish({SharedGrid{epoch, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);

@@ -84,7 +84,6 @@ class MockCluster {
   int grid_bytes = 125;
   int report_spread = 0;  // reports are 95 bytes, give or take this
   int second_part_bytes = 0;
-  int publish_tick = 8;  // of the ten in a second
 
  private:
   static constexpr int kTicksPerSecond = 10;

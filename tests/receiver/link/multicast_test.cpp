@@ -68,7 +68,7 @@ TEST_F(ThinMulticast, MessagesThatGrowAllAtOnceUnderHeavyLossCostNoGridAndHoldTh
   cluster.loss = 0.5;
   cluster.add(50);
   cluster.run(8.2);
-  cluster.grid_bytes = 190;
+  cluster.grid_bytes = 128;  // a grid of three systems under strong signal
   for (int second = 0; second < 8; ++second) {
     cluster.run(1);
     EXPECT_GE(median(), 8) << second;
