@@ -8,6 +8,8 @@ namespace {
 constexpr double kSenderDatagramsPerSecond = 6;
 // A stamp is trusted only if the two clocks differ by less than this, however wide their stated limits are.
 constexpr double kMostDoubtS = 1;
+// A datagram that seems to have travelled longer than this may come from a clock that is behind.
+constexpr double kLongestTransitS = 1;
 // An unlisted device that has been silent for this long may have left and come back.
 constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
 // One peer's warnings count this seldom, so that a forger cannot keep a small group in doubt.
@@ -52,12 +54,15 @@ Contact* Admission::admit(const Header& header, const LinkTime& now) {
   const double doubt = std::min(doubt_s(now), kMostDoubtS);
   const double age = age_s(header, now);
   const bool is_recent = age > -doubt && age < kOldestAgeS;
-  // A multicast echoes nothing, so only its stamp shows that no earlier process of this device took it.
-  if (header.cast == Cast::kMulticast && is_recent && age + doubt > end_.age_s(now))
-    return refuse(counters.stale);
   Contact* contact = end_.roster.find_or_add(header.from);
   if (contact == nullptr) return refuse(counters.over_limit);
 
+  // An earlier process of this device may have taken a multicast that is stamped before this one started.
+  const double before_start_s = age + doubt - end_.age_s(now);
+  if (header.cast == Cast::kMulticast && before_start_s > 0 && !contact->guard.follows_echo(header)) {
+    if (before_start_s > kLongestTransitS) greeter_.hear_undated(*contact, header, now.local);
+    return refuse(counters.stale);
+  }
   const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent, now.local);
   if (verdict == ReplayGuard::Verdict::kRepeated) return refuse(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kUndated) {
@@ -127,6 +132,7 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   if (contact == nullptr) return std::nullopt;
 
   if (header.cast == Cast::kMulticast) {
+    contact->challenge_at.reset();
     if (header.terms.ranging == 0) discovery_.hear_newcomer();
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
   } else {

@@ -20,10 +20,11 @@ class ReplayGuard {
 
   // Remembers the datagram if it is new. `is_recent` is by this device's clock.
   Verdict admit(const Header& header, bool is_recent, LocalNs now);
-  // Whether the datagram, which admit() has let in, was sent no earlier than an echo. It then cannot have
+  // Whether the datagram was sent no earlier than an echo. It then cannot have
   // reached an earlier process of this device.
   bool follows_echo(const Header& header) const {
-    return echoed_ && (header.counter >= echoed_->counter || header.echo == echoed_->challenge);
+    return echoed_ && session_ == header.session &&
+           (header.counter >= echoed_->counter || header.echo == echoed_->challenge);
   }
   // Whether the sender's present session has echoed a challenge.
   bool has_echoed() const { return echoed_.has_value(); }

@@ -144,7 +144,7 @@ TEST_F(LinkGuard, AMessageThatMovesAcrossTheEdgeOfASecondStaysWithinItsGrant) {
   wait(2);
   tick += 10 - tick % 10;
   const int first_tick = tick;
-  message.grid = {kStartSecond, 'a', Bytes(230)};
+  message.grid = {kStartSecond, 'a', Bytes(220)};
   sent.clear();
   // A slow disk holds five messages until just after the edge. The sixth leaves just before it.
   for (const double at_s : {0.005, 1.005, 2.005, 3.005, 4.005, 4.99}) {
@@ -155,7 +155,7 @@ TEST_F(LinkGuard, AMessageThatMovesAcrossTheEdgeOfASecondStaysWithinItsGrant) {
     link->poll(time);
     link->publish(message, time);
   }
-  EXPECT_EQ(std::ranges::count_if(sent, [](const Bytes& datagram) { return datagram.size() > 230; }), 5);
+  EXPECT_EQ(std::ranges::count_if(sent, [](const Bytes& datagram) { return datagram.size() > 220; }), 5);
 }
 
 TEST_F(LinkGuard, OnASharedChannelEveryPeerHasOneTurnInARound) {
