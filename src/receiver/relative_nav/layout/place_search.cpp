@@ -101,12 +101,12 @@ void PlaceSearch::descend_raised(const Vec2& start_m, double raised_m, double sl
   settle({{.placed = true, .position_m = start_m}, raised_m}, slack_m);
 }
 
-PlaceSearch::Choice PlaceSearch::choose() const {
+PlaceSearch::Choice PlaceSearch::choose(Move move) const {
   const Candidate* best = minima_.data();
   for (const Candidate& minimum : minima_) {
     if (!minimum.raised_m && minimum.loss() < best->loss()) best = &minimum;
   }
-  if (minima_.front().loss() < best->loss() + kClearLoss) best = minima_.data();
+  if (move == Move::kNever || minima_.front().loss() < best->loss() + kClearLoss) best = minima_.data();
   Minima others;
   for (const Candidate& minimum : minima_) {
     const double apart_m = (minimum.place.position_m - best->place.position_m).norm();

@@ -31,6 +31,9 @@ struct Minima {
   }
 };
 
+// Whether a device goes to a better minimum, or only notes it among the others.
+enum class Move : std::uint8_t { kIfBetter, kNever };
+
 class PlaceSearch {
  public:
   PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout, const std::optional<SkyPlace>& sky);
@@ -49,7 +52,7 @@ class PlaceSearch {
   };
   // Keeps the first minimum unless another is clearly better, so that a device does not hop between equals.
   // A raised minimum is never chosen, since a layout takes its heights from the barometers.
-  Choice choose() const;
+  Choice choose(Move move) const;
 
  private:
   // The device and one of its partners.

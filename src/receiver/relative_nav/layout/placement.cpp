@@ -61,15 +61,16 @@ double neighbours_variance_m2(int slot, const RangeGraph& graph, const BySlot<Fa
   return sum_m2 / static_cast<double>(graph.at(slot).size());
 }
 
-Minima move_to_best(const PlaceSearch& search, Place& place) {
-  const PlaceSearch::Choice choice = search.choose();
+Minima move_to_best(const PlaceSearch& search, Move move, Place& place) {
+  const PlaceSearch::Choice choice = search.choose(move);
   place = choice.place;
   return choice.others;
 }
 
 }  // namespace
 
-Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<SkyPlace>& sky) {
+Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<SkyPlace>& sky,
+              Move move) {
   const Range* nearest = nullptr;
   for (const int i : graph.at(slot)) {
     const Range& range = graph.ranges()[i];
@@ -109,11 +110,11 @@ Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::opti
     if (const Place start = biased_at(sky->position_m); start.bias_m > 2 * sigma_m)
       search.descend(start, sigma_m);
   }
-  return move_to_best(search, place);
+  return move_to_best(search, move, place);
 }
 
 Minima try_flip(int slot, const RangeGraph& graph, const BySlot<FaultTest>& tests, Layout& layout,
-                const std::optional<SkyPlace>& sky) {
+                const std::optional<SkyPlace>& sky, Move move) {
   const Vec2 here_m = layout.places[slot].position_m;
   const auto [mean_m, scatter_m2, variance_m2] = surroundings_of(slot, graph, layout);
   Eigen::SelfAdjointEigenSolver<Mat2> axes;
@@ -127,7 +128,7 @@ Minima try_flip(int slot, const RangeGraph& graph, const BySlot<FaultTest>& test
   PlaceSearch search(slot, graph, layout, sky);
   search.add(layout.places[slot]);
   search.descend(image, 0);
-  Minima minima = move_to_best(search, layout.places[slot]);
+  Minima minima = move_to_best(search, move, layout.places[slot]);
   // Neighbours that lie in a line, within their noise, bend it to suit whichever side a device is put on.
   if (axes.eigenvalues()[0] < square(kLineSigmas) * neighbours_variance_m2(slot, graph, tests, across)) {
     const double apart_m = (image.position_m - here_m).norm();

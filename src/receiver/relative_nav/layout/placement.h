@@ -9,12 +9,13 @@ namespace canopy::relative_nav {
 
 // Moves one device to the best of the minima of its loss. Leaves it unplaced if it has no range to a placed
 // device.
-Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<SkyPlace>& sky = {});
+Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::optional<SkyPlace>& sky = {},
+              Move move = Move::kIfBetter);
 
 // As locate(), trying only its image in the line that its neighbours lie closest to. Costs little where they
 // surround it.
 Minima try_flip(int slot, const RangeGraph& graph, const BySlot<FaultTest>& tests, Layout& layout,
-                const std::optional<SkyPlace>& sky);
+                const std::optional<SkyPlace>& sky, Move move);
 
 // Locates the connected devices that have no place, the best tied first. If `choosy`, only those that are
 // sure.

@@ -16,7 +16,8 @@ struct Freedoms {
 };
 
 // Looks for devices in the wrong minimum, and notes the other minima of each. True if any moved.
-bool seek_better_places(const RangeGraph& graph, const SkyPlaces& sky, Layout& layout, Findings& findings) {
+bool seek_better_places(const RangeGraph& graph, const SkyPlaces& sky, Move move, Layout& layout,
+                        Findings& findings) {
   // A triangle's only other layout is its mirror image, which the orientation settles.
   const bool has_minima = graph.connected().count() > 3;
   bool moved = false;
@@ -28,8 +29,8 @@ bool seek_better_places(const RangeGraph& graph, const SkyPlaces& sky, Layout& l
     const std::optional<SkyPlace>& seen = sky[slot];
     const bool search_widely = slot == kSelf || place.bias_m > kSamePlaceM || findings.tests[slot].lost() ||
                                findings.tests[slot].is_outside() || (seen && seen->is_elsewhere(before_m));
-    findings.minima[slot] = try_flip(slot, graph, findings.tests, layout, seen);
-    if (search_widely) findings.minima[slot].include(locate(slot, graph, layout, seen));
+    findings.minima[slot] = try_flip(slot, graph, findings.tests, layout, seen, move);
+    if (search_widely) findings.minima[slot].include(locate(slot, graph, layout, seen, move));
     moved |= (place.position_m - before_m).norm() > kSamePlaceM;
   }
   return moved;
@@ -65,12 +66,16 @@ Findings review(const RangeGraph& graph, const SkyPlaces& sky, const SlotSet& un
   Findings findings;
   for (int round = 0;; ++round) {
     findings.tests = test_for_faults(graph, layout);
-    if (round == kMostRounds) return findings;
+    if (round == kMostRounds) {
+      // The layout has not come to rest. The minima must still be those of the places that it ends with.
+      seek_better_places(graph, sky, Move::kNever, layout, findings);
+      return findings;
+    }
     if (round == 0 && most_drift(graph, layout)) {
       rest_the_majority(layout);
       continue;
     }
-    const bool moved = seek_better_places(graph, sky, layout, findings);
+    const bool moved = seek_better_places(graph, sky, Move::kIfBetter, layout, findings);
     const Freedoms freedoms =
         moved && round == 0 ? Freedoms{} : revise_freedoms(graph, findings, untried, layout);
     if (!moved && !freedoms.added && !freedoms.removed) return findings;
