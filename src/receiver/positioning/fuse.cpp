@@ -57,8 +57,9 @@ bool is_covariance(const Mat2& m2) {
   return m2.trace() >= 0 && m2.determinant() >= -1e-6 * square(m2.trace());
 }
 
-Geometry geometry_of(const FusionInput& input, const Reference& reference, const Sum& sum,
-                     Contributions dissenting, std::size_t wrong_peers) {
+// One for each rung of the ladder of wrong peers.
+std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& setting, const Sum& sum,
+                                    Contributions dissenting) {
   // They are no part of the fix, but its bound rests on them if all who are could be wrong.
   constexpr double kDissentingShare = 1e-6;
   std::vector<relative_nav::Share> shares;
@@ -67,16 +68,24 @@ Geometry geometry_of(const FusionInput& input, const Reference& reference, const
     shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
   for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
 
-  const relative_nav::GeometryError error = input.neighbourhood.geometry_error(
-      shares, {static_cast<int>(wrong_peers), input.monitor.witnesses().is_crowd,
-               !input.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s});
-  const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
-  const double bias_m =
-      is_known ? error.ambiguity_m + polar_swing_m(input, reference, shares) : integrity::kUnbounded;
-  return {error.expected_m2,
-          {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
-          error.ride_m,
-          error.peers_ride_m};
+  std::vector<relative_nav::Faults> ladder;
+  ladder.reserve(setting.wrong_peers.rungs.size());
+  for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
+    ladder.push_back({static_cast<int>(rung.count), input.monitor.witnesses().is_crowd,
+                      !input.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s,
+                      setting.own_ride.is_dated ? setting.own_ride.reach_m : integrity::kUnbounded});
+  }
+  const double swing_m = polar_swing_m(input, setting.reference, shares);
+  std::vector<Geometry> geometries;
+  for (const relative_nav::GeometryError& error : input.neighbourhood.geometry_errors(shares, ladder)) {
+    const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
+    const double bias_m = is_known ? error.ambiguity_m + swing_m : integrity::kUnbounded;
+    geometries.push_back({error.expected_m2,
+                          {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
+                          error.ride_m,
+                          error.peers_ride_m});
+  }
+  return geometries;
 }
 
 // The own grid needs no geometry but the device's own way to the fix's instant, which its sensors give.
@@ -168,9 +177,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   input.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
-    setting.geometries.clear();
-    for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs)
-      setting.geometries.push_back(geometry_of(input, reference, *sums.pool, sums.dissenting, rung.count));
+    setting.geometries = geometries_of(input, setting, *sums.pool, sums.dissenting);
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
 

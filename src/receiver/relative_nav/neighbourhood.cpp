@@ -40,6 +40,7 @@ struct Neighbourhood::State {
   StampCheck stamp_check;
   RangingSchedule schedule;
   std::shared_ptr<const hal::Site> site;
+  double link_range_m = kUnknownReachM;
   bool has_peers = false;
   bool height_is_relative = false;
 
@@ -110,6 +111,8 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
   for (const hal::RangingResult& result : readings.ranging) {
     if (to_ranging(result)) state_->schedule.note_answer(result.peer);
   }
+  if (readings.assistance && readings.assistance->link_range_m > 0)
+    state_->link_range_m = std::min(readings.assistance->link_range_m, kUnknownReachM);
   if (readings.site) state_->site = readings.site;
   if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
   if (!readings.barometer.empty()) state_->height_is_relative = readings.barometer.back().relative_only;
@@ -187,7 +190,8 @@ RangingState Neighbourhood::ranging_state() const {
   return timed ? RangingState::kTimestamps : RangingState::kDistances;
 }
 
-GeometryError Neighbourhood::geometry_error(std::span<const Share> shares, const Faults& faults) const {
+std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share> shares,
+                                                          std::span<const Faults> ladder) const {
   Weights weights;
   for (const Share& share : shares) {
     const auto found = std::ranges::find(state_->ids, share.device);
@@ -197,11 +201,14 @@ GeometryError Neighbourhood::geometry_error(std::span<const Share> shares, const
   }
   weights.travel_s = state_->travel_s;
   weights.walked_m = state_->motion.travel_m.norm();
-  GeometryError error =
-      bound_geometry(weights, faults, state_->tracker, state_->orientation, state_->heights.heights_m());
-  if (!state_->site) return error;
-  return narrow_by_site(error, *state_->site, state_->survey.node(kSelf).id, shares, faults,
-                        [this](DeviceId peer) { return relative(peer); });
+  std::vector<GeometryError> errors = bound_geometry(
+      weights, ladder,
+      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->link_range_m});
+  for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
+    errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,
+                                  ladder[rung], [this](DeviceId peer) { return relative(peer); });
+  }
+  return errors;
 }
 
 std::string_view name_of(GeometryCause cause) {

@@ -1,6 +1,7 @@
 // Solves where each peer is and what its clock reads, relative to this device, from raw measurements alone.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -65,6 +66,8 @@ struct Faults {
   bool own_ranges = false;  // the same of this device
   bool own_signal = false;
   double ride_m_s = 0;  // at which any devices may start or stop, unnoticed by their sensors
+  // The own signal shows that no ride has moved this device further, so ranges need not be searched for that.
+  double own_ride_m = std::numeric_limits<double>::infinity();
 };
 
 // The largest term of a bound.
@@ -139,7 +142,12 @@ class Neighbourhood {
   std::optional<double> distance_m(DeviceId neighbour) const;
   OwnMotion own_motion() const;
   RangingState ranging_state() const;
-  GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const;
+  // One error for each of `ladder`, whose members differ only in their rising counts of peers.
+  std::vector<GeometryError> geometry_errors(std::span<const Share> shares,
+                                             std::span<const Faults> ladder) const;
+  GeometryError geometry_error(std::span<const Share> shares, const Faults& faults) const {
+    return geometry_errors(shares, {&faults, 1}).front();
+  }
 
  private:
   struct State;

@@ -1,27 +1,30 @@
 #include "relative_nav/bound/averaged_rotation.h"
 
-#include <Eigen/LU>
-
 namespace canopy::relative_nav {
+namespace {
 
-AveragedRotation bound_remembered(const Problem& problem, const Problem& whole) {
-  const RotationEvidence& evidence = problem.evidence;
-  const Faults& faults = problem.faults;
-  std::array<MatchGroup, 2> groups = evidence.groups;
-  for (MatchGroup& group : groups) drop_own_if_in_question(faults, group);
-  const bool mirrored = problem.rotation.best.determinant() < 0;
-  const RotationFit fit = fit_rotation(groups, mirrored, problem.rotation.best);
-  AveragedRotation result;
-  result.mirror = weigh_mirror(problem, groups, fit);
-  if (!evidence.keeps_hand()) result.mirror.loss = std::min(result.mirror.loss, 0.0);
-
+// With variances that cover the tails, and that discount what the robust fit has discounted.
+std::array<MatchGroup, 2> overbounded(const Handedness& hands) {
+  std::array groups{hands.groups()[0], hands.groups()[1]};
+  const RotationFit& fit = hands.best();
   std::size_t index = 0;
   for (MatchGroup& group : groups) {
     for (Match& match : group)
       match.variance_m2 *= std::max(kSkyOverbound, fit.misfit) / std::min(1.0, fit.weights[index++]);
   }
-  result.swings = WorstTurn(whole, groups).swings(faults.peers);
-  return result;
+  return groups;
+}
+
+}  // namespace
+
+AveragedRotation::AveragedRotation(const Problem& whole)
+    : hands_(whole, {whole.evidence.groups.begin(), whole.evidence.groups.end()}),
+      turn_(whole, overbounded(hands_)) {}
+
+Mirror AveragedRotation::mirror(const Problem& problem) const {
+  Mirror mirror = hands_.mirror(problem);
+  if (!problem.evidence.keeps_hand()) mirror.loss = std::min(mirror.loss, 0.0);
+  return mirror;
 }
 
 }  // namespace canopy::relative_nav

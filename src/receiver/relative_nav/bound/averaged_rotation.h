@@ -6,11 +6,19 @@
 
 namespace canopy::relative_nav {
 
-struct AveragedRotation {
-  std::vector<Swing> swings;
-  Mirror mirror;  // no loss if the layout may have turned over since
-};
+class AveragedRotation {
+ public:
+  // `whole` has the lever of the whole pool.
+  explicit AveragedRotation(const Problem& whole);
 
-AveragedRotation bound_remembered(const Problem& problem, const Problem& whole);
+  // The first is with no peer wrong.
+  std::vector<Swing> swings(int wrong_peers) const { return turn_.swings(wrong_peers); }
+  // It has no loss if the layout may have turned over since.
+  Mirror mirror(const Problem& problem) const;
+
+ private:
+  Handedness hands_;
+  WorstTurn turn_;
+};
 
 }  // namespace canopy::relative_nav

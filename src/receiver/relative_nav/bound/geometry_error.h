@@ -1,19 +1,20 @@
 // The error that the relative geometry adds to a fix. docs/geometry-bound.md derives it.
 #pragma once
 
-#include "relative_nav/orientation.h"
+#include "relative_nav/bound/weights.h"
 
 namespace canopy::relative_nav {
 
-// The shares of one fix.
-struct Weights {
-  BySlot<double> peers{};
-  double strangers = 0;  // devices that hold no slot
-  double travel_s = 0;   // from the solved instant to the fix's
-  double walked_m = 0;   // by this device in that time
+// What the estimators have found in this epoch.
+struct Estimates {
+  const LayoutTracker& tracker;
+  const Orientation& orientation;
+  const BySlot<std::optional<double>>& heights_m;
+  double link_range_m;  // no device that is heard is further off
 };
 
-GeometryError bound_geometry(const Weights& weights, const Faults& faults, const LayoutTracker& tracker,
-                             const Orientation& orientation, const BySlot<std::optional<double>>& heights_m);
+// One error for each of `ladder`, whose members differ only in their rising counts of peers.
+std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
+                                          const Estimates& estimates);
 
 }  // namespace canopy::relative_nav

@@ -8,10 +8,11 @@ namespace canopy::relative_nav {
 
 // The most that a ride which the layout has not followed adds to the lever, whichever devices ride.
 struct UnseenRide {
-  double by_fix_m;
-  double by_signal_m;  // if it does not go on after the devices took their signal
+  double by_fix_m = 0;
+  double by_signal_m = 0;  // if it does not go on after the devices took their signal
 };
 
-UnseenRide unseen_ride(const Problem& problem);
+// No peer that is heard is further off than `link_range_m`.
+UnseenRide unseen_ride(const Problem& problem, double link_range_m);
 
 }  // namespace canopy::relative_nav

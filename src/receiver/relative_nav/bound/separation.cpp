@@ -230,40 +230,43 @@ double venue_variance_m2(const Problem& problem, const Adjustment& adjustment,
   return square(kVenueSkySigmaM) * most;
 }
 
+Adjustment::Response respond(const Problem& problem, const Adjustment& adjustment,
+                             Separation::Turned turned) {
+  return adjustment.respond(problem.lever,
+                            turned == Separation::Turned::kBySky ? problem.lever_m : Vec2::Zero());
+}
+
 }  // namespace
 
 Separation::Separation(const Problem& problem, const SkyPlaces& sky)
-    : problem_(problem),
-      anchors_(anchors_of(problem.graph(), problem.layout())),
+    : anchors_(anchors_of(problem.graph(), problem.layout())),
       layout_(problem.layout()),
       hypothesis_(first_hypothesis(problem, sky, layout_)),
       whole_(problem.graph(), layout_, anchors_, &hypothesis_) {}
 
-Adjustment::Response Separation::respond(const Adjustment& adjustment, Turned turned) const {
-  return adjustment.respond(problem_.lever, turned == Turned::kBySky ? problem_.lever_m : Vec2::Zero());
+double Separation::least_variance_m2(const Problem& problem, Turned turned) const {
+  const Adjustment::Response response = respond(problem, whole_, turned);
+  return major_variance(response.covariance_m2) +
+         venue_variance_m2(problem, whole_, response, hypothesis_.sky);
 }
 
-Mat2 Separation::least_covariance_m2(Turned turned) const {
-  const Adjustment::Response response = respond(whole_, turned);
-  return response.covariance_m2 +
-         venue_variance_m2(problem_, whole_, response, hypothesis_.sky) * Mat2::Identity();
+double Separation::move_if_level_m(const Problem& problem) const {
+  return relative_nav::move_if_level_m(problem, hypothesis_);
 }
 
-double Separation::move_if_level_m() const { return relative_nav::move_if_level_m(problem_, hypothesis_); }
-
-std::optional<Separation::Estimate> Separation::without_worst(Turned turned) const {
-  const Adjustment::Response first = respond(whole_, turned);
+std::optional<Separation::Estimate> Separation::without_worst(const Problem& problem, Turned turned) const {
+  const Adjustment::Response first = respond(problem, whole_, turned);
   const double bias_sigma_m =
-      std::sqrt(kRangeOverbound * problem_.tracker.findings().tests[kSelf].bias_variance_m2);
-  const Vec2 own_bias_m = problem_.layout().places[kSelf].biased
+      std::sqrt(kRangeOverbound * problem.tracker.findings().tests[kSelf].bias_variance_m2);
+  const Vec2 own_bias_m = problem.layout().places[kSelf].biased
                               ? Vec2::Zero()
                               : Vec2(whole_.bias_covariance_m2(first, kSelf) / bias_sigma_m);
   std::optional<Estimate> worst;
   double most_m = -1;
   std::vector<Suspects> sets =
-      worst_sets(problem_, first, own_bias_m, influences_of(problem_, whole_, first, hypothesis_.sky));
-  if (turned == Turned::kBySky) add_ends(problem_, hypothesis_.sky, sets);
-  add_outsiders(problem_, hypothesis_.outside, sets);
+      worst_sets(problem, first, own_bias_m, influences_of(problem, whole_, first, hypothesis_.sky));
+  if (turned == Turned::kBySky) add_ends(problem, hypothesis_.sky, sets);
+  add_outsiders(problem, hypothesis_.outside, sets);
   for (const Suspects& suspects : sets) {
     Layout layout = layout_;
     Hypothesis hypothesis = hypothesis_;
@@ -272,21 +275,21 @@ std::optional<Separation::Estimate> Separation::without_worst(Turned turned) con
       layout.places[slot].biased = true;
       hypothesis.sky[slot].reset();
     }
-    const Adjustment rest(problem_.graph(), layout, anchors_, &hypothesis);
+    const Adjustment rest(problem.graph(), layout, anchors_, &hypothesis);
     if (!rest.ok()) return std::nullopt;
-    const Adjustment::Response response = respond(rest, turned);
+    const Adjustment::Response response = respond(problem, rest, turned);
     const Term term{response.step_m.norm(), major_variance(response.covariance_m2) +
-                                                venue_variance_m2(problem_, rest, response, hypothesis.sky)};
+                                                venue_variance_m2(problem, rest, response, hypothesis.sky)};
     if (term.level_m() <= most_m) continue;
     most_m = term.level_m();
     const double fitted_m2 = major_variance(response.covariance_m2);
     const Mat2 widened_m2 = fitted_m2 / (major_variance(first.covariance_m2) + 1e-12) * first.covariance_m2;
     // The set may have opened another direction than the one that was worst before.
     const double short_m2 = std::max(0.0, major_variance(response.covariance_m2 - widened_m2));
-    worst = {
-        problem_.lever_m + response.step_m,
-        widened_m2 + (short_m2 + term.variance_m2 - fitted_m2) * Mat2::Identity(), term.variance_m2,
-        turned == Turned::kNo ? term.variance_m2 : major_variance(respond(rest, Turned::kNo).covariance_m2)};
+    worst = {problem.lever_m + response.step_m,
+             widened_m2 + (short_m2 + term.variance_m2 - fitted_m2) * Mat2::Identity(), term.variance_m2,
+             turned == Turned::kNo ? term.variance_m2
+                                   : major_variance(respond(problem, rest, Turned::kNo).covariance_m2)};
   }
   return worst;
 }

@@ -7,7 +7,7 @@ namespace canopy::relative_nav {
 
 class Separation {
  public:
-  // `sky` is in the frame.
+  // `sky` is in the frame. The solution with nothing left out serves later problems of the same layout too.
   Separation(const Problem& problem, const SkyPlaces& sky);
 
   // False if the normal equations are singular.
@@ -16,10 +16,10 @@ class Separation {
   // Whether the lever stays in the frame, or this epoch's sky turns it.
   enum class Turned : std::uint8_t { kNo, kBySky };
   // With no peer or pair left out.
-  Mat2 least_covariance_m2(Turned turned) const;
+  double least_variance_m2(const Problem& problem, Turned turned) const;
 
   // How far the lever moves if the height that barometers show across its gap is false.
-  double move_if_level_m() const;
+  double move_if_level_m(const Problem& problem) const;
 
   struct Estimate {
     Vec2 lever_m;
@@ -28,12 +28,9 @@ class Separation {
     double variance_m2;        // in the worst direction
     double frame_variance_m2;  // the same without the rotation
   };
-  std::optional<Estimate> without_worst(Turned turned) const;
+  std::optional<Estimate> without_worst(const Problem& problem, Turned turned) const;
 
  private:
-  Adjustment::Response respond(const Adjustment& adjustment, Turned turned) const;
-
-  const Problem& problem_;
   SlotSet anchors_;
   Layout layout_;  // with the freedoms that this device's own faults need
   Hypothesis hypothesis_;

@@ -12,6 +12,13 @@ constexpr double kMostSkyMisfit = 4;
 // A lead this large comes from many devices, whichever of them a fit follows.
 constexpr double kBeyondRefitLoss = 5 * kDecisiveLoss;
 
+// This epoch's sky positions, whose misfit also holds the error of each place.
+MatchGroup fresh_matches(const Problem& problem) {
+  MatchGroup matches = matches_of(problem.tracker.sky(), problem.layout());
+  for (Match& match : matches) match.variance_m2 += problem.tracker.quality(match.slot).variance_m2 / 2;
+  return matches;
+}
+
 }  // namespace
 
 void drop_own_if_in_question(const Faults& faults, MatchGroup& group) {
@@ -35,20 +42,26 @@ double safe_lead(std::span<const MatchGroup> groups, const RotationFit& best, co
   return std::reduce(leads.begin(), leads.end()) / std::max(1.0, best.misfit);
 }
 
-Mirror weigh_mirror(const Problem& problem, std::span<const MatchGroup> groups, const RotationFit& best) {
-  const bool mirrored = best.matrix.determinant() < 0;
+Handedness::Handedness(const Problem& problem, std::vector<MatchGroup> groups) : groups_(std::move(groups)) {
+  for (MatchGroup& group : groups_) drop_own_if_in_question(problem.faults, group);
+  const bool mirrored = problem.rotation.best.determinant() < 0;
+  best_ = fit_rotation(groups_, mirrored, problem.rotation.best);
+  other_ = fit_rotation(groups_, !mirrored, problem.rotation.mirror);
+}
+
+Mirror Handedness::mirror(const Problem& problem) const {
+  const bool mirrored = best_.matrix.determinant() < 0;
   const auto apart_m = [&](const RotationFit& other) {
-    return ((other.matrix - best.matrix) * problem.lever_m).norm();
+    return ((other.matrix - best_.matrix) * problem.lever_m).norm();
   };
-  const RotationFit other = fit_rotation(groups, !mirrored, problem.rotation.mirror);
-  Mirror mirror{safe_lead(groups, best, other, problem.faults.peers), apart_m(other)};
+  Mirror mirror{safe_lead(groups_, best_, other_, problem.faults.peers), apart_m(other_)};
   if (mirror.loss > kBeyondRefitLoss || problem.faults.peers <= 0) return mirror;
   // A room of liars can draw the fits of both hands to itself, so both are made again without each end.
-  for (const SlotSet& end : problem.ends(groups[RotationEvidence::kSky])) {
-    std::vector<MatchGroup> rest(groups.begin(), groups.end());
+  for (const SlotSet& end : problem.ends(groups_[RotationEvidence::kSky])) {
+    std::vector<MatchGroup> rest = groups_;
     for (MatchGroup& group : rest) std::erase_if(group, [&](const Match& match) { return end[match.slot]; });
-    const RotationFit same = fit_rotation(rest, mirrored, best.matrix);
-    const RotationFit refit = fit_rotation(rest, !mirrored, other.matrix);
+    const RotationFit same = fit_rotation(rest, mirrored, best_.matrix);
+    const RotationFit refit = fit_rotation(rest, !mirrored, other_.matrix);
     const double loss = (refit.loss - same.loss) / std::max(1.0, std::min(same.misfit, refit.misfit));
     if (loss < kDecisiveLoss) mirror.apart_m = std::max(mirror.apart_m, apart_m(refit));
     mirror.loss = std::min(mirror.loss, loss);
@@ -56,35 +69,35 @@ Mirror weigh_mirror(const Problem& problem, std::span<const MatchGroup> groups, 
   return mirror;
 }
 
-SkyCheck check_sky(const Problem& problem) {
-  const Faults& faults = problem.faults;
-  const MatchGroup all = matches_of(problem.tracker.sky(), problem.layout());
-  std::array groups{all};
-  for (Match& match : groups[0]) match.variance_m2 += problem.tracker.quality(match.slot).variance_m2 / 2;
-  drop_own_if_in_question(faults, groups[0]);
-  SkyCheck check{problem.rotation.best, {0, 2 * problem.lever_m.norm()}, {}};
-  if (groups[0].size() < 2) return check;
-
-  const bool mirrored = problem.rotation.best.determinant() < 0;
-  const RotationFit fit = fit_rotation(groups, mirrored, problem.rotation.best);
-  check.matrix = fit.matrix;
-  check.mirror = weigh_mirror(problem, groups, fit);
-
-  int contradicting = 0;
-  for (const Match& match : all) {
+SkyCheck::SkyCheck(const Problem& problem)
+    : hands_(problem, {fresh_matches(problem)}), matrix_(problem.rotation.best) {
+  if (hands_.groups()[0].size() < 2) return;
+  const RotationFit& fit = hands_.best();
+  matrix_ = fit.matrix;
+  for (const Match& match : matches_of(problem.tracker.sky(), problem.layout())) {
     const SkyPlace place{fit.matrix.transpose() * (match.target_m - fit.shifts_m[0]),
                          std::clamp(fit.misfit, kSkyOverbound, kMostSkyMisfit) * match.variance_m2};
     const double apart_m = (place.position_m - match.source_m).norm();
-    const bool in_question = match.slot == kSelf && faults.own_signal;
+    const bool in_question = match.slot == kSelf && problem.faults.own_signal;
     if (square(apart_m / kSigmas) < place.variance_m2 + problem.tracker.quality(match.slot).variance_m2) {
-      if (!in_question) check.places[match.slot] = place;
+      if (!in_question) places_[match.slot] = place;
       continue;
     }
-    check.contradiction_m += std::abs(problem.lever.coefficients[match.slot]) * apart_m;
-    if (!in_question) contradicting += match.slot == kSelf ? kSlots : 1;
+    apart_m_[match.slot] = apart_m;
+    if (!in_question) contradicting_ += match.slot == kSelf ? kSlots : 1;
   }
-  if (contradicting <= faults.peers) check.contradiction_m = 0;
-  return check;
+}
+
+Mirror SkyCheck::mirror(const Problem& problem) const {
+  return hands_.groups()[0].size() < 2 ? Mirror{0, 2 * problem.lever_m.norm()} : hands_.mirror(problem);
+}
+
+double SkyCheck::contradiction_m(const Problem& problem) const {
+  if (contradicting_ <= problem.faults.peers) return 0;
+  double sum_m = 0;
+  for (int slot = 0; slot < kSlots; ++slot)
+    sum_m += std::abs(problem.lever.coefficients[slot]) * apart_m_[slot];
+  return sum_m;
 }
 
 }  // namespace canopy::relative_nav

@@ -12,20 +12,43 @@ struct Mirror {
   double apart_m = 0;  // of its lever
 };
 
-// `best` is the fit of the believed handedness to `groups`.
-Mirror weigh_mirror(const Problem& problem, std::span<const MatchGroup> groups, const RotationFit& best);
+// The fits of both hands to the same evidence.
+class Handedness {
+ public:
+  // This device's own matches are left out if they are in question.
+  Handedness(const Problem& problem, std::vector<MatchGroup> groups);
 
-struct SkyCheck {
-  Mat2 matrix;  // from the frame to the ground, by this epoch's sky, in the handedness that is believed
-  Mirror mirror;
-  // In the frame, with variances that cover their tails. Those that contradict the layout are left out, and
-  // so is this device's own if its signal is in question.
-  SkyPlaces places;
-  // If more contradict it than can be wrong, the layout is. This is how far they would then move the lever.
-  double contradiction_m = 0;
+  std::span<const MatchGroup> groups() const { return groups_; }
+  // Of the handedness that is believed.
+  const RotationFit& best() const { return best_; }
+  Mirror mirror(const Problem& problem) const;
+
+ private:
+  std::vector<MatchGroup> groups_;
+  RotationFit best_;
+  RotationFit other_;
 };
 
-SkyCheck check_sky(const Problem& problem);
+class SkyCheck {
+ public:
+  explicit SkyCheck(const Problem& problem);
+
+  // From the frame to the ground, by this epoch's sky, in the handedness that is believed.
+  const Mat2& matrix() const { return matrix_; }
+  // In the frame, with variances that cover their tails. Those that contradict the layout are left out, and
+  // so is this device's own if its signal is in question.
+  const SkyPlaces& places() const { return places_; }
+  Mirror mirror(const Problem& problem) const;
+  // If more contradict it than can be wrong, the layout is. This is how far they would then move the lever.
+  double contradiction_m(const Problem& problem) const;
+
+ private:
+  Handedness hands_;
+  Mat2 matrix_;
+  SkyPlaces places_;
+  BySlot<double> apart_m_{};  // of each sky position that contradicts its place
+  int contradicting_ = 0;
+};
 
 // Its signal may be a repeater's, or its place may have moved with its ranges.
 void drop_own_if_in_question(const Faults& faults, MatchGroup& group);

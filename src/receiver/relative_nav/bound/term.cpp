@@ -6,12 +6,21 @@
 
 namespace canopy::relative_nav {
 
-double reach_of(const LayoutTracker& tracker, int slot) {
+double reach_of(const LayoutTracker& tracker, int slot, double link_range_m) {
   // A forged range can make a path too short.
   const BySlot<Place>& places = tracker.layout().places;
   const double placed_m =
       places[slot].placed ? (places[slot].position_m - places[kSelf].position_m).norm() : 0;
-  return std::min(std::max(tracker.quality(slot).reach_m, placed_m), kUnknownReachM);
+  return std::min(std::max(tracker.quality(slot).reach_m, placed_m), link_range_m);
+}
+
+Vec2 Problem::estimate_m() const {
+  Vec2 sum_m = Vec2::Zero();
+  for (int slot = 0; slot < kSlots; ++slot) {
+    sum_m += lever.coefficients[slot] *
+             (layout().places[slot].position_m + lever.after_s * tracker.plain_drift_m_s(slot));
+  }
+  return rotation.mean * sum_m;
 }
 
 std::array<SlotSet, 2> Problem::ends(const MatchGroup& matches) const {

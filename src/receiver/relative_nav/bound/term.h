@@ -17,9 +17,6 @@ struct Term {
   static Term of(const Ambiguity& ambiguity) { return {ambiguity.distance_m, ambiguity.variance_m2}; }
 };
 
-// The variance that covers the tail of a sky position, over the one that it states. A standing device's
-// echoes give its satellites' errors exponential tails, and a position is the sum of ten to thirty.
-inline constexpr double kSkyOverbound = 1.4;
 // The sky positions of one venue share an error that those of the next do not. Each satellite's excess path
 // has a deviation of up to 10 m among three systems, or 4 m with one, which is under this on each axis.
 inline constexpr double kVenueSkySigmaM = 4;
@@ -28,7 +25,7 @@ inline constexpr double kVenueSkySigmaM = 4;
 inline constexpr double kUnknownReachM = 1e5;
 
 // How far a peer can be from this device, whatever the layout says.
-double reach_of(const LayoutTracker& tracker, int slot);
+double reach_of(const LayoutTracker& tracker, int slot, double link_range_m);
 
 // One question: how wrong can this lever be, under these faults?
 struct Problem {
@@ -41,6 +38,8 @@ struct Problem {
 
   const Layout& layout() const { return tracker.layout(); }
   const RangeGraph& graph() const { return tracker.graph(); }
+  // The lever as a fix has it, on the ground.
+  Vec2 estimate_m() const;
   // As many of the matches' peers as can be wrong, from each end of the layout. The rotation may rest on
   // one such room.
   std::array<SlotSet, 2> ends(const MatchGroup& matches) const;

@@ -17,18 +17,13 @@ constexpr double kClimbM = 0.3;
 // two devices and fit within x deviations s, h is under sqrt(2 b s x), and so under sqrt(b s) (1 + x / 2).
 // Where the layout is narrower than b, or does not fit, a height can pass for distance, and only the reach
 // limits it.
-Term bound_height(const Weights& weights, const LayoutTracker& tracker,
-                  const BySlot<std::optional<double>>& heights_m) {
+HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.link_range_m) {
+  const LayoutTracker& tracker = estimates.tracker;
+  const BySlot<std::optional<double>>& heights_m = estimates.heights_m;
   const Layout& layout = tracker.layout();
   const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
   const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1e-6));
-  double offset_m = weights.strangers * kUnknownReachM;
-  double sigma_m = 0;
-  double peers = 0;
   for (int slot = 1; slot < kSlots; ++slot) {
-    const double weight = weights.peers[slot];
-    if (weight == 0) continue;
-    peers += weight;
     const double shown_m =
         heights_m[slot] && heights_m[kSelf] ? std::abs(*heights_m[slot] - *heights_m[kSelf]) : 0;
     const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
@@ -40,13 +35,20 @@ Term bound_height(const Weights& weights, const LayoutTracker& tracker,
     const double absorbed_m2 = 2 * range_m < width_m ? 2 * range_m * bias_m : square(range_m + bias_m);
     const Term fitted{std::sqrt(square(shown_m) + absorbed_m2 + square(hidden_m)), square(hidden_m / 2)};
     // The reach is a limit that the truth can lie at, so no part of it may pass for noise.
-    const Term reach{reach_of(tracker, slot), 0};
+    const Term reach{reach_of(tracker, slot, link_range_m_), 0};
     const Term& height =
         tracker.fits() && range_m < width_m && fitted.level_m() < reach.level_m() ? fitted : reach;
-    offset_m += weight * (shown_m + height.offset_m);
-    sigma_m += weight * std::sqrt(height.variance_m2);
+    offsets_m_[slot] = shown_m + height.offset_m;
+    sigmas_m_[slot] = std::sqrt(height.variance_m2);
+    levels_m_[slot] = shown_m + height.level_m();
   }
-  return {offset_m, square(peers * kBarometerSigmaM) + square(sigma_m) + square(kClimbM)};
+}
+
+// All peers may be on the other level together, so their deviations add up without averaging.
+Term HeightBound::bound(const Weights& weights, const Faults& faults) const {
+  const Weights sound = with_largest_mean(weights, faults, levels_m_, link_range_m_);
+  return {sound.mean(offsets_m_, link_range_m_),
+          square((1 - sound.own()) * kBarometerSigmaM) + square(sound.mean(sigmas_m_, 0)) + square(kClimbM)};
 }
 
 }  // namespace canopy::relative_nav

@@ -2,12 +2,22 @@
 #pragma once
 
 #include "relative_nav/bound/geometry_error.h"
-#include "relative_nav/bound/term.h"
 
 namespace canopy::relative_nav {
 
 // It holds however many barometers are wrong, and by whatever amounts.
-Term bound_height(const Weights& weights, const LayoutTracker& tracker,
-                  const BySlot<std::optional<double>>& heights_m);
+class HeightBound {
+ public:
+  explicit HeightBound(const Estimates& estimates);
+
+  Term bound(const Weights& weights, const Faults& faults) const;
+
+ private:
+  // Of each peer's height.
+  BySlot<double> offsets_m_{};
+  BySlot<double> sigmas_m_{};
+  BySlot<double> levels_m_{};
+  double link_range_m_;
+};
 
 }  // namespace canopy::relative_nav

@@ -10,7 +10,7 @@ namespace canopy::relative_nav {
 
 // The rotation's error moves a lever across itself.
 struct Swing {
-  Vec2 across;  // a unit vector in the frame
+  Vec2 across = Vec2::Zero();  // a unit vector in the frame
   Term term;
 };
 
@@ -19,7 +19,8 @@ class WorstTurn {
   // The matches' variances cover their tails.
   WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& groups);
 
-  // For the sets of at most `wrong_peers` that a search finds worst. The angle is about `Rotation::best`.
+  // For the sets of at most `wrong_peers` that a search finds worst, after the empty set. The angle is about
+  // `Rotation::best`.
   std::vector<Swing> swings(int wrong_peers) const;
 
  private:

@@ -14,6 +14,9 @@ inline constexpr double kDecisiveLoss = kSigmas * kSigmas / 2;
 // The variance that covers the tail of a sum of ranges, over the variance that fits them. An exponential
 // excess needs less than this from about ten pairs on, and the pairs that weigh most are left out.
 inline constexpr double kRangeOverbound = 2;
+// The variance that covers the tail of a sky position, over the one that it states. A standing device's
+// echoes give its satellites' errors exponential tails, and a position is the sum of ten to thirty.
+inline constexpr double kSkyOverbound = 1.4;
 
 // A minimum at a distance d, less likely by exp(-loss), needs only sqrt(kSigmas^2 - 2 loss) deviations of the
 // other errors beside it. By Cauchy's inequality, a variance of d^2 / (2 loss) then covers it. For a small

@@ -9,8 +9,6 @@ namespace {
 
 // The largest mean excess of a blocked pair that the envelope allows.
 constexpr double kMostExcessM = 15;
-// As in the bound: the variance that covers the tail of a sky position, over the one that it states.
-constexpr double kSkyOverbound = 1.4;
 // A nearer minimum lies in the same valley of the loss, where the linear analysis holds.
 constexpr double kOtherMinimumM = 2 * kSamePlaceM;
 // A descent converges in about half as many steps. Its slack shrinks threefold in each.

@@ -1,0 +1,118 @@
+#include "relative_nav/bound/layout_bound.h"
+
+#include "relative_nav/bound/minima.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// A grid that is shifted wrong by more than this misses the pool's peak, so its error does not average.
+constexpr double kAveragingM = 60;
+// A second solution is not worth its time unless it could be this much narrower before faults are allowed
+// for.
+constexpr double kLeastWidening = 1.3;
+// A smaller level than the signal's own hardly counts beside it, and is not sought again for fewer wrong
+// peers.
+constexpr double kSmallLevelM = 25;
+
+const std::array<Swing, 1> kNoSwing{};
+
+// Where the rotation is so poorly known that grids miss each other, the peak may follow any few of them.
+double unaveraged_m(const Problem& problem, const Term& rotated) {
+  const double chord = std::min(2.0, rotated.level_m() / (problem.lever_m.norm() + 1e-9));
+  const Vec2 middle_m =
+      problem.layout().places[kSelf].position_m - problem.lever_m / problem.lever.coefficients[kSelf];
+  double sum_m = 0;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    const double wrong_m = chord * (problem.layout().places[slot].position_m - middle_m).norm();
+    sum_m -= problem.lever.coefficients[slot] * std::max(0.0, wrong_m - kAveragingM);
+  }
+  return sum_m;
+}
+
+// How many times wider wrong peers make the deviation of the remembered rotation. They do as much to this
+// epoch's.
+double widening_of(std::span<const Swing> swings) {
+  const Swing& worst =
+      std::ranges::max(swings, {}, [](const Swing& swing) { return swing.term.variance_m2; });
+  return std::max(kLeastWidening, std::sqrt(worst.term.variance_m2 / (swings.front().term.variance_m2 + 1)));
+}
+
+}  // namespace
+
+// A rotation moves the lever across itself, and ranges err mostly along it.
+Term LayoutBound::Rest::with(std::span<const Swing> swings) const {
+  Term worst;
+  for (const auto& [across, turn] : swings) {
+    const Mat2 both_m2 = estimate.covariance_m2 + turn.variance_m2 * across * across.transpose();
+    const Term term{(apart_m + std::copysign(turn.offset_m, apart_m.dot(across)) * across).norm(),
+                    std::min(major_variance(both_m2), estimate.variance_m2 + turn.variance_m2)};
+    if (!(term.level_m() <= worst.level_m())) worst = term;
+  }
+  return worst;
+}
+
+LayoutBound::LayoutBound(const Problem& whole) : sky_(whole), remembered_(whole) {}
+
+// The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
+LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::span<const Swing> swings) {
+  Linear best;
+  const auto consider = [&](const std::optional<Rest>& rest, std::span<const Swing> its_swings) {
+    if (!rest) return;
+    const Term term = rest->with(its_swings);
+    if (term.level_m() < best.term.level_m()) best = {term, rest->estimate.frame_variance_m2};
+  };
+  consider(assessment.in_frame, swings);
+  consider(assessment.by_sky, kNoSwing);
+  best.term.offset_m = std::max(best.term.offset_m, assessment.if_level_m);
+  return best;
+}
+
+LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<const Swing> swings) {
+  using Turned = Separation::Turned;
+  if (!separation_) separation_.emplace(longest, sky_.places());
+  const auto rest_of = [&](Turned turned, const Mat2& matrix) -> std::optional<Rest> {
+    const std::optional<Separation::Estimate> estimate = separation_->without_worst(longest, turned);
+    if (!estimate) return std::nullopt;
+    return Rest{*estimate, estimate->lever_m - matrix.transpose() * longest.estimate_m()};
+  };
+  Assessment assessment;
+  if (separation_->ok()) {
+    assessment.in_frame = rest_of(Turned::kNo, longest.rotation.best);
+    const Term least{0, separation_->least_variance_m2(longest, Turned::kBySky)};
+    if (least.level_m() * widening_of(swings) < linear_of(assessment, swings).term.level_m())
+      assessment.by_sky = rest_of(Turned::kBySky, sky_.matrix());
+    assessment.if_level_m = separation_->move_if_level_m(longest);
+  }
+  const Mirror mirror = std::max(sky_.mirror(longest), remembered_.mirror(longest),
+                                 [](const Mirror& a, const Mirror& b) { return a.loss < b.loss; });
+  Ambiguity mirrored;
+  mirrored.include(mirror.apart_m, mirror.loss);
+  assessment.mirror = Term::of(mirrored);
+  const Term frame{0, linear_of(assessment, swings).frame_variance_m2};
+  assessment.minima = Term::of(other_minima(longest, frame.level_m()));
+  return assessment;
+}
+
+Bound LayoutBound::bound(const Problem& longest) {
+  const std::vector<Swing> swings = remembered_.swings(longest.faults.peers);
+  const bool is_small = assessment_ && assessment_->in_frame &&
+                        (assessment_->in_frame->with(kNoSwing) + assessment_->mirror + assessment_->minima +
+                         Term{assessment_->if_level_m, 0})
+                                .level_m() < kSmallLevelM &&
+                        !assessment_->by_sky;
+  if (!is_small) assessment_ = assess(longest, swings);
+  const Linear linear = linear_of(*assessment_, swings);
+  const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};
+  const double contradiction_m = sky_.contradiction_m(longest);
+  const std::array<std::pair<double, GeometryCause>, 5> causes{
+      {{Term{0, linear.frame_variance_m2}.level_m(), GeometryCause::kRanges},
+       {rotated.level_m(), GeometryCause::kRotation},
+       {assessment_->mirror.level_m(), GeometryCause::kMirrorImage},
+       {assessment_->minima.level_m(), GeometryCause::kOtherLayout},
+       {contradiction_m, GeometryCause::kSkyDisagrees}}};
+  return {linear.term + assessment_->mirror + assessment_->minima +
+              Term{contradiction_m + unaveraged_m(longest, rotated), 0},
+          std::ranges::max(causes).second};
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,57 @@
+// The error of a lever in a layout that fits its ranges: by the ranges, the rotation and the other minima.
+#pragma once
+
+#include "relative_nav/bound/averaged_rotation.h"
+#include "relative_nav/bound/separation.h"
+
+namespace canopy::relative_nav {
+
+struct Bound {
+  Term term;
+  GeometryCause cause;
+};
+
+// Holds what does not depend on how many peers are wrong.
+class LayoutBound {
+ public:
+  // `whole` has the lever of the whole pool.
+  explicit LayoutBound(const Problem& whole);
+
+  // `longest` has the longest lever that its wrong peers can leave. Each call allows for no more of them than
+  // the call before, so that an earlier answer still holds.
+  Bound bound(const Problem& longest);
+
+ private:
+  // The solution without the worst peers and pairs, and its distance from the lever that the fix uses.
+  struct Rest {
+    Separation::Estimate estimate;
+    Vec2 apart_m;
+
+    Term with(std::span<const Swing> swings) const;
+  };
+
+  // What the remembered rotation leaves, and what holds without it.
+  struct Assessment {
+    std::optional<Rest> in_frame;
+    std::optional<Rest> by_sky;
+    double if_level_m = 0;
+    Term mirror;
+    Term minima;
+  };
+
+  // Of a lever in the layout's own minimum and handedness.
+  struct Linear {
+    Term term{kUnknownReachM, 0};
+    double frame_variance_m2 = 0;
+  };
+
+  Assessment assess(const Problem& longest, std::span<const Swing> swings);
+  static Linear linear_of(const Assessment& assessment, std::span<const Swing> swings);
+
+  SkyCheck sky_;
+  AveragedRotation remembered_;
+  std::optional<Separation> separation_;
+  std::optional<Assessment> assessment_;
+};
+
+}  // namespace canopy::relative_nav

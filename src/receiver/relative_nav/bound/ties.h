@@ -1,0 +1,67 @@
+// How far a ride can have parted this device from each peer.
+//
+// A ride moves some devices together, and divides the layout into riders and the rest. Only a measurement
+// across that division can show it. Each measurement therefore *ties* its two ends: it limits how far a ride
+// can have parted them. Every path from this device to a peer crosses any division between the two, so their
+// parting is at most the loosest tie on the best path.
+#pragma once
+
+#include "relative_nav/bound/term.h"
+
+namespace canopy::relative_nav {
+
+class Ties {
+ public:
+  static constexpr int kDirections = 12;
+  // A blocked path or a forged report can tie two ends that have parted. The peers and the pairs are
+  // therefore dealt into groups, and each column of a parting does without what one group could falsify.
+  static constexpr int kGroups = kPeersPerWrong;
+  using ByDirection = Eigen::Array<float, kDirections, 1>;
+  using Parting = Eigen::Array<float, kDirections, kGroups>;
+
+  // The ride may go on until `until_s` past the solved instant. With no tie, it parts by `untied_m`.
+  Ties(const Problem& problem, double until_s, double untied_m);
+
+  // How far the ride can have gone since the range was made.
+  double since_m(const Range& range) const {
+    return problem_.faults.ride_m_s * std::max(0.0, until_s_ - range.dt_s);
+  }
+  // A range counts from the next follow().
+  void add(const Range& range);
+  void follow();
+  // This epoch's sky positions tie any two devices that have one, at the time of their signal.
+  void follow_sky();
+
+  // How far this device can have moved from its place relative to the peer, in each direction.
+  const Parting& parting_m(int slot) const { return partings_m_[slot]; }
+
+ private:
+  // How far `from` can have moved relative to `to`.
+  struct Tie {
+    int from;
+    int to;
+    int blocked_group;
+    int forged_group;  // kGroups if the range cannot be forged
+    float least_m;
+    ByDirection ring_m;
+    ByDirection outer_m;  // if the range may be too long
+  };
+
+  ByDirection along(const Vec2& way_m) const;
+  bool can_forge(int slot) const { return problem_.faults.peers > 0 && slot != kSelf; }
+  void tighten(int slot, const Parting& parting_m);
+
+  const Problem& problem_;
+  double until_s_;
+  float untied_m_;
+  ByDirection cosines_;
+  ByDirection sines_;
+  SlotSet too_near_;
+  std::vector<Tie> ties_;
+  std::size_t followed_ = 0;  // of the ties
+  BySlot<Parting> partings_m_;
+  BySlot<float> widest_m_{};  // of each parting
+  SlotSet tightened_;         // since their ties were last followed
+};
+
+}  // namespace canopy::relative_nav

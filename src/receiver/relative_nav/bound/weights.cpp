@@ -1,0 +1,84 @@
+#include "relative_nav/bound/weights.h"
+
+#include <numeric>
+
+namespace canopy::relative_nav {
+namespace {
+
+// Dinkelbach's method finds the largest ratio in this many rounds, or very nearly.
+constexpr int kRounds = 3;
+
+// Leaves out the peers with the highest scores, as many as can be wrong and as have a score above zero.
+// One peer stays, since the geometry adds nothing to a fix without any.
+template <typename Score>
+Weights without_highest(const Weights& weights, const Faults& faults, const Score& score) {
+  std::vector<std::pair<double, int>> scores;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (weights.peers[slot] > 0) scores.emplace_back(score(slot), slot);
+  }
+  if (scores.empty() && weights.strangers == 0) return weights;
+  const std::ptrdiff_t most = std::ssize(scores) - (weights.strangers > 0 ? 0 : 1);
+  const auto end = scores.begin() + std::clamp<std::ptrdiff_t>(faults.peers, 0, most);
+  std::ranges::nth_element(scores, end, std::greater());
+  Weights rest = weights;
+  for (const auto& [value, slot] : std::span(scores.begin(), end)) {
+    if (value > 0) rest.peers[slot] = 0;
+  }
+  // This device's share would grow too. To keep it as it is covers the pools that have lost fewer peers.
+  const double kept = (std::reduce(rest.peers.begin(), rest.peers.end()) + rest.strangers) /
+                      (faults.own_signal ? 1 : std::max(1 - weights.own(), 1e-12));
+  for (double& weight : rest.peers) weight /= kept;
+  rest.strangers /= kept;
+  return rest;
+}
+
+}  // namespace
+
+double Weights::own() const { return std::max(0.0, 1 - strangers - std::reduce(peers.begin(), peers.end())); }
+
+double Weights::mean(const BySlot<double>& values, double stranger_value) const {
+  return std::inner_product(peers.begin(), peers.end(), values.begin(), strangers * stranger_value);
+}
+
+Lever lever_of(const Weights& weights, const Layout& layout) {
+  Lever lever{{}, weights.travel_s};
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (!layout.places[slot].placed) continue;
+    lever.coefficients[slot] = -weights.peers[slot];
+    lever.coefficients[kSelf] += weights.peers[slot];
+  }
+  return lever;
+}
+
+// The lever is longest when the wrong peers lie on this device's side of the pool, or, if they are most of
+// its weight, around this device.
+Weights with_longest_lever(const Weights& weights, const Faults& faults, const Layout& layout) {
+  const auto lever_m = [&](const Weights& of) { return lever_of(of, layout).in(layout); };
+  const auto without_nearest = [&](const auto& nearness) {
+    return without_highest(weights, faults, [&](int slot) {
+      const Place& place = layout.places[slot];
+      return place.placed ? nearness(place.position_m - layout.places[kSelf].position_m) : 0;
+    });
+  };
+  const Vec2 side = lever_m(weights).normalized();
+  const Weights far_side =
+      without_nearest([&](const Vec2& way_m) { return kUnknownReachM + side.dot(way_m); });
+  const Weights far_off = without_nearest([&](const Vec2& way_m) { return kUnknownReachM - way_m.norm(); });
+  return lever_m(far_side).norm() > lever_m(far_off).norm() ? far_side : far_off;
+}
+
+Weights with_largest_mean(const Weights& weights, const Faults& faults, const BySlot<double>& values,
+                          double stranger_value) {
+  Weights worst = weights;
+  for (int round = 0; round < kRounds; ++round) {
+    const double mean = worst.mean(values, stranger_value);
+    const Weights rest = without_highest(weights, faults, [&](int slot) {
+      return weights.peers[slot] * (mean / std::max(1 - worst.own(), 1e-12) - values[slot]);
+    });
+    if (!(rest.mean(values, stranger_value) > mean)) break;
+    worst = rest;
+  }
+  return worst;
+}
+
+}  // namespace canopy::relative_nav

@@ -1,0 +1,30 @@
+// The shares of one fix, and what is left of them if some devices are wrong.
+#pragma once
+
+#include "relative_nav/bound/term.h"
+
+namespace canopy::relative_nav {
+
+struct Weights {
+  BySlot<double> peers{};
+  double strangers = 0;  // devices that hold no slot
+  double travel_s = 0;   // from the solved instant to the fix's
+  double walked_m = 0;   // by this device in that time
+
+  double own() const;
+  // Of one value for each peer, and another for every stranger. This device's own is zero.
+  double mean(const BySlot<double>& values, double stranger_value) const;
+};
+
+// Of the peers that have a place.
+Lever lever_of(const Weights& weights, const Layout& layout);
+
+// If some grids are wrong, the fix rests on the others. These are the weights of those others, for the wrong
+// devices whose absence makes the lever longest.
+Weights with_longest_lever(const Weights& weights, const Faults& faults, const Layout& layout);
+
+// The same for those whose absence raises the mean of `values` most.
+Weights with_largest_mean(const Weights& weights, const Faults& faults, const BySlot<double>& values,
+                          double stranger_value);
+
+}  // namespace canopy::relative_nav
