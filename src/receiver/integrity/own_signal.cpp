@@ -30,7 +30,11 @@ void OwnSignal::update(const Input& input) {
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
   // Over a fifth of those who placed the device may have been wrong, and be under a fifth of a larger crowd.
-  if (input.witnesses.neighbours > placed_among_ + fifth_of(placed_among_)) witnessed_.clear();
+  // A small group that hears a stranger may have met a crowd of any size.
+  const bool is_list_late =
+      input.witnesses.is_crowd && input.witnesses.neighbours < kEnvelope.sound_neighbours;
+  if (is_list_late || input.witnesses.neighbours > placed_among_ + fifth_of(placed_among_))
+    witnessed_.clear();
   if (input.witnesses.are_heard()) raise(Latch::kWitnessed);
   if (input.sighting) observe(*input.sighting);
 }

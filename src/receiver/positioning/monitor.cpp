@@ -31,6 +31,12 @@ Strength strength_of(const Grid& grid) {
   return weights > 0 ? Strength{sum / weights, 1 / std::sqrt(weights)} : Strength{0, most_hz};
 }
 
+// The share of a horizontal level that remains at the risk of the threat of a ride.
+double share_beside_ride() {
+  const integrity::ThreatRow& ride = integrity::row_of(integrity::Threat::kRide);
+  return std::sqrt(std::log(ride.risk / ride.prior) / std::log(integrity::kLastingRisk));
+}
+
 }  // namespace
 
 bool Monitor::is_witness(const Grid& grid) {
@@ -138,7 +144,13 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
       slip_m_s = std::max(slip_m_s,
                           (setting.velocity_m_s + (*sum)->solution.velocity_m_s - moved.device_m_s).norm());
   }
-  if (moved.device) moved.device->level_m += slip_m_s * kMiddleToFixS;
+  if (moved.device) {
+    // A ride that has just begun is not yet in the assistance. It is rare, so fewer deviations stand beside
+    // it.
+    double& level_m = moved.device->level_m;
+    level_m = std::max(level_m, share_beside_ride() * level_m + setting.own_ride.reach_m) +
+              slip_m_s * kMiddleToFixS;
+  }
   setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));

@@ -141,6 +141,14 @@ TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
   EXPECT_FALSE(epoch(at(0, 80)).device);
 }
 
+TEST_F(OwnSignalTest, TheWordOfAPocketLapsesWhenItHearsAStranger) {
+  meet_witnesses(0);
+  witnesses_ = crowd(9, 9);
+  EXPECT_TRUE(epoch(at(0, 80)).device);
+  witnesses_.is_crowd = true;
+  EXPECT_FALSE(epoch(at(0, 80)).device);
+}
+
 TEST_F(OwnSignalTest, AContradictionOutlastsItsWitnesses) {
   witnesses_ = crowd(30, 20);
   EXPECT_TRUE(epoch(at(150, 100), at(0, 40)).is_displaced);
