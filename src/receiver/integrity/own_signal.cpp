@@ -8,6 +8,8 @@ namespace {
 // One sighting that is off the track may be noise, and opens the hypothesis for its own epoch only. This many
 // in a row are a jump. As many comparisons clear one, since one may fall in a moment outside the envelope.
 constexpr int kInARow = 3;
+// A sound device owes its solo bound unless it has three witnesses. This many are surely more than three.
+constexpr double kFirstWitnesses = 3.5;
 constexpr std::uint8_t kStateFormat = 1;
 
 // Whether each place lies outside the other's region.
@@ -35,8 +37,17 @@ void OwnSignal::update(const Input& input) {
       input.witnesses.is_crowd && input.witnesses.neighbours < kEnvelope.sound_neighbours;
   if (is_list_late || input.witnesses.neighbours > placed_among_ + fifth_of(placed_among_))
     witnessed_.clear();
-  if (input.witnesses.are_heard()) raise(Latch::kWitnessed);
+  if (may_have_had_witnesses()) raise(Latch::kWitnessed);
   if (input.sighting) observe(*input.sighting);
+}
+
+// Witnesses count from the fourth second, and weak ones can take longer to find their signal. So if the first
+// of them fall silent or deaf while the census has yet to decide on the rest, all may have been witnesses.
+bool OwnSignal::may_have_had_witnesses() {
+  const Witnesses& witnesses = input_.witnesses;
+  const bool were_cut_short = most_known_ >= kFirstWitnesses && witnesses.known < most_known_ / 2;
+  most_known_ = witnesses.can_object() && witnesses.is_link_wide ? std::max(most_known_, witnesses.known) : 0;
+  return witnesses.are_heard() || were_cut_short;
 }
 
 // Clause (b) needs ten seconds of running, in which a weak signal is not always found. A strong one would

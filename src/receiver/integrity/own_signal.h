@@ -56,6 +56,7 @@ class OwnSignal {
   void read_state();
   void observe(const OwnSighting& sighting);
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
+  bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
   bool is_astray() const;
   bool lies_outside_assistance(const Place& place) const;
@@ -69,6 +70,7 @@ class OwnSignal {
   bool has_started_ = false;
   double running_s_ = 0;
   std::size_t most_neighbours_ = 0;
+  double most_known_ = 0;         // witnesses, since the census last ruled out ten
   std::size_t placed_among_ = 0;  // the neighbours when witnesses last placed the device
   int strikes_ = 0;               // sightings in a row that were off the track
   int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal

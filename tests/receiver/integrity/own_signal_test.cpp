@@ -149,6 +149,21 @@ TEST_F(OwnSignalTest, TheWordOfAPocketLapsesWhenItHearsAStranger) {
   EXPECT_FALSE(epoch(at(0, 80)).device);
 }
 
+TEST_F(OwnSignalTest, AFewWitnessesLatchItOnlyIfTheyGoBeforeTheRestAreShownDeaf) {
+  for (const bool are_shown_deaf : {false, true}) {
+    restart({}, 0);
+    witnesses_ = crowd(12, 4);
+    witnesses_.undecided = 8;
+    run(8, at(0, 80));
+    if (are_shown_deaf) {
+      witnesses_.undecided = 0;
+      epoch(at(0, 80));
+    }
+    witnesses_ = crowd(12, 0);
+    EXPECT_EQ(run(5, at(0, 80)).is_open, !are_shown_deaf);
+  }
+}
+
 TEST_F(OwnSignalTest, AContradictionOutlastsItsWitnesses) {
   witnesses_ = crowd(30, 20);
   EXPECT_TRUE(epoch(at(150, 100), at(0, 40)).is_displaced);
