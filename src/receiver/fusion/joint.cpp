@@ -110,6 +110,7 @@ class ScatterMeter {
     const double weight =
         kept * typical_gain / square(probe.noise_variance + typical_gain * 2 * kTypicalScatterM2);
     excess_ += weight * (square(probe.slope) - kept * probe.noise_variance);
+    noise_ += weight * kept * probe.noise_variance;
     gain_ += weight * kept * probe.scatter_gain;
     // Squares of heavy-tailed errors vary more than a Gaussian's, whose factor would be 2.
     excess_variance_ +=
@@ -123,12 +124,17 @@ class ScatterMeter {
     const double trust = square(kTypicalScatterM2) / (square(kTypicalScatterM2) + variance);
     const double expected = std::max(kTypicalScatterM2 + trust * (measured - kTypicalScatterM2), 4.0);
     const double sigma = std::sqrt(variance) * std::max(1.0, measured / (2 * kTypicalScatterM2));
-    return {expected, std::max(expected, std::min(std::max(measured, 0.0) + 3 * sigma,
+    // If an estimate of a variance errs by a share r, an error passes K estimated deviations as often as it
+    // would pass K true ones once the estimate is raised by K^2 r / 4 standard errors.
+    const double share = sigma / (noise_ / gain_ + std::max(measured, 0.0));
+    const double errors = std::clamp(-std::log(integrity::kLastingRisk) / 2 * share, 1.0, 3.0);
+    return {expected, std::max(expected, std::min(std::max(measured, 0.0) + errors * sigma,
                                                   std::max(worst_m2, 1.3 * expected)))};
   }
 
  private:
   double excess_ = 0;
+  double noise_ = 0;
   double gain_ = 0;
   double excess_variance_ = 0;
 };

@@ -8,14 +8,14 @@ SeparationInput question_for(const Source& source, const Margin& margin, const E
           margin.allowance, source.earlier,        margin.wrong.share / margin.wrong.chance};
 }
 
-// The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry.
+// The levels of a source if every grid in it is sound, though wrong peers may have misled the geometry. The
+// sets of wrong peers cover the higher rungs, all but their rides.
 ProtectionLevels bound_whole(const Source& source, const Evidence& evidence) {
-  ProtectionLevels levels;
+  ProtectionLevels levels =
+      separate(source.ranges, question_for(source, source.margins.front(), evidence)).levels;
   for (const Margin& margin : source.margins) {
-    const Separation separation = separate(source.ranges, question_for(source, margin, evidence));
-    levels.cover(separation.levels);
-    if (separation.beside_ride_m)
-      levels.horizontal.cover({margin.ride_m + *separation.beside_ride_m, Threat::kRide});
+    if (const auto beside_m = level_beside_ride_m(source.ranges, question_for(source, margin, evidence)))
+      levels.horizontal.cover({margin.ride_m + *beside_m, Threat::kRide});
   }
   return levels;
 }
@@ -23,16 +23,18 @@ ProtectionLevels bound_whole(const Source& source, const Evidence& evidence) {
 // By the pool, whichever of the suspects are wrong. They are at least as many as each rung says. `all` is
 // with none wrong.
 Separation bound_pool(const Evidence& evidence, const ProtectionLevels& all, Suspects suspects) {
-  if (!evidence.pool || !all.is_bounded()) return {all};
+  if (!evidence.pool || !all.is_bounded()) return {all, evidence.fix_m, all};
   const Source& pool = *evidence.pool;
   Separation worst{all};
   for (const Margin& margin : pool.margins) {
     suspects.peers = std::max(suspects.peers, margin.wrong.count);
     if (suspects.peers == 0 && !suspects.self) continue;
-    const Separation rest =
-        separate_peers(pool.ranges, evidence.influence, suspects, question_for(pool, margin, evidence));
     const bool is_first = &margin == &pool.margins.front();
-    if (is_first) worst.centre_m = rest.centre_m;
+    SeparationInput question = question_for(pool, margin, evidence);
+    if (!is_first) question.centre_m = worst.centre_m;
+    const Separation rest = separate_peers(pool.ranges, evidence.influence, suspects, question);
+    worst.centre_m = rest.centre_m;
+    worst.about_centre.cover(rest.about_centre);
     worst.levels.cover(is_first ? rest.levels : rest.levels.named(Threat::kUnluckySample));
     if (!worst.levels.is_bounded()) break;
   }
@@ -51,8 +53,8 @@ Bound bound(const Evidence& evidence) {
   const ProtectionLevels all = evidence.pool ? bound_whole(*evidence.pool, evidence) : none;
   const OwnDoubt& doubt = evidence.doubt;
 
-  const Separation by_peers =
-      doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true}) : Separation{none};
+  const Separation by_peers = doubt.is_open ? bound_pool(evidence, all, {doubt.wrong_peers, true})
+                                            : Separation{none, evidence.fix_m, none};
 
   // The own signal is sound. Levels that do without it, and without as many peers, hold then too.
   const bool is_implied = by_peers.levels.is_bounded();
@@ -68,13 +70,9 @@ Bound bound(const Evidence& evidence) {
   ProtectionLevels displaced = by_peers.levels;
   displaced.narrow(result.parts.remembered);
   result.levels.cover(displaced);
-  const double level_m = by_peers.levels.horizontal.metres;
   result.by_peers_m = by_peers.centre_m;
-  result.by_peers_level_m =
-      std::max(level_m - (by_peers.centre_m - evidence.fix_m).head<2>().norm(), level_m / 2);
-  const double vertical_m = by_peers.levels.vertical.metres;
-  result.by_peers_vertical_m =
-      std::max(vertical_m - std::abs(by_peers.centre_m.z() - evidence.fix_m.z()), vertical_m / 2);
+  result.by_peers_level_m = by_peers.about_centre.horizontal.metres;
+  result.by_peers_vertical_m = by_peers.about_centre.vertical.metres;
   return result;
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 // A set that pulls between two of these directions pulls at most 8% harder than along the nearer.
 constexpr int kDirections = 8;
+// With no more sets of wrong peers than this, every one is tried. Six peers have at most so many.
+constexpr std::size_t kMostSets = 20;
 // One step of Newton's method reaches this far down a peak's side.
 constexpr double kMostStepM = 0.5 * gnss::kChipM;
 // The peaks were picked where the sum is highest, which lends even noise about 3 deviations.
@@ -40,6 +42,7 @@ std::vector<Pseudorange> ranges_of(std::span<const Pseudorange> ranges, const In
     const double weaker = weak_peak_factor(deflection) / weak_peak_factor(influence.deflection[s]);
     range.advance_m += step_m;
     range.own_m2.expected *= growth;
+    range.noise_m2 *= growth;
     // The step's own error grows as the cube of its length.
     range.own_m2.overbound = range.own_m2.overbound * growth * square(std::max(weaker, 1.0)) +
                              square(step_m * square(step_m / kMostStepM));
@@ -74,6 +77,57 @@ Pulls pulls_of(std::span<const Pseudorange> ranges, const Influence& influence, 
           (gains.cwiseAbs2() * own_m2).cwiseSqrt()};
 }
 
+// Each peer's squared shares of the peaks' power, added up.
+Eigen::VectorXd sole_shares(const Influence& influence, const Suspects& suspects) {
+  Eigen::ArrayXXd power = influence.power.max(0.0);
+  for (Eigen::Index i = 0; i < power.cols(); ++i) {
+    if (suspects.self && influence.devices[static_cast<std::size_t>(i)].is_self) power.col(i) = 0;
+  }
+  return (power.colwise() / power.rowwise().sum().max(1e-12)).square().colwise().sum();
+}
+
+// A harm of 1 for the members of each set of `count` peers, if there are few enough sets to try them all.
+std::vector<Eigen::VectorXd> all_sets(const Influence& influence, std::size_t count) {
+  std::vector<Eigen::Index> peers;
+  for (Eigen::Index i = 0; i < std::ssize(influence.devices); ++i) {
+    if (!influence.devices[static_cast<std::size_t>(i)].is_self) peers.push_back(i);
+  }
+  std::vector<char> is_member(peers.size());
+  std::fill_n(is_member.begin(), std::min(count, peers.size()), 1);
+  std::vector<Eigen::VectorXd> sets;
+  do {
+    if (sets.size() == kMostSets) return {};
+    Eigen::VectorXd& harm = sets.emplace_back(Eigen::VectorXd::Zero(std::ssize(influence.devices)));
+    for (std::size_t p = 0; p < peers.size(); ++p) harm[peers[p]] = is_member[p];
+  } while (std::ranges::prev_permutation(is_member).found);
+  return sets;
+}
+
+// The orders in which peers are suspected. The first is by weight.
+std::vector<Eigen::VectorXd> harms_of(std::span<const Pseudorange> ranges, const Influence& influence,
+                                      const Suspects& suspects, double time_limit_s) {
+  const Pulls pulls = pulls_of(ranges, influence, time_limit_s);
+  // Wrong devices that outweigh the rest have the peaks where they want them, and need not pull.
+  std::vector<Eigen::VectorXd> harms{pulls.share};
+  if (const std::vector<Eigen::VectorXd> sets = all_sets(influence, suspects.peers); !sets.empty()) {
+    harms.insert(harms.end(), sets.begin(), sets.end());
+    return harms;
+  }
+  // A peer who alone shows a satellite neither pulls its peak nor need weigh much.
+  harms.push_back(sole_shares(influence, suspects));
+  // Leaving out a small share of the weight widens the deviation by half of that share.
+  const double widening = std::sqrt(-2 * std::log(kLastingRisk)) / 2;
+  const auto add = [&](const Vec3& direction) {
+    const double sigma_m = direction.cwiseProduct(pulls.own_sigma_m).norm();
+    harms.emplace_back(pulls.position_m.transpose() * direction + widening * sigma_m * pulls.share);
+  };
+  for (int k = 0; k < kDirections; ++k)
+    add({std::cos(2 * kPi * k / kDirections), std::sin(2 * kPi * k / kDirections), 0});
+  add(Vec3::UnitZ());
+  add(-Vec3::UnitZ());
+  return harms;
+}
+
 // Leaves out the suspects that do the most `harm`.
 Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influence, Suspects suspects) {
   std::vector<Eigen::Index> order(influence.devices.size());
@@ -95,31 +149,18 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 }  // namespace
 
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
-                          const Suspects& suspects, const SeparationInput& question) {
-  // Leaving out a small share of the weight widens the deviation by half of that share.
-  const double widening = std::sqrt(-2 * std::log(kLastingRisk)) / 2;
+                          const Suspects& suspects, SeparationInput question) {
   const Threat threat = suspects.self ? Threat::kOwnSignal : Threat::kPeers;
-  const Pulls pulls = pulls_of(ranges, influence, question.time_limit_s);
-  // Wrong devices that outweigh the rest have the peaks where they want them, and need not pull.
-  std::vector<Eigen::VectorXd> harms{pulls.share};
-  const auto add = [&](const Vec3& direction) {
-    const double sigma_m = direction.cwiseProduct(pulls.own_sigma_m).norm();
-    harms.emplace_back(pulls.position_m.transpose() * direction + widening * sigma_m * pulls.share);
-  };
-  for (int k = 0; k < kDirections; ++k)
-    add({std::cos(2 * kPi * k / kDirections), std::sin(2 * kPi * k / kDirections), 0});
-  add(Vec3::UnitZ());
-  add(-Vec3::UnitZ());
-
   Separation worst;
   std::vector<Eigen::VectorXd> tried;
-  for (const Eigen::VectorXd& harm : harms) {
+  for (const Eigen::VectorXd& harm : harms_of(ranges, influence, suspects, question.time_limit_s)) {
     const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
     if (std::ranges::find(tried, kept) != tried.end()) continue;
-    const Separation rest = separate(ranges_of(ranges, influence, kept), question);
-    if (tried.empty()) worst.centre_m = rest.centre_m;
     tried.push_back(kept);
+    const Separation rest = separate(ranges_of(ranges, influence, kept), question);
+    question.centre_m = worst.centre_m = rest.centre_m;
     worst.levels.cover(rest.levels.named(threat));
+    worst.about_centre.cover(rest.about_centre);
     if (!worst.levels.is_bounded()) break;
   }
   return worst;

@@ -1,5 +1,6 @@
-// The hypotheses that some of the pooled devices are wrong. No set is enumerated: each device's part in the
-// joint peaks is linearised, and the sets that pull hardest in each direction are left out in turn.
+// The hypotheses that some of the pooled devices are wrong. Each device's part in the joint peaks is
+// linearised. A small pool tries every set, and in a larger one the sets that pull hardest in each direction
+// are left out in turn.
 #pragma once
 
 #include "integrity/separation.h"
@@ -27,10 +28,10 @@ struct Suspects {
   bool self = false;
 };
 
-// The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. The centre
-// is the solution without the heaviest.
+// The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. Unless the
+// question has a centre, that is the solution without the heaviest.
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
-                          const Suspects& suspects, const SeparationInput& question);
+                          const Suspects& suspects, SeparationInput question);
 
 // Noise that lifts a peak also makes it look more precise than it is. This scales the deviation of a peak
 // with this deflection to cover that.

@@ -27,7 +27,9 @@ struct ProtectionLevels {
   ProtectionLevel horizontal;
   ProtectionLevel vertical;
 
-  static ProtectionLevels unbounded(Threat threat) { return {{kUnbounded, threat}, {kUnbounded, threat}}; }
+  static constexpr ProtectionLevels unbounded(Threat threat) {
+    return {{kUnbounded, threat}, {kUnbounded, threat}};
+  }
   bool is_bounded() const { return horizontal.metres < kUnbounded && vertical.metres < kUnbounded; }
 
   // Either hypothesis may be the true one.

@@ -1,9 +1,9 @@
 #include "integrity/separation.h"
 
-#include <Eigen/LU>
 #include <algorithm>
 
 #include "gnss/signal.h"
+#include "integrity/subsets.h"
 
 namespace canopy::integrity {
 namespace {
@@ -16,225 +16,242 @@ constexpr double kImageM = 1.25 * gnss::kChipM;
 constexpr double kMeaninglessM = 3.5 * gnss::kChipM;
 // A region that also measures the variance is left this many times as often as one that knows it.
 constexpr double kUnknownVarianceCost = 3;
-
-// A weighted fit that is free of some of the measurements.
-struct Subset {
-  Vec3 position_m;
-  Mat3 m2;
-  Vec3 ionosphere_m;  // what the model's error can add, either way
-  double chi2;
-  int freedom;
-};
-
-// The fit to all ranges, from which any one or two are taken out by a downdate. The knowledge of the time is
-// one more measurement, after the ranges.
-class Fit {
- public:
-  Fit(std::span<const Pseudorange> ranges, double time_limit_s) {
-    const auto count = std::ssize(ranges) + 1;
-    Eigen::Matrix<double, kStates, Eigen::Dynamic> rows(kStates, count);
-    Eigen::VectorXd variances(count);
-    misfits_.setZero(count, 2);
-    for (Eigen::Index i = 0; i < std::ssize(ranges); ++i) {
-      const Pseudorange& range = ranges[static_cast<std::size_t>(i)];
-      rows.col(i) = gradient(range);
-      variances[i] = range.overbound_m2();
-      misfits_.row(i) << range.advance_m, kIonosphereShare * range.ionosphere_m;
-    }
-    rows.col(count - 1) = State::Unit(kTime);
-    variances[count - 1] = time_variance_ms2(time_limit_s);
-
-    const decltype(rows) weighted = rows * variances.cwiseInverse().asDiagonal();
-    const StateMatrix covariance = inverse(prior_information() + weighted.lazyProduct(rows.transpose()));
-    const Eigen::Matrix<double, kStates, 2> states = covariance * weighted.lazyProduct(misfits_);
-    misfits_ -= rows.transpose().lazyProduct(states);
-    const decltype(rows) gains = covariance.lazyProduct(rows);
-    gains_ = gains.topRows<3>();
-    misfit_covariance_ = -rows.transpose().lazyProduct(gains);
-    misfit_covariance_.diagonal() += variances;
-    const double chi2 = misfits_.col(0).cwiseAbs2().cwiseQuotient(variances).sum() +
-                        states.col(0).dot(prior_information() * states.col(0));
-    all_ = {states.col(0).head<3>(), covariance.topLeftCorner<3, 3>(), states.col(1).head<3>(), chi2,
-            static_cast<int>(ranges.size()) - kTime};
-  }
-
-  const Subset& all() const { return all_; }
-  Eigen::Index time() const { return gains_.cols() - 1; }
-
-  Subset without(Eigen::Index i) const {
-    return less(all_, gains_.col(i), misfits_.row(i), misfit_covariance_(i, i));
-  }
-
-  // `subset` is without(i).
-  Subset without(const Subset& subset, Eigen::Index i, Eigen::Index j) const {
-    const double link = misfit_covariance_(i, j) / misfit_covariance_(i, i);
-    return less(subset, gains_.col(j) - link * gains_.col(i), misfits_.row(j) - link * misfits_.row(i),
-                misfit_covariance_(j, j) - link * misfit_covariance_(i, j));
-  }
-
- private:
-  static Subset less(const Subset& from, const Vec3& gain, const Eigen::RowVector2d& misfit,
-                     double variance) {
-    constexpr double kUncheckedM2 = 1e-12;
-    const Vec3 step = gain / std::max(variance, kUncheckedM2);
-    return {from.position_m - step * misfit[0], from.m2 + step * gain.transpose(),
-            from.ionosphere_m - step * misfit[1],
-            std::max(0.0, from.chi2 - square(misfit[0]) / std::max(variance, kUncheckedM2)),
-            from.freedom - 1};
-  }
-
-  Subset all_;
-  Eigen::Matrix3Xd gains_;
-  Eigen::MatrixX2d misfits_;  // the residuals of the advances, and of the ionosphere's bias
-  Eigen::MatrixXd misfit_covariance_;
-};
+// The true variance of noise is at least this share of the stated one.
+constexpr double kLeastNoiseShare = 0.6;
+// Noise is told from lasting errors once this many epochs have averaged it, and it is this much of the
+// residuals.
+constexpr double kLeastAveragedEpochs = 10;
+constexpr double kLeastNoiseOfResiduals = 0.25;
+// This epoch's residuals pass the earlier ones by this factor only rarely, unless the venue has grown
+// harsher.
+constexpr double kMostChanceGrowth = 1.5;
 
 // Squared deviations that an error passes with a given risk.
 class Quantiles {
  public:
   // A circular Gaussian passes r with probability exp(-r^2 / 2). On a line that is divided by Mills's ratio.
-  Quantiles(double risk, double freedom)
+  explicit Quantiles(double risk)
       : plane_(-2 * std::log(risk)),
-        line_(std::max(plane_ - std::log(kPi / 2 * std::max(plane_ - 3, 1.0)), 0.0)),
-        freedom_(freedom),
-        growth_(std::exp(plane_ / std::max(freedom, 0.1))) {}
+        line_(std::max(plane_ - std::log(kPi / 2 * std::max(plane_ - 3, 1.0)), 0.0)) {}
 
+  double plane() const { return plane_; }
   double line() const { return line_; }
-  // Along the major axis of an ellipse, from a line at a roundness of 0 to a circle at 1.
-  double ellipse(double roundness) const { return std::lerp(line_, plane_, roundness); }
+  // Along the major axis of an ellipse whose minor variance is `roundness` times its major one. Its far tail
+  // is that of a line over sqrt(1 - roundness), and never more than a circle's.
+  double ellipse(double roundness) const { return std::min(plane_, line_ + roundness / (1 - roundness)); }
 
-  // The share of the envelope's variance that residuals with this chi-square leave possible. The region is
-  // that of the likelihood ratio over the position and the variance together. It is Fisher's where the
-  // envelope's limit is far, and the envelope's own where the residuals are as large as it allows.
-  double share(double chi2) const {
-    const double measured = chi2 / freedom_;
+ private:
+  double plane_;
+  double line_;
+};
+
+// The share of the envelope's variance that residuals leave possible. The region is that of the likelihood
+// ratio over the position and the variance together. It is Fisher's where the envelope's limit is far, and
+// the envelope's own where the residuals are as large as it allows.
+class PossibleShare {
+ public:
+  PossibleShare(const Quantiles& quantiles, double freedom)
+      : plane_(quantiles.plane()), freedom_(freedom), growth_(std::exp(plane_ / std::max(freedom, 0.1))) {}
+
+  // `measured` is the chi-square for each degree of freedom.
+  double operator()(double measured) const {
     if (!(freedom_ > 0 && measured < 1)) return 1;
-    if (measured * growth_ <= 1) return chi2 * (growth_ - 1) / plane_;
+    if (measured * growth_ <= 1) return measured * freedom_ * (growth_ - 1) / plane_;
     return 1 - freedom_ * (measured - 1 - std::log(measured)) / plane_;
   }
 
  private:
   double plane_;
-  double line_;
   double freedom_;
   double growth_;
 };
 
-class Leveller {
+// What the ranges show of the venue, whichever hypothesis is true.
+struct Venue {
+  double expected_share = 0;  // of the envelope's variance, in a typical venue
+  double least_share = 0;
+  double noise_share = 0;
+};
+
+Venue venue_of(std::span<const Pseudorange> ranges, const Subset& best) {
+  Venue venue{.noise_share = noise_share_of(ranges)};
+  for (const Pseudorange& range : ranges)
+    venue.expected_share += (range.expected_m2() + range.ambiguity_m2) / range.overbound_m2();
+  venue.expected_share /= static_cast<double>(ranges.size());
+  // No venue is taken to be better than a typical one. Ranges that fit no hypothesis are worse than the
+  // envelope allows, and their misfit is then the scale.
+  venue.least_share = std::max(venue.expected_share, best.chi2 / std::max(best.freedom, 1) / 2);
+  return venue;
+}
+
+// The region about each subset that has the same degrees of freedom and the same risk.
+class Regions {
  public:
-  Leveller(std::span<const Pseudorange> ranges, const SeparationInput& question, const Subset& best)
-      : question_(question) {
-    for (const Pseudorange& range : ranges)
-      expected_share_ += (range.expected_m2() + range.ambiguity_m2) / range.overbound_m2();
-    expected_share_ /= static_cast<double>(ranges.size());
-    // No venue is taken to be better than a typical one. Ranges that fit no hypothesis are worse than the
-    // envelope allows, and their misfit is then the scale.
-    least_share_ = std::max(expected_share_, best.chi2 / std::max(best.freedom, 1) / 2);
-  }
+  Regions(const SeparationInput& question, const Venue& venue, int freedom, double risk, Threat threat)
+      : question_(question),
+        venue_(venue),
+        freedom_(std::max(freedom, 0)),
+        quantiles_(risk / kUnknownVarianceCost),
+        possible_(quantiles_, freedom_ + question.earlier.misfit.freedom),
+        threat_(threat) {}
 
-  Quantiles quantiles(double risk, const Subset& subset) const {
-    return {risk / kUnknownVarianceCost, subset.freedom + question_.earlier.misfit.freedom};
-  }
-
-  ProtectionLevels operator()(const Subset& subset, const Quantiles& quantiles, Threat threat) const {
+  // The share of the envelope's variance that is possible, which grows with a subset's chi-square.
+  double share(double chi2) const {
+    const Earlier& earlier = question_.earlier;
+    const double now = chi2 / std::max(freedom_, 1.0);
+    const double before = earlier.misfit.freedom > 0 ? earlier.misfit.chi2 / earlier.misfit.freedom : 0;
+    // Noise is new in every epoch and its variance is known, so only the rest of the mean residuals is
+    // uncertain.
+    const double noise = kLeastNoiseShare * earlier.noise_share;
+    if (earlier.epochs >= kLeastAveragedEpochs && noise > kLeastNoiseOfResiduals * before) {
+      const double more_noise = std::max(venue_.noise_share - earlier.noise_share, 0.0);
+      const double lasting = std::max(before, now / kMostChanceGrowth - more_noise) - noise;
+      const double lasting_share = possible_(std::max(lasting, 0.0) / (1 - noise)) * (1 - noise);
+      return std::max(std::min(noise + more_noise + lasting_share, 1.0), venue_.least_share);
+    }
     // Earlier residuals add certainty, but cannot speak for a venue that has grown harsher.
-    const double earlier_chi2 =
-        std::max(question_.earlier.misfit.chi2,
-                 subset.chi2 / std::max(subset.freedom, 1) * question_.earlier.misfit.freedom / 2);
-    const double share = std::max(quantiles.share(subset.chi2 + earlier_chi2), least_share_);
-    const Allowance& allowance = question_.allowance;
-    const Mat2 plane_m2 = share * subset.m2.topLeftCorner<2, 2>() + allowance.plane_m2;
-    const double major = major_variance(plane_m2);
-    const double roundness = (plane_m2.trace() - major) / major;
-    const Vec3 apart_m = subset.position_m - question_.fix_m;
-    const double bias_m2 = apart_m.head<2>().squaredNorm() + subset.ionosphere_m.head<2>().squaredNorm() +
-                           2 * std::abs(apart_m.head<2>().dot(subset.ionosphere_m.head<2>()));
-    const double horizontal_m = std::sqrt(bias_m2) + std::sqrt(major * quantiles.ellipse(roundness));
-    const double vertical_m = std::abs(apart_m.z()) + std::abs(subset.ionosphere_m.z()) +
-                              std::sqrt(quantiles.line() * (share * subset.m2(kUp, kUp) + allowance.up_m2));
-    return {{horizontal_m + allowance.plane_m, threat}, {vertical_m + allowance.up_m, threat}};
+    const double both =
+        (chi2 + std::max(before, now / 2) * earlier.misfit.freedom) / (freedom_ + earlier.misfit.freedom);
+    return std::max(possible_(both), venue_.least_share);
   }
 
-  // A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
-  ProtectionLevels rare(const Subset& subset, const Subset& rival, Threat threat) const {
-    const double scale = std::max(expected_share_, subset.chi2 / std::max(subset.freedom, 1));
-    const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
-    const double chance = std::min(row_of(threat).prior * std::exp(std::max(evidence, 0.0)), 1.0);
-    const double risk = row_of(threat).risk * question_.risk_factor / chance;
-    return risk < 1 ? (*this)(subset, quantiles(risk, subset), threat) : ProtectionLevels{};
+  // Widens the levels, and those about the centre, to hold the subset's region.
+  void cover(const Subset& subset, double variance_share, Separation& separation) const {
+    const Radii radii = radii_of(subset, variance_share);
+    separation.levels.cover(about(question_.fix_m, subset, radii));
+    separation.about_centre.cover(about(separation.centre_m, subset, radii));
+  }
+
+  // Whether the levels hold the subset's region already. It takes no logarithm, and most subsets end here.
+  bool is_covered(const Subset& subset, double most_share, const Separation& separation) const {
+    const Radii radii = radii_of(subset, most_share);
+    const auto holds = [&](const ProtectionLevels& levels, const Vec3& point_m) {
+      const Vec3 apart_m = subset.position_m - point_m;
+      const double room_m = levels.horizontal.metres - radii.horizontal_m;
+      return room_m >= 0 && bias_m2(apart_m, subset) <= square(room_m) &&
+             std::abs(apart_m.z()) + radii.vertical_m <= levels.vertical.metres;
+    };
+    return holds(separation.levels, question_.fix_m) && holds(separation.about_centre, separation.centre_m);
   }
 
  private:
+  struct Radii {
+    double horizontal_m;
+    double vertical_m;
+  };
+
+  Radii radii_of(const Subset& subset, double variance_share) const {
+    const Allowance& allowance = question_.allowance;
+    const Mat2 plane_m2 = variance_share * subset.plane_m2 + allowance.plane_m2;
+    const double major = major_variance(plane_m2);
+    const double roundness = std::min((plane_m2.trace() - major) / major, 1.0);
+    return {allowance.plane_m + std::sqrt(major * quantiles_.ellipse(roundness)),
+            allowance.up_m + std::abs(subset.ionosphere_m.z()) +
+                std::sqrt(quantiles_.line() * (variance_share * subset.up_m2 + allowance.up_m2))};
+  }
+
+  // The squared distance to the subset's solution, with the ionosphere's bias on its worse side.
+  static double bias_m2(const Vec3& apart_m, const Subset& subset) {
+    return apart_m.head<2>().squaredNorm() + subset.ionosphere_m.head<2>().squaredNorm() +
+           2 * std::abs(apart_m.head<2>().dot(subset.ionosphere_m.head<2>()));
+  }
+
+  ProtectionLevels about(const Vec3& point_m, const Subset& subset, const Radii& radii) const {
+    const Vec3 apart_m = subset.position_m - point_m;
+    return {{std::sqrt(bias_m2(apart_m, subset)) + radii.horizontal_m, threat_},
+            {std::abs(apart_m.z()) + radii.vertical_m, threat_}};
+  }
+
   const SeparationInput& question_;
-  double expected_share_ = 0;
-  double least_share_ = 0;
+  const Venue& venue_;
+  double freedom_;
+  Quantiles quantiles_;
+  PossibleShare possible_;
+  Threat threat_;
 };
 
-std::vector<Subset> without_satellites(const Fit& fit, int wrong) {
-  std::vector<Subset> subsets;
-  subsets.reserve(static_cast<std::size_t>(wrong == 1 ? fit.time() : fit.time() * (fit.time() - 1) / 2));
-  for (Eigen::Index i = 0; i < fit.time(); ++i) {
-    const Subset single = fit.without(i);
-    if (wrong == 1) subsets.push_back(single);
-    for (Eigen::Index j = 0; wrong > 1 && j < i; ++j) subsets.push_back(fit.without(single, i, j));
-  }
-  return subsets;
+// A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
+void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const SeparationInput& question,
+                const Venue& venue, Separation& separation) {
+  const double scale = std::max(venue.expected_share, subset.chi2 / std::max(subset.freedom, 1));
+  const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
+  const double chance = std::min(row_of(threat).prior * (evidence > 0 ? std::exp(evidence) : 1), 1.0);
+  const double risk = row_of(threat).risk * question.risk_factor / chance;
+  if (risk >= 1) return;
+  const Regions regions(question, venue, subset.freedom, risk, threat);
+  regions.cover(subset, regions.share(subset.chi2), separation);
 }
 
-ProtectionLevels cover_time_step(const Fit& fit, const Subset& best, const Leveller& leveller) {
-  const Subset stepped = fit.without(fit.time());
-  ProtectionLevels levels = leveller.rare(stepped, fit.all(), Threat::kTimeStep);
-  for (Eigen::Index i = 0; i < fit.time(); ++i) {
-    Subset rival = best;
-    rival.freedom = stepped.freedom;
-    levels.cover(leveller.rare(fit.without(stepped, fit.time(), i), rival, Threat::kTimeStepAndSatellite));
-  }
-  return levels;
-}
-
-ProtectionLevels cover_systems(std::span<const Pseudorange> ranges, const Fit& fit, double time_limit_s,
-                               const Leveller& leveller) {
-  ProtectionLevels levels;
-  for (const gnss::System system : gnss::kSystems) {
-    std::vector<Pseudorange> others;
-    std::ranges::copy_if(ranges, std::back_inserter(others),
-                         [&](const Pseudorange& range) { return range.system != system; });
-    // Without a second system that can give a position, there is nothing to hold one against.
-    if (others.size() == ranges.size() || others.size() <= kTime + 1) continue;
-    levels.cover(leveller.rare(Fit(others, time_limit_s).all(), fit.all(), Threat::kSystem));
-  }
-  return levels;
-}
-
-}  // namespace
-
-Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
-  const Subset all = Fit(ranges, time_limit_s).all();
-  return all.freedom > 0 ? Misfit{all.chi2, static_cast<double>(all.freedom)} : Misfit{};
-}
-
-Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
-  if (std::ssize(ranges) < kTime + question.wrong_satellites)
-    return {ProtectionLevels::unbounded(Threat::kSatellites)};
-  const Fit fit(ranges, question.time_limit_s);
-  const std::vector<Subset> subsets = without_satellites(fit, question.wrong_satellites);
-  const Subset& best = *std::ranges::min_element(subsets, {}, &Subset::chi2);
-  const Leveller leveller(ranges, question, best);
-  const Quantiles quantiles = leveller.quantiles(std::min(kLastingRisk * question.risk_factor, 1.0), best);
-  ProtectionLevels levels;
-  for (const Subset& subset : subsets) levels.cover(leveller(subset, quantiles, Threat::kSatellites));
-  levels.cover(cover_time_step(fit, best, leveller));
-  levels.cover(cover_systems(ranges, fit, question.time_limit_s, leveller));
-  const double by_signal_m = levels.horizontal.metres - question.allowance.plane_m;
+void grow_beyond_images(ProtectionLevels& levels, const Allowance& allowance) {
+  const double by_signal_m = levels.horizontal.metres - allowance.plane_m;
   if (by_signal_m > kMeaninglessM) {
     levels = ProtectionLevels::unbounded(levels.horizontal.set_by);
   } else if (by_signal_m > kLinearM) {
     levels.horizontal.metres += kImageM;
   }
-  if (by_signal_m > kLinearM || levels.vertical.metres - question.allowance.up_m > kLinearM)
+  if (by_signal_m > kLinearM || levels.vertical.metres - allowance.up_m > kLinearM)
     levels.vertical.metres += kImageM;
-  const double beside_ride_m = leveller.rare(fit.all(), fit.all(), Threat::kRide).horizontal.metres;
-  return {levels, beside_ride_m > 0 ? std::optional(beside_ride_m) : std::nullopt, best.position_m};
+}
+
+}  // namespace
+
+Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s) {
+  const Subset all = NormalEquations(ranges, time_limit_s).solve().subset;
+  return all.freedom > 0 ? Misfit{all.chi2, static_cast<double>(all.freedom)} : Misfit{};
+}
+
+double noise_share_of(std::span<const Pseudorange> ranges) {
+  double sum = 0;
+  for (const Pseudorange& range : ranges) sum += range.noise_m2 / range.overbound_m2();
+  return sum / static_cast<double>(ranges.size());
+}
+
+Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
+  constexpr ProtectionLevels kNone = ProtectionLevels::unbounded(Threat::kSatellites);
+  if (std::ssize(ranges) < kTime + question.wrong_satellites) return {kNone, Vec3::Zero(), kNone};
+  const NormalEquations equations(ranges, question.time_limit_s);
+  const Downdates fit(ranges, equations);
+  Subset best = fit.all();
+  best.chi2 = kUnbounded;
+  fit.for_each_without(question.wrong_satellites, [&](const Subset& subset) {
+    if (subset.chi2 < best.chi2) best = subset;
+  });
+  const Venue venue = venue_of(ranges, best);
+  Separation separation{.levels = {}, .centre_m = question.centre_m.value_or(best.position_m)};
+
+  const Regions regions(question, venue, best.freedom, std::min(kLastingRisk * question.risk_factor, 1.0),
+                        Threat::kSatellites);
+  const double most_share = regions.share(fit.all().chi2);
+  fit.for_each_without(question.wrong_satellites, [&](const Subset& subset) {
+    if (!regions.is_covered(subset, most_share, separation))
+      regions.cover(subset, regions.share(subset.chi2), separation);
+  });
+
+  const Subset stepped = fit.without(fit.time());
+  cover_rare(stepped, fit.all(), Threat::kTimeStep, question, venue, separation);
+  best.freedom = stepped.freedom;
+  for (Eigen::Index i = 0; i < fit.time(); ++i) {
+    cover_rare(fit.without(stepped, fit.time(), i), best, Threat::kTimeStepAndSatellite, question, venue,
+               separation);
+  }
+  for (const gnss::System system : gnss::kSystems) {
+    // Without a second system that can give a position, there is nothing to hold one against.
+    if (equations.count(system) == 0 || std::ssize(ranges) - equations.count(system) <= kTime + 1) continue;
+    cover_rare(equations.solve(system).subset, fit.all(), Threat::kSystem, question, venue, separation);
+  }
+  grow_beyond_images(separation.levels, question.allowance);
+  grow_beyond_images(separation.about_centre, question.allowance);
+  return separation;
+}
+
+std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
+                                          const SeparationInput& question) {
+  const ThreatRow& ride = row_of(Threat::kRide);
+  if (ride.risk * question.risk_factor >= ride.prior) return std::nullopt;
+  const Subset all = NormalEquations(ranges, question.time_limit_s).solve().subset;
+  Separation separation;
+  cover_rare(all, all, Threat::kRide, question, venue_of(ranges, all), separation);
+  return separation.levels.horizontal.metres;
 }
 
 }  // namespace canopy::integrity

@@ -18,8 +18,10 @@ struct Misfit {
 
 // The residuals of earlier epochs in the same venue, counted as independent ones.
 struct Earlier {
-  Misfit misfit{};    // under the envelope's variances, for the bound
-  Scatter scatter{};  // under the expected variances, for the accuracy
+  Misfit misfit{};         // under the envelope's variances, for the bound
+  Scatter scatter{};       // under the expected variances, for the accuracy
+  double epochs = 0;       // that they are the mean of
+  double noise_share = 0;  // of the envelope's variance, that noise had in them
 };
 
 struct SeparationInput {
@@ -30,19 +32,25 @@ struct SeparationInput {
   Earlier earlier{};
   // Multiplies every threat's risk. Beside a count of wrong peers it is that rung's share over its chance.
   double risk_factor = 1;
+  std::optional<Vec3> centre_m{};  // a second place to give the levels about
 };
 
 struct Separation {
-  ProtectionLevels levels;
-  // The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride.
-  // Nothing if a ride is too rare to count.
-  std::optional<double> beside_ride_m{};
-  Vec3 centre_m = Vec3::Zero();  // the solution that fits best
+  ProtectionLevels levels;          // about the fix
+  Vec3 centre_m = Vec3::Zero();     // the question's, or else the solution that fits best
+  ProtectionLevels about_centre{};  // the levels about that
 };
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
+// The mean share of these ranges' envelope variances that noise has.
+double noise_share_of(std::span<const Pseudorange> ranges);
 
 // Covers the threats from satellites, from one whole system and from a step of the time.
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question);
+
+// The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride. Nothing
+// if a ride is too rare to count.
+std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,
+                                          const SeparationInput& question);
 
 }  // namespace canopy::integrity

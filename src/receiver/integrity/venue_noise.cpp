@@ -33,19 +33,24 @@ void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s)
   // A short spell of other ranges is passed over. A long one takes the memory's place.
   const bool like = is_like(ranges);
   const double kept = 1 - 1 / (like ? kMemoryEpochs : kUnlikeMemoryEpochs);
-  misfit_ = {kept * misfit_.chi2, kept * misfit_.freedom};
-  if (!like && misfit_.freedom > 1) return;
+  Misfit& sum = earlier_.misfit;
+  sum = {kept * sum.chi2, kept * sum.freedom};
+  earlier_.epochs *= kept;
+  if (!like && sum.freedom > 1) return;
   if (!like) *this = {};
-  const Scatter scatter =
-      scatter_of(ranges, best_fit(ranges, time_limit_s, scatter_.factors()), scatter_.factors());
-  scatter_ = Scatter{}.plus(scatter_, 1 - 1 / kScatterMemoryEpochs).plus(scatter, 1 / kScatterWanderEpochs);
   overbound_m2_ = std::lerp(overbound_m2_, typical_overbound_m2(ranges), like ? 1 / kWanderEpochs : 1);
-  misfit_.chi2 += misfit.chi2 / kWanderEpochs;
-  misfit_.freedom += misfit.freedom / kWanderEpochs;
+  sum = {sum.chi2 + misfit.chi2 / kWanderEpochs, sum.freedom + misfit.freedom / kWanderEpochs};
+  earlier_.noise_share = std::lerp(earlier_.noise_share, noise_share_of(ranges), 1 / ++earlier_.epochs);
+
+  const VarianceFactors factors = earlier_.scatter.factors();
+  earlier_.scatter = Scatter{}
+                         .plus(earlier_.scatter, 1 - 1 / kScatterMemoryEpochs)
+                         .plus(scatter_of(ranges, best_fit(ranges, time_limit_s, factors), factors),
+                               1 / kScatterWanderEpochs);
 }
 
 Earlier VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
-  return is_like(ranges) ? Earlier{misfit_, scatter_} : Earlier{};
+  return is_like(ranges) ? earlier_ : Earlier{};
 }
 
 }  // namespace canopy::integrity

@@ -15,8 +15,7 @@ class VenueNoise {
  private:
   bool is_like(std::span<const Pseudorange> ranges) const;
 
-  Misfit misfit_;
-  Scatter scatter_;
+  Earlier earlier_;
   double overbound_m2_ = 0;  // of the typical range that it was measured on
 };
 

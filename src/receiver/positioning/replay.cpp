@@ -52,7 +52,7 @@ void visit_record(Archive& archive, Record& record) {
          setting.own_ride.reach_m, setting.own_ride.is_dated, setting.most_confidence);
   for (integrity::Earlier* e : {&setting.earlier, &setting.own_earlier}) {
     fields(e->misfit.chi2, e->misfit.freedom, e->scatter.wide.deviations, e->scatter.wide.freedom,
-           e->scatter.pilots.deviations, e->scatter.pilots.freedom);
+           e->scatter.pilots.deviations, e->scatter.pilots.freedom, e->epochs, e->noise_share);
   }
   for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
     archive.length(*regions);

@@ -116,6 +116,35 @@ TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
             0.9 * separate_at_fit(ranges, 2).levels.horizontal.metres);
 }
 
+TEST(VenueNoise, NoiseThatEarlierEpochsHaveAveragedNeedsLessRoomThanLastingErrors) {
+  const auto level_m = [](bool is_noise) {
+    VenueNoise harshness;
+    std::vector<Pseudorange> ranges;
+    std::mt19937_64 random(1);
+    for (int epoch = 0; epoch < 20; ++epoch) {
+      ranges = some_ranges(20, 3, 1, 10);
+      for (Pseudorange& range : ranges) {
+        range.advance_m += std::normal_distribution<>(0, 5)(random);
+        range.own_m2 = {25, 40};
+        range.noise_m2 = is_noise ? 25 : 0;
+      }
+      harshness.learn(ranges, 0);
+    }
+    return separate_at_fit(ranges, 2, harshness.earlier(ranges)).levels.horizontal.metres;
+  };
+  EXPECT_LT(level_m(true), 0.92 * level_m(false));
+}
+
+TEST(Separation, GivesTheLevelsAboutASecondPlaceExactly) {
+  const std::vector<Pseudorange> ranges = some_ranges(20, 3, 3, 10);
+  const Vec3 second_m(12, -7, 20);
+  const ProtectionLevels both =
+      separate(ranges, {.wrong_satellites = 2, .allowance = {}, .centre_m = second_m}).about_centre;
+  const ProtectionLevels direct = separate(ranges, {second_m, 0, 2, {}}).levels;
+  EXPECT_DOUBLE_EQ(both.horizontal.metres, direct.horizontal.metres);
+  EXPECT_DOUBLE_EQ(both.vertical.metres, direct.vertical.metres);
+}
+
 TEST(VenueNoise, SaysNothingOfAnotherSum) {
   VenueNoise harshness;
   std::vector<Pseudorange> ranges = some_ranges(16, 3, 3, 10);

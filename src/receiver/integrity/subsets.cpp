@@ -1,0 +1,64 @@
+#include "integrity/subsets.h"
+
+namespace canopy::integrity {
+namespace {
+
+Eigen::RowVector2d measured(const Pseudorange& range) {
+  return {range.advance_m, kIonosphereShare * range.ionosphere_m};
+}
+
+}  // namespace
+
+NormalEquations::NormalEquations(std::span<const Pseudorange> ranges, double time_limit_s)
+    : time_ms2_(time_variance_ms2(time_limit_s)) {
+  for (const Pseudorange& range : ranges) {
+    Sums& sums = systems_[gnss::index_of(range.system)];
+    const double weight = 1 / range.overbound_m2();
+    const State row = gradient(range);
+    const State weighted = weight * row;
+    sums.normal.noalias() += weighted * row.transpose();
+    sums.right.noalias() += weighted * measured(range);
+    sums.squares += weight * square(range.advance_m);
+    ++sums.count;
+  }
+}
+
+NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> without) const {
+  Sums total{.normal = prior_information()};
+  total.normal(kTime, kTime) += 1 / time_ms2_;
+  for (const gnss::System system : gnss::kSystems) {
+    if (system == without) continue;
+    const Sums& sums = systems_[gnss::index_of(system)];
+    total = {total.normal + sums.normal, total.right + sums.right, total.squares + sums.squares,
+             total.count + sums.count};
+  }
+  const StateMatrix covariance = inverse(total.normal);
+  const Eigen::Matrix<double, kStates, 2> states = covariance * total.right;
+  const double chi2 = std::max(total.squares - states.col(0).dot(total.right.col(0)), 0.0);
+  return {covariance,
+          states,
+          {states.col(0).head<3>(), covariance.topLeftCorner<2, 2>(), covariance(kUp, kUp),
+           states.col(1).head<3>(), chi2, total.count - kTime}};
+}
+
+Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) {
+  const auto [covariance, states, all] = equations.solve();
+  const auto count = std::ssize(ranges) + 1;
+  all_ = all;
+  gains_.resize(3, count);
+  misfits_.resize(count, 2);
+  misfit_covariance_.resize(count, count);
+  Eigen::Matrix<double, kStates, Eigen::Dynamic> rows(kStates, count);
+  for (Eigen::Index i = 0; i < count; ++i) {
+    const Pseudorange* range = i < time() ? &ranges[static_cast<std::size_t>(i)] : nullptr;
+    rows.col(i) = range != nullptr ? gradient(*range) : State::Unit(kTime);
+    const State gain = covariance * rows.col(i);
+    gains_.col(i) = gain.head<3>();
+    misfits_.row(i) = -rows.col(i).transpose() * states;
+    if (range != nullptr) misfits_.row(i) += measured(*range);
+    for (Eigen::Index j = 0; j <= i; ++j) misfit_covariance_(j, i) = -rows.col(j).dot(gain);
+    misfit_covariance_(i, i) += range != nullptr ? range->overbound_m2() : equations.time_ms2();
+  }
+}
+
+}  // namespace canopy::integrity

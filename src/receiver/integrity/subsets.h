@@ -1,0 +1,95 @@
+// The fit to all ranges under the envelope's variances, and the fits that do without some of them.
+#pragma once
+
+#include <optional>
+
+#include "integrity/range.h"
+
+namespace canopy::integrity {
+
+// A weighted fit that is free of some of the measurements.
+struct Subset {
+  Vec3 position_m;
+  Mat2 plane_m2;
+  double up_m2;
+  Vec3 ionosphere_m;  // what the model's error can add, either way
+  double chi2;
+  int freedom;
+};
+
+// The normal equations, kept for each system apart so that a system can be left out.
+class NormalEquations {
+ public:
+  NormalEquations(std::span<const Pseudorange> ranges, double time_limit_s);
+
+  struct Solved {
+    StateMatrix covariance;
+    Eigen::Matrix<double, kStates, 2> states;  // from the advances, and from the ionosphere's bias
+    Subset subset;
+  };
+  Solved solve(std::optional<gnss::System> without = std::nullopt) const;
+  int count(gnss::System system) const { return systems_[gnss::index_of(system)].count; }
+  double time_ms2() const { return time_ms2_; }
+
+ private:
+  struct Sums {
+    StateMatrix normal = StateMatrix::Zero();
+    Eigen::Matrix<double, kStates, 2> right = Eigen::Matrix<double, kStates, 2>::Zero();
+    double squares = 0;
+    int count = 0;
+  };
+  std::array<Sums, gnss::kSystems.size()> systems_;
+  double time_ms2_;
+};
+
+// Takes any one or two measurements out of the fit by a downdate. The knowledge of the time is one more
+// measurement, after the ranges.
+class Downdates {
+ public:
+  Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations);
+
+  const Subset& all() const { return all_; }
+  Eigen::Index time() const { return gains_.cols() - 1; }
+
+  Subset without(Eigen::Index i) const {
+    return less(all_, gains_.col(i), misfits_.row(i), misfit_covariance_(i, i));
+  }
+
+  // `subset` is without(i), and j < i.
+  Subset without(const Subset& subset, Eigen::Index i, Eigen::Index j) const {
+    const double link = misfit_covariance_(j, i) / misfit_covariance_(i, i);
+    return less(subset, gains_.col(j) - link * gains_.col(i), misfits_.row(j) - link * misfits_.row(i),
+                misfit_covariance_(j, j) - link * misfit_covariance_(j, i));
+  }
+
+  // Visits each subset that lacks `wrong` satellites, which is 1 or 2.
+  template <typename Visit>
+  void for_each_without(int wrong, const Visit& visit) const {
+    for (Eigen::Index i = 0; i < time(); ++i) {
+      const Subset single = without(i);
+      if (wrong == 1) visit(single);
+      for (Eigen::Index j = 0; wrong > 1 && j < i; ++j) visit(without(single, i, j));
+    }
+  }
+
+ private:
+  static Subset less(const Subset& from, const Vec3& gain, const Eigen::RowVector2d& misfit,
+                     double variance) {
+    constexpr double kUncheckedM2 = 1e-12;
+    const double weight = 1 / std::max(variance, kUncheckedM2);
+    const Vec3 step = gain * weight;
+    return {from.position_m - step * misfit[0],
+            from.plane_m2 + step.head<2>() * gain.head<2>().transpose(),
+            from.up_m2 + step.z() * gain.z(),
+            from.ionosphere_m - step * misfit[1],
+            std::max(0.0, from.chi2 - square(misfit[0]) * weight),
+            from.freedom - 1};
+  }
+
+  Subset all_;
+  Eigen::Matrix3Xd gains_;
+  Eigen::MatrixX2d misfits_;           // the residuals of the advances, and of the ionosphere's bias
+  Eigen::MatrixXd misfit_covariance_;  // its upper triangle
+};
+
+}  // namespace canopy::integrity
