@@ -61,11 +61,6 @@ std::span<const DeviceId> Facts::peers_of(const hal::Claim& claim) const {
   return claim.peers.empty() ? claims_.peers : claim.peers;
 }
 
-const std::vector<DeviceId>& Facts::neighbours() const {
-  if (!neighbours_) neighbours_ = world_.neighbours(device_.id(), from_s_ + 0.5);
-  return *neighbours_;
-}
-
 bool Facts::is_in_harsher_venue(DeviceId peer, double time_s) const {
   const int site = device_named(peer).member().site;
   return site != device_.member().site && !world::venue_within_limits(world_, site, time_s) &&
@@ -203,9 +198,11 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
       return (device_.antenna(time_s).position - device_.motion(time_s).position).norm();
     case Quantity::kWrongPeers:
       return count(peers_of(limit), [&](DeviceId id) { return is_wrong(id, time_s); });
-    case Quantity::kWrongBeyondFifth:
-      return count(neighbours(), [&](DeviceId id) { return !world::sound(world_.device(id), time_s); }) -
-             std::floor(static_cast<double>(neighbours().size()) / 5);
+    case Quantity::kWrongBeyondFifth: {
+      const std::vector<DeviceId> neighbours = world_.neighbours(device_.id(), time_s);
+      return count(neighbours, [&](DeviceId id) { return !world::sound(world_.device(id), time_s); }) -
+             std::floor(static_cast<double>(neighbours.size()) / 5);
+    }
     case Quantity::kNeighbours:
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
     case Quantity::kWitnesses:

@@ -25,7 +25,6 @@ class Facts {
  private:
   const world::Device& device_named(DeviceId id) const;
   std::span<const DeviceId> peers_of(const hal::Claim& claim) const;
-  const std::vector<DeviceId>& neighbours() const;
   int reflected_satellites(const hal::Claim& claim, double time_s) const;
   double time_of(const hal::Place& place) const;
   std::optional<Vec3> error_of_offsets_m(const hal::Region& region) const;
@@ -42,7 +41,6 @@ class Facts {
   double from_s_;                   // the start of the window
   std::vector<double> instants_s_;  // that stand for the window: its two ends, and the edges of events in it
   Mat3 enu_from_ecef_;
-  mutable std::optional<std::vector<DeviceId>> neighbours_;
 };
 
 }  // namespace canopy::check
