@@ -6,6 +6,7 @@
 #include "device/epoch_guard.h"
 #include "device/navigator.h"
 #include "device/output_sequencer.h"
+#include "device/ranging_pace.h"
 #include "device/schedule.h"
 #include "sharing/grid_writer.h"
 
@@ -132,11 +133,15 @@ class Device::Core {
 
   void range() {
     const int rate = link_.rangings_per_second();
-    if (now() < range_at_ || rate == 0) return;
-    if (const DeviceId peer =
-            link_.peers().empty() ? 0 : neighbourhood_.next_ranging_target(link_.peers(), now()))
-      ports_.hardware.request_ranging(peer);
-    range_at_ = now() + kIdleStepNs * hal::kRangingsPerSecond / rate;
+    range_at_.reset();
+    if (rate == 0 || link_.peers().empty()) return;
+    const auto burst_end =
+        table_.ranging_s ? std::optional(clock_.local_at(*table_.ranging_s)) : std::nullopt;
+    const LocalNs present = now();
+    for (; (range_at_ = pace_.next(present, rate, burst_end)) == present; pace_.note_request(present)) {
+      if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), present))
+        ports_.hardware.request_ranging(peer);
+    }
   }
 
   // Without peers' clocks a device must read the subframe by itself, and a third of its known bits come after
@@ -159,8 +164,8 @@ class Device::Core {
     clock_ = tracker.clock(epoch);
     const bool is_tracking =
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
-    table_ =
-        schedule_.plan({writer_.lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch), is_tracking});
+    table_ = schedule_.plan({writer_.lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch), is_tracking,
+                             navigator_.needs_ranges()});
     navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
@@ -288,7 +293,7 @@ class Device::Core {
   }
 
   LocalNs next_step(LocalNs present) const {
-    LocalNs next = range_at_ > present ? std::min(range_at_, present + kIdleStepNs) : present + kIdleStepNs;
+    LocalNs next = std::min(range_at_.value_or(present + kIdleStepNs), present + kIdleStepNs);
     if (phase_ == Phase::kCorrelating || phase_ == Phase::kOwnPart) {
       const double to_s = phase_ == Phase::kOwnPart ? table_.own_s : table_.sent_s[cuts_];
       const LocalNs cutoff = clock_.local_at(to_s + kFrontEndDelayS);
@@ -313,7 +318,8 @@ class Device::Core {
   OutputSequencer outputs_;
   Health health_;
   LocalNs heard_at_ = started_;
-  LocalNs range_at_ = 0;
+  RangingPace pace_;
+  std::optional<LocalNs> range_at_;
   Schedule schedule_;
 
   // Of the open epoch.

@@ -8,6 +8,10 @@ namespace {
 
 // Of a sound barometer, at most.
 constexpr double kBarometerBiasM = 40;
+// A burst of ranging limits a ride to about 45 m. A window that usually leaves more than this often leaves
+// more than that. Even ranging gives the better layout, so it is kept where the window is stronger.
+constexpr double kBurstAboveReachM = 28;
+constexpr double kReachMemoryEpochs = 8;
 
 }  // namespace
 
@@ -62,6 +66,8 @@ hal::SleepPlan Navigator::sleep_plan() const {
   return {{samples_in(reference, 0, gap_s), samples_in(reference, end_s_, 1),
            samples_in(reference, 1, 1 + gap_s)}};
 }
+
+bool Navigator::needs_ranges() const { return tracker().knows_time() && usual_reach_m_ > kBurstAboveReachM; }
 
 void Navigator::advance(hal::Correlator& correlator) {
   parts_.advance(correlator);
@@ -167,6 +173,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
 }
 
 void Navigator::close(const Inbox& inbox) {
+  if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
   if (steering_.close(input(), inbox, std::move(fusion_), {parts_.window(), own_})) parts_.learn(own_->grid);
   grids_.clear();

@@ -27,6 +27,8 @@ class Navigator {
   bool is_witness() const {
     return parts_.count() > 0 && Monitor::is_witness(parts_.sum(parts_.count())->grid);
   }
+  // Whether the own window has lately left a ride so long a reach that fresh ranges would do better.
+  bool needs_ranges() const;
   std::uint64_t grids_gated() const { return grids_gated_; }
 
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
@@ -70,6 +72,7 @@ class Navigator {
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
+  double usual_reach_m_ = 0;  // of a ride, by the own window
   Steering steering_;
   OwnParts parts_;
   Monitor monitor_;

@@ -17,6 +17,9 @@ constexpr double kShortestOwnPartS = 0.06;
 // Peers on a shared channel are served in turns of about this length, each of which costs a sync.
 constexpr double kTurnS = 0.16;
 
+// A third of the results of ranging come back within this on a link of 300 ms.
+constexpr double kResultDelayS = 0.13;
+
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
 constexpr double kLatenessMemory = 0.95;
@@ -50,7 +53,7 @@ std::vector<double> turns_until(double last_s, double turn_s, double round_s) {
 }  // namespace
 
 Timetable Schedule::plan(const Conditions& conditions) const {
-  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking] = conditions;
+  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges] = conditions;
   Timetable table;
   table.fuse_s = fuse_s(lead_s);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
@@ -67,6 +70,11 @@ Timetable Schedule::plan(const Conditions& conditions) const {
                  is_tracking ? kShortestWindowS : kShortestSearchS, is_alone ? 1 : kLongestSentS);
   table.sent_s = turns_until(last_s, turn_s, takes_turns ? round_s : 0);
   table.end_s = std::max(table.end_s, last_s);
+
+  // A result takes as long to come back as a message takes to cross, and the head start shows how long that
+  // is.
+  if (needs_ranges && !takes_turns && !is_alone)
+    table.ranging_s = last_s + lag_s - kResultDelayS - head_start_s_;
 
   // Syncs come one at a time.
   const double own_s = std::min(whole_blocks_s(durable_by_s - lag_s), table.end_s);

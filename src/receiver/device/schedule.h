@@ -2,6 +2,7 @@
 // lately taken. Times are in seconds from the start of the window.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 namespace canopy::device {
@@ -20,6 +21,8 @@ struct Timetable {
   double own_s = 0;
   // The end of the window. Signal that is in no part still shows whether a ride has begun.
   double end_s = 0;
+  // The end of a burst of ranging whose results the message should carry, if the device ranges in bursts.
+  std::optional<double> ranging_s;
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
 };
@@ -33,6 +36,7 @@ class Schedule {
     bool is_alone = false;
     // It has the signal and the time. Otherwise its searches need a long first part.
     bool is_tracking = true;
+    bool needs_ranges = false;  // its own window is too weak to limit a ride well
   };
   Timetable plan(const Conditions& conditions) const;
 
