@@ -83,11 +83,14 @@ CollectiveDetector::CollectiveDetector(const Sky& sky, std::span<const hal::LagP
   }
 }
 
-int CollectiveDetector::cell(std::size_t satellite, const Detection& detection) const {
+double CollectiveDetector::advance_m(std::size_t satellite, const Detection& detection) const {
   const Satellite& seen = sky_[satellite];
-  return wrapped(std::lround((seen.direction.head<2>().dot(detection.position_m) + detection.clock_m -
-                              seen.rate_m_s * detection.time_s) /
-                             kTapM));
+  return seen.direction.head<2>().dot(detection.position_m) + detection.clock_m -
+         seen.rate_m_s * detection.time_s;
+}
+
+int CollectiveDetector::cell(std::size_t satellite, const Detection& detection) const {
+  return wrapped(std::lround(advance_m(satellite, detection) / kTapM));
 }
 
 double CollectiveDetector::sum_at(const Detection& detection) const {
@@ -112,6 +115,33 @@ double CollectiveDetector::power(const Detection& detection) const {
     sum += profiles_[s][early] + profiles_[s][late];
   }
   return sum / (2 * looks_);
+}
+
+Detection CollectiveDetector::centred(const Detection& detection, Time time) const {
+  constexpr int kReachLags = 2;
+  constexpr int kPasses = 5;
+  constexpr double kLagM = 2 * kTapM;
+  Detection result = detection;
+  for (int pass = 0; pass < kPasses; ++pass) {
+    Eigen::Matrix4d normal = 1e-3 * Eigen::Matrix4d::Identity();
+    Eigen::Vector4d right = Eigen::Vector4d::Zero();
+    for (std::size_t s = 0; s < sky_.size(); ++s) {
+      const double expected_m = advance_m(s, result);
+      const long middle = std::lround(expected_m / kLagM);
+      const Eigen::Vector4d gradient(sky_[s].direction.x(), sky_[s].direction.y(), 1,
+                                     time == Time::kFree ? -sky_[s].rate_m_s : 0);
+      for (long lag = middle - kReachLags; lag <= middle + kReachLags; ++lag) {
+        const double power = std::max(profiles_[s][lag & (hal::kSamplesPerMs - 1)], 0.0F);
+        normal += power * gradient * gradient.transpose();
+        right += power * gradient * (static_cast<double>(lag) * kLagM - expected_m);
+      }
+    }
+    const Eigen::Vector4d step = normal.llt().solve(right);
+    result.position_m += step.head<2>();
+    result.clock_m += step[2];
+    result.time_s += step[3];
+  }
+  return result;
 }
 
 Detection CollectiveDetector::at_lattice(const Candidate& candidate) const {

@@ -50,6 +50,10 @@ class CollectiveDetector {
   std::optional<Detection> faraway(double position_limit_m, double time_limit_s) const;
   // The satellites' total power at a detection, uncompressed: it tells a main lobe from a sidelobe.
   double power(const Detection& detection) const;
+  // A detection of strong satellites, moved to fit the centroids of their peaks. The lattice leaves an error
+  // of up to 100 m, from which a pilot's slice shows only a side peak.
+  enum class Time : std::uint8_t { kFixed, kFree };
+  Detection centred(const Detection& detection, Time time) const;
   // The lags on each side of a satellite's peak at a detection.
   std::pair<int, int> lags_of(std::size_t satellite, const Detection& detection) const;
 
@@ -59,6 +63,7 @@ class CollectiveDetector {
     double advance_m;
   };
 
+  double advance_m(std::size_t satellite, const Detection& detection) const;
   int cell(std::size_t satellite, const Detection& detection) const;
   double sum_at(const Detection& detection) const;
   double sigmas_of(double sum) const;

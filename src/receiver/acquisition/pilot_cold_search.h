@@ -1,14 +1,19 @@
-// The cold start of a device without GPS. A pilot shows only at the right whole millisecond, so each is
-// scanned at all of them. That costs a hundred times what a GPS block does, and one guess of the frequency
+// The search for weak pilots at an unknown time. A pilot shows only at the right whole millisecond, so each
+// is scanned at all of them. That costs a hundred times what a GPS block does, and one guess of the frequency
 // may take many epochs.
 #pragma once
 
-#include "acquisition/cold_search.h"
+#include "acquisition/pilot_scan.h"
 
 namespace canopy::device {
 
 class PilotColdSearch {
  public:
+  struct Find {
+    Reference reference;
+    double power = 0;
+  };
+
   // A device of a cluster may start at any depth, so that weak signals do not wait for the shallow passes.
   PilotColdSearch(std::uint64_t entropy, bool in_cluster);
 
@@ -16,8 +21,8 @@ class PilotColdSearch {
   // is its own. The signal is taken from `from_s` to `to_s` of its window.
   void begin(const Reference& centre, Sky sky, double limit_hz, double limit_s, double from_s, double to_s);
   void advance(hal::Correlator& correlator);
-  // Ends the epoch.
-  std::optional<Reference> finish();
+  // Ends the epoch, and gives its strongest find.
+  std::optional<Find> finish();
 
  private:
   struct Trial {
@@ -27,18 +32,11 @@ class PilotColdSearch {
     int depth = 0;
     Reference reference;
     Sky sky;
-    std::vector<std::vector<hal::LagProfile>> profiles;  // for each satellite, at each millisecond
-    std::vector<std::vector<hal::Replica>> waiting;
-  };
-
-  struct Find {
-    Reference reference;
-    double power = 0;
+    PilotScan scan;
   };
 
   void start_trial(Epoch epoch, const Sky& sky, double limit_hz, double limit_s);
-  std::optional<Find> judge(const Trial& trial) const;
-  void try_neighbours(const Trial& trial);
+  static std::optional<Find> judge(const Trial& trial);
 
   std::mt19937_64 random_;
   SearchPlanner planner_;
@@ -46,7 +44,6 @@ class PilotColdSearch {
   bool extend_ = false;  // at the next pass
   std::vector<Guess> deck_;
   std::vector<Trial> trials_;
-  std::optional<Find> best_;  // while its neighbouring frequencies are tried
 };
 
 }  // namespace canopy::device

@@ -52,12 +52,14 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   result_.reset();
   doppler_search_.reset();
   pilot_search_.reset();
+  searches_pilots_ = false;
   is_second_look_ = second_looks_ > 0 && tracker.reference();
   const bool has_gps = context.systems.contains(gnss::System::kGps);
   warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
   if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs))
     return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
+  if (context.systems == gnss::SystemSet{}) return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
   if (is_second_look_ || unaided_ ||
@@ -79,6 +81,12 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
     return Warm::kCarrier;
   return resting_ && (std::exchange(may_be_sidelobe_, false) || carrier_.wants_search()) ? Warm::kCarrier
                                                                                          : Warm::kNone;
+}
+
+SearchLimits SearchScheduler::draw_limits(const hal::Assistance& assistance) {
+  const bool farthest = rounds_ > 1 && random_() % 2 == 0;
+  return {std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
+          std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS)};
 }
 
 void SearchScheduler::begin_round(const SearchContext& context, const Tracker& tracker,
@@ -124,10 +132,8 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
         limit_hz + (wide ? kMostCarrierOffsetHz : 0),
         place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Shortlist::kMostLists);
   }
-  const bool farthest = rounds_ > 1 && random_() % 2 == 0;
-  const SearchLimits limits{std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
-                            std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS),
-                            place_ && !quick && !tracker.proven()};
+  SearchLimits limits = draw_limits(assistance);
+  limits.eager = place_ && !quick && !tracker.proven();
   centre = rounded(centre);
   const double from_s = centre.since_middle_s(tracker.clock(epoch).middle);
   round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + context.to_s);
@@ -136,13 +142,14 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
 
 void SearchScheduler::begin_without_gps(const SearchContext& context, const Tracker& tracker,
                                         const gnss::NavigationData& navigation) {
+  searches_pilots_ = true;
   if (!without_gps_) without_gps_.emplace(random_(), context.neighbours > 0);
   const hal::Assistance& assistance = tracker.assistance();
   const Reference centre = tracker.assisted(context.epoch);
   const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
-  without_gps_->begin(centre, sky_at(navigation, centre, context.systems),
-                      assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz, assistance.time_limit_s,
-                      from_s, from_s + context.to_s);
+  without_gps_->begin({navigation, context.systems, assistance, draw_limits(assistance), centre, from_s,
+                       from_s + context.to_s});
+  ++rounds_;
 }
 
 void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s) {
@@ -165,11 +172,11 @@ void SearchScheduler::advance(hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
   if (round_) round_->advance(correlator);
-  if (without_gps_) without_gps_->advance(correlator);
+  if (without_gps_ && searches_pilots_) without_gps_->advance(correlator);
 }
 
 Bytes SearchScheduler::finish() {
-  pilot_find_ = without_gps_ ? without_gps_->finish() : std::nullopt;
+  pilot_find_ = without_gps_ && searches_pilots_ ? without_gps_->finish() : std::nullopt;
   if (!round_) return {};
   result_ = round_->finish();
   round_.reset();

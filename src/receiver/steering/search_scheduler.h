@@ -4,7 +4,7 @@
 
 #include "acquisition/cooperative_search.h"
 #include "acquisition/doppler_search.h"
-#include "acquisition/pilot_cold_search.h"
+#include "acquisition/pilot_start.h"
 #include "steering/carrier_monitor.h"
 #include "steering/tracker.h"
 
@@ -50,13 +50,14 @@ class SearchScheduler {
                    const gnss::NavigationData& navigation);
   void begin_without_gps(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
+  SearchLimits draw_limits(const hal::Assistance& assistance);
   Reference with_tuner_offset(Reference found, const Tracker& tracker) const;
 
   SearchPlanner planner_;
   std::mt19937_64 random_;
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
   CooperativeSearch cooperative_;
-  std::optional<PilotColdSearch> without_gps_;
+  std::optional<PilotStart> without_gps_;
   CarrierMonitor carrier_;
   int lost_epochs_ = 0;
   int rounds_ = 0;
@@ -72,6 +73,7 @@ class SearchScheduler {
   // Of the open epoch.
   Warm warm_ = Warm::kNone;
   bool is_second_look_ = false;
+  bool searches_pilots_ = false;  // without_gps_ has opened it
   std::optional<SearchRound> round_;
   std::optional<SearchResult> result_;
   std::optional<Reference> pilot_find_;

@@ -26,6 +26,12 @@ bool is_shown_by_own_signal(const Fusion& fusion) {
 
 }  // namespace
 
+void Steering::set_navigation(const gnss::NavigationData& navigation) {
+  navigation_ = gnss::vetted(navigation);
+  navigated_ = {};
+  for (const gnss::Ephemeris& record : navigation_.ephemerides) navigated_.insert(record.system);
+}
+
 const Sky& Steering::sky(const Reference& reference) {
   if (!sky_ || sky_->first.epoch != reference.epoch || sky_->first.ecef != reference.ecef)
     sky_ = {reference, sky_at(navigation_, reference, context_.systems)};
@@ -34,8 +40,11 @@ const Sky& Steering::sky(const Reference& reference) {
 
 void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   context_ = context;
+  for (const gnss::System system : gnss::kSystems) {
+    if (!navigated_.contains(system)) context_.systems.erase(system);
+  }
   tracker_.roll(context.epoch, walking_m_s);
-  searches_.begin(context, tracker_, navigation_, aided_);
+  searches_.begin(context_, tracker_, navigation_, aided_);
   if (const auto& reference = tracker_.reference(); reference && context.to_s > 0) {
     tracker_.assume_fitted_to(sky(*reference));
     searches_.begin_at_reference(tracker_, sky(*reference), context.to_s);
@@ -83,6 +92,11 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
   tracker_.follow(*aid);
   Fusion followed = fuse_at_reference(input, inbox);
   if (!has_own_view) return followed;
+  // Grids of another window cannot be fused to compare the two. A weak lock that has no time then yields.
+  const bool is_other_window =
+      std::abs(aid->reference.since_middle_s(before.clock(aid->reference.epoch).middle)) >
+      Tracker::kSameWindowS;
+  if (is_other_window && !own_view.fix && !before.knows_time()) return followed;
   // Ranging may leave open on which side of distant peers the device is. Its own signal then says that best.
   const auto& by_peers = followed.findings.by_peers;
   const bool peers_allow_own =

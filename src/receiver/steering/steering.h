@@ -16,7 +16,7 @@ class Steering {
  public:
   explicit Steering(std::uint64_t entropy, unsigned search_effort) : searches_(entropy, search_effort) {}
 
-  void set_navigation(const gnss::NavigationData& navigation) { navigation_ = gnss::vetted(navigation); }
+  void set_navigation(const gnss::NavigationData& navigation);
   void assist(const hal::Assistance& assistance) { tracker_.assist(assistance); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
@@ -43,6 +43,7 @@ class Steering {
   bool holds_own_clock(const Solution& solution);
 
   gnss::NavigationData navigation_;
+  gnss::SystemSet navigated_;  // the systems that it has records of
   std::optional<std::pair<Reference, Sky>> sky_;
   Tracker tracker_;
   SearchScheduler searches_;

@@ -314,7 +314,10 @@ std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
       doubt(epoch);
     return 0;
   }
-  if (std::abs(coarse.error_s) <= std::max(kLeastMotionMoveS, kMotionMoveSigmas * coarse.sigma_s)) return 0;
+  // Where Galileo's pilots show, the error is a whole number of their periods, so the nearest is the best
+  // guess.
+  const double least_s = is_exact() ? seconds(kGalileoPeriodMs) / 2 : kLeastMotionMoveS;
+  if (std::abs(coarse.error_s) <= std::max(least_s, kMotionMoveSigmas * coarse.sigma_s)) return 0;
   // By whole periods of Galileo's secondary code, which keeps its pilots and the bit edges.
   return move(std::llround(coarse.error_s * 1e3 / kGalileoPeriodMs) * kGalileoPeriodMs);
 }

@@ -61,6 +61,10 @@ TEST(Pilots, GiveTheTimeBeforeASubframeCould) {
 }
 
 TEST(Pilots, StartADeviceWithoutGps) {
+  const std::string wide = "assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2}\n";
+  for (const char* systems : {R"(["E", "C"])", R"(["C"])"})
+    EXPECT_LE(run(systems, 16, wide + "venue = [{devices = 6, cn0_dbhz = [40, 45]}]").cluster_start_s, 15)
+        << systems;
   EXPECT_LE(run(R"(["E", "C"])", 12, "venue = [{devices = 6, cn0_dbhz = [35, 40]}]").cluster_start_s, 11);
 }
 

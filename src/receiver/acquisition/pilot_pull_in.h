@@ -1,0 +1,40 @@
+// Turns a rough find of strong pilots into a reference, in one epoch. It first scans them again, for the
+// place and the clock within a millisecond. It then tries every frequency and whole millisecond at those code
+// phases.
+#pragma once
+
+#include "acquisition/pilot_scan.h"
+
+namespace canopy::device {
+
+class PilotPullIn {
+ public:
+  // `rough` is within 300 m, 0.3 s and `doubt_hz`, with any clock. `sky` is its own, and of one system. The
+  // signal is taken from `from_s` of its window.
+  PilotPullIn(const Reference& rough, Sky sky, int doubt_hz, double from_s);
+
+  void advance(hal::Correlator& correlator);
+  // Nothing if the signal did not show again, or did not all arrive.
+  const std::optional<Reference>& result() const { return result_; }
+
+ private:
+  // The whole milliseconds and the frequency by which a reference is off.
+  struct Tuning {
+    int ms = 0;
+    double hz = 0;
+    double power = 0;
+  };
+
+  Reference moved_to(const Detection& detection, double hz) const;
+  Tuning tune(hal::Correlator& correlator, const Detection& detection, int hz) const;
+
+  Reference rough_;
+  Sky sky_;
+  int doubt_hz_;
+  double from_s_;
+  PilotScan scan_;
+  bool is_done_ = false;
+  std::optional<Reference> result_;
+};
+
+}  // namespace canopy::device
