@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "recording/options.h"
 #include "snapshot/search.h"
@@ -176,7 +177,10 @@ void solve(Options options) {
   options.assistance.position = rough_position(options, description);
   const standalone::Systems systems = systems_of(options);
   options.assistance.codes = systems.codes;
-  options.assistance.navigation = systems.keep_used(gnss::vetted(gnss::read_navigation(options.navigation)));
+  const gnss::NavigationData navigation = systems.keep_used(gnss::read_navigation(options.navigation));
+  if (const std::string left_out = gnss::describe_left_out(navigation, *description.start); !left_out.empty())
+    warn(left_out);
+  options.assistance.navigation = gnss::vetted(navigation);
   snapshot::Solver solver(options.assistance);
 
   int count = 0;

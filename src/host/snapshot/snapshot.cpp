@@ -11,6 +11,11 @@ namespace {
 
 bool is_zero(hal::Sample sample) { return sample.i == 0 && sample.q == 0; }
 
+template <typename T>
+std::vector<T> part_of(const std::vector<T>& whole, int from, int count) {
+  return whole.empty() ? whole : std::vector<T>(whole.begin() + from, whole.begin() + from + count);
+}
+
 std::vector<dsp::ChipFrame> filter_chips(HeldFrames& frames, gnss::Modulation modulation, hal::Band band) {
   std::vector<dsp::ChipFrame> chips(frames.ms());
   for (int index = 0; index < frames.ms(); ++index)
@@ -44,12 +49,18 @@ HeldFrames HeldFrames::read(recording::Reader& reader, int most_ms) {
   return frames;
 }
 
-HeldFrames HeldFrames::copy(hal::SampleSource& source, int ms) {
+HeldFrames HeldFrames::copy(hal::SampleSource& source, int ms, std::int64_t first_frame) {
   HeldFrames held(source.samples_per_frame());
   held.samples.resize(static_cast<std::size_t>(ms) * held.samples_per_frame_);
   source.end_frame();
   for (int index = 0; index < ms; ++index)
-    std::ranges::copy(source.frame(index), &held.samples[index * held.samples_per_frame_]);
+    std::ranges::copy(source.frame(first_frame + index), &held.samples[index * held.samples_per_frame_]);
+  return held;
+}
+
+HeldFrames HeldFrames::part(int from_ms, int ms) const {
+  HeldFrames held(samples_per_frame_);
+  held.samples = part_of(samples, from_ms * samples_per_frame_, ms * samples_per_frame_);
   return held;
 }
 
@@ -59,9 +70,12 @@ std::span<const hal::Sample> HeldFrames::frame(std::int64_t index) {
 }
 
 Snapshot::Snapshot(recording::Reader& reader, int most_ms)
-    : format_(reader.format()),
-      band_(reader.band()),
-      frames_(HeldFrames::read(reader, most_ms)),
+    : Snapshot(HeldFrames::read(reader, most_ms), reader.format()) {}
+
+Snapshot::Snapshot(HeldFrames frames, const recording::Format& format)
+    : format_(format),
+      band_(hal::nearest_band(frames.samples_per_frame() * 1000.0)),
+      frames_(std::move(frames)),
       narrow_(hal::kSamplesPerMs) {
   if (ms() == 0) return;
   // A strong carrier is best fitted and subtracted, because its skirts are wide.
@@ -84,6 +98,15 @@ Snapshot::Snapshot(recording::Reader& reader, int most_ms)
   chips_ = {filter_chips(frames_, gnss::Modulation::kBpsk, band_),
             filter_chips(frames_, gnss::Modulation::kBoc11, band_)};
 }
+
+Snapshot::Snapshot(const Snapshot& whole, int from_ms, int ms)
+    : format_(whole.format_),
+      band_(whole.band_),
+      frames_(whole.frames_.part(from_ms, ms)),
+      narrow_(whole.narrow_.part(from_ms, ms)),
+      noise_(whole.noise_),
+      chips_{part_of(whole.chips_[0], from_ms, ms), part_of(whole.chips_[1], from_ms, ms)},
+      uncut_chips_(part_of(whole.uncut_chips_, from_ms, ms)) {}
 
 bool Snapshot::is_silent() const { return std::ranges::all_of(frames_.samples, is_zero); }
 

@@ -30,8 +30,10 @@ class HeldFrames final : public hal::SampleSource {
 
   // `most_ms` milliseconds, or as many as are left.
   static HeldFrames read(recording::Reader& reader, int most_ms);
-  // Copies the first `ms` frames of a source. A lost one becomes zeros.
-  static HeldFrames copy(hal::SampleSource& source, int ms);
+  // Copies `ms` frames of a source. A lost one becomes zeros.
+  static HeldFrames copy(hal::SampleSource& source, int ms, std::int64_t first_frame = 0);
+
+  HeldFrames part(int from_ms, int ms) const;
 
   int ms() const { return static_cast<int>(samples.size()) / samples_per_frame_; }
   int samples_per_frame() const override { return samples_per_frame_; }
@@ -48,6 +50,10 @@ class Snapshot {
  public:
   // Reads `most_ms` milliseconds, or as many as are left.
   Snapshot(recording::Reader& reader, int most_ms);
+  // From frames at the rate of one of the core's bands, that were made from samples of this format.
+  explicit Snapshot(HeldFrames frames, const recording::Format& format = {});
+  // The `ms` milliseconds of `whole` from `from_ms` on.
+  Snapshot(const Snapshot& whole, int from_ms, int ms);
 
   int ms() const { return frames_.ms(); }
   std::int64_t samples() const { return std::int64_t{ms()} * hal::kSamplesPerMs; }

@@ -4,6 +4,7 @@
 
 #include "base/statistics.h"
 #include "snapshot/sample_grid.h"
+#include "snapshot/slip.h"
 
 namespace canopy::snapshot {
 namespace {
@@ -231,6 +232,12 @@ Result Solver::solve(Snapshot& snapshot, gnss::GpsTime start) {
       fit = std::move(alone);
       found = std::move(gps);
     }
+  }
+  if (const std::optional<double> slip_m = find_slip_m(snapshot, found, searcher_)) {
+    return {{},
+            hal::Reason::kSamplesLost,
+            fmt::format("the front end lost samples inside this snapshot: the code jumps by {:.0f} m",
+                        std::abs(*slip_m))};
   }
   if (!fit || !is_bounded(fit)) return failure(fit, found.size());
   use_learnt_time(view, found, *fit);

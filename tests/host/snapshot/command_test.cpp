@@ -184,6 +184,22 @@ TEST_F(SnapshotCommands, ACombOfSpursIsNoSatellite) {
   }
 }
 
+TEST_F(SnapshotCommands, SamplesThatSlipGiveTheRightFixOrNone) {
+  constexpr std::size_t kBytesPerMs = 2 * 4096;
+  const json truth = generate("4.096e6", "", "[42, 45]", R"(["G", "C"])");
+  const std::string whole = testing::read_text(name + ".sigmf-data").substr(0, 70 * kBytesPerMs);
+  for (const auto& [samples, at_ms] : {std::pair{0, 0}, {2, 24}, {6, 30}, {6, 57}, {500, 35}}) {
+    scratch.write("made.sigmf-data",
+                  std::string(whole).erase(at_ms * kBytesPerMs, 2 * static_cast<std::size_t>(samples)));
+    const json line = lines_of(solve({}).out).at(0);
+    if (samples > 0 && at_ms < 40) {
+      EXPECT_EQ(line.value("reason_code", ""), "samples_lost") << samples << " at " << at_ms;
+    } else {
+      EXPECT_LT((ecef_of(line) - ecef_of(truth)).norm(), 30) << samples << " at " << at_ms;
+    }
+  }
+}
+
 TEST_F(SnapshotCommands, ItsLinesExportAsATrack) {
   generate("2.048e6");
   const auto lines = scratch.write("lines.jsonl", solve({"--ms", "12", "--every", "0.5"}).out);
