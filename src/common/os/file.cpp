@@ -32,6 +32,16 @@ void write_file(const std::filesystem::path& file, ByteView bytes) {
   if (!out) fail("cannot write " + file.string());
 }
 
+bool sync_name(const std::filesystem::path& file) {
+  const Descriptor folder(::open((file.parent_path() / ".").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A folder that this user may write but not read cannot be synced, and some file systems sync none.
+  return folder ? ::fsync(folder.get()) == 0 || errno == EINVAL : errno == EACCES;
+}
+
+bool rename_durably(const std::filesystem::path& from, const std::filesystem::path& to) {
+  return ::rename(from.c_str(), to.c_str()) == 0 && sync_name(to);
+}
+
 void replace_file(const std::filesystem::path& file, std::string_view content) {
   const ByteView bytes(reinterpret_cast<const std::uint8_t*>(content.data()), content.size());
   std::error_code error;
@@ -45,8 +55,7 @@ void replace_file(const std::filesystem::path& file, std::string_view content) {
     if (count <= 0) break;
     content.remove_prefix(count);
   }
-  if (out && content.empty() && fdatasync(out.get()) == 0 && rename(draft.c_str(), target.c_str()) == 0)
-    return;
+  if (out && content.empty() && fdatasync(out.get()) == 0 && rename_durably(draft, target)) return;
   const int cause = errno;
   unlink(draft.c_str());
   errno = cause;

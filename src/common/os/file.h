@@ -16,6 +16,11 @@ constexpr std::string_view without_byte_order_mark(std::string_view text) {
 }
 // Writes over the file. Throws InputError.
 void write_file(const std::filesystem::path& file, ByteView bytes);
+// Renames a file, and returns once the new name would survive a power cut. The file's content must have been
+// synced. False, with errno set, if that fails.
+bool rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
+// Makes the name of a file or folder survive a power cut. False, with errno set, if that fails.
+bool sync_name(const std::filesystem::path& file);
 // For results: a reader, even after a crash, finds the old content or the new, whole. A link is followed, and
 // a pipe or device is simply written to. Throws InputError.
 void replace_file(const std::filesystem::path& file, std::string_view content);

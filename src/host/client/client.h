@@ -4,6 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "client/calendar.h"
+#include "client/geoid.h"
 #include "client/sequencer.h"
 
 namespace canopy::client {

@@ -23,6 +23,10 @@ struct Line {
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms = {},
                  std::optional<std::int64_t> due_monotonic_ns = {});
 
+// Appends, each with a comma before it, the members of a fix that say how far off it may be, its height above
+// sea level and its velocity.
+void append_fix_summary(std::string& out, const hal::Fix& fix);
+
 // Ignores members that it does not know. Throws InputError. Safe to call from many threads.
 Line parse_json(std::string_view text);
 

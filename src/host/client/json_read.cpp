@@ -96,6 +96,10 @@ hal::Fix parse_fix(Object object) {
   if (std::abs(fix.position.lon_deg) > 180) refuse("lon_deg");
   fix.bound_h_m = member<double>(object, "bound_h_m");
   fix.bound_v_m = member<double>(object, "bound_v_m");
+  fix.sound_bound_h_m = extra(object, "sound_bound_h_m");
+  fix.sound_bound_v_m = extra(object, "sound_bound_v_m");
+  fix.radius95_m = extra(object, "radius95_m");
+  fix.height95_m = extra(object, "height95_m");
   fix.confidence = member<double>(object, "confidence");
   fix.sigma_enu_m = extra_vector(object, "sigma_enu_m");
   fix.velocity_enu_m_s = extra_vector(object, "velocity_enu_m_s");

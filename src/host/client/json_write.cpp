@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "client/calendar.h"
+#include "client/geoid.h"
 #include "client/json.h"
 #include "gnss/signal.h"
 
@@ -83,6 +85,11 @@ void put_grid(std::string& out, const hal::GridId& id) {
 // Up to the next centimetre, and unchanged if it is on one.
 double rounded_bound_m(double bound_m) { return std::ceil(bound_m * 100 - 1e-6) / 100; }
 
+// Left out if the fix does not state it.
+void put_stated_distance(std::string& out, std::string_view lead, double distance_m) {
+  if (distance_m > 0 && std::isfinite(distance_m)) put_member<2>(out, lead, rounded_bound_m(distance_m));
+}
+
 void put_satellite(std::string& out, const hal::SatelliteReading& satellite) {
   out += R"({"id":")";
   out += gnss::to_string(satellite.id());
@@ -104,13 +111,10 @@ void put_fix(std::string& out, const hal::Fix& fix) {
   put_member<9>(out, R"(,"lat_deg":)", fix.position.lat_deg);
   put_member<9>(out, R"(,"lon_deg":)", fix.position.lon_deg);
   put_member<3>(out, R"(,"height_m":)", fix.position.height_m);
-  put_member<2>(out, R"(,"bound_h_m":)", rounded_bound_m(fix.bound_h_m));
-  put_member<2>(out, R"(,"bound_v_m":)", rounded_bound_m(fix.bound_v_m));
+  append_fix_summary(out, fix);
   put_text_member(out, "bound_h_hypothesis", fix.bound_h_hypothesis);
   put_text_member(out, "bound_v_hypothesis", fix.bound_v_hypothesis);
-  put_member<6>(out, R"(,"confidence":)", fix.confidence);
   put_vector(out, R"(,"sigma_enu_m":)", fix.sigma_enu_m);
-  put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
   put_excluded(out, fix.excluded);
   out += R"(,"satellites":[)";
   for (const hal::SatelliteReading& satellite : fix.satellites) {
@@ -135,6 +139,19 @@ std::string_view status_name(hal::Status status) {
   return status == hal::Status::kNoFix ? "no_fix" : "missed";
 }
 
+void append_fix_summary(std::string& out, const hal::Fix& fix) {
+  if (const std::optional<double> height_m = sea_level_height_m(fix.position))
+    put_member<3>(out, R"(,"height_msl_m":)", *height_m);
+  put_member<2>(out, R"(,"bound_h_m":)", rounded_bound_m(fix.bound_h_m));
+  put_member<2>(out, R"(,"bound_v_m":)", rounded_bound_m(fix.bound_v_m));
+  put_stated_distance(out, R"(,"sound_bound_h_m":)", fix.sound_bound_h_m);
+  put_stated_distance(out, R"(,"sound_bound_v_m":)", fix.sound_bound_v_m);
+  put_stated_distance(out, R"(,"radius95_m":)", fix.radius95_m);
+  put_stated_distance(out, R"(,"height95_m":)", fix.height95_m);
+  put_member<6>(out, R"(,"confidence":)", fix.confidence);
+  put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
+}
+
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms,
                  std::optional<std::int64_t> due_monotonic_ns) {
   out += R"({"device":")";
@@ -144,6 +161,7 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
   out += R"(,"status":")";
   out += status_name(output.status);
   out += '"';
+  put_text_member(out, "utc", utc_text_of_fix(output));
   if (output.unlisted_leap_seconds != 0)
     out += fmt::format(R"(,"unlisted_leap_seconds":{})", output.unlisted_leap_seconds);
   if (latency_ms) put_member<3>(out, R"(,"latency_ms":)", *latency_ms);

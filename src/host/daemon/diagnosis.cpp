@@ -10,6 +10,8 @@ using enum Problem;
 constexpr auto kTexts = std::to_array<ProblemText>({
     {kLogFailing, "log_failing", "the log cannot be written, so no grid is published"},
     {kSamplesLost, "samples_lost", "samples are being lost: the radio or its pipe overflows"},
+    {kMembersOld, "members_old",
+     "the member list is older than one that this device has used: install the latest"},
     {kNotCertified, "not_certified",
      "this device's identity is revoked, or is not in the network's member list"},
     {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
@@ -18,13 +20,24 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
     {kEphemerisExpiring, "ephemeris_expiring",
      "the ephemerides are near their end: renew the navigation data"},
-    {kTimeWrong, "time_wrong", "the assistance's time is further from the signal's than its limit"},
+    {kTimeWrong, "time_wrong",
+     "the wall clock or the given time is wrong: it is further from the signal's than its limit"},
+    {kDeadlineEarly, "deadline_early",
+     "outputs must leave early, which loses peers' signal: state the samples' delay, or narrow the limit on "
+     "the time"},
+    {kNothingFound, "nothing_found",
+     "no satellite has been found: the signal is too weak, or the wall clock, the rough position or the "
+     "sample format is wrong"},
 });
 
 // Long enough for someone to fetch a new file; records are broadcast at least two hours before they end.
 constexpr double kEphemerisWarningS = 1800;
-// A fix's deadline, from which the signal's time is read, lies this much early at most.
+// A device that knows the time knows it at least this well.
 constexpr double kTimeReadingErrorS = 0.05;
+// An output usually has this much to spare.
+constexpr double kHarmlessLeadS = 0.07;
+// A strong signal is found well within this time.
+constexpr double kLongSearchS = 30;
 
 }  // namespace
 
@@ -52,14 +65,18 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   };
   add_if(now.log_failing, kLogFailing);
   add_if(now.inputs.lost_sample_ms > before.inputs.lost_sample_ms, kSamplesLost);
-  add_if(!link.certified, kNotCertified);
+  add_if(now.members_old, kMembersOld);
+  add_if(!link.certified && !now.members_old, kNotCertified);
   add_if(link.certified && !heard && refused, kWrongKey);
   add_if(has_had_neighbours && !heard && !refused, kPeersSilent);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);
   add_if(now.health.ranging == relative_nav::RangingState::kDisagrees, kRangingDisagrees);
   add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);
-  add_if(std::abs(now.inputs.time_error_s.value_or(0)) > now.inputs.time_limit_s + kTimeReadingErrorS,
-         kTimeWrong);
+  add_if(std::abs(time_error_s(now).value_or(0)) > now.inputs.time_limit_s + kTimeReadingErrorS, kTimeWrong);
+  add_if(now.health.deadline_lead_s > kHarmlessLeadS && now.health.neighbours > 0, kDeadlineEarly);
+  add_if(!history_.empty() && history_.back().first > kLongSearchS && !now.has_locked && !time_error_s(now) &&
+             why_no_fix(now) == hal::Reason::kSearching,
+         kNothingFound);
   return found;
 }
 

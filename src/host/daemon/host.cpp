@@ -75,9 +75,9 @@ class Host {
   Signals signals_{SIGINT, SIGTERM, SIGHUP};
   Poller poller_;
   Bell log_settled_;
-  KeyWatcher keys_;
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
   std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
+  KeyWatcher keys_;
   store::ThreadedLog log_;
   std::unique_ptr<standalone::FrontEnd> standalone_;
   frontend::Receiver front_end_;
@@ -91,6 +91,7 @@ class Host {
 
   bool stopping_ = false;
   bool step_now_ = false;
+  bool has_locked_ = false;
   Diagnosis diagnosis_;
   std::int64_t started_ns_ = os::monotonic_ns();
   std::int64_t reviewed_ns_ = started_ns_;
@@ -99,9 +100,9 @@ class Host {
 
 Host::Host(const Options& options)
     : options_(options),
-      keys_(options.id, options.key, options.members, note),
       disk_(options.data, store::FolderDisk::Access::kWrite),
-      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(os::Endpoint(options.nmea))),
+      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea)),
+      keys_(options.id, options.key, options.members, options.data, note),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       standalone_(open_standalone(options, log_)),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
@@ -165,6 +166,8 @@ void Host::reload() {
 void Host::review() {
   if (os::monotonic_ns() - reviewed_ns_ < kReviewPeriodNs) return;
   reviewed_ns_ = os::monotonic_ns();
+  has_locked_ = has_locked_ || device_.health().state == "locked";
+  if (standalone_ && !has_locked_) inputs_.check_time();
   const Status present = status();
   diagnosis_.record(present, static_cast<double>(reviewed_ns_ - started_ns_) / kNsPerSecond);
   std::string summary = status_summary(present);
@@ -181,11 +184,13 @@ Status Host::status() {
     if (options_.systems.used.contains(system) && correlator_->capabilities().systems.contains(system))
       status.systems.insert(system);
   }
+  status.members_revision = keys_.revision();
+  status.members_old = keys_.is_list_old();
+  status.has_locked = has_locked_ || status.health.state == "locked";
   status.log_failing = log_.failing();
   status.send_errors = network_.send_errors();
   publisher_.describe(status);
-  status.inputs =
-      inputs_.inputs(status.last && why_no_fix(status) == hal::Reason::kNone ? &*status.last : nullptr);
+  status.inputs = inputs_.inputs();
   if (standalone_) status.inputs.lost_sample_ms += standalone_->slipped_ms();
   status.problems = diagnosis_.problems(status);
   return status;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "device/schedule.h"
-
 namespace canopy::daemon {
 namespace {
 
@@ -17,6 +15,7 @@ hal::Readings InputMonitor::poll() {
   rangings_ += readings.ranging.size();
   if (readings.assistance) assistance_ = readings.assistance;
   if (readings.navigation) {
+    all_systems_ = readings.navigation;
     navigation_ = std::make_shared<const gnss::NavigationData>(systems_.keep_used(*readings.navigation));
     readings.navigation = navigation_;
   }
@@ -33,25 +32,23 @@ void InputMonitor::count_frames() {
   end_frame_ = end;
 }
 
+void InputMonitor::check_time() {
+  if (assistance_ && all_systems_) time_check_.poll(front_end_, *assistance_, all_systems_);
+}
+
 int InputMonitor::unlisted_leap_seconds() const {
   return navigation_ && assistance_ ? gnss::unlisted_leap_seconds(*navigation_, assistance_->time) : 0;
 }
 
-gnss::GpsTime InputMonitor::assisted_time(LocalNs local) const {
-  return assistance_ ? assistance_->time + static_cast<double>(local - assistance_->at) / kNsPerSecond
-                     : gnss::GpsTime{};
-}
-
-Inputs InputMonitor::inputs(const LastOutput* fix) const {
+Inputs InputMonitor::inputs() const {
   Inputs inputs;
   inputs.sample_age_s = static_cast<double>(os::monotonic_ns() - frame_seen_ns_) / kNsPerSecond;
   inputs.lost_sample_ms = lost_frames_;
   inputs.rangings = rangings_;
+  inputs.gross_time_error_s = time_check_.error_s();
   if (!assistance_) return inputs;
   inputs.time_limit_s = assistance_->time_limit_s;
   inputs.ephemeris_left_s = navigation_ ? ephemeris_left_s(*navigation_, assistance_->time) : 0;
-  if (fix != nullptr)
-    inputs.time_error_s = assisted_time(fix->due) - gnss::GpsTime{fix->epoch, 0} - device::kDeadlineS;
   return inputs;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "daemon/status.h"
+#include "daemon/time_check.h"
 #include "frontend/receiver.h"
 #include "standalone/systems.h"
 
@@ -20,13 +21,12 @@ class InputMonitor final : public hal::Hardware {
 
   // Call after each step of the device.
   void count_frames();
+  // Call every second or two while the device has yet to find a signal.
+  void check_time();
   int unlisted_leap_seconds() const;
-  // `fix` is the latest output, or null unless that is a fix of the present.
-  Inputs inputs(const LastOutput* fix) const;
+  Inputs inputs() const;
 
  private:
-  gnss::GpsTime assisted_time(LocalNs local) const;
-
   frontend::Receiver& front_end_;
   standalone::Systems systems_;
   bool has_samples_;
@@ -36,6 +36,8 @@ class InputMonitor final : public hal::Hardware {
   std::uint64_t rangings_ = 0;
   std::optional<hal::Assistance> assistance_;
   std::shared_ptr<const gnss::NavigationData> navigation_;
+  std::shared_ptr<const gnss::NavigationData> all_systems_;
+  TimeCheck time_check_;
 };
 
 // Seconds from `time` until half of the satellites that have a valid record then have none.

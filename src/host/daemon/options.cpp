@@ -55,7 +55,8 @@ void add_device_options(CLI::App& app, Options& o) {
   app.option_defaults()->group("Ports (a port on loopback, ADDRESS:PORT, a socket's path, or @name)");
   app.add_option("--udp", o.udp, "Where peers' datagrams arrive")->capture_default_str();
   app.add_option("--listen", o.listen, "Outputs as JSON Lines")->capture_default_str();
-  app.add_option("--nmea", o.nmea, "Outputs as NMEA 0183");
+  app.add_option("--nmea", o.nmea,
+                 "Outputs as NMEA 0183. udp://ADDRESS:PORT sends them there, as gpsd needs");
   app.add_option("--metrics", o.metrics, "Prometheus metrics over HTTP");
 
   app.option_defaults()->group("The link");

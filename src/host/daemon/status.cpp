@@ -38,6 +38,9 @@ std::vector<Figure> figures(const Status& status) {
       {"ranging_has_timestamps", health.ranging == relative_nav::RangingState::kTimestamps ? 1 : 0,
        "1 if ranging gives the peers' clocks as well as their distances"},
       {"log_failing", status.log_failing ? 1 : 0, "1 if the log's latest write or sync failed"},
+      {"members_revision", status.members_revision, "Revision of the newest member list that has been used"},
+      {"deadline_lead_seconds", rounded(health.deadline_lead_s),
+       "What doubt and the samples' delay take off the deadline"},
       {"clients", status.clients, "Connected readers of outputs"},
       {"clients_dropped_total", status.clients_dropped, "Readers disconnected for falling behind"},
       {"fixes_total", health.fixes, "Epochs with a fix"},
@@ -60,7 +63,7 @@ std::vector<Figure> figures(const Status& status) {
     list.push_back(
         {"ephemeris_left_seconds", std::lround(*left_s), "Until half of the satellites have no ephemeris"});
   }
-  if (const auto error_s = status.inputs.time_error_s) {
+  if (const auto error_s = time_error_s(status)) {
     list.push_back({"time_error_seconds", rounded(*error_s), "The assistance's time less the signal's"});
   }
   if (status.last) list.push_back({"epoch", status.last->epoch, "The latest output's epoch"});
@@ -96,13 +99,17 @@ std::string heading(std::string_view name, std::string_view help) {
 
 }  // namespace
 
-LastOutput last_output(const hal::Output& output, LocalNs due) {
-  LastOutput last{output.epoch, due, output.reason_code, output.fix.bound_h_m, output.fix.confidence};
+LastOutput last_output(const hal::Output& output) {
+  LastOutput last{output.epoch, output.reason_code, output.fix.bound_h_m, output.fix.confidence};
   if (output.status != hal::Status::kFix && last.reason == hal::Reason::kNone)
     last.reason = hal::Reason::kUnknown;
   for (const hal::SatelliteReading& satellite : output.fix.satellites)
     ++last.satellites[gnss::index_of(satellite.system)];
   return last;
+}
+
+std::optional<double> time_error_s(const Status& status) {
+  return status.has_locked ? status.health.assisted_time_error_s : status.inputs.gross_time_error_s;
 }
 
 hal::Reason why_no_fix(const Status& status) {

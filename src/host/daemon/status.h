@@ -11,14 +11,13 @@ namespace canopy::daemon {
 // The latest output, without its position: anyone who can reach the metrics may read this.
 struct LastOutput {
   Epoch epoch = 0;
-  LocalNs due = 0;
   hal::Reason reason = hal::Reason::kNone;
   double bound_h_m = 0;
   double confidence = 0;
   std::array<int, gnss::kSystems.size()> satellites{};  // of each system
 };
 
-LastOutput last_output(const hal::Output& output, LocalNs due);
+LastOutput last_output(const hal::Output& output);
 
 // What the hardware has delivered.
 struct Inputs {
@@ -27,15 +26,16 @@ struct Inputs {
   std::uint64_t rangings = 0;
   // Until most of the satellites that have an ephemeris have lost it. Nothing without assistance.
   std::optional<double> ephemeris_left_s;
-  // The assistance's time less that of the latest fix, and the error that the assistance admits to.
-  std::optional<double> time_error_s;
+  // The error that the assistance's time admits to.
   double time_limit_s = 0;
+  std::optional<double> gross_time_error_s;  // as the last TimeCheck found it
 };
 
 // What lies behind missing or poor fixes, the most basic first. docs/status.md lists them.
 enum class Problem {
   kLogFailing,
   kSamplesLost,
+  kMembersOld,
   kNotCertified,
   kWrongKey,
   kPeersSilent,
@@ -43,6 +43,8 @@ enum class Problem {
   kRangingDisagrees,
   kEphemerisExpiring,
   kTimeWrong,
+  kDeadlineEarly,
+  kNothingFound,
 };
 
 struct Status {
@@ -53,13 +55,18 @@ struct Status {
   Inputs inputs;
   std::optional<LastOutput> last;
   double output_age_s = 0;
+  bool has_locked = true;  // since the daemon started
   bool log_failing = false;
+  std::uint32_t members_revision = 0;
+  bool members_old = false;  // the member list in the file is older than one that has been used
   std::size_t clients = 0;
   std::uint64_t clients_dropped = 0;
   std::uint64_t send_errors = 0;
   std::vector<Problem> problems;  // from a Diagnosis
 };
 
+// The assistance's time less the signal's, if that is known.
+std::optional<double> time_error_s(const Status& status);
 // kNone if the device has a fix. A silent front end comes first, since it explains everything else.
 hal::Reason why_no_fix(const Status& status);
 

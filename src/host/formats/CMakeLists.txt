@@ -1,1 +1,1 @@
-canopy_library(formats canopy_hal)
+canopy_library(formats canopy_client)

@@ -1,11 +1,11 @@
 #include "formats/geojson.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <utility>
 
-#include "formats/calendar.h"
+#include "client/calendar.h"
+#include "client/json.h"
 
 namespace canopy::formats {
 namespace {
@@ -27,10 +27,10 @@ void GeoJsonWriter::append(std::string& out, const hal::Output& output) {
 
   begin_feature(out);
   out += fmt::format(
-      R"({{"type":"Point","coordinates":{}}},"properties":{{"device":"{}","epoch":{},)"
-      R"("time":"{:%Y-%m-%dT%H:%M:%S}Z","peers":{},"bound_h_m":{},"bound_v_m":{},"confidence":{}}}}})",
-      stretch_.back(), output.device, output.epoch, utc_of_fix(output), fix.peers, fix.bound_h_m,
-      fix.bound_v_m, fix.confidence);
+      R"({{"type":"Point","coordinates":{}}},"properties":{{"device":"{}","epoch":{},"time":"{}","peers":{})",
+      stretch_.back(), output.device, output.epoch, client::utc_text_of_fix(output), fix.peers);
+  client::append_fix_summary(out, fix);
+  out += "}}";
 }
 
 void GeoJsonWriter::finish(std::string& out) {

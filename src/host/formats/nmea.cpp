@@ -6,7 +6,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "formats/calendar.h"
+#include "client/calendar.h"
+#include "client/geoid.h"
 
 namespace canopy::formats {
 namespace {
@@ -52,7 +53,7 @@ struct Dilution {
 // Many readers know no error but a multiple of the dilution, and assume an open sky. So it is that of the
 // satellites' geometry, raised until such a reader's estimate reaches the bounds.
 Dilution dilution(const hal::Fix& fix) {
-  constexpr double kWorst = 99.9;
+  constexpr double kWorst = 99.9;  // of a geometry that gives no position
   Eigen::Matrix4d normal = Eigen::Matrix4d::Zero();
   for (const hal::SatelliteReading& satellite : fix.satellites) {
     const double elevation = satellite.elevation_deg * kRadPerDeg;
@@ -64,13 +65,18 @@ Dilution dilution(const hal::Fix& fix) {
   const Eigen::Vector4d variance = normal.inverse().diagonal();
   const auto root = [&](double sum) { return sum > 0 && sum < square(kWorst) ? std::sqrt(sum) : kWorst; };
   const auto raised = [&](double geometric, double least) {
-    return std::min(std::max(geometric, std::ceil(least * 10) / 10), kWorst);
+    return std::max(geometric, std::ceil(least * 10) / 10);
   };
   const double horizontal = raised(root(variance.head<2>().sum()), fix.bound_h_m / kHorizontalMPerDilution);
   const double vertical = raised(root(variance[2]), fix.bound_v_m / kVerticalMPerDilution);
   const double distance_m = std::hypot(fix.bound_h_m, fix.bound_v_m);
   return {raised(std::hypot(horizontal, vertical), distance_m / kHorizontalMPerDilution), horizontal,
           vertical};
+}
+
+// In whole numbers from 100, which keeps a sentence within its 82 characters.
+std::string dilution_text(double dilution) {
+  return dilution < 100 ? fmt::format("{:.1f}", dilution) : fmt::format("{:.0f}", std::ceil(dilution));
 }
 
 // Speed in knots and course, both empty if no motion was measured.
@@ -95,9 +101,10 @@ class FixWriter {
   void write(const std::string& time, const std::tm& date) {
     const std::string place =
         angle(fix_.position.lat_deg, 2, 'N', 'S') + "," + angle(fix_.position.lon_deg, 3, 'E', 'W');
-    // With no geoid model, the ellipsoid stands in for it: altitude plus separation is still the true height.
-    sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{:.2f},M,0.0,M,,", talker_, time, place,
-             fix_.satellites.size(), dilution_.horizontal, fix_.position.height_m);
+    // Without the geoid, the ellipsoid stands in for it: altitude plus separation is still the true height.
+    const double geoid_m = std::round(client::geoid_height_m(fix_.position).value_or(0) * 10) / 10;
+    sentence(out_, "{}GGA,{},{},1,{:02},{},{:.2f},M,{:.1f},M,,", talker_, time, place, fix_.satellites.size(),
+             dilution_text(dilution_.horizontal), fix_.position.height_m - geoid_m, geoid_m);
     // After GGA, or gpsd would take its horizontal error from the dilution of the epoch before.
     sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_.velocity_enu_m_s),
              date);
@@ -122,8 +129,9 @@ class FixWriter {
       for (std::size_t k = first; k < first + kGsaSatellites; ++k) {
         ids += k < satellites.size() ? fmt::format("{:02},", satellites[k].prn) : ",";
       }
-      sentence(out_, "{}GSA,A,3,{}{:.1f},{:.1f},{:.1f}{}", talker_, ids, dilution_.position,
-               dilution_.horizontal, dilution_.vertical, id_field(kIds[gnss::index_of(system)].system));
+      sentence(out_, "{}GSA,A,3,{}{},{},{}{}", talker_, ids, dilution_text(dilution_.position),
+               dilution_text(dilution_.horizontal), dilution_text(dilution_.vertical),
+               id_field(kIds[gnss::index_of(system)].system));
     }
   }
 
@@ -170,7 +178,7 @@ class FixWriter {
 }  // namespace
 
 void append_nmea(std::string& out, const hal::Output& output) {
-  const std::tm utc = utc_of_fix(output);
+  const std::tm utc = client::utc_of_fix(output);
   const std::string time = fmt::format("{:%H%M%S}.00", utc);
   if (output.status == hal::Status::kFix) return FixWriter(out, output.fix).write(time, utc);
   sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);

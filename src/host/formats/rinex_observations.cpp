@@ -2,7 +2,7 @@
 
 #include <fmt/chrono.h>
 
-#include "formats/calendar.h"
+#include "client/calendar.h"
 #include "gnss/signal.h"
 
 namespace canopy::formats {
@@ -20,7 +20,7 @@ void append_rinex_header(std::string& out, const hal::Output& first_fix) {
   const auto three = [](const Vec3& v) {
     return fmt::format("{:14.4f}{:14.4f}{:14.4f}", v.x(), v.y(), v.z());
   };
-  const std::tm first = gps_date_of_fix(first_fix.epoch);
+  const std::tm first = client::gps_date_of_fix(first_fix.epoch);
   line("     3.04           OBSERVATION DATA    M: MIXED", "RINEX VERSION / TYPE");
   line(fmt::format("{:<40}{:%Y%m%d %H%M%S} UTC", "Canopy", fmt::gmtime(std::time(nullptr))),
        "PGM / RUN BY / DATE");
@@ -48,7 +48,7 @@ void append_rinex_header(std::string& out, const hal::Output& first_fix) {
 }
 
 void append_rinex_epoch(std::string& out, const hal::Output& fix) {
-  const std::tm date = gps_date_of_fix(fix.epoch);
+  const std::tm date = client::gps_date_of_fix(fix.epoch);
   out +=
       fmt::format("> {:%Y %m %d %H %M}{:3}.0000000  0{:3}\n", date, date.tm_sec, fix.fix.satellites.size());
   for (const hal::SatelliteReading& satellite : fix.fix.satellites) {

@@ -51,6 +51,9 @@ struct Health {
   std::uint64_t grids_gated = 0;
   relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
   link::LinkCounters link;
+  std::optional<double>
+      assisted_time_error_s;   // the assistance's time less the signal's, while that is known
+  double deadline_lead_s = 0;  // how early the outputs must leave to be surely in time
 };
 
 class Device {

@@ -41,6 +41,11 @@ bool EpochGuard::samples_may_be_late() const {
   return !delay_s || *delay_s > kMostSampleDelayS;
 }
 
+std::optional<double> EpochGuard::assisted_time_error_s() const {
+  const TimeRange assisted = tracker_.assisted_range();
+  return tracker_.knows_time() ? std::optional((assisted.least_s + assisted.most_s) / 2) : std::nullopt;
+}
+
 double EpochGuard::most_ahead_s() const {
   return tracker_.time().range().value_or(TimeRange{}).most_s + sample_delay_s().value_or(0) +
          tracker_.timestamps().drift_s() + kReadingErrorS;

@@ -33,6 +33,8 @@ class EpochGuard {
   std::optional<LocalNs> due(Epoch epoch, LocalNs now) const;
   // Whether the samples may lag the antenna by too much for any output to be timely.
   bool samples_may_be_late() const;
+  // As in Health.
+  std::optional<double> assisted_time_error_s() const;
   LocalNs time_shown_at() const { return tracker_.time_shown_at(); }
 
  private:

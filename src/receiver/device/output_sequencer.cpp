@@ -43,6 +43,8 @@ void OutputSequencer::count_into(Health& health) const {
     health.reason = counts_.reason;
     health.reason_code = counts_.reason_code;
   }
+  health.assisted_time_error_s = guard_.assisted_time_error_s();
+  health.deadline_lead_s = guard_.lead_s();
   health.peers = counts_.peers;
   health.satellites = counts_.satellites;
   health.fixes = counts_.fixes;

@@ -24,8 +24,12 @@ class Keys : public Daemons {
     return testing::run_canopy(Words{"keys", command, folder_} + more);
   }
   fs::path key_of(int id) const { return folder_ / "devices" / (std::to_string(id) + ".key"); }
+  fs::path data_of(int id) const {
+    fs::create_directory(file(id, ".data"));
+    return file(id, ".data");
+  }
   KeyWatcher watcher(int id) {
-    return {static_cast<DeviceId>(id), key_of(id), members_,
+    return {static_cast<DeviceId>(id), key_of(id), members_, data_of(id),
             [this](const std::string& text) { noted_ = text; }};
   }
   // What it notes of the files as they are now.
@@ -79,8 +83,8 @@ TEST_F(Keys, BadRequestsAreRefusedAndChangeNothing) {
 
 TEST_F(Keys, ADaemonNamesWhatIsWrongWithItsFiles) {
   keys("certify", {"1-2"});
-  const auto open = [](DeviceId id, const fs::path& key, const fs::path& members) {
-    return refusal([&] { KeyWatcher(id, key, members, [](const std::string&) {}); });
+  const auto open = [this](DeviceId id, const fs::path& key, const fs::path& members) {
+    return refusal([&] { KeyWatcher(id, key, members, data_of(1), [](const std::string&) {}); });
   };
   EXPECT_THAT(open(2, key_of(1), members_), HasSubstr("is the key of device 1, but --id is 2"));
   EXPECT_THAT(open(1, key_of(1), {}), HasSubstr("needs the operator's member list"));
@@ -105,6 +109,26 @@ TEST_F(Keys, ARunningDaemonTakesANewListButNeitherAnOldNorAHalfCopiedOne) {
   EXPECT_THAT(next_note(staying), HasSubstr("older than revision 2"));
   EXPECT_TRUE(staying.keyring().at(0).public_key_of(2));
   EXPECT_FALSE(staying.keyring().at(0).public_key_of(3));
+}
+
+TEST_F(Keys, ARestartedDaemonDoesNotGoBackToAnOlderList) {
+  keys("certify", {"1-3"});
+  const std::string old_list = testing::read_text(members_);
+  keys("revoke", {"3"});
+  const std::string new_list = testing::read_text(members_);
+  EXPECT_EQ(watcher(1).revision(), 2);
+
+  dir_.write(members_, old_list);
+  KeyWatcher restarted = watcher(1);
+  EXPECT_THAT(noted_, HasSubstr("is revision 1, older than revision 2"));
+  EXPECT_TRUE(restarted.is_list_old());
+  EXPECT_TRUE(restarted.keyring().empty());
+
+  dir_.write(members_, new_list);
+  EXPECT_THAT(next_note(restarted), HasSubstr("using revision 2"));
+  EXPECT_FALSE(restarted.is_list_old());
+  EXPECT_TRUE(restarted.keyring().at(0).public_key_of(2));
+  EXPECT_FALSE(restarted.keyring().at(0).public_key_of(3));
 }
 
 TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {

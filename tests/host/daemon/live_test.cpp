@@ -38,7 +38,7 @@ class LiveDaemon : public Daemons {
  protected:
   // Its wall clock is set back to the scenario's day.
   Running start(double seconds, const Words& more = {}) {
-    generate(1, seconds);
+    generate(1, seconds, cn0_dbhz_);
     ::mkfifo(pipe_.c_str(), 0600);
     start_ns_ = os::monotonic_ns() + kNsPerSecond;
     step_wall_clock(gnss::unix_from_gps(gnss::parse_utc("2024-03-01T07:59:59Z")) -
@@ -84,6 +84,7 @@ class LiveDaemon : public Daemons {
   }
 
   std::string pipe_ = dir_ / "samples";
+  int cn0_dbhz_ = 28;
   std::int64_t start_ns_ = 0;
   std::atomic<int> lose_ms_ = 0;
   double wall_offset_s_ = 0;
@@ -132,6 +133,15 @@ TEST_F(LiveDaemon, KeepsFixingAfterItsWallClockStepsAndNamesTheCause) {
   step_wall_clock(-1);
   ASSERT_TRUE(await(1, 5, is_fix)) << daemon.printed();
   EXPECT_TRUE(shows_problem("time_wrong")) << daemon.printed();
+}
+
+TEST_F(LiveDaemon, NamesAWallClockThatIsAnHourWrong) {
+  cn0_dbhz_ = 40;
+  const Running daemon = start(30);
+  step_wall_clock(3600);
+  const std::jthread driver = start_driver();
+  ASSERT_TRUE(shows_problem("time_wrong")) << daemon.printed();
+  EXPECT_NEAR(status(1).value("time_error_seconds", 0.0), 3600, 90);
 }
 
 class LosingSamples : public LiveDaemon, public ::testing::WithParamInterface<int> {};

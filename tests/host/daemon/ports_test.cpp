@@ -103,7 +103,7 @@ TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
   Options options;
   options.listen = endpoint_.text();
   const os::Endpoint nmea_endpoint(dir_ / "nmea");
-  NmeaPort nmea_port(nmea_endpoint);
+  NmeaPort nmea_port(nmea_endpoint.text());
   Publisher publisher(options, clock, poller_, &nmea_port);
   const os::Descriptor nmea = os::connect_stream(nmea_endpoint);
   ASSERT_TRUE(eventually([&] { return nmea_port.counts().connected == 1; }));
@@ -152,7 +152,7 @@ TEST_F(Ports, AuditedFixWaitsForItsAlignment) {
 
 TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
   Status status;
-  status.last = {5, 0, hal::Reason::kWeakSignal};
+  status.last = {5, hal::Reason::kWeakSignal};
   const StatusPort port(endpoint_, poller_, [&] { return status; });
   std::vector<os::Descriptor> idle(40);
   for (os::Descriptor& visitor : idle) visitor = connect();

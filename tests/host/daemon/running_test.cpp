@@ -139,14 +139,34 @@ bool shows_sky(const nlohmann::json& shown, const hal::Fix& fix) {
          });
 }
 
-TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
-  generate(1, 40);
-  Running daemon(playing(1) +
-                 Words{"--solo", "--nmea", own_address(10110), "--galileo-codes", file(1, ".galileo.txt")});
+TEST_F(Daemons, StartsWithoutGpsFromTheDefaultLimits) {
+  generate(1, 30, 44);
+  const Running daemon(playing(1) + Words{"--solo", "--systems", "E,C", "--galileo-codes",
+                                          file(1, ".galileo.txt"), "--position", "47.61,-122.36,20",
+                                          "--position-limit-m", "3000", "--time-limit-s", "0.2",
+                                          "--frequency-limit-ppm", "2"});
+  watch(1);
+  ASSERT_TRUE(await(1, 2, is_fix)) << daemon.printed();
+  EXPECT_EQ(std::ranges::count(outputs_[1].back().fix.satellites, gnss::System::kGps,
+                               &hal::SatelliteReading::system),
+            0);
+}
+
+TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpochAndOutlastsARestart) {
+  generate(1, 60);
+  const std::string source = "udp://" + own_address(10110);
+  const Words command = playing(1) + Words{"--solo",
+                                           "--nmea",
+                                           source,
+                                           "--galileo-codes",
+                                           file(1, ".galileo.txt"),
+                                           "--start-at",
+                                           std::to_string(standalone::wall_clock_unix_s())};
+  Running daemon(command);
   watch(1);
   ASSERT_TRUE(await(1, 1, is_fix)) << daemon.printed();
   const std::string port = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
-  const Running gpsd({"/usr/sbin/gpsd", "-N", "-n", "-b", "-S", port, "tcp://" + own_address(10110)});
+  const Running gpsd({"/usr/sbin/gpsd", "-N", "-n", "-b", "-S", port, source});
   ASSERT_TRUE(eventually([&] {
     return testing::run_program({"gpspipe", "-w", "-n", "1", "127.0.0.1:" + port}).status == 0;
   })) << gpsd.printed();
@@ -164,6 +184,7 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   EXPECT_NEAR(place["lat"], fix.position.lat_deg, 2e-7);
   EXPECT_NEAR(place["lon"], fix.position.lon_deg, 2e-7);
   EXPECT_NEAR(place["altHAE"], fix.position.height_m, 0.01);
+  EXPECT_NEAR(place["altMSL"], client::sea_level_height_m(fix.position).value_or(0), 0.06);
   EXPECT_NEAR(place["epx"], fix.bound_h_m, 0.11) << printed;
   // gpsd reports the sky again after each system, so one of its reports must hold all of this fix's
   // satellites.
@@ -194,6 +215,10 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpoch) {
   daemon.signal(SIGKILL);
   EXPECT_TRUE(
       eventually([&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0) == 1; }));
+  daemon.ending();
+  const Running restarted(command);
+  EXPECT_TRUE(eventually([&] { return last_report(gpspipe.printed(), "TPV", "mode").value("mode", 0) == 3; }))
+      << restarted.printed();
 }
 
 }  // namespace

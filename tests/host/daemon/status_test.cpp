@@ -64,7 +64,7 @@ TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {
   after(20, sound);
   status_.inputs.lost_sample_ms = 4;
   status_.inputs.ephemeris_left_s = 600;
-  status_.inputs.time_error_s = -1;
+  status_.health.assisted_time_error_s = -1;
   status_.problems = after(1, sound);
   EXPECT_THAT(nlohmann::json::parse(status_json(status_))["problems"],
               ElementsAre("samples_lost", "ephemeris_expiring", "time_wrong"));
@@ -87,7 +87,7 @@ TEST(Status, EveryProblemIsDocumentedAndFitsALabel) {
 TEST(Status, CountsEachSystemAndAnOldFixIsNoFix) {
   Status status;
   status.systems = {gnss::System::kGps, gnss::System::kBeidou};
-  status.last = last_output(testing::fix_of_three_systems(5), 0);
+  status.last = last_output(testing::fix_of_three_systems(5));
   EXPECT_EQ(why_no_fix(status), hal::Reason::kNone);
   EXPECT_THAT(status_metrics(status),
               HasSubstr("{system=\"G\"} 5\ncanopy_system_satellites{system=\"C\"} 1\n"));
@@ -105,7 +105,7 @@ TEST(InputMonitor, CountsTheFramesThatADriverLeftOut) {
     feeder.commit_frame(frame);
     monitor.count_frames();
   }
-  EXPECT_EQ(monitor.inputs(nullptr).lost_sample_ms, 4);
+  EXPECT_EQ(monitor.inputs().lost_sample_ms, 4);
 }
 
 TEST(InputMonitor, PassesOnOnlyTheChosenSystems) {

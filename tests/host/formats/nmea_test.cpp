@@ -33,12 +33,21 @@ std::vector<std::string> sentences(const hal::Output& output) {
 
 TEST(Nmea, Fix) {
   EXPECT_THAT(sentences(some_fix(kSomeEpoch)),
-              ElementsAre("GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.7,20.50,M,0.0,M,,",
+              ElementsAre("GPGGA,080000.00,4736.00000,N,12220.40000,W,1,05,1.7,42.80,M,-22.3,M,,",
                           "GPRMC,080000.00,A,4736.00000,N,12220.40000,W,2.75,315.0,010324,,,A",
                           "GPGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1",
                           "GPGSV,2,1,05,02,80,010,18,07,30,000,15,13,25,120,19,21,20,240,16",
                           "GPGSV,2,2,05,32,10,000,18", "GPGST,080000.00,,,,,4.00,3.00,6.50",
                           "GPGBS,080000.00,31.3,31.3,48.0,09,,,"));
+}
+
+TEST(Nmea, DilutionReachesTheWidestBoundInSentencesOfLegalLength) {
+  hal::Output output = testing::fix_of_three_systems(kSomeEpoch);
+  for (int prn = 22; prn < 30; ++prn) output.fix.satellites.push_back({prn, 0, 0, 15, 22e6, 40, prn * 12.0});
+  output.fix.position = {4.7, 78.8, -210};  // where the geoid is lowest
+  output.fix.bound_h_m = output.fix.bound_v_m = 25'000;
+  EXPECT_THAT(sentences(output)[0], HasSubstr(",1316,-103.00,M,-107.0,M"));
+  EXPECT_THAT(sentences(output)[2], HasSubstr(",1861,1316,1087,"));
 }
 
 TEST(Nmea, MissedEpochIsInvalidAndHasNoPosition) {

@@ -35,7 +35,8 @@ void replace_file(const fs::path& file, std::string_view content, mode_t mode, S
   const fs::path fresh = file.string() + ".new";
   ::unlink(fresh.c_str());
   create_file(fresh, content, mode, sync);
-  if (::rename(fresh.c_str(), file.c_str()) != 0) os::fail("cannot write " + file.string());
+  if (sync == Sync::kYes ? !os::rename_durably(fresh, file) : ::rename(fresh.c_str(), file.c_str()) != 0)
+    os::fail("cannot write " + file.string());
 }
 
 std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
@@ -76,6 +77,7 @@ std::vector<link::DeviceKey> parse_device_keys(const std::string& text, const fs
 
 void write_key_file(const fs::path& file, const link::NetworkKey& key) {
   create_file(file, to_hex(key) + "\n", kOwnerAlone, Sync::kYes);
+  if (!os::sync_name(file)) os::fail("cannot write " + file.string());
 }
 
 void write_operator_keys(const fs::path& file, std::span<const link::NetworkKey> keys) {
@@ -116,6 +118,24 @@ link::MemberList read_member_list(const fs::path& file) {
   } catch (const InputError& error) {
     throw InputError(file.string() + ": " + error.what());
   }
+}
+
+void write_list_rank(const fs::path& file, const ListRank& rank) {
+  replace_file(file,
+               fmt::format("{} {:d} {}\n", to_hex(rank.newest_issuer), rank.by_newest_issuer, rank.revision),
+               kOwnerAlone, Sync::kYes);
+}
+
+ListRank read_list_rank(const fs::path& file) {
+  ListRank rank;
+  if (!fs::exists(file)) return rank;
+  std::istringstream in(read_text(file));
+  std::string issuer;
+  const auto keys = in >> issuer >> rank.by_newest_issuer >> rank.revision ? from_hex(issuer) : std::nullopt;
+  if (!keys)
+    throw InputError(file.string() + " is damaged. Check that the member list is the latest, and delete it");
+  rank.newest_issuer = keys->front();
+  return rank;
 }
 
 }  // namespace canopy::daemon

@@ -25,4 +25,16 @@ std::variant<std::vector<link::DeviceKey>, link::NetworkKey> read_key_file(const
 void write_member_list(const std::filesystem::path& file, ByteView bytes);
 link::MemberList read_member_list(const std::filesystem::path& file);
 
+// What decides which of two member lists is the newer.
+struct ListRank {
+  link::PublicKey newest_issuer{};  // in the device's key file; zero under a shared key
+  bool by_newest_issuer = false;    // that key has signed the list
+  std::uint32_t revision = 0;
+  friend bool operator==(const ListRank&, const ListRank&) = default;
+};
+
+void write_list_rank(const std::filesystem::path& file, const ListRank& rank);
+// The lowest rank if there is no such file.
+ListRank read_list_rank(const std::filesystem::path& file);
+
 }  // namespace canopy::daemon

@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "os/file.h"
+
 namespace canopy::daemon {
 namespace {
 
@@ -18,7 +20,8 @@ namespace fs = std::filesystem;
 constexpr std::uint32_t kReplacedKeptS = 86400;
 
 void make_private_folder(const fs::path& folder) {
-  if (::mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) os::fail("cannot make " + folder.string());
+  if (::mkdir(folder.c_str(), 0700) == 0 ? !os::sync_name(fs::canonical(folder)) : errno != EEXIST)
+    os::fail("cannot make " + folder.string());
 }
 
 std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b) {

@@ -20,8 +20,15 @@ bool send_whole(const os::Descriptor& socket, std::string_view text) {
 
 }  // namespace
 
+Broadcaster::Broadcaster(const os::UdpAddress& reader) : listens_(false) {
+  const os::SocketAddress address(reader);
+  socket_ = os::Descriptor(::socket(address.get()->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket_ || ::connect(socket_.get(), address.get(), address.size()) != 0)
+    os::fail("cannot send to " + os::to_text(reader));
+}
+
 void Broadcaster::accept() {
-  os::Descriptor socket = os::accept_stream(listener_);
+  os::Descriptor socket = os::accept_stream(socket_);
   if (!socket) return;
   if (clients_.size() == kMaxClients)
     std::erase_if(clients_, [](const Client& c) { return has_hung_up(c.socket); });
@@ -36,7 +43,7 @@ void Broadcaster::send(std::string_view text) {
 }
 
 void Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text) {
-  if (clients_.empty()) return;
+  if (listens_ && clients_.empty()) return;
   os::DeadlineMessage message(text, deadline_ns);
   serve([&](const os::Descriptor& socket) {
     const ssize_t sent = message.send(socket);
@@ -45,6 +52,11 @@ void Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::
 }
 
 void Broadcaster::serve(const std::function<bool(const os::Descriptor&)>& send_to) {
+  if (!listens_) {
+    // A datagram that found no reader leaves an error on the socket, which fails the next send alone.
+    if (!send_to(socket_)) send_to(socket_);
+    return;
+  }
   const std::int64_t now_ns = now_ns_();
   std::erase_if(clients_, [&](Client& client) {
     if (!os::has_unread_bytes(client.socket)) client.waiting_since_ns = now_ns;

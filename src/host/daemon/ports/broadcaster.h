@@ -23,10 +23,14 @@ class Broadcaster {
 
   // Throws InputError.
   explicit Broadcaster(const os::Endpoint& endpoint, std::function<std::int64_t()> now_ns = os::monotonic_ns)
-      : listener_(os::listen_stream(endpoint)), now_ns_(std::move(now_ns)) {}
+      : socket_(os::listen_stream(endpoint)), now_ns_(std::move(now_ns)) {}
+
+  // Sends datagrams to one address, whether or not anyone reads them. Throws InputError.
+  explicit Broadcaster(const os::UdpAddress& reader);
 
   // Readable when accept() has something to do.
-  int fd() const { return listener_.get(); }
+  int fd() const { return socket_.get(); }
+  bool listens() const { return listens_; }
   void accept();
   void send(std::string_view text);
   // A client that cannot be sent `text` by the deadline (os::monotonic_ns) gets `late_text` in its place.
@@ -42,7 +46,8 @@ class Broadcaster {
   // `send_to` returns whether the socket took the whole text.
   void serve(const std::function<bool(const os::Descriptor&)>& send_to);
 
-  os::Descriptor listener_;
+  os::Descriptor socket_;
+  bool listens_ = true;  // or else it sends datagrams
   std::function<std::int64_t()> now_ns_;
   std::vector<Client> clients_;
   std::uint64_t dropped_ = 0;

@@ -24,6 +24,12 @@ void close_all_but(int first, int second) {
   ::close_range(high + 1, ~0U, 0);
 }
 
+Broadcaster open_port(const std::string& address) {
+  constexpr std::string_view kUdp = "udp://";
+  if (address.starts_with(kUdp)) return Broadcaster(os::parse_udp_address(address.substr(kUdp.size())));
+  return Broadcaster(os::Endpoint(address));
+}
+
 std::string sentences(const hal::Output& output) {
   std::string text;
   formats::append_nmea(text, output);
@@ -35,7 +41,7 @@ class Relay {
  public:
   Relay(Broadcaster& port, const os::Descriptor& daemon)
       : port_(port), daemon_(daemon), sequencer_(client::kAnyDevice, [this](const auto& o) { write(o); }) {
-    poller_.watch(port.fd(), [this] { port_.accept(); });
+    if (port.listens()) poller_.watch(port.fd(), [this] { port_.accept(); });
     poller_.watch(daemon.get(), [this] { read(); });
   }
 
@@ -86,9 +92,9 @@ class Relay {
 
 }  // namespace
 
-NmeaPort::NmeaPort(const os::Endpoint& endpoint)
+NmeaPort::NmeaPort(const std::string& address)
     : shared_(os::memory_file("canopy-nmea", sizeof(Shared)), sizeof(Shared)) {
-  Broadcaster port(endpoint);
+  Broadcaster port = open_port(address);
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     os::fail("cannot open the NMEA port");

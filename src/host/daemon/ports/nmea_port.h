@@ -12,8 +12,9 @@ namespace canopy::daemon {
 
 class NmeaPort {
  public:
-  // It forks, so call it before any thread starts. Throws InputError.
-  explicit NmeaPort(const os::Endpoint& endpoint);
+  // `address` is an os::Endpoint to listen at, or "udp://" and an address to send to. It forks, so call it
+  // before any thread starts. Throws InputError.
+  explicit NmeaPort(const std::string& address);
   NmeaPort(const NmeaPort&) = delete;
   NmeaPort& operator=(const NmeaPort&) = delete;
   // The readers are told that the next epoch has no fix, as they are if this process dies.

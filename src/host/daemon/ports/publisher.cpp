@@ -69,7 +69,7 @@ void Publisher::publish(const hal::Output& output, LocalNs due) {
     json_port_.send_by(deadline_ns, line, json_line(late, deadline_ns));
   }
   if (nmea_ != nullptr) nmea_->forward(line);
-  last_ = last_output(output, due);
+  last_ = last_output(output);
   last_at_ns_ = os::monotonic_ns();
 }
 
