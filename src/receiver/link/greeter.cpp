@@ -9,6 +9,8 @@ constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
 constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+// About this many neighbours miss a peer that has gone silent.
+constexpr std::size_t kMostProbers = 63;
 
 // A process knows nothing of the bytes that the ones before it used, so it earns its first greetings by
 // running: one for each of its peers in this time. However often it restarts, they then cost less than its
@@ -50,7 +52,7 @@ void Greeter::hear_undated(Contact& contact, const Header& header, LocalNs now) 
   } else if (!contact.challenge_at) {
     // All the members of its group may be about to challenge the sender, so they spread out.
     const double turn = std::ldexp(ring_position(end_.self ^ header.counter), -32);
-    contact.challenge_at = now + to_ns(turn * probe_interval_s());
+    contact.challenge_at = now + to_ns(turn * spread_s(PeerLink::kMaxPeers) / 2);
   }
   owe_reply(contact);
 }
@@ -160,11 +162,11 @@ void Greeter::reply(const LinkTime& now) {
   });
 }
 
-// However many neighbours miss one device, it gets about twice as many probes as each of them sends.
-double Greeter::probe_interval_s() const {
-  constexpr std::size_t kMostCounted = 63;
-  const auto neighbours = static_cast<double>(std::min(end_.roster.listed().size(), kMostCounted));
-  return std::max(neighbours / std::max(2 * end_.budget.probes_per_second(), 0.1), 1.0);
+// If each neighbour, up to `most` of them, greets one device once in this time, that device gets twice as
+// many greetings as each of them may send.
+double Greeter::spread_s(std::size_t most) const {
+  const auto neighbours = static_cast<double>(std::min(end_.roster.listed().size(), most));
+  return neighbours / std::max(2 * end_.budget.probes_per_second(), 0.1);
 }
 
 // Greets neighbours that have not asked. They cannot allow for it, so it is rationed.
@@ -180,7 +182,8 @@ void Greeter::probe(const LinkTime& now) {
   for (Contact* contact : roster.probe_targets(now.local, probes_.available())) {
     if (!send(*contact, true, now)) break;
     probes_.take();
-    contact->next_probe = now.local + to_ns(contact->unanswered == 0 ? 1 : probe_interval_s());
+    contact->next_probe =
+        now.local + to_ns(contact->unanswered == 0 ? 1 : std::max(spread_s(kMostProbers), 1.0));
     contact->unanswered = std::min(contact->unanswered + 1, 2);
   }
 }

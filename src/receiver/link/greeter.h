@@ -34,7 +34,7 @@ class Greeter {
   void answer(const LinkTime& now);
   void probe(const LinkTime& now);
   void probe_afresh(LocalNs now);
-  double probe_interval_s() const;
+  double spread_s(std::size_t most) const;
 
   Endpoint& end_;
   Unicast& unicast_;
