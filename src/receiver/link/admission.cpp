@@ -126,7 +126,7 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   // A sender that understates its messages is given the room that they take.
   if (opened->message) {
     const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
-    header.terms.demand = std::max(header.terms.demand, bytes);
+    header.terms.demand = std::max(header.terms.demand, bytes - kGrowthBytes);
   }
   Contact* contact = admit(header, now);
   if (contact == nullptr) return std::nullopt;

@@ -6,12 +6,21 @@
 
 namespace canopy::link {
 
+// A sender may pass its stated rate by this much in a window of the budget, since messages vary by a few
+// bytes. A hundred that do so at once fit in the budget's margin.
+inline constexpr int kGrowthBytes = 16;
+
+// The budget holds over five seconds, so the demand is the highest recent mean of five. It follows a message
+// that has grown by more than the usual variation at once.
 class Demand {
  public:
   // A message of this size, headers included, is due.
   void offer(LocalNs now, int bytes) {
     offered_.add(now, bytes);
-    peaks_.note(now, offered_.since(now - kNsPerSecond * 3 / 4));
+    const int latest = offered_.since(now - kNsPerSecond * 3 / 4);
+    const int in_window = offered_.since(now - (kWindowSeconds * kNsPerSecond - kNsPerSecond / 4));
+    const bool has_grown = latest > peaks_.highest(now) + kGrowthBytes * 3 / 4;
+    peaks_.note(now, has_grown ? latest : (in_window + kWindowSeconds - 1) / kWindowSeconds);
   }
   // Rounded up to what a datagram can state.
   int bytes_s(LocalNs now) {
@@ -20,8 +29,8 @@ class Demand {
   }
 
  private:
-  ByteMeter<8> offered_;
-  RecentPeaks<20> peaks_;
+  ByteMeter<16> offered_;
+  RecentPeaks<12> peaks_;
 };
 
 }  // namespace canopy::link

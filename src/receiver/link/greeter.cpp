@@ -113,7 +113,8 @@ void Greeter::greet(const LinkTime& now) {
   if (!unicast_.is_multicasting()) probe(now);
   while (Contact* contact = search_.take_target(now.local, end_.roster.listed())) {
     contact->challenge_at = now.local;
-    send(*contact, contact->is_served(), now);
+    if (!send(*contact, contact->is_served(), now)) break;
+    contact->asked_at = now.local;
   }
 }
 

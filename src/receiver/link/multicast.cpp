@@ -12,9 +12,6 @@ constexpr int kLeastDemand = 240;
 // A stated rate has reached its receivers, and they have made room, after this long.
 constexpr LocalNs kNoticeNs = 700 * kNsPerMs;
 constexpr std::size_t kStatementsKept = 4;
-// A sender may pass its stated rate by this much, once in a window: a satellite or two that have risen. A
-// hundred that do so at once fit in the budget's margin.
-constexpr int kGrowthBytes = 16;
 // A rate that was heard longer ago than this may have been raised in a datagram that was lost.
 constexpr LocalNs kFreshNs = 1500 * kNsPerMs;
 // Multicast is taken not to work once no joined group has been heard for this long. It outlasts a pause or a

@@ -94,7 +94,7 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   const bool challenges = contact.challenge_at || (wanted && !contact.guard.has_echoed());
   const std::size_t handshake_bytes = ((challenges ? 1 : 0) + (contact.echo ? 1 : 0)) * kChallengeBytes;
   const int bytes = end_.wire_bytes(Cast::kUnicast, body.size() + handshake_bytes);
-  const int allowed = kWindowSeconds * contact.terms.grant - contact.used.since(window_start_);
+  const int allowed = kWindowSeconds * contact.terms.grant + kGrowthBytes - contact.used.since(window_start_);
   if (bytes > room_ || (!body.empty() && bytes > allowed)) return false;
   contact.owed_answer = false;
   contact.challenge_at.reset();

@@ -44,8 +44,9 @@ void WitnessSearch::update(LocalNs now, std::span<Contact* const> listed, std::s
       with_signal += contact->heard_at > oldest && contact->has_signal ? 1 : 0;
     }
   }
-  // A link with many free places greets its silent neighbours anyway, and would hear those that are in reach.
-  const bool is_full = listed.size() > places && 2 * peers >= places;
+  // A link whose places are nearly all free greets its silent neighbours anyway, and would hear those that
+  // are in reach.
+  const bool is_full = listed.size() > places && 4 * (peers + 1) > places;
   const bool lacks_witnesses =
       peers_with_signal < 2 || peers_with_signal * listed.size() < kWitnesses * peers;
   const bool is_searching = is_full && lacks_witnesses && has_signal() && listed.size() >= kWitnesses;
@@ -64,9 +65,7 @@ Contact* WitnessSearch::take_target(LocalNs now, std::span<Contact* const> liste
   if (!searching_since_ || listed.empty()) return nullptr;
   asks_.refill(now, asks_per_second_, std::max(asks_per_second_ / 4, 2.0));
   Contact* longest_ago = *std::ranges::min_element(listed, {}, polled_at);
-  if (now - polled_at(longest_ago) < kAskPeriodNs || !asks_.take()) return nullptr;
-  longest_ago->asked_at = now;
-  return longest_ago;
+  return now - polled_at(longest_ago) >= kAskPeriodNs && asks_.take() ? longest_ago : nullptr;
 }
 
 }  // namespace canopy::link

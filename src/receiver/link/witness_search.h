@@ -18,7 +18,7 @@ class WitnessSearch {
   void update(LocalNs now, std::span<Contact* const> listed, std::size_t places, double most_asks_per_second);
   // The asks a second for which the budget must leave room.
   double reserved_asks_per_second(LocalNs now) const;
-  // The next neighbour to ask, or null. The caller sends it a challenge.
+  // The next neighbour to ask, or null. The caller sends it a challenge, and notes that in `asked_at`.
   Contact* take_target(LocalNs now, std::span<Contact* const> listed);
 
   // For Sample.

@@ -8,14 +8,15 @@ namespace canopy::relative_nav {
 namespace {
 
 // A report is: its time in ms, the foreign flag, the velocity, the height, and two lists of rangings, the
-// first with clock offsets and the second without. A list is in order of tag, so that it can hold the tags'
-// gaps.
+// first with clock offsets and the second without. Ids in one venue are often close, and exchanges are evenly
+// spaced. So a list gives its tags above the lowest, and its ages by how their gaps differ from the usual
+// one.
 constexpr unsigned kCountBits = 4;
-constexpr unsigned kGapOrderBits = 4;
+constexpr unsigned kTagWidthBits = 5;
 constexpr unsigned kOffsetBits = 32;
-// A clock offset holds for its millisecond. A distance alone changes too slowly to need that.
-constexpr unsigned kAgeBits = 11;
-constexpr unsigned kUntimedAgeShift = 3;
+constexpr unsigned kAgeOrder = 8;
+constexpr unsigned kGapOrder = 7;
+constexpr unsigned kGapErrorOrder = 1;
 constexpr LocalNs kLatestMs = LocalNs{1} << 40;
 
 constexpr SteppedField kVelocity{.step = 0.04, .order = 4, .most = 300};
@@ -41,19 +42,24 @@ std::int64_t age_ms(const Ranging& ranging, std::int64_t at_ms) {
 void put_rangings(BitWriter& out, std::span<Ranging> rangings, std::int64_t at_ms) {
   out.put(rangings.size(), kCountBits);
   if (rangings.empty()) return;
-  std::ranges::sort(rangings, {}, &Ranging::peer);
-  const std::size_t mean_gap = (rangings.back().peer - rangings.front().peer) / rangings.size();
-  const auto gap_order = std::min<unsigned>(std::bit_width(mean_gap), (1U << kGapOrderBits) - 1);
-  Tag previous = rangings.front().peer;
-  out.put_sized(previous);
-  if (rangings.size() > 1) out.put(gap_order, kGapOrderBits);
-  for (const Ranging& ranging : rangings) {
-    if (&ranging != rangings.data()) out.put_golomb(ranging.peer - previous, gap_order);
-    previous = ranging.peer;
-    const unsigned shift = ranging.offset_ns ? 0 : kUntimedAgeShift;
-    out.put((age_ms(ranging, at_ms) + (1 << shift) / 2) >> shift, kAgeBits - shift);
-    out.put_golomb(range_code(ranging.range_m), kRangeOrder);
-    if (ranging.offset_ns) out.put(*ranging.offset_ns, kOffsetBits);
+  std::ranges::sort(rangings, {}, [&](const Ranging& ranging) { return age_ms(ranging, at_ms); });
+  const auto [lowest, highest] = std::ranges::minmax(rangings, {}, &Ranging::peer);
+  const auto tag_bits = static_cast<unsigned>(std::bit_width<Tag>(highest.peer - lowest.peer));
+  out.put_sized(lowest.peer);
+  out.put(tag_bits, kTagWidthBits);
+  std::vector<std::int64_t> gaps_ms;
+  for (std::size_t i = 1; i < rangings.size(); ++i)
+    gaps_ms.push_back(age_ms(rangings[i], at_ms) - age_ms(rangings[i - 1], at_ms));
+  std::vector<std::int64_t> sorted_ms = gaps_ms;
+  std::ranges::sort(sorted_ms);
+  const std::int64_t usual_ms = gaps_ms.empty() ? 0 : sorted_ms[sorted_ms.size() / 2];
+  out.put_golomb(age_ms(rangings.front(), at_ms), kAgeOrder);
+  if (!gaps_ms.empty()) out.put_golomb(usual_ms, kGapOrder);
+  for (std::size_t i = 0; i < rangings.size(); ++i) {
+    if (i > 0) out.put_signed(gaps_ms[i - 1] - usual_ms, kGapErrorOrder);
+    out.put(rangings[i].peer - lowest.peer, tag_bits);
+    out.put_golomb(range_code(rangings[i].range_m), kRangeOrder);
+    if (const auto offset_ns = rangings[i].offset_ns) out.put(*offset_ns, kOffsetBits);
   }
 }
 
@@ -61,19 +67,20 @@ void put_rangings(BitWriter& out, std::span<Ranging> rangings, std::int64_t at_m
 void get_rangings(BitReader& in, bool are_timed, Report& report) {
   const auto count = static_cast<std::ptrdiff_t>(in.get(kCountBits));
   if (count == 0) return;
-  std::uint64_t tag = in.get_sized();
-  const auto gap_order = count > 1 ? static_cast<unsigned>(in.get(kGapOrderBits)) : 0;
-  const unsigned shift = are_timed ? 0 : kUntimedAgeShift;
+  const std::uint64_t lowest = in.get_sized();
+  const auto tag_bits = static_cast<unsigned>(in.get(kTagWidthBits));
+  std::uint64_t age = in.get_golomb(kAgeOrder);
+  const std::uint64_t usual_ms = count > 1 ? in.get_golomb(kGapOrder) : 0;
   for (std::ptrdiff_t i = 0; i < count; ++i) {
+    if (i > 0) age += usual_ms + static_cast<std::uint64_t>(in.get_signed(kGapErrorOrder));
+    if (age > kMaxReportedAgeNs / kNsPerMs) return in.fail();
     Ranging& ranging = report.rangings.emplace_back();
-    if (i > 0) tag += in.get_golomb(gap_order);
-    ranging.peer = static_cast<Tag>(tag);
-    ranging.at = report.at - static_cast<LocalNs>(in.get(kAgeBits - shift) << shift) * kNsPerMs;
+    ranging.at = report.at - static_cast<LocalNs>(age) * kNsPerMs;
+    ranging.peer = static_cast<Tag>(lowest + in.get(tag_bits));
     ranging.range_m = std::min(range_of(in.get_golomb(kRangeOrder)), kLongestRangeM);
     if (are_timed) ranging.offset_ns = in.get(kOffsetBits);
   }
-  std::ranges::sort(report.rangings.end() - count, report.rangings.end(), {},
-                    [](const Ranging& ranging) { return std::pair(ranging.at, ranging.peer); });
+  std::reverse(report.rangings.end() - count, report.rangings.end());
 }
 
 }  // namespace
