@@ -75,10 +75,17 @@ class Cluster : public ::testing::Test {
   double use_of_drawn(int from_s, int to_s) const {
     const auto count = static_cast<double>(info_.events.at(0).devices.size());
     return mean(Who::kOthers, from_s, to_s, [&](const OutputLine& line) {
-      return std::ranges::count_if(line.grids,
-                                   [&](const check::GridName& grid) { return drawn(grid.device); }) /
+      return std::ranges::count_if(
+                 line.grids,
+                 [&](const check::GridName& grid) { return drawn(grid.device) && grid.part == "a"; }) /
              count;
     });
+  }
+
+  void expect_replay(DeviceId device, int second) const {
+    const testing::Outcome outcome = testing::run_canopy(
+        {"replay", scratch_ / "run", std::to_string(device), std::to_string(info_.start_epoch + second)});
+    EXPECT_EQ(outcome.status, 0) << outcome.err;
   }
 
   void expect_listening_but_not_publishing() const {
@@ -100,8 +107,14 @@ class Faults : public Cluster, public ::testing::WithParamInterface<const char*>
 INSTANTIATE_TEST_SUITE_P(Systems, Faults, kSystems,
                          [](const auto& run) { return run.index == 0 ? "G" : "GEC"; });
 
-TEST_P(Faults, ASlowDiskStopsPublishingButNotFixing) {
-  run_event("kind = 'disk'\nsync_ms = 700\nshare = 0.25");
+TEST_P(Faults, ASlowDiskCostsSignalButNotThePeer) {
+  run_event("kind = 'disk'\nsync_ms = 500\nshare = 0.25");
+  EXPECT_GT(use_of_drawn(15, 19), 0.8);
+  EXPECT_GT(share(Status::kFix, Who::kDrawn, 13, 19), 0.9);
+}
+
+TEST_P(Faults, ADiskTooSlowForAnyPartStopsPublishingButNotFixing) {
+  run_event("kind = 'disk'\nsync_ms = 900\nshare = 0.25");
   expect_listening_but_not_publishing();
 }
 
@@ -116,9 +129,25 @@ TEST_P(Faults, DuplicatedDatagramsCountOnce) {
 }
 
 TEST_P(Faults, GridsThatComeAnEpochLateAreLeftOut) {
-  run_event("kind = 'link'\ndelay_ms = [500, 1200]\nshare = 0.25");
+  run_event("kind = 'link'\ndelay_ms = [1000, 1700]\nshare = 0.25");
   EXPECT_EQ(use_of_drawn(13, 19), 0);
   EXPECT_GT(share(Status::kFix, Who::kOthers, 13, 19), 0.9);
+}
+
+TEST_P(Faults, SlowLinksCostSignalButNotThePeers) {
+  run("[link]\ndelay_ms = [450, 700]");
+  EXPECT_GT(mean(Who::kAll, 22, 27, &OutputLine::peers), 15);
+}
+
+// One message to all 19 peers holds this channel for over half a second.
+TEST_P(Faults, ABusyChannelIsServedInTurnsWithSumsThatReplay) {
+  run("[link]\nair_mbit_s = 1.5");
+  EXPECT_GT(mean(Who::kAll, 22, 27, &OutputLine::peers), 15);
+  const auto parts_of_each = [](const OutputLine& line) {
+    return static_cast<double>(line.grids.size()) / (line.peers + 1);
+  };
+  EXPECT_GT(mean(Who::kAll, 22, 27, parts_of_each), 2);
+  expect_replay(1, 25);
 }
 
 TEST_P(Faults, APauseOverTheDeadlineCostsThatEpoch) {

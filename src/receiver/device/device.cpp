@@ -6,34 +6,23 @@
 #include "device/epoch_guard.h"
 #include "device/navigator.h"
 #include "device/output_sequencer.h"
+#include "device/publisher.h"
 #include "device/ranging_pace.h"
 #include "device/schedule.h"
-#include "sharing/grid_writer.h"
 
 namespace canopy::device {
 namespace {
 
-constexpr double kFrontEndDelayS = 0.002;
-constexpr double kMostSampleWaitS = 0.06;
 // The correlator holds 0.3 s, so a window that is opened later has lost its start.
 constexpr double kLatestOpenS = 0.4;
 // An epoch that is overdue by more than this is not worth fusing even to keep the reference.
 constexpr double kGiveUpS = 0.5;
 
 constexpr LocalNs kIdleStepNs = 126 * kNsPerMs;
-constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
 // A device that hears no one takes as long a window as one without neighbours.
 constexpr LocalNs kAloneAfterNs = 3 * kNsPerSecond;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
-
-enum class Phase {
-  kWaiting,      // for assistance
-  kCorrelating,  // the parts that peers are sent
-  kLogging,      // the last of those
-  kOwnPart,      // peers have been served, and the device's own last part is still to be cut
-  kListening,
-};
 
 }  // namespace
 
@@ -51,7 +40,8 @@ class Device::Core {
         navigator_(settings, neighbourhood_),
         guard_(navigator_.tracker(), started_),
         inbox_(settings.id),
-        writer_(ports.log),
+        publisher_({ports, navigator_, guard_, neighbourhood_, settings.solo ? nullptr : &link_,
+                    [this] { return link_time(); }}),
         outputs_(settings.id, guard_, ports.outputs) {
     link_.set_longest_round(kLongestRoundS);
     navigator_.restore(ports.log.state_at_open());
@@ -62,13 +52,13 @@ class Device::Core {
     take_readings();
     if (!navigator_.assisted()) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
     if (!settings_.solo) listen();
-    if (phase_ == Phase::kWaiting) open_epoch();
-    writer_.poll(now());
-    if (now() >= work_from_) correlate();
-    if (phase_ == Phase::kCorrelating) serve_turn();
-    if (phase_ == Phase::kLogging) publish();
-    if (phase_ == Phase::kOwnPart) cut_own_part();
-    if (phase_ == Phase::kListening && now() >= fuse_at_) finish_epoch();
+    if (!is_open_) open_epoch();
+    if (now() >= work_from_) publisher_.step();
+    if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
+      neighbourhood_.prepare(now());
+      prepared_ = true;
+    }
+    if (!publisher_.next_step(now()) && now() >= fuse_at_) finish_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
     return guard_.plan(next_step(guard_.watch(now())));
@@ -78,9 +68,10 @@ class Device::Core {
     Health health = health_;
     health.ranging = neighbourhood_.ranging_state();
     outputs_.count_into(health);
+    publisher_.count_into(health);
     const bool locked = navigator_.tracker().lock_state() == LockState::kConfirmed;
-    health.state = phase_ == Phase::kWaiting ? "waiting" : locked ? "locked" : "searching";
-    if (phase_ == Phase::kWaiting) {
+    health.state = !is_open_ ? "waiting" : locked ? "locked" : "searching";
+    if (!is_open_) {
       health.reason_code = hal::Reason::kNoAssistance;
       health.reason = hal::reason_sentence(health.reason_code);
     }
@@ -158,104 +149,22 @@ class Device::Core {
     const Tracker& tracker = navigator_.tracker();
     Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
     // Behind late samples, an epoch is answered before the clock has left it.
-    if (phase_ != Phase::kWaiting && epoch == clock_.epoch &&
-        now() >= tracker.clock(epoch).local_at(table_.sent_s.back()))
+    if (is_open_ && epoch == clock_.epoch && now() >= tracker.clock(epoch).local_at(table_.sent_s.back()))
       ++epoch;
     clock_ = tracker.clock(epoch);
     const bool is_tracking =
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
-    table_ = schedule_.plan({writer_.lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch), is_tracking,
-                             navigator_.needs_ranges()});
+    table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch),
+                             is_tracking, navigator_.needs_ranges()});
     navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
     work_from_ = std::min(clock_.local_at(kDeadlineS - 1) + stagger_, clock_.local_at(table_.sent_s.front()));
     fuse_at_ = clock_.local_at(table_.fuse_s);
-    writer_.begin();
-    cuts_ = served_parts_ = 0;
-    prepared_ = has_grid_ = provisional_ = false;
-    phase_ = Phase::kCorrelating;
+    publisher_.begin(clock_, table_);
+    prepared_ = false;
+    is_open_ = true;
   }
-
-  // Whether a part can be cut at `to_s`: its samples have come, or it can wait for them no longer.
-  bool has_reached(double to_s) const {
-    return ports_.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s)) + 1 ||
-           now() >= std::min(clock_.local_at(to_s + kMostSampleWaitS), fuse_at_);
-  }
-
-  void correlate() {
-    // The samples are asked for after this test, so that none which it has seen is left out.
-    bool is_due = phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_]);
-    navigator_.advance(ports_.correlator);
-    if (!prepared_ && now() >= clock_.local_at(kMiddleS)) {
-      neighbourhood_.prepare(now());
-      prepared_ = true;
-    }
-    while (is_due) {
-      cut_sent_part();
-      is_due = phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_]);
-      if (is_due) navigator_.advance(ports_.correlator);
-    }
-  }
-
-  void cut_sent_part() {
-    const double to_s = table_.sent_s[cuts_++];
-    const bool is_last = cuts_ == table_.sent_s.size();
-    if (is_last) {
-      shortlist_ = navigator_.finish_searches();
-      phase_ = Phase::kLogging;
-    }
-    const auto part = navigator_.cut(is_last ? Navigator::Part::kLastSent : Navigator::Part::kEarly, to_s);
-    navigator_.extend_part(!is_last ? table_.sent_s[cuts_] : table_.own_s > 0 ? table_.own_s : table_.end_s);
-    if (!part) return;
-    has_grid_ = submit(*part) || has_grid_;
-    provisional_ = !has_grid_ && is_last && part->part == hal::kFirstPart && !settings_.solo;
-    if (provisional_) writer_.submit_provisional(*part, now());
-  }
-
-  // False if the epoch cannot be named. The log may still refuse a part that can.
-  bool submit(const hal::GridRecord& part) {
-    const LocalNs present = guard_.watch(now());
-    if (!guard_.can_log(clock_)) return false;
-    writer_.submit(part, guard_.oldest_unused(present), present);
-    return true;
-  }
-
-  // Keeps a shared channel busy with the newest durable sum until the next part should be durable.
-  void serve_turn() {
-    if (writer_.durable_parts() <= served_parts_) return;
-    served_parts_ = writer_.durable_parts();
-    const double next_s = table_.sent_s[writer_.pending() ? cuts_ - 1 : cuts_] + writer_.lag_s();
-    link_.publish_until({writer_.durable(), neighbourhood_.make_report(now()), {}}, link_time(),
-                        clock_.local_at(next_s));
-  }
-
-  void publish() {
-    if (writer_.pending() && now() < clock_.local_at(table_.send_by_s)) return;
-    phase_ = table_.own_s > 0 ? Phase::kOwnPart : Phase::kListening;
-    if (settings_.solo || now() > fuse_at_) return;
-    const std::optional<link::SharedGrid> durable = writer_.durable();
-    link::Message message{provisional_ ? std::nullopt : durable, neighbourhood_.make_report(now()), {}};
-    if (has_grid_) ++(durable ? health_.grids_published : health_.grids_withheld);
-    if (provisional_ && durable) shortlist_ = encode_provisional(clock_.epoch, durable->payload);
-    if (!message.grid) message.votes = std::move(shortlist_);
-    link_.note_signal(navigator_.is_witness());
-    message.withholds_grid = !durable && navigator_.is_witness();
-    link_.publish(message, link_time());
-  }
-
-  // The part is cut only if its sync can start at once, and so end before the fusion.
-  void cut_own_part() {
-    if (!has_reached(table_.own_s)) return;
-    navigator_.advance(ports_.correlator);
-    phase_ = Phase::kListening;
-    if (named_parts() > 0 && !writer_.pending() && now() < fuse_at_) {
-      if (const auto part = navigator_.cut(Navigator::Part::kOwn, table_.own_s)) submit(*part);
-    }
-    navigator_.extend_part(table_.end_s);
-  }
-
-  std::size_t named_parts() const { return provisional_ ? 0 : writer_.durable_parts(); }
 
   void finish_epoch() {
     const LocalNs deadline = guard_.deadline(clock_.epoch);
@@ -263,7 +172,7 @@ class Device::Core {
       if (outputs_.has_sent() && navigator_.tracker().knows_time())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
-      deliver(navigator_.answer(inbox_, named_parts(), link_.sample(now())));
+      deliver(navigator_.answer(inbox_, publisher_.named_parts(), link_.sample(now())));
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
       ports_.log.keep_state(navigator_.state());
@@ -294,14 +203,8 @@ class Device::Core {
 
   LocalNs next_step(LocalNs present) const {
     LocalNs next = std::min(range_at_.value_or(present + kIdleStepNs), present + kIdleStepNs);
-    if (phase_ == Phase::kCorrelating || phase_ == Phase::kOwnPart) {
-      const double to_s = phase_ == Phase::kOwnPart ? table_.own_s : table_.sent_s[cuts_];
-      const LocalNs cutoff = clock_.local_at(to_s + kFrontEndDelayS);
-      if (present < work_from_) next = std::min(next, work_from_);
-      next = std::min(next, present < cutoff ? cutoff : present + kSampleWaitStepNs);
-    } else {
-      next = std::min(next, phase_ == Phase::kLogging ? clock_.local_at(table_.send_by_s) : fuse_at_);
-    }
+    next =
+        std::min(next, present < work_from_ ? work_from_ : publisher_.next_step(present).value_or(fuse_at_));
     return std::max(next, present + 1);
   }
 
@@ -314,7 +217,7 @@ class Device::Core {
   Navigator navigator_;
   EpochGuard guard_;
   Inbox inbox_;
-  GridWriter writer_;
+  Publisher publisher_;
   OutputSequencer outputs_;
   Health health_;
   LocalNs heard_at_ = started_;
@@ -323,17 +226,12 @@ class Device::Core {
   Schedule schedule_;
 
   // Of the open epoch.
-  Phase phase_ = Phase::kWaiting;
+  bool is_open_ = false;  // the first opens when assistance has come
   Reference clock_;
   Timetable table_;
-  std::size_t cuts_ = 0;          // of the timetable's sent parts
-  std::size_t served_parts_ = 0;  // that were durable at the last turn
   LocalNs work_from_ = 0;
   LocalNs fuse_at_ = 0;
   bool prepared_ = false;
-  bool has_grid_ = false;     // under the epoch's name
-  bool provisional_ = false;  // it went to the log under an epoch that is only a guess
-  Bytes shortlist_;
 };
 
 Device::Device(const Settings& settings, const Ports& ports)

@@ -80,6 +80,7 @@ Bytes Navigator::finish_searches() {
 }
 
 std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
+  if (part == Part::kOwn && parts_.count() == 0) return std::nullopt;
   return parts_.cut(to_s, part != Part::kOwn, [&](std::span<const BlockSeries> tracks, Grid& grid) {
     if (part == Part::kOwn) {
       const Grid& earlier = parts_.sum(parts_.count())->grid;
@@ -122,18 +123,20 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
   return hal::Reason::kNone;
 }
 
+// The monitor reads all of the own signal, durable or not. It can widen a bound or narrow one, and moves no
+// fix.
 void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, const link::Sample& sample) {
   std::optional<Monitor::Own> own;
   own_ride_ = {};
-  if (own_ != nullptr) {
-    const Reference& looked = own_->grid.reference;
+  if (const NamedGrid* const whole = parts_.sum(parts_.count())) {
+    const Reference& looked = whole->grid.reference;
     own_ride_ =
-        own_ride(own_->grid, parts_.window()->tracks(), steering_.sky(looked), parts_.carrier_offset_hz());
+        own_ride(whole->grid, parts_.window()->tracks(), steering_.sky(looked), parts_.carrier_offset_hz());
     const bool knows_time = tracker().knows_time();
     const double limit_s = knows_time
                                ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
                                : tracker().assistance().time_limit_s;
-    own.emplace(Monitor::Own{*own_, steering_.sky(looked), limit_s, knows_time});
+    own.emplace(Monitor::Own{*whole, steering_.sky(looked), limit_s, knows_time});
   }
   monitor_.update(
       {clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_, tracker().carried_m_s(), sample});

@@ -78,7 +78,10 @@ Timetable Schedule::plan(const Conditions& conditions) const {
 
   // Syncs come one at a time.
   const double own_s = std::min(whole_blocks_s(durable_by_s - lag_s), table.end_s);
-  if (own_s - last_s >= std::max(kShortestOwnPartS, lag_s)) table.own_s = own_s;
+  table.logs_own_part = own_s - last_s >= std::max(kShortestOwnPartS, lag_s);
+  table.own_s = table.logs_own_part                         ? own_s
+                : table.end_s - last_s >= kShortestOwnPartS ? table.end_s
+                                                            : last_s;
   return table;
 }
 

@@ -17,8 +17,10 @@ inline constexpr double kLongestRoundS = 0.72;
 struct Timetable {
   // The ends of the parts that peers are sent. There are several only where they must be served in turns.
   std::vector<double> sent_s;
-  // The end of a last part for the device's own fix, or 0 if the log would not have it in time.
+  // The end of a last part for the device's own fix, and whether the log should have it in time for that.
+  // There is none if it ends with the last sent part.
   double own_s = 0;
+  bool logs_own_part = false;
   // The end of the window. Signal that is in no part still shows whether a ride has begun.
   double end_s = 0;
   // The end of a burst of ranging whose results the message should carry, if the device ranges in bursts.

@@ -34,13 +34,14 @@ TEST(Schedule, SendsOnePartAndKeepsTheRestOfTheSecondForItself) {
   const Timetable table = Schedule().plan({.log_lag_s = 0.002});
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.86}));
   EXPECT_DOUBLE_EQ(table.own_s, 1);
+  EXPECT_TRUE(table.logs_own_part);
   EXPECT_DOUBLE_EQ(table.fuse_s, 1.18);
 }
 
 TEST(Schedule, ALoneDeviceLogsOnePart) {
   const Timetable table = Schedule().plan({.log_lag_s = 0.002, .is_alone = true});
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {1.0}));
-  EXPECT_EQ(table.own_s, 0);
+  EXPECT_FALSE(table.logs_own_part);
 }
 
 TEST(Schedule, EndsTheSentPartEarlierWhileLinksAreSlow) {
@@ -69,8 +70,8 @@ TEST(Schedule, LeavesRoomForASlowLogAndForALateProcess) {
 TEST(Schedule, AVerySlowLogGetsOneSyncAndTheWindowStillReachesTheFix) {
   const Timetable table = Schedule().plan({.log_lag_s = 0.42});
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.46}));
-  EXPECT_EQ(table.own_s, 0);
-  EXPECT_DOUBLE_EQ(table.end_s, 1);
+  EXPECT_FALSE(table.logs_own_part);
+  EXPECT_DOUBLE_EQ(table.own_s, 1);
 }
 
 TEST(Schedule, ADeviceThatSearchesKeepsOneLongPart) {

@@ -1,0 +1,113 @@
+#include "device/publisher.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr double kFrontEndDelayS = 0.002;
+constexpr double kMostSampleWaitS = 0.06;
+constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
+
+}  // namespace
+
+void Publisher::begin(const Reference& clock, const Timetable& table) {
+  clock_ = clock;
+  table_ = table;
+  writer_.begin();
+  cuts_ = served_parts_ = 0;
+  has_grid_ = is_provisional_ = false;
+  phase_ = Phase::kCorrelating;
+}
+
+void Publisher::step() {
+  writer_.poll(now());
+  while (phase_ == Phase::kCorrelating && has_reached(table_.sent_s[cuts_])) cut_sent_part();
+  if (phase_ == Phase::kCorrelating) serve_turn();
+  if (phase_ == Phase::kLogging) publish();
+  if (phase_ == Phase::kOwnPart && has_reached(table_.own_s)) cut_own_part();
+  context_.navigator.advance(context_.ports.correlator);
+}
+
+std::optional<LocalNs> Publisher::next_step(LocalNs present) const {
+  if (phase_ == Phase::kDone) return std::nullopt;
+  if (phase_ == Phase::kLogging) return clock_.local_at(table_.send_by_s);
+  const double to_s = phase_ == Phase::kOwnPart ? table_.own_s : table_.sent_s[cuts_];
+  const LocalNs cutoff = clock_.local_at(to_s + kFrontEndDelayS);
+  return present < cutoff ? cutoff : present + kSampleWaitStepNs;
+}
+
+void Publisher::count_into(Health& health) const {
+  health.grids_published = published_;
+  health.grids_withheld = withheld_;
+}
+
+// Whether a part can be cut at `to_s`: its samples have come, or it can wait for them no longer.
+bool Publisher::has_reached(double to_s) const {
+  return context_.ports.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s)) + 1 ||
+         now() >= clock_.local_at(std::min(to_s + kMostSampleWaitS, table_.fuse_s));
+}
+
+void Publisher::cut_sent_part() {
+  Navigator& navigator = context_.navigator;
+  navigator.advance(context_.ports.correlator);
+  const double to_s = table_.sent_s[cuts_++];
+  const bool is_last = cuts_ == table_.sent_s.size();
+  if (is_last) {
+    shortlist_ = navigator.finish_searches();
+    phase_ = Phase::kLogging;
+  }
+  const auto part = navigator.cut(is_last ? Navigator::Part::kLastSent : Navigator::Part::kEarly, to_s);
+  navigator.extend_part(!is_last ? table_.sent_s[cuts_] : table_.own_s > to_s ? table_.own_s : table_.end_s);
+  if (!part) return;
+  has_grid_ = submit(*part) || has_grid_;
+  is_provisional_ = !has_grid_ && is_last && part->part == hal::kFirstPart && context_.link != nullptr;
+  if (is_provisional_) writer_.submit_provisional(*part, now());
+}
+
+// The part is logged only if its sync can start at once, and so end before the fusion. Otherwise no fix names
+// it, and it serves only to steer and to watch the own signal.
+void Publisher::cut_own_part() {
+  Navigator& navigator = context_.navigator;
+  navigator.advance(context_.ports.correlator);
+  phase_ = Phase::kDone;
+  const auto part = navigator.cut(Navigator::Part::kOwn, table_.own_s);
+  navigator.extend_part(table_.end_s);
+  const bool is_in_time = table_.logs_own_part && now() < clock_.local_at(table_.fuse_s);
+  if (part && is_in_time && named_parts() > 0 && !writer_.pending()) submit(*part);
+}
+
+// False if the epoch cannot be named. The log may still refuse a part that can.
+bool Publisher::submit(const hal::GridRecord& part) {
+  EpochGuard& guard = context_.guard;
+  const LocalNs present = guard.watch(now());
+  if (!guard.can_log(clock_)) return false;
+  writer_.submit(part, guard.oldest_unused(present), present);
+  return true;
+}
+
+// Keeps a shared channel busy with the newest durable sum until the next part should be durable.
+void Publisher::serve_turn() {
+  if (context_.link == nullptr || writer_.durable_parts() <= served_parts_) return;
+  served_parts_ = writer_.durable_parts();
+  const double next_s = table_.sent_s[writer_.pending() ? cuts_ - 1 : cuts_] + writer_.lag_s();
+  context_.link->publish_until({writer_.durable(), context_.neighbourhood.make_report(now()), {}},
+                               context_.link_time(), clock_.local_at(next_s));
+}
+
+// Serves every peer that has had no turn. The message leaves without a grid if none is durable in time.
+void Publisher::publish() {
+  if (writer_.pending() && now() < clock_.local_at(table_.send_by_s)) return;
+  phase_ = table_.own_s > table_.sent_s.back() ? Phase::kOwnPart : Phase::kDone;
+  if (context_.link == nullptr || now() > clock_.local_at(table_.fuse_s)) return;
+  const std::optional<link::SharedGrid> durable = writer_.durable();
+  link::Message message{
+      is_provisional_ ? std::nullopt : durable, context_.neighbourhood.make_report(now()), {}};
+  if (has_grid_) ++(durable ? published_ : withheld_);
+  if (is_provisional_ && durable) shortlist_ = encode_provisional(clock_.epoch, durable->payload);
+  if (!message.grid) message.votes = std::move(shortlist_);
+  const bool is_witness = context_.navigator.is_witness();
+  message.withholds_grid = !durable && is_witness;
+  context_.link->note_signal(is_witness);
+  context_.link->publish(message, context_.link_time());
+}
+
+}  // namespace canopy::device
