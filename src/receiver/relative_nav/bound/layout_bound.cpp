@@ -10,9 +10,6 @@ constexpr double kAveragingM = 60;
 // A second solution is not worth its time unless it could be this much narrower before faults are allowed
 // for.
 constexpr double kLeastWidening = 1.3;
-// A smaller level than the signal's own hardly counts beside it, and is not sought again for fewer wrong
-// peers.
-constexpr double kSmallLevelM = 25;
 
 const std::array<Swing, 1> kNoSwing{};
 
@@ -39,30 +36,25 @@ double widening_of(std::span<const Swing> swings) {
 
 }  // namespace
 
-// A rotation moves the lever across itself, and ranges err mostly along it.
-Term LayoutBound::Rest::with(std::span<const Swing> swings) const {
-  Term worst;
-  for (const auto& [across, turn] : swings) {
-    const Mat2 both_m2 = estimate.covariance_m2 + turn.variance_m2 * across * across.transpose();
-    const Term term{(apart_m + std::copysign(turn.offset_m, apart_m.dot(across)) * across).norm(),
-                    std::min(major_variance(both_m2), estimate.variance_m2 + turn.variance_m2)};
-    if (!(term.level_m() <= worst.level_m())) worst = term;
+LayoutBound::Linear LayoutBound::linear_of(std::span<const Separation::Estimate> estimates,
+                                           std::span<const Swing> swings) {
+  if (estimates.empty()) return {};
+  std::vector<const Region*> regions;
+  double frame_variance_m2 = 0;
+  for (const Separation::Estimate& estimate : estimates) {
+    regions.push_back(&estimate.region);
+    frame_variance_m2 = std::max(frame_variance_m2, estimate.frame_variance_m2);
   }
-  return worst;
+  return {Region::cover(regions, swings), frame_variance_m2};
 }
 
 LayoutBound::LayoutBound(const Problem& whole) : sky_(whole), remembered_(whole) {}
 
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
 LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::span<const Swing> swings) {
-  Linear best;
-  const auto consider = [&](const std::optional<Rest>& rest, std::span<const Swing> its_swings) {
-    if (!rest) return;
-    const Term term = rest->with(its_swings);
-    if (term.level_m() < best.term.level_m()) best = {term, rest->estimate.frame_variance_m2};
-  };
-  consider(assessment.in_frame, swings);
-  consider(assessment.by_sky, kNoSwing);
+  Linear best =
+      std::min(linear_of(assessment.in_frame, swings), linear_of(assessment.by_sky, kNoSwing),
+               [](const Linear& a, const Linear& b) { return a.term.level_m() < b.term.level_m(); });
   best.term.offset_m = std::max(best.term.offset_m, assessment.if_level_m);
   return best;
 }
@@ -70,10 +62,8 @@ LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::sp
 LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<const Swing> swings) {
   using Turned = Separation::Turned;
   if (!separation_) separation_.emplace(longest, sky_.places());
-  const auto rest_of = [&](Turned turned, const Mat2& matrix) -> std::optional<Rest> {
-    const std::optional<Separation::Estimate> estimate = separation_->without_worst(longest, turned);
-    if (!estimate) return std::nullopt;
-    return Rest{*estimate, estimate->lever_m - matrix.transpose() * longest.estimate_m()};
+  const auto rest_of = [&](Turned turned, const Mat2& matrix) {
+    return separation_->without_worst(longest, turned, matrix.transpose() * longest.estimate_m());
   };
   Assessment assessment;
   if (separation_->ok()) {
@@ -95,11 +85,10 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
 
 Bound LayoutBound::bound(const Problem& longest) {
   const std::vector<Swing> swings = remembered_.swings(longest.faults.peers);
-  const bool is_small = assessment_ && assessment_->in_frame &&
-                        (assessment_->in_frame->with(kNoSwing) + assessment_->mirror + assessment_->minima +
-                         Term{assessment_->if_level_m, 0})
-                                .level_m() < kSmallLevelM &&
-                        !assessment_->by_sky;
+  const bool is_small =
+      assessment_ && assessment_->by_sky.empty() &&
+      (linear_of(*assessment_, kNoSwing).term + assessment_->mirror + assessment_->minima).level_m() <
+          kSmallLevelM;
   if (!is_small) assessment_ = assess(longest, swings);
   const Linear linear = linear_of(*assessment_, swings);
   const Term rotated{0, std::max(0.0, linear.term.variance_m2 - linear.frame_variance_m2)};

@@ -22,18 +22,10 @@ class LayoutBound {
   Bound bound(const Problem& longest);
 
  private:
-  // The solution without the worst peers and pairs, and its distance from the lever that the fix uses.
-  struct Rest {
-    Separation::Estimate estimate;
-    Vec2 apart_m;
-
-    Term with(std::span<const Swing> swings) const;
-  };
-
   // What the remembered rotation leaves, and what holds without it.
   struct Assessment {
-    std::optional<Rest> in_frame;
-    std::optional<Rest> by_sky;
+    std::vector<Separation::Estimate> in_frame;
+    std::vector<Separation::Estimate> by_sky;
     double if_level_m = 0;
     Term mirror;
     Term minima;
@@ -46,6 +38,7 @@ class LayoutBound {
   };
 
   Assessment assess(const Problem& longest, std::span<const Swing> swings);
+  static Linear linear_of(std::span<const Separation::Estimate> estimates, std::span<const Swing> swings);
   static Linear linear_of(const Assessment& assessment, std::span<const Swing> swings);
 
   SkyCheck sky_;

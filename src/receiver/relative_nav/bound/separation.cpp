@@ -41,7 +41,8 @@ struct Influences {
 
 // This device's own faults, and the limits that hold whatever is measured.
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
-  Hypothesis hypothesis{sky, {}, {}, {}, {}, {}};
+  Hypothesis hypothesis;
+  hypothesis.sky = sky;
   allow_other_level(problem, hypothesis);
   const CentralCircle core = core_of(layout);
   const auto is_beyond = [&](int slot) {
@@ -254,15 +255,15 @@ double Separation::move_if_level_m(const Problem& problem) const {
   return relative_nav::move_if_level_m(problem, hypothesis_);
 }
 
-std::optional<Separation::Estimate> Separation::without_worst(const Problem& problem, Turned turned) const {
+std::vector<Separation::Estimate> Separation::without_worst(const Problem& problem, Turned turned,
+                                                            const Vec2& used_m) const {
   const Adjustment::Response first = respond(problem, whole_, turned);
   const double bias_sigma_m =
       std::sqrt(kRangeOverbound * problem.tracker.findings().tests[kSelf].bias_variance_m2);
   const Vec2 own_bias_m = problem.layout().places[kSelf].biased
                               ? Vec2::Zero()
                               : Vec2(whole_.bias_covariance_m2(first, kSelf) / bias_sigma_m);
-  std::optional<Estimate> worst;
-  double most_m = -1;
+  std::vector<Estimate> estimates;
   std::vector<Suspects> sets =
       worst_sets(problem, first, own_bias_m, influences_of(problem, whole_, first, hypothesis_.sky));
   if (turned == Turned::kBySky) add_ends(problem, hypothesis_.sky, sets);
@@ -274,24 +275,30 @@ std::optional<Separation::Estimate> Separation::without_worst(const Problem& pro
     for (const int slot : suspects.peers) {
       layout.places[slot].biased = true;
       hypothesis.sky[slot].reset();
+      hypothesis.forgers.set(slot);
     }
     const Adjustment rest(problem.graph(), layout, anchors_, &hypothesis);
-    if (!rest.ok()) return std::nullopt;
+    if (!rest.ok()) return {};
     const Adjustment::Response response = respond(problem, rest, turned);
-    const Term term{response.step_m.norm(), major_variance(response.covariance_m2) +
-                                                venue_variance_m2(problem, rest, response, hypothesis.sky)};
-    if (term.level_m() <= most_m) continue;
-    most_m = term.level_m();
+    // The set was sought for the worst direction, so every other is widened as much as that one. The set may
+    // also have opened a direction that was not the worst before.
     const double fitted_m2 = major_variance(response.covariance_m2);
     const Mat2 widened_m2 = fitted_m2 / (major_variance(first.covariance_m2) + 1e-12) * first.covariance_m2;
-    // The set may have opened another direction than the one that was worst before.
-    const double short_m2 = std::max(0.0, major_variance(response.covariance_m2 - widened_m2));
-    worst = {problem.lever_m + response.step_m,
-             widened_m2 + (short_m2 + term.variance_m2 - fitted_m2) * Mat2::Identity(), term.variance_m2,
-             turned == Turned::kNo ? term.variance_m2
-                                   : major_variance(respond(problem, rest, Turned::kNo).covariance_m2)};
+    Region region(problem.lever_m + response.step_m - used_m, response.covariance_m2, widened_m2);
+    if (Term{0, fitted_m2}.level_m() > kSmallLevelM / 2)
+      region.shorten_light_tails(problem.graph(), rest, response);
+    if (layout.places[kSelf].biased) {
+      const Adjustment::Bias bias = rest.bias(kSelf);
+      region.exclude_negative_bias(layout.places[kSelf].bias_m + bias.step_m, bias.variance_m2,
+                                   rest.bias_covariance_m2(response, kSelf), response);
+    }
+    const double venue_m2 = venue_variance_m2(problem, rest, response, hypothesis.sky);
+    region.widen(venue_m2);
+    estimates.push_back({region, turned == Turned::kNo
+                                     ? fitted_m2 + venue_m2
+                                     : major_variance(respond(problem, rest, Turned::kNo).covariance_m2)});
   }
-  return worst;
+  return estimates;
 }
 
 }  // namespace canopy::relative_nav

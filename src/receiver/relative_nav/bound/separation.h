@@ -1,7 +1,7 @@
 // Solution separation: solves the lever again without the measurements that could harm it most.
 #pragma once
 
-#include "relative_nav/bound/term.h"
+#include "relative_nav/bound/region.h"
 
 namespace canopy::relative_nav {
 
@@ -22,13 +22,12 @@ class Separation {
   double move_if_level_m(const Problem& problem) const;
 
   struct Estimate {
-    Vec2 lever_m;
-    // The worst set was sought over all directions, so every direction is widened as much as the worst.
-    Mat2 covariance_m2;
-    double variance_m2;        // in the worst direction
-    double frame_variance_m2;  // the same without the rotation
+    Region region;
+    double frame_variance_m2;  // in the worst direction, without the rotation
   };
-  std::optional<Estimate> without_worst(const Problem& problem, Turned turned) const;
+  // For each set of peers and pairs that may be the worst. The regions are about `used_m`, the lever that the
+  // fix uses. Empty if some set leaves the equations singular.
+  std::vector<Estimate> without_worst(const Problem& problem, Turned turned, const Vec2& used_m) const;
 
  private:
   SlotSet anchors_;

@@ -21,6 +21,9 @@ struct Term {
 // has a deviation of up to 10 m among three systems, or 4 m with one, which is under this on each axis.
 inline constexpr double kVenueSkySigmaM = 4;
 
+// A smaller level than the signal's own hardly counts beside it, and is not worth much time to narrow.
+inline constexpr double kSmallLevelM = 25;
+
 // No radio link is longer. It stands in for the distance of a device that no range reaches.
 inline constexpr double kUnknownReachM = 1e5;
 

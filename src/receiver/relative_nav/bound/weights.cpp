@@ -5,9 +5,6 @@
 namespace canopy::relative_nav {
 namespace {
 
-// Dinkelbach's method finds the largest ratio in this many rounds, or very nearly.
-constexpr int kRounds = 3;
-
 // Leaves out the peers with the highest scores, as many as can be wrong and as have a score above zero.
 // One peer stays, since the geometry adds nothing to a fix without any.
 template <typename Score>
@@ -67,18 +64,18 @@ Weights with_longest_lever(const Weights& weights, const Faults& faults, const L
   return lever_m(far_side).norm() > lever_m(far_off).norm() ? far_side : far_off;
 }
 
+// Dinkelbach's method: a peer is worth leaving out if its value is under the best mean so far.
 Weights with_largest_mean(const Weights& weights, const Faults& faults, const BySlot<double>& values,
                           double stranger_value) {
   Weights worst = weights;
-  for (int round = 0; round < kRounds; ++round) {
+  while (true) {
     const double mean = worst.mean(values, stranger_value);
     const Weights rest = without_highest(weights, faults, [&](int slot) {
       return weights.peers[slot] * (mean / std::max(1 - worst.own(), 1e-12) - values[slot]);
     });
-    if (!(rest.mean(values, stranger_value) > mean)) break;
+    if (!(rest.mean(values, stranger_value) > mean)) return worst;
     worst = rest;
   }
-  return worst;
 }
 
 }  // namespace canopy::relative_nav

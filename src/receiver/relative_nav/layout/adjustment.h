@@ -13,6 +13,7 @@ struct Hypothesis {
   BySlot<double> bias_sigma_m{};    // of each device that is `biased`
   BySlot<double> offset_sigma_m{};  // of each peer's place about this device's, whatever is measured
 
+  SlotSet forgers;  // the ranges that they report are left out
   SlotSet outside;  // the devices whose ranges could hide a bias of more than a blocked path
 
   // Wrong barometers may hide or feign a difference in height between these devices and the rest. This is the
@@ -23,7 +24,8 @@ struct Hypothesis {
   // Two biases may or may not add up on one range, which leaves it wrong by up to the smaller.
   bool leaves_out(const Range& range, const Layout& layout) const {
     const auto is_open = [&](int slot) { return layout.places[slot].biased && outside[slot]; };
-    return (is_open(range.from) && is_open(range.to)) || std::ranges::count(pairs_left_out, range.pair) > 0;
+    return forgers[range.from] || (is_open(range.from) && is_open(range.to)) ||
+           std::ranges::count(pairs_left_out, range.pair) > 0;
   }
 };
 
@@ -66,6 +68,17 @@ class Adjustment {
 
   // Of that lever with a device's bias. Zero if it has none.
   Vec2 bias_covariance_m2(const Response& response, int slot) const;
+
+  // What the step does to the bias of a device that has one.
+  struct Bias {
+    double step_m;
+    double variance_m2;
+  };
+  Bias bias(int slot) const {
+    const Eigen::VectorXd response =
+        normals_.solve(Eigen::VectorXd::Unit(columns_.excess + 1, columns_.bias[slot]));
+    return {response.dot(normals_.right()), response[columns_.bias[slot]]};
+  }
 
   // The variance of each range as it was weighed.
   double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
