@@ -275,7 +275,6 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
     for (const int slot : suspects.peers) {
       layout.places[slot].biased = true;
       hypothesis.sky[slot].reset();
-      hypothesis.forgers.set(slot);
     }
     const Adjustment rest(problem.graph(), layout, anchors_, &hypothesis);
     if (!rest.ok()) return {};

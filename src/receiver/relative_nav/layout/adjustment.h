@@ -13,7 +13,6 @@ struct Hypothesis {
   BySlot<double> bias_sigma_m{};    // of each device that is `biased`
   BySlot<double> offset_sigma_m{};  // of each peer's place about this device's, whatever is measured
 
-  SlotSet forgers;  // the ranges that they report are left out
   SlotSet outside;  // the devices whose ranges could hide a bias of more than a blocked path
 
   // Wrong barometers may hide or feign a difference in height between these devices and the rest. This is the
@@ -24,8 +23,7 @@ struct Hypothesis {
   // Two biases may or may not add up on one range, which leaves it wrong by up to the smaller.
   bool leaves_out(const Range& range, const Layout& layout) const {
     const auto is_open = [&](int slot) { return layout.places[slot].biased && outside[slot]; };
-    return forgers[range.from] || (is_open(range.from) && is_open(range.to)) ||
-           std::ranges::count(pairs_left_out, range.pair) > 0;
+    return (is_open(range.from) && is_open(range.to)) || std::ranges::count(pairs_left_out, range.pair) > 0;
   }
 };
 
