@@ -17,7 +17,8 @@ namespace fs = std::filesystem;
 
 const fs::path kFolder = CANOPY_SOURCE_DIR "/tests/verify/sweep";
 // Of covered fixes in one run, unless the file records another number.
-constexpr std::uint64_t kLeastFixes = 20;
+constexpr const char* kLeastFixes = "20";
+constexpr std::int64_t kLeastCoveredSeconds = 10;
 
 #ifdef __SANITIZE_ADDRESS__
 // All of them would take hours under the sanitizers, so the shortest of each threat stands for the rest.
@@ -63,9 +64,13 @@ void bring_within_limits(world::Scenario& scenario) {
     venue.echo_delay_m = std::min(venue.echo_delay_m, limits.echo_delay_m);
     venue.shared_excess_m = std::min(venue.shared_excess_m, limits.shared_excess_m);
   }
+  // One satellite may be a reflection at a time, so each such event ends where the next begins.
+  world::Event* earlier = nullptr;
   for (world::Event& event : scenario.events) {
-    if (event.kind == world::EventKind::kReflection)
-      event.satellites = std::min(event.satellites, limits.reflections);
+    if (event.kind != world::EventKind::kReflection) continue;
+    event.satellites = limits.reflections;
+    if (earlier != nullptr) earlier->for_s = std::clamp(event.at_s - earlier->at_s, 0.0, earlier->for_s);
+    earlier = &event;
   }
 }
 
@@ -77,6 +82,12 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
                        .twin_rule = !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
   SecondsByDevice pooled;
   check::Tally tally = check::conclude(simulate_and_check(world, options, keep_in(pooled))).tally;
+  std::int64_t covered_seconds = 0;
+  for (const auto& [device, seconds] : pooled) {
+    covered_seconds += std::ranges::count_if(
+        seconds, [](const auto& entry) { return entry.second.covered && entry.second.running; });
+  }
+  EXPECT_GE(covered_seconds, kLeastCoveredSeconds);
   if (recorded(file, "compare with") == "solo") {
     options.solo = true;
     SecondsByDevice solo;
@@ -114,8 +125,9 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
   scenario.seed += run;
   const check::Tally tally = run_file(file, scenario);
   EXPECT_EQ(tally.breaches(), 0);
-  const std::optional<std::string> least = recorded(file, "least fixes");
-  EXPECT_GE(tally.fixes - tally.uncovered_fixes, least ? std::stoull(*least) : kLeastFixes);
+  const std::string least = recorded(file, std::string("least fixes ") + kRuns.at(run))
+                                .value_or(recorded(file, "least fixes").value_or(kLeastFixes));
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(least));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
