@@ -14,8 +14,8 @@ namespace canopy::integrity {
 namespace {
 
 // Each test is for the speeds from one of these up to the one before it, and for one sector of directions. A
-// direction and its opposite lose the same satellites. Rides under the last speed are never excluded.
-constexpr std::array kSpeedsMS = {kEnvelope.ride_m_s, 70.0, 40.0, 22.0, 11.0};
+// direction and its opposite lose the same satellites.
+constexpr std::array kSpeedsMS = {kEnvelope.ride_m_s, 70.0, 40.0, 22.0, kSlowestSeenMS};
 constexpr int kSectors = 12;
 // Only so many of the fastest tests must fail for the whole window to date a ride. A slower vehicle leaves
 // enough satellites in their cells for the solution to read its speed.

@@ -13,10 +13,13 @@ namespace {
 constexpr double kKeptShare = 0.1;
 // The deviation of one device's power on one satellite from one epoch to the next, as a share of it.
 constexpr double kFading = 0.35;
-constexpr double kSigmas = 2;
+// Noise passes this with a chance of 5e-4, which is an eighth of a ride's risk over its prior.
+constexpr double kSigmas = 3.3;
 constexpr double kMemoryEpochs = 10;
 // A satellite that has grown stronger than this cannot make up for the loss of another.
 constexpr double kMostRise = 2;
+// The usual power is itself measured, and wanders by this factor.
+constexpr double kMostSteadyRise = 1.1;
 // No measured power shows that all of the signal came before a ride.
 constexpr double kMostBefore = 0.99;
 
@@ -47,6 +50,8 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   double squared_shares = 0;
   for (const Span& grid : grids) squared_shares += square(grid.share);
   const Ratio ratio = ratio_of(powers, 1 / squared_shares);
+  // A fade that has just ended can make up for any loss.
+  if (ratio.value - kSigmas * ratio.sigma > usual * kMostSteadyRise) return kEnvelope.ride_m_s;
   const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
   const double before = std::min((share - kKeptShare) / (1 - kKeptShare), kMostBefore);
   const auto taken_by = [&](double time_s) {
@@ -60,7 +65,7 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   for (double step_s = 0.5; step_s > 1e-3; step_s /= 2) {
     if (taken_by(start_s + step_s) < before) start_s += step_s;
   }
-  return kEnvelope.ride_m_s * (1 - start_s);
+  return std::max(kEnvelope.ride_m_s * (1 - start_s), kSlowestSeenMS);
 }
 
 double PowerMonitor::usual() const {

@@ -13,6 +13,9 @@
 
 namespace canopy::integrity {
 
+// A slower ride leaves the satellites in their cells, so no signal excludes it.
+inline constexpr double kSlowestSeenMS = 11;
+
 // One satellite's prompt in each 20 ms block of the own window, where noise has a variance of 1.
 struct Prompts {
   Vec2 direction = Vec2::Zero();  // east and north of the unit vector towards it
@@ -29,6 +32,7 @@ struct OwnRide {
   double reach_m = kEnvelope.ride_m_s;  // of a ride within the window
   // Whether the window shows the signal at all. If not, a ride may be older than it, and reach further.
   bool is_dated = false;
+  Vec2 velocity_m_s = Vec2::Zero();  // of the window's reference. A ride is a change from that
 };
 
 // The satellites' blocks start `from_s` into the window.

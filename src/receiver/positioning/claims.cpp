@@ -96,7 +96,7 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
     places.push_back({peer, sums.pool->joint.shares[i]});
     places.push_back({peer, -sums.pool->joint.shares[i], kMiddleS});
   }
-  state("pool_ride", input.carried_m_s * kMiddleToFixS, pool_ride_m(*sums.pool, setting.usual_power),
+  state("pool_ride", input.carried_m_s * kMiddleToFixS, pool_ride_m(*sums.pool, setting),
         {.wrong_peers = 0}) = places;
 }
 

@@ -73,7 +73,7 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
 
   // The own window dates any ride of this device, unless it never shows the signal: the ride may then be
   // older. The pool's power shows a ride of all, and the ranges one of some.
-  const double by_power_m = pool_ride_m(*sums.pool, setting.usual_power);
+  const double by_power_m = pool_ride_m(*sums.pool, setting);
   evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
     const Geometry& geometry = setting.geometries[rung];

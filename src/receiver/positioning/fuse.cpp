@@ -103,7 +103,6 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
   setting.self = input.self;
   setting.reference = reference;
   setting.sky = sky;
-  setting.own_ride = input.own_ride;
   setting.priors.time_limit_s = time_limit_s;
   // Peaks that show here are not from a height that the slices do not reach, and a thin solution would follow
   // it.
@@ -117,7 +116,10 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
   setting.travel_m = own.travel_m;
   setting.own_geometry = own_geometry(setting);
   setting.travel_m.head<2>() += input.carried_m_s * kMiddleToFixS;
-
+  // The own window limits the way from its reference's, and the layout or the peers may have given another.
+  setting.own_ride = input.own_ride;
+  setting.own_ride.reach_m +=
+      (setting.travel_m.head<2>() - input.own_ride.velocity_m_s * kMiddleToFixS).norm();
   return setting;
 }
 

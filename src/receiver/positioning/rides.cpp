@@ -30,19 +30,25 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
           block.fill >= kLeastFill ? std::optional(unturn * block.taps[hal::kPromptTap]) : std::nullopt);
     }
   }
-  return integrity::own_ride(satellites, grid.from_s());
+  integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s());
+  ride.velocity_m_s = grid.reference.velocity_m_s;
+  return ride;
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
-double pool_ride_m(const Sum& pool, double usual) {
+double pool_ride_m(const Sum& pool, const Setting& setting) {
+  double own_share = 0;
   std::vector<integrity::Span> spans;
   spans.reserve(pool.grids.size());
   for (std::size_t i = 0; i < pool.grids.size(); ++i) {
     const Contribution& grid = *pool.grids[i];
+    if (grid.id.device == setting.self) own_share = pool.joint.shares[i];
     spans.push_back(
         {pool.joint.shares[i], grid.from_s, std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s)});
   }
-  return integrity::pool_ride_m(powers_of(pool.joint), usual, spans);
+  // The own grid's power cannot show more than the blocks that it is made of.
+  return std::max(integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans),
+                  own_share * setting.own_ride.reach_m);
 }
 
 double signal_to_fix_s(const Sum& sum) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "correlation/window.h"
-#include "positioning/sum.h"
+#include "positioning/fix.h"
 
 namespace canopy::device {
 
@@ -14,8 +14,7 @@ inline constexpr double kWalkingMS = 2;
 integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky,
                             double offset_hz);
 
-// `usual` is from integrity::PowerMonitor.
-double pool_ride_m(const Sum& pool, double usual);
+double pool_ride_m(const Sum& pool, const Setting& setting);
 
 // From the mean time of a sum's signal to the fix's instant.
 double signal_to_fix_s(const Sum& sum);

@@ -102,8 +102,13 @@ TEST(PoolRide, IsNeverDatedLaterThanItStartedWhateverTheGridsSpan) {
       const double start_s = ms * 1e-3;
       EXPECT_GE(pool_reach_m(grids, start_s), 100 * (1 - start_s)) << ms;
     }
-    EXPECT_LT(pool_reach_m(grids, 0.86), 100 * (1 - other.to_s) + 6);
+    EXPECT_LT(pool_reach_m(grids, 0.86), 100 * (1 - other.to_s) + 8);
   }
+}
+
+TEST(PoolRide, PowerThatHasJustRisenShowsNothing) {
+  const std::vector<Span> grids(40, {0.025, 0, 0.84});
+  EXPECT_EQ(pool_ride_m(std::vector<Power>(25, {1.6, 1, 0.02}), 1, grids), 100);
 }
 
 TEST(PoolRide, AFirstWindowsPowerShowsNothing) { EXPECT_EQ(PowerMonitor().usual(), kUnbounded); }
