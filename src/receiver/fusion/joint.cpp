@@ -1,6 +1,7 @@
 #include "fusion/joint.h"
 
 #include "base/statistics.h"
+#include "fusion/scatter.h"
 
 namespace canopy::device {
 namespace {
@@ -98,45 +99,6 @@ struct SlopeVariance {
   double noise = 0;
   double scatter_gain = 0;
   double alignment = 0;
-};
-
-// The scatter between devices, from how much more their slopes differ than noise explains.
-class ScatterMeter {
- public:
-  // `leverage` is the slice's share of its image: the peak was fitted to that much of its own error.
-  void add(const Probe& probe, const ShiftedSlice& slice, double leverage) {
-    const double kept = 1 - leverage;
-    const double typical_gain = square(2 * slice.shape->sharpness() * slice.level);
-    const double weight =
-        kept * typical_gain / square(probe.noise_variance + typical_gain * 2 * kTypicalScatterM2);
-    excess_ += weight * (square(probe.slope) - kept * probe.noise_variance);
-    noise_ += weight * kept * probe.noise_variance;
-    gain_ += weight * kept * probe.scatter_gain;
-    // Squares of heavy-tailed errors vary more than a Gaussian's, whose factor would be 2.
-    excess_variance_ +=
-        3 * square(weight * kept * (probe.noise_variance + probe.scatter_gain * 2 * kTypicalScatterM2));
-  }
-
-  Variance result(double worst_m2) const {
-    if (!(gain_ > 0)) return {kTypicalScatterM2, worst_m2};
-    const double measured = excess_ / gain_;
-    const double variance = excess_variance_ / square(gain_);
-    const double trust = square(kTypicalScatterM2) / (square(kTypicalScatterM2) + variance);
-    const double expected = std::max(kTypicalScatterM2 + trust * (measured - kTypicalScatterM2), 4.0);
-    const double sigma = std::sqrt(variance) * std::max(1.0, measured / (2 * kTypicalScatterM2));
-    // If an estimate of a variance errs by a share r, an error passes K estimated deviations as often as it
-    // would pass K true ones once the estimate is raised by K^2 r / 4 standard errors.
-    const double share = sigma / (noise_ / gain_ + std::max(measured, 0.0));
-    const double errors = std::clamp(-std::log(integrity::kLastingRisk) / 2 * share, 1.0, 3.0);
-    return {expected, std::max(expected, std::min(std::max(measured, 0.0) + errors * sigma,
-                                                  std::max(worst_m2, 1.3 * expected)))};
-  }
-
- private:
-  double excess_ = 0;
-  double noise_ = 0;
-  double gain_ = 0;
-  double excess_variance_ = 0;
 };
 
 // A peak that is wider than one signal's, because the slices disagree, moves further for the same slope.
@@ -321,7 +283,7 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
   joint.weights.resize(contributions.size());
   joint.shares.resize(contributions.size());
   std::vector<SlopeVariance> slopes(satellites);
-  ScatterMeter meter;
+  std::vector<ScatterMeter> meters(satellites);
   double total_share = 0;
   joint.images.reserve(satellites);
   for (std::size_t s = 0; s < satellites; ++s) joint.images.push_back(sum_image(contributions, s, joint));
@@ -339,17 +301,21 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
       slopes[s].noise += square(weight) * probe.noise_variance;
       slopes[s].scatter_gain += square(weight) * probe.scatter_gain;
       slopes[s].alignment += square(weight * contribution.alignment.sigma_m) * probe.scatter_gain;
-      meter.add(probe, contribution.slices[s], weight * level / image.expected_power);
+      meters[s].add(probe, contribution.slices[s], weight * level / image.expected_power);
       const double share = weight * likely_power(probe, contribution.slices[s]) / image.power;
       joint.shares[i] += share;
       total_share += share;
     }
   }
-  const Variance scatter_m2 = meter.result(square(limits.echo_scatter_m));
+  ScatterMeter venue;
+  for (const ScatterMeter& meter : meters) venue.add(meter);
+  const std::vector<double> splits_m2 = split_variances_m2(meters);
+  const Variance scatter_m2 = venue.result(square(limits.echo_scatter_m));
   joint.scatter_m2 = scatter_m2;
   const double twins_m2 = common_second_peak_m2(joint.images);
   for (std::size_t s = 0; s < satellites; ++s) {
     JointImage& image = joint.images[s];
+    image.split_m2 = splits_m2[s];
     if (image.readable) set_variances(image, slopes[s], scatter_m2, twins_m2);
   }
   for (double& share : joint.shares) share = total_share > 0 ? share / total_share : 0;

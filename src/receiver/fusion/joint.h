@@ -26,6 +26,7 @@ struct JointImage {
   double advance_m = 0;
   Variance advance_m2;  // from noise, echoes and misalignment: all that differs between devices
   double noise_m2 = 0;  // the part of that which is new in every epoch
+  double split_m2 = 0;  // covers a path that only some of the devices have
   double doppler_hz = 0;
   double doppler_hz2 = 0;
   double most_information = 0;  // that any one slice counts for

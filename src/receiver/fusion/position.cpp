@@ -39,7 +39,7 @@ Rows make_rows(const Sky& sky, std::span<const JointImage> images) {
         {satellite.id.system, satellite.direction, satellite.rate_m_s, satellite.ionosphere_m,
          images[s].advance_m, images[s].advance_m2,
          integrity::shared_variance(excess_limit_m, satellite.excess_sigma_m, satellite.direction.z()),
-         images[s].noise_m2});
+         images[s].noise_m2, images[s].split_m2});
     rows.satellites.push_back(s);
   }
   return rows;
@@ -148,7 +148,7 @@ bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, cons
 
 void allow_for_side_peaks(std::span<Pseudorange> ranges) {
   for (Pseudorange& range : ranges) {
-    if (gnss::signal_of(range.system).has_pilot()) range.ambiguity_m2 = integrity::kSidePeakM2;
+    if (gnss::signal_of(range.system).has_pilot()) range.ambiguity_m2 += integrity::kSidePeakM2;
   }
 }
 

@@ -24,7 +24,8 @@ struct Pseudorange {
   Variance own_m2;          // of what differs between devices: noise, echoes and misalignment
   Variance shared_m2;       // of what pooling cannot average away
   double noise_m2 = 0;      // the part of the own variance that is new in every epoch
-  double ambiguity_m2 = 0;  // of being on a side peak, which small residuals do not rule out
+  // Of being on a side peak, or on a path that only some devices have. Small residuals do not rule these out.
+  double ambiguity_m2 = 0;
 
   double expected_m2() const { return own_m2.expected + shared_m2.expected; }
   double overbound_m2() const { return own_m2.overbound + shared_m2.overbound + ambiguity_m2; }

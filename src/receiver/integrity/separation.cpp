@@ -92,6 +92,7 @@ class Regions {
         venue_(venue),
         freedom_(std::max(freedom, 0)),
         quantiles_(risk / kUnknownVarianceCost),
+        known_(Quantiles(risk).plane() / quantiles_.plane()),
         possible_(quantiles_, freedom_ + question.earlier.misfit.freedom),
         threat_(threat) {}
 
@@ -142,12 +143,12 @@ class Regions {
 
   Radii radii_of(const Subset& subset, double variance_share) const {
     const Allowance& allowance = question_.allowance;
-    const Mat2 plane_m2 = variance_share * subset.plane_m2 + allowance.plane_m2;
+    const Mat2 plane_m2 = variance_share * subset.plane_m2 + known_ * allowance.plane_m2;
     const double major = major_variance(plane_m2);
     const double roundness = std::min((plane_m2.trace() - major) / major, 1.0);
     return {allowance.plane_m + std::sqrt(major * quantiles_.ellipse(roundness)),
             allowance.up_m + std::abs(subset.ionosphere_m.z()) +
-                std::sqrt(quantiles_.line() * (variance_share * subset.up_m2 + allowance.up_m2))};
+                std::sqrt(quantiles_.line() * (variance_share * subset.up_m2 + known_ * allowance.up_m2))};
   }
 
   // The squared distance to the subset's solution, with the ionosphere's bias on its worse side.
@@ -166,6 +167,7 @@ class Regions {
   const Venue& venue_;
   double freedom_;
   Quantiles quantiles_;
+  double known_;  // scales a variance that is not measured, and so does not bear the cost of that
   PossibleShare possible_;
   Threat threat_;
 };

@@ -107,9 +107,10 @@ void state_venue(const Setting& setting, hal::Claims& claims) {
       .region("harshness", setting.reference.moved(own.centre_m).ecef, own.level_m, own.vertical_m,
               {.ride = Premise::Ride::kNone, .ride_s = 1})
       .places = {{.at_s = kMiddleS, .of_signal = true}};
+  // Each venue may have its own reflections, and those that only some peers have widen their ranges instead.
   claims.limit("wrong_satellites", Quantity::kReflectedSatellites,
                static_cast<double>(venue_limits(setting.sky).wrong_satellites),
-               {.wrong_peers = setting.wrong_peers.most()});
+               {.wrong_peers = claims.peers.size()});
 }
 
 }  // namespace
