@@ -36,7 +36,5 @@ The independent hunt found two locks 1.5 and 2 km off. Each had four strong peak
 satellites behind a wall. The rest had to stand 6 deviations over noise, but that is a Gaussian's figure, and a sum of four squared deflections passes it about once in
 ten thousand tries. A device that is searching tries every second. The test now takes the tail of the gamma distribution, at the odds that a lock on pilots needs.
 
-That change (6d655cd) was then taken out again. It shifted the course of the regression `false_turn_liars_in_doubt` with GPS alone, and uncovered another
-fault there: a newcomer to a huddle makes its first pooled fixes 72 and 83 m off, against bounds of 88 and 82 m, while its geometry claims 1.5 m. It seems to be
-placed in a wrong minimum. We could not mend that in time, and would not weaken the test. So both faults are open: the false lock as a scenario, and the
-newcomer by applying that commit and running that regression. Mend the newcomer first, then put the commit back.
+That change (6d655cd) was taken out for a while, because it shifted the course of the regression `false_turn_liars_in_doubt` and uncovered a misplaced
+newcomer there. It is back, and the false lock is the regression `noise_confirms_a_false_lock`.

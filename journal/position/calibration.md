@@ -1,0 +1,60 @@
+# Confidence that follows the venue
+
+## The problem
+
+Lone devices in heavy concrete said 85% and were within 15 m in 45% of their fixes. Pools there erred by twice their stated deviation, which
+went unseen because nearly all their fixes were still within 15 m. We recorded each fix's inputs from runs on four skies, and replayed only the
+fusion, so that a trial took seconds. All figures are on correlator signal.
+
+The cause was in three parts:
+
+- The expected variances were a typical venue's. One factor from the residuals scaled them, but it came from a median, which reads exponential
+  errors at about 0.6 of their variance, and it was then drawn a third of the way back to 1.
+- Echoes move GPS and the pilots differently. In concrete GPS erred by 1.9 stated deviations and the pilots by 1.3.
+- A lone device's pilots hide their errors. Each is read on the peak nearest to the reference, and the reference follows the fix. Their residuals
+  gave a factor of 1.3 where GPS gave 2.5, although both erred by about 30 m.
+
+## What was tried
+
+The columns are the share of fixes within the stated 95% radius.
+
+| Step | Lone, concrete | Pools of 14, concrete | Lone GPS, worst echoes | Lone, typical |
+|---|---|---|---|---|
+| A factor for each kind of peak, from squares, with a minute's memory | 75% | 85% | 95% | 96% |
+| Pilots three times vaguer while they may be on side peaks | 85% | 88% | 95% | 97% |
+| In place of that, pilots scaled by the factor of GPS | 87% | 93% | 95% | 97% |
+| Residuals by size, and no factor beyond the envelope's (kept) | 89% | 92% | 93% | 95% |
+
+The second step made typical lone fixes say 55% where they were 76%, and made them less accurate. Squares made a GPS device with one large echo
+say 26% where it was 35%. Without the envelope's cap, pools in concrete said 86% where they were 98%, because the estimate's own noise sorted
+equal fixes into different tenths.
+
+We hoped that the shape of the GPS peaks would measure the echoes without residuals. At 30 dB-Hz noise bends a peak by 9%, as much as the echoes
+do, and it changed nothing.
+
+## What remains
+
+In concrete a lone device's top tenth says 94% and is 82%. These are standing devices whose lasting residuals happen to be small. They have the
+inputs of a device in a typical venue, whose top tenth says 98% and is 98%, so any cure for one spoils the other.
+
+## The height
+
+The barometer's bias is learnt from the satellites, with a lasting error that was fixed at 4 m. Lone devices in concrete learnt a bias that was
+18 m wrong and claimed 4 m. The solution now states the part of its height's error that is not noise, and the bias is learnt no further than that
+allows. Their 95th percentile of vertical error fell from about 50 m to 14 m.
+
+## Blending the own position with the pool's
+
+The fix used to be one or the other, for fear that a blend would need the geometry to be as good as it says. But a blend is no worse than the own
+position for any weight up to twice the best one, while a choice needs the best weight to be over a half. These are root mean square errors.
+
+| Devices | Own | Pool | Blend |
+|---|---|---|---|
+| Four by a doorway, beside a hall of 30 | 2.80 m | 2.11 | 2.06 |
+| `mixed/slow-link` | 3.91 | 3.83 | 3.68 |
+| Under the skylight | 4.94 | 6.77 | 4.55 |
+| `five-riders` | 7.95 | 4.67 | 4.58 |
+| `thin-link` | 8.23 | 3.16 | 3.12 |
+
+The first blend kept the old choice's caution: it added half of the geometry's ambiguity to its expected error, and took one fix in ten for misled.
+That gave `thin-link` 3.83 m, worse than the pool alone. The geometry's own expected covariance proved honest.
