@@ -26,6 +26,7 @@ struct RangedPlace {
 struct StrongDevice {
   RangedPlace ranged;
   std::optional<SignalPlace> signal;
+  bool is_recent = true;  // the place is of this epoch
 };
 
 // Whether noise and echoes can make the two places of one antenna's signal.

@@ -55,10 +55,16 @@ Evidence weigh(const Group& agreeing, const Candidates& strong) {
   if (odds >= kDecisiveOdds) return Evidence::kRefuted;
   Group testable = those_of(agreeing, is_testable);
   const double firm_odds = log_odds_of_sound(testable);
-  // A layout can be too small, so the count refutes nothing while the signals speak for one antenna.
-  if (!may_stand_apart(group, strong.needed))
-    return firm_odds < -kTellingOdds && may_stand_apart(testable, 2) ? Evidence::kUndecided
-                                                                     : Evidence::kRefuted;
+  if (!may_stand_apart(group, strong.needed)) {
+    // A layout can be too small, so the count refutes nothing while the signals speak for one antenna.
+    if (firm_odds >= -kTellingOdds || !may_stand_apart(testable, 2)) return Evidence::kRefuted;
+    // If the repeater has only just begun, those who are placed by earlier grids may complete the count.
+    const Group with_earlier = those_of(strong.all, [&](const StrongDevice& device) {
+      return !device.is_recent || contains(group, device.ranged.device);
+    });
+    return firm_odds < -kDecisiveOdds && may_stand_apart(with_earlier, strong.needed) ? Evidence::kLeaning
+                                                                                      : Evidence::kUndecided;
+  }
   // The odds are of horizontal places, and a tower's horizontal layout is mostly noise.
   for (StrongDevice& device : testable) device.ranged.up_m = 0;
   if (firm_odds < -kDecisiveOdds && may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart)))

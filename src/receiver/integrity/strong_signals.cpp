@@ -103,8 +103,9 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     const bool is_undecided =
         epoch_ - changed_epoch_ <= patience && record.faint_grids < kEnvelope.later_inquiry_s;
     if (!is_strong(record.cn0_hz) && epoch_ - record.strong_epoch >= patience && !is_undecided) continue;
-    const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, epoch_ - kMemoryEpochs);
-    candidates.push_back({device, is_placed ? record.place : std::nullopt});
+    // A place stands while its device is silent, but not once a later grid has lost it.
+    const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, record.epoch);
+    candidates.push_back({device, is_placed ? record.place : std::nullopt, record.epoch == epoch_});
   }
   return candidates;
 }

@@ -225,6 +225,17 @@ TEST(RepeaterWatch, LateGridsSayNothingOfARepeaterThatHasJustBegun) {
   EXPECT_EQ(watch.state(), Repeater::kPossible);
 }
 
+TEST(RepeaterWatch, TheOldPlacesOfThoseWhoLoseTheSignalDoNotHideIt) {
+  RepeaterWatch watch(1);
+  const Ring ring{.count = 8};
+  ASSERT_EQ(show(watch, ring), Repeater::kExcluded);
+  std::vector<Sighting> sightings = Ring{.count = 8, .signal_m = 0}.sightings();
+  for (std::size_t i = 1; i < sightings.size(); i += 2)
+    sightings[i] = {sightings[i].device, 0, kFaintHz, true, std::nullopt};
+  watch.observe(sightings, ring.devices());
+  EXPECT_EQ(watch.state(), Repeater::kSeen);
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
