@@ -70,7 +70,10 @@ Evidence weigh(const Group& agreeing, const Candidates& strong) {
   if (firm_odds < -kDecisiveOdds && may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart)))
     return Evidence::kShown;
   const bool is_untested = 2 * agreeing.size() > strong.all.size() && 2 * testable.size() < agreeing.size();
-  return odds < -kTellingOdds || is_untested ? Evidence::kLeaning : Evidence::kUndecided;
+  const bool is_telling =
+      odds < -kTellingOdds &&
+      agreeing.size() > fifth_of(static_cast<std::size_t>(std::ranges::count_if(strong.all, is_placed)));
+  return is_telling || is_untested ? Evidence::kLeaning : Evidence::kUndecided;
 }
 
 // Echoes and side peaks can scatter one antenna's places by more than their fits admit. So signals that

@@ -23,6 +23,8 @@ bool is_strong(double cn0_hz) {
   return cn0_hz >= least_hz;
 }
 
+bool StrongSignals::Record::has_lost_signal() const { return kRiseRatio * cn0_hz < strong_hz; }
+
 // A repeater that begins raises the power, or moves the signal so far that it is lost and comes back, or
 // moves it off the middle of the slices. A smaller move leaves the places to be compared.
 bool StrongSignals::shows_change(std::span<const Sighting> sightings) const {
@@ -63,14 +65,16 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   const int epoch = epoch_ - sighting.age;
   Record& record = records_[sighting.device];
   if (epoch <= record.epoch) return;
-  const bool was_strong = epoch - record.strong_epoch < kMemoryEpochs;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
-  if (is_strong(sighting.cn0_hz)) record.strong_epoch = epoch;
+  if (is_strong(sighting.cn0_hz)) {
+    record.strong_epoch = epoch;
+    record.strong_hz = sighting.cn0_hz;
+  }
   if (epoch < changed_epoch_) return;
   if (!is_strong(sighting.cn0_hz)) {
-    // One who has lost a strong signal finds it again, or follows a peer to it, within the inquiry.
-    record.faint_grids += sighting.is_confirmed && !was_strong ? kEnvelope.later_inquiry_s : 1;
+    // One who may not have looked where the signal is finds it, or follows a peer to it, within the inquiry.
+    record.faint_grids += sighting.is_confirmed ? kEnvelope.later_inquiry_s : 1;
     return;
   }
   record.faint_grids = 0;
@@ -93,8 +97,10 @@ bool StrongSignals::add(std::span<const Sighting> sightings) {
 }
 
 std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices) const {
-  const auto strong_peers = std::ranges::count_if(
-      records_, [&](const auto& entry) { return entry.first != self_ && is_strong(entry.second.cn0_hz); });
+  const auto strong_peers = std::ranges::count_if(records_, [&](const auto& entry) {
+    const auto& [device, record] = entry;
+    return device != self_ && is_strong(record.cn0_hz) && epoch_ - record.epoch < kEnvelope.witness_s;
+  });
   const int patience = strong_peers >= kWitnessesToWait ? kMemoryEpochs : kEnvelope.later_inquiry_s;
   std::vector<StrongDevice> candidates;
   for (const RangedPlace& device : devices) {
@@ -102,7 +108,8 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     const Record record = found == records_.end() ? Record{} : found->second;
     const bool is_undecided =
         epoch_ - changed_epoch_ <= patience && record.faint_grids < kEnvelope.later_inquiry_s;
-    if (!is_strong(record.cn0_hz) && epoch_ - record.strong_epoch >= patience && !is_undecided) continue;
+    const int strong_for = is_strong(record.cn0_hz) ? kMemoryEpochs : record.has_lost_signal() ? patience : 0;
+    if (epoch_ - record.strong_epoch >= strong_for && !is_undecided) continue;
     // A place stands while its device is silent, but not once a later grid has lost it.
     const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, record.epoch);
     candidates.push_back({device, is_placed ? record.place : std::nullopt, record.epoch == epoch_});

@@ -36,9 +36,13 @@ class StrongSignals {
     int epoch = kNever;  // of the latest grid
     double cn0_hz = 0;
     int strong_epoch = kNever;
-    int faint_grids = 0;  // in a row since the last change
+    double strong_hz = 0;  // in that epoch
+    int faint_grids = 0;   // in a row since the last change
     std::optional<SignalPlace> place;
     int placed_epoch = kNever;
+
+    // Whether a strong signal has gone, and has not merely faded below the threshold.
+    bool has_lost_signal() const;
   };
 
   bool shows_change(std::span<const Sighting> sightings) const;
