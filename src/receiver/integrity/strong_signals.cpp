@@ -108,10 +108,11 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     const Record record = found == records_.end() ? Record{} : found->second;
     const bool is_undecided =
         epoch_ - changed_epoch_ <= patience && record.faint_grids < kEnvelope.later_inquiry_s;
-    const int strong_for = is_strong(record.cn0_hz) ? kMemoryEpochs : record.has_lost_signal() ? patience : 0;
-    if (epoch_ - record.strong_epoch >= strong_for && !is_undecided) continue;
     // A place stands while its device is silent, but not once a later grid has lost it.
-    const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, record.epoch);
+    const bool is_placed = record.placed_epoch >= std::max({changed_epoch_, record.epoch, 0});
+    const bool may_be_strong =
+        (is_strong(record.cn0_hz) || record.has_lost_signal()) && epoch_ - record.strong_epoch < patience;
+    if (!is_placed && !may_be_strong && !is_undecided) continue;
     candidates.push_back({device, is_placed ? record.place : std::nullopt, record.epoch == epoch_});
   }
   return candidates;
