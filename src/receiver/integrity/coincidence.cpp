@@ -49,6 +49,10 @@ bool agree(const SignalPlace& a, const SignalPlace& b) {
          std::max(kLeastAgreementM, kAgreementSigmas * std::hypot(a.sigma_m, b.sigma_m));
 }
 
+bool are_far_apart(const SignalPlace& a, const SignalPlace& b) {
+  return !agree({(a.ecef + b.ecef) / 2, a.sigma_m}, b);
+}
+
 bool is_firm(const RangedPlace& place) {
   return place.layout_m && place.layout_sigma_m < kEnvelope.repeater_baseline_m - kApartM;
 }

@@ -11,7 +11,8 @@ namespace canopy::integrity {
 // Where a device's own grid puts it, on the ellipsoid: the height that it assumed changes between epochs.
 struct SignalPlace {
   Vec3 ecef = Vec3::Zero();
-  double sigma_m = 0;  // on each horizontal axis
+  double sigma_m = 0;                // on each horizontal axis
+  Vec3 velocity_m_s = Vec3::Zero();  // at which the device looked
 };
 
 // Where the ranges and the barometers put a device.
@@ -31,6 +32,9 @@ struct StrongDevice {
 
 // Whether noise and echoes can make the two places of one antenna's signal.
 bool agree(const SignalPlace& a, const SignalPlace& b);
+
+// Whether two places are further apart than two that both agree with a third can be.
+bool are_far_apart(const SignalPlace& a, const SignalPlace& b);
 
 // Whether the ranges place a device so well that a signal elsewhere speaks against the signal.
 bool is_firm(const RangedPlace& place);

@@ -161,10 +161,7 @@ bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
   // A wrong height or the relay's delay can scatter one antenna's places, even into the shape of the layout.
   if (is_strong(sighting.cn0_hz)) return true;
   return std::ranges::any_of(suspects_, [&](const StrongDevice& suspect) {
-    // Two who agree with a third can be twice as far apart.
-    return suspect.signal &&
-           agree({(sighting.place->ecef + suspect.signal->ecef) / 2, sighting.place->sigma_m},
-                 *suspect.signal);
+    return suspect.signal && !are_far_apart(*sighting.place, *suspect.signal);
   });
 }
 

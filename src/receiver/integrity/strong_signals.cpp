@@ -9,6 +9,8 @@ namespace {
 
 // Fading moves a typical satellite's power by less than this from one grid to the next.
 constexpr double kRiseRatio = 2.5;
+// A strong signal that leaves the slices falls to the noise, which is further down than this.
+constexpr double kLossRatio = 8;
 // At the envelope's loss of 60%, one neighbour in 3,500 is silent for this long. An antenna does not move, so
 // places of any age can be compared.
 constexpr int kMemoryEpochs = 16;
@@ -23,11 +25,10 @@ bool is_strong(double cn0_hz) {
   return cn0_hz >= least_hz;
 }
 
-bool StrongSignals::Record::has_lost_signal() const { return kRiseRatio * cn0_hz < strong_hz; }
+bool StrongSignals::Record::has_lost_signal() const { return kLossRatio * cn0_hz < strong_hz; }
 
-// A repeater that begins raises the power, or moves the signal so far that it is lost and comes back, or
-// moves it off the middle of the slices. A smaller move leaves the places to be compared.
-bool StrongSignals::shows_change(std::span<const Sighting> sightings) const {
+// A repeater that begins usually raises the power, and so does finding its signal after a loss.
+bool StrongSignals::shows_rise(std::span<const Sighting> sightings) const {
   const bool had_strong_peer = std::ranges::any_of(
       records_, [&](const auto& entry) { return entry.first != self_ && is_strong(entry.second.cn0_hz); });
   int balance = 0;
@@ -40,10 +41,21 @@ bool StrongSignals::shows_change(std::span<const Sighting> sightings) const {
     if (has_risen && sighting.device == self_) return true;
     // A link that carries a sample of a strong crowd brings new peers all the time.
     if (is_new && had_strong_peer) continue;
-    const bool was_placed = !is_new && found->second.placed_epoch == found->second.epoch;
-    balance += has_risen || (was_placed && !sighting.place) ? 1 : -1;
+    balance += has_risen ? 1 : -1;
   }
   return balance > 1;
+}
+
+// A repeater that adds no power still takes the signals from their places. A smaller move than this shows
+// leaves the places to be compared.
+bool StrongSignals::have_places_gone() const {
+  std::size_t gone = 0;
+  for (const auto& [device, record] : records_) {
+    if (record.displaced_epoch <= std::max(changed_epoch_, epoch_ - kEnvelope.witness_s)) continue;
+    if (device == self_) return true;
+    ++gone;
+  }
+  return gone > std::max<std::size_t>(fifth_of(records_.size()), 1);
 }
 
 // The window of a change may hold each device's earlier signal beside the antenna's. Its places then lie
@@ -65,8 +77,14 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   const int epoch = epoch_ - sighting.age;
   Record& record = records_[sighting.device];
   if (epoch <= record.epoch) return;
+  const bool was_placed = record.place && record.placed_epoch == record.epoch;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
+  if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
+    SignalPlace expected = *record.place;
+    expected.ecef += (epoch - record.placed_epoch) * expected.velocity_m_s;
+    if (!sighting.place || are_far_apart(expected, *sighting.place)) record.displaced_epoch = epoch;
+  }
   if (is_strong(sighting.cn0_hz)) {
     record.strong_epoch = epoch;
     record.strong_hz = sighting.cn0_hz;
@@ -75,9 +93,10 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   if (!is_strong(sighting.cn0_hz)) {
     // One who may not have looked where the signal is finds it, or follows a peer to it, within the inquiry.
     record.faint_grids += sighting.is_confirmed ? kEnvelope.later_inquiry_s : 1;
+    record.confirmed_grids = sighting.is_confirmed ? record.confirmed_grids + 1 : 0;
     return;
   }
-  record.faint_grids = 0;
+  record.faint_grids = record.confirmed_grids = 0;
   if (!sighting.place || !keeps_place) return;
   record.place = sighting.place;
   record.placed_epoch = epoch;
@@ -85,15 +104,16 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
 
 bool StrongSignals::add(std::span<const Sighting> sightings) {
   ++epoch_;
-  const bool has_changed = shows_change(sightings);
-  const bool is_mixed = has_changed && may_be_mixed(sightings);
-  if (has_changed) {
+  const bool has_risen = shows_rise(sightings);
+  const bool is_mixed = has_risen && may_be_mixed(sightings);
+  if (has_risen) {
     changed_epoch_ = epoch_;
     for (auto& [device, record] : records_) record.faint_grids = 0;
   }
   for (const Sighting& sighting : sightings) record(sighting, !is_mixed);
   std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch >= kMemoryEpochs; });
-  return has_changed;
+  if (have_places_gone()) changed_epoch_ = epoch_;
+  return changed_epoch_ == epoch_;
 }
 
 std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices) const {
@@ -110,8 +130,11 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
         epoch_ - changed_epoch_ <= patience && record.faint_grids < kEnvelope.later_inquiry_s;
     // A place stands while its device is silent, but not once a later grid has lost it.
     const bool is_placed = record.placed_epoch >= std::max({changed_epoch_, record.epoch, 0});
+    // One who has lost the signal stays a candidate until it has looked for a whole inquiry where its peers
+    // see it.
+    const bool is_lost = record.has_lost_signal() && record.confirmed_grids < kEnvelope.later_inquiry_s;
     const bool may_be_strong =
-        (is_strong(record.cn0_hz) || record.has_lost_signal()) && epoch_ - record.strong_epoch < patience;
+        (is_strong(record.cn0_hz) || is_lost) && epoch_ - record.strong_epoch < patience;
     if (!is_placed && !may_be_strong && !is_undecided) continue;
     candidates.push_back({device, is_placed ? record.place : std::nullopt, record.epoch == epoch_});
   }

@@ -36,16 +36,19 @@ class StrongSignals {
     int epoch = kNever;  // of the latest grid
     double cn0_hz = 0;
     int strong_epoch = kNever;
-    double strong_hz = 0;  // in that epoch
-    int faint_grids = 0;   // in a row since the last change
+    double strong_hz = 0;     // in that epoch
+    int faint_grids = 0;      // in a row since the last change
+    int confirmed_grids = 0;  // faint ones in a row, whose sender looked where the signal is
     std::optional<SignalPlace> place;
     int placed_epoch = kNever;
+    int displaced_epoch = kNever;  // in which it last lost its place, or leapt from it
 
     // Whether a strong signal has gone, and has not merely faded below the threshold.
     bool has_lost_signal() const;
   };
 
-  bool shows_change(std::span<const Sighting> sightings) const;
+  bool shows_rise(std::span<const Sighting> sightings) const;
+  bool have_places_gone() const;
   bool may_be_mixed(std::span<const Sighting> sightings) const;
   void record(const Sighting& sighting, bool keeps_place);
 

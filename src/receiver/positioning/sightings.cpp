@@ -62,7 +62,8 @@ std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> 
     const auto position = std::ranges::find(positions, sighting.device, &relative_nav::SkyPosition::device);
     if (position == positions.end()) continue;
     const Vec3 offset_m(position->position_m.x(), position->position_m.y(), -height_m);
-    sighting.place = {origin.moved(offset_m).ecef, position->sigma_m};
+    sighting.place = {origin.moved(offset_m).ecef, position->sigma_m,
+                      integrity::from_east_north(origin.ecef, named->grid.reference.velocity_m_s)};
   }
   return sightings;
 }

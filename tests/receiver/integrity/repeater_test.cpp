@@ -132,7 +132,7 @@ TEST(RepeaterWatch, AStrongDeviceThatLosesItsSignalCountsForSixteenEpochs) {
   std::vector<Sighting> sightings = ring.sightings();
   for (Sighting& sighting : sightings) sighting.place.reset();
   for (int epoch = 0; epoch < 10; ++epoch) watch.observe(sightings, ring.devices());
-  sightings.back() = {sightings.back().device, 0, kFaintHz, true, std::nullopt};
+  sightings.back() = {sightings.back().device, 0, kFaintHz, false, std::nullopt};
   for (int lost = 1; lost <= 16; ++lost) {
     watch.observe(sightings, ring.devices());
     EXPECT_EQ(watch.state(), lost < 16 ? Repeater::kPossible : Repeater::kExcluded) << lost;
@@ -234,6 +234,19 @@ TEST(RepeaterWatch, TheOldPlacesOfThoseWhoLoseTheSignalDoNotHideIt) {
     sightings[i] = {sightings[i].device, 0, kFaintHz, true, std::nullopt};
   watch.observe(sightings, ring.devices());
   EXPECT_EQ(watch.state(), Repeater::kSeen);
+}
+
+TEST(RepeaterWatch, ManyWhoLoseTheSignalOpenItUntilTheyHaveLookedWithTheirPeers) {
+  RepeaterWatch watch(1);
+  const Ring ring{.count = 12};
+  ASSERT_EQ(show(watch, ring), Repeater::kExcluded);
+  std::vector<Sighting> sightings = ring.sightings();
+  for (std::size_t i = 1; i < sightings.size(); i += 2)
+    sightings[i] = {sightings[i].device, 0, kFaintHz, true, std::nullopt};
+  for (const Repeater expected : {Repeater::kPossible, Repeater::kPossible, Repeater::kExcluded}) {
+    watch.observe(sightings, ring.devices());
+    EXPECT_EQ(watch.state(), expected);
+  }
 }
 
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
