@@ -18,8 +18,8 @@ class AssistedTrack {
   const Place& latest() const { return latest_; }
   // How far its error can wander, over any time.
   double wander_m() const { return kEnvelope.assistance_wander_share * latest_.level_m; }
-  // The sum of all its steps that a vehicle could have made.
-  const Vec3& ridden_m() const { return ridden_m_; }
+  // The sum of all its steps that a vehicle could have made, up to `at_s`.
+  Vec3 ridden_m(double at_s) const { return ridden_m_ + at(at_s) - latest_.ecef; }
   // The sum of all its steps that the velocity does not explain. Each is a ride or a fault of the assistance.
   const Vec3& unexplained_m() const { return unexplained_m_; }
   // East and north, in its last step.

@@ -27,7 +27,8 @@ void OwnSignal::update(const Input& input) {
                 input.sensed_m_s + input.carried_m_s);
   if (!std::exchange(has_started_, true)) read_state();
   running_s_ += elapsed_s;
-  track_.advance(elapsed_s, input.sensed_m_s * elapsed_s);
+  track_.advance(elapsed_s, input.sensed_m_s * elapsed_s, assisted_.ridden_m(input.now_s),
+                 assisted_.wander_m());
   track_.blur(input.blur_m);
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
@@ -38,6 +39,7 @@ void OwnSignal::update(const Input& input) {
   if (is_list_late || input.witnesses.neighbours > placed_among_ + fifth_of(placed_among_))
     witnessed_.clear();
   if (may_have_had_witnesses()) raise(Latch::kWitnessed);
+  has_just_jumped_ = false;
   if (input.sighting) observe(*input.sighting);
 }
 
@@ -60,13 +62,13 @@ bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
 void OwnSignal::observe(const OwnSighting& sighting) {
   if (track_.empty()) {
     if (may_have_moved_unseen(sighting)) raise(Latch::kMoved);
-    track_.restart(sighting, assisted_);
+    track_.restart(sighting);
     return;
   }
-  const SignalTrack::Step step = track_.compare(sighting.place, assisted_);
+  const SignalTrack::Step step = track_.compare(sighting.place);
   if (step == SignalTrack::Step::kHidden) raise(Latch::kMoved);
   if (step == SignalTrack::Step::kStayed || step == SignalTrack::Step::kHidden) {
-    track_.follow(sighting, assisted_);
+    track_.follow(sighting);
     strikes_ = 0;
     has_leapt_ = false;
     return;
@@ -74,12 +76,17 @@ void OwnSignal::observe(const OwnSighting& sighting) {
   const Place home = track_.expected();
   const double step_m = horizontal_m(home.ecef, sighting.place.ecef);
   const double levels_m = home.level_m + sighting.place.level_m;
-  if (strikes_++ == 0) has_leapt_ = step_m > levels_m / 2 + kEnvelope.ride_m_s * (track_.unseen_s() - 1);
+  if (strikes_++ == 0) {
+    // A window that shows no vehicle in its Doppler was free of a ride. In a vehicle the track may lag.
+    const double ride_s = track_.unseen_s() + (track_.is_riding(sighting) ? 1 : -1);
+    has_leapt_ = step_m > levels_m / 2 + kEnvelope.ride_m_s * ride_s;
+    has_just_jumped_ = step == SignalTrack::Step::kLarge;
+  }
   if (strikes_ < kInARow && step_m <= levels_m) return;
   if (step == SignalTrack::Step::kLarge) raise(Latch::kMoved);
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
   if (!has_leapt_) {
-    track_.restart(sighting, assisted_);
+    track_.restart(sighting);
     strikes_ = 0;
   }
 }
@@ -103,7 +110,7 @@ void OwnSignal::compare(const Place& by_peers) {
         !is_contradicted_ && !is_overruled && horizontal_m(by_peers.ecef, home.ecef) > by_peers.level_m;
     acquittals_ = is_acquitted ? acquittals_ + 1 : 0;
     if (acquittals_ < kInARow) return;
-    track_.restart(*own, assisted_);
+    track_.restart(*own);
     strikes_ = 0;
     has_leapt_ = false;
   }
@@ -132,7 +139,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   // A place that proves no lock is no sighting, but a fix may rest on it.
   bool may_have_jumped = !own || (track_.empty() && may_have_moved_unseen({*own}));
   if (own && !track_.empty()) {
-    const SignalTrack::Step step = track_.compare(*own, assisted_);
+    const SignalTrack::Step step = track_.compare(*own);
     may_have_jumped = step == SignalTrack::Step::kLarge || step == SignalTrack::Step::kHidden;
     const Place home = track_.expected();
     // Two places this vague cannot exclude a jump, even where they agree.
@@ -171,7 +178,7 @@ Bytes OwnSignal::state() const {
   out.put(input_.now_s);
   out.put(input_.gps_s);
   for (const double axis_m : assisted_.latest().ecef) out.put(axis_m);
-  track_.write(out, assisted_);
+  track_.write(out);
   return state;
 }
 
@@ -186,7 +193,7 @@ void OwnSignal::read_state() {
   const double down_s = by_oscillator_s > 0 ? by_oscillator_s : by_assistance_s;
   Vec3 step_m = assisted_.latest().ecef;
   for (double& axis_m : step_m) axis_m -= in.get<double>();
-  track_.read(in, down_s, assisted_.could_ride(step_m, down_s) ? step_m : Vec3::Zero(), assisted_);
+  track_.read(in, down_s, assisted_.could_ride(step_m, down_s) ? step_m : Vec3::Zero());
   if (!in.ok()) track_ = {};
   if (track_.empty() && kEnvelope.ride_m_s * down_s <= kFurthestSignalM) running_s_ = ran_s;
 }

@@ -47,6 +47,8 @@ class OwnSignal {
   // `own` is the place that the own grid gives the fix, if it gives one.
   Hypothesis hypothesis(const std::optional<Place>& own) const;
   Latch latch() const { return latch_; }
+  // Whether this epoch's sighting is the first that lies far from the track.
+  bool has_just_jumped() const { return has_just_jumped_; }
 
   // What must outlast a restart. restore() comes before the first update, and ignores what it cannot read.
   Bytes state() const;
@@ -75,6 +77,7 @@ class OwnSignal {
   int strikes_ = 0;               // sightings in a row that were off the track
   int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal
   bool has_leapt_ = false;        // further than any vehicle goes
+  bool has_just_jumped_ = false;
   bool is_contradicted_ = false;
 };
 

@@ -32,34 +32,47 @@ class SignalTrack {
     kHidden,  // it is where it was, but a ride during its loss may have undone a jump
   };
 
-  bool empty() const { return places_.empty(); }
+  bool empty() const { return entries_.empty(); }
   // Seconds since a sighting last lay on the track.
   double unseen_s() const { return unseen_s_; }
   // Where the signal is, unless it has jumped. The track must not be empty.
   Place expected() const;
 
-  // `walked_m` is the way east and north that the sensors have felt.
-  void advance(double elapsed_s, const Vec2& walked_m);
-  Step compare(const Place& place, const AssistedTrack& assisted) const;
+  // Whether its Doppler or that of `sighting` shows a vehicle.
+  bool is_riding(const OwnSighting& sighting) const;
+
+  // Starts an epoch. `walked_m` is the way east and north that the sensors have felt since the last.
+  // `ridden_m` is the sum of the assistance's steps so far, and `wander_m` the most by which that sum errs.
+  void advance(double elapsed_s, const Vec2& walked_m, const Vec3& ridden_m, double wander_m);
+  Step compare(const Place& place) const;
   // Takes a sighting that has stayed.
-  void follow(const OwnSighting& sighting, const AssistedTrack& assisted);
-  void restart(const OwnSighting& sighting, const AssistedTrack& assisted);
+  void follow(const OwnSighting& sighting);
+  void restart(const OwnSighting& sighting);
   // Widens the places so far.
   void blur(double metres);
 
-  void write(ByteWriter& out, const AssistedTrack& assisted) const;
+  void write(ByteWriter& out) const;
   // The assistance has made the step `ridden_m` in the `down_s` since the track was written.
-  void read(ByteReader& in, double down_s, const Vec3& ridden_m, const AssistedTrack& assisted);
+  void read(ByteReader& in, double down_s, const Vec3& ridden_m);
 
  private:
-  Vec3 by_assistance(const Place& expected, const AssistedTrack& assisted) const;
+  // One of the last sightings that stayed.
+  struct Entry {
+    Vec3 ecef;         // moved on to the time of the latest
+    Vec3 less_ridden;  // where it was, less the assistance's way until then
+    double level_m;
+  };
 
-  std::deque<Place> places_;  // of the last sightings that stayed, each moved on to the latest
+  Vec3 median_of(Vec3 Entry::*place) const;
+  // Where the signal is if it has gone the assistance's way.
+  Vec3 by_assistance() const { return median_of(&Entry::less_ridden) + ridden_m_; }
+
+  std::deque<Entry> entries_;
   Vec2 velocity_m_s_ = Vec2::Zero();
-  // Since the last of them.
   double unseen_s_ = 0;
-  Vec3 reckoned_m_ = Vec3::Zero();
-  Vec3 ridden_before_m_ = Vec3::Zero();  // AssistedTrack::ridden_m() at that time
+  Vec3 reckoned_m_ = Vec3::Zero();  // the way since the latest entry
+  Vec3 ridden_m_ = Vec3::Zero();
+  double wander_m_ = 0;
 };
 
 }  // namespace canopy::integrity

@@ -80,6 +80,7 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   const bool was_placed = record.place && record.placed_epoch == record.epoch;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
+  if (sighting.has_jumped) record.displaced_epoch = epoch;
   if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
     SignalPlace expected = *record.place;
     expected.ecef += (epoch - record.placed_epoch) * expected.velocity_m_s;

@@ -14,6 +14,7 @@ struct Sighting {
   double cn0_hz = 0;          // of a typical satellite, where the sender looked
   bool is_confirmed = false;  // the sender knows that it looked where the signal is
   std::optional<SignalPlace> place;
+  bool has_jumped = false;  // by the sender's own track, which only this device's sighting tells
 };
 
 // Whether a signal is strong enough for the envelope to let it expose a repeater.

@@ -58,7 +58,6 @@ void Monitor::update(const Observation& observation) {
   own_.reset();
   own_ranges_.clear();
   count_witnesses(observation);
-  watch_for_repeater(observation);
 
   // By the oscillator, since the epoch's number can leap when the device finds the time.
   const auto seconds = [](LocalNs at) { return static_cast<double>(at) / kNsPerSecond; };
@@ -72,6 +71,7 @@ void Monitor::update(const Observation& observation) {
       .witnesses = witnesses_};
   if (observation.own) observe(*observation.own, input);
   own_signal_.update(input);
+  watch_for_repeater(observation);
   const std::size_t wrong = std::max(witnesses_.wrong_peers.most(), hypothesis(own_).wrong_peers);
   in_reach_ = place_in_reach(observation.peers, observation.reference, assistance_.link_range_m, wrong);
 }
@@ -198,6 +198,7 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   std::vector<const NamedGrid*> grids(observation.peers.begin(), observation.peers.end());
   if (observation.own) grids.push_back(&observation.own->grid);
   std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, false);
+  if (observation.own) sightings.back().has_jumped = own_signal_.has_just_jumped();
   repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood),
                     witnesses_.is_link_wide);
   if (repeater_.state() == integrity::Repeater::kSeen) sightings = sightings_of(grids, origin, sky, true);

@@ -216,6 +216,15 @@ TEST_F(OwnSignalTest, ARideThatTheDopplerOrTheAssistanceShowsIsNoJump) {
   EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open);
 }
 
+TEST_F(OwnSignalTest, VagueSightingsInAVehicleThatSpeedsUpLeaveNoJumpBehind) {
+  run(21, at(0, 60));
+  for (int s = 1; s <= 6; ++s) {
+    assisted_m_ = 4 * s * s;
+    epoch(at(assisted_m_, 440));
+  }
+  EXPECT_FALSE(run(5, at(assisted_m_, 60)).is_open);
+}
+
 TEST_F(OwnSignalTest, ARideCannotUndoAJumpUnseen) {
   run(10, at(0, 60));
   for (int s = 0; s < 10; ++s) {
