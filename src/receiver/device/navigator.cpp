@@ -8,9 +8,9 @@ namespace {
 
 // Of a sound barometer, at most.
 constexpr double kBarometerBiasM = 40;
-// A burst of ranging limits a ride to about 45 m. A window that usually leaves more than this often leaves
-// more than that. Even ranging gives the better layout, so it is kept where the window is stronger.
-constexpr double kBurstAboveReachM = 28;
+// A burst of ranging limits a ride to about 45 m. A window that usually leaves more than this sometimes
+// leaves more than that. Even ranging gives the better layout, so it is kept where the window is stronger.
+constexpr double kBurstAboveReachM = 20;
 constexpr double kReachMemoryEpochs = 8;
 
 }  // namespace

@@ -91,13 +91,15 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
         {.own_signal = Premise::OwnSignal::kSound}) = {{}, {0, -1, kMiddleS}};
   if (!sums.pool) return;
   std::vector<hal::Place> places;
+  Vec2 velocity_m_s = input.carried_m_s;
   for (std::size_t i = 0; i < sums.pool->grids.size(); ++i) {
     const DeviceId peer = sums.pool->grids[i]->id.device;
+    velocity_m_s += sums.pool->joint.shares[i] * relative_to(input, peer)->velocity_m_s;
     places.push_back({peer, sums.pool->joint.shares[i]});
     places.push_back({peer, -sums.pool->joint.shares[i], kMiddleS});
   }
-  state("pool_ride", input.carried_m_s * kMiddleToFixS, pool_ride_m(*sums.pool, setting),
-        {.wrong_peers = 0}) = places;
+  state("pool_ride", velocity_m_s * kMiddleToFixS, pool_ride_m(*sums.pool, setting), {.wrong_peers = 0}) =
+      places;
 }
 
 // The own grid places its signal, sound or not, if the venue is no harsher than the residuals have shown.
