@@ -82,7 +82,10 @@ UnseenRide unseen_ride(const Problem& problem, double link_range_m) {
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
   Ties ties(problem, problem.lever.after_s, untied_m);
-  return {search_m(problem, ties, problem.faults.own_ride_m, false), by_signal_m(problem, untied_m)};
+  search_m(problem, ties, problem.faults.own_ride_m, false);
+  // The search may have left some peers untied, but no ride parts them further than the own signal allows.
+  return {worst_error_m(problem, ties, std::min(problem.faults.own_ride_m, kUnknownReachM)),
+          by_signal_m(problem, untied_m)};
 }
 
 }  // namespace canopy::relative_nav
