@@ -17,6 +17,11 @@ constexpr double kMemoryGrids = 8;
 constexpr int kFirstInquiryEpochs = kEnvelope.first_inquiry_s - 3;
 // Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
 constexpr int kSilenceEpochs = 10;
+// A silent witness has gone once the link's loss would explain its silence with less than this chance. The
+// envelope's 60% then takes the longest patience.
+constexpr double kLostChance = 0.003;
+constexpr int kMostPatienceEpochs = 12;
+constexpr double kLossMemory = 0.9;
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
@@ -43,6 +48,11 @@ void Census::note_link(double kbit_s) {
 void Census::hear(DeviceId peer, bool withholds_grid) {
   if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(peer)) return;
   Neighbour& neighbour = neighbours_[peer];
+  // A longer gap was an outage, and says nothing of the loss.
+  if (const int gap = neighbour.silent_epochs.value_or(0); gap > 0 && gap <= kMostPatienceEpochs / 2) {
+    messages_lost_ += gap - 1;
+    messages_due_ += gap;
+  }
   neighbour.silent_epochs = 0;
   neighbour.withholds_grid = withholds_grid;
 }
@@ -92,11 +102,29 @@ WrongPeers Census::count_wrong(std::span<const DeviceId> drawn) const {
   return most_wrong_peers(neighbours_.size(), drawn.size()).plus(beyond, std::min(heard, fifth));
 }
 
+// The witnesses that are not heard, and may only have lost their last messages. If nobody at all is heard,
+// loss does not explain it.
+double Census::count_unlucky() {
+  const double loss = messages_lost_ / std::max(messages_due_, 1.0);
+  messages_lost_ *= kLossMemory;
+  messages_due_ *= kLossMemory;
+  double unlucky = 0;
+  bool is_any_heard = false;
+  for (const auto& [id, neighbour] : neighbours_) {
+    const int silent = neighbour.silent_epochs.value_or(kMostPatienceEpochs);
+    is_any_heard = is_any_heard || neighbour.is_heard();
+    if (!neighbour.is_heard() && silent < kMostPatienceEpochs && std::pow(loss, silent) > kLostChance)
+      unlucky += neighbour.witness();
+  }
+  return is_any_heard ? unlucky : 0;
+}
+
 Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   std::erase_if(neighbours_,
                 [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_heard(); });
   Witnesses witnesses;
   witnesses.wrong_peers = count_wrong(sample.drawn);
+  witnesses.undecided = count_unlucky();
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
   std::size_t unheard = 0;

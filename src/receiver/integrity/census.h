@@ -72,9 +72,12 @@ class Census {
   };
 
   WrongPeers count_wrong(std::span<const DeviceId> drawn) const;
+  double count_unlucky();
 
   std::map<DeviceId, Neighbour> neighbours_;
   int epochs_ = 0;
+  double messages_lost_ = 0;  // of those that were due lately
+  double messages_due_ = 0;
   bool was_wide_at_start_ = false;  // the link, and never since
   bool is_greeted_ = false;         // in this epoch
   int ungreeted_epochs_ = 0;

@@ -102,12 +102,11 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
     ++count;
     return false;
   };
-  const bool is_granted = contact.granted.highest(now) > 0;
   if (opened.header.cast == Cast::kUnicast) {
     if (!contact.guard.follows_echo(opened.header)) return refuse(end_.counters.stale);
-    if (!is_granted) return refuse(end_.counters.over_limit);
+    if (contact.granted.highest(now) == 0) return refuse(end_.counters.over_limit);
   }
-  if (!contact.group.joined || !is_granted || !opened.message) return true;
+  if (!contact.group.joined || !opened.message) return true;
   const std::size_t hash = hash_of(*opened.message, opened.header.second);
   return std::exchange(contact.message_hash, hash) != hash || refuse(end_.counters.repeated);
 }

@@ -1,5 +1,7 @@
 #include "link/greeter.h"
 
+#include <utility>
+
 namespace canopy::link {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
 constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
+constexpr int kLeastFreedPlaces = 4;
 // About this many neighbours miss a peer that has gone silent.
 constexpr std::size_t kMostProbers = 63;
 
@@ -27,8 +30,9 @@ void Greeter::hear(Contact& contact, const Header& header, LocalNs now) {
   const bool needless = unicast_.is_needless(terms);
   const bool wanted = terms.wanted && !needless;
   const bool was_silent =
-      terms.hearing &&
-      (contact.unanswered > 1 || (contact.terms.wanted && now > contact.terms_until + kNsPerSecond));
+      contact.unanswered > 1 || (contact.terms.wanted && now > contact.terms_until + kNsPerSecond);
+  // One that is heard and still does not hear is behind a one-way partition, and has not come back.
+  const bool is_back = was_silent && (terms.hearing || contact.terms.hearing);
   const bool answer_is_on_its_way = contact.told.hearing && now - contact.sent_at < kRoundTripNs;
   if (!contact.is_served() || (!terms.hearing && !answer_is_on_its_way)) contact.owed_answer = true;
   if (!wanted) contact.owed_answer = false;
@@ -37,7 +41,7 @@ void Greeter::hear(Contact& contact, const Header& header, LocalNs now) {
   if (contact.owed_echo && !wanted) owe_reply(contact);
   contact.next_probe = wanted || needless ? now : now + kRefusedBackoffNs;
   if (terms.hearing) contact.unanswered = 0;
-  if (was_silent && now - healed_at_ >= kHealPeriodNs) probe_afresh(now);
+  if (is_back && now - healed_at_ >= kHealPeriodNs) probe_afresh(now);
 }
 
 void Greeter::hear_undated(Contact& contact, const Header& header, LocalNs now) {
@@ -66,12 +70,14 @@ void Greeter::owe_reply(const Contact& contact) {
 void Greeter::probe_afresh(LocalNs now) {
   healed_at_ = now;
   unicast_.replan();
-  probes_.set(std::max(probes_.available(), end_.roster.free_places()));
+  int missed = 0;
   for (Contact* contact : end_.roster.listed()) {
     if (contact->willing(now) || !contact->silent()) continue;
+    missed += std::cmp_less(contact->rank, unicast_.places()) ? 1 : 0;
     contact->unanswered = std::min(contact->unanswered, 1);
     contact->next_probe = kLongAgo;
   }
+  probes_.set(std::max({probes_.available(), end_.roster.free_places(), missed}));
 }
 
 bool Greeter::is_budget_tight() const {
@@ -177,6 +183,9 @@ void Greeter::probe(const LinkTime& now) {
     probed_at_ = now.local;
     probes_.set(roster.free_places());
   }
+  // Places that fall free together get their probes together.
+  const int freed = roster.free_places() - std::exchange(free_places_, roster.free_places());
+  if (freed >= kLeastFreedPlaces) probes_.set(std::max(probes_.available(), freed));
   const double rate = end_.budget.probes_per_second();
   probes_.refill(now.local, rate, std::max(rate, 1.0));
   if (probes_.available() == 0) return;

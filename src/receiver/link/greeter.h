@@ -43,6 +43,7 @@ class Greeter {
   std::optional<LocalNs> probed_at_;   // when it began its first round of probes
   TokenBucket first_greetings_;
   TokenBucket probes_;
+  int free_places_ = 0;  // at the last step
   LocalNs healed_at_ = kLongAgo;
   std::vector<DeviceId> owed_replies_;  // an echo or a challenge, whether or not they become peers
 };

@@ -115,7 +115,7 @@ void Multicast::choose(LocalNs now, int bytes_s, std::size_t most_groups) {
   std::ranges::copy_if(end_.roster.listed(), std::back_inserter(challengers),
                        [](const Contact* contact) { return !contact->group.joined; });
   std::ranges::stable_sort(challengers, {}, order);
-  evictions_.refill(now, kEvictionsPerSecond, kEvictionBurst);
+  evictions_.refill(now, evictions_per_second(places_), evictions_per_second(places_));
   std::size_t waiting = 0;
   for (Contact* contact : challengers) {
     const auto fits = [&] { return cost(*contact, now) <= spare && joined.size() + waiting < most_groups; };

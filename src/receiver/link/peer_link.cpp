@@ -14,6 +14,7 @@ constexpr LocalNs kForgetNs = 15 * kNsPerSecond;
 constexpr LocalNs kTidyPeriodNs = 5 * kNsPerSecond;
 // A grid of three systems and a report, sealed. It only decides how much ranging the budget leaves room for.
 constexpr int kUsualMessageBytes = 250;
+constexpr std::size_t kUsualGridBytes = 112;
 // Joined while multicast seems not to work, to see when it does.
 constexpr std::size_t kGroupsOnTrial = 2;
 // The most of the budget, and of a shared channel's time, that the search for witnesses takes.
@@ -48,6 +49,7 @@ struct PeerLink::State {
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   LocalNs tidied_at = kLongAgo;
   bool was_small_group = false;
+  std::size_t grid_bytes = kUsualGridBytes;  // of the last that was published
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
       : end(id, keyring, nonce_seed, port), discovery(nonce_seed) {}
@@ -222,7 +224,11 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
   const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
   state.multicast.publish(bodies, now);
-  state.unicast.offer(bodies.front().size(), now.local);
+  // Places that were given out while messages had no grid would have to be taken back when the grids return.
+  if (message.grid) state.grid_bytes = message.grid->payload.size();
+  const std::size_t lacking =
+      message.grid ? 0 : state.grid_bytes - std::min(message.votes.size(), state.grid_bytes);
+  state.unicast.offer(bodies.front().size() + lacking, now.local);
   state.plan(now);
   if (!state.greeter.replaces_message(now.local))
     state.unicast.publish(bodies, message.grid ? std::optional(message.grid->epoch) : std::nullopt, now);

@@ -7,6 +7,7 @@ namespace {
 
 // A neighbour that cannot hear this device never displaces one that can.
 constexpr int kDeafPenalty = 10'000;
+constexpr LocalNs kHoldNs = 7 * kNsPerSecond;
 // A device has at most one guest for this many places.
 constexpr std::size_t kPlacesPerGuest = 8;
 
@@ -87,12 +88,35 @@ void Roster::drop_worst(int own_demand) {
   chosen_.pop_back();
 }
 
+// Peers that go silent together, in a partition or a restart, mostly come back together. Others that took
+// their places would then have to be swapped out again, and each swap costs a place for seconds.
+void Roster::hold_places(LocalNs now, std::size_t places) {
+  std::size_t remaining = 0;
+  for (Contact* contact : chosen_) {
+    contact->chosen = contact->willing(now);
+    remaining += contact->chosen ? 1 : 0;
+    if (!contact->chosen && contact->terms.wanted) contact->held_until = now + kHoldNs;
+  }
+  // A device that has lost most of its peers needs any that it can get. With few other neighbours, few swaps
+  // follow.
+  const bool holds = 3 * remaining >= places && 2 * listed_.size() > 3 * places;
+  held_places_ = 0;
+  for (Contact* contact : listed_) {
+    if (!holds || contact->willing(now) || !contact->terms.wanted || contact->held_until <= now)
+      contact->held_until.reset();
+    held_places_ += contact->held_until ? 1 : 0;
+  }
+  held_places_ = std::min(held_places_, static_cast<int>(places - std::min(remaining, places)));
+}
+
 void Roster::choose(LocalNs now, const Room& room) {
   const int own_demand = room.own_demand;
-  const std::size_t max_peers = room.peers - std::min(guests_.size(), room.peers);
-  for (Contact* contact : chosen_) contact->chosen = contact->willing(now);
+  const std::size_t places = std::min<std::size_t>(std::max(room.bytes_s, 0) / (2 * own_demand), room.peers);
+  hold_places(now, places);
+  const std::size_t max_peers = room.peers - std::min(guests_.size() + held_places_, room.peers);
   chosen_.clear();
-  spare_bytes_s_ = room.bytes_s - static_cast<int>(guests_.size()) * (own_demand + room.greeting_bytes);
+  spare_bytes_s_ = room.bytes_s - static_cast<int>(guests_.size()) * (own_demand + room.greeting_bytes) -
+                   held_places_ * 2 * own_demand;
   next_probe_ = kLongAgo;
   candidates_.clear();
   std::vector<Contact*> challengers;
@@ -107,7 +131,7 @@ void Roster::choose(LocalNs now, const Room& room) {
   }
   while (!chosen_.empty() && (spare_bytes_s_ < 0 || chosen_.size() > max_peers)) drop_worst(own_demand);
 
-  evictions_.refill(now, kEvictionsPerSecond, kEvictionBurst);
+  evictions_.refill(now, evictions_per_second(places), evictions_per_second(places));
   std::ranges::stable_sort(challengers, {}, standing);
   for (Contact* contact : challengers) {
     const auto fits = [&] {
@@ -124,7 +148,7 @@ void Roster::choose(LocalNs now, const Room& room) {
   free_places_ = std::min(spare_bytes_s_ / (2 * own_demand), static_cast<int>(max_peers - chosen_.size()));
   const bool can_evict = !chosen_.empty() && (evictions_.available() > 0 || !chosen_.back()->terms.hearing);
   cut_ = can_evict ? standing(chosen_.back()) : 0;
-  choose_guests(std::min<std::size_t>(std::max(room.bytes_s, 0) / (2 * own_demand), room.peers));
+  choose_guests(places);
 }
 
 // Two devices in one crowd give each other about the same rank, so a guest's must be far better than this
@@ -147,7 +171,9 @@ void Roster::choose_guests(std::size_t places) {
   for (Contact* guest : guests_) guest->is_guest = true;
 }
 
-bool Roster::is_welcome(const Contact& contact) const { return free_places_ > 0 || contact.rank < cut_; }
+bool Roster::is_welcome(const Contact& contact) const {
+  return free_places_ > 0 || contact.held_until || contact.rank < cut_;
+}
 
 std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) {
   std::vector<Contact*> due;
@@ -173,6 +199,10 @@ std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) {
 int Roster::granted_total(LocalNs now) {
   int total = 0;
   for (auto& [id, contact] : contacts_) {
+    // A refusal by either end cancels a grant. If it is lost, the next message counts as unasked and draws
+    // another.
+    const bool spoke_last = contact.sent_at > contact.heard_at;
+    if (!(spoke_last ? contact.told.wanted : contact.terms.wanted)) contact.granted = {};
     if (now - contact.sent_at < 2 * kLeaseNs) total += contact.granted.highest(now);
   }
   return total;

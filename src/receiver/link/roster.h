@@ -16,9 +16,11 @@ inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
 inline constexpr double kSenderBurst = 12;
 // In ranks. It keeps a link from flapping as neighbours come and go.
 inline constexpr int kIncumbentBonus = 6;
-// A new peer is of no use until its clock and place are known, so a crowd replaces the old ones gradually.
-inline constexpr double kEvictionsPerSecond = 2;
-inline constexpr double kEvictionBurst = 4;
+// A new peer is of no use until its clock and place are known, and an old one that a crowd has pushed beyond
+// the draw counts as wrong. So a crowd replaces the old peers within seconds, but not all at once.
+inline double evictions_per_second(std::size_t places) {
+  return std::max(static_cast<double>(places) / 5, 2.0);
+}
 
 // The finaliser of MurmurHash3: a bijection, so that consecutive ids scatter and none collide.
 constexpr std::uint32_t ring_position(DeviceId id) {
@@ -65,8 +67,9 @@ struct Contact {
   std::optional<LocalNs> deaf_since;  // since when its terms have said that it does not hear this device
 
   bool chosen = false;
-  bool is_guest = false;     // it gets this device's messages, and no grant for its own
-  bool owed_answer = false;  // it should be told of a change now, not with the next message
+  std::optional<LocalNs> held_until;  // of a peer that has gone silent: its place is kept until then
+  bool is_guest = false;              // it gets this device's messages, and no grant for its own
+  bool owed_answer = false;           // it should be told of a change now, not with the next message
   LocalNs sent_at = kLongAgo;
   Terms told;                 // the terms last sent to it
   bool sent_message = false;  // the last datagram to it was more than a greeting
@@ -132,6 +135,7 @@ class Roster {
   Contact& add(DeviceId id);
   void take(Contact& contact, int own_demand);
   void drop_worst(int own_demand);
+  void hold_places(LocalNs now, std::size_t places);
   void choose_guests(std::size_t places);
 
   DeviceId self_;
@@ -146,6 +150,7 @@ class Roster {
   TokenBucket evictions_;
   int spare_bytes_s_ = 0;
   int free_places_ = 0;
+  int held_places_ = 0;
   int cut_ = 0;  // the standing to beat when no place is free
 };
 

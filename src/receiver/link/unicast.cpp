@@ -5,6 +5,7 @@ namespace {
 
 // Just under five seconds, so that a steady message a second counts five times despite jitter.
 constexpr LocalNs kLeastWindowNs = 4930 * kNsPerMs;
+constexpr double kSignalTimeLimitS = 0.004;
 constexpr int kMaxExtraGrant = 160;
 
 }  // namespace
@@ -78,14 +79,11 @@ int Unicast::grant_for(Contact& contact, LocalNs now) const {
   return grant < kLeastUnicastDemand ? 0 : grant - grant % kRateStepBytes;
 }
 
-// A message that moves across the edge of a second could be the sixth in five whole seconds, so the window
-// reaches back to where those begin. A device that sends a grid knows the second better than its assistance
-// does.
-void Unicast::begin_sends(const LinkTime& now, bool knows_second) {
-  constexpr double kSureLimitS = 0.02;
-  LinkTime sure = now;
-  if (knows_second) sure.limit_s = std::min(now.limit_s, kSureLimitS);
-  window_start_ = std::min(now.local - kLeastWindowNs, window_start(sure));
+// The window reaches back to where five whole seconds begin. A device that sends a grid has the time from the
+// signal. Any other may have it wrong by more than it says.
+void Unicast::begin_sends(const LinkTime& now, bool has_grid) {
+  window_start_ = has_grid ? window_start({now.local, now.gps, kSignalTimeLimitS})
+                           : std::min(now.local - kLeastWindowNs, window_start(now));
   end_.budget.note_granted(now.local, granted_total_);
   room_ = end_.budget.room(now.local, window_start_);
 }
@@ -146,8 +144,14 @@ std::vector<Contact*> Unicast::unserved(std::optional<Epoch> epoch) const {
 
 void Unicast::serve(Contact& contact, std::span<const Bytes> bodies, const LinkTime& now) {
   if (!contact.willing(now.local)) return;
+  // Under a grant that is a little short, some messages lose their reports. Otherwise the fifth would be lost
+  // whole.
+  const int spare = kWindowSeconds * contact.terms.grant + kGrowthBytes -
+                    contact.used.since(window_start_ + kNsPerSecond) -
+                    end_.wire_bytes(Cast::kUnicast, bodies.back().size());
   for (const Bytes& body : bodies) {
-    if (send(contact, true, body, now)) return;
+    const bool leaves_room = end_.wire_bytes(Cast::kUnicast, body.size()) <= spare || &body == &bodies.back();
+    if (leaves_room && send(contact, true, body, now)) return;
   }
 }
 

@@ -59,7 +59,7 @@ class Unicast {
   std::size_t served() const { return end_.roster.chosen().size() + end_.roster.guests().size(); }
   std::size_t most_peers() const;
   int grant_for(Contact& contact, LocalNs now) const;
-  void begin_sends(const LinkTime& now, bool knows_second);
+  void begin_sends(const LinkTime& now, bool has_grid);
   bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);
   std::vector<Contact*> unserved(std::optional<Epoch> epoch) const;
   void serve(Contact& contact, std::span<const Bytes> bodies, const LinkTime& now);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <random>
 
 #include "integrity/census.h"
 #include "integrity/protection_level.h"
@@ -90,6 +91,19 @@ TEST(Census, DeafPeersExcludeNoWitnessesUntilTheOtherNeighboursHaveAnswered) {
   EXPECT_FALSE(count(0, 52).are_heard());
   EXPECT_TRUE(count(10, 0).are_heard());
   EXPECT_FALSE(count(2, 0).can_object());
+}
+
+TEST(Census, TenWitnessesOnTheLossiestLinkAreNeverMissed) {
+  std::mt19937 random(1);
+  Census census;
+  run_census(census, 1, 10, 10, 10);
+  for (int epoch = 0; epoch < 5000; ++epoch) {
+    for (DeviceId id = 1; id <= 10; ++id) {
+      if (random() % 10 >= 6) census.hear(id, false);
+    }
+    ASSERT_TRUE(run_census(census, 1, 10, 0, 0).can_object()) << epoch;
+  }
+  EXPECT_FALSE(run_census(census, kEnvelope.later_inquiry_s, 10, 0, 0).can_object());
 }
 
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
