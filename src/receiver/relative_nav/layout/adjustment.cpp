@@ -148,6 +148,10 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
     if (!place.placed) continue;
     for (const int axis : {0, 1}) {
       pull_to_zero(columns_.position[slot] + axis, 0, hypothesis != nullptr ? kAnyMoveM : kFreeMoveM);
+      if (const SkyPlace* seen = layout.guide(slot)) {
+        pull_to_zero(columns_.position[slot] + axis, place.position_m[axis] - seen->position_m[axis],
+                     std::sqrt(seen->variance_m2 / match_weight(seen->chi2(place.position_m))));
+      }
       if (place.drifting) pull_to_zero(columns_.drift[slot] + axis, place.drift_m_s[axis], kSuspectDriftMS);
       if (hypothesis == nullptr || slot == kSelf) continue;
       normals_.add_difference(columns_.position[kSelf], columns_.position[slot], Vec2::Unit(axis), 0,

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "relative_nav/math/rotation_fit.h"
+
 namespace canopy::relative_nav {
 
 double Layout::loss(std::span<const Range> ranges) const {
@@ -11,6 +13,9 @@ double Layout::loss(std::span<const Range> ranges) const {
     sum += (square(place.bias_m / place.bias_sigma_m()) +
             place.drift_m_s.squaredNorm() / square(kSuspectDriftMS)) /
            2;
+  }
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (const SkyPlace* seen = guide(slot)) sum += match_loss(seen->chi2(places[slot].position_m));
   }
   for (const Range& range : ranges) {
     if (places[range.from].placed && places[range.to].placed) sum += loss(range);

@@ -42,6 +42,18 @@ struct Place {
   double bias_sigma_m() const { return std::max(kSuspectBiasM, bias_m); }
 };
 
+// Where a device's own grid puts it.
+struct SkyPlace {
+  Vec2 position_m = Vec2::Zero();
+  double variance_m2 = 0;  // on each axis
+
+  double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
+  // By four deviations, which noise does once in 3,000.
+  bool is_elsewhere(const Vec2& at_m) const { return chi2(at_m) > 4 * 4; }
+};
+
+using SkyPlaces = BySlot<std::optional<SkyPlace>>;
+
 // One ranging, made ready for the plane.
 struct Range {
   std::uint8_t from = 0;
@@ -85,8 +97,17 @@ struct Layout {
   double height_share = 1;
   bool doubts_heights = false;
 
+  // Sky places in the frame, which count as measurements of the places while a loose layout is being fitted.
+  // Null otherwise.
+  const SkyPlaces* guides = nullptr;
+
   double spread_lessons = 0;  // how many epochs it has been learned from
 
+  const SkyPlace* guide(int slot) const {
+    if (guides == nullptr || !places[slot].placed) return nullptr;
+    const std::optional<SkyPlace>& seen = (*guides)[slot];
+    return seen ? &*seen : nullptr;
+  }
   std::ptrdiff_t count() const { return std::ranges::count_if(places, &Place::placed); }
 
   // Two biases may or may not add up on one range, so such a range says nothing.

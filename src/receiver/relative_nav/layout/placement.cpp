@@ -156,7 +156,9 @@ void place_newcomers(const RangeGraph& graph, Layout& layout, bool choosy) {
       if (const int count = ties(slot); count > most_ties) std::tie(best, most_ties) = std::pair(slot, count);
     }
     if (most_ties < (choosy ? kLeastTies : 1)) return;
-    const Ambiguity others = locate(best, graph, layout).by_ranges;
+    const Ambiguity others =
+        locate(best, graph, layout, layout.guides != nullptr ? (*layout.guides)[best] : std::nullopt)
+            .with_sky;
     // One that has two places to choose from would lead others astray, and waits for more ranges.
     refused[best] = choosy && others.distance_m + others.variance_m2 > 0 && most_ties < 2 * kLeastTies;
     if (refused[best]) layout.places[best] = {};

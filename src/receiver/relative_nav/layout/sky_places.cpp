@@ -69,4 +69,14 @@ FramedSky bring_into_frame(const SkyPlaces& sky, const Layout& layout) {
   return framed;
 }
 
+bool sky_has_extent(const SkyPlaces& sky, const RangeGraph& graph) {
+  int balance = 0;
+  for (const Range& range : graph.ranges()) {
+    const std::optional<SkyPlace>& from = sky[range.from];
+    const std::optional<SkyPlace>& to = sky[range.to];
+    if (from && to) balance += 2 * (to->position_m - from->position_m).norm() > range.flat_m() ? 1 : -1;
+  }
+  return balance > 0;
+}
+
 }  // namespace canopy::relative_nav

@@ -90,11 +90,16 @@ void anneal(const RangeGraph& graph, Layout& layout) {
   layout.spread_m2 = spread_m2;
 }
 
+std::optional<Adjustment> linearise(const RangeGraph& graph, const Layout& layout) {
+  Adjustment adjustment(graph, layout, anchors_of(graph, layout));
+  return adjustment.ok() ? std::optional(std::move(adjustment)) : std::nullopt;
+}
+
 std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps) {
   for (int step = 1;; ++step) {
-    Adjustment adjustment(graph, layout, anchors_of(graph, layout));
-    if (!adjustment.ok()) return std::nullopt;
-    if (adjustment.improve(graph, layout) < kSettledM || step == most_steps) return adjustment;
+    std::optional<Adjustment> adjustment = linearise(graph, layout);
+    if (!adjustment || adjustment->improve(graph, layout) < kSettledM || step == most_steps)
+      return adjustment;
   }
 }
 

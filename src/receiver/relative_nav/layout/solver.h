@@ -27,6 +27,9 @@ void anneal(const RangeGraph& graph, Layout& layout);
 inline constexpr int kColdSteps = 12;
 inline constexpr int kWarmSteps = 3;
 
+// Returns nothing if the equations are singular.
+std::optional<Adjustment> linearise(const RangeGraph& graph, const Layout& layout);
+
 // Returns the last step's linearisation, or nothing if that was singular.
 std::optional<Adjustment> settle(const RangeGraph& graph, Layout& layout, int most_steps);
 

@@ -33,6 +33,8 @@ constexpr double kJumpM = 8;
 // Among n devices it is then rebuilt every 2 + n^2 / kRebuildCost epochs, which keeps the cost even.
 constexpr int kAgreeingRebuilds = 3;
 constexpr double kRebuildCost = 150;
+// A layout is loose if the sky places more than this share of its devices better than their ranges do.
+constexpr double kLooseShare = 0.05;
 // The variance of a step on each axis of the frame, over its squared length.
 double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_frame.squaredNorm() / 2) / 2; }
 
@@ -62,10 +64,18 @@ void LayoutTracker::solve(const Survey& survey, const Inputs& inputs, LocalNs in
     const bool afresh = known < kLeastToBuildOn && 2 * known <= count;
     if (afresh) start_afresh(survey, inputs);
     doubt_heights(graph_, layout_);
-    place_newcomers(graph_, layout_, known >= kLeastToBuildOn && fits_ && agreeing_rebuilds_ > 0);
+    is_guided_ = !afresh && is_loose() && sky_has_extent(sky_, graph_);
+    if (is_guided_) {
+      framed_sky_ = bring_into_frame(sky_, layout_).sky;
+      layout_.guides = &framed_sky_;
+    }
+    place_newcomers(graph_, layout_,
+                    !is_guided_ && known >= kLeastToBuildOn && fits_ && agreeing_rebuilds_ > 0);
     if (!changes.empty() || most_drift(graph_, layout_)) anneal(graph_, layout_);
     adjustment_ = settle(graph_, layout_, afresh ? kColdSteps : kWarmSteps);
     test_and_mend();
+    // The variances must be those of the ranges alone, since the sky is later held against the layout.
+    if (std::exchange(layout_.guides, nullptr) != nullptr) adjustment_ = linearise(graph_, layout_);
   }
   if (!adjustment_) {
     layout_.places = {};
@@ -73,6 +83,16 @@ void LayoutTracker::solve(const Survey& survey, const Inputs& inputs, LocalNs in
     fits_ = false;
   }
   assess();
+}
+
+// Whether a good share of the devices are placed better by the sky than by their ranges.
+bool LayoutTracker::is_loose() const {
+  std::ptrdiff_t loose = 0;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const std::optional<SkyPlace>& seen = sky_[slot];
+    if (seen && layout_.places[slot].placed && qualities_[slot].variance_m2 > seen->variance_m2) ++loose;
+  }
+  return static_cast<double>(loose) > kLooseShare * static_cast<double>(layout_.count());
 }
 
 void LayoutTracker::test_and_mend() {
@@ -214,8 +234,12 @@ bool LayoutTracker::try_rebuild() {
   if (count < 4) return false;
 
   // Starts from the sky and from the ranges take turns, since either can be led astray.
-  Layout other = rebuild(graph_, layout_, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : framed_sky_);
-  const double ranges_loss = other.loss(graph_.ranges()) - layout_.loss(graph_.ranges());
+  Layout model = layout_;
+  model.guides = is_guided_ ? &framed_sky_ : nullptr;
+  Layout other = rebuild(graph_, model, ++rebuilds_ % kAgreeingRebuilds == 0 ? SkyPlaces{} : framed_sky_);
+  other.guides = model.guides = nullptr;
+  const double ranges_loss = other.loss(graph_.ranges()) - model.loss(graph_.ranges());
+  other.guides = layout_.guides;
   const double sky_loss = bring_into_frame(sky_, other).loss - bring_into_frame(sky_, layout_).loss;
   const bool better = ranges_loss + sky_loss < -kClearLoss;
   if (better) std::swap(other, layout_);

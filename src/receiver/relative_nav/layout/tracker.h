@@ -63,6 +63,7 @@ class LayoutTracker {
   RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
   std::vector<Change> find_changed() const;
   void start_afresh(const Survey& survey, const Inputs& inputs);
+  bool is_loose() const;
   void test_and_mend();
   bool try_rebuild();
   void assess();
@@ -82,6 +83,7 @@ class LayoutTracker {
   BySlot<LocalNs> steady_since_{};
   bool new_misfit_ = false;
   bool fits_ = false;
+  bool is_guided_ = false;  // sky places count as measurements in this epoch
   double longest_range_m_ = 0;
 
   int agreeing_rebuilds_ = 0;  // in a row

@@ -41,7 +41,7 @@ void score(std::span<const MatchGroup> groups, RotationFit& fit) {
       const double chi2 = sigmas2(match, fit.matrix, fit.shifts_m[g]);
       fit.losses.push_back(match_loss(chi2));
       fit.loss += fit.losses.back();
-      fit.weights.push_back((kFreedom + 2) / (kFreedom + chi2));
+      fit.weights.push_back(match_weight(chi2));
       sum += chi2 * fit.weights.back();
     }
     freedom += 2 * std::max(0.0, static_cast<double>(groups[g].size()) - 1);
@@ -61,7 +61,7 @@ RotationFit refine(std::span<const MatchGroup> groups, bool mirrored, const Mat2
     for (std::size_t g = 0; g < groups.size(); ++g) {
       for (const Match& match : groups[g]) {
         const double chi2 = sigmas2(match, fit.matrix, fit.shifts_m[g]);
-        sums[g].add(match, (kFreedom + 2) / (kFreedom + chi2) / match.variance_m2);
+        sums[g].add(match, match_weight(chi2) / match.variance_m2);
       }
       moments += sums[g].moments();
       leverage += sums[g].leverage();
@@ -105,6 +105,8 @@ RotationFit fit_either_hand(std::span<const MatchGroup> groups) {
   RotationFit mirrored = refine(groups, true, first_rotation(groups, true));
   return mirrored.loss < direct.loss ? mirrored : direct;
 }
+
+double match_weight(double chi2) { return (kFreedom + 2) / (kFreedom + chi2); }
 
 double match_loss(double chi2) {
   return (kFreedom + 2) / 2 * std::log(static_cast<float>(1 + chi2 / kFreedom));

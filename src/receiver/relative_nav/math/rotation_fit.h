@@ -26,6 +26,8 @@ RotationFit fit_either_hand(std::span<const MatchGroup> groups);
 
 // The negative log-likelihood of a residual with this sum of squared standard deviations.
 double match_loss(double chi2);
+// Its weight in a least-squares step, over the one that its variance alone would give.
+double match_weight(double chi2);
 
 // The median on each axis of target - turn * source.
 Vec2 median_shift_m(const MatchGroup& group, const Mat2& turn);
