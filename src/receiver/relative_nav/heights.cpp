@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "relative_nav/layout/layout.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -27,6 +29,50 @@ constexpr double kLastingSigmaM = 4;
 constexpr double kMemoryEpochs = 300;
 constexpr double kMostClimbM = 4;  // in an epoch. A larger step is the barometer's own, or a lift's
 constexpr double kContradictionSigmas = 4;
+
+// A range that is too short for the heights of its ends.
+struct Impossible {
+  double low_m;
+  double high_m;
+  double range_m;
+  int reporter;
+
+  // The gap lies just under `above_m`.
+  bool crosses(double above_m) const { return low_m < above_m && high_m >= above_m; }
+};
+
+std::vector<Impossible> impossible_ranges(const Survey& survey,
+                                          const BySlot<std::optional<double>>& heights_m) {
+  std::vector<Impossible> impossible;
+  for (const Edge& edge : survey.edges()) {
+    const std::optional<double>& from_m = heights_m[edge.from];
+    const std::optional<double>& to_m = heights_m[edge.to];
+    if (edge.rank > 0 || !from_m || !to_m) continue;
+    const auto [low_m, high_m] = std::minmax(*from_m, *to_m);
+    if (high_m - low_m > (1 + kRangeToleranceShare) * edge.range_m + kRangeToleranceM)
+      impossible.push_back({low_m, high_m, edge.range_m, edge.from});
+  }
+  return impossible;
+}
+
+// Forged reports can hold ranges that are too short. So a gap is false only by this device's own ranges, or
+// by those of more peers than can be wrong, or by those of every device that would be moved. Returns the
+// shortest range across the gap that is borne out in one of these ways.
+std::optional<double> shortest_across_m(std::span<const Impossible> impossible, double above_m,
+                                        const SlotSet& moved, std::size_t most_wrong) {
+  std::vector<Impossible> across;
+  std::ranges::copy_if(impossible, std::back_inserter(across),
+                       [&](const Impossible& range) { return range.crosses(above_m); });
+  if (std::ssize(across) < kLeastRanges) return std::nullopt;
+  std::ranges::sort(across, {}, &Impossible::range_m);
+  SlotSet reporters;
+  for (const Impossible& range : across) {
+    reporters.set(range.reporter);
+    if (reporters[kSelf] || reporters.count() > most_wrong || (moved & ~reporters).none())
+      return range.range_m;
+  }
+  return std::nullopt;
+}
 
 bool is_level_with_most(double height_m, const BySlot<std::optional<double>>& heights_m) {
   int balance = 0;
@@ -64,49 +110,43 @@ void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const 
 // Of the gaps in the heights, takes the one that most ranges are too short to cross, and moves the smaller
 // side: as far as the ranges ask, or to the level of the larger if they leave the gap under half of its size.
 void RelativeHeights::level_one_gap(const Survey& survey) {
-  struct Impossible {
-    double low_m;
-    double high_m;
-    double range_m;
-  };
-  std::vector<Impossible> impossible;
-  for (const Edge& edge : survey.edges()) {
-    if (!edge.fresh || !heights_m_[edge.from] || !heights_m_[edge.to]) continue;
-    const auto [low_m, high_m] = std::minmax(*heights_m_[edge.from], *heights_m_[edge.to]);
-    if (high_m - low_m > (1 + kRangeToleranceShare) * edge.range_m + kRangeToleranceM) {
-      impossible.push_back({low_m, high_m, edge.range_m});
-    }
-  }
+  const std::vector<Impossible> impossible = impossible_ranges(survey, heights_m_);
   if (impossible.empty()) return;
   std::vector<double> sorted_m;
   for (const std::optional<double>& height_m : heights_m_) {
     if (height_m) sorted_m.push_back(*height_m);
   }
   std::ranges::sort(sorted_m);
-  const auto crosses = [&](const Impossible& range, std::size_t i) {
-    return range.low_m < sorted_m[i] && range.high_m >= sorted_m[i];
+  const auto upper_is_smaller = [&](std::size_t cut) { return 2 * cut >= sorted_m.size(); };
+  const auto smaller_side = [&](std::size_t cut) {
+    SlotSet side;
+    for (int slot = 0; slot < kSlots; ++slot)
+      side[slot] = heights_m_[slot] && (*heights_m_[slot] >= sorted_m[cut]) == upper_is_smaller(cut);
+    return side;
   };
   std::size_t cut = 0;
   double most_m = 0;
+  double shortest_m = 0;
   for (std::size_t i = 1; i < sorted_m.size(); ++i) {
     const double gap_m = sorted_m[i] - sorted_m[i - 1];
-    const auto crossing =
-        std::ranges::count_if(impossible, [&](const Impossible& range) { return crosses(range, i); });
-    if (gap_m < kLeastGapM || crossing < kLeastRanges || gap_m * static_cast<double>(crossing) <= most_m)
-      continue;
-    most_m = gap_m * static_cast<double>(crossing);
+    if (gap_m < kLeastGapM) continue;
+    const auto across = std::ranges::count_if(
+        impossible, [&](const Impossible& range) { return range.crosses(sorted_m[i]); });
+    const std::optional<double> range_m =
+        shortest_across_m(impossible, sorted_m[i], smaller_side(i), sorted_m.size() / kPeersPerWrong);
+    if (!range_m || gap_m * static_cast<double>(across) <= most_m) continue;
+    most_m = gap_m * static_cast<double>(across);
+    shortest_m = *range_m;
     cut = i;
   }
   if (cut == 0) return;
   const double shown_m = sorted_m[(cut + sorted_m.size()) / 2] - sorted_m[cut / 2];
-  double shortest_m = shown_m;
-  for (const Impossible& range : impossible) {
-    if (crosses(range, cut)) shortest_m = std::min(shortest_m, range.range_m);
-  }
-  const double step_m = shown_m - (2 * shortest_m < shown_m + kRangeToleranceM ? 0 : shortest_m);
-  const bool upper_moves = 2 * cut >= sorted_m.size();
+  const double step_m =
+      shown_m - (2 * shortest_m < shown_m + kRangeToleranceM ? 0 : std::min(shortest_m, shown_m));
+  const bool upper_moves = upper_is_smaller(cut);
+  const SlotSet moved = smaller_side(cut);
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (!heights_m_[slot] || (*heights_m_[slot] >= sorted_m[cut]) != upper_moves) continue;
+    if (!moved[slot]) continue;
     double& correction_m = corrections_m_[slot];
     correction_m += upper_moves ? -step_m : step_m;
     if (std::abs(correction_m) < kLeastGapM) correction_m = 0;

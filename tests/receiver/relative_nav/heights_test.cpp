@@ -43,6 +43,29 @@ TEST(RelativeHeights, BarometersThatRangesContradictAreLevelled) {
   EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.95), 3);
 }
 
+// The shown height of the upper of two floors of ten, 100 m apart, after its first `reporters` have each
+// reported ranges of 5 m to three devices on the lower floor.
+double upper_floor_m(DeviceId reporters) {
+  constexpr DeviceId kUpper = 20;
+  Survey survey(1);
+  for (DeviceId i = 0; i < 10; ++i) {
+    survey.add_report(2 + i, {kNsPerSecond, Vec2::Zero(), 500, {}}, kNsPerSecond);
+    Report report{kNsPerSecond, Vec2::Zero(), 600, {}};
+    for (const Tag lower : {2, 3, 4}) {
+      if (i < reporters) report.rangings.push_back({lower, kNsPerSecond, {}, 5});
+    }
+    survey.add_report(kUpper + i, report, kNsPerSecond);
+  }
+  RelativeHeights heights;
+  heights.solve(survey, survey.advance(kNsPerSecond).devices, {});
+  return heights.heights_m()[survey.slot_of(kUpper).value_or(0)].value_or(0);
+}
+
+TEST(RelativeHeights, AreLevelledOnlyByMoreReportersThanCanBeWrong) {
+  EXPECT_EQ(upper_floor_m(4), 600);
+  EXPECT_EQ(upper_floor_m(5), 500);
+}
+
 // The height of a device whose barometer reads `before_m` and then `after_m`, among two peers at 500 m.
 double height_across_a_step(double before_m, double after_m, bool was_misplaced) {
   Survey survey(1);
