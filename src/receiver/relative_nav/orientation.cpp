@@ -10,10 +10,18 @@ namespace {
 // Evidence fades over this long: less than a heading sensor's error lasts, and enough to average a faint sky.
 constexpr double kLongestMemoryS = 20;
 constexpr double kShortestMemoryS = 2;
+// The bound must do without the fifth of the devices that show the angle best. Where those are a far room,
+// the rest show it about this much worse.
+constexpr double kWithoutSharpest = 4;
 // Of the memory: a gap that lost grids make, and that adds little to a mean's age.
 constexpr double kMostUnseenShare = 0.25;
-// The part of a sky position's error that averaging does not remove: mostly the echoes of one place.
-constexpr double kLastingSkyM = 5;
+// The parts of a sky position's error that averaging does not remove. Echoes stay as they are while a device
+// stands, and turn several times a second while it walks. Its radio's delays and its satellites' weights
+// stay.
+constexpr double kStandingSkyM = 4.6;
+constexpr double kWalkingSkyM = 2;
+// In an epoch at this speed, a device moves by more than a carrier's wavelength.
+constexpr double kWalkingMS = 0.3;
 // Of dead reckoning, as docs/hardware.md asks of it.
 constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
 constexpr double kOdometerNoiseM2 = 0.02;
@@ -53,13 +61,15 @@ void Orientation::Means::add(const Match& match, double match_weight) {
 
 void Orientation::Means::fade(double factor) {
   weight *= factor;
+  standing_weight *= factor;
   squared_weights_m2 *= square(factor);
 }
 
 void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, LocalNs instant) {
   // Memory is worth keeping only while the frame slips by less than one epoch's sky errs.
-  const double memory_s = std::clamp(kLongestMemoryS * std::sqrt(fresh_variance_rad2_) / evidence_.slip_rad,
-                                     kShortestMemoryS, kLongestMemoryS);
+  const double fresh_rad = kWithoutSharpest * std::sqrt(fresh_variance_rad2_);
+  const double memory_s =
+      std::clamp(kLongestMemoryS * fresh_rad / evidence_.slip_rad, kShortestMemoryS, kLongestMemoryS);
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!tracker.quality(slot).continuous) sky_means_[slot] = step_means_[slot] = {};
     sky_means_[slot].fade(1 - 1 / memory_s);
@@ -67,7 +77,7 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, Loca
   }
   const MatchGroup fresh = matches_of(tracker.sky(), tracker.layout());
   forget_if_contradicted(fresh);
-  take_sky(fresh);
+  take_sky(fresh, survey, instant);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
   // A mean that has not been renewed is older than the steps that limit the slip.
@@ -94,7 +104,7 @@ void Orientation::forget_if_contradicted(const MatchGroup& fresh) {
 }
 
 // Each epoch's positions are first rid of their shared translation.
-void Orientation::take_sky(const MatchGroup& fresh) {
+void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant) {
   if (fresh.size() < 2) return;
   MatchGroup changes;
   for (const Match& match : fresh) {
@@ -116,6 +126,9 @@ void Orientation::take_sky(const MatchGroup& fresh) {
       match.variance_m2 *= 1 + square(surprise_m.squaredNorm() / (square(kSurpriseSigmas) * variance_m2));
     }
     means.add(match, 1 / match.variance_m2);
+    const Node& node = survey.node(match.slot);
+    if (node.track.velocity_m_s(instant + node.time_base_ns(), 1).norm() < kWalkingMS)
+      means.standing_weight += 1 / match.variance_m2;
   }
 }
 
@@ -127,8 +140,10 @@ MatchGroup Orientation::sky_matches(const LayoutTracker& tracker) const {
     if (means.weight < kLeastWeight) continue;
     // A mean that nothing renews grows vaguer as its weight fades.
     const double noise_m2 = (means.squared_weights_m2 / means.weight + 1) / 2 / means.weight;
-    group.push_back({means.frame_m, means.seen_m,
-                     noise_m2 + square(kLastingSkyM) + tracker.quality(slot).variance_m2 / 2, slot});
+    const double lasting_m2 =
+        square(kWalkingSkyM) + square(kStandingSkyM * means.standing_weight / means.weight);
+    group.push_back(
+        {means.frame_m, means.seen_m, noise_m2 + lasting_m2 + tracker.quality(slot).variance_m2 / 2, slot});
   }
   return group;
 }

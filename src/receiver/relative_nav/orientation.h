@@ -33,6 +33,7 @@ class Orientation {
     Vec2 frame_m = Vec2::Zero();
     Vec2 seen_m = Vec2::Zero();
     double weight = 0;
+    double standing_weight = 0;     // the part of it from epochs in which the device stood
     double squared_weights_m2 = 0;  // the sum of weight^2 * variance
 
     void add(const Match& match, double match_weight);
@@ -40,7 +41,7 @@ class Orientation {
   };
 
   void forget_if_contradicted(const MatchGroup& fresh);
-  void take_sky(const MatchGroup& fresh);
+  void take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant);
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();

@@ -74,6 +74,7 @@ inline std::vector<Case> cases() {
        25},
       {"short_range", "[link]\nrange_m = 50\n" + venue(60)},
       {"short_radio", "[link]\nrange_m = 40\n" + venue(60, "radius_m = 80"), 7},
+      {"short_ranging", "[ranging]\ntimestamps = false\nrange_m = 40\n" + venue(40), 7},
       {"five_riders", venue(5, "radius_m = 50"), 7},
       {"eight_riders", venue(8, "radius_m = 60"), 7},
       {"distances", "[ranging]\ntimestamps = false\n" + venue(40)},

@@ -95,6 +95,12 @@ TEST(Orientation, AHuddleDoesNotSwingUnseenAmongFarDevices) {
             0.8);
 }
 
+TEST(ShortRanging, SkyPositionsKeepALooseLayoutFromFolding) {
+  const Outcomes outcomes = run("short_ranging", 1, 5);
+  EXPECT_LT(of_peers(outcomes, &PeerError::offset_m, 0.95), 18);
+  EXPECT_GT(of_fixes(outcomes, pooled_share, 0.5), 0.95);
+}
+
 TEST(Line, IsNotBentByTheBarometersOfItsVenues) {
   EXPECT_LT(of_fixes(run("platform", 1, 5), &Outcome::horizontal_m, 0.95), 3);
 }

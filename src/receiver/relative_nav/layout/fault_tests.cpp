@@ -8,8 +8,6 @@
 namespace canopy::relative_nav {
 namespace {
 
-// Before the oldest range.
-constexpr double kNeverS = -8;
 // A step in a bias explains a change if it fits all but this share of so many ranges, and they do not all
 // point one way, where movement would change them alike.
 constexpr double kLeastRanges = 5;
@@ -34,7 +32,6 @@ struct Sums {
   double outliers = 0;
   // Of the shortest range: whether it is older than the last second, which a bias may not be, and its length.
   std::pair<bool, double> nearest{true, 1e9};
-  std::array<double, 3> newest_s{kNeverS, kNeverS, kNeverS};  // the newest first
 };
 
 // Each fault is tested alone, with the position free to take up what it can.
@@ -55,7 +52,6 @@ FaultTest test_of(const Sums& sums, const Place& place) {
   test.drift_chi2 =
       drift_right.dot((drift_weight + Mat2::Identity() / square(kSuspectDriftMS)).inverse() * drift_right);
   test.middle_s = sums.position_drift.trace() / sums.position.trace();
-  test.seen_s = sums.newest_s.back();
   test.outlier_share = sums.outliers / sums.count;
   return test;
 }
@@ -81,12 +77,6 @@ BySlot<FaultTest> test_for_faults(const RangeGraph& graph, const Layout& layout)
       own.drift_right += towards * (misfit.residual_m * range.dt_s);
       own.bias_right += weight * misfit.residual_m;
       own.count += 1;
-      double seen_s = outlier > 0 ? kNeverS : range.dt_s;
-      for (double& newest_s : own.newest_s) {
-        const double older_s = std::min(newest_s, seen_s);
-        newest_s = std::max(newest_s, seen_s);
-        seen_s = older_s;
-      }
       own.outliers += outlier;
       own.nearest = std::min(own.nearest, std::pair(range.dt_s < kNewS, range.range_m));
     };

@@ -14,11 +14,7 @@ struct FaultTest {
   Mat2 covariance_m2 = Mat2::Zero();  // of its position
   double shortest_m = 1;              // of its newest ranges
   double outlier_share = 0;           // of its ranges, those that fit badly
-
-  // When, since the instant, it was last seen to be where it is: the time of its third newest range that
-  // fits.
-  double seen_s = 0;
-  double middle_s = 0;  // the mean time of its ranges
+  double middle_s = 0;                // the mean time of its ranges
 
   // Its ranges point so much one way that a bias of more than a blocked path could pass for distance.
   bool is_outside() const { return bias_variance_m2 > 3 * 3; }

@@ -14,6 +14,10 @@ constexpr int kLeastFailures = 4;
 constexpr double kLeastShare = 0.35;
 // A drift under this chi-square is mostly noise.
 constexpr double kNoiseChi2 = 8;
+// With fewer partners than this, a step in one or two pairs' excess passes for a drift. Such a drift is
+// believed once it has lasted so many epochs.
+constexpr int kLeastDriftPartners = 8;
+constexpr int kLeastDriftEpochs = 3;
 
 // Older ranges are used only by devices that have fewer newer ones than their share of this many, which sets
 // the cost of a solve. The share is at least two seconds' worth, and the survey keeps four.
@@ -123,6 +127,7 @@ void LayoutTracker::assess() {
     const bool kept = place.placed && before[slot].placed;
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
     qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous};
+    drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }
   // If most have moved, those that seem not to have are no guide to the frame.
@@ -217,6 +222,8 @@ SlotSet LayoutTracker::misplaced() const {
 }
 
 Vec2 LayoutTracker::plain_drift_m_s(int slot) const {
+  if (graph_.degree(slot) < kLeastDriftPartners && drifting_epochs_[slot] < kLeastDriftEpochs)
+    return Vec2::Zero();
   const Vec2& drift_m_s = layout_.places[slot].drift_m_s;
   const double noise_m2_s2 = kNoiseChi2 * qualities_[slot].drift_m2_s2 / 2;
   return drift_m_s / (1 + square(noise_m2_s2 / (drift_m_s.squaredNorm() + 1e-9)));

@@ -81,6 +81,7 @@ class LayoutTracker {
   SkyPlaces framed_sky_;
   BySlot<Vec2> walked_m_;  // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
+  BySlot<int> drifting_epochs_{};  // in a row
   bool new_misfit_ = false;
   bool fits_ = false;
   bool is_guided_ = false;  // sky places count as measurements in this epoch

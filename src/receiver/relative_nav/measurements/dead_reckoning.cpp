@@ -5,8 +5,9 @@
 namespace canopy::relative_nav {
 namespace {
 
-constexpr LocalNs kKeptNs = 9 * kNsPerSecond;
-constexpr std::size_t kMostSamples = 128;
+// A little longer than the survey keeps its rangings.
+constexpr LocalNs kKeptNs = 13 * kNsPerSecond;
+constexpr std::size_t kMostSamples = 160;
 constexpr double kMostExtrapolationS = 3;
 
 }  // namespace

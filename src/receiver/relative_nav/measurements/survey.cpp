@@ -9,14 +9,14 @@ namespace canopy::relative_nav {
 namespace {
 
 // Edges are kept from this long before the solved instant until this long after it.
-constexpr LocalNs kWindowNs = 7 * kNsPerSecond;
+constexpr LocalNs kWindowNs = 11 * kNsPerSecond;
 // Within that, they are kept while they are this young, or one end has fewer newer ones than this.
 constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
 constexpr int kMostRank = 64;
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
 constexpr LocalNs kSilenceNs = 4 * kNsPerSecond;
 constexpr std::size_t kMostWaiting = 3 * kSlots * kMaxReportRangings;
-constexpr std::size_t kMostEdges = 8 * kSlots * kMaxReportRangings;
+constexpr std::size_t kMostEdges = 12 * kSlots * kMaxReportRangings;
 // A report can seem to arrive this long before it was made, through the errors of `now`.
 constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
 constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
