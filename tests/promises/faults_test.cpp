@@ -139,6 +139,12 @@ TEST_P(Faults, SlowLinksCostSignalButNotThePeers) {
   EXPECT_GT(mean(Who::kAll, 22, 27, &OutputLine::peers), 15);
 }
 
+TEST_P(Faults, AFewOnSlowLinksGetEarlyPartsFromTheRest) {
+  run("[[event]]\nkind = 'link'\nat_s = 10\nfor_s = 18\ndelay_ms = [400, 650]\nshare = 0.25");
+  EXPECT_GT(mean(Who::kDrawn, 22, 27, &OutputLine::peers), 15);
+  EXPECT_GT(use_of_drawn(22, 27), 0.8);
+}
+
 // One message to all 19 peers holds this channel for over half a second.
 TEST_P(Faults, ABusyChannelIsServedInTurnsWithSumsThatReplay) {
   run("[link]\nair_mbit_s = 1.5");

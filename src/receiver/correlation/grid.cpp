@@ -67,6 +67,8 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   out.put_flag(grid.needs_signal);
   out.put_flag(grid.has_gap);
   out.put(kFormat, kFormatBits);
+  out.put_flag(grid.head_start_s > 0);
+  if (grid.head_start_s > 0) out.put(saturate<std::uint8_t>(grid.head_start_s / gnss::kBitS), kBlocksBits);
   write_reference(out, grid.reference);
   write_time_vote(out, grid.time);
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
@@ -99,6 +101,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.needs_signal = in.get_flag();
   grid.has_gap = in.get_flag();
   if (in.get(kFormatBits) != kFormat || grid.lock_state > LockState::kConfirmed) return std::nullopt;
+  if (in.get_flag()) grid.head_start_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
   grid.reference = read_reference(in, epoch);
   grid.time = read_time_vote(in);
   grid.looks = static_cast<double>(in.get(kLooksBits)) * kLooksStep;

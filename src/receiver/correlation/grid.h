@@ -55,6 +55,9 @@ struct Grid {
   bool has_gap = false;                 // of kGapS
   bool needs_signal = false;            // its sender asks its peers to take their whole windows
   double to_s = 2 * kMiddleS;           // the end of its signal within the window, in whole blocks
+  // Its sender's links are slow, and it asks for its peers' grids this much earlier than usual, in whole
+  // blocks.
+  double head_start_s = 0;
 
   // The start of the signal of an epoch's first part, and so of every sum.
   double from_s() const { return has_gap ? kGapS : 0; }

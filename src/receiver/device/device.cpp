@@ -155,7 +155,7 @@ class Device::Core {
     const bool is_tracking =
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
     table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch),
-                             is_tracking, navigator_.needs_ranges()});
+                             is_tracking, navigator_.needs_ranges(), link_.counters().multicast});
     navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
@@ -173,6 +173,8 @@ class Device::Core {
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
       deliver(navigator_.answer(inbox_, publisher_.named_parts(), link_.sample(now())));
+      for (const NamedGrid* peer : inbox_.all_grids())
+        schedule_.note_request(peer->id.device, peer->grid.head_start_s);
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
       ports_.log.keep_state(navigator_.state());

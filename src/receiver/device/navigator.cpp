@@ -46,6 +46,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   capabilities_ = capabilities;
   epoch_ = epoch;
   end_s_ = timetable.end_s;
+  head_start_s_ = timetable.head_start_s;
   own_ = nullptr;
   steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_, capabilities.systems},
                   neighbourhood_.own_motion().velocity_m_s);
@@ -91,6 +92,7 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
     }
     grid.band = capabilities_.band;
     grid.has_gap = sleeps_;
+    grid.head_start_s = head_start_s_;
     grid.needs_signal = duty_cycle_.needs_signal();
   });
 }

@@ -81,6 +81,7 @@ class Navigator {
   // Of the open epoch.
   Epoch epoch_ = 0;
   double end_s_ = 0;
+  double head_start_s_ = 0;
   bool sleeps_ = false;
   bool is_searching_ = false;  // the searches have not been finished
   LocalNs instant_ = 0;

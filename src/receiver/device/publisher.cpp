@@ -84,13 +84,16 @@ bool Publisher::submit(const hal::GridRecord& part) {
   return true;
 }
 
-// Keeps a shared channel busy with the newest durable sum until the next part should be durable.
+// Serves the slow peers, and keeps a shared channel busy with the newest durable sum until the next part
+// should be durable.
 void Publisher::serve_turn() {
   if (context_.link == nullptr || writer_.durable_parts() <= served_parts_) return;
   served_parts_ = writer_.durable_parts();
   const double next_s = table_.sent_s[writer_.pending() ? cuts_ - 1 : cuts_] + writer_.lag_s();
-  context_.link->publish_until({writer_.durable(), context_.neighbourhood.make_report(now()), {}},
-                               context_.link_time(), clock_.local_at(next_s));
+  const link::Message message{writer_.durable(), context_.neighbourhood.make_report(now()), {}};
+  context_.link->publish_to(message, context_.link_time(), table_.slow_peers);
+  if (table_.takes_turns)
+    context_.link->publish_until(message, context_.link_time(), clock_.local_at(next_s));
 }
 
 // Serves every peer that has had no turn. The message leaves without a grid if none is durable in time.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/statistics.h"
 #include "gnss/signal.h"
 
 namespace canopy::device {
@@ -12,8 +13,8 @@ namespace {
 constexpr double kSendByS = 0.88;
 constexpr double kLongestSentS = 0.86;
 constexpr double kShortestSearchS = 0.60;
-// A last part must add this much to be worth its sync.
-constexpr double kShortestOwnPartS = 0.06;
+// A part must add this much to be worth its sync.
+constexpr double kShortestPartS = 0.06;
 // Peers on a shared channel are served in turns of about this length, each of which costs a sync.
 constexpr double kTurnS = 0.16;
 
@@ -33,6 +34,12 @@ constexpr double kCountMemory = 0.5;
 constexpr double kTrimAboveShare = 0.04;
 constexpr double kRelaxBelowShare = 0.01;
 constexpr double kJustLateS = 0.33;
+// A peer whose links are this much slower than the device's own gets a part of its own.
+constexpr double kLeastRequestS = 0.07;
+// A request outlasts the loss of two messages.
+constexpr int kRequestEpochs = 3;
+// A multicast is sent early enough for all but this share of the peers.
+constexpr double kLeftOutShare = 0.1;
 // The latest arrival that the shortest window would bring in time, without any head start so far.
 constexpr double kHopelessS = kDeadlineS - kLeastMarginS - 1 + kSendByS - kShortestWindowS;
 
@@ -44,7 +51,7 @@ std::vector<double> turns_until(double last_s, double turn_s, double round_s) {
   for (double left_s = round_s - turn_s; left_s > gnss::kBitS; left_s -= turn_s) {
     const double end_s =
         std::max(whole_blocks_s(ends_s.front() - std::min(turn_s, left_s)), kShortestWindowS);
-    if (ends_s.front() - end_s < kShortestOwnPartS) break;
+    if (ends_s.front() - end_s < kShortestPartS) break;
     ends_s.insert(ends_s.begin(), end_s);
   }
   return ends_s;
@@ -53,40 +60,62 @@ std::vector<double> turns_until(double last_s, double turn_s, double round_s) {
 }  // namespace
 
 Timetable Schedule::plan(const Conditions& conditions) const {
-  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges] = conditions;
+  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts] = conditions;
   Timetable table;
   table.fuse_s = fuse_s(lead_s);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
   const double durable_by_s = table.fuse_s - gnss::kBitS;
   table.end_s = std::min(whole_blocks_s(durable_by_s), 1.0);
 
+  table.takes_turns = is_tracking && !is_alone && round_s > kTurnS;
+  if (head_start_s_ >= kLeastRequestS) table.head_start_s = head_start_s_;
+  // The end of a part that must be durable by `ready_s`.
+  const auto end_for = [&](double ready_s) {
+    return std::clamp(whole_blocks_s(std::min(ready_s, durable_by_s) - conditions.log_lag_s),
+                      conditions.is_tracking ? kShortestWindowS : kShortestSearchS,
+                      conditions.is_alone ? 1 : kLongestSentS);
+  };
+
   // The last turn's messages wait for one another, so it starts that much earlier.
-  const bool takes_turns = is_tracking && !is_alone && round_s > kTurnS;
-  const double turn_s = std::max(kTurnS, lag_s);
-  const double ready_by_s =
-      is_alone ? kLatestSendS : kSendByS - head_start_s_ - (takes_turns ? kTurnS / 2 : 0);
+  const double head_start_s = common_head_start_s(multicasts);
   const double last_s =
-      std::clamp(whole_blocks_s(std::min(ready_by_s, durable_by_s) - lag_s),
-                 is_tracking ? kShortestWindowS : kShortestSearchS, is_alone ? 1 : kLongestSentS);
-  table.sent_s = turns_until(last_s, turn_s, takes_turns ? round_s : 0);
+      end_for(is_alone ? kLatestSendS : kSendByS - head_start_s - (table.takes_turns ? kTurnS / 2 : 0));
+  table.sent_s = turns_until(last_s, std::max(kTurnS, lag_s), table.takes_turns ? round_s : 0);
+
+  // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
+  double most_s = 0;
+  for (const auto& [peer, request] : requests_) {
+    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking) continue;
+    table.slow_peers.push_back(peer);
+    most_s = std::max(most_s, request.head_start_s);
+  }
+  const double early_s = end_for(kSendByS - most_s);
+  if (most_s > 0 && table.sent_s.front() - early_s >= std::max(kShortestPartS, lag_s))
+    table.sent_s.insert(table.sent_s.begin(), early_s);
   table.end_s = std::max(table.end_s, last_s);
 
   // A result takes as long to come back as a message takes to cross, and the head start shows how long that
   // is.
-  if (needs_ranges && !takes_turns && !is_alone)
-    table.ranging_s = last_s + lag_s - kResultDelayS - head_start_s_;
+  if (needs_ranges && !table.takes_turns && !is_alone)
+    table.ranging_s = last_s + lag_s - kResultDelayS - head_start_s;
 
   // Syncs come one at a time.
   const double own_s = std::min(whole_blocks_s(durable_by_s - lag_s), table.end_s);
-  table.logs_own_part = own_s - last_s >= std::max(kShortestOwnPartS, lag_s);
-  table.own_s = table.logs_own_part                         ? own_s
-                : table.end_s - last_s >= kShortestOwnPartS ? table.end_s
-                                                            : last_s;
+  table.logs_own_part = own_s - last_s >= std::max(kShortestPartS, lag_s);
+  table.own_s = table.logs_own_part ? own_s : table.end_s - last_s >= kShortestPartS ? table.end_s : last_s;
   return table;
 }
 
 double Schedule::fuse_s(double lead_s) const {
   return kDeadlineS - std::max(std::min(0.03 + 1.3 * lateness_s_, kMostMarginS) + lead_s, kLeastMarginS);
+}
+
+double Schedule::common_head_start_s(bool multicasts) const {
+  if (!multicasts || requests_.empty()) return head_start_s_;
+  std::vector<double> asked_s;
+  for (const auto& [peer, request] : requests_) asked_s.push_back(request.head_start_s);
+  const auto left_out = static_cast<std::size_t>(kLeftOutShare * static_cast<double>(asked_s.size()));
+  return std::max(head_start_s_, ranked(asked_s, asked_s.size() - 1 - left_out));
 }
 
 void Schedule::note_late_grid(double arrival_s) {
@@ -106,6 +135,8 @@ void Schedule::close(double late_s) {
   }
   head_start_s_ = std::clamp(head_start_s_, 0.0, kSendByS - kShortestWindowS);
   for (double* count : {&timely_, &late_, &just_late_}) *count *= kCountMemory;
+  for (auto& [peer, request] : requests_) ++request.age;
+  std::erase_if(requests_, [](const auto& entry) { return entry.second.age > kRequestEpochs; });
 }
 
 }  // namespace canopy::device

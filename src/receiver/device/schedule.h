@@ -2,8 +2,11 @@
 // lately taken. Times are in seconds from the start of the window.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
+
+#include "base/types.h"
 
 namespace canopy::device {
 
@@ -15,8 +18,11 @@ inline constexpr double kShortestWindowS = 0.20;
 inline constexpr double kLongestRoundS = 0.72;
 
 struct Timetable {
-  // The ends of the parts that peers are sent. There are several only where they must be served in turns.
+  // The ends of the parts that peers are sent. There are several only for these two reasons.
   std::vector<double> sent_s;
+  std::vector<DeviceId> slow_peers;  // whose links are slower than the rest. They get the first part alone
+  bool takes_turns = false;          // peers share a channel, and get each sum as far as it has room
+  double head_start_s = 0;           // that the device asks of its peers
   // The end of a last part for the device's own fix, and whether the log should have it in time for that.
   // There is none if it ends with the last sent part.
   double own_s = 0;
@@ -39,18 +45,28 @@ class Schedule {
     // It has the signal and the time. Otherwise its searches need a long first part.
     bool is_tracking = true;
     bool needs_ranges = false;  // its own window is too weak to limit a ride well
+    bool multicasts = false;    // so all peers get one message
   };
   Timetable plan(const Conditions& conditions) const;
 
   // A peer's grid has come: in time, or this long after the start of the next window.
   void note_timely_grid() { ++timely_; }
   void note_late_grid(double arrival_s);
+  // A peer's latest grid asks for this head start.
+  void note_request(DeviceId peer, double head_start_s) { requests_[peer] = {head_start_s}; }
   // Ends an epoch whose output went out this long after the time set for fusing.
   void close(double late_s);
 
  private:
-  double fuse_s(double lead_s) const;
+  struct Request {
+    double head_start_s = 0;
+    int age = 0;  // in epochs
+  };
 
+  double fuse_s(double lead_s) const;
+  double common_head_start_s(bool multicasts) const;
+
+  std::map<DeviceId, Request> requests_;
   double timely_ = 0;
   double late_ = 0;
   double just_late_ = 0;  // of the late ones, those that a slightly shorter window would have saved

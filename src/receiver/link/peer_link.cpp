@@ -235,6 +235,12 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
   state.end.network.flush();
 }
 
+void PeerLink::publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers) {
+  if (!message.grid || state_->greeter.replaces_message(now.local)) return;
+  state_->unicast.publish_to(encode_variants(message, stamp(now)), message.grid->epoch, now, peers);
+  state_->end.network.flush();
+}
+
 double PeerLink::round_s() const { return state_->unicast.round_s(); }
 void PeerLink::set_longest_round(double seconds) { state_->unicast.set_longest_round(seconds); }
 

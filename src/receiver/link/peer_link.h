@@ -47,9 +47,10 @@ class PeerLink {
   // upkeep of its own, such as a newcomer's first greeting.
   std::vector<Received> poll(const LinkTime& now);
 
-  // Sends to every chosen peer that has not had a grid of this epoch from publish_until(). Called once a
-  // second.
+  // Sends to every chosen peer that has not had a grid of this epoch early. Called once a second.
   void publish(const Message& message, const LinkTime& now);
+  // Sends a message with a grid early to those of `peers`, sorted by id, that are served by unicast.
+  void publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers);
 
   // On a shared channel, unicasts leave one after another. A round is one message to every peer.
   // The time that a round takes, or 0 if messages do not wait for each other.

@@ -165,6 +165,16 @@ void Unicast::publish_until(std::span<const Bytes> bodies, Epoch epoch, const Li
   }
 }
 
+void Unicast::publish_to(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now,
+                         std::span<const DeviceId> peers) {
+  begin_sends(now, true);
+  for (Contact* contact : unserved(epoch)) {
+    if (!std::ranges::binary_search(peers, contact->id)) continue;
+    contact->served_early = epoch;
+    serve(*contact, bodies, now);
+  }
+}
+
 void Unicast::publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now) {
   begin_sends(now, epoch.has_value());
   for (Contact* contact : unserved(epoch)) serve(*contact, bodies, now);

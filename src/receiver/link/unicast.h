@@ -38,7 +38,9 @@ class Unicast {
   // Each peer gets the first of `bodies` that its grant covers. `epoch` is that of their grid, if they have
   // one.
   void publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now);
-  // These three are those of PeerLink.
+  // These four are those of PeerLink.
+  void publish_to(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now,
+                  std::span<const DeviceId> peers);
   void publish_until(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now, LocalNs until);
   double round_s() const { return static_cast<double>(served()) * turn_s(demand_); }
   void set_longest_round(double seconds) { longest_round_s_ = seconds; }

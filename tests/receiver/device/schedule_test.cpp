@@ -79,6 +79,17 @@ TEST(Schedule, ADeviceThatSearchesKeepsOneLongPart) {
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.6}));
 }
 
+TEST(Schedule, CutsAnEarlyPartForPeersWhoseLinksAreSlowUntilTheyStopAsking) {
+  Schedule schedule;
+  for (DeviceId peer = 1; peer <= 10; ++peer) schedule.note_request(peer, peer <= 2 ? 0.1 * peer + 0.2 : 0);
+  const Timetable table = schedule.plan({});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.48, 0.86}));
+  EXPECT_THAT(table.slow_peers, ::testing::ElementsAre(1, 2));
+  EXPECT_THAT(schedule.plan({.multicasts = true}).sent_s, Pointwise(DoubleNear(1e-9), {0.58}));
+  for (int epoch = 0; epoch < 4; ++epoch) schedule.close(0);
+  EXPECT_EQ(schedule.plan({}).sent_s.size(), 1);
+}
+
 TEST(Schedule, ServesASharedChannelInTurns) {
   const Timetable table = Schedule().plan({.round_s = 0.6});
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.36, 0.48, 0.64, 0.8}));
