@@ -56,32 +56,6 @@ void Region::exclude_negative_bias(double bias_m, double variance_m2, const Vec2
   }
 }
 
-void Region::exclude_negative(const Adjustment::Excesses& excesses, const Adjustment::Response& response) {
-  const ByDirection whole_m2 = variances_of(response.covariance_m2);
-  const Eigen::Index count = excesses.values_m.size();
-  Eigen::VectorXd factors = Eigen::VectorXd::Zero(count);
-  for (int i = 0; i < kDirections; ++i) {
-    const Eigen::VectorXd shared_m2 = excesses.with_lever_m2 * Vec2(cosines_[i], sines_[i]);
-    Eigen::VectorXd slope_m2 = shared_m2 + excesses.covariance_m2 * factors;
-    double variance_m2 = 0;
-    for (int sweep = 0; sweep < 10; ++sweep) {
-      variance_m2 = std::max(whole_m2[i] + factors.dot(shared_m2 + slope_m2), 1e-9);
-      for (Eigen::Index j = 0; j < count; ++j) {
-        const double pull_m2 = slope_m2[j] + excesses.values_m[j] * std::sqrt(variance_m2) / kSigmas;
-        const double step = std::max(-factors[j], -pull_m2 / excesses.covariance_m2(j, j));
-        if (step == 0) continue;
-        factors[j] += step;
-        slope_m2 += step * excesses.covariance_m2.col(j);
-      }
-    }
-    variance_m2 = std::max(whole_m2[i] + factors.dot(shared_m2 + slope_m2), 1e-9);
-    const Term limited{offsets_m_[i] + factors.dot(excesses.values_m), variance_m2};
-    if (limited.level_m() >= Term{offsets_m_[i], variances_m2_[i]}.level_m()) continue;
-    offsets_m_[i] = limited.offset_m;
-    variances_m2_[i] = limited.variance_m2;
-  }
-}
-
 Term Region::cover(std::span<const Region* const> regions, std::span<const Swing> swings) {
   double alone_m = 0;
   double beside_m = 0;

@@ -23,7 +23,6 @@ class Region {
   // that of the bias with the lever.
   void exclude_negative_bias(double bias_m, double variance_m2, const Vec2& covariance_m2,
                              const Adjustment::Response& response);
-  void exclude_negative(const Adjustment::Excesses& excesses, const Adjustment::Response& response);
   void widen(double variance_m2) { variances_m2_ += variance_m2; }
 
   // One term that covers each of the regions in every direction, beside any of the swings.

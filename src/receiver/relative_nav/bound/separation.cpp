@@ -291,7 +291,6 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
       region.exclude_negative_bias(layout.places[kSelf].bias_m + bias.step_m, bias.variance_m2,
                                    rest.bias_covariance_m2(response, kSelf), response);
     }
-    region.exclude_negative(rest.excesses(problem.graph(), layout, suspects.pairs, response), response);
     const double venue_m2 = venue_variance_m2(problem, rest, response, hypothesis.sky);
     region.widen(venue_m2);
     estimates.push_back({region, turned == Turned::kNo

@@ -78,15 +78,6 @@ class Adjustment {
     return {response.dot(normals_.right()), response[columns_.bias[slot]]};
   }
 
-  // The biases, and the excesses of pairs that are left out, after the step. None can in truth be negative.
-  struct Excesses {
-    Eigen::VectorXd values_m;
-    Eigen::MatrixXd covariance_m2;
-    Eigen::MatrixX2d with_lever_m2;  // their covariance with the response's lever
-  };
-  Excesses excesses(const RangeGraph& graph, const Layout& layout, std::span<const int> pairs_left_out,
-                    const Response& response) const;
-
   // The variance of each range as it was weighed.
   double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
   double residual_m(std::size_t range) const { return rows_[range].residual_m; }
