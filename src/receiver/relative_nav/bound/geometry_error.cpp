@@ -66,7 +66,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
     Bound bound{{lever_m + largest_mean_m(reaches.placed_m, 0), 0}, GeometryCause::kReach};
     if (by_layout && longest.lever.coefficients[kSelf] > 0) {
       const Bound fitted = by_layout->bound(longest);
-      if (fitted.term.level_m() < bound.term.level_m()) bound = fitted;
+      if (fitted.term.cost_m() < bound.term.cost_m()) bound = fitted;
     }
     const double unplaced_m = largest_mean_m(reaches.unplaced_m, link_range_m);
     const double most_m2 = square(bound.term.level_m());

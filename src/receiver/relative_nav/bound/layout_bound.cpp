@@ -52,9 +52,8 @@ LayoutBound::LayoutBound(const Problem& whole) : sky_(whole), remembered_(whole)
 
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
 LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::span<const Swing> swings) {
-  Linear best =
-      std::min(linear_of(assessment.in_frame, swings), linear_of(assessment.by_sky, kNoSwing),
-               [](const Linear& a, const Linear& b) { return a.term.level_m() < b.term.level_m(); });
+  Linear best = std::min(linear_of(assessment.in_frame, swings), linear_of(assessment.by_sky, kNoSwing),
+                         [](const Linear& a, const Linear& b) { return a.term.cost_m() < b.term.cost_m(); });
   best.term.offset_m = std::max(best.term.offset_m, assessment.if_level_m);
   return best;
 }

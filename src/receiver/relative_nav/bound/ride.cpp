@@ -49,10 +49,10 @@ double worst_error_m(const Problem& problem, const Ties& ties, double longest_m 
   return most_m;
 }
 
-// Takes in ever older ranges, until the older ones are too loose to lower the error, or to bring it under
-// `useful_m`.
-double search_m(const Problem& problem, Ties& ties, double useful_m, bool with_sky) {
-  for (double from_m = 0, to_m = std::min(kFirstSinceM, useful_m);; from_m = to_m, to_m *= kGrowth) {
+// For rides of up to `longest_m`. Takes in ever older ranges, until the older ones are too loose to lower the
+// error.
+double search_m(const Problem& problem, Ties& ties, double longest_m, bool with_sky) {
+  for (double from_m = 0, to_m = std::min(kFirstSinceM, longest_m);; from_m = to_m, to_m *= kGrowth) {
     bool has_older = false;
     for (const Range& range : problem.graph().ranges()) {
       if (ties.since_m(range) >= from_m && ties.since_m(range) < to_m) ties.add(range);
@@ -60,8 +60,8 @@ double search_m(const Problem& problem, Ties& ties, double useful_m, bool with_s
     }
     ties.follow();
     if (with_sky) ties.follow_sky();
-    const double error_m = worst_error_m(problem, ties);
-    if (!has_older || to_m >= useful_m || (error_m < to_m && error_m == worst_error_m(problem, ties, to_m)))
+    const double error_m = worst_error_m(problem, ties, longest_m);
+    if (!has_older || to_m >= longest_m || (error_m < to_m && error_m == worst_error_m(problem, ties, to_m)))
       return error_m;
   }
 }
@@ -73,7 +73,7 @@ double by_signal_m(const Problem& problem, double untied_m) {
   ties.follow();
   ties.follow_sky();
   const double error_m = worst_error_m(problem, ties);
-  return error_m < kSmallRideM ? error_m : search_m(problem, ties, error_m, true);
+  return error_m < kSmallRideM ? error_m : search_m(problem, ties, untied_m, true);
 }
 
 }  // namespace
@@ -82,10 +82,7 @@ UnseenRide unseen_ride(const Problem& problem, double link_range_m) {
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
   Ties ties(problem, problem.lever.after_s, untied_m);
-  search_m(problem, ties, problem.faults.own_ride_m, false);
-  // The search may have left some peers untied, but no ride parts them further than the own signal allows.
-  return {worst_error_m(problem, ties, std::min(problem.faults.own_ride_m, kUnknownReachM)),
-          by_signal_m(problem, untied_m)};
+  return {search_m(problem, ties, problem.faults.own_ride_m, false), by_signal_m(problem, untied_m)};
 }
 
 }  // namespace canopy::relative_nav

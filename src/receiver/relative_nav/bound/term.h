@@ -11,6 +11,12 @@ struct Term {
   double variance_m2 = 0;
 
   double level_m() const { return offset_m + kSigmas * std::sqrt(variance_m2); }
+  // What it adds to a fix whose signal has a usual deviation. Of two terms that both hold, the cheaper is
+  // taken.
+  double cost_m() const {
+    constexpr double kUsualSignalM = 5;
+    return offset_m + kSigmas * (std::sqrt(variance_m2 + square(kUsualSignalM)) - kUsualSignalM);
+  }
   Term operator+(const Term& other) const {
     return {offset_m + other.offset_m, variance_m2 + other.variance_m2};
   }

@@ -7,10 +7,12 @@ namespace {
 
 // With less leverage than this, the angle is unknown.
 constexpr double kLeastLeverage = 1e-4;
+// Shares far under that of one peer in a full pool hardly move the lever.
+constexpr double kLeastShare = 0.1 / kSlots;
 // The starts give the set's members to the lever's side and to the rotation's in this many proportions.
 constexpr int kSplits = 4;
 // So many of the best starts are improved by exchanges, while an exchange gains this factor.
-constexpr std::size_t kClimbs = 3;
+constexpr std::size_t kClimbs = 4;
 constexpr double kLeastGain = 1.002;
 // Cauchy's inequality limits the gain of an error that one side shares to a half, which two rooms reach. An
 // even hall has 0.3. The search takes a value between them, and each set that it finds is then judged
@@ -114,27 +116,35 @@ Swing WorstTurn::swing_of(const Candidate& candidate) const {
 }
 
 // A peer of a wrong room matters little while the others remain, so no exchange would find that room. The
-// starts take whole sides of the layout: this device's, which lengthens the lever, and then any end or the
-// rim, which hold the rotation.
+// starts take whole sides of the layout: this device's, which lengthens the lever, and then any end, or
+// the peers with the most evidence, which hold the rotation.
 std::vector<WorstTurn::Candidate> WorstTurn::starts(int wrong_peers) const {
   const BySlot<Place>& places = problem_.layout().places;
-  const auto order_by = [&](const auto& score) {
+  const auto ordered = [&](std::vector<int> slots, const auto& score) {
     BySlot<double> scores{};
-    for (const int slot : peers_) scores[slot] = score(places[slot].position_m);
-    std::vector<int> order = peers_;
-    std::ranges::sort(order, std::greater(), [&](int slot) { return scores[slot]; });
-    return order;
+    for (const int slot : slots) scores[slot] = score(slot);
+    std::ranges::sort(slots, std::greater(), [&](int slot) { return scores[slot]; });
+    return slots;
   };
   const auto along = [&](const Vec2& way) {
-    return order_by([&](const Vec2& at_m) { return way.dot(at_m); });
+    return [&places, way](int slot) { return way.dot(places[slot].position_m); };
   };
   const Vec2 lever_m = lever_of(all_);
   const Vec2& own_m = places[kSelf].position_m;
-  const std::array for_lever{along(lever_m),
-                             order_by([&](const Vec2& at_m) { return -(at_m - own_m).squaredNorm(); })};
-  const std::array for_rotation{
-      along(-lever_m), along(perpendicular(lever_m)), along(-perpendicular(lever_m)),
-      order_by([&](const Vec2& at_m) { return (at_m - own_m + lever_m).squaredNorm(); })};
+  const auto nearness = [&](int slot) { return -(places[slot].position_m - own_m).squaredNorm(); };
+  const auto evidence = [&](int slot) {
+    return parts_[slot].groups[0].agreement_m2 + parts_[slot].groups[1].agreement_m2;
+  };
+  // A set that spent its members on peers who add nothing would be harmless.
+  std::vector<int> pooled;
+  std::vector<int> seen;
+  for (const int slot : peers_) {
+    if (parts_[slot].share > kLeastShare) pooled.push_back(slot);
+    if (parts_[slot].groups[RotationEvidence::kSky].weight > 0) seen.push_back(slot);
+  }
+  const std::array for_lever{ordered(pooled, along(lever_m)), ordered(pooled, nearness)};
+  const std::array for_rotation{ordered(seen, along(-lever_m)), ordered(seen, along(perpendicular(lever_m))),
+                                ordered(seen, along(-perpendicular(lever_m))), ordered(peers_, evidence)};
 
   const auto filled = [&](Candidate candidate, std::span<const int> order, int count) {
     for (int missing = count - static_cast<int>(candidate.wrong.count()); const int slot : order) {
@@ -186,13 +196,19 @@ std::vector<Swing> WorstTurn::swings(int wrong_peers) const {
   std::vector<Swing> found{swing_of({{}, all_})};
   if (wrong_peers <= 0) return found;
   std::vector<Candidate> candidates = starts(wrong_peers);
+  // The best starts are often alike, so each that is climbed differs from those before in a good part of its
+  // members.
+  std::vector<SlotSet> climbed;
   std::ranges::sort(candidates, std::greater(), &Candidate::level_m);
-  const auto repeats = std::ranges::unique(candidates, {}, &Candidate::wrong);
-  candidates.erase(repeats.begin(), repeats.end());
-  candidates.resize(std::min(candidates.size(), kClimbs));
   for (Candidate& candidate : candidates) {
+    const auto is_alike = [&](const SlotSet& other) {
+      return std::cmp_less_equal(2 * (other ^ candidate.wrong).count(), wrong_peers);
+    };
+    if (std::ranges::any_of(climbed, is_alike)) continue;
+    climbed.push_back(candidate.wrong);
     climb(candidate, wrong_peers);
     found.push_back(swing_of(candidate));
+    if (climbed.size() == kClimbs) break;
   }
   return found;
 }
