@@ -149,20 +149,18 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 }  // namespace
 
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
-                          const Suspects& suspects, SeparationInput question) {
-  const Threat threat = suspects.self ? Threat::kOwnSignal : Threat::kPeers;
-  Separation worst;
+                          const Suspects& suspects, const SeparationInput& question) {
+  Separator separator(question);
   std::vector<Eigen::VectorXd> tried;
   for (const Eigen::VectorXd& harm : harms_of(ranges, influence, suspects, question.time_limit_s)) {
     const Eigen::VectorXd kept = kept_without(harm, influence, suspects);
     if (std::ranges::find(tried, kept) != tried.end()) continue;
     tried.push_back(kept);
-    const Separation rest = separate(ranges_of(ranges, influence, kept), question);
-    question.centre_m = worst.centre_m = rest.centre_m;
-    worst.levels.cover(rest.levels.named(threat));
-    worst.about_centre.cover(rest.about_centre);
-    if (!worst.levels.is_bounded()) break;
+    separator.add(ranges_of(ranges, influence, kept));
+    if (!separator.result().levels.is_bounded()) break;
   }
+  Separation worst = separator.result();
+  worst.levels = worst.levels.named(suspects.self ? Threat::kOwnSignal : Threat::kPeers);
   return worst;
 }
 

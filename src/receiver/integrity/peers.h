@@ -31,7 +31,7 @@ struct Suspects {
 // The levels whichever of them are wrong, which are unbounded if the rest do not show the signal. Unless the
 // question has a centre, that is the solution without the heaviest.
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
-                          const Suspects& suspects, SeparationInput question);
+                          const Suspects& suspects, const SeparationInput& question);
 
 // Noise that lifts a peak also makes it look more precise than it is. This scales the deviation of a peak
 // with this deflection to cover that.

@@ -123,16 +123,30 @@ class Regions {
     separation.about_centre.cover(about(separation.centre_m, subset, radii));
   }
 
-  // Whether the levels hold the subset's region already. It takes no logarithm, and most subsets end here.
-  bool is_covered(const Subset& subset, double most_share, const Separation& separation) const {
-    const Radii radii = radii_of(subset, most_share);
+  // Whether the levels surely hold the region of a subset of `all`, whose major variance is given. Most
+  // subsets end here, so it takes no root: leaving ranges out adds no more to the major variance than to the
+  // trace.
+  bool is_covered(const Subset& subset, const Subset& all, double major_m2, double most_share,
+                  const Separation& separation) const {
+    const Allowance& allowance = question_.allowance;
+    const double plane_m2 =
+        quantiles_.plane() * (major_m2 + most_share * (subset.plane_m2.trace() - all.plane_m2.trace()));
+    const double up_m2 = quantiles_.line() * (most_share * subset.up_m2 + known_ * allowance.up_m2);
     const auto holds = [&](const ProtectionLevels& levels, const Vec3& point_m) {
       const Vec3 apart_m = subset.position_m - point_m;
-      const double room_m = levels.horizontal.metres - radii.horizontal_m;
-      return room_m >= 0 && bias_m2(apart_m, subset) <= square(room_m) &&
-             std::abs(apart_m.z()) + radii.vertical_m <= levels.vertical.metres;
+      const double room_m = levels.horizontal.metres - allowance.plane_m;
+      const double bias = bias_m2(apart_m, subset);
+      const double spare_m2 = square(room_m) - bias - plane_m2;
+      const double up_room_m =
+          levels.vertical.metres - allowance.up_m - std::abs(apart_m.z()) - std::abs(subset.ionosphere_m.z());
+      return room_m > 0 && spare_m2 > 0 && square(spare_m2) >= 4 * bias * plane_m2 && up_room_m > 0 &&
+             square(up_room_m) >= up_m2;
     };
     return holds(separation.levels, question_.fix_m) && holds(separation.about_centre, separation.centre_m);
+  }
+
+  Mat2 plane_m2_of(const Subset& subset, double variance_share) const {
+    return variance_share * subset.plane_m2 + known_ * question_.allowance.plane_m2;
   }
 
  private:
@@ -143,7 +157,7 @@ class Regions {
 
   Radii radii_of(const Subset& subset, double variance_share) const {
     const Allowance& allowance = question_.allowance;
-    const Mat2 plane_m2 = variance_share * subset.plane_m2 + known_ * allowance.plane_m2;
+    const Mat2 plane_m2 = plane_m2_of(subset, variance_share);
     const double major = major_variance(plane_m2);
     const double roundness = std::min((plane_m2.trace() - major) / major, 1.0);
     return {allowance.plane_m + std::sqrt(major * quantiles_.ellipse(roundness)),
@@ -208,24 +222,26 @@ double noise_share_of(std::span<const Pseudorange> ranges) {
   return sum / static_cast<double>(ranges.size());
 }
 
-Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
-  constexpr ProtectionLevels kNone = ProtectionLevels::unbounded(Threat::kSatellites);
-  if (std::ssize(ranges) < kTime + question.wrong_satellites) return {kNone, Vec3::Zero(), kNone};
+void Separator::add(std::span<const Pseudorange> ranges) {
+  const SeparationInput& question = question_;
+  Separation& separation = widest_;
+  if (std::ssize(ranges) < kTime + question.wrong_satellites) {
+    separation.levels = separation.about_centre = ProtectionLevels::unbounded(Threat::kSatellites);
+    return;
+  }
   const NormalEquations equations(ranges, question.time_limit_s);
   const Downdates fit(ranges, equations);
-  Subset best = fit.all();
-  best.chi2 = kUnbounded;
-  fit.for_each_without(question.wrong_satellites, [&](const Subset& subset) {
-    if (subset.chi2 < best.chi2) best = subset;
-  });
+  Subset best = fit.best_without(question.wrong_satellites);
   const Venue venue = venue_of(ranges, best);
-  Separation separation{.levels = {}, .centre_m = question.centre_m.value_or(best.position_m)};
+  separation.centre_m = question.centre_m.value_or(best.position_m);
+  question_.centre_m = separation.centre_m;
 
   const Regions regions(question, venue, best.freedom, std::min(kLastingRisk * question.risk_factor, 1.0),
                         Threat::kSatellites);
   const double most_share = regions.share(fit.all().chi2);
+  const double major_m2 = major_variance(regions.plane_m2_of(fit.all(), most_share));
   fit.for_each_without(question.wrong_satellites, [&](const Subset& subset) {
-    if (!regions.is_covered(subset, most_share, separation))
+    if (!regions.is_covered(subset, fit.all(), major_m2, most_share, separation))
       regions.cover(subset, regions.share(subset.chi2), separation);
   });
 
@@ -241,9 +257,19 @@ Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& 
     if (equations.count(system) == 0 || std::ssize(ranges) - equations.count(system) <= kTime + 1) continue;
     cover_rare(equations.solve(system).subset, fit.all(), Threat::kSystem, question, venue, separation);
   }
-  grow_beyond_images(separation.levels, question.allowance);
-  grow_beyond_images(separation.about_centre, question.allowance);
+}
+
+Separation Separator::result() const {
+  Separation separation = widest_;
+  grow_beyond_images(separation.levels, question_.allowance);
+  grow_beyond_images(separation.about_centre, question_.allowance);
   return separation;
+}
+
+Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question) {
+  Separator separator(question);
+  separator.add(ranges);
+  return separator.result();
 }
 
 std::optional<double> level_beside_ride_m(std::span<const Pseudorange> ranges,

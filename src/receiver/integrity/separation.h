@@ -45,7 +45,21 @@ Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
 // The mean share of these ranges' envelope variances that noise has.
 double noise_share_of(std::span<const Pseudorange> ranges);
 
-// Covers the threats from satellites, from one whole system and from a step of the time.
+// Covers the threats from satellites, from one whole system and from a step of the time, for each set of
+// ranges that is added. Any one of those sets may be the sound one.
+class Separator {
+ public:
+  explicit Separator(const SeparationInput& question) : question_(question) {}
+
+  void add(std::span<const Pseudorange> ranges);
+  Separation result() const;
+
+ private:
+  SeparationInput question_;
+  Separation widest_;
+};
+
+// The same for one set.
 Separation separate(std::span<const Pseudorange> ranges, const SeparationInput& question);
 
 // The horizontal level with no wrong satellite, at the risk that is left beside the start of a ride. Nothing

@@ -61,4 +61,29 @@ Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations&
   }
 }
 
+Subset Downdates::best_without(int wrong) const {
+  double most = -1;  // that a subset takes off the chi-square
+  Eigen::Index first = 1;
+  Eigen::Index second = 0;
+  for (Eigen::Index i = wrong - 1; i < time(); ++i) {
+    const double weight = 1 / std::max(misfit_covariance_(i, i), kUncheckedM2);
+    const double single = square(misfits_(i, 0)) * weight;
+    if (wrong == 1 && single > most) {
+      most = single;
+      first = i;
+    }
+    for (Eigen::Index j = 0; wrong > 1 && j < i; ++j) {
+      const double link = misfit_covariance_(j, i) * weight;
+      const double variance =
+          std::max(misfit_covariance_(j, j) - link * misfit_covariance_(j, i), kUncheckedM2);
+      const double misfit2 = square(misfits_(j, 0) - link * misfits_(i, 0));
+      if (!(misfit2 > (most - single) * variance)) continue;
+      most = single + misfit2 / variance;
+      first = i;
+      second = j;
+    }
+  }
+  return wrong == 1 ? without(first) : without(without(first), first, second);
+}
+
 }  // namespace canopy::integrity

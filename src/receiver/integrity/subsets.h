@@ -56,13 +56,15 @@ class Downdates {
   }
 
   // `subset` is without(i), and j < i.
-  Subset without(const Subset& subset, Eigen::Index i, Eigen::Index j) const {
+  [[gnu::always_inline]] Subset without(const Subset& subset, Eigen::Index i, Eigen::Index j) const {
     const double link = misfit_covariance_(j, i) / misfit_covariance_(i, i);
     return less(subset, gains_.col(j) - link * gains_.col(i), misfits_.row(j) - link * misfits_.row(i),
                 misfit_covariance_(j, j) - link * misfit_covariance_(j, i));
   }
 
-  // Visits each subset that lacks `wrong` satellites, which is 1 or 2.
+  // Of the subsets that lack `wrong` satellites, which is 1 or 2, the first gives the one that fits best and
+  // the second visits each.
+  Subset best_without(int wrong) const;
   template <typename Visit>
   void for_each_without(int wrong, const Visit& visit) const {
     for (Eigen::Index i = 0; i < time(); ++i) {
@@ -73,9 +75,11 @@ class Downdates {
   }
 
  private:
-  static Subset less(const Subset& from, const Vec3& gain, const Eigen::RowVector2d& misfit,
-                     double variance) {
-    constexpr double kUncheckedM2 = 1e-12;
+  // Stands for the residual variance of a measurement that no other checks.
+  static constexpr double kUncheckedM2 = 1e-12;
+
+  [[gnu::always_inline]] static Subset less(const Subset& from, const Vec3& gain,
+                                            const Eigen::RowVector2d& misfit, double variance) {
     const double weight = 1 / std::max(variance, kUncheckedM2);
     const Vec3 step = gain * weight;
     return {from.position_m - step * misfit[0],
