@@ -84,6 +84,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
   }
   if (strikes_ < kInARow && step_m <= levels_m) return;
   if (step == SignalTrack::Step::kLarge) raise(Latch::kMoved);
+  witnessed_.forget_signal();
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
   if (!has_leapt_) {
     track_.restart(sighting);
@@ -138,19 +139,21 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   Hypothesis hypothesis;
   // A place that proves no lock is no sighting, but a fix may rest on it.
   bool may_have_jumped = !own || (track_.empty() && may_have_moved_unseen({*own}));
+  bool has_stayed = false;
   if (own && !track_.empty()) {
     const SignalTrack::Step step = track_.compare(*own);
     may_have_jumped = step == SignalTrack::Step::kLarge || step == SignalTrack::Step::kHidden;
+    has_stayed = step == SignalTrack::Step::kStayed;
     const Place home = track_.expected();
     // Two places this vague cannot exclude a jump, even where they agree.
     const bool is_vague = horizontal_m(home.ecef, own->ecef) + home.level_m + own->level_m > kEnvelope.jump_m;
-    if (step != SignalTrack::Step::kStayed || (is_vague && witnesses.is_crowd && track_.unseen_s() < kInARow))
+    if (!has_stayed || (is_vague && witnesses.is_crowd && track_.unseen_s() < kInARow))
       hypothesis.left = home;
   }
   if (has_leapt_) hypothesis.left = track_.expected();
 
   // Without present witnesses or a jump, the envelope covers only an event that the last witnesses saw.
-  if (own && !witnesses.can_object() && !may_have_jumped && latch_ != Latch::kMoved)
+  if (has_stayed && !witnesses.can_object() && latch_ != Latch::kMoved)
     hypothesis.device = witnessed_.by_signal(*own);
   hypothesis.device_m_s =
       hypothesis.device ? Vec2(input_.sensed_m_s + input_.carried_m_s) : assisted_.velocity_m_s();

@@ -139,9 +139,9 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   }
 
   if (state_ == Repeater::kSeen && evidence != Evidence::kShown) {
-    suspects_ = those_of(
-        strong.all, [&](const StrongDevice& device) { return contains(suspects_, device.ranged.device); });
-    if (is_still_shared(suspects_)) return;
+    under_ = those_of(strong.all,
+                      [&](const StrongDevice& device) { return contains(under_, device.ranged.device); });
+    if (is_still_shared(under_)) return;
   }
   const bool was_open = state_ != Repeater::kExcluded || has_changed;
   const bool is_open = was_open || evidence >= Evidence::kLeaning;
@@ -151,16 +151,19 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   else
     state_ = is_open && (evidence != Evidence::kRefuted || may_be_anybody) ? Repeater::kPossible
                                                                            : Repeater::kExcluded;
-  suspects_ = state_ == Repeater::kPossible && may_be_anybody ? Group{} : std::move(suspects);
+  clear_ = those_of(strong.all, [&](const StrongDevice& device) {
+    return !may_be_anybody && device.signal && !contains(suspects, device.ranged.device);
+  });
+  under_ = std::move(suspects);
 }
 
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
   if (state() == Repeater::kExcluded) return false;
-  if (!sighting.place || std::ranges::none_of(suspects_, is_placed)) return true;
-  if (state_ == Repeater::kPossible) return contains(suspects_, sighting.device);
+  if (state_ == Repeater::kPossible) return !sighting.place || !contains(clear_, sighting.device);
+  if (!sighting.place || std::ranges::none_of(under_, is_placed)) return true;
   // A wrong height or the relay's delay can scatter one antenna's places, even into the shape of the layout.
   if (is_strong(sighting.cn0_hz)) return true;
-  return std::ranges::any_of(suspects_, [&](const StrongDevice& suspect) {
+  return std::ranges::any_of(under_, [&](const StrongDevice& suspect) {
     return suspect.signal && !are_far_apart(*sighting.place, *suspect.signal);
   });
 }

@@ -32,8 +32,8 @@ class RepeaterWatch {
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
   bool is_link_wide_ = true;
-  // Those who may share an antenna, or who were seen to. If it is empty, anybody may.
-  std::vector<StrongDevice> suspects_;
+  std::vector<StrongDevice> under_;  // a repeater that is seen
+  std::vector<StrongDevice> clear_;  // of one that is possible
 };
 
 }  // namespace canopy::integrity

@@ -11,6 +11,8 @@ class WitnessedPlace {
   // then.
   void add(const Place& place, const std::optional<Place>& signal, const AssistedTrack& track, double at_s);
   void clear() { mean_.reset(); }
+  // The signal has stepped, so its last offset says nothing of the present one.
+  void forget_signal() { last_.reset(); }
 
   // Holds the device whatever has become of its signal, since the assistance carries it.
   std::optional<Place> by_assistance(const AssistedTrack& track, double at_s) const;

@@ -108,6 +108,15 @@ TEST_F(OwnSignalTest, TheWitnessedPlaceFollowsALiarsSignalThroughARideAndWrongAs
   }
 }
 
+TEST_F(OwnSignalTest, TheWitnessedPlaceDoesNotFollowASignalThatSteps) {
+  for (const int lost_s : {0, 10}) {
+    restart({}, 0);
+    meet_witnesses(0);
+    for (int s = 0; s < lost_s; ++s) epoch(std::nullopt);
+    for (int s = 0; s < 10; ++s) EXPECT_TRUE(holds(epoch(at(190, 80)).device, 0)) << lost_s << " " << s;
+  }
+}
+
 TEST_F(OwnSignalTest, WrongAssistanceWidensTheWitnessedPlaceByItsStep) {
   meet_witnesses(0);
   assisted_m_ = 2000;
