@@ -1,6 +1,7 @@
 #include "integrity/repeater.h"
 
 #include <algorithm>
+#include <set>
 
 #include "gnss/signal.h"
 #include "integrity/threats.h"
@@ -105,6 +106,51 @@ Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPla
   return strong;
 }
 
+// What all the groups say together.
+struct Findings {
+  Evidence evidence = Evidence::kRefuted;  // the strongest
+  Group suspects;                          // the placed members of the groups that are not refuted
+  bool may_be_anybody = false;             // no place clears its device
+};
+
+Findings weigh_all(const Candidates& strong) {
+  Findings findings{weigh({}, strong), {}};
+  findings.may_be_anybody = findings.evidence != Evidence::kRefuted || may_be_scattered(strong);
+  if (findings.may_be_anybody) findings.evidence = Evidence::kUndecided;
+  // In a huddle every device is the centre of the same group.
+  std::set<std::vector<DeviceId>> weighed;
+  for (const StrongDevice& centre : those_of(strong.all, is_placed)) {
+    const Group agreeing = those_of(strong.all, [&](const StrongDevice& device) {
+      return device.signal && agree(*device.signal, *centre.signal);
+    });
+    std::vector<DeviceId> ids;
+    for (const StrongDevice& device : agreeing) ids.push_back(device.ranged.device);
+    if (!weighed.insert(std::move(ids)).second) continue;
+    const Evidence evidence = weigh(agreeing, strong);
+    findings.evidence = std::max(findings.evidence, evidence);
+    if (evidence == Evidence::kRefuted) continue;
+    for (const StrongDevice& device : agreeing) {
+      if (!contains(findings.suspects, device.ranged.device)) findings.suspects.push_back(device);
+    }
+  }
+  return findings;
+}
+
+// The state table, by the evidence and by whether the hypothesis was open or has met a change.
+Repeater next_state(Evidence evidence, bool is_open) {
+  switch (evidence) {
+    case Evidence::kRefuted:
+      return Repeater::kExcluded;
+    case Evidence::kUndecided:
+      return is_open ? Repeater::kPossible : Repeater::kExcluded;
+    case Evidence::kLeaning:
+      return Repeater::kPossible;
+    case Evidence::kShown:
+      break;
+  }
+  return Repeater::kSeen;
+}
+
 // A repeater that was seen is there until its devices' signals follow their ranges, or no two of them are
 // still strong and surely apart.
 bool is_still_shared(const Group& seen) {
@@ -117,44 +163,22 @@ bool is_still_shared(const Group& seen) {
 void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices,
                             bool is_link_wide) {
   is_link_wide_ = is_link_wide;
-  const bool has_changed = signals_.add(sightings);
+  const bool is_open = signals_.add(sightings) || state_ != Repeater::kExcluded;
   const Candidates strong = candidates_of(signals_, devices);
-  const bool can_expose = devices.size() >= kEnvelope.repeater_devices;
-
-  // The group of the unplaced alone comes first.
-  Evidence evidence = can_expose ? weigh({}, strong) : Evidence::kRefuted;
-  bool may_be_anybody = evidence != Evidence::kRefuted;
-  Group suspects;
-  for (const StrongDevice& centre : strong.all) {
-    if (!centre.signal || !can_expose) continue;
-    const Group agreeing = those_of(strong.all, [&](const StrongDevice& device) {
-      return device.signal && agree(*device.signal, *centre.signal);
-    });
-    const Evidence of_group = weigh(agreeing, strong);
-    evidence = std::max(evidence, of_group);
-    if (of_group == Evidence::kRefuted) continue;
-    for (const StrongDevice& device : agreeing) {
-      if (!contains(suspects, device.ranged.device)) suspects.push_back(device);
-    }
-  }
-
-  if (state_ == Repeater::kSeen && evidence != Evidence::kShown) {
+  // No group can open the hypothesis unless the candidates together could expose a repeater.
+  const bool can_expose =
+      devices.size() >= kEnvelope.repeater_devices && (is_open || may_stand_apart(strong.all, strong.needed));
+  Findings findings = can_expose ? weigh_all(strong) : Findings{};
+  if (state_ == Repeater::kSeen && findings.evidence != Evidence::kShown) {
     under_ = those_of(strong.all,
                       [&](const StrongDevice& device) { return contains(under_, device.ranged.device); });
     if (is_still_shared(under_)) return;
   }
-  const bool was_open = state_ != Repeater::kExcluded || has_changed;
-  const bool is_open = was_open || evidence >= Evidence::kLeaning;
-  may_be_anybody = is_open && can_expose && (may_be_anybody || may_be_scattered(strong));
-  if (evidence == Evidence::kShown)
-    state_ = Repeater::kSeen;
-  else
-    state_ = is_open && (evidence != Evidence::kRefuted || may_be_anybody) ? Repeater::kPossible
-                                                                           : Repeater::kExcluded;
+  state_ = next_state(findings.evidence, is_open);
   clear_ = those_of(strong.all, [&](const StrongDevice& device) {
-    return !may_be_anybody && device.signal && !contains(suspects, device.ranged.device);
+    return !findings.may_be_anybody && device.signal && !contains(findings.suspects, device.ranged.device);
   });
-  under_ = std::move(suspects);
+  under_ = std::move(findings.suspects);
 }
 
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
