@@ -145,9 +145,9 @@ TEST_P(Faults, AFewOnSlowLinksGetEarlyPartsFromTheRest) {
   EXPECT_GT(use_of_drawn(22, 27), 0.8);
 }
 
-// One message to all 19 peers holds this channel for over half a second.
+// One message to all 19 peers holds this channel for about half a second, or longer with three systems.
 TEST_P(Faults, ABusyChannelIsServedInTurnsWithSumsThatReplay) {
-  run("[link]\nair_mbit_s = 1.5");
+  run("[link]\nair_mbit_s = 1.1");
   EXPECT_GT(mean(Who::kAll, 22, 27, &OutputLine::peers), 15);
   const auto parts_of_each = [](const OutputLine& line) {
     return static_cast<double>(line.grids.size()) / (line.peers + 1);

@@ -78,28 +78,31 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
   state("ride", Premise::Ride::kSome, setting.geometry().peers_ride_m);
 }
 
-// From the middle of the signal to the fix, a device goes as its sensors and its reference say, give or take
-// the reach of a ride. The own window gives that reach for this device, and the pool's power for the pool as
-// a whole.
+// From the middle of the signal to the fix, this device goes as its sensors and its reference say, give or
+// take the reach of a ride. The own window gives that reach for the way from its own place, and the pool's
+// power and the ranges join it for the way from the pool's.
 void state_rides(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Claims& claims) {
-  const auto state = [&](const char* kind, const Vec2& way_m, double reach_m,
+  const auto state = [&](const char* kind, const Vec3& way_m, double reach_m,
                          const Premise& premise) -> auto& {
-    const Vec3 ecef_m = setting.reference.moved({way_m.x(), way_m.y(), 0}).ecef - setting.reference.ecef;
-    return claims.region(kind, ecef_m, reach_m + kWalkingMS * kMiddleToFixS, hal::kNoLimit, premise).places;
+    const Vec3 ecef_m = setting.reference.moved(way_m).ecef - setting.reference.ecef;
+    return claims.region(kind, ecef_m, reach_m, hal::kNoLimit, premise).places;
   };
-  state("own_ride", setting.travel_m.head<2>(), setting.own_ride.reach_m,
+  state("own_ride", setting.travel_m, setting.own_ride.reach_m + kWalkingMS * kMiddleToFixS,
         {.own_signal = Premise::OwnSignal::kSound}) = {{}, {0, -1, kMiddleS}};
   if (!sums.pool) return;
-  std::vector<hal::Place> places;
-  Vec2 velocity_m_s = input.carried_m_s;
+  std::vector<hal::Place> places{{}};
+  Vec3 way_m = setting.travel_m;
   for (std::size_t i = 0; i < sums.pool->grids.size(); ++i) {
     const DeviceId peer = sums.pool->grids[i]->id.device;
-    velocity_m_s += sums.pool->joint.shares[i] * relative_to(input, peer)->velocity_m_s;
-    places.push_back({peer, sums.pool->joint.shares[i]});
     places.push_back({peer, -sums.pool->joint.shares[i], kMiddleS});
+    way_m -= sums.pool->joint.shares[i] * relative_to(input, peer)->offset_m;
   }
-  state("pool_ride", velocity_m_s * kMiddleToFixS, pool_ride_m(*sums.pool, setting), {.wrong_peers = 0}) =
-      places;
+  const Geometry& geometry = setting.geometry();
+  const double reach_m = ride_reach_m(setting.own_ride, pool_ride_m(*sums.pool, setting), geometry);
+  state("pool_ride", way_m, reach_m + integrity::horizontal_level_m(geometry.allowance),
+        {.own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
+         .ride = Premise::Ride::kSome,
+         .wrong_peers = 0}) = places;
 }
 
 // The own grid places its signal, sound or not, if the venue is no harsher than the residuals have shown.

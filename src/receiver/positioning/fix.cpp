@@ -71,16 +71,12 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
                     setting.own_earlier};
   if (!sums.pool) return evidence;
 
-  // The own window dates any ride of this device, unless it never shows the signal: the ride may then be
-  // older. The pool's power shows a ride of all, and the ranges one of some.
   const double by_power_m = pool_ride_m(*sums.pool, setting);
   evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
     const Geometry& geometry = setting.geometries[rung];
-    const double by_peers_m = std::max(by_power_m, geometry.ride_m);
-    const double ride_m = setting.own_ride.is_dated ? std::min(own_ride_m, by_peers_m) : by_peers_m;
     evidence.pool->margins.push_back({setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry),
-                                      std::max(ride_m, geometry.peers_ride_m)});
+                                      ride_reach_m(setting.own_ride, by_power_m, geometry)});
   }
   evidence.influence = influence_on(*sums.pool, sums.dissenting);
   for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {

@@ -51,6 +51,14 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
                   own_share * setting.own_ride.reach_m);
 }
 
+// The own window dates any ride of this device, unless it never shows the signal: the ride may then be older.
+// The pool's power shows a ride of all, and the ranges one of some. Only the ranges show one that the peers
+// made, or that had ended before the signal.
+double ride_reach_m(const integrity::OwnRide& own, double by_power_m, const Geometry& geometry) {
+  const double by_peers_m = std::max(by_power_m, geometry.ride_m);
+  return std::max(own.is_dated ? std::min(own.reach_m, by_peers_m) : by_peers_m, geometry.peers_ride_m);
+}
+
 double signal_to_fix_s(const Sum& sum) {
   double to_fix_s = kMiddleToFixS;
   for (std::size_t i = 0; i < sum.grids.size(); ++i)
