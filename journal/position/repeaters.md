@@ -77,6 +77,32 @@ Sound devices pay at a cold start. In eleven sound scenarios of 7 to 40 devices,
 possible for the first 0 to 8 s of signal. It stayed so for good only at the devices that had no layout, 4 of 20 where ranges reached 50 m. They
 state 10 km there. A neighbourhood with nobody above 22 dB-Hz never pays.
 
+## One table of evidence
+
+The rules above grew to a count of all the strong devices, a count of each group, a memory of pairs for starved links, and a hold for each.
+Checking the claim "there is no repeater" found it false in 137 of a million fixes, and two scenarios still broke a bound. Both came from
+forgetting: a device that was silent for 4 s or faint for 3 left the list of candidates.
+
+An antenna does not move, so places of any age can be compared. Records now last 16 s, in which one neighbour in 3,500 stays silent at the
+envelope's loss. That replaced the memory of pairs. Each group gives one of four kinds of evidence, and the state follows from the strongest.
+
+The long memory then caused three faults of its own, each found by a test or a random scenario:
+
+| Fault | Cause | Change |
+|---|---|---|
+| Three liars in a sound hall of 20 to 24 dB-Hz gave everybody 10 km. | Half of the hall had dipped under 22 dB-Hz within 16 s, and counted as candidates without a place. | A signal is lost only if it falls by 9 dB. |
+| A repeater that began together with a clock jump was excluded for an epoch. | Half of the devices were silent, and their old places followed the ranges. | Old places may complete the count of five when the new ones speak for one antenna. |
+| A repeater without gain was excluded for up to three epochs. | The devices left their places a few at a time, so no epoch had a majority. | Places that are lost or leap within 4 s are counted together. |
+
+A seen repeater used to acquit a strong peer whose place lay away from the antenna. Wrong barometers scattered one antenna's places, and 20 fixes broke their bounds by up
+to 5.2 times. No strong peer is acquitted now.
+
+While a repeater was merely possible, every peer counted as wrong. Twenty devices under open sky whose ranging reaches 30 m always have some group of five that cannot be
+refuted, so they stated 10 km. Only the members of such groups count now. The rest show that the device is within the link's range of them, and the median bound is 1.25 km.
+
+The claim itself had to be restated. Eight of 22 devices under an antenna 1.15 km off lost the signal, followed their sound peers, and never found it. Nothing can tell that from a
+fade, and their grids mislead nobody. The device claims only that no more of the *strong* peers are wrong than it allows for.
+
 ## Not done
 
 - The signals' heights are not compared, so a narrow tower of strong devices never excludes the repeater.
