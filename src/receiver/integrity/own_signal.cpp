@@ -167,7 +167,9 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
                                                       (latch_ == Latch::kMoved || hypothesis.device));
   hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && may_be_in_crowd) ||
                        witnesses.can_object() || (witnesses.is_crowd && (may_have_jumped || is_astray()));
-  if (hypothesis.is_displaced || latch_ == Latch::kMoved) hypothesis.wrong_peers = fifth_of(most_neighbours_);
+  // A pocket of that crowd may hold all its wrong devices, and they may share this one's signal.
+  if (hypothesis.is_displaced && 2 * witnesses.neighbours <= most_neighbours_)
+    hypothesis.wrong_peers = fifth_of(most_neighbours_);
   return hypothesis;
 }
 

@@ -194,6 +194,15 @@ TEST_F(OwnSignalTest, AJumpIsDisplacedUntilTheSignalComesBackAndLatchedForGood) 
   EXPECT_FALSE(back.device);
 }
 
+TEST_F(OwnSignalTest, OnlyADisplacedSignalInAPocketCountsTheWrongPeersOfTheWholeCrowd) {
+  witnesses_ = crowd(600, 60);
+  run(10, at(0, 100));
+  EXPECT_EQ(run(5, at(500, 100)).wrong_peers, 0U);
+  witnesses_ = crowd(12, 12);
+  EXPECT_EQ(epoch(at(500, 100)).wrong_peers, 120U);
+  EXPECT_EQ(epoch(at(0, 100)).wrong_peers, 0U);
+}
+
 TEST_F(OwnSignalTest, ASignalThatIsDrawnOffInStepsHasJumped) {
   run(21, at(0, 440));
   for (const double east_m : {150, 300, 445, 445, 445}) epoch(at(east_m, 440));
