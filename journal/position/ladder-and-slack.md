@@ -23,9 +23,10 @@ So the geometry sets the small and the sampled pools, and the signal sets the we
 | Only the lasting part of the residuals is inflated | Noise is new in every epoch, and its variance is known | `abyss` 78.8 to 71.9 m with the next two, and 35 to 65% good. A lone device at 15 to 20 dB-Hz: 105 to 92 m |
 | The exact tail of an ellipse, where a line and a circle were interpolated | It is that of a line over the root of one less the roundness | 1.5% of every bound |
 | One to three standard errors on the measured scatter, where there were always three | An estimate with a relative error *r* needs *K*² *r* / 4 of them | GPS alone 52.4 to 50.7 m |
+| The envelope's variance at the plain risk, where residuals are too few to help. The time takes the risk of a wrong system where there is only one | The choice does not look at the residuals | 3 to 6% of GPS bounds |
 
 `separation_bench`, with 400,000 fixes at the edge of the envelope, gave the same tails before and after: one fix in 100,000 passes 0.78 of its
-bound with GPS, and 0.70 with three systems.
+bound with GPS, and 0.70 with three systems. With the last row, one GPS fix in a million passes 0.83.
 
 ## What was not built
 
@@ -39,8 +40,9 @@ bound with GPS, and 0.70 with three systems.
   1 + *K*² / √(4π ν) times as often as a known variance's, which is 3 at 25 degrees of freedom.
 - **The cap of the excess path at five times its mean.** Three satellites at that cap are as likely as the bound's risk, and reach as far as the Gaussian does.
 
-With GPS alone, the one poor sky in eight is set by `time_step`: its eight satellites cannot tell the time from the place. Only a reading of the
-data bits in every epoch would exclude that.
+With GPS alone, two skies in sixteen stay poor, and both have eight satellites. In one, the satellites cannot tell the time from the place, and `time_step`
+gives 73 m where the rest give 65. Only a reading of the data bits in every epoch would exclude that. In the other, one satellite is hardly checked by the rest. Its
+level is 84 m, and 74 m even with no wrong peer, since a reflection and a wrong barometer may come together.
 
 ## Two claims that were false
 

@@ -84,6 +84,14 @@ Venue venue_of(std::span<const Pseudorange> ranges, const Subset& best) {
   return venue;
 }
 
+// Whether the residuals of a typical venue would narrow a region by more than measuring the variance costs.
+// They do not where they are few, and the envelope is little worse than such a venue. The choice must not
+// look at the residuals themselves, or the two regions would add their risks.
+bool is_worth_measuring(const Venue& venue, double freedom, double risk) {
+  const Quantiles measured(risk / kUnknownVarianceCost);
+  return PossibleShare(measured, freedom)(venue.expected_share) * measured.plane() < Quantiles(risk).plane();
+}
+
 // The region about each subset that has the same degrees of freedom and the same risk.
 class Regions {
  public:
@@ -91,13 +99,15 @@ class Regions {
       : question_(question),
         venue_(venue),
         freedom_(std::max(freedom, 0)),
-        quantiles_(risk / kUnknownVarianceCost),
+        measures_variance_(is_worth_measuring(venue, freedom_ + question.earlier.misfit.freedom, risk)),
+        quantiles_(measures_variance_ ? risk / kUnknownVarianceCost : risk),
         known_(Quantiles(risk).plane() / quantiles_.plane()),
         possible_(quantiles_, freedom_ + question.earlier.misfit.freedom),
         threat_(threat) {}
 
   // The share of the envelope's variance that is possible, which grows with a subset's chi-square.
   double share(double chi2) const {
+    if (!measures_variance_) return std::max(venue_.least_share, 1.0);
     const Earlier& earlier = question_.earlier;
     const double now = chi2 / std::max(freedom_, 1.0);
     const double before = earlier.misfit.freedom > 0 ? earlier.misfit.chi2 / earlier.misfit.freedom : 0;
@@ -180,6 +190,7 @@ class Regions {
   const SeparationInput& question_;
   const Venue& venue_;
   double freedom_;
+  bool measures_variance_;
   Quantiles quantiles_;
   double known_;  // scales a variance that is not measured, and so does not bear the cost of that
   PossibleShare possible_;
@@ -188,11 +199,11 @@ class Regions {
 
 // A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
 void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const SeparationInput& question,
-                const Venue& venue, Separation& separation) {
+                const Venue& venue, Separation& separation, double spare_risk = 0) {
   const double scale = std::max(venue.expected_share, subset.chi2 / std::max(subset.freedom, 1));
   const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
   const double chance = std::min(row_of(threat).prior * (evidence > 0 ? std::exp(evidence) : 1), 1.0);
-  const double risk = row_of(threat).risk * question.risk_factor / chance;
+  const double risk = (row_of(threat).risk + spare_risk) * question.risk_factor / chance;
   if (risk >= 1) return;
   const Regions regions(question, venue, subset.freedom, risk, threat);
   regions.cover(subset, regions.share(subset.chi2), separation);
@@ -246,7 +257,11 @@ void Separator::add(std::span<const Pseudorange> ranges) {
   });
 
   const Subset stepped = fit.without(fit.time());
-  cover_rare(stepped, fit.all(), Threat::kTimeStep, question, venue, separation);
+  // One system has no hypothesis of a wrong system, and tells the time least well, so the time takes that
+  // risk.
+  const bool is_one_system = equations.count(ranges.front().system) == std::ssize(ranges);
+  cover_rare(stepped, fit.all(), Threat::kTimeStep, question, venue, separation,
+             is_one_system ? row_of(Threat::kSystem).risk : 0);
   best.freedom = stepped.freedom;
   for (Eigen::Index i = 0; i < fit.time(); ++i) {
     cover_rare(fit.without(stepped, fit.time(), i), best, Threat::kTimeStepAndSatellite, question, venue,
