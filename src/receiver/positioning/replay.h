@@ -17,7 +17,7 @@ inline constexpr std::string_view kTakenOnTrust =
     "record: "
     "the satellites' places, each grid's alignment, the error of the relative geometry, which grids passed "
     "the "
-    "gate, and the integrity monitor's memory.";
+    "gate, the own window's reach of a ride, and the integrity monitor's memory.";
 
 // Sums exactly `grids`. Throws InputError if the alignment is malformed or is for other grids.
 std::optional<hal::Fix> recompute_fix(ByteView alignment, std::span<const hal::GridId> grids,
