@@ -2,6 +2,7 @@
 
 #include <Eigen/LU>
 
+#include "base/statistics.h"
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
@@ -95,8 +96,19 @@ void PlaceSearch::add(const Place& place) { keep({place}); }
 
 void PlaceSearch::descend(const Place& start, double slack_m) { settle({start}, slack_m); }
 
-void PlaceSearch::descend_raised(const Vec2& start_m, double raised_m, double slack_m) {
-  settle({{.placed = true, .position_m = start_m}, raised_m}, slack_m);
+void PlaceSearch::descend_raised(const Vec2& start_m) {
+  std::vector<double> rises_m;
+  std::vector<double> lengths_m;
+  for (const Leg& leg : legs_) {
+    rises_m.push_back(leg.rise_m);
+    lengths_m.push_back(leg.length_m);
+  }
+  const double level_m = median(rises_m);
+  const double length_m = median(lengths_m);
+  // Partners that are much nearer than most may share the error, and must not hold the descent back.
+  for (const Leg& leg : legs_) pairs_[leg.pair].is_near = leg.length_m < length_m / 2;
+  for (const double side : {-1, 1})
+    settle({{.placed = true, .position_m = start_m}, level_m + side * length_m}, std::abs(length_m) / 2);
 }
 
 PlaceSearch::Choice PlaceSearch::choose(Move move) const {
@@ -150,6 +162,7 @@ double PlaceSearch::step(Candidate& candidate, double slack_m) const {
   for (const Leg& leg : legs_) {
     const Pair& pair = pairs_[leg.pair];
     if (pair.partner_is_biased && place.is_clearly_biased()) continue;
+    if (pair.is_near && candidate.raised_m) continue;
     Vec3 gradient = offset_m(leg, candidate);
     const double distance_m = gradient.norm() + 1e-6;
     gradient *= 1 / distance_m;

@@ -43,8 +43,8 @@ class PlaceSearch {
   // Adds the minimum that a descent from `start` reaches. The ranges are first taken to be `slack_m` less
   // precise than they are, so that none is rejected before the place has come near.
   void descend(const Place& start, double slack_m);
-  // The same if the device is higher than its barometer says, by an amount that starts at `raised_m`.
-  void descend_raised(const Vec2& start_m, double raised_m, double slack_m);
+  // Adds the minima above and below its partners, where the device may be if its barometer is wrong.
+  void descend_raised(const Vec2& start_m);
 
   struct Choice {
     Place place;
@@ -61,6 +61,7 @@ class PlaceSearch {
     double wide_variance_m2;  // of one residual, with a margin for the partner's place
     double share;             // of each ranging in that mean
     bool partner_is_biased;
+    bool is_near = false;
   };
   // One ranging, seen from the device.
   struct Leg {

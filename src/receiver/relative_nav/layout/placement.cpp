@@ -99,10 +99,7 @@ Minima locate(int slot, const RangeGraph& graph, Layout& layout, const std::opti
   // It may be among its peers, with ranges that are all too long, or above or below them.
   const Vec2 among_m = median_of_peers_m(slot, graph, layout);
   if (graph.degree(slot) > kPeersPerWrong) search.descend(biased_at(among_m), kSlackM);
-  if (slot == kSelf) {
-    for (const double sign : {-1, 1})
-      search.descend_raised(among_m, sign * nearest->range_m, kSlackM + radius_m / 2);
-  }
+  if (slot == kSelf) search.descend_raised(among_m);
   if (sky) {
     const double sigma_m = std::sqrt(sky->variance_m2);
     search.descend({.placed = true, .position_m = sky->position_m}, sigma_m);
