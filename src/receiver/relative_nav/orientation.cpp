@@ -1,6 +1,7 @@
 #include "relative_nav/orientation.h"
 
 #include <Eigen/LU>
+#include <utility>
 
 #include "relative_nav/layout/consistency.h"
 
@@ -80,11 +81,14 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, Loca
   take_sky(fresh, survey, instant);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
-  // A mean that has not been renewed is older than the steps that limit the slip.
   for (int slot = 0; slot < kSlots; ++slot)
     unseen_epochs_[slot] = tracker.sky()[slot] ? 0 : unseen_epochs_[slot] + 1;
-  std::erase_if(evidence_.groups[RotationEvidence::kSky],
-                [&](const Match& match) { return unseen_epochs_[match.slot] > kMostUnseenShare * memory_s; });
+  // A mean that has not been renewed is older than the steps that limit the slip. And the limit on wrong
+  // neighbours does not count a peer that has left.
+  std::erase_if(evidence_.groups[RotationEvidence::kSky], [&](const Match& match) {
+    return survey.may_have_left(match.slot, instant) ||
+           unseen_epochs_[match.slot] > kMostUnseenShare * memory_s;
+  });
   evidence_.slip_rad = slip_rad(tracker.layout(), evidence_.groups[RotationEvidence::kSteps], rotation_.best);
 }
 
@@ -118,12 +122,16 @@ void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalN
     Means& means = sky_means_[match.slot];
     match.target_m -= shift_m;
     if (means.weight > 0) {
-      // One that disagrees with its own past counts for little, until that has faded.
+      // Only the devices that are wrong in this epoch are limited in number, so no mean may stay wrong once
+      // its device is sound. One that a position contradicts is set aside, and a second such position
+      // replaces it.
       const Vec2 way_m = match.source_m - means.frame_m;
       const Vec2 surprise_m = match.target_m - means.seen_m - rotation_.mean * way_m;
       const double variance_m2 =
           match.variance_m2 + rotation_.covariance_m2(way_m).trace() + 1 / means.weight;
-      match.variance_m2 *= 1 + square(surprise_m.squaredNorm() / (square(kSurpriseSigmas) * variance_m2));
+      const bool contradicts = surprise_m.squaredNorm() > square(kSurpriseSigmas) * variance_m2;
+      if (std::exchange(means.is_contradicted, contradicts) && contradicts) means = {};
+      if (means.is_contradicted) continue;
     }
     means.add(match, 1 / match.variance_m2);
     const Node& node = survey.node(match.slot);
@@ -137,7 +145,7 @@ MatchGroup Orientation::sky_matches(const LayoutTracker& tracker) const {
   MatchGroup group;
   for (int slot = 0; slot < kSlots; ++slot) {
     const Means& means = sky_means_[slot];
-    if (means.weight < kLeastWeight) continue;
+    if (means.weight < kLeastWeight || means.is_contradicted) continue;
     // A mean that nothing renews grows vaguer as its weight fades.
     const double noise_m2 = (means.squared_weights_m2 / means.weight + 1) / 2 / means.weight;
     const double lasting_m2 =

@@ -35,6 +35,7 @@ class Orientation {
     double weight = 0;
     double standing_weight = 0;     // the part of it from epochs in which the device stood
     double squared_weights_m2 = 0;  // the sum of weight^2 * variance
+    bool is_contradicted = false;   // by the latest sky position
 
     void add(const Match& match, double match_weight);
     void fade(double factor);

@@ -39,6 +39,18 @@ TEST(Survey, ALateReportStillCarriesWhatNoneHas) {
   EXPECT_TRUE(survey.take_report(kStart + 13 * kTurn).rangings.empty());
 }
 
+TEST(Survey, APeerMayHaveLeftOnceItIsUnlistedOrSilentForTwoEpochs) {
+  Survey survey(1);
+  survey.add_report(2, {kStart, Vec2::Zero(), {}, {}}, kStart);
+  const int slot = survey.slot_of(2).value_or(kSelf);
+  EXPECT_FALSE(survey.may_have_left(slot, kStart + kNsPerSecond));
+  EXPECT_TRUE(survey.may_have_left(slot, kStart + 2 * kNsPerSecond));
+  hal::Readings readings;
+  readings.neighbours = {3};
+  survey.add_readings(readings, kStart);
+  EXPECT_TRUE(survey.may_have_left(slot, kStart));
+}
+
 TEST(Proximity, KnowsANeighbourThatIsNoPeerForHalfAMinute) {
   Survey survey(1);
   const LayoutTracker tracker;

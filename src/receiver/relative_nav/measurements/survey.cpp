@@ -14,6 +14,8 @@ constexpr LocalNs kWindowNs = 11 * kNsPerSecond;
 constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
 constexpr int kMostRank = 64;
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
+// From the start of the last epoch to the instant of this one.
+constexpr LocalNs kTwoEpochsNs = 1500 * kNsPerMs;
 constexpr LocalNs kSilenceNs = 4 * kNsPerSecond;
 constexpr std::size_t kMostWaiting = 3 * kSlots * kMaxReportRangings;
 constexpr std::size_t kMostEdges = 12 * kSlots * kMaxReportRangings;
@@ -56,6 +58,7 @@ Survey::Survey(DeviceId self) {
 
 void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
   Node& self = nodes_[kSelf];
+  if (readings.neighbours) std::ranges::sort(neighbours_.emplace(*readings.neighbours));
   for (const hal::MotionSample& sample : readings.motion) {
     self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
   }
@@ -256,6 +259,12 @@ void Survey::forget_clock(int slot) {
   for (Edge& edge : edges_) {
     if (edge.from == slot || edge.to == slot) edge.offset_ns.reset();
   }
+}
+
+bool Survey::may_have_left(int slot, LocalNs instant) const {
+  const Node& node = nodes_[slot];
+  const bool is_listed = !neighbours_ || std::ranges::binary_search(*neighbours_, node.id);
+  return slot != kSelf && (!is_listed || node.heard_at < instant - kTwoEpochsNs);
 }
 
 std::optional<int> Survey::slot_of(DeviceId id) const {

@@ -74,6 +74,8 @@ class Survey {
   void forget(int slot);
 
   std::optional<int> slot_of(DeviceId id) const;
+  // Whether a peer is off the list of neighbours, or has been silent in this epoch and the one before.
+  bool may_have_left(int slot, LocalNs instant) const;
   const Node& node(int slot) const { return nodes_[slot]; }
   // By the reference barometer of this device's venue.
   std::optional<double> reference_error_m() const { return reference_error_m_; }
@@ -106,6 +108,7 @@ class Survey {
   BySlot<Node> nodes_;
   BySlot<Tag> tags_{};
   Renewed renewed_;
+  std::optional<std::vector<DeviceId>> neighbours_;  // sorted
   StampClock stamp_clock_;
   bool known_foreign_ = false;  // as the last readings said of this device's timestamps
   std::optional<double> reference_error_m_;
