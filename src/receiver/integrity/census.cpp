@@ -91,15 +91,15 @@ double Census::witness(DeviceId peer) const {
 // Only the order on the ring is by lot. A partition, a slow link or the wrong neighbours themselves can
 // decide who is heard. So the silent among the drawn count as drawn, and all who are heard beyond them may be
 // wrong.
-WrongPeers Census::count_wrong(std::span<const DeviceId> drawn) const {
+WrongPeers Census::count_wrong(std::size_t neighbours, std::span<const DeviceId> drawn) const {
   std::size_t heard = 0;
   std::size_t beyond = 0;
   for (const auto& [id, neighbour] : neighbours_) {
     heard += neighbour.is_heard() ? 1 : 0;
     beyond += neighbour.is_heard() && !std::ranges::binary_search(drawn, id) ? 1 : 0;
   }
-  const std::size_t fifth = fifth_of(neighbours_.size());
-  return most_wrong_peers(neighbours_.size(), drawn.size()).plus(beyond, std::min(heard, fifth));
+  const std::size_t fifth = fifth_of(neighbours);
+  return most_wrong_peers(neighbours, drawn.size()).plus(beyond, std::min(heard, fifth));
 }
 
 // The witnesses that are not heard, and may only have lost their last messages. If nobody at all is heard,
@@ -123,7 +123,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   std::erase_if(neighbours_,
                 [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_heard(); });
   Witnesses witnesses;
-  witnesses.wrong_peers = count_wrong(sample.drawn);
+  witnesses.neighbours = neighbours_.size() + (sample.has_stranger ? 1 : 0);
+  witnesses.wrong_peers = count_wrong(witnesses.neighbours, sample.drawn);
   witnesses.undecided = count_unlucky();
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
@@ -160,7 +161,6 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
   witnesses.undecided += real(inquiring ? unheard : newly_listed);
 
-  witnesses.neighbours = neighbours_.size();
   witnesses.is_crowd = witnesses.neighbours >= kEnvelope.sound_neighbours;
   // A link with room for more peers hears all who are in reach. A full one hears a sample.
   const double sampled =
@@ -178,7 +178,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
       link_kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
     witnesses.known = witnesses.unheard = witnesses.undecided = witnesses.untestable = 0;
-  // A small group that hears a stranger may have met a crowd of any size.
+  // A small group that hears several strangers may have met a crowd of any size.
   if (sample.list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;
     witnesses.wrong_peers = WrongPeers::exactly(heard);

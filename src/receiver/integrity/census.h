@@ -71,7 +71,7 @@ class Census {
     double witness() const;
   };
 
-  WrongPeers count_wrong(std::span<const DeviceId> drawn) const;
+  WrongPeers count_wrong(std::size_t neighbours, std::span<const DeviceId> drawn) const;
   double count_unlucky();
 
   std::map<DeviceId, Neighbour> neighbours_;

@@ -76,23 +76,28 @@ Contact* Admission::admit(const Header& header, const LinkTime& now) {
     contact->told = {};
     contact->deaf_since.reset();
   }
-  note_heard(*contact, header.terms, now.local);
+  note_heard(*contact, header, now.local);
   contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
   return contact->allowance.take() ? contact : refuse(counters.over_limit);
 }
 
-void Admission::note_heard(Contact& contact, const Terms& terms, LocalNs now) {
+void Admission::note_heard(Contact& contact, const Header& header, LocalNs now) {
+  const Terms& terms = header.terms;
   if (end_.discovers()) discovery_.hear(contact.id, now);
   if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
   contact.heard_at = now;
   contact.has_signal = terms.has_signal;
-  if (terms.warns && now - contact.warned_at > kWarningPeriodNs) warned_at_ = contact.warned_at = now;
+  const bool is_peers = terms.hearing || header.cast == Cast::kMulticast;
+  if (terms.warns && is_peers && now - contact.warned_at > kWarningPeriodNs)
+    warned_at_ = contact.warned_at = now;
   if (contact.listed) return;
   // A list that goes on lacking a device is not late: it leaves that one out.
   contact.unlisted_since = contact.unlisted_since.value_or(now);
   if (now - *contact.unlisted_since > kOldestListNs) return;
-  unlisted_ = contact.id;
-  unlisted_at_ = now;
+  if (strangers_[0].first != contact.id) strangers_[1] = strangers_[0];
+  strangers_[0] = {contact.id, now};
+  // One that says it is in a crowd stands for several.
+  if (terms.warns) strangers_[1] = strangers_[0];
 }
 
 // Whether the message may be handed on. One that this device did not ask for would let a member choose to be
@@ -152,10 +157,12 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   return Received{header.from, std::move(*opened->message)};
 }
 
-bool Admission::hears_unlisted(LocalNs now) const {
-  const auto listed = end_.roster.listed();
-  return now - unlisted_at_ < kOldestListNs &&
-         std::ranges::find(listed, unlisted_, &Contact::id) == listed.end();
+std::size_t Admission::strangers(LocalNs now) const {
+  return std::ranges::count_if(strangers_, [&](const auto& stranger) {
+    const Contact* contact =
+        now - stranger.second < kOldestListNs ? end_.roster.find(stranger.first) : nullptr;
+    return contact != nullptr && !contact->listed;
+  });
 }
 
 }  // namespace canopy::link

@@ -20,16 +20,16 @@ class Admission {
   // The datagram's message, if it has one that may be used. It has waited up to `waited_s` to be read.
   std::optional<Received> accept(ByteView datagram, double waited_s, const LinkTime& now);
 
-  // Whether a device that is not in the neighbour list has just been heard.
-  bool hears_unlisted(LocalNs now) const;
-  // Whether a peer has just said so, or that its list has grown to a crowd.
+  // How many devices that are not in the neighbour list have just been heard: none, one, or two for any more.
+  std::size_t strangers(LocalNs now) const;
+  // Whether a peer has just said that it has met a crowd.
   bool is_warned(LocalNs now) const { return now - warned_at_ < kOldestListNs; }
   bool take_greeting() { return std::exchange(is_greeted_, false); }
 
  private:
   bool is_of_interest(const Sealed& sealed, LocalNs now);
   Contact* admit(const Header& header, const LinkTime& now);
-  void note_heard(Contact& contact, const Terms& terms, LocalNs now);
+  void note_heard(Contact& contact, const Header& header, LocalNs now);
   bool is_usable(Contact& contact, const Opened& opened, LocalNs now);
 
   Endpoint& end_;
@@ -38,8 +38,7 @@ class Admission {
   Multicast& multicast_;
   Discovery& discovery_;
   bool is_greeted_ = false;
-  DeviceId unlisted_ = 0;  // the last that was heard
-  LocalNs unlisted_at_ = kLongAgo;
+  std::array<std::pair<DeviceId, LocalNs>, 2> strangers_{{{0, kLongAgo}, {0, kLongAgo}}};  // the latest first
   LocalNs warned_at_ = kLongAgo;
 };
 

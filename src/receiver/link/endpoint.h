@@ -48,7 +48,7 @@ struct Endpoint {
     // A new session keeps counters rising within each.
     if (counter == 0) ++session;
     terms.has_signal = has_signal;
-    terms.warns = now.local < warns_until;
+    terms.warns = terms.warns || now.local < warns_until;
     return {self, session, counter, stamp(now), terms, cast, now.gps.fraction};
   }
 

@@ -19,8 +19,6 @@ constexpr std::size_t kUsualGridBytes = 112;
 constexpr std::size_t kGroupsOnTrial = 2;
 // The most of the budget, and of a shared channel's time, that the search for witnesses takes.
 constexpr double kSearchShare = 0.15;
-// The envelope covers a device under a repeater once it has this many neighbours.
-constexpr std::size_t kCrowd = 10;
 // A device warns its peers for this long, so that a lost datagram is made up for.
 constexpr LocalNs kWarningNs = 1200 * kNsPerMs;
 // Peers lie a little further round the ring than their number, because some neighbours refuse or stay silent
@@ -121,7 +119,8 @@ void PeerLink::State::plan_search(LocalNs now) {
 // The envelope covers a small group under a repeater from the moment that a crowd is in reach. The first of
 // the group to learn of more devices therefore tells the others, whose lists may be two seconds older.
 void PeerLink::State::warn_of_crowd(const LinkTime& now) {
-  const bool is_small_group = end.roster.listed().size() < kCrowd && !admission.hears_unlisted(now.local);
+  const std::size_t strangers = admission.strangers(now.local);
+  const bool is_small_group = end.roster.listed().size() + strangers < kCrowd && strangers < 2;
   if (std::exchange(was_small_group, is_small_group) && !is_small_group) {
     end.warns_until = now.local + kWarningNs;
     greeter.greet_peers(now);
@@ -263,11 +262,13 @@ void PeerLink::note_signal(bool shows_signal) {
 
 Sample PeerLink::sample(LocalNs now) const {
   const State& state = *state_;
+  const std::size_t strangers = state.admission.strangers(now);
   Sample sample{state.places(),
                 {},
                 state.search.unheard_with_signal(),
                 state.search.unasked(),
-                state.admission.hears_unlisted(now) || state.admission.is_warned(now)};
+                strangers > 1 || state.admission.is_warned(now),
+                strangers > 0};
   const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;
   for (const Contact* contact : state.end.roster.listed()) {
     if (contact->rank < drawn) sample.drawn.push_back(contact->id);

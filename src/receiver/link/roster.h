@@ -13,6 +13,8 @@ namespace canopy::link {
 inline constexpr int kLeastUnicastDemand = 148;
 // Terms hold this long after they arrive: two lost messages in a row break nothing.
 inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
+// The envelope covers a device under a repeater once it has this many neighbours, or witnesses.
+inline constexpr std::size_t kCrowd = 10;
 inline constexpr double kSenderBurst = 12;
 // In ranks. It keeps a link from flapping as neighbours come and go.
 inline constexpr int kIncumbentBonus = 6;

@@ -17,8 +17,11 @@ struct Sample {
   // answered, and how many it has not asked lately.
   double unheard_with_signal = 0;
   double unasked = 0;
-  // A device that is not in the list of neighbours has just been heard, here or by a peer.
+  // Several devices that are not in the list of neighbours have just been heard, here or by a peer. A crowd
+  // of any size may be in reach.
   bool list_is_late = false;
+  // One such device has been heard, as when a newcomer enters.
+  bool has_stranger = false;
 };
 
 }  // namespace canopy::link

@@ -104,13 +104,15 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   air_free_at_ = std::max(air_free_at_, now.local) + to_ns(turn_s(bytes));
 
   const int links = std::max(static_cast<int>(served() + end_.roster.subscriptions().size()), 1);
+  const bool hears = now.local - contact.heard_at < kLeaseNs;
   const Terms terms{.wanted = wanted,
-                    .hearing = now.local - contact.heard_at < kLeaseNs,
+                    .hearing = hears,
                     .rank = contact.rank,
                     .demand = demand_,
                     .grant = wanted ? grant_for(contact, now.local) : 0,
                     .ranging = (end_.budget.rangings_per_second() * kRangingSteps + links - 1) / links,
-                    .multicasting = allowance_.multicasting};
+                    .multicasting = allowance_.multicasting,
+                    .warns = !hears && end_.roster.listed().size() >= kCrowd};
   granted_total_ += std::max(terms.grant - contact.granted.highest(now.local), 0);
   end_.budget.note_granted(now.local, granted_total_);
   contact.granted.note(now.local, terms.grant);

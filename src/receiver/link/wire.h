@@ -33,7 +33,9 @@ struct Terms {
   int ranging = 0;
   bool multicasting = false;  // multicast works for it
   bool has_signal = false;    // its own grids show signal
-  bool warns = false;         // it was in a small group, and has just met more devices
+  // To a peer: it was in a small group, and may just have met a crowd. To one that it does not hear: it is in
+  // a crowd.
+  bool warns = false;
 };
 
 // Everything in a datagram but the message. The first four fields and the cast travel in the clear, and make

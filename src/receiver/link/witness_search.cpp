@@ -5,8 +5,6 @@ namespace {
 
 constexpr unsigned kSignalEpochs = 4;
 constexpr int kLeastEpochsWithSignal = 3;
-// The witnesses that the envelope gives a device under a repeater.
-constexpr std::size_t kWitnesses = 10;
 // Peers find the signal within seconds of each other, so a search that is younger than this displaces none.
 constexpr LocalNs kReserveAfterNs = 3 * kNsPerSecond;
 // No neighbour is asked more often.
@@ -47,9 +45,8 @@ void WitnessSearch::update(LocalNs now, std::span<Contact* const> listed, std::s
   // A link whose places are nearly all free greets its silent neighbours anyway, and would hear those that
   // are in reach.
   const bool is_full = listed.size() > places && 4 * (peers + 1) > places;
-  const bool lacks_witnesses =
-      peers_with_signal < 2 || peers_with_signal * listed.size() < kWitnesses * peers;
-  const bool is_searching = is_full && lacks_witnesses && has_signal() && listed.size() >= kWitnesses;
+  const bool lacks_witnesses = peers_with_signal < 2 || peers_with_signal * listed.size() < kCrowd * peers;
+  const bool is_searching = is_full && lacks_witnesses && has_signal() && listed.size() >= kCrowd;
   searching_since_ = is_searching ? std::optional(searching_since_.value_or(now)) : std::nullopt;
 
   // Those whose answers were lost are taken to be like those whose answers came.

@@ -44,12 +44,12 @@ TEST_F(LinkGuard, AStrangerInTheNeighbourListGetsNothingInAndNoMessageOut) {
 
 TEST_F(LinkGuard, OnlyAMemberThatIsStillUnlistedShowsTheListToBeLate) {
   deliver({sealed(header_of(), NetworkKey{9})});
-  EXPECT_FALSE(link->sample(now().local).list_is_late);
+  EXPECT_FALSE(link->sample(now().local).has_stranger);
   deliver({sealed(header_of())});
-  EXPECT_TRUE(link->sample(now().local).list_is_late);
-  EXPECT_FALSE(link->sample(now().local + 3 * kNsPerSecond).list_is_late);
+  EXPECT_TRUE(link->sample(now().local).has_stranger);
+  EXPECT_FALSE(link->sample(now().local + 3 * kNsPerSecond).has_stranger);
   link->set_neighbours(std::array{kPeer});
-  EXPECT_FALSE(link->sample(now().local).list_is_late);
+  EXPECT_FALSE(link->sample(now().local).has_stranger);
 }
 
 TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
@@ -57,7 +57,7 @@ TEST_F(LinkGuard, AMemberThatTheListLeavesOutForGoodDoesNotKeepItLate) {
     wait(1);
     deliver({sealed(header_of())});
   }
-  EXPECT_FALSE(link->sample(now().local).list_is_late);
+  EXPECT_FALSE(link->sample(now().local).has_stranger);
 }
 
 TEST_F(LinkGuard, EveryChangedBitAndEveryCutIsRefused) {
@@ -111,6 +111,16 @@ TEST_F(LinkGuard, AThirdMemberCannotReadAUnicastAndItsSenderDoesNotTakeItBack) {
   EXPECT_FALSE(Sealer(kPeer, certified(kPeer)).open(split(datagram).value_or(Sealed{})));
 }
 
+TEST_F(LinkGuard, OneStrangerThatIsInACrowdShowsTheListToBeLate) {
+  Header header = header_of();
+  header.terms.hearing = false;
+  header.terms.warns = true;
+  deliver({greeting(header)});
+  EXPECT_TRUE(link->sample(now().local).list_is_late);
+  link->set_neighbours(std::array{kPeer});
+  EXPECT_FALSE(link->sample(now().local).list_is_late);
+}
+
 TEST_F(LinkGuard, AMessageWithoutAGrantIsRefused) {
   befriend({kPeer});
   link->set_neighbours({});
@@ -122,10 +132,13 @@ TEST_F(LinkGuard, AMessageWithoutAGrantIsRefused) {
   EXPECT_GT(link->counters().over_limit, 0);
 }
 
-TEST_F(LinkGuard, ASmallGroupIsWarnedAtOnceOfAStrangerAndAForgerCannotKeepItInDoubt) {
+TEST_F(LinkGuard, ASmallGroupIsWarnedAtOnceOfTwoStrangersAndAForgerCannotKeepItInDoubt) {
   befriend({kPeer});
   sent.clear();
   deliver({greeting(header_of(kPeer + 1))});
+  EXPECT_FALSE(last_sent_to(kPeer).terms.warns || link->sample(now().local).list_is_late);
+  deliver({greeting(header_of(kPeer + 2))});
+  EXPECT_TRUE(link->sample(now().local).list_is_late);
   EXPECT_TRUE(last_sent_to(kPeer).terms.warns);
   wait(3);
   int doubtful_s = 0;

@@ -89,7 +89,7 @@ TEST_P(LinkReplay, CannotMakeALoneDeviceBelieveInACrowd) {
   restart();
   for (const Bytes& datagram : recorded) {
     deliver({datagram});
-    EXPECT_FALSE(link->sample(now().local).list_is_late);
+    EXPECT_FALSE(link->sample(now().local).has_stranger);
     EXPECT_FALSE(link->take_greeting());
   }
 }
