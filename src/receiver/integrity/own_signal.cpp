@@ -97,6 +97,13 @@ bool OwnSignal::lies_outside_assistance(const Place& place) const {
   return horizontal_m(assisted.ecef, place.ecef) > assisted.level_m + std::min(place.level_m / 2, kHalfJumpM);
 }
 
+// Anyone may open the hypothesis, but only more witnesses than could ever have been wrong may narrow it.
+bool OwnSignal::has_quorum() const {
+  const Witnesses& witnesses = input_.witnesses;
+  return witnesses.are_heard() &&
+         witnesses.known - witnesses.withholding >= static_cast<double>(fifth_of(most_neighbours_) + 1);
+}
+
 void OwnSignal::compare(const Place& by_peers) {
   const std::optional<OwnSighting>& own = input_.sighting;
   if (own) {
@@ -107,8 +114,9 @@ void OwnSignal::compare(const Place& by_peers) {
     // The peers may have jumped with the signal, so they cannot prevail if the assistance is against them.
     const Place home = track_.expected();
     const bool is_overruled = lies_outside_assistance(own->place) && !lies_outside_assistance(home);
-    const bool is_acquitted =
-        !is_contradicted_ && !is_overruled && horizontal_m(by_peers.ecef, home.ecef) > by_peers.level_m;
+    const bool may_judge = has_quorum() || most_neighbours_ < kEnvelope.sound_neighbours;
+    const bool is_acquitted = may_judge && !is_contradicted_ && !is_overruled &&
+                              horizontal_m(by_peers.ecef, home.ecef) > by_peers.level_m;
     acquittals_ = is_acquitted ? acquittals_ + 1 : 0;
     if (acquittals_ < kInARow) return;
     track_.restart(*own);
@@ -117,11 +125,8 @@ void OwnSignal::compare(const Place& by_peers) {
   }
   acquittals_ = 0;
 
-  // Anyone may open the hypothesis, but only more witnesses than could ever have been wrong may narrow it.
-  const Witnesses& witnesses = input_.witnesses;
-  const double publishing = witnesses.known - witnesses.withholding;
-  if (!witnesses.are_heard() || publishing < static_cast<double>(fifth_of(most_neighbours_) + 1)) return;
-  placed_among_ = witnesses.neighbours;
+  if (!has_quorum()) return;
+  placed_among_ = input_.witnesses.neighbours;
   Place place = by_peers;
   // The own level stands for the errors that all the devices of a venue share.
   place.lasting_m = own ? std::hypot(by_peers.lasting_m, own->place.level_m) : by_peers.level_m;

@@ -60,6 +60,7 @@ class OwnSignal {
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
+  bool has_quorum() const;
   bool is_astray() const;
   bool lies_outside_assistance(const Place& place) const;
 

@@ -269,6 +269,12 @@ TEST_F(OwnSignalTest, OnlyPeersWhoCanTellThePlacesApartClearAJump) {
   EXPECT_FALSE(epoch(at(150, 80), at(150, 40)).is_displaced);
 }
 
+TEST_F(OwnSignalTest, AFewOfACrowdCannotClearAJump) {
+  witnesses_ = crowd(30, 4);
+  epoch(at(0, 80));
+  EXPECT_TRUE(run(20, at(250, 80), at(250, 40)).is_displaced);
+}
+
 TEST_F(OwnSignalTest, PeersWhoJumpedTooCannotPrevailAgainstTheAssistance) {
   epoch(at(0, 80));
   for (int i = 0; i < 20; ++i) EXPECT_TRUE(epoch(at(1400, 80), at(1400, 60)).is_displaced);
