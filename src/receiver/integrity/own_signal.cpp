@@ -145,15 +145,14 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   // A place that proves no lock is no sighting, but a fix may rest on it.
   bool may_have_jumped = !own || (track_.empty() && may_have_moved_unseen({*own}));
   bool has_stayed = false;
+  bool is_vague = false;
   if (own && !track_.empty()) {
     const SignalTrack::Step step = track_.compare(*own);
     may_have_jumped = step == SignalTrack::Step::kLarge || step == SignalTrack::Step::kHidden;
     has_stayed = step == SignalTrack::Step::kStayed;
     const Place home = track_.expected();
-    // Two places this vague cannot exclude a jump, even where they agree.
-    const bool is_vague = horizontal_m(home.ecef, own->ecef) + home.level_m + own->level_m > kEnvelope.jump_m;
-    if (!has_stayed || (is_vague && witnesses.is_crowd && track_.unseen_s() < kInARow))
-      hypothesis.left = home;
+    is_vague = horizontal_m(home.ecef, own->ecef) + home.level_m + own->level_m > kEnvelope.jump_m;
+    if (!has_stayed) hypothesis.left = home;
   }
   if (has_leapt_) hypothesis.left = track_.expected();
 
@@ -172,6 +171,12 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
                                                       (latch_ == Latch::kMoved || hypothesis.device));
   hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && may_be_in_crowd) ||
                        witnesses.can_object() || (witnesses.is_crowd && (may_have_jumped || is_astray()));
+  // Two vague places cannot exclude a jump even where they agree. If nothing else opens the hypothesis, that
+  // jump is its only case, and the device is where its signal was before.
+  if (!hypothesis.is_open && witnesses.is_crowd && is_vague) {
+    hypothesis.is_open = true;
+    hypothesis.before_jump = track_.expected();
+  }
   // A pocket of that crowd may hold all its wrong devices, and they may share this one's signal.
   if (hypothesis.is_displaced && 2 * witnesses.neighbours <= most_neighbours_)
     hypothesis.wrong_peers = fifth_of(most_neighbours_);

@@ -42,6 +42,8 @@ class OwnSignal {
     std::size_t wrong_peers = 0;
     std::optional<Place> device{};  // where witnesses have put the device
     Vec2 device_m_s = Vec2::Zero();
+    std::optional<Place>
+        before_jump{};            // where it is if only a jump that is too vague to see has moved the signal
     std::optional<Place> left{};  // where the signal was, if it may have jumped from there
   };
   // `own` is the place that the own grid gives the fix, if it gives one.

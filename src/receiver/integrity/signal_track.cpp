@@ -34,9 +34,13 @@ Vec3 SignalTrack::median_of(Vec3 Entry::*place) const {
 }
 
 Place SignalTrack::expected() const {
-  std::vector<double> levels_m(entries_.size());
-  std::ranges::transform(entries_, levels_m.begin(), &Entry::level_m);
-  return {median_of(&Entry::ecef) + reckoned_m_, median(levels_m)};
+  const auto median_level_m = [&](double Entry::*level_m) {
+    std::vector<double> levels_m(entries_.size());
+    std::ranges::transform(entries_, levels_m.begin(), level_m);
+    return median(levels_m);
+  };
+  return {median_of(&Entry::ecef) + reckoned_m_, median_level_m(&Entry::level_m),
+          median_level_m(&Entry::vertical_m)};
 }
 
 bool SignalTrack::is_riding(const OwnSighting& sighting) const {
@@ -76,7 +80,8 @@ void SignalTrack::follow(const OwnSighting& sighting) {
 }
 
 void SignalTrack::restart(const OwnSighting& sighting) {
-  entries_ = {{sighting.place.ecef, sighting.place.ecef - ridden_m_, sighting.place.level_m}};
+  entries_ = {{sighting.place.ecef, sighting.place.ecef - ridden_m_, sighting.place.level_m,
+               sighting.place.vertical_m}};
   velocity_m_s_ = sighting.velocity_m_s;
   unseen_s_ = 0;
   reckoned_m_.setZero();
@@ -108,6 +113,7 @@ void SignalTrack::read(ByteReader& in, double down_s, const Vec3& ridden_m) {
     home.less_ridden[axis] = home.ecef[axis] + in.get<float>() + ridden_m[axis];
   }
   home.level_m = in.get<float>();
+  home.vertical_m = kUnbounded;
   unseen_s_ = in.get<float>();
   // If the signal was in its place when the process ended, the envelope covers only a move that is longer
   // than any ride since. After a long time, no search finds a signal that far off.

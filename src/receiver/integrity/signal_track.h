@@ -61,6 +61,7 @@ class SignalTrack {
     Vec3 ecef;         // moved on to the time of the latest
     Vec3 less_ridden;  // where it was, less the assistance's way until then
     double level_m;
+    double vertical_m;
   };
 
   Vec3 median_of(Vec3 Entry::*place) const;

@@ -154,7 +154,8 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));
-  if (moved.left) setting.lately.push_back(region_of(*moved.left));
+  // A height that has changed is no sign of a jump.
+  if (moved.left) setting.lately.push_back(region_of({moved.left->ecef, moved.left->level_m}));
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));
@@ -179,6 +180,7 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
   if (moved.device && (!moved.is_displaced || is_near(*moved.device)))
     places.push_back({"witnessed_place", *moved.device});
   if (moved.is_displaced) return places;
+  if (moved.before_jump) places.push_back({"signal_track", *moved.before_jump});
   if (in_reach_) places.push_back({"link_reach", *in_reach_});
   // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
   // fail.

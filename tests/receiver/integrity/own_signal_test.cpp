@@ -210,14 +210,17 @@ TEST_F(OwnSignalTest, ASignalThatIsDrawnOffInStepsHasJumped) {
 }
 
 TEST_F(OwnSignalTest, OneStrayPlaceOpensItForThatEpochAlone) {
-  run(5, at(0, 200));
-  EXPECT_TRUE(epoch(at(250, 200)).is_open);
-  EXPECT_FALSE(epoch(at(0, 200)).is_open);
+  run(5, at(0, 190));
+  EXPECT_TRUE(epoch(at(250, 190)).is_open);
+  EXPECT_FALSE(epoch(at(0, 190)).is_open);
 }
 
 TEST_F(OwnSignalTest, PlacesTooVagueToExcludeAJumpKeepTheOldOneInReach) {
-  EXPECT_FALSE(run(10, at(0, 100)).left);
-  EXPECT_TRUE(holds(epoch(at(100, 300)).left, 0));
+  EXPECT_FALSE(run(10, at(0, 100)).is_open);
+  const OwnSignal::Hypothesis moved = epoch(at(100, 300));
+  EXPECT_TRUE(moved.is_open);
+  EXPECT_TRUE(holds(moved.before_jump, 0));
+  EXPECT_FALSE(epoch(at(450, 300)).before_jump);
 }
 
 TEST_F(OwnSignalTest, ARideThatTheDopplerOrTheAssistanceShowsIsNoJump) {
