@@ -43,12 +43,19 @@ void OwnSignal::update(const Input& input) {
   if (input.sighting) observe(*input.sighting);
 }
 
-// Witnesses count from the fourth second, and weak ones can take longer to find their signal. So if the first
-// of them fall silent or deaf while the census has yet to decide on the rest, all may have been witnesses.
+// Witnesses count from the fourth second, and weak ones can take longer to show their signal, above all
+// without a clock. So neighbours that go before the census has decided on them may have been witnesses, if
+// the first of them had shown a signal or too many could not be told where to look.
 bool OwnSignal::may_have_had_witnesses() {
   const Witnesses& witnesses = input_.witnesses;
-  const bool were_cut_short = most_known_ >= kFirstWitnesses && witnesses.known < most_known_ / 2;
-  most_known_ = witnesses.can_object() && witnesses.is_link_wide ? std::max(most_known_, witnesses.known) : 0;
+  const double heard = witnesses.known + witnesses.deaf;
+  const bool were_cut_short = (most_known_ >= kFirstWitnesses && witnesses.known < most_known_ / 2) ||
+                              (were_untestable_ && heard < witnesses.needed / 2);
+  const bool is_undecided = witnesses.can_object() && witnesses.is_link_wide;
+  most_known_ = is_undecided ? std::max(most_known_, witnesses.known) : 0;
+  if (heard >= witnesses.needed)
+    were_untestable_ = is_undecided && running_s_ >= kEnvelope.witness_s - 1 &&
+                       witnesses.known + input_.without_clock >= witnesses.needed;
   return witnesses.are_heard() || were_cut_short;
 }
 
@@ -150,9 +157,9 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
     const SignalTrack::Step step = track_.compare(*own);
     may_have_jumped = step == SignalTrack::Step::kLarge || step == SignalTrack::Step::kHidden;
     has_stayed = step == SignalTrack::Step::kStayed;
-    const Place home = track_.expected();
-    is_vague = horizontal_m(home.ecef, own->ecef) + home.level_m + own->level_m > kEnvelope.jump_m;
-    if (!has_stayed) hypothesis.left = home;
+    if (!has_stayed) hypothesis.left = track_.expected();
+    const Place before = track_.sharpest();
+    is_vague = horizontal_m(before.ecef, own->ecef) + before.level_m + own->level_m > kEnvelope.jump_m;
   }
   if (has_leapt_) hypothesis.left = track_.expected();
 
@@ -175,7 +182,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   // jump is its only case, and the device is where its signal was before.
   if (!hypothesis.is_open && witnesses.is_crowd && is_vague) {
     hypothesis.is_open = true;
-    hypothesis.before_jump = track_.expected();
+    hypothesis.before_jump = track_.sharpest();
   }
   // A pocket of that crowd may hold all its wrong devices, and they may share this one's signal.
   if (hypothesis.is_displaced && 2 * witnesses.neighbours <= most_neighbours_)

@@ -27,7 +27,8 @@ class OwnSignal {
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
     Witnesses witnesses;
     std::optional<OwnSighting> sighting{};
-    double blur_m = 0;  // what a correction of the time adds to the levels of earlier sightings
+    double without_clock = 0;  // neighbours that neither ranging nor their own signal has given one
+    double blur_m = 0;         // what a correction of the time adds to the levels of earlier sightings
   };
   void update(const Input& input);
   // After the fusion: a place that holds the device whichever peers are wrong.
@@ -76,6 +77,7 @@ class OwnSignal {
   double running_s_ = 0;
   std::size_t most_neighbours_ = 0;
   double most_known_ = 0;         // witnesses, since the census last ruled out ten
+  bool were_untestable_ = false;  // the neighbours, when enough of them were last heard
   std::size_t placed_among_ = 0;  // the neighbours when witnesses last placed the device
   int strikes_ = 0;               // sightings in a row that were off the track
   int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal

@@ -34,13 +34,14 @@ Vec3 SignalTrack::median_of(Vec3 Entry::*place) const {
 }
 
 Place SignalTrack::expected() const {
-  const auto median_level_m = [&](double Entry::*level_m) {
-    std::vector<double> levels_m(entries_.size());
-    std::ranges::transform(entries_, levels_m.begin(), level_m);
-    return median(levels_m);
-  };
-  return {median_of(&Entry::ecef) + reckoned_m_, median_level_m(&Entry::level_m),
-          median_level_m(&Entry::vertical_m)};
+  std::vector<double> levels_m(entries_.size());
+  std::ranges::transform(entries_, levels_m.begin(), &Entry::level_m);
+  return {median_of(&Entry::ecef) + reckoned_m_, median(levels_m)};
+}
+
+Place SignalTrack::sharpest() const {
+  const Entry& entry = *std::ranges::min_element(entries_, {}, &Entry::level_m);
+  return {entry.ecef + reckoned_m_, entry.level_m, entry.vertical_m};
 }
 
 bool SignalTrack::is_riding(const OwnSighting& sighting) const {

@@ -38,6 +38,8 @@ class SignalTrack {
   // Where the signal is, unless it has jumped. The track must not be empty.
   Place expected() const;
 
+  // The same by its sharpest sighting alone, which no jump can have left on the track.
+  Place sharpest() const;
   // Whether its Doppler or that of `sighting` shows a vehicle.
   bool is_riding(const OwnSighting& sighting) const;
 

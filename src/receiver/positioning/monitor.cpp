@@ -57,6 +57,7 @@ void Monitor::update(const Observation& observation) {
   epoch_ = observation.reference.epoch;
   own_.reset();
   own_ranges_.clear();
+  without_clock_ = 0;
   count_witnesses(observation);
 
   // By the oscillator, since the epoch's number can leap when the device finds the time.
@@ -68,7 +69,8 @@ void Monitor::update(const Observation& observation) {
       .assisted_at_s = seconds(assistance_.at),
       .sensed_m_s = observation.neighbourhood.own_motion().velocity_m_s,
       .carried_m_s = observation.carried_m_s,
-      .witnesses = witnesses_};
+      .witnesses = witnesses_,
+      .without_clock = without_clock_};
   if (observation.own) observe(*observation.own, input);
   own_signal_.update(input);
   watch_for_repeater(observation);
@@ -88,7 +90,10 @@ void Monitor::count_witnesses(const Observation& observation) {
     const auto is_locked = [&](const NamedGrid* peer) {
       return peer->id.device == id && peer->grid.lock_state == LockState::kConfirmed;
     };
-    if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) census_.lacks_clock(id);
+    if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) {
+      census_.lacks_clock(id);
+      ++without_clock_;
+    }
   }
   witnesses_ = census_.count(assistance_.link_kbit_s, observation.sample);
 }
@@ -154,8 +159,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   setting.doubt = {moved.is_open, moved.is_displaced, moved.wrong_peers};
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));
-  // A height that has changed is no sign of a jump.
-  if (moved.left) setting.lately.push_back(region_of({moved.left->ecef, moved.left->level_m}));
+  if (moved.left) setting.lately.push_back(region_of(*moved.left));
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));

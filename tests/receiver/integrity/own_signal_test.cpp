@@ -33,6 +33,7 @@ class OwnSignalTest : public testing::Test {
     now_s_ += 1;
     OwnSignal::Input input{now_s_,    now_s_, at(assisted_m_, 300), now_s_, {0, 0}, {doppler_m_s_, 0},
                            witnesses_};
+    input.without_clock = without_clock_;
     if (own) input.sighting = {*own, {doppler_m_s_, 0}, is_strong_};
     signal_.update(input);
     if (by_peers) signal_.compare(*by_peers);
@@ -60,6 +61,7 @@ class OwnSignalTest : public testing::Test {
   double now_s_ = 1000;
   double assisted_m_ = 0;
   double doppler_m_s_ = 0;
+  double without_clock_ = 0;
   bool is_strong_ = false;
 };
 
@@ -170,6 +172,17 @@ TEST_F(OwnSignalTest, AFewWitnessesLatchItOnlyIfTheyGoBeforeTheRestAreShownDeaf)
     }
     witnesses_ = crowd(12, 0);
     EXPECT_EQ(run(5, at(0, 80)).is_open, !are_shown_deaf);
+  }
+}
+
+TEST_F(OwnSignalTest, NeighboursWithoutAClockLatchItIfTheyFallSilentUndecided) {
+  for (const double without_clock : {0, 12}) {
+    restart({}, 0);
+    without_clock_ = without_clock;
+    witnesses_.undecided = witnesses_.deaf = 12;
+    run(8, at(0, 80));
+    witnesses_.undecided = witnesses_.deaf = 0;
+    EXPECT_EQ(run(5, at(0, 80)).is_open, without_clock > 0);
   }
 }
 
