@@ -10,7 +10,7 @@ from .verdict import Verdict
 
 GRACE_S = 3  # after a device enters and before it leaves
 FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "reason_code", "unlisted_leap_seconds",
-                      "latency_ms", "due_monotonic_ns"}
+                      "latency_ms", "due_monotonic_ns", "utc"}
 NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence")
 CONFIDENCE_HOLD_S = 5
 CODE_CHIPS = {"G": 1023, "E": 4092, "C": 10230}

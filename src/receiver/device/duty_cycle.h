@@ -10,11 +10,10 @@ namespace canopy::device {
 struct DutyCycleParameters {
   // A window that a slow log or link has cut shorter than this has too little left beside a gap.
   double least_window_s = 0.81;
-  // The median satellite's pooled peak over its noise, for a full window. Twenty devices at 15 to 20 dB-Hz
-  // reach 32, and lose good fixes by sleeping. Forty reach 46 and keep them, but their median bound passes
-  // 35 m. Sixty reach 51.
-  double sleep_above_sigmas = 49;
-  double wake_below_sigmas = 44;
+  // The median satellite's pooled peak over its noise, for a full window. Forty devices at 15 to 20 dB-Hz
+  // reach 48, and sleep would take their median bound from 29 to 32 m. Sixty reach 59.
+  double sleep_above_sigmas = 53;
+  double wake_below_sigmas = 50;
   // With GPS alone a bound is about 50 m, and sleep takes some past the 75 m of a good fix.
   double widest_bound_m = 46;
   // The levels, the time and the layout have this long to settle after any change.

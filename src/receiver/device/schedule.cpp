@@ -38,8 +38,10 @@ constexpr double kJustLateS = 0.33;
 constexpr double kLeastRequestS = 0.07;
 // A request outlasts the loss of two messages.
 constexpr int kRequestEpochs = 3;
-// A multicast is sent early enough for all but this share of the peers.
+// A multicast is sent early enough for all but this share of the peers. Since wrong peers can ask too,
+// it gives up no more than half of its signal for them.
 constexpr double kLeftOutShare = 0.1;
+constexpr double kMostMulticastRequestS = kSendByS / 2;
 // The latest arrival that the shortest window would bring in time, without any head start so far.
 constexpr double kHopelessS = kDeadlineS - kLeastMarginS - 1 + kSendByS - kShortestWindowS;
 
@@ -115,7 +117,8 @@ double Schedule::common_head_start_s(bool multicasts) const {
   std::vector<double> asked_s;
   for (const auto& [peer, request] : requests_) asked_s.push_back(request.head_start_s);
   const auto left_out = static_cast<std::size_t>(kLeftOutShare * static_cast<double>(asked_s.size()));
-  return std::max(head_start_s_, ranked(asked_s, asked_s.size() - 1 - left_out));
+  return std::max(head_start_s_,
+                  std::min(ranked(asked_s, asked_s.size() - 1 - left_out), kMostMulticastRequestS));
 }
 
 void Schedule::note_late_grid(double arrival_s) {
