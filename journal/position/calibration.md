@@ -32,6 +32,9 @@ equal fixes into different tenths.
 We hoped that the shape of the GPS peaks would measure the echoes without residuals. At 30 dB-Hz noise bends a peak by 9%, as much as the echoes
 do, and it changed nothing.
 
+A fix with a bound of 10 km also had its confidence cut to 0.5. Such bounds come from a lack of confirmation, and in `five-riders` and `corridor` 98% of those
+fixes were within 15 m. The cut is kept for a signal that has moved, or that contradicts the pool.
+
 ## What remains
 
 In concrete a lone device's top tenth says 94% and is 82%. These are standing devices whose lasting residuals happen to be small. They have the

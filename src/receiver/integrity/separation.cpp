@@ -209,14 +209,23 @@ void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const 
   regions.cover(subset, regions.share(subset.chi2), separation);
 }
 
-void grow_beyond_images(ProtectionLevels& levels, const Allowance& allowance) {
-  const double by_signal_m = levels.horizontal.metres - allowance.plane_m;
+// The allowance is an error of the step from the grids to the device, which moves no peak within its image.
+// So only the rest of a level counts here.
+void grow_beyond_images(ProtectionLevels& levels, const SeparationInput& question) {
+  const Allowance& allowance = question.allowance;
+  const Quantiles quantiles(std::min(kLastingRisk * question.risk_factor, 1.0));
+  const auto without = [](const ProtectionLevel& level, double bias_m, double random_m2) {
+    return std::sqrt(std::max(square(level.metres - bias_m) - random_m2, 0.0));
+  };
+  const double least_m2 = allowance.plane_m2.trace() - major_variance(allowance.plane_m2);
+  const double by_signal_m = without(levels.horizontal, allowance.plane_m, quantiles.plane() * least_m2);
   if (by_signal_m > kMeaninglessM) {
     levels = ProtectionLevels::unbounded(levels.horizontal.set_by);
   } else if (by_signal_m > kLinearM) {
     levels.horizontal.metres += kImageM;
   }
-  if (by_signal_m > kLinearM || levels.vertical.metres - allowance.up_m > kLinearM)
+  if (by_signal_m > kLinearM ||
+      without(levels.vertical, allowance.up_m, quantiles.line() * allowance.up_m2) > kLinearM)
     levels.vertical.metres += kImageM;
 }
 
@@ -276,8 +285,8 @@ void Separator::add(std::span<const Pseudorange> ranges) {
 
 Separation Separator::result() const {
   Separation separation = widest_;
-  grow_beyond_images(separation.levels, question_.allowance);
-  grow_beyond_images(separation.about_centre, question_.allowance);
+  grow_beyond_images(separation.levels, question_);
+  grow_beyond_images(separation.about_centre, question_);
   return separation;
 }
 

@@ -166,9 +166,10 @@ hal::Fix describe(const Setting& setting, const Choice& choice) {
   const integrity::ProtectionLevels& levels = choice.bound.levels;
   const Vec3 offset_m = choice.position_m + travel_m(setting, sum);
   const Accuracy accuracy = expected_accuracy(choice.blend.model);
+  // A wide bound is no evidence of an error. A signal that has moved is, unless peers place the device
+  // without it.
   const bool is_doubtful =
-      (setting.doubt.is_displaced || levels.horizontal.metres > integrity::kEnvelope.assistance_m) &&
-      choice.bound.by_peers_level_m == integrity::kUnbounded;
+      setting.doubt.is_displaced && choice.bound.by_peers_level_m == integrity::kUnbounded;
 
   hal::Fix fix;
   fix.coherent = is_coherent(sum.grids, sum.joint);

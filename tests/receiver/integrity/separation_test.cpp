@@ -145,6 +145,16 @@ TEST(Separation, GivesTheLevelsAboutASecondPlaceExactly) {
   EXPECT_DOUBLE_EQ(both.vertical.metres, direct.vertical.metres);
 }
 
+TEST(Separation, AVagueGeometryWidensTheLevelAndDoesNotVoidThePeaks) {
+  const std::vector<Pseudorange> ranges = some_ranges(20, 3, 3, 10);
+  for (const double sigma_m : {50, 300}) {
+    const Allowance allowance{.plane_m2 = square(sigma_m) * Mat2::Identity()};
+    const double level_m = separate(ranges, {fitted_m(ranges), 0, 2, allowance}).levels.horizontal.metres;
+    EXPECT_GT(level_m, horizontal_level_m(allowance));
+    EXPECT_LT(level_m, horizontal_level_m(allowance) + 30);
+  }
+}
+
 TEST(VenueNoise, SaysNothingOfAnotherSum) {
   VenueNoise harshness;
   std::vector<Pseudorange> ranges = some_ranges(16, 3, 3, 10);
