@@ -89,12 +89,13 @@ void LayoutTracker::solve(const Survey& survey, const Inputs& inputs, LocalNs in
   assess();
 }
 
-// Whether a good share of the devices are placed better by the sky than by their ranges.
+// Whether the sky places a good share of the devices better than their ranges do, which may be not at all.
 bool LayoutTracker::is_loose() const {
   std::ptrdiff_t loose = 0;
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& seen = sky_[slot];
-    if (seen && layout_.places[slot].placed && qualities_[slot].variance_m2 > seen->variance_m2) ++loose;
+    if (!seen || !graph_.connected()[slot]) continue;
+    if (!layout_.places[slot].placed || qualities_[slot].variance_m2 > seen->variance_m2) ++loose;
   }
   return static_cast<double>(loose) > kLooseShare * static_cast<double>(layout_.count());
 }
