@@ -13,6 +13,10 @@ constexpr double kFirstSinceM = 50;
 constexpr double kGrowth = 1.4;
 // A shorter ride is within the signal's own level, and is not worth a longer search.
 constexpr double kSmallRideM = 15;
+// Over a longer one, half of the angle between two directions is more than a range's tolerance and the lens's
+// own width. It is sought in so many times more directions.
+constexpr double kLongRideM = 60;
+constexpr int kFineSteps = 3;
 
 struct Weighted {
   double metres;
@@ -51,7 +55,7 @@ double worst_error_m(const Problem& problem, const Ties& ties, double longest_m 
 
 // For rides of up to `longest_m`. Takes in ever older ranges, until the older ones are too loose to lower the
 // error.
-double search_m(const Problem& problem, Ties& ties, double longest_m, bool with_sky) {
+double search_m(const Problem& problem, Ties& ties, double longest_m) {
   for (double from_m = 0, to_m = std::min(kFirstSinceM, longest_m);; from_m = to_m, to_m *= kGrowth) {
     bool has_older = false;
     for (const Range& range : problem.graph().ranges()) {
@@ -59,7 +63,6 @@ double search_m(const Problem& problem, Ties& ties, double longest_m, bool with_
       has_older |= ties.since_m(range) >= to_m;
     }
     ties.follow();
-    if (with_sky) ties.follow_sky();
     const double error_m = worst_error_m(problem, ties, longest_m);
     if (!has_older || to_m >= longest_m || (error_m < to_m && error_m == worst_error_m(problem, ties, to_m)))
       return error_m;
@@ -67,13 +70,33 @@ double search_m(const Problem& problem, Ties& ties, double longest_m, bool with_
 }
 
 // The own ranges and the sky positions are few, and mostly suffice.
-double by_signal_m(const Problem& problem, double untied_m) {
-  Ties ties(problem, 0, untied_m);
+double by_signal_m(const Problem& problem, const Ties::Doubts& doubts, double untied_m, double step) {
+  Ties ties(problem, doubts, 0, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow();
   ties.follow_sky();
   const double error_m = worst_error_m(problem, ties);
-  return error_m < kSmallRideM ? error_m : search_m(problem, ties, untied_m, true);
+  if (error_m < kSmallRideM) return error_m;
+  Ties by_ranges(problem, doubts, 0, untied_m, step);
+  search_m(problem, by_ranges, error_m);
+  by_ranges.follow_sky();
+  return std::min(error_m, worst_error_m(problem, by_ranges));
+}
+
+double by_fix_m(const Problem& problem, const Ties::Doubts& doubts, double untied_m, double step) {
+  Ties ties(problem, doubts, problem.lever.after_s, untied_m, step);
+  return search_m(problem, ties, problem.faults.own_ride_m);
+}
+
+// The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
+// directions.
+template <typename Reach>
+double in_any_direction_m(const Problem& problem, const Ties::Doubts& doubts, double untied_m,
+                          const Reach& reach_m) {
+  double most_m = reach_m(problem, doubts, untied_m, 0);
+  for (int step = 1; step < kFineSteps && most_m > kLongRideM; ++step)
+    most_m = std::max(most_m, reach_m(problem, doubts, untied_m, static_cast<double>(step) / kFineSteps));
+  return most_m;
 }
 
 }  // namespace
@@ -81,8 +104,9 @@ double by_signal_m(const Problem& problem, double untied_m) {
 UnseenRide unseen_ride(const Problem& problem, double link_range_m) {
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
-  Ties ties(problem, problem.lever.after_s, untied_m);
-  return {search_m(problem, ties, problem.faults.own_ride_m, false), by_signal_m(problem, untied_m)};
+  const Ties::Doubts doubts = Ties::doubts_of(problem);
+  return {in_any_direction_m(problem, doubts, untied_m, by_fix_m),
+          in_any_direction_m(problem, doubts, untied_m, by_signal_m)};
 }
 
 }  // namespace canopy::relative_nav

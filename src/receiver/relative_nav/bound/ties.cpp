@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/statistics.h"
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
@@ -11,6 +12,8 @@ namespace {
 constexpr double kNoiseSigmas = 2;
 // Noise does not make a range too short by this many deviations, so the layout has one of its ends wrong.
 constexpr double kShortSigmas = 4;
+// One range in this many has a larger excess than the ties allow for. The groups cover that one.
+constexpr std::size_t kRangesPerExcess = 20;
 
 // The same values for the opposite directions.
 Ties::ByDirection reversed(const Ties::ByDirection& values) {
@@ -19,30 +22,35 @@ Ties::ByDirection reversed(const Ties::ByDirection& values) {
   return result;
 }
 
-// The devices that may be nearer to their peers than the layout has them, since a new range is too short.
-SlotSet too_near(const Problem& problem) {
-  SlotSet slots;
-  if (!problem.tracker.fits()) return slots.set();
-  for (const Range& range : problem.graph().ranges()) {
-    if (range.dt_s < kNewS || !problem.layout().holds(range)) continue;
-    const RangeResidual misfit = problem.layout().misfit(range);
-    if (misfit.residual_m < 0 && misfit.sigmas2() > square(kShortSigmas)) slots.set(range.from).set(range.to);
-  }
-  return slots;
-}
-
 }  // namespace
 
-Ties::Ties(const Problem& problem, double until_s, double untied_m)
-    : problem_(problem),
-      until_s_(until_s),
-      untied_m_(static_cast<float>(untied_m)),
-      too_near_(too_near(problem)) {
+Ties::Doubts Ties::doubts_of(const Problem& problem) {
+  Doubts doubts;
+  if (!problem.tracker.fits()) doubts.too_near.set();
+  std::vector<double> residuals_m{0};
+  residuals_m.reserve(problem.graph().ranges().size() + 1);
+  for (const Range& range : problem.graph().ranges()) {
+    if (!problem.layout().holds(range)) continue;
+    const RangeResidual misfit = problem.layout().misfit(range);
+    if (misfit.residual_m < 0 && misfit.sigmas2() > square(kShortSigmas))
+      doubts.too_near.set(range.from).set(range.to);
+    residuals_m.push_back(misfit.residual_m);
+  }
+  doubts.excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
+  for (int slot = 1; slot < kSlots; ++slot) {
+    doubts.unsettled[slot] = doubts.too_near[slot] || problem.layout().places[slot].suspect() ||
+                             !problem.tracker.quality(slot).continuous;
+  }
+  return doubts;
+}
+
+Ties::Ties(const Problem& problem, const Doubts& doubts, double until_s, double untied_m, double step)
+    : problem_(problem), until_s_(until_s), untied_m_(static_cast<float>(untied_m)), doubts_(doubts) {
   // Ranges between two distant groups show least of a ride across the lever, so that direction is among
   // these.
   const ByDirection angles =
       ByDirection::LinSpaced(0, static_cast<float>(2 * kPi * (kDirections - 1) / kDirections)) +
-      static_cast<float>(std::atan2(problem.lever_m.y(), problem.lever_m.x()));
+      static_cast<float>(std::atan2(problem.lever_m.y(), problem.lever_m.x()) + step * 2 * kPi / kDirections);
   cosines_ = angles.cos();
   sines_ = angles.sin();
   partings_m_.fill(Parting::Constant(untied_m_));
@@ -74,16 +82,22 @@ void Ties::add(const Range& range) {
   // Faults only lengthen a range, so the outer circle holds whatever is blocked or biased.
   const ByDirection outer_m =
       least_m - along_m + root_m2(std::max(range.range_m - layout.excess_m, length_m) + tolerance_m).sqrt();
-  ByDirection ring_m = outer_m;
-  if (!too_near_[range.from] && !too_near_[range.to] && length_m > tolerance_m && layout.holds(range) &&
+  // A blocked path can hide that its ends have come nearer by its excess.
+  const double hole_m = length_m - std::max(tolerance_m, doubts_.excess_m);
+  ByDirection near_m = outer_m;
+  ByDirection far_m = outer_m;
+  if (!doubts_.too_near[range.from] && !doubts_.too_near[range.to] && hole_m > 0 && layout.holds(range) &&
       std::abs(layout.misfit(range).residual_m) < tolerance_m) {
-    const ByDirection inner_m2 = root_m2(length_m - tolerance_m);
-    ring_m = (along_m < 0 && inner_m2 > 0).select(least_m - along_m - inner_m2.max(0).sqrt(), outer_m);
+    const ByDirection inner_m2 = root_m2(hole_m);
+    const ByDirection half_chord_m = inner_m2.max(0).sqrt();
+    near_m = (along_m < 0 && inner_m2 > 0).select(least_m - along_m - half_chord_m, outer_m);
+    far_m = least_m - along_m + half_chord_m;
   }
   const int blocked = range.pair % kGroups;
   const int forged = can_forge(range.from) ? range.from % kGroups : kGroups;
-  ties_.push_back({range.from, range.to, blocked, forged, least_m, ring_m, outer_m});
-  ties_.push_back({range.to, range.from, blocked, forged, least_m, reversed(ring_m), reversed(outer_m)});
+  ties_.push_back({range.from, range.to, blocked, forged, least_m, near_m, far_m, outer_m});
+  ties_.push_back(
+      {range.to, range.from, blocked, forged, least_m, reversed(near_m), reversed(far_m), reversed(outer_m)});
 }
 
 void Ties::tighten(int slot, const Parting& parting_m) {
@@ -99,11 +113,28 @@ void Ties::follow() {
     const SlotSet before = std::exchange(tightened_, {});
     for (std::size_t i = 0; i < ties_.size(); ++i) {
       const Tie& tie = ties_[i];
-      if ((i < followed_ && !before[tie.from]) || tie.least_m >= widest_m_[tie.to]) continue;
+      if ((i < followed_ && !before[tie.from] && !before[tie.to]) || tie.least_m >= widest_m_[tie.to])
+        continue;
       const Parting& from_m = partings_m_[tie.from];
       Parting parting_m;
-      for (int group = 0; group < kGroups; ++group)
-        parting_m.col(group) = from_m.col(group).max(group == tie.blocked_group ? tie.outer_m : tie.ring_m);
+      for (int group = 0; group < kGroups; ++group) {
+        // A range also fits after a move right through the hole, unless other ties have excluded so long a
+        // move.
+        const ByDirection short_of_far_m = tie.far_m - partings_m_[tie.to].col(group);
+        const ByDirection tie_m = (short_of_far_m > 0).select(tie.near_m, tie.outer_m);
+        parting_m.col(group) = group == tie.blocked_group ? tie.outer_m : tie_m;
+      }
+      // Ties add up across a device that the layout has moved part of the way, to suit riders and rest at
+      // once. It may have done so to any that is unsettled, and to any one that no sky position confirms.
+      for (int group = 0; group < kGroups; ++group) {
+        const bool may_be_moved =
+            doubts_.unsettled[tie.from] || (group == tie.from % kGroups && !problem_.tracker.sky()[tie.from]);
+        if (may_be_moved) {
+          parting_m.col(group) += from_m.col(group);
+        } else {
+          parting_m.col(group) = parting_m.col(group).max(from_m.col(group));
+        }
+      }
       if (tie.forged_group < kGroups) parting_m.col(tie.forged_group) = untied_m_;
       tighten(tie.to, parting_m);
     }
@@ -111,11 +142,21 @@ void Ties::follow() {
   }
 }
 
-// A peer's own noise is left out at the far end, since it hides a ride for only half of the peers.
+// A grid that has lost its signal can echo its reference, as if it had not moved. A peer's sky position
+// therefore only makes the own one more precise, and ties no third device. The noise at the far end is left
+// out, since it hides a ride for only half of the peers.
 void Ties::follow_sky() {
   const Mat2& turn = problem_.rotation.best;
-  const MatchGroup matches = matches_of(problem_.tracker.sky(), problem_.layout());
+  MatchGroup matches = matches_of(problem_.tracker.sky(), problem_.layout());
   const Vec2 shift_m = median_shift_m(matches, turn);
+  // A grid that is aimed far from its signal finds a side peak, and shows only a part of the way.
+  const auto elsewhere = std::erase_if(matches, [&](const Match& match) {
+    const double variance_m2 =
+        kSkyOverbound * match.variance_m2 + problem_.tracker.quality(match.slot).variance_m2;
+    return SkyPlace{match.target_m - shift_m, variance_m2}.is_elsewhere(turn * match.source_m);
+  });
+  if (matches.empty() || matches.front().slot != kSelf || std::cmp_greater(elsewhere, problem_.faults.peers))
+    return;
   const auto moved_m = [&](const Match& match) {
     return along(turn.transpose() * (match.target_m - shift_m) - match.source_m);
   };
@@ -126,7 +167,12 @@ void Ties::follow_sky() {
     if (can_forge(match.slot)) tie_m.col(match.slot % kGroups) = untied_m_;
     from_sky_m = from_sky_m.min(partings_m_[match.slot].max(tie_m));
   }
-  for (const Match& match : matches) tighten(match.slot, from_sky_m.colwise() + (-moved_m(match)).max(0));
+  for (int group = 0; group < kGroups; ++group)
+    from_sky_m.col(group) = from_sky_m.col(group).max(moved_m(matches.front()));
+  for (const Match& match : matches) {
+    Parting& parting_m = partings_m_[match.slot];
+    parting_m = parting_m.min(from_sky_m.colwise() + (-moved_m(match)).max(0));
+  }
 }
 
 }  // namespace canopy::relative_nav

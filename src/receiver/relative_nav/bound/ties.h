@@ -19,8 +19,17 @@ class Ties {
   using ByDirection = Eigen::Array<float, kDirections, 1>;
   using Parting = Eigen::Array<float, kDirections, kGroups>;
 
-  // The ride may go on until `until_s` past the solved instant. With no tie, it parts by `untied_m`.
-  Ties(const Problem& problem, double until_s, double untied_m);
+  // What the ranges' residuals say against the layout.
+  struct Doubts {
+    SlotSet too_near;   // some range of theirs is too short, so they may be nearer to any peer than they seem
+    SlotSet unsettled;  // their places may have followed a ride that they took no part in
+    double excess_m = 0;  // that blocked paths seldom pass
+  };
+  static Doubts doubts_of(const Problem& problem);
+
+  // The ride may go on until `until_s` past the solved instant. With no tie, it parts by `untied_m`. The
+  // directions start from the lever's, and are turned by `step` of the angle between two.
+  Ties(const Problem& problem, const Doubts& doubts, double until_s, double untied_m, double step);
 
   // How far the ride can have gone since the range was made.
   double since_m(const Range& range) const {
@@ -29,7 +38,8 @@ class Ties {
   // A range counts from the next follow().
   void add(const Range& range);
   void follow();
-  // This epoch's sky positions tie any two devices that have one, at the time of their signal.
+  // This epoch's sky positions tie this device to each peer that has one, at the time of their signal. No
+  // range may be followed after them.
   void follow_sky();
 
   // How far this device can have moved from its place relative to the peer, in each direction.
@@ -43,8 +53,10 @@ class Ties {
     int blocked_group;
     int forged_group;  // kGroups if the range cannot be forged
     float least_m;
-    ByDirection ring_m;
-    ByDirection outer_m;  // if the range may be too long
+    // Where a move enters the ring's hole, where it comes out on the far side, and where it leaves the ring.
+    ByDirection near_m;
+    ByDirection far_m;
+    ByDirection outer_m;
   };
 
   ByDirection along(const Vec2& way_m) const;
@@ -54,9 +66,9 @@ class Ties {
   const Problem& problem_;
   double until_s_;
   float untied_m_;
+  Doubts doubts_;
   ByDirection cosines_;
   ByDirection sines_;
-  SlotSet too_near_;
   std::vector<Tie> ties_;
   std::size_t followed_ = 0;  // of the ties
   BySlot<Parting> partings_m_;
