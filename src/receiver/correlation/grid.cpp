@@ -12,6 +12,9 @@ constexpr unsigned kLockStateBits = 2;
 constexpr double kLooksStep = 0.25;
 constexpr unsigned kLooksBits = 8;
 constexpr unsigned kBlocksBits = 6;
+// A trend goes in steps of one deviation, as many on each side of zero.
+constexpr unsigned kTrendBits = 3;
+constexpr double kMiddleTrendCode = ((1U << kTrendBits) - 1) / 2.0;
 // About one number in three is in view, and the orders of the codes suit that.
 constexpr unsigned kCountOrder = 4;
 constexpr unsigned kFirstPrnOrder = 3;
@@ -74,6 +77,9 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   const auto looks_code = std::max<std::uint8_t>(1, saturate<std::uint8_t>(grid.looks / kLooksStep));
   out.put(looks_code, kLooksBits);
   out.put(saturate<std::uint8_t>(grid.to_s / gnss::kBitS), kBlocksBits);
+  for (const double sigmas : grid.trend)
+    out.put(std::min<unsigned>(saturate<std::uint8_t>(sigmas + kMiddleTrendCode), (1U << kTrendBits) - 1),
+            kTrendBits);
   write_ids(out, grid.slices);
   write_slices(out, grid, looks_code * kLooksStep, coarseness);
   return bytes;
@@ -106,6 +112,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.time = read_time_vote(in);
   grid.looks = static_cast<double>(in.get(kLooksBits)) * kLooksStep;
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
+  for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMiddleTrendCode;
   grid.slices = read_ids(in);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;

@@ -45,6 +45,8 @@ enum class LockState : std::uint8_t {
   kConfirmed,  // the last epoch's signal was there, from enough devices
 };
 
+using Trend = std::array<double, 2>;
+
 struct Grid {
   Reference reference;
   LockState lock_state = LockState::kFollowing;
@@ -58,6 +60,8 @@ struct Grid {
   // Its sender's links are slow, and it asks for its peers' grids this much earlier than usual, in whole
   // blocks.
   double head_start_s = 0;
+  // How far the power in each third of the window so far stands from the third before it, in deviations.
+  Trend trend{};
 
   // The start of the signal of an epoch's first part, and so of every sum.
   double from_s() const { return has_gap ? kGapS : 0; }

@@ -34,6 +34,7 @@ bool add_part(Grid& sum, const Grid& part) {
   sum.to_s = part.to_s;
   sum.lock_state = part.lock_state;
   sum.time = part.time;
+  sum.trend = part.trend;
   return true;
 }
 

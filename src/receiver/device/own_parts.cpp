@@ -1,5 +1,6 @@
 #include "device/own_parts.h"
 
+#include "correlation/trend.h"
 #include "fusion/align.h"
 
 namespace canopy::device {
@@ -33,6 +34,7 @@ std::optional<hal::GridRecord> OwnParts::cut(double to_s, bool is_sent, const An
   annotate(window_->tracks(), part);
   if (part.slices.empty()) return std::nullopt;
   part.to_s = to_s;
+  part.trend = trend_of(window_->tracks(), part);
 
   const double from_s = earlier != nullptr ? earlier->grid.to_s : part.from_s();
   hal::GridRecord record{part.reference.epoch,

@@ -85,6 +85,7 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
   Contribution result{id, alignment, grid.looks, peak_power(grid), {}};
   result.from_s = grid.from_s();
   result.to_s = grid.to_s;
+  result.trend = grid.trend;
   // The alignment holds at the reference's instant, and the peer drifts from its reference until its
   // signal's.
   const double later_s = result.mean_s() - kMiddleS;

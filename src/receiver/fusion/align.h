@@ -57,6 +57,7 @@ struct Contribution {
   // The span of its signal within the window.
   double from_s = 0;
   double to_s = 2 * kMiddleS;
+  Trend trend{};
 
   double mean_s() const { return (from_s + to_s) / 2; }
 };

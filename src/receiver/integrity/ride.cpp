@@ -18,8 +18,8 @@ constexpr double kSigmas = 3.3;
 constexpr double kMemoryEpochs = 10;
 // A satellite that has grown stronger than this cannot make up for the loss of another.
 constexpr double kMostRise = 2;
-// The usual power is itself measured, and wanders by this factor.
-constexpr double kMostSteadyRise = 1.1;
+// A steady pool's trends pass this in one epoch of 3,000.
+constexpr double kUnsteadySigmas = 4;
 // No measured power shows that all of the signal came before a ride.
 constexpr double kMostBefore = 0.99;
 
@@ -44,14 +44,28 @@ Ratio ratio_of(std::span<const Power> powers, double devices) {
   return weights > 0 ? Ratio{sum / weights, std::sqrt(variance) / weights} : Ratio{};
 }
 
+// The two changes share the middle third, so their sum and their difference are independent, with these
+// variances.
+bool is_steady(std::span<const Span> grids, double squared_shares) {
+  double slope = 0;
+  double bend = 0;
+  for (const Span& grid : grids) {
+    slope += grid.share * (grid.trend[1] + grid.trend[0]);
+    bend += grid.share * (grid.trend[1] - grid.trend[0]);
+  }
+  constexpr double kRounding = 2.0 / 12;
+  return square(slope) / (1 + kRounding) + square(bend) / (3 + kRounding) <
+         square(kUnsteadySigmas) * squared_shares;
+}
+
 }  // namespace
 
 double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids) {
   double squared_shares = 0;
   for (const Span& grid : grids) squared_shares += square(grid.share);
   const Ratio ratio = ratio_of(powers, 1 / squared_shares);
-  // A fade that has just ended can make up for any loss.
-  if (ratio.value - kSigmas * ratio.sigma > usual * kMostSteadyRise) return kEnvelope.ride_m_s;
+  // A fade that has just ended can make up for any loss, so a window that is not steady shows nothing.
+  if (!is_steady(grids, squared_shares)) return kEnvelope.ride_m_s;
   const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
   const double before = std::min((share - kKeptShare) / (1 - kKeptShare), kMostBefore);
   const auto taken_by = [&](double time_s) {

@@ -3,6 +3,7 @@
 // docs/rides.md gives both claims with their reasons.
 #pragma once
 
+#include <array>
 #include <complex>
 #include <optional>
 #include <span>
@@ -64,6 +65,8 @@ struct Span {
   double share = 0;  // of the sum's power
   double from_s = 0;
   double to_s = 0;
+  std::array<double, 2>
+      trend{};  // the change of its power from each third of the span to the next, in deviations
 };
 
 // How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the

@@ -43,8 +43,8 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
   for (std::size_t i = 0; i < pool.grids.size(); ++i) {
     const Contribution& grid = *pool.grids[i];
     if (grid.id.device == setting.self) own_share = pool.joint.shares[i];
-    spans.push_back(
-        {pool.joint.shares[i], grid.from_s, std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s)});
+    spans.push_back({pool.joint.shares[i], grid.from_s,
+                     std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
   // The own grid's power cannot show more than the blocks that it is made of.
   return std::max(integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans),

@@ -106,9 +106,15 @@ TEST(PoolRide, IsNeverDatedLaterThanItStartedWhateverTheGridsSpan) {
   }
 }
 
-TEST(PoolRide, PowerThatHasJustRisenShowsNothing) {
-  const std::vector<Span> grids(40, {0.025, 0, 0.84});
-  EXPECT_EQ(pool_ride_m(std::vector<Power>(25, {1.6, 1, 0.02}), 1, grids), 100);
+// A fade has ended, so the usual power is there although a ride has taken the last third, or the middle one.
+TEST(PoolRide, AWindowThatIsNotSteadyShowsNothing) {
+  const auto reach_m = [](double first_change, double second_change) {
+    return pool_ride_m(std::vector<Power>(25, {1, 1, 0.02}), 1,
+                       std::vector<Span>(40, {0.025, 0, 0.84, {first_change, second_change}}));
+  };
+  EXPECT_EQ(reach_m(0, -1), 100);
+  EXPECT_EQ(reach_m(-1, 1), 100);
+  EXPECT_LT(reach_m(0.2, -0.2), 25);
 }
 
 TEST(PoolRide, AFirstWindowsPowerShowsNothing) { EXPECT_EQ(PowerMonitor().usual(), kUnbounded); }
