@@ -10,6 +10,8 @@ namespace {
 constexpr int kInARow = 3;
 // A sound device owes its solo bound unless it has three witnesses. This many are surely more than three.
 constexpr double kFirstWitnesses = 3.5;
+// Lost messages change the count of the witnesses that are heard by less than this factor.
+constexpr double kMostHeardGrowth = 1.5;
 constexpr std::uint8_t kStateFormat = 1;
 
 // Whether each place lies outside the other's region.
@@ -32,15 +34,20 @@ void OwnSignal::update(const Input& input) {
   track_.blur(input.blur_m);
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
-  // Over a fifth of those who placed the device may have been wrong, and be under a fifth of a larger crowd.
-  // A small group that hears a stranger may have met a crowd of any size.
-  const bool is_list_late =
-      input.witnesses.is_crowd && input.witnesses.neighbours < kEnvelope.sound_neighbours;
-  if (is_list_late || input.witnesses.neighbours > placed_among_ + fifth_of(placed_among_))
-    witnessed_.clear();
+  if (has_crowd_grown()) witnessed_.clear();
   if (may_have_had_witnesses()) raise(Latch::kWitnessed);
   has_just_jumped_ = false;
   if (input.sighting) observe(*input.sighting);
+}
+
+// Over a fifth of those who placed the device may have been wrong, and yet be under a fifth of a larger
+// crowd.
+bool OwnSignal::has_crowd_grown() const {
+  const Witnesses& now = input_.witnesses;
+  // A small group that hears strangers may have met a crowd of any size.
+  const bool is_list_late = now.is_crowd && now.neighbours < kEnvelope.sound_neighbours;
+  return is_list_late || now.neighbours > placed_among_.neighbours + fifth_of(placed_among_.neighbours) ||
+         now.known > kMostHeardGrowth * placed_among_.known;
 }
 
 // Witnesses count from the fourth second, and weak ones can take longer to show their signal, above all
@@ -133,7 +140,7 @@ void OwnSignal::compare(const Place& by_peers) {
   acquittals_ = 0;
 
   if (!has_quorum()) return;
-  placed_among_ = input_.witnesses.neighbours;
+  placed_among_ = input_.witnesses;
   Place place = by_peers;
   // The own level stands for the errors that all the devices of a venue share.
   place.lasting_m = own ? std::hypot(by_peers.lasting_m, own->place.level_m) : by_peers.level_m;

@@ -63,6 +63,7 @@ class OwnSignal {
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
+  bool has_crowd_grown() const;
   bool has_quorum() const;
   bool is_astray() const;
   bool lies_outside_assistance(const Place& place) const;
@@ -78,7 +79,7 @@ class OwnSignal {
   std::size_t most_neighbours_ = 0;
   double most_known_ = 0;         // witnesses, since the census last ruled out ten
   bool were_untestable_ = false;  // the neighbours, when enough of them were last heard
-  std::size_t placed_among_ = 0;  // the neighbours when witnesses last placed the device
+  Witnesses placed_among_;        // when they last placed the device
   int strikes_ = 0;               // sightings in a row that were off the track
   int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal
   bool has_leapt_ = false;        // further than any vehicle goes

@@ -152,6 +152,13 @@ TEST_F(OwnSignalTest, TheWordOfAFewLapsesInACrowd) {
   EXPECT_FALSE(epoch(at(0, 80)).device);
 }
 
+TEST_F(OwnSignalTest, TheWordOfOneSideLapsesWhenAPartitionEnds) {
+  witnesses_ = crowd(40, 11);
+  EXPECT_TRUE(run(2, at(0, 80), at(0, 40)).device);
+  witnesses_ = crowd(40, 23);
+  EXPECT_FALSE(epoch(at(0, 80)).device);
+}
+
 TEST_F(OwnSignalTest, TheWordOfAPocketLapsesWhenItHearsAStranger) {
   meet_witnesses(0);
   witnesses_ = crowd(9, 9);
