@@ -142,8 +142,9 @@ void OwnSignal::compare(const Place& by_peers) {
   if (!has_quorum()) return;
   placed_among_ = input_.witnesses;
   Place place = by_peers;
-  // The own level stands for the errors that all the devices of a venue share.
-  place.lasting_m = own ? std::hypot(by_peers.lasting_m, own->place.level_m) : by_peers.level_m;
+  // The own grid's level holds the errors that a venue shares, and echoes that stand still. Its noise does
+  // not last.
+  place.lasting_m = own ? std::hypot(by_peers.lasting_m, track_.sharpest().level_m) : by_peers.level_m;
   witnessed_.add(place, own ? std::optional(own->place) : std::nullopt, assisted_, input_.now_s);
 }
 

@@ -4,7 +4,7 @@ namespace canopy::integrity {
 namespace {
 
 // The mean remembers about this many places.
-constexpr double kMostPlaces = 30;
+constexpr double kMostPlaces = 120;
 
 }  // namespace
 
