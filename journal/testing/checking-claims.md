@@ -53,6 +53,12 @@ a sweep takes each one's share of misses as one trial and applies Chernoff's bou
 Limits give no slope. A count of wrong peers sits at its limit whenever the fifth is full, and the deadline is always 0.99 of its own. So the score takes the worst *region*, and
 a false limit only ends the climb. On the station the worst ratios are 0.34 for the own grid's place, 0.23 for the lever and 0.18 for the pool.
 
+## What the first searches found
+
+With the claims in place and nothing yet mended (commit 5bd24a6), `canopy hunt --first-seed 5000 --count 96 --steps 1` gave 233 false claims in 128,068 covered
+fixes, and no violation: 187 of the wrong peers under a wide repeater, 33 of the lever and 13 of the witnesses. The lever's 33 were under its first wording, so they may not be the device's
+fault. The old regression scenarios were a richer source than new seeds. About a dozen of them made a false claim while every bound held.
+
 ## The envelope, read again
 
 Claims are judged only for covered fixes, so `covered` had to follow the envelope's words exactly. It differed in five places.

@@ -125,6 +125,7 @@ TEST(Claims, EachQuantityTripsJustPastItsTrueValue) {
     Quantity quantity;
     double truth;
   };
+  const std::string all_liars = kLiar + "\n[[event]]\nvenue = 'hall'\n" + kLiar;
   for (const auto& [event, device, quantity, truth] : std::vector<Case>{
            {kLiar, kInRoom, Quantity::kOwnSignalOffsetM, 100},
            {kLiar, kInHall, Quantity::kOwnSignalOffsetM, 0},
@@ -133,7 +134,7 @@ TEST(Claims, EachQuantityTripsJustPastItsTrueValue) {
            {"kind = 'reflection'\nsatellites = 3\nexcess_m = 9", kInHall, Quantity::kWrongPeers, 2},
            {"kind = 'reflection'\nsatellites = 2\nexcess_m = 9", kInHall, Quantity::kReflectedSatellites, 2},
            {kLiar, kInHall, Quantity::kWrongBeyondFifth, 0},
-           {kLiar + "\n[[event]]\nvenue = 'hall'\n" + kLiar, kInHall, Quantity::kWrongBeyondFifth, 11},
+           {all_liars, kInHall, Quantity::kWrongBeyondFifth, 11},
            {kLiar, kInHall, Quantity::kNeighbours, 13},
            {kLiar, kInHall, Quantity::kWitnesses, 11},
            {"kind = 'isolate'", kInRoom, Quantity::kWitnesses, 0}}) {
