@@ -70,7 +70,7 @@ double search_m(const Problem& problem, Ties& ties, double longest_m) {
 }
 
 // The own ranges and the sky positions are few, and mostly suffice.
-double by_signal_m(const Problem& problem, const Ties::Doubts& doubts, double untied_m, double step) {
+double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
   Ties ties(problem, doubts, 0, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow();
@@ -83,7 +83,7 @@ double by_signal_m(const Problem& problem, const Ties::Doubts& doubts, double un
   return std::min(error_m, worst_error_m(problem, by_ranges));
 }
 
-double by_fix_m(const Problem& problem, const Ties::Doubts& doubts, double untied_m, double step) {
+double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
   Ties ties(problem, doubts, problem.lever.after_s, untied_m, step);
   return search_m(problem, ties, problem.faults.own_ride_m);
 }
@@ -91,7 +91,7 @@ double by_fix_m(const Problem& problem, const Ties::Doubts& doubts, double untie
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two
 // directions.
 template <typename Reach>
-double in_any_direction_m(const Problem& problem, const Ties::Doubts& doubts, double untied_m,
+double in_any_direction_m(const Problem& problem, const Doubts& doubts, double untied_m,
                           const Reach& reach_m) {
   double most_m = reach_m(problem, doubts, untied_m, 0);
   for (int step = 1; step < kFineSteps && most_m > kLongRideM; ++step)
@@ -104,7 +104,7 @@ double in_any_direction_m(const Problem& problem, const Ties::Doubts& doubts, do
 UnseenRide unseen_ride(const Problem& problem, double link_range_m) {
   // A peer that is heard is in the link's range both where it is and where the layout has it.
   const double untied_m = 2 * link_range_m;
-  const Ties::Doubts doubts = Ties::doubts_of(problem);
+  const Doubts doubts = doubts_of(problem);
   return {in_any_direction_m(problem, doubts, untied_m, by_fix_m),
           in_any_direction_m(problem, doubts, untied_m, by_signal_m)};
 }

@@ -2,18 +2,11 @@
 
 #include <utility>
 
-#include "base/statistics.h"
-#include "relative_nav/math/rotation_fit.h"
-
 namespace canopy::relative_nav {
 namespace {
 
 // A ride that starts at the worst moment is rare, so the noise beside it need not be at its worst too.
 constexpr double kNoiseSigmas = 2;
-// Noise does not make a range too short by this many deviations, so the layout has one of its ends wrong.
-constexpr double kShortSigmas = 4;
-// One range in this many has a larger excess than the ties allow for. The groups cover that one.
-constexpr std::size_t kRangesPerExcess = 20;
 
 // The same values for the opposite directions.
 Ties::ByDirection reversed(const Ties::ByDirection& values) {
@@ -24,28 +17,8 @@ Ties::ByDirection reversed(const Ties::ByDirection& values) {
 
 }  // namespace
 
-Ties::Doubts Ties::doubts_of(const Problem& problem) {
-  Doubts doubts;
-  if (!problem.tracker.fits()) doubts.too_near.set();
-  std::vector<double> residuals_m{0};
-  residuals_m.reserve(problem.graph().ranges().size() + 1);
-  for (const Range& range : problem.graph().ranges()) {
-    if (!problem.layout().holds(range)) continue;
-    const RangeResidual misfit = problem.layout().misfit(range);
-    if (misfit.residual_m < 0 && misfit.sigmas2() > square(kShortSigmas))
-      doubts.too_near.set(range.from).set(range.to);
-    residuals_m.push_back(misfit.residual_m);
-  }
-  doubts.excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
-  for (int slot = 1; slot < kSlots; ++slot) {
-    doubts.unsettled[slot] = doubts.too_near[slot] || problem.layout().places[slot].suspect() ||
-                             !problem.tracker.quality(slot).continuous;
-  }
-  return doubts;
-}
-
 Ties::Ties(const Problem& problem, const Doubts& doubts, double until_s, double untied_m, double step)
-    : problem_(problem), until_s_(until_s), untied_m_(static_cast<float>(untied_m)), doubts_(doubts) {
+    : problem_(problem), doubts_(doubts), until_s_(until_s), untied_m_(static_cast<float>(untied_m)) {
   // Ranges between two distant groups show least of a ride across the lever, so that direction is among
   // these.
   const ByDirection angles =
@@ -100,6 +73,24 @@ void Ties::add(const Range& range) {
       {range.to, range.from, blocked, forged, least_m, reversed(near_m), reversed(far_m), reversed(outer_m)});
 }
 
+Ties::Parting Ties::parting_through_m(const Tie& tie) const {
+  Parting parting_m;
+  for (int group = 0; group < kGroups; ++group) {
+    // A range also fits after a move right through the hole, unless other ties have excluded so long a move.
+    ByDirection tie_m = tie.outer_m;
+    if (group != tie.blocked_group)
+      tie_m = (partings_m_[tie.to].col(group) < tie.far_m).select(tie.near_m, tie.outer_m);
+    // Ties add up across a device that the layout has moved part of the way, to suit the riders and the rest
+    // at once. It may have done so to all that are unsettled, and to any one that no sky position confirms.
+    const ByDirection from_m = partings_m_[tie.from].col(group);
+    const bool may_be_moved =
+        doubts_.unsettled[tie.from] || (group == tie.from % kGroups && !doubts_.confirmed[tie.from]);
+    parting_m.col(group) = may_be_moved ? ByDirection(from_m + tie_m) : ByDirection(from_m.max(tie_m));
+  }
+  if (tie.forged_group < kGroups) parting_m.col(tie.forged_group) = untied_m_;
+  return parting_m;
+}
+
 void Ties::tighten(int slot, const Parting& parting_m) {
   if (!((partings_m_[slot] - parting_m).maxCoeff() > 0)) return;
   partings_m_[slot] = partings_m_[slot].min(parting_m);
@@ -115,28 +106,7 @@ void Ties::follow() {
       const Tie& tie = ties_[i];
       if ((i < followed_ && !before[tie.from] && !before[tie.to]) || tie.least_m >= widest_m_[tie.to])
         continue;
-      const Parting& from_m = partings_m_[tie.from];
-      Parting parting_m;
-      for (int group = 0; group < kGroups; ++group) {
-        // A range also fits after a move right through the hole, unless other ties have excluded so long a
-        // move.
-        const ByDirection short_of_far_m = tie.far_m - partings_m_[tie.to].col(group);
-        const ByDirection tie_m = (short_of_far_m > 0).select(tie.near_m, tie.outer_m);
-        parting_m.col(group) = group == tie.blocked_group ? tie.outer_m : tie_m;
-      }
-      // Ties add up across a device that the layout has moved part of the way, to suit riders and rest at
-      // once. It may have done so to any that is unsettled, and to any one that no sky position confirms.
-      for (int group = 0; group < kGroups; ++group) {
-        const bool may_be_moved =
-            doubts_.unsettled[tie.from] || (group == tie.from % kGroups && !problem_.tracker.sky()[tie.from]);
-        if (may_be_moved) {
-          parting_m.col(group) += from_m.col(group);
-        } else {
-          parting_m.col(group) = parting_m.col(group).max(from_m.col(group));
-        }
-      }
-      if (tie.forged_group < kGroups) parting_m.col(tie.forged_group) = untied_m_;
-      tighten(tie.to, parting_m);
+      tighten(tie.to, parting_through_m(tie));
     }
     followed_ = ties_.size();
   }
@@ -146,32 +116,22 @@ void Ties::follow() {
 // therefore only makes the own one more precise, and ties no third device. The noise at the far end is left
 // out, since it hides a ride for only half of the peers.
 void Ties::follow_sky() {
-  const Mat2& turn = problem_.rotation.best;
-  MatchGroup matches = matches_of(problem_.tracker.sky(), problem_.layout());
-  const Vec2 shift_m = median_shift_m(matches, turn);
   // A grid that is aimed far from its signal finds a side peak, and shows only a part of the way.
-  const auto elsewhere = std::erase_if(matches, [&](const Match& match) {
-    const double variance_m2 =
-        kSkyOverbound * match.variance_m2 + problem_.tracker.quality(match.slot).variance_m2;
-    return SkyPlace{match.target_m - shift_m, variance_m2}.is_elsewhere(turn * match.source_m);
-  });
-  if (matches.empty() || matches.front().slot != kSelf || std::cmp_greater(elsewhere, problem_.faults.peers))
-    return;
-  const auto moved_m = [&](const Match& match) {
-    return along(turn.transpose() * (match.target_m - shift_m) - match.source_m);
-  };
+  if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers)) return;
+  const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
   Parting from_sky_m = Parting::Constant(untied_m_);
-  for (const Match& match : matches) {
-    const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(match.variance_m2));
-    Parting tie_m = (moved_m(match).max(0) + noise_m).replicate<1, kGroups>();
-    if (can_forge(match.slot)) tie_m.col(match.slot % kGroups) = untied_m_;
-    from_sky_m = from_sky_m.min(partings_m_[match.slot].max(tie_m));
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!doubts_.confirmed[slot]) continue;
+    const auto noise_m =
+        static_cast<float>(kNoiseSigmas * std::sqrt(problem_.tracker.sky()[slot]->variance_m2));
+    Parting tie_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();
+    if (can_forge(slot)) tie_m.col(slot % kGroups) = untied_m_;
+    from_sky_m = from_sky_m.min(partings_m_[slot].max(tie_m));
   }
-  for (int group = 0; group < kGroups; ++group)
-    from_sky_m.col(group) = from_sky_m.col(group).max(moved_m(matches.front()));
-  for (const Match& match : matches) {
-    Parting& parting_m = partings_m_[match.slot];
-    parting_m = parting_m.min(from_sky_m.colwise() + (-moved_m(match)).max(0));
+  from_sky_m = from_sky_m.max(moved_m(kSelf).replicate<1, kGroups>());
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (doubts_.confirmed[slot])
+      partings_m_[slot] = partings_m_[slot].min(from_sky_m.colwise() + (-moved_m(slot)).max(0));
   }
 }
 

@@ -6,7 +6,7 @@
 // parting is at most the loosest tie on the best path.
 #pragma once
 
-#include "relative_nav/bound/term.h"
+#include "relative_nav/bound/doubts.h"
 
 namespace canopy::relative_nav {
 
@@ -18,14 +18,6 @@ class Ties {
   static constexpr int kGroups = kPeersPerWrong;
   using ByDirection = Eigen::Array<float, kDirections, 1>;
   using Parting = Eigen::Array<float, kDirections, kGroups>;
-
-  // What the ranges' residuals say against the layout.
-  struct Doubts {
-    SlotSet too_near;   // some range of theirs is too short, so they may be nearer to any peer than they seem
-    SlotSet unsettled;  // their places may have followed a ride that they took no part in
-    double excess_m = 0;  // that blocked paths seldom pass
-  };
-  static Doubts doubts_of(const Problem& problem);
 
   // The ride may go on until `until_s` past the solved instant. With no tie, it parts by `untied_m`. The
   // directions start from the lever's, and are turned by `step` of the angle between two.
@@ -61,12 +53,13 @@ class Ties {
 
   ByDirection along(const Vec2& way_m) const;
   bool can_forge(int slot) const { return problem_.faults.peers > 0 && slot != kSelf; }
+  Parting parting_through_m(const Tie& tie) const;
   void tighten(int slot, const Parting& parting_m);
 
   const Problem& problem_;
+  const Doubts& doubts_;
   double until_s_;
   float untied_m_;
-  Doubts doubts_;
   ByDirection cosines_;
   ByDirection sines_;
   std::vector<Tie> ties_;

@@ -1,0 +1,55 @@
+#include "relative_nav/bound/doubts.h"
+
+#include "base/statistics.h"
+#include "relative_nav/math/rotation_fit.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+// Noise does not make a range too short by this many deviations, so the layout has one of its ends wrong.
+constexpr double kShortSigmas = 4;
+// One range in this many has a larger excess than Doubts::excess_m.
+constexpr std::size_t kRangesPerExcess = 20;
+
+void read_ranges(const Problem& problem, Doubts& doubts) {
+  if (!problem.tracker.fits()) doubts.too_near.set();
+  std::vector<double> residuals_m{0};
+  residuals_m.reserve(problem.graph().ranges().size() + 1);
+  for (const Range& range : problem.graph().ranges()) {
+    if (!problem.layout().holds(range)) continue;
+    const RangeResidual misfit = problem.layout().misfit(range);
+    if (misfit.residual_m < 0 && misfit.sigmas2() > square(kShortSigmas))
+      doubts.too_near.set(range.from).set(range.to);
+    residuals_m.push_back(misfit.residual_m);
+  }
+  doubts.excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
+}
+
+void read_sky(const Problem& problem, Doubts& doubts) {
+  const Mat2& turn = problem.rotation.best;
+  const MatchGroup matches = matches_of(problem.tracker.sky(), problem.layout());
+  const Vec2 shift_m = median_shift_m(matches, turn);
+  doubts.sky_residuals_m.fill(Vec2::Zero());
+  for (const Match& match : matches) {
+    const SkyPlace seen{turn.transpose() * (match.target_m - shift_m),
+                        kSkyOverbound * match.variance_m2 + problem.tracker.quality(match.slot).variance_m2};
+    (seen.is_elsewhere(match.source_m) ? doubts.elsewhere : doubts.confirmed).set(match.slot);
+    doubts.sky_residuals_m[match.slot] = seen.position_m - match.source_m;
+  }
+}
+
+}  // namespace
+
+Doubts doubts_of(const Problem& problem) {
+  Doubts doubts;
+  read_ranges(problem, doubts);
+  read_sky(problem, doubts);
+  for (int slot = 1; slot < kSlots; ++slot) {
+    doubts.unsettled[slot] =
+        doubts.too_near[slot] || doubts.elsewhere[slot] || problem.layout().places[slot].suspect() ||
+        problem.tracker.findings().tests[slot].lost() || !problem.tracker.quality(slot).continuous;
+  }
+  return doubts;
+}
+
+}  // namespace canopy::relative_nav

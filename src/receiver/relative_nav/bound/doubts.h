@@ -1,0 +1,20 @@
+// What the residuals of the ranges and of the sky say against the layout, device by device.
+#pragma once
+
+#include "relative_nav/bound/term.h"
+
+namespace canopy::relative_nav {
+
+struct Doubts {
+  SlotSet too_near;     // some range of theirs is too short, so they may be nearer to any peer than they seem
+  SlotSet unsettled;    // their places may have followed a ride that they took no part in
+  double excess_m = 0;  // few blocked paths are longer than the layout by more
+
+  SlotSet confirmed;             // their sky positions agree with their places
+  SlotSet elsewhere;             // theirs do not
+  BySlot<Vec2> sky_residuals_m;  // of those devices, in the frame
+};
+
+Doubts doubts_of(const Problem& problem);
+
+}  // namespace canopy::relative_nav
