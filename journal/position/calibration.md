@@ -32,12 +32,17 @@ equal fixes into different tenths.
 We hoped that the shape of the GPS peaks would measure the echoes without residuals. At 30 dB-Hz noise bends a peak by 9%, as much as the echoes
 do, and it changed nothing.
 
+Whole runs on ten new skies then showed two more faults. Lone devices in a typical station said 66% where they were 88%. Their memory of the residuals was
+dropped whenever the pilots' lock came into doubt, and the expected variance of a lone pilot is over twice the true one. The memory now outlasts that, and
+those fixes say 86% and are 90%. And the 95% radius of pools held only 84 to 88% of their fixes, because we had counted a minute's residuals as some 40 degrees of
+freedom. Lasting, exponential errors are worth about six, which also made a separate allowance for lucky geometries needless.
+
 A fix with a bound of 10 km also had its confidence cut to 0.5. Such bounds come from a lack of confirmation, and in `five-riders` and `corridor` 98% of those
 fixes were within 15 m. The cut is kept for a signal that has moved, or that contradicts the pool.
 
 ## What remains
 
-In concrete a lone device's top tenth says 94% and is 82%. These are standing devices whose lasting residuals happen to be small. They have the
+In concrete a lone device's top tenth says 95% and is 88%. These are standing devices whose lasting residuals happen to be small. They have the
 inputs of a device in a typical venue, whose top tenth says 98% and is 98%, so any cure for one spoils the other.
 
 ## The height

@@ -6,14 +6,12 @@ namespace {
 constexpr double kConfidenceRadiusM = 15;
 constexpr double kTail95 = 0.05;
 constexpr double kLine95Sigmas = 1.96;
-// A solution that has residuals to spare knows its variance no better than this many would show it.
-constexpr double kMostFreedom = 40;
+// Lasting errors have long tails, so their residuals show a variance no better than this many Gaussian ones.
+constexpr double kMostFreedom = 6;
 // The variance of noise needs no residuals, and is as good as this many.
 constexpr double kNoiseFreedom = 30;
 // Without any residual, the expected variance is as good as this many.
 constexpr double kLeastFreedom = 3;
-// An open geometry is right by luck more often than its variance suggests.
-constexpr double kLuckyShare = 0.12;
 // Under strong echoes a pilot is read on whichever of its three peaks lies nearest to the reference, which
 // hides a part of its error from the residuals. The wide peaks show how strong the echoes are, and the
 // pilots' variance grows by this power of their factor.
@@ -87,7 +85,8 @@ ErrorModel error_model(const Solution& solution, const integrity::Scatter& earli
     most += square(weight) * range.overbound_m2();
   }
   const Mat3 ranges_m2 = solution.expected_m2 - solution.ionosphere_m2;
-  ErrorModel model{likely / stated * ranges_m2, all.freedom(), most / likely, geometry_m2};
+  ErrorModel model{likely / stated * ranges_m2, std::min(all.freedom() + kLeastFreedom, kMostFreedom),
+                   most / likely, geometry_m2};
   model.freedom += kNoiseFreedom * square(std::min(noise / likely, 1.0));
   // The barometer's part in the height does not scale with the residuals.
   const double up_m2 = ranges_m2(2, 2);
@@ -100,17 +99,16 @@ ErrorModel error_model(const Solution& solution, const integrity::Scatter& earli
 Accuracy expected_accuracy(const ErrorModel& model) {
   // The logarithm of a variance that was estimated on n degrees of freedom has a deviation of sqrt(2 / n),
   // and the true one is higher by 1 / n on average.
-  const double spread = std::sqrt(2 / std::min(model.freedom + kLeastFreedom, kMostFreedom));
+  const double spread = std::sqrt(2 / model.freedom);
   RadialError error;
   for (const double scale : {std::exp(square(spread) / 2 - spread), std::exp(square(spread) / 2 + spread)}) {
     const Mat2 signal_m2 = std::min(scale, model.most_scale) * model.signal_m2.topLeftCorner<2, 2>();
-    error.add(signal_m2 + scale * model.geometry_m2, (1 - kLuckyShare) / 2);
-    error.add(signal_m2, kLuckyShare / 2);
+    error.add(signal_m2 + scale * model.geometry_m2, 0.5);
   }
   Vec3 variances_m2 = model.signal_m2.diagonal();
   variances_m2.head<2>() += model.geometry_m2.diagonal();
   return {error.within(kConfidenceRadiusM), variances_m2.cwiseSqrt(), error.passed_with(kTail95),
-          kLine95Sigmas * std::sqrt(variances_m2.z() * std::exp(square(spread)))};
+          kLine95Sigmas * std::sqrt(variances_m2.z())};
 }
 
 Bounds bound_error(const Solution& solution) {

@@ -8,7 +8,7 @@ namespace canopy::device {
 // The expected covariance of a position's error, which is itself an estimate from residuals.
 struct ErrorModel {
   Mat3 signal_m2 = Mat3::Zero();
-  double freedom = 0;               // of those residuals
+  double freedom = 1;               // of those residuals
   double most_scale = 1;            // of that covariance, within the envelope
   Mat2 geometry_m2 = Mat2::Zero();  // what relative geometry and travel add
 };

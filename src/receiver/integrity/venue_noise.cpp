@@ -27,9 +27,18 @@ bool VenueNoise::is_like(std::span<const Pseudorange> ranges) const {
   return ratio < kMostChange && ratio > 1 / kMostChange;
 }
 
+// The factors are relative to the expected variances, so they outlast a change of the sum.
+void VenueNoise::learn_scatter(std::span<const Pseudorange> ranges, double time_limit_s) {
+  const VarianceFactors factors = earlier_.scatter.factors();
+  const Scatter scatter = scatter_of(ranges, best_fit(ranges, time_limit_s, factors), factors);
+  earlier_.scatter =
+      Scatter{}.plus(earlier_.scatter, 1 - 1 / kScatterMemoryEpochs).plus(scatter, 1 / kScatterWanderEpochs);
+}
+
 void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s) {
   const Misfit misfit = misfit_of(ranges, time_limit_s);
   if (misfit.freedom == 0) return;
+  learn_scatter(ranges, time_limit_s);
   // A short spell of other ranges is passed over. A long one takes the memory's place.
   const bool like = is_like(ranges);
   const double kept = 1 - 1 / (like ? kMemoryEpochs : kUnlikeMemoryEpochs);
@@ -37,20 +46,14 @@ void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s)
   sum = {kept * sum.chi2, kept * sum.freedom};
   earlier_.epochs *= kept;
   if (!like && sum.freedom > 1) return;
-  if (!like) *this = {};
+  if (!like) earlier_ = {.scatter = earlier_.scatter};
   overbound_m2_ = std::lerp(overbound_m2_, typical_overbound_m2(ranges), like ? 1 / kWanderEpochs : 1);
   sum = {sum.chi2 + misfit.chi2 / kWanderEpochs, sum.freedom + misfit.freedom / kWanderEpochs};
   earlier_.noise_share = std::lerp(earlier_.noise_share, noise_share_of(ranges), 1 / ++earlier_.epochs);
-
-  const VarianceFactors factors = earlier_.scatter.factors();
-  earlier_.scatter = Scatter{}
-                         .plus(earlier_.scatter, 1 - 1 / kScatterMemoryEpochs)
-                         .plus(scatter_of(ranges, best_fit(ranges, time_limit_s, factors), factors),
-                               1 / kScatterWanderEpochs);
 }
 
 Earlier VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
-  return is_like(ranges) ? earlier_ : Earlier{};
+  return is_like(ranges) ? earlier_ : Earlier{.scatter = earlier_.scatter};
 }
 
 }  // namespace canopy::integrity

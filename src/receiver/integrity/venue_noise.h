@@ -13,6 +13,7 @@ class VenueNoise {
   Earlier earlier(std::span<const Pseudorange> ranges) const;
 
  private:
+  void learn_scatter(std::span<const Pseudorange> ranges, double time_limit_s);
   bool is_like(std::span<const Pseudorange> ranges) const;
 
   Earlier earlier_;
