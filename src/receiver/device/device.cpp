@@ -155,7 +155,8 @@ class Device::Core {
     const bool is_tracking =
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
     table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch),
-                             is_tracking, navigator_.needs_ranges(), link_.counters().multicast});
+                             is_tracking, navigator_.needs_ranges(), link_.counters().multicast,
+                             navigator_.has_witnesses()});
     navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.

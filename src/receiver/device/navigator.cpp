@@ -12,6 +12,8 @@ constexpr double kBarometerBiasM = 40;
 // leaves more than that. Even ranging gives the better layout, so it is kept where the window is stronger.
 constexpr double kBurstAboveReachM = 20;
 constexpr double kReachMemoryEpochs = 8;
+// With fewer witnesses than this, a device owes the fixes that it would have alone.
+constexpr int kLeastWitnesses = 3;
 
 }  // namespace
 
@@ -178,6 +180,8 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
 }
 
 void Navigator::close(const Inbox& inbox) {
+  has_witnesses_ =
+      std::ranges::count_if(inbox.all_grids(), Monitor::is_witness, &NamedGrid::grid) >= kLeastWitnesses;
   if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
   if (steering_.close(input(), inbox, std::move(fusion_), {parts_.window(), own_})) parts_.learn(own_->grid);

@@ -29,6 +29,8 @@ class Navigator {
   }
   // Whether the own window has lately left a ride so long a reach that fresh ranges would do better.
   bool needs_ranges() const;
+  // Whether the last epoch brought grids with signal from several peers, in time or not.
+  bool has_witnesses() const { return has_witnesses_; }
   std::uint64_t grids_gated() const { return grids_gated_; }
 
   // Opens an epoch. One that `is_too_late` for its samples takes no signal, and has only peers' grids.
@@ -73,6 +75,7 @@ class Navigator {
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
   double usual_reach_m_ = 0;  // of a ride, by the own window
+  bool has_witnesses_ = false;
   Steering steering_;
   OwnParts parts_;
   Monitor monitor_;

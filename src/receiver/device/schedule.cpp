@@ -61,8 +61,19 @@ std::vector<double> turns_until(double last_s, double turn_s, double round_s) {
 
 }  // namespace
 
+// A log that is too slow for a last part leaves the own fix only what the peers are sent. Among peers without
+// signal that would be worse than alone, so the device then takes a lone device's part, and sends it late.
 Timetable Schedule::plan(const Conditions& conditions) const {
-  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts] = conditions;
+  Timetable table = lay_out(conditions);
+  if (table.logs_own_part || conditions.has_witnesses) return table;
+  Conditions alone = conditions;
+  alone.is_alone = true;
+  return lay_out(alone);
+}
+
+Timetable Schedule::lay_out(const Conditions& conditions) const {
+  const auto& [lag_s, round_s, lead_s, is_alone, is_tracking, needs_ranges, multicasts, has_witnesses] =
+      conditions;
   Timetable table;
   table.fuse_s = fuse_s(lead_s);
   table.send_by_s = std::min(kLatestSendS, table.fuse_s);
@@ -87,7 +98,8 @@ Timetable Schedule::plan(const Conditions& conditions) const {
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
   double most_s = 0;
   for (const auto& [peer, request] : requests_) {
-    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking) continue;
+    if (request.head_start_s < head_start_s + kLeastRequestS || multicasts || !is_tracking || is_alone)
+      continue;
     table.slow_peers.push_back(peer);
     most_s = std::max(most_s, request.head_start_s);
   }

@@ -46,6 +46,7 @@ class Schedule {
     bool is_tracking = true;
     bool needs_ranges = false;  // its own window is too weak to limit a ride well
     bool multicasts = false;    // so all peers get one message
+    bool has_witnesses = true;  // its peers' signal makes up for what it gives up of its own
   };
   Timetable plan(const Conditions& conditions) const;
 
@@ -63,6 +64,7 @@ class Schedule {
     int age = 0;  // in epochs
   };
 
+  Timetable lay_out(const Conditions& conditions) const;
   double fuse_s(double lead_s) const;
   double common_head_start_s(bool multicasts) const;
 

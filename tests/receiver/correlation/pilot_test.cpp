@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "correlation/parts.h"
 #include "correlation/pilot_integration.h"
 
 namespace canopy::device {
@@ -17,7 +18,7 @@ struct Signal {
 };
 
 // The noise is drawn apart for each tap, which leaves each tap's own statistics right.
-Grid integrated(const Signal& signal, float level, PilotIntegrator& integrator, std::mt19937_64& random) {
+std::vector<BlockSeries> tracks_of(const Signal& signal, std::mt19937_64& random) {
   const Shape& shape = shape_of(gnss::System::kGalileo, hal::Band::kWide);
   std::normal_distribution<float> noise(0, std::sqrt(0.5F));
   std::vector<BlockSeries> tracks;
@@ -35,12 +36,65 @@ Grid integrated(const Signal& signal, float level, PilotIntegrator& integrator, 
       }
     }
   }
+  return tracks;
+}
+
+Grid integrated(std::span<const BlockSeries> tracks, float level, PilotIntegrator& integrator) {
   Reference reference;
   reference.ecef = {6378137, 0, 0};
   Grid grid = slice_tracks(reference, tracks);
   for (Slice& slice : grid.slices) slice.level = level;
   integrator.integrate(tracks, grid);
   return grid;
+}
+
+Grid integrated(const Signal& signal, float level, PilotIntegrator& integrator, std::mt19937_64& random) {
+  return integrated(tracks_of(signal, random), level, integrator);
+}
+
+// The sum of a window that is cut into three parts.
+Grid summed(const std::vector<BlockSeries>& whole, float level, PilotIntegrator& integrator) {
+  constexpr std::size_t kPartBlocks = kBlocks / 3;
+  Grid sum;
+  for (std::size_t first = 0; first < kBlocks; first += kPartBlocks) {
+    std::vector<BlockSeries> tracks = whole;
+    for (BlockSeries& track : tracks) {
+      track.blocks.resize(first + kPartBlocks);
+      track.part_from = first;
+    }
+    Grid part = integrated(tracks, level, integrator);
+    part.to_s = static_cast<double>(first + kPartBlocks) * gnss::kBitS;
+    if (first == 0) sum = part;
+    EXPECT_EQ(add_part(sum, part), first > 0);
+  }
+  return sum;
+}
+
+TEST(PilotParts, TheirSumIsAsCoherentAsTheWholeWindowAndStatesItsNoise) {
+  std::mt19937_64 random(1);
+  PilotIntegrator in_parts;
+  PilotIntegrator at_once;
+  double power = 0;
+  double looks_ratio = 0;
+  double noise = 0;
+  constexpr int kTrials = 60;
+  constexpr double kSlices = kTrials * kPilots;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    const std::vector<BlockSeries> tracks = tracks_of({.power = 0.4, .offset_hz = 2}, random);
+    const Grid whole = integrated(tracks, 0.4F, at_once);
+    const Grid sum = summed(tracks, 0.4F, in_parts);
+    ASSERT_DOUBLE_EQ(sum.looks, kBlocks);
+    for (std::size_t s = 0; s < kPilots; ++s) {
+      power += (sum.slices[s].taps[hal::kPromptTap] - whole.slices[s].taps[hal::kPromptTap]) / kSlices;
+      looks_ratio += sum.slices[s].looks / whole.slices[s].looks / kSlices;
+    }
+    PilotIntegrator copy = in_parts;
+    for (const Slice& slice : summed(tracks_of({}, random), 0.4F, copy).slices)
+      noise += square(slice.taps[hal::kPromptTap]) * slice.looks / kSlices;
+  }
+  EXPECT_NEAR(power, 0, 0.02);
+  EXPECT_GT(looks_ratio, 0.9);
+  EXPECT_NEAR(noise, 1, 0.2);
 }
 
 TEST(PilotShape, FindsAShiftedPeak) {

@@ -74,6 +74,16 @@ TEST(Schedule, AVerySlowLogGetsOneSyncAndTheWindowStillReachesTheFix) {
   EXPECT_DOUBLE_EQ(table.own_s, 1);
 }
 
+TEST(Schedule, ASlowLogCostsNoMoreAmongDeafPeersThanAlone) {
+  for (const double lag_s : {0.002, 0.2, 0.42, 0.7}) {
+    const auto named_s = [](const Timetable& table) {
+      return table.logs_own_part ? table.own_s : table.sent_s.back();
+    };
+    EXPECT_GE(named_s(Schedule().plan({.log_lag_s = lag_s, .has_witnesses = false})) + 1e-9,
+              named_s(Schedule().plan({.log_lag_s = lag_s, .is_alone = true})));
+  }
+}
+
 TEST(Schedule, ADeviceThatSearchesKeepsOneLongPart) {
   const Timetable table = Schedule().plan({.log_lag_s = 0.42, .round_s = 0.7, .is_tracking = false});
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.6}));

@@ -328,6 +328,19 @@ TEST_F(Promises, SentBeforeItsSyncReturned) {
   EXPECT_THAT(check(), ElementsAre(promise::kSyncedFirst));
 }
 
+TEST_F(Promises, ASumSentAndNamedWithoutItsFirstPart) {
+  device().log[kAt].part = 'b';
+  for (auto& [id, each] : run.devices) {
+    for (AuditRecord& record : each.audit) {
+      if (record.grid == GridName{device().outputs[kAt].device, kStart + kAt, "a"}) record.grid.part = "b";
+    }
+    std::ranges::replace(each.outputs[kAt].fix.grids,
+                         hal::GridId{device().outputs[kAt].device, kStart + kAt, 'a'},
+                         hal::GridId{device().outputs[kAt].device, kStart + kAt, 'b'});
+  }
+  EXPECT_THAT(check(), ::testing::UnorderedElementsAre(promise::kSyncedFirst, promise::kGridsNamed));
+}
+
 TEST_F(Promises, SentAndNeverSynced) {
   device().audit.erase(audit(Kind::kSynced));
   EXPECT_THAT(check(), ElementsAre(promise::kSyncedFirst));
