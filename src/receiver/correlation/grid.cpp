@@ -12,9 +12,9 @@ constexpr unsigned kLockStateBits = 2;
 constexpr double kLooksStep = 0.25;
 constexpr unsigned kLooksBits = 8;
 constexpr unsigned kBlocksBits = 6;
-// A trend goes in steps of one deviation, as many on each side of zero.
+// A trend goes in steps of one deviation, and zero has a code, so that a pool adds up no bias.
 constexpr unsigned kTrendBits = 3;
-constexpr double kMiddleTrendCode = ((1U << kTrendBits) - 1) / 2.0;
+constexpr double kMostTrend = 3;
 // About one number in three is in view, and the orders of the codes suit that.
 constexpr unsigned kCountOrder = 4;
 constexpr unsigned kFirstPrnOrder = 3;
@@ -78,8 +78,7 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   out.put(looks_code, kLooksBits);
   out.put(saturate<std::uint8_t>(grid.to_s / gnss::kBitS), kBlocksBits);
   for (const double sigmas : grid.trend)
-    out.put(std::min<unsigned>(saturate<std::uint8_t>(sigmas + kMiddleTrendCode), (1U << kTrendBits) - 1),
-            kTrendBits);
+    out.put(saturate<std::uint8_t>(std::min(sigmas, kMostTrend) + kMostTrend), kTrendBits);
   write_ids(out, grid.slices);
   write_slices(out, grid, looks_code * kLooksStep, coarseness);
   return bytes;
@@ -112,7 +111,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.time = read_time_vote(in);
   grid.looks = static_cast<double>(in.get(kLooksBits)) * kLooksStep;
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
-  for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMiddleTrendCode;
+  for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;
