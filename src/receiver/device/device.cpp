@@ -193,11 +193,6 @@ class Device::Core {
     health_.reason_code = answer.output.reason_code;
     const std::optional<LocalNs> due = guard_.due(clock_.epoch, present);
     if (!due) return;
-    // A client tells a late line by the one before it. The first has none, and a step back of the oscillator
-    // since the last assistance would make it late unseen.
-    if (!outputs_.has_sent()) {
-      answer.output = hal::missed(settings_.id, clock_.epoch, hal::Reason::kStarting);
-    }
     const bool is_fix = answer.output.status == hal::Status::kFix;
     if (outputs_.emit(std::move(answer.output), now(), *due) && is_fix && settings_.audit) {
       ports_.outputs.keep_alignment(clock_.epoch, answer.alignment);

@@ -84,7 +84,7 @@ hal::Reason EpochGuard::objection(Epoch epoch) const {
 
 std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
-  if (!range || tracker_.timestamps().is_suspect()) return std::nullopt;
+  if (!range || tracker_.is_clock_suspect()) return std::nullopt;
   const LocalNs due = deadline(epoch);
   // Behind late samples, the window has ended sooner than the clock says.
   const LocalNs ended = tracker_.clock(epoch).local_at(1 - range->least_s - sample_delay_s().value_or(0));

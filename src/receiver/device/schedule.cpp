@@ -23,7 +23,10 @@ constexpr double kResultDelayS = 0.13;
 
 constexpr double kLeastMarginS = 0.07;
 constexpr double kMostMarginS = 0.2;
-constexpr double kLatenessMemory = 0.95;
+constexpr double kLatenessMemory = 0.97;
+// Devices that share a machine fuse in a random order, so an output can be later than any recent one was.
+constexpr double kLatenessFactor = 1.3;
+constexpr double kSpareS = 0.04;
 
 // Links are taken to be alike both ways: a device whose peers' grids come late sends its own earlier.
 constexpr double kHurryAboveShare = 0.15;
@@ -121,7 +124,8 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
 }
 
 double Schedule::fuse_s(double lead_s) const {
-  return kDeadlineS - std::max(std::min(0.03 + 1.3 * lateness_s_, kMostMarginS) + lead_s, kLeastMarginS);
+  return kDeadlineS -
+         std::max(std::min(kSpareS + kLatenessFactor * lateness_s_, kMostMarginS) + lead_s, kLeastMarginS);
 }
 
 double Schedule::common_head_start_s(bool multicasts) const {

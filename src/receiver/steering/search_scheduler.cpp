@@ -5,8 +5,10 @@
 namespace canopy::device {
 namespace {
 
-// A device that peers aid searches only if that has failed for this long.
+// A device that peers aid searches only if that has failed for this long. Their clocks, and then their time,
+// each come within the shorter wait. Searching meanwhile would overload a machine whose devices all restart.
 constexpr int kPatienceEpochs = 5;
+constexpr int kWaitEpochs = 3;
 // At ordinary signal levels a few searchers are enough for a whole cluster. Their number doubles each second.
 constexpr double kFirstSearchers = 6;
 constexpr int kQuickEvery = 4;
@@ -29,8 +31,12 @@ constexpr unsigned kWideOneIn = 4;
 // A find as clear as this is looked at again if it gives no solution. If its code has run from its carrier by
 // more than noise would, the tuner is off.
 constexpr double kStrongSigmas = 9;
-// A deep round tries few frequencies, so such a find may be a Doppler sidelobe of a far stronger signal.
+// A deep round tries few frequencies, so its find may be a Doppler sidelobe of a far stronger signal. The
+// carrier of a find as clear as the first number is always searched. So is that of one as clear as the
+// second, if it has given no fix for some epochs. A fainter find is often noise.
 constexpr double kSidelobeSigmas = 11;
+constexpr double kSureSigmas = 6;
+constexpr int kUnprovenEpochs = 2;
 constexpr int kSecondLooks = 3;
 constexpr double kLeastRunM = 100;
 
@@ -44,10 +50,15 @@ constexpr double kElsewhereM = 300;
 // many.
 constexpr unsigned rest_period(int lost_epochs) { return lost_epochs < 60 ? 1 : lost_epochs < 300 ? 2 : 4; }
 
+constexpr int patience_epochs(Aid aid) {
+  return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
+}
+
 }  // namespace
 
 void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
-                            const gnss::NavigationData& navigation, bool aided) {
+                            const gnss::NavigationData& navigation, Aid aid) {
+  aid_ = aid;
   round_.reset();
   result_.reset();
   doppler_search_.reset();
@@ -56,8 +67,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   is_second_look_ = second_looks_ > 0 && tracker.reference();
   const bool has_gps = context.systems.contains(gnss::System::kGps);
   warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
-  if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || (aided && lost_epochs_ < kPatienceEpochs))
-    return;
+  if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || lost_epochs_ < patience_epochs(aid)) return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
   if (context.systems == gnss::SystemSet{}) return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
@@ -69,6 +79,8 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
 
 SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
   if (!tracker.reference()) return Warm::kNone;
+  if (epochs_to_prove_ > 0 && --epochs_to_prove_ == 0 && !tracker.proven() && !tracker.is_following())
+    return Warm::kCarrier;
   // Peers who still have fixes have not changed their velocity, so it is this device's clock that is lost.
   if (place_ && !resting_ && !lost_satellites_) return Warm::kNone;
   if (lost_satellites_ || (tracker.proven() && tracker.quiet_epochs() > 0)) {
@@ -156,7 +168,9 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
   if (!tracker.reference()) return;
   const Reference& reference = *tracker.reference();
   const int reach_ms = tracker.time().pilot_search_reach_ms();
-  if (reach_ms > 0 && (tracker.quiet_epochs() == 0 || !tracker.proven()))
+  const bool awaits_peers_time =
+      aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;
+  if (reach_ms > 0 && !awaits_peers_time && (tracker.quiet_epochs() == 0 || !tracker.proven()))
     pilot_search_.emplace(reference, sky, reach_ms, to_s);
   if (warm_ == Warm::kCarrier) doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s);
   if (warm_ == Warm::kVelocity) {
@@ -205,7 +219,9 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   resting_ = false;
   lost_satellites_ = false;
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
-  unaided_ = input.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
+  // A device that has only just started has heard no peer, and ranging has had no time to give their clocks.
+  const bool has_listened = lost_epochs_ > 1 || !inbox.shortlists().empty();
+  unaided_ = has_listened && input.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
   place_ = find_place(input, inbox.all_grids(), epoch);
   cooperative_.begin(tracker.assisted(epoch));
   if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
@@ -215,15 +231,19 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   }
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
-      hz && tracker.reference()) {
+      hz && tracker.reference() &&
+      (tracker.is_following() || std::abs(*hz - tracker.reference()->carrier_offset_hz) > kGuessStepHz)) {
     Reference retuned = *tracker.reference();
     retuned.carrier_offset_hz = *hz;
     return retuned;
   }
   if (result_ && result_->found) {
-    if (!is_second_look_ && result_->sigmas > kStrongSigmas) {
-      second_looks_ = kSecondLooks;
-      may_be_sidelobe_ = !result_->shortlist.lists.empty() && result_->sigmas > kSidelobeSigmas;
+    if (!is_second_look_) {
+      second_looks_ = result_->sigmas > kStrongSigmas ? kSecondLooks : 0;
+      const bool is_deep = !result_->shortlist.lists.empty();
+      may_be_sidelobe_ = is_deep && result_->sigmas > kSidelobeSigmas;
+      if (is_deep && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
+        epochs_to_prove_ = kUnprovenEpochs + 1;
     }
     return with_tuner_offset(*result_->found, tracker);
   }

@@ -18,15 +18,21 @@ struct SearchContext {
   gnss::SystemSet systems;
 };
 
+// Whether peers that have fixes show this device where to look.
+enum class Aid : std::uint8_t {
+  kNone,
+  kExpected,  // they are heard, and ranging has yet to give their clocks
+  kGiven,
+};
+
 class SearchScheduler {
  public:
   explicit SearchScheduler(std::uint64_t entropy, unsigned effort = 1)
       : planner_(entropy, effort), random_(~entropy), phase_(static_cast<unsigned>(random_())) {}
 
-  // Starts this epoch's cold search if the device needs one. `aided` says that confirmed peers show where to
-  // look.
+  // Starts this epoch's cold search if the device needs one.
   void begin(const SearchContext& context, const Tracker& tracker, const gnss::NavigationData& navigation,
-             bool aided);
+             Aid aid);
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
   bool is_searching() const { return pilot_search_ || doppler_search_ || round_ || without_gps_; }
@@ -64,6 +70,7 @@ class SearchScheduler {
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
+  int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   bool resting_ = false;
   bool unaided_ = false;            // no peer's find could give this device its clock
   std::optional<Reference> place_;  // what such peers can give
@@ -72,6 +79,7 @@ class SearchScheduler {
 
   // Of the open epoch.
   Warm warm_ = Warm::kNone;
+  Aid aid_ = Aid::kNone;
   bool is_second_look_ = false;
   bool searches_pilots_ = false;  // without_gps_ has opened it
   std::optional<SearchRound> round_;

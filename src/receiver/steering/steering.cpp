@@ -24,6 +24,14 @@ bool is_shown_by_own_signal(const Fusion& fusion) {
          fusion.solution->own_signal_sigmas.value_or(0) > kClearSigmas;
 }
 
+Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
+  const bool hears_fixes = std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
+    return named->grid.lock_state == LockState::kConfirmed;
+  });
+  const bool may_get_clocks = input.neighbourhood.ranging_state() != relative_nav::RangingState::kDistances;
+  return hears_fixes && may_get_clocks ? Aid::kExpected : Aid::kNone;
+}
+
 }  // namespace
 
 void Steering::set_navigation(const gnss::NavigationData& navigation) {
@@ -44,7 +52,7 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
     if (!navigated_.contains(system)) context_.systems.erase(system);
   }
   tracker_.roll(context.epoch, walking_m_s);
-  searches_.begin(context_, tracker_, navigation_, aided_);
+  searches_.begin(context_, tracker_, navigation_, aid_);
   if (const auto& reference = tracker_.reference(); reference && context.to_s > 0) {
     tracker_.assume_fitted_to(sky(*reference));
     searches_.begin_at_reference(tracker_, sky(*reference), context.to_s);
@@ -73,18 +81,17 @@ Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
   const Reference reference = tracker_.clock(epoch);
   if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);
-  return device::fuse(input, reference, sky(reference),
-                      tracker_.time().narrowed_s(tracker_.time_range().limit_s()));
+  return device::fuse(input, reference, sky(reference), tracker_.time_range().limit_s());
 }
 
 Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
   const std::optional<PeerAid> aid =
       find_aid(input, inbox.all_grids(), context_.epoch, tracker_.distrusted());
-  aided_ = aid && aid->lock_state == LockState::kConfirmed;
+  aid_ = aid && aid->lock_state == LockState::kConfirmed ? Aid::kGiven : expected_aid(input, inbox);
   const bool differs = aid && (!tracker_.reference() ||
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
   const bool has_own_view = tracker_.lock_state() != LockState::kFollowing;
-  if (!differs || (has_own_view && !aided_)) return fuse_at_reference(input, inbox);
+  if (!differs || (has_own_view && aid_ != Aid::kGiven)) return fuse_at_reference(input, inbox);
 
   Fusion own_view = has_own_view ? fuse_at_reference(input, inbox) : Fusion{};
   if (own_view.fix && (own_view.findings.by_peers || input.monitor.trusts_own_signal())) return own_view;

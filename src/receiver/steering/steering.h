@@ -49,7 +49,7 @@ class Steering {
   SearchScheduler searches_;
   SearchContext context_;
   double own_signal_sigmas_ = 0;  // lately
-  bool aided_ = false;            // confirmed peers showed where to look
+  Aid aid_ = Aid::kNone;
 };
 
 }  // namespace canopy::device

@@ -250,6 +250,11 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   sources_.clear();
 }
 
+bool Tracker::is_clock_suspect() const {
+  return timestamps_.is_suspect() ||
+         (is_following() && !is_oscillators_rate(present_clock().clock_rate, assistance_));
+}
+
 void Tracker::check_timestamps(const Grid* own) {
   if (!reference_) return;
   const bool was_refuted = timestamps_.is_refuted();

@@ -49,6 +49,8 @@ class Tracker {
   TimeRange assisted_range() const;
   // No evidence on which the range of the time rests is older than this reading of the oscillator.
   LocalNs time_shown_at() const { return time_shown_at_; }
+  // Whether the clock came from peers, at a rate that the oscillator cannot have.
+  bool is_clock_suspect() const;
   const TimestampCheck& timestamps() const { return timestamps_; }
 
   // Starts a trial of what this device's own search found, or of what peers suggest.

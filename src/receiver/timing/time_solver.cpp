@@ -254,14 +254,6 @@ std::int64_t TimeSolver::sharpened(int error_ms) const {
                                              hal::kMsPerQuarter);
 }
 
-double TimeSolver::narrowed_s(double limit_s) const {
-  constexpr double kEdgeSigmas = 3;
-  // Past a bit's length, the edge may be another bit's.
-  if (!is_known() || limit_s >= gnss::kBitS || edge_sigma_ms() > kMostEdgeSigmaMs) return limit_s;
-  const double edge_ms = std::abs(std::arg(pooled_edge_)) / kEdgeRadPerMs;
-  return std::min(limit_s, (1 + edge_ms + kEdgeSigmas * edge_sigma_ms()) * seconds(1));
-}
-
 double TimeSolver::edge_sigma_ms() const {
   return 1 / (kEdgeRadPerMs * std::sqrt(std::abs(pooled_edge_) + 1e-9));
 }

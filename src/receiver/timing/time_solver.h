@@ -27,9 +27,6 @@ class TimeSolver {
   bool is_known() const { return belief_.is_known(); }
   // The first epoch of the evidence that last established the range.
   Epoch shown_in() const { return shown_in_; }
-  // A limit on the error of a known time, narrowed by the pooled bit edge. It is for a solution, whose
-  // hypotheses cover a step, and not for deadlines.
-  double narrowed_s(double limit_s) const;
   // Whether pilots show at this time.
   bool is_exact() const { return pilots_.is_locked(); }
   // Whether this epoch's pilots are worth sending: at a wrong time they hold only noise.

@@ -19,13 +19,13 @@ double prompt_sigmas(const Grid& grid) {
   return sum / std::sqrt(static_cast<double>(std::max<std::size_t>(grid.slices.size(), 1)));
 }
 
+}  // namespace
+
 // The rate is read from the carrier, so a tuner's offset that has yet to be found counts in it.
 bool is_oscillators_rate(double clock_rate, const hal::Assistance& assistance) {
   return std::abs(clock_rate - assistance.frequency_ppm * 1e-6) <=
          assistance.frequency_limit_ppm * 1e-6 + kMostCarrierOffsetHz / gnss::kCarrierHz;
 }
-
-}  // namespace
 
 double most_drift_s_per_s(double clock_rate, const hal::Assistance& assistance) {
   return std::abs(clock_rate - assistance.frequency_ppm * 1e-6) + assistance.frequency_limit_ppm * 1e-6;

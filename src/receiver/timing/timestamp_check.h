@@ -8,6 +8,8 @@
 
 namespace canopy::device {
 
+// Whether the assistance allows the oscillator this rate.
+bool is_oscillators_rate(double clock_rate, const hal::Assistance& assistance);
 // The most by which a clock that runs at this rate can gain or lose on GPS time in a second.
 double most_drift_s_per_s(double clock_rate, const hal::Assistance& assistance);
 
