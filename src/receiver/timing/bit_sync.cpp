@@ -11,7 +11,7 @@ constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
 
 constexpr double kEdgeMemory = 0.97;  // for each epoch
 // From 12.5 Hz on, a bit that stays looks like one that changes, and the true time would be ruled out.
-constexpr double kMostBitOffsetHz = 9;
+constexpr double kMostBitOffsetHz = 12.5;
 // A satellite this strong shows its own frequency to 2 Hz, so its bits are read at any offset.
 constexpr double kLeastTurnedLevel = 8;
 // A log-likelihood ratio. It keeps a burst or a dropout in one strong satellite from deciding.
