@@ -1,6 +1,7 @@
 #include "integrity/strong_signals.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "integrity/threats.h"
 
@@ -114,28 +115,33 @@ bool StrongSignals::add(std::span<const Sighting> sightings) {
   for (const Sighting& sighting : sightings) record(sighting, !is_mixed);
   std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch >= kMemoryEpochs; });
   if (have_places_gone()) changed_epoch_ = epoch_;
-  return changed_epoch_ == epoch_;
+  // An inquiry that was cut short for want of witnesses goes on when they come.
+  const int before = std::exchange(patience_, patience());
+  return changed_epoch_ == epoch_ || (patience_ > before && epoch_ - changed_epoch_ <= patience_);
 }
 
-std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices) const {
+int StrongSignals::patience() const {
   const auto strong_peers = std::ranges::count_if(records_, [&](const auto& entry) {
     const auto& [device, record] = entry;
     return device != self_ && is_strong(record.cn0_hz) && epoch_ - record.epoch < kEnvelope.witness_s;
   });
-  const int patience = strong_peers >= kWitnessesToWait ? kMemoryEpochs : kEnvelope.later_inquiry_s;
+  return strong_peers >= kWitnessesToWait ? kMemoryEpochs : kEnvelope.later_inquiry_s;
+}
+
+std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices) const {
   std::vector<StrongDevice> candidates;
   for (const RangedPlace& device : devices) {
     const auto found = records_.find(device.device);
     const Record record = found == records_.end() ? Record{} : found->second;
     const bool is_undecided =
-        epoch_ - changed_epoch_ <= patience && record.faint_grids < kEnvelope.later_inquiry_s;
+        epoch_ - changed_epoch_ <= patience_ && record.faint_grids < kEnvelope.later_inquiry_s;
     // A place stands while its device is silent, but not once a later grid has lost it.
     const bool is_placed = record.placed_epoch >= std::max({changed_epoch_, record.epoch, 0});
     // One who has lost the signal stays a candidate until it has looked for a whole inquiry where its peers
     // see it.
     const bool is_lost = record.has_lost_signal() && record.confirmed_grids < kEnvelope.later_inquiry_s;
     const bool may_be_strong =
-        (is_strong(record.cn0_hz) || is_lost) && epoch_ - record.strong_epoch < patience;
+        (is_strong(record.cn0_hz) || is_lost) && epoch_ - record.strong_epoch < patience_;
     if (!is_placed && !may_be_strong && !is_undecided) continue;
     candidates.push_back({device, is_placed ? record.place : std::nullopt, record.epoch == epoch_});
   }

@@ -24,7 +24,7 @@ class StrongSignals {
  public:
   explicit StrongSignals(DeviceId self) : self_(self) {}
 
-  // Takes one epoch's grids. Returns whether they show a change such as the start of a repeater.
+  // Takes one epoch's grids. Returns whether they call for a new inquiry, as the start of a repeater does.
   bool add(std::span<const Sighting> sightings);
   // Those of `devices` that have not been shown to be faint.
   std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
@@ -50,12 +50,14 @@ class StrongSignals {
 
   bool shows_rise(std::span<const Sighting> sightings) const;
   bool have_places_gone() const;
+  int patience() const;
   bool may_be_mixed(std::span<const Sighting> sightings) const;
   void record(const Sighting& sighting, bool keeps_place);
 
   DeviceId self_;
   int epoch_ = 0;
   int changed_epoch_ = kNever;
+  int patience_ = 0;  // the epochs for which a neighbour that shows nothing stays a candidate
   std::map<DeviceId, Record> records_;
 };
 

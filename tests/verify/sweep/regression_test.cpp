@@ -75,11 +75,12 @@ void bring_within_limits(world::Scenario& scenario) {
 }
 
 // The twin rule holds a file to the wider envelope of version 0.1, unless its twin lies beside it.
-check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
+check::Tally run_file(const fs::path& file, const world::Scenario& scenario, bool is_excused = false) {
   const world::World world(scenario);
-  run::Options options{.signal = run::Signal::kCorrelator,
-                       .audit = true,
-                       .twin_rule = !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
+  run::Options options{
+      .signal = run::Signal::kCorrelator,
+      .audit = true,
+      .twin_rule = !is_excused && !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
   SecondsByDevice pooled;
   check::Tally tally = check::conclude(simulate_and_check(world, options, keep_in(pooled))).tally;
   std::int64_t covered_seconds = 0;
@@ -123,7 +124,8 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
     if (to_one) bring_within_limits(scenario);
   }
   scenario.seed += run;
-  const check::Tally tally = run_file(file, scenario);
+  const check::Tally tally =
+      run_file(file, scenario, run > 0 && recorded(file, "outside the envelope") == kRuns.at(run));
   EXPECT_EQ(tally.breaches(), 0);
   const std::string least = recorded(file, std::string("least fixes ") + kRuns.at(run))
                                 .value_or(recorded(file, "least fixes").value_or(kLeastFixes));
