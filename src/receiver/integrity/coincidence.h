@@ -27,7 +27,7 @@ struct RangedPlace {
 struct StrongDevice {
   RangedPlace ranged;
   std::optional<SignalPlace> signal;
-  bool is_recent = true;  // the place is of this epoch
+  int age = 0;  // of its latest grid, in epochs
 };
 
 // Whether noise and echoes can make the two places of one antenna's signal.

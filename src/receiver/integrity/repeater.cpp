@@ -61,7 +61,7 @@ Evidence weigh(const Group& agreeing, const Candidates& strong) {
     if (firm_odds >= -kTellingOdds || !may_stand_apart(testable, 2)) return Evidence::kRefuted;
     // If the repeater has only just begun, those who are placed by earlier grids may complete the count.
     const Group with_earlier = those_of(strong.all, [&](const StrongDevice& device) {
-      return !device.is_recent || contains(group, device.ranged.device);
+      return device.age > 0 || contains(group, device.ranged.device);
     });
     return firm_odds < -kDecisiveOdds && may_stand_apart(with_earlier, strong.needed) ? Evidence::kLeaning
                                                                                       : Evidence::kUndecided;
@@ -70,7 +70,12 @@ Evidence weigh(const Group& agreeing, const Candidates& strong) {
   for (StrongDevice& device : testable) device.ranged.up_m = 0;
   if (firm_odds < -kDecisiveOdds && may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart)))
     return Evidence::kShown;
-  const bool is_untested = 2 * agreeing.size() > strong.all.size() && 2 * testable.size() < agreeing.size();
+  // An earlier exclusion says nothing of a group that the ranges cannot test. Silent devices only lose their
+  // ranges.
+  const Group heard =
+      those_of(agreeing, [](const StrongDevice& device) { return device.age < kEnvelope.witness_s; });
+  const bool is_untested = 2 * agreeing.size() > strong.all.size() && 2 * heard.size() > agreeing.size() &&
+                           2 * testable.size() < heard.size();
   const bool is_telling =
       odds < -kTellingOdds &&
       agreeing.size() > fifth_of(static_cast<std::size_t>(std::ranges::count_if(strong.all, is_placed)));
@@ -92,8 +97,9 @@ bool may_be_scattered(const Candidates& strong) {
   });
 }
 
-Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPlace> devices) {
-  Candidates strong{signals.candidates(devices), {}};
+Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPlace> devices,
+                         double witnesses) {
+  Candidates strong{signals.candidates(devices, witnesses), {}};
   strong.unplaced = those_of(strong.all, std::not_fn(is_placed));
   // While the unplaced are few, the hypothesis of wrong peers covers them.
   if (strong.unplaced.size() > 1 && strong.unplaced.size() <= fifth_of(devices.size()) &&
@@ -161,10 +167,10 @@ bool is_still_shared(const Group& seen) {
 }  // namespace
 
 void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices,
-                            bool is_link_wide) {
-  is_link_wide_ = is_link_wide;
+                            const Witnesses& witnesses) {
+  is_link_wide_ = witnesses.is_link_wide;
   const bool is_open = signals_.add(sightings) || state_ != Repeater::kExcluded;
-  const Candidates strong = candidates_of(signals_, devices);
+  const Candidates strong = candidates_of(signals_, devices, witnesses.known);
   // No group can open the hypothesis unless the candidates together could expose a repeater.
   const bool can_expose =
       devices.size() >= kEnvelope.repeater_devices && (is_open || may_stand_apart(strong.all, strong.needed));

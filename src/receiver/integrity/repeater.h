@@ -3,6 +3,7 @@
 // the neighbours' signals exclude it. docs/integrity.md has the state table.
 #pragma once
 
+#include "integrity/census.h"
 #include "integrity/strong_signals.h"
 
 namespace canopy::integrity {
@@ -20,7 +21,7 @@ class RepeaterWatch {
   // Ends an epoch. `devices` are this one and its neighbours. On a link that is too thin for witnesses, the
   // envelope covers no repeater, and only one that is seen counts.
   void observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices,
-               bool is_link_wide = true);
+               const Witnesses& witnesses = {});
 
   Repeater state() const {
     return state_ == Repeater::kPossible && !is_link_wide_ ? Repeater::kExcluded : state_;

@@ -16,7 +16,7 @@ constexpr double kLossRatio = 8;
 // places of any age can be compared.
 constexpr int kMemoryEpochs = 16;
 // A device may take longer than the envelope's inquiry to find out only while it has this many witnesses.
-constexpr std::ptrdiff_t kWitnessesToWait = 3;
+constexpr int kWitnessesToWait = 3;
 
 }  // namespace
 
@@ -128,7 +128,8 @@ int StrongSignals::patience() const {
   return strong_peers >= kWitnessesToWait ? kMemoryEpochs : kEnvelope.later_inquiry_s;
 }
 
-std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices) const {
+std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices,
+                                                    double witnesses) const {
   std::vector<StrongDevice> candidates;
   for (const RangedPlace& device : devices) {
     const auto found = records_.find(device.device);
@@ -141,9 +142,10 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     // see it.
     const bool is_lost = record.has_lost_signal() && record.confirmed_grids < kEnvelope.later_inquiry_s;
     const bool may_be_strong =
-        (is_strong(record.cn0_hz) || is_lost) && epoch_ - record.strong_epoch < patience_;
+        (is_strong(record.cn0_hz) || is_lost) &&
+        epoch_ - record.strong_epoch < (is_lost && witnesses >= kWitnessesToWait ? kMemoryEpochs : patience_);
     if (!is_placed && !may_be_strong && !is_undecided) continue;
-    candidates.push_back({device, is_placed ? record.place : std::nullopt, record.epoch == epoch_});
+    candidates.push_back({device, is_placed ? record.place : std::nullopt, epoch_ - record.epoch});
   }
   return candidates;
 }

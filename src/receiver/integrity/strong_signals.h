@@ -27,7 +27,7 @@ class StrongSignals {
   // Takes one epoch's grids. Returns whether they call for a new inquiry, as the start of a repeater does.
   bool add(std::span<const Sighting> sightings);
   // Those of `devices` that have not been shown to be faint.
-  std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices) const;
+  std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices, double witnesses) const;
   // The devices whose grids have come lately.
   std::size_t heard() const { return records_.size(); }
 

@@ -168,6 +168,8 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integrity::Place>& own) const {
   integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
   moved.is_open = moved.is_open || may_be_repeated_;
+  // The witnesses may have been under a wide repeater before it could be suspected.
+  if (repeater_.state() != integrity::Repeater::kExcluded) moved.device = moved.before_jump = std::nullopt;
   moved.is_displaced =
       moved.is_displaced || (may_be_repeated_ && repeater_.state() == integrity::Repeater::kSeen);
   return moved;
@@ -205,10 +207,9 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   if (observation.own) grids.push_back(&observation.own->grid);
   std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, false);
   if (observation.own) sightings.back().has_jumped = own_signal_.has_just_jumped();
-  repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood),
-                    witnesses_.is_link_wide);
+  repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood), witnesses_);
   if (repeater_.state() == integrity::Repeater::kSeen) sightings = sightings_of(grids, origin, sky, true);
-  if (repeater_.state() != integrity::Repeater::kExcluded) own_signal_.forget_peers();
+  if (repeater_.state() == integrity::Repeater::kSeen) own_signal_.forget_peers();
   // Those under a repeater that shows itself come on top of the fifth.
   may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;
   std::size_t suspects = 0;

@@ -180,12 +180,14 @@ TEST(RepeaterWatch, FloorsKeepDevicesApart) {
 }
 
 TEST(RepeaterWatch, OnALinkTooThinForWitnessesOnlyWhatIsSeenCounts) {
+  Witnesses thin;
+  thin.is_link_wide = false;
   RepeaterWatch watch(1);
   std::vector<Sighting> unplaced = Ring{}.sightings();
   for (Sighting& sighting : unplaced) sighting.place.reset();
-  watch.observe(unplaced, Ring{}.devices(), false);
+  watch.observe(unplaced, Ring{}.devices(), thin);
   EXPECT_EQ(watch.state(), Repeater::kExcluded);
-  watch.observe(Ring{.signal_m = 0}.sightings(), Ring{}.devices(), false);
+  watch.observe(Ring{.signal_m = 0}.sightings(), Ring{}.devices(), thin);
   EXPECT_EQ(watch.state(), Repeater::kSeen);
 }
 
@@ -246,6 +248,20 @@ TEST(RepeaterWatch, ManyWhoLoseTheSignalOpenItUntilTheyHaveLookedWithTheirPeers)
   for (const Repeater expected : {Repeater::kPossible, Repeater::kPossible, Repeater::kExcluded}) {
     watch.observe(sightings, ring.devices());
     EXPECT_EQ(watch.state(), expected);
+  }
+}
+
+TEST(RepeaterWatch, AHuddleThatFallsSilentAndLosesItsRangesIsNoRepeater) {
+  RepeaterWatch watch(1);
+  const Ring huddle{.ranged_m = 5, .signal_m = 5};
+  ASSERT_EQ(show(watch, huddle, 5), Repeater::kExcluded);
+  std::vector<RangedPlace> devices = huddle.devices();
+  for (int silent = 1; silent < 30; ++silent) {
+    if (silent == 5) {
+      for (RangedPlace& place : std::span(devices).subspan(1)) place.layout_m.reset();
+    }
+    watch.observe(std::array{huddle.sightings().front()}, devices);
+    EXPECT_EQ(watch.state(), Repeater::kExcluded) << silent;
   }
 }
 
