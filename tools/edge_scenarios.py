@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs scenarios from the edges of the integrity envelope, and prints the totals.
 
-Each seed draws a scenario, and then keeps the small changes to it that raise its worst error over bound.
+Each seed draws a scenario, and then keeps the small changes to it that bring an error nearer to its bound
+or to a claimed region. Runs are audited, so a false claim fails a scenario even where the bound held.
 
 Needs only Python 3.11, the folder edge/ beside this file, and the canopy program. Exits 1 if any scenario
 breaks a promise or cannot be run.
@@ -16,36 +17,25 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict
 from pathlib import Path
 
 from edge.draft import Draft
 from edge.families import FAMILIES
+from edge.result import Result, print_totals, ratios
+from edge.situations import SITUATIONS
 
-BY_NAME = {family.__name__: family for family in FAMILIES}
+SHARES = FAMILIES | SITUATIONS
+BY_NAME = {family.__name__: family for family in SHARES}
 LONGEST_RUN_S = 900
-CLOSE_CALL = 0.75  # A scenario whose error reaches this share of a bound is kept too.
-PROMISING = 0.55  # Past this share, a seed gets four times the work.
+CLOSE_CALL = 0.8  # A scenario whose error reaches this share of a bound or claim is kept too.
+PROMISING = 0.7  # Past this share, a seed gets four times the work.
 SAMPLES_COST = 4  # About how much more CPU a device-second takes on samples.
 
 
-@dataclass
-class Result:
-    seed: int
-    family: str
-    signal: str
-    runs: int = 0
-    device_seconds: int = 0
-    fixes: int = 0  # Of the runs with peers. Those outside the envelope are among them.
-    uncovered_fixes: int = 0
-    worst_ratio: float = 0  # Error over bound, of covered fixes.
-    broken: dict[str, str] = field(default_factory=dict)  # An example for each broken promise.
-
-
 def draw(seed: int, families: list[str]) -> tuple[str, Draft]:
-    weights = [FAMILIES[BY_NAME[name]] for name in families]
+    weights = [SHARES[BY_NAME[name]] for name in families]
     name = random.Random(f"family {seed}").choices(families, weights)[0]
     draft = Draft(seed)
     BY_NAME[name](draft)
@@ -60,27 +50,29 @@ def call(*command: object) -> str:
     return done.stdout
 
 
-def climb(options: argparse.Namespace, draft: Draft, file: Path, result: Result) -> None:
-    """Leaves the worst scenario in the file."""
-    worst, folder = draft, file.parent / "run"
+def climb(options: argparse.Namespace, draft: Draft, file: Path, result: Result) -> float:
+    """Leaves the worst scenario in the file, and returns how near it came to a bound or a claim."""
+    worst, worst_ratios, folder = draft, [0.0], file.parent / "run"
     budget = options.climb / (SAMPLES_COST if result.signal == "samples" else 1)
     while True:
         file.write_text(draft.toml())
-        call(options.canopy, "run", file, "--virtual", "--signal", result.signal, "-qj1", "--out", folder)
+        call(options.canopy, "run", file, "--virtual", "--audit", "--signal", result.signal, "-qj1",
+             "--out", folder)
         figures = json.loads(call(options.canopy, "check", "--json", folder))
-        result.runs += 1
-        result.device_seconds += max(draft.duration_s, figures["device_seconds"])
-        result.fixes += figures["fixes"]
-        result.uncovered_fixes += figures["uncovered_fixes"]
-        result.broken = {promise: f"{found['count']} times: {found['examples'][0]}"
-                         for promise, found in figures["broken"].items()}
-        ratio = float(figures["worst_error_over_bound"]["value"])
-        if ratio > result.worst_ratio or result.broken:
-            worst, result.worst_ratio = draft, ratio
-        if result.broken or result.device_seconds >= budget * (4 if result.worst_ratio > PROMISING else 1):
+        result.add_run(figures)
+        result.add_moved(folder)
+        if result.broken or score(ratios(figures)) > score(worst_ratios):
+            worst, worst_ratios = draft, ratios(figures)
+        if result.broken or result.device_seconds >= budget * (4 if max(worst_ratios) > PROMISING else 1):
             break
         draft = worst.varied(result.runs)
     file.write_text(worst.toml())
+    return max(worst_ratios)
+
+
+def score(run_ratios: list[float]) -> float:
+    """Follows the worst ratio, but lets the others rise beneath one that cannot."""
+    return sum(ratio ** 4 for ratio in run_ratios)
 
 
 def compare_with_solo(options: argparse.Namespace, draft: Draft, file: Path, result: Result) -> None:
@@ -100,11 +92,15 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     result = Result(seed, family, "samples" if draft.on_samples else options.signal)
     with tempfile.TemporaryDirectory(prefix="canopy-edge-") as scratch:
         file = Path(scratch) / "scenario.toml"
+        nearest = 0.0
         try:
-            (compare_with_solo if draft.against_solo else climb)(options, draft, file, result)
+            if draft.against_solo:
+                compare_with_solo(options, draft, file, result)
+            else:
+                nearest = climb(options, draft, file, result)
         except subprocess.SubprocessError as error:
             result.broken = {"did_not_run": str(error)}
-        if result.broken or result.worst_ratio >= CLOSE_CALL:
+        if result.broken or nearest >= CLOSE_CALL:
             name = f"{'failed' if result.broken else 'close'}-{family}-{seed}.toml"
             (options.out / name).write_text(file.read_text())
     for promise, example in result.broken.items():
@@ -126,22 +122,6 @@ def run_seeds(options: argparse.Namespace) -> list[Result]:
         with ThreadPoolExecutor(options.jobs) as pool:
             seeds = range(options.first_seed, options.first_seed + options.count)
             return [result for result in pool.map(run_in_time, seeds) if result]
-
-
-def print_totals(results: list[Result]) -> None:
-    print(f"{'family':16}{'scenarios':>10}{'on samples':>11}{'fixes':>11}{'uncovered':>10}{'failed':>7}"
-          "  worst error over bound")
-    for name in [*BY_NAME, "all"]:
-        rows = [result for result in results if name in (result.family, "all")]
-        if rows:
-            worst = max(rows, key=lambda row: row.worst_ratio)
-            print(f"{name:16}{sum(row.runs for row in rows):10}"
-                  f"{sum(row.runs for row in rows if row.signal == 'samples'):11}"
-                  f"{sum(row.fixes for row in rows):11}{sum(row.uncovered_fixes for row in rows):10}"
-                  f"{sum(bool(row.broken) for row in rows):7}"
-                  + (f"  {worst.worst_ratio:.2f} (seed {worst.seed})" if worst.worst_ratio else ""))
-    for promise, count in Counter(promise for result in results for promise in result.broken).most_common():
-        print(f"{promise}: {count} scenarios")
 
 
 def main() -> int:

@@ -12,12 +12,18 @@ CANOPY = sys.argv.pop(1)
 sys.path.insert(0, str(TOOLS))
 
 import edge_scenarios  # noqa: E402
+from edge.result import Result  # noqa: E402
 
-# Stands in for a canopy whose devices break a bound.
-WRONG_CANOPY = """#!/bin/sh
-echo '{"device_seconds": 60, "fixes": 50, "uncovered_fixes": 0, "worst_error_over_bound": {"value": 1.5},
-       "broken": {"bounds": {"count": 3, "examples": ["device 1"]}}}'
-exit 1
+# The real canopy, except that its checker reports a false claim in a run whose bounds held.
+WRONG_CANOPY = f"""#!{sys.executable}
+import json, subprocess, sys
+done = subprocess.run([{CANOPY!r}, *sys.argv[1:]], capture_output=True)
+if sys.argv[1] == "check":
+    figures = json.loads(done.stdout)
+    figures["claims"]["pool"] = dict(checked=5, false=3, worst_ratio=dict(value=1.5))
+    figures["broken"]["claim pool"] = dict(count=3, examples=["device 1"])
+    print(json.dumps(figures))
+    sys.exit(1)
 """
 
 
@@ -47,6 +53,20 @@ class EdgeScenarios(unittest.TestCase):
         self.assertGreater(first["runs"], 1)
         self.assertEqual(first, second)
 
+    def test_only_covered_seconds_of_a_moved_signal_count_as_moved(self) -> None:
+        events = [{"kind": "liar", "at_s": 1.5, "for_s": 4, "devices": ["1"]},
+                  {"kind": "fade", "at_s": 0, "for_s": 8, "devices": ["1"]}]
+        run = {"start_epoch": 0, "duration_s": 8, "events": events}
+        (self.folder / "run.json").write_text(json.dumps(run))
+        for name in ("truth", "outputs"):
+            lines = [{"epoch": n, "running": True, "covered": n != 2, "status": "fix" if n != 3 else "no_fix"}
+                     for n in range(8)]
+            (self.folder / name).mkdir()
+            (self.folder / name / "1.jsonl").write_text("\n".join(map(json.dumps, lines)))
+        result = Result(1, "jumped", "correlator")
+        result.add_moved(self.folder)
+        self.assertEqual((result.moved_seconds, result.moved_fixes), (2, 1))
+
     def test_a_broken_promise_is_kept_and_survives_a_merge(self) -> None:
         wrong = self.folder / "canopy"
         wrong.write_text(WRONG_CANOPY)
@@ -55,7 +75,9 @@ class EdgeScenarios(unittest.TestCase):
         merge = self.tool("--merge", self.folder / "results.jsonl", self.folder / "results.jsonl")
         for done in (run, merge):
             self.assertEqual(done.returncode, 1)
-            self.assertIn("bounds: 2 scenarios", done.stdout)
+            self.assertIn("claim pool: 2 scenarios", done.stdout)
+            self.assertRegex(done.stdout, r"\npool +10 +6  1\.50")
+            self.assertRegex(done.stdout, r"\ndeadline +[1-9]")
         self.assertEqual((self.folder / "failed-sky-2.toml").read_text(),
                          self.tool("--families", "sky", "--print", 2).stdout)
 
