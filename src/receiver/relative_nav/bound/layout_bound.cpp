@@ -1,6 +1,7 @@
 #include "relative_nav/bound/layout_bound.h"
 
 #include "relative_nav/bound/minima.h"
+#include "relative_nav/bound/wrong_height.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -48,13 +49,17 @@ LayoutBound::Linear LayoutBound::linear_of(std::span<const Separation::Estimate>
   return {Region::cover(regions, swings), frame_variance_m2};
 }
 
-LayoutBound::LayoutBound(const Problem& whole) : sky_(whole), remembered_(whole) {}
+LayoutBound::LayoutBound(const Problem& whole)
+    : sky_(whole), remembered_(whole), raised_(own_move_if_raised(whole)) {}
 
 // The rotation comes from this epoch's sky or from memory, whichever gives less. Each holds by itself.
 LayoutBound::Linear LayoutBound::linear_of(const Assessment& assessment, std::span<const Swing> swings) {
   Linear best = std::min(linear_of(assessment.in_frame, swings), linear_of(assessment.by_sky, kNoSwing),
                          [](const Linear& a, const Linear& b) { return a.term.cost_m() < b.term.cost_m(); });
   best.term.offset_m = std::max(best.term.offset_m, assessment.if_level_m);
+  // The raised place lies along the same valley as the linear solution, so only what lies beyond that counts.
+  const double frame_m = best.term.offset_m + kSigmas * std::sqrt(best.frame_variance_m2);
+  best.term.offset_m += std::max(0.0, assessment.if_raised_m - frame_m);
   return best;
 }
 
@@ -72,6 +77,7 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
       assessment.by_sky = rest_of(Turned::kBySky, sky_.matrix());
     assessment.if_level_m = separation_->move_if_level_m(longest);
   }
+  assessment.if_raised_m = raised_.level_m();
   const Mirror mirror = std::max(sky_.mirror(longest), remembered_.mirror(longest),
                                  [](const Mirror& a, const Mirror& b) { return a.loss < b.loss; });
   Ambiguity mirrored;

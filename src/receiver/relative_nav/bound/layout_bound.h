@@ -27,6 +27,7 @@ class LayoutBound {
     std::vector<Separation::Estimate> in_frame;
     std::vector<Separation::Estimate> by_sky;
     double if_level_m = 0;
+    double if_raised_m = 0;
     Term mirror;
     Term minima;
   };
@@ -43,6 +44,7 @@ class LayoutBound {
 
   SkyCheck sky_;
   AveragedRotation remembered_;
+  Term raised_;
   std::optional<Separation> separation_;
   std::optional<Assessment> assessment_;
 };

@@ -13,6 +13,8 @@ namespace {
 constexpr int kSteps = 6;
 // The first steps are made with this much slack in the ranges, so that the loss rejects none of them yet.
 constexpr double kFirstSlackM = 30;
+// A peer with less than this share of the heaviest one's weight hardly moves the lever.
+constexpr double kLeastWeightShare = 0.1;
 
 // One range of the device, as the layout has it.
 struct Leg {
@@ -45,6 +47,17 @@ RaisedFit linearise(std::span<const Leg> legs, double length_m, const Vec3& stat
     fit.loss += residual.loss();
   }
   return fit;
+}
+
+// From the device's place, with a height that adds `added_m` to a range.
+Vec3 descend(std::span<const Leg> legs, double length_m, double added_m) {
+  Vec3 state(0, 0, added_m);
+  for (int step = 0; step < kSteps; ++step) {
+    const RaisedFit fit = linearise(legs, length_m, state, kFirstSlackM * std::pow(0.4, step));
+    state += fit.normal.inverse() * fit.right;
+    state.z() = std::max(state.z(), 0.0);
+  }
+  return state;
 }
 
 double variance_m2(const Mat3& normal) { return major_variance(normal.inverse().topLeftCorner<2, 2>()); }
@@ -93,6 +106,31 @@ double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis) {
   return weight * (range_m - std::sqrt(std::max(square(range_m) - height_m2, 0.0)));
 }
 
+// A layout that has laid two levels flat has rejected the very ranges that show it, so a linear step from
+// there falls short. The peers without weight are left out, since they may be on either level.
+Term own_move_if_raised(const Problem& problem) {
+  const Layout& layout = problem.layout();
+  const BySlot<double>& coefficients = problem.lever.coefficients;
+  const double least_weight = -kLeastWeightShare * std::ranges::min(coefficients);
+  std::vector<Leg> legs;
+  double length_m = 0;
+  for (const int i : problem.graph().at(kSelf)) {
+    const Range& range = problem.graph().ranges()[i];
+    if (!layout.holds(range) || -coefficients[range.other(kSelf)] < least_weight) continue;
+    legs.push_back({(range.to == kSelf ? 1 : -1) * layout.offset_m(range),
+                    layout.height_share * range.height_m2,
+                    range.range_m - layout.places[range.other(kSelf)].bias_m - layout.excess_m,
+                    layout.misfit(range).variance_m2});
+    length_m += legs.back().length_m;
+  }
+  if (legs.empty()) return {};
+  length_m = std::max(length_m / static_cast<double>(legs.size()), 1.0);
+  const Vec3 state = descend(legs, length_m, 0);
+  if (!(state.z() > kSamePlaceM && state.head<2>().norm() > kSamePlaceM)) return {};
+  return {coefficients[kSelf] * state.head<2>().norm(),
+          square(coefficients[kSelf]) * variance_m2(linearise(legs, length_m, state, 0).normal)};
+}
+
 // A bias adds to a range, and a height adds to its square. From high above, ranges change little with the
 // place, so the same ranges put the device further from the middle of its peers, and less surely.
 Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slot) {
@@ -122,12 +160,7 @@ Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slo
   if (legs.empty()) return {};
   length_m = std::max(length_m / static_cast<double>(legs.size()), bias_m);
 
-  Vec3 state(0, 0, bias_m - square(bias_m) / (2 * length_m));
-  for (int step = 0; step < kSteps; ++step) {
-    const RaisedFit fit = linearise(legs, length_m, state, kFirstSlackM * std::pow(0.4, step));
-    state += fit.normal.inverse() * fit.right;
-    state.z() = std::max(state.z(), 0.0);
-  }
+  const Vec3 state = descend(legs, length_m, bias_m - square(bias_m) / (2 * length_m));
   const RaisedFit fit = linearise(legs, length_m, state, 0);
   const double loss = (fit.loss - biased_loss) / kRangeOverbound;
   Ambiguity result;

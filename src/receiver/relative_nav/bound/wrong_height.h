@@ -11,6 +11,10 @@ void allow_other_level(const Problem& problem, Hypothesis& hypothesis);
 // How far the lever moves if the height that barometers show across that gap is false.
 double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis);
 
+// Where this device lies if it is above or below the peers that carry the lever's weight. It is zero unless
+// that is another place.
+Term own_move_if_raised(const Problem& problem);
+
 // How far from its place a device with a bias lies, if it is in truth above or below its peers.
 Ambiguity place_if_raised(const RangeGraph& graph, const Layout& layout, int slot);
 
