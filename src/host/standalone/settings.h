@@ -22,6 +22,7 @@ struct Settings {
   double frequency_ppm = 0;
   double frequency_limit_ppm = 2;
   double link_kbit_s = 300;
+  double link_range_m = 0;
   std::vector<frontend::Neighbour> peers;
   std::filesystem::path sensors;
   std::filesystem::path ranging_requests;
@@ -44,6 +45,7 @@ inline constexpr auto kNumberSettings = std::to_array<NumberSetting>({
     {"frequency_ppm", &Settings::frequency_ppm, -200, 200, "The oscillator's error, positive if fast"},
     {"frequency_limit_ppm", &Settings::frequency_limit_ppm, 0.001, 50, "How far off that may be"},
     {"link_kbit_s", &Settings::link_kbit_s, 1, 100'000, "The budget for bytes sent plus received"},
+    {"link_range_m", &Settings::link_range_m, 0, 100'000, "How far off a peer can be; 0 if unknown"},
 });
 
 }  // namespace canopy::standalone
