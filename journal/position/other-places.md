@@ -53,8 +53,7 @@ They are left out only as part of the worst fifth. The other scenario, in which 
 
 Partners counted as a line when they stood off it by less than 2.5 times the noise of one range. In a stairwell 36 m across, with 45 partners and harsh ranging,
 that was always, and every device was given its mirror image. Noise can only spread a line by the error of the places, which all their ranges set. Testing against
-that took `narrow-stairwell` from 42% to 99%, and the bench's median bound in a room from 21.5 to 10.3 m. Doubling the variance as a margin still left half of the
-devices in doubt.
+that took `narrow-stairwell` from 42% to 99%, and the bench's median bound in a room from 21.5 to 10.3 m. Doubling the variance as a margin left it at 92%.
 
 ## What did not work
 

@@ -32,7 +32,8 @@ Every mean was taken as good to 5 m. We measured the variance of the means about
 | `concrete` | 24 | 52 | 35 |
 
 A walker's echoes average out, so its lasting error is now 2 m. The bound scales all variances up by the misfit, which covers `concrete`. We expected far venues to gain from it, and they
-did not: 83.0% became 82.8%, because the error that one side of the layout may share is as large as all the rest. The station's lever gained about 7%.
+did not: 83.0% became 82.8%, because the error that one side of the layout may share is as large as all the rest. With the longer memory below, the bound of the station's lever
+narrowed by about 7%.
 
 ## How long to remember
 
