@@ -46,6 +46,9 @@ it from 24% to 50%, and to 44% if only those within 45 m came first. `proximity`
 We expected the device's own ranges to matter most, since its place counts in full in the lever. Keeping more of them narrowed nothing at the rim, where the bound is set by
 free biases. It also raised a walker's error, because a heading error is the same for all its steps: the worst error over bound in the station went from 0.21 to 0.33.
 
+A device twice as far from the middle as the median peer keeps 128 ranges for each device. On two skies that took `library-worn-flash` from 86.6% to 88.7%, and
+`two-decks-slow-mesh` from 87.5% to 88.1%. The widest bounds there did not move: they are set by the freedoms of the hypothesis, and not by noise.
+
 ## Recovery
 
 We took the slow return after a partition for the layout's start. By the second, with 40 devices, the layout is whole 1 to 2 s after reports return, and good fixes follow

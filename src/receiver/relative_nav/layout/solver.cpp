@@ -10,10 +10,9 @@ namespace {
 
 // Two layouts that agree differ by about this at each device.
 constexpr double kSameLayoutM2 = 25;
-// An anchor is held by this many others, and lies within so many radii of the circle that holds this share.
+// An anchor is held by this many others, and lies within so many radii of the core.
 constexpr int kLeastDegree = 4;
 constexpr double kMostRadii = 4;
-constexpr double kCoreShare = 0.7;
 // A step this small, as a root mean square, is within the noise of the places.
 constexpr double kSettledM = 0.6;
 // A rebuilt layout starts from the sky if most positions are this good, and keeps biases this large.
@@ -37,7 +36,7 @@ constexpr double kMostRise = 0.1;
 
 }  // namespace
 
-CentralCircle core_of(const Layout& layout) {
+CentralCircle core_of(const Layout& layout, double share) {
   std::vector<Vec2> points_m;
   for (const Place& place : layout.places) {
     if (place.placed) points_m.push_back(place.position_m);
@@ -50,7 +49,7 @@ CentralCircle core_of(const Layout& layout) {
     middle_m[axis] = (*median)[axis];
   }
   const auto edge =
-      points_m.begin() + static_cast<std::ptrdiff_t>(kCoreShare * static_cast<double>(points_m.size()));
+      points_m.begin() + static_cast<std::ptrdiff_t>(share * static_cast<double>(points_m.size()));
   std::ranges::nth_element(points_m, edge, {},
                            [&](const Vec2& point_m) { return (point_m - middle_m).squaredNorm(); });
   return {middle_m, (*edge - middle_m).norm()};

@@ -6,12 +6,14 @@
 
 namespace canopy::relative_nav {
 
-// The circle about the median that holds most devices, and so none that a fault has put outside the rest.
+// The circle about the median that holds this share of the devices, and so none that a fault has put outside
+// the rest.
 struct CentralCircle {
   Vec2 middle_m;
   double radius_m;
 };
-CentralCircle core_of(const Layout& layout);
+inline constexpr double kCoreShare = 0.7;
+CentralCircle core_of(const Layout& layout, double share = kCoreShare);
 
 // Turns, mirrors and shifts `layout` onto as much of `model` as it can.
 void superpose(const Layout& model, Layout& layout);

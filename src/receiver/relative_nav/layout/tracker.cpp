@@ -21,8 +21,12 @@ constexpr int kLeastDriftEpochs = 3;
 
 // Older ranges are used only by devices that have fewer newer ones than their share of this many, which sets
 // the cost of a solve. The share is at least two seconds' worth, and the survey keeps four.
-constexpr std::ptrdiff_t kUsualRanges = 1400;
-constexpr std::ptrdiff_t kLeastRank = 32;
+constexpr int kUsualRanges = 1400;
+constexpr int kLeastRank = 32;
+// A device that lies this many times further from the middle than the median peer sees its peers all one way,
+// and only precise ranges tell its distance from a bias of its own. It uses eight seconds' worth.
+constexpr double kRemoteRadii = 2;
+constexpr int kRemoteRank = 128;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // Two barometers' biases and noise.
@@ -42,15 +46,26 @@ constexpr double kLooseShare = 0.05;
 // The variance of a step on each axis of the frame, over its squared length.
 double step_error2(const Mat2& to_frame) { return square(kStepError) + (1 - to_frame.squaredNorm() / 2) / 2; }
 
+// How many of each device's newest ranges a solve uses.
+int wanted_rank(const Layout& layout) {
+  const CentralCircle half = core_of(layout, 0.5);
+  const Place& own = layout.places[kSelf];
+  if (own.placed && (own.position_m - half.middle_m).norm() > kRemoteRadii * half.radius_m)
+    return kRemoteRank;
+  return std::clamp(2 * kUsualRanges / std::max(static_cast<int>(layout.count()), 1), kLeastRank, kUsualRank);
+}
+
 }  // namespace
 
-void LayoutTracker::solve(const Survey& survey, const Inputs& inputs, LocalNs instant) {
+void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant) {
   to_frame_ = inputs.to_frame;
   sky_ = inputs.sky;
   noise_ = inputs.clocks.noise();
   framed_sky_ = {};
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
+  most_rank_ = wanted_rank(layout_);
+  survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
   const std::vector<Change> changes = find_changed();
   for (const Change& change : changes) {
@@ -179,10 +194,8 @@ void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalN
 RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs) const {
   std::vector<Range> ranges;
   ranges.reserve(survey.edges().size());
-  const auto devices = std::max<std::ptrdiff_t>(layout_.count(), 1);
-  const auto most_rank = std::max<std::ptrdiff_t>(2 * kUsualRanges / devices, kLeastRank);
   for (const Edge& edge : survey.edges()) {
-    if (edge.rank >= most_rank || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
+    if (edge.rank >= most_rank_ || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
       continue;
     if (inputs.clocks.of(edge.from).misreports) continue;
     const std::optional<double>& from_m = inputs.heights_m[edge.from];

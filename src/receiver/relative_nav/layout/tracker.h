@@ -33,7 +33,8 @@ class LayoutTracker {
   };
 
   LayoutTracker() { walked_m_.fill(Vec2::Zero()); }
-  void solve(const Survey& survey, const Inputs& inputs, LocalNs instant);
+  // Also tells the survey how many rangings to keep.
+  void solve(Survey& survey, const Inputs& inputs, LocalNs instant);
   // Now and then builds a layout from nothing, and takes it if it fits the same ranges clearly better.
   void rebuild_if_due();
 
@@ -82,6 +83,7 @@ class LayoutTracker {
   BySlot<Vec2> walked_m_;  // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
   BySlot<int> drifting_epochs_{};  // in a row
+  int most_rank_ = 0;              // of the edges in the graph
   bool new_misfit_ = false;
   bool fits_ = false;
   bool is_guided_ = false;  // sky places count as measurements in this epoch

@@ -10,9 +10,8 @@ namespace {
 
 // Edges are kept from this long before the solved instant until this long after it.
 constexpr LocalNs kWindowNs = 11 * kNsPerSecond;
-// Within that, they are kept while they are this young, or one end has fewer newer ones than this.
+// Within that, they are kept while they are this young, or one end has fewer newer ones than most_rank_.
 constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
-constexpr int kMostRank = 64;
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
 // From the start of the last epoch to the instant of this one.
 constexpr LocalNs kTwoEpochsNs = 1500 * kNsPerMs;
@@ -171,9 +170,9 @@ void Survey::rank_edges(LocalNs instant) {
   BySlot<int> newer{};
   for (auto edge = edges_.rbegin(); edge != edges_.rend(); ++edge) {
     const int rank = std::min(newer[edge->from]++, newer[edge->to]++);
-    edge->rank = edge->at > instant - kLeastWindowNs ? 0 : std::min(rank, kMostRank);
+    edge->rank = edge->at > instant - kLeastWindowNs ? 0 : std::min(rank, most_rank_);
   }
-  std::erase_if(edges_, [](const Edge& edge) { return edge.rank == kMostRank; });
+  std::erase_if(edges_, [&](const Edge& edge) { return edge.rank == most_rank_; });
 }
 
 // One failure may be a stranger with a peer's tag. If this device has leapt, every base is wrong.

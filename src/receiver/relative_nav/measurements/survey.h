@@ -8,6 +8,9 @@
 
 namespace canopy::relative_nav {
 
+// Four seconds of the rangings that one device makes and answers.
+inline constexpr int kUsualRank = 64;
+
 struct Node {
   DeviceId id = 0;  // 0 if the slot is free
   LocalNs heard_at = kLongAgo;
@@ -67,6 +70,8 @@ class Survey {
   };
   // Drops what is too old for `instant` and admits what has arrived.
   Renewed advance(LocalNs instant);
+  // From the next advance() on, keeps at least this many of each device's newest rangings. Under 256.
+  void keep_at_least(int rangings) { most_rank_ = std::max(rangings, kUsualRank); }
   void refute_timestamps(int slot, bool refuted) { nodes_[slot].refuted_timestamps = refuted; }
   // Follows a peer's oscillator as it drifts.
   void move_base(int slot, std::int64_t by_ns, double rate, LocalNs instant);
@@ -108,6 +113,7 @@ class Survey {
   BySlot<Node> nodes_;
   BySlot<Tag> tags_{};
   Renewed renewed_;
+  int most_rank_ = kUsualRank;
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
   StampClock stamp_clock_;
   bool known_foreign_ = false;  // as the last readings said of this device's timestamps
