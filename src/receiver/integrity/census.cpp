@@ -124,7 +124,10 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
                 [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_heard(); });
   Witnesses witnesses;
   witnesses.neighbours = neighbours_.size() + (sample.has_stranger ? 1 : 0);
-  witnesses.wrong_peers = count_wrong(witnesses.neighbours, sample.drawn);
+  // The list is up to two seconds old, so it can lack one who has just walked out of reach and back.
+  std::shift_right(recent_neighbours_.begin(), recent_neighbours_.end(), 1);
+  recent_neighbours_.front() = witnesses.neighbours;
+  witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample.drawn);
   witnesses.undecided = count_unlucky();
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
@@ -154,8 +157,11 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   // The first few voices after a silence may be followed by everybody's. Greetings come a round trip sooner.
   const bool is_first_greeting = is_greeted_ && heard == 0 && ungreeted_epochs_ == kSilenceEpochs;
   ungreeted_epochs_ = std::exchange(is_greeted_, false) ? 0 : std::min(ungreeted_epochs_ + 1, kSilenceEpochs);
-  reopened_epochs_ =
-      2 * voices > heard || is_first_greeting ? kEnvelope.later_inquiry_s : std::max(reopened_epochs_ - 1, 0);
+  // A link whose budget has grown takes some seconds to fill its new places.
+  const bool has_widened = 2 * sample.places > 3 * std::exchange(places_, sample.places);
+  reopened_epochs_ = 2 * voices > heard || is_first_greeting || has_widened
+                         ? kEnvelope.later_inquiry_s
+                         : std::max(reopened_epochs_ - 1, 0);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   const bool inquiring = witnesses.is_first_inquiry || reopened_epochs_ > 0;
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);

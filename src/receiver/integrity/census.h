@@ -76,7 +76,9 @@ class Census {
 
   std::map<DeviceId, Neighbour> neighbours_;
   int epochs_ = 0;
-  double messages_lost_ = 0;  // of those that were due lately
+  std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs
+  std::size_t places_ = 0;                          // that the link had in the last epoch
+  double messages_lost_ = 0;                        // of those that were due lately
   double messages_due_ = 0;
   bool was_wide_at_start_ = false;  // the link, and never since
   bool is_greeted_ = false;         // in this epoch

@@ -127,11 +127,9 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     return std::nullopt;
   }
   Header& header = opened->header;
+  const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
   // A sender that understates its messages is given the room that they take.
-  if (opened->message) {
-    const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
-    header.terms.demand = std::max(header.terms.demand, bytes - kGrowthBytes);
-  }
+  if (opened->message) header.terms.demand = std::max(header.terms.demand, bytes - kGrowthBytes);
   Contact* contact = admit(header, now);
   if (contact == nullptr) return std::nullopt;
 
@@ -140,10 +138,9 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     if (header.terms.ranging == 0) discovery_.hear_newcomer();
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
   } else {
-    if (contact->granted.highest(now.local) == 0) {
-      const auto bytes = static_cast<double>(datagram.size() + end_.offer.header_bytes);
-      end_.budget.charge(now.local, static_cast<int>(kUnaskedWeight * bytes));
-    }
+    const int granted = contact->granted.highest(now.local);
+    if (granted == 0 || bytes > granted + kGrowthBytes)
+      end_.budget.charge(now.local, static_cast<int>(kUnaskedWeight * (bytes - granted)));
     // Datagrams wait while the process is paused. Otherwise an old stamp only shows that a clock is wrong.
     const double overdue_s =
         std::max(std::min(age_s(header, now) - doubt_s(now), waited_s) - kUsualAgeS, 0.0);

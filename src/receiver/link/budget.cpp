@@ -33,7 +33,7 @@ void Budget::set(double kbit_s, int wanted_bytes_s) {
   const double rangings =
       std::clamp(spare, hal::kRangingsPerSecond * scale, bytes_s * kRangingShare / kRangingCost);
   rangings_ = std::clamp(static_cast<int>(rangings), 1, hal::kRangingsPerSecond);
-  probes_per_second_ = kProbesPerSecond * std::min(scale, 1.0);
+  probes_per_second_ = kProbesPerSecond * std::sqrt(std::min(scale, 1.0));
   const double usable = bytes_s - margin - rangings_ * kRangingCost;
   has_shrunk_ |= bytes_s < bytes_s_;
   bytes_s_ = bytes_s;

@@ -29,22 +29,25 @@ void WitnessSearch::update(LocalNs now, std::span<Contact* const> listed, std::s
   const LocalNs oldest = now - 2 * (kAskPeriodNs + static_cast<LocalNs>(cycle_s * kNsPerSecond));
   std::size_t peers = 0;
   std::size_t peers_with_signal = 0;
+  std::size_t in_reach = 0;
   double asked = 0;
   double answered = 0;
   double with_signal = 0;
   for (const Contact* contact : listed) {
+    in_reach += now - contact->heard_at < kLeaseNs ? 1 : 0;
     if (is_peer(*contact, now)) {
       ++peers;
       peers_with_signal += contact->has_signal ? 1 : 0;
     } else if (polled_at(contact) > oldest) {
       ++asked;
-      answered += contact->heard_at > oldest ? 1 : 0;
-      with_signal += contact->heard_at > oldest && contact->has_signal ? 1 : 0;
+      const bool has_answered = contact->heard_at >= contact->asked_at;
+      answered += has_answered ? 1 : 0;
+      with_signal += has_answered && contact->has_signal ? 1 : 0;
     }
   }
-  // A link whose places are nearly all free greets its silent neighbours anyway, and would hear those that
+  // A link that hears almost no one greets its silent neighbours anyway, and would hear those that
   // are in reach.
-  const bool is_full = listed.size() > places && 4 * (peers + 1) > places;
+  const bool is_full = listed.size() > places && 4 * (in_reach + 1) > places;
   const bool lacks_witnesses = peers_with_signal < 2 || peers_with_signal * listed.size() < kCrowd * peers;
   const bool is_searching = is_full && lacks_witnesses && has_signal() && listed.size() >= kCrowd;
   searching_since_ = is_searching ? std::optional(searching_since_.value_or(now)) : std::nullopt;

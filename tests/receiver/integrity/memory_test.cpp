@@ -106,6 +106,19 @@ TEST(Census, TenWitnessesOnTheLossiestLinkAreNeverMissed) {
   EXPECT_FALSE(run_census(census, kEnvelope.later_inquiry_s, 10, 0, 0).can_object());
 }
 
+TEST(Census, AListThatShrinksForAMomentKeepsItsFifth) {
+  Census census;
+  EXPECT_EQ(run_census(census, 5, 15, 14, 14).wrong_peers.most(), 3);
+  EXPECT_EQ(run_census(census, 2, 14, 14, 14).wrong_peers.most(), 3);
+  EXPECT_EQ(run_census(census, 4, 14, 14, 14).wrong_peers.most(), 2);
+}
+
+TEST(Census, ALinkThatWidensMayBringWitnesses) {
+  Census census;
+  EXPECT_TRUE(run_census(census, 30, 25, 2, 2, 30).can_object());
+  EXPECT_TRUE(run_census(census, kEnvelope.later_inquiry_s, 25, 2, 2, 300).can_object());
+}
+
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   Census small;
   EXPECT_FALSE(run_census(small, 1, 9, 9, 9).can_object());
