@@ -178,6 +178,8 @@ class Device::Core {
         schedule_.note_request(peer->id.device, peer->grid.head_start_s);
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
+      link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
+                           neighbourhood_.ranging_reach_m());
       ports_.log.keep_state(navigator_.state());
     }
     inbox_.clear();

@@ -3,6 +3,7 @@
 #include "link/peer_link.h"
 
 #include "link/admission.h"
+#include "link/nearness.h"
 
 namespace canopy::link {
 namespace {
@@ -36,6 +37,7 @@ struct PeerLink::State {
   Multicast multicast{end};
   Discovery discovery;
   WitnessSearch search;
+  Nearness nearness;
   Greeter greeter{end, unicast, search};
   Admission admission{end, unicast, greeter, multicast, discovery};
 
@@ -260,6 +262,13 @@ void PeerLink::note_signal(bool shows_signal) {
   state_->end.has_signal = state_->search.has_signal();
 }
 
+void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
+  State& state = *state_;
+  Roster& roster = state.end.roster;
+  if (roster.prefer(state.nearness.choose(roster.listed(), state.places(), distance_m, ranging_reach_m)))
+    state.replan();
+}
+
 Sample PeerLink::sample(LocalNs now) const {
   const State& state = *state_;
   const std::size_t strangers = state.admission.strangers(now);
@@ -271,7 +280,7 @@ Sample PeerLink::sample(LocalNs now) const {
                 strangers > 0};
   const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;
   for (const Contact* contact : state.end.roster.listed()) {
-    if (contact->rank < drawn) sample.drawn.push_back(contact->id);
+    if (contact->ring_rank < drawn) sample.drawn.push_back(contact->id);
   }
   std::ranges::sort(sample.drawn);
   return sample;

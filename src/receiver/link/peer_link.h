@@ -1,6 +1,7 @@
 // Chooses peers within the byte budget, and exchanges sealed messages with them.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "gnss/time.h"
@@ -28,6 +29,8 @@ struct LinkTime {
   gnss::GpsTime gps;  // links hold however wrong it is, except around a roll of the keys
   double limit_s = 0;
 };
+
+using DistanceOf = std::function<std::optional<double>(DeviceId)>;
 
 class PeerLink {
  public:
@@ -67,6 +70,8 @@ class PeerLink {
   int rangings_per_second() const;
   // Once an epoch: whether this device's own grid shows signal.
   void note_signal(bool shows_signal);
+  // Once an epoch: rough distances to the neighbours, by which a full link may choose its peers.
+  void note_distances(const DistanceOf& distance_m, double ranging_reach_m);
   Sample sample(LocalNs now) const;
   // Whether a datagram without a message has come since the last call. Links begin with those.
   bool take_greeting();

@@ -43,9 +43,27 @@ void Roster::set_neighbours(std::span<const DeviceId> neighbours) {
     if (contact->listed) continue;
     contact->listed = true;
     contact->unlisted_since.reset();
-    contact->rank = static_cast<int>(listed_.size());
+    contact->ring_rank = static_cast<int>(listed_.size());
     listed_.push_back(contact);
   }
+  rank_listed();
+}
+
+bool Roster::prefer(std::span<Contact* const> first) {
+  if (std::ranges::equal(first, preferred_, {}, &Contact::id)) return false;
+  preferred_.clear();
+  for (const Contact* contact : first) preferred_.push_back(contact->id);
+  rank_listed();
+  return true;
+}
+
+void Roster::rank_listed() {
+  for (Contact* contact : listed_) contact->rank = static_cast<int>(preferred_.size()) + contact->ring_rank;
+  for (int rank = 0; const DeviceId id : preferred_) {
+    if (Contact* contact = find(id)) contact->rank = rank++;
+  }
+  std::ranges::sort(listed_, {}, &Contact::rank);
+  for (int rank = 0; Contact * contact : listed_) contact->rank = rank++;
 }
 
 Contact* Roster::find(DeviceId id) {

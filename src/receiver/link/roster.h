@@ -46,7 +46,9 @@ struct Subscription {
 struct Contact {
   DeviceId id = 0;
   bool listed = false;  // it is in the neighbour list
-  int rank = kMaxRank;  // by ring distance, among the listed
+  int listed_epochs = 0;
+  int ring_rank = 0;    // by ring distance, among the listed
+  int rank = kMaxRank;  // the same, but that the preferred come first
 
   ReplayGuard guard;
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
@@ -99,6 +101,8 @@ class Roster {
   explicit Roster(DeviceId self) : self_(self) {}
 
   void set_neighbours(std::span<const DeviceId> neighbours);
+  // Ranks these before all others, in this order. Returns whether any rank has changed.
+  bool prefer(std::span<Contact* const> first);
   Contact* find(DeviceId id);
   // Null if the table is full of others that cannot be forgotten yet.
   Contact* find_or_add(DeviceId id);
@@ -119,9 +123,9 @@ class Roster {
   // Neighbours that are not chosen, and say that they have few better peers than this device. A device at the
   // edge of a crowd would otherwise hear no one. A member that says so falsely is not heard for it.
   std::span<Contact* const> guests() const { return guests_; }
-  // Those that wanted a link when the peers were chosen, nearest on the ring first.
+  // Those that wanted a link when the peers were chosen, by rank.
   std::span<Contact* const> candidates() const { return candidates_; }
-  // Nearest on the ring first.
+  // By rank.
   std::span<Contact* const> listed() const { return listed_; }
   // Those whose groups are joined. Multicast keeps it.
   std::vector<Contact*>& subscriptions() { return subscriptions_; }
@@ -137,12 +141,14 @@ class Roster {
   Contact& add(DeviceId id);
   void take(Contact& contact, int own_demand);
   void drop_worst(int own_demand);
+  void rank_listed();
   void hold_places(LocalNs now, std::size_t places);
   void choose_guests(std::size_t places);
 
   DeviceId self_;
   std::unordered_map<DeviceId, Contact> contacts_;
   std::vector<DeviceId> neighbours_;  // as last given
+  std::vector<DeviceId> preferred_;
   std::vector<Contact*> listed_;
   std::vector<Contact*> chosen_;
   std::vector<Contact*> guests_;

@@ -178,6 +178,8 @@ std::optional<double> Neighbourhood::distance_m(DeviceId neighbour) const {
   return state_->proximity.distance_m(neighbour);
 }
 
+double Neighbourhood::ranging_reach_m() const { return state_->tracker.longest_range_m(); }
+
 OwnMotion Neighbourhood::own_motion() const { return state_->motion; }
 
 RangingState Neighbourhood::ranging_state() const {

@@ -140,6 +140,8 @@ class Neighbourhood {
   std::optional<Relative> relative(DeviceId peer) const;
   // Roughly, for any neighbour that this device or a peer has lately ranged with. No bound may rest on it.
   std::optional<double> distance_m(DeviceId neighbour) const;
+  // The longest distance that ranging has lately measured.
+  double ranging_reach_m() const;
   OwnMotion own_motion() const;
   RangingState ranging_state() const;
   // One error for each of `ladder`, whose members differ only in their rising counts of peers.

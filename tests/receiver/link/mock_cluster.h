@@ -78,6 +78,7 @@ class MockCluster {
   hal::LinkOffer offer;  // of devices that are added from now on
   double kbit_s = 300;   // likewise
   bool filters_multicast = false;
+  bool knows_distances = false;  // every link is told those of all its neighbours
   std::function<Keyring(DeviceId)> keyring_of = certified;
   double loss = 0.02;
   bool one_way = false;  // side 1 still hears side 0

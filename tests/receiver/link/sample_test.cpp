@@ -42,6 +42,25 @@ TEST_F(LinkSample, InACrowdNearlyAllPeersLieWithinTheDraw) {
   EXPECT_LT(beyond / 200, 1);
 }
 
+TEST_F(LinkSample, NearPeersComeFirstWhileTheFifthAllowsItAndTheDrawStaysByLot) {
+  cluster.kbit_s = 100;
+  cluster.knows_distances = true;
+  const std::vector<Node*> room = cluster.add(18, 0, 20);
+  cluster.add(27, 200, 20);
+  const auto roommates_heard = [&] {
+    return std::ranges::count_if(heard_by(*room[0]), [](DeviceId id) { return id <= 18; });
+  };
+  cluster.loss = 0;
+  cluster.run(16.2);
+  EXPECT_EQ(roommates_heard(), 17);
+  const Sample sample = sample_of(*room[0]);
+  EXPECT_LT(std::ranges::count_if(sample.drawn, [](DeviceId id) { return id <= 18; }), 15);
+
+  cluster.add(100, 200, 20);
+  cluster.run(15);
+  EXPECT_LT(roommates_heard(), 9);
+}
+
 // Whether the link has multicast, and how many of the other neighbours have signal.
 class WitnessesAmongTheDeaf : public LinkSample,
                               public ::testing::WithParamInterface<std::tuple<bool, int>> {};
