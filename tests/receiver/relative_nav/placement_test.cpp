@@ -54,9 +54,9 @@ TEST(Locate, RepeatsOfABlockedPairDoNotRuleOutTheTruePlace) {
 }
 
 TEST(Locate, ASurroundedDeviceHasNoOtherPlace) {
-  std::vector<Partner> partners;
+  std::vector<Partner> partners(8);
   for (int i = 0; i < 8; ++i)
-    partners.push_back({{50 * std::cos(0.8 * i), 50 * std::sin(0.8 * i), 0}, i == 2 ? 30.0 : 0});
+    partners[i] = {{50 * std::cos(0.8 * i), 50 * std::sin(0.8 * i), 0}, i == 2 ? 30.0 : 0};
   Star star(Vec3::Zero(), partners, 4);
   const Minima others = locate(kSelf, star.graph, star.layout);
   EXPECT_LT(star.error_m(Vec3::Zero()), 1);
