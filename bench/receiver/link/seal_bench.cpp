@@ -14,8 +14,8 @@ namespace {
 
 constexpr NetworkKey kKey = {1};
 constexpr DeviceId kSender = 1000;
-constexpr std::size_t kGridBytes = 180;
-constexpr std::size_t kReportBytes = 84;
+constexpr std::size_t kGridBytes = 110;
+constexpr std::size_t kReportBytes = 62;
 
 template <typename Work>
 double microseconds(const Work& work) {
