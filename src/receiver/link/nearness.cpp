@@ -7,11 +7,11 @@ namespace {
 
 constexpr std::size_t kNeighboursPerWrong = 5;
 // Peers are chosen by distance only while the wrong fifth would fill no more than this share of the places.
-constexpr double kMostWrongShare = 0.5;
+constexpr double kMostWrongShare = 0.9;
 // Once they are chosen by distance, that share may be this many times larger.
 constexpr double kHysteresis = 1.15;
 // Ranging is short if it has reached less than this share of the neighbours for this long.
-constexpr double kShortShare = 2;
+constexpr double kShortShare = 0.75;
 constexpr int kShortEpochs = 5;
 // Near peers give only short ranges, so the longest range is remembered for minutes.
 constexpr double kReachMemory = 0.998;
