@@ -1,0 +1,62 @@
+# What a sample of the neighbours can prove
+
+## Wrong peers
+
+The census took whoever was heard for a fair draw. In a partition three sound devices heard only their own room, which held the
+whole wrong fifth, and broke their bounds by 2.8 times. Only the order on the ring is by lot, so the silent among the first ranks
+must count as drawn, and any peer beyond them as wrong.
+
+A first trial took the best count over every length of that draw. But the wrong neighbours decide who is heard, and so would decide
+the length; by our estimate that multiplies the risk by five or more. The length now follows from the device's own budget. It is
+1.15 times the places and three more. On full links a mean of 0.1 to 0.4 peers lie beyond it, and 5 just after a partition.
+
+Two other ideas had failed before: trusting a peer for its history, since the wrong fifth may change each second, and counting only
+the grids that came in time, since the liars may be the timely ones.
+
+## Witnesses
+
+The census assumed room for 60 peers where a shared channel allowed 8. A liar with 14 witnesses among 60 neighbours drew none of
+them, and broke its bound by 4.5 times. Counting every unheard neighbour as a witness mends that, but gives a sound device among
+deaf ones a bound of 10 km for ever.
+
+Rotating real links through all the neighbours would test each properly. At 30 kbit/s that takes the whole budget for 20 s. Gossip
+of who has signal would be cheap, but adds bytes to every message. The link asks instead: every datagram has one bit for "I have
+signal", and a device with signal among deaf peers greets the others in turn. Sixty neighbours on a shared channel are asked within
+16 s. The same search covers a link of 8 kbit/s, which carries no message at all.
+
+The check of claims then found three more false counts, each of which is a test:
+
+| Case | Cause | Change |
+|---|---|---|
+| 16 witnesses at 60% loss | Three lost messages in a row are common | Patience follows the measured loss |
+| A budget that returns from 11 to 300 kbit/s | The link seemed to have room, and to hear no one | Growth reopens the inquiry |
+| A list of 15, 15, 14, 15 | The fifth fell from 3 to 2 for an epoch | The longest list of four epochs counts |
+
+One case has no answer. Without timestamps, neighbours at 10 dB-Hz never found the signal in 71 s, and a strong device's outputs
+beside them matched those beside neighbours at −2 dB-Hz. It must take the wide bound in both.
+
+Any unlisted sender used to stand for a crowd. That cost groups of five about 3 points, since every newcomer is unlisted for a moment.
+A greeting now says whether its sender is in a crowd.
+
+## Near peers
+
+With the count made this way, the link may choose peers as it likes and pay for it in the count. We ranked them by distance on every
+full link (commit LOSER), and compared that with the lot, on one sky of correlator signal:
+
+| Scenario | By lot | By distance |
+|---|---|---|
+| `corridor` | 19.2% | 50.8% |
+| `thin-link` | 90.5% | 94.9% |
+| `two-decks-slow-mesh` | 83.7% | 87.7% |
+| `market-and-cafe` | 79.6% | 79.6% |
+| A hall of 160 | 99.9% | 99.7% |
+| 70 devices on one channel, with the limit on the fifth lifted | 22% | 0% |
+
+Giving only 60% of the places to the nearest left `corridor` at 29%. The last row is the price: 13 of 21 peers may be wrong, where a
+lot would rarely draw so many.
+
+We wanted the gain on thin links too, and the trap `near_forgers` passed. But at 150 kbit/s the same trap made the geometry's claim
+false in two of seven seeds, by up to 1.11 times, where the lot's worst was 0.38. The count was true. The geometry keeps forged
+*reports* in its solution, and a lot had been hiding that. So peers are chosen by distance only where ranging is short. There the far
+peers cannot be ranged anyway, and forgers in a corridor reached 0.38 of the claim by distance and 0.46 by lot. A geometry that
+leaves forged reports out would win the other four points.

@@ -1,0 +1,58 @@
+# Old datagrams, claimed ranks and crash loops
+
+## Replays
+
+The guard remembered a sender's last three sessions and compared no clocks, since either may be wrong by any amount. So a fourth
+restart let the first process's datagrams in again, and a restarted receiver took any old multicast. One such replay made a lone
+device believe in a crowd, and took its bound from 100 m to 10 km.
+
+No length of memory mends that, because the receiver's memory is what a restart loses. There are two other sources of freshness.
+
+| Design | Why not alone |
+|---|---|
+| A challenge to every sender | On a channel of 600 devices one unicast waits 0.16 s, so greeting 127 groups would take 20 s. |
+| A recent stamp | It shuts out a witness whose clock is wrong, and the envelope counts that witness. |
+
+The link takes the stamp where the clocks agree, and falls back on a challenge where they do not. The challenge also replaced the
+echo of the receiver's session in every unicast, which saved 3 bytes.
+
+Three mistakes showed in the tests. A message overtook the greeting that carried the echo, so the echo now rides on every datagram
+until the challenge stops. Adopting a sender's first session cancelled a challenge that was on its way, which cost a restarted device
+a tenth of its first second's grids. And a clock that was 3 s behind looked recent but older than a new process, so it was waited
+out and never challenged.
+
+## The claimed rank
+
+A link's priority was the better of the two ranks that its ends gave each other, so that a device at the edge of a crowd got peers.
+A fifth that claimed the best rank was heard in 42% of the grids. Dropping the claim starves the edge device. But that device needs
+to hear, not to be heard. A claim now earns only the claimant's place as a guest. In a mock crowd of 100, a claiming fifth is heard
+in under 22% of the grids, and the edge device still hears 13 of its 15 neighbours.
+
+## The budget across restarts
+
+Two quick restarts of 60 devices reached 305 kbit/s, and a crash loop 610. A durable account would not survive an empty disk, and
+would put a sync before every greeting. Greeting each neighbour at a fixed instant of the second needs no state, but a restarted
+device would wait up to a second for each. So a process earns its greetings by running, and on a tight link it starts them only
+in a second whose messages cannot have gone out. The two restarts then reach 281 kbit/s, and mock crash loops with periods from
+0.1 to 2.3 s stay within the budget.
+
+The account's window was a fixed 4.93 s. That missed a sixth message whose turn moved across the edge of a second. It also refused
+a message whenever a device brought its turn forward by 70 ms: after a mass restart, good fixes fell from 56% to 7% for one second.
+We first blamed short grants, and that was only a small part of it. A device that has the time now counts whole seconds, as the
+budget does.
+
+## Recovery from a partition
+
+Half of a venue was cut off for 8 s. Devices filled the empty places, and then swapped the old peers back at 2 a second. Each swap
+left a place empty for 5 s, because the old grant was still reserved. One sky of correlator signal:
+
+| Design | `thin-link`: good over the run | Seconds to 80% good | `two-decks-slow-mesh`: good |
+|---|---|---|---|
+| As it was | 46.5% | 14 | 60.5% |
+| A refusal frees its grant | 47.6% | 12 | 60.6% |
+| And swaps at once, and the first voice starts the healing | 52.6% | 9 | 61.9% |
+| And a silent peer keeps its place for 15 s | 56.6% | 7 | 59.0% |
+| As shipped: for 7 s, and only among many neighbours | 56.4% | 5 | |
+
+Holding loses where there are few other neighbours, since they could have been used and would not need swapping out. A hold of
+15 s also left long partitions half empty. Faster swaps mattered more when 90 devices joined 30: good fixes went from 64% to 86%.

@@ -1,0 +1,53 @@
+# Half again as many peers, by smaller messages
+
+## The problem
+
+A full link carried 48 peers at 300 kbit/s and 18 at 100. The bound drops the worst fifth of *all* neighbours from those few, so
+on a thin link it rested on 7 grids, and 62% of the fixes were good. A message took 341 bytes, or 287 with a thin link's report:
+67 of headers and tag, 190 of grid and 84 of report. The tag and the nonce were to stay as they were.
+
+## Where the bytes were
+
+We dumped the unrounded grids of four venues from 7 to 42 dB-Hz, and fitted each cell to its neighbours. In steps of about two
+thirds of the noise, the misses were:
+
+| Cell | 7 to 12 dB-Hz | 15 to 20 | 30 to 42 |
+|---|---|---|---|
+| GPS prompt, from the level | 1.7 | 3.3 | 7.0 |
+| GPS outer taps, from three inner ones | 0.6 | 0.5 | 0.1 |
+| Pilot prompt, from the level | 2.4 | 4.3 | 7.2 |
+| Pilot side taps | 1.5 | 1.3 | 0.9 |
+
+The weights hardly changed with the signal, because a GPS slice's noise is correlated between taps just as its peak is shaped. So a
+tap that took 4 bits held about 2, and the 6 bits of each slice's step told almost nothing that its level did not.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Quantise the miss from a prediction that uses the level | Rejected on paper. When a signal vanishes, the level is stale for an epoch, and the rounding error would have the shape of a peak. Cells are rounded by themselves, and the prediction is in integers. |
+| An arithmetic coder | Not built. Rice codes lose about 0.1 bit a cell at these spreads, or 3 bytes, and need no tables on which two builds must agree. |
+| Three predictors for GPS | Their weights (24, −19, 8 sixteenths) amplify rounding noise past what they save. Two are used. |
+| Leave the session and most of the second out of a message | Not built. It saves 7 bytes, but an auditor could no longer open a datagram by itself. |
+| Send 20 of a clock offset's 32 bits | Not built. It saves 9 bytes, but the high bits are what shows a step of whole milliseconds. |
+| Take the satellites from the receiver's own sky | A logged grid must decode by itself. They still take 12 bytes. |
+| Round the reference to 1.2 m | Taken. The sender rounds before it correlates, so nothing is lost. The tracker keeps the rounded place, so the remainder is carried on; otherwise a walker in a tunnel could stand still. |
+
+## What it gave
+
+Peers in a fix in a hall of 100 devices over 45 s, and good fixes in `thin-link`, on one sky of correlator signal:
+
+| Step | Message, bytes | Peers in the hall | `thin-link` peers | `thin-link` good |
+|---|---|---|---|---|
+| Before | 341 | 47.0 | 17.8 | 62.6% |
+| New grid, report and terms | 238 | 65.1 | 25.3 | 86.7% |
+| Ages by their gaps; ask for the mean of five messages | 234 | 68.1 | 25.8 | 90.5%, with other work |
+
+The hall's links settle at 71.7 peers, against 48. We had expected the first step to be enough. But messages of varying length made
+every device ask for its longest of 20 s, which wasted 6%. The budget holds over five seconds, so the mean of five is what matters.
+
+The hall's median error went from 1.5 to 1.4 m and its 95th percentile stayed at 3.0 m. A grid decodes in 4 µs. The work of
+shifting, summing and placing peers grows with their number, so a device on a full link does about half again as much of it.
+
+One side effect was not foreseen. A forged grid used to be exactly as long as the honest one, and now it can be longer. A receiver
+now allots a peer the room that its messages really take.
