@@ -23,8 +23,9 @@ constexpr unsigned kPrnGapOrder = 1;
 // For each system, the number of its satellites and the gaps between their PRNs.
 void write_ids(BitWriter& out, std::span<const Slice> slices) {
   for (const gnss::System system : gnss::kSystems) {
-    const auto of_system =
-        std::ranges::equal_range(slices, system, {}, [](const Slice& s) { return s.id.system; });
+    const auto system_of = [](const Slice& slice) { return slice.id.system; };
+    const std::span<const Slice> of_system(std::ranges::lower_bound(slices, system, {}, system_of),
+                                           std::ranges::upper_bound(slices, system, {}, system_of));
     out.put_golomb(of_system.size(), kCountOrder);
     int previous = 0;
     for (const Slice& slice : of_system) {
