@@ -75,12 +75,15 @@ void bring_within_limits(world::Scenario& scenario) {
 }
 
 // The twin rule holds a file to the wider envelope of version 0.1, unless its twin lies beside it.
+run::Options options_for(const fs::path& file, bool is_excused = false) {
+  return {.signal = run::Signal::kCorrelator,
+          .audit = true,
+          .twin_rule = !is_excused && !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
+}
+
 check::Tally run_file(const fs::path& file, const world::Scenario& scenario, bool is_excused = false) {
   const world::World world(scenario);
-  run::Options options{
-      .signal = run::Signal::kCorrelator,
-      .audit = true,
-      .twin_rule = !is_excused && !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
+  run::Options options = options_for(file, is_excused);
   SecondsByDevice pooled;
   check::Tally tally = check::conclude(simulate_and_check(world, options, keep_in(pooled))).tally;
   std::int64_t covered_seconds = 0;
@@ -108,6 +111,12 @@ std::string name_of(const fs::path& file) {
   return name;
 }
 
+world::Scenario with_other_systems(const fs::path& file) {
+  const bool to_one = world::load_scenario(file).systems.size() > 1;
+  return world::load_scenario(file,
+                              std::array{world::Change{"systems", to_one ? "['G']" : "['G', 'E', 'C']"}});
+}
+
 // Each file runs on three seeds: as it is written, with the other choice of systems, and with its own again.
 constexpr std::array kRuns{"as_written", "other_systems", "other_seed"};
 constexpr int kOtherSystems = 1;
@@ -118,10 +127,8 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
   const auto& [file, run] = GetParam();
   world::Scenario scenario = world::load_scenario(file);
   if (run == kOtherSystems) {
-    const bool to_one = scenario.systems.size() > 1;
-    scenario = world::load_scenario(
-        file, std::array{world::Change{"systems", to_one ? "['G']" : "['G', 'E', 'C']"}});
-    if (to_one) bring_within_limits(scenario);
+    scenario = with_other_systems(file);
+    if (scenario.systems.size() == 1) bring_within_limits(scenario);
   }
   scenario.seed += run;
   const check::Tally tally =
@@ -138,6 +145,19 @@ INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
                          [](const auto& run) {
                            return name_of(std::get<0>(run.param)) + "_" + kRuns.at(std::get<1>(run.param));
                          });
+
+using OwnSeedRegression = testing::TestWithParam<fs::path>;
+
+// The file may lie outside the envelope of the other systems, so this run alone need have no covered fix.
+TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
+  const world::World world(with_other_systems(GetParam()));
+  const check::Verdict verdict = check::conclude(simulate_and_check(world, options_for(GetParam())));
+  EXPECT_EQ(verdict.tally.breaches(), 0) << check::describe(verdict.tally);
+  EXPECT_GT(verdict.tally.device_seconds, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sweep, OwnSeedRegression, testing::ValuesIn(regression_files()),
+                         [](const auto& run) { return name_of(run.param); });
 
 using Open = testing::TestWithParam<fs::path>;
 GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Open);
