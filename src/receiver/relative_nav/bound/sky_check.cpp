@@ -3,6 +3,8 @@
 #include <Eigen/LU>
 #include <numeric>
 
+#include "base/statistics.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -94,9 +96,14 @@ Mirror SkyCheck::mirror(const Problem& problem) const {
 
 double SkyCheck::contradiction_m(const Problem& problem) const {
   if (contradicting_ <= problem.faults.peers) return 0;
-  double sum_m = 0;
-  for (int slot = 0; slot < kSlots; ++slot)
-    sum_m += std::abs(problem.lever.coefficients[slot]) * apart_m_[slot];
+  // This device may be one of a misplaced group, and its own sky position too vague or too faint to show it.
+  // So it counts as far off as the peers, without those who could be wrong.
+  BySlot<double> apart_m = apart_m_;
+  const std::span peers_m = std::span(apart_m).subspan(1);
+  const auto wrong = std::clamp<std::size_t>(problem.faults.peers, 0, peers_m.size() - 1);
+  double sum_m = problem.lever.coefficients[kSelf] *
+                 std::max(apart_m_[kSelf], ranked(peers_m, peers_m.size() - 1 - wrong));
+  for (int slot = 1; slot < kSlots; ++slot) sum_m -= problem.lever.coefficients[slot] * apart_m_[slot];
   return sum_m;
 }
 
