@@ -163,13 +163,19 @@ void PilotSearch::advance(hal::Correlator& correlator) {
                              [&](const Channel& channel) { return channel.replicas.at(b); });
       correlator.correlate_shifts(replicas, static_cast<int>(prompts.rows()),
                                   {prompts.data(), static_cast<std::size_t>(prompts.size())}, fills);
-      for (Eigen::Index c = 0; c < prompts.cols(); ++c) channels[c].add(prompts.col(c));
+      for (Eigen::Index c = 0; c < prompts.cols(); ++c) channels[c].add(prompts.col(c), fills[c]);
     }
   }
 }
 
-void PilotSearch::Channel::add(const Eigen::Ref<const Prompts>& prompts) {
-  const Eigen::ArrayXf products = ((last[0] + last[1]).conjugate() * prompts).real();
+// Neighbouring blocks share a chip of the secondary code. At a wrong time that gives their product a mean of
+// up to a sixth of a block's power, which would add up to certainty in a strong signal, so it is taken off.
+// Galileo's products cancel over its short code.
+void PilotSearch::Channel::add(const Eigen::Ref<const Prompts>& prompts, float fill) {
+  const float share = pins_time(system) ? static_cast<float>(kChanceShare) : 0;
+  const Eigen::ArrayXf products =
+      ((last[0] + last[1]).conjugate() * prompts).real() - share * (last[0].abs2() - last_fill);
+  last_fill = fill;
   sums += products;
   variances += products.square();
   last[1].swap(last[0]);

@@ -62,10 +62,11 @@ class PilotSearch {
     std::vector<hal::Replica> replicas;  // at the lowest error
     std::size_t done = 0;                // kept by the first channel of each system
     std::array<Prompts, 2> last;         // the newest first
+    float last_fill = 0;                 // the power of the noise in the newest
     Eigen::ArrayXf sums;
     Eigen::ArrayXf variances;
 
-    void add(const Eigen::Ref<const Prompts>& prompts);
+    void add(const Eigen::Ref<const Prompts>& prompts, float fill);
   };
 
   int reach_ms_;
