@@ -56,3 +56,10 @@ With GPS alone, the pooled bit edge narrowed the time's limit from 12 ms to abou
 once by noise past three deviations, and once by 10 ms after a ride, perhaps because a carrier 50 Hz off makes the middle of a bit look like its edge.
 More deviations would mend only the first, so the narrowing is gone. On four skies of a station with GPS alone, the median bound went from 51.8 to 54.5 m
 and the good-fix rate from 99.8 to 99.5%. A test of this epoch's own half-bit products could win that back.
+
+## A certain time that was 40 ms off
+
+An independent hunt found a lone strong device that gave two fixes 40 ms wrong, with no fault. The search over BeiDou's secondary code took the products of
+neighbouring blocks to have a mean of zero at a wrong time. But neighbouring blocks share one chip of that code, which gives a mean of up to a sixth of a block's power.
+The test of a held time already took that off, and the search did not. In a weak signal noise hides it. In a strong one, three epochs of it were over half of certainty. The search
+takes it off too, which costs a tenth of the true peak.
