@@ -49,6 +49,12 @@ descent back. They now lie about the level of most partners, and near partners d
 Leaving the near partners out of the loss as well took `two-decks-slow-mesh` from 89.6% to 83.1% on one seed, since a whole small venue then seemed free to move.
 They are left out only as part of the worst fifth. The other scenario, in which a lever was 1% past its limit for one epoch, no longer failed after other changes, and was not traced.
 
+## Two venues' barometers
+
+With no fault yet begun, a lever in `a_floor_of_wrong_barometers` was 20.1 m off against 18.6 m. A floor 200 m below was shown 173 m below, by the two venues' weather alone.
+Its steep ranges stretched the upper floor by a fifth. The bound frees the height across one gap, the one that most of the lever spans, and that was another. Ranges across a gap in the
+heights now carry the variance of two venues' biases, so they no longer bend either floor. Fitting one height for each group would be more exact, and was not built.
+
 ## A line
 
 Partners counted as a line when they stood off it by less than 2.5 times the noise of one range. In a stairwell 36 m across, with 45 partners and harsh ranging,

@@ -20,7 +20,6 @@ constexpr double kLeastStepM = 40;
 // An oscillator that jumps during an exchange can shorten that one range by any amount.
 constexpr std::ptrdiff_t kLeastRanges = 3;
 
-constexpr double kVenueSigmaM = 8;        // of the weather, before anything is measured
 constexpr double kReferenceSigmaM = 0.6;  // of a surveyed barometer, and the air between it and the device
 // The satellites' height has errors that no average removes: the ionosphere, and the excess paths of a venue.
 // They are at least this large.
@@ -83,6 +82,19 @@ bool is_level_with_most(double height_m, const BySlot<std::optional<double>>& he
 }
 
 }  // namespace
+
+BySlot<int> height_groups(const BySlot<std::optional<double>>& heights_m) {
+  std::vector<std::pair<double, int>> sorted;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (const std::optional<double>& height_m = heights_m[slot]) sorted.emplace_back(*height_m, slot);
+  }
+  std::ranges::sort(sorted);
+  BySlot<int> groups{};
+  for (std::size_t i = 1; i < sorted.size(); ++i)
+    groups[sorted[i].second] =
+        groups[sorted[i - 1].second] + (sorted[i].first - sorted[i - 1].first >= kLeastGapM ? 1 : 0);
+  return groups;
+}
 
 void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const SlotSet& misplaced) {
   const BySlot<std::optional<double>> before_m = heights_m_;

@@ -7,6 +7,11 @@ namespace canopy::relative_nav {
 
 // Each barometer's own bias, 1 m, and the noise of a reading.
 inline constexpr double kBarometerSigmaM = 1.05;
+// The bias that the weather gives all barometers of one venue, before anything is measured.
+inline constexpr double kVenueSigmaM = 8;
+
+// Numbers the groups of devices that gaps of over two floors divide. Each may be a venue of its own.
+BySlot<int> height_groups(const BySlot<std::optional<double>>& heights_m);
 
 // Brings the barometers of a neighbourhood to one level, as far as ranges show that they are not.
 class RelativeHeights {

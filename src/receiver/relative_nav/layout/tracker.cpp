@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "relative_nav/heights.h"
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
 
@@ -29,7 +30,7 @@ constexpr double kRemoteRadii = 2;
 constexpr int kRemoteRank = 128;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
-// Two barometers' biases and noise.
+// The biases and noise of two barometers in one venue.
 constexpr double kHeightErrorM2 = 2.5;
 // Until the spread of the excess has been learned from this many epochs, a misfit is put down to it.
 constexpr double kFirstLessons = 4;
@@ -194,6 +195,7 @@ void LayoutTracker::predict(const Survey& survey, const SlotSet& renewed, LocalN
 RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs) const {
   std::vector<Range> ranges;
   ranges.reserve(survey.edges().size());
+  const BySlot<int> groups = height_groups(inputs.heights_m);
   for (const Edge& edge : survey.edges()) {
     if (edge.rank >= most_rank_ || edge.at < std::max(steady_since_[edge.from], steady_since_[edge.to]))
       continue;
@@ -203,9 +205,11 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
     const double rise_m = from_m && to_m ? *to_m - *from_m : 0;
     const double height_m2 = square(rise_m);
     const double steepness2 = std::min(1.0, height_m2 / (square(edge.range_m) + 1));
+    const double height_error_m2 =
+        groups[edge.from] == groups[edge.to] ? kHeightErrorM2 : 2 * square(kVenueSigmaM);
     const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
     const double noise_m2 = square(inputs.clocks.noise().sigma_m(edge.range_m)) +
-                            steepness2 * kHeightErrorM2 + step_error2(to_frame_) * step_m.squaredNorm();
+                            steepness2 * height_error_m2 + step_error2(to_frame_) * step_m.squaredNorm();
     ranges.push_back({edge.from, edge.to, 1, edge.fresh, 0, seconds(edge.at - instant_), edge.range_m,
                       height_m2, noise_m2, to_frame_ * step_m, rise_m});
   }
