@@ -20,7 +20,7 @@ inline constexpr double kSlowestSeenMS = 11;
 // One satellite's prompt in each 20 ms block of the own window, where noise has a variance of 1.
 struct Prompts {
   Vec2 direction = Vec2::Zero();  // east and north of the unit vector towards it
-  double usual = 0;               // its power in a block of earlier epochs
+  double usual = 0;               // its power in a block on the right frequency
   double highest = 0;             // that, or its power in this window if that is higher
   double floor = 0;               // power that is not the satellite's, such as a jammer's line
   bool is_coherent = false;       // from one block to the next, as a pilot is

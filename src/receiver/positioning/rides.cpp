@@ -5,6 +5,22 @@ namespace {
 
 // A block with fewer of its samples than this says nothing of a ride.
 constexpr float kLeastFill = 0.75F;
+constexpr double kCarrierSigmas = 3;
+
+// The least power that a carrier would give a block if it were on the reference's frequency, as the quarters
+// of the blocks show it over a band four times as wide. A long ride lets a level sink to the power of a
+// Doppler sidelobe, which would then pass for the usual signal.
+double carrier_power(const BlockSeries& track) {
+  double excess = 0;
+  double blocks = 0;
+  for (const Block& block : track.blocks) {
+    for (const std::complex<float>& quarter : block.quarters) excess += std::norm(quarter);
+    excess -= block.fill;
+    blocks += block.fill;
+  }
+  if (blocks < 1) return 0;
+  return hal::kQuarters * (excess - kCarrierSigmas * std::sqrt(blocks / hal::kQuarters)) / blocks;
+}
 
 }  // namespace
 
@@ -12,19 +28,25 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
                             double offset_hz) {
   const auto step = std::polar(1.0F, static_cast<float>(-2 * kPi * offset_hz * gnss::kBitS));
   std::vector<integrity::Prompts> satellites;
-  satellites.reserve(grid.slices.size());
-  for (const Slice& slice : grid.slices) {
-    const auto track = std::ranges::find(tracks, slice.id, &BlockSeries::id);
-    const auto seen = std::ranges::find(sky, slice.id, &Satellite::id);
-    if (track == tracks.end() || seen == sky.end()) continue;
+  satellites.reserve(tracks.size());
+  const bool has_pilots = !grid.slices.empty() && gnss::signal_of(grid.slices.back().id).has_pilot();
+  for (const BlockSeries& track : tracks) {
+    const bool is_pilot = gnss::signal_of(track.id).has_pilot();
+    const auto seen = std::ranges::find(sky, track.id, &Satellite::id);
+    if (seen == sky.end() || (is_pilot && !has_pilots)) continue;
     integrity::Prompts& satellite = satellites.emplace_back();
     satellite.direction = seen->direction.head<2>();
-    satellite.floor = std::max(slice.taps.minCoeff(), 0.0F);
-    satellite.usual = slice.level;
-    satellite.highest = std::max<double>(slice.level, slice.taps[hal::kPromptTap] - satellite.floor);
-    satellite.is_coherent = gnss::signal_of(slice.id).has_pilot();
-    satellite.values.reserve(track->blocks.size());
-    for (std::complex<float> unturn = 1; const Block& block : track->blocks) {
+    satellite.is_coherent = is_pilot;
+    // A track without a slice may have been left out as a Doppler sidelobe, and then speaks for a ride.
+    if (const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id); slice != grid.slices.end()) {
+      satellite.floor = std::max(slice->taps.minCoeff(), 0.0F);
+      satellite.usual = slice->level;
+      satellite.highest = slice->taps[hal::kPromptTap] - satellite.floor;
+    }
+    satellite.usual = std::max(satellite.usual, carrier_power(track));
+    satellite.highest = std::max(satellite.highest, satellite.usual);
+    satellite.values.reserve(track.blocks.size());
+    for (std::complex<float> unturn = 1; const Block& block : track.blocks) {
       unturn *= step;
       satellite.values.push_back(
           block.fill >= kLeastFill ? std::optional(unturn * block.taps[hal::kPromptTap]) : std::nullopt);
