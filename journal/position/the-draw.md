@@ -41,7 +41,7 @@ A greeting now says whether its sender is in a crowd.
 ## Near peers
 
 With the count made this way, the link may choose peers as it likes and pay for it in the count. We ranked them by distance on every
-full link (commit LOSER), and compared that with the lot, on one sky of correlator signal:
+full link (commit 5a57d77), and compared that with the lot, on one sky of correlator signal:
 
 | Scenario | By lot | By distance |
 |---|---|---|
