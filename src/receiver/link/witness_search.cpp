@@ -11,6 +11,10 @@ constexpr LocalNs kReserveAfterNs = 3 * kNsPerSecond;
 constexpr LocalNs kAskPeriodNs = 4 * kNsPerSecond;
 
 bool is_peer(const Contact& contact, LocalNs now) { return now - contact.message_at < kLeaseNs; }
+// It refused the link, so the link leaves it alone for a while.
+bool has_refused(const Contact& contact, LocalNs now) {
+  return !contact.terms.wanted && contact.unanswered == 0 && now < contact.next_probe;
+}
 LocalNs polled_at(const Contact* contact) { return std::max(contact->asked_at, contact->heard_at); }
 
 }  // namespace
@@ -30,11 +34,13 @@ void WitnessSearch::update(LocalNs now, std::span<Contact* const> listed, std::s
   std::size_t peers = 0;
   std::size_t peers_with_signal = 0;
   std::size_t in_reach = 0;
+  bool any_has_refused = false;
   double asked = 0;
   double answered = 0;
   double with_signal = 0;
   for (const Contact* contact : listed) {
-    in_reach += now - contact->heard_at < kLeaseNs ? 1 : 0;
+    any_has_refused = any_has_refused || has_refused(*contact, now);
+    in_reach += now - contact->heard_at < kLeaseNs || has_refused(*contact, now) ? 1 : 0;
     if (is_peer(*contact, now)) {
       ++peers;
       peers_with_signal += contact->has_signal ? 1 : 0;
@@ -45,9 +51,10 @@ void WitnessSearch::update(LocalNs now, std::span<Contact* const> listed, std::s
       with_signal += has_answered && contact->has_signal ? 1 : 0;
     }
   }
-  // A link that hears almost no one greets its silent neighbours anyway, and would hear those that
-  // are in reach.
-  const bool is_full = listed.size() > places && 4 * (in_reach + 1) > places;
+  // Neighbours go unheard if either end lacks room. A link that hears almost no one greets its silent
+  // neighbours anyway, and would hear those that are in reach.
+  const bool is_full =
+      (listed.size() > places || any_has_refused) && 4 * (in_reach + 1) > std::min(places, listed.size());
   const bool lacks_witnesses = peers_with_signal < 2 || peers_with_signal * listed.size() < kCrowd * peers;
   const bool is_searching = is_full && lacks_witnesses && has_signal() && listed.size() >= kCrowd;
   searching_since_ = is_searching ? std::optional(searching_since_.value_or(now)) : std::nullopt;

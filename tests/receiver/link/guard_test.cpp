@@ -1,6 +1,8 @@
 // What strangers and misbehaving members can get into a device, and out of it.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "link/roster.h"
 #include "lone_link.h"
 
@@ -119,6 +121,20 @@ TEST_F(LinkGuard, OneStrangerThatIsInACrowdShowsTheListToBeLate) {
   EXPECT_TRUE(link->sample(now().local).list_is_late);
   link->set_neighbours(std::array{kPeer});
   EXPECT_FALSE(link->sample(now().local).list_is_late);
+}
+
+TEST_F(LinkGuard, NeighboursThatRefuseALinkWithRoomMayStillBeWitnesses) {
+  std::vector<DeviceId> ids(12);
+  std::iota(ids.begin(), ids.end(), kPeer);
+  link->set_neighbours(ids);
+  wait(1);
+  for (const DeviceId id : ids) {
+    Header header = header_of(id);
+    header.terms.wanted = false;
+    deliver({greeting(header)});
+  }
+  wait(10);
+  EXPECT_EQ(link->sample(now().local).unasked, 12);
 }
 
 TEST_F(LinkGuard, AMessageWithoutAGrantIsRefused) {
