@@ -172,6 +172,17 @@ def overlap(d: Draft) -> None:
             d.venues[-1]["sky_blocked_deg"] = [start, start + d.randint(60, 240)]
 
 
+def split_sky(d: Draft) -> None:
+    """Two or three small groups that each see another part of the sky, so that none can fix alone."""
+    d.duration_s = 30
+    start, groups = d.randrange(360), d.randint(2, 3)
+    for index in range(groups):
+        first = (start + index * 360 // groups) % 360
+        d.venue(d.pick([1, 1, 2, 3]), d.pick([20, 28, 38]), radius_m=d.pick([1, 10, 60]),
+                east_m=index * d.scale(20, 140), sky_blocked_deg=[first, first + d.randint(120, 290)])
+    sometimes(d, 0.25, reflect, carry)
+
+
 def slow(d: Draft) -> None:
     """Slow disks and late links, so that grids and ranges are old, while something changes."""
     d.duration_s, d.against_solo = 45, d.chance(0.15)
@@ -186,4 +197,4 @@ def slow(d: Draft) -> None:
 # Each family with its share of the seeds.
 SITUATIONS: dict[Callable[[Draft], None], int] = {
     witnessed: 6, jumped: 5, restarts: 5, trains: 5, cut_off: 3, busy_channel: 2, short_ranging: 3,
-    overlap: 3, slow: 3}
+    overlap: 3, split_sky: 2, slow: 3}
