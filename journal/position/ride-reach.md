@@ -51,6 +51,7 @@ usually leaves over 20 m open ranges in a burst (71d8a47).
 |---|---|---|
 | 29 m against 12, with no ride | The layout gave a walker 53 m/s for one epoch. The window excludes rides from its own reference's velocity, not from the fix's | The difference adds to the reach |
 | 25 m against 5 | A pool of two. The own grid's power overrode the own blocks, which showed the ride | The power shows no more of the own grid than its blocks do, and has 3.3 deviations of margin in place of 2 |
+| 20 m against 12, ten seconds into a ride | A strong device looked at the wrong velocity. Slices on a Doppler sidelobe were left out and gave no evidence, and the other levels had sunk to what was left | The blocks' quarters give each carrier's true power, and every track counts (e995904). I made both changes at once, and did not test them apart |
 | 52 m against 51 | A fade of 4.4 dB ended as a ride of all began, so the pool held its usual power | See below |
 
 No comparison with earlier epochs can exclude the last. I tried three ways:
