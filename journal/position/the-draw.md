@@ -8,7 +8,7 @@ must count as drawn, and any peer beyond them as wrong.
 
 A first trial took the best count over every length of that draw. But the wrong neighbours decide who is heard, and so would decide
 the length; by our estimate that multiplies the risk by five or more. The length now follows from the device's own budget. It is
-1.15 times the places and three more. On full links a mean of 0.1 to 0.4 peers lie beyond it, and 5 just after a partition.
+1.05 times the places and three more. At 1.15, which cost `thin-link` two points, a mean of 0.1 to 0.4 peers lie beyond it, and 5 just after a partition.
 
 Two other ideas had failed before: trusting a peer for its history, since the wrong fifth may change each second, and counting only
 the grids that came in time, since the liars may be the timely ones.
@@ -24,12 +24,13 @@ of who has signal would be cheap, but adds bytes to every message. The link asks
 signal", and a device with signal among deaf peers greets the others in turn. Sixty neighbours on a shared channel are asked within
 16 s. The same search covers a link of 8 kbit/s, which carries no message at all.
 
-The check of claims then found three more false counts, each of which is a test:
+The check of claims then found four more false counts, each of which is a test:
 
 | Case | Cause | Change |
 |---|---|---|
 | 16 witnesses at 60% loss | Three lost messages in a row are common | Patience follows the measured loss |
 | A budget that returns from 11 to 300 kbit/s | The link seemed to have room, and to hear no one | Growth reopens the inquiry |
+| A crowd fills a slow channel, and leaves | The link had room again, but seven neighbours had refused it | Those who refuse are unheard, not absent |
 | A list of 15, 15, 14, 15 | The fifth fell from 3 to 2 for an epoch | The longest list of four epochs counts |
 
 One case has no answer. Without timestamps, neighbours at 10 dB-Hz never found the signal in 71 s, and a strong device's outputs

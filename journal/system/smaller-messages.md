@@ -49,5 +49,9 @@ every device ask for its longest of 20 s, which wasted 6%. The budget holds over
 The hall's median error went from 1.5 to 1.4 m and its 95th percentile stayed at 3.0 m. A grid decodes in 4 µs. The work of
 shifting, summing and placing peers grows with their number, so a device on a full link does about half again as much of it.
 
+Not all of the saving is best spent on peers. `thin-link` ranged twice a second, in proportion to its budget. Over three skies of 50 s,
+two, three and four exchanges gave 89.6, 94.9 and 97.3% good fixes, with 25.8, 24.7 and 23.6 peers. The rate of ranging now follows the
+root of the budget. At 70 kbit/s that took good fixes from 52 to 71%, and `two-decks-slow-mesh` went from 83.8 to 83.1%.
+
 One side effect was not foreseen. A forged grid used to be exactly as long as the honest one, and now it can be longer. A receiver
 now allots a peer the room that its messages really take.

@@ -28,10 +28,11 @@ void Budget::set(double kbit_s, int wanted_bytes_s) {
   constexpr double kRangingCost = 2.0 * hal::kRangingBytes;
   const double margin = kMarginBytesS * std::sqrt(scale);
   // Where not every neighbour fits, an exchange displaces peers, also by lengthening every report. Fewer
-  // peers need fewer exchanges, so their rate then follows the budget.
+  // peers need fewer exchanges, but each then has fewer partners among them, so their rate follows the root
+  // of the budget.
   const double spare = (bytes_s - margin - wanted_bytes_s) / kRangingCost;
-  const double rangings =
-      std::clamp(spare, hal::kRangingsPerSecond * scale, bytes_s * kRangingShare / kRangingCost);
+  const double rangings = std::min(std::max(spare, hal::kRangingsPerSecond * std::sqrt(scale)),
+                                   bytes_s * kRangingShare / kRangingCost);
   rangings_ = std::clamp(static_cast<int>(rangings), 1, hal::kRangingsPerSecond);
   probes_per_second_ = kProbesPerSecond * std::sqrt(std::min(scale, 1.0));
   const double usable = bytes_s - margin - rangings_ * kRangingCost;

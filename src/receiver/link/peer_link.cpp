@@ -25,7 +25,7 @@ constexpr LocalNs kWarningNs = 1200 * kNsPerMs;
 // Peers lie a little further round the ring than their number, because some neighbours refuse or stay silent
 // and present peers are favoured. Each one that lies beyond the draw counts as wrong, so the draw is this
 // much larger.
-constexpr double kDrawnPerPlace = 1.15;
+constexpr double kDrawnPerPlace = 1.05;
 
 static_assert(PeerLink::kMaxPeers < hal::kMaxGroups);
 

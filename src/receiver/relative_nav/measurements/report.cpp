@@ -127,9 +127,10 @@ Bytes pack(const Report& report) {
                          const std::int64_t age = age_ms(ranging, at_ms);
                          return age >= 0 && age * kNsPerMs <= kMaxReportedAgeNs;
                        });
-  const auto untimed = std::ranges::partition(kept, [](const Ranging& r) { return r.offset_ns.has_value(); });
-  put_rangings(out, {kept.begin(), untimed.begin()}, at_ms);
-  put_rangings(out, untimed, at_ms);
+  const auto untimed =
+      std::partition(kept.begin(), kept.end(), [](const Ranging& r) { return r.offset_ns.has_value(); });
+  put_rangings(out, {kept.begin(), untimed}, at_ms);
+  put_rangings(out, {untimed, kept.end()}, at_ms);
   return bytes;
 }
 
