@@ -45,20 +45,21 @@ TEST_F(LinkSample, InACrowdNearlyAllPeersLieWithinTheDraw) {
 TEST_F(LinkSample, NearPeersComeFirstWhileTheFifthAllowsItAndTheDrawStaysByLot) {
   cluster.kbit_s = 100;
   cluster.knows_distances = true;
-  const std::vector<Node*> room = cluster.add(18, 0, 20);
-  cluster.add(27, 200, 20);
+  // The room fits in the places even if every present peer keeps its bonus.
+  const std::vector<Node*> room = cluster.add(12, 0, 20);
+  cluster.add(33, 200, 20);
   const auto roommates_heard = [&] {
-    return std::ranges::count_if(heard_by(*room[0]), [](DeviceId id) { return id <= 18; });
+    return std::ranges::count_if(heard_by(*room[0]), [](DeviceId id) { return id <= 12; });
   };
   cluster.loss = 0;
   cluster.run(16.2);
-  EXPECT_EQ(roommates_heard(), 17);
+  EXPECT_EQ(roommates_heard(), 11);
   const Sample sample = sample_of(*room[0]);
-  EXPECT_LT(std::ranges::count_if(sample.drawn, [](DeviceId id) { return id <= 18; }), 15);
+  EXPECT_LT(std::ranges::count_if(sample.drawn, [](DeviceId id) { return id <= 12; }), 10);
 
   cluster.add(100, 200, 20);
   cluster.run(15);
-  EXPECT_LT(roommates_heard(), 9);
+  EXPECT_LT(roommates_heard(), 6);
 }
 
 // Whether the link has multicast, and how many of the other neighbours have signal.
