@@ -44,7 +44,7 @@ With GPS alone, two skies in sixteen stay poor, and both have eight satellites. 
 gives 73 m where the rest give 65. Only a reading of the data bits in every epoch would exclude that. In the other, one satellite is hardly checked by the rest. Its
 level is 84 m, and 74 m even with no wrong peer, since a reflection and a wrong barometer may come together.
 
-## Two claims that were false
+## Three claims that were false
 
 **The tail of one device's echoes.** Under the worst echoes of the GPS envelope, 185,000 ranges had errors of up to 6.5 stated deviations, or 200 m.
 Raising the deviation from 22 to 32 m would have widened every lone bound by half. But the large errors show in the peak's shape:
@@ -63,3 +63,8 @@ where an early echo cancels the direct path.
 leave out. Three wrong satellites among nine would have left GPS alone without a bound. But a reflection that only some devices have makes them
 disagree on that satellite, by at least as much as it moves the peak. That disagreement now widens the range. With a new pair of reflections in every
 second on 40 skies, the worst error over bound fell from 0.51 to 0.45, and no other scenario changed.
+
+**One mean share for each peer.** A device that saw a third of the sky pooled with a peer that saw the rest, and placed it 137 m wrong. The geometry allowed for that
+times the peer's share of 0.71. But the peer alone gave the eastern satellites, and without timestamps the own clock had been set at the pool's place, so the fix
+followed the peer wholly and broke its bound by 17%. The geometry's error now passes through the solution's gain for each satellite. That covers a misplacement which
+all peers share. Peers who differ both in their skies and in their errors are still bounded by their mean shares.

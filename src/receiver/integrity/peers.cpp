@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "gnss/signal.h"
+#include "integrity/subsets.h"
 
 namespace canopy::integrity {
 namespace {
@@ -58,20 +59,25 @@ struct Pulls {
   Vec3 own_sigma_m;  // of the part of the position's error that pooling averages
 };
 
-Pulls pulls_of(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s) {
+// How far the position moves for a metre of each range.
+Eigen::Matrix3Xd gains_of(std::span<const Pseudorange> ranges, double time_limit_s) {
   Eigen::Matrix<double, kStates, Eigen::Dynamic> weighted(kStates, ranges.size());
+  for (Eigen::Index s = 0; s < weighted.cols(); ++s) {
+    const Pseudorange& range = ranges[static_cast<std::size_t>(s)];
+    weighted.col(s) = gradient(range) / range.overbound_m2();
+  }
+  return NormalEquations(ranges, time_limit_s).solve().covariance.topRows<3>().lazyProduct(weighted);
+}
+
+Pulls pulls_of(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s) {
   Eigen::VectorXd weights(ranges.size());
   Eigen::VectorXd own_m2(ranges.size());
-  StateMatrix normal = prior_information();
-  normal(kTime, kTime) += 1 / time_variance_ms2(time_limit_s);
   for (Eigen::Index s = 0; s < weights.size(); ++s) {
     const Pseudorange& range = ranges[static_cast<std::size_t>(s)];
     weights[s] = 1 / range.overbound_m2();
     own_m2[s] = range.own_m2.overbound;
-    weighted.col(s) = weights[s] * gradient(range);
-    normal += weighted.col(s) * gradient(range).transpose();
   }
-  const Eigen::Matrix3Xd gains = inverse(normal).topRows<3>().lazyProduct(weighted);
+  const Eigen::Matrix3Xd gains = gains_of(ranges, time_limit_s);
   return {gains.lazyProduct(influence.pull_m.matrix()),
           influence.power.matrix().transpose() * weights / weights.sum(),
           (gains.cwiseAbs2() * own_m2).cwiseSqrt()};
@@ -147,6 +153,23 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 }
 
 }  // namespace
+
+double peers_response(std::span<const Pseudorange> ranges, const Eigen::ArrayXd& own_shares,
+                      double time_limit_s, bool clocks_are_tied) {
+  const Eigen::Matrix3Xd gains = gains_of(ranges, time_limit_s);
+  Mat2 by_place = Mat2::Zero();
+  Vec2 by_own_clock = Vec2::Zero();
+  for (Eigen::Index s = 0; s < gains.cols(); ++s) {
+    const Vec2 gain = gains.col(s).head<2>();
+    by_place +=
+        (1 - own_shares[s]) * gain * ranges[static_cast<std::size_t>(s)].direction.head<2>().transpose();
+    by_own_clock += own_shares[s] * gain;
+  }
+  const double response = std::sqrt(major_variance(by_place * by_place.transpose()));
+  // A clock that ranging does not tie to the peers' was set at the pool's place, and errs by up to as much.
+  // At worst the own grid then follows the peers wholly.
+  return clocks_are_tied ? response : std::min(response + by_own_clock.norm(), std::max(response, 1.0));
+}
 
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
                           const Suspects& suspects, const SeparationInput& question) {

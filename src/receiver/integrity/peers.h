@@ -33,6 +33,12 @@ struct Suspects {
 Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& influence,
                           const Suspects& suspects, const SeparationInput& question);
 
+// The most that the position moves for each metre by which all peers are misplaced, if the own grid has these
+// shares of the peaks. Where the devices see different parts of the sky, that is more than the peers' mean
+// share.
+double peers_response(std::span<const Pseudorange> ranges, const Eigen::ArrayXd& own_shares,
+                      double time_limit_s, bool clocks_are_tied);
+
 // Noise that lifts a peak also makes it look more precise than it is. This scales the deviation of a peak
 // with this deflection to cover that.
 inline double weak_peak_factor(double deflection) { return 1 + 1.2 / deflection + 4 / square(deflection); }

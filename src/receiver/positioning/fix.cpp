@@ -59,6 +59,22 @@ integrity::Allowance allowance_of(const Sum& sum, const Geometry& geometry) {
   return allowance;
 }
 
+// The geometry's error is that of the peers' places, each times its mean share of the pool. This is how many
+// times further the solution can follow them. A geometry that does without the own signal allows for all of
+// it already.
+double geometry_gain(const Setting& setting, const Sum& pool, const integrity::Influence& influence) {
+  const auto own =
+      std::ranges::find(pool.grids, setting.self, [](const Contribution* grid) { return grid->id.device; });
+  if (own == pool.grids.end() || setting.doubt.is_open) return 1;
+  const auto index = own - pool.grids.begin();
+  const double peers_share = 1 - pool.joint.shares[static_cast<std::size_t>(index)];
+  const bool are_tied =
+      std::ranges::all_of(pool.grids, [](const Contribution* grid) { return grid->alignment.clock_known; });
+  const double response = integrity::peers_response(pool.solution.ranges, influence.power.col(index),
+                                                    setting.priors.time_limit_s, are_tied);
+  return peers_share > 0 ? std::max(response / peers_share, 1.0) : 1;
+}
+
 integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
   integrity::Evidence evidence;
   evidence.time_limit_s = setting.priors.time_limit_s;
@@ -72,13 +88,16 @@ integrity::Evidence evidence_of(const Setting& setting, const Sums& sums) {
   if (!sums.pool) return evidence;
 
   const double by_power_m = pool_ride_m(*sums.pool, setting);
+  evidence.influence = influence_on(*sums.pool, sums.dissenting);
+  const double gain = geometry_gain(setting, *sums.pool, evidence.influence);
   evidence.pool = {sums.pool->solution.ranges, {}, setting.earlier};
   for (std::size_t rung = 0; rung < setting.geometries.size(); ++rung) {
-    const Geometry& geometry = setting.geometries[rung];
+    Geometry geometry = setting.geometries[rung];
+    geometry.allowance.plane_m *= gain;
+    geometry.allowance.plane_m2 *= square(gain);
     evidence.pool->margins.push_back({setting.wrong_peers.rungs[rung], allowance_of(*sums.pool, geometry),
                                       ride_reach_m(setting.own_ride, by_power_m, geometry)});
   }
-  evidence.influence = influence_on(*sums.pool, sums.dissenting);
   for (const auto* grids : {&sums.pool->grids, &sums.dissenting}) {
     for (const Contribution* grid : *grids)
       evidence.influence.devices.push_back({grid->id.device == setting.self, grid->witness});

@@ -64,7 +64,7 @@ void visit_record(Archive& archive, Record& record) {
   archive.length(record.uses);
   for (auto& [id, a, witness, is_pooled, dissents] : record.uses) {
     fields(id.device, id.epoch, id.part, a.position_m, a.clock_m, a.late_s, a.velocity_m_s, a.clock_rate,
-           a.sigma_m, witness, is_pooled, dissents);
+           a.sigma_m, a.clock_known, witness, is_pooled, dissents);
   }
 }
 
