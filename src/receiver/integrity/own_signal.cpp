@@ -99,6 +99,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
   if (strikes_ < kInARow && step_m <= levels_m) return;
   if (step == SignalTrack::Step::kLarge) raise(Latch::kMoved);
   witnessed_.forget_signal();
+  has_stepped_ = true;
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
   if (!has_leapt_) {
     track_.restart(sighting);
@@ -141,6 +142,7 @@ void OwnSignal::compare(const Place& by_peers) {
 
   if (!has_quorum()) return;
   placed_among_ = input_.witnesses;
+  if (own && !is_contradicted_ && !is_in_pocket()) has_stepped_ = false;
   Place place = by_peers;
   // The own grid's level holds the errors that a venue shares, and echoes that stand still. Its noise does
   // not last.
@@ -182,8 +184,9 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
 
   // The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
   // only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
-  const bool may_be_in_crowd = witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
-                                                      (latch_ == Latch::kMoved || hypothesis.device));
+  const bool may_be_in_crowd =
+      witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
+                             (latch_ == Latch::kMoved || has_stepped_ || hypothesis.device));
   hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && may_be_in_crowd) ||
                        witnesses.can_object() || (witnesses.is_crowd && (may_have_jumped || is_astray()));
   // Two vague places cannot exclude a jump even where they agree. If nothing else opens the hypothesis, that
@@ -193,7 +196,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
     hypothesis.before_jump = track_.sharpest();
   }
   // A pocket of that crowd may hold all its wrong devices, and they may share this one's signal.
-  if (hypothesis.is_displaced && 2 * witnesses.neighbours <= most_neighbours_)
+  if ((hypothesis.is_displaced || has_stepped_) && is_in_pocket())
     hypothesis.wrong_peers = fifth_of(most_neighbours_);
   return hypothesis;
 }

@@ -64,6 +64,7 @@ class OwnSignal {
   bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
   bool has_crowd_grown() const;
+  bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;
   bool is_astray() const;
   bool lies_outside_assistance(const Place& place) const;
@@ -83,6 +84,7 @@ class OwnSignal {
   int strikes_ = 0;               // sightings in a row that were off the track
   int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal
   bool has_leapt_ = false;        // further than any vehicle goes
+  bool has_stepped_ = false;      // off its track, since the whole crowd last bore it out
   bool has_just_jumped_ = false;
   bool is_contradicted_ = false;
 };

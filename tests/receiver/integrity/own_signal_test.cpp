@@ -214,12 +214,16 @@ TEST_F(OwnSignalTest, AJumpIsDisplacedUntilTheSignalComesBackAndLatchedForGood) 
   EXPECT_FALSE(back.device);
 }
 
-TEST_F(OwnSignalTest, OnlyADisplacedSignalInAPocketCountsTheWrongPeersOfTheWholeCrowd) {
+TEST_F(OwnSignalTest, OnlyASignalThatHasSteppedAndIsInAPocketCountsTheWrongPeersOfTheWholeCrowd) {
   witnesses_ = crowd(600, 60);
   run(10, at(0, 100));
   EXPECT_EQ(run(5, at(500, 100)).wrong_peers, 0U);
   witnesses_ = crowd(12, 12);
   EXPECT_EQ(epoch(at(500, 100)).wrong_peers, 120U);
+  EXPECT_EQ(run(5, at(0, 100), at(0, 40)).wrong_peers, 120U);
+  witnesses_ = crowd(600, 130);
+  epoch(at(0, 100), at(0, 40));
+  witnesses_ = crowd(12, 12);
   EXPECT_EQ(epoch(at(0, 100)).wrong_peers, 0U);
 }
 
