@@ -74,6 +74,8 @@ bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
 }
 
 void OwnSignal::observe(const OwnSighting& sighting) {
+  // A signal that turns strong may have made a step that its weak places could not show.
+  if (sighting.is_strong && !std::exchange(was_strong_, true) && latch_ != Latch::kClear) has_stepped_ = true;
   if (track_.empty()) {
     if (may_have_moved_unseen(sighting)) raise(Latch::kMoved);
     track_.restart(sighting);

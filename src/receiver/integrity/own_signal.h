@@ -84,7 +84,8 @@ class OwnSignal {
   int strikes_ = 0;               // sightings in a row that were off the track
   int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal
   bool has_leapt_ = false;        // further than any vehicle goes
-  bool has_stepped_ = false;      // off its track, since the whole crowd last bore it out
+  bool has_stepped_ = false;      // or turned strong, since the whole crowd last bore it out
+  bool was_strong_ = false;
   bool has_just_jumped_ = false;
   bool is_contradicted_ = false;
 };

@@ -83,11 +83,12 @@ Evidence weigh(const Group& agreeing, const Candidates& strong) {
 }
 
 // Echoes and side peaks can scatter one antenna's places by more than their fits admit. So signals that
-// merely differ exclude nothing where ranges are at hand. They must follow those: all of them, or else those
-// within half a chip of one, which leaves out peers who are far wrong.
+// merely differ exclude nothing where ranges are at hand, or where most have no place. They must follow
+// those: all of them, or else those within half a chip of one, which leaves out peers who are far wrong.
 bool may_be_scattered(const Candidates& strong) {
   const Group testable = those_of(strong.all, is_testable);
-  if (!may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart)) ||
+  const bool are_few_placed = 2 * those_of(strong.all, is_placed).size() < strong.all.size();
+  if (!(are_few_placed || may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart))) ||
       !may_stand_apart(strong.all, strong.needed) || log_odds_of_sound(testable) >= kDecisiveOdds)
     return false;
   return std::ranges::none_of(testable, [&](const StrongDevice& centre) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "integrity/threats.h"
-
 namespace canopy::integrity {
 namespace {
 
@@ -137,7 +135,7 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     const bool is_undecided =
         epoch_ - changed_epoch_ <= patience_ && record.faint_grids < kEnvelope.later_inquiry_s;
     // A place stands while its device is silent, but not once a later grid has lost it.
-    const bool is_placed = record.placed_epoch >= std::max({changed_epoch_, record.epoch, 0});
+    const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, record.epoch);
     // One who has lost the signal stays a candidate until it has looked for a whole inquiry where its peers
     // see it.
     const bool is_lost = record.has_lost_signal() && record.confirmed_grids < kEnvelope.later_inquiry_s;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "integrity/coincidence.h"
+#include "integrity/threats.h"
 
 namespace canopy::integrity {
 
@@ -56,8 +57,9 @@ class StrongSignals {
 
   DeviceId self_;
   int epoch_ = 0;
-  int changed_epoch_ = kNever;
-  int patience_ = 0;  // the epochs for which a neighbour that shows nothing stays a candidate
+  int changed_epoch_ = 0;  // a repeater may be there from the start
+  int patience_ =
+      kEnvelope.later_inquiry_s;  // the epochs for which a neighbour that shows nothing stays a candidate
   std::map<DeviceId, Record> records_;
 };
 

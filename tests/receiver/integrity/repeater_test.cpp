@@ -265,6 +265,15 @@ TEST(RepeaterWatch, AHuddleThatFallsSilentAndLosesItsRangesIsNoRepeater) {
   }
 }
 
+TEST(RepeaterWatch, TwoPlacesThatDifferExcludeNothingAmongManyWithoutOne) {
+  RepeaterWatch watch(1);
+  const Ring ring{.count = 5};
+  std::vector<Sighting> sightings = ring.sightings();
+  for (Sighting& sighting : std::span(sightings).subspan(2)) sighting.place.reset();
+  watch.observe(sightings, ring.devices());
+  EXPECT_EQ(watch.state(), Repeater::kPossible);
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
