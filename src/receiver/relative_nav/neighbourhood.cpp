@@ -203,9 +203,10 @@ std::vector<GeometryError> Neighbourhood::geometry_errors(std::span<const Share>
   }
   weights.travel_s = state_->travel_s;
   weights.walked_m = state_->motion.travel_m.norm();
-  std::vector<GeometryError> errors = bound_geometry(
-      weights, ladder,
-      {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->link_range_m});
+  std::vector<GeometryError> errors =
+      bound_geometry(weights, ladder,
+                     {state_->tracker, state_->orientation, state_->heights.heights_m(), state_->survey,
+                      state_->link_range_m});
   for (std::size_t rung = 0; state_->site && rung < errors.size(); ++rung) {
     errors[rung] = narrow_by_site(errors[rung], *state_->site, state_->survey.node(kSelf).id, shares,
                                   ladder[rung], [this](DeviceId peer) { return relative(peer); });

@@ -37,7 +37,8 @@ Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
 
 std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<const Faults> ladder,
                                           const Estimates& estimates) {
-  const auto& [tracker, orientation, heights_m, link_range_m] = estimates;
+  const LayoutTracker& tracker = estimates.tracker;
+  const double link_range_m = estimates.link_range_m;
   const Layout& layout = tracker.layout();
   const auto problem_of = [&](const Weights& of, const Faults& faults) {
     const Lever lever = lever_of(of, layout);

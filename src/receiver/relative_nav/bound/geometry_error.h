@@ -10,6 +10,7 @@ struct Estimates {
   const LayoutTracker& tracker;
   const Orientation& orientation;
   const BySlot<std::optional<double>>& heights_m;
+  const Survey& survey;
   double link_range_m;  // no device that is heard is further off
 };
 

@@ -1,12 +1,14 @@
 #include "relative_nav/bound/ride.h"
 
+#include <numeric>
+
 #include "relative_nav/bound/ties.h"
 
 namespace canopy::relative_nav {
 namespace {
 
 // Riders lose their signal, but a weak grid keeps part of its share for some seconds. The fix may therefore
-// rest on as little as this part of the weight.
+// rest on as little as this part of the weight, even if no device is wrong.
 constexpr double kLeastSoundWeight = 0.5;
 // The search takes the newest ranges first, and then ranges that are older by this factor at a time.
 constexpr double kFirstSinceM = 50;
@@ -23,21 +25,34 @@ struct Weighted {
   double weight;
 };
 
+// The least weight that the fix can rest on, without the riders or without the heaviest that can be wrong.
+double least_weight_of(const Problem& problem) {
+  std::vector<double> weights;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.lever.coefficients[slot] < 0) weights.push_back(-problem.lever.coefficients[slot]);
+  }
+  std::ranges::sort(weights);
+  weights.resize(std::max<std::ptrdiff_t>(std::ssize(weights) - problem.faults.peers, 1));
+  const double own = problem.faults.own_signal ? 0 : 1 - problem.lever.coefficients[kSelf];
+  return std::min(std::reduce(weights.begin(), weights.end(), own), kLeastSoundWeight);
+}
+
 // A ride of a given length can have parted this device only from the peers whose ties allow that much, and
 // moves the lever by their share of it.
-double lever_error_m(std::span<Weighted> partings) {
+double lever_error_m(std::span<Weighted> partings, double least_weight) {
   std::ranges::sort(partings, std::greater(), &Weighted::metres);
   double most_m = 0;
   double parted = 0;
   for (const auto [metres, weight] : partings) {
     parted += weight;
-    most_m = std::max(most_m, metres * std::min(parted / kLeastSoundWeight, 1.0));
+    most_m = std::max(most_m, metres * std::min(parted / least_weight, 1.0));
   }
   return most_m;
 }
 
 // In any direction, and whichever group is false, for rides of up to `longest_m`.
 double worst_error_m(const Problem& problem, const Ties& ties, double longest_m = kUnknownReachM) {
+  const double least_weight = least_weight_of(problem);
   double most_m = 0;
   std::vector<Weighted> longer;
   for (int column = 0; column < Ties::kDirections * Ties::kGroups; ++column) {
@@ -48,7 +63,7 @@ double worst_error_m(const Problem& problem, const Ties& ties, double longest_m 
       const double parting_m = std::min<double>(ties.parting_m(slot)(column), longest_m);
       if (weight > 0 && parting_m > most_m) longer.push_back({parting_m, weight});
     }
-    most_m = std::max(most_m, lever_error_m(longer));
+    most_m = std::max(most_m, lever_error_m(longer, least_weight));
   }
   return most_m;
 }

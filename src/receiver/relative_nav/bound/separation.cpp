@@ -252,7 +252,8 @@ double Separation::least_variance_m2(const Problem& problem, Turned turned) cons
 }
 
 double Separation::move_if_level_m(const Problem& problem) const {
-  return relative_nav::move_if_level_m(problem, hypothesis_);
+  return std::max(relative_nav::move_if_level_m(problem, hypothesis_),
+                  move_beyond_wider_gaps_m(problem, hypothesis_));
 }
 
 std::vector<Separation::Estimate> Separation::without_worst(const Problem& problem, Turned turned,

@@ -18,7 +18,8 @@ class Separation {
   // With no peer or pair left out.
   double least_variance_m2(const Problem& problem, Turned turned) const;
 
-  // How far the lever moves if the height that barometers show across its gap is false.
+  // How far the lever moves if the height that barometers show across its gap is false, or they hide one
+  // across a wider gap.
   double move_if_level_m(const Problem& problem) const;
 
   struct Estimate {

@@ -23,9 +23,13 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
   const Layout& layout = tracker.layout();
   const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
   const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1e-6));
+  const auto correction_m = [&](int slot) {
+    const std::optional<double>& reading_m = estimates.survey.node(slot).height_m;
+    return heights_m[slot] && reading_m ? *heights_m[slot] - *reading_m : 0;
+  };
   for (int slot = 1; slot < kSlots; ++slot) {
-    const double shown_m =
-        heights_m[slot] && heights_m[kSelf] ? std::abs(*heights_m[slot] - *heights_m[kSelf]) : 0;
+    const double above_m = heights_m[slot] && heights_m[kSelf] ? *heights_m[slot] - *heights_m[kSelf] : 0;
+    const double shown_m = std::abs(above_m);
     const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
     // The fit may have taken the lengthening for blocked paths, or for a bias at either end.
     const double fit_sigma_m = std::sqrt(square(tracker.noise().sigma_m(range_m)) + layout.spread_m2);
@@ -38,9 +42,13 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     const Term reach{reach_of(tracker, slot, link_range_m_), 0};
     const Term& height =
         tracker.fits() && range_m < width_m && fitted.level_m() < reach.level_m() ? fitted : reach;
-    offsets_m_[slot] = shown_m + height.offset_m;
+    // The barometers may have been right where the estimate has levelled them, unless the peer is out of
+    // reach then.
+    const double levelled_m = correction_m(slot) - correction_m(kSelf);
+    const bool may_be_right = std::abs(above_m - levelled_m) <= reach.offset_m;
+    offsets_m_[slot] = std::max(shown_m + height.offset_m, may_be_right ? std::abs(levelled_m) : 0);
     sigmas_m_[slot] = std::sqrt(height.variance_m2);
-    levels_m_[slot] = shown_m + height.level_m();
+    levels_m_[slot] = offsets_m_[slot] + kSigmas * sigmas_m_[slot];
   }
 }
 

@@ -15,6 +15,8 @@ constexpr int kSteps = 6;
 constexpr double kFirstSlackM = 30;
 // A peer with less than this share of the heaviest one's weight hardly moves the lever.
 constexpr double kLeastWeightShare = 0.1;
+// The height that is free across one gap covers no gap that is this many times wider.
+constexpr double kWiderGap = 2;
 
 // One range of the device, as the layout has it.
 struct Leg {
@@ -104,6 +106,24 @@ double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis) {
   for (int slot = 1; slot < kSlots; ++slot)
     weight -= hypothesis.other_level[slot] ? problem.lever.coefficients[slot] : 0;
   return weight * (range_m - std::sqrt(std::max(square(range_m) - height_m2, 0.0)));
+}
+
+// The solution frees one gap only. The whole length of another may be height, unless a sky position limits
+// that.
+double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypothesis) {
+  const BySlot<double> bottleneck_m = bottlenecks_m(problem.graph());
+  double freed_m = std::numeric_limits<double>::infinity();
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (hypothesis.other_level[slot]) freed_m = std::min(freed_m, bottleneck_m[slot]);
+  }
+  double sum_m = 0;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (problem.lever.coefficients[slot] == 0 || bottleneck_m[slot] < kWiderGap * freed_m) continue;
+    const std::optional<SkyPlace>& seen = hypothesis.sky[slot];
+    const double by_sky_m = seen ? kSigmas * std::sqrt(seen->variance_m2) : kUnknownReachM;
+    sum_m -= problem.lever.coefficients[slot] * std::min(bottleneck_m[slot], by_sky_m);
+  }
+  return sum_m;
 }
 
 // A layout that has laid two levels flat has rejected the very ranges that show it, so a linear step from

@@ -11,6 +11,9 @@ void allow_other_level(const Problem& problem, Hypothesis& hypothesis);
 // How far the lever moves if the height that barometers show across that gap is false.
 double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis);
 
+// How far the lever moves if the few peers beyond a much wider gap are on a level of their own.
+double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypothesis);
+
 // Where this device lies if it is above or below the peers that carry the lever's weight. It is zero unless
 // that is another place.
 Term own_move_if_raised(const Problem& problem);

@@ -1,0 +1,52 @@
+# The reach of a ride that any subset of the devices takes
+
+All figures are from correlator outputs in virtual time.
+
+## The problem
+
+The reach of an unseen ride was the second tightest of the device's own recent ranges. Two fellow riders therefore vouched that nothing had
+moved. A train that left a platform at 1.3 m/s² passed out of ranging reach, and its riders kept fixing where they had been: 94 m off, at a
+confidence of 1.0. A passing train dragged deaf people off a platform in the same way. Five such scenarios broke their bounds, by 1.5 to 3.6.
+
+## The choice
+
+Only a range across the division between riders and the rest shows a ride. Every path to a peer crosses that division, so the parting is at most
+the loosest range on the best path. That is a bottleneck path, which Bellman and Ford's method finds for 60 combinations of direction and
+false group at once (`4c6496f`).
+
+| Option | Median reach in a station | Why it was or was not taken |
+|---|---|---|
+| Second tightest own range | 43 m | False |
+| Own ranges alone, with any subset | Seconds of riding | Not built. All recent partners may ride. |
+| Best path, mean over the worse half of the weight | 67.5 m | It adds up rides that cannot happen together. |
+| Best path, one ride of one length (chosen) | 59 m | |
+| `k + 1` paths through different reporters | About 100 m, by estimate | Not built. It would cover forgers who know the ride to 10 ms, and end every good fix of a device too weak to date its own ride. |
+
+The honest reach cost `deep` 9 points at first. Weak devices then began to range in a burst late in the window, which brought it to 40 m and `deep` to 99%.
+
+## Wrong guesses
+
+- **That the peers' part would be small.** The own signal dates only the device's own ride, so a ride of the peers needs a reach of its own. On
+  a thin link the peers' ranges are over a second old. That reach was 95 m, and `thin-link` fell from 61% to 0.3%. Sky positions are of the
+  very signal that the fix uses, and as ties they brought it to 23 m (`27aa3b3`).
+- **That one false tie was the worst case.** The aimed search then found a room that shuttles at 92 m/s through a hall in which 70% of the pairs are
+  blocked. Four seeds of it broke 28 bounds, by up to 1.8, in four ways (`770d2d7`, `e8a4422`):
+
+| What the printed ranges showed | Change |
+|---|---|
+| Several ranges fitted at once after the riders had passed right through their rings | An inner circle counts only where other ties exclude the far side |
+| A stopped rider's sky position showed 90 m of a move of 230 m, on a side peak | A sky position that disagrees with its place ties nothing |
+| One standing device had been moved along by the layout, and tied both sides | Ties add up across an unsettled device |
+| Excesses of 10 m hid approaches, in more pairs than one group holds | The inner circle allows for the measured excess |
+
+  With all four, and on four seeds, the worst error is 0.91 of its bound. The peers' reach in a station grew from 12 to 14.5 m.
+- **That the last failure lay between two of the 12 directions.** It did not; it was the blocked paths. The finer search for long rides stayed,
+  since at 135 m a lens of ranges is narrower than the gap between two directions.
+- **That a moved own signal had cancelled a ride,** when a claim failed for a rider under a liar. Letting the sky replace only one second of ranges cost
+  `thin-link` 3 points and mended nothing. The liar's own grid held 90% of the weight, and the reach had been scaled by the other 10%. It is
+  now taken of the least weight that can be sound.
+
+## Cost
+
+The first version took 5% of a simulated run. The search now takes the newest ranges first, stops at the length that the own signal
+already excludes, and tries the own ranges and the sky before all others. It takes about 1%.
