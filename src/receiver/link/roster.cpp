@@ -51,6 +51,11 @@ void Roster::set_neighbours(std::span<const DeviceId> neighbours) {
 
 bool Roster::prefer(std::span<Contact* const> first) {
   if (std::ranges::equal(first, preferred_, {}, &Contact::id)) return false;
+  // Distance is the same at both ends, so one that refused the link by its earlier rank may want it too.
+  for (Contact* contact : first) {
+    if (!contact->silent() && std::ranges::find(preferred_, contact->id) == preferred_.end())
+      contact->next_probe = kLongAgo;
+  }
   preferred_.clear();
   for (const Contact* contact : first) preferred_.push_back(contact->id);
   rank_listed();
