@@ -58,3 +58,17 @@ escapes that only if the assistance errs by 200 m in its direction.
 The state is 91 bytes: the latch, the track's median, and the assistance at that time. It shares the sync of the next grid. The witnessed place is not kept,
 because clause (a) starts again with each process. A track older than 250 s is dropped if the signal was on it at the end, since the envelope then covers only a move of
 over 25 km, which no search finds. Without that, a phone that is switched on in another town would latch.
+
+## Later faults
+
+A generator of small random scenarios aimed at each clause, with rides, restarts, wrong assistance and fades about the moment of the move, ran about 630 times. With the regressions on new seeds it found these:
+
+| Fault | Change |
+|---|---|
+| A repeater began 0.16 s before the witnesses went deaf. The signal's step passed for travel, and the remembered place followed it by 193 m. | The place follows only a signal that has stayed on its track. |
+| Three fellow liars acquitted a jump while the list of neighbours was short. | In a crowd only a quorum acquits. |
+| After a jump of 470 m the own grid gave a place with no bound, near the old one, and the signal counted as sound. | Places that cannot exclude a jump keep the hypothesis open, with the track's sharpest place as the region. The median level, tried first, widened a third of a weak device's fixes. |
+| A latched device took a fifth of the largest crowd for wrong among any sample. In a crowd of 600 it would never have fixed again. | That count applies only in a pocket, and only after the signal has stepped or turned strong. |
+
+Averaging over 120 places and not 30, with the sharpest own level as the lasting part, took `skylight`'s four strong devices from 53% good to 80% on its own seed, against 63% at e6ce5a8.
+With a quiet fifth pulling 40 m, the worst error of the witnessed place was 0.28 of its level in three runs.
