@@ -49,6 +49,10 @@ descent back. They now lie about the level of most partners, and near partners d
 Leaving the near partners out of the loss as well took `two-decks-slow-mesh` from 89.6% to 83.1% on one seed, since a whole small venue then seemed free to move.
 They are left out only as part of the worst fifth. The other scenario, in which a lever was 1% past its limit for one epoch, no longer failed after other changes, and was not traced.
 
+A last 60 such scenarios broke one bound, by 1.16. The search had found the true place 250 m below, and the device's own sky position ruled it out. That position was 140 m off, because it
+is solved at the shown height. Against a raised place it now counts as that much vaguer. In another, a faint grid reported the wrong place at which it was aimed, in the first seconds, and
+turned the layout by 75°. That lever was false by 1.2 for one epoch, with the bound holding, and is not mended.
+
 ## Two venues' barometers
 
 With no fault yet begun, a lever in `a_floor_of_wrong_barometers` was 20.1 m off against 18.6 m. A floor 200 m below was shown 173 m below, by the two venues' weather alone.

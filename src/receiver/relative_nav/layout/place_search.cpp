@@ -10,6 +10,8 @@ namespace {
 
 // The largest mean excess of a blocked pair that the envelope allows.
 constexpr double kMostExcessM = 15;
+// How far a wrong height moves a sky position, as a share of it, with satellites high on one side.
+constexpr double kSkyShiftPerHeight = 0.5;
 // A nearer minimum lies in the same valley of the loss, where the linear analysis holds.
 constexpr double kOtherMinimumM = 2 * kSamePlaceM;
 // A descent converges in about half as many steps. Its slack shrinks threefold in each.
@@ -135,7 +137,10 @@ PlaceSearch::Choice PlaceSearch::choose(Move move) const {
 double PlaceSearch::sky_evidence(const Candidate& other, const Candidate& best) const {
   if (!sky_) return 0;
   const double chi2 = sky_->chi2(other.place.position_m) - sky_->chi2(best.place.position_m);
-  return std::max(chi2 / kSkyOverbound / 2, other.sky_loss - best.sky_loss);
+  // A sky position is solved at the shown height, so an error in that height moves it too.
+  const double raised_m2 = square(kSkyShiftPerHeight * other.raised_m.value_or(0));
+  return std::max(chi2 / kSkyOverbound / 2, other.sky_loss - best.sky_loss) * sky_->variance_m2 /
+         (sky_->variance_m2 + raised_m2);
 }
 
 double PlaceSearch::Candidate::loss() const {
