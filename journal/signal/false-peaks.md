@@ -38,3 +38,9 @@ ten thousand tries. A device that is searching tries every second. The test now 
 
 That change (6d655cd) was taken out for a while, because it shifted the course of the regression `false_turn_liars_in_doubt` and uncovered a misplaced
 newcomer there. It is back, and the false lock is the regression `noise_confirms_a_false_lock`.
+
+## A reflected pilot in the test of the lock
+
+Under half a sky, three strong devices had ranges that agreed within 3 m, but for one pilot that a reflection had made 50 m late. Its wide variance kept it
+from being excluded, and its residual alone took the odds of a true lock under a million. Every pilot then counted as a possible side peak, and there were 2 fixes in
+15 s. The test may now pass over as many pilots as the envelope still lets be wrong, and pays the odds against picking them. That run has 29 fixes.

@@ -1,6 +1,7 @@
 #include "fusion/position.h"
 
 #include <Eigen/LU>
+#include <numeric>
 
 #include "base/statistics.h"
 
@@ -104,9 +105,9 @@ std::optional<Rows> consistent_rows(const Sky& sky, const Rows& all, const Prior
 
 // A pilot's side peak passes for its main one, so from a reference that is far enough off, many can agree on
 // a wrong place. The others then have their peaks out of the fit or at the ends of their images. If more do
-// than the envelope lets be wrong, any pilot may be on a side peak. A system that is left out whole does not
-// count.
-bool may_be_on_side_peaks(const Sky& sky, std::span<const JointImage> images, const Rows& rows) {
+// than the envelope lets be wrong, any pilot may be on a side peak. Returns how many more may be wrong, which
+// is then negative. A system that is left out whole does not count.
+int spare_wrong_satellites(const Sky& sky, std::span<const JointImage> images, const Rows& rows) {
   gnss::SystemSet systems{gnss::System::kGps};
   for (const Pseudorange& range : rows.ranges) systems.insert(range.system);
   int elsewhere = 0;
@@ -115,35 +116,49 @@ bool may_be_on_side_peaks(const Sky& sky, std::span<const JointImage> images, co
         !std::ranges::binary_search(rows.satellites, s))
       ++elsewhere;
   }
-  return elsewhere > venue_limits(sky).wrong_satellites;
+  return venue_limits(sky).wrong_satellites - elsewhere;
 }
 
 // From such a reference the peaks lie anywhere across their images. This is the log of how much likelier the
 // residuals of the pilots, or of GPS, are under a true lock, with whatever scatter suits them best.
-double lock_evidence(std::span<const JointImage> images, const Rows& rows, const BestFit& fit,
-                     bool of_pilots) {
+// `reflections` of the largest residuals may be passed over, at the odds against picking just those.
+double lock_evidence(std::span<const JointImage> images, const Rows& rows, const BestFit& fit, bool of_pilots,
+                     int reflections) {
   double freedom = 0;
-  double squares_m2 = 0;
+  std::vector<double> squares_m2;
   double width_m = 0;
   for (std::size_t i = 0; i < rows.ranges.size(); ++i) {
     const Shape& shape = *images[rows.satellites[i]].shape;
     if (shape.has_side_peaks() != of_pilots) continue;
     const Pseudorange& range = rows.ranges[i];
     freedom += 1 - fit.fitted_m2(range) / range.expected_m2();
-    squares_m2 += square(fit.residual_m(range));
+    squares_m2.push_back(square(fit.residual_m(range)));
     width_m = 2 * shape.readable_reach_m();
+  }
+  std::ranges::sort(squares_m2);
+  double price = 0;
+  for (; reflections > 0 && !squares_m2.empty(); --reflections, --freedom) {
+    price += std::log(2 * static_cast<double>(squares_m2.size()));
+    squares_m2.pop_back();
   }
   // GPS could agree with the wrong place but for the satellites that may be wrong.
   const double counted = freedom - (of_pilots ? 0 : integrity::kSeveralSystems.wrong_satellites);
   if (!(counted > 0)) return 0;
-  return counted / 2 * std::log(square(width_m) * freedom / (2 * kPi * std::numbers::e * squares_m2));
+  const double variance_m2 = std::reduce(squares_m2.begin(), squares_m2.end()) / freedom;
+  return counted / 2 * std::log(square(width_m) / (2 * kPi * std::numbers::e * variance_m2)) - price;
 }
 
-bool shows_main_peaks(std::span<const JointImage> images, const Rows& rows, const BestFit& fit) {
+bool shows_main_peaks(const Sky& sky, std::span<const JointImage> images, const Rows& rows,
+                      const BestFit& fit) {
   const auto has_side_peaks = [&](std::size_t s) { return images[s].shape->has_side_peaks(); };
-  return std::ranges::none_of(rows.satellites, has_side_peaks) ||
-         lock_evidence(images, rows, fit, true) + lock_evidence(images, rows, fit, false) >
-             std::log(integrity::kTrueLockOdds);
+  const int spare = spare_wrong_satellites(sky, images, rows);
+  if (std::ranges::none_of(rows.satellites, has_side_peaks)) return spare >= 0;
+  const double by_gps = lock_evidence(images, rows, fit, false, 0);
+  for (int reflections = 0; reflections <= spare; ++reflections) {
+    if (by_gps + lock_evidence(images, rows, fit, true, reflections) > std::log(integrity::kTrueLockOdds))
+      return true;
+  }
+  return false;
 }
 
 void allow_for_side_peaks(std::span<Pseudorange> ranges) {
@@ -222,8 +237,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   if (!rows) return std::nullopt;
   // The residuals under the expected variances show how harsh the venue is, and so give better weights.
   const BestFit first = best_fit(rows->ranges, priors.time_limit_s);
-  if (may_be_on_side_peaks(sky, images, *rows) || !shows_main_peaks(images, *rows, first))
-    allow_for_side_peaks(rows->ranges);
+  if (!shows_main_peaks(sky, images, *rows, first)) allow_for_side_peaks(rows->ranges);
   Solution solution;
   // A few small residuals must not make the solution seem better known than in a typical venue.
   const integrity::VarianceFactors shown = scatter_of(rows->ranges, first).factors();
