@@ -59,7 +59,7 @@ The check of claims also found levers that were too short where two floors had b
 | Fault | Change | After it |
 |---|---|---|
 | The flat fit rejects the ranges that show the height, so the linear step falls short | The own place is fitted again, raised, against the peers that carry weight | 1 seed of 12 fails, from 4 |
-| A faint group's sky positions contradicted the layout, but carried no weight | A device counts as far off as the peers that contradict | 1 seed of 24 has a false claim, and none a broken bound |
+| A faint group's sky positions contradicted the layout, but carried no weight | A device counts as far off as the peers that contradict | 1 seed of 24 had a false claim, and none a broken bound |
 | Only one gap was free, and a tenth of the weight lay beyond a wider one | Those peers may be off by its whole length | No false claim on four seeds |
 | The estimate levelled the true barometers of a narrow tower, and the bound took its heights for the shown ones | The readings may be right | The vertical claim, false by 1.3, holds |
 

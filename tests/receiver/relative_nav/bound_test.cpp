@@ -33,6 +33,19 @@ TEST(Bound, IsNarrowEnoughForSmallGroupsAndShortRadios) {
   }
 }
 
+// With a worst set each for the lever and the rotation, the crowd paid for the room's distance and for its
+// loss.
+TEST(Bound, ACrowdDoesNotPayTwiceForADistantRoom) {
+  constexpr DeviceId kCrowd = 32;
+  const std::string scenario = "duration_s = 14\n" +
+                               venue(kCrowd, "name = 'crowd'\nradius_m = 40\nchurn_per_min = 0") +
+                               venue(9, "name = 'room'\nradius_m = 20\nnorth_m = 200\nchurn_per_min = 0");
+  Outcomes outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 7});
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.device > kCrowd; });
+  EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 28);
+  EXPECT_LT(worst_ratio(outcomes), 1);
+}
+
 TEST(Bound, HoldsWhileOwnRangesGrowByAMetreASecond) {
   std::string scenario = "duration_s = 70\n" + venue(12, "name = 'hall'\nwalking = 0\nradius_m = 30") +
                          venue(1, "name = 'room'\nwalking = 0\nradius_m = 5\neast_m = 90");
