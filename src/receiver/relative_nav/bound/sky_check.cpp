@@ -65,7 +65,10 @@ Mirror Handedness::mirror(const Problem& problem) const {
     const RotationFit same = fit_rotation(rest, mirrored, best_.matrix);
     const RotationFit refit = fit_rotation(rest, !mirrored, other_.matrix);
     const double loss = (refit.loss - same.loss) / std::max(1.0, std::min(same.misfit, refit.misfit));
-    if (loss < kDecisiveLoss) mirror.apart_m = std::max(mirror.apart_m, apart_m(refit));
+    // The rest may leave the other hand's angle open, however well other evidence holds this hand's.
+    const double chord = std::min(2.0, kSigmas / std::sqrt(std::max(refit.concentration, 1.0)));
+    if (loss < kDecisiveLoss)
+      mirror.apart_m = std::max({mirror.apart_m, apart_m(refit), chord * problem.lever_m.norm()});
     mirror.loss = std::min(mirror.loss, loss);
   }
   return mirror;

@@ -118,10 +118,13 @@ double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypoth
   }
   double sum_m = 0;
   for (int slot = 1; slot < kSlots; ++slot) {
-    if (problem.lever.coefficients[slot] == 0 || bottleneck_m[slot] < kWiderGap * freed_m) continue;
+    // The layout has not taken a fitted bias for distance, and place_if_raised() covers that part.
+    const double gap_m =
+        bottleneck_m[slot] - problem.layout().places[slot].bias_m - problem.layout().places[kSelf].bias_m;
+    if (problem.lever.coefficients[slot] == 0 || gap_m < kWiderGap * freed_m) continue;
     const std::optional<SkyPlace>& seen = hypothesis.sky[slot];
     const double by_sky_m = seen ? kSigmas * std::sqrt(seen->variance_m2) : kUnknownReachM;
-    sum_m -= problem.lever.coefficients[slot] * std::min(bottleneck_m[slot], by_sky_m);
+    sum_m -= problem.lever.coefficients[slot] * std::min(gap_m, by_sky_m);
   }
   return sum_m;
 }
