@@ -33,7 +33,11 @@ The check of claims then found four more false counts, each of which is a test:
 | A crowd fills a slow channel, and leaves | The link had room again, but seven neighbours had refused it | Those who refuse are unheard, not absent |
 | A list of 15, 15, 14, 15 | The fifth fell from 3 to 2 for an epoch | The longest list of four epochs counts |
 
-One case has no answer. Without timestamps, neighbours at 10 dB-Hz never found the signal in 71 s, and a strong device's outputs
+Ten witnesses at 10 dB-Hz showed a quarter of their power for 10 s after a ride at 100 m/s, and the count was false. We guessed that
+they had followed a liar along the code axis, and measured the whole width of their GPS slices too. That changed nothing, so the loss
+is probably in Doppler. The scenario is still open.
+
+Another case has no answer at all. Without timestamps, neighbours at 10 dB-Hz never found the signal in 71 s, and a strong device's outputs
 beside them matched those beside neighbours at −2 dB-Hz. It must take the wide bound in both.
 
 Any unlisted sender used to stand for a crowd. That cost groups of five about 3 points, since every newcomer is unlisted for a moment.

@@ -47,7 +47,7 @@ The hall's links settle at 71.7 peers, against 48. We had expected the first ste
 every device ask for its longest of 20 s, which wasted 6%. The budget holds over five seconds, so the mean of five is what matters.
 
 The hall's median error went from 1.5 to 1.4 m and its 95th percentile stayed at 3.0 m. A grid decodes in 4 µs. The work of
-shifting, summing and placing peers grows with their number, so a device on a full link does about half again as much of it.
+shifting, summing and placing peers grows with their number, but it is a small part of the whole: in that hall, 68 peers took 7% more CPU for the simulated run than 45 did on a thinner link.
 
 Not all of the saving is best spent on peers. `thin-link` ranged twice a second, in proportion to its budget. Over three skies of 50 s,
 two, three and four exchanges gave 89.6, 94.9 and 97.3% good fixes, with 25.8, 24.7 and 23.6 peers. The rate of ranging now follows the
