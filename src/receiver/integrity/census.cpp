@@ -179,9 +179,11 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   const double scale = witnesses.needed / kNeededWitnesses;
   witnesses.unheard = scale * sample.unheard_with_signal;
   witnesses.undecided += scale * sample.unasked;
+  // A budget that has just fallen may have held for the whole of this epoch's window.
+  const double kbit_s = std::max(link_kbit_s, std::exchange(last_kbit_s_, link_kbit_s));
   // Witnesses whose link falls before they have had time to speak remain witnesses on a thinner one.
   witnesses.is_link_wide =
-      link_kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
+      kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
     witnesses.known = witnesses.unheard = witnesses.undecided = witnesses.untestable = 0;
   // A small group that hears several strangers may have met a crowd of any size.

@@ -76,6 +76,7 @@ class Census {
 
   std::map<DeviceId, Neighbour> neighbours_;
   int epochs_ = 0;
+  double last_kbit_s_ = 0;
   std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs
   std::size_t places_ = 0;                          // that the link had in the last epoch
   double messages_lost_ = 0;                        // of those that were due lately

@@ -119,6 +119,13 @@ TEST(Census, ALinkThatWidensMayBringWitnesses) {
   EXPECT_TRUE(run_census(census, kEnvelope.later_inquiry_s, 25, 2, 2, 300).can_object());
 }
 
+TEST(Census, WitnessesOutlastTheEpochInWhichTheLinkFalls) {
+  Census census;
+  run_census(census, 30, 23, 23, 23);
+  EXPECT_TRUE(run_census(census, 1, 23, 23, 23, 6).can_object());
+  EXPECT_FALSE(run_census(census, 1, 23, 23, 23, 6).can_object());
+}
+
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   Census small;
   EXPECT_FALSE(run_census(small, 1, 9, 9, 9).can_object());
