@@ -47,20 +47,21 @@ Lever lever_of(const Weights& weights, const Layout& layout) {
   return lever;
 }
 
-// The lever is longest when the wrong peers lie on this device's side of the pool, or, if they are most of
-// its weight, around this device.
+// The lever is longest when the wrong peers are the heavy ones on this device's side of the pool, or, if they
+// are most of its weight, those around this device.
 Weights with_longest_lever(const Weights& weights, const Faults& faults, const Layout& layout) {
   const auto lever_m = [&](const Weights& of) { return lever_of(of, layout).in(layout); };
-  const auto without_nearest = [&](const auto& nearness) {
-    return without_highest(weights, faults, [&](int slot) {
-      const Place& place = layout.places[slot];
-      return place.placed ? nearness(place.position_m - layout.places[kSelf].position_m) : 0;
-    });
-  };
   const Vec2 side = lever_m(weights).normalized();
-  const Weights far_side =
-      without_nearest([&](const Vec2& way_m) { return kUnknownReachM + side.dot(way_m); });
-  const Weights far_off = without_nearest([&](const Vec2& way_m) { return kUnknownReachM - way_m.norm(); });
+  BySlot<double> behind_m{};
+  BySlot<double> away_m{};
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (!layout.places[slot].placed) continue;
+    const Vec2 way_m = layout.places[kSelf].position_m - layout.places[slot].position_m;
+    behind_m[slot] = side.dot(way_m);
+    away_m[slot] = way_m.norm();
+  }
+  const Weights far_side = with_largest_mean(weights, faults, behind_m, 0);
+  const Weights far_off = with_largest_mean(weights, faults, away_m, 0);
   return lever_m(far_side).norm() > lever_m(far_off).norm() ? far_side : far_off;
 }
 
