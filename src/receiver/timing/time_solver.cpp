@@ -234,7 +234,9 @@ std::int64_t TimeSolver::accept_bits(int error_ms, bool are_words, Epoch epoch) 
   const auto allows = [](const std::optional<TimeRange>& range) {
     return range && range->holds(0, kSubframeDoubtS);
   };
-  if (range() ? allows(range()) : are_words || allows(assisted_) || allows(proposed_)) {
+  // Bits that fit a whole bit off lie just outside a range that earlier bits gave, so that range gets no
+  // slack.
+  if (range() ? range()->holds(0, 0) : are_words || allows(assisted_) || allows(proposed_)) {
     establish(kSubframeDoubtS, are_words ? epoch : BitSync::subframe_evidence_from(epoch), true);
   } else if (range()) {
     belief_.include(kSubframeDoubtS);

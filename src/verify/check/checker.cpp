@@ -40,7 +40,8 @@ class Checker::State {
     DeviceHistory& history = history_of(truth.device);
     const auto claims = waiting_claims_.extract({truth.device, truth.epoch});
     if (claims && truth.covers(claims.mapped().claims.peers) && is_inside_envelope(truth))
-      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.tally);
+      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.run.solo,
+                   summary_.tally);
     history.add_truth(std::move(truth));
   }
 

@@ -39,7 +39,7 @@ Outcome outcome(const world::World& world, DeviceId device, int second, const St
   record.claims.peers = {2, 3, 13, 14};
   state(record.claims);
   Tally tally;
-  judge_claims(world, device, record, std::nullopt, tally);
+  judge_claims(world, device, record, std::nullopt, false, tally);
   EXPECT_EQ(tally.breaches(), tally.false_claims());
   if (tally.claims.empty()) return Outcome::kNotJudged;
   return tally.false_claims() > 0 ? Outcome::kFalse : Outcome::kTrue;
@@ -184,7 +184,8 @@ TEST(Claims, TheDeadlineIsHeldAgainstTrueTime) {
     constexpr std::int64_t kClockZeroNs = 777 * kNsPerSecond;
     const std::int64_t deadline_ns = kClockZeroNs + (kBefore + 1) * kNsPerSecond + after_window_ms * kNsPerMs;
     Tally tally;
-    judge_claims(world, kInHall, {world.first_epoch() + kBefore, deadline_ns, {}}, kClockZeroNs, tally);
+    judge_claims(world, kInHall, {world.first_epoch() + kBefore, deadline_ns, {}}, kClockZeroNs, false,
+                 tally);
     return tally.false_claims();
   };
   EXPECT_EQ(false_claims(249), 0);
@@ -216,7 +217,7 @@ TEST(Claims, AMissOfOneThatStatesItsRiskIsCountedAndBreaksNothing) {
   record.claims.peers = {13, 14};
   record.claims.limit("rung", Quantity::kWrongPeers, 1).risk = 5e-4;
   Tally tally;
-  judge_claims(world, kInHall, record, std::nullopt, tally);
+  judge_claims(world, kInHall, record, std::nullopt, false, tally);
   EXPECT_EQ(tally.breaches(), 0);
   EXPECT_EQ(tally.claims.at("rung 1e-3").rare, 1);
   EXPECT_EQ(tally.claims.at("rung 1e-3").allowed, 5e-4);

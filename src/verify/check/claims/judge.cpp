@@ -106,10 +106,12 @@ class Judge {
 }  // namespace
 
 void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
-                  std::optional<std::int64_t> clock_zero_ns, Tally& tally) {
+                  std::optional<std::int64_t> clock_zero_ns, bool solo, Tally& tally) {
   Judge judge(world, device, record, tally);
   for (const hal::Region& region : record.claims.regions) judge.judge(region);
-  for (const hal::Limit& limit : record.claims.limits) judge.judge(limit);
+  for (const hal::Limit& limit : record.claims.limits) {
+    if (!solo || limit.quantity != hal::Quantity::kWitnesses) judge.judge(limit);
+  }
   if (clock_zero_ns) judge.judge_deadline(record.deadline_ns - *clock_zero_ns);
 }
 

@@ -8,8 +8,8 @@
 namespace canopy::check {
 
 // `clock_zero_ns` is what the monotonic clock of the device's host read at the start of the run. Without it
-// the deadline is not judged.
+// the deadline is not judged. In a `solo` run there are no links, and so no device has a witness.
 void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
-                  std::optional<std::int64_t> clock_zero_ns, Tally& tally);
+                  std::optional<std::int64_t> clock_zero_ns, bool solo, Tally& tally);
 
 }  // namespace canopy::check
