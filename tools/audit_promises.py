@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs fault scenarios in real time, and holds each against the promises without using `canopy check`.
+"""Runs fault scenarios in real time, and holds each against the promises with checks of its own.
 
 Exits with 0 if every promise held, 1 if one was broken, and 2 if a run or its records failed.
 """
@@ -14,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from audit.claims import check_claims
 from audit.clients import check_clients
 from audit.faults import check_faults
 from audit.live import SEEN, run_live
@@ -24,7 +25,7 @@ from audit.verdict import Verdict
 
 TOOLS = Path(__file__).resolve().parent
 SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml"
-             for name in ("machine", "crashes", "lies", "radios", "wrong-time", "instants")]
+             for name in ("machine", "crashes", "lies", "radios", "wrong-time", "restarts", "instants")]
 CORES_FOR_A_RUN = 5
 
 
@@ -35,8 +36,9 @@ def judge(canopy: Path, folder: Path) -> Verdict:
     check_outputs(run, verdict)
     logged = check_provenance(run, verdict)
     check_replays(canopy, run, verdict)
+    check_claims(canopy, run, verdict)
     check_faults(run, seen["outside"] if seen else [], verdict)
-    needed = ["bounds", "synced_before_sent", "replay"]
+    needed = ["bounds", "synced_before_sent", "replay", "no_claim_is_false"]
     if seen:
         check_clients(run, seen, logged, verdict)
         verdict.figures["exit code of `canopy run`"] = str(seen["exit_code"])

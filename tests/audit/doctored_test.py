@@ -1,6 +1,7 @@
 """The audit passes an honest run, and names the promise when a record of it is doctored."""
 import copy
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -12,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 import audit_promises  # noqa: E402
-from audit import clients, faults, geodesy, outputs, provenance, records  # noqa: E402
+from audit import claims, clients, faults, geodesy, outputs, provenance, records  # noqa: E402
 from audit.verdict import Verdict  # noqa: E402
 
 CANOPY = Path(sys.argv.pop(1))
@@ -82,6 +83,7 @@ class Doctored(unittest.TestCase):
         verdict = Verdict()
         outputs.check_outputs(self.records, verdict)
         logged = provenance.check_provenance(self.records, verdict)
+        claims.check_stated(self.records, verdict)
         faults.check_faults(self.records, [], verdict)
         readers = [client | {"lines": [(read_s, write(line)) for read_s, line in client["lines"]]}
                    for client, write in ((self.socket, json.dumps), (self.watch, json.dumps),
@@ -134,6 +136,10 @@ class Doctored(unittest.TestCase):
             ("whole_fix", lambda: self.fix["satellites"][-1].update(code_phase_chips=10230)),
             ("bounds", lambda: self.fix.update(lat_deg=self.fix["lat_deg"] + self.fix["bound_h_m"] / 5e4)),
             ("bounds", lambda: self.fix.update(height_m=self.fix["height_m"] - 2 * self.fix["bound_v_m"])),
+            ("whole_fix", lambda: self.fix.pop("radius95_m")),
+            ("sound_bounds", lambda: self.fix.update(sound_bound_h_m=0.001)),
+            ("sound_bounds_are_no_wider", lambda: self.fix.update(sound_bound_v_m=1e5)),
+            ("utc_is_the_epochs_end", lambda: self.fix.update(utc=self.line_at(self.sound, 26)["utc"])),
             ("no_coasting", silence_everyone),
             ("confidence_falls", lambda: self.line_at(self.isolated, 20).update(confidence=1)),
             ("link_load", lambda: self.records.truth[self.sound][self.fix["epoch"]].update(link_bytes=2e5)),
@@ -148,7 +154,16 @@ class Doctored(unittest.TestCase):
             last = max(name for name in synced if synced[name][0][0] < 10)
             synced[last.replace("/a", "/b")] = [(15.5, "0")]
 
+        def sync_a_part_after_its_sum_has_left():
+            self.sender.sent[self.grid[:-1] + "b"] = self.sender.sent.pop(self.grid)
+            self.sender.synced[self.grid[:-1] + "b"] = self.sender.synced.pop(self.grid)
+            self.sender.synced[self.grid] = [(28.5, "")]
+
         self.expect(
+            ("sum_names_its_parts", lambda: self.fix["grids"].append(self.grid[:-1] + "c")),
+            ("synced_before_sent", sync_a_part_after_its_sum_has_left),
+            ("fix_states_its_claims", lambda: self.fix["grids"].remove(self.grid)),
+            ("fix_states_its_claims", lambda: setattr(self.records, "folder", self.scratch)),
             ("grid_counted_once", lambda: self.fix["grids"].append(self.grid)),
             ("peers_match_grids", lambda: self.fix["grids"].remove(self.grid)),
             ("grid_of_that_epoch", lambda: self.fix.update(grids=self.line_at(self.sound, 8)["grids"])),
@@ -217,18 +232,20 @@ class Doctored(unittest.TestCase):
         self.lines.insert(20, self.lines[0])
         self.assertLessEqual({"order", "deadline"}, self.broken())
 
-    def test_the_command_fails_on_an_altered_fix_and_a_lost_archive(self):
+    def test_the_command_fails_on_an_altered_fix_a_false_claim_and_a_lost_archive(self):
         folder = shutil.copytree(self.honest.folder, self.scratch / "doctored")
         shutil.rmtree(folder / "archive")
         for fix in records.fixes(self.lines):
             fix["bound_h_m"] += 0.01
         text = "".join(f"{json.dumps(line)}\n" for line in self.lines)
         (folder / "outputs" / f"{self.sound}.jsonl").write_text(text)
+        stated = folder / "audit" / f"{self.sound}.claims.jsonl"
+        stated.write_text(re.sub(r'"horizontal_m":[0-9.]+', '"horizontal_m":0.001', stated.read_text()))
         done = subprocess.run([sys.executable, audit_promises.__file__, folder, "--canopy", CANOPY],
                               capture_output=True, text=True)
         self.assertEqual(done.returncode, 1)
         self.assertEqual(done.stdout.splitlines()[-1],
-                         "BROKEN: replay, sent_is_logged, synced_is_kept, used_is_logged")
+                         "BROKEN: no_claim_is_false, replay, sent_is_logged, synced_is_kept, used_is_logged")
 
 
 if __name__ == "__main__":

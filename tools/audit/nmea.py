@@ -5,10 +5,9 @@ from itertools import pairwise
 from operator import xor
 
 from .geodesy import errors_m
-from .records import DEADLINE_S, Json, Run
+from .records import DEADLINE_S, GPS_MINUS_UTC_S, Json, Run
 from .verdict import Verdict
 
-GPS_MINUS_UTC_S = 18  # since 2017
 DAY_S = 86400
 SAME_PLACE_M = 0.25  # NMEA has fewer digits than JSON
 # The port tests the deadline before it writes, and may lose the CPU in between.

@@ -1,17 +1,20 @@
 """Promises about the lines that a client gets: order, deadline, content, bounds and confidence."""
 import math
 from collections import Counter
+from datetime import datetime, timedelta
 from itertools import pairwise
 
 from .documents import hypotheses, reason_codes
 from .geodesy import errors_m
-from .records import Json, Run, fixes, sender_of
+from .records import GPS_MINUS_UTC_S, Json, Run, fixes, sender_of
 from .verdict import Verdict
 
 GRACE_S = 3  # after a device enters and before it leaves
 FIELDS_WITHOUT_FIX = {"device", "epoch", "status", "reason", "reason_code", "unlisted_leap_seconds",
                       "latency_ms", "due_monotonic_ns", "utc"}
-NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence")
+NUMBERS_OF_A_FIX = ("lat_deg", "lon_deg", "height_m", "bound_h_m", "bound_v_m", "confidence",
+                    "sound_bound_h_m", "sound_bound_v_m", "radius95_m", "height95_m")
+GPS_START = datetime(1980, 1, 6)
 CONFIDENCE_HOLD_S = 5
 CODE_CHIPS = {"G": 1023, "E": 4092, "C": 10230}
 
@@ -49,6 +52,8 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
     """What holds for a line by itself, whichever client read it."""
     case = device, line["epoch"]
     verdict.hold("names_its_device", line["device"] == device, *case)
+    instant = GPS_START + timedelta(seconds=line["epoch"] + 1 - GPS_MINUS_UTC_S)
+    verdict.hold("utc_is_the_epochs_end", line.get("utc") == f"{instant.isoformat()}Z", *case)
     if line["status"] != "fix":
         bare = line["status"] in ("no_fix", "missed") and line.keys() <= FIELDS_WITHOUT_FIX
         verdict.hold("no_position_without_fix", bare and bool(line.get("reason")), *case, line)
@@ -60,11 +65,17 @@ def check_line(run: Run, device: str, line: Json, verdict: Verdict) -> None:
     true = run.truth[device].get(line["epoch"])
     if true is None or not is_whole(line):
         return
+    sound_h_m, sound_v_m = line["sound_bound_h_m"], line["sound_bound_v_m"]
+    verdict.hold("sound_bounds_are_no_wider",
+                 sound_h_m <= line["bound_h_m"] and sound_v_m <= line["bound_v_m"], *case)
     if true["covered"]:
         error_h_m, error_v_m = errors_m(line, true)
         bound_h_m, bound_v_m = line["bound_h_m"], line["bound_v_m"]
         verdict.hold("bounds", error_h_m <= bound_h_m and error_v_m <= bound_v_m, *case,
                      f"errors {error_h_m:.1f}, {error_v_m:.1f} m; bounds {bound_h_m}, {bound_v_m} m")
+        if run.second(line["epoch"]) + 1 <= run.all_sound_until_s:
+            verdict.hold("sound_bounds", error_h_m <= sound_h_m and error_v_m <= sound_v_m, *case,
+                         f"errors {error_h_m:.1f}, {error_v_m:.1f} m; bounds {sound_h_m}, {sound_v_m} m")
     truths = [run.truth.get(sender_of(grid), {}).get(line["epoch"]) for grid in line["grids"]]
     verdict.hold("no_coasting", any(sender is None or sender["signal"] for sender in truths), *case)
 
@@ -74,7 +85,7 @@ def senders(fix: Json) -> int:
 
 
 def check_confidence(run: Run, device: str, verdict: Verdict) -> None:
-    """Each fix in the 5 s after half the grids are lost is less confident than the fix before the loss."""
+    """Each fix in the 5 s after half its senders are lost is less confident than the fix before."""
     lines = run.outputs[device]
     kills_s = [event["at_s"] for event in run.events("kill") if device in event["devices"]]
     for index, before in enumerate(lines):

@@ -1,5 +1,6 @@
 """Reads a run's folder. Devices' logs are read through `canopy log`."""
 import json
+import math
 import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from typing import Any
 
 Json = dict[str, Any]
 DEADLINE_S = 1.25  # from the start of a window
+GPS_MINUS_UTC_S = 18  # since 2017
 WORKERS = 4
 
 
@@ -48,6 +50,12 @@ class Run:
         """The devices whose assistance gave a wrong time."""
         return {device for event in self.events("bad_assist") if event.get("time_s")
                 for device in event["devices"]}
+
+    @cached_property
+    def all_sound_until_s(self) -> float:
+        """When an event first makes a device's signal, ranges or messages wrong."""
+        events = self.events("liar", "repeater", "bad_ranging", "forge")
+        return min((float(event["at_s"]) for event in events), default=math.inf)
 
     @cached_property
     def forged_s(self) -> dict[str, list[tuple[float, float]]]:
