@@ -39,11 +39,12 @@ def client_of(kind, run, device):
 def gga_of(line):
     """The GGA sentence of an output, in the northern and western hemispheres."""
     minutes, seconds = divmod((line["epoch"] + 1 - 18) % 86400, 60)
-    place = ",,,,0,00,,"
+    place = ",,,,0,00,,,M,"
     if line["status"] == "fix":
         north, west = (int(x) * 100 + x % 1 * 60 for x in (line["lat_deg"], -line["lon_deg"]))
-        place = f"{north:.5f},N,{west:.5f},W,1,12,1.0,{line['height_m']}"
-    body = f"GNGGA,{minutes // 60:02}{minutes % 60:02}{seconds:02}.00,{place},M,0.0,M,,"
+        altitude_m = line.get("height_msl_m", line["height_m"])
+        place = f"{north:.5f},N,{west:.5f},W,1,12,1.0,{altitude_m},M,{line['height_m'] - altitude_m:.1f}"
+    body = f"GNGGA,{minutes // 60:02}{minutes % 60:02}{seconds:02}.00,{place},M,,"
     return f"${body}*{reduce(xor, body.encode()):02X}\r"
 
 
@@ -220,6 +221,7 @@ class Doctored(unittest.TestCase):
             ("nmea_order", lambda: self.nmea["lines"].reverse()),
             ("nmea_is_never_stale", delay),
             ("nmea_agrees", lambda: self.nmea["lines"][20][1].update(height_m=999)),
+            ("nmea_agrees", lambda: self.nmea["lines"][20][1].update(height_msl_m=999)),
             ("nmea_tells_of_a_pause", pause_unseen),
             ("stalled_reader_is_dropped", lambda: self.deaf["lines"].append(self.socket["lines"][10])),
         )

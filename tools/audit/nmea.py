@@ -43,7 +43,8 @@ def reports_of(run: Run, client: Json) -> list[Report]:
         ahead_s = utc_s + GPS_MINUS_UTC_S - 1 - int(run.manifest["start_epoch"])
         epoch = int(run.manifest["start_epoch"]) + (ahead_s + DAY_S // 2) % DAY_S - DAY_S // 2
         place = None if fields[6] == "0" else {
-            "lat_deg": degrees(*fields[2:4]), "lon_deg": degrees(*fields[4:6]), "height_m": float(fields[9])}
+            "lat_deg": degrees(*fields[2:4]), "lon_deg": degrees(*fields[4:6]),
+            "height_msl_m": float(fields[9]), "height_m": float(fields[9]) + float(fields[11])}
         reports.append(Report(read_s, epoch, place))
     return reports
 
@@ -62,7 +63,9 @@ def check_nmea(run: Run, client: Json, fixes_sent: dict[tuple[str, int], Json], 
         verdict.hold("nmea_is_never_stale", -DEADLINE_S <= late_s <= WRITE_ALLOWANCE_S,
                      device, report.epoch, f"{late_s:.3f} s late")
         if fix := fixes_sent.get((device, report.epoch)):
-            apart_m = max(errors_m(report.place, fix))
+            # Without the geoid's file, a fix has no height above sea level, and NMEA gives the ellipsoidal.
+            sea_level_m = fix.get("height_msl_m", fix["height_m"])
+            apart_m = max(*errors_m(report.place, fix), abs(report.place["height_msl_m"] - sea_level_m))
             verdict.hold("nmea_agrees", apart_m <= SAME_PLACE_M, device, report.epoch, f"{apart_m:.2f} m")
     check_pauses(run, device, reports, verdict)
 
