@@ -85,3 +85,40 @@ at 45 dB-Hz had 3 bounds of 60 above 600 m, where the release had none above 220
 
 - It required a fix's satellites to be in the device's own sky. A joint image also holds those that only its peers can see.
 - It compared devices with a full disk to every other device, while their whole venue was restarting. It now compares within the venue.
+
+## Parts, claims and a durable monitor
+
+An epoch in parts changed two checks. A sum travels under the id of its last part, so only that part must have been delivered, and every
+part inside it must have been synced before it left. The loss of half the grids is counted in senders, because the number of a sender's parts
+varies with the link.
+
+### Claims
+
+The audit could judge the claims itself, or ask `canopy check`. The truth files hold a device's place only at whole seconds, and do not say
+where a moved signal comes from. Most claims are about the middle of the window, or rest on such a premise, so a second judge would need a second world.
+The audit therefore asks `canopy check`, and itself checks what that checker takes on trust: that every fix which a client got has its claims
+on record, with the right peers. It also holds the two sound bounds, which are on the output line, against the truth.
+
+### A scenario that tested nothing
+
+`restarts.toml` was written for two promises: the link's budget in a crash loop, and the monitor's memory of a jump across a restart. We ran it on
+e6ce5a8, which keeps neither, to see that it can fail.
+
+| Version of the scenario | On e6ce5a8 |
+|---|---|
+| Crash loops of 0.4, 1.3 and 3.7 s on a link of 100 kbit/s | 104 kbit/s, in 6 windows |
+| A liar among deaf neighbours, restarted every 14 s | No wrong fix |
+| The same with vaguer assistance, a weaker signal, a repeater, one liar in place of four, or a crowd that was always deaf | No wrong fix |
+| The last restart is followed by 27 s under the liar | 22 wrong fixes |
+
+We guessed that the assistance or the signal's strength gave the liar away. In fact a new process doubts its signal until it has found its
+neighbours to be deaf, and the next restart came before that. With the state in the log there is no wrong fix. If the first restart erases the
+disk, which is outside the envelope, 20 fixes are wrong, so it is the log that protects the device.
+
+One of the variants found a false claim. When a link fell to 6 kbit/s exactly at the end of a window, that window's fix claimed fewer than ten
+witnesses, and had 23.
+
+### Another mistake of its own
+
+The audit read the altitude of GGA as the ellipsoidal height. When NMEA began to give the height above sea level, every sentence seemed 22 m off. It now
+adds the geoid's separation, and compares both heights.
