@@ -11,6 +11,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Cancelling carriers in the samples](signal/jammer.md)
 - [Coherent fusion: read the bits together, integrate alone](signal/coherent.md)
 - [Cold start by ballots](signal/cold-start.md)
+- [Starting without GPS, and leaving a sidelobe](signal/start-without-gps.md)
 - [Searching for a velocity, and for a tuner's offset](signal/velocity-and-tuner.md)
 - [Finding the whole milliseconds](signal/finding-the-time.md)
 - [Only the signal establishes the time](signal/time-from-the-signal.md)
@@ -42,16 +43,30 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Fusion against its limit](position/fusion-limit-results.md)
 - [Heights that wrong barometers hide, and when to leave the pool](position/hidden-heights.md)
 - [One repeater over many: open until excluded](position/repeaters.md)
+- [One latch for the own signal](position/own-signal-latch.md)
+- [What a sample of the neighbours can prove](position/the-draw.md)
+- [Where the signal's part of the bound had slack](position/ladder-and-slack.md)
+- [Confidence that follows the venue](position/calibration.md)
+- [One set of wrong peers, and what else narrows the geometry's term](position/one-wrong-set.md)
+- [Ruling out a device's other places](position/other-places.md)
+- [Sky positions in a loose layout](position/loose-layouts.md)
+- [What the rotation may remember](position/rotation-memory.md)
+- [The reach of a ride that any subset of the devices takes](position/rides-of-any-subset.md)
+- [A ride's reach as a claim that holds](position/ride-reach.md)
 
 ## The link, the daemon and the source
 
 - [Direct sharing, against relayed sums and all-to-all](system/sharing.md)
 - [Peers and the byte budget](system/peer-link.md)
 - [Multicast](system/multicast.md)
+- [Half again as many peers, by smaller messages](system/smaller-messages.md)
+- [An epoch in parts, against one grid for each epoch](system/epoch-in-parts.md)
+- [Old datagrams, claimed ranks and crash loops](system/replays-and-restarts.md)
 - [A key for each device](system/device-keys.md)
 - [The durable log](system/log.md)
 - [Getting samples into the daemon](system/front-end.md)
 - [Who enforces the deadline](system/client-deadline.md)
+- [A deadline that rests on evidence](system/deadline-from-evidence.md)
 - [Readers that know no deadline](system/readers-without-a-deadline.md)
 - [Pooling recordings offline](system/offline-pooling.md)
 - [The layout of the source](system/layout.md)
@@ -72,6 +87,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Proving that each safeguard is held by a test](testing/safeguards.md)
 - [What each large sweep found](testing/large-sweeps.md)
 - [The aimed search](testing/aimed-search.md)
+- [Checking every claim](testing/checking-claims.md)
 - [The report is drawn in the browser, from integers](testing/report.md)
 - [Why devices per core varied fourfold](testing/devices-per-core.md)
 - [The independent hunt](testing/independent-hunt.md)

@@ -8,7 +8,7 @@ With distances alone, a device knows where a peer is but not what its clock read
 
 | Option | For | Against |
 |---|---|---|
-| Fit each peer's clock in the sum, as the design notes propose | Follows a peer whose clock is off | A fit for each peer in each epoch, which lines noise up into peaks unless each satellite is left out of its own fit |
+| Fit each peer's clock in the sum, as first planned | Follows a peer whose clock is off | A fit for each peer in each epoch, which lines noise up into peaks unless each satellite is left out of its own fit |
 | Take each peer's own estimate as right, and count 5 m of scatter | No fit, so nothing can make a peak | A peer whose clock is far off is lost until it has steered back |
 
 A peer's clock error is the same on all its satellites, so it goes into the sum's clock and not its position. It costs only as far as

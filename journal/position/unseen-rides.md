@@ -88,7 +88,7 @@ The first version held the usual power itself while it was lost. That cost 0.14 
 A separate memory for long layouts still cost 0.10 with the limit at 3 deviations, and nothing at 4.
 Then 636 fresh scenarios with other faults beside the ride had no violation; their worst, 0.95, led to the last row.
 
-Long layouts pay. With all the changes of this round, 32 small random scenarios fell from 26.4% good to 25.7%.
+Long layouts pay. With all the changes of that time, 32 small random scenarios fell from 26.4% good to 25.7%.
 A ride that starts before a device's first grid and stays hidden for over 15 s is still not in the model.
 
 ## Tried, with no gain

@@ -23,7 +23,7 @@ over one sky at 35 s, on correlator signal.
 |---|---|---|---|
 | Leave GPS out of the grid, for more peers | GPS holds little information, so a clear gain | `abyss`: 46 to 57 peers, and 94 to 102 m. `deep`: 47 to 56 m. `thin-link`: 18 to 22 peers, 74 to 70 m | No. Eleven more ranges are worth more, as checks and as a measure of the venue, than their information suggests. |
 | Flatter weights, 1.5 times the median and not 4 | A wrong fifth would hold less of the sum | `abyss` 94 to 99 m; `deep` with GPS 70 to 74 m | No |
-| Trust the barometer to 8 m | The design notes' 54 to 67 m for half a sky | Four skies: 188, 334, 145 and 163 m became 113, 163, 110 and 80 m. The vertical level became 52 m | No. It is outside the envelope, and still over 75 m. |
+| Trust the barometer to 8 m | The first estimate's 54 to 67 m for half a sky | Four skies: 188, 334, 145 and 163 m became 113, 163, 110 and 80 m. The vertical level became 52 m | No. It is outside the envelope, and still over 75 m. |
 | Know GPS-only time to 2 ms and not 12 | One state fewer | 70, 93 and 77 m became 71, 93 and 74 m | No |
 | Gate peers on the scatter of their peaks | Forged noise would leave the sum | 38.9 to 37.5 m with five such forgers in 30, and no other change | No. It was one more test for little. |
 | A better model of a stander's carrier | | `abyss` 26% to 38% over its whole 300 s; see pilot-slices.md | Yes |

@@ -113,7 +113,7 @@ peers, and the excess path that the venue shares is the same either way.
 ## Removed, once there were pilots
 
 A sheet held the same signal as its sender's grid, and shaped the slices of every device that heard it. So a fix rested
-on sheets that it did not name, and on sheets that its device had never received. The contract asks that every grid
+on sheets that it did not name, and on sheets that its device had never received. The first promise asks that every grid
 whose signal enters a fix is named, and that the parts of an epoch are disjoint. We saw three ways to meet that.
 
 | Option | Why not |
@@ -122,7 +122,7 @@ whose signal enters a fix is named, and that the parts of an epoch are disjoint.
 | Let a fifth of the devices send sheets in place of grids | Disjoint, but the lists remain, and those devices lose their own grid, which is their only witness against the rest. Not built. |
 | Rebuild the bits from the ephemeris | It covers three subframes of five, so two seconds in five would have the plain bound. Not built. |
 
-So we measured what sheets were still worth. The design notes expected much: known GPS bits lifted their cautious model
+So we measured what sheets were still worth. The first estimate had expected much: known GPS bits lifted its cautious model
 from 21% to 78% good at 5 to 10 dB-Hz. Six skies of 80 s each, correlator signal, with the bound of bd4a0de:
 
 | Scenario | Systems | Good with / without, % | Median error, m | Median bound, m |

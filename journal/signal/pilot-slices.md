@@ -8,7 +8,7 @@ bandwidth of its amplitude, so taps 73 m apart cannot be shifted by interpolatio
 
 ## What a slice holds
 
-Five taps 0.2 chip apart, as the design notes proposed, but at 4 bits and not 3. With the step, the level and the Doppler
+Five taps 0.2 chip apart, as first planned, but at 4 bits and not 3. With the step, the level and the Doppler
 that is 4 bytes. Three bits would save 18 bytes of a 330-byte datagram, which is 0.2 dB of peers, and by the same arithmetic cost
 about 0.3 dB at 17 dB-Hz and a 2.6 m dead zone in open sky. That was a calculation and not a race.
 
@@ -34,7 +34,7 @@ The gaps between the taps lose 0.9 dB when the peak is on the middle one. A pilo
 
 ## How long to integrate
 
-The design notes say 100 ms. That needs the frequency to 3 Hz, which a cheap oscillator, a walker or a new lock does not give, and a
+The first plan said 100 ms. That needs the frequency to 3 Hz, which a cheap oscillator, a walker or a new lock does not give, and a
 stander in a basement could use more. So nothing is fixed. Each device weighs the products of its blocks at up to 12 lags by the mean over 32
 frequencies and 4 kinds of fading, judged on its *other* pilots. A fit to all pilots would lift the middle tap of each, and make peaks out of noise.
 
@@ -57,7 +57,7 @@ It is now 1 Hz, which is the world model's Allan deviation with a little for the
 
 ## Side peaks
 
-We took the design notes' word that a search over all satellites never takes a side peak, and left each one to count as a wrong satellite.
+We assumed, as the first plan did, that a search over all satellites never takes a side peak, and left each one to count as a wrong satellite.
 The independent hunt broke that. With two reflections among eight GPS satellites, a first lock can be 300 m off in height. From there a third
 of the pilots are read on a side peak, and with the others they agree well enough to pass: 16 violations in 150 skies of that scenario.
 

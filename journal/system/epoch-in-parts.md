@@ -23,7 +23,7 @@ across parts, but its early grids bypassed the log.
 | Disjoint parts, and one message with the sum of the durable ones | Chosen. The sum is made from the logged bytes, so replay can make it again. It is logged too, so what leaves is exactly what was synced. |
 
 A pilot's power is a weighted sum of products of two blocks. Giving each product to the part of its later block keeps the parts
-disjoint and the sum coherent. I expected that to be worth the trial's 8 points. With this round's smaller messages it was worth half a point:
+disjoint and the sum coherent. I expected that to be worth the trial's 8 points. With the [smaller messages](smaller-messages.md) it was worth half a point:
 99.25% against 98.78%, with the same median bound. It stayed, since it costs one more autocorrelation for each pilot, and a last part
 of seven blocks gains the most from it.
 
