@@ -31,11 +31,11 @@ function(canopy_forbid target)
   endforeach()
 endfunction()
 
-# A module may include only its own headers and those of the modules that it links, and none may link itself. So
-# the first line of each module's CMakeLists.txt says what it may use.
+# A module may include only its own headers and those of the modules that it names, and none may link itself. So
+# the first line of each module's CMakeLists.txt says all that it uses.
 function(canopy_check_includes module modules)
   canopy_forbid(canopy_${module} ${module})
-  canopy_linked(linked canopy_${module})
+  get_target_property(linked canopy_${module} INTERFACE_LINK_LIBRARIES)
   list(TRANSFORM linked REPLACE "^canopy_" "")
   list(REMOVE_ITEM modules ${module} ${linked})
   list(JOIN modules "|" others)
@@ -44,7 +44,7 @@ function(canopy_check_includes module modules)
   foreach(file ${files})
     file(STRINGS ${file} includes REGEX "^#include (.[.][.]/|\"(${others})/)")
     if(includes)
-      message(FATAL_ERROR "${file} has ${includes}, of a module that canopy_${module} does not link")
+      message(FATAL_ERROR "${file} has ${includes}, of a module that canopy_${module} does not name")
     endif()
   endforeach()
 endfunction()

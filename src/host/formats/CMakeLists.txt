@@ -1,1 +1,1 @@
-canopy_library(formats canopy_client)
+canopy_library(formats canopy_client canopy_gnss canopy_hal)

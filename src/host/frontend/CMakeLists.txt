@@ -1,1 +1,1 @@
-canopy_library(frontend canopy_hal canopy_os)
+canopy_library(frontend canopy_base canopy_hal canopy_os)

@@ -1,1 +1,1 @@
-canopy_library(acquisition canopy_fusion)
+canopy_library(acquisition canopy_correlation canopy_fusion canopy_gnss canopy_hal canopy_relative_nav)

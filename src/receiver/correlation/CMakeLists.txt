@@ -1,1 +1,1 @@
-canopy_library(correlation canopy_hal)
+canopy_library(correlation canopy_base canopy_gnss canopy_hal)

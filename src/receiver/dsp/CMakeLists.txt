@@ -1,4 +1,4 @@
-canopy_library(dsp canopy_hal hwy::hwy)
+canopy_library(dsp canopy_base canopy_gnss canopy_hal hwy::hwy)
 # The kernels need 128-bit vectors, so the last resort is Highway's emulation of them, not its one-lane target.
 target_compile_definitions(canopy_dsp PUBLIC HWY_BROKEN_EMU128=0)
 # AVX-512 with VNNI, which Highway 1.0 leaves out unless asked.

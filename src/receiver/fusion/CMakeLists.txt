@@ -1,1 +1,1 @@
-canopy_library(fusion canopy_correlation canopy_integrity canopy_relative_nav)
+canopy_library(fusion canopy_base canopy_correlation canopy_hal canopy_integrity canopy_relative_nav)

@@ -1,1 +1,1 @@
-canopy_library(hal canopy_gnss)
+canopy_library(hal canopy_base canopy_gnss)

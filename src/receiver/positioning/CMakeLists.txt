@@ -1,1 +1,2 @@
-canopy_library(positioning canopy_fusion canopy_sharing)
+canopy_library(positioning canopy_base canopy_correlation canopy_fusion canopy_hal canopy_integrity
+               canopy_relative_nav canopy_sharing)

@@ -1,1 +1,1 @@
-canopy_library(relative_nav canopy_hal hwy::hwy)
+canopy_library(relative_nav canopy_base canopy_hal hwy::hwy)

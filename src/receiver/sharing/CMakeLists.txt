@@ -1,1 +1,1 @@
-canopy_library(sharing canopy_acquisition canopy_link)
+canopy_library(sharing canopy_acquisition canopy_correlation canopy_fusion canopy_hal canopy_link)

@@ -7,5 +7,5 @@ target_link_options(canopy_diskshim_preload PRIVATE -fno-sanitize=all)
 set_target_properties(canopy_diskshim_preload PROPERTIES OUTPUT_NAME canopy_diskshim
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/canopy)
 
-canopy_library(diskshim canopy_store)
+canopy_library(diskshim canopy_hal canopy_os canopy_store)
 add_dependencies(canopy_diskshim canopy_diskshim_preload)

@@ -1,1 +1,1 @@
-canopy_library(generator canopy_world canopy_hal canopy_gnss hwy::hwy fmt::fmt)
+canopy_library(generator canopy_base canopy_gnss canopy_hal canopy_world hwy::hwy fmt::fmt)

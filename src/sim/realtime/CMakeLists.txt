@@ -1,1 +1,3 @@
-canopy_library(realtime canopy_run canopy_generator canopy_frontend canopy_diskshim canopy_daemon Threads::Threads)
+canopy_library(realtime canopy_base canopy_client canopy_daemon canopy_diskshim canopy_frontend
+               canopy_generator canopy_hal canopy_os canopy_records canopy_run canopy_store canopy_world
+               Threads::Threads)

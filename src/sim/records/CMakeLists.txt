@@ -1,1 +1,2 @@
-canopy_library(records canopy_hal canopy_store fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium simdjson::simdjson)
+canopy_library(records canopy_base canopy_hal fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
+               simdjson::simdjson)

@@ -1,1 +1,2 @@
-canopy_library(simulation canopy_claims canopy_run canopy_device canopy_dsp canopy_frontend canopy_generator Threads::Threads)
+canopy_library(simulation canopy_base canopy_claims canopy_client canopy_device canopy_dsp canopy_frontend
+               canopy_generator canopy_hal canopy_run canopy_store canopy_world Threads::Threads)

@@ -1,2 +1,3 @@
-canopy_library(check canopy_claims canopy_records canopy_world canopy_hal canopy_os canopy_store fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium
-               PkgConfig::geographic ZLIB::ZLIB simdjson::simdjson Threads::Threads)
+canopy_library(check canopy_base canopy_claims canopy_gnss canopy_hal canopy_os canopy_records canopy_store
+               canopy_world fmt::fmt nlohmann_json::nlohmann_json PkgConfig::sodium PkgConfig::geographic
+               ZLIB::ZLIB simdjson::simdjson Threads::Threads)

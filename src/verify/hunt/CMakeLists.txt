@@ -1,1 +1,1 @@
-canopy_library(hunt canopy_sweep)
+canopy_library(hunt canopy_sweep canopy_world)

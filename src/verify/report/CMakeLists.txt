@@ -1,4 +1,4 @@
-canopy_library(report canopy_check canopy_client canopy_device)
+canopy_library(report canopy_base canopy_check canopy_client canopy_gnss canopy_positioning canopy_store)
 
 # The page's files are compiled in, so that the program needs none beside it.
 set(script "")
