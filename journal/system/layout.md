@@ -54,3 +54,6 @@ included without its layer's name. Cutting the cycle touched 54 files.
 
 `cmake/Isolation.cmake` now orders all six layers with one rule, that none may use a later one. A case in `tests/build` links `run` to `check`, and
 expects the configuration to stop. The price is that a test or a bench that wants a checked run links `sweep` in place of `simulation`.
+
+The check of includes had also accepted any module that was linked indirectly. Since 2440d40 a module must name each one that it includes, which
+changed the list of nearly every module.
