@@ -122,3 +122,16 @@ witnesses, and had 23.
 
 The audit read the altitude of GGA as the ellipsoidal height. When NMEA began to give the height above sea level, every sentence seemed 22 m off. It now
 adds the geoid's separation, and compares both heights.
+
+### A restart that was none
+
+The audit took the longest silence near a kill's time for the restart. On an overloaded machine, with `--seed 392105997`, a kill came over 0.1 s late, and the
+silence that it found lay between parts `a` and `b` of one epoch. It reported 5 of 445 restarts as reusing an epoch. Each pair of parts stood in one segment
+of the log, so one process had written both, and the next process began at least two epochs later.
+
+A wider search for the silence would still be a guess, and could pass over a true restart between two parts. The audit now reads the segments itself,
+since each start opens a new one. On the same records it finds 447 restarts, all at a new epoch.
+
+With GPS alone and `--seed 78465812`, `latency_is_true` failed twice: the audit's own reader got lines a median of 12 and 16 ms after the
+recorder, where 10 are allowed. The load average had reached 187 on 32 cores. The lag's fifth percentile was about -1 ms and its 95th was 100 ms, which is the mark
+of a starved reader and not of a wrong clock. The limit stays, and the check needs a machine that has a core for the audit.

@@ -153,7 +153,7 @@ class Doctored(unittest.TestCase):
         def restart_at_the_last_epoch():
             synced = self.records.traffic[self.killed].synced
             last = max(name for name in synced if synced[name][0][0] < 10)
-            synced[last.replace("/a", "/b")] = [(15.5, "0")]
+            synced[last[:-1] + chr(ord(last[-1]) + 1)] = [(15.5, "0")]
 
         def sync_a_part_after_its_sum_has_left():
             self.sender.sent[self.grid[:-1] + "b"] = self.sender.sent.pop(self.grid)
@@ -181,6 +181,13 @@ class Doctored(unittest.TestCase):
             ("no_epoch_reuse", lambda: self.records.logs[self.sound].append([self.log[3] | {"hash": "0"}])),
             ("restart_at_a_new_epoch", restart_at_the_last_epoch),
         )
+
+    def test_a_kill_that_comes_late_is_no_restart_within_an_epoch(self):
+        for events in (self.records.manifest["scenario"]["event"], self.records.manifest["events"]):
+            events[0].update(at_s=8.9, for_s=0.02)
+        verdict = Verdict()
+        provenance.check_restarts(self.records, verdict)
+        self.assertEqual((verdict.cases["restart_at_a_new_epoch"], verdict.broken), (1, {}))
 
     def test_faults(self):
         self.expect(

@@ -69,17 +69,17 @@ def check_sending(run: Run, device: str, logged: dict[str, Json], verdict: Verdi
 
 
 def check_restarts(run: Run, verdict: Verdict) -> None:
+    """On a busy machine a kill comes late, so the logs tell where a process ends, and the times do not."""
     for event in run.events("kill"):
-        restart_s = event["at_s"] + event["for_s"]
         for device in event["devices"]:
-            syncs = sorted((time_s, epoch_of(name))
+            syncs = sorted((time_s, name)
                            for name, times in run.traffic[device].synced.items() for time_s, _ in times)
-            # On a busy machine the kill comes late, so take the longest silence near it for the restart.
-            gaps = [(after[0] - before[0], index + 1) for index, (before, after) in enumerate(pairwise(syncs))
-                    if before[0] <= restart_s + 0.1 and after[0] >= restart_s]
-            if gaps:
-                split = max(gaps)[1]
-                last, first = max(e for _, e in syncs[:split]), min(e for _, e in syncs[split:])
+            split = next((index + 1 for index, ((_, before), (time_s, after)) in enumerate(pairwise(syncs))
+                          if time_s >= event["at_s"] + event["for_s"]
+                          and run.writers.get(before, before) != run.writers.get(after, after)), None)
+            if split:
+                epochs = [epoch_of(name) for _, name in syncs]
+                last, first = max(epochs[:split]), min(epochs[split:])
                 verdict.hold("restart_at_a_new_epoch", first > last, device, last, "then", first)
 
 

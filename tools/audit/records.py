@@ -9,6 +9,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from .segments import read_writers
+
 Json = dict[str, Any]
 DEADLINE_S = 1.25  # from the start of a window
 GPS_MINUS_UTC_S = 18  # since 2017
@@ -31,6 +33,7 @@ class Run:
     truth: dict[str, dict[int, Json]]
     logs: dict[str, list[list[Json]]]  # for each device: its folder and each archive
     traffic: dict[str, Traffic]
+    writers: dict[str, str]  # by grid id, a name for the process that logged it
 
     def second(self, epoch: int) -> int:
         """When the epoch's window starts, in seconds into the run."""
@@ -93,10 +96,13 @@ def parse_lines(text: str) -> list[Json]:
     return [json.loads(line) for line in text.splitlines()]
 
 
+def copies_of_log(folder: Path, device: str) -> list[Path]:
+    return [folder / "devices" / device, *sorted((folder / "archive" / device).glob("*"))]
+
+
 def read_logs(canopy: Path, folder: Path, device: str) -> list[list[Json]]:
-    copies = [folder / "devices" / device, *sorted((folder / "archive" / device).glob("*"))]
     return [parse_lines(subprocess.check_output([canopy, "log", copy], text=True, stderr=subprocess.DEVNULL))
-            for copy in copies if copy.is_dir()]
+            for copy in copies_of_log(folder, device) if copy.is_dir()]
 
 
 def read_traffic(path: Path) -> Traffic:
@@ -120,4 +126,6 @@ def read_run(canopy: Path, folder: Path) -> Run:
     return Run(folder, manifest,
                {device: outputs.get(device, []) for device in devices},
                {device: {line["epoch"]: line for line in truth.get(device, [])} for device in devices},
-               logs, {device: read_traffic(folder / "audit" / f"{device}.csv") for device in devices})
+               logs, {device: read_traffic(folder / "audit" / f"{device}.csv") for device in devices},
+               {name: writer for device in devices
+                for name, writer in read_writers(device, copies_of_log(folder, device)).items()})
