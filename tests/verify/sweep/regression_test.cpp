@@ -75,15 +75,15 @@ void bring_within_limits(world::Scenario& scenario) {
 }
 
 // The twin rule holds a file to the wider envelope of version 0.1, unless its twin lies beside it.
-run::Options options_for(const fs::path& file, bool is_excused = false) {
+run::Options options_for(const fs::path& file) {
   return {.signal = run::Signal::kCorrelator,
           .audit = true,
-          .twin_rule = !is_excused && !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
+          .twin_rule = !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
 }
 
-check::Tally run_file(const fs::path& file, const world::Scenario& scenario, bool is_excused = false) {
+check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
   const world::World world(scenario);
-  run::Options options = options_for(file, is_excused);
+  run::Options options = options_for(file);
   SecondsByDevice pooled;
   check::Tally tally = check::conclude(simulate_and_check(world, options, keep_in(pooled))).tally;
   std::int64_t covered_seconds = 0;
@@ -125,14 +125,18 @@ using Regression = testing::TestWithParam<std::tuple<fs::path, int>>;
 
 TEST_P(Regression, FixesAndBreaksNoPromise) {
   const auto& [file, run] = GetParam();
+  if (recorded(file, "open").value_or("").find(kRuns.at(run)) != std::string::npos) {
+    const fs::path open = kFolder / "open" / fmt::format("{}_{}.toml", file.stem().string(), kRuns.at(run));
+    ASSERT_TRUE(fs::exists(open)) << open;
+    GTEST_SKIP() << "this run still fails, and is held to its ceiling as " << open;
+  }
   world::Scenario scenario = world::load_scenario(file);
   if (run == kOtherSystems) {
     scenario = with_other_systems(file);
     if (scenario.systems.size() == 1) bring_within_limits(scenario);
   }
   scenario.seed += run;
-  const check::Tally tally =
-      run_file(file, scenario, run > 0 && recorded(file, "outside the envelope") == kRuns.at(run));
+  const check::Tally tally = run_file(file, scenario);
   EXPECT_EQ(tally.breaches(), 0);
   const std::string least = recorded(file, std::string("least fixes ") + kRuns.at(run))
                                 .value_or(recorded(file, "least fixes").value_or(kLeastFixes));
