@@ -77,6 +77,7 @@ std::vector<Pair> contradicted(std::vector<Pair> pairs, double scale = 1) {
 // one wrong receiver does not.
 std::optional<double> wrong_scale(const std::vector<Pair>& pairs) {
   std::vector<double> ratios;
+  ratios.reserve(pairs.size());
   for (const Pair& pair : pairs) ratios.push_back(pair.surveyed_m / std::max(pair.seen_m, 1.0));
   const double scale = ratios.empty() ? 1 : median(ratios);
   const std::vector<Pair> wrong = contradicted(pairs);
