@@ -155,6 +155,10 @@ class Doctored(unittest.TestCase):
             last = max(name for name in synced if synced[name][0][0] < 10)
             synced[last[:-1] + chr(ord(last[-1]) + 1)] = [(15.5, "0")]
 
+        def the_same_where_the_segments_show_no_restart():
+            restart_at_the_last_epoch()
+            self.records.writers.update(dict.fromkeys(self.records.traffic[self.killed].synced, "one"))
+
         def sync_a_part_after_its_sum_has_left():
             self.sender.sent[self.grid[:-1] + "b"] = self.sender.sent.pop(self.grid)
             self.sender.synced[self.grid[:-1] + "b"] = self.sender.synced.pop(self.grid)
@@ -180,6 +184,7 @@ class Doctored(unittest.TestCase):
             ("no_epoch_reuse", lambda: self.log.append(self.log[3])),
             ("no_epoch_reuse", lambda: self.records.logs[self.sound].append([self.log[3] | {"hash": "0"}])),
             ("restart_at_a_new_epoch", restart_at_the_last_epoch),
+            ("restart_at_a_new_epoch", the_same_where_the_segments_show_no_restart),
         )
 
     def test_a_kill_that_comes_late_is_no_restart_within_an_epoch(self):

@@ -11,6 +11,7 @@ from .records import DEADLINE_S, WORKERS, Json, Run, epoch_of, fixes, sender_of
 from .verdict import Verdict
 
 REPLAYS = 200  # of each kind of fix that check_replays draws
+LATEST_KILL_S = 2  # after its time in the scenario
 
 
 def index_logs(run: Run, verdict: Verdict) -> dict[str, Json]:
@@ -68,15 +69,29 @@ def check_sending(run: Run, device: str, logged: dict[str, Json], verdict: Verdi
         verdict.hold("synced_is_kept", published_hash(logged.get(name, {})) == syncs[0][1], name)
 
 
+def first_of_new_process(run: Run, syncs: list[tuple[float, str]], restart_s: float) -> int | None:
+    """The index in `syncs` of the restarted process's first grid.
+
+    On a busy machine a kill comes late, so the log's segments tell best where a process ends. A restart
+    beside a full segment looks like none, and the longest silence near the restart then stands for it.
+    """
+    silences = []
+    for index, ((before_s, before), (after_s, after)) in enumerate(pairwise(syncs), 1):
+        if after_s < restart_s or before_s > restart_s + LATEST_KILL_S:
+            continue
+        if run.writers.get(before, before) != run.writers.get(after, after):
+            return index
+        if before_s <= restart_s + 0.1:
+            silences.append((after_s - before_s, index))
+    return max(silences)[1] if silences else None
+
+
 def check_restarts(run: Run, verdict: Verdict) -> None:
-    """On a busy machine a kill comes late, so the logs tell where a process ends, and the times do not."""
     for event in run.events("kill"):
         for device in event["devices"]:
             syncs = sorted((time_s, name)
                            for name, times in run.traffic[device].synced.items() for time_s, _ in times)
-            split = next((index + 1 for index, ((_, before), (time_s, after)) in enumerate(pairwise(syncs))
-                          if time_s >= event["at_s"] + event["for_s"]
-                          and run.writers.get(before, before) != run.writers.get(after, after)), None)
+            split = first_of_new_process(run, syncs, event["at_s"] + event["for_s"])
             if split:
                 epochs = [epoch_of(name) for _, name in syncs]
                 last, first = max(epochs[:split]), min(epochs[split:])
