@@ -40,7 +40,10 @@ TEST_F(Daemons, StartedByHandPoolWithEachOtherButNotWithAStranger) {
       for (const hal::GridId& grid : output.fix.grids) {
         EXPECT_EQ(grid.device == 4, id == 4);
         const auto logged = store::read_log(file(static_cast<int>(grid.device), ".data")).grids;
-        EXPECT_EQ(std::ranges::count(logged, grid.epoch, &hal::GridRecord::epoch), 1);
+        const auto is_named = [&](const hal::GridRecord& record) {
+          return record.epoch == grid.epoch && record.part == grid.part;
+        };
+        EXPECT_EQ(std::ranges::count_if(logged, is_named), 1);
       }
     }
   }
