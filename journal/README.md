@@ -38,6 +38,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Summing peers whose clocks are unknown](position/distances-in-the-sum.md)
 - [Each grid carries its own reference, and weights come from earlier epochs](position/reference-in-every-grid.md)
 - [Measuring the distance to the limit](position/fusion-limit.md)
+- [What overlapping venues still cost](position/what-overlaps-still-cost.md)
 - [What the wider envelope costs, and what did not win it back](position/what-the-envelope-costs.md)
 - [One derived bound, raced against the guards](position/derived-bound.md)
 - [Fusion against its limit](position/fusion-limit-results.md)

@@ -1,6 +1,7 @@
 #include "gnss/atmosphere.h"
 #include "gnss/orbit.h"
 #include "support.h"
+#include "support/data.h"
 #include "world/constellation.h"
 
 namespace canopy::world {
@@ -158,10 +159,10 @@ TEST(Constellation, GalileosCodesAreBalanced) {
   }
 }
 
-class Rinex : public testing::Test {
+class Rinex : public ::testing::Test {
  protected:
   void SetUp() override {
-    scenario_.navigation = CANOPY_SOURCE_DIR "/../shared/data/nav/brdc1820.10n";
+    scenario_.navigation = canopy::testing::outside_data("nav/brdc1820.10n");
     if (!exists(scenario_.navigation)) GTEST_SKIP() << "no " << scenario_.navigation;
   }
   Scenario scenario_ = steady(1);
@@ -170,16 +171,16 @@ class Rinex : public testing::Test {
 TEST_F(Rinex, DevicesGetTheWrongRecordButTheWorldDoesNotFlyIt) {
   scenario_.start_unix_s = 1277964000;  // 2010-07-01T06:00:00Z
   const World world(scenario_);
-  const auto healthy_g01 = testing::Contains(
-      testing::Truly([](const gnss::Ephemeris& record) { return record.prn == 1 && record.health == 0; }));
+  const auto healthy_g01 = ::testing::Contains(
+      ::testing::Truly([](const gnss::Ephemeris& record) { return record.prn == 1 && record.health == 0; }));
   EXPECT_THAT(world.broadcast_navigation()->ephemerides, healthy_g01);
-  EXPECT_THAT(world.flown_navigation().ephemerides, testing::Not(healthy_g01));
+  EXPECT_THAT(world.flown_navigation().ephemerides, ::testing::Not(healthy_g01));
   EXPECT_GE(world.sky(0).satellites().size(), 6);
 }
 
 TEST_F(Rinex, AFileOfAnotherDayIsRefused) {
   EXPECT_THAT([&] { World{scenario_}; },
-              testing::ThrowsMessage<InputError>(testing::HasSubstr("brdc1820.10n")));
+              ::testing::ThrowsMessage<InputError>(::testing::HasSubstr("brdc1820.10n")));
 }
 
 }  // namespace
