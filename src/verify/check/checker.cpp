@@ -45,7 +45,7 @@ class Checker::State {
     history.add_truth(std::move(truth));
   }
 
-  void add_claims(DeviceId device, claims::Record record) {
+  void add_claims(DeviceId device, claims::Record&& record) {
     const Epoch epoch = record.epoch;
     if (world_ == nullptr) return;
     if (!world_->has_device(device)) throw InputError(fmt::format("the scenario has no device {}", device));
