@@ -85,7 +85,7 @@ bool peers_covered(const World& world, const Device& device, std::span<const Dev
   const auto misleads = [&](DeviceId id) {
     return wrong(world.device(id)) || world.device(id).latest_event(EventKind::kForge, time_s);
   };
-  if (5 * std::ranges::count_if(neighbours, misleads) > std::ssize(neighbours)) return false;
+  if (std::ranges::count_if(neighbours, misleads) > most_wrong(std::ssize(neighbours))) return false;
   if (!wrong(device)) return true;
   const auto sound_in_reach = std::ranges::count_if(neighbours, [&](DeviceId id) {
     return sound(world.device(id), time_s) && in_reach(world, device, world.device(id), time_s);
@@ -175,7 +175,7 @@ std::vector<DeviceId> uncovering_peers(const World& world, DeviceId id, std::int
     const auto counts = [&](DeviceId other) {
       return is_outside(other) || !sound(world.device(other), time_s);
     };
-    if (5 * std::ranges::count_if(neighbours, counts) > std::ssize(neighbours))
+    if (std::ranges::count_if(neighbours, counts) > most_wrong(std::ssize(neighbours)))
       std::ranges::copy_if(neighbours, std::inserter(peers, peers.end()), is_outside);
   }
   return {peers.begin(), peers.end()};

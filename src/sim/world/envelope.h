@@ -19,6 +19,9 @@ EnvelopeLimits envelope_limits(gnss::SystemSet systems);
 inline constexpr double kMaxBadAssistM = 10000;
 inline constexpr double kMaxCarryMS = 100;
 
+// How many of so many neighbours may be wrong: a fifth, rounded down.
+constexpr std::ptrdiff_t most_wrong(std::ptrdiff_t neighbours) { return neighbours / 5; }
+
 // Conditions change only at the edges of events, and people move slowly. So the ends of a span, those edges
 // and one instant in each second stand for all of it. They are in no order.
 std::vector<double> instants(const World& world, double from_s, double to_s);

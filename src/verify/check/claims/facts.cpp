@@ -201,7 +201,7 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
     case Quantity::kWrongBeyondFifth: {
       const std::vector<DeviceId> neighbours = world_.neighbours(device_.id(), time_s);
       return count(neighbours, [&](DeviceId id) { return !world::sound(world_.device(id), time_s); }) -
-             std::floor(static_cast<double>(neighbours.size()) / 5);
+             static_cast<double>(world::most_wrong(std::ssize(neighbours)));
     }
     case Quantity::kNeighbours:
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
