@@ -165,3 +165,15 @@ Assistance that is vague enough to allow both words still leaves the choice to t
 
 **Peers gave a clock rate of 5%.** Every device lost 1 ms of samples each second. One device then inherited that rate through its relative clock,
 and ran 57 ms off in two epochs while its range stayed under a millisecond wide. An inherited reference whose rate is over 200 ppm is now passed over.
+
+## A word that passes one bit off
+
+The check of claims found a deadline 7 ms late at a strong device's first fixes, with GPS alone and no event. Its time was 20 ms off. Ten words of ten had
+passed their parity at the true start, and six of ten at the next bit. Six different words counted as certain, and the later start won.
+
+The rule had taken the chance of a pass at a wrong start for 1 in 64. Five of the six parity checks are shifts of one another, and over 200,000 random words
+the chance is 1 in 8 at one bit off and 1 in 32 at two. I first suspected the bit edge, which was exact.
+
+Taking the start with the most passes would have mended this run. It fails where the window's edge cuts the true word and not its neighbour. So each start is
+now held against each of the other 29, by the likelihood of the passes and failures at both, with the chance that belongs to their distance. The same search
+of parity also feeds `refutes`, which only raises a doubt, and is unchanged.

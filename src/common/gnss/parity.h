@@ -1,6 +1,7 @@
 // The parity of a word of the GPS navigation message (IS-GPS-200, 20.3.5).
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
@@ -25,6 +26,13 @@ constexpr bool lnav_parity_holds(std::uint32_t bits) {
   const std::uint32_t previous = bits >> kLnavWordBits;
   const std::uint32_t data = ((previous & 1) != 0 ? ~bits : bits) >> 6 & 0xFFFFFF;
   return (previous << kLnavWordBits | lnav_word(data, previous)) == bits;
+}
+
+// The chance that the parity of random words holds at a start that is 1 to 29 bits after the true one. Five
+// of the six checks are shifts of one another, so a start that is one or two bits off shares some of them.
+constexpr double lnav_chance_of_parity(int shift) {
+  const int off = std::min(shift, kLnavWordBits - shift);
+  return off == 1 ? 1.0 / 8 : off == 2 ? 1.0 / 32 : 1.0 / 64;
 }
 
 }  // namespace canopy::gnss

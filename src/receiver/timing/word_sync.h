@@ -1,5 +1,5 @@
-// Word synchronisation on a GPS signal that is strong enough to decode. A word's parity holds only where it
-// truly starts, which gives the time within 600 ms from one epoch, where a subframe takes six.
+// Word synchronisation on a GPS signal that is strong enough to decode. A word's parity seldom holds but
+// where it truly starts, which gives the time within 600 ms from one epoch, where a subframe takes six.
 #pragma once
 
 #include <optional>

@@ -267,11 +267,11 @@ TEST(PilotSync, PowerAtAWrongTimeConfirmsNothing) {
   }
 }
 
-// Eight strong satellites that send different words, seen by a reference that is `error_ms` early.
-std::vector<BlockSeries> word_tracks(Epoch epoch, int error_ms) {
-  std::mt19937 random(7);
+// Strong satellites that send different words, seen by a reference that is `error_ms` early.
+std::vector<BlockSeries> word_tracks(Epoch epoch, int error_ms, unsigned seed = 7, int satellites = 8) {
+  std::mt19937 random(seed);
   std::vector<BlockSeries> tracks;
-  for (int prn = 1; prn <= 8; ++prn) {
+  for (int prn = 1; prn <= satellites; ++prn) {
     std::vector<float> bits;  // from a word before the epoch's start
     for (std::uint32_t word = 0; bits.size() < 150;) {
       word = gnss::lnav_word(random() & 0xFFFFFF, word);
@@ -288,6 +288,36 @@ std::vector<BlockSeries> word_tracks(Epoch epoch, int error_ms) {
     }
   }
   return tracks;
+}
+
+TEST(WordSync, ChanceOfParityIsThatOfRandomWords) {
+  constexpr int kWords = 40000;
+  std::mt19937 random(1);
+  std::array<int, gnss::kLnavWordBits> passes{};
+  std::uint32_t bits = 0;
+  for (int i = 0; i < kWords; ++i) {
+    const std::uint32_t word = gnss::lnav_word(random() & 0xFFFFFF, bits);
+    for (int k = gnss::kLnavWordBits - 1; k >= 0; --k) {
+      bits = bits << 1U | (word >> k & 1U);
+      passes.at((gnss::kLnavWordBits - k) % gnss::kLnavWordBits) += gnss::lnav_parity_holds(bits) ? 1 : 0;
+    }
+  }
+  for (int shift = 1; shift < gnss::kLnavWordBits; ++shift) {
+    const double expected = kWords * gnss::lnav_chance_of_parity(shift);
+    EXPECT_NEAR(passes.at(shift), expected, 4 * std::sqrt(expected)) << shift;
+  }
+}
+
+// One word in eight also passes a bit away from its start, and among many skies that happens to most at once.
+TEST(WordSync, NeverTakesTheNextBitForTheStart) {
+  constexpr unsigned kSkies = 20000;
+  unsigned found = 0;
+  for (unsigned seed = 0; seed < kSkies; ++seed) {
+    const std::optional<int> error_ms = find_words(word_tracks(602, 0, seed, 7), 602, 0).error_ms;
+    ASSERT_EQ(error_ms.value_or(0), 0) << seed;
+    found += error_ms ? 1 : 0;
+  }
+  EXPECT_GT(found, 0.8 * kSkies);
 }
 
 TEST(WordSync, FindsTheTimeAndRefutesAnother) {
