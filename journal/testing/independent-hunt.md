@@ -94,7 +94,7 @@ The kinds from all three searches follow. The files are under `tests/verify/swee
 | A device with little sky and a reflection turns the layout. | 1.4 times the bound | `open/narrow_sky_breaks_its_bound` |
 | Three devices with distances alone have every pair blocked. | 1.1 times the bound | `open/blocked_trio_breaks_its_bound` |
 | The lever is false among split skies, or beside peers under repeaters. | 1.6 times the lever | `open/lever_with_split_skies`, `open/lever_beside_repeated_peers` |
-| A carriage at 100 m/s passes standing devices. | 1.5 times the reach | `open/carriage_meets_a_standing_device`, `open/passer_with_short_ranging` |
+| A carriage at 100 m/s passes standing devices. | 1.5 times the reach | `regressions/rides/carriage_meets_a_standing_device`, `regressions/rides/passer_with_short_ranging` |
 | Witnesses that are faint, or on the worst covered link, are undercounted. | 12 against under 10 | `open/witnesses_on_the_worst_link`, `open/faint_witnesses_after_a_ride` |
 | The deadline is stated late at a device's first fixes. | 257 ms | `open/deadline_at_the_first_fix` |
 | A strong device without timestamps stands among eleven deaf ones. | 10.6 km against 30 m alone | `open/strong_device_among_deaf_ones` |

@@ -7,39 +7,25 @@
 #include <numeric>
 
 #include "gnss/signal.h"
+#include "integrity/older_ride.h"
 #include "integrity/ride.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
 namespace {
 
-// Each test is for the speeds from one of these up to the one before it, and for one sector of directions. A
-// direction and its opposite lose the same satellites.
-constexpr std::array kSpeedsMS = {kEnvelope.ride_m_s, 70.0, 40.0, 22.0, kSlowestSeenMS};
-constexpr int kSectors = 12;
-// Only so many of the fastest tests must fail for the whole window to date a ride. A slower vehicle leaves
-// enough satellites in their cells for the solution to read its speed.
-constexpr std::size_t kDatingSpeeds = 2;
-// A walker's echoes and the reference's own error can hide this much of a ride's Doppler shift.
-constexpr double kHiddenHz = 8;
 // Fading and shadowing can make a satellite this much stronger than usual.
 constexpr double kMostRise = 2;
-// A carrier that is this far off is past a block's main lobe, and keeps at most the first sidelobe's power.
-constexpr double kMainLobeHz = 41;
-constexpr double kSidelobeShare = 0.047;
 // A pilot's phase is predicted from its earlier blocks, with this correlation between neighbours. One that is
 // this far off turns against the prediction.
 constexpr float kPilotCorrelation = 0.9F;
 constexpr double kTurningHz = 12;
+// A GPS carrier that is this far off keeps at most half of its usual power, even after the largest rise.
+constexpr double kHalvedHz = 31;
 // A ride can also cover a part of the block before its stretch. One that stops can cover a part of the block
 // after it too, and GPS blocks are staggered by up to one more.
 constexpr int kStartBlocks = 1;
 constexpr int kHoleBlocks = 3;
-// The limits L, from the threat table. Its prior is for a start within one hundredth of a second, and a start
-// in the second before the window is a hundred times as likely. A ride that starts and stops within one
-// second has a prior under the risk, so its limit is 0.
-const double kStartLimit = std::log(row_of(Threat::kRide).prior / row_of(Threat::kRide).risk);
-const double kOlderLimit = kStartLimit + std::log(100.0);
 
 constexpr int kTests = kSectors * (kSpeedsMS.size() - 1);
 // A row for each block of the second. A satellite has two columns, which a test weighs.
@@ -98,18 +84,16 @@ Eigen::Vector2f pilot_weights(double offset_hz) {
   return {0, offset_hz >= kTurningHz ? 1 : 0};
 }
 
+Eigen::Vector2f weights_of(const Prompts& satellite, double offset_hz) {
+  return satellite.is_coherent ? pilot_weights(offset_hz) : gps_weights(satellite, offset_hz);
+}
+
 // The least speed towards or away from a satellite, as a share of a ride's, over each sector.
 std::array<double, kSectors> least_closing(const Vec2& direction) {
-  static const auto edges = [] {
-    std::array<Vec2, kSectors + 1> units;
-    for (int k = 0; k <= kSectors; ++k)
-      units[k] = {std::cos(kPi * k / kSectors), std::sin(kPi * k / kSectors)};
-    return units;
-  }();
   std::array<double, kSectors> shares{};
   for (int k = 0; k < kSectors; ++k) {
-    const double first = edges[k].dot(direction);
-    const double second = edges[k + 1].dot(direction);
+    const double first = closing(direction, k);
+    const double second = closing(direction, k + 1);
     if (first * second > 0) shares[k] = std::min(std::abs(first), std::abs(second));
   }
   return shares;
@@ -122,7 +106,8 @@ int last_stretch(const Sums& sums, int blocks) {
   return blocks - start;
 }
 
-// The most neighbouring blocks, anywhere in the window, that a ride explains as well as the signal does.
+// The most neighbouring blocks, anywhere in the window, that a ride explains as well as the signal does. A
+// ride that starts and stops within one second has a prior under the risk, so its limit is 0.
 int longest_stretch(const Sums& sums, int blocks) {
   // The least of the sums from each block on rises, so one pass finds each start's furthest end.
   Sums least = sums;
@@ -134,26 +119,35 @@ int longest_stretch(const Sums& sums, int blocks) {
   return longest;
 }
 
+// A satellite's ratios over the whole window.
+Presence presence_of(const Prompts& satellite, const Eigen::Vector2f& sums) {
+  const double near_hz = satellite.is_coherent ? kTurningHz : kHalvedHz;
+  return {satellite.direction, near_hz, sums.dot(weights_of(satellite, near_hz)),
+          sums.dot(weights_of(satellite, kMainLobeHz))};
+}
+
 }  // namespace
 
 OwnRide own_ride(std::span<const Prompts> satellites, double from_s) {
   Terms terms = Terms::Zero(gnss::kBitsPerSecond, 2 * std::ssize(satellites));
   Weights weights(terms.cols(), kTests);
+  std::vector<Presence> presences;
+  presences.reserve(satellites.size());
   for (Eigen::Index column = 0; const Prompts& satellite : satellites) {
     (satellite.is_coherent ? fill_pilot_terms : fill_gps_terms)(satellite, terms.middleCols(column, 2));
-    const std::array<double, kSectors> closing = least_closing(satellite.direction);
+    const std::array<double, kSectors> shares = least_closing(satellite.direction);
     for (int test = 0; test < kTests; ++test) {
       const double offset_hz =
-          kSpeedsMS[test / kSectors + 1] * closing[test % kSectors] / gnss::kWavelengthM - kHiddenHz;
-      weights.block<2, 1>(column, test) =
-          satellite.is_coherent ? pilot_weights(offset_hz) : gps_weights(satellite, offset_hz);
+          kSpeedsMS[test / kSectors + 1] * shares[test % kSectors] / gnss::kWavelengthM - kHiddenHz;
+      weights.block<2, 1>(column, test) = weights_of(satellite, offset_hz);
     }
+    presences.push_back(presence_of(satellite, terms.middleCols(column, 2).colwise().sum()));
     column += 2;
   }
   const Eigen::Matrix<float, gnss::kBitsPerSecond, kTests> ratios = terms * weights;
 
   const auto blocks = static_cast<int>(std::lround((1 - from_s) / gnss::kBitS));
-  OwnRide ride{kSpeedsMS.back() * (1 - from_s), true};
+  OwnRide ride{.reach_m = kSpeedsMS.back() * (1 - from_s), .older = older_ride(presences)};
   for (int test = 0; test < kTests; ++test) {
     const std::size_t speed = test / kSectors;
     Sums sums{};
@@ -161,7 +155,6 @@ OwnRide own_ride(std::span<const Prompts> satellites, double from_s) {
     const int stretch =
         std::max(last_stretch(sums, blocks) + kStartBlocks, longest_stretch(sums, blocks) + kHoleBlocks);
     ride.reach_m = std::max(ride.reach_m, kSpeedsMS[speed] * std::min(stretch * gnss::kBitS, 1.0));
-    if (speed < kDatingSpeeds && !(sums[blocks] > kOlderLimit)) ride.is_dated = false;
   }
   return ride;
 }

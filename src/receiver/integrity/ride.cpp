@@ -82,6 +82,22 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   return std::max(kEnvelope.ride_m_s * (1 - start_s), kSlowestSeenMS);
 }
 
+double older_pool_ride_m_s(std::span<const Power> powers, std::span<const Vec2> directions) {
+  // A weak peak may be a Doppler sidelobe of a satellite that is as strong as the strongest.
+  double sidelobe = 0;
+  for (const Power& power : powers) sidelobe = std::max(sidelobe, kSidelobeShare * power.found);
+  std::vector<Presence> satellites;
+  satellites.reserve(powers.size());
+  for (std::size_t s = 0; s < powers.size(); ++s) {
+    const auto& [found, expected, sigma] = powers[s];
+    if (!(sigma > 0 && expected > sidelobe)) continue;
+    // The ratio of two Gaussians, about the expected power and about the sidelobe's.
+    const double ratio = (expected - sidelobe) * (found - (expected + sidelobe) / 2) / square(sigma);
+    satellites.push_back({.direction = directions[s], .lost_ratio = ratio});
+  }
+  return older_ride(satellites).speed_m_s;
+}
+
 double PowerMonitor::usual() const {
   constexpr double kLeastEpochs = 2;
   return epochs_ < kLeastEpochs ? std::numeric_limits<double>::infinity() : std::max(usual_, last_);

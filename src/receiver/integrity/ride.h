@@ -10,12 +10,9 @@
 #include <vector>
 
 #include "base/types.h"
-#include "integrity/threats.h"
+#include "integrity/older_ride.h"
 
 namespace canopy::integrity {
-
-// A slower ride leaves the satellites in their cells, so no signal excludes it.
-inline constexpr double kSlowestSeenMS = 11;
 
 // One satellite's prompt in each 20 ms block of the own window, where noise has a variance of 1.
 struct Prompts {
@@ -31,8 +28,7 @@ struct Prompts {
 // What the own window leaves open.
 struct OwnRide {
   double reach_m = kEnvelope.ride_m_s;  // of a ride within the window
-  // Whether the window shows the signal at all. If not, a ride may be older than it, and reach further.
-  bool is_dated = false;
+  OlderRide older{};
   Vec2 velocity_m_s = Vec2::Zero();  // of the window's reference. A ride is a change from that
 };
 
@@ -72,5 +68,9 @@ struct Span {
 // How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the
 // share of its signal that came before the ride.
 double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids);
+
+// The highest speed of a ride of the whole pool that began before the window. Its power cannot show such a
+// ride, since the expected power has sunk to what the ride leaves. `directions` has one for each power.
+double older_pool_ride_m_s(std::span<const Power> powers, std::span<const Vec2> directions);
 
 }  // namespace canopy::integrity

@@ -14,6 +14,13 @@ struct Geometry {
   double peers_ride_m = 0;  // the part of that which the own window cannot date
 };
 
+// How far a ride can have taken this device from its travel to the fix, by its own window.
+struct OwnReach {
+  double reach_m = integrity::kEnvelope.ride_m_s;
+  // Whether the window excludes every fast ride that began before it. If not, a ride may reach further.
+  bool is_dated = false;
+};
+
 using integrity::Region;
 
 // Everything besides the grids and their alignments that a fix depends on.
@@ -34,7 +41,7 @@ struct Setting {
   Region own_place;            // by the own grid, even if that may not be named
   std::vector<Region> lately;  // by the last fixes and before a jump, at this one's instant
   double usual_power = 1;
-  integrity::OwnRide own_ride;
+  OwnReach own_ride;
   integrity::Earlier earlier;
   integrity::Earlier own_earlier;
   double most_confidence = 1;

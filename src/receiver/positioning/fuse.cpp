@@ -5,6 +5,7 @@
 #include "fusion/gate.h"
 #include "fusion/own_clock.h"
 #include "positioning/claims.h"
+#include "positioning/rides.h"
 
 namespace canopy::device {
 namespace {
@@ -116,10 +117,6 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
   setting.travel_m = own.travel_m;
   setting.own_geometry = own_geometry(setting);
   setting.travel_m.head<2>() += input.carried_m_s * kMiddleToFixS;
-  // The own window limits the way from its reference's, and the layout or the peers may have given another.
-  setting.own_ride = input.own_ride;
-  setting.own_ride.reach_m +=
-      (setting.travel_m.head<2>() - input.own_ride.velocity_m_s * kMiddleToFixS).norm();
   return setting;
 }
 
@@ -176,6 +173,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   if (std::ranges::any_of(gated.kept, [&](const Contribution* c) { return c->id.device != input.self; }))
     sums.pool = solve_sum(gated.kept, std::move(gated.joint), sky, setting.priors);
   if (!sums.own && !sums.pool) return fusion;
+  setting.own_ride = own_reach(input.own_ride, setting, sums.pool);
   input.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);

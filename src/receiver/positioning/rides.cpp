@@ -6,6 +6,9 @@ namespace {
 // A block with fewer of its samples than this says nothing of a ride.
 constexpr float kLeastFill = 0.75F;
 constexpr double kCarrierSigmas = 3;
+// A window dates a ride if it excludes every older one from this speed on. A slower vehicle leaves enough
+// satellites in their cells for the solution to read its speed.
+constexpr double kDatingSpeedMS = 40;
 
 // The least power that a carrier would give a block if it were on the reference's frequency, as the quarters
 // of the blocks show it over a band four times as wide. A long ride lets a level sink to the power of a
@@ -20,6 +23,29 @@ double carrier_power(const BlockSeries& track) {
   }
   if (blocks < 1) return 0;
   return hal::kQuarters * (excess - kCarrierSigmas * std::sqrt(blocks / hal::kQuarters)) / blocks;
+}
+
+// The satellites that an older ride leaves in their cells show where the device was at the middle of their
+// signal. If no speed is excluded, the reference's own velocity may point the other way.
+double older_reach_m(double older_m_s, const Vec2& reference_m_s) {
+  const bool is_open = older_m_s == integrity::kEnvelope.ride_m_s;
+  return (older_m_s + (is_open ? reference_m_s.norm() : 0)) * kMiddleToFixS;
+}
+
+double older_ride_m_s(const Sum& pool, const Sky& sky) {
+  std::vector<Vec2> directions;
+  directions.reserve(sky.size());
+  for (const Satellite& satellite : sky) directions.emplace_back(satellite.direction.head<2>());
+  return integrity::older_pool_ride_m_s(powers_of(pool.joint), directions);
+}
+
+// Timestamps carry the peers' clock rates over to this device. Its reference's rate is therefore right if the
+// pool agrees with that rate, and the pool's own satellites exclude an older ride.
+bool confirms_clock_rate(const Sum& pool, const Sky& sky) {
+  return std::ranges::all_of(pool.grids,
+                             [](const Contribution* grid) { return grid->alignment.clock_known; }) &&
+         std::abs(pool.solution.clock_rate) * gnss::kCarrierHz < integrity::kHiddenHz &&
+         older_ride_m_s(pool, sky) <= kDatingSpeedMS;
 }
 
 }  // namespace
@@ -57,6 +83,17 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
   return ride;
 }
 
+OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, const std::optional<Sum>& pool) {
+  const integrity::OlderRide& older = window.older;
+  const bool is_tuned =
+      older.if_tuned_m_s < older.speed_m_s && pool && confirms_clock_rate(*pool, setting.sky);
+  const double older_m_s = is_tuned ? older.if_tuned_m_s : older.speed_m_s;
+  // The window limits the way from its reference's, and the layout or the peers may have given another.
+  const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
+  return {std::max(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s)) + apart_m,
+          older_m_s <= kDatingSpeedMS};
+}
+
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
 double pool_ride_m(const Sum& pool, const Setting& setting) {
   double own_share = 0;
@@ -69,14 +106,15 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
                      std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
   // The own grid's power cannot show more than the blocks that it is made of.
-  return std::max(integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans),
-                  own_share * setting.own_ride.reach_m);
+  return std::max({integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans),
+                   older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s),
+                   own_share * setting.own_ride.reach_m});
 }
 
 // The own window dates any ride of this device, unless it never shows the signal: the ride may then be older.
 // The pool's power shows a ride of all, and the ranges one of some. Only the ranges show one that the peers
 // made, or that had ended before the signal.
-double ride_reach_m(const integrity::OwnRide& own, double by_power_m, const Geometry& geometry) {
+double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry) {
   const double by_peers_m = std::max(by_power_m, geometry.ride_m);
   return std::max(own.is_dated ? std::min(own.reach_m, by_peers_m) : by_peers_m, geometry.peers_ride_m);
 }

@@ -14,11 +14,14 @@ inline constexpr double kWalkingMS = 2;
 integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky,
                             double offset_hz);
 
+// What that window leaves open about the setting's travel to the fix.
+OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, const std::optional<Sum>& pool);
+
 // Of a ride of the whole pool, by its power.
 double pool_ride_m(const Sum& pool, const Setting& setting);
 
 // The most that a ride adds to the way from the pool's signal to this device at the fix's instant.
-double ride_reach_m(const integrity::OwnRide& own, double by_power_m, const Geometry& geometry);
+double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry);
 
 // From the mean time of a sum's signal to the fix's instant.
 double signal_to_fix_s(const Sum& sum);

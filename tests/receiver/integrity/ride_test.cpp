@@ -61,7 +61,7 @@ TEST(OwnRide, ReachesAsFarAsEveryRideThatStartsOrStopsInTheWindow) {
 TEST(OwnRide, ASteadySignalLeavesLittleOpen) {
   std::mt19937_64 random(1);
   const OwnRide ride = own_ride(window_of(1, {}, random), 0);
-  EXPECT_TRUE(ride.is_dated);
+  EXPECT_LE(ride.older.speed_m_s, 40);
   EXPECT_LT(ride.reach_m, 15);
 }
 
@@ -74,14 +74,30 @@ TEST(OwnRide, LostSamplesLeaveTheirTimeOpen) {
 
 TEST(OwnRide, NoiseDatesNothing) {
   std::mt19937_64 random(1);
-  for (int trial = 0; trial < 300; ++trial) EXPECT_FALSE(own_ride(window_of(0, {}, random), 0).is_dated);
+  for (int trial = 0; trial < 300; ++trial)
+    EXPECT_EQ(own_ride(window_of(0, {}, random), 0).older.if_tuned_m_s, 100);
 }
 
 TEST(OwnRide, StrongSatellitesAcrossTheWayDoNotHideAnOlderRide) {
   std::mt19937_64 random(1);
   const OwnRide ride = own_ride(window_of(600, {100}, random), 0);
-  EXPECT_FALSE(ride.is_dated);
+  EXPECT_EQ(ride.older.if_tuned_m_s, 100);
   EXPECT_EQ(ride.reach_m, 100);
+}
+
+// The reference has the wrong velocity and the wrong clock rate, which cancel for a few satellites. The
+// device has never seen the others.
+TEST(OwnRide, SatellitesThatCloseAtOneSpeedDoNotHideAnOlderRide) {
+  for (const double closing : {-0.6, -0.3, 0.45}) {
+    std::mt19937_64 random(1);
+    std::vector<Prompts> satellites = window_of(0, {}, random);
+    for (const double north : {-0.7, -0.2, 0.3, 0.7}) {
+      Prompts& satellite = satellites.emplace_back(window_of(150, {}, random).front());
+      satellite.direction = {closing, north};
+    }
+    const OwnRide ride = own_ride(satellites, 0);
+    EXPECT_EQ(ride.older.speed_m_s, 100) << closing;
+  }
 }
 
 // The ride leaves a tenth of the power from its start on.
@@ -115,6 +131,15 @@ TEST(PoolRide, AWindowThatIsNotSteadyShowsNothing) {
   EXPECT_EQ(reach_m(0, -1), 100);
   EXPECT_EQ(reach_m(-1, 1), 100);
   EXPECT_LT(reach_m(0.2, -0.2), 25);
+}
+
+TEST(PoolRide, SidelobesBesideOneStrongSatelliteDoNotHideAnOlderRide) {
+  std::vector<Vec2> directions{Vec2::Zero()};
+  for (int s = 0; s < 8; ++s) directions.emplace_back(0.8 * std::cos(2.4 * s), 0.8 * std::sin(2.4 * s));
+  std::vector<Power> powers(directions.size(), {2, 2, 0.1});
+  EXPECT_LE(older_pool_ride_m_s(powers, directions), 40);
+  powers.front() = {900, 900, 0.1};
+  EXPECT_EQ(older_pool_ride_m_s(powers, directions), 100);
 }
 
 TEST(PoolRide, AFirstWindowsPowerShowsNothing) { EXPECT_EQ(PowerMonitor().usual(), kUnbounded); }

@@ -36,6 +36,16 @@ Ties::ByDirection Ties::along(const Vec2& way_m) const {
   return static_cast<float>(way_m.x()) * cosines_ + static_cast<float>(way_m.y()) * sines_;
 }
 
+// A ride only lengthens the error of a place that was right before it, so a later range limits that error at
+// earlier times too. A place that is new may have been fitted to the later range alone, and was then wrong by
+// the way that the ride went in between.
+double Ties::since_m(const Range& range) const {
+  const bool were_placed =
+      problem_.tracker.quality(range.from).continuous && problem_.tracker.quality(range.to).continuous;
+  const double since_s = until_s_ - range.dt_s;
+  return problem_.faults.ride_m_s * (were_placed ? std::max(since_s, 0.0) : std::abs(since_s));
+}
+
 // When the range was made, one end lay within a ring about the other. A move leaves the ring at its outer or
 // its inner circle, and the ride has gone on since.
 void Ties::add(const Range& range) {

@@ -23,10 +23,8 @@ class Ties {
   // directions start from the lever's, and are turned by `step` of the angle between two.
   Ties(const Problem& problem, const Doubts& doubts, double until_s, double untied_m, double step);
 
-  // How far the ride can have gone since the range was made.
-  double since_m(const Range& range) const {
-    return problem_.faults.ride_m_s * std::max(0.0, until_s_ - range.dt_s);
-  }
+  // How far the ride can have gone between the range and the time in question.
+  double since_m(const Range& range) const;
   // A range counts from the next follow().
   void add(const Range& range);
   void follow();
