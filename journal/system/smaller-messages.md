@@ -55,3 +55,10 @@ root of the budget. At 70 kbit/s that took good fixes from 52 to 71%, and `two-d
 
 One side effect was not foreseen. A forged grid used to be exactly as long as the honest one, and now it can be longer. A receiver
 now allots a peer the room that its messages really take.
+
+The simulator then let a forger pay for its honest length, which made the world kinder. A forger pays for what it sends. We first rounded
+its grid until it was as short as the honest one, but that moved a loud forgery's peaks by up to 80 m from the lie that they should tell. Left as they are, loud
+forgeries of noise took a forger to 157 kbit/s of 150. Its radio therefore reports the extra length as headers, and its own link makes room for it.
+
+The least rate that a multicast states had shrunk with the usual grid, to 240 bytes. The first strong grid after a tunnel then did not fit, and was lost
+for a second. The least rate is that of the longest grid, 292 bytes. A usual message takes 281, so this costs a full multicast link 3% of its peers.

@@ -7,6 +7,7 @@ namespace canopy::run {
 
 Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
   const std::optional<int> event = world_.device(id_).latest_event(world::EventKind::kForge, time_s);
+  if (!event) excess_bytes_ = 0;
   if (event && !sealer_) sealer_.emplace(id_, link::shared_keyring(network_key(world_), id_));
   const std::optional<link::Opened> opened = event ? sealer_->read(to, datagram) : std::nullopt;
   if (!opened || !opened->message) return {datagram.begin(), datagram.end()};
@@ -19,6 +20,7 @@ Bytes Forger::alter(DeviceId to, ByteView datagram, double time_s) {
     const Lie lie{world_, *event, id_, time_s, opposite ? -1.0 : 1.0};
     latest = {std::move(honest), link::encode_message(forge(lie, *opened->message), second)};
   }
+  excess_bytes_ = std::max(latest.forged.size(), latest.honest.size() + excess_bytes_) - latest.honest.size();
   return sealer_->seal(to, opened->header, latest.forged);
 }
 

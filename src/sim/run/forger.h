@@ -13,6 +13,8 @@ class Forger {
 
   // What goes on the air in place of `datagram`, which is for `to`, or for a group if that is 0.
   Bytes alter(DeviceId to, ByteView datagram, double time_s);
+  // The most by which a forgery of the present event has been longer than the honest datagram.
+  std::size_t excess_bytes() const { return excess_bytes_; }
 
  private:
   // A message goes to many peers, and is forged once for each face.
@@ -25,6 +27,7 @@ class Forger {
   const DeviceId id_;
   std::optional<link::Sealer> sealer_;
   std::array<Forged, 2> latest_;
+  std::size_t excess_bytes_ = 0;
 };
 
 }  // namespace canopy::run

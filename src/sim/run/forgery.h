@@ -15,7 +15,7 @@ struct Lie {
   double sign = 1;  // a two-faced forger tells half of its peers the opposite
 };
 
-// The result is as long as `message`, so the forger stays within its budget.
+// The result can be longer than `message`, since a grid's length depends on its content.
 link::Message forge(const Lie& lie, link::Message message);
 
 }  // namespace canopy::run

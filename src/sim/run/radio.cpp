@@ -14,11 +14,9 @@ bool later(const Arrival& a, const Arrival& b) { return a.at_s > b.at_s; }
 Radio::Radio(const world::World& world, DeviceId id, bool solo)
     : id_(id), forger_(world, id), link_(world, id), sensors_(world, id, link_, solo) {}
 
-// A forged datagram can be longer than the honest one. The forger's own link knows nothing of that, so it
-// pays for the honest one, and the receiver for what arrives.
 Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
   Bytes datagram = forger_.alter(to, honest, time_s);
-  const world::Transit transit = link_.send(to, honest.size(), time_s);
+  const world::Transit transit = link_.send(to, datagram.size(), time_s);
   return {.from = id_,
           .to = to,
           .sent_s = time_s,
@@ -29,7 +27,7 @@ Transmission Radio::send(DeviceId to, ByteView honest, double time_s) {
 
 Transmission Radio::send_to_group(hal::GroupId group, ByteView honest, double time_s) {
   Bytes datagram = forger_.alter(0, honest, time_s);
-  const std::optional<double> leaves_s = link_.send_to_group(honest.size(), time_s);
+  const std::optional<double> leaves_s = link_.send_to_group(datagram.size(), time_s);
   return {.from = id_,
           .to = group,
           .multicast = true,
@@ -37,6 +35,14 @@ Transmission Radio::send_to_group(hal::GroupId group, ByteView honest, double ti
           .transit = leaves_s ? world::Transit{1, {*leaves_s, 0}} : world::Transit{},
           .size = datagram.size(),
           .datagram = leaves_s ? std::move(datagram) : Bytes()};
+}
+
+// A forger pays for what it sends. Its link counts the forgeries' extra length as headers, and so stays
+// within its budget.
+hal::LinkOffer Radio::offer(double time_s) const {
+  hal::LinkOffer offer = link_.offer(time_s);
+  offer.header_bytes += forger_.excess_bytes();
+  return offer;
 }
 
 void Radio::set_groups(std::span<const hal::GroupId> groups) {

@@ -35,7 +35,7 @@ class Radio {
   Transmission send(DeviceId to, ByteView honest, double time_s);
   Transmission send_to_group(hal::GroupId group, ByteView honest, double time_s);
   void set_groups(std::span<const hal::GroupId> groups);
-  hal::LinkOffer offer(double time_s) const { return link_.offer(time_s); }
+  hal::LinkOffer offer(double time_s) const;
   // Nothing if the request did not go on the air.
   std::optional<Transmission> request_ranging(DeviceId peer, double time_s);
 

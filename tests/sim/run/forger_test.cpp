@@ -1,4 +1,4 @@
-// A forger's datagrams are authentic, as long as the true ones, and tell the lie that the event asks for.
+// A forger's datagrams are authentic, are paid for in full, and tell the lie that the event asks for.
 #include "run/forger.h"
 
 #include <gtest/gtest.h>
@@ -7,6 +7,7 @@
 #include "correlation/sky.h"
 #include "relative_nav/measurements/report.h"
 #include "run/keys.h"
+#include "run/radio.h"
 #include "world/envelope.h"
 
 namespace canopy::run {
@@ -49,12 +50,15 @@ class Forging {
   }
 
   device::Sky sky() const { return device::sky_at(world.flown_navigation(), grid.reference); }
-  link::Message heard_by(DeviceId to, double time_s = kNowS) {
+  Bytes datagram_to(DeviceId to) const {
     link::Header header;
     header.from = id;
     header.second = static_cast<std::uint32_t>(grid.reference.epoch);
-    const Bytes datagram = link::Sealer(id, link::shared_keyring(network_key(world), id))
-                               .seal(to, header, encode_message(honest, header.second));
+    return link::Sealer(id, link::shared_keyring(network_key(world), id))
+        .seal(to, header, encode_message(honest, header.second));
+  }
+  link::Message heard_by(DeviceId to, double time_s = kNowS) {
+    const Bytes datagram = datagram_to(to);
     const Bytes forged = forger.alter(to, datagram, time_s);
     EXPECT_LE(forged.size(), datagram.size() - payload(honest).size() + device::kMostGridBytes);
     return link::open_datagram(network_key(world), to, forged).value_or(link::Received{}).message;
@@ -102,6 +106,17 @@ TEST(Forger, ATwoFacedOneMovesItsReferenceBothWays) {
   const Vec3 offset = 60 * forging.world.event_direction(0);
   EXPECT_LT((forging.grid.reference.offset_to(forging.grid_heard_by(100).reference) - offset).norm(), 2);
   EXPECT_LT((forging.grid.reference.offset_to(forging.grid_heard_by(101).reference) + offset).norm(), 2);
+}
+
+TEST(Forger, ItsLinkPaysForTheLongerDatagramAndIsToldOfIt) {
+  const Forging forging(Forgery::kNoise, Forgery::kHonest);
+  Radio radio(forging.world, forging.id, false);
+  const Bytes honest = forging.datagram_to(1);
+  const std::size_t sent = radio.send(1, honest, kNowS).size;
+  ASSERT_GT(sent, honest.size());
+  const std::size_t header_bytes = hal::LinkOffer{}.header_bytes;
+  EXPECT_EQ(radio.link_bytes(static_cast<std::int64_t>(kNowS)), sent + header_bytes);
+  EXPECT_EQ(radio.offer(kNowS).header_bytes, header_bytes + sent - honest.size());
 }
 
 TEST(Forger, ForgersCountInTheEnvelopesFifth) {
