@@ -21,6 +21,25 @@ until the challenge stops. Adopting a sender's first session cancelled a challen
 a tenth of its first second's grids. And a clock that was 3 s behind looked recent but older than a new process, so it was waited
 out and never challenged.
 
+### Stamps from wrong clocks
+
+That left one replay of a multicast. A stamp from a clock that ran ahead looks recent when its time comes, and an old stamp looks recent to a
+receiver whose clock is behind by its age. Two clocks that agree prove nothing, since `bad_assist` can move a whole venue's. Only the time from the
+signal makes a stamp trustworthy, and nobody has that in a cold start, which is when messages are needed to find it.
+
+| Design | Verdict |
+|---|---|
+| Challenge every sender until both ends have the time | By our count, 30 s of airtime for 600 devices on one channel. |
+| Confirm the own clock by one echo from a peer | It trusts that peer, and fails where all the clocks are wrong together. |
+| Echo every listener's session in the multicast | 381 bytes for 127 listeners, and nothing for a listener that the sender does not hear. |
+| Hand on only the votes of an unproven message | A replay is still taken, and the pooled search needs the reports too. |
+| Cite multicasts that were just heard | Taken. It trusts no third device, and the number of proven senders grows about twelvefold each second. |
+
+In a mock crowd of 60 that starts without the time, the first second's messages are mostly refused, over 50 of 59 are taken in the second, and all in the third.
+Without the introduction at 0.3 s the first messages would have nothing to cite, which costs a second more. The citations at first pushed out the
+fifth message, because the rate falls after 2.5 s and the account still held their bytes. The price is a newcomer's first fix,
+which went from about 1 s to 2.4 s in `shared-air`, since its neighbours cite it only once their lists hold it.
+
 ## The claimed rank
 
 A link's priority was the better of the two ranks that its ends gave each other, so that a device at the edge of a crowd got peers.

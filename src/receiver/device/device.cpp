@@ -90,7 +90,8 @@ class Device::Core {
     const Tracker& tracker = navigator_.tracker();
     const Reference clock =
         tracker.knows_time() ? tracker.clock(clock_.epoch) : tracker.assisted(clock_.epoch);
-    return {now(), clock.middle_time() + clock.since_middle_s(now()), tracker.assistance().time_limit_s};
+    return {now(), clock.middle_time() + clock.since_middle_s(now()), tracker.assistance().time_limit_s,
+            tracker.knows_time()};
   }
 
   void take_readings() {

@@ -14,6 +14,9 @@ constexpr double kLongestTransitS = 1;
 constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
 // One peer's warnings count this seldom, so that a forger cannot keep a small group in doubt.
 constexpr LocalNs kWarningPeriodNs = 20 * kNsPerSecond;
+// A sender whose multicasts have cited nothing new for this long may not hear this device's neighbours, and
+// is challenged by unicast.
+constexpr LocalNs kCitationPatienceNs = 2500 * kNsPerMs;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
 
@@ -26,6 +29,13 @@ std::size_t hash_of(const Message& message, std::uint32_t second) {
 
 double age_s(const Header& header, const LinkTime& now) {
   return now.gps - gnss::GpsTime{header.second, header.fraction};
+}
+
+double trusted_doubt_s(const LinkTime& now) { return std::min(doubt_s(now), kMostDoubtS); }
+
+bool is_recent(const Header& header, const LinkTime& now) {
+  const double age = age_s(header, now);
+  return age > -trusted_doubt_s(now) && age < kOldestAgeS;
 }
 
 }  // namespace
@@ -51,19 +61,16 @@ Contact* Admission::admit(const Header& header, const LinkTime& now) {
   };
   LinkCounters& counters = end_.counters;
   if (end_.sealer.is_retired(header.second, stamp(now))) return refuse(counters.stale);
-  const double doubt = std::min(doubt_s(now), kMostDoubtS);
-  const double age = age_s(header, now);
-  const bool is_recent = age > -doubt && age < kOldestAgeS;
   Contact* contact = end_.roster.find_or_add(header.from);
   if (contact == nullptr) return refuse(counters.over_limit);
 
   // An earlier process of this device may have taken a multicast that is stamped before this one started.
-  const double before_start_s = age + doubt - end_.age_s(now);
+  const double before_start_s = age_s(header, now) + trusted_doubt_s(now) - end_.age_s(now);
   if (header.cast == Cast::kMulticast && before_start_s > 0 && !contact->guard.follows_echo(header)) {
     if (before_start_s > kLongestTransitS) greeter_.hear_undated(*contact, header, now.local);
     return refuse(counters.stale);
   }
-  const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent, now.local);
+  const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent(header, now), now.local);
   if (verdict == ReplayGuard::Verdict::kRepeated) return refuse(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kUndated) {
     greeter_.hear_undated(*contact, header, now.local);
@@ -107,10 +114,8 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
     ++count;
     return false;
   };
-  if (opened.header.cast == Cast::kUnicast) {
-    if (!contact.guard.follows_echo(opened.header)) return refuse(end_.counters.stale);
-    if (contact.granted.highest(now) == 0) return refuse(end_.counters.over_limit);
-  }
+  if (opened.header.cast == Cast::kUnicast && contact.granted.highest(now) == 0)
+    return refuse(end_.counters.over_limit);
   if (!contact.group.joined || !opened.message) return true;
   const std::size_t hash = hash_of(*opened.message, opened.header.second);
   return std::exchange(contact.message_hash, hash) != hash || refuse(end_.counters.repeated);
@@ -133,8 +138,14 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   Contact* contact = admit(header, now);
   if (contact == nullptr) return std::nullopt;
 
+  bool is_new = contact->guard.follows_echo(header);
   if (header.cast == Cast::kMulticast) {
-    contact->challenge_at.reset();
+    is_new = multicast_.prove_new(*contact, header, is_recent(header, now), now);
+    if (is_new) {
+      contact->challenge_at.reset();
+    } else if (opened->message && now.local - *contact->group.unproven_since > kCitationPatienceNs) {
+      greeter_.challenge(*contact, header, now.local);
+    }
     if (header.terms.ranging == 0) discovery_.hear_newcomer();
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
   } else {
@@ -148,7 +159,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     unicast_.take_terms(*contact, header, overdue_s, now.local);
   }
   is_greeted_ = is_greeted_ || !opened->message;
-  if (!opened->message || !is_usable(*contact, *opened, now.local)) return std::nullopt;
+  if (opened->message && !is_new) ++end_.counters.stale;
+  if (!opened->message || !is_new || !is_usable(*contact, *opened, now.local)) return std::nullopt;
   contact->message_at = now.local;
   ++end_.counters.accepted;
   return Received{header.from, std::move(*opened->message)};

@@ -51,6 +51,10 @@ void Greeter::hear_undated(Contact& contact, const Header& header, LocalNs now) 
     contact.echo = header.challenge;
     contact.owed_echo = true;
   }
+  challenge(contact, header, now);
+}
+
+void Greeter::challenge(Contact& contact, const Header& header, LocalNs now) {
   if (header.cast == Cast::kUnicast) {
     contact.challenge_at = now;
   } else if (!contact.challenge_at) {

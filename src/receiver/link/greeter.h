@@ -15,6 +15,8 @@ class Greeter {
   void hear(Contact& contact, const Header& header, LocalNs now);
   // From an authentic datagram that may be a replay, or come from a sender whose clock differs.
   void hear_undated(Contact& contact, const Header& header, LocalNs now);
+  // Challenges the sender of a datagram that is not known to be new.
+  void challenge(Contact& contact, const Header& header, LocalNs now);
   // Sends what is due. Call at every step.
   void greet(const LinkTime& now);
   // Tells every peer of a change at once.

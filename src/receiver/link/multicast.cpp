@@ -1,5 +1,7 @@
 #include "link/multicast.h"
 
+#include <utility>
+
 namespace canopy::link {
 namespace {
 
@@ -7,8 +9,8 @@ namespace {
 // and states no less in its first seconds, when its messages change most.
 constexpr int kFirstDemand = 456;
 constexpr LocalNs kStartingNs = 2500 * kNsPerMs;
-// A grid of three systems alone. No device states less, so the first grid after a tunnel needs no notice.
-constexpr int kLeastDemand = 240;
+// The longest grid alone, signed. No device states less, so the first grid after a tunnel needs no notice.
+constexpr int kLeastDemand = 292;
 // A stated rate has reached its receivers, and they have made room, after this long.
 constexpr LocalNs kNoticeNs = 700 * kNsPerMs;
 constexpr std::size_t kStatementsKept = 4;
@@ -21,6 +23,9 @@ constexpr LocalNs kDeadLinkNs = 5 * kNsPerSecond;
 constexpr LocalNs kRetryNs = 20 * kNsPerSecond;
 // A process that is younger than this sends no message, since the one before it may have sent this second's.
 constexpr double kLeastAgeS = 0.6;
+// A process introduces itself at this age, so that introductions stay within the first rate in any crash
+// loop.
+constexpr double kIntroductionAgeS = 0.3;
 
 bool is_silent(const Contact& contact, LocalNs now) {
   const Subscription& group = contact.group;
@@ -44,6 +49,27 @@ void Multicast::take_terms(Contact& contact, const Header& header, LocalNs now) 
   group.silent_at = kLongAgo;
   group.demand = header.terms.demand;
   group.rangings = header.terms.ranging;
+}
+
+bool Multicast::prove_new(Contact& contact, const Header& header, bool is_recent, const LinkTime& now) {
+  ReplayGuard& guard = contact.guard;
+  if (!guard.follows_citation(header) && citations_.cites_new(header, now.local)) guard.note_citation(header);
+  const bool is_new = (is_recent && header.is_signal_time && now.is_from_signal) ||
+                      guard.follows_echo(header) || guard.follows_citation(header);
+  if (is_new) citations_.note_new(header, now.local);
+  Subscription& group = contact.group;
+  Citations::note_heard(group, header, now.local);
+  group.unproven_since = is_new ? std::nullopt : std::optional(group.unproven_since.value_or(now.local));
+  return is_new;
+}
+
+bool Multicast::is_starting(LocalNs now) const { return now - started_at_.value_or(now) < kStartingNs; }
+
+bool Multicast::needs_citation(const LinkTime& now) const {
+  return (is_starting(now.local) && !now.is_from_signal) ||
+         std::ranges::any_of(end_.roster.subscriptions(), [&](const Contact* contact) {
+           return contact->group.unproven_since && contact->group.is_heard(now.local);
+         });
 }
 
 bool Multicast::works(LocalNs now) const {
@@ -149,14 +175,23 @@ void Multicast::join_groups() {
 void Multicast::publish(std::span<const Bytes> bodies, const LinkTime& now) {
   offered_.offer(now.local, end_.wire_bytes(Cast::kMulticast, bodies.front().size()));
   started_at_ = started_at_.value_or(now.local);
-  const bool starting = now.local - *started_at_ < kStartingNs;
-  demand_ = std::max(offered_.bytes_s(now.local), starting ? kFirstDemand : kLeastDemand);
+  demand_ = std::max(offered_.bytes_s(now.local), is_starting(now.local) ? kFirstDemand : kLeastDemand);
   if (!end_.offer.multicast || end_.age_s(now) < kLeastAgeS) return;
   for (const Bytes& body : bodies) {
     if (send_within_rate(body, now)) return;
   }
   // At least the new rate must get out.
   send_within_rate({}, now);
+}
+
+void Multicast::introduce(const LinkTime& now) {
+  if (is_introduced_ || end_.age_s(now) < kIntroductionAgeS) return;
+  is_introduced_ = true;
+  if (now.is_from_signal) return;
+  demand_ = std::max(demand_, kFirstDemand);
+  send_terms(now);
+  // The introduction comes out of the first message's second, and not out of the lower rate of later ones.
+  introduction_bytes_ = std::exchange(used_, {}).since(kLongAgo);
 }
 
 void Multicast::send_terms(const LinkTime& now) {
@@ -174,22 +209,37 @@ int Multicast::notified_demand(LocalNs now) const {
 }
 
 bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
-  const int bytes = end_.wire_bytes(Cast::kMulticast, body.size());
   const int rate = std::min(notified_demand(now.local), end_.budget.capacity());
   // Receivers fill their budgets by the rates, so a quiet past leaves no room for a burst.
-  if (bytes > rate + kGrowthBytes) return false;
-  if (used_.since(window_start(now)) + bytes > kWindowSeconds * rate + kGrowthBytes) return false;
-  used_.add(now.local, bytes);
+  const int spare =
+      std::min(rate - introduction_bytes_, kWindowSeconds * rate - used_.since(window_start(now))) +
+      kGrowthBytes - end_.wire_bytes(Cast::kMulticast, body.size());
+  if (spare < 0) return false;
+  Header header = end_.next_header(Cast::kMulticast,
+                                   {.demand = demand_, .ranging = end_.budget.rangings_per_second()}, now);
+  if (spare > 0) {
+    header.asks_citation = needs_citation(now);
+    // A multicast without a message is sent out of turn, so it stays short.
+    const std::size_t most = body.empty() ? 0 : std::min((spare - 1) / kDigestBytes, kMostCited);
+    header.cited =
+        Citations::choose(end_.roster.subscriptions(), end_.self, header.asks_citation, most, now.local);
+  }
+  introduction_bytes_ = 0;
+  // The first rate has room for the citations of the first seconds.
+  const std::size_t citation_bytes = is_starting(now.local) ? 0 : header.handshake_bytes();
+  used_.add(now.local, end_.wire_bytes(Cast::kMulticast, body.size() + citation_bytes));
   stated_.emplace_back(now.local, demand_);
   if (stated_.size() > kStatementsKept) stated_.erase(stated_.begin());
-  send(end_.self, {.demand = demand_, .ranging = end_.budget.rangings_per_second()}, body, now);
+  send(end_.self, std::move(header), body, now);
   return true;
 }
 
-void Multicast::send(hal::GroupId group, const Terms& terms, ByteView body, const LinkTime& now) {
-  const Bytes datagram = end_.sealer.seal(group, end_.next_header(Cast::kMulticast, terms, now), body);
+void Multicast::send(hal::GroupId group, Header header, ByteView body, const LinkTime& now) {
+  header.is_signal_time = now.is_from_signal;
+  const Bytes datagram = end_.sealer.seal(group, header, body);
   if (datagram.empty()) return;
-  end_.budget.charge(now.local, end_.wire_bytes(Cast::kMulticast, body.size()));
+  citations_.note_new(header, now.local);
+  end_.budget.charge(now.local, static_cast<int>(datagram.size() + end_.offer.header_bytes));
   end_.network.send_to_group(group, datagram);
   ++end_.counters.sent;
 }

@@ -2,6 +2,7 @@
 // afford, so nothing reaches it unasked.
 #pragma once
 
+#include "link/citations.h"
 #include "link/demand.h"
 #include "link/endpoint.h"
 
@@ -13,6 +14,10 @@ class Multicast {
 
   // From an authentic, fresh datagram of a group that it has joined.
   void take_terms(Contact& contact, const Header& header, LocalNs now);
+  // Whether an authentic multicast that the replay guard has taken is known to be new. A recent stamp shows
+  // that only if both devices have the time from the signal, since any other clock may be wrong by any
+  // amount.
+  bool prove_new(Contact& contact, const Header& header, bool is_recent, const LinkTime& now);
   // Whether the link offers multicast and delivers it. An access point may filter it.
   bool works(LocalNs now) const;
   void replan() { plan_is_old_ = true; }
@@ -27,9 +32,11 @@ class Multicast {
   void publish(std::span<const Bytes> bodies, const LinkTime& now);
   // Tells the group of a change at once.
   void send_terms(const LinkTime& now);
+  // Call at every step. A new process that lacks the time gives its neighbours a multicast to cite.
+  void introduce(const LinkTime& now);
   // It states no rate, and the first offers no ranging either.
   void send_beacon(bool first, const LinkTime& now) {
-    send(hal::kDiscoveryGroup, {.ranging = first ? 0 : 1}, {}, now);
+    send(hal::kDiscoveryGroup, end_.next_header(Cast::kMulticast, {.ranging = first ? 0 : 1}, now), {}, now);
   }
 
  private:
@@ -39,10 +46,15 @@ class Multicast {
   void join_groups();
   // The rate that receivers have had time to allow for.
   int notified_demand(LocalNs now) const;
+  bool is_starting(LocalNs now) const;
+  bool needs_citation(const LinkTime& now) const;
   bool send_within_rate(ByteView body, const LinkTime& now);
-  void send(hal::GroupId group, const Terms& terms, ByteView body, const LinkTime& now);
+  void send(hal::GroupId group, Header header, ByteView body, const LinkTime& now);
 
   Endpoint& end_;
+  Citations citations_;
+  bool is_introduced_ = false;
+  int introduction_bytes_ = 0;  // until the first message has paid for them
   Demand offered_;
   std::optional<LocalNs> started_at_;
   int demand_ = 0;

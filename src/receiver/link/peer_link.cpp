@@ -215,6 +215,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
     if (state.discovery.take_changed()) state.merge_neighbours();
   }
   state.plan(now);
+  state.multicast.introduce(now);
   state.warn_of_crowd(now);
   state.greeter.greet(now);
   if (end.counters.sent != sent_before) end.network.flush();

@@ -28,6 +28,7 @@ struct LinkTime {
   LocalNs local = 0;
   gnss::GpsTime gps;  // links hold however wrong it is, except around a roll of the keys
   double limit_s = 0;
+  bool is_from_signal = false;  // otherwise it is the assistance's, which may be wrong by more than its limit
 };
 
 using DistanceOf = std::function<std::optional<double>(DeviceId)>;

@@ -26,6 +26,10 @@ ReplayGuard::Verdict ReplayGuard::admit(const Header& header, bool is_recent, Lo
   const bool is_recent_by_sender = static_cast<double>(zero_at - zero_at_) < kOldestAgeS * kNsPerSecond;
   if (!echoes && !is_recent && !is_recent_by_sender) return Verdict::kUndated;
   if (!take_counter(header.counter)) return Verdict::kRepeated;
+  // What ends a long silence may have been held back, and be stamped by a clock that has since run ahead.
+  if (is_new_session || static_cast<double>(now - admitted_at_) > kOldestAgeS * kNsPerSecond)
+    cited_counter_.reset();
+  admitted_at_ = now;
   if (echoes && !echoed_) echoed_ = {header.counter, challenge_};
   // A datagram that is recent, but not by the sender's clock, shows that clock to have stepped back.
   zero_at_ = is_recent_by_sender ? std::min(zero_at_, zero_at) : zero_at;

@@ -26,6 +26,12 @@ class ReplayGuard {
     return echoed_ && session_ == header.session &&
            (header.counter >= echoed_->counter || header.echo == echoed_->challenge);
   }
+  // The datagram, which admit() has taken, is known to be new by what it cites.
+  void note_citation(const Header& header) { cited_counter_ = cited_counter_.value_or(header.counter); }
+  // Whether a datagram that admit() has taken was sent no earlier than such a one.
+  bool follows_citation(const Header& header) const {
+    return cited_counter_ && header.counter >= *cited_counter_;
+  }
   // Whether the sender's present session has echoed a challenge.
   bool has_echoed() const { return echoed_.has_value(); }
   // The challenge to send. If the last one is used up or old, it takes `unused` and advances that.
@@ -41,10 +47,12 @@ class ReplayGuard {
   bool take_counter(std::uint32_t counter);
 
   std::optional<std::uint32_t> session_;
-  std::array<std::int32_t, 8> highest_{};  // counters; anything below them all counts as repeated
-  std::optional<Echo> echoed_;             // the first of the session
-  LocalNs zero_at_ = 0;                    // when the session's clock read zero, at the latest
-  std::uint32_t newest_second_ = 0;        // of any session
+  std::array<std::int32_t, 8> highest_{};       // counters; anything below them all counts as repeated
+  std::optional<Echo> echoed_;                  // the first of the session
+  std::optional<std::uint32_t> cited_counter_;  // of the first after a silence to cite a new multicast
+  LocalNs admitted_at_ = kLongAgo;
+  LocalNs zero_at_ = 0;              // when the session's clock read zero, at the latest
+  std::uint32_t newest_second_ = 0;  // of any session
   std::uint32_t challenge_ = 0;
   LocalNs challenged_at_ = kLongAgo;
 };

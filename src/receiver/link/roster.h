@@ -39,6 +39,12 @@ struct Subscription {
   LocalNs silent_at = kLongAgo;  // when it was left for its silence
   int demand = 0;                // as last stated
   int rangings = 0;              // a second, that the neighbour can answer
+  // Of its latest multicast, which this device may cite.
+  std::uint32_t digest = 0;
+  LocalNs digest_at = kLongAgo;
+  bool asks_citation = false;
+  LocalNs cited_at = kLongAgo;            // when this device last cited it
+  std::optional<LocalNs> unproven_since;  // since when its multicasts have not been known to be new
 
   bool is_heard(LocalNs now) const { return now - heard_at < kLeaseNs; }
 };

@@ -17,7 +17,8 @@ constexpr unsigned kCounterBits = 23;
 constexpr unsigned kRankBits = 4;
 constexpr unsigned kRangingBits = 5;
 constexpr unsigned kRateBits = 8;
-constexpr unsigned kFractionBits = 8;
+constexpr unsigned kFractionBits = 7;
+constexpr unsigned kCitedCountBits = 7;
 
 // A message's first byte starts with one of these, or with the number of its grid's part after them.
 constexpr unsigned kPartBits = 4;
@@ -111,6 +112,28 @@ void get_unicast_terms(BitReader& in, Header& header) {
   if (has_echo) header.echo = in.get(8 * kChallengeBytes);
 }
 
+void put_multicast_terms(BitWriter& out, const Header& header) {
+  const bool has_citations = header.asks_citation || !header.cited.empty();
+  out.put(saturate<std::uint8_t>(std::floor(header.fraction * (1U << kFractionBits))), kFractionBits);
+  out.put_flag(header.is_signal_time);
+  out.put_flag(has_citations);
+  if (!has_citations) return;
+  out.put_flag(header.asks_citation);
+  out.put(header.cited.size(), kCitedCountBits);
+  for (const std::uint32_t digest : header.cited) out.put(digest, 8 * kDigestBytes);
+}
+
+void get_multicast_terms(BitReader& in, Header& header) {
+  header.fraction = static_cast<double>(in.get(kFractionBits)) / (1U << kFractionBits);
+  header.is_signal_time = in.get_flag();
+  if (!in.get_flag()) return;
+  header.asks_citation = in.get_flag();
+  const std::uint64_t count = in.get(kCitedCountBits);
+  if (count > kMostCited) return in.fail();
+  header.cited.resize(count);
+  for (std::uint32_t& digest : header.cited) digest = static_cast<std::uint32_t>(in.get(8 * kDigestBytes));
+}
+
 }  // namespace
 
 Bytes encode_message(const Message& message, std::uint32_t second) {
@@ -169,7 +192,7 @@ void put_secret_part(Bytes& datagram, const Header& header, ByteView body) {
   if (header.cast == Cast::kUnicast) {
     put_unicast_terms(out, header);
   } else {
-    out.put(saturate<std::uint8_t>(std::floor(header.fraction * (1U << kFractionBits))), kFractionBits);
+    put_multicast_terms(out, header);
   }
   ByteWriter(datagram).put_bytes(body);
 }
@@ -207,7 +230,7 @@ std::optional<Opened> decode(const Header& clear, ByteView secret) {
   if (header.cast == Cast::kUnicast) {
     get_unicast_terms(in, header);
   } else {
-    header.fraction = static_cast<double>(in.get(kFractionBits)) / (1U << kFractionBits);
+    get_multicast_terms(in, header);
   }
   if (!in.ok()) return std::nullopt;
   if (in.rest().empty()) return opened;

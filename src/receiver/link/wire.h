@@ -15,6 +15,8 @@ inline constexpr int kRangingSteps = 32;  // in one exchange a second
 inline constexpr std::uint32_t kCounterMask = (1U << 23) - 1;
 inline constexpr std::size_t kChallengeBytes = 3;
 inline constexpr std::uint32_t kChallengeMask = (1U << 8 * kChallengeBytes) - 1;
+inline constexpr std::size_t kDigestBytes = 4;
+inline constexpr std::size_t kMostCited = 12;
 inline constexpr std::size_t kTagBytes = 16;
 inline constexpr std::size_t kSignatureBytes = 64;
 
@@ -51,9 +53,15 @@ struct Header {
   // In a unicast: a number that the receiver is to send back, and the receiver's own number sent back.
   std::optional<std::uint32_t> challenge{};
   std::optional<std::uint32_t> echo{};
+  // In a multicast: whether the stamp is from the satellites' signal, the digests of multicasts that the
+  // sender has just heard, and whether it needs its own to be cited. link/citations.h explains the last two.
+  bool is_signal_time = false;
+  std::vector<std::uint32_t> cited{};
+  bool asks_citation = false;
 
   std::size_t handshake_bytes() const {
-    return (challenge ? kChallengeBytes : 0) + (echo ? kChallengeBytes : 0);
+    return (challenge ? kChallengeBytes : 0) + (echo ? kChallengeBytes : 0) +
+           (asks_citation || !cited.empty() ? 1 + kDigestBytes * cited.size() : 0);
   }
 };
 
@@ -87,7 +95,7 @@ std::optional<Sealed> split(ByteView datagram);
 // From the decrypted secret part. Nothing if it is malformed.
 std::optional<Opened> decode(const Header& clear, ByteView secret);
 
-// The size of a datagram with this body and no challenge or echo, without IP and UDP headers.
+// The size of a datagram with this body and no challenge, echo or citation, without IP and UDP headers.
 int datagram_bytes(Cast cast, DeviceId from, std::size_t body_bytes);
 
 }  // namespace canopy::link

@@ -34,13 +34,17 @@ class LoneLink : public ::testing::Test, public hal::Network {
     link->set_budget(300);
   }
   LinkTime now() const {
-    return {tick * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0} + (0.1 * tick + own_error_s), 0.02};
+    return {tick * 100 * kNsPerMs, gnss::GpsTime{kStartSecond, 0} + (0.1 * tick + own_error_s), 0.02,
+            own_error_s == 0};
   }
   // Of a neighbour that wants the link.
   Header header_of(DeviceId from = kPeer) {
     const Terms terms{.wanted = true, .hearing = true, .rank = 0, .demand = 300, .grant = 300, .ranging = 8};
     const gnss::GpsTime time = gnss::GpsTime{kStartSecond, 0} + (0.1 * tick + peer_error_s);
-    return {from, session, ++counter, static_cast<std::uint32_t>(time.seconds), terms, cast, time.fraction};
+    Header header{from,  session, ++counter,    static_cast<std::uint32_t>(time.seconds),
+                  terms, cast,    time.fraction};
+    header.is_signal_time = peer_error_s == 0;
+    return header;
   }
   Bytes sealed(const Header& header, const NetworkKey& key = kKey, DeviceId to = kSelf) const {
     return Sealer(header.from, shared_keyring(key, header.from))

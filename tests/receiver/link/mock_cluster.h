@@ -77,6 +77,7 @@ class MockCluster {
 
   hal::LinkOffer offer;  // of devices that are added from now on
   double kbit_s = 300;   // likewise
+  bool has_signal_time = true;
   bool filters_multicast = false;
   bool knows_distances = false;  // every link is told those of all its neighbours
   std::function<Keyring(DeviceId)> keyring_of = certified;

@@ -34,6 +34,44 @@ TEST_F(LinkMulticast, SixtyDevicesAllHearEachOtherInTheirFirstSecondWithOneDatag
   EXPECT_EQ(cluster.node(1).link->rangings_per_second(), 8);
 }
 
+TEST_F(LinkMulticast, ACrowdWithoutTheTimeProvesItsMulticastsNewInItsThirdSecondWithNoUnicast) {
+  cluster.has_signal_time = false;
+  cluster.loss = 0;
+  cluster.add(60);
+  cluster.run(2.2);
+  EXPECT_GE(median(), 50);
+  cluster.run(1);
+  EXPECT_EQ(fewest(), 59);
+  for (int second = 3; second < 8; ++second) {
+    cluster.run(1);
+    EXPECT_EQ(fewest(), 59) << second;
+  }
+  EXPECT_EQ(cluster.node(1).link->counters().sent, 9);
+}
+
+TEST_F(ThinMulticast, ADeviceThatRestartsWithoutTheTimeHearsItsPeersInItsSecondSecond) {
+  cluster.has_signal_time = false;
+  cluster.loss = 0;
+  const std::vector<Node*> nodes = cluster.add(20);
+  cluster.run(20);
+  cluster.start(*nodes[0]);
+  cluster.run(2.2);
+  EXPECT_EQ(fewest(), 19);
+}
+
+TEST_F(ThinMulticast, CrashLoopsWithoutTheTimeHoldTheBudget) {
+  cluster.has_signal_time = false;
+  const std::vector<Node*> nodes = cluster.add(30);
+  for (const double period_s : {0.4, 0.7, 1.0, 1.3, 2.0}) {
+    for (int start = 0; start * period_s < 6; ++start) {
+      for (Node* node : std::span(nodes).first(20)) cluster.start(*node);
+      cluster.run(period_s);
+    }
+  }
+  cluster.run(3.2);
+  EXPECT_GE(median(), kPlaces - 7);
+}
+
 TEST_F(ThinMulticast, SixHundredNeighbours) {
   cluster.add(600);
   cluster.run(6.2);
@@ -68,7 +106,7 @@ TEST_F(ThinMulticast, MessagesThatGrowAllAtOnceUnderHeavyLossCostNoGridAndHoldTh
   cluster.loss = 0.5;
   cluster.add(50);
   cluster.run(8.2);
-  cluster.grid_bytes = 128;  // a grid of three systems under strong signal
+  cluster.grid_bytes = 190;
   for (int second = 0; second < 8; ++second) {
     cluster.run(1);
     EXPECT_GE(median(), 8) << second;

@@ -24,7 +24,7 @@ class LinkReplay : public LoneLink, public ::testing::WithParamInterface<Cast> {
     return recorded;
   }
   // Offers the datagrams one at a time, too slowly for the limit on a sender's rate.
-  std::size_t replay(const std::vector<Bytes>& recorded) {
+  std::size_t replay(std::span<const Bytes> recorded) {
     std::size_t count = 0;
     for (const Bytes& datagram : recorded) count += deliver({datagram}) + deliver({});
     return count;
@@ -121,6 +121,32 @@ TEST_P(LinkReplay, AClockThatIsWrongByAnyAmountKeepsNoOneOutAndLetsNoReplayIn) {
   restart();
   talk(5);
   EXPECT_EQ(accepted, 1);
+}
+
+TEST_P(LinkReplay, FailsAtTheTimeThatASendersFastClockNamed) {
+  peer_error_s = 60;
+  const std::vector<Bytes> recorded = talk(12);
+  ASSERT_EQ(accepted, 1);
+  restart();
+  link->set_neighbours(std::array{kPeer});
+  wait(45);
+  for (int second = 0; second < 25; ++second) {
+    EXPECT_EQ(replay(std::span(recorded).subspan(std::clamp(second - 3, 0, 11), 1)), 0) << second;
+    tick += 8;
+  }
+}
+
+TEST_P(LinkReplay, FailsAtAReceiverWhoseClockIsBehindByItsAge) {
+  const std::vector<Bytes> recorded = talk(12);
+  ASSERT_EQ(accepted, 1);
+  wait(45);
+  own_error_s = -60;
+  restart();
+  link->set_neighbours(std::array{kPeer});
+  for (int second = 0; second < 25; ++second) {
+    EXPECT_EQ(replay(std::span(recorded).subspan(std::clamp(second - 4, 0, 11), 1)), 0) << second;
+    tick += 8;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Casts, LinkReplay, ::testing::Values(Cast::kUnicast, Cast::kMulticast));
