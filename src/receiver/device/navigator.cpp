@@ -129,7 +129,9 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
 
 // The monitor reads all of the own signal, durable or not. It can widen a bound or narrow one, and moves no
 // fix.
-void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, const link::Sample& sample) {
+void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
+                               std::span<const relative_nav::SkyPosition> places,
+                               const link::Sample& sample) {
   std::optional<Monitor::Own> own;
   own_ride_ = {};
   if (const NamedGrid* const whole = parts_.sum(parts_.count())) {
@@ -142,8 +144,8 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox, const
                                : tracker().assistance().time_limit_s;
     own.emplace(Monitor::Own{*whole, steering_.sky(looked), limit_s, knows_time});
   }
-  monitor_.update(
-      {clock, steering_.sky(clock), inbox.all_grids(), own, neighbourhood_, tracker().carried_m_s(), sample});
+  monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), places, own, neighbourhood_,
+                   tracker().carried_m_s(), sample});
 }
 
 Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_parts,
@@ -154,10 +156,10 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
   instant_ = clock.middle;
   choose_grids(inbox, own_is_durable);
   const Sky& seen = steering_.sky(clock);
-  neighbourhood_.solve(
-      instant_, clock.local_at(1),
-      tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{});
-  update_monitor(clock, inbox, sample);
+  const std::vector<relative_nav::SkyPosition> places =
+      tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{};
+  neighbourhood_.solve(instant_, clock.local_at(1), places);
+  update_monitor(clock, inbox, places, sample);
   fusion_ = steering_.fuse(input(), inbox);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};

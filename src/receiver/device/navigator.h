@@ -64,7 +64,8 @@ class Navigator {
  private:
   FusionInput input() const;
   void choose_grids(const Inbox& inbox, bool own_is_durable);
-  void update_monitor(const Reference& clock, const Inbox& inbox, const link::Sample& sample);
+  void update_monitor(const Reference& clock, const Inbox& inbox,
+                      std::span<const relative_nav::SkyPosition> places, const link::Sample& sample);
   hal::Reason objection(const Fusion& fusion);
 
   Settings settings_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gnss/geodesy.h"
+#include "integrity/layout_fit.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
@@ -14,8 +15,6 @@ constexpr double kAgreementSigmas = 3;
 constexpr double kLeastAgreementM = 2 * kOneSystem.echo_scatter_m;
 // Ranges may place two devices this much nearer than they are.
 constexpr double kApartM = 0.8 * kEnvelope.repeater_baseline_m;
-// Neither fit is believed beyond the error of the ranges.
-constexpr double kLeastVarianceM2 = 4;
 // Of one search for devices that stand apart: about a millisecond.
 constexpr int kMostSteps = 10'000;
 
@@ -42,11 +41,31 @@ bool any_apart(std::span<const RangedPlace* const> places, std::size_t count, in
   return false;
 }
 
+// How far noise and echoes can move a place whose fit gives it this deviation.
+double agreement_m(double sigma_m) { return std::max(kLeastAgreementM, kAgreementSigmas * sigma_m); }
+
+// The devices that have both a signal's place and a place in the layout.
+std::vector<StrongDevice> laid_out(std::span<const StrongDevice> devices) {
+  std::vector<StrongDevice> known;
+  std::ranges::copy_if(devices, std::back_inserter(known),
+                       [](const StrongDevice& device) { return device.signal && device.ranged.layout_m; });
+  return known;
+}
+
+std::vector<PlacePair> pairs_of(std::span<const StrongDevice> known) {
+  const Vec3 origin = known.front().signal->ecef;
+  const Mat3 to_enu = gnss::enu_from_ecef(gnss::to_geodetic(origin));
+  std::vector<PlacePair> pairs;
+  pairs.reserve(known.size());
+  for (const StrongDevice& device : known)
+    pairs.push_back({to_enu.topRows<2>() * (device.signal->ecef - origin), *device.ranged.layout_m});
+  return pairs;
+}
+
 }  // namespace
 
 bool agree(const SignalPlace& a, const SignalPlace& b) {
-  return (a.ecef - b.ecef).norm() <
-         std::max(kLeastAgreementM, kAgreementSigmas * std::hypot(a.sigma_m, b.sigma_m));
+  return (a.ecef - b.ecef).norm() < agreement_m(std::hypot(a.sigma_m, b.sigma_m));
 }
 
 bool are_far_apart(const SignalPlace& a, const SignalPlace& b) {
@@ -66,33 +85,31 @@ bool may_stand_apart(std::span<const StrongDevice> group, std::size_t count) {
 }
 
 double log_odds_of_sound(std::span<const StrongDevice> group) {
-  std::vector<StrongDevice> known;
-  std::ranges::copy_if(group, std::back_inserter(known), [](const StrongDevice& receiver) {
-    return receiver.signal && receiver.ranged.layout_m;
-  });
+  const std::vector<StrongDevice> known = laid_out(group);
   if (known.size() < 2) return 0;
-  const auto count = static_cast<Eigen::Index>(known.size());
-  const Vec3 origin = known.front().signal->ecef;
-  const Mat3 to_enu = gnss::enu_from_ecef(gnss::to_geodetic(origin));
-  Eigen::Matrix2Xd signals_m(2, count);
-  Eigen::Matrix2Xd layout_m(2, count);
-  for (Eigen::Index i = 0; const StrongDevice& receiver : known) {
-    signals_m.col(i) = to_enu.topRows<2>() * (receiver.signal->ecef - origin);
-    layout_m.col(i++) = *receiver.ranged.layout_m;
-  }
-  signals_m.colwise() -= signals_m.rowwise().mean().eval();
-  layout_m.colwise() -= layout_m.rowwise().mean().eval();
-
-  // The best rotation of the layout, as it is and mirrored.
-  const Mat2 cross = signals_m * layout_m.transpose();
-  const double match_m2 = std::max(std::hypot(cross(0, 0) + cross(1, 1), cross(0, 1) - cross(1, 0)),
-                                   std::hypot(cross(0, 0) - cross(1, 1), cross(0, 1) + cross(1, 0)));
-  const auto freedom = static_cast<double>(2 * count - 3);
-  const double one_place_m2 = signals_m.squaredNorm() + freedom * kLeastVarianceM2;
-  const double own_places_m2 = one_place_m2 + layout_m.squaredNorm() - 2 * match_m2;
-  const double odds = freedom / 2 * std::log(one_place_m2 / own_places_m2);
+  const double odds = fit_layout(pairs_of(known)).log_odds;
   // Noise can take the shape of a huddle, which says nothing of those who stand apart.
   return odds <= 0 || may_stand_apart(known, 2) ? odds : 0;
+}
+
+std::optional<std::vector<DeviceId>> find_off_layout(std::span<const StrongDevice> devices) {
+  const std::vector<StrongDevice> known = laid_out(devices);
+  if (known.size() < kEnvelope.sound_neighbours) return std::nullopt;
+  const std::vector<PlacePair> pairs = pairs_of(known);
+  const LayoutFit majority = fit_majority(pairs);
+  std::vector<PlacePair> on_layout;
+  std::vector<DeviceId> off_layout;
+  for (std::size_t i = 0; i < known.size(); ++i) {
+    const double sigma_m = std::hypot(known[i].signal->sigma_m, known[i].ranged.layout_sigma_m);
+    if (majority.miss_m(pairs[i]) < agreement_m(sigma_m))
+      on_layout.push_back(pairs[i]);
+    else
+      off_layout.push_back(known[i].ranged.device);
+  }
+  if (on_layout.size() <= off_layout.size() ||
+      fit_layout(on_layout).log_odds < least_log_odds(on_layout.size(), known.size(), kRareRisk))
+    return std::nullopt;
+  return off_layout;
 }
 
 }  // namespace canopy::integrity

@@ -3,6 +3,7 @@
 
 #include <limits>
 #include <optional>
+#include <vector>
 
 #include "base/types.h"
 
@@ -22,6 +23,7 @@ struct RangedPlace {
   double up_m = 0;
   double reach_m = std::numeric_limits<double>::infinity();  // from this device at most, failing a layout
   double layout_sigma_m = 0;
+  bool is_drawn = true;  // the link listens to it, so that its grids are due
 };
 
 struct StrongDevice {
@@ -45,5 +47,9 @@ bool may_stand_apart(std::span<const StrongDevice> group, std::size_t count);
 // The log of the likelihood that the signals follow the ranges, over that of their coming from one place.
 // Each takes the variance that suits it best, so no model of the echoes enters.
 double log_odds_of_sound(std::span<const StrongDevice> group);
+
+// If most of these signals follow the ranges, beyond what one antenna's signal could do by chance, returns
+// the devices whose signals do not. It judges only devices that have both places.
+std::optional<std::vector<DeviceId>> find_off_layout(std::span<const StrongDevice> devices);
 
 }  // namespace canopy::integrity

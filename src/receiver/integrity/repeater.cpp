@@ -165,6 +165,26 @@ bool is_still_shared(const Group& seen) {
   return may_stand_apart(firm, 2) && log_odds_of_sound(firm) < kDecisiveOdds;
 }
 
+// A crowd whose signals follow its ranges is not under one antenna, whatever its silent neighbours hear. That
+// leaves the signals that are off the layout, and the strong ones that cannot be compared with it. Returns
+// none if the crowd's signals do not show this.
+std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> sightings,
+                                                    std::span<const RangedPlace> devices) {
+  Group compared;
+  std::vector<DeviceId> uncompared;
+  for (const Sighting& sighting : sightings) {
+    if (sighting.age > 0) continue;
+    const auto ranged = std::ranges::find(devices, sighting.device, &RangedPlace::device);
+    if (sighting.place && ranged != devices.end() && is_firm(*ranged))
+      compared.push_back({*ranged, sighting.place});
+    else if (is_strong(sighting.cn0_hz))
+      uncompared.push_back(sighting.device);
+  }
+  std::optional<std::vector<DeviceId>> unvouched = find_off_layout(compared);
+  if (unvouched) unvouched->insert(unvouched->end(), uncompared.begin(), uncompared.end());
+  return unvouched;
+}
+
 }  // namespace
 
 void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices,
@@ -186,10 +206,14 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
     return !findings.may_be_anybody && device.signal && !contains(findings.suspects, device.ranged.device);
   });
   under_ = std::move(findings.suspects);
+  const bool may_vouch =
+      state_ == Repeater::kPossible && findings.evidence == Evidence::kUndecided && !signals_.is_mixed();
+  unvouched_ = may_vouch ? find_unvouched(sightings, devices) : std::nullopt;
 }
 
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
   if (state() == Repeater::kExcluded) return false;
+  if (unvouched_ && std::ranges::find(*unvouched_, sighting.device) == unvouched_->end()) return false;
   if (state_ == Repeater::kPossible) return !sighting.place || !contains(clear_, sighting.device);
   if (!sighting.place || std::ranges::none_of(under_, is_placed)) return true;
   // A wrong height or the relay's delay can scatter one antenna's places, even into the shape of the layout.

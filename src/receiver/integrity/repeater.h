@@ -35,6 +35,8 @@ class RepeaterWatch {
   bool is_link_wide_ = true;
   std::vector<StrongDevice> under_;  // a repeater that is seen
   std::vector<StrongDevice> clear_;  // of one that is possible
+  // If most signals of this epoch follow the ranges: the devices that may be under a repeater all the same.
+  std::optional<std::vector<DeviceId>> unvouched_;
 };
 
 }  // namespace canopy::integrity

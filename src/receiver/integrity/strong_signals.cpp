@@ -105,12 +105,12 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
 bool StrongSignals::add(std::span<const Sighting> sightings) {
   ++epoch_;
   const bool has_risen = shows_rise(sightings);
-  const bool is_mixed = has_risen && may_be_mixed(sightings);
+  is_mixed_ = has_risen && may_be_mixed(sightings);
   if (has_risen) {
     changed_epoch_ = epoch_;
     for (auto& [device, record] : records_) record.faint_grids = 0;
   }
-  for (const Sighting& sighting : sightings) record(sighting, !is_mixed);
+  for (const Sighting& sighting : sightings) record(sighting, !is_mixed_);
   std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch >= kMemoryEpochs; });
   if (have_places_gone()) changed_epoch_ = epoch_;
   // An inquiry that was cut short for want of witnesses goes on when they come.
@@ -132,8 +132,10 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
   for (const RangedPlace& device : devices) {
     const auto found = records_.find(device.device);
     const Record record = found == records_.end() ? Record{} : found->second;
-    const bool is_undecided =
-        epoch_ - changed_epoch_ <= patience_ && record.faint_grids < kEnvelope.later_inquiry_s;
+    // No grid is awaited from a neighbour that the link has no room for.
+    const bool is_undecided = (device.is_drawn || record.epoch >= changed_epoch_) &&
+                              epoch_ - changed_epoch_ <= patience_ &&
+                              record.faint_grids < kEnvelope.later_inquiry_s;
     // A place stands while its device is silent, but not once a later grid has lost it.
     const bool is_placed = record.placed_epoch >= std::max(changed_epoch_, record.epoch);
     // One who has lost the signal stays a candidate until it has looked for a whole inquiry where its peers

@@ -31,6 +31,8 @@ class StrongSignals {
   std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices, double witnesses) const;
   // The devices whose grids have come lately.
   std::size_t heard() const { return records_.size(); }
+  // Whether this epoch's grids may each hold two signals, so that their places prove nothing.
+  bool is_mixed() const { return is_mixed_; }
 
  private:
   static constexpr int kNever = std::numeric_limits<int>::min() / 2;
@@ -60,6 +62,7 @@ class StrongSignals {
   int changed_epoch_ = 0;  // a repeater may be there from the start
   int patience_ =
       kEnvelope.later_inquiry_s;  // the epochs for which a neighbour that shows nothing stays a candidate
+  bool is_mixed_ = false;
   std::map<DeviceId, Record> records_;
 };
 

@@ -1,6 +1,7 @@
 #include "positioning/monitor.h"
 
 #include "base/statistics.h"
+#include "fusion/sky_position.h"
 #include "positioning/sightings.h"
 
 namespace canopy::device {
@@ -205,10 +206,14 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   const Sky& sky = observation.sky;
   std::vector<const NamedGrid*> grids(observation.peers.begin(), observation.peers.end());
   if (observation.own) grids.push_back(&observation.own->grid);
-  std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, false);
+  std::vector<integrity::Sighting> sightings = sightings_of(grids, origin, sky, observation.places);
   if (observation.own) sightings.back().has_jumped = own_signal_.has_just_jumped();
-  repeater_.observe(sightings, ranged_places(self_, census_.neighbours(), neighbourhood), witnesses_);
-  if (repeater_.state() == integrity::Repeater::kSeen) sightings = sightings_of(grids, origin, sky, true);
+  repeater_.observe(sightings,
+                    ranged_places(self_, census_.neighbours(), observation.sample.drawn, neighbourhood),
+                    witnesses_);
+  // Late grids are suspects too unless they are placed, which is worth its time only under a seen repeater.
+  if (repeater_.state() == integrity::Repeater::kSeen)
+    sightings = sightings_of(grids, origin, sky, sky_positions(grids, origin, sky));
   if (repeater_.state() == integrity::Repeater::kSeen) own_signal_.forget_peers();
   // Those under a repeater that shows itself come on top of the fifth.
   may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;

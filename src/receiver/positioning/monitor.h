@@ -33,7 +33,8 @@ class Monitor {
   struct Observation {
     const Reference& reference;
     const Sky& sky;
-    std::span<const NamedGrid* const> peers;  // the latest grid of each
+    std::span<const NamedGrid* const> peers;            // the latest grid of each
+    std::span<const relative_nav::SkyPosition> places;  // of the grids that are fused, each by itself
     const std::optional<Own>& own;
     const relative_nav::Neighbourhood& neighbourhood;
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown

@@ -41,12 +41,12 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
 bool is_strong(const NamedGrid& named) { return integrity::is_strong(cn0_hz(named)); }
 
 std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
-                                              const Reference& origin, const Sky& sky, bool places_faint) {
+                                              const Reference& origin, const Sky& sky,
+                                              std::span<const relative_nav::SkyPosition> timely) {
   std::vector<const NamedGrid*> placed;
-  std::ranges::copy_if(grids, std::back_inserter(placed), [&](const NamedGrid* named) {
-    return (places_faint || is_strong(*named)) && !named->provisional;
-  });
-  const std::vector<relative_nav::SkyPosition> positions = sky_positions(placed, origin, sky);
+  std::ranges::copy_if(grids, std::back_inserter(placed),
+                       [&](const NamedGrid* named) { return is_strong(*named) && !named->provisional; });
+  const std::vector<relative_nav::SkyPosition> strong = sky_positions(placed, origin, sky);
 
   const double height_m = gnss::to_geodetic(origin.ecef).height_m;
   std::vector<integrity::Sighting> sightings;
@@ -59,6 +59,8 @@ std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> 
     sighting.age = static_cast<int>(age);
     sighting.cn0_hz = cn0_hz(*named);
     sighting.is_confirmed = named->grid.lock_state == LockState::kConfirmed;
+    if (named->provisional) continue;
+    const std::span<const relative_nav::SkyPosition> positions = is_strong(*named) ? strong : timely;
     const auto position = std::ranges::find(positions, sighting.device, &relative_nav::SkyPosition::device);
     if (position == positions.end()) continue;
     const Vec3 offset_m(position->position_m.x(), position->position_m.y(), -height_m);
@@ -69,6 +71,7 @@ std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> 
 }
 
 std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,
+                                                  std::span<const DeviceId> drawn,
                                                   const relative_nav::Neighbourhood& neighbourhood) {
   std::vector<integrity::RangedPlace> places{{self, Vec2::Zero(), 0, 0}};
   for (const DeviceId device : neighbours) {
@@ -77,6 +80,7 @@ std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const
     if (const std::optional<relative_nav::Relative> relative = neighbourhood.relative(device))
       place = {device, relative->layout_m, relative->offset_m.z(), relative->offset_sigma_m,
                relative->layout_sigma_m};
+    place.is_drawn = std::ranges::binary_search(drawn, device);
   }
   return places;
 }

@@ -14,10 +14,11 @@ inline constexpr double kLockedM = 1.5 * gnss::kChipM;
 
 bool is_strong(const NamedGrid& named);
 
-// One for each grid, which may be late or provisional. `origin` is this epoch's reference. Faint grids
-// are placed only on demand, since that takes time.
+// One for each grid, which may be late or provisional. `origin` is this epoch's reference. Strong grids are
+// placed here, and faint ones take their places from `timely`, which are of the grids of this epoch's fusion.
 std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> grids,
-                                              const Reference& origin, const Sky& sky, bool places_faint);
+                                              const Reference& origin, const Sky& sky,
+                                              std::span<const relative_nav::SkyPosition> timely);
 
 // A place that the link's range keeps this device near, though any `wrong` of these peers are wrong. None if
 // the range is not known, or too few of them have signal.
@@ -25,8 +26,9 @@ std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const>
                                                const Reference& origin, double link_range_m,
                                                std::size_t wrong);
 
-// Of this device, and then of its neighbours.
+// Of this device, and then of its neighbours. `drawn` are those that the link listens to, sorted by id.
 std::vector<integrity::RangedPlace> ranged_places(DeviceId self, std::span<const DeviceId> neighbours,
+                                                  std::span<const DeviceId> drawn,
                                                   const relative_nav::Neighbourhood& neighbourhood);
 
 }  // namespace canopy::device

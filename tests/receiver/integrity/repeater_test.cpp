@@ -274,6 +274,48 @@ TEST(RepeaterWatch, TwoPlacesThatDifferExcludeNothingAmongManyWithoutOne) {
   EXPECT_EQ(watch.state(), Repeater::kPossible);
 }
 
+// The first 40 of 60 devices are heard, faint and placed. The first three of them then turn strong, 180 m
+// off.
+struct CrowdWithLiars {
+  static constexpr std::size_t kHeard = 40;
+  static constexpr std::size_t kLiars = 3;
+  RepeaterWatch watch{10};
+  std::vector<Sighting> sightings;
+
+  CrowdWithLiars(const Ring& ring, bool are_silent_drawn) {
+    std::vector<RangedPlace> devices = ring.devices();
+    for (RangedPlace& silent : std::span(devices).subspan(kHeard)) {
+      silent = {.device = silent.device, .layout_m = std::nullopt, .is_drawn = are_silent_drawn};
+    }
+    sightings = ring.sightings();
+    sightings.resize(kHeard);
+    for (Sighting& sighting : sightings) {
+      sighting.cn0_hz = kFaintHz;
+      sighting.is_confirmed = true;
+    }
+    watch.observe(sightings, devices);
+    Ring moved = ring;
+    moved.shift_m = 180;
+    std::copy_n(moved.sightings().begin(), kLiars, sightings.begin());
+    watch.observe(sightings, devices);
+  }
+
+  std::size_t suspects() const {
+    return std::ranges::count_if(sightings, [&](const Sighting& each) { return watch.may_be_under(each); });
+  }
+};
+
+TEST(RepeaterWatch, WaitsForNoNeighbourThatTheLinkHasNoRoomFor) {
+  EXPECT_EQ(CrowdWithLiars({.count = 60}, false).watch.state(), Repeater::kExcluded);
+}
+
+TEST(RepeaterWatch, WhileItWaitsForTheSilentItSuspectsOnlySignalsThatAreOffTheLayout) {
+  const CrowdWithLiars sound({.count = 60}, true);
+  EXPECT_EQ(sound.watch.state(), Repeater::kPossible);
+  EXPECT_EQ(sound.suspects(), CrowdWithLiars::kLiars);
+  EXPECT_EQ(CrowdWithLiars({.count = 60, .signal_m = 0}, true).suspects(), CrowdWithLiars::kHeard);
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
