@@ -12,18 +12,18 @@ constexpr double kMostFreedom = 6;
 constexpr double kNoiseFreedom = 30;
 // Without any residual, the expected variance is as good as this many.
 constexpr double kLeastFreedom = 3;
-// Under strong echoes a pilot is read on whichever of its three peaks lies nearest to the reference, which
-// hides a part of its error from the residuals. The wide peaks show how strong the echoes are, and the
-// pilots' variance grows by this power of their factor.
-constexpr double kHiddenEchoExponent = 0.8;
+// An outcome that is less likely changes no figure that is printed.
+constexpr double kLeastChance = 1e-7;
 constexpr int kAngles = 8;
-constexpr int kNewtonSteps = 6;
+constexpr int kMostNewtonSteps = 20;
+constexpr double kTailTolerance = 1e-3;
 
 // The distribution of a horizontal error. A Gaussian error is, along each angle of its whitened form, a
 // Rayleigh variable, so the chance of passing a radius r is a sum of terms weight * exp(-r^2 / (2 variance)).
 class RadialError {
  public:
   void add(const Mat2& covariance_m2, double weight) {
+    if (weight < kLeastChance) return;
     const double major = integrity::major_variance(covariance_m2);
     const double minor = covariance_m2.trace() - major;
     for (int i = 0; i < kAngles; ++i) {
@@ -37,8 +37,9 @@ class RadialError {
   // The logarithm of the tail is convex in r^2, so Newton's method approaches the root from below.
   double passed_with(double chance) const {
     double r2 = 0;
-    for (int step = 0; step < kNewtonSteps; ++step) {
+    for (int step = 0; step < kMostNewtonSteps; ++step) {
       const auto [value, slope] = tail(r2);
+      if (value < (1 + kTailTolerance) * chance) break;
       r2 += std::log(value / chance) * value / slope;
     }
     return std::sqrt(r2);
@@ -65,50 +66,74 @@ class RadialError {
   std::vector<Term> terms_;
 };
 
+// A pilot counts only while its peak lies near the middle of its taps, and the taps follow the last fix.
+// Where echoes scatter the peaks that far, those that count therefore lean towards that fix's error. A
+// Gaussian that is cut off at z deviations keeps 1 - 2 z phi(z) / (2 Phi(z) - 1) of its variance, and its
+// mean follows that share of a shift.
+double information_kept(const integrity::Pseudorange& range, const integrity::VarianceFactors& factors) {
+  if (!gnss::signal_of(range.system).has_pilot()) return 1;
+  const double z = integrity::kFarOutM / std::sqrt(range.centred_m2() * factors.pilots);
+  return 1 - z * std::sqrt(2 / kPi) * std::exp(-square(z) / 2) / std::erf(z / std::numbers::sqrt2);
+}
+
 }  // namespace
 
 ErrorModel error_model(const Solution& solution, const integrity::Scatter& earlier, const Mat2& geometry_m2) {
   const integrity::Scatter all = solution.scatter.plus(earlier);
-  integrity::VarianceFactors factors = all.factors();
-  factors.pilots *= std::pow(std::max(factors.wide, 1.0), kHiddenEchoExponent);
+  const integrity::VarianceFactors factors = all.factors();
   // The solution's covariance is that of this epoch's factors alone. Each range's part in it is scaled to the
   // variance that the earlier residuals make likely, and to the envelope's.
   double stated = 0;
   double likely = 0;
   double most = 0;
   double noise = 0;
+  double cut_spread = 0;
+  double cut_response = 0;
   for (const integrity::Pseudorange& range : solution.ranges) {
     const double weight = 1 / solution.factors.variance_m2(range);
     stated += weight;
     noise += square(weight) * range.noise_m2;
     likely += square(weight) * factors.variance_m2(range);
+    const double kept = information_kept(range, factors);
+    cut_spread += square(weight) * factors.variance_m2(range) * kept;
+    cut_response += weight * kept;
     most += square(weight) * range.overbound_m2();
   }
   const Mat3 ranges_m2 = solution.expected_m2 - solution.ionosphere_m2;
-  ErrorModel model{likely / stated * ranges_m2, std::min(all.freedom() + kLeastFreedom, kMostFreedom),
-                   most / likely, geometry_m2};
+  // The sandwich variance of a fit whose ranges are cut off: their spread over the square of their response.
+  const double scale = cut_spread * stated / square(cut_response);
+  ErrorModel model{scale * ranges_m2, std::min(all.freedom() + kLeastFreedom, kMostFreedom), most / likely,
+                   geometry_m2};
   model.freedom += kNoiseFreedom * square(std::min(noise / likely, 1.0));
   // The barometer's part in the height does not scale with the residuals.
   const double up_m2 = ranges_m2(2, 2);
   model.signal_m2(2, 2) =
-      up_m2 * std::lerp(1.0, likely / stated, std::min(up_m2 / square(solution.signal_up_sigma_m), 1.0));
+      up_m2 * std::lerp(1.0, scale, std::min(up_m2 / square(solution.signal_up_sigma_m), 1.0));
   model.signal_m2 += solution.ionosphere_m2;
   return model;
 }
 
-Accuracy expected_accuracy(const ErrorModel& model) {
-  // The logarithm of a variance that was estimated on n degrees of freedom has a deviation of sqrt(2 / n),
-  // and the true one is higher by 1 / n on average.
-  const double spread = std::sqrt(2 / model.freedom);
+Accuracy expected_accuracy(std::span<const Outcome> outcomes) {
   RadialError error;
-  for (const double scale : {std::exp(square(spread) / 2 - spread), std::exp(square(spread) / 2 + spread)}) {
-    const Mat2 signal_m2 = std::min(scale, model.most_scale) * model.signal_m2.topLeftCorner<2, 2>();
-    error.add(signal_m2 + scale * model.geometry_m2, 0.5);
+  for (const auto& [chance, model] : outcomes) {
+    // The logarithm of a variance that was estimated on n degrees of freedom has a deviation of sqrt(2 / n),
+    // and the true one is higher by 1 / n on average.
+    const double spread = std::sqrt(2 / model.freedom);
+    for (const double scale :
+         {std::exp(square(spread) / 2 - spread), std::exp(square(spread) / 2 + spread)}) {
+      const Mat2 signal_m2 = std::min(scale, model.most_scale) * model.signal_m2.topLeftCorner<2, 2>();
+      error.add(signal_m2 + scale * model.geometry_m2, chance / 2);
+    }
   }
-  Vec3 variances_m2 = model.signal_m2.diagonal();
-  variances_m2.head<2>() += model.geometry_m2.diagonal();
+  const ErrorModel& likeliest = std::ranges::max_element(outcomes, {}, &Outcome::chance)->model;
+  Vec3 variances_m2 = likeliest.signal_m2.diagonal();
+  variances_m2.head<2>() += likeliest.geometry_m2.diagonal();
   return {error.within(kConfidenceRadiusM), variances_m2.cwiseSqrt(), error.passed_with(kTail95),
           kLine95Sigmas * std::sqrt(variances_m2.z())};
+}
+
+Accuracy expected_accuracy(const ErrorModel& model) {
+  return expected_accuracy(std::array{Outcome{1, model}});
 }
 
 Bounds bound_error(const Solution& solution) {

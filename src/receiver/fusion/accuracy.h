@@ -23,6 +23,13 @@ struct Accuracy {
   double height95_m = 0;
 };
 
+// One of the ways in which a position may err. The chances of a position's outcomes add up to 1.
+struct Outcome {
+  double chance = 1;
+  ErrorModel model;
+};
+
+Accuracy expected_accuracy(std::span<const Outcome> outcomes);
 Accuracy expected_accuracy(const ErrorModel& model);
 
 struct Bounds {

@@ -100,8 +100,10 @@ void set_variances(JointImage& image, const SlopeVariance& slope, const Variance
   const double bend2 = square(curvature(image));
   const double weakness = integrity::weak_peak_factor(image.deflection);
   // Interpolation is less exact towards the ends of the image.
-  const double shape_m2 = square(0.02 * image.advance_m * image.advance_m / image.shape->tap_m()) +
-                          std::max({second_peak_m2(image), twins_m2, side_peak_m2(image)});
+  const double interpolation_m2 = square(0.02 * image.advance_m * image.advance_m / image.shape->tap_m());
+  const double two_peaks_m2 = std::max(second_peak_m2(image), twins_m2);
+  image.far_out_m2 = std::max(side_peak_m2(image) - two_peaks_m2, 0.0);
+  const double shape_m2 = interpolation_m2 + two_peaks_m2 + image.far_out_m2;
   image.noise_m2 = slope.noise * (1 + 3 / square(image.deflection)) / bend2;
   const double worst_scatter_m2 = scatter_m2.overbound + scatter_by_shape_m2(image);
   image.advance_m2 = {

@@ -15,7 +15,7 @@ struct SlopeVariance {
 // The variance that a step of the oscillators adds to every peak, if the images together show one.
 double common_second_peak_m2(std::span<const JointImage> images);
 
-// Sets `advance_m2` and `noise_m2` of a readable image. `twins_m2` is from common_second_peak_m2().
+// Sets the variances of a readable image. `twins_m2` is from common_second_peak_m2().
 void set_variances(JointImage& image, const SlopeVariance& slope, const Variance& scatter_m2,
                    double twins_m2);
 

@@ -10,12 +10,11 @@ namespace {
 
 using integrity::best_fit;
 using integrity::BestFit;
+using integrity::kExclusionSigmas;
 using integrity::kTime;
 using integrity::kUp;
 using integrity::Pseudorange;
 
-// A range or a barometer that lies this many deviations from what the others say is left out.
-constexpr double kExclusionSigmas = 4;
 // The median of a squared Gaussian.
 constexpr double kMedianSquare = 0.455;
 
@@ -40,7 +39,7 @@ Rows make_rows(const Sky& sky, std::span<const JointImage> images) {
         {satellite.id.system, satellite.direction, satellite.rate_m_s, satellite.ionosphere_m,
          images[s].advance_m, images[s].advance_m2,
          integrity::shared_variance(excess_limit_m, satellite.excess_sigma_m, satellite.direction.z()),
-         images[s].noise_m2, images[s].split_m2});
+         images[s].noise_m2, images[s].split_m2, images[s].far_out_m2});
     rows.satellites.push_back(s);
   }
   return rows;

@@ -51,15 +51,18 @@ VarianceFactors Scatter::factors() const {
 Scatter scatter_of(std::span<const Pseudorange> ranges, const BestFit& fit, const VarianceFactors& factors) {
   double mean_weight = 0;
   for (const Pseudorange& range : ranges)
-    mean_weight += 1 / range.expected_m2() / static_cast<double>(ranges.size());
+    mean_weight += 1 / range.centred_m2() / static_cast<double>(ranges.size());
   Scatter scatter;
   for (const Pseudorange& range : ranges) {
     Scatter::Kind& kind = gnss::signal_of(range.system).has_pilot() ? scatter.pilots : scatter.wide;
     const double freedom = std::max(1 - fit.fitted_m2(range) / factors.variance_m2(range), 0.0);
     // A range counts as much as it does for the position.
-    const double weight = 1 / (range.expected_m2() * mean_weight);
-    kind.deviations +=
-        weight * std::abs(fit.residual_m(range)) * std::sqrt(kPi / 2 * freedom / range.expected_m2());
+    const double weight = 1 / (range.centred_m2() * mean_weight);
+    // A far pilot may be a reflection, which counts for no more than the largest residual that a fit keeps.
+    const double most = kExclusionSigmas * std::sqrt(factors.of(range));
+    const double deviations = std::abs(fit.residual_m(range)) / std::sqrt(range.centred_m2());
+    kind.deviations += weight * (range.far_out_m2 > 0 ? std::min(deviations, most) : deviations) *
+                       std::sqrt(kPi / 2 * freedom);
     kind.freedom += weight * freedom;
   }
   return scatter;

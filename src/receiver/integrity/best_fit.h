@@ -7,15 +7,19 @@
 
 namespace canopy::integrity {
 
+// A range or a barometer that lies this many deviations from what the others say is left out.
+inline constexpr double kExclusionSigmas = 4;
+
 // Multiplies the expected variances. Echoes move the wide peaks of GPS and the narrow ones of pilots by
 // different amounts, so each kind has its own.
 struct VarianceFactors {
   double wide = 1;
   double pilots = 1;
 
-  double variance_m2(const Pseudorange& range) const {
-    return range.expected_m2() * (gnss::signal_of(range.system).has_pilot() ? pilots : wide);
+  double of(const Pseudorange& range) const {
+    return gnss::signal_of(range.system).has_pilot() ? pilots : wide;
   }
+  double variance_m2(const Pseudorange& range) const { return range.expected_m2() * of(range); }
 };
 
 struct Barometer {

@@ -154,6 +154,16 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 
 }  // namespace
 
+// The sum of the pulls' squares is the jackknife estimate of the covariance.
+Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s) {
+  const Pulls pulls = pulls_of(ranges, influence, time_limit_s);
+  const Eigen::Matrix2Xd pulls_m = pulls.position_m.topRows<2>();
+  const Mat2 shown_m2 = pulls_m * pulls_m.transpose();
+  const double explained_m2 = pulls.own_sigma_m.head<2>().squaredNorm();
+  return shown_m2.trace() > explained_m2 ? Mat2((1 - explained_m2 / shown_m2.trace()) * shown_m2)
+                                         : Mat2::Zero();
+}
+
 double peers_response(std::span<const Pseudorange> ranges, const Eigen::ArrayXd& own_shares,
                       double time_limit_s, bool clocks_are_tied) {
   const Eigen::Matrix3Xd gains = gains_of(ranges, time_limit_s);

@@ -26,8 +26,13 @@ struct Pseudorange {
   double noise_m2 = 0;      // the part of the own variance that is new in every epoch
   // Of being on a side peak, or on a path that only some devices have. Small residuals do not rule these out.
   double ambiguity_m2 = 0;
+  // The part of the own variance that is stated only because the peak lies far from the middle of its taps.
+  double far_out_m2 = 0;
 
   double expected_m2() const { return own_m2.expected + shared_m2.expected; }
+  // Strong echoes carry many pilots far out, and their residuals would look small beside the variance that is
+  // then stated. A venue's echoes are therefore measured against this one.
+  double centred_m2() const { return expected_m2() - far_out_m2; }
   double overbound_m2() const { return own_m2.overbound + shared_m2.overbound + ambiguity_m2; }
 };
 
@@ -37,6 +42,9 @@ Variance shared_variance(double excess_limit_m, double record_m, double sin_elev
 // The variance of a pilot that is as likely on either side peak as on its main one. They lie 0.65 chip apart
 // in the narrow band, and less in the wide.
 inline constexpr double kSidePeakM2 = 2.0 / 3 * square(0.65 * gnss::kChipM);
+
+// A pilot's peak that lies this far from the middle of its taps may be a side peak, and counts for little.
+inline constexpr double kFarOutM = 0.14 * gnss::kChipM;
 
 // The broadcast model is within this share of the true ionospheric delay.
 inline constexpr double kIonosphereShare = 0.3;

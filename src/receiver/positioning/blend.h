@@ -1,4 +1,4 @@
-// Weighs the own grid's position against the pool's.
+// Weighs the own grid's position against the pool's, and finds what their difference says of the error.
 #pragma once
 
 #include "fusion/accuracy.h"
@@ -6,14 +6,19 @@
 
 namespace canopy::device {
 
-struct Blend {
-  double pool_weight = 0;  // from 0 for the own grid's position to 1 for the pool's
-  ErrorModel model;        // of the blended position
+// The positions that a fix is made of. At least one of the two is there.
+struct Rivals {
+  std::optional<ErrorModel> own{};
+  std::optional<ErrorModel> pool{};
+  integrity::Allowance geometry{};  // what the bound allows for the step from the pool to this device
+  Vec2 apart_m = Vec2::Zero();      // from one position to the other
+  bool own_signal_is_doubted = false;
 };
 
-// The weight that gives the least expected horizontal error, for positions that lie `apart_m` from one
-// another. `geometry` is what the bound allows for the step from the pool to this device.
-Blend blend(const ErrorModel& own, const ErrorModel& pool, const integrity::Allowance& geometry,
-            double apart_m, bool own_signal_is_doubted);
+// The pool's weight, from 0 to 1, that gives the least expected horizontal error.
+double best_pool_weight(const Rivals& rivals);
+
+// The error of the position that has this weight, under each explanation of the two positions' difference.
+std::vector<Outcome> blend_outcomes(const Rivals& rivals, double pool_weight);
 
 }  // namespace canopy::device

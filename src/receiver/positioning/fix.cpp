@@ -123,24 +123,24 @@ bool reach(integrity::ProtectionLevels& levels, const Vec3& place_m, const Regio
 struct Choice {
   const Sum* sum =
       nullptr;  // which has the larger weight, and gives the height, the motion and the satellites
-  Blend blend;
+  double pool_weight = 0;
   Vec3 position_m = Vec3::Zero();  // at the signal's instant
   integrity::Bound bound{};
   bool is_disputed = false;
 };
 
-Choice bound_at(const Setting& setting, const Sums& sums, const Blend& blend, integrity::Evidence evidence) {
-  const Sum& sum = blend.pool_weight < 0.5 ? *sums.own : *sums.pool;
+Choice bound_at(const Setting& setting, const Sums& sums, double pool_weight, integrity::Evidence evidence) {
+  const Sum& sum = pool_weight < 0.5 ? *sums.own : *sums.pool;
   evidence.fix_m = sum.solution.position_m;
   if (sums.own && sums.pool) {
-    evidence.fix_m.head<2>() = (1 - blend.pool_weight) * sums.own->solution.position_m.head<2>() +
-                               blend.pool_weight * sums.pool->solution.position_m.head<2>();
+    evidence.fix_m.head<2>() = (1 - pool_weight) * sums.own->solution.position_m.head<2>() +
+                               pool_weight * sums.pool->solution.position_m.head<2>();
     // The other sum's levels must also reach over the difference of the two sums' velocities.
     const double apart_m = (travel_m(setting, *sums.own) - travel_m(setting, *sums.pool)).norm();
     for (integrity::Margin& margin : (&sum == &*sums.own ? evidence.pool : evidence.own)->margins)
       margin.allowance.plane_m += apart_m;
   }
-  Choice choice{&sum, blend, evidence.fix_m, integrity::bound(evidence)};
+  Choice choice{&sum, pool_weight, evidence.fix_m, integrity::bound(evidence)};
   // A fix outside the own grid's region shows that either the own signal or the geometry is wrong.
   choice.is_disputed = reach(choice.bound.levels, choice.position_m, setting.own_place, Threat::kGeometry);
   // One outside the last fixes' regions may be of a window in which a repeater began.
@@ -151,24 +151,29 @@ Choice bound_at(const Setting& setting, const Sums& sums, const Blend& blend, in
 
 bool can_fix(const std::optional<Sum>& sum) { return sum && sum->solution.used.size() >= kLeastSatellites; }
 
-Blend own_alone(const Setting& setting, const Sum& own) {
-  return {0, error_model(own.solution, setting.own_earlier.scatter, setting.own_geometry.expected_m2)};
-}
-
-Blend most_accurate(const Setting& setting, const Sums& sums) {
-  if (!sums.pool || (can_fix(sums.own) && !can_fix(sums.pool))) return own_alone(setting, *sums.own);
-  const Solution& pool = sums.pool->solution;
-  const ErrorModel model = error_model(pool, setting.earlier.scatter, setting.geometry().expected_m2);
-  if (!can_fix(sums.own)) return {1, model};
-  return blend(own_alone(setting, *sums.own).model, model, setting.geometry().allowance,
-               (sums.own->solution.position_m - pool.position_m).head<2>().norm(), setting.doubt.is_open);
+Rivals rivals_of(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence) {
+  Rivals rivals{.geometry = setting.geometry().allowance, .own_signal_is_doubted = setting.doubt.is_open};
+  if (can_fix(sums.own) || !sums.pool) {
+    rivals.own =
+        error_model(sums.own->solution, setting.own_earlier.scatter, setting.own_geometry.expected_m2);
+  }
+  if (can_fix(sums.pool) || !rivals.own) {
+    const Solution& pool = sums.pool->solution;
+    rivals.pool = error_model(pool, setting.earlier.scatter, setting.geometry().expected_m2);
+    rivals.pool->geometry_m2 +=
+        integrity::disagreement_m2(pool.ranges, evidence.influence, pool.time_limit_s);
+  }
+  if (rivals.own && rivals.pool)
+    rivals.apart_m = (sums.own->solution.position_m - sums.pool->solution.position_m).head<2>();
+  return rivals;
 }
 
 // The most accurate position is taken, unless the own grid's has a much narrower bound.
-Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence) {
-  Choice pooled = bound_at(setting, sums, most_accurate(setting, sums), evidence);
-  if (pooled.blend.pool_weight == 0 || !can_fix(sums.own)) return pooled;
-  const auto at_own = [&] { return bound_at(setting, sums, own_alone(setting, *sums.own), evidence); };
+Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence,
+              const Rivals& rivals) {
+  Choice pooled = bound_at(setting, sums, best_pool_weight(rivals), evidence);
+  if (pooled.pool_weight == 0 || !can_fix(sums.own)) return pooled;
+  const auto at_own = [&] { return bound_at(setting, sums, 0, evidence); };
   if (pooled.is_disputed && !setting.doubt.is_open) return at_own();
   double witnesses = 0;
   for (const Contribution* grid : sums.pool->grids) witnesses += grid->witness;
@@ -179,12 +184,12 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
   return own.bound.levels.horizontal.metres < to_beat_m ? own : pooled;
 }
 
-hal::Fix describe(const Setting& setting, const Choice& choice) {
+hal::Fix describe(const Setting& setting, const Choice& choice, const Rivals& rivals) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
   const integrity::ProtectionLevels& levels = choice.bound.levels;
   const Vec3 offset_m = choice.position_m + travel_m(setting, sum);
-  const Accuracy accuracy = expected_accuracy(choice.blend.model);
+  const Accuracy accuracy = expected_accuracy(blend_outcomes(rivals, choice.pool_weight));
   // A wide bound is no evidence of an error. A signal that has moved is, unless peers place the device
   // without it.
   const bool is_doubtful =
@@ -227,10 +232,12 @@ std::vector<const Contribution*> Sums::grids() const {
 }
 
 Verdict make_fix(const Setting& setting, const Sums& sums) {
-  const Choice choice = choose(setting, sums, evidence_of(setting, sums));
+  const integrity::Evidence evidence = evidence_of(setting, sums);
+  const Rivals rivals = rivals_of(setting, sums, evidence);
+  const Choice choice = choose(setting, sums, evidence, rivals);
   const bool by_own = sums.own && choice.sum == &*sums.own;
-  Verdict verdict{describe(setting, choice), choice.bound, by_own, choice.is_disputed,
-                  choice.blend.pool_weight};
+  Verdict verdict{describe(setting, choice, rivals), choice.bound, by_own, choice.is_disputed,
+                  choice.pool_weight};
   for (const Contribution* grid : sums.grids()) {
     std::ranges::copy(parts_up_to(grid->id), std::back_inserter(verdict.fix.grids));
     if (grid->id.device != setting.self) ++verdict.fix.peers;

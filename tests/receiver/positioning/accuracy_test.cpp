@@ -10,6 +10,23 @@ ErrorModel round_error(double signal_m, double geometry_m = 0) {
   return {square(signal_m) * Mat3::Identity(), 1000, 10, square(geometry_m) * Mat2::Identity()};
 }
 
+Accuracy blended(const Rivals& rivals) {
+  return expected_accuracy(blend_outcomes(rivals, best_pool_weight(rivals)));
+}
+
+// The mean confidence of some fixes, and the share of them that were within 15 m.
+struct Calibration {
+  double said = 0;
+  double was = 0;
+  double fixes = 0;
+
+  void add(double confidence, double error_m) {
+    ++fixes;
+    said += (confidence - said) / fixes;
+    was += ((error_m <= 15 ? 1 : 0) - was) / fixes;
+  }
+};
+
 TEST(Accuracy, AWellKnownRoundErrorHasRayleighsFigures) {
   const Accuracy accuracy = expected_accuracy(round_error(10));
   EXPECT_NEAR(accuracy.confidence, 1 - std::exp(-square(15.0 / 10) / 2), 0.02);
@@ -39,9 +56,49 @@ TEST(Accuracy, ConfidenceAndRadiusHoldInTypicalAndInHarshVenues) {
   }
 }
 
+TEST(Accuracy, PeersThatAreMisplacedLowerTheConfidenceThoughNoResidualShowsThem) {
+  Calibration calibration;
+  for (unsigned trial = 0; trial < 200; ++trial) {
+    Cluster cluster(trial, some_sky(12));
+    std::mt19937_64 random(trial);
+    std::normal_distribution<> wrong_m(0, 25);
+    for (int peer = 0; peer < 8; ++peer) cluster.add(10, Vec3::Zero(), {wrong_m(random), wrong_m(random), 0});
+    const hal::Fix fix = cluster.fix(cluster.all()).value_or(hal::Fix{});
+    calibration.add(fix.confidence, cluster.error_m(fix));
+  }
+  EXPECT_LT(calibration.was, 0.85);
+  EXPECT_NEAR(calibration.said, calibration.was, 0.12);
+}
+
+TEST(Accuracy, PilotsThatEchoesCarryFarOutCountAsEvidenceOfThoseEchoes) {
+  const auto pilots_factor = [](double far_m) {
+    std::vector<integrity::Pseudorange> ranges;
+    for (const Satellite& satellite : some_sky(20)) {
+      const bool is_far = ranges.size() % 3 == 0;
+      const double far_out_m2 = is_far && far_m > 0 ? square(70) : 0;
+      ranges.push_back({.system = gnss::System::kGalileo,
+                        .direction = satellite.direction,
+                        .advance_m = (ranges.size() % 2 == 0 ? 1 : -1) * (is_far ? 10 + far_m : 10),
+                        .own_m2 = {square(12) + far_out_m2, square(48) + far_out_m2},
+                        .shared_m2 = {},
+                        .far_out_m2 = far_out_m2});
+    }
+    return integrity::scatter_of(ranges, integrity::best_fit(ranges, 0)).factors().pilots;
+  };
+  EXPECT_GT(pilots_factor(50), 3 * pilots_factor(0));
+}
+
+TEST(Blend, PositionsThatLieFarApartLowerTheConfidenceWhileEitherCouldBeWrong) {
+  const auto confidence = [](double apart_m) {
+    return blended({round_error(5), round_error(2, 2), {.plane_m = 60}, {apart_m, 0}, true}).confidence;
+  };
+  EXPECT_GT(confidence(5), 0.99);
+  EXPECT_LT(confidence(35), 0.85);
+}
+
 TEST(Blend, WeighsEachPositionByTheErrorThatOnlyItHas) {
   const auto weight = [](double own_m, double geometry_m) {
-    return blend(round_error(own_m), round_error(1.5, geometry_m), {}, 3, false).pool_weight;
+    return best_pool_weight({round_error(own_m), round_error(1.5, geometry_m), {}, {3, 0}});
   };
   EXPECT_EQ(weight(8, 1), 1);
   EXPECT_EQ(weight(1, 5), 0);
@@ -50,7 +107,8 @@ TEST(Blend, WeighsEachPositionByTheErrorThatOnlyItHas) {
 
 TEST(Blend, ALargeDifferenceIsTheGeometrysOnlyIfItsBoundAllowsForThat) {
   const auto weight = [](double geometry_bound_m) {
-    return blend(round_error(3), round_error(1.5, 1), {.plane_m = geometry_bound_m}, 40, true).pool_weight;
+    return best_pool_weight(
+        {round_error(3), round_error(1.5, 1), {.plane_m = geometry_bound_m}, {40, 0}, true});
   };
   EXPECT_EQ(weight(60), 0);
   EXPECT_EQ(weight(3), 1);
@@ -59,7 +117,7 @@ TEST(Blend, ALargeDifferenceIsTheGeometrysOnlyIfItsBoundAllowsForThat) {
 TEST(Blend, IsExpectedToErrLessThanEither) {
   const ErrorModel own = round_error(2.5);
   const ErrorModel pool = round_error(1.5, 2);
-  const double radius_m = expected_accuracy(blend(own, pool, {}, 3, false).model).radius95_m;
+  const double radius_m = blended({own, pool, {}, {3, 0}}).radius95_m;
   EXPECT_LT(radius_m, expected_accuracy(own).radius95_m);
   EXPECT_LT(radius_m, expected_accuracy(pool).radius95_m);
 }
