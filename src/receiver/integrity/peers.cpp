@@ -155,11 +155,14 @@ Eigen::VectorXd kept_without(const Eigen::VectorXd& harm, const Influence& influ
 }  // namespace
 
 // The sum of the pulls' squares is the jackknife estimate of the covariance.
-Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s) {
-  const Pulls pulls = pulls_of(ranges, influence, time_limit_s);
-  const Eigen::Matrix2Xd pulls_m = pulls.position_m.topRows<2>();
-  const Mat2 shown_m2 = pulls_m * pulls_m.transpose();
-  const double explained_m2 = pulls.own_sigma_m.head<2>().squaredNorm();
+Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s,
+                     const VarianceFactors& factors) {
+  const Eigen::Matrix2Xd gains = gains_of(ranges, time_limit_s).topRows<2>();
+  const Eigen::Matrix2Xd pulls_m = gains.lazyProduct(influence.pull_m.matrix());
+  const Mat2 shown_m2 = pulls_m.lazyProduct(pulls_m.transpose());
+  double explained_m2 = 0;
+  for (Eigen::Index s = 0; const Pseudorange& range : ranges)
+    explained_m2 += gains.col(s++).squaredNorm() * range.own_m2.expected * factors.of(range);
   return shown_m2.trace() > explained_m2 ? Mat2((1 - explained_m2 / shown_m2.trace()) * shown_m2)
                                          : Mat2::Zero();
 }

@@ -35,7 +35,8 @@ Separation separate_peers(std::span<const Pseudorange> ranges, const Influence& 
 
 // The horizontal covariance that the devices' pulls show beyond what their ranges' variances explain. A peer
 // that is misplaced, or has another place's signal, errs alike on all satellites, which no residual shows.
-Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s);
+Mat2 disagreement_m2(std::span<const Pseudorange> ranges, const Influence& influence, double time_limit_s,
+                     const VarianceFactors& factors);
 
 // The most that the position moves for each metre by which all peers are misplaced, if the own grid has these
 // shares of the peaks. Where the devices see different parts of the sky, that is more than the peers' mean

@@ -161,7 +161,8 @@ Rivals rivals_of(const Setting& setting, const Sums& sums, const integrity::Evid
     const Solution& pool = sums.pool->solution;
     rivals.pool = error_model(pool, setting.earlier.scatter, setting.geometry().expected_m2);
     rivals.pool->geometry_m2 +=
-        integrity::disagreement_m2(pool.ranges, evidence.influence, pool.time_limit_s);
+        integrity::disagreement_m2(pool.ranges, evidence.influence, pool.time_limit_s,
+                                   pool.scatter.plus(setting.earlier.scatter).factors());
   }
   if (rivals.own && rivals.pool)
     rivals.apart_m = (sums.own->solution.position_m - sums.pool->solution.position_m).head<2>();
