@@ -50,8 +50,10 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   end_s_ = timetable.end_s;
   head_start_s_ = timetable.head_start_s;
   own_ = nullptr;
+  Vec2 velocity_m_s = neighbourhood_.own_motion().velocity_m_s;
+  velocity_m_s += own_velocity_.next_correction_m_s(velocity_m_s + tracker().carried_m_s());
   steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_, capabilities.systems},
-                  neighbourhood_.own_motion().velocity_m_s);
+                  velocity_m_s);
   is_searching_ = true;
   const double first_part_s = timetable.sent_s.front();
   sleeps_ = !steering_.is_searching() && duty_cycle_.sleeps(first_part_s);
@@ -138,6 +140,8 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
     const Reference& looked = whole->grid.reference;
     own_ride_ =
         own_ride(whole->grid, parts_.window()->tracks(), steering_.sky(looked), parts_.carrier_offset_hz());
+    if (tracker().proven())
+      own_velocity_.observe(whole->grid, parts_.window()->tracks(), steering_.sky(looked));
     const bool knows_time = tracker().knows_time();
     const double limit_s = knows_time
                                ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))

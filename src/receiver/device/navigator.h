@@ -5,6 +5,7 @@
 #include "device/duty_cycle.h"
 #include "device/own_parts.h"
 #include "device/schedule.h"
+#include "steering/own_velocity.h"
 #include "steering/steering.h"
 
 namespace canopy::device {
@@ -91,6 +92,7 @@ class Navigator {
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;
+  OwnVelocity own_velocity_;
   std::vector<const NamedGrid*> grids_;
   bool provisional_ = false;  // grids_ holds provisional grids, which steer but give no fix
   Fusion fusion_;

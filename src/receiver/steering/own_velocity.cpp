@@ -1,0 +1,111 @@
+#include "steering/own_velocity.h"
+
+#include <Eigen/Cholesky>
+#include <Eigen/LU>
+#include <utility>
+
+namespace canopy::device {
+namespace {
+
+// A walker's echoes move a carrier by about this much, differently for each satellite.
+constexpr double kEchoHz = 2;
+// Keeps the fit regular where few satellites show. No larger error of the velocity leaves them in their
+// cells.
+constexpr double kMostErrorMS = 10;
+constexpr int kIterations = 4;
+// The carriers count as found, and as contradicting a velocity, from so many deviations on.
+constexpr double kLeastSigmas = 4;
+// A smaller error costs a pilot little, and is within what a walker's sensors and echoes explain.
+constexpr double kLeastErrorMS = 1.2;
+constexpr double kAccelerationGain = 0.5;
+constexpr double kMostAccelerationMS2 = 3;
+
+// The products of a carrier's neighbouring pieces, added up. Their phase turns with its frequency offset.
+struct Turn {
+  std::complex<double> sum;
+  Vec3 gradient;        // of the phase, by the velocity east and north, and by the clock's rate in m/s
+  double expected = 0;  // length of the sum
+  double noise = 0;     // variance of each of its parts without a signal
+  double weight = 0;    // of the phase
+};
+
+// GPS has data bits between its blocks, so its pieces are the halves of a block. A pilot's are whole blocks.
+Turn turn_of(const BlockSeries& track, const Vec2& direction, double level) {
+  const bool is_pilot = gnss::signal_of(track.id).has_pilot();
+  Turn turn;
+  double pairs = 0;
+  for (std::size_t b = 1; b < track.blocks.size(); ++b) {
+    const Block& block = track.blocks[b];
+    const Block& before = track.blocks[b - 1];
+    turn.sum += is_pilot ? std::conj(before.taps[hal::kPromptTap]) * block.taps[hal::kPromptTap]
+                         : 2.0F * std::conj(block.quarters[0] + block.quarters[1]) *
+                               (block.quarters[2] + block.quarters[3]);
+    pairs += block.fill * (is_pilot ? before.fill : block.fill);
+  }
+  const double power = is_pilot ? level : level / 2;
+  const double rad_per_hz = 2 * kPi * (is_pilot ? gnss::kBitS : gnss::kBitS / 2);
+  turn.gradient = Vec3(direction.x(), direction.y(), 1) * rad_per_hz / gnss::kWavelengthM;
+  turn.expected = pairs * power;
+  turn.noise = pairs / 2;
+  turn.weight = 1 / (turn.noise * (1 + 2 * power) / square(turn.expected) + square(rad_per_hz * kEchoHz));
+  return turn;
+}
+
+std::vector<Turn> turns_of(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky) {
+  std::vector<Turn> turns;
+  turns.reserve(tracks.size());
+  for (const BlockSeries& track : tracks) {
+    const auto seen = std::ranges::find(sky, track.id, &Satellite::id);
+    const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
+    if (seen == sky.end() || slice == grid.slices.end()) continue;
+    const Turn turn = turn_of(track, seen->direction.head<2>(), slice->level);
+    if (turn.expected > 0) turns.push_back(turn);
+  }
+  return turns;
+}
+
+}  // namespace
+
+void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky) {
+  const std::vector<Turn> turns = turns_of(grid, tracks, sky);
+  Mat3 normal = Mat3::Identity() / square(kMostErrorMS);
+  for (const Turn& turn : turns) normal += turn.weight * turn.gradient * turn.gradient.transpose();
+  const Mat3 covariance = normal.inverse();
+  Vec3 error_m_s = Vec3::Zero();
+  // The part of the sums that lies along the fitted phases, and its variance without a signal.
+  double found = 0;
+  double variance = 0;
+  for (int iteration = 0; iteration < kIterations; ++iteration) {
+    Vec3 right = Vec3::Zero();
+    found = variance = 0;
+    for (const Turn& turn : turns) {
+      const std::complex<double> rest = turn.sum * std::polar(1.0, -turn.gradient.dot(error_m_s));
+      right += turn.weight * turn.gradient * rest.imag() / std::max(std::abs(rest), turn.expected);
+      found += turn.weight * rest.real() / turn.expected;
+      variance += square(turn.weight / turn.expected) * turn.noise;
+    }
+    error_m_s += covariance * right;
+  }
+  measured_.reset();
+  if (found > kLeastSigmas * std::sqrt(variance))
+    measured_ = {grid.reference.velocity_m_s + error_m_s.head<2>(),
+                 covariance.topLeftCorner<2, 2>().inverse()};
+}
+
+Vec2 OwnVelocity::next_correction_m_s(const Vec2& believed_m_s) {
+  const std::optional<Measurement> measured = std::exchange(measured_, std::nullopt);
+  const std::optional<Vec2> last_m_s = std::exchange(last_m_s_, std::nullopt);
+  const Vec2 acceleration_m_s2 = std::exchange(acceleration_m_s2_, Vec2::Zero());
+  if (!measured) return Vec2::Zero();
+  last_m_s_ = measured->velocity_m_s;
+  if (last_m_s) {
+    acceleration_m_s2_ = acceleration_m_s2 + kAccelerationGain * (*last_m_s_ - *last_m_s - acceleration_m_s2);
+    acceleration_m_s2_ /= std::max(1.0, acceleration_m_s2_.norm() / kMostAccelerationMS2);
+  }
+  const Vec2 error_m_s = measured->velocity_m_s - believed_m_s;
+  const bool is_clear = error_m_s.norm() > kLeastErrorMS &&
+                        error_m_s.dot(measured->information * error_m_s) > square(kLeastSigmas);
+  return is_clear ? Vec2(error_m_s + acceleration_m_s2_) : Vec2::Zero();
+}
+
+}  // namespace canopy::device

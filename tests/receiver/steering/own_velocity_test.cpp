@@ -1,0 +1,88 @@
+#include "steering/own_velocity.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace canopy::device {
+namespace {
+
+// Ten GPS satellites and 16 pilots, whose blocks have this power over the noise's.
+class Carriers {
+ public:
+  explicit Carriers(double power) : power_(power) {
+    for (int index = 0; index < 26; ++index) {
+      const gnss::SatelliteId id{index < 10 ? gnss::System::kGps : gnss::System::kGalileo, index + 1};
+      sky_.push_back({id, Vec3(0.8 * std::sin(2.4 * index), 0.8 * std::cos(2.4 * index), 0.6)});
+      Slice& slice = grid_.slices.emplace_back();
+      slice.id = id;
+      slice.level = 0.6F;
+    }
+  }
+
+  // Observes a window at the last correction, and returns the reference's error in it.
+  double observe(const Vec2& true_m_s, double clock_hz = 0) {
+    grid_.reference.velocity_m_s = correction_m_s;
+    const Vec2 error_m_s = true_m_s - correction_m_s;
+    std::vector<BlockSeries> tracks;
+    tracks.reserve(sky_.size());
+    for (const Satellite& satellite : sky_) {
+      const double hz = satellite.direction.head<2>().dot(error_m_s) / gnss::kWavelengthM + clock_hz;
+      tracks.push_back({satellite.id, blocks_at(hz)});
+    }
+    velocity_.observe(grid_, tracks, sky_);
+    correction_m_s = velocity_.next_correction_m_s(Vec2::Zero());
+    return error_m_s.norm();
+  }
+
+  Vec2 correction_m_s = Vec2::Zero();
+
+ private:
+  std::vector<Block> blocks_at(double hz) {
+    std::normal_distribution<double> noise(0, std::sqrt(0.5 / hal::kQuarters));
+    std::vector<Block> blocks(gnss::kBitsPerSecond, Block{.fill = 1});
+    for (double phase = 0; Block & block : blocks) {
+      for (std::complex<float>& quarter : block.quarters) {
+        phase += 2 * kPi * hz * gnss::kBitS / hal::kQuarters;
+        quarter = std::polar(std::sqrt(power_) / hal::kQuarters, phase) +
+                  std::complex(noise(random_), noise(random_));
+        block.taps[hal::kPromptTap] += quarter;
+      }
+    }
+    return blocks;
+  }
+
+  double power_;
+  Sky sky_;
+  Grid grid_;
+  OwnVelocity velocity_;
+  std::mt19937_64 random_{1};
+};
+
+TEST(OwnVelocity, FollowsATrainThatNothingElseNotices) {
+  Carriers carriers(0.6);
+  for (int second = 0; second < 20; ++second) {
+    const double error_m_s = carriers.observe({1.2 * second, 0});
+    EXPECT_LT(error_m_s, second < 5 ? 2.5 : 1.2) << second;
+  }
+}
+
+TEST(OwnVelocity, LeavesARightVelocityAloneWhateverTheClockRate) {
+  Carriers carriers(0.6);
+  for (int second = 0; second < 50; ++second) {
+    carriers.observe(Vec2::Zero(), second % 3 * 5.0);
+    EXPECT_TRUE(carriers.correction_m_s.isZero()) << second;
+  }
+}
+
+TEST(OwnVelocity, GivesUpWhenTheCarriersAreGone) {
+  Carriers carriers(0);
+  for (int second = 0; second < 50; ++second) {
+    carriers.correction_m_s = {10, 0};
+    carriers.observe({10, 0});
+    EXPECT_TRUE(carriers.correction_m_s.isZero()) << second;
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
