@@ -6,8 +6,6 @@
 namespace canopy::relative_nav {
 namespace {
 
-// Noise does not make a range too short by this many deviations, so the layout has one of its ends wrong.
-constexpr double kShortSigmas = 4;
 // One range in this many has a larger excess than Doubts::excess_m.
 constexpr std::size_t kRangesPerExcess = 20;
 
@@ -18,8 +16,7 @@ void read_ranges(const Problem& problem, Doubts& doubts) {
   for (const Range& range : problem.graph().ranges()) {
     if (!problem.layout().holds(range)) continue;
     const RangeResidual misfit = problem.layout().misfit(range);
-    if (misfit.residual_m < 0 && misfit.sigmas2() > square(kShortSigmas))
-      doubts.too_near.set(range.from).set(range.to);
+    if (misfit.is_too_short()) doubts.too_near.set(range.from).set(range.to);
     residuals_m.push_back(misfit.residual_m);
   }
   doubts.excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);

@@ -117,17 +117,32 @@ Ambiguity folds(const Problem& problem) {
   return result;
 }
 
+// The devices that have a range which is too short for the layout.
+SlotSet disputed_of(const Problem& problem) {
+  SlotSet disputed;
+  for (const Range& range : problem.graph().ranges()) {
+    if (problem.layout().holds(range) && problem.layout().misfit(range).is_too_short())
+      disputed.set(range.from).set(range.to);
+  }
+  return disputed;
+}
+
 }  // namespace
 
 Ambiguity other_minima(const Problem& problem, double linear_m) {
   Ambiguity result;
   Vec2 moved_m = Vec2::Zero();
   const std::optional<Alternative>& alternative = problem.tracker.alternative();
+  const SlotSet disputed = problem.faults.peers > 0 ? disputed_of(problem) : SlotSet();
   for (int slot = 0; slot < kSlots; ++slot) {
     const Minima& minima = problem.tracker.findings().minima[slot];
     const double coefficient = problem.lever.coefficients[slot];
-    result.add(slot == kSelf && problem.faults.own_signal ? minima.by_ranges : minima.with_sky,
-               std::abs(coefficient));
+    Ambiguity other = slot == kSelf && problem.faults.own_signal ? minima.by_ranges : minima.with_sky;
+    if (disputed[slot] && coefficient != 0) {
+      other.include(PlaceSearch(slot, problem.graph(), problem.layout(), {})
+                        .place_if_disputes_hold(problem.layout().places[slot], problem.faults.peers));
+    }
+    result.add(other, std::abs(coefficient));
     // That analysis frees this device's bias, so a place along that valley is no second error.
     const Ambiguity& biased =
         slot == kSelf && problem.faults.own_signal ? minima.biased_by_ranges : minima.biased_with_sky;

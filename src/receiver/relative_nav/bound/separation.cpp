@@ -13,6 +13,9 @@ namespace {
 constexpr std::size_t kWorstPairs = 3;
 // Only those that bear most on the lever are tried in every direction.
 constexpr std::size_t kRankedPairs = 48;
+// Reports are left out where they pull the lever by this many deviations of their own noise. A forgery that
+// pulls less stays within what the bound allows for noise and for the same peers' biases.
+constexpr double kForgedPullSigmas = 3;
 // More of the variance than a fifth of equal peers would carry.
 constexpr double kFirstOrderShare = 0.25;
 // An even hall keeps over half of its leverage without the fifth at one end.
@@ -32,10 +35,16 @@ struct Influence {
   Mat2 variance_m2 = Mat2::Zero();
   Vec2 gain = Vec2::Zero();  // of a pair: by a metre of excess
   double growth_m = 0;       // of the bound in one direction, to first order, if they are left out
+
+  void add(const Vec2& more_m, const Mat2& more_m2) {
+    pull_m += more_m;
+    variance_m2 += more_m2;
+  }
 };
 
 struct Influences {
-  std::vector<Influence> peers;
+  std::vector<Influence> peers;    // of a bias in all of a peer's ranges, and of its sky position
+  std::vector<Influence> forgers;  // of the ranges that a peer reports, and of its sky position
   std::vector<Influence> pairs;
 };
 
@@ -68,17 +77,20 @@ Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout
 Influences influences_of(const Problem& problem, const Adjustment& adjustment,
                          const Adjustment::Response& response, const SkyPlaces& sky) {
   const std::span<const Range> ranges = problem.graph().ranges();
-  Influences result{{}, std::vector<Influence>(problem.graph().pairs())};
+  Influences result{{}, {}, std::vector<Influence>(problem.graph().pairs())};
   BySlot<Vec2> bias_gains;
   bias_gains.fill(Vec2::Zero());
+  BySlot<Influence> reports;
   for (std::size_t i = 0; i < ranges.size(); ++i) {
     if (!adjustment.uses(i)) continue;
     const Vec2 gain = adjustment.gain(response, problem.graph(), i);
     Influence& pair = result.pairs[ranges[i].pair];
     pair.index = ranges[i].pair;
     pair.gain += gain;
-    pair.pull_m += gain * adjustment.residual_m(i);
-    pair.variance_m2 += adjustment.variance_m2(i) * gain * gain.transpose();
+    const Vec2 pull_m = gain * adjustment.residual_m(i);
+    const Mat2 variance_m2 = adjustment.variance_m2(i) * gain * gain.transpose();
+    pair.add(pull_m, variance_m2);
+    reports[ranges[i].from].add(pull_m, variance_m2);
     bias_gains[ranges[i].from] += gain;
     bias_gains[ranges[i].to] += gain;
   }
@@ -95,10 +107,14 @@ Influences influences_of(const Problem& problem, const Adjustment& adjustment,
     Influence& peer = result.peers.emplace_back(
         Influence{slot, gain * std::sqrt(test.bias_chi2 * test.bias_variance_m2),
                   kRangeOverbound * test.bias_variance_m2 * gain * gain.transpose()});
+    Influence& forger = result.forgers.emplace_back(reports[slot]);
+    forger.index = slot;
     if (const std::optional<SkyPlace>& seen = sky[slot]) {
       const Mat2 sky_gain = adjustment.sky_gain(response, slot);
-      peer.pull_m += sky_gain * (seen->position_m - place.position_m);
-      peer.variance_m2 += seen->variance_m2 * sky_gain * sky_gain.transpose();
+      const Vec2 pull_m = sky_gain * (seen->position_m - place.position_m);
+      const Mat2 variance_m2 = seen->variance_m2 * sky_gain * sky_gain.transpose();
+      peer.add(pull_m, variance_m2);
+      forger.add(pull_m, variance_m2);
     }
   }
   return result;
@@ -126,19 +142,28 @@ double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& d
 struct Suspects {
   std::vector<int> peers;
   std::vector<int> pairs;
+  bool forge = false;  // the peers' reports are false, where otherwise all their ranges are too long
 
   bool operator==(const Suspects&) const = default;
 };
 
-Suspects worst_of(const Influences& ranked, std::size_t peers) {
+Suspects worst_of(std::span<const Influence> peers, std::span<const Influence> ranked_pairs) {
   Suspects suspects;
-  for (const Influence& peer : std::span(ranked.peers).first(peers)) suspects.peers.push_back(peer.index);
-  for (const Influence& pair : std::span(ranked.pairs).first(std::min(kWorstPairs, ranked.pairs.size()))) {
+  for (const Influence& peer : peers) suspects.peers.push_back(peer.index);
+  for (const Influence& pair : ranked_pairs.first(std::min(kWorstPairs, ranked_pairs.size()))) {
     if (pair.growth_m > 0) suspects.pairs.push_back(pair.index);
   }
   std::ranges::sort(suspects.peers);
   std::ranges::sort(suspects.pairs);
   return suspects;
+}
+
+// Whether these measurements move the lever further than their noise explains.
+bool pull_together(std::span<const Influence> influences) {
+  Influence sum;
+  for (const Influence& influence : influences) sum.add(influence.pull_m, influence.variance_m2);
+  const Vec2 direction = sum.pull_m.normalized();
+  return sum.pull_m.squaredNorm() > square(kForgedPullSigmas) * direction.dot(sum.variance_m2 * direction);
 }
 
 // Sets need no enumeration: in each direction, the worst to first order is the one whose members are worst
@@ -152,18 +177,21 @@ std::vector<Suspects> worst_sets(const Problem& problem, const Adjustment::Respo
   const auto sigma_m = [&](const Vec2& direction) {
     return std::sqrt(direction.dot(response.covariance_m2 * direction) + 1e-9);
   };
-  const auto level_m = [&](const Vec2& direction) {
+  const auto level_m = [&](std::vector<Influence>& of, const Vec2& direction) {
     const double along_m = sigma_m(direction);
     // A bias is never negative either, so the side that a negative one would open stays as it is without.
     if (direction.dot(own_bias_m) < -kFollowsBias * along_m) return 0.0;
-    return direction.dot(response.step_m) + kSigmas * along_m +
-           rank(influences.peers, peers, direction, along_m) +
+    return direction.dot(response.step_m) + kSigmas * along_m + rank(of, peers, direction, along_m) +
            rank(influences.pairs, kWorstPairs, direction, along_m);
   };
-  std::array<double, kDirections> levels_m{};
-  for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(direction_of(step));
-  level_m(direction_of(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin())));
-  std::vector<Suspects> sets{worst_of(influences, peers)};
+  // Ranks the pairs too.
+  const auto rank_for_worst_direction = [&](std::vector<Influence>& of) {
+    std::array<double, kDirections> levels_m{};
+    for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(of, direction_of(step));
+    level_m(of, direction_of(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin())));
+  };
+  rank_for_worst_direction(influences.peers);
+  std::vector<Suspects> sets{worst_of(std::span(influences.peers).first(peers), influences.pairs)};
 
   // Where a few peers carry much of the variance, as in a room apart, to lose them all costs far more than
   // the first order says.
@@ -172,10 +200,13 @@ std::vector<Suspects> worst_sets(const Problem& problem, const Adjustment::Respo
   double carried_m2 = 0;
   for (const Influence& peer : std::span(influences.peers).first(peers))
     carried_m2 += peer.variance_m2.trace();
-  if (carried_m2 > kFirstOrderShare * response.covariance_m2.trace() &&
-      worst_of(influences, peers) != sets.front()) {
-    sets.push_back(worst_of(influences, peers));
-  }
+  Suspects carriers = worst_of(std::span(influences.peers).first(peers), influences.pairs);
+  if (carried_m2 > kFirstOrderShare * response.covariance_m2.trace() && carriers != sets.front())
+    sets.push_back(std::move(carriers));
+
+  rank_for_worst_direction(influences.forgers);
+  if (const auto forgers = std::span(influences.forgers).first(peers); pull_together(forgers))
+    sets.emplace_back(worst_of(forgers, influences.pairs)).forge = true;
   return sets;
 }
 
@@ -274,7 +305,8 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
     Hypothesis hypothesis = hypothesis_;
     hypothesis.pairs_left_out = suspects.pairs;
     for (const int slot : suspects.peers) {
-      layout.places[slot].biased = true;
+      layout.places[slot].biased |= !suspects.forge;
+      hypothesis.forgers[slot] = suspects.forge;
       hypothesis.sky[slot].reset();
     }
     const Adjustment rest(problem.graph(), layout, anchors_, &hypothesis);

@@ -10,6 +10,7 @@ namespace canopy::relative_nav {
 struct Hypothesis {
   SkyPlaces sky;                    // in the frame. They share an unknown shift and rotation
   std::vector<int> pairs_left_out;  // as Range::pair
+  SlotSet forgers;                  // the ranges that they report are left out
   BySlot<double> bias_sigma_m{};    // of each device that is `biased`
   BySlot<double> offset_sigma_m{};  // of each peer's place about this device's, whatever is measured
 
@@ -23,7 +24,8 @@ struct Hypothesis {
   // Two biases may or may not add up on one range, which leaves it wrong by up to the smaller.
   bool leaves_out(const Range& range, const Layout& layout) const {
     const auto is_open = [&](int slot) { return layout.places[slot].biased && outside[slot]; };
-    return (is_open(range.from) && is_open(range.to)) || std::ranges::count(pairs_left_out, range.pair) > 0;
+    return forgers[range.from] || (is_open(range.from) && is_open(range.to)) ||
+           std::ranges::count(pairs_left_out, range.pair) > 0;
   }
 };
 

@@ -6,8 +6,7 @@
 namespace canopy::relative_nav {
 namespace {
 
-// A range is too short beyond this many deviations and this many metres, which a step's error can explain.
-constexpr double kShortSigmas = 4;
+// A step's error can make a range seem too short by up to this.
 constexpr double kLeastShortM = 10;
 // One misplaced device among sixty makes about this share of the ranges too short.
 constexpr double kMostShortShare = 0.015;
@@ -43,7 +42,7 @@ bool has_short_ranges(const RangeGraph& graph, const Layout& layout, const SlotS
     if (range.touches(excused)) continue;
     const RangeResidual misfit = layout.misfit(range);
     ++count;
-    if (misfit.residual_m < -kLeastShortM && misfit.sigmas2() > square(kShortSigmas)) ++short_count;
+    if (misfit.residual_m < -kLeastShortM && misfit.is_too_short()) ++short_count;
   }
   return short_count > kMostShortShare * count;
 }
@@ -75,16 +74,26 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet
          kMisfitSigmas * std::sqrt(variance * (1 / new_count + 1 / old_count));
 }
 
-bool is_contradicted(const SkyPlaces& sky, const Layout& layout) {
-  double count = 0;
-  double outliers = 0;
+bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout& layout) {
+  SlotSet seen;
+  SlotSet elsewhere;
   for (int slot = 0; slot < kSlots; ++slot) {
-    const std::optional<SkyPlace>& seen = sky[slot];
-    if (!seen || !layout.places[slot].placed) continue;
-    ++count;
-    if (seen->is_elsewhere(layout.places[slot].position_m)) ++outliers;
+    const std::optional<SkyPlace>& place = sky[slot];
+    seen[slot] = place && layout.places[slot].placed;
+    elsewhere[slot] = place && seen[slot] && place->is_elsewhere(layout.places[slot].position_m);
   }
-  return outliers > 1 + kContradictingShare * count;
+  const auto has_too_many = [&](const SlotSet& group) {
+    return static_cast<double>((group & elsewhere).count()) >
+           1 + kContradictingShare * static_cast<double>((group & seen).count());
+  };
+  // A small room that lies folded is lost in the count of a large layout, but not among its own partners.
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (!elsewhere[slot]) continue;
+    SlotSet partners = SlotSet().set(slot);
+    for (const int i : graph.at(slot)) partners.set(graph.ranges()[i].other(slot));
+    if (has_too_many(partners)) return true;
+  }
+  return has_too_many(seen);
 }
 
 Mat2 extent_m2(const Layout& layout, bool with_drifting) {

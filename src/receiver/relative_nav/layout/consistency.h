@@ -17,8 +17,9 @@ bool has_short_ranges(const RangeGraph& graph, const Layout& layout, const SlotS
 // Whether the last second's ranges fit much worse than the older ones, as when many devices are picked up.
 bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet& excused);
 
-// Whether the sky puts enough devices elsewhere to look for a better layout.
-bool is_contradicted(const SkyPlaces& sky, const Layout& layout);
+// Whether the sky puts enough devices elsewhere, of all or of one device's partners, to look for a better
+// layout.
+bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout& layout);
 
 // The covariance of the places.
 Mat2 extent_m2(const Layout& layout, bool with_drifting);

@@ -81,6 +81,8 @@ struct RangeResidual {
   double height_gradient_m;  // and by the share of the heights
 
   double sigmas2() const { return residual_m * residual_m / variance_m2; }
+  // By four deviations. No fault of a sound device shortens a range, so the layout has one of its ends wrong.
+  bool is_too_short() const { return residual_m < 0 && sigmas2() > 4 * 4; }
   // The loss is Cauchy's, and is tighter on the long side, where blocked paths lie.
   double scale2() const { return residual_m > 0 ? 4 : 16; }
   double weight() const { return 1 / (variance_m2 + residual_m * residual_m / scale2()); }

@@ -17,6 +17,8 @@ constexpr double kOtherMinimumM = 2 * kSamePlaceM;
 // A descent converges in about half as many steps. Its slack shrinks threefold in each.
 constexpr int kSteps = 8;
 constexpr double kSettledM = 0.3;
+// A device's ranges that are too short seldom point to more different places than this.
+constexpr int kDisputedStarts = 3;
 constexpr double kDamping = 0.01;  // Levenberg's, as a share of the trace
 
 // The weight with which least squares follows the slope of the envelope's loss: Cauchy's for a range that is
@@ -27,8 +29,11 @@ double weight_of(double residual_m, double variance_m2) {
   return 1 / std::max(variance_m2, std::min(kMostExcessM * residual_m, rising_m2));
 }
 
+}  // namespace
+
 // The residuals of one pair at one candidate. Losses are negative log-likelihoods.
 struct PairFit {
+  int pair = 0;
   double mean_m = 0;
   double mean_square_m2 = 0;
   double usual_loss = 0;
@@ -48,7 +53,17 @@ struct PairFit {
     direct_loss += gaussian;
     gain_if_blocked = std::max(0.0, gaussian - std::max(flatter, 0.0) - excess_m / kMostExcessM);
   }
+  double least_loss() const { return direct_loss - gain_if_blocked; }
 };
+
+namespace {
+
+// Removes the `count` pairs that fit worst.
+void trim(std::vector<PairFit>& fits, std::ptrdiff_t count) {
+  const auto kept = fits.end() - std::min(count, std::ssize(fits));
+  std::ranges::nth_element(fits, kept, {}, &PairFit::least_loss);
+  fits.erase(kept, fits.end());
+}
 
 // The least loss over every set of blocked pairs, and every share p of them in the venue. With m of n pairs
 // blocked, the likeliest p is m / n, which costs -m ln p - (n - m) ln(1 - p).
@@ -108,9 +123,55 @@ void PlaceSearch::descend_raised(const Vec2& start_m) {
   const double level_m = median(rises_m);
   const double length_m = median(lengths_m);
   // Partners that are much nearer than most may share the error, and must not hold the descent back.
-  for (const Leg& leg : legs_) pairs_[leg.pair].is_near = leg.length_m < length_m / 2;
+  for (const Leg& leg : legs_) pairs_[leg.pair].is_left_out = leg.length_m < length_m / 2;
   for (const double side : {-1, 1})
     settle({{.placed = true, .position_m = start_m}, level_m + side * length_m}, std::abs(length_m) / 2);
+  for (Pair& pair : pairs_) pair.is_left_out = false;
+}
+
+Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong) {
+  // For each range that is too short, the least move that would make it fit.
+  std::vector<Vec2> moves_m;
+  std::vector<PairFit> undisputed = fits_at({place});
+  for (const Leg& leg : legs_) {
+    const Vec3 away_m = offset_m(leg, {place});
+    const double residual_m = leg.length_m - away_m.norm() - place.bias_m;
+    if (!RangeResidual{residual_m, pairs_[leg.pair].wide_variance_m2, {}, 0}.is_too_short()) continue;
+    moves_m.emplace_back(residual_m * away_m.head<2>().normalized());
+    std::erase_if(undisputed, [&](const PairFit& fit) { return fit.pair == leg.pair; });
+  }
+  std::ranges::sort(moves_m, std::greater(), [](const Vec2& move_m) { return move_m.squaredNorm(); });
+  // The wrong partners may use up all of the trimming, and leave every blocked pair in. So another place is
+  // held against the loss of as many undisputed pairs, with none trimmed.
+  const double pair_loss = envelope_loss(undisputed) / std::max(1.0, static_cast<double>(undisputed.size()));
+  Ambiguity result;
+  for (int start = 0; start < kDisputedStarts && !moves_m.empty(); ++start) {
+    const Vec2 move_m = moves_m.front();
+    std::erase_if(moves_m,
+                  [&](const Vec2& other_m) { return 2 * (other_m - move_m).norm() <= move_m.norm(); });
+    Candidate candidate{{.placed = true, .position_m = place.position_m + move_m}};
+    std::vector<PairFit> fits = settle_trimmed(candidate, move_m.norm() / 3, wrong);
+    const double apart_m = (candidate.place.position_m - place.position_m).norm();
+    // Forged ranges have also bent the partners' places, which the margin on the ranges' variance allows for.
+    const double loss =
+        (envelope_loss(fits) - pair_loss * static_cast<double>(fits.size())) / kRangeOverbound;
+    if (apart_m >= kOtherMinimumM) result.include(apart_m, loss);
+  }
+  return result;
+}
+
+// Least trimmed squares: each step leaves out the `wrong` partners that fit the last place worst.
+std::vector<PairFit> PlaceSearch::settle_trimmed(Candidate& candidate, double slack_m, int wrong) {
+  for (bool is_settled = false;; slack_m /= 3) {
+    std::vector<PairFit> fits = fits_at(candidate);
+    trim(fits, wrong);
+    if (is_settled) return fits;
+    for (Pair& pair : pairs_) pair.is_left_out = true;
+    for (const PairFit& fit : fits) pairs_[fit.pair].is_left_out = false;
+    step(candidate, slack_m);
+    for (Pair& pair : pairs_) pair.is_left_out = false;
+    is_settled = !(slack_m > kSettledM);
+  }
 }
 
 PlaceSearch::Choice PlaceSearch::choose(Move move) const {
@@ -167,7 +228,7 @@ double PlaceSearch::step(Candidate& candidate, double slack_m) const {
   for (const Leg& leg : legs_) {
     const Pair& pair = pairs_[leg.pair];
     if (pair.partner_is_biased && place.is_clearly_biased()) continue;
-    if (pair.is_near && candidate.raised_m) continue;
+    if (pair.is_left_out) continue;
     Vec3 gradient = offset_m(leg, candidate);
     const double distance_m = gradient.norm() + 1e-6;
     gradient *= 1 / distance_m;
@@ -185,7 +246,7 @@ double PlaceSearch::step(Candidate& candidate, double slack_m) const {
   return move_m.norm();
 }
 
-void PlaceSearch::keep(Candidate candidate) {
+std::vector<PairFit> PlaceSearch::fits_at(const Candidate& candidate) const {
   std::vector<PairFit> fits(pairs_.size());
   for (const Leg& leg : legs_) {
     const double residual_m = leg.length_m - offset_m(leg, candidate).norm() - candidate.place.bias_m;
@@ -194,6 +255,7 @@ void PlaceSearch::keep(Candidate candidate) {
   }
   for (std::size_t i = 0; i < fits.size(); ++i) {
     const Pair& pair = pairs_[i];
+    fits[i].pair = static_cast<int>(i);
     if (pair.partner_is_biased && candidate.place.is_clearly_biased()) {
       // Two biases may or may not add up, so such a range says nothing. It must not count as a good fit.
       fits[i].usual_loss = fits[i].direct_loss = kBlockedPairLoss;
@@ -201,13 +263,13 @@ void PlaceSearch::keep(Candidate candidate) {
       fits[i].weigh(pair.variance_m2, pair.wide_variance_m2);
     }
   }
+  return fits;
+}
+
+void PlaceSearch::keep(Candidate candidate) {
+  std::vector<PairFit> fits = fits_at(candidate);
   // The fifth of the partners that fit worst may be wrong together, and confirm each other.
-  if (std::ssize(fits) > kPeersPerWrong) {
-    const auto kept = fits.end() - std::ssize(fits) / kPeersPerWrong;
-    std::ranges::nth_element(fits, kept, {},
-                             [](const PairFit& fit) { return fit.direct_loss - fit.gain_if_blocked; });
-    fits.erase(kept, fits.end());
-  }
+  if (std::ssize(fits) > kPeersPerWrong) trim(fits, std::ssize(fits) / kPeersPerWrong);
   for (const PairFit& fit : fits) candidate.usual_loss += fit.usual_loss;
   candidate.envelope_loss = envelope_loss(fits);
   if (sky_) candidate.sky_loss = match_loss(sky_->chi2(candidate.place.position_m));

@@ -34,6 +34,8 @@ struct Minima {
 // Whether a device goes to a better minimum, or only notes it among the others.
 enum class Move : std::uint8_t { kIfBetter, kNever };
 
+struct PairFit;
+
 class PlaceSearch {
  public:
   PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout, const std::optional<SkyPlace>& sky);
@@ -54,6 +56,10 @@ class PlaceSearch {
   // A raised minimum is never chosen, since a layout takes its heights from the barometers.
   Choice choose(Move move) const;
 
+  // The place that the device has if its ranges that are too short for `place` are true, and `wrong` partners
+  // that hold it there have forged their own places or their ranges to it.
+  Ambiguity place_if_disputes_hold(const Place& place, int wrong);
+
  private:
   // The device and one of its partners.
   struct Pair {
@@ -61,7 +67,7 @@ class PlaceSearch {
     double wide_variance_m2;  // of one residual, with a margin for the partner's place
     double share;             // of each ranging in that mean
     bool partner_is_biased;
-    bool is_near = false;
+    bool is_left_out = false;  // of descents
   };
   // One ranging, seen from the device.
   struct Leg {
@@ -84,8 +90,11 @@ class PlaceSearch {
   // From the partner to the candidate, and upwards.
   static Vec3 offset_m(const Leg& leg, const Candidate& candidate);
   void settle(Candidate candidate, double slack_m);
+  // Returns the fits of the pairs that are left.
+  std::vector<PairFit> settle_trimmed(Candidate& candidate, double slack_m, int wrong);
   double step(Candidate& candidate, double slack_m) const;
   double sky_evidence(const Candidate& other, const Candidate& best) const;
+  std::vector<PairFit> fits_at(const Candidate& candidate) const;
   void keep(Candidate candidate);
 
   std::vector<Leg> legs_;

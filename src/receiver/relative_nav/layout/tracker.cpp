@@ -118,7 +118,7 @@ bool LayoutTracker::is_loose() const {
 
 void LayoutTracker::test_and_mend() {
   framed_sky_ = bring_into_frame(sky_, layout_).sky;
-  if (!fits_ || has_short_ranges(graph_, layout_) || is_contradicted(framed_sky_, layout_))
+  if (!fits_ || has_short_ranges(graph_, layout_) || is_contradicted(graph_, framed_sky_, layout_))
     agreeing_rebuilds_ = 0;
   if (agreeing_rebuilds_ < kAgreeingRebuilds && try_rebuild()) {
     adjustment_ = settle(graph_, layout_, kWarmSteps);
