@@ -89,6 +89,7 @@ struct GeometryError {
       Mat2::Zero();  // a Gaussian that covers its tails under the faults, with ambiguity_m added
   double ambiguity_m = 0;
   // The same for the height.
+  double expected_up_m2 = 0;
   double vertical_sigma_m = 0;
   double vertical_bias_m = 0;
   // A hypothesis of its own: the whole error, if a ride has begun or ended too lately for the layout to have

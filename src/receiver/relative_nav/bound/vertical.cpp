@@ -9,6 +9,8 @@ namespace {
 
 // A climb on stairs, from the instant to the fix.
 constexpr double kClimbM = 0.3;
+// The deviation of a device's true height about the middle of its pool, in a venue of three floors.
+constexpr double kFloorsSigmaM = 4;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
   };
   for (int slot = 1; slot < kSlots; ++slot) {
     const double above_m = heights_m[slot] && heights_m[kSelf] ? *heights_m[slot] - *heights_m[kSelf] : 0;
+    above_m_[slot] = above_m;
     const double shown_m = std::abs(above_m);
     const double range_m = std::min(bottleneck_m[slot], kUnknownReachM);
     // The fit may have taken the lengthening for blocked paths, or for a bias at either end.
@@ -50,6 +53,20 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     sigmas_m_[slot] = std::sqrt(height.variance_m2);
     levels_m_[slot] = offsets_m_[slot] + kSigmas * sigmas_m_[slot];
   }
+}
+
+// The height that the barometers show between this device and the pool is true if all are in one venue.
+// Otherwise it includes the difference of two biases. Both cases are taken as equally likely beforehand.
+double HeightBound::expected_m2(const Weights& weights) const {
+  const double peers = 1 - weights.own();
+  const double shown_m2 = square(weights.mean(above_m_, 0) / std::max(peers, 1e-9));
+  constexpr double kFloorsM2 = kFloorsSigmaM * kFloorsSigmaM;
+  constexpr double kBiasesM2 = 2 * kVenueSigmaM * kVenueSigmaM;
+  constexpr double kBiasShare = kBiasesM2 / (kBiasesM2 + kFloorsM2);
+  const double odds_of_one_venue =
+      std::exp(-kBiasShare * shown_m2 / kFloorsM2 / 2) / std::sqrt(1 - kBiasShare);
+  const double across_venues_m2 = square(kBiasShare) * shown_m2 + kBiasShare * kFloorsM2;
+  return square(peers) * (square(kBarometerSigmaM) + across_venues_m2 / (1 + odds_of_one_venue));
 }
 
 // All peers may be on the other level together, so their deviations add up without averaging.

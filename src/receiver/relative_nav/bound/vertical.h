@@ -11,9 +11,12 @@ class HeightBound {
   explicit HeightBound(const Estimates& estimates);
 
   Term bound(const Weights& weights, const Faults& faults) const;
+  // The mean square of the error where no barometer is wrong, but each venue's have a bias of their own.
+  double expected_m2(const Weights& weights) const;
 
  private:
   // Of each peer's height.
+  BySlot<double> above_m_{};
   BySlot<double> offsets_m_{};
   BySlot<double> sigmas_m_{};
   BySlot<double> levels_m_{};
