@@ -31,7 +31,11 @@ Bytes plausible_report(ByteReader& reader, LocalNs now) {
 void solve_and_check(Neighbourhood& neighbourhood, ByteReader& reader, LocalNs now) {
   std::vector<SkyPosition> sky(reader.get<std::uint8_t>() % kDevices);
   for (std::size_t i = 0; i < sky.size(); ++i) {
-    sky[i] = {static_cast<DeviceId>(i + 1), {reader.get<std::int8_t>(), reader.get<std::int8_t>()}, 10};
+    sky[i] = {static_cast<DeviceId>(i + 1),
+              {reader.get<std::int8_t>(), reader.get<std::int8_t>()},
+              10,
+              {},
+              SkyError{12, 5, 4}};
   }
   neighbourhood.solve(now - 750 * kNsPerMs, now - 180 * kNsPerMs, sky);
   std::vector<Share> shares;

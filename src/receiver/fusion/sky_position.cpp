@@ -5,6 +5,7 @@
 
 #include "base/statistics.h"
 #include "fusion/joint.h"
+#include "fusion/sky_error.h"
 #include "relative_nav/math/planar.h"
 
 namespace canopy::device {
@@ -58,6 +59,11 @@ struct Fit {
 
 bool is_wide(const Reading& reading) { return !reading.shape->has_side_peaks(); }
 
+double power_at(const Reading& reading, const Vec3& state) {
+  const Taps& taps = reading.slice->taps;
+  return (state.isZero() ? taps : reading.shape->shifted(taps, reading.gradient.dot(state)))[hal::kPromptTap];
+}
+
 Fit read(const NamedGrid& named, const Sky& sky) {
   Fit fit{&named, {}};
   fit.readings.reserve(named.grid.slices.size());
@@ -96,10 +102,7 @@ PowerShare power_share(std::span<const Reading> readings, const Vec3& state) {
   double variance = 0;
   for (const Reading& reading : readings) {
     const double weight = reading.weight * square(response.dot(reading.gradient));
-    const Taps& taps = reading.slice->taps;
-    const double power =
-        (state.isZero() ? taps : reading.shape->shifted(taps, reading.gradient.dot(state)))[hal::kPromptTap];
-    sum += weight * power / reading.level;
+    sum += weight * power_at(reading, state) / reading.level;
     weights += weight;
     variance += square(weight) * (1 / (reading.slice->looks * square(reading.level)) + square(kFading));
   }
@@ -194,6 +197,18 @@ double variance_factor(std::span<const Fit> fits) {
   return factors.empty() ? 1 : ranked(factors, factors.size() / 2);
 }
 
+SkyFit judge(const Fit& fit, const Sky& sky, const integrity::VenueLimits& limits) {
+  std::vector<SkyRange> ranges;
+  ranges.reserve(fit.readings.size());
+  for (const Reading& reading : fit.readings) {
+    const double sigmas = std::sqrt(reading.slice->looks);
+    ranges.push_back({sky[reading.satellite].direction, reading.residual_m,
+                      1 / reading.weight - kTypicalScatterM2, sigmas * reading.level,
+                      sigmas * power_at(reading, fit.state)});
+  }
+  return {ranges, limits};
+}
+
 }  // namespace
 
 std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* const> grids,
@@ -218,12 +233,20 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   remove_shared_errors(located, sky.size());
   const double factor = std::sqrt(variance_factor(located));
 
+  const integrity::VenueLimits& limits = venue_limits(sky);
+  std::vector<SkyFit> judged;
+  std::vector<double> scatters_m2;
+  for (const Fit& fit : located)
+    scatters_m2.push_back(judged.emplace_back(judge(fit, sky, limits)).scatter_m2());
+  const double usual_scatter_m2 = median(scatters_m2);
+
   std::vector<relative_nav::SkyPosition> positions;
-  for (const Fit& fit : located) {
+  for (std::size_t i = 0; i < located.size(); ++i) {
+    const Fit& fit = located[i];
     Reference reference = fit.named->grid.reference;
     reference.advance_clock(fit.state.z() / kLightSpeed);
     positions.push_back({fit.named->id.device, fit.state.head<2>() + origin.offset_to(reference).head<2>(),
-                         factor * fit.sigma_m(), reference.middle});
+                         factor * fit.sigma_m(), reference.middle, judged[i].error(usual_scatter_m2)});
   }
   return positions;
 }

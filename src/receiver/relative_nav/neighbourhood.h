@@ -43,16 +43,26 @@ struct OwnMotion {
   double height_sigma_m = 0;
 };
 
+// The error of a sky position anywhere in the envelope, as deviations on each axis.
+struct SkyError {
+  double overbound_m = 0;  // covers the whole error, whichever satellites are reflections
+  double lasting_m = 0;    // covers the part that a mean over epochs keeps
+  double venue_m =
+      0;  // of the excess paths that the devices of one venue share, and those of the next do not
+};
+
 // Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch
 // share an unknown translation, so they tell only of relative geometry: above all its rotation and mirror
 // image. Up to a fifth may be wrong by any amount, and a standing device's error persists between epochs.
 struct SkyPosition {
   DeviceId device = 0;
   Vec2 position_m = Vec2::Zero();
-  double sigma_m = 0;  // on each axis
+  double sigma_m = 0;  // as expected, on each axis
   // Its oscillator's reading at one GPS time that is the same for all, within a millisecond, by its own
   // signal.
   std::optional<LocalNs> middle = std::nullopt;
+  // None if the grid's satellites cannot vouch for the position. The geometry then takes only its clock.
+  std::optional<SkyError> error = std::nullopt;
 };
 
 struct Share {

@@ -78,7 +78,7 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, Loca
   }
   const MatchGroup fresh = matches_of(tracker.sky(), tracker.layout());
   forget_if_contradicted(fresh);
-  take_sky(fresh, survey, instant);
+  take_sky(fresh, tracker.sky(), survey, instant);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
   for (int slot = 0; slot < kSlots; ++slot)
@@ -108,7 +108,8 @@ void Orientation::forget_if_contradicted(const MatchGroup& fresh) {
 }
 
 // Each epoch's positions are first rid of their shared translation.
-void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant) {
+void Orientation::take_sky(const MatchGroup& fresh, const SkyPlaces& sky, const Survey& survey,
+                           LocalNs instant) {
   if (fresh.size() < 2) return;
   MatchGroup changes;
   for (const Match& match : fresh) {
@@ -134,6 +135,11 @@ void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalN
       if (means.is_contradicted) continue;
     }
     means.add(match, 1 / match.variance_m2);
+    const SkyPlace seen = sky[match.slot].value_or(SkyPlace{});
+    const double share = 1 / match.variance_m2 / means.weight;
+    means.lasting_m2 = std::lerp(means.lasting_m2, seen.lasting_m2, share);
+    means.venue_m = std::lerp(means.venue_m, seen.venue_m, share);
+    evidence_.venue_m[match.slot] = means.venue_m;
     const Node& node = survey.node(match.slot);
     if (node.track.velocity_m_s(instant + node.time_base_ns(), 1).norm() < kWalkingMS)
       means.standing_weight += 1 / match.variance_m2;
@@ -148,8 +154,10 @@ MatchGroup Orientation::sky_matches(const LayoutTracker& tracker) const {
     if (means.weight < kLeastWeight || means.is_contradicted) continue;
     // A mean that nothing renews grows vaguer as its weight fades.
     const double noise_m2 = (means.squared_weights_m2 / means.weight + 1) / 2 / means.weight;
+    // Walking averages out the echoes of a usual venue. A poor sky or a reflection stays.
+    const double averaged_m2 = square(kStandingSkyM) * (1 - square(means.standing_weight / means.weight));
     const double lasting_m2 =
-        square(kWalkingSkyM) + square(kStandingSkyM * means.standing_weight / means.weight);
+        std::max(means.lasting_m2, square(kWalkingSkyM) + square(kStandingSkyM)) - averaged_m2;
     group.push_back(
         {means.frame_m, means.seen_m, noise_m2 + lasting_m2 + tracker.quality(slot).variance_m2 / 2, slot});
   }

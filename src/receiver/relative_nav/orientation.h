@@ -12,6 +12,7 @@ struct RotationEvidence {
   static constexpr std::size_t kSky = 0;    // each device's mean place, and its mean sky position
   static constexpr std::size_t kSteps = 1;  // its way in the frame, and its dead-reckoned way
   std::array<MatchGroup, 2> groups;
+  BySlot<double> venue_m{};  // of each mean sky position, as SkyError::venue_m
   // The most that the frame can have turned since, by motion that no sensor noticed.
   double slip_rad = kPi;
 
@@ -35,14 +36,16 @@ class Orientation {
     double weight = 0;
     double standing_weight = 0;     // the part of it from epochs in which the device stood
     double squared_weights_m2 = 0;  // the sum of weight^2 * variance
-    bool is_contradicted = false;   // by the latest sky position
+    double lasting_m2 = 0;          // the means of SkyPlace's
+    double venue_m = 0;
+    bool is_contradicted = false;  // by the latest sky position
 
     void add(const Match& match, double match_weight);
     void fade(double factor);
   };
 
   void forget_if_contradicted(const MatchGroup& fresh);
-  void take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant);
+  void take_sky(const MatchGroup& fresh, const SkyPlaces& sky, const Survey& survey, LocalNs instant);
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();

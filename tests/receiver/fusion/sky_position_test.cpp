@@ -91,5 +91,59 @@ TEST_F(SkyPositions, AreNotTakenFromARiderWhoKeepsOnlyTheSatellitesAcrossItsWay)
   EXPECT_EQ(locate().size(), 4);
 }
 
+TEST_F(SkyPositions, StateNoErrorWhereTwoReflectionsWouldLeaveTooFewSatellites) {
+  add_sound();
+  add(Vec3::Zero());
+  grids_.back().grid.slices.resize(4);
+  const auto positions = locate();
+  ASSERT_EQ(positions.size(), 5);
+  EXPECT_TRUE(positions[0].error);
+  EXPECT_FALSE(positions[4].error);
+}
+
+TEST_F(SkyPositions, AreNotVouchedForByTheEmptySlicesOfHiddenSatellites) {
+  add_sound();
+  add(Vec3::Zero());
+  for (Slice& slice : std::span(grids_.back().grid.slices).subspan(4)) {
+    slice.taps.setZero();
+    slice.level = 0.1F;
+  }
+  const auto positions = locate();
+  ASSERT_EQ(positions.size(), 5);
+  EXPECT_FALSE(positions[4].error);
+}
+
+TEST_F(SkyPositions, CoverWhatAnyTwoReflectionsDoToANarrowSky) {
+  std::erase_if(sky_, [](const Satellite& s) { return s.direction.x() < 0.3; });
+  double worst_m = 0;
+  for (const Satellite& first : sky_) {
+    for (const Satellite& second : sky_) {
+      grids_.clear();
+      add(
+          Vec3::Zero(), [](const Satellite&) { return 1; },
+          [&](const Satellite& s) { return s.id == first.id || s.id == second.id ? 45 : 0; });
+      const relative_nav::SkyPosition position = locate().at(0);
+      const relative_nav::SkyError error = position.error.value_or(relative_nav::SkyError{});
+      EXPECT_LT(position.position_m.norm(), 2 * error.lasting_m);
+      worst_m = std::max(worst_m, position.position_m.norm() / position.sigma_m);
+    }
+  }
+  EXPECT_GT(worst_m, 3) << "the expected deviation alone would have covered these reflections";
+}
+
+TEST_F(SkyPositions, WidenForAHarshVenueBesideAMildOne) {
+  add_sound();
+  add(
+      Vec3::Zero(), [](const Satellite&) { return 1; },
+      [](const Satellite& s) { return 30 * std::sin(100 * s.direction.x()); });
+  const auto positions = locate();
+  ASSERT_EQ(positions.size(), 5);
+  const auto lasting_m = [&](std::size_t i) {
+    return positions[i].error.value_or(relative_nav::SkyError{}).lasting_m;
+  };
+  EXPECT_GT(lasting_m(0), 0);
+  EXPECT_GT(lasting_m(4), 2 * lasting_m(0));
+}
+
 }  // namespace
 }  // namespace canopy::device

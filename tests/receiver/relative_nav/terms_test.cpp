@@ -36,6 +36,21 @@ TEST(Weights, TheLargestMeanIsThatOfTheWorstSubset) {
   }
 }
 
+TEST(Weights, TheLongestLeverIsFoundWhereHeavyPeersBalanceThePool) {
+  // Two heavy peers to the south cancel a hall to the north, and leave a short lever that points east.
+  Layout layout;
+  Weights weights;
+  layout.places[kSelf].placed = true;
+  for (int slot = 1; slot <= 12; ++slot) {
+    const bool is_heavy = slot <= 2;
+    layout.places[slot].placed = true;
+    layout.places[slot].position_m = is_heavy ? Vec2(0, -45) : Vec2(slot % 2 == 0 ? 10 : -12, 30);
+    weights.peers[slot] = is_heavy ? 0.2 : 0.06;
+  }
+  const Weights longest = with_longest_lever(weights, {.peers = 2}, layout);
+  EXPECT_NEAR(lever_of(longest, layout).in(layout).norm(), 30, 0.1);
+}
+
 TEST(Region, OneTermCoversEveryDirectionBesideTheSignal) {
   const Mat2 covariance_m2 = Vec2(64, 4).asDiagonal();
   const Swing swing{Vec2(0.6, 0.8), {3, 25}};

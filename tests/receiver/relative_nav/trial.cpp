@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/planar.h"
 #include "relative_nav/neighbourhood.h"
 #include "world/envelope.h"
@@ -23,6 +24,7 @@ constexpr double kMostSigmaM = 40;
 constexpr double kMostRateSigma = 12e-9;
 constexpr double kBoundSigmas = 5.6;
 constexpr double kPersistentSkyM = 6;
+constexpr double kVenueSkyM = 4;
 
 double cpu_now_s() {
   timespec time{};
@@ -143,6 +145,7 @@ class Run {
     const double time_s = second + kMiddleS;
     const auto noise = [](world::Key key) { return Vec2(key.with(1).normal(), key.with(2).normal()); };
     const Vec2 shared_m = 30 * noise(world_.key("shared").with(second));
+    const double tail = std::sqrt(kSkyOverbound);
     const double lasting_m = std::min(kPersistentSkyM, 0.6 * trial_.sky_sigma_m);
     for (const DeviceId id : heard) {
       const world::Device& device = world_.device(id);
@@ -155,7 +158,8 @@ class Run {
       const double clock_error_m = trial_.sky_sigma_m * key.with("clock").with(second).normal();
       const Vec3 true_m = enu_m(observer, device.site().to_ecef(device.antenna(time_s).position), time_s);
       sky.push_back({id, true_m.head<2>() + shared_m + error_m, trial_.sky_sigma_m,
-                     device.oscillator().local_ns(time_s) + std::llround(clock_error_m / kLightSpeed * 1e9)});
+                     device.oscillator().local_ns(time_s) + std::llround(clock_error_m / kLightSpeed * 1e9),
+                     SkyError{tail * trial_.sky_sigma_m, tail * lasting_m, kVenueSkyM}});
     }
     return sky;
   }

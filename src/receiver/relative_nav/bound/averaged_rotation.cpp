@@ -22,9 +22,7 @@ AveragedRotation::AveragedRotation(const Problem& whole)
       turn_(whole, overbounded(hands_)) {}
 
 Mirror AveragedRotation::mirror(const Problem& problem) const {
-  Mirror mirror = hands_.mirror(problem);
-  if (!problem.evidence.keeps_hand()) mirror.loss = std::min(mirror.loss, 0.0);
-  return mirror;
+  return problem.evidence.keeps_hand() ? hands_.mirror(problem) : Mirror{0, 2 * problem.lever_m.norm()};
 }
 
 }  // namespace canopy::relative_nav

@@ -254,12 +254,12 @@ double venue_variance_m2(const Problem& problem, const Adjustment& adjustment,
     for (int slot = 0; slot < kSlots; ++slot) {
       if (sky[slot] &&
           axes.eigenvectors().col(axis).dot(problem.layout().places[slot].position_m - middle_m) > 0) {
-        gain += adjustment.sky_gain(response, slot);
+        gain += sky[slot]->venue_m * adjustment.sky_gain(response, slot);
       }
     }
     most = std::max(most, major_variance(gain * gain.transpose()));
   }
-  return square(kVenueSkySigmaM) * most;
+  return most;
 }
 
 Adjustment::Response respond(const Problem& problem, const Adjustment& adjustment,

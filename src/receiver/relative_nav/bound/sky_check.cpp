@@ -45,19 +45,32 @@ double safe_lead(std::span<const MatchGroup> groups, const RotationFit& best, co
 }
 
 Handedness::Handedness(const Problem& problem, std::vector<MatchGroup> groups) : groups_(std::move(groups)) {
+  for (int slot = 1; slot < kSlots; ++slot) weights_.peers[slot] = -problem.lever.coefficients[slot];
   for (MatchGroup& group : groups_) drop_own_if_in_question(problem.faults, group);
   const bool mirrored = problem.rotation.best.determinant() < 0;
   best_ = fit_rotation(groups_, mirrored, problem.rotation.best);
   other_ = fit_rotation(groups_, !mirrored, problem.rotation.mirror);
 }
 
+// The two hands differ only in the part of a lever that lies across the mirror's axis. The wrong peers that
+// make that part longest need not be those that make the lever longest.
+double Handedness::apart_m(const Problem& problem, const RotationFit& other) const {
+  const Mat2 difference = other.matrix - best_.matrix;
+  const Vec2 across = difference.row(difference.row(0).norm() > difference.row(1).norm() ? 0 : 1);
+  double most_m = (difference * problem.lever_m).norm();
+  for (const double sign : {1.0, -1.0}) {
+    const Weights rest = with_lever_along(weights_, problem.faults, problem.layout(), sign * across);
+    most_m = std::max(most_m, (difference * lever_of(rest, problem.layout()).in(problem.layout())).norm());
+  }
+  return most_m;
+}
+
 Mirror Handedness::mirror(const Problem& problem) const {
   const bool mirrored = best_.matrix.determinant() < 0;
-  const auto apart_m = [&](const RotationFit& other) {
-    return ((other.matrix - best_.matrix) * problem.lever_m).norm();
-  };
-  Mirror mirror{safe_lead(groups_, best_, other_, problem.faults.peers), apart_m(other_)};
-  if (mirror.loss > kBeyondRefitLoss || problem.faults.peers <= 0) return mirror;
+  Mirror mirror{safe_lead(groups_, best_, other_, problem.faults.peers), 0};
+  if (mirror.loss > kBeyondRefitLoss) return mirror;
+  mirror.apart_m = apart_m(problem, other_);
+  if (problem.faults.peers <= 0) return mirror;
   // A room of liars can draw the fits of both hands to itself, so both are made again without each end.
   for (const SlotSet& end : problem.ends(groups_[RotationEvidence::kSky])) {
     std::vector<MatchGroup> rest = groups_;
@@ -68,7 +81,7 @@ Mirror Handedness::mirror(const Problem& problem) const {
     // The rest may leave the other hand's angle open, however well other evidence holds this hand's.
     const double chord = std::min(2.0, kSigmas / std::sqrt(std::max(refit.concentration, 1.0)));
     if (loss < kDecisiveLoss)
-      mirror.apart_m = std::max({mirror.apart_m, apart_m(refit), chord * problem.lever_m.norm()});
+      mirror.apart_m = std::max({mirror.apart_m, apart_m(problem, refit), chord * problem.lever_m.norm()});
     mirror.loss = std::min(mirror.loss, loss);
   }
   return mirror;
@@ -80,8 +93,9 @@ SkyCheck::SkyCheck(const Problem& problem)
   const RotationFit& fit = hands_.best();
   matrix_ = fit.matrix;
   for (const Match& match : matches_of(problem.tracker.sky(), problem.layout())) {
-    const SkyPlace place{fit.matrix.transpose() * (match.target_m - fit.shifts_m[0]),
-                         std::clamp(fit.misfit, kSkyOverbound, kMostSkyMisfit) * match.variance_m2};
+    SkyPlace place = problem.tracker.sky()[match.slot].value_or(SkyPlace{});
+    place.position_m = fit.matrix.transpose() * (match.target_m - fit.shifts_m[0]);
+    place.variance_m2 *= std::clamp(fit.misfit, kSkyOverbound, kMostSkyMisfit);
     const double apart_m = (place.position_m - match.source_m).norm();
     const bool in_question = match.slot == kSelf && problem.faults.own_signal;
     if (square(apart_m / kSigmas) < place.variance_m2 + problem.tracker.quality(match.slot).variance_m2) {

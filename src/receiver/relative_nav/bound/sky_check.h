@@ -1,7 +1,7 @@
 // This epoch's sky positions, held against the layout.
 #pragma once
 
-#include "relative_nav/bound/term.h"
+#include "relative_nav/bound/weights.h"
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
@@ -15,7 +15,8 @@ struct Mirror {
 // The fits of both hands to the same evidence.
 class Handedness {
  public:
-  // This device's own matches are left out if they are in question.
+  // `problem` has the lever of the whole pool. This device's own matches are left out if they are in
+  // question.
   Handedness(const Problem& problem, std::vector<MatchGroup> groups);
 
   std::span<const MatchGroup> groups() const { return groups_; }
@@ -24,6 +25,9 @@ class Handedness {
   Mirror mirror(const Problem& problem) const;
 
  private:
+  double apart_m(const Problem& problem, const RotationFit& other) const;
+
+  Weights weights_;
   std::vector<MatchGroup> groups_;
   RotationFit best_;
   RotationFit other_;

@@ -23,10 +23,6 @@ struct Term {
   static Term of(const Ambiguity& ambiguity) { return {ambiguity.distance_m, ambiguity.variance_m2}; }
 };
 
-// The sky positions of one venue share an error that those of the next do not. Each satellite's excess path
-// has a deviation of up to 10 m among three systems, or 4 m with one, which is under this on each axis.
-inline constexpr double kVenueSkySigmaM = 4;
-
 // A smaller level than the signal's own hardly counts beside it, and is not worth much time to narrow.
 inline constexpr double kSmallLevelM = 25;
 

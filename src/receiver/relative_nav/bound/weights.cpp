@@ -29,6 +29,15 @@ Weights without_highest(const Weights& weights, const Faults& faults, const Scor
   return rest;
 }
 
+// Zero for a device without a place.
+BySlot<Vec2> ways_to_self_m(const Layout& layout) {
+  BySlot<Vec2> ways_m;
+  std::ranges::transform(layout.places, ways_m.begin(), [&](const Place& place) {
+    return place.placed ? Vec2(layout.places[kSelf].position_m - place.position_m) : Vec2::Zero();
+  });
+  return ways_m;
+}
+
 }  // namespace
 
 double Weights::own() const { return std::max(0.0, 1 - strangers - std::reduce(peers.begin(), peers.end())); }
@@ -47,22 +56,34 @@ Lever lever_of(const Weights& weights, const Layout& layout) {
   return lever;
 }
 
-// The lever is longest when the wrong peers are the heavy ones on this device's side of the pool, or, if they
-// are most of its weight, those around this device.
+// The lever is longest when the wrong peers are the heavy ones on one side of the pool, or, if they are most
+// of its weight, those around this device. That side is usually this device's. Where the device stands near
+// the pool's middle it may be any, so four are tried, and then the direction of the longest lever so far.
 Weights with_longest_lever(const Weights& weights, const Faults& faults, const Layout& layout) {
   const auto lever_m = [&](const Weights& of) { return lever_of(of, layout).in(layout); };
-  const Vec2 side = lever_m(weights).normalized();
-  BySlot<double> behind_m{};
+  const BySlot<Vec2> ways_m = ways_to_self_m(layout);
   BySlot<double> away_m{};
-  for (int slot = 1; slot < kSlots; ++slot) {
-    if (!layout.places[slot].placed) continue;
-    const Vec2 way_m = layout.places[kSelf].position_m - layout.places[slot].position_m;
-    behind_m[slot] = side.dot(way_m);
-    away_m[slot] = way_m.norm();
-  }
-  const Weights far_side = with_largest_mean(weights, faults, behind_m, 0);
-  const Weights far_off = with_largest_mean(weights, faults, away_m, 0);
-  return lever_m(far_side).norm() > lever_m(far_off).norm() ? far_side : far_off;
+  std::ranges::transform(ways_m, away_m.begin(), [](const Vec2& way_m) { return way_m.norm(); });
+  Weights longest = with_largest_mean(weights, faults, away_m, 0);
+  const auto try_side = [&](const Vec2& side) {
+    const Weights rest = with_lever_along(weights, faults, layout, side);
+    if (lever_m(rest).norm() > lever_m(longest).norm()) longest = rest;
+  };
+  const Vec2 whole_m = lever_m(weights);
+  try_side(whole_m);
+  if (faults.peers <= 0) return longest;
+  for (const Vec2& side : {perpendicular(whole_m), Vec2(-perpendicular(whole_m)), Vec2(-whole_m)})
+    try_side(side);
+  try_side(lever_m(longest));
+  return longest;
+}
+
+Weights with_lever_along(const Weights& weights, const Faults& faults, const Layout& layout,
+                         const Vec2& side) {
+  BySlot<double> behind_m{};
+  std::ranges::transform(ways_to_self_m(layout), behind_m.begin(),
+                         [&](const Vec2& way_m) { return side.dot(way_m); });
+  return with_largest_mean(weights, faults, behind_m, 0);
 }
 
 // Dinkelbach's method: a peer is worth leaving out if its value is under the best mean so far.

@@ -23,6 +23,10 @@ Lever lever_of(const Weights& weights, const Layout& layout);
 // devices whose absence makes the lever longest.
 Weights with_longest_lever(const Weights& weights, const Faults& faults, const Layout& layout);
 
+// The same for those whose absence takes the lever furthest along `side`, a vector of the frame.
+Weights with_lever_along(const Weights& weights, const Faults& faults, const Layout& layout,
+                         const Vec2& side);
+
 // The same for those whose absence raises the mean of `values` most.
 Weights with_largest_mean(const Weights& weights, const Faults& faults, const BySlot<double>& values,
                           double stranger_value);

@@ -73,7 +73,9 @@ WorstTurn::WorstTurn(const Problem& problem, const std::array<MatchGroup, 2>& gr
       part.share = std::max(0.0, 1 - problem.lever.coefficients[kSelf]);
     }
     all_.add(part, 1);
+    mean_venue_m_ += part.groups[RotationEvidence::kSky].weight * problem.evidence.venue_m[slot];
   }
+  mean_venue_m_ /= std::max(all_.groups[RotationEvidence::kSky].weight, 1e-9);
 }
 
 Vec2 WorstTurn::lever_of(const Sums& rest) const {
@@ -81,19 +83,19 @@ Vec2 WorstTurn::lever_of(const Sums& rest) const {
   return rest.share > 1e-10 ? Vec2(rest.lever_m / rest.share) : Vec2::Zero();
 }
 
-// `sides_m2` is the squared pull of an error of one metre that the sky positions on one side share.
+// `sides_m2` is the squared pull of the error that the sky positions on one side share.
 Term WorstTurn::angle_of(const Sums& rest, double sides_m2) const {
   const double leverage = rest.groups[0].leverage() + rest.groups[1].leverage() + kLeastLeverage;
   const double pull = std::abs(rest.groups[0].pull() + rest.groups[1].pull());
   const double concentration = std::max(leverage, kLeastLeverage);
   // The tangent is no less than the angle.
   return {std::min(pull / concentration, kPi) + problem_.evidence.slip_rad,
-          1 / concentration + square(kVenueSkySigmaM / concentration) * sides_m2};
+          1 / concentration + sides_m2 / square(concentration)};
 }
 
 double WorstTurn::rough_level_m(const Sums& rest) const {
   const Moments& sky = rest.groups[RotationEvidence::kSky];
-  const double sides_m2 = square(kRoughSideGain) * std::max(sky.weight * sky.leverage(), 0.0);
+  const double sides_m2 = square(kRoughSideGain * mean_venue_m_) * std::max(sky.weight * sky.leverage(), 0.0);
   return lever_of(rest).norm() * angle_of(rest, sides_m2).level_m();
 }
 
@@ -105,7 +107,8 @@ Swing WorstTurn::swing_of(const Candidate& candidate) const {
     const Moments& part = parts_[slot].groups[RotationEvidence::kSky];
     const Vec2 arm_m = part.arm_m - part.weight * middle_m;
     for (const int axis : {0, 1}) {
-      if (!candidate.wrong[slot] && arm_m[axis] > 0) sides.col(axis) += arm_m;
+      if (!candidate.wrong[slot] && arm_m[axis] > 0)
+        sides.col(axis) += problem_.evidence.venue_m[slot] * arm_m;
     }
   }
   const Term angle = angle_of(candidate.rest, sides.colwise().squaredNorm().maxCoeff());

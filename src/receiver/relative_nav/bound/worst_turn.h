@@ -62,7 +62,8 @@ class WorstTurn {
   const Problem& problem_;
   BySlot<Sums> parts_;
   Sums all_;
-  std::vector<int> peers_;  // that have a share or a match
+  double mean_venue_m_ = 0;  // over the sky positions
+  std::vector<int> peers_;   // that have a share or a match
 };
 
 }  // namespace canopy::relative_nav

@@ -45,7 +45,9 @@ struct Place {
 // Where a device's own grid puts it.
 struct SkyPlace {
   Vec2 position_m = Vec2::Zero();
-  double variance_m2 = 0;  // on each axis
+  double variance_m2 = 0;  // on each axis; kSkyOverbound times this covers its tails
+  double lasting_m2 = 0;   // the part of that which a mean over epochs keeps
+  double venue_m = 0;      // as SkyError::venue_m
 
   double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
   // By four deviations, which noise does once in 3,000.

@@ -1,5 +1,6 @@
 #include "relative_nav/layout/sky_places.h"
 
+#include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/rotation_fit.h"
 
 namespace canopy::relative_nav {
@@ -22,10 +23,11 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) 
   std::vector<double> variances_m2;
   for (const SkyPosition& position : positions) {
     const std::optional<int> slot = survey.slot_of(position.device);
-    if (slot && position.sigma_m > 0 && position.sigma_m < kMostM && position.position_m.norm() < kMostM) {
-      sky[*slot] = {position.position_m, square(position.sigma_m) + kLeastM2};
-      variances_m2.push_back(square(position.sigma_m) + kLeastM2);
-    }
+    const std::optional<SkyError>& error = position.error;
+    if (!slot || !error || !(error->overbound_m < kMostM && position.position_m.norm() < kMostM)) continue;
+    variances_m2.push_back(square(error->overbound_m) / kSkyOverbound + kLeastM2);
+    sky[*slot] = {position.position_m, variances_m2.back(), square(error->lasting_m) / kSkyOverbound,
+                  error->venue_m};
   }
   if (variances_m2.empty()) return sky;
   // A grid far fainter than the rest has most likely lost its signal, as it does when it is aimed at the
@@ -62,9 +64,8 @@ FramedSky bring_into_frame(const SkyPlaces& sky, const Layout& layout) {
   const RotationFit fit = fit_either_hand(groups);
   framed.loss = fit.loss;
   for (int slot = 0; slot < kSlots; ++slot) {
-    if (const std::optional<SkyPlace>& seen = sky[slot]) {
-      framed.sky[slot] = {fit.matrix.transpose() * (seen->position_m - fit.shifts_m[0]), seen->variance_m2};
-    }
+    if (std::optional<SkyPlace>& seen = framed.sky[slot] = sky[slot])
+      seen->position_m = fit.matrix.transpose() * (seen->position_m - fit.shifts_m[0]);
   }
   return framed;
 }
