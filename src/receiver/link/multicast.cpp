@@ -36,7 +36,7 @@ bool is_silent(const Contact& contact, LocalNs now) {
 // Lower is better. The silent come last and take turns: the one that was tried longest ago is next.
 std::pair<LocalNs, int> preference(const Contact& contact, LocalNs now) {
   if (is_silent(contact, now)) return {contact.group.joined ? now : contact.group.silent_at, contact.rank};
-  return {kLongAgo, contact.rank - (contact.group.joined ? kIncumbentBonus : 0)};
+  return {kLongAgo, contact.standing(contact.group.joined)};
 }
 
 }  // namespace

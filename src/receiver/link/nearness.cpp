@@ -6,9 +6,15 @@ namespace canopy::link {
 namespace {
 
 constexpr std::size_t kNeighboursPerWrong = 5;
-// Peers are chosen by distance only while the wrong fifth would fill no more than this share of the places.
-constexpr double kMostWrongShare = 0.9;
-// Once they are chosen by distance, that share may be this many times larger.
+// The nearest neighbours get this share of the places. The rest go by lot, so that a small group beside a
+// crowd is still taken by the crowd's devices, which it needs for their signal and for its rotation.
+constexpr double kNearShare = 0.5;
+// That is only worth while if they outnumber the wrong fifth, which may fill this share of the places.
+constexpr double kMostWrongShare = 0.45;
+// Where ranging is short, a far peer cannot be placed. The nearest then get all places, and the wrong fifth
+// may fill this share of them.
+constexpr double kMostWrongShareIfShort = 0.9;
+// Once peers are chosen by distance, those two shares may be this many times larger.
 constexpr double kHysteresis = 1.15;
 // Ranging is short if it has reached less than this share of the neighbours for this long.
 constexpr double kShortShare = 0.75;
@@ -29,11 +35,11 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
   const auto neighbours = static_cast<double>(listed.size());
   reach_m_ = std::max(reach_m_ * kReachMemory, ranging_reach_m);
   const int short_epochs = std::exchange(short_epochs_, 0);
-  const bool was_by_distance = short_epochs == kShortEpochs;
-  const double slack = was_by_distance ? kHysteresis : 1;
-  if (listed.size() <= places ||
-      neighbours / kNeighboursPerWrong > slack * kMostWrongShare * static_cast<double>(places))
-    return {};
+  const bool was_short = short_epochs == kShortEpochs;
+  const double wrong_share = neighbours / kNeighboursPerWrong /
+                             static_cast<double>(std::max<std::size_t>(places, 1)) /
+                             (std::exchange(is_choosing_, false) ? kHysteresis : 1);
+  if (listed.size() <= places || wrong_share > kMostWrongShareIfShort) return {};
 
   double in_reach = 0;
   std::vector<std::pair<double, Contact*>> known;
@@ -48,9 +54,11 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
     }
   }
   // By lot, the known distances are a fair sample. By distance, it is the far ones that become unknown.
-  if (in_reach < kShortShare * (was_by_distance ? neighbours : static_cast<double>(known.size())))
+  if (in_reach < kShortShare * (was_short ? neighbours : static_cast<double>(known.size())))
     short_epochs_ = std::min(short_epochs + 1, kShortEpochs);
-  if (short_epochs_ < kShortEpochs) return {};
+  const bool is_short = short_epochs_ == kShortEpochs;
+  if (!is_short && wrong_share > kMostWrongShare) return {};
+  is_choosing_ = true;
 
   std::ranges::stable_sort(known, {}, &std::pair<double, Contact*>::first);
   std::ranges::sort(on_trial, {}, &Contact::ring_rank);
@@ -59,8 +67,9 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
   for (const auto& [metres, contact] : known) order.push_back(contact);
   for (Contact* contact : on_trial)
     order.insert(order.begin() + std::min<std::ptrdiff_t>(contact->ring_rank, std::ssize(order)), contact);
-  // Those that are far by their distance come no sooner than those whose distance is unknown.
-  order.resize(std::min(order.size(), places + kIncumbentBonus));
+  // Some of the nearest refuse, so a few more are named than there are places for them.
+  const double near_places = (is_short ? 1 : kNearShare) * static_cast<double>(places + kIncumbentBonus);
+  order.resize(std::min(order.size(), static_cast<std::size_t>(near_places)));
   return order;
 }
 

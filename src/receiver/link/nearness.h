@@ -1,9 +1,9 @@
-// Decides whether a full link chooses its peers by distance or by lot.
+// Decides how many of a full link's peers are chosen by distance, and how many by lot.
 //
-// Where ranging reaches only some of the neighbours, a lot leaves a device too few ranging partners to be
-// placed. But a neighbour can make itself seem near, so all of the wrong fifth may be among peers that were
-// chosen by distance. The census needs no notice of the choice: it counts every peer that lies beyond the
-// draw as wrong.
+// A lot leaves a small group beside a crowd too few of its own members to place it, and any device too few
+// ranging partners where ranging is short. But a neighbour can make itself seem near, so all of the wrong
+// fifth may be among peers that were chosen by distance. The census needs no notice of the choice: it counts
+// every peer that lies beyond the draw as wrong.
 #pragma once
 
 #include "link/peer_link.h"
@@ -18,8 +18,9 @@ class Nearness {
                                const DistanceOf& distance_m, double ranging_reach_m);
 
  private:
-  double reach_m_ = 0;    // of ranging
-  int short_epochs_ = 0;  // in a row in which ranging has seemed short
+  double reach_m_ = 0;        // of ranging
+  int short_epochs_ = 0;      // in a row in which ranging has seemed short
+  bool is_choosing_ = false;  // by distance, in the last epoch
 };
 
 }  // namespace canopy::link

@@ -17,8 +17,7 @@ std::uint32_t ring_distance(DeviceId a, DeviceId b) {
 }
 
 int standing(const Contact* contact) {
-  if (!contact->terms.hearing) return contact->rank + kDeafPenalty;
-  return contact->rank - (contact->chosen ? kIncumbentBonus : 0);
+  return contact->terms.hearing ? contact->standing(contact->chosen) : contact->rank + kDeafPenalty;
 }
 
 }  // namespace
@@ -53,8 +52,7 @@ bool Roster::prefer(std::span<Contact* const> first) {
   if (std::ranges::equal(first, preferred_, {}, &Contact::id)) return false;
   // Distance is the same at both ends, so one that refused the link by its earlier rank may want it too.
   for (Contact* contact : first) {
-    if (!contact->silent() && std::ranges::find(preferred_, contact->id) == preferred_.end())
-      contact->next_probe = kLongAgo;
+    if (!contact->silent() && !contact->is_preferred) contact->next_probe = kLongAgo;
   }
   preferred_.clear();
   for (const Contact* contact : first) preferred_.push_back(contact->id);
@@ -63,9 +61,15 @@ bool Roster::prefer(std::span<Contact* const> first) {
 }
 
 void Roster::rank_listed() {
-  for (Contact* contact : listed_) contact->rank = static_cast<int>(preferred_.size()) + contact->ring_rank;
+  for (Contact* contact : listed_) {
+    contact->rank = static_cast<int>(preferred_.size()) + contact->ring_rank;
+    contact->is_preferred = false;
+  }
   for (int rank = 0; const DeviceId id : preferred_) {
-    if (Contact* contact = find(id)) contact->rank = rank++;
+    Contact* contact = find(id);
+    if (contact == nullptr) continue;
+    contact->rank = rank++;
+    contact->is_preferred = true;
   }
   std::ranges::sort(listed_, {}, &Contact::rank);
   for (int rank = 0; Contact * contact : listed_) contact->rank = rank++;
@@ -195,7 +199,7 @@ void Roster::choose_guests(std::size_t places) {
 }
 
 bool Roster::is_welcome(const Contact& contact) const {
-  return free_places_ > 0 || contact.held_until || contact.rank < cut_;
+  return free_places_ > 0 || contact.held_until || contact.standing(false) < cut_;
 }
 
 std::vector<Contact*> Roster::probe_targets(LocalNs now, std::size_t count) {

@@ -55,6 +55,7 @@ struct Contact {
   int listed_epochs = 0;
   int ring_rank = 0;    // by ring distance, among the listed
   int rank = kMaxRank;  // the same, but that the preferred come first
+  bool is_preferred = false;
 
   ReplayGuard guard;
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
@@ -90,6 +91,8 @@ struct Contact {
   LocalNs next_probe = kLongAgo;
 
   bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }
+  // Lower is better. A present peer is favoured, except among the preferred, whose order already favours it.
+  int standing(bool is_present) const { return rank + (is_present || is_preferred ? 0 : kIncumbentBonus); }
   bool is_served() const { return chosen || is_guest; }
   // Of one that is not willing: it has not refused, but neither does it answer.
   bool silent() const { return unanswered > 0 || terms.wanted; }

@@ -7,7 +7,6 @@ namespace canopy::link::testing {
 namespace {
 
 constexpr double kRangeM = 300;
-constexpr double kRangingReachM = 45;
 constexpr int kListPeriodTicks = 20;
 constexpr int kPublishTick = 8;
 constexpr int kSecondPartTick = 4;
@@ -132,7 +131,7 @@ void MockCluster::step(Node& node) {
     node.link->note_signal(node.has_signal);
     if (knows_distances)
       node.link->note_distances([&](DeviceId id) { return (this->node(id).place - node.place).norm(); },
-                                kRangingReachM);
+                                ranging_reach_m);
     const std::size_t report_bytes = 95 - report_spread + random_() % (2 * report_spread + 1);
     node.link->publish({SharedGrid{epoch, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
   } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {

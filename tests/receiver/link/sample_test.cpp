@@ -45,21 +45,34 @@ TEST_F(LinkSample, InACrowdNearlyAllPeersLieWithinTheDraw) {
 TEST_F(LinkSample, NearPeersComeFirstWhileTheFifthAllowsItAndTheDrawStaysByLot) {
   cluster.kbit_s = 100;
   cluster.knows_distances = true;
-  // The room fits in the places even if every present peer keeps its bonus.
-  const std::vector<Node*> room = cluster.add(12, 0, 20);
-  cluster.add(33, 200, 20);
+  const std::vector<Node*> room = cluster.add(18, 0, 20);
+  cluster.add(27, 200, 20);
   const auto roommates_heard = [&] {
-    return std::ranges::count_if(heard_by(*room[0]), [](DeviceId id) { return id <= 12; });
+    return std::ranges::count_if(heard_by(*room[0]), [](DeviceId id) { return id <= 18; });
   };
   cluster.loss = 0;
   cluster.run(16.2);
-  EXPECT_EQ(roommates_heard(), 11);
+  EXPECT_EQ(roommates_heard(), 17);
   const Sample sample = sample_of(*room[0]);
-  EXPECT_LT(std::ranges::count_if(sample.drawn, [](DeviceId id) { return id <= 12; }), 10);
+  EXPECT_LT(std::ranges::count_if(sample.drawn, [](DeviceId id) { return id <= 18; }), 15);
 
   cluster.add(100, 200, 20);
   cluster.run(15);
-  EXPECT_LT(roommates_heard(), 6);
+  EXPECT_LT(roommates_heard(), 9);
+}
+
+TEST_F(LinkSample, ASmallGroupHearsItselfAndFillsItsOtherPlacesFromTheCrowd) {
+  cluster.kbit_s = 220;
+  cluster.knows_distances = true;
+  cluster.ranging_reach_m = 300;
+  cluster.loss = 0;
+  const std::vector<Node*> group = cluster.add(22, 0, 30);
+  cluster.add(58, 200, 40);
+  cluster.run(16.2);
+  for (Node* node : group) {
+    EXPECT_EQ(std::ranges::count_if(heard_by(*node), [](DeviceId id) { return id <= 22; }), 21);
+    EXPECT_GE(heard_by(*node).size(), sample_of(*node).places - 6);
+  }
 }
 
 // Whether the link has multicast, and how many of the other neighbours have signal.
