@@ -40,30 +40,14 @@ SearchRound::SearchRound(const Reference& centre, Sky sky, const SearchPlan& pla
   for (const Guess& guess : plan.guesses) {
     // Staggered, so that the work is spread over the second.
     const double start_s = from_s + (to_s - from_s - span_s) * static_cast<double>(trials_.size()) / count;
-    const Reference reference = corrected(centre, guess, {});
-    trials_.push_back({guess, {}, {}});
-    for (const Satellite& satellite : sky_) {
-      Lane& lane = trials_.back().lanes.emplace_back();
-      for (const BitBlock& block : bit_blocks(satellite, reference, start_s, start_s + span_s))
-        lane.replicas.push_back(block.replica);
-    }
+    trials_.push_back({guess, {corrected(centre, guess, {}), sky_, start_s, start_s + span_s}, {}});
   }
 }
 
 void SearchRound::advance(hal::Correlator& correlator) {
-  const std::int64_t last_start = correlator.end_sample() - hal::kSamplesPerBlock;
   for (Trial& trial : trials_) {
-    for (std::size_t s = 0; s < trial.lanes.size(); ++s) {
-      Lane& lane = trial.lanes[s];
-      const std::size_t from = lane.done;
-      while (lane.done < lane.replicas.size() && lane.replicas[lane.done].first_sample <= last_start)
-        ++lane.done;
-      if (lane.done == from) continue;
-      trial.profiles.resize(sky_.size());
-      correlator.scan(std::span(lane.replicas).subspan(from, lane.done - from), trial.profiles[s]);
-    }
-    if (std::ranges::all_of(trial.lanes, [](const Lane& lane) { return lane.done == lane.replicas.size(); }))
-      judge(trial);
+    trial.scan.advance(correlator, trial.profiles);
+    if (trial.scan.is_done()) judge(trial);
   }
 }
 
@@ -77,7 +61,7 @@ std::optional<Detection> SearchRound::detect(const CollectiveDetector& detector)
 void SearchRound::judge(Trial& trial) {
   const std::vector<hal::LagProfile> profiles = std::exchange(trial.profiles, {});
   if (profiles.empty()) return;
-  blocks_ = std::max(1.0, static_cast<double>(trial.lanes.front().done));
+  blocks_ = std::max(1.0, trial.scan.blocks());
   const CollectiveDetector detector(sky_, profiles, blocks_);
   if (quick_) {
     peaks_.add(profiles, trial.guess.oscillator_hz);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "acquisition/doppler_fit.h"
+#include "acquisition/profile_scan.h"
 #include "acquisition/search_plan.h"
 
 namespace canopy::device {
@@ -44,13 +45,9 @@ class SearchRound {
   SearchResult finish();
 
  private:
-  struct Lane {
-    std::vector<hal::Replica> replicas;
-    std::size_t done = 0;
-  };
   struct Trial {
     Guess guess;
-    std::vector<Lane> lanes;  // in the order of the sky
+    ProfileScan scan;
     std::vector<hal::LagProfile> profiles;
   };
 

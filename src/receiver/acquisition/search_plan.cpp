@@ -41,6 +41,16 @@ SearchPlan SearchPlanner::quick(double limit_hz) {
   return plan;
 }
 
+std::vector<Guess> SearchPlanner::every_guess(double limit_hz, int edge_ms) {
+  const int steps = std::min(steps_within(limit_hz), kMostQuickSteps);
+  std::vector<Guess> guesses;
+  for (int step = 0; step < steps; ++step) {
+    guesses.push_back(guess_at(step, steps, edge_ms));
+    guesses.push_back(guess_at(step, steps, edge_ms - kBitMs / 2));
+  }
+  return guesses;
+}
+
 SearchPlan SearchPlanner::deep(double limit_hz, std::size_t guesses) {
   const int steps = std::min(steps_within(limit_hz), kMostQuickSteps);
   if (std::ranges::find(decks_, steps, &Deck::steps) == decks_.end()) {
@@ -52,11 +62,7 @@ SearchPlan SearchPlanner::deep(double limit_hz, std::size_t guesses) {
   SearchPlan plan;
   while (plan.guesses.size() < guesses) {
     if (deck.empty()) {
-      const auto edge_ms = static_cast<int>(random_() % (kBitMs / 2));
-      for (int step = 0; step < steps; ++step) {
-        deck.push_back(guess_at(step, steps, edge_ms));
-        deck.push_back(guess_at(step, steps, edge_ms - kBitMs / 2));
-      }
+      deck = every_guess(limit_hz, static_cast<int>(random_() % (kBitMs / 2)));
       std::ranges::shuffle(deck, random_);
     }
     plan.guesses.push_back(deck.back());

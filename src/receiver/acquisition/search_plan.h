@@ -33,6 +33,8 @@ class SearchPlanner {
   // from its middle outwards.
   SearchPlan quick(double limit_hz);
   SearchPlan deep(double limit_hz, std::size_t guesses);
+  // Each frequency at two bit edges, half a bit apart.
+  static std::vector<Guess> every_guess(double limit_hz, int edge_ms);
   // Whether deep rounds would take minutes to try every guess.
   static bool is_too_wide_for_deep(double limit_hz);
 

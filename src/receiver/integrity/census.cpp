@@ -9,31 +9,52 @@ namespace {
 // Between the three witnesses that allow a wider bound and the ten that demand it, with room for the noise of
 // the count and for lost messages.
 constexpr double kNeededWitnesses = 5.5;
+// A signal that may be unseen is an upper limit, which needs no room for noise. Nine witnesses' worth of it
+// stay just under the number that is needed.
+constexpr double kUnseenWeight = 0.6;
 // In a small sample of a crowd, one peer who disagrees stands for many.
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
-constexpr double kMemoryGrids = 8;
-// The inquiry starts with the first epoch, and its answer goes out at the end of the next.
-constexpr int kFirstInquiryEpochs = kEnvelope.first_inquiry_s - 3;
+// Neighbours follow this device's reference, or give it up for their own search, and then fill the memory of
+// their mean power, within this time.
+constexpr int kGuidingEpochs = 8;
+// A change of velocity that is larger than a walker's makes them all search again.
+constexpr double kSteadyMS = 5;
 // Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
 constexpr int kSilenceEpochs = 10;
-// A silent witness has gone once the link's loss would explain its silence with less than this chance. The
-// envelope's 60% then takes the longest patience.
+// A link is lossy if a witness on it goes unheard with more than this chance.
 constexpr double kLostChance = 0.003;
-constexpr int kMostPatienceEpochs = 12;
+// All witnesses have gone once the link's loss would explain a total silence with less than this chance.
+constexpr double kSilenceChance = 1e-5;
+// A longer gap between two messages was an outage, and says nothing of the loss.
+constexpr int kLongestGapEpochs = 6;
 constexpr double kLossMemory = 0.9;
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
 
-}  // namespace
-
-// Noise must not make witnesses of the deaf, so one deviation is taken off.
-double Census::Neighbour::witness() const {
-  if (withholds_grid) return 1;
-  static const double witness_hz = std::pow(10, kEnvelope.witness_cn0_dbhz / 10);
-  return grids > 0 ? std::clamp((cn0_hz - std::sqrt(variance_hz2 / grids)) / witness_hz, 0.0, 1.0) : 0;
+double possible(const NeighbourRecord& record) {
+  return std::max(record.held(), kUnseenWeight * record.unseen());
 }
+
+// Adds a neighbour that is heard. On a late link a message comes in time by chance, so while `is_any_late`
+// it takes more than one to show a quick link.
+void add_heard(const NeighbourRecord& record, bool is_any_late, bool knows_time, Witnesses& witnesses) {
+  const NeighbourRecord::Link link = record.link(knows_time);
+  if (link == NeighbourRecord::Link::kLate) {
+    ++witnesses.late;
+    return;
+  }
+  const bool is_timely =
+      link == NeighbourRecord::Link::kTimely && (!is_any_late || record.is_steadily_timely());
+  const double known = is_timely ? record.shown() : 0;
+  witnesses.known += known;
+  witnesses.deaf += 1 - record.shown();
+  witnesses.withholding += is_timely && record.withholds_grid() ? 1 : 0;
+  witnesses.undecided += (witnesses.is_first_inquiry ? 1 : possible(record)) - known;
+}
+
+}  // namespace
 
 void Census::list(std::span<const DeviceId> neighbours) {
   for (auto& [id, neighbour] : neighbours_) neighbour.is_listed = false;
@@ -45,35 +66,21 @@ void Census::note_link(double kbit_s) {
   if (kbit_s >= kEnvelope.witness_kbit_s) was_wide_at_start_ = epochs_ <= kEnvelope.witness_s;
 }
 
-void Census::hear(DeviceId peer, bool withholds_grid) {
-  if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(peer)) return;
-  Neighbour& neighbour = neighbours_[peer];
-  // A longer gap was an outage, and says nothing of the loss.
-  if (const int gap = neighbour.silent_epochs.value_or(0); gap > 0 && gap <= kMostPatienceEpochs / 2) {
-    messages_lost_ += gap - 1;
-    messages_due_ += gap;
+void Census::hear(const link::Received& received) {
+  if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(received.from)) return;
+  NeighbourRecord& record = neighbours_[received.from].record;
+  if (const std::optional<int> gap = record.silent_epochs(); gap && *gap <= kLongestGapEpochs) {
+    // A second message in one epoch was only delayed, and makes up for one that seemed lost.
+    messages_lost_ = std::max(messages_lost_ + *gap - 1, 0.0);
+    messages_due_ += *gap;
   }
-  neighbour.silent_epochs = 0;
-  neighbour.withholds_grid = withholds_grid;
+  ++messages_;
+  record.hear(received);
 }
 
 void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz) {
-  const auto found = neighbours_.find(peer);
-  if (found == neighbours_.end()) return;
-  Neighbour& neighbour = found->second;
-  // A change that noise cannot explain starts the mean again.
-  const bool changed = std::abs(cn0_hz - neighbour.cn0_hz) > 4 * sigma_hz;
-  // One who has just lost the signal may find it again elsewhere.
-  if (changed && cn0_hz < neighbour.cn0_hz)
-    neighbour.heard_epochs =
-        std::min(neighbour.heard_epochs, kFirstInquiryEpochs - kEnvelope.later_inquiry_s);
-  neighbour.grids = changed ? 1 : std::min(neighbour.grids + 1, kMemoryGrids);
-  neighbour.cn0_hz += (cn0_hz - neighbour.cn0_hz) / neighbour.grids;
-  neighbour.variance_hz2 = square(sigma_hz);
-}
-
-void Census::lacks_clock(DeviceId peer) {
-  if (const auto found = neighbours_.find(peer); found != neighbours_.end()) found->second.lacks_clock = true;
+  if (const auto found = neighbours_.find(peer); found != neighbours_.end())
+    found->second.record.measure(cn0_hz, sigma_hz);
 }
 
 std::vector<DeviceId> Census::neighbours() const {
@@ -85,7 +92,7 @@ std::vector<DeviceId> Census::neighbours() const {
 
 double Census::witness(DeviceId peer) const {
   const auto found = neighbours_.find(peer);
-  return found == neighbours_.end() ? 0 : found->second.witness();
+  return found == neighbours_.end() ? 0 : found->second.record.shown();
 }
 
 // Only the order on the ring is by lot. A partition, a slow link or the wrong neighbours themselves can
@@ -95,63 +102,67 @@ WrongPeers Census::count_wrong(std::size_t neighbours, std::span<const DeviceId>
   std::size_t heard = 0;
   std::size_t beyond = 0;
   for (const auto& [id, neighbour] : neighbours_) {
-    heard += neighbour.is_heard() ? 1 : 0;
-    beyond += neighbour.is_heard() && !std::ranges::binary_search(drawn, id) ? 1 : 0;
+    heard += neighbour.record.is_heard() ? 1 : 0;
+    beyond += neighbour.record.is_heard() && !std::ranges::binary_search(drawn, id) ? 1 : 0;
   }
   const std::size_t fifth = fifth_of(neighbours);
   return most_wrong_peers(neighbours, drawn.size()).plus(beyond, std::min(heard, fifth));
 }
 
-// The witnesses that are not heard, and may only have lost their last messages. If nobody at all is heard,
-// loss does not explain it.
+// The witnesses that are not heard, and may only have lost their last messages. The link gives up a peer
+// whose messages are lost, and comes back to it only much later. So on a lossy link no length of silence
+// shows that one neighbour has gone, and only the silence of all shows that all have.
 double Census::count_unlucky() {
   const double loss = messages_lost_ / std::max(messages_due_, 1.0);
   messages_lost_ *= kLossMemory;
   messages_due_ *= kLossMemory;
+  silent_epochs_ = messages_ > 0 ? 0 : silent_epochs_ + 1;
+  if (messages_ > 0) messages_per_epoch_ = (messages_per_epoch_ + messages_) / 2;
+  messages_ = 0;
+  const double due_in_silence = silent_epochs_ * messages_per_epoch_ / (1 - loss);
+  const bool have_all_gone =
+      silent_epochs_ >= kEnvelope.later_inquiry_s && std::pow(loss, due_in_silence) < kSilenceChance;
+  if (have_all_gone || std::pow(loss, kEnvelope.later_inquiry_s) < kLostChance) return 0;
   double unlucky = 0;
-  bool is_any_heard = false;
   for (const auto& [id, neighbour] : neighbours_) {
-    const int silent = neighbour.silent_epochs.value_or(kMostPatienceEpochs);
-    is_any_heard = is_any_heard || neighbour.is_heard();
-    if (!neighbour.is_heard() && silent < kMostPatienceEpochs && std::pow(loss, silent) > kLostChance)
-      unlucky += neighbour.witness();
+    const NeighbourRecord& record = neighbour.record;
+    const bool is_overdue = !record.silent_epochs() && neighbour.known_epochs >= kFirstInquiryEpochs;
+    if (!record.is_heard() && !is_overdue) unlucky += possible(record);
   }
-  return is_any_heard ? unlucky : 0;
+  return unlucky;
 }
 
-Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
+Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const OwnState& own) {
   std::erase_if(neighbours_,
-                [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_heard(); });
+                [](const auto& entry) { return !entry.second.is_listed && !entry.second.record.is_heard(); });
   Witnesses witnesses;
   witnesses.neighbours = neighbours_.size() + (sample.has_stranger ? 1 : 0);
   // The list is up to two seconds old, so it can lack one who has just walked out of reach and back.
   std::shift_right(recent_neighbours_.begin(), recent_neighbours_.end(), 1);
   recent_neighbours_.front() = witnesses.neighbours;
   witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample.drawn);
+  witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   witnesses.undecided = count_unlucky();
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
   std::size_t unheard = 0;
   std::size_t newly_listed = 0;
+  const bool is_any_late =
+      std::ranges::any_of(neighbours_, [](const auto& entry) { return entry.second.record.seems_late(); });
+  const bool is_steady =
+      (own.velocity_m_s - std::exchange(velocity_m_s_, own.velocity_m_s)).norm() < kSteadyMS;
+  guiding_epochs_ = own.has_signal && is_steady ? std::min(guiding_epochs_ + 1, kGuidingEpochs) : 0;
   for (auto& [id, neighbour] : neighbours_) {
-    if (neighbour.is_heard()) {
+    if (neighbour.record.is_heard()) {
       ++heard;
       voices += neighbour.was_heard ? 0 : 1;
-      const double witness = neighbour.witness();
-      witnesses.known += witness;
-      witnesses.deaf += 1 - witness;
-      witnesses.withholding += neighbour.withholds_grid ? 1 : 0;
-      if (neighbour.heard_epochs++ < kFirstInquiryEpochs)
-        witnesses.undecided += 1 - witness;
-      else if (neighbour.lacks_clock)
-        witnesses.untestable += 1 - witness;
+      add_heard(neighbour.record, is_any_late, own.knows_time, witnesses);
     } else {
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
-    neighbour.was_heard = neighbour.is_heard();
-    neighbour.lacks_clock = false;
-    if (neighbour.silent_epochs) ++*neighbour.silent_epochs;
+    neighbour.was_heard = neighbour.record.is_heard();
+    neighbour.record.end_epoch(guiding_epochs_ == kGuidingEpochs);
     ++neighbour.known_epochs;
   }
   // The first few voices after a silence may be followed by everybody's. Greetings come a round trip sooner.
@@ -162,7 +173,6 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   reopened_epochs_ = 2 * voices > heard || is_first_greeting || has_widened
                          ? kEnvelope.later_inquiry_s
                          : std::max(reopened_epochs_ - 1, 0);
-  witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   const bool inquiring = witnesses.is_first_inquiry || reopened_epochs_ > 0;
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
   witnesses.undecided += real(inquiring ? unheard : newly_listed);
@@ -185,7 +195,10 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample) {
   witnesses.is_link_wide =
       kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
-    witnesses.known = witnesses.unheard = witnesses.undecided = witnesses.untestable = 0;
+    witnesses.known = witnesses.unheard = witnesses.undecided = 0;
+  // The devices that expose a wide repeater need the links of witnesses too.
+  if (witnesses.late > 0 && witnesses.neighbours < witnesses.late + kEnvelope.repeater_devices)
+    witnesses.is_link_wide = false;
   // A small group that hears several strangers may have met a crowd of any size.
   if (sample.list_is_late && !witnesses.is_crowd) {
     witnesses.is_crowd = true;

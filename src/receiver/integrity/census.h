@@ -2,10 +2,9 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "base/types.h"
-#include "integrity/threats.h"
+#include "integrity/neighbour_record.h"
 #include "link/sample.h"
 
 namespace canopy::integrity {
@@ -17,16 +16,16 @@ struct Witnesses {
   bool is_crowd = false;   // the envelope can cover this device under a repeater
   double known = 0;        // with signal, whether or not their grids have come
   double withholding = 0;  // those of them whose logs fail
-  double undecided = 0;    // new neighbours, who may yet find a signal
+  double undecided = 0;    // who may yet find a signal, or be heard again
   double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
   double deaf = 0;         // heard, and with no signal where they look
-  double untestable = 0;  // with no lock and no clock from ranging, so that they cannot be told where to look
+  std::size_t late = 0;    // heard, on a link that is too slow for a witness
   bool is_first_inquiry = false;
   double unheard = 0;        // that have said they have signal, but are no peers; scaled as `needed` is
   bool is_link_wide = true;  // enough for witnesses
 
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
-  double spare() const { return known + unheard + undecided + untestable - needed; }
+  double spare() const { return known + unheard + undecided - needed; }
   // Ten may be there, and enough of them have shown their signal.
   bool are_heard() const {
     return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known + unheard >= needed;
@@ -40,16 +39,14 @@ class Census {
   // The link's budget, whenever the device is told it.
   void note_link(double kbit_s);
   // A message has come.
-  void hear(DeviceId peer, bool withholds_grid);
+  void hear(const link::Received& received);
   // A datagram without a message has come from anyone.
   void hear_greeting() { is_greeted_ = true; }
   // Its grid has this mean C/N0, in Hz, where its sender looked.
   void measure(DeviceId peer, double cn0_hz, double sigma_hz);
-  // In this epoch neither its own signal nor ranging has set its clock. Its silence then proves nothing.
-  void lacks_clock(DeviceId peer);
 
   // Ends an epoch, on a link with this budget.
-  Witnesses count(double link_kbit_s, const link::Sample& sample);
+  Witnesses count(double link_kbit_s, const link::Sample& sample, const OwnState& own);
   std::vector<DeviceId> neighbours() const;
   // From 0 to 1.
   double witness(DeviceId peer) const;
@@ -58,17 +55,8 @@ class Census {
   struct Neighbour {
     bool is_listed = false;
     int known_epochs = 0;  // since it was listed or first heard
-    std::optional<int> silent_epochs;
-    int heard_epochs = 0;  // in which it counted as heard
     bool was_heard = false;
-    bool withholds_grid = false;
-    bool lacks_clock = false;
-    double cn0_hz = 0;
-    double variance_hz2 = 0;
-    double grids = 0;
-
-    bool is_heard() const { return silent_epochs && *silent_epochs < kEnvelope.later_inquiry_s; }
-    double witness() const;
+    NeighbourRecord record;
   };
 
   WrongPeers count_wrong(std::size_t neighbours, std::span<const DeviceId> drawn) const;
@@ -81,6 +69,11 @@ class Census {
   std::size_t places_ = 0;                          // that the link had in the last epoch
   double messages_lost_ = 0;                        // of those that were due lately
   double messages_due_ = 0;
+  double messages_per_epoch_ = 0;  // lately, while any came
+  int messages_ = 0;               // in this epoch
+  int silent_epochs_ = 0;          // since the last message from anyone
+  int guiding_epochs_ = 0;         // for which this device has had signal
+  Vec2 velocity_m_s_ = Vec2::Zero();
   bool was_wide_at_start_ = false;  // the link, and never since
   bool is_greeted_ = false;         // in this epoch
   int ungreeted_epochs_ = 0;

@@ -50,9 +50,7 @@ void Monitor::assist(const hal::Assistance& assistance) {
   census_.note_link(assistance.link_kbit_s);
 }
 
-void Monitor::hear(const link::Received& received) {
-  census_.hear(received.from, received.message.withholds_grid);
-}
+void Monitor::hear(const link::Received& received) { census_.hear(received); }
 
 void Monitor::update(const Observation& observation) {
   epoch_ = observation.reference.epoch;
@@ -91,12 +89,13 @@ void Monitor::count_witnesses(const Observation& observation) {
     const auto is_locked = [&](const NamedGrid* peer) {
       return peer->id.device == id && peer->grid.lock_state == LockState::kConfirmed;
     };
-    if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) {
-      census_.lacks_clock(id);
-      ++without_clock_;
-    }
+    if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) ++without_clock_;
   }
-  witnesses_ = census_.count(assistance_.link_kbit_s, observation.sample);
+  const std::optional<Own>& own = observation.own;
+  const bool has_signal =
+      own && own->grid.grid.lock_state != LockState::kFollowing && is_witness(own->grid.grid);
+  witnesses_ = census_.count(assistance_.link_kbit_s, observation.sample,
+                             {own && own->knows_time, has_signal, observation.reference.velocity_m_s});
 }
 
 integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {

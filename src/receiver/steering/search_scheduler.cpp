@@ -24,6 +24,8 @@ constexpr double kFarthestS = 20;
 // guesses.
 constexpr double kPeersTimeS = 0.5;
 constexpr std::size_t kUnaidedGuesses = 9;
+// The first rounds find a signal of ordinary strength, and cost less than the long search.
+constexpr int kEpochsBeforeLongSearch = 2;
 // After so many rounds without a find, one deep round in a few also allows for a tuner's offset.
 constexpr int kNarrowRounds = 8;
 constexpr unsigned kWideOneIn = 4;
@@ -66,6 +68,9 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   searches_pilots_ = false;
   is_second_look_ = second_looks_ > 0 && tracker.reference();
   const bool has_gps = context.systems.contains(gnss::System::kGps);
+  searches_long_ = has_gps && lacks_clocks_ && !resting_ && context.neighbours > 0 && context.to_s > 0 &&
+                   lost_epochs_ >= kEpochsBeforeLongSearch;
+  if (searches_long_) begin_long_search(context, tracker, navigation);
   warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
   if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || lost_epochs_ < patience_epochs(aid)) return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
@@ -135,7 +140,7 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
     plan = planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0));
   } else if (place_ && !tracker.proven() && rounds_ > kNarrowRounds) {
     // Peers show that the signal is there, so by now the tuner is as likely a cause as a fade.
-    plan = planner_.deep(limit_hz, 2 * kUnaidedGuesses / 3);
+    if (!searches_long_) plan = planner_.deep(limit_hz, 2 * kUnaidedGuesses / 3);
     std::ranges::copy(planner_.deep(limit_hz + kMostCarrierOffsetHz, kUnaidedGuesses).guesses,
                       std::back_inserter(plan.guesses));
   } else {
@@ -150,6 +155,22 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
   const double from_s = centre.since_middle_s(tracker.clock(epoch).middle);
   round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + context.to_s);
   if (!is_second_look_) ++rounds_;
+}
+
+// Peers may be under a repeater, so the search is centred on the assistance and not on their place.
+void SearchScheduler::begin_long_search(const SearchContext& context, const Tracker& tracker,
+                                        const gnss::NavigationData& navigation) {
+  Reference centre = tracker.assisted(context.epoch);
+  centre.velocity_m_s += tracker.assisted_ride_m_s();
+  const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
+  searches_long_ = long_search_.begin(
+      {navigation, tracker.assistance(), centre, tracker.stepped_at(), from_s, from_s + context.to_s});
+}
+
+double SearchScheduler::signal_limit(const Tracker& tracker) const {
+  if (!lacks_clocks_ || tracker.proven()) return 0;
+  static const double witness_hz = std::pow(10, integrity::kEnvelope.witness_cn0_dbhz / 10);
+  return std::min(long_search_.most_cn0_hz() / witness_hz, 1.0);
 }
 
 void SearchScheduler::begin_without_gps(const SearchContext& context, const Tracker& tracker,
@@ -186,11 +207,13 @@ void SearchScheduler::advance(hal::Correlator& correlator) {
   if (pilot_search_) pilot_search_->advance(correlator);
   if (doppler_search_) doppler_search_->advance(correlator);
   if (round_) round_->advance(correlator);
+  if (searches_long_) long_search_.advance(correlator);
   if (without_gps_ && searches_pilots_) without_gps_->advance(correlator);
 }
 
 Bytes SearchScheduler::finish() {
   pilot_find_ = without_gps_ && searches_pilots_ ? without_gps_->finish() : std::nullopt;
+  long_find_ = searches_long_ ? long_search_.finish() : std::nullopt;
   if (!round_) return {};
   result_ = round_->finish();
   round_.reset();
@@ -221,7 +244,10 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   lost_epochs_ = std::min(lost_epochs_ + 1, 1000);
   // A device that has only just started has heard no peer, and ranging has had no time to give their clocks.
   const bool has_listened = lost_epochs_ > 1 || !inbox.shortlists().empty();
-  unaided_ = has_listened && input.neighbourhood.ranging_state() == relative_nav::RangingState::kDistances;
+  using relative_nav::RangingState;
+  const RangingState ranging = input.neighbourhood.ranging_state();
+  unaided_ = has_listened && ranging == RangingState::kDistances;
+  lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
   place_ = find_place(input, inbox.all_grids(), epoch);
   cooperative_.begin(tracker.assisted(epoch));
   if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
@@ -236,6 +262,12 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
     Reference retuned = *tracker.reference();
     retuned.carrier_offset_hz = *hz;
     return retuned;
+  }
+  // A round's find that is less clear than that of the long search is often noise.
+  if (long_find_ && !(result_ && result_->found && result_->sigmas > kSureSigmas)) {
+    const bool is_on_trial =
+        tracker.reference() && distance_m(*long_find_, *tracker.reference()) < kElsewhereM;
+    return is_on_trial ? std::nullopt : long_find_;
   }
   if (result_ && result_->found) {
     if (!is_second_look_) {
@@ -286,6 +318,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     rounds_ = 0;
     without_gps_.reset();
     cooperative_.clear();
+    if (tracker.proven()) long_search_ = {};
   } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
     tracker.try_found(*moved);
   } else if (pilot_find_ && !tracker.proven()) {

@@ -4,6 +4,7 @@
 
 #include "acquisition/cooperative_search.h"
 #include "acquisition/doppler_search.h"
+#include "acquisition/long_search.h"
 #include "acquisition/pilot_start.h"
 #include "steering/carrier_monitor.h"
 #include "steering/tracker.h"
@@ -35,11 +36,16 @@ class SearchScheduler {
              Aid aid);
   // Starts the searches around the reference, whose sky this is: of the time, the velocity and the carrier.
   void begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s);
-  bool is_searching() const { return pilot_search_ || doppler_search_ || round_ || without_gps_; }
+  bool is_searching() const {
+    return pilot_search_ || doppler_search_ || round_ || without_gps_ || searches_long_;
+  }
   void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
+  // The share of a witness's power that this device may have though its grids do not show it. It is zero if
+  // the device has found the signal, or has the clocks with which to follow its peers and to pool its search.
+  double signal_limit(const Tracker& tracker) const;
 
   // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
   std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const FusionInput& input,
@@ -54,6 +60,8 @@ class SearchScheduler {
   Warm choose_warm_search(const Tracker& tracker);
   void begin_round(const SearchContext& context, const Tracker& tracker,
                    const gnss::NavigationData& navigation);
+  void begin_long_search(const SearchContext& context, const Tracker& tracker,
+                         const gnss::NavigationData& navigation);
   void begin_without_gps(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
   SearchLimits draw_limits(const hal::Assistance& assistance);
@@ -64,6 +72,7 @@ class SearchScheduler {
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
   CooperativeSearch cooperative_;
   std::optional<PilotStart> without_gps_;
+  LongSearch long_search_;
   CarrierMonitor carrier_;
   int lost_epochs_ = 0;
   int rounds_ = 0;
@@ -73,6 +82,7 @@ class SearchScheduler {
   int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   bool resting_ = false;
   bool unaided_ = false;            // no peer's find could give this device its clock
+  bool lacks_clocks_ = false;       // ranging gives none, for whatever reason
   std::optional<Reference> place_;  // what such peers can give
   std::size_t usual_satellites_ = 0;
   bool lost_satellites_ = false;
@@ -82,9 +92,11 @@ class SearchScheduler {
   Aid aid_ = Aid::kNone;
   bool is_second_look_ = false;
   bool searches_pilots_ = false;  // without_gps_ has opened it
+  bool searches_long_ = false;    // long_search_ has opened it
   std::optional<SearchRound> round_;
   std::optional<SearchResult> result_;
   std::optional<Reference> pilot_find_;
+  std::optional<Reference> long_find_;
   std::optional<DopplerSearch> doppler_search_;
   std::optional<PilotSearch> pilot_search_;
 };

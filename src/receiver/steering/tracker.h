@@ -62,6 +62,8 @@ class Tracker {
   TimeVote observe_time(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search) {
     return time_.observe(tracks, grid, search);
   }
+  // Changes whenever the assistance's time steps against the oscillator.
+  LocalNs stepped_at() const { return stepped_at_; }
   // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.
   LocalNs fresh_ranging_from(LocalNs instant) const {
     return std::max(stepped_at_, instant - 3 * kNsPerSecond / 2);

@@ -1,13 +1,16 @@
+#include "integrity/census.h"
+
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <random>
 
-#include "integrity/census.h"
 #include "integrity/protection_level.h"
 
 namespace canopy::integrity {
 namespace {
+
+const OwnState kTracking{.knows_time = true, .has_signal = true};
 
 // Neighbours 1 to `listed`, of whom the first `heard` send a message in each epoch and the first `strong`
 // have signal.
@@ -19,10 +22,38 @@ Witnesses run_census(Census& census, int epochs, DeviceId listed, DeviceId heard
   for (int epoch = 0; epoch < epochs; ++epoch) {
     census.list(ids);
     for (DeviceId id = 1; id <= heard; ++id) {
-      census.hear(id, false);
+      census.hear({id, {}});
       census.measure(id, id <= strong ? 30 : 0, 2);
     }
-    witnesses = census.count(kbit_s, {.places = static_cast<std::size_t>(kbit_s / 5), .drawn = ids});
+    witnesses =
+        census.count(kbit_s, {.places = static_cast<std::size_t>(kbit_s / 5), .drawn = ids}, kTracking);
+  }
+  return witnesses;
+}
+
+// Neighbours 1 to `count`, who all send the same message in each epoch.
+struct Crowd {
+  DeviceId count = 12;
+  double cn0_hz = 0;
+  double signal_limit = 0;
+  double transit_s = 0;
+  OwnState own = kTracking;
+};
+
+Witnesses run_census(Census& census, int epochs, const Crowd& crowd) {
+  std::vector<DeviceId> ids(crowd.count);
+  std::iota(ids.begin(), ids.end(), 1);
+  link::Message message;
+  message.grid.emplace();
+  message.signal_limit = crowd.signal_limit;
+  Witnesses witnesses;
+  for (int epoch = 0; epoch < epochs; ++epoch) {
+    census.list(ids);
+    for (const DeviceId id : ids) {
+      census.hear({id, message, crowd.transit_s});
+      census.measure(id, crowd.cn0_hz, 2);
+    }
+    witnesses = census.count(300, {.places = 60, .drawn = ids}, crowd.own);
   }
   return witnesses;
 }
@@ -54,12 +85,49 @@ TEST(Census, AGreetingEndsASilenceButEndlessGreetingsDoNotKeepTheInquiryOpen) {
   }
 }
 
-TEST(Census, NeighboursWithoutAClockAreNotTakenForDeaf) {
+TEST(Census, NeighboursWithoutAClockCountByTheLimitsThatTheyState) {
   Census census;
-  EXPECT_FALSE(run_census(census, 30, 20, 20, 0).can_object());
-  for (DeviceId id = 1; id <= 10; ++id) census.lacks_clock(id);
-  EXPECT_TRUE(run_census(census, 1, 20, 20, 0).can_object());
-  EXPECT_FALSE(run_census(census, 1, 20, 20, 0).can_object());
+  EXPECT_FALSE(run_census(census, 30, {.count = 20}).can_object());
+  EXPECT_TRUE(run_census(census, 1, {.count = 20, .signal_limit = 0.5}).can_object());
+  EXPECT_FALSE(run_census(census, 1, {.count = 20, .signal_limit = 0.45}).can_object());
+  EXPECT_TRUE(run_census(census, 30, {.count = 10, .signal_limit = 1}).can_object());
+}
+
+TEST(Census, NoNeighbourIsDeafUntilThisDeviceHasShownItWhereToLook) {
+  Census census;
+  EXPECT_TRUE(run_census(census, 40, {.own = {.knows_time = true}}).can_object());
+  EXPECT_TRUE(run_census(census, 6, {}).can_object());
+  OwnState riding = kTracking;
+  riding.velocity_m_s = {30, 0};
+  EXPECT_TRUE(run_census(census, 6, {.own = riding}).can_object());
+  EXPECT_FALSE(run_census(census, 6, {.own = riding}).can_object());
+  // A deaf neighbour stays so while this device has no signal.
+  EXPECT_FALSE(run_census(census, 40, {.own = {.knows_time = true}}).can_object());
+}
+
+TEST(Census, WitnessesThatLoseTheirSignalHaveTimeToFindItAgain) {
+  Census census;
+  run_census(census, 30, {.cn0_hz = 10});
+  const Witnesses searching = run_census(census, 14, {});
+  EXPECT_TRUE(searching.can_object());
+  EXPECT_LT(searching.known, 1);
+  EXPECT_FALSE(run_census(census, 6, {}).can_object());
+}
+
+TEST(Census, NeighboursOnLateLinksAreNoWitnesses) {
+  Census census;
+  EXPECT_TRUE(run_census(census, 30, {.cn0_hz = 30, .transit_s = 0.7}).are_heard());
+  EXPECT_FALSE(run_census(census, 1, {.cn0_hz = 30, .transit_s = 0.8}).can_object());
+  EXPECT_FALSE(run_census(census, 30, {.cn0_hz = 30, .transit_s = 5}).can_object());
+  EXPECT_TRUE(run_census(census, kEnvelope.later_inquiry_s, {.cn0_hz = 30}).are_heard());
+}
+
+TEST(Census, AClockThatMayBeWrongProvesNoLinkLate) {
+  Census census;
+  const Witnesses witnesses =
+      run_census(census, 30, {.cn0_hz = 30, .transit_s = 2, .own = {.has_signal = true}});
+  EXPECT_TRUE(witnesses.can_object());
+  EXPECT_FALSE(witnesses.are_heard());
 }
 
 TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
@@ -69,8 +137,8 @@ TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
   const auto wrong_among = [&](DeviceId first, DeviceId last) {
     Census census;
     census.list(ids);
-    for (DeviceId id = first; id <= last; ++id) census.hear(id, false);
-    return census.count(300, sample).wrong_peers.most();
+    for (DeviceId id = first; id <= last; ++id) census.hear({id, {}});
+    return census.count(300, sample, kTracking).wrong_peers.most();
   };
   const std::size_t by_lot = most_wrong_peers(300, 40).most();
   EXPECT_EQ(wrong_among(1, 40), by_lot);
@@ -84,8 +152,8 @@ TEST(Census, DeafPeersExcludeNoWitnessesUntilTheOtherNeighboursHaveAnswered) {
   Census census;
   run_census(census, 30, 60, 8, 0, 40);
   const auto count = [&](double with_signal, double unasked) {
-    for (DeviceId id = 1; id <= 8; ++id) census.hear(id, false);
-    return census.count(40, {8, {}, with_signal, unasked});
+    for (DeviceId id = 1; id <= 8; ++id) census.hear({id, {}});
+    return census.count(40, {8, {}, with_signal, unasked}, kTracking);
   };
   EXPECT_TRUE(count(0, 52).can_object());
   EXPECT_FALSE(count(0, 52).are_heard());
@@ -99,7 +167,7 @@ TEST(Census, TenWitnessesOnTheLossiestLinkAreNeverMissed) {
   run_census(census, 1, 10, 10, 10);
   for (int epoch = 0; epoch < 5000; ++epoch) {
     for (DeviceId id = 1; id <= 10; ++id) {
-      if (random() % 10 >= 6) census.hear(id, false);
+      if (random() % 10 >= 6) census.hear({id, {}});
     }
     ASSERT_TRUE(run_census(census, 1, 10, 0, 0).can_object()) << epoch;
   }

@@ -1,0 +1,29 @@
+// Scans the whole GPS code of every satellite at one reference, as the samples arrive.
+#pragma once
+
+#include "correlation/sky.h"
+
+namespace canopy::device {
+
+class ProfileScan {
+ public:
+  // Takes the signal from `from_s` to `to_s` of the reference's window.
+  ProfileScan(const Reference& reference, const Sky& sky, double from_s, double to_s);
+
+  // Adds the blocks whose samples have arrived to `profiles`, which are in the order of the sky. It leaves
+  // them empty until the first block.
+  void advance(hal::Correlator& correlator, std::vector<hal::LagProfile>& profiles);
+  bool is_done() const;
+  // Of one satellite, so far.
+  double blocks() const { return lanes_.empty() ? 0 : static_cast<double>(lanes_.front().done); }
+
+ private:
+  struct Lane {
+    std::vector<hal::Replica> replicas;
+    std::size_t done = 0;
+  };
+
+  std::vector<Lane> lanes_;
+};
+
+}  // namespace canopy::device

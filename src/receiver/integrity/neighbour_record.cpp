@@ -1,0 +1,82 @@
+#include "integrity/neighbour_record.h"
+
+#include <algorithm>
+
+namespace canopy::integrity {
+namespace {
+
+constexpr double kMemoryGrids = 8;
+// Noise does not move a grid's power, or the mean of several, by this many deviations.
+constexpr double kSureSigmas = 4;
+constexpr int kSteadyMessages = 2;
+
+}  // namespace
+
+void NeighbourRecord::hear(const link::Received& received) {
+  silent_epochs_ = 0;
+  withholds_grid_ = received.message.withholds_grid;
+  signal_limit_ = received.message.signal_limit;
+  Arrivals& now = arrivals_.front();
+  if (received.least_transit_s <= kEnvelope.witness_delay_s) {
+    ++now.timely;
+    return;
+  }
+  ++now.late;
+  // Only a device that knows the time names its grid.
+  if (received.message.grid && (now.dated++ == 0 || received.least_transit_s < now.least_transit_s))
+    now.least_transit_s = received.least_transit_s;
+}
+
+void NeighbourRecord::measure(double cn0_hz, double sigma_hz) {
+  // A change that noise cannot explain starts the mean again.
+  const bool has_changed = std::abs(cn0_hz - cn0_hz_) > kSureSigmas * sigma_hz;
+  grids_ = has_changed ? 1 : std::min(grids_ + 1, kMemoryGrids);
+  cn0_hz_ += (cn0_hz - cn0_hz_) / grids_;
+  variance_hz2_ = square(sigma_hz);
+  if (cn0_hz_ > kSureSigmas * std::sqrt(variance_hz2_ / grids_) && shown() >= held_) {
+    held_ = shown();
+    held_epochs_ = kFirstInquiryEpochs;
+  }
+}
+
+void NeighbourRecord::end_epoch(bool is_guided) {
+  if (is_heard()) heard_epochs_ = std::min(heard_epochs_ + 1, kFirstInquiryEpochs);
+  is_tested_ = is_tested_ || (is_guided && heard_epochs_ == kFirstInquiryEpochs);
+  held_epochs_ = std::max(held_epochs_ - 1, 0);
+  if (is_guided && held_epochs_ == 0) held_ = 0;
+  if (silent_epochs_) ++*silent_epochs_;
+  std::shift_right(arrivals_.begin(), arrivals_.end(), 1);
+  arrivals_.front() = {};
+}
+
+// Noise must not make witnesses of the deaf, so one deviation is taken off.
+double NeighbourRecord::shown() const {
+  if (withholds_grid_) return 1;
+  static const double witness_hz = std::pow(10, kEnvelope.witness_cn0_dbhz / 10);
+  return grids_ > 0 ? std::clamp((cn0_hz_ - std::sqrt(variance_hz2_ / grids_)) / witness_hz, 0.0, 1.0) : 0;
+}
+
+int NeighbourRecord::count(int Arrivals::*kind) const {
+  int sum = 0;
+  for (const Arrivals& arrivals : arrivals_) sum += arrivals.*kind;
+  return sum;
+}
+
+bool NeighbourRecord::seems_late() const { return count(&Arrivals::late) > 0; }
+bool NeighbourRecord::is_steadily_timely() const { return count(&Arrivals::timely) >= kSteadyMessages; }
+
+// A witness's link has been quick for the last 4 s, so one late message that was sent within them excludes
+// its sender. So do late messages that outnumber the timely ones, since a link that has recovered delivers
+// new messages faster than the old ones that are still on their way.
+NeighbourRecord::Link NeighbourRecord::link(bool knows_time) const {
+  if (!seems_late()) return Link::kTimely;
+  bool is_late = count(&Arrivals::dated) > count(&Arrivals::timely);
+  for (std::size_t age = 0; age < arrivals_.size(); ++age) {
+    // The message may have been sent up to a second before its least transit says.
+    const double sent_ago_s = static_cast<double>(age) + arrivals_[age].least_transit_s + 1;
+    is_late = is_late || (arrivals_[age].dated > 0 && sent_ago_s <= kEnvelope.witness_s);
+  }
+  return is_late && knows_time ? Link::kLate : Link::kDoubtful;
+}
+
+}  // namespace canopy::integrity
