@@ -49,6 +49,7 @@ void add_heard(const NeighbourRecord& record, bool is_any_late, bool knows_time,
       link == NeighbourRecord::Link::kTimely && (!is_any_late || record.is_steadily_timely());
   const double known = is_timely ? record.shown() : 0;
   witnesses.known += known;
+  witnesses.maybe_late += record.shown() - known;
   witnesses.deaf += 1 - record.shown();
   witnesses.withholding += is_timely && record.withholds_grid() ? 1 : 0;
   witnesses.undecided += (witnesses.is_first_inquiry ? 1 : possible(record)) - known;
@@ -197,7 +198,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
   if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
     witnesses.known = witnesses.unheard = witnesses.undecided = 0;
   // The devices that expose a wide repeater need the links of witnesses too.
-  if (witnesses.late > 0 && witnesses.neighbours < witnesses.late + kEnvelope.repeater_devices)
+  if (witnesses.late > 0 && real(witnesses.neighbours) < witnesses.late + real(kEnvelope.repeater_devices))
     witnesses.is_link_wide = false;
   // A small group that hears several strangers may have met a crowd of any size.
   if (sample.list_is_late && !witnesses.is_crowd) {

@@ -19,11 +19,13 @@ struct Witnesses {
   double undecided = 0;    // who may yet find a signal, or be heard again
   double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
   double deaf = 0;         // heard, and with no signal where they look
-  std::size_t late = 0;    // heard, on a link that is too slow for a witness
+  double late = 0;         // heard, on a link that is too slow for a witness
+  double maybe_late = 0;   // with signal, on a link that may be too slow
   bool is_first_inquiry = false;
   double unheard = 0;        // that have said they have signal, but are no peers; scaled as `needed` is
   bool is_link_wide = true;  // enough for witnesses
 
+  double heard() const { return known + deaf + late + maybe_late; }
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
   double spare() const { return known + unheard + undecided - needed; }
   // Ten may be there, and enough of them have shown their signal.

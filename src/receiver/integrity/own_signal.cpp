@@ -55,7 +55,7 @@ bool OwnSignal::has_crowd_grown() const {
 // the first of them had shown a signal or too many could not be told where to look.
 bool OwnSignal::may_have_had_witnesses() {
   const Witnesses& witnesses = input_.witnesses;
-  const double heard = witnesses.known + witnesses.deaf + static_cast<double>(witnesses.late);
+  const double heard = witnesses.heard();
   const bool were_cut_short = (most_known_ >= kFirstWitnesses && witnesses.known < most_known_ / 2) ||
                               (were_untestable_ && heard < witnesses.needed / 2);
   const bool is_undecided = witnesses.can_object() && witnesses.is_link_wide;

@@ -197,7 +197,7 @@ TEST(Census, WitnessesOutlastTheEpochInWhichTheLinkFalls) {
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   Census small;
   EXPECT_FALSE(run_census(small, 1, 9, 9, 9).can_object());
-  EXPECT_TRUE(small.count(300, {.places = 60, .drawn = {}, .list_is_late = true}).can_object());
+  EXPECT_TRUE(small.count(300, {.places = 60, .drawn = {}, .list_is_late = true}, kTracking).can_object());
   Census slow;
   EXPECT_FALSE(run_census(slow, 20, 30, 2, 2, 12).can_object());
 }
