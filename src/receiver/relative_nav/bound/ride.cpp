@@ -1,5 +1,6 @@
 #include "relative_nav/bound/ride.h"
 
+#include <functional>
 #include <numeric>
 
 #include "relative_nav/bound/ties.h"
@@ -51,7 +52,7 @@ double lever_error_m(std::span<Weighted> partings, double least_weight) {
 }
 
 // In any direction, and whichever group is false, for rides of up to `longest_m`.
-double worst_error_m(const Problem& problem, const Ties& ties, double longest_m = kUnknownReachM) {
+double worst_error_m(const Problem& problem, const Ties::Partings& partings_m, double longest_m = kUnknownReachM) {
   const double least_weight = least_weight_of(problem);
   double most_m = 0;
   std::vector<Weighted> longer;
@@ -60,7 +61,7 @@ double worst_error_m(const Problem& problem, const Ties& ties, double longest_m 
     longer.clear();
     for (int slot = 1; slot < kSlots; ++slot) {
       const double weight = -problem.lever.coefficients[slot];
-      const double parting_m = std::min<double>(ties.parting_m(slot)(column), longest_m);
+      const double parting_m = std::min<double>(partings_m[slot](column), longest_m);
       if (weight > 0 && parting_m > most_m) longer.push_back({parting_m, weight});
     }
     most_m = std::max(most_m, lever_error_m(longer, least_weight));
@@ -68,39 +69,40 @@ double worst_error_m(const Problem& problem, const Ties& ties, double longest_m 
   return most_m;
 }
 
-// For rides of up to `longest_m`. Takes in ever older ranges, until the older ones are too loose to lower the
-// error.
-double search_m(const Problem& problem, Ties& ties, double longest_m) {
+// For rides of up to `longest_m`. Takes in ever older ranges, until the error is small, or the older ranges
+// are too loose to lower it. `partings_of` reads the partings from the ties.
+template <typename PartingsOf>
+double search_m(const Problem& problem, Ties ties, double longest_m, const PartingsOf& partings_of) {
   for (double from_m = 0, to_m = std::min(kFirstSinceM, longest_m);; from_m = to_m, to_m *= kGrowth) {
     bool has_older = false;
     for (const Range& range : problem.graph().ranges()) {
-      if (ties.since_m(range) >= from_m && ties.since_m(range) < to_m) ties.add(range);
-      has_older |= ties.since_m(range) >= to_m;
+      const double since_m = ties.since_m(range);
+      if (since_m >= from_m && since_m < to_m) ties.add(range);
+      has_older |= since_m >= to_m;
     }
     ties.follow();
-    const double error_m = worst_error_m(problem, ties, longest_m);
-    if (!has_older || to_m >= longest_m || (error_m < to_m && error_m == worst_error_m(problem, ties, to_m)))
+    const Ties::Partings& partings_m = partings_of(ties);
+    const double error_m = worst_error_m(problem, partings_m, longest_m);
+    if (!has_older || to_m >= longest_m || error_m < kSmallRideM ||
+        (error_m < to_m && error_m == worst_error_m(problem, partings_m, to_m)))
       return error_m;
   }
 }
 
-// The own ranges and the sky positions are few, and mostly suffice.
+// The own ranges and the sky positions are few, and mostly suffice. A peer without a sky position may need
+// ranges that are much older than the error that it leaves, since that is only its share of the parting.
 double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
   Ties ties(problem, doubts, 0, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow();
-  ties.follow_sky();
-  const double error_m = worst_error_m(problem, ties);
+  const double error_m = worst_error_m(problem, ties.with_sky_m());
   if (error_m < kSmallRideM) return error_m;
-  Ties by_ranges(problem, doubts, 0, untied_m, step);
-  search_m(problem, by_ranges, error_m);
-  by_ranges.follow_sky();
-  return std::min(error_m, worst_error_m(problem, by_ranges));
+  return search_m(problem, std::move(ties), kUnknownReachM, std::mem_fn(&Ties::with_sky_m));
 }
 
 double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
-  Ties ties(problem, doubts, problem.lever.after_s, untied_m, step);
-  return search_m(problem, ties, problem.faults.own_ride_m);
+  return search_m(problem, Ties(problem, doubts, problem.lever.after_s, untied_m, step), problem.faults.own_ride_m,
+                  std::mem_fn(&Ties::partings_m));
 }
 
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two

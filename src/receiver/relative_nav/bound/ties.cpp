@@ -125,9 +125,10 @@ void Ties::follow() {
 // A grid that has lost its signal can echo its reference, as if it had not moved. A peer's sky position
 // therefore only makes the own one more precise, and ties no third device. The noise at the far end is left
 // out, since it hides a ride for only half of the peers.
-void Ties::follow_sky() {
+Ties::Partings Ties::with_sky_m() const {
+  Partings partings_m = partings_m_;
   // A grid that is aimed far from its signal finds a side peak, and shows only a part of the way.
-  if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers)) return;
+  if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers)) return partings_m;
   const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
   Parting from_sky_m = Parting::Constant(untied_m_);
   for (int slot = 0; slot < kSlots; ++slot) {
@@ -141,8 +142,9 @@ void Ties::follow_sky() {
   from_sky_m = from_sky_m.max(moved_m(kSelf).replicate<1, kGroups>());
   for (int slot = 1; slot < kSlots; ++slot) {
     if (doubts_.confirmed[slot])
-      partings_m_[slot] = partings_m_[slot].min(from_sky_m.colwise() + (-moved_m(slot)).max(0));
+      partings_m[slot] = partings_m[slot].min(from_sky_m.colwise() + (-moved_m(slot)).max(0));
   }
+  return partings_m;
 }
 
 }  // namespace canopy::relative_nav

@@ -18,6 +18,7 @@ class Ties {
   static constexpr int kGroups = kPeersPerWrong;
   using ByDirection = Eigen::Array<float, kDirections, 1>;
   using Parting = Eigen::Array<float, kDirections, kGroups>;
+  using Partings = BySlot<Parting>;
 
   // The ride may go on until `until_s` past the solved instant. With no tie, it parts by `untied_m`. The
   // directions start from the lever's, and are turned by `step` of the angle between two.
@@ -28,12 +29,12 @@ class Ties {
   // A range counts from the next follow().
   void add(const Range& range);
   void follow();
-  // This epoch's sky positions tie this device to each peer that has one, at the time of their signal. No
-  // range may be followed after them.
-  void follow_sky();
 
-  // How far this device can have moved from its place relative to the peer, in each direction.
-  const Parting& parting_m(int slot) const { return partings_m_[slot]; }
+  // How far this device can have moved from its place relative to each peer, in each direction.
+  const Partings& partings_m() const { return partings_m_; }
+  // The same with this epoch's sky positions, which tie this device to each peer that has one, at the time of
+  // their signal.
+  Partings with_sky_m() const;
 
  private:
   // How far `from` can have moved relative to `to`.
@@ -62,7 +63,7 @@ class Ties {
   ByDirection sines_;
   std::vector<Tie> ties_;
   std::size_t followed_ = 0;  // of the ties
-  BySlot<Parting> partings_m_;
+  Partings partings_m_;
   BySlot<float> widest_m_{};  // of each parting
   SlotSet tightened_;         // since their ties were last followed
 };
