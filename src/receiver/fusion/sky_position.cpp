@@ -246,7 +246,8 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     Reference reference = fit.named->grid.reference;
     reference.advance_clock(fit.state.z() / kLightSpeed);
     positions.push_back({fit.named->id.device, fit.state.head<2>() + origin.offset_to(reference).head<2>(),
-                         factor * fit.sigma_m(), reference.middle, judged[i].error(usual_scatter_m2)});
+                         factor * fit.sigma_m(), reference.middle, judged[i].error(usual_scatter_m2),
+                         reference.velocity_m_s});
   }
   return positions;
 }

@@ -63,6 +63,7 @@ struct SkyPosition {
   std::optional<LocalNs> middle = std::nullopt;
   // None if the grid's satellites cannot vouch for the position. The geometry then takes only its clock.
   std::optional<SkyError> error = std::nullopt;
+  Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked, and found its signal
 };
 
 struct Share {

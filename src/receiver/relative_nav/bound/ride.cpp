@@ -52,7 +52,8 @@ double lever_error_m(std::span<Weighted> partings, double least_weight) {
 }
 
 // In any direction, and whichever group is false, for rides of up to `longest_m`.
-double worst_error_m(const Problem& problem, const Ties::Partings& partings_m, double longest_m = kUnknownReachM) {
+double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
+                     double longest_m = kUnknownReachM) {
   const double least_weight = least_weight_of(problem);
   double most_m = 0;
   std::vector<Weighted> longer;
@@ -101,8 +102,8 @@ double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m
 }
 
 double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
-  return search_m(problem, Ties(problem, doubts, problem.lever.after_s, untied_m, step), problem.faults.own_ride_m,
-                  std::mem_fn(&Ties::partings_m));
+  return search_m(problem, Ties(problem, doubts, problem.lever.after_s, untied_m, step),
+                  problem.faults.own_ride_m, std::mem_fn(&Ties::partings_m));
 }
 
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two

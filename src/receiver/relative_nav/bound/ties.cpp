@@ -128,7 +128,8 @@ void Ties::follow() {
 Ties::Partings Ties::with_sky_m() const {
   Partings partings_m = partings_m_;
   // A grid that is aimed far from its signal finds a side peak, and shows only a part of the way.
-  if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers)) return partings_m;
+  if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers))
+    return partings_m;
   const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
   Parting from_sky_m = Parting::Constant(untied_m_);
   for (int slot = 0; slot < kSlots; ++slot) {

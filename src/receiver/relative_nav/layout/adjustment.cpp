@@ -153,6 +153,13 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
                      std::sqrt(seen->variance_m2 / match_weight(seen->chi2(place.position_m))));
       }
       if (place.drifting) pull_to_zero(columns_.drift[slot] + axis, place.drift_m_s[axis], kSuspectDriftMS);
+      if (const std::optional<Vec2>& seen_m_s = layout.sky_drifts_m_s[slot];
+          seen_m_s && place.drifting && hypothesis == nullptr) {
+        const Vec2 apart_m_s = place.drift_m_s - *seen_m_s;
+        pull_to_zero(
+            columns_.drift[slot] + axis, apart_m_s[axis],
+            kSkyDriftSigmaMS / std::sqrt(match_weight(apart_m_s.squaredNorm() / square(kSkyDriftSigmaMS))));
+      }
       if (hypothesis == nullptr || slot == kSelf) continue;
       normals_.add_difference(columns_.position[kSelf], columns_.position[slot], Vec2::Unit(axis), 0,
                               1 / square(hypothesis->offset_sigma_m[slot]));

@@ -16,11 +16,22 @@ double Layout::loss(std::span<const Range> ranges) const {
   }
   for (int slot = 0; slot < kSlots; ++slot) {
     if (const SkyPlace* seen = guide(slot)) sum += match_loss(seen->chi2(places[slot].position_m));
+    if (const std::optional<Vec2>& seen_m_s = sky_drifts_m_s[slot]; seen_m_s && places[slot].placed)
+      sum += match_loss((places[slot].drift_m_s - *seen_m_s).squaredNorm() / square(kSkyDriftSigmaMS));
   }
   for (const Range& range : ranges) {
     if (places[range.from].placed && places[range.to].placed) sum += loss(range);
   }
   return sum;
+}
+
+void Layout::start_from_sky_drifts() {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    const std::optional<Vec2>& seen_m_s = sky_drifts_m_s[slot];
+    if (!seen_m_s || !places[slot].placed) continue;
+    places[slot].drifting = true;
+    places[slot].drift_m_s = *seen_m_s;
+  }
 }
 
 Vec2 middle_of(const Layout& layout) {

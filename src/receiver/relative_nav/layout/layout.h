@@ -12,6 +12,7 @@ namespace canopy::relative_nav {
 // The estimate's priors for what ranges may leave open.
 inline constexpr double kSuspectBiasM = 40;       // a range to the middle of a hall
 inline constexpr double kSuspectDriftMS = 18;     // the envelope's 100 m/s at 5.6 deviations
+inline constexpr double kSkyDriftSigmaMS = 1.5;   // a grid that is aimed further off has no sky place
 inline constexpr double kExcessM = 2;             // half of the pairs blocked by 4 m
 inline constexpr double kHeightShareSigma = 0.3;  // a share lies between 0 and 1
 // The error of a dead-reckoned step on each axis, as a share of its length: 10 degrees and 5%.
@@ -45,9 +46,10 @@ struct Place {
 // Where a device's own grid puts it.
 struct SkyPlace {
   Vec2 position_m = Vec2::Zero();
-  double variance_m2 = 0;  // on each axis; kSkyOverbound times this covers its tails
-  double lasting_m2 = 0;   // the part of that which a mean over epochs keeps
-  double venue_m = 0;      // as SkyError::venue_m
+  double variance_m2 = 0;            // on each axis; kSkyOverbound times this covers its tails
+  double lasting_m2 = 0;             // the part of that which a mean over epochs keeps
+  double venue_m = 0;                // as SkyError::venue_m
+  Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked; always east and north
 
   double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
   // By four deviations, which noise does once in 3,000.
@@ -105,6 +107,9 @@ struct Layout {
   // Null otherwise.
   const SkyPlaces* guides = nullptr;
 
+  // The drifts that riders' grids show, in the frame. They count as measurements in the estimate.
+  BySlot<std::optional<Vec2>> sky_drifts_m_s{};
+
   double spread_lessons = 0;  // how many epochs it has been learned from
 
   const SkyPlace* guide(int slot) const {
@@ -112,6 +117,8 @@ struct Layout {
     const std::optional<SkyPlace>& seen = (*guides)[slot];
     return seen ? &*seen : nullptr;
   }
+  // Frees the drift of each placed device that has a sky drift, and sets it to that.
+  void start_from_sky_drifts();
   std::ptrdiff_t count() const { return std::ranges::count_if(places, &Place::placed); }
 
   // Two biases may or may not add up on one range, so such a range says nothing.

@@ -49,7 +49,7 @@ Freedoms revise_freedoms(const RangeGraph& graph, const Findings& findings, cons
     if (test.lost() && !(place.drifting && place.biased)) suspect_of_all(slot, graph, layout);
     if (test.drift_chi2 > kAddChi2) place.drifting = true;
     if (test.bias_chi2 > kAddChi2) place.biased = true;
-    if (removable && test.drift_chi2 < kRemoveChi2) place.drifting = false;
+    if (removable && test.drift_chi2 < kRemoveChi2 && !layout.sky_drifts_m_s[slot]) place.drifting = false;
     if (removable && test.bias_chi2 < kRemoveChi2) place.biased = false;
     if (!place.drifting) place.drift_m_s.setZero();
     if (!place.biased) place.bias_m = 0;

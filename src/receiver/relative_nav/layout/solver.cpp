@@ -129,6 +129,7 @@ Layout rebuild(const RangeGraph& graph, const Layout& model, const SkyPlaces& sk
     if (fits && model.places[slot].bias_m > kClearBiasM) layout.places[slot] = model.places[slot];
     if (!model.places[slot].placed) layout.places[slot] = {};
   }
+  layout.start_from_sky_drifts();
   anneal(graph, layout);
   settle(graph, layout, kRebuildSteps);
   superpose(model, layout);

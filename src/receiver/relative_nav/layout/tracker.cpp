@@ -65,6 +65,9 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   framed_sky_ = {};
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
+  sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
+  for (int slot = 0; slot < kSlots; ++slot)
+    steady_since_[slot] = std::max(steady_since_[slot], sky_drifts_.steady_since(slot));
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
@@ -168,6 +171,7 @@ void LayoutTracker::free_every_drift() {
 void LayoutTracker::start_afresh(const Survey& survey, const Inputs& inputs) {
   to_frame_.setZero();
   graph_ = make_graph(survey, inputs);
+  layout_.sky_drifts_m_s = {};
   embed(graph_, layout_);
   anneal(graph_, layout_);
   expected_ = {};
@@ -240,7 +244,8 @@ SlotSet LayoutTracker::misplaced() const {
 }
 
 Vec2 LayoutTracker::plain_drift_m_s(int slot) const {
-  if (graph_.degree(slot) < kLeastDriftPartners && drifting_epochs_[slot] < kLeastDriftEpochs)
+  if (graph_.degree(slot) < kLeastDriftPartners && drifting_epochs_[slot] < kLeastDriftEpochs &&
+      !layout_.sky_drifts_m_s[slot])
     return Vec2::Zero();
   const Vec2& drift_m_s = layout_.places[slot].drift_m_s;
   const double noise_m2_s2 = kNoiseChi2 * qualities_[slot].drift_m2_s2 / 2;

@@ -3,6 +3,7 @@
 
 #include "relative_nav/clocks/clocks.h"
 #include "relative_nav/layout/review.h"
+#include "relative_nav/layout/sky_drifts.h"
 
 namespace canopy::relative_nav {
 
@@ -80,6 +81,7 @@ class LayoutTracker {
   BySlot<Place> expected_;  // the last solve's places, moved on by their steps
   SkyPlaces sky_;           // east and north
   SkyPlaces framed_sky_;
+  SkyDrifts sky_drifts_;
   BySlot<Vec2> walked_m_;  // along each track, at the instant
   BySlot<LocalNs> steady_since_{};
   BySlot<int> drifting_epochs_{};  // in a row
