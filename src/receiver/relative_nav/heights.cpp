@@ -26,7 +26,6 @@ constexpr double kReferenceSigmaM = 0.6;  // of a surveyed barometer, and the ai
 constexpr double kLastingSigmaM = 4;
 // Weather moves a barometer by some 3 m an hour, so the mean is of the last minutes.
 constexpr double kMemoryEpochs = 300;
-constexpr double kMostClimbM = 4;  // in an epoch. A larger step is the barometer's own, or a lift's
 constexpr double kContradictionSigmas = 4;
 
 // A range that is too short for the heights of its ends.

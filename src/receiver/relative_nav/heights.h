@@ -9,6 +9,8 @@ namespace canopy::relative_nav {
 inline constexpr double kBarometerSigmaM = 1.05;
 // The bias that the weather gives all barometers of one venue, before anything is measured.
 inline constexpr double kVenueSigmaM = 8;
+// In an epoch. A larger step is the barometer's own, or a lift's.
+inline constexpr double kMostClimbM = 4;
 
 // Numbers the groups of devices that gaps of over two floors divide. Each may be a venue of its own.
 BySlot<int> height_groups(const BySlot<std::optional<double>>& heights_m);

@@ -75,7 +75,7 @@ LayoutBound::Assessment LayoutBound::assess(const Problem& longest, std::span<co
     const Term least{0, separation_->least_variance_m2(longest, Turned::kBySky)};
     if (least.level_m() * widening_of(swings) < linear_of(assessment, swings).term.level_m())
       assessment.by_sky = rest_of(Turned::kBySky, sky_.matrix());
-    assessment.if_level_m = separation_->move_if_level_m(longest);
+    assessment.if_level_m = std::max(separation_->move_if_level_m(longest), move_if_solid_m(longest));
   }
   assessment.if_raised_m = raised_.level_m();
   const Mirror mirror = std::max(sky_.mirror(longest), remembered_.mirror(longest),

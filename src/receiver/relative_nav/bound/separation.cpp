@@ -242,6 +242,22 @@ void add_outsiders(const Problem& problem, const SlotSet& outside, std::vector<S
   if (!slots.empty()) sets.push_back({slots, sets.front().pairs});
 }
 
+// Forgers can move a device by making its true ranges seem to have changed. The ranges that would dispute its
+// new place are then gone, and its nearest partners hold it there.
+void add_nearest_forgers(const Problem& problem, std::vector<Suspects>& sets) {
+  if (!problem.tracker.quality(kSelf).has_changed || problem.faults.peers <= 0) return;
+  const BySlot<Place>& places = problem.layout().places;
+  std::vector<int> slots;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    if (places[slot].placed) slots.push_back(slot);
+  }
+  std::ranges::sort(slots, {}, [&](int slot) {
+    return (places[slot].position_m - places[kSelf].position_m).squaredNorm();
+  });
+  slots.resize(std::min<std::size_t>(slots.size(), problem.faults.peers));
+  sets.push_back({slots, sets.front().pairs, true});
+}
+
 // Of an error that the sky places on one side of the layout share.
 double venue_variance_m2(const Problem& problem, const Adjustment& adjustment,
                          const Adjustment::Response& response, const SkyPlaces& sky) {
@@ -300,6 +316,7 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
       worst_sets(problem, first, own_bias_m, influences_of(problem, whole_, first, hypothesis_.sky));
   if (turned == Turned::kBySky) add_ends(problem, hypothesis_.sky, sets);
   add_outsiders(problem, hypothesis_.outside, sets);
+  add_nearest_forgers(problem, sets);
   for (const Suspects& suspects : sets) {
     Layout layout = layout_;
     Hypothesis hypothesis = hypothesis_;

@@ -50,6 +50,11 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     const double levelled_m = correction_m(slot) - correction_m(kSelf);
     const bool may_be_right = std::abs(above_m - levelled_m) <= reach.offset_m;
     offsets_m_[slot] = std::max(shown_m + height.offset_m, may_be_right ? std::abs(levelled_m) : 0);
+    for (const SolidLayout& solid :
+         layout.places[slot].placed ? tracker.solids() : std::span<SolidLayout>()) {
+      const double rise_m = std::min(std::abs(solid[slot].z() - solid[kSelf].z()), reach.offset_m);
+      offsets_m_[slot] = std::max(offsets_m_[slot], shown_m + rise_m);
+    }
     sigmas_m_[slot] = std::sqrt(height.variance_m2);
     levels_m_[slot] = offsets_m_[slot] + kSigmas * sigmas_m_[slot];
   }

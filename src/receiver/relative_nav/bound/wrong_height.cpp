@@ -2,6 +2,7 @@
 
 #include <Eigen/LU>
 #include <limits>
+#include <utility>
 
 #include "relative_nav/layout/paths.h"
 #include "relative_nav/layout/placement.h"
@@ -17,6 +18,8 @@ constexpr double kFirstSlackM = 30;
 constexpr double kLeastWeightShare = 0.1;
 // The height that is free across one gap covers no gap that is this many times wider.
 constexpr double kWiderGap = 2;
+// The usual error of a place in a layout that wrong heights have bent.
+constexpr double kBentPlaceM = 15;
 
 // One range of the device, as the layout has it.
 struct Leg {
@@ -127,6 +130,25 @@ double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypoth
     sum_m -= problem.lever.coefficients[slot] * std::min(gap_m, by_sky_m);
   }
   return sum_m;
+}
+
+// A solid layout is turned onto the ground by the sky positions, and by the flat layout where those leave its
+// rotation open.
+double move_if_solid_m(const Problem& problem) {
+  double most_m = 0;
+  for (const SolidLayout& solid : problem.tracker.solids()) {
+    Layout layout = problem.layout();
+    std::array<MatchGroup, 2> groups;
+    for (int slot = 0; slot < kSlots; ++slot) {
+      Place& place = layout.places[slot];
+      const Vec2 ground_m = problem.rotation.best * std::exchange(place.position_m, solid[slot].head<2>());
+      if (place.placed) groups[0].push_back({place.position_m, ground_m, square(kBentPlaceM)});
+    }
+    groups[1] = matches_of(problem.tracker.sky(), layout);
+    const Vec2 lever_m = fit_either_hand(groups).matrix * Lever{problem.lever.coefficients}.in(layout);
+    most_m = std::max(most_m, (lever_m - problem.estimate_m()).norm());
+  }
+  return most_m;
 }
 
 // A layout that has laid two levels flat has rejected the very ranges that show it, so a linear step from

@@ -14,6 +14,9 @@ double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis);
 // How far the lever moves if the few peers beyond a much wider gap are on a level of their own.
 double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypothesis);
 
+// How far the lever moves if the layout is the solid one that the ranges show. Zero if they show none.
+double move_if_solid_m(const Problem& problem);
+
 // Where this device lies if it is above or below the peers that carry the lever's weight. It is zero unless
 // that is another place.
 Term own_move_if_raised(const Problem& problem);

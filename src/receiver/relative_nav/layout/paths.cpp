@@ -10,7 +10,9 @@ namespace {
 constexpr double kPartingMS = 4;  // two that walk apart
 constexpr int kMostPasses = 3;    // over the ranges, each of which adds at least a hop to the paths
 
-Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& rows, int size) {
+template <typename Length>
+Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& rows, int size,
+                                 const Length& length_m) {
   constexpr float kFarM = 1e9;
   Eigen::MatrixXf paths_m = Eigen::MatrixXf::Constant(size, size, kFarM);
   paths_m.diagonal().setZero();
@@ -18,7 +20,7 @@ Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& row
     if (!graph.connected()[range.from]) continue;
     const int a = rows[range.from];
     const int b = rows[range.to];
-    paths_m(a, b) = paths_m(b, a) = std::min(paths_m(a, b), static_cast<float>(range.flat_m()));
+    paths_m(a, b) = paths_m(b, a) = std::min(paths_m(a, b), static_cast<float>(length_m(range)));
   }
   for (int via = 0; via < size; ++via) {
     for (int end = 0; end < size; ++end) {
@@ -28,41 +30,55 @@ Eigen::MatrixXf shortest_paths_m(const RangeGraph& graph, const BySlot<int>& row
   return paths_m;
 }
 
-// The two leading eigenvectors, each times the root of its value, by orthogonal iteration.
-Eigen::MatrixX2f leading_plane(const Eigen::MatrixXf& gram) {
+// The leading eigenvectors, each times the root of its value, by orthogonal iteration.
+Eigen::MatrixXf leading_axes(const Eigen::MatrixXf& gram, int count) {
   constexpr int kIterations = 30;
-  // Keeps the negative eigenvalues, which noise makes, from outgrowing a small second one.
+  // Keeps the negative eigenvalues, which noise makes, from outgrowing a small positive one.
   const float shift = 0.1F * gram.norm() + 1;
-  Eigen::MatrixX2f plane(gram.rows(), 2);
-  for (int i = 0; i < plane.rows(); ++i) plane.row(i) << std::sin(1.0F + i * i), std::cos(2.4F * i);
+  Eigen::MatrixXf axes(gram.rows(), count);
+  for (int i = 0; i < axes.rows(); ++i)
+    axes.row(i) = Eigen::Vector3f(std::sin(1.0F + i * i), std::cos(2.4F * i), std::sin(0.9F * i)).head(count);
   for (int iteration = 0; iteration < kIterations; ++iteration) {
-    for (int axis = 0; axis < 2; ++axis) plane.col(axis) = gram * plane.col(axis) + shift * plane.col(axis);
-    plane.col(0).normalize();
-    plane.col(1) -= plane.col(0).dot(plane.col(1)) * plane.col(0);
-    plane.col(1).normalize();
+    for (int axis = 0; axis < count; ++axis) {
+      axes.col(axis) = gram * axes.col(axis) + shift * axes.col(axis);
+      for (int other = 0; other < axis; ++other)
+        axes.col(axis) -= axes.col(other).dot(axes.col(axis)) * axes.col(other);
+      axes.col(axis).normalize();
+    }
   }
-  for (int axis = 0; axis < 2; ++axis) {
-    plane.col(axis) *= std::sqrt(std::max(plane.col(axis).dot(gram * plane.col(axis)), 1.0F));
+  for (int axis = 0; axis < count; ++axis)
+    axes.col(axis) *= std::sqrt(std::max(axes.col(axis).dot(gram * axes.col(axis)), 1.0F));
+  return axes;
+}
+
+// Classical scaling. The axes beyond `dimensions`, and the places of unconnected devices, are zero.
+template <typename Length>
+BySlot<Vec3> scale_paths(const RangeGraph& graph, int dimensions, const Length& length_m) {
+  BySlot<int> rows{};
+  int size = 0;
+  for (int slot = 0; slot < kSlots; ++slot) rows[slot] = graph.connected()[slot] ? size++ : -1;
+  Eigen::MatrixXf gram = -0.5F * shortest_paths_m(graph, rows, size, length_m).array().square();
+  gram.rowwise() -= gram.colwise().mean().eval();
+  gram.colwise() -= gram.rowwise().mean().eval();
+  const Eigen::MatrixXf axes = leading_axes(gram, dimensions);
+  BySlot<Vec3> places_m;
+  places_m.fill(Vec3::Zero());
+  for (int slot = 0; slot < kSlots; ++slot) {
+    if (rows[slot] >= 0) places_m[slot].head(dimensions) = axes.row(rows[slot]).cast<double>();
   }
-  return plane;
+  return places_m;
 }
 
 }  // namespace
 
 void embed(const RangeGraph& graph, Layout& layout) {
-  BySlot<int> rows{};
-  int size = 0;
-  for (int slot = 0; slot < kSlots; ++slot) rows[slot] = graph.connected()[slot] ? size++ : -1;
-  Eigen::MatrixXf gram = -0.5F * shortest_paths_m(graph, rows, size).array().square();
-  gram.rowwise() -= gram.colwise().mean().eval();
-  gram.colwise() -= gram.rowwise().mean().eval();
-  const Eigen::MatrixX2f plane = leading_plane(gram);
-  for (int slot = 0; slot < kSlots; ++slot) {
-    layout.places[slot] = {};
-    if (rows[slot] < 0) continue;
-    layout.places[slot].placed = true;
-    layout.places[slot].position_m = plane.row(rows[slot]).cast<double>();
-  }
+  const BySlot<Vec3> places_m = scale_paths(graph, 2, [](const Range& range) { return range.flat_m(); });
+  for (int slot = 0; slot < kSlots; ++slot)
+    layout.places[slot] = {.placed = graph.connected()[slot], .position_m = places_m[slot].head<2>()};
+}
+
+BySlot<Vec3> embed_in_space(const RangeGraph& graph) {
+  return scale_paths(graph, 3, [](const Range& range) { return std::max(range.range_m, 0.0); });
 }
 
 BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout) {

@@ -7,6 +7,8 @@ namespace canopy::relative_nav {
 
 // Places every connected device roughly, by classical scaling of the shortest paths between them.
 void embed(const RangeGraph& graph, Layout& layout);
+// The same in three dimensions, without the barometers.
+BySlot<Vec3> embed_in_space(const RangeGraph& graph);
 
 // For each device, a distance from this one that it cannot be beyond, since faults only lengthen ranges.
 // Infinite if it is not connected.

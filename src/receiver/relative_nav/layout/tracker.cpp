@@ -13,6 +13,8 @@ namespace {
 // prediction.
 constexpr int kLeastFailures = 4;
 constexpr double kLeastShare = 0.35;
+// A device ranges with most of its near partners within this time.
+constexpr LocalNs kChangeNs = 3 * kNsPerSecond;
 // A drift under this chi-square is mostly noise.
 constexpr double kNoiseChi2 = 8;
 // With fewer partners than this, a step in one or two pairs' excess passes for a drift. Such a drift is
@@ -105,6 +107,7 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
     findings_ = {};
     fits_ = false;
   }
+  solid_.update(graph_, layout_, inputs.heights_m, agreeing_rebuilds_ < kAgreeingRebuilds);
   assess();
 }
 
@@ -146,7 +149,8 @@ void LayoutTracker::assess() {
     const Place& place = layout_.places[slot];
     const bool kept = place.placed && before[slot].placed;
     const bool continuous = kept && (place.position_m - before[slot].position_m).norm() < kJumpM;
-    qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous};
+    qualities_[slot] = {variances.position_m2[slot], variances.drift_m2_s2[slot], reach_m[slot], continuous,
+                        steady_since_[slot] > instant_ - kChangeNs};
     drifting_epochs_[slot] = place.drifting ? drifting_epochs_[slot] + 1 : 0;
     balance += (continuous ? 2 : 0) - (kept ? 1 : 0);
   }

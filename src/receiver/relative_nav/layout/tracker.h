@@ -4,6 +4,7 @@
 #include "relative_nav/clocks/clocks.h"
 #include "relative_nav/layout/review.h"
 #include "relative_nav/layout/sky_drifts.h"
+#include "relative_nav/layout/solid.h"
 
 namespace canopy::relative_nav {
 
@@ -11,8 +12,9 @@ namespace canopy::relative_nav {
 struct PlaceQuality {
   double variance_m2 = 0;  // sums over both axes
   double drift_m2_s2 = 0;
-  double reach_m = 0;       // from this device, at most; infinite if no ranges join them
-  bool continuous = false;  // it lies where the last epoch's place and its steps put it
+  double reach_m = 0;        // from this device, at most; infinite if no ranges join them
+  bool continuous = false;   // it lies where the last epoch's place and its steps put it
+  bool has_changed = false;  // its ranges have lately stopped fitting, and the older ones have been dropped
 };
 
 // Another layout of the same devices that fits nearly as well.
@@ -46,6 +48,8 @@ class LayoutTracker {
   const PlaceQuality& quality(int slot) const { return qualities_[slot]; }
   const Findings& findings() const { return findings_; }
   const std::optional<Alternative>& alternative() const { return alternative_; }
+  // Empty unless the ranges show that the barometers' heights are wrong.
+  std::span<const SolidLayout> solids() const { return solid_.tilts(); }
   // Its drift, or zero as far as noise could have made that.
   Vec2 plain_drift_m_s(int slot) const;
   // As the last solve took it.
@@ -95,6 +99,7 @@ class LayoutTracker {
   int epochs_to_rebuild_ = 0;
   std::uint64_t rebuilds_ = 0;
   std::optional<Alternative> alternative_;
+  SolidTracker solid_;
 };
 
 }  // namespace canopy::relative_nav
