@@ -66,7 +66,7 @@ std::int64_t Window::last_start_at(double to_s) const {
 }
 
 void Window::begin_part() {
-  for (BlockSeries& track : tracks_) track.part_from = track.blocks.size();
+  for (BlockSeries& track : tracks_) track.part_from = track.part_ends.emplace_back(track.blocks.size());
 }
 
 void Window::extend_part(double to_s) {

@@ -21,8 +21,12 @@ struct BlockSeries {
   // The highest power at any code phase outside the taps, if it stands out from the noise.
   float elsewhere = 0;
   hal::Band band = hal::Band::kNarrow;
-  std::size_t part_from = 0;  // the first block of the part that is being taken
+  std::size_t part_from = 0;             // the first block of the part that is being taken
+  std::vector<std::size_t> part_ends{};  // the blocks up to the end of each part that has been cut
 
+  std::span<const Block> first_parts(std::size_t parts) const {
+    return std::span(blocks).first(part_ends[parts - 1]);
+  }
   std::span<const Block> part() const { return std::span(blocks).subspan(part_from); }
 };
 

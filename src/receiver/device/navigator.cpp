@@ -129,31 +129,33 @@ hal::Reason Navigator::objection(const Fusion& fusion) {
   return hal::Reason::kNone;
 }
 
-// The monitor reads all of the own signal, durable or not. It can widen a bound or narrow one, and moves no
-// fix.
+std::optional<Monitor::Own> Navigator::own_for_monitor() {
+  if (own_ == nullptr) return std::nullopt;
+  const Reference& looked = own_->grid.reference;
+  const bool knows_time = tracker().knows_time();
+  const double limit_s = knows_time
+                             ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
+                             : tracker().assistance().time_limit_s;
+  return Monitor::Own{*own_, steering_.sky(looked), limit_s, knows_time};
+}
+
+// A fix can name only the own parts that are durable, so no other own signal of its epoch enters its bound.
 void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                                std::span<const relative_nav::SkyPosition> places,
                                const link::Sample& sample) {
-  std::optional<Monitor::Own> own;
-  own_ride_ = {};
-  if (const NamedGrid* const whole = parts_.sum(parts_.count())) {
-    const Reference& looked = whole->grid.reference;
-    own_ride_ =
-        own_ride(whole->grid, parts_.window()->tracks(), steering_.sky(looked), parts_.carrier_offset_hz());
-    if (tracker().proven())
-      own_velocity_.observe(whole->grid, parts_.window()->tracks(), steering_.sky(looked));
-    const bool knows_time = tracker().knows_time();
-    const double limit_s = knows_time
-                               ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
-                               : tracker().assistance().time_limit_s;
-    own.emplace(Monitor::Own{*whole, steering_.sky(looked), limit_s, knows_time});
-  }
+  if (const NamedGrid* const whole = parts_.sum(parts_.count()); whole != nullptr && tracker().proven())
+    own_velocity_.observe(whole->grid, parts_.window()->tracks(), steering_.sky(whole->grid.reference));
+  const std::optional<Monitor::Own> own = durable_parts_ > 0 ? own_for_monitor() : std::nullopt;
+  own_ride_ = own ? own_ride(own_->grid, parts_.window()->tracks(), durable_parts_, own->sky,
+                             parts_.carrier_offset_hz())
+                  : integrity::OwnRide{};
   monitor_.update({clock, steering_.sky(clock), inbox.all_grids(), places, own, neighbourhood_,
                    tracker().carried_m_s(), sample});
 }
 
 Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_parts,
                                     const link::Sample& sample) {
+  durable_parts_ = durable_parts;
   const bool own_is_durable = durable_parts > 0;
   own_ = parts_.sum(own_is_durable ? durable_parts : parts_.count());
   const Reference clock = tracker().clock(epoch_);
@@ -164,6 +166,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{};
   neighbourhood_.solve(instant_, clock.local_at(1), places);
   update_monitor(clock, inbox, places, sample);
+  std::erase_if(grids_, [&](const NamedGrid* named) { return monitor_.sets_aside(named->id.device); });
   fusion_ = steering_.fuse(input(), inbox);
   grids_gated_ += fusion_.gated;
   Answer answer{{settings_.id, epoch_, hal::Status::kNoFix, "", {}}, {}};
@@ -189,6 +192,7 @@ void Navigator::close(const Inbox& inbox) {
   has_witnesses_ =
       std::ranges::count_if(inbox.all_grids(), Monitor::is_witness, &NamedGrid::grid) >= kLeastWitnesses;
   if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
+  if (durable_parts_ == 0 && own_ != nullptr) monitor_.follow_unlogged(*own_for_monitor());
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);
   if (steering_.close(input(), inbox, std::move(fusion_), {parts_.window(), own_})) parts_.learn(own_->grid);
   grids_.clear();

@@ -67,6 +67,7 @@ class Navigator {
  private:
   FusionInput input() const;
   void choose_grids(const Inbox& inbox, bool own_is_durable);
+  std::optional<Monitor::Own> own_for_monitor();
   void update_monitor(const Reference& clock, const Inbox& inbox,
                       std::span<const relative_nav::SkyPosition> places, const link::Sample& sample);
   hal::Reason objection(const Fusion& fusion);
@@ -96,6 +97,7 @@ class Navigator {
   integrity::OwnRide own_ride_;
   OwnVelocity own_velocity_;
   std::vector<const NamedGrid*> grids_;
+  std::size_t durable_parts_ = 0;
   bool provisional_ = false;  // grids_ holds provisional grids, which steer but give no fix
   Fusion fusion_;
 };

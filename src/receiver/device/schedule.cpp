@@ -94,8 +94,13 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
 
   // The last turn's messages wait for one another, so it starts that much earlier.
   const double head_start_s = common_head_start_s(multicasts);
-  const double last_s =
+  double last_s =
       end_for(is_alone ? kLatestSendS : kSendByS - head_start_s - (table.takes_turns ? kTurnS / 2 : 0));
+  // Only a durable last part can limit a ride. A slow log therefore shortens the part that peers get, if that
+  // leaves time for both syncs.
+  const double before_two_syncs_s = whole_blocks_s(durable_by_s - lag_s) - lag_s;
+  if (is_tracking && !is_alone && has_witnesses && before_two_syncs_s >= kShortestWindowS)
+    last_s = std::min(last_s, std::floor(before_two_syncs_s / gnss::kBitS) * gnss::kBitS);
   table.sent_s = turns_until(last_s, std::max(kTurnS, lag_s), table.takes_turns ? round_s : 0);
 
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
@@ -118,7 +123,7 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
 
   // Syncs come one at a time.
   const double own_s = std::min(whole_blocks_s(durable_by_s - lag_s), table.end_s);
-  table.logs_own_part = own_s - last_s >= std::max(kShortestPartS, lag_s);
+  table.logs_own_part = own_s - last_s >= std::max(kShortestPartS, lag_s) - 1e-9;
   table.own_s = table.logs_own_part ? own_s : table.end_s - last_s >= kShortestPartS ? table.end_s : last_s;
   return table;
 }

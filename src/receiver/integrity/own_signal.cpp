@@ -31,7 +31,6 @@ void OwnSignal::update(const Input& input) {
   running_s_ += elapsed_s;
   track_.advance(elapsed_s, input.sensed_m_s * elapsed_s, assisted_.ridden_m(input.now_s),
                  assisted_.wander_m());
-  track_.blur(input.blur_m);
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
   if (has_crowd_grown()) witnessed_.clear();
@@ -74,6 +73,8 @@ bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
 }
 
 void OwnSignal::observe(const OwnSighting& sighting) {
+  input_.sighting = sighting;
+  track_.blur(sighting.blur_m);
   // A signal that turns strong may have made a step that its weak places could not show.
   if (sighting.is_strong && !std::exchange(was_strong_, true) && latch_ != Latch::kClear) has_stepped_ = true;
   if (track_.empty()) {
@@ -121,6 +122,20 @@ bool OwnSignal::has_quorum() const {
          witnesses.known - witnesses.withholding >= static_cast<double>(fifth_of(most_neighbours_) + 1);
 }
 
+// If a strong own signal leaves the place that witnesses have just given, and the peers go with it, over a
+// fifth of them are wrong before or after. Their new place starts a new mean, but the bound also reaches the
+// old one, since a crowd that brings the device back into the envelope may come at any moment.
+void OwnSignal::note_shared_move(const OwnSighting& own) {
+  const auto has_left = [&](const WitnessedPlace& witnessed) {
+    const std::optional<Place> place = witnessed.by_assistance(assisted_, input_.now_s);
+    return own.is_strong && place && disagree(own.place, *place);
+  };
+  if (has_left(before_shared_move_)) return;
+  const bool is_shared =
+      !is_contradicted_ && input_.now_s - placed_s_ < kEnvelope.witness_s && has_left(witnessed_);
+  before_shared_move_ = is_shared ? witnessed_ : WitnessedPlace{};
+}
+
 void OwnSignal::compare(const Place& by_peers) {
   const std::optional<OwnSighting>& own = input_.sighting;
   if (own) {
@@ -143,7 +158,9 @@ void OwnSignal::compare(const Place& by_peers) {
   acquittals_ = 0;
 
   if (!has_quorum()) return;
+  if (own) note_shared_move(*own);
   placed_among_ = input_.witnesses;
+  placed_s_ = input_.now_s;
   if (own && !is_contradicted_ && !is_in_pocket()) has_stepped_ = false;
   Place place = by_peers;
   // The own grid's level holds the errors that a venue shares, and echoes that stand still. Its noise does
@@ -152,10 +169,14 @@ void OwnSignal::compare(const Place& by_peers) {
   witnessed_.add(place, own ? std::optional(own->place) : std::nullopt, assisted_, input_.now_s);
 }
 
-// Neighbours who find no signal may be witnesses that were led too far from it, if the assistance is right.
+// A signal outside the assistance's limit shows a fault of either. If the assistance is right, a crowd that
+// finds no signal may be witnesses that were led too far from it. A small group may be the edge of a crowd,
+// and owes no bound of its own while the device is finding out.
 bool OwnSignal::is_astray() const {
-  return !track_.empty() && input_.witnesses.deaf >= input_.witnesses.needed &&
-         lies_outside_assistance(track_.expected());
+  const Witnesses& witnesses = input_.witnesses;
+  const bool may_have_witnesses = witnesses.is_crowd ? witnesses.deaf >= witnesses.needed
+                                                     : witnesses.neighbours > 0 && input_.is_finding_out;
+  return may_have_witnesses && !track_.empty() && lies_outside_assistance(track_.expected());
 }
 
 OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) const {
@@ -174,6 +195,8 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
     is_vague = horizontal_m(before.ecef, own->ecef) + before.level_m + own->level_m > kEnvelope.jump_m;
   }
   if (has_leapt_) hypothesis.left = track_.expected();
+  const std::optional<Place> before_move = before_shared_move_.by_assistance(assisted_, input_.now_s);
+  if (before_move) hypothesis.left = before_move;
 
   // Without present witnesses or a jump, the envelope covers only an event that the last witnesses saw.
   if (has_stayed && !witnesses.can_object() && latch_ != Latch::kMoved)
@@ -190,7 +213,8 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
       witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
                              (latch_ == Latch::kMoved || has_stepped_ || hypothesis.device));
   hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && may_be_in_crowd) ||
-                       witnesses.can_object() || (witnesses.is_crowd && (may_have_jumped || is_astray()));
+                       witnesses.can_object() || is_astray() ||
+                       (witnesses.is_crowd && (may_have_jumped || input_.is_finding_out));
   // Two vague places cannot exclude a jump even where they agree. If nothing else opens the hypothesis, that
   // jump is its only case, and the device is where its signal was before.
   if (!hypothesis.is_open && witnesses.is_crowd && is_vague) {
@@ -200,6 +224,11 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   // A pocket of that crowd may hold all its wrong devices, and they may share this one's signal.
   if ((hypothesis.is_displaced || has_stepped_) && is_in_pocket())
     hypothesis.wrong_peers = fifth_of(most_neighbours_);
+  // Strangers may be the first of a crowd of any size, of which all who moved with this signal are a fifth.
+  if (before_move && input_.list_is_late) {
+    hypothesis.wrong_peers = most_neighbours_;
+    hypothesis.device.reset();
+  }
   return hypothesis;
 }
 

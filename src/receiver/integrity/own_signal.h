@@ -27,10 +27,13 @@ class OwnSignal {
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
     Witnesses witnesses;
     std::optional<OwnSighting> sighting{};
-    double without_clock = 0;  // neighbours that neither ranging nor their own signal has given one
-    double blur_m = 0;         // what a correction of the time adds to the levels of earlier sightings
+    double without_clock = 0;   // neighbours that neither ranging nor their own signal has given one
+    bool list_is_late = false;  // several devices that are not in the list of neighbours have just been heard
+    bool is_finding_out = false;  // the process is so young that it owes no bound of its own
   };
   void update(const Input& input);
+  // Takes the epoch's sighting, if it comes too late for the update.
+  void observe(const OwnSighting& sighting);
   // After the fusion: a place that holds the device whichever peers are wrong.
   void compare(const Place& by_peers);
   // More peers than a fifth may have been wrong when they placed the device.
@@ -59,7 +62,6 @@ class OwnSignal {
 
  private:
   void read_state();
-  void observe(const OwnSighting& sighting);
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
@@ -67,16 +69,19 @@ class OwnSignal {
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;
   bool is_astray() const;
+  void note_shared_move(const OwnSighting& own);
   bool lies_outside_assistance(const Place& place) const;
 
   Latch latch_ = Latch::kClear;
   AssistedTrack assisted_;
   SignalTrack track_;
   WitnessedPlace witnessed_;
-  Input input_;  // of the open epoch
+  WitnessedPlace before_shared_move_;  // of the own signal and the peers, while the signal stays away
+  Input input_;                        // of the open epoch
   Bytes restored_;
   bool has_started_ = false;
   double running_s_ = 0;
+  double placed_s_ = 0;  // when a quorum last placed the device
   std::size_t most_neighbours_ = 0;
   double most_known_ = 0;         // witnesses, since the census last ruled out ten
   bool were_untestable_ = false;  // the neighbours, when enough of them were last heard

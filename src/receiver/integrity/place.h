@@ -27,4 +27,12 @@ inline double horizontal_m(const Vec3& from_ecef, const Vec3& to_ecef) {
   return to_enu(from_ecef, to_ecef - from_ecef).head<2>().norm();
 }
 
+// The noise of a place stays within this share of its level. The rest of the level is for wrong satellites.
+inline constexpr double kNoiseShare = 0.5;
+
+// Whether two places lie further apart than the noise of the vaguer one explains.
+inline bool disagree(const Place& a, const Place& b) {
+  return horizontal_m(a.ecef, b.ecef) > kNoiseShare * std::max(a.level_m, b.level_m);
+}
+
 }  // namespace canopy::integrity

@@ -203,8 +203,9 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   }
   state_ = next_state(findings.evidence, is_open);
   clear_ = those_of(strong.all, [&](const StrongDevice& device) {
-    return !findings.may_be_anybody && device.signal && !contains(findings.suspects, device.ranged.device);
+    return device.signal && !contains(findings.suspects, device.ranged.device);
   });
+  may_be_anybody_ = findings.may_be_anybody && state_ == Repeater::kPossible;
   under_ = std::move(findings.suspects);
   const bool may_vouch =
       state_ == Repeater::kPossible && findings.evidence == Evidence::kUndecided && !signals_.is_mixed();
@@ -214,13 +215,15 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
   if (state() == Repeater::kExcluded) return false;
   if (unvouched_ && std::ranges::find(*unvouched_, sighting.device) == unvouched_->end()) return false;
-  if (state_ == Repeater::kPossible) return !sighting.place || !contains(clear_, sighting.device);
-  if (!sighting.place || std::ranges::none_of(under_, is_placed)) return true;
+  if (!sighting.place || may_be_anybody_) return true;
+  const bool is_seen = state_ == Repeater::kSeen;
   // A wrong height or the relay's delay can scatter one antenna's places, even into the shape of the layout.
-  if (is_strong(sighting.cn0_hz)) return true;
-  return std::ranges::any_of(under_, [&](const StrongDevice& suspect) {
-    return suspect.signal && !are_far_apart(*sighting.place, *suspect.signal);
-  });
+  if (is_strong(sighting.cn0_hz)) return is_seen || !contains(clear_, sighting.device);
+  return std::ranges::none_of(under_, is_placed) ||
+         std::ranges::any_of(under_, [&](const StrongDevice& suspect) {
+           return suspect.signal && (is_seen ? !are_far_apart(*sighting.place, *suspect.signal)
+                                             : agree(*sighting.place, *suspect.signal));
+         });
 }
 
 }  // namespace canopy::integrity

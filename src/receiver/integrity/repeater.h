@@ -33,8 +33,9 @@ class RepeaterWatch {
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
   bool is_link_wide_ = true;
-  std::vector<StrongDevice> under_;  // a repeater that is seen
-  std::vector<StrongDevice> clear_;  // of one that is possible
+  bool may_be_anybody_ = false;      // the antenna's place is not known, so no place clears its device
+  std::vector<StrongDevice> under_;  // the placed candidates that may be under the antenna
+  std::vector<StrongDevice> clear_;  // the other placed ones
   // If most signals of this epoch follow the ranges: the devices that may be under a repeater all the same.
   std::optional<std::vector<DeviceId>> unvouched_;
 };

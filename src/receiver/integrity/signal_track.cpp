@@ -8,8 +8,6 @@ namespace {
 // The track is the median of this many sightings, so a signal that is drawn off in steps cannot take it
 // along.
 constexpr std::size_t kSightings = 21;
-// The noise of a place stays within this share of its level. The rest of the level is for wrong satellites.
-constexpr double kNoiseShare = 0.5;
 // The signal's Doppler holds for this long. A longer silence may hide the start or the end of a ride.
 constexpr double kSteadyS = 2.5;
 // Doppler shows a vehicle from this speed on.

@@ -20,6 +20,7 @@ struct OwnSighting {
   Place place;
   Vec2 velocity_m_s = Vec2::Zero();  // by its Doppler
   bool is_strong = false;            // so that a search finds it at once
+  double blur_m = 0;                 // what a correction of the time adds to the levels of earlier sightings
 };
 
 class SignalTrack {

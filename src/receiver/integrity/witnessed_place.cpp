@@ -15,7 +15,7 @@ void WitnessedPlace::add(const Place& place, const std::optional<Place>& signal,
                    std::sqrt(square(place.level_m) - square(lasting_m)), lasting_m, place.vertical_m};
   // A mean that the new place speaks against may be of epochs in which too many peers were wrong.
   const std::optional<Place> held = by_assistance(track, at_s);
-  if (!held || horizontal_m(held->ecef, place.ecef) > std::max(held->level_m, place.level_m) / 2) {
+  if (!held || disagree(*held, place)) {
     mean_ = fresh;
   } else {
     Mean& mean = *mean_;

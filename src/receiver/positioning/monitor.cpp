@@ -11,6 +11,8 @@ namespace {
 constexpr double kTimeCouplingMS = 3000;
 // Assistance is renewed about once a second, so it is at most this old at the instant of a fix.
 constexpr double kAssistanceAgeS = 2;
+// The pool has no use for a peer whose offset has this deviation.
+constexpr double kUselessOffsetM = 100;
 
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
@@ -36,6 +38,11 @@ Strength strength_of(const Grid& grid) {
 double share_beside_ride() {
   const integrity::ThreatRow& ride = integrity::row_of(integrity::Threat::kRide);
   return std::sqrt(std::log(ride.risk / ride.prior) / std::log(integrity::kLastingRisk));
+}
+
+// Whether the ranges place a peer well enough for its signal to enter the pool or the layout's rotation.
+bool is_located(const std::optional<relative_nav::Relative>& peer) {
+  return peer && (peer->layout_m || peer->offset_sigma_m <= kUselessOffsetM);
 }
 
 }  // namespace
@@ -69,11 +76,15 @@ void Monitor::update(const Observation& observation) {
       .sensed_m_s = observation.neighbourhood.own_motion().velocity_m_s,
       .carried_m_s = observation.carried_m_s,
       .witnesses = witnesses_,
-      .without_clock = without_clock_};
-  if (observation.own) observe(*observation.own, input);
+      .without_clock = without_clock_,
+      .list_is_late = observation.sample.list_is_late};
+  started_s_ = started_s_.value_or(input.now_s);
+  input.is_finding_out = std::round(input.now_s - *started_s_) < integrity::kEnvelope.first_inquiry_s;
+  if (observation.own) input.sighting = sight(*observation.own);
   own_signal_.update(input);
   watch_for_repeater(observation);
-  const std::size_t wrong = std::max(witnesses_.wrong_peers.most(), hypothesis(own_).wrong_peers);
+  const std::size_t wrong =
+      std::max(witnesses_.wrong_peers.most(), hypothesis(own_).wrong_peers) + set_aside_.size();
   in_reach_ = place_in_reach(observation.peers, observation.reference, assistance_.link_range_m, wrong);
 }
 
@@ -105,25 +116,31 @@ integrity::Place Monitor::place_of(const Solution& own, const Reference& referen
   return {reference.moved(own.position_m).ecef, levels.horizontal.metres, levels.vertical.metres};
 }
 
-void Monitor::observe(const Own& seen, integrity::OwnSignal::Input& input) {
+std::optional<integrity::OwnSighting> Monitor::sight(const Own& seen) {
   const auto& [own, sky, time_limit_s, knows_time] = seen;
   const Contribution contribution = shift_grid(own.id, own.grid, {}, sky);
   const Contribution* const only = &contribution;
   const std::optional<Sum> sum = solve_sum({&only, 1}, sky, {std::nullopt, time_limit_s});
-  if (!sum) return;
+  if (!sum) return std::nullopt;
   if (knows_time) own_ranges_ = sum->solution.ranges;
-  if (!proves_lock(*sum)) return;
+  if (!proves_lock(*sum)) return std::nullopt;
   const Reference& reference = own.grid.reference;
   // A place that was found at a wrong time is wrong by the satellites' motion.
+  double blur_m = 0;
   if (untimed_) {
     const double late_s = untimed_->for_epoch(reference.epoch).since_middle_s(reference.middle);
-    input.blur_m = kTimeCouplingMS * std::abs(late_s);
+    blur_m = kTimeCouplingMS * std::abs(late_s);
   }
   untimed_ = knows_time ? std::nullopt : std::optional(reference);
   integrity::Place place = place_of(sum->solution, reference);
   if (knows_time && place.level_m < kWidestBoundM) own_ = place;
   place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
-  input.sighting = {place, reference.velocity_m_s + sum->solution.velocity_m_s, is_strong(own)};
+  return integrity::OwnSighting{place, reference.velocity_m_s + sum->solution.velocity_m_s, is_strong(own),
+                                blur_m};
+}
+
+void Monitor::follow_unlogged(const Own& own) {
+  if (const std::optional<integrity::OwnSighting> sighting = sight(own)) own_signal_.observe(*sighting);
 }
 
 void Monitor::brief(Setting& setting, const Sums& sums) const {
@@ -218,13 +235,18 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;
   std::size_t suspects = 0;
   strong_peers_.clear();
+  set_aside_.clear();
   for (const integrity::Sighting& sighting : sightings) {
     const bool is_suspect = repeater_.may_be_under(sighting);
     if (sighting.device == self_ && repeater_.state() == integrity::Repeater::kSeen)
       may_be_repeated_ = is_suspect;
     if (sighting.device != self_ && sighting.age == 0 && integrity::is_strong(sighting.cn0_hz))
       strong_peers_.push_back(sighting.device);
-    suspects += is_suspect && sighting.device != self_ ? 1 : 0;
+    if (!is_suspect || sighting.device == self_) continue;
+    if (is_located(neighbourhood.relative(sighting.device)))
+      ++suspects;
+    else
+      set_aside_.push_back(sighting.device);
   }
   integrity::WrongPeers& wrong = witnesses_.wrong_peers;
   wrong = wrong.plus(suspects, std::max(wrong.most(), witnesses_.neighbours));

@@ -22,7 +22,7 @@ class Monitor {
   void hear(const link::Received& received);
   void hear_greeting() { census_.hear_greeting(); }
 
-  // The device's own grid, which need not be durable, and what it takes to read it on its own axes.
+  // The device's own grid, and what it takes to read it on its own axes.
   struct Own {
     const NamedGrid& grid;
     Sky sky;  // of the grid's reference
@@ -35,7 +35,7 @@ class Monitor {
     const Sky& sky;
     std::span<const NamedGrid* const> peers;            // the latest grid of each
     std::span<const relative_nav::SkyPosition> places;  // of the grids that are fused, each by itself
-    const std::optional<Own>& own;
+    const std::optional<Own>& own;                      // the parts that are durable
     const relative_nav::Neighbourhood& neighbourhood;
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
     link::Sample sample;
@@ -50,6 +50,8 @@ class Monitor {
   void brief(Setting& setting, const Sums& sums) const;
   // Adds what it takes to be true in this epoch to the claims of an audit.
   void claim(hal::Claims& claims) const;
+  // Whether a peer's grid must stay out of this epoch's fusion. It then does not count among the wrong peers.
+  bool sets_aside(DeviceId peer) const { return std::ranges::find(set_aside_, peer) != set_aside_.end(); }
   double witness(DeviceId peer) const { return census_.witness(peer); }
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
@@ -65,6 +67,8 @@ class Monitor {
     std::vector<integrity::Pseudorange> ranges;
     double time_limit_s = 0;
   };
+  // After the fix, if no own part was durable: keeps the signal's track going for later epochs.
+  void follow_unlogged(const Own& own);
   // Ends the epoch.
   void learn(const Findings& findings);
   void note(const hal::Fix& fix) { recent_.add(epoch_, fix); }
@@ -76,7 +80,7 @@ class Monitor {
  private:
   void count_witnesses(const Observation& observation);
   void watch_for_repeater(const Observation& observation);
-  void observe(const Own& own, integrity::OwnSignal::Input& input);
+  std::optional<integrity::OwnSighting> sight(const Own& own);
   integrity::Place place_of(const Solution& own, const Reference& reference) const;
   integrity::OwnSignal::Hypothesis hypothesis(const std::optional<integrity::Place>& own) const;
   // A place that holds the device even if its own signal has been moved, and that needs no pool.
@@ -96,6 +100,7 @@ class Monitor {
   integrity::VenueNoise own_harshness_;
   RecentFixes recent_;
   hal::Assistance assistance_;
+  std::optional<double> started_s_;   // its first epoch, on the oscillator
   std::optional<Reference> untimed_;  // of the last own place, if the time was not known then
 
   // Of the open epoch.
@@ -105,6 +110,7 @@ class Monitor {
   std::optional<integrity::Place> own_;
   bool may_be_repeated_ = false;  // the own signal
   std::vector<DeviceId> strong_peers_;
+  std::vector<DeviceId> set_aside_;
   std::optional<integrity::Place> in_reach_;
   std::vector<integrity::Pseudorange> own_ranges_;
 };

@@ -13,10 +13,10 @@ constexpr double kDatingSpeedMS = 40;
 // The least power that a carrier would give a block if it were on the reference's frequency, as the quarters
 // of the blocks show it over a band four times as wide. A long ride lets a level sink to the power of a
 // Doppler sidelobe, which would then pass for the usual signal.
-double carrier_power(const BlockSeries& track) {
+double carrier_power(std::span<const Block> track) {
   double excess = 0;
   double blocks = 0;
-  for (const Block& block : track.blocks) {
+  for (const Block& block : track) {
     for (const std::complex<float>& quarter : block.quarters) excess += std::norm(quarter);
     excess -= block.fill;
     blocks += block.fill;
@@ -50,8 +50,8 @@ bool confirms_clock_rate(const Sum& pool, const Sky& sky) {
 
 }  // namespace
 
-integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky,
-                            double offset_hz) {
+integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, std::size_t parts,
+                            const Sky& sky, double offset_hz) {
   const auto step = std::polar(1.0F, static_cast<float>(-2 * kPi * offset_hz * gnss::kBitS));
   std::vector<integrity::Prompts> satellites;
   satellites.reserve(tracks.size());
@@ -69,10 +69,11 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
       satellite.usual = slice->level;
       satellite.highest = slice->taps[hal::kPromptTap] - satellite.floor;
     }
-    satellite.usual = std::max(satellite.usual, carrier_power(track));
+    const std::span<const Block> blocks = track.first_parts(parts);
+    satellite.usual = std::max(satellite.usual, carrier_power(blocks));
     satellite.highest = std::max(satellite.highest, satellite.usual);
-    satellite.values.reserve(track.blocks.size());
-    for (std::complex<float> unturn = 1; const Block& block : track.blocks) {
+    satellite.values.reserve(blocks.size());
+    for (std::complex<float> unturn = 1; const Block& block : blocks) {
       unturn *= step;
       satellite.values.push_back(
           block.fill >= kLeastFill ? std::optional(unturn * block.taps[hal::kPromptTap]) : std::nullopt);

@@ -10,9 +10,9 @@ namespace canopy::device {
 inline constexpr double kWalkingMS = 2;
 
 // `grid` has the levels of the tracks, and `sky` is that of its reference. All carriers are `offset_hz` above
-// that reference's.
-integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky,
-                            double offset_hz);
+// that reference's. Only the blocks of the first `parts` are read.
+integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> tracks, std::size_t parts,
+                            const Sky& sky, double offset_hz);
 
 // What that window leaves open about the setting's travel to the fix.
 OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, const std::optional<Sum>& pool);

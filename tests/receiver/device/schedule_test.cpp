@@ -67,9 +67,18 @@ TEST(Schedule, LeavesRoomForASlowLogAndForALateProcess) {
   EXPECT_LT(schedule.plan({}).fuse_s + 0.1, kDeadlineS - 0.05);
 }
 
+TEST(Schedule, ASlowLogShortensTheSentPartSoThatTheLastIsDurableToo) {
+  for (const double lag_s : {0.3, 0.35, 0.42, 0.423}) {
+    const Timetable table = Schedule().plan({.log_lag_s = lag_s});
+    EXPECT_TRUE(table.logs_own_part) << lag_s;
+    EXPECT_LT(table.sent_s.back() + 2 * lag_s, table.fuse_s) << lag_s;
+    EXPECT_GT(table.own_s + lag_s, 1.13) << lag_s;
+  }
+}
+
 TEST(Schedule, AVerySlowLogGetsOneSyncAndTheWindowStillReachesTheFix) {
-  const Timetable table = Schedule().plan({.log_lag_s = 0.42});
-  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.46}));
+  const Timetable table = Schedule().plan({.log_lag_s = 0.52});
+  EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.36}));
   EXPECT_FALSE(table.logs_own_part);
   EXPECT_DOUBLE_EQ(table.own_s, 1);
 }

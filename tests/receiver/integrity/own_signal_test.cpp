@@ -34,6 +34,8 @@ class OwnSignalTest : public testing::Test {
     OwnSignal::Input input{now_s_,    now_s_, at(assisted_m_, 300), now_s_, {0, 0}, {doppler_m_s_, 0},
                            witnesses_};
     input.without_clock = without_clock_;
+    input.list_is_late = list_is_late_;
+    input.is_finding_out = is_finding_out_;
     if (own) input.sighting = {*own, {doppler_m_s_, 0}, is_strong_};
     signal_.update(input);
     if (by_peers) signal_.compare(*by_peers);
@@ -63,6 +65,8 @@ class OwnSignalTest : public testing::Test {
   double doppler_m_s_ = 0;
   double without_clock_ = 0;
   bool is_strong_ = false;
+  bool list_is_late_ = false;
+  bool is_finding_out_ = false;
 };
 
 TEST_F(OwnSignalTest, ASteadySignalInADeafCrowdIsSound) { EXPECT_FALSE(run(100, at(0, 80)).is_open); }
@@ -311,6 +315,32 @@ TEST_F(OwnSignalTest, ADeafCrowdDoesNotAcquitASignalThatTheAssistanceContradicts
   EXPECT_FALSE(epoch(at(800, 100)).is_open);
   witnesses_.deaf = 30;
   EXPECT_TRUE(epoch(at(800, 100)).is_open);
+}
+
+TEST_F(OwnSignalTest, WhileItFindsOutItDoubtsInACrowdAndOutsideTheAssistance) {
+  for (const auto& [neighbours, east_m, is_open] :
+       {std::tuple(30, 0.0, true), {2, 0.0, false}, {2, 500.0, true}, {0, 500.0, false}}) {
+    restart({}, 0);
+    witnesses_ = crowd(neighbours, 0);
+    is_finding_out_ = true;
+    EXPECT_EQ(run(5, at(east_m, 60)).is_open, is_open) << neighbours << " " << east_m;
+    is_finding_out_ = false;
+    EXPECT_FALSE(epoch(at(east_m, 60)).is_open) << neighbours << " " << east_m;
+  }
+}
+
+TEST_F(OwnSignalTest, PeersWhoMovedWithAStrongSignalNeitherEraseItsOldPlaceNorSpeakForStrangers) {
+  witnesses_ = crowd(11, 10);
+  run(2, std::nullopt, at(0, 120));
+  is_strong_ = true;
+  const OwnSignal::Hypothesis moved = run(100, at(150, 30), at(150, 50));
+  EXPECT_TRUE(holds(moved.left, 0));
+  EXPECT_EQ(moved.wrong_peers, 0U);
+  list_is_late_ = true;
+  const OwnSignal::Hypothesis met = epoch(at(150, 30));
+  EXPECT_EQ(met.wrong_peers, 11U);
+  EXPECT_FALSE(met.device);
+  EXPECT_EQ(run(10, at(0, 30), at(0, 50)).wrong_peers, 0U);
 }
 
 TEST_F(OwnSignalTest, ALateSignalMayHaveMovedIfItIsStrongOrAwayFromTheAssistance) {

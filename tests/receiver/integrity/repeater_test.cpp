@@ -316,6 +316,21 @@ TEST(RepeaterWatch, WhileItWaitsForTheSilentItSuspectsOnlySignalsThatAreOffTheLa
   EXPECT_EQ(CrowdWithLiars({.count = 60, .signal_m = 0}, true).suspects(), CrowdWithLiars::kHeard);
 }
 
+TEST(RepeaterWatch, StrongSignalsWithoutRangesPutNoDoubtOnFaintOnesElsewhere) {
+  RepeaterWatch watch(1);
+  const Ring street{.ranged_m = 10, .signal_m = 10};
+  std::vector<RangedPlace> unranged = street.devices();
+  for (RangedPlace& place : std::span(unranged).subspan(1)) place.layout_m.reset();
+  watch.observe(street.sightings(), unranged);
+  ASSERT_EQ(watch.state(), Repeater::kPossible);
+  for (const auto& [away_m, is_suspect] : {std::pair(0.0, true), {100.0, false}}) {
+    Sighting faint = Ring{.signal_m = 10, .shift_m = away_m}.sightings().front();
+    faint.device = 99;
+    faint.cn0_hz = kFaintHz;
+    EXPECT_EQ(watch.may_be_under(faint), is_suspect) << away_m;
+  }
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);

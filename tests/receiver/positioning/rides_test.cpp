@@ -7,7 +7,7 @@ namespace {
 
 // Twelve strong satellites under a ride east that began long ago, so that each level is what the blocks now
 // hold.
-integrity::OwnRide after_a_long_ride(double speed_m_s) {
+integrity::OwnRide after_a_long_ride(double speed_m_s, std::size_t durable_blocks = gnss::kBitsPerSecond) {
   constexpr double kAmplitude = 8;
   constexpr double kQuarterS = gnss::kBitS / hal::kQuarters;
   Sky sky;
@@ -29,14 +29,19 @@ integrity::OwnRide after_a_long_ride(double speed_m_s) {
     // The noise's mean power, without its scatter.
     block.taps[hal::kPromptTap] = std::sqrt(slice.level + 1);
     tracks.push_back({id, std::vector<Block>(gnss::kBitsPerSecond, block)});
+    tracks.back().part_ends = {durable_blocks};
   }
-  return own_ride(grid, tracks, sky, 0);
+  return own_ride(grid, tracks, 1, sky, 0);
 }
 
 TEST(OwnWindow, ADopplerSidelobeDoesNotPassForTheUsualSignal) {
   EXPECT_LT(after_a_long_ride(0).reach_m, 25);
   for (const double speed_m_s : {20.0, 30.0, 45.0})
     EXPECT_GE(after_a_long_ride(speed_m_s).reach_m, speed_m_s);
+}
+
+TEST(OwnWindow, SignalAfterTheNamedPartsLimitsNoRide) {
+  EXPECT_GE(after_a_long_ride(0, gnss::kBitsPerSecond / 2).reach_m, integrity::kEnvelope.ride_m_s / 2);
 }
 
 }  // namespace
