@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gnss/signal.h"
+#include "integrity/layout_fit.h"
 #include "integrity/threats.h"
 
 namespace canopy::integrity {
@@ -12,6 +13,11 @@ namespace {
 // Log odds. The hypothesis opens on less evidence than it takes to close it, or to name a repeater.
 constexpr double kDecisiveOdds = 6;
 constexpr double kTellingOdds = 3;
+// One antenna's echoes reach the decisive odds in about one epoch of a hundred, and a repeater may last for
+// any time. So a hypothesis that has been open closes at once only at the odds that the threat table's risk
+// asks of five devices. Lesser odds must hold for this many epochs in a row.
+const double kProvingOdds = least_log_odds(kEnvelope.repeater_devices, kEnvelope.repeater_devices, kRareRisk);
+constexpr int kRefutationsInARow = 3;
 // Fewer can be misplaced by one wrong range.
 constexpr std::size_t kLeastApart = 3;
 
@@ -43,6 +49,7 @@ struct Candidates {
   Group all;
   Group unplaced;  // those of them who count as agreeing with anybody
   std::size_t needed = 0;
+  double refuting_odds = kDecisiveOdds;
 };
 
 // `agreeing` are the candidates whose signals agree with one place.
@@ -53,7 +60,7 @@ Evidence weigh(const Group& agreeing, const Candidates& strong) {
   if (group.size() < std::min(strong.needed, kLeastApart) || group.size() <= fifth_of(strong.all.size()))
     return Evidence::kRefuted;
   const double odds = log_odds_of_sound(agreeing);
-  if (odds >= kDecisiveOdds) return Evidence::kRefuted;
+  if (odds >= strong.refuting_odds) return Evidence::kRefuted;
   Group testable = those_of(agreeing, is_testable);
   const double firm_odds = log_odds_of_sound(testable);
   if (!may_stand_apart(group, strong.needed)) {
@@ -89,12 +96,12 @@ bool may_be_scattered(const Candidates& strong) {
   const Group testable = those_of(strong.all, is_testable);
   const bool are_few_placed = 2 * those_of(strong.all, is_placed).size() < strong.all.size();
   if (!(are_few_placed || may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart))) ||
-      !may_stand_apart(strong.all, strong.needed) || log_odds_of_sound(testable) >= kDecisiveOdds)
+      !may_stand_apart(strong.all, strong.needed) || log_odds_of_sound(testable) >= strong.refuting_odds)
     return false;
   return std::ranges::none_of(testable, [&](const StrongDevice& centre) {
     return log_odds_of_sound(those_of(testable, [&](const StrongDevice& device) {
              return (device.signal->ecef - centre.signal->ecef).norm() < gnss::kChipM / 2;
-           })) >= kDecisiveOdds;
+           })) >= strong.refuting_odds;
   });
 }
 
@@ -191,11 +198,20 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
                             const Witnesses& witnesses) {
   is_link_wide_ = witnesses.is_link_wide;
   const bool is_open = signals_.add(sightings) || state_ != Repeater::kExcluded;
-  const Candidates strong = candidates_of(signals_, devices, witnesses.known);
+  Candidates strong = candidates_of(signals_, devices, witnesses.known);
   // No group can open the hypothesis unless the candidates together could expose a repeater.
   const bool can_expose =
       devices.size() >= kEnvelope.repeater_devices && (is_open || may_stand_apart(strong.all, strong.needed));
   Findings findings = can_expose ? weigh_all(strong) : Findings{};
+  const bool is_refuted = findings.evidence == Evidence::kRefuted;
+  const bool speaks_against =
+      is_refuted || log_odds_of_sound(those_of(strong.all, is_testable)) >= kDecisiveOdds;
+  refutations_ = speaks_against ? std::min(refutations_ + 1, kRefutationsInARow) : 0;
+  if (can_expose && is_refuted && state_ != Repeater::kExcluded && refutations_ < kRefutationsInARow) {
+    strong.refuting_odds = kProvingOdds;
+    findings = weigh_all(strong);
+    findings.evidence = std::min(findings.evidence, Evidence::kUndecided);
+  }
   if (state_ == Repeater::kSeen && findings.evidence != Evidence::kShown) {
     under_ = those_of(strong.all,
                       [&](const StrongDevice& device) { return contains(under_, device.ranged.device); });

@@ -32,6 +32,7 @@ class RepeaterWatch {
  private:
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
+  int refutations_ = 0;  // epochs in a row whose signals spoke against a repeater
   bool is_link_wide_ = true;
   bool may_be_anybody_ = false;      // the antenna's place is not known, so no place clears its device
   std::vector<StrongDevice> under_;  // the placed candidates that may be under the antenna

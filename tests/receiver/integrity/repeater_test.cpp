@@ -331,6 +331,17 @@ TEST(RepeaterWatch, StrongSignalsWithoutRangesPutNoDoubtOnFaintOnesElsewhere) {
   }
 }
 
+TEST(RepeaterWatch, OddsThatEchoesCanFeignMustHoldForThreeEpochs) {
+  RepeaterWatch watch(1);
+  const Ring ring{.ranged_m = 110, .signal_m = 80};
+  std::vector<Sighting> unplaced = ring.sightings();
+  for (Sighting& sighting : unplaced) sighting.place.reset();
+  for (const int epochs : {1, 2, 3}) {
+    watch.observe(unplaced, ring.devices());
+    EXPECT_EQ(show(watch, ring, epochs), epochs < 3 ? Repeater::kPossible : Repeater::kExcluded);
+  }
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
