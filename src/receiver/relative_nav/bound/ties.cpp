@@ -134,8 +134,8 @@ Ties::Partings Ties::with_sky_m() const {
   Parting from_sky_m = Parting::Constant(untied_m_);
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!doubts_.confirmed[slot]) continue;
-    const auto noise_m =
-        static_cast<float>(kNoiseSigmas * std::sqrt(problem_.tracker.sky()[slot]->variance_m2));
+    const SkyPlace& seen = *problem_.tracker.sky()[slot];
+    const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(seen.usual_share * seen.variance_m2));
     Parting tie_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();
     if (can_forge(slot)) tie_m.col(slot % kGroups) = untied_m_;
     from_sky_m = from_sky_m.min(partings_m_[slot].max(tie_m));

@@ -49,6 +49,7 @@ struct SkyPlace {
   double variance_m2 = 0;            // on each axis; kSkyOverbound times this covers its tails
   double lasting_m2 = 0;             // the part of that which a mean over epochs keeps
   double venue_m = 0;                // as SkyError::venue_m
+  double usual_share = 1;            // of the variance, if no satellite is wrong and the venue is as expected
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked; always east and north
 
   double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }

@@ -26,8 +26,12 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) 
     const std::optional<SkyError>& error = position.error;
     if (!slot || !error || !(error->overbound_m < kMostM && position.position_m.norm() < kMostM)) continue;
     variances_m2.push_back(square(error->overbound_m) / kSkyOverbound + kLeastM2);
-    sky[*slot] = {position.position_m, variances_m2.back(), square(error->lasting_m) / kSkyOverbound,
-                  error->venue_m, position.velocity_m_s};
+    sky[*slot] = {position.position_m,
+                  variances_m2.back(),
+                  square(error->lasting_m) / kSkyOverbound,
+                  error->venue_m,
+                  std::min((square(position.sigma_m) + kLeastM2) / variances_m2.back(), 1.0),
+                  position.velocity_m_s};
   }
   if (variances_m2.empty()) return sky;
   // A grid far fainter than the rest has most likely lost its signal, as it does when it is aimed at the
