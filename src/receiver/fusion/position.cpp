@@ -30,16 +30,11 @@ struct Rows {
 };
 
 Rows make_rows(const Sky& sky, std::span<const JointImage> images) {
-  const double excess_limit_m = venue_limits(sky).shared_excess_m;
+  const integrity::VenueLimits& limits = venue_limits(sky);
   Rows rows;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!images[s].readable) continue;
-    const Satellite& satellite = sky[s];
-    rows.ranges.push_back(
-        {satellite.id.system, satellite.direction, satellite.rate_m_s, satellite.ionosphere_m,
-         images[s].advance_m, images[s].advance_m2,
-         integrity::shared_variance(excess_limit_m, satellite.excess_sigma_m, satellite.direction.z()),
-         images[s].noise_m2, images[s].split_m2, images[s].far_out_m2});
+    rows.ranges.push_back(range_of(sky[s], images[s], limits));
     rows.satellites.push_back(s);
   }
   return rows;
@@ -227,6 +222,21 @@ void solve_motion(const Sky& sky, std::span<const JointImage> images, Solution& 
 }
 
 }  // namespace
+
+Pseudorange range_of(const Satellite& satellite, const JointImage& image,
+                     const integrity::VenueLimits& limits) {
+  return {
+      satellite.id.system,
+      satellite.direction,
+      satellite.rate_m_s,
+      satellite.ionosphere_m,
+      image.advance_m,
+      image.advance_m2,
+      integrity::shared_variance(limits.shared_excess_m, satellite.excess_sigma_m, satellite.direction.z()),
+      image.noise_m2,
+      image.split_m2,
+      image.far_out_m2};
+}
 
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
                                        const Priors& priors) {

@@ -53,6 +53,10 @@ struct Solution {
   std::vector<double> residuals_hz;
 };
 
+// The range that a readable image gives.
+integrity::Pseudorange range_of(const Satellite& satellite, const JointImage& image,
+                                const integrity::VenueLimits& limits);
+
 // Nothing if too few peaks are readable, or if they contradict each other.
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
                                        const Priors& priors);

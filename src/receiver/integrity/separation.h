@@ -6,22 +6,13 @@
 
 #include "integrity/best_fit.h"
 #include "integrity/protection_level.h"
+#include "integrity/quantiles.h"
 
 namespace canopy::integrity {
 
-// How far ranges lie from their fit: the chi-square under the envelope's variances, and its degrees of
-// freedom.
-struct Misfit {
-  double chi2 = 0;
-  double freedom = 0;
-};
-
-// The residuals of earlier epochs in the same venue, counted as independent ones.
-struct Earlier {
-  Misfit misfit{};         // under the envelope's variances, for the bound
-  Scatter scatter{};       // under the expected variances, for the accuracy
-  double epochs = 0;       // that they are the mean of
-  double noise_share = 0;  // of the envelope's variance, that noise had in them
+// The residuals of earlier epochs in the same venue.
+struct Earlier : MisfitHistory {  // under the envelope's variances, for the bound
+  Scatter scatter{};              // under the expected variances, for the accuracy
 };
 
 struct SeparationInput {
@@ -42,8 +33,6 @@ struct Separation {
 };
 
 Misfit misfit_of(std::span<const Pseudorange> ranges, double time_limit_s);
-// The mean share of these ranges' envelope variances that noise has.
-double noise_share_of(std::span<const Pseudorange> ranges);
 
 // Covers the threats from satellites, from one whole system and from a step of the time, for each set of
 // ranges that is added. Any one of those sets may be the sound one.

@@ -46,14 +46,14 @@ void VenueNoise::learn(std::span<const Pseudorange> ranges, double time_limit_s)
   sum = {kept * sum.chi2, kept * sum.freedom};
   earlier_.epochs *= kept;
   if (!like && sum.freedom > 1) return;
-  if (!like) earlier_ = {.scatter = earlier_.scatter};
+  if (!like) earlier_ = {{}, earlier_.scatter};
   overbound_m2_ = std::lerp(overbound_m2_, typical_overbound_m2(ranges), like ? 1 / kWanderEpochs : 1);
   sum = {sum.chi2 + misfit.chi2 / kWanderEpochs, sum.freedom + misfit.freedom / kWanderEpochs};
   earlier_.noise_share = std::lerp(earlier_.noise_share, noise_share_of(ranges), 1 / ++earlier_.epochs);
 }
 
 Earlier VenueNoise::earlier(std::span<const Pseudorange> ranges) const {
-  return is_like(ranges) ? earlier_ : Earlier{.scatter = earlier_.scatter};
+  return is_like(ranges) ? earlier_ : Earlier{{}, earlier_.scatter};
 }
 
 }  // namespace canopy::integrity

@@ -1,0 +1,72 @@
+// How far an error reaches at a given risk, when the residuals are all that is known of its variance besides
+// the envelope's limit. docs/satellites-and-peers.md derives the formulas.
+#pragma once
+
+#include "integrity/range.h"
+
+namespace canopy::integrity {
+
+// How far ranges lie from their fit: the chi-square under the envelope's variances, and its degrees of
+// freedom.
+struct Misfit {
+  double chi2 = 0;
+  double freedom = 0;
+};
+
+// The mean residuals of earlier epochs in the same venue.
+struct MisfitHistory {
+  Misfit misfit{};         // with as many degrees of freedom as independent residuals would have
+  double epochs = 0;       // that they are the mean of
+  double noise_share = 0;  // of the envelope's variance, that noise had in them
+};
+
+// The squares of the deviations that an error passes with some risk: along a line, and in a plane where the
+// error is round.
+struct Quantiles {
+  double line = 0;
+  double plane = 0;
+
+  static Quantiles of_gaussian(double risk);
+  // In deviations that were estimated on so many degrees of freedom.
+  static Quantiles of_student(double risk, double freedom);
+
+  // Where between the line's and the plane's an ellipse's quantile lies, from 0 to 1, if its minor variance
+  // is `roundness` times its major one.
+  double towards_plane(double roundness) const;
+  double between(double share) const { return line + share * (plane - line); }
+};
+
+// What a set of ranges says of the venue, whichever hypothesis is true. All are shares of the envelope's
+// variance.
+struct Venue {
+  double expected_share = 0;  // in a typical venue
+  double least_share = 0;     // that a bound may rest on
+  double noise_share = 0;
+};
+
+// `best` is the misfit of the hypothesis that fits best.
+Venue venue_of(std::span<const Pseudorange> ranges, const Misfit& best);
+// The mean share of these ranges' envelope variances that noise has.
+double noise_share_of(std::span<const Pseudorange> ranges);
+
+// The quantiles of the solutions that have the same degrees of freedom and the same risk.
+class VenueQuantiles {
+ public:
+  VenueQuantiles(const Venue& venue, const MisfitHistory& history, int freedom, double risk);
+
+  // For an error whose variance is known.
+  const Quantiles& known() const { return known_; }
+  // In the envelope's deviations, for a solution with this chi-square. They never fall as that grows.
+  Quantiles at(double chi2) const;
+
+ private:
+  Venue venue_;
+  MisfitHistory history_;
+  double freedom_;
+  Quantiles known_;
+  Quantiles by_residuals_;
+  Quantiles by_envelope_;
+  bool measures_variance_;
+};
+
+}  // namespace canopy::integrity
