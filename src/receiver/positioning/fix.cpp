@@ -160,6 +160,7 @@ Rivals rivals_of(const Setting& setting, const Sums& sums, const integrity::Evid
   if (can_fix(sums.pool) || !rivals.own) {
     const Solution& pool = sums.pool->solution;
     rivals.pool = error_model(pool, setting.earlier.scatter, setting.geometry().expected_m2);
+    rivals.pool->signal_m2(2, 2) += setting.geometry().expected_up_m2;
     rivals.pool->geometry_m2 +=
         integrity::disagreement_m2(pool.ranges, evidence.influence, pool.time_limit_s,
                                    pool.scatter.plus(setting.earlier.scatter).factors());

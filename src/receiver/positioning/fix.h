@@ -12,6 +12,7 @@ struct Geometry {
   integrity::Allowance allowance;
   double ride_m = 0;        // how far a ride that no range has shown can take this device from the others
   double peers_ride_m = 0;  // the part of that which the own window cannot date
+  double expected_up_m2 = 0;
 };
 
 // How far a ride can have taken this device from its travel to the fix, by its own window.

@@ -84,7 +84,8 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
     geometries.push_back({error.expected_m2,
                           {error.overbound_m2, bias_m, square(error.vertical_sigma_m), error.vertical_bias_m},
                           error.ride_m,
-                          error.peers_ride_m});
+                          error.peers_ride_m,
+                          error.expected_up_m2});
   }
   return geometries;
 }
@@ -195,8 +196,12 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   }
   const Sum& sum = verdict.by_own ? *sums.own : *sums.pool;
   fusion.solution = sum.solution;
-  if (!verdict.by_own)
+  if (!verdict.by_own) {
     solve_own_clock(candidates, sum.joint, sky, are_mostly_confirmed(input.grids), *fusion.solution);
+    // The pool's height comes to this device through the barometers, so it cannot show their differences.
+    double& lasting_m = fusion.solution->lasting_up_sigma_m;
+    lasting_m = std::sqrt(square(lasting_m) + setting.geometry().expected_up_m2);
+  }
   fusion.proves_lock = proves_lock(sum);
 
   fusion.supported = bound.is_supported;

@@ -8,7 +8,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 3;
+constexpr std::uint8_t kFormat = 4;
 
 // What a grid was to the fix.
 struct Use {
@@ -37,8 +37,8 @@ void visit_record(Archive& archive, Record& record) {
   fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites);
   if (!std::isnan(up_m)) priors.up_m = up_m;
   const auto geometry = [&](Geometry& g) {
-    fields(g.expected_m2, g.allowance.plane_m2, g.allowance.plane_m, g.allowance.up_m2, g.allowance.up_m,
-           g.ride_m, g.peers_ride_m);
+    fields(g.expected_m2, g.expected_up_m2, g.allowance.plane_m2, g.allowance.plane_m, g.allowance.up_m2,
+           g.allowance.up_m, g.ride_m, g.peers_ride_m);
   };
   geometry(setting.own_geometry);
   archive.length(setting.wrong_peers.rungs);
