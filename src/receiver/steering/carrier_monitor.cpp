@@ -30,8 +30,7 @@ double mean_gps_power(const Grid& grid) {
 
 }  // namespace
 
-double CarrierMonitor::observe(const Grid* own, const Reference& steered,
-                               std::span<const NamedGrid* const> grids) {
+bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> grids) {
   std::vector<double> powers;
   for (const NamedGrid* named : grids) powers.push_back(mean_gps_power(named->grid));
   // Most peers may be off their carriers too.
@@ -45,6 +44,12 @@ double CarrierMonitor::observe(const Grid* own, const Reference& steered,
   faint_epochs_ =
       faint ? faint_epochs_ + 1 : faint_epochs_ - (own_power_ > pooled_power_ ? faint_epochs_ / 8 : 0);
   wants_search_ = faint && (std::has_single_bit(faint_epochs_ % kSearchEvery == 0 ? 1 : faint_epochs_));
+  return faint;
+}
+
+double CarrierMonitor::observe(const Grid* own, const Reference& steered,
+                               std::span<const NamedGrid* const> grids) {
+  const bool faint = compare(own, grids);
   return own != nullptr && !faint ? track(*own, steered) : 0;
 }
 

@@ -11,24 +11,8 @@ constexpr int kPatienceEpochs = 5;
 constexpr int kWaitEpochs = 3;
 // At ordinary signal levels a few searchers are enough for a whole cluster. Their number doubles each second.
 constexpr double kFirstSearchers = 6;
-constexpr int kQuickEvery = 4;
-// A last known place is searched around, by turns, unless the assistance claims to be further off than this.
-constexpr double kNearM = 300;
-// A clock whose rate has been measured is within this for as long as a tunnel lasts.
-constexpr double kHeldRateHz = 160;
-// Assistance may be this far off while it claims to be near. The longer time covers UTC taken for GPS time.
-constexpr double kLeastFarawayM = 10'500;
-constexpr double kLeastFarawayS = 2.5;
-constexpr double kFarthestS = 20;
-// Without clocks, peers give the time to within this, and a device that must find its own tries so many
-// guesses.
-constexpr double kPeersTimeS = 0.5;
-constexpr std::size_t kUnaidedGuesses = 9;
 // The first rounds find a signal of ordinary strength, and cost less than the long search.
 constexpr int kEpochsBeforeLongSearch = 2;
-// After so many rounds without a find, one deep round in a few also allows for a tuner's offset.
-constexpr int kNarrowRounds = 8;
-constexpr unsigned kWideOneIn = 4;
 
 // A find as clear as this is looked at again if it gives no solution. If its code has run from its carrier by
 // more than noise would, the tuner is off.
@@ -77,7 +61,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   if (context.systems == gnss::SystemSet{}) return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
   const double searchers = std::ldexp(kFirstSearchers, std::min(lost_epochs_, 10));
-  if (is_second_look_ || unaided_ ||
+  if (is_second_look_ || hints_.is_unaided ||
       std::uniform_real_distribution<>(0, static_cast<double>(context.neighbours))(random_) <= searchers)
     begin_round(context, tracker, navigation);
 }
@@ -87,11 +71,13 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
   if (epochs_to_prove_ > 0 && --epochs_to_prove_ == 0 && !tracker.proven() && !tracker.is_following())
     return Warm::kCarrier;
   // Peers who still have fixes have not changed their velocity, so it is this device's clock that is lost.
-  if (place_ && !resting_ && !lost_satellites_) return Warm::kNone;
+  if (hints_.place && !resting_ && !lost_satellites_) return Warm::kNone;
   if (lost_satellites_ || (tracker.proven() && tracker.quiet_epochs() > 0)) {
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
     return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
   }
+  if (std::exchange(is_unconfirmed_, false) && !tracker.proven() && carrier_.wants_search())
+    return Warm::kCarrier;
   // Peers give their clock, but not the offset of this device's tuner.
   if (!tracker.proven() && tracker.is_following() && tracker.quiet_epochs() == 1 &&
       phase_ % 2 == aids_tried_++ % 2)
@@ -100,61 +86,14 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
                                                                                          : Warm::kNone;
 }
 
-SearchLimits SearchScheduler::draw_limits(const hal::Assistance& assistance) {
-  const bool farthest = rounds_ > 1 && random_() % 2 == 0;
-  return {std::max(1.05 * assistance.position_limit_m, kLeastFarawayM),
-          std::max(assistance.time_limit_s, farthest ? kFarthestS : kLeastFarawayS)};
-}
-
 void SearchScheduler::begin_round(const SearchContext& context, const Tracker& tracker,
                                   const gnss::NavigationData& navigation) {
-  const Epoch epoch = context.epoch;
-  const hal::Assistance& assistance = tracker.assistance();
-  Reference centre = tracker.assisted(epoch);
-  double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
-  const bool quick = rounds_ % kQuickEvery == 0 || SearchPlanner::is_too_wide_for_deep(limit_hz) ||
-                     (rounds_ % 2 == 0 && limit_hz > kMostCarrierOffsetHz);
-  if (tracker.proven() && (random_() % 2 == 0 || assistance.position_limit_m > kNearM)) {
-    const double clock_rate = centre.clock_rate;
-    centre = tracker.clock(epoch);
-    // The oscillator's frequency may have stepped too.
-    if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
-    if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;
-  } else if (place_) {
-    const Reference there =
-        place_->for_epoch(place_->epoch + std::llround(place_->since_middle_s(centre.middle)));
-    const bool same_time = std::abs(static_cast<double>(there.epoch - centre.epoch) +
-                                    there.since_middle_s(centre.middle)) < kPeersTimeS;
-    if (!same_time) std::tie(centre.epoch, centre.middle) = std::tuple(there.epoch, there.middle);
-    centre.ecef = there.ecef;
-    centre.velocity_m_s = there.velocity_m_s;
-  } else if (rounds_ % 2 == 1 || random_() % 2 == 0) {
-    centre.velocity_m_s += tracker.assisted_ride_m_s();
-  }
-  SearchPlan plan;
-  if (is_second_look_) {
-    --second_looks_;
-    centre = tracker.clock(epoch);
-    plan.guesses = {{}};
-  } else if (quick) {
-    plan = planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0));
-  } else if (place_ && !tracker.proven() && rounds_ > kNarrowRounds) {
-    // Peers show that the signal is there, so by now the tuner is as likely a cause as a fade.
-    if (!searches_long_) plan = planner_.deep(limit_hz, 2 * kUnaidedGuesses / 3);
-    std::ranges::copy(planner_.deep(limit_hz + kMostCarrierOffsetHz, kUnaidedGuesses).guesses,
-                      std::back_inserter(plan.guesses));
-  } else {
-    const bool wide = rounds_ > kNarrowRounds && random_() % kWideOneIn == 0;
-    plan = planner_.deep(
-        limit_hz + (wide ? kMostCarrierOffsetHz : 0),
-        place_ || (unaided_ && rounds_ < kQuickEvery) ? kUnaidedGuesses : Shortlist::kMostLists);
-  }
-  SearchLimits limits = draw_limits(assistance);
-  limits.eager = place_ && !quick && !tracker.proven();
-  centre = rounded(centre);
-  const double from_s = centre.since_middle_s(tracker.clock(epoch).middle);
-  round_.emplace(centre, sky_at(navigation, centre), plan, limits, from_s, from_s + context.to_s);
-  if (!is_second_look_) ++rounds_;
+  const auto [centre, guesses, limits] = is_second_look_
+                                             ? planner_.second_look(context.epoch, tracker)
+                                             : planner_.next(context.epoch, tracker, hints_, searches_long_);
+  if (is_second_look_) --second_looks_;
+  const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
+  round_.emplace(centre, sky_at(navigation, centre), guesses, limits, from_s, from_s + context.to_s);
 }
 
 // Peers may be under a repeater, so the search is centred on the assistance and not on their place.
@@ -180,9 +119,8 @@ void SearchScheduler::begin_without_gps(const SearchContext& context, const Trac
   const hal::Assistance& assistance = tracker.assistance();
   const Reference centre = tracker.assisted(context.epoch);
   const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
-  without_gps_->begin({navigation, context.systems, assistance, draw_limits(assistance), centre, from_s,
-                       from_s + context.to_s});
-  ++rounds_;
+  without_gps_->begin({navigation, context.systems, assistance, planner_.next_limits(assistance), centre,
+                       from_s, from_s + context.to_s});
 }
 
 void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s) {
@@ -246,15 +184,17 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   const bool has_listened = lost_epochs_ > 1 || !inbox.shortlists().empty();
   using relative_nav::RangingState;
   const RangingState ranging = input.neighbourhood.ranging_state();
-  unaided_ = has_listened && ranging == RangingState::kDistances;
+  hints_.is_unaided = has_listened && ranging == RangingState::kDistances;
   lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
-  place_ = find_place(input, inbox.all_grids(), epoch);
+  hints_.place = find_place(input, inbox.all_grids(), epoch);
   cooperative_.begin(tracker.assisted(epoch));
   if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
   for (const auto& [sender, shortlist] : inbox.shortlists()) {
     if (const auto relative = relative_to(input, sender); relative && relative->clock_known)
       cooperative_.add(shortlist, *relative, input.instant);
   }
+  hints_.had_deep_find =
+      result_ && result_->found && !result_->shortlist.lists.empty() && result_->sigmas > kSureSigmas;
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
   if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
       hz && tracker.reference() &&
@@ -271,11 +211,13 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   }
   if (result_ && result_->found) {
     if (!is_second_look_) {
-      second_looks_ = result_->sigmas > kStrongSigmas ? kSecondLooks : 0;
       const bool is_deep = !result_->shortlist.lists.empty();
+      // The first round knows of no ride, so the next one does better than a second look at its find.
+      const bool is_first = planner_.rounds() == 1;
+      second_looks_ = !is_deep && !is_first && result_->sigmas > kStrongSigmas ? kSecondLooks : 0;
       may_be_sidelobe_ = is_deep && result_->sigmas > kSidelobeSigmas;
-      if (is_deep && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
-        epochs_to_prove_ = kUnprovenEpochs + 1;
+      if (!is_first && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
+        epochs_to_prove_ = kUnprovenEpochs;
     }
     return with_tuner_offset(*result_->found, tracker);
   }
@@ -285,6 +227,11 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   const std::optional<Reference> winner =
       tracker.reference() && !tracker.proven() ? std::nullopt : cooperative_.winner();
   return winner ? std::optional(with_tuner_offset(*winner, tracker)) : std::nullopt;
+}
+
+void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids) {
+  carrier_.compare(&own, grids);
+  is_unconfirmed_ = true;
 }
 
 void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, const Grid* own,
@@ -315,7 +262,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   second_looks_ = 0;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   if (resting_) {
-    rounds_ = 0;
+    planner_.restart();
     without_gps_.reset();
     cooperative_.clear();
     if (tracker.proven()) long_search_ = {};

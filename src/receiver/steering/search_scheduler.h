@@ -7,7 +7,7 @@
 #include "acquisition/long_search.h"
 #include "acquisition/pilot_start.h"
 #include "steering/carrier_monitor.h"
-#include "steering/tracker.h"
+#include "steering/round_planner.h"
 
 namespace canopy::device {
 
@@ -50,6 +50,8 @@ class SearchScheduler {
   // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
   std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const FusionInput& input,
                                     const Inbox& inbox);
+  // Before that, if the grids gave a solution that too few peers confirm. `own` is centred on it.
+  void note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids);
   // After an epoch whose solution has steered the reference. `own` is null unless it is centred there.
   void follow_up(Tracker& tracker, const Solution& solution, const Grid* own,
                  std::span<const NamedGrid* const> grids);
@@ -64,10 +66,9 @@ class SearchScheduler {
                          const gnss::NavigationData& navigation);
   void begin_without_gps(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
-  SearchLimits draw_limits(const hal::Assistance& assistance);
   Reference with_tuner_offset(Reference found, const Tracker& tracker) const;
 
-  SearchPlanner planner_;
+  RoundPlanner planner_;
   std::mt19937_64 random_;
   unsigned phase_;  // so that a cluster's devices take turns at each kind of search
   CooperativeSearch cooperative_;
@@ -75,15 +76,14 @@ class SearchScheduler {
   LongSearch long_search_;
   CarrierMonitor carrier_;
   int lost_epochs_ = 0;
-  int rounds_ = 0;
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
   int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   bool resting_ = false;
-  bool unaided_ = false;            // no peer's find could give this device its clock
-  bool lacks_clocks_ = false;       // ranging gives none, for whatever reason
-  std::optional<Reference> place_;  // what such peers can give
+  bool is_unconfirmed_ = false;  // the last epoch's solution rested on too few peers
+  bool lacks_clocks_ = false;    // ranging gives none, for whatever reason
+  SearchHints hints_;
   std::size_t usual_satellites_ = 0;
   bool lost_satellites_ = false;
 

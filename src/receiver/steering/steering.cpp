@@ -168,6 +168,7 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
     return centred_grid != nullptr;
   }
+  if (centred && own.grid != nullptr && fusion.proves_lock) searches_.note_unconfirmed(own.grid->grid, grids);
   if (own_rate) tracker_.retune(*own_rate);
   // The time has just moved out from under this epoch's grids and searches, which then say nothing.
   if (own.window != nullptr && tracker_.reference() && !tracker_.is_following() &&

@@ -323,6 +323,10 @@ void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
     return;
   }
   carried_m_s_ += acceleration_m_s2_;
+  // A few satellites can line up at a wrong velocity, so the assistance's ride prevails until there is a fix.
+  if (const Vec2 ride_m_s = assisted_ride_m_s();
+      !proven_ && !ride_m_s.isZero() && (ride_m_s - carried_m_s_).norm() > kLeastRideMS)
+    carried_m_s_ = ride_m_s;
   const Vec2 total_m_s = velocity_m_s + carried_m_s_;
   const Vec2 travel_m = total_m_s * static_cast<double>(std::clamp<Epoch>(epoch - reference_->epoch, -1, 60));
   reference_ = reference_->predicted(epoch).moved({travel_m.x(), travel_m.y(), 0});

@@ -1,0 +1,49 @@
+// Chooses what each round of a cold search covers: its centre, its guesses and its limits.
+#pragma once
+
+#include "acquisition/cold_search.h"
+#include "steering/tracker.h"
+
+namespace canopy::device {
+
+// What the last epoch has taught the search.
+struct SearchHints {
+  bool is_unaided = false;         // ranging gives no clocks, so no peer's find can give this device its own
+  std::optional<Reference> place;  // what such peers can give
+  bool had_deep_find = false;      // which may be a Doppler sidelobe of a stronger signal
+};
+
+struct RoundPlan {
+  Reference centre;
+  SearchPlan guesses;
+  SearchLimits limits;
+};
+
+class RoundPlanner {
+ public:
+  RoundPlanner(std::uint64_t entropy, unsigned effort) : planner_(entropy, effort), random_(entropy + 1) {}
+
+  // `has_long_search` if that already covers the frequencies that the assistance allows.
+  RoundPlan next(Epoch epoch, const Tracker& tracker, const SearchHints& hints, bool has_long_search);
+  // Scans the tracker's reference again, to see how far its code has run.
+  RoundPlan second_look(Epoch epoch, const Tracker& tracker);
+  // For a round of the search without GPS, which plans the rest itself.
+  SearchLimits next_limits(const hal::Assistance& assistance);
+
+  // Since the signal was last solved.
+  int rounds() const { return rounds_; }
+  void restart() { rounds_ = 0; }
+
+ private:
+  bool is_quick(const Tracker& tracker, const SearchHints& hints, double limit_hz);
+  SearchPlan deep_guesses(const Tracker& tracker, const SearchHints& hints, bool has_long_search,
+                          double limit_hz);
+  SearchLimits draw_limits(const hal::Assistance& assistance);
+
+  SearchPlanner planner_;
+  std::mt19937_64 random_;
+  int rounds_ = 0;
+  int rounds_in_ride_ = 0;
+};
+
+}  // namespace canopy::device
