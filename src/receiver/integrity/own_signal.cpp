@@ -100,7 +100,10 @@ void OwnSignal::observe(const OwnSighting& sighting) {
     has_just_jumped_ = step == SignalTrack::Step::kLarge;
   }
   if (strikes_ < kInARow && step_m <= levels_m) return;
-  if (step == SignalTrack::Step::kLarge) raise(Latch::kMoved);
+  // Clause (b) covers no jump in a new device's first seconds, when a find that is still being pulled in can
+  // give a place that is far off.
+  const bool has_run = running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty();
+  if (step == SignalTrack::Step::kLarge && has_run) raise(Latch::kMoved);
   witnessed_.forget_signal();
   has_stepped_ = true;
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.

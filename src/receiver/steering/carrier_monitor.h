@@ -11,10 +11,10 @@ class CarrierMonitor {
   // `own` is null if it had no slices. `steered` is the reference after the epoch's solution, and `grids` are
   // those behind it. Returns the hertz to add to the reference's carrier offset.
   double observe(const Grid* own, const Reference& steered, std::span<const NamedGrid* const> grids);
-  // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   // The part of observe() that needs no steered reference. True if the own signal is far fainter than the
   // pool's.
   bool compare(const Grid* own, std::span<const NamedGrid* const> grids);
+  // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   bool wants_search() const { return wants_search_; }
 
  private:

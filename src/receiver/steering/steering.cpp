@@ -24,6 +24,18 @@ bool is_shown_by_own_signal(const Fusion& fusion) {
          fusion.solution->own_signal_sigmas.value_or(0) > kClearSigmas;
 }
 
+// Whether most of the own satellites show clearly. A few can stay in view through a change of velocity.
+bool has_own_signal(const FusionInput& input) {
+  constexpr double kClearSigmas = 4;
+  const auto is_clear = [](const Slice& slice) {
+    return slice.taps[hal::kPromptTap] * std::sqrt(slice.looks) > kClearSigmas;
+  };
+  return std::ranges::any_of(input.grids, [&](const NamedGrid* named) {
+    const std::vector<Slice>& slices = named->grid.slices;
+    return named->id.device == input.self && 2 * std::ranges::count_if(slices, is_clear) > std::ssize(slices);
+  });
+}
+
 Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
   const bool hears_fixes = std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
     return named->grid.lock_state == LockState::kConfirmed;
@@ -90,7 +102,9 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
   aid_ = aid && aid->lock_state == LockState::kConfirmed ? Aid::kGiven : expected_aid(input, inbox);
   const bool differs = aid && (!tracker_.reference() ||
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);
-  const bool has_own_view = tracker_.lock_state() != LockState::kFollowing;
+  // An epoch without a fix does not end the claim of a reference that still holds the own signal.
+  const bool has_own_view =
+      tracker_.lock_state() != LockState::kFollowing || (tracker_.proven() && has_own_signal(input));
   if (!differs || (has_own_view && aid_ != Aid::kGiven)) return fuse_at_reference(input, inbox);
 
   Fusion own_view = has_own_view ? fuse_at_reference(input, inbox) : Fusion{};
