@@ -2,6 +2,7 @@
 
 #include <Eigen/LU>
 
+#include "base/statistics.h"
 #include "fusion/joint.h"
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/planar.h"
@@ -10,66 +11,120 @@ namespace canopy::device {
 namespace {
 
 using relative_nav::kSigmas;
+using relative_nav::SkyError;
+using Vec4 = Eigen::Vector4d;
+using Mat4 = Eigen::Matrix4d;
 
 // A slice with a lower level may be of a hidden satellite, and one epoch's power cannot tell.
 constexpr double kClearSigmas = 3;
-// Such slices count only if their powers together stand this far above the noise.
+// Such slices count if their powers together stand this far above the noise.
 constexpr double kFaintGroupSigmas = 4;
+// No slice adds more to that than its level and this, so that a few cannot vouch for the empty rest.
+constexpr double kMostSurplusSigmas = 1.5;
+// So many grids without a clear slice may show their power together. The bound then leaves out two or more.
+constexpr std::size_t kLeastFaintCrowd = 10;
 // A slice keeps its whole weight while fading, by this factor, and one deviation of noise explain its power.
 constexpr double kFadingRatio = 1.5;
 // A range that lies this many deviations from the others is a reflection, and is no measure of the echoes.
 constexpr double kReflectionSigmas = 4;
+// What lies within this many deviations of one epoch's noise is not taken to last.
+constexpr double kLastingSigmas = 2;
 // A grid is aimed at its sender's last height, which may come from assistance and be 340 m off.
 constexpr double kHeightSigmaM = 340 / kSigmas;
 // What the radio's delays and the excess paths of a mild venue leave on each range.
 constexpr double kLeastScatterM2 = 3 * 3;
 constexpr std::size_t kHorizontalStates = 3;  // east, north and clock
 
-// A slice without power has no slope, and so seems to confirm the place at which it is aimed.
-bool faint_slices_have_power(std::span<const SkyRange> ranges) {
+// The power that some slices hold, summed with their levels as weights.
+struct Power {
   double sum = 0;
-  double variance = 0;
-  for (const SkyRange& range : ranges) {
-    if (range.level_sigmas >= kClearSigmas) continue;
-    sum += range.level_sigmas * range.power_sigmas;
-    variance += square(range.level_sigmas);
+  double variance = 0;  // by noise. It is also the sum that their levels promise.
+
+  bool stands_out() const { return sum > kFaintGroupSigmas * std::sqrt(variance); }
+  bool is_likelier_than_none() const { return 2 * sum > variance; }
+};
+
+struct Row {
+  Vec4 gradient;  // by east, north, up and clock
+  double residual_m;
+  double noise_m2;
+  double presence;  // the share of its weight that its power bears out
+
+  double weight(double scatter_m2) const { return presence / (noise_m2 + scatter_m2); }
+};
+
+// Its state is counted from the position that is being judged.
+struct Solution {
+  double scatter_m2;  // under which the rows were weighed
+  Vec4 state;
+  Mat4 covariance;
+
+  double residual_m(const Row& row) const { return row.residual_m - row.gradient.dot(state); }
+  double redundancy(const Row& row) const {
+    return std::max(1 - row.weight(scatter_m2) * row.gradient.dot(covariance * row.gradient), 1e-9);
   }
-  return sum > kFaintGroupSigmas * std::sqrt(variance);
+  Mat2 horizontal_m2() const { return covariance.topLeftCorner<2, 2>(); }
+  // The deviation whose level around the judged position holds this solution's own level.
+  double overbound_m() const {
+    return std::sqrt(relative_nav::major_variance(horizontal_m2())) + state.head<2>().norm() / kSigmas;
+  }
+  Solution without(const Row& row) const {
+    const Vec4 response = covariance * row.gradient;
+    const double gain = row.weight(scatter_m2) / redundancy(row);
+    return {scatter_m2, state - gain * residual_m(row) * response,
+            covariance + gain * response * response.transpose()};
+  }
+};
+
+// The variance that a grid's residuals show beside their noise, which comes from echoes and excess paths.
+struct Scatter {
+  double value_m2 = 0;
+  double sigma_m2 = 0;  // of that value
+  double freedom = 0;
+};
+
+bool is_clear(const SkyRange& range) { return range.level_sigmas >= kClearSigmas; }
+
+Power faint_power(std::span<const SkyRange> ranges) {
+  Power power;
+  for (const SkyRange& range : ranges) {
+    if (is_clear(range)) continue;
+    power.sum += range.level_sigmas * std::min(range.power_sigmas, range.level_sigmas + kMostSurplusSigmas);
+    power.variance += square(range.level_sigmas);
+  }
+  return power;
 }
 
-}  // namespace
-
-double SkyFit::Solution::redundancy(const Row& row, double weight) const {
-  return std::max(1 - weight * row.gradient.dot(covariance * row.gradient), 1e-9);
+// Deep indoors no grid can show by itself that it holds the signal, but a crowd of them can.
+bool has_faint_crowd(std::span<const std::vector<SkyRange>> grids) {
+  Power crowd;
+  std::size_t count = 0;
+  for (const std::vector<SkyRange>& ranges : grids) {
+    if (std::ranges::any_of(ranges, is_clear)) continue;
+    const Power power = faint_power(ranges);
+    crowd = {crowd.sum + power.sum, crowd.variance + power.variance};
+    ++count;
+  }
+  return count >= kLeastFaintCrowd && crowd.stands_out() && crowd.is_likelier_than_none();
 }
 
-double SkyFit::Solution::sigma_m() const {
-  return std::sqrt(relative_nav::major_variance(covariance.topLeftCorner<2, 2>()));
-}
-
-double SkyFit::Solution::separation_sigma_m() const { return state.head<2>().norm() / kSigmas; }
-
-SkyFit::Solution SkyFit::Solution::without(const Row& row, double weight) const {
-  const Vec4 response = covariance * row.gradient;
-  const double gain = weight / redundancy(row, weight);
-  return {state - gain * residual_m(row) * response, covariance + gain * response * response.transpose()};
-}
-
-SkyFit::SkyFit(std::span<const SkyRange> ranges, const integrity::VenueLimits& limits) : limits_(limits) {
-  const bool counts_faint = faint_slices_have_power(ranges);
-  rows_.reserve(ranges.size());
+// A slice without power has no slope, and so seems to confirm the place at which it is aimed.
+std::vector<Row> rows_with_power(std::span<const SkyRange> ranges, bool in_faint_crowd) {
+  const Power faint = faint_power(ranges);
+  const bool counts_faint = faint.stands_out() || (in_faint_crowd && faint.is_likelier_than_none());
+  std::vector<Row> rows;
+  rows.reserve(ranges.size());
   for (const SkyRange& range : ranges) {
     const double share = std::min((kFadingRatio * range.power_sigmas + 1) / range.level_sigmas, 1.0);
-    if (share > 0 && (counts_faint || range.level_sigmas >= kClearSigmas)) {
+    if (share > 0 && (counts_faint || is_clear(range))) {
       const Vec3& way = range.direction;
-      rows_.push_back({{way.x(), way.y(), way.z(), 1}, range.residual_m, range.noise_m2, square(share)});
+      rows.push_back({{way.x(), way.y(), way.z(), 1}, range.residual_m, range.noise_m2, square(share)});
     }
   }
-  exclude_outliers();
-  measure_scatter();
+  return rows;
 }
 
-SkyFit::Solution SkyFit::solve(std::span<const Row> rows, double scatter_m2) {
+Solution solve(std::span<const Row> rows, double scatter_m2) {
   Mat4 normal = Vec4(1e-9, 1e-9, 1 / square(kHeightSigmaM), 1e-9).asDiagonal();
   Vec4 right = Vec4::Zero();
   for (const Row& row : rows) {
@@ -78,87 +133,114 @@ SkyFit::Solution SkyFit::solve(std::span<const Row> rows, double scatter_m2) {
     right += weighted * row.residual_m;
   }
   const Mat4 covariance = normal.inverse();
-  return {covariance * right, covariance};
+  return {scatter_m2, covariance * right, covariance};
 }
 
-void SkyFit::exclude_outliers() {
-  for (int excluded = 0; excluded < limits_.wrong_satellites && rows_.size() > kHorizontalStates;
-       ++excluded) {
-    const Solution solution = solve(rows_, kTypicalScatterM2);
-    auto worst = rows_.end();
-    double worst_sigmas2 = square(kReflectionSigmas);
-    for (auto row = rows_.begin(); row != rows_.end(); ++row) {
-      const double weight = row->weight(kTypicalScatterM2);
-      const double sigmas2 = weight * square(solution.residual_m(*row)) / solution.redundancy(*row, weight);
-      if (sigmas2 > worst_sigmas2) std::tie(worst, worst_sigmas2) = std::pair(row, sigmas2);
-    }
-    if (worst == rows_.end()) return;
-    rows_.erase(worst);
+// Takes the row with the highest score out of `rows` and `solution`. False if none scores over `least`.
+template <typename Score>
+bool leave_out_worst(std::vector<Row>& rows, Solution& solution, double least, const Score& score) {
+  auto worst = rows.end();
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    if (const double value = score(*row); value > least) std::tie(worst, least) = std::pair(row, value);
   }
+  if (worst == rows.end()) return false;
+  solution = solution.without(*worst);
+  rows.erase(worst);
+  return true;
 }
 
-// Each squared residual, less its noise, is an estimate whose variance goes with its inverse squared weight.
-void SkyFit::measure_scatter() {
-  if (rows_.size() <= kHorizontalStates) return;
-  const Solution solution = solve(rows_, kTypicalScatterM2);
+// First takes plain reflections out of `rows`. Each other squared residual, less its noise, is then an
+// estimate whose variance goes with its inverse squared weight.
+Scatter measure_scatter(std::vector<Row>& rows, int wrong_satellites) {
+  Solution solution = solve(rows, kTypicalScatterM2);
+  const auto sigmas2 = [&](const Row& row) {
+    return row.weight(kTypicalScatterM2) * square(solution.residual_m(row)) / solution.redundancy(row);
+  };
+  while (wrong_satellites-- > 0 && leave_out_worst(rows, solution, square(kReflectionSigmas), sigmas2)) {
+  }
   double excess = 0;
   double weights = 0;
-  double squared_weights = 0;
-  for (const Row& row : rows_) {
+  double squared_weights = 1e-12;
+  for (const Row& row : rows) {
     const double weight = row.weight(kTypicalScatterM2);
-    const double redundancy = solution.redundancy(row, weight);
+    const double redundancy = solution.redundancy(row);
     excess += square(weight) * (square(solution.residual_m(row)) - redundancy * row.noise_m2);
     weights += weight * redundancy;
     squared_weights += square(weight) * redundancy;
   }
-  scatter_m2_ = excess / squared_weights;
-  freedom_ = square(weights) / squared_weights;
+  return {excess / squared_weights, std::sqrt(2 / squared_weights), square(weights) / squared_weights};
 }
 
-// The horizontal covariance that comes from the ranges' noise, or from an error of one metre on each.
-Mat2 SkyFit::propagate(std::span<const Row> rows, const Solution& solution, double scatter_m2,
-                       bool of_noise) {
+// That of the median grid, as far as it differs from a typical building's by more than its own error.
+double usual_scatter_m2(std::span<const Scatter> scatters) {
+  std::vector<double> values_m2;
+  std::vector<double> sigmas_m2;
+  for (const Scatter& scatter : scatters) {
+    values_m2.push_back(scatter.value_m2);
+    sigmas_m2.push_back(scatter.sigma_m2);
+  }
+  const double value_m2 = median(values_m2);
+  const double sigma_m2 = median(sigmas_m2) / std::sqrt(static_cast<double>(scatters.size()));
+  return std::clamp(kTypicalScatterM2, value_m2 - sigma_m2, value_m2 + sigma_m2);
+}
+
+// The horizontal covariance that an error of one metre on each range gives.
+Mat2 dilution_of(std::span<const Row> rows, const Solution& solution) {
   Mat2 sum = Mat2::Zero();
   for (const Row& row : rows) {
-    const Vec2 gain = row.weight(scatter_m2) * solution.covariance.topRows<2>() * row.gradient;
-    sum += (of_noise ? row.noise_m2 : 1) * gain * gain.transpose();
+    const Vec2 gain = row.weight(solution.scatter_m2) * solution.covariance.topRows<2>() * row.gradient;
+    sum += gain * gain.transpose();
   }
   return sum;
 }
 
-std::optional<relative_nav::SkyError> SkyFit::error(double usual_scatter_m2) const {
-  if (rows_.size() < kHorizontalStates + limits_.wrong_satellites) return std::nullopt;
+std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, double usual_m2,
+                                 const integrity::VenueLimits& limits) {
+  if (rows.size() < kHorizontalStates + limits.wrong_satellites) return std::nullopt;
   // The sender may stand in a harsher venue than most. A few residuals can be small by chance, so the
   // envelope's worst scatter gives way to them only as their number grows.
-  const double worst_m2 = square(limits_.echo_scatter_m);
-  const double scatter_m2 =
-      std::clamp(std::max(scatter_m2_, usual_scatter_m2) + worst_m2 * std::exp(-freedom_ / 2),
-                 kLeastScatterM2, worst_m2);
-  Solution solution = solve(rows_, scatter_m2);
-  const double dilution = std::sqrt(propagate(rows_, solution, scatter_m2, false).trace() / 2);
+  const double worst_m2 = square(limits.echo_scatter_m);
+  const auto scatter_m2 = [&](double own_m2) {
+    return std::clamp(std::max(own_m2, usual_m2) + worst_m2 * std::exp(-own.freedom / 2), kLeastScatterM2,
+                      worst_m2);
+  };
+  const Solution whole = solve(rows, scatter_m2(own.value_m2));
+  const double venue_m = limits.shared_excess_m * std::sqrt(dilution_of(rows, whole).trace() / 2);
 
   // Solution separation: the satellites whose absence gives the widest level are left out, one by one.
-  std::vector<Row> rest = rows_;
-  for (int wrong = 0; wrong < limits_.wrong_satellites; ++wrong) {
-    const auto without = [&](const Row& row) { return solution.without(row, row.weight(scatter_m2)); };
-    auto worst = rest.begin();
-    double worst_m = 0;
-    for (auto row = rest.begin(); row != rest.end(); ++row) {
-      const Solution subset = without(*row);
-      if (const double sigma_m = subset.sigma_m() + subset.separation_sigma_m(); sigma_m > worst_m)
-        std::tie(worst, worst_m) = std::pair(row, sigma_m);
-    }
-    solution = without(*worst);
-    rest.erase(worst);
+  Solution rest = whole;
+  for (int wrong = 0; wrong < limits.wrong_satellites; ++wrong) {
+    if (!leave_out_worst(rows, rest, 0, [&](const Row& row) { return rest.without(row).overbound_m(); }))
+      return std::nullopt;
   }
-  const Mat2 lasting_m2 =
-      solution.covariance.topLeftCorner<2, 2>() - propagate(rest, solution, scatter_m2, true);
-  const relative_nav::SkyError error{
-      .overbound_m = solution.sigma_m() + solution.separation_sigma_m(),
-      .lasting_m = std::sqrt(relative_nav::major_variance(lasting_m2)) + solution.separation_sigma_m(),
-      .venue_m = limits_.shared_excess_m * dilution};
-  return std::isfinite(error.overbound_m + error.lasting_m + error.venue_m) ? std::optional(error)
-                                                                            : std::nullopt;
+  const Vec2 by_height_m = rest.covariance.block<2, 1>(0, 2) / kHeightSigmaM;
+  const Mat2 lasting_m2 = scatter_m2(own.value_m2 - kLastingSigmas * own.sigma_m2) * dilution_of(rows, rest) +
+                          by_height_m * by_height_m.transpose();
+  const double by_noise_m2 = square(kLastingSigmas) * (rest.horizontal_m2() - whole.horizontal_m2()).trace();
+  const double lasting_apart_m = std::sqrt(std::max(rest.state.head<2>().squaredNorm() - by_noise_m2, 0.0));
+  const double lasting_m = std::sqrt(relative_nav::major_variance(lasting_m2)) + lasting_apart_m / kSigmas;
+  if (!std::isfinite(rest.overbound_m() + lasting_m + venue_m)) return std::nullopt;
+  return SkyError{rest.overbound_m(), lasting_m, venue_m};
+}
+
+}  // namespace
+
+std::vector<std::optional<SkyError>> sky_errors(std::span<const std::vector<SkyRange>> grids,
+                                                const integrity::VenueLimits& limits) {
+  if (grids.empty()) return {};
+  const bool is_crowd = has_faint_crowd(grids);
+  std::vector<std::vector<Row>> rows;
+  std::vector<Scatter> scatters;
+  for (const std::vector<SkyRange>& ranges : grids) {
+    rows.push_back(rows_with_power(ranges, is_crowd && std::ranges::none_of(ranges, is_clear)));
+    scatters.push_back(measure_scatter(rows.back(), limits.wrong_satellites));
+  }
+  const double usual_m2 = usual_scatter_m2(scatters);
+  std::vector<std::optional<SkyError>> errors;
+  errors.reserve(grids.size());
+  for (std::size_t i = 0; i < grids.size(); ++i)
+    errors.push_back(error_of(rows[i], scatters[i], usual_m2, limits));
+  return errors;
 }
 
 }  // namespace canopy::device

@@ -197,7 +197,7 @@ double variance_factor(std::span<const Fit> fits) {
   return factors.empty() ? 1 : ranked(factors, factors.size() / 2);
 }
 
-SkyFit judge(const Fit& fit, const Sky& sky, const integrity::VenueLimits& limits) {
+std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
   std::vector<SkyRange> ranges;
   ranges.reserve(fit.readings.size());
   for (const Reading& reading : fit.readings) {
@@ -206,7 +206,7 @@ SkyFit judge(const Fit& fit, const Sky& sky, const integrity::VenueLimits& limit
                       1 / reading.weight - kTypicalScatterM2, sigmas * reading.level,
                       sigmas * power_at(reading, fit.state)});
   }
-  return {ranges, limits};
+  return ranges;
 }
 
 }  // namespace
@@ -233,12 +233,10 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
   remove_shared_errors(located, sky.size());
   const double factor = std::sqrt(variance_factor(located));
 
-  const integrity::VenueLimits& limits = venue_limits(sky);
-  std::vector<SkyFit> judged;
-  std::vector<double> scatters_m2;
-  for (const Fit& fit : located)
-    scatters_m2.push_back(judged.emplace_back(judge(fit, sky, limits)).scatter_m2());
-  const double usual_scatter_m2 = median(scatters_m2);
+  std::vector<std::vector<SkyRange>> ranges;
+  ranges.reserve(located.size());
+  for (const Fit& fit : located) ranges.push_back(ranges_of(fit, sky));
+  const std::vector<std::optional<relative_nav::SkyError>> errors = sky_errors(ranges, venue_limits(sky));
 
   std::vector<relative_nav::SkyPosition> positions;
   for (std::size_t i = 0; i < located.size(); ++i) {
@@ -246,8 +244,7 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     Reference reference = fit.named->grid.reference;
     reference.advance_clock(fit.state.z() / kLightSpeed);
     positions.push_back({fit.named->id.device, fit.state.head<2>() + origin.offset_to(reference).head<2>(),
-                         factor * fit.sigma_m(), reference.middle, judged[i].error(usual_scatter_m2),
-                         reference.velocity_m_s});
+                         factor * fit.sigma_m(), reference.middle, errors[i], reference.velocity_m_s});
   }
   return positions;
 }

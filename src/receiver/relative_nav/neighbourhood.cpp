@@ -4,6 +4,7 @@
 #include "relative_nav/bound/site.h"
 #include "relative_nav/clocks/stamp_check.h"
 #include "relative_nav/heights.h"
+#include "relative_nav/layout/sky_means.h"
 #include "relative_nav/measurements/schedule.h"
 #include "relative_nav/proximity.h"
 
@@ -34,6 +35,7 @@ struct Neighbourhood::State {
   Clocks clocks;
   RelativeHeights heights;
   BarometerBias barometer_bias;
+  SkyMeans sky_means;
   LayoutTracker tracker;
   Orientation orientation;
   Proximity proximity;
@@ -141,11 +143,14 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
   state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
+  const SkyPlaces latest_sky = by_slot(sky, state.survey);
+  const SkyPlaces mean_sky =
+      state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
   state.tracker.solve(state.survey,
                       {renewed.devices, state.clocks, state.heights.heights_m(),
-                       state.orientation.rotation().mean.transpose(), by_slot(sky, state.survey)},
+                       state.orientation.rotation().mean.transpose(), mean_sky},
                       instant);
-  state.orientation.solve(state.survey, state.tracker, instant);
+  state.orientation.solve(state.survey, state.tracker, latest_sky, instant);
   state.proximity.update(state.survey, state.tracker);
 
   for (int slot = 0; slot < kSlots; ++slot) {

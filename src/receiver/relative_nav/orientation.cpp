@@ -66,7 +66,9 @@ void Orientation::Means::fade(double factor) {
   squared_weights_m2 *= square(factor);
 }
 
-void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, LocalNs instant) {
+void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
+                        LocalNs instant) {
+  evidence_.latest_sky = latest_sky;
   // Memory is worth keeping only while the frame slips by less than one epoch's sky errs.
   const double fresh_rad = kWithoutSharpest * std::sqrt(fresh_variance_rad2_);
   const double memory_s =
@@ -76,13 +78,13 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, Loca
     sky_means_[slot].fade(1 - 1 / memory_s);
     step_means_[slot].fade(1 - 1 / memory_s);
   }
-  const MatchGroup fresh = matches_of(tracker.sky(), tracker.layout());
+  const MatchGroup fresh = matches_of(latest_sky, tracker.layout());
   forget_if_contradicted(fresh);
-  take_sky(fresh, tracker.sky(), survey, instant);
+  take_sky(fresh, survey, instant);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
   for (int slot = 0; slot < kSlots; ++slot)
-    unseen_epochs_[slot] = tracker.sky()[slot] ? 0 : unseen_epochs_[slot] + 1;
+    unseen_epochs_[slot] = latest_sky[slot] ? 0 : unseen_epochs_[slot] + 1;
   // A mean that has not been renewed is older than the steps that limit the slip. And the limit on wrong
   // neighbours does not count a peer that has left.
   std::erase_if(evidence_.groups[RotationEvidence::kSky], [&](const Match& match) {
@@ -108,8 +110,7 @@ void Orientation::forget_if_contradicted(const MatchGroup& fresh) {
 }
 
 // Each epoch's positions are first rid of their shared translation.
-void Orientation::take_sky(const MatchGroup& fresh, const SkyPlaces& sky, const Survey& survey,
-                           LocalNs instant) {
+void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant) {
   if (fresh.size() < 2) return;
   MatchGroup changes;
   for (const Match& match : fresh) {
@@ -135,7 +136,7 @@ void Orientation::take_sky(const MatchGroup& fresh, const SkyPlaces& sky, const 
       if (means.is_contradicted) continue;
     }
     means.add(match, 1 / match.variance_m2);
-    const SkyPlace seen = sky[match.slot].value_or(SkyPlace{});
+    const SkyPlace seen = evidence_.latest_sky[match.slot].value_or(SkyPlace{});
     const double share = 1 / match.variance_m2 / means.weight;
     means.lasting_m2 = std::lerp(means.lasting_m2, seen.lasting_m2, share);
     means.venue_m = std::lerp(means.venue_m, seen.venue_m, share);

@@ -12,6 +12,8 @@ struct RotationEvidence {
   static constexpr std::size_t kSky = 0;    // each device's mean place, and its mean sky position
   static constexpr std::size_t kSteps = 1;  // its way in the frame, and its dead-reckoned way
   std::array<MatchGroup, 2> groups;
+  // This epoch's sky positions alone, east and north. The tracker has their means over a few epochs.
+  SkyPlaces latest_sky;
   BySlot<double> venue_m{};  // of each mean sky position, as SkyError::venue_m
   // The most that the frame can have turned since, by motion that no sensor noticed.
   double slip_rad = kPi;
@@ -23,7 +25,8 @@ struct RotationEvidence {
 
 class Orientation {
  public:
-  void solve(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
+  void solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
+             LocalNs instant);
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }
 
@@ -45,7 +48,7 @@ class Orientation {
   };
 
   void forget_if_contradicted(const MatchGroup& fresh);
-  void take_sky(const MatchGroup& fresh, const SkyPlaces& sky, const Survey& survey, LocalNs instant);
+  void take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant);
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();

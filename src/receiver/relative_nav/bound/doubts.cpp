@@ -24,7 +24,7 @@ void read_ranges(const Problem& problem, Doubts& doubts) {
 
 void read_sky(const Problem& problem, Doubts& doubts) {
   const Mat2& turn = problem.rotation.best;
-  const MatchGroup matches = matches_of(problem.tracker.sky(), problem.layout());
+  const MatchGroup matches = matches_of(problem.evidence.latest_sky, problem.layout());
   const Vec2 shift_m = median_shift_m(matches, turn);
   doubts.sky_residuals_m.fill(Vec2::Zero());
   for (const Match& match : matches) {

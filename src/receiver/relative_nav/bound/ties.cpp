@@ -134,7 +134,7 @@ Ties::Partings Ties::with_sky_m() const {
   Parting from_sky_m = Parting::Constant(untied_m_);
   for (int slot = 0; slot < kSlots; ++slot) {
     if (!doubts_.confirmed[slot]) continue;
-    const SkyPlace& seen = *problem_.tracker.sky()[slot];
+    const SkyPlace& seen = *problem_.evidence.latest_sky[slot];
     const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(seen.usual_share * seen.variance_m2));
     Parting tie_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();
     if (can_forge(slot)) tie_m.col(slot % kGroups) = untied_m_;

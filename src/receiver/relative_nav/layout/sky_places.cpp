@@ -1,5 +1,6 @@
 #include "relative_nav/layout/sky_places.h"
 
+#include "base/statistics.h"
 #include "relative_nav/layout/ambiguity.h"
 #include "relative_nav/math/rotation_fit.h"
 
@@ -10,37 +11,46 @@ namespace {
 constexpr double kMostM = 1e6;
 // What a device's own delays and height add to its position's variance.
 constexpr double kLeastM2 = 4;
-// Beyond both this deviation and this ratio to the best quarter, a grid is too faint to show where it is.
-constexpr double kFaintSkyM = 15;
-constexpr double kFaintRatio = 2.5;
+// Under a whole sky, the worst two satellites and the worst echoes widen a variance by up to this factor.
+constexpr double kMostUsualWidening = 3;
 // Fewer can be fitted by a rotation and a shift whatever they are.
 constexpr std::size_t kLeastMatches = 4;
+
+// The factor by which all stated errors may be narrowed. Each allows for the worst that its own sender can
+// meet. But the bound also scales them by their misfit to the layout, and a crowd's misfit measures their
+// usual size. It does so within Student's factor for the crowd's degrees of freedom.
+double relief_of(std::vector<double> widenings) {
+  if (widenings.size() < kLeastMatches) return 1;
+  const double freedom = 2 * static_cast<double>(widenings.size()) - 3;
+  const double student = freedom * std::expm1(square(kSigmas) / freedom) / square(kSigmas);
+  const double usual = std::min(median(widenings), kMostUsualWidening);
+  return std::max(1.0, usual / std::max(1.0, student / kSkyOverbound));
+}
 
 }  // namespace
 
 SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) {
   SkyPlaces sky;
-  std::vector<double> variances_m2;
+  std::vector<double> widenings;
   for (const SkyPosition& position : positions) {
     const std::optional<int> slot = survey.slot_of(position.device);
     const std::optional<SkyError>& error = position.error;
-    if (!slot || !error || !(error->overbound_m < kMostM && position.position_m.norm() < kMostM)) continue;
-    variances_m2.push_back(square(error->overbound_m) / kSkyOverbound + kLeastM2);
-    sky[*slot] = {position.position_m,
-                  variances_m2.back(),
-                  square(error->lasting_m) / kSkyOverbound,
-                  error->venue_m,
-                  std::min((square(position.sigma_m) + kLeastM2) / variances_m2.back(), 1.0),
-                  position.velocity_m_s};
+    if (!slot || !error ||
+        !(position.sigma_m > 0 && error->overbound_m + position.position_m.norm() < kMostM))
+      continue;
+    const double variance_m2 = square(error->overbound_m) / kSkyOverbound;
+    widenings.push_back(variance_m2 / square(position.sigma_m));
+    sky[*slot] = {position.position_m, variance_m2,          square(error->lasting_m) / kSkyOverbound,
+                  error->venue_m,      1 / widenings.back(), position.velocity_m_s};
   }
-  if (variances_m2.empty()) return sky;
-  // A grid far fainter than the rest has most likely lost its signal, as it does when it is aimed at the
-  // wrong place. It then reports that place, which came from this geometry.
-  const auto quartile = variances_m2.begin() + std::ssize(variances_m2) / 4;
-  std::nth_element(variances_m2.begin(), quartile, variances_m2.end());
+  if (widenings.empty()) return sky;
+  const double relief = relief_of(std::move(widenings));
+  std::vector<double> variances_m2;
   for (std::optional<SkyPlace>& place : sky) {
-    if (place && place->variance_m2 > std::max(square(kFaintRatio) * *quartile, square(kFaintSkyM)))
-      place.reset();
+    if (!place) continue;
+    place->variance_m2 = variances_m2.emplace_back(place->variance_m2 / relief + kLeastM2);
+    place->lasting_m2 = place->lasting_m2 / relief + kLeastM2;
+    place->usual_share = std::min(place->usual_share * relief, 1.0);
   }
   // The best fifth may be under a repeater, whose power must not let them outweigh the rest.
   const auto fifth = variances_m2.begin() + std::ssize(variances_m2) / kPeersPerWrong;
