@@ -147,7 +147,7 @@ OwnRide own_ride(std::span<const Prompts> satellites, double from_s) {
   const Eigen::Matrix<float, gnss::kBitsPerSecond, kTests> ratios = terms * weights;
 
   const auto blocks = static_cast<int>(std::lround((1 - from_s) / gnss::kBitS));
-  OwnRide ride{.reach_m = kSpeedsMS.back() * (1 - from_s), .older = older_ride(presences)};
+  OwnRide ride{.reach_m = kSpeedsMS.back() * (1 - from_s), .older = older_ride(presences), .from_s = from_s};
   for (int test = 0; test < kTests; ++test) {
     const std::size_t speed = test / kSectors;
     Sums sums{};

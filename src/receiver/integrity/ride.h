@@ -29,6 +29,7 @@ struct Prompts {
 struct OwnRide {
   double reach_m = kEnvelope.ride_m_s;  // of a ride within the window
   OlderRide older{};
+  double from_s = 0;                 // the window's start, in the epoch
   Vec2 velocity_m_s = Vec2::Zero();  // of the window's reference. A ride is a change from that
 };
 

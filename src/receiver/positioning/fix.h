@@ -20,6 +20,8 @@ struct OwnReach {
   double reach_m = integrity::kEnvelope.ride_m_s;
   // Whether the window excludes every fast ride that began before it. If not, a ride may reach further.
   bool is_dated = false;
+  double within_m = integrity::kUnbounded;  // of a ride that began in the window
+  double from_s = 0;                        // the window's start, in the epoch
 };
 
 using integrity::Region;

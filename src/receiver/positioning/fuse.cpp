@@ -69,12 +69,14 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
     shares.push_back({sum.grids[i]->id.device, sum.joint.shares[i]});
   for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
 
+  const OwnReach& own = setting.own_ride;
   std::vector<relative_nav::Faults> ladder;
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
     ladder.push_back({static_cast<int>(rung.count), input.monitor.witnesses().is_crowd,
                       !input.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s,
-                      setting.own_ride.is_dated ? setting.own_ride.reach_m : integrity::kUnbounded});
+                      own.is_dated ? own.reach_m : own.within_m,
+                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS)});
   }
   const double swing_m = polar_swing_m(input, setting.reference, shares);
   std::vector<Geometry> geometries;

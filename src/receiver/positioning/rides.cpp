@@ -92,7 +92,7 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   return {std::max(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s)) + apart_m,
-          older_m_s <= kDatingSpeedMS};
+          older_m_s <= kDatingSpeedMS, window.reach_m + apart_m, window.from_s};
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.

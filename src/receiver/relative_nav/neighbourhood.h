@@ -79,6 +79,8 @@ struct Faults {
   double ride_m_s = 0;  // at which any devices may start or stop, unnoticed by their sensors
   // The own signal shows that no ride has moved this device further, so ranges need not be searched for that.
   double own_ride_m = std::numeric_limits<double>::infinity();
+  // If the own signal leaves open a ride that began before it, this is the window's start, from the instant.
+  std::optional<double> older_ride_before_s{};
 };
 
 // The largest term of a bound.

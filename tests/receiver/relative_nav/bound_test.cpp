@@ -76,6 +76,27 @@ TEST(Bound, AllowsForARideThatRangesHaveYetToShow) {
   EXPECT_LT(of_fixes(outcomes, &Outcome::ride_m, 0.5), 70);
 }
 
+TEST(Bound, ARideThatIsOlderThanTheOwnWindowHasHadTimeToShow) {
+  const std::string scenario = "duration_s = 14\n" + venue(30);
+  const double any_m = of_fixes(run_trial({.scenario = scenario}), &Outcome::ride_m, 0.5);
+  const double older_m =
+      of_fixes(run_trial({.scenario = scenario, .undated_ride_m = 20}), &Outcome::ride_m, 0.5);
+  EXPECT_LT(older_m, 0.8 * any_m);
+}
+
+// The rides start just before a window, so the own window would not limit them.
+TEST(Bound, HoldsForARideThatIsOlderThanTheOwnWindow) {
+  for (const int speed_m_s : {15, 45, 100}) {
+    const std::string scenario =
+        "duration_s = 14\n" + venue(30) +
+        fmt::format("[[event]]\nat_s = 9.98\nfor_s = 9\nkind = 'carry'\nshare = 0.3\nspeed_m_s = {}\n",
+                    speed_m_s);
+    const Outcomes outcomes = run_trial({.scenario = scenario, .observers = 30, .undated_ride_m = 0});
+    EXPECT_GT(of_fixes(outcomes, &Outcome::horizontal_m, 1), speed_m_s / 4);
+    EXPECT_LT(worst_ratio(outcomes), 1) << speed_m_s;
+  }
+}
+
 TEST(Bound, HoldsWhenRidersLeaveRangingReachTogether) {
   for (const int speed_m_s : {25, 100}) {
     const std::string scenario =

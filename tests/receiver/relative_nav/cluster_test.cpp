@@ -101,6 +101,16 @@ TEST(ShortRanging, SkyPositionsKeepALooseLayoutFromFolding) {
   EXPECT_GT(of_fixes(outcomes, pooled_share, 0.5), 0.95);
 }
 
+TEST(ShortRanging, SkyVelocitiesLetTheLayoutFollowScatteredRiders) {
+  const std::string scenario =
+      "duration_s = 26\n[ranging]\nrange_m = 80\nblocked = 0.5\n" + venue(40, "radius_m = 100") +
+      "[[event]]\nat_s = 10\nfor_s = 20\nkind = 'carry'\nshare = 0.4\nspeed_m_s = 14\naccel_m_s2 = 1\n";
+  Outcomes outcomes = run_trial({.scenario = scenario, .sky_velocities = true});
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 15; });
+  EXPECT_LT(of_peers(outcomes, &PeerError::velocity_m_s, 0.95), 3);
+  EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.95), 10);
+}
+
 TEST(Line, IsNotBentByTheBarometersOfItsVenues) {
   EXPECT_LT(of_fixes(run("platform", 1, 5), &Outcome::horizontal_m, 0.95), 3);
 }

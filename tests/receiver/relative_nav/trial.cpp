@@ -160,6 +160,7 @@ class Run {
       sky.push_back({id, true_m.head<2>() + shared_m + error_m, trial_.sky_sigma_m,
                      device.oscillator().local_ns(time_s) + std::llround(clock_error_m / kLightSpeed * 1e9),
                      SkyError{tail * trial_.sky_sigma_m, tail * lasting_m, kVenueSkyM}});
+      if (trial_.sky_velocities) sky.back().velocity_m_s = device.motion(time_s).velocity.head<2>();
     }
     return sky;
   }
@@ -228,7 +229,12 @@ class Run {
   Faults faults_of(const Phone& phone, double time_s) const {
     const auto neighbours = static_cast<int>(world_.neighbours(phone.device.id(), time_s).size());
     const bool own = neighbours >= 10;
-    return {std::min(neighbours, static_cast<int>(phone.peers.size())) / 5, own, own, 100};
+    Faults faults{std::min(neighbours, static_cast<int>(phone.peers.size())) / 5, own, own, 100};
+    if (trial_.undated_ride_m) {
+      faults.own_ride_m = *trial_.undated_ride_m;
+      faults.older_ride_before_s = -kMiddleS;
+    }
+    return faults;
   }
 
   void pool(const Phone& phone, std::span<const DeviceId> heard, Outcome& outcome) const {

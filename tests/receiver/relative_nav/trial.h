@@ -15,6 +15,9 @@ struct Trial {
   int rangings_per_s = 8;
   int observers = 8;    // about this many devices solve, and any that range badly; all range and report
   bool uneven = false;  // whether the devices of a pool weigh differently
+  bool sky_velocities = false;  // whether the sky positions state the devices' true velocities
+  // The reach that each device's own window gives a ride within it, while it leaves an older ride open.
+  std::optional<double> undated_ride_m{};
 };
 
 // One peer as one device saw it in one epoch.

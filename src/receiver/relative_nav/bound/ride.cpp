@@ -20,6 +20,8 @@ constexpr double kSmallRideM = 15;
 // own width. It is sought in so many times more directions.
 constexpr double kLongRideM = 60;
 constexpr int kFineSteps = 3;
+// If a ride can have filled this share of the own window, the window is not worth a search of its own.
+constexpr double kOpenShare = 0.9;
 
 struct Weighted {
   double metres;
@@ -93,7 +95,7 @@ double search_m(const Problem& problem, Ties ties, double longest_m, const Parti
 // The own ranges and the sky positions are few, and mostly suffice. A peer without a sky position may need
 // ranges that are much older than the error that it leaves, since that is only its share of the parting.
 double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
-  Ties ties(problem, doubts, 0, untied_m, step);
+  Ties ties(problem, doubts, {}, untied_m, step);
   for (const int i : problem.graph().at(kSelf)) ties.add(problem.graph().ranges()[i]);
   ties.follow();
   const double error_m = worst_error_m(problem, ties.with_sky_m());
@@ -101,9 +103,20 @@ double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m
   return search_m(problem, std::move(ties), kUnknownReachM, std::mem_fn(&Ties::with_sky_m));
 }
 
+// The own signal limits a ride that began in its window. If it leaves an older ride open, that ride has had
+// the whole window to show in the ranges.
 double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, double step) {
-  return search_m(problem, Ties(problem, doubts, problem.lever.after_s, untied_m, step),
-                  problem.faults.own_ride_m, std::mem_fn(&Ties::partings_m));
+  const Faults& faults = problem.faults;
+  const auto reach_m = [&](std::optional<double> under_way_by_s, double longest_m) {
+    return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
+                    longest_m, std::mem_fn(&Ties::partings_m));
+  };
+  if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
+  const double window_s = problem.lever.after_s - *faults.older_ride_before_s;
+  if (faults.own_ride_m >= kOpenShare * faults.ride_m_s * window_s)
+    return reach_m(std::nullopt, kUnknownReachM);
+  return std::max(reach_m(std::nullopt, faults.own_ride_m),
+                  reach_m(faults.older_ride_before_s, kUnknownReachM));
 }
 
 // The ranges that are made during a long ride leave only a thin lens about its way, which can lie between two

@@ -17,8 +17,8 @@ Ties::ByDirection reversed(const Ties::ByDirection& values) {
 
 }  // namespace
 
-Ties::Ties(const Problem& problem, const Doubts& doubts, double until_s, double untied_m, double step)
-    : problem_(problem), doubts_(doubts), until_s_(until_s), untied_m_(static_cast<float>(untied_m)) {
+Ties::Ties(const Problem& problem, const Doubts& doubts, const Times& times, double untied_m, double step)
+    : problem_(problem), doubts_(doubts), times_(times), untied_m_(static_cast<float>(untied_m)) {
   // Ranges between two distant groups show least of a ride across the lever, so that direction is among
   // these.
   const ByDirection angles =
@@ -42,15 +42,30 @@ Ties::ByDirection Ties::along(const Vec2& way_m) const {
 double Ties::since_m(const Range& range) const {
   const bool were_placed =
       problem_.tracker.quality(range.from).continuous && problem_.tracker.quality(range.to).continuous;
-  const double since_s = until_s_ - range.dt_s;
+  const double since_s = times_.until_s - range.dt_s;
   return problem_.faults.ride_m_s * (were_placed ? std::max(since_s, 0.0) : std::abs(since_s));
+}
+
+// `moved_m` is how far the ends can have parted when the range was made. A ride that was under way long
+// before then cannot be fast, unless the layout has moved the ends along with it.
+Ties::ByDirection Ties::tie_m(const Range& range, const ByDirection& moved_m) const {
+  const auto most_m = static_cast<float>(since_m(range));
+  const double ridden_s = range.dt_s - times_.under_way_by_s.value_or(range.dt_s);
+  const auto is_settled = [&](int slot) {
+    return !doubts_.unsettled[slot] && problem_.tracker.quality(slot).continuous &&
+           !problem_.layout().places[slot].suspect();
+  };
+  if (ridden_s <= 0 || !is_settled(range.from) || !is_settled(range.to)) return moved_m + most_m;
+  const auto later = static_cast<float>(std::max(times_.until_s - range.dt_s, 0.0) / ridden_s);
+  return moved_m + ((moved_m + static_cast<float>(kJumpM)) * later).min(most_m);
 }
 
 // When the range was made, one end lay within a ring about the other. A move leaves the ring at its outer or
 // its inner circle, and the ride has gone on since.
 void Ties::add(const Range& range) {
   const Layout& layout = problem_.layout();
-  const auto least_m = static_cast<float>(since_m(range));
+  const float least_m =
+      times_.under_way_by_s ? tie_m(range, ByDirection::Zero())[0] : static_cast<float>(since_m(range));
   if (!layout.places[range.from].placed || !layout.places[range.to].placed ||
       least_m >= std::max(widest_m_[range.from], widest_m_[range.to])) {
     return;
@@ -63,8 +78,8 @@ void Ties::add(const Range& range) {
     return along_m.square() + static_cast<float>(square(radius_m) - square(length_m));
   };
   // Faults only lengthen a range, so the outer circle holds whatever is blocked or biased.
-  const ByDirection outer_m =
-      least_m - along_m + root_m2(std::max(range.range_m - layout.excess_m, length_m) + tolerance_m).sqrt();
+  const ByDirection outer_m = tie_m(
+      range, root_m2(std::max(range.range_m - layout.excess_m, length_m) + tolerance_m).sqrt() - along_m);
   // A blocked path can hide that its ends have come nearer by its excess.
   const double hole_m = length_m - std::max(tolerance_m, doubts_.excess_m);
   ByDirection near_m = outer_m;
@@ -73,8 +88,8 @@ void Ties::add(const Range& range) {
       std::abs(layout.misfit(range).residual_m) < tolerance_m) {
     const ByDirection inner_m2 = root_m2(hole_m);
     const ByDirection half_chord_m = inner_m2.max(0).sqrt();
-    near_m = (along_m < 0 && inner_m2 > 0).select(least_m - along_m - half_chord_m, outer_m);
-    far_m = least_m - along_m + half_chord_m;
+    near_m = (along_m < 0 && inner_m2 > 0).select(tie_m(range, -along_m - half_chord_m), outer_m);
+    far_m = tie_m(range, half_chord_m - along_m);
   }
   const int blocked = range.pair % kGroups;
   const int forged = can_forge(range.from) ? range.from % kGroups : kGroups;
@@ -87,15 +102,15 @@ Ties::Parting Ties::parting_through_m(const Tie& tie) const {
   Parting parting_m;
   for (int group = 0; group < kGroups; ++group) {
     // A range also fits after a move right through the hole, unless other ties have excluded so long a move.
-    ByDirection tie_m = tie.outer_m;
+    ByDirection step_m = tie.outer_m;
     if (group != tie.blocked_group)
-      tie_m = (partings_m_[tie.to].col(group) < tie.far_m).select(tie.near_m, tie.outer_m);
+      step_m = (partings_m_[tie.to].col(group) < tie.far_m).select(tie.near_m, tie.outer_m);
     // Ties add up across a device that the layout has moved part of the way, to suit the riders and the rest
     // at once. It may have done so to all that are unsettled, and to any one that no sky position confirms.
     const ByDirection from_m = partings_m_[tie.from].col(group);
     const bool may_be_moved =
         doubts_.unsettled[tie.from] || (group == tie.from % kGroups && !doubts_.confirmed[tie.from]);
-    parting_m.col(group) = may_be_moved ? ByDirection(from_m + tie_m) : ByDirection(from_m.max(tie_m));
+    parting_m.col(group) = may_be_moved ? ByDirection(from_m + step_m) : ByDirection(from_m.max(step_m));
   }
   if (tie.forged_group < kGroups) parting_m.col(tie.forged_group) = untied_m_;
   return parting_m;
@@ -136,9 +151,9 @@ Ties::Partings Ties::with_sky_m() const {
     if (!doubts_.confirmed[slot]) continue;
     const SkyPlace& seen = *problem_.evidence.latest_sky[slot];
     const auto noise_m = static_cast<float>(kNoiseSigmas * std::sqrt(seen.usual_share * seen.variance_m2));
-    Parting tie_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();
-    if (can_forge(slot)) tie_m.col(slot % kGroups) = untied_m_;
-    from_sky_m = from_sky_m.min(partings_m_[slot].max(tie_m));
+    Parting through_m = (moved_m(slot).max(0) + noise_m).replicate<1, kGroups>();
+    if (can_forge(slot)) through_m.col(slot % kGroups) = untied_m_;
+    from_sky_m = from_sky_m.min(partings_m_[slot].max(through_m));
   }
   from_sky_m = from_sky_m.max(moved_m(kSelf).replicate<1, kGroups>());
   for (int slot = 1; slot < kSlots; ++slot) {

@@ -20,9 +20,15 @@ class Ties {
   using Parting = Eigen::Array<float, kDirections, kGroups>;
   using Partings = BySlot<Parting>;
 
-  // The ride may go on until `until_s` past the solved instant. With no tie, it parts by `untied_m`. The
-  // directions start from the lever's, and are turned by `step` of the angle between two.
-  Ties(const Problem& problem, const Doubts& doubts, double until_s, double untied_m, double step);
+  // From the solved instant.
+  struct Times {
+    double until_s = 0;                      // the ride may go on until then
+    std::optional<double> under_way_by_s{};  // it had its whole speed by then, if that is known
+  };
+
+  // With no tie, a ride parts by `untied_m`. The directions start from the lever's, and are turned by `step`
+  // of the angle between two.
+  Ties(const Problem& problem, const Doubts& doubts, const Times& times, double untied_m, double step);
 
   // How far the ride can have gone between the range and the time in question.
   double since_m(const Range& range) const;
@@ -51,13 +57,14 @@ class Ties {
   };
 
   ByDirection along(const Vec2& way_m) const;
+  ByDirection tie_m(const Range& range, const ByDirection& moved_m) const;
   bool can_forge(int slot) const { return problem_.faults.peers > 0 && slot != kSelf; }
   Parting parting_through_m(const Tie& tie) const;
   void tighten(int slot, const Parting& parting_m);
 
   const Problem& problem_;
   const Doubts& doubts_;
-  double until_s_;
+  Times times_;
   float untied_m_;
   ByDirection cosines_;
   ByDirection sines_;

@@ -38,8 +38,6 @@ constexpr double kHeightErrorM2 = 2.5;
 constexpr double kFirstLessons = 4;
 // A layout this large takes newcomers only when they are well tied to it.
 constexpr std::ptrdiff_t kLeastToBuildOn = 8;
-// A device that lies further from where it was expected has moved to another minimum.
-constexpr double kJumpM = 8;
 // The layout is rebuilt in every epoch until this many in a row, one from each kind of start, find no better.
 // Among n devices it is then rebuilt every 2 + n^2 / kRebuildCost epochs, which keeps the cost even.
 constexpr int kAgreeingRebuilds = 3;

@@ -8,6 +8,9 @@
 
 namespace canopy::relative_nav {
 
+// A device that lies further from where it was expected has moved to another minimum.
+inline constexpr double kJumpM = 8;
+
 // How well one device is placed.
 struct PlaceQuality {
   double variance_m2 = 0;  // sums over both axes
