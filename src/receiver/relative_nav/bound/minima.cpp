@@ -137,15 +137,18 @@ Ambiguity other_minima(const Problem& problem, double linear_m) {
   for (int slot = 0; slot < kSlots; ++slot) {
     const Minima& minima = problem.tracker.findings().minima[slot];
     const double coefficient = problem.lever.coefficients[slot];
-    Ambiguity other = slot == kSelf && problem.faults.own_signal ? minima.by_ranges : minima.with_sky;
+    const bool lacks_sky = slot == kSelf && problem.faults.own_signal;
+    Ambiguity other = lacks_sky ? minima.by_ranges : minima.with_sky;
+    Ambiguity biased = lacks_sky ? minima.biased_by_ranges : minima.biased_with_sky;
     if (disputed[slot] && coefficient != 0) {
-      other.include(PlaceSearch(slot, problem.graph(), problem.layout(), {})
-                        .place_if_disputes_hold(problem.layout().places[slot], problem.faults.peers));
+      const Place& place = problem.layout().places[slot];
+      PlaceSearch search(slot, problem.graph(), problem.layout(), {});
+      other.include(search.place_if_disputes_hold(place, problem.faults.peers, Radio::kSound));
+      if (slot == kSelf && problem.faults.own_ranges)
+        biased.include(search.place_if_disputes_hold(place, problem.faults.peers, Radio::kInQuestion));
     }
     result.add(other, std::abs(coefficient));
-    // That analysis frees this device's bias, so a place along that valley is no second error.
-    const Ambiguity& biased =
-        slot == kSelf && problem.faults.own_signal ? minima.biased_by_ranges : minima.biased_with_sky;
+    // The linear analysis frees this device's bias, so a place along that valley is no second error.
     if (slot != kSelf || !problem.faults.own_ranges || Term::of(biased).level_m() > linear_m)
       result.add(biased, std::abs(coefficient));
     if (coefficient != 0)

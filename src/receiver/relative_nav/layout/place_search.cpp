@@ -129,7 +129,7 @@ void PlaceSearch::descend_raised(const Vec2& start_m) {
   for (Pair& pair : pairs_) pair.is_left_out = false;
 }
 
-Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong) {
+Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong, Radio radio) {
   // For each range that is too short, the least move that would make it fit.
   std::vector<Vec2> moves_m;
   std::vector<PairFit> undisputed = fits_at({place});
@@ -149,7 +149,7 @@ Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong) {
     const Vec2 move_m = moves_m.front();
     std::erase_if(moves_m,
                   [&](const Vec2& other_m) { return 2 * (other_m - move_m).norm() <= move_m.norm(); });
-    Candidate candidate{{.placed = true, .position_m = place.position_m + move_m}};
+    Candidate candidate{.place = {.placed = true, .position_m = place.position_m + move_m}, .radio = radio};
     std::vector<PairFit> fits = settle_trimmed(candidate, move_m.norm() / 3, wrong);
     const double apart_m = (candidate.place.position_m - place.position_m).norm();
     // Forged ranges have also bent the partners' places, which the margin on the ranges' variance allows for.
@@ -234,6 +234,7 @@ double PlaceSearch::step(Candidate& candidate, double slack_m) const {
     gradient *= 1 / distance_m;
     if (!candidate.raised_m) gradient.z() = place.biased ? 1 : 0;
     const double residual_m = leg.length_m - distance_m - place.bias_m;
+    if (residual_m > 0 && candidate.radio == Radio::kInQuestion) continue;
     const Vec3 weighted =
         pair.share * weight_of(residual_m, pair.wide_variance_m2 + square(slack_m)) * gradient;
     normal += weighted * gradient.transpose();
@@ -250,6 +251,7 @@ std::vector<PairFit> PlaceSearch::fits_at(const Candidate& candidate) const {
   std::vector<PairFit> fits(pairs_.size());
   for (const Leg& leg : legs_) {
     const double residual_m = leg.length_m - offset_m(leg, candidate).norm() - candidate.place.bias_m;
+    if (residual_m > 0 && candidate.radio == Radio::kInQuestion) continue;
     fits[leg.pair].mean_m += pairs_[leg.pair].share * residual_m;
     fits[leg.pair].mean_square_m2 += pairs_[leg.pair].share * square(residual_m);
   }

@@ -34,6 +34,9 @@ struct Minima {
 // Whether a device goes to a better minimum, or only notes it among the others.
 enum class Move : std::uint8_t { kIfBetter, kNever };
 
+// If a device's ranging is in question, each of its ranges may be too long by any amount.
+enum class Radio : std::uint8_t { kSound, kInQuestion };
+
 struct PairFit;
 
 class PlaceSearch {
@@ -58,7 +61,7 @@ class PlaceSearch {
 
   // The place that the device has if its ranges that are too short for `place` are true, and `wrong` partners
   // that hold it there have forged their own places or their ranges to it.
-  Ambiguity place_if_disputes_hold(const Place& place, int wrong);
+  Ambiguity place_if_disputes_hold(const Place& place, int wrong, Radio radio);
 
  private:
   // The device and one of its partners.
@@ -80,6 +83,7 @@ class PlaceSearch {
   struct Candidate {
     Place place;
     std::optional<double> raised_m{};
+    Radio radio = Radio::kSound;
     double usual_loss = 0;     // of its ranges, by which the best is chosen
     double envelope_loss = 0;  // by which the others are ruled out
     double sky_loss = 0;
