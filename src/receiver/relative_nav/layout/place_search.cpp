@@ -134,6 +134,7 @@ Ambiguity PlaceSearch::place_if_disputes_hold(const Place& place, int wrong, Rad
   std::vector<Vec2> moves_m;
   std::vector<PairFit> undisputed = fits_at({place});
   for (const Leg& leg : legs_) {
+    if (pairs_[leg.pair].partner_is_biased && place.is_clearly_biased()) continue;
     const Vec3 away_m = offset_m(leg, {place});
     const double residual_m = leg.length_m - away_m.norm() - place.bias_m;
     if (!RangeResidual{residual_m, pairs_[leg.pair].wide_variance_m2, {}, 0}.is_too_short()) continue;

@@ -52,7 +52,7 @@ Legs legs_of(const RangeGraph& graph, const Layout& flat) {
     for (const int i : std::views::reverse(graph.at(slot))) {
       const Range& range = graph.ranges()[i];
       const int partner = range.other(slot);
-      if (!flat.places[slot].placed || !flat.places[partner].placed || taken[partner]) continue;
+      if (!flat.holds(range) || taken[partner]) continue;
       taken.set(partner);
       const Vec2 way_m = flat.places[slot].position_m - flat.places[partner].position_m;
       const Leg& leg =
