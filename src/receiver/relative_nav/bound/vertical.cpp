@@ -1,7 +1,5 @@
 #include "relative_nav/bound/vertical.h"
 
-#include <utility>
-
 #include "relative_nav/heights.h"
 #include "relative_nav/layout/consistency.h"
 #include "relative_nav/layout/paths.h"
@@ -13,31 +11,6 @@ namespace {
 constexpr double kClimbM = 0.3;
 // The deviation of a device's true height about the middle of its pool, in a venue of three floors.
 constexpr double kFloorsSigmaM = 4;
-
-// For each peer, the most that the ranges across any one cut between it and this device leave of a squared
-// height. The cuts that have the fewest short ranges are those at the gaps, where the bottleneck rises.
-BySlot<Adjustment::Level> levels_across_gaps(const LayoutTracker& tracker,
-                                             const BySlot<double>& bottleneck_m) {
-  std::vector<int> slots;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    if (tracker.layout().places[slot].placed) slots.push_back(slot);
-  }
-  std::ranges::sort(slots, {}, [&](int slot) { return bottleneck_m[slot]; });
-  BySlot<Adjustment::Level> levels;
-  Adjustment::Level most;
-  SlotSet near = SlotSet().set(kSelf);
-  double gap_m = -kUnknownReachM;
-  for (const int slot : slots) {
-    if (std::exchange(gap_m, bottleneck_m[slot]) < bottleneck_m[slot]) {
-      const Adjustment::Level cut = tracker.adjustment()->level_across(tracker.graph(), near);
-      most = {std::max(most.square_m2, cut.square_m2),
-              std::max(most.sigma_m2, std::sqrt(kRangeOverbound) * cut.sigma_m2)};
-    }
-    levels[slot] = most;
-    near.set(slot);
-  }
-  return levels;
-}
 
 }  // namespace
 
@@ -52,8 +25,6 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
   const Layout& layout = tracker.layout();
   const BySlot<double> bottleneck_m = bottlenecks_m(tracker.graph());
   const double width_m = 2 * std::sqrt(std::max(minor_variance(extent_m2(layout, true)), 1e-6));
-  const BySlot<Adjustment::Level> across =
-      tracker.fits() ? levels_across_gaps(tracker, bottleneck_m) : BySlot<Adjustment::Level>();
   const auto correction_m = [&](int slot) {
     const std::optional<double>& reading_m = estimates.survey.node(slot).height_m;
     return heights_m[slot] && reading_m ? *heights_m[slot] - *reading_m : 0;
@@ -66,15 +37,10 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     // The fit may have taken the lengthening for blocked paths, or for a bias at either end.
     const double fit_sigma_m = std::sqrt(square(tracker.noise().sigma_m(range_m)) + layout.spread_m2);
     const double bias_m = layout.places[slot].bias_m + layout.places[kSelf].bias_m;
+    const double hidden_m = std::sqrt(range_m * fit_sigma_m);
     // Across a gap of half the layout's width, a few devices can also move aside and hide all of it.
     const double absorbed_m2 = 2 * range_m < width_m ? 2 * range_m * bias_m : square(range_m + bias_m);
-    const auto height_of = [&](const Adjustment::Level& level) {
-      return Term{std::sqrt(square(shown_m) + absorbed_m2 + level.square_m2 + level.sigma_m2 / 2),
-                  level.sigma_m2 / 8};
-    };
-    Term fitted = height_of({0, 2 * range_m * fit_sigma_m});
-    if (tracker.fits() && layout.places[slot].placed && height_of(across[slot]).cost_m() < fitted.cost_m())
-      fitted = height_of(across[slot]);
+    const Term fitted{std::sqrt(square(shown_m) + absorbed_m2 + square(hidden_m)), square(hidden_m / 2)};
     // The reach is a limit that the truth can lie at, so no part of it may pass for noise.
     const Term reach{reach_of(tracker, slot, link_range_m_), 0};
     const Term& height =

@@ -18,9 +18,6 @@ constexpr double kAnyMoveM = 1e5;
 constexpr double kAnyBiasRateMS = 1e3;
 constexpr double kAnyRotationRad = 10;
 
-// Since r^2 = d^2 + h^2, a range grows by 1 / 2r for each unit of h^2.
-double level_gradient(const Range& range) { return 0.5 / std::max(range.range_m, 1.0); }
-
 }  // namespace
 
 Vec2 Lever::in(const Layout& layout) const {
@@ -61,7 +58,7 @@ Adjustment::Adjustment(const RangeGraph& graph, const Layout& layout, const Slot
     const bool joins_levels =
         hypothesis != nullptr && hypothesis->other_level[range.from] != hypothesis->other_level[range.to];
     const Row& row = rows_[i] = {misfit.gradient, misfit.height_gradient_m, scale * misfit.weight(),
-                                 misfit.residual_m, joins_levels ? level_gradient(range) : 0};
+                                 misfit.residual_m, joins_levels ? 0.5 / std::max(range.range_m, 1.0) : 0};
     if (joins_levels || layout.doubts_heights || layout.places[range.from].suspect() ||
         layout.places[range.to].suspect()) {
       Terms terms;
@@ -257,26 +254,6 @@ Vec2 Adjustment::gain(const Response& response, const RangeGraph& graph, std::si
     sum += term.value * response.columns.row(term.column);
   }
   return rows_[range].weight * sum;
-}
-
-// The new unknown's Schur complement.
-Adjustment::Level Adjustment::level_across(const RangeGraph& graph, const SlotSet& side) const {
-  Eigen::VectorXd shared = Eigen::VectorXd::Zero(columns_.excess + 1);
-  double information = 0;
-  double right = 0;
-  for (std::size_t i = 0; i < rows_.size(); ++i) {
-    const Range& range = graph.ranges()[i];
-    if (side[range.from] == side[range.to] || !uses(i)) continue;
-    const double weighted = rows_[i].weight * level_gradient(range);
-    information += weighted * level_gradient(range);
-    right += weighted * rows_[i].residual_m;
-    Terms terms;
-    for (const Term& term : std::span(terms).first(terms_of(range, rows_[i], terms)))
-      shared[term.column] += weighted * term.value;
-  }
-  const Eigen::VectorXd absorbed = normals_.solve(shared);
-  information = std::max(information - absorbed.dot(shared), std::pow(kAnyMoveM, -4));
-  return {(right - absorbed.dot(normals_.right())) / information, 1 / std::sqrt(information)};
 }
 
 Vec2 Adjustment::bias_covariance_m2(const Response& response, int slot) const {

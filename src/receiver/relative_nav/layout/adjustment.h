@@ -80,14 +80,6 @@ class Adjustment {
     return {response.dot(normals_.right()), response[columns_.bias[slot]]};
   }
 
-  // The square of a difference in height between some devices and the rest, as the ranges across that cut
-  // show it after the places have taken up what they can.
-  struct Level {
-    double square_m2 = 0;
-    double sigma_m2 = 0;
-  };
-  Level level_across(const RangeGraph& graph, const SlotSet& side) const;
-
   // The variance of each range as it was weighed.
   double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
   double residual_m(std::size_t range) const { return rows_[range].residual_m; }
