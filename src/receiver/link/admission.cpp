@@ -114,7 +114,7 @@ bool Admission::is_usable(Contact& contact, const Opened& opened, LocalNs now) {
     ++count;
     return false;
   };
-  if (opened.header.cast == Cast::kUnicast && contact.granted.highest(now) == 0)
+  if (opened.header.cast == Cast::kUnicast && contact.held_grant(now) == 0)
     return refuse(end_.counters.over_limit);
   if (!contact.group.joined || !opened.message) return true;
   const std::size_t hash = hash_of(*opened.message, opened.header.second);
@@ -149,7 +149,7 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     if (header.terms.ranging == 0) discovery_.hear_newcomer();
     if (contact->group.joined && header.terms.demand > 0) multicast_.take_terms(*contact, header, now.local);
   } else {
-    const int granted = contact->granted.highest(now.local);
+    const int granted = contact->held_grant(now.local);
     if (granted == 0 || bytes > granted + kGrowthBytes)
       end_.budget.charge(now.local, static_cast<int>(kUnaskedWeight * (bytes - granted)));
     // Datagrams wait while the process is paused. Otherwise an old stamp only shows that a clock is wrong.

@@ -8,7 +8,6 @@
 
 namespace canopy::link {
 
-inline LocalNs to_ns(double seconds) { return static_cast<LocalNs>(seconds * kNsPerSecond); }
 inline std::uint32_t stamp(const LinkTime& now) { return static_cast<std::uint32_t>(now.gps.seconds); }
 // How far two devices' ideas of the time may differ.
 inline double doubt_s(const LinkTime& now) {

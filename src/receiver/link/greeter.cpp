@@ -148,11 +148,12 @@ void Greeter::answer(const LinkTime& now) {
           contact->chosen && contact->terms.hearing && contact->told.hearing && contact->told.grant > 0;
       if (knows && now.local - contact->sent_at < kRoundTripNs) {
         contact->owed_answer = false;
-      } else {
+      } else if (wanted || unicast_.channel().is_idle(now.local)) {
         send(*contact, wanted, now);
       }
     } else if (renewing && (contact->terms.hearing || contact->terms.grant > 0)) {
-      const LocalNs period = contact->sent_message ? kLateMessageNs : kGreetingPeriodNs;
+      const LocalNs period =
+          (contact->sent_message ? kLateMessageNs : kGreetingPeriodNs) + lease_ns(contact->told) - kLeaseNs;
       if (now.local - contact->sent_at >= period) send(*contact, true, now);
     }
   }
@@ -194,7 +195,7 @@ void Greeter::probe(const LinkTime& now) {
   probes_.refill(now.local, rate, std::max(rate, 1.0));
   if (probes_.available() == 0) return;
   for (Contact* contact : roster.probe_targets(now.local, probes_.available())) {
-    if (!send(*contact, true, now)) break;
+    if (!unicast_.channel().is_idle(now.local) || !send(*contact, true, now)) break;
     probes_.take();
     contact->next_probe =
         now.local + to_ns(contact->unanswered == 0 ? 1 : std::max(spread_s(kMostProbers), 1.0));

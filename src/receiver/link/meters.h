@@ -11,6 +11,8 @@ namespace canopy::link {
 
 inline constexpr LocalNs kLongAgo = std::numeric_limits<LocalNs>::min() / 2;
 
+inline LocalNs to_ns(double seconds) { return static_cast<LocalNs>(seconds * kNsPerSecond); }
+
 // Bytes by the time of their use. Past N entries the oldest is merged into the next, which errs on the safe
 // side.
 template <std::size_t N>
@@ -55,9 +57,12 @@ class RecentPeaks {
     peaks_[second_ % N] = std::max(peaks_[second_ % N], value);
   }
 
-  int highest(LocalNs now) {
+  // Of the last `seconds`.
+  int highest(LocalNs now, int seconds = N) {
     note(now, 0);
-    return std::ranges::max(peaks_);
+    int peak = 0;
+    for (int age = 0; age < seconds; ++age) peak = std::max(peak, peaks_[(second_ + N - age) % N]);
+    return peak;
   }
 
   int sum(LocalNs now) {

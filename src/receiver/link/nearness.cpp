@@ -5,7 +5,6 @@
 namespace canopy::link {
 namespace {
 
-constexpr std::size_t kNeighboursPerWrong = 5;
 // The nearest neighbours get this share of the places. The rest go by lot, so that a small group beside a
 // crowd is still taken by the crowd's devices, which it needs for their signal and for its rotation.
 constexpr double kNearShare = 0.5;

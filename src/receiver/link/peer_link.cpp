@@ -113,7 +113,7 @@ void PeerLink::State::plan(const LinkTime& now) {
 
 void PeerLink::State::plan_search(LocalNs now) {
   const double by_budget = kSearchShare * end.budget.capacity() / (2 * ask_bytes());
-  const double turn_s = unicast.turn_s(ask_bytes());
+  const double turn_s = unicast.channel().turn_s(ask_bytes());
   search.update(now, end.roster.listed(), places(),
                 turn_s > 0 ? std::min(by_budget, kSearchShare / turn_s) : by_budget);
 }
@@ -243,8 +243,8 @@ void PeerLink::publish_to(const Message& message, const LinkTime& now, std::span
   state_->end.network.flush();
 }
 
-double PeerLink::round_s() const { return state_->unicast.round_s(); }
-void PeerLink::set_longest_round(double seconds) { state_->unicast.set_longest_round(seconds); }
+double PeerLink::round_s() const { return state_->unicast.channel().round_s(); }
+void PeerLink::set_needs(const SharedChannel::Needs& needs) { state_->unicast.channel().set_needs(needs); }
 
 void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalNs until) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;

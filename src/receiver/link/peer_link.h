@@ -8,6 +8,7 @@
 #include "hal/network.h"
 #include "link/identity/keys.h"
 #include "link/sample.h"
+#include "link/shared_channel.h"
 
 namespace canopy::link {
 
@@ -56,11 +57,11 @@ class PeerLink {
   // Sends a message with a grid early to those of `peers`, sorted by id, that are served by unicast.
   void publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers);
 
-  // On a shared channel, unicasts leave one after another. A round is one message to every peer.
+  // On a shared channel, unicasts leave one after another. A round is the messages of one second.
   // The time that a round takes, or 0 if messages do not wait for each other.
   double round_s() const;
-  // The link takes no more peers than a round of this length can serve.
-  void set_longest_round(double seconds);
+  // The link takes as many peers as a round can serve, or more in rotation if those are too few.
+  void set_needs(const SharedChannel::Needs& needs);
   // Begins or continues a round, for a message with a grid. Sends to as many of the peers that still lack a
   // grid of its epoch as keep the channel busy until `until`.
   void publish_until(const Message& message, const LinkTime& now, LocalNs until);

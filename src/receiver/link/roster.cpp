@@ -96,7 +96,7 @@ void Roster::forget(LocalNs now, LocalNs heard_before) {
   for (auto entry = contacts_.begin(); entry != contacts_.end();) {
     Contact& contact = entry->second;
     const bool idle = !contact.listed && !contact.is_served() && !contact.group.joined &&
-                      contact.heard_at < heard_before && contact.granted.highest(now) == 0;
+                      contact.heard_at < heard_before && contact.held_grant(now) == 0;
     entry = idle ? contacts_.erase(entry) : std::next(entry);
   }
 }
@@ -230,7 +230,7 @@ int Roster::granted_total(LocalNs now) {
     // another.
     const bool spoke_last = contact.sent_at > contact.heard_at;
     if (!(spoke_last ? contact.told.wanted : contact.terms.wanted)) contact.granted = {};
-    if (now - contact.sent_at < 2 * kLeaseNs) total += contact.granted.highest(now);
+    total += contact.held_grant(now);
   }
   return total;
 }

@@ -13,6 +13,14 @@ namespace canopy::link {
 inline constexpr int kLeastUnicastDemand = 148;
 // Terms hold this long after they arrive: two lost messages in a row break nothing.
 inline constexpr LocalNs kLeaseNs = 3300 * kNsPerMs;
+// The terms of a sender that serves its peers in rotation hold this many seconds longer.
+inline constexpr int kRotationLeaseS = 3;
+inline LocalNs lease_ns(const Terms& terms) {
+  return kLeaseNs + (terms.rotates ? kRotationLeaseS * kNsPerSecond : 0);
+}
+// A grant is reserved for its lease and the time that it takes to arrive.
+inline constexpr int kReservedS = 5;
+inline constexpr std::size_t kNeighboursPerWrong = 5;
 // The envelope covers a device under a repeater once it has this many neighbours, or witnesses.
 inline constexpr std::size_t kCrowd = 10;
 inline constexpr double kSenderBurst = 12;
@@ -84,8 +92,9 @@ struct Contact {
   LocalNs sent_at = kLongAgo;
   Terms told;                 // the terms last sent to it
   bool sent_message = false;  // the last datagram to it was more than a greeting
-  RecentPeaks<5> granted;     // a grant is reserved for the lease and the time that it takes to arrive
-  ByteMeter<12> used;         // of its grant
+  RecentPeaks<kReservedS + kRotationLeaseS> granted;
+  LocalNs rotated_at = kLongAgo;      // when it was last given the longer lease
+  ByteMeter<12> used;                 // of its grant
   std::optional<Epoch> served_early;  // the last epoch in which it had its turn before the end of the round
   int unanswered = 0;                 // probes
   LocalNs next_probe = kLongAgo;
@@ -93,6 +102,11 @@ struct Contact {
   bool willing(LocalNs now) const { return listed && terms.wanted && now < terms_until; }
   // Lower is better. A present peer is favoured, except among the preferred, whose order already favours it.
   int standing(bool is_present) const { return rank + (is_present || is_preferred ? 0 : kIncumbentBonus); }
+  // The highest grant that it may still hold.
+  int held_grant(LocalNs now) {
+    constexpr int kLongestS = kReservedS + kRotationLeaseS;
+    return granted.highest(now, now - rotated_at < kLongestS * kNsPerSecond ? kLongestS : kReservedS);
+  }
   bool is_served() const { return chosen || is_guest; }
   // Of one that is not willing: it has not refused, but neither does it answer.
   bool silent() const { return unanswered > 0 || terms.wanted; }

@@ -6,6 +6,8 @@ namespace {
 // Just under five seconds, so that a steady message a second counts five times despite jitter.
 constexpr LocalNs kLeastWindowNs = 4930 * kNsPerMs;
 constexpr double kSignalTimeLimitS = 0.004;
+// A message is sent less than this long after the end of its epoch.
+constexpr double kLatestRoundS = 0.15;
 constexpr int kMaxExtraGrant = 160;
 
 }  // namespace
@@ -18,7 +20,7 @@ void Unicast::take_terms(Contact& contact, const Header& header, double overdue_
   contact.deaf_since = terms.hearing ? std::nullopt : std::optional(contact.deaf_since.value_or(now));
   contact.terms = terms;
   contact.terms_counter = header.counter;
-  contact.terms_until = now + kLeaseNs - to_ns(overdue_s);
+  contact.terms_until = now + lease_ns(terms) - to_ns(overdue_s);
 }
 
 void Unicast::allow(const Allowance& allowance) {
@@ -27,25 +29,19 @@ void Unicast::allow(const Allowance& allowance) {
   plan_is_old_ = true;
 }
 
-// On a shared channel, every neighbour may send once before each of this device's datagrams.
-double Unicast::turn_s(int bytes) const {
-  return static_cast<double>(end_.roster.listed().size() + 1) * end_.offer.air_s(bytes);
-}
-
-std::size_t Unicast::most_peers() const {
-  const double turn = turn_s(demand_);
-  if (turn == 0) return allowance_.peers;
-  return std::min(allowance_.peers, static_cast<std::size_t>(std::max(longest_round_s_ / turn, 1.0)));
-}
-
 bool Unicast::plan(LocalNs now) {
   if (!plan_is_old_ && now - planned_at_ < kNsPerSecond) return false;
   planned_at_ = now;
+  const auto update_channel = [&] {
+    channel_.update(end_.offer, end_.roster.listed().size(), demand_, served());
+  };
+  update_channel();
   const std::size_t guests = end_.roster.guests().size();
   end_.roster.choose(now, {.bytes_s = allowance_.bytes_s,
                            .peers = most_peers(),
                            .own_demand = demand_,
                            .greeting_bytes = end_.wire_bytes(Cast::kUnicast, 0)});
+  update_channel();
   // The next plan makes room for new guests.
   plan_is_old_ = end_.roster.guests().size() > guests;
   granted_total_ = end_.roster.granted_total(now);
@@ -68,8 +64,8 @@ void Unicast::offer(std::size_t body_bytes, LocalNs now) {
 int Unicast::grant_for(Contact& contact, LocalNs now) const {
   if (contact.is_guest) return 0;
   // A grant that is not heard cannot be used, and would keep room from peers that do hear.
-  if (contact.willing(now) && now - contact.deaf_since.value_or(now) > kLeaseNs) return 0;
-  const int held = contact.granted.highest(now);
+  if (contact.willing(now) && now - contact.deaf_since.value_or(now) > lease_ns(contact.told)) return 0;
+  const int held = contact.held_grant(now);
   int free = std::min(allowance_.bytes_s, end_.budget.capacity() - end_.budget.subscribed()) - load();
   // A probe's grant comes from places that are still empty, and leaves room to send to them too.
   if (!contact.chosen) free = std::min(free - demand_, allowance_.bytes_s / 2 - granted_total_);
@@ -101,10 +97,10 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
   room_ -= bytes;
   end_.budget.charge(now.local, bytes);
   if (!body.empty()) contact.used.add(now.local, bytes);
-  air_free_at_ = std::max(air_free_at_, now.local) + to_ns(turn_s(bytes));
+  channel_.note_sent(bytes, body.empty() ? std::nullopt : std::optional(round_epoch_), now.local);
 
   const int links = std::max(static_cast<int>(served() + end_.roster.subscriptions().size()), 1);
-  const bool hears = now.local - contact.heard_at < kLeaseNs;
+  const bool hears = now.local - contact.heard_at < lease_ns(contact.terms);
   const Terms terms{.wanted = wanted,
                     .hearing = hears,
                     .rank = contact.rank,
@@ -112,10 +108,12 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
                     .grant = wanted ? grant_for(contact, now.local) : 0,
                     .ranging = (end_.budget.rangings_per_second() * kRangingSteps + links - 1) / links,
                     .multicasting = allowance_.multicasting,
+                    .rotates = wanted && channel_.rotates(),
                     .warns = !hears && end_.roster.listed().size() >= kCrowd};
-  granted_total_ += std::max(terms.grant - contact.granted.highest(now.local), 0);
+  granted_total_ += std::max(terms.grant - contact.held_grant(now.local), 0);
   end_.budget.note_granted(now.local, granted_total_);
   contact.granted.note(now.local, terms.grant);
+  if (terms.rotates) contact.rotated_at = now.local;
   contact.told = terms;
   contact.sent_at = now.local;
   contact.sent_message = !body.empty();
@@ -133,10 +131,11 @@ bool Unicast::send(Contact& contact, bool wanted, ByteView body, const LinkTime&
 std::vector<Contact*> Unicast::unserved(std::optional<Epoch> epoch) const {
   std::vector<Contact*> peers;
   for (const std::span<Contact* const> contacts : {end_.roster.chosen(), end_.roster.guests()}) {
-    std::ranges::copy_if(contacts, std::back_inserter(peers),
-                         [&](const Contact* contact) { return !epoch || contact->served_early != epoch; });
+    std::ranges::copy_if(contacts, std::back_inserter(peers), [&](const Contact* contact) {
+      return (!epoch || contact->served_early != epoch) && channel_.is_due(contact->id, round_epoch_);
+    });
   }
-  if (round_s() > 0) {
+  if (channel_.round_s() > 0) {
     std::ranges::sort(peers, {}, [&](const Contact* contact) {
       return ring_position(contact->id ^ ring_position(end_.self));
     });
@@ -158,10 +157,11 @@ void Unicast::serve(Contact& contact, std::span<const Bytes> bodies, const LinkT
 }
 
 void Unicast::publish_until(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now, LocalNs until) {
-  if (round_s() == 0) return;
+  if (channel_.round_s() == 0) return;
+  round_epoch_ = epoch;
   begin_sends(now, true);
   for (Contact* contact : unserved(epoch)) {
-    if (std::max(air_free_at_, now.local) >= until) return;
+    if (channel_.free_at(now.local) >= until) return;
     contact->served_early = epoch;
     serve(*contact, bodies, now);
   }
@@ -169,6 +169,7 @@ void Unicast::publish_until(std::span<const Bytes> bodies, Epoch epoch, const Li
 
 void Unicast::publish_to(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now,
                          std::span<const DeviceId> peers) {
+  round_epoch_ = epoch;
   begin_sends(now, true);
   for (Contact* contact : unserved(epoch)) {
     if (!std::ranges::binary_search(peers, contact->id)) continue;
@@ -178,6 +179,7 @@ void Unicast::publish_to(std::span<const Bytes> bodies, Epoch epoch, const LinkT
 }
 
 void Unicast::publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now) {
+  round_epoch_ = epoch.value_or((now.gps - kLatestRoundS).seconds);
   begin_sends(now, epoch.has_value());
   for (Contact* contact : unserved(epoch)) serve(*contact, bodies, now);
 }

@@ -4,6 +4,7 @@
 
 #include "link/demand.h"
 #include "link/endpoint.h"
+#include "link/shared_channel.h"
 
 namespace canopy::link {
 
@@ -38,12 +39,11 @@ class Unicast {
   // Each peer gets the first of `bodies` that its grant covers. `epoch` is that of their grid, if they have
   // one.
   void publish(std::span<const Bytes> bodies, std::optional<Epoch> epoch, const LinkTime& now);
-  // These four are those of PeerLink.
+  // These two are those of PeerLink.
   void publish_to(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now,
                   std::span<const DeviceId> peers);
   void publish_until(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now, LocalNs until);
-  double round_s() const { return static_cast<double>(served()) * turn_s(demand_); }
-  void set_longest_round(double seconds) { longest_round_s_ = seconds; }
+  SharedChannel& channel() { return channel_; }
 
   // The bytes a second that its links take, both ways.
   int load() const { return static_cast<int>(served()) * demand_ + granted_total_; }
@@ -51,15 +51,13 @@ class Unicast {
   // too.
   std::size_t budget_places() const { return std::max(allowance_.bytes_s, 0) / (2 * demand_); }
   std::size_t places() const { return std::min(budget_places(), most_peers()); }
-  // The time for which a datagram waits for a shared channel.
-  double turn_s(int bytes) const;
   bool is_multicasting() const { return allowance_.multicasting; }
   // Two that both have multicast need no link.
   bool is_needless(const Terms& terms) const { return terms.multicasting && allowance_.multicasting; }
 
  private:
   std::size_t served() const { return end_.roster.chosen().size() + end_.roster.guests().size(); }
-  std::size_t most_peers() const;
+  std::size_t most_peers() const { return std::min(allowance_.peers, channel_.most_peers()); }
   int grant_for(Contact& contact, LocalNs now) const;
   void begin_sends(const LinkTime& now, bool has_grid);
   bool send(Contact& contact, bool wanted, ByteView body, const LinkTime& now);
@@ -76,10 +74,9 @@ class Unicast {
   // For this step's sends.
   int room_ = 0;
   LocalNs window_start_ = 0;
+  Epoch round_epoch_ = 0;
 
-  // A device that sends one grid an epoch can end its window about this much earlier for the round.
-  double longest_round_s_ = 0.35;
-  LocalNs air_free_at_ = kLongAgo;  // when all that was sent will have left a shared channel
+  SharedChannel channel_;
 
   bool plan_is_old_ = true;
   LocalNs planned_at_ = kLongAgo;

@@ -14,7 +14,7 @@ constexpr std::size_t kMulticastTermsBytes = 3;
 constexpr std::size_t kMaxFieldBytes = 255;
 
 constexpr unsigned kCounterBits = 23;
-constexpr unsigned kRankBits = 4;
+constexpr unsigned kRankBits = 3;
 constexpr unsigned kRangingBits = 5;
 constexpr unsigned kRateBits = 8;
 constexpr unsigned kFractionBits = 7;
@@ -94,8 +94,8 @@ std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
 
 void put_unicast_terms(BitWriter& out, const Header& header) {
   const Terms& terms = header.terms;
-  for (const bool flag : {terms.wanted, terms.hearing, terms.multicasting, header.challenge.has_value(),
-                          header.echo.has_value()}) {
+  for (const bool flag : {terms.wanted, terms.hearing, terms.multicasting, terms.rotates,
+                          header.challenge.has_value(), header.echo.has_value()}) {
     out.put_flag(flag);
   }
   out.put(std::clamp(terms.rank, 0, kMaxRank) / kRankStep, kRankBits);
@@ -106,7 +106,8 @@ void put_unicast_terms(BitWriter& out, const Header& header) {
 
 void get_unicast_terms(BitReader& in, Header& header) {
   Terms& terms = header.terms;
-  for (bool* flag : {&terms.wanted, &terms.hearing, &terms.multicasting}) *flag = in.get_flag();
+  for (bool* flag : {&terms.wanted, &terms.hearing, &terms.multicasting, &terms.rotates})
+    *flag = in.get_flag();
   const bool has_challenge = in.get_flag();
   const bool has_echo = in.get_flag();
   terms.rank = static_cast<int>(in.get(kRankBits)) * kRankStep;

@@ -7,8 +7,8 @@
 namespace canopy::link {
 
 // A datagram states a rank rounded down to this step.
-inline constexpr int kRankStep = 4;
-inline constexpr int kMaxRank = 15 * kRankStep;
+inline constexpr int kRankStep = 8;
+inline constexpr int kMaxRank = 7 * kRankStep;
 inline constexpr int kRateStepBytes = 4;
 inline constexpr int kMaxRateBytes = 255 * kRateStepBytes;
 inline constexpr int kRangingSteps = 32;  // in one exchange a second
@@ -34,6 +34,7 @@ struct Terms {
   // number.
   int ranging = 0;
   bool multicasting = false;  // multicast works for it
+  bool rotates = false;       // it serves its peers in rotation, so these terms hold longer
   bool has_signal = false;    // its own grids show signal
   // To a peer: it was in a small group, and may just have met a crowd. To one that it does not hear: it is in
   // a crowd.

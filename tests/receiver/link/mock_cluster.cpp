@@ -117,6 +117,7 @@ void MockCluster::step(Node& node) {
     node.link->set_neighbours(neighbours);
   }
   node.link->set_budget(node.kbit_s);
+  node.link->set_needs(needs);
 
   const LinkTime now = time_of(node);
   for (const Received& received : node.link->poll(now)) {

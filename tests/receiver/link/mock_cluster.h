@@ -80,6 +80,7 @@ class MockCluster {
   bool has_signal_time = true;
   bool filters_multicast = false;
   bool knows_distances = false;  // every link is told those of all its neighbours
+  SharedChannel::Needs needs;
   double ranging_reach_m = 45;
   std::function<Keyring(DeviceId)> keyring_of = certified;
   double loss = 0.02;
