@@ -12,6 +12,13 @@ constexpr double kNeededWitnesses = 5.5;
 // A signal that may be unseen is an upper limit, which needs no room for noise. Nine witnesses' worth of it
 // stay just under the number that is needed.
 constexpr double kUnseenWeight = 0.6;
+// A grid shows the mean power of all satellites, so a witness that sees a third of the sky shows only this
+// share. One that shows as much may be a whole witness. It is also at least 0.4 of one, so those that make up
+// the needed number are the three that allow a wider bound.
+constexpr double kClearShown = 0.25;
+constexpr double kClearWeight = 0.75;
+// Neighbours under 5 dB-Hz are no witnesses however many they are, and mostly show less than this.
+constexpr double kFaintestShown = 0.08;
 // In a small sample of a crowd, one peer who disagrees stands for many.
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
@@ -28,13 +35,18 @@ constexpr double kLostChance = 0.003;
 constexpr double kSilenceChance = 1e-5;
 // A longer gap between two messages was an outage, and says nothing of the loss.
 constexpr int kLongestGapEpochs = 6;
+// The first inquiry, stretched by the envelope's loss of 60%: the time in which a witness is heard once.
+constexpr double kLossyInquiryEpochs = kFirstInquiryEpochs / 0.4;
 constexpr double kLossMemory = 0.9;
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
 
+// How much of a witness a neighbour may be, on the scale of kNeededWitnesses.
 double possible(const NeighbourRecord& record) {
-  return std::max(record.held(), kUnseenWeight * record.unseen());
+  const double clear =
+      std::clamp((record.held() - kFaintestShown) / (kClearShown - kFaintestShown), 0.0, 1.0);
+  return std::max({record.held(), kClearWeight * clear, kUnseenWeight * record.unseen()});
 }
 
 // Adds a neighbour that is heard. On a late link a message comes in time by chance, so while `is_any_late`
@@ -127,7 +139,7 @@ double Census::count_unlucky() {
   double unlucky = 0;
   for (const auto& [id, neighbour] : neighbours_) {
     const NeighbourRecord& record = neighbour.record;
-    const bool is_overdue = !record.silent_epochs() && neighbour.known_epochs >= kFirstInquiryEpochs;
+    const bool is_overdue = !record.silent_epochs() && neighbour.known_epochs > kLossyInquiryEpochs;
     if (!record.is_heard() && !is_overdue) unlucky += possible(record);
   }
   return unlucky;

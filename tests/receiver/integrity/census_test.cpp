@@ -114,6 +114,13 @@ TEST(Census, WitnessesThatLoseTheirSignalHaveTimeToFindItAgain) {
   EXPECT_FALSE(run_census(census, 6, {}).can_object());
 }
 
+TEST(Census, WitnessesMayShowOnlyAThirdOfTheirPower) {
+  Census narrow_sky;
+  EXPECT_TRUE(run_census(narrow_sky, 40, {.count = 10, .cn0_hz = 3}).can_object());
+  Census under_five_dbhz;
+  EXPECT_FALSE(run_census(under_five_dbhz, 40, {.count = 40, .cn0_hz = 1.6}).can_object());
+}
+
 TEST(Census, NeighboursOnLateLinksAreNoWitnesses) {
   Census census;
   EXPECT_TRUE(run_census(census, 30, {.cn0_hz = 30, .transit_s = 0.7}).are_heard());
