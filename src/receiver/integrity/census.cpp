@@ -12,13 +12,16 @@ constexpr double kNeededWitnesses = 5.5;
 // A signal that may be unseen is an upper limit, which needs no room for noise. Nine witnesses' worth of it
 // stay just under the number that is needed.
 constexpr double kUnseenWeight = 0.6;
-// A grid shows the mean power of all satellites, so a witness that sees a third of the sky shows only this
-// share. One that shows as much may be a whole witness. It is also at least 0.4 of one, so those that make up
-// the needed number are the three that allow a wider bound.
-constexpr double kClearShown = 0.25;
-constexpr double kClearWeight = 0.75;
-// Neighbours under 5 dB-Hz are no witnesses however many they are, and mostly show less than this.
-constexpr double kFaintestShown = 0.08;
+// A grid shows the mean power of all satellites, so a witness that sees a third of the sky shows only about
+// 0.25 of its power. A neighbour that shows as much may therefore be a whole witness. Its weight rises
+// between these points. It starts above what most neighbours under 5 dB-Hz show, since they are no witnesses
+// however many they are. It stays low enough that the needed number takes the three witnesses that allow a
+// wider bound.
+struct Weight {
+  double shown;
+  double weight;
+};
+constexpr std::array<Weight, 3> kWeights{{{0.08, 0}, {0.25, 0.75}, {0.45, 1}}};
 // In a small sample of a crowd, one peer who disagrees stands for many.
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
@@ -44,15 +47,19 @@ double real(std::size_t count) { return static_cast<double>(count); }
 
 // How much of a witness a neighbour may be, on the scale of kNeededWitnesses.
 double possible(const NeighbourRecord& record) {
-  const double clear =
-      std::clamp((record.held() - kFaintestShown) / (kClearShown - kFaintestShown), 0.0, 1.0);
-  return std::max({record.held(), kClearWeight * clear, kUnseenWeight * record.unseen()});
+  double weight = 0;
+  for (std::size_t i = 1; i < kWeights.size(); ++i) {
+    const auto [from, to] = std::pair(kWeights[i - 1], kWeights[i]);
+    weight += (to.weight - from.weight) *
+              std::clamp((record.held() - from.shown) / (to.shown - from.shown), 0.0, 1.0);
+  }
+  return std::max({record.held(), weight, kUnseenWeight * record.unseen()});
 }
 
 // Adds a neighbour that is heard. On a late link a message comes in time by chance, so while `is_any_late`
 // it takes more than one to show a quick link.
-void add_heard(const NeighbourRecord& record, bool is_any_late, bool knows_time, Witnesses& witnesses) {
-  const NeighbourRecord::Link link = record.link(knows_time);
+void add_heard(const NeighbourRecord& record, bool is_any_late, Witnesses& witnesses) {
+  const NeighbourRecord::Link link = record.link();
   if (link == NeighbourRecord::Link::kLate) {
     ++witnesses.late;
     return;
@@ -91,9 +98,9 @@ void Census::hear(const link::Received& received) {
   record.hear(received);
 }
 
-void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz) {
+void Census::measure(DeviceId peer, double cn0_hz, double sigma_hz, bool knows_time) {
   if (const auto found = neighbours_.find(peer); found != neighbours_.end())
-    found->second.record.measure(cn0_hz, sigma_hz);
+    found->second.record.measure(cn0_hz, sigma_hz, knows_time);
 }
 
 std::vector<DeviceId> Census::neighbours() const {
@@ -166,10 +173,11 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
       (own.velocity_m_s - std::exchange(velocity_m_s_, own.velocity_m_s)).norm() < kSteadyMS;
   guiding_epochs_ = own.has_signal && is_steady ? std::min(guiding_epochs_ + 1, kGuidingEpochs) : 0;
   for (auto& [id, neighbour] : neighbours_) {
+    if (!own.knows_time) neighbour.record.doubt_clock();
     if (neighbour.record.is_heard()) {
       ++heard;
       voices += neighbour.was_heard ? 0 : 1;
-      add_heard(neighbour.record, is_any_late, own.knows_time, witnesses);
+      add_heard(neighbour.record, is_any_late, witnesses);
     } else {
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;

@@ -45,7 +45,7 @@ class Census {
   // A datagram without a message has come from anyone.
   void hear_greeting() { is_greeted_ = true; }
   // Its grid has this mean C/N0, in Hz, where its sender looked.
-  void measure(DeviceId peer, double cn0_hz, double sigma_hz);
+  void measure(DeviceId peer, double cn0_hz, double sigma_hz, bool knows_time);
 
   // Ends an epoch, on a link with this budget.
   Witnesses count(double link_kbit_s, const link::Sample& sample, const OwnState& own);

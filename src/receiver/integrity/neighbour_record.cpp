@@ -21,13 +21,16 @@ void NeighbourRecord::hear(const link::Received& received) {
     ++now.timely;
     return;
   }
-  ++now.late;
-  // Only a device that knows the time names its grid.
-  if (received.message.grid && (now.dated++ == 0 || received.least_transit_s < now.least_transit_s))
+  if (now.late++ == 0 || received.least_transit_s < now.least_transit_s)
     now.least_transit_s = received.least_transit_s;
 }
 
-void NeighbourRecord::measure(double cn0_hz, double sigma_hz) {
+void NeighbourRecord::doubt_clock() {
+  for (Arrivals& arrivals : arrivals_) arrivals.is_dated = false;
+}
+
+void NeighbourRecord::measure(double cn0_hz, double sigma_hz, bool knows_time) {
+  arrivals_.front().is_dated = knows_time;
   // A change that noise cannot explain starts the mean again.
   const bool has_changed = std::abs(cn0_hz - cn0_hz_) > kSureSigmas * sigma_hz;
   grids_ = has_changed ? 1 : std::min(grids_ + 1, kMemoryGrids);
@@ -68,15 +71,17 @@ bool NeighbourRecord::is_steadily_timely() const { return count(&Arrivals::timel
 // A witness's link has been quick for the last 4 s, so one late message that was sent within them excludes
 // its sender. So do late messages that outnumber the timely ones, since a link that has recovered delivers
 // new messages faster than the old ones that are still on their way.
-NeighbourRecord::Link NeighbourRecord::link(bool knows_time) const {
+NeighbourRecord::Link NeighbourRecord::link() const {
   if (!seems_late()) return Link::kTimely;
-  bool is_late = count(&Arrivals::dated) > count(&Arrivals::timely);
+  int proven = 0;
   for (std::size_t age = 0; age < arrivals_.size(); ++age) {
+    const Arrivals& arrivals = arrivals_[age];
+    if (!arrivals.is_dated || arrivals.late == 0) continue;
     // The message may have been sent up to a second before its least transit says.
-    const double sent_ago_s = static_cast<double>(age) + arrivals_[age].least_transit_s + 1;
-    is_late = is_late || (arrivals_[age].dated > 0 && sent_ago_s <= kEnvelope.witness_s);
+    if (static_cast<double>(age) + arrivals.least_transit_s + 1 <= kEnvelope.witness_s) return Link::kLate;
+    proven += arrivals.late;
   }
-  return is_late && knows_time ? Link::kLate : Link::kDoubtful;
+  return proven > count(&Arrivals::timely) ? Link::kLate : Link::kDoubtful;
 }
 
 }  // namespace canopy::integrity

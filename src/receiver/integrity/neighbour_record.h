@@ -23,8 +23,11 @@ struct OwnState {
 class NeighbourRecord {
  public:
   void hear(const link::Received& received);
-  // Its grid has this mean C/N0, in Hz, where it looked.
-  void measure(double cn0_hz, double sigma_hz);
+  // Its grid has this mean C/N0, in Hz, where it looked. The stamps of this epoch's messages are good if it
+  // `knows_time`.
+  void measure(double cn0_hz, double sigma_hz, bool knows_time);
+  // This device does not know the time, so no message that it has timed so far proves anything.
+  void doubt_clock();
   // Ends an epoch. `is_guided` if this device has shown its neighbours where to look for long enough that a
   // witness would have followed.
   void end_epoch(bool is_guided);
@@ -47,7 +50,7 @@ class NeighbourRecord {
     kDoubtful,  // some messages seem late, or the clocks that say so may be wrong
     kLate,      // its messages take longer than a witness's may
   };
-  Link link(bool knows_time) const;
+  Link link() const;
   // Whether any of its latest messages seemed late.
   bool seems_late() const;
   // Whether enough of them came in time that chance does not explain it on a late link.
@@ -58,8 +61,8 @@ class NeighbourRecord {
   struct Arrivals {
     int timely = 0;
     int late = 0;                // by the sender's stamp and this device's clock
-    int dated = 0;               // those of the late whose sender knew the time
-    double least_transit_s = 0;  // of the quickest of the dated
+    double least_transit_s = 0;  // of the quickest of the late
+    bool is_dated = false;       // both clocks knew the time
   };
   int count(int Arrivals::*kind) const;
 

@@ -10,6 +10,10 @@ constexpr double kSenderDatagramsPerSecond = 6;
 constexpr double kMostDoubtS = 1;
 // A datagram that seems to have travelled longer than this may come from a clock that is behind.
 constexpr double kLongestTransitS = 1;
+// Two devices that know the time agree within this, but for a step of an oscillator that is too small a share
+// of the assistance's limit to show.
+constexpr double kKnownTimeS = 0.025;
+constexpr double kHiddenStepShare = 0.15;
 // An unlisted device that has been silent for this long may have left and come back.
 constexpr LocalNs kComebackNs = 60 * kNsPerSecond;
 // One peer's warnings count this seldom, so that a forger cannot keep a small group in doubt.
@@ -164,7 +168,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   contact->message_at = now.local;
   ++end_.counters.accepted;
   // A unicast is stamped with its second alone, and any datagram may have waited since the last poll.
-  const double least_transit_s = age_s(header, now) - (header.cast == Cast::kUnicast ? 1 : 0) - waited_s;
+  const double least_transit_s = age_s(header, now) - (header.cast == Cast::kUnicast ? 1 : 0) - waited_s -
+                                 kKnownTimeS - kHiddenStepShare * doubt_s(now);
   return Received{header.from, std::move(*opened->message), least_transit_s};
 }
 

@@ -93,7 +93,8 @@ void Monitor::count_witnesses(const Observation& observation) {
   const relative_nav::Neighbourhood& neighbourhood = observation.neighbourhood;
   for (const NamedGrid* peer : peers) {
     const Strength strength = strength_of(peer->grid);
-    census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz);
+    const bool knows_time = !peer->provisional && peer->grid.time.status != TimeStatus::kDoubted;
+    census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz, knows_time);
   }
   for (const DeviceId id : census_.neighbours()) {
     const std::optional<relative_nav::Relative> relative = neighbourhood.relative(id);

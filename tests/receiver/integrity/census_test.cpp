@@ -23,7 +23,7 @@ Witnesses run_census(Census& census, int epochs, DeviceId listed, DeviceId heard
     census.list(ids);
     for (DeviceId id = 1; id <= heard; ++id) {
       census.hear({id, {}});
-      census.measure(id, id <= strong ? 30 : 0, 2);
+      census.measure(id, id <= strong ? 30 : 0, 2, true);
     }
     witnesses =
         census.count(kbit_s, {.places = static_cast<std::size_t>(kbit_s / 5), .drawn = ids}, kTracking);
@@ -37,6 +37,7 @@ struct Crowd {
   double cn0_hz = 0;
   double signal_limit = 0;
   double transit_s = 0;
+  bool knows_time = true;
   OwnState own = kTracking;
 };
 
@@ -44,14 +45,13 @@ Witnesses run_census(Census& census, int epochs, const Crowd& crowd) {
   std::vector<DeviceId> ids(crowd.count);
   std::iota(ids.begin(), ids.end(), 1);
   link::Message message;
-  message.grid.emplace();
   message.signal_limit = crowd.signal_limit;
   Witnesses witnesses;
   for (int epoch = 0; epoch < epochs; ++epoch) {
     census.list(ids);
     for (const DeviceId id : ids) {
       census.hear({id, message, crowd.transit_s});
-      census.measure(id, crowd.cn0_hz, 2);
+      census.measure(id, crowd.cn0_hz, 2, crowd.knows_time);
     }
     witnesses = census.count(300, {.places = 60, .drawn = ids}, crowd.own);
   }
@@ -135,6 +135,9 @@ TEST(Census, AClockThatMayBeWrongProvesNoLinkLate) {
       run_census(census, 30, {.cn0_hz = 30, .transit_s = 2, .own = {.has_signal = true}});
   EXPECT_TRUE(witnesses.can_object());
   EXPECT_FALSE(witnesses.are_heard());
+  // The time has just been found, and the earlier messages were timed by the wrong clock.
+  EXPECT_TRUE(run_census(census, 1, {.cn0_hz = 30}).can_object());
+  EXPECT_TRUE(run_census(census, 5, {.cn0_hz = 30, .transit_s = 2, .knows_time = false}).can_object());
 }
 
 TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
