@@ -20,6 +20,20 @@ constexpr double kMostLoss = 2 * kBlockedPairLoss;
 // Half of the share that may be wrong.
 constexpr double kContradictingShare = 0.5 / kPeersPerWrong;
 
+struct Losses {
+  double count = 0;
+  double sum = 0;
+  double squares = 0;
+
+  void add(double loss) {
+    ++count;
+    sum += loss;
+    squares += square(loss);
+  }
+  double mean() const { return sum / count; }
+  double variance() const { return squares / count - square(mean()); }
+};
+
 }  // namespace
 
 SlotSet excused_of(const BySlot<FaultTest>& tests, const Layout& layout) {
@@ -47,31 +61,26 @@ bool has_short_ranges(const RangeGraph& graph, const Layout& layout, const SlotS
   return short_count > kMostShortShare * count;
 }
 
+// The rangings of one pair share their excess, so each pair counts once, with its mean loss. Otherwise one
+// pair whose excess has just changed would pass for many misfits.
 bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet& excused) {
-  double old_count = kPriorRanges;
-  double old_sum = kPriorRanges * kUsualLoss;
-  double old_squares = kPriorRanges * (kUsualLoss + square(kUsualLoss));
-  double new_count = 0;
-  double new_sum = 0;
+  std::vector<Losses> new_pairs(graph.pairs());
+  Losses old{kPriorRanges, kPriorRanges * kUsualLoss, kPriorRanges * (kUsualLoss + square(kUsualLoss))};
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || range.touches(excused)) continue;
     RangeResidual misfit = layout.misfit(range);
     misfit.variance_m2 = range.noise_m2 + layout.spread_m2;
     const double loss = std::min(misfit.loss(), kMostLoss);
-    if (range.dt_s > kNewS) {
-      ++new_count;
-      new_sum += loss;
-    } else if (range.dt_s < kOldBeforeS) {
-      ++old_count;
-      old_sum += loss;
-      old_squares += square(loss);
-    }
+    if (range.dt_s > kNewS) new_pairs[range.pair].add(loss);
+    if (range.dt_s < kOldBeforeS) old.add(loss);
   }
-  if (new_count == 0) return false;
-  const double old_mean = old_sum / old_count;
-  const double variance = old_squares / old_count - square(old_mean);
-  return new_sum / new_count - old_mean >
-         kMisfitSigmas * std::sqrt(variance * (1 / new_count + 1 / old_count));
+  Losses fresh;
+  for (const Losses& pair : new_pairs) {
+    if (pair.count > 0) fresh.add(pair.mean());
+  }
+  if (fresh.count == 0) return false;
+  return fresh.mean() - old.mean() >
+         kMisfitSigmas * std::sqrt(old.variance() * (1 / fresh.count + 1 / old.count));
 }
 
 bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout& layout) {
