@@ -19,6 +19,9 @@ constexpr double kEagerSigmas = 4.8;  // once in three rounds
 constexpr double kFarawayLead = 1.2;
 // Slower than this, one guess of the frequency shows most satellites.
 constexpr double kLeastMotionMS = 8;
+// Each satellite's best frequency holds more power than a common one even at rest, above all where blocks
+// straddle the edges of the bits.
+constexpr double kMotionLead = 1.5;
 
 }  // namespace
 
@@ -79,7 +82,8 @@ void SearchRound::judge_motion() {
   const CollectiveDetector detector(sky_, peaks_.profiles(), blocks_);
   const std::optional<Detection> detection = detect(detector);
   const auto motion = detection ? peaks_.fit(sky_, detector, *detection, blocks_) : std::nullopt;
-  if (!motion || motion->power <= best_power_ || motion->velocity_m_s.norm() < kLeastMotionMS) return;
+  if (!motion || motion->power <= kMotionLead * best_power_ || motion->velocity_m_s.norm() < kLeastMotionMS)
+    return;
   const Guess guess{static_cast<int>(std::lround(motion->oscillator_hz)), trials_.front().guess.edge_ms};
   result_.found = corrected(result_.shortlist.centre, guess, *detection);
   result_.found->velocity_m_s += motion->velocity_m_s;

@@ -65,7 +65,11 @@ void ClockModel::follow_divergence(double bias_sigma_m, Reference& reference) {
       std::reduce(divergences_m_s_.begin(), divergences_m_s_.end()) / static_cast<double>(count);
   const double sigma_m_s = std::max(kDivergenceSigmaMS, bias_sigma_m) / std::sqrt(static_cast<double>(count));
   const bool is_full = count == kMostDivergences;
-  const bool is_clear = std::abs(middle_m_s) > kDivergenceSigmas * sigma_m_s;
+  // A reference that is being pulled in drifts too, but not steadily.
+  const auto is_alike = [&](double m_s) { return std::abs(m_s - middle_m_s) < std::abs(middle_m_s) / 2; };
+  const bool is_steady =
+      std::ranges::count_if(divergences_m_s_, is_alike) >= std::ptrdiff_t{kLeastDivergences};
+  const bool is_clear = is_steady && std::abs(middle_m_s) > kDivergenceSigmas * sigma_m_s;
   const bool is_smooth = std::abs(mean_m_s - middle_m_s) < 2 * sigma_m_s;
   if (is_smooth && (is_clear || (is_full && reference.carrier_offset_hz != 0))) {
     separate_carrier(-mean_m_s / gnss::kWavelengthM, reference);

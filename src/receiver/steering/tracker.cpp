@@ -38,6 +38,8 @@ constexpr double kMostCarriedMS = 130;
 // Pilots need the velocity to within 1 m/s, so a train's acceleration is followed.
 constexpr double kAccelerationGain = 0.5;
 constexpr double kMostAccelerationMS2 = 3;
+// A grid reads Doppler shifts within 50 Hz, so a larger error of the velocity comes from sidelobes.
+constexpr double kMostReadableMS = 12;
 // A search at rest still finds a slower one.
 constexpr double kLeastRideMS = 6;
 // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
@@ -268,6 +270,7 @@ void Tracker::check_timestamps(const Grid* own) {
 }
 
 void Tracker::follow_ride(const Vec2& error_m_s) {
+  if (!proven_ && error_m_s.norm() > kMostReadableMS) return;
   carried_m_s_ += error_m_s;
   if (proven_ && quiet_epochs_ == 0 && error_m_s.norm() < 2 * kMostAccelerationMS2)
     acceleration_m_s2_ += kAccelerationGain * error_m_s;
