@@ -176,13 +176,15 @@ bool is_still_shared(const Group& seen) {
 // leaves the signals that are off the layout, and the strong ones that cannot be compared with it. Returns
 // none if the crowd's signals do not show this.
 std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> sightings,
-                                                    std::span<const RangedPlace> devices) {
+                                                    std::span<const RangedPlace> devices,
+                                                    const StrongSignals& signals) {
+  if (signals.is_mixed()) return std::nullopt;
   Group compared;
   std::vector<DeviceId> uncompared;
   for (const Sighting& sighting : sightings) {
     if (sighting.age > 0) continue;
     const auto ranged = std::ranges::find(devices, sighting.device, &RangedPlace::device);
-    if (sighting.place && ranged != devices.end() && is_firm(*ranged))
+    if (sighting.place && ranged != devices.end() && is_firm(*ranged) && !signals.has_risen(sighting.device))
       compared.push_back({*ranged, sighting.place});
     else if (is_strong(sighting.cn0_hz))
       uncompared.push_back(sighting.device);
@@ -218,14 +220,18 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
     if (is_still_shared(under_)) return;
   }
   state_ = next_state(findings.evidence, is_open);
+  unvouched_ = state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;
+  // A few wrong signals that land among sound ones make that group look like one antenna's. Devices that are
+  // spread widely enough to expose an antenna are mostly off the layout, so the fifth covers the rest if few
+  // are off.
+  if (unvouched_ && findings.evidence >= Evidence::kLeaning && unvouched_->size() > fifth_of(devices.size()))
+    unvouched_.reset();
+  if (unvouched_) state_ = Repeater::kPossible;
   clear_ = those_of(strong.all, [&](const StrongDevice& device) {
     return device.signal && !contains(findings.suspects, device.ranged.device);
   });
   may_be_anybody_ = findings.may_be_anybody && state_ == Repeater::kPossible;
   under_ = std::move(findings.suspects);
-  const bool may_vouch =
-      state_ == Repeater::kPossible && findings.evidence == Evidence::kUndecided && !signals_.is_mixed();
-  unvouched_ = may_vouch ? find_unvouched(sightings, devices) : std::nullopt;
 }
 
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {

@@ -46,7 +46,8 @@ bool StrongSignals::shows_rise(std::span<const Sighting> sightings) const {
 }
 
 // A repeater that adds no power still takes the signals from their places. A smaller move than this shows
-// leaves the places to be compared.
+// leaves the places to be compared. Not every grid of the repeater's first window shows the move, so half of
+// the peers that may be wrong are enough.
 bool StrongSignals::have_places_gone() const {
   std::size_t gone = 0;
   for (const auto& [device, record] : records_) {
@@ -54,7 +55,7 @@ bool StrongSignals::have_places_gone() const {
     if (device == self_) return true;
     ++gone;
   }
-  return gone > std::max<std::size_t>(fifth_of(records_.size()), 1);
+  return gone > std::max<std::size_t>(fifth_of(records_.size()) / 2, 1);
 }
 
 // The window of a change may hold each device's earlier signal beside the antenna's. Its places then lie
@@ -77,9 +78,11 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   Record& record = records_[sighting.device];
   if (epoch <= record.epoch) return;
   const bool was_placed = record.place && record.placed_epoch == record.epoch;
+  record.has_risen =
+      record.epoch != kNever && is_strong(sighting.cn0_hz) && sighting.cn0_hz > kRiseRatio * record.cn0_hz;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
-  if (sighting.has_jumped) record.displaced_epoch = epoch;
+  if (sighting.has_jumped || record.has_risen) record.displaced_epoch = epoch;
   if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
     SignalPlace expected = *record.place;
     expected.ecef += (epoch - record.placed_epoch) * expected.velocity_m_s;
@@ -116,6 +119,11 @@ bool StrongSignals::add(std::span<const Sighting> sightings) {
   // An inquiry that was cut short for want of witnesses goes on when they come.
   const int before = std::exchange(patience_, patience());
   return changed_epoch_ == epoch_ || (patience_ > before && epoch_ - changed_epoch_ <= patience_);
+}
+
+bool StrongSignals::has_risen(DeviceId device) const {
+  const auto found = records_.find(device);
+  return found != records_.end() && found->second.has_risen;
 }
 
 int StrongSignals::patience() const {

@@ -33,19 +33,22 @@ class StrongSignals {
   std::size_t heard() const { return records_.size(); }
   // Whether this epoch's grids may each hold two signals, so that their places prove nothing.
   bool is_mixed() const { return is_mixed_; }
+  // Whether one device's latest grid may, since its power has risen.
+  bool has_risen(DeviceId device) const;
 
  private:
   static constexpr int kNever = std::numeric_limits<int>::min() / 2;
   struct Record {
     int epoch = kNever;  // of the latest grid
     double cn0_hz = 0;
+    bool has_risen = false;  // in that grid, to a strong signal
     int strong_epoch = kNever;
     double strong_hz = 0;     // in that epoch
     int faint_grids = 0;      // in a row since the last change
     int confirmed_grids = 0;  // faint ones in a row, whose sender looked where the signal is
     std::optional<SignalPlace> place;
     int placed_epoch = kNever;
-    int displaced_epoch = kNever;  // in which it last lost its place, or leapt from it
+    int displaced_epoch = kNever;  // in which it last rose, lost its place, or leapt from it
 
     // Whether a strong signal has gone, and has not merely faded below the threshold.
     bool has_lost_signal() const;

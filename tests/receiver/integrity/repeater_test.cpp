@@ -342,6 +342,20 @@ TEST(RepeaterWatch, OddsThatEchoesCanFeignMustHoldForThreeEpochs) {
   }
 }
 
+TEST(RepeaterWatch, AFewSignalsThatLandAmongSoundOnesAreTheOnlySuspects) {
+  for (const auto& [moved, expected] : {std::pair(4, Repeater::kPossible), {12, Repeater::kSeen}}) {
+    RepeaterWatch watch(1);
+    const Ring ring{.count = 30, .ranged_m = 150, .signal_m = 150};
+    std::vector<Sighting> sightings = ring.sightings();
+    for (int i = 0; i < moved; ++i) sightings[5 + 20 * i / moved].place = sightings.front().place;
+    watch.observe(sightings, ring.devices());
+    ASSERT_EQ(watch.state(), expected);
+    EXPECT_EQ(
+        std::ranges::count_if(sightings, [&](const Sighting& each) { return watch.may_be_under(each); }),
+        expected == Repeater::kSeen ? ring.count : moved);
+  }
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
