@@ -72,3 +72,20 @@ A generator of small random scenarios aimed at each clause, with rides, restarts
 
 Averaging over 120 places and not 30, with the sharpest own level as the lasting part, took `skylight`'s four strong devices from 53% good to 80% on its own seed, against 63% at e6ce5a8.
 With a quiet fifth pulling 40 m, the worst error of the witnessed place was 0.28 of its level in three runs.
+
+## Four wrong fixes without a twin
+
+Four runs gave a wrong fix outside the envelope. The contract excuses that only with a twin: a sound scenario with the same inputs, in which the device *owes* a fix. I looked for twins first, and none
+was true. A device owes nothing in its first 20 s, nor its solo bound while it has three witnesses, and each of the four fell under one of those.
+
+| Run | What the device had | Change |
+|---|---|---|
+| A newcomer and six of its ten neighbours come under a liar. The crowd returns 4 s later (with three systems, and with one). | A witnessed place from before, which the liars' quorum then replaced. In the epoch of the wrong fix it also heard strangers. | The old place is kept while the strong signal stays away from it. Strangers then make all peers wrong. |
+| A newcomer under a liar among deaf neighbours errs at an age of 18.9 s. | The census had given up after 17 epochs. | In a crowd the hypothesis stays open for all of the 20 s. |
+| Two devices under a liar of 494 m meet a crowd at 8 s, before any datagram of it can arrive. | A signal outside the assistance's limit. | That opens the hypothesis in a small group's first 20 s. |
+
+Keeping the old place in the bound mended only the run with three systems. With GPS alone that place had a level of 181 m, and held the liar's 148 m. Counting all peers as wrong
+whenever strangers are heard would have mended both, but a crowd that walks in or a train that arrives would then give everybody 10 km for seconds. Both conditions together are rare among sound devices.
+
+The last change does not end its kind. A liar that stays within the assistance's limit gives the inputs of a sound pair. Only a bound of 10 km for every small group's first 20 s would cover
+that, and it would cost every restart in a small group its recovery.

@@ -1,0 +1,68 @@
+# Why a few liars gave a whole crowd 10 km
+
+All runs here are in virtual time, with the correlator signal, on each file's own seed.
+
+## The problem
+
+Seven liars among 146 devices put every sound device of `stadium-exit` at 10 km for 17 s. In `mall`, devices that restarted stayed there for 15 s. A hall of faint devices
+beside a street of strong ones that it could not range stayed there for good. [The first look](what-overlaps-still-cost.md) guessed that liars are strong and apart, and so pass for
+the five who expose a wide repeater. That guess was wrong. Printing the watch's candidates in each epoch showed that the liars' own signals followed their ranges, with log odds of 13 to 18.
+
+| Scenario | What held the hypothesis open |
+|---|---|
+| `stadium-exit` | The liars' start was a rise in power. After it, 31 neighbours had shown no faint grid, and each stayed a candidate without a place for 16 s. |
+| `mall` | The same, after the restarted device's first strong grids. The link carried 56 of 104 neighbours, so 41 candidates could never have answered. |
+| The hall beside the street | The street's signals agreed within 44 m and had no ranges, so nothing could refute them. That is right. But every faint peer then counted as wrong, wherever its signal lay. |
+
+The first two counted the link's sample twice. The watch already asks for fewer than five devices where it hears a sample, and it waited for the rest as well.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Wait only for the neighbours that the link listens to | Taken. Waiting for the others bought nothing, since the watch dropped them unheard after 16 s. It leaves dead and cut-off neighbours, who stay listed. |
+| Wait 3 s and not 16 | Not built. At the envelope's loss of 60%, a fifth of the neighbours are still silent then, and two earlier wrong fixes came from that. |
+| Drop the silent candidates once the heard crowd follows its ranges | Not built. It closes the hypothesis, and then suspects nobody. |
+| Keep the hypothesis open, and suspect only what the crowd does not vouch for | Taken. The table of states stays as it was, and a wait costs a few wrong peers and not all. |
+| Let each device say in its grid that it has excluded a repeater | Not built. It would serve venues that cannot range each other, but it is a second late at every onset and needs a count of forgers. |
+
+The crowd's test uses the places that the geometry has already computed for every grid, so it costs five small fits in the epochs in which the hypothesis is open.
+
+For the hall beside the street, a faint peer is cleared as a strong one is: its place agrees with no suspect. That alone did not help. The twelve strong suspects
+still raised the count of wrong peers from 8 to 20, and the count removes the *best* peers of the pool, though the suspects were not in it. A suspect that the ranges do not locate is
+therefore left out by name.
+
+## Odds from a risk
+
+The log odds had fixed thresholds of 3 and 6. Their distribution under one antenna can be had without a model of the echoes. Places that scatter about one point correlate with any
+layout by *r*, where *r*² follows Beta(1, *n* − 2) whatever the scatter's size. So odds of 6 come by chance in up to one epoch of a hundred. A unit test holds the formula to a simulation.
+
+That was no academic point. A small change of the noise made `seven_under_one_repeater` exclude its repeater after 16 s, and nothing opened it again. The risk of 4e-9 asks for odds of 23 among five
+devices. Sound groups of five to seven gave 13 to 22 in `stadium-exit` and `mall`, so that threshold alone would keep them open for good. Odds of 23 close the hypothesis at once, and odds of 6
+must hold for three epochs. The second path is not derived, because a standing device's echoes can last that long.
+
+## What went wrong on the way
+
+A generator of random venues under a repeater over 45 to 100% of their devices, with gains from 0 dB, lossy links, short ranging and a second venue, ran with every claim checked.
+No bound broke. Five of the first 156 scenarios had a false count of wrong peers:
+
+| Fault | Change |
+|---|---|
+| In a repeater's first window the places lay between the devices and the antenna. They were within 44 m of the layout, and the crowd vouched for them. This one was new. | A signal that has just risen vouches for nobody. |
+| Nineteen faint devices turned strong beside 21 strong ones. Most strong signals had not risen, so it was no change, and 77 claims were false. | A rise counts with the places that are lost. |
+| On lossy links, just under a fifth were seen to lose their places while more had moved (three scenarios). | A tenth is enough. Three mixed scenarios lost nothing by it. |
+
+The opposite fault showed in `open-platform`. Three liars landed among the places of twelve sound devices, 100 m from their own places in the layout. The fit is by least squares, so that group had odds of −7, a repeater
+was "seen", and 34 sound devices refused. The crowd may now vouch against such a group, if at most a fifth stay suspects. That scenario went from 80 to 89% good.
+
+## The numbers
+
+| Good fixes | Before | After |
+|---|---|---|
+| `stadium-exit` | 40% | 86% |
+| `mall` | 87% | 98% |
+| `mall`: restarted devices are within 75 m after | 17 s | 3 s |
+| 30 faint devices beside 14 strong ones, with ranging of 60 m | 0% | 70% |
+| Three venues with ranging of 80 m, one of them strong | 34% | 77% |
+
+What is left in these is mostly the `geometry` and `ride` levels.
