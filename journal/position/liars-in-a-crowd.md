@@ -52,6 +52,11 @@ No bound broke. Five of the first 156 scenarios had a false count of wrong peers
 | Nineteen faint devices turned strong beside 21 strong ones. Most strong signals had not risen, so it was no change, and 77 claims were false. | A rise counts with the places that are lost. |
 | On lossy links, just under a fifth were seen to lose their places while more had moved (three scenarios). | A tenth is enough. Three mixed scenarios lost nothing by it. |
 
+`repeater_found_again_too_late` had passed by luck. Its devices ride at 49 m/s under an antenna that stands still, so they look at the wrong Doppler and seem faint: 10 dB-Hz
+on a typical satellite, and 30 to 40 on those across the way. I first thought that the watch had taken them for faint, and made a grid with that contrast a candidate. That keeps
+them for a long ride, but mended nothing. The link carried six of the fourteen, no five of those stood apart, and the count refuted them. Many candidates without a place need only three apart
+where neighbours are silent.
+
 The opposite fault showed in `open-platform`. Three liars landed among the places of twelve sound devices, 100 m from their own places in the layout. The fit is by least squares, so that group had odds of −7, a repeater
 was "seen", and 34 sound devices refused. The crowd may now vouch against such a group, if at most a fifth stay suspects. That scenario went from 80 to 89% good.
 

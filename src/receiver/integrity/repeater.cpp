@@ -49,6 +49,7 @@ struct Candidates {
   Group all;
   Group unplaced;  // those of them who count as agreeing with anybody
   std::size_t needed = 0;
+  bool are_many_unplaced = false;  // more than may be wrong, and the silent could complete their count
   double refuting_odds = kDecisiveOdds;
 };
 
@@ -106,7 +107,7 @@ bool may_be_scattered(const Candidates& strong) {
 }
 
 Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPlace> devices,
-                         double witnesses) {
+                         std::size_t heard, double witnesses) {
   Candidates strong{signals.candidates(devices, witnesses), {}};
   strong.unplaced = those_of(strong.all, std::not_fn(is_placed));
   // While the unplaced are few, the hypothesis of wrong peers covers them.
@@ -117,6 +118,12 @@ Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPla
   const std::size_t sampled = kEnvelope.repeater_devices * signals.heard() + devices.size() - 1;
   const std::size_t least = signals.heard() > 2 * kLeastApart ? kLeastApart : 2;
   strong.needed = std::clamp(sampled / devices.size(), least, kEnvelope.repeater_devices);
+  // That is the usual sample. Signals without a place can refute nothing later, so they get the worst one.
+  const std::size_t silent = devices.size() - std::min(heard, devices.size());
+  const std::size_t at_worst =
+      kEnvelope.repeater_devices - std::min(silent, kEnvelope.repeater_devices - least);
+  strong.are_many_unplaced =
+      strong.unplaced.size() > fifth_of(devices.size()) && may_stand_apart(strong.unplaced, at_worst);
   return strong;
 }
 
@@ -129,7 +136,8 @@ struct Findings {
 
 Findings weigh_all(const Candidates& strong) {
   Findings findings{weigh({}, strong), {}};
-  findings.may_be_anybody = findings.evidence != Evidence::kRefuted || may_be_scattered(strong);
+  findings.may_be_anybody =
+      findings.evidence != Evidence::kRefuted || strong.are_many_unplaced || may_be_scattered(strong);
   if (findings.may_be_anybody) findings.evidence = Evidence::kUndecided;
   // In a huddle every device is the centre of the same group.
   std::set<std::vector<DeviceId>> weighed;
@@ -186,7 +194,7 @@ std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> si
     const auto ranged = std::ranges::find(devices, sighting.device, &RangedPlace::device);
     if (sighting.place && ranged != devices.end() && is_firm(*ranged) && !signals.has_risen(sighting.device))
       compared.push_back({*ranged, sighting.place});
-    else if (is_strong(sighting.cn0_hz))
+    else if (is_strong(sighting.cn0_hz) || sighting.may_be_mistuned())
       uncompared.push_back(sighting.device);
   }
   std::optional<std::vector<DeviceId>> unvouched = find_off_layout(compared);
@@ -200,7 +208,7 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
                             const Witnesses& witnesses) {
   is_link_wide_ = witnesses.is_link_wide;
   const bool is_open = signals_.add(sightings) || state_ != Repeater::kExcluded;
-  Candidates strong = candidates_of(signals_, devices, witnesses.known);
+  Candidates strong = candidates_of(signals_, devices, sightings.size(), witnesses.known);
   // No group can open the hypothesis unless the candidates together could expose a repeater.
   const bool can_expose =
       devices.size() >= kEnvelope.repeater_devices && (is_open || may_stand_apart(strong.all, strong.needed));

@@ -10,6 +10,9 @@ namespace {
 constexpr double kRiseRatio = 2.5;
 // A strong signal that leaves the slices falls to the noise, which is further down than this.
 constexpr double kLossRatio = 8;
+// Shadowing leaves the best satellite less than this far over a typical one, and a Doppler sidelobe is
+// further down.
+constexpr double kMistunedRatio = 20;
 // At the envelope's loss of 60%, one neighbour in 3,500 is silent for this long. An antenna does not move, so
 // places of any age can be compared.
 constexpr int kMemoryEpochs = 16;
@@ -22,6 +25,10 @@ constexpr int kWitnessesToWait = 3;
 bool is_strong(double cn0_hz) {
   static const double least_hz = std::pow(10, kEnvelope.repeater_cn0_dbhz / 10) / 2;
   return cn0_hz >= least_hz;
+}
+
+bool Sighting::may_be_mistuned() const {
+  return !place && is_strong(best_hz) && best_hz > kMistunedRatio * cn0_hz;
 }
 
 bool StrongSignals::Record::has_lost_signal() const { return kLossRatio * cn0_hz < strong_hz; }
@@ -82,6 +89,7 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
       record.epoch != kNever && is_strong(sighting.cn0_hz) && sighting.cn0_hz > kRiseRatio * record.cn0_hz;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
+  if (sighting.may_be_mistuned()) record.mistuned_epoch = epoch;
   if (sighting.has_jumped || record.has_risen) record.displaced_epoch = epoch;
   if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
     SignalPlace expected = *record.place;
@@ -152,7 +160,8 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     const bool may_be_strong =
         (is_strong(record.cn0_hz) || is_lost) &&
         epoch_ - record.strong_epoch < (is_lost && witnesses >= kWitnessesToWait ? kMemoryEpochs : patience_);
-    if (!is_placed && !may_be_strong && !is_undecided) continue;
+    const bool may_be_mistuned = epoch_ - record.mistuned_epoch < kEnvelope.witness_s;
+    if (!is_placed && !may_be_strong && !may_be_mistuned && !is_undecided) continue;
     candidates.push_back({device, is_placed ? record.place : std::nullopt, epoch_ - record.epoch});
   }
   return candidates;

@@ -16,6 +16,10 @@ struct Sighting {
   bool is_confirmed = false;  // the sender knows that it looked where the signal is
   std::optional<SignalPlace> place;
   bool has_jumped = false;  // by the sender's own track, which only this device's sighting tells
+  double best_hz = 0;       // the C/N0 of its strongest satellite
+
+  // A sender that looks at the wrong velocity keeps only the satellites across its way, and gets no place.
+  bool may_be_mistuned() const;
 };
 
 // Whether a signal is strong enough for the envelope to let it expose a repeater.
@@ -42,6 +46,7 @@ class StrongSignals {
     int epoch = kNever;  // of the latest grid
     double cn0_hz = 0;
     bool has_risen = false;  // in that grid, to a strong signal
+    int mistuned_epoch = kNever;
     int strong_epoch = kNever;
     double strong_hz = 0;     // in that epoch
     int faint_grids = 0;      // in a row since the last change

@@ -9,6 +9,12 @@ namespace {
 
 double cn0_hz(const NamedGrid& named) { return named.peak_power / gnss::kBitS; }
 
+double best_cn0_hz(const Grid& grid) {
+  float best = 0;
+  for (const Slice& slice : grid.slices) best = std::max(best, slice.taps.maxCoeff());
+  return best / gnss::kBitS;
+}
+
 // Whether most satellites have power where the sender looked. A place far from the signal lines up only a
 // few.
 bool is_locked(const Grid& grid) {
@@ -58,6 +64,7 @@ std::vector<integrity::Sighting> sightings_of(std::span<const NamedGrid* const> 
     sighting.device = named->id.device;
     sighting.age = static_cast<int>(age);
     sighting.cn0_hz = cn0_hz(*named);
+    sighting.best_hz = best_cn0_hz(named->grid);
     sighting.is_confirmed = named->grid.lock_state == LockState::kConfirmed;
     if (named->provisional) continue;
     const std::span<const relative_nav::SkyPosition> positions = is_strong(*named) ? strong : timely;
