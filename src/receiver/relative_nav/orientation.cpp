@@ -23,8 +23,7 @@ constexpr double kStandingSkyM = 4.6;
 constexpr double kWalkingSkyM = 2;
 // In an epoch at this speed, a device moves by more than a carrier's wavelength.
 constexpr double kWalkingMS = 0.3;
-// Of dead reckoning, as docs/hardware.md asks of it.
-constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
+// What the noise of a motion sensor adds to a step.
 constexpr double kOdometerNoiseM2 = 0.02;
 // Memory gives way when this epoch's sky is against it by this many deviations.
 constexpr double kSurpriseSigmas = 3.5;

@@ -2,6 +2,7 @@
 
 #include <Eigen/Eigenvalues>
 
+#include "relative_nav/bound/step_errors.h"
 #include "relative_nav/bound/wrong_height.h"
 #include "relative_nav/layout/consistency.h"
 
@@ -341,10 +342,11 @@ std::vector<Separation::Estimate> Separation::without_worst(const Problem& probl
       region.exclude_negative_bias(layout.places[kSelf].bias_m + bias.step_m, bias.variance_m2,
                                    rest.bias_covariance_m2(response, kSelf), response);
     }
-    const double venue_m2 = venue_variance_m2(problem, rest, response, hypothesis.sky);
-    region.widen(venue_m2);
+    const double shared_m2 = venue_variance_m2(problem, rest, response, hypothesis.sky) +
+                             step_variance_m2(problem.graph(), layout, rest, response);
+    region.widen(shared_m2);
     estimates.push_back({region, turned == Turned::kNo
-                                     ? fitted_m2 + venue_m2
+                                     ? fitted_m2 + shared_m2
                                      : major_variance(respond(problem, rest, Turned::kNo).covariance_m2)});
   }
   return estimates;

@@ -15,7 +15,10 @@ inline constexpr double kSuspectDriftMS = 18;     // the envelope's 100 m/s at 5
 inline constexpr double kSkyDriftSigmaMS = 1.5;   // a grid that is aimed further off has no sky place
 inline constexpr double kExcessM = 2;             // half of the pairs blocked by 4 m
 inline constexpr double kHeightShareSigma = 0.3;  // a share lies between 0 and 1
-// The error of a dead-reckoned step on each axis, as a share of its length: 10 degrees and 5%.
+// The errors of dead reckoning, as docs/hardware.md asks of it.
+inline constexpr double kHeadingSigmaRad = 10 * kRadPerDeg;
+inline constexpr double kScaleSigma = 0.05;
+// The error that they give a step on each axis, as a share of its length.
 inline constexpr double kStepError = 0.14;
 // The estimate allows for one wrong peer in this many, as the integrity envelope does.
 inline constexpr int kPeersPerWrong = 5;
@@ -72,6 +75,7 @@ struct Range {
   double noise_m2 = 0;
   Vec2 step_m;        // what walking adds to the pair's offset between the instant and the ranging
   double rise_m = 0;  // of `to` above `from`
+  Vec2 from_step_m = Vec2::Zero();  // what walking adds to the place of `from` alone
 
   // As if the heights were right.
   double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }

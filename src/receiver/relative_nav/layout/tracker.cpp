@@ -30,6 +30,8 @@ constexpr int kLeastRank = 32;
 // and only precise ranges tell its distance from a bias of its own. It uses eight seconds' worth.
 constexpr double kRemoteRadii = 2;
 constexpr int kRemoteRank = 128;
+// A drift and a bias are constant in the layout, which those of a real fault are only for some seconds.
+constexpr LocalNs kSuspectWindowNs = 6 * kNsPerSecond;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // The biases and noise of two barometers in one venue.
@@ -66,8 +68,11 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
   sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
-  for (int slot = 0; slot < kSlots; ++slot)
+  for (int slot = 0; slot < kSlots; ++slot) {
     steady_since_[slot] = std::max(steady_since_[slot], sky_drifts_.steady_since(slot));
+    if (layout_.places[slot].suspect())
+      steady_since_[slot] = std::max(steady_since_[slot], instant - kSuspectWindowNs);
+  }
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
@@ -214,10 +219,14 @@ RangeGraph LayoutTracker::make_graph(const Survey& survey, const Inputs& inputs)
     const double height_error_m2 =
         groups[edge.from] == groups[edge.to] ? kHeightErrorM2 : 2 * square(kVenueSigmaM);
     const Vec2 step_m = edge.walked_m - walked_m_[edge.to] + walked_m_[edge.from];
-    const double noise_m2 = square(inputs.clocks.noise().sigma_m(edge.range_m)) +
+    // The range is levelled by the present heights, though its devices may have climbed since.
+    const double climb_m = survey.rise_m(edge.from, edge.to) - edge.rise_m;
+    const double slant_m = (square(rise_m - climb_m) - height_m2) / (2 * std::max<double>(edge.range_m, 1));
+    const double noise_m2 = square(slant_m) + square(inputs.clocks.noise().sigma_m(edge.range_m)) +
                             steepness2 * height_error_m2 + step_error2(to_frame_) * step_m.squaredNorm();
     ranges.push_back({edge.from, edge.to, 1, edge.fresh, 0, seconds(edge.at - instant_), edge.range_m,
-                      height_m2, noise_m2, to_frame_ * step_m, rise_m});
+                      height_m2, noise_m2, to_frame_ * step_m, rise_m,
+                      to_frame_ * (edge.from_walked_m - walked_m_[edge.from])});
   }
   return RangeGraph(std::move(ranges));
 }

@@ -5,7 +5,7 @@
 namespace canopy::relative_nav {
 namespace {
 
-// A little longer than the survey keeps its rangings.
+// Longer than a ranging can wait for its report.
 constexpr LocalNs kKeptNs = 13 * kNsPerSecond;
 constexpr std::size_t kMostSamples = 160;
 constexpr double kMostExtrapolationS = 3;

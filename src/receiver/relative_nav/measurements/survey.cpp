@@ -9,9 +9,12 @@ namespace canopy::relative_nav {
 namespace {
 
 // Edges are kept from this long before the solved instant until this long after it.
-constexpr LocalNs kWindowNs = 11 * kNsPerSecond;
+constexpr LocalNs kWindowNs = 25 * kNsPerSecond;
 // Within that, they are kept while they are this young, or one end has fewer newer ones than most_rank_.
 constexpr LocalNs kLeastWindowNs = 2500 * kNsPerMs;
+// Of the older edges, each pair keeps one in each period of this length. Two in one period share their
+// excess, and their devices have hardly moved.
+constexpr LocalNs kPairSpacingNs = 2 * kNsPerSecond;
 constexpr LocalNs kLeadNs = 1500 * kNsPerMs;
 // From the start of the last epoch to the instant of this one.
 constexpr LocalNs kTwoEpochsNs = 1500 * kNsPerMs;
@@ -161,8 +164,29 @@ Survey::Renewed Survey::advance(LocalNs instant) {
   for (const Waiting& waiting : waiting_) admit(waiting, instant, checks);
   waiting_.clear();
   forget_leapers(checks);
+  thin_edges(instant);
   rank_edges(instant);
   return std::exchange(renewed_, {});
+}
+
+double Survey::rise_m(int from, int to) const {
+  const std::optional<double>& from_m = nodes_[from].height_m;
+  const std::optional<double>& to_m = nodes_[to].height_m;
+  return from_m && to_m ? *to_m - *from_m : 0;
+}
+
+// Where ranging is short, a device has few partners and ranges each of them several times a second. A walker
+// meets others over time, and sees the same ones from other places, which ties it far better than repeats do.
+void Survey::thin_edges(LocalNs instant) {
+  // The periods are fixed in time, and are counted from 1 for one that starts before the window.
+  const LocalNs start = ((instant - kWindowNs) / kPairSpacingNs - 1) * kPairSpacingNs;
+  std::vector<std::uint8_t> kept_periods(std::size_t{kSlots} * kSlots);  // of each pair's last edge
+  std::erase_if(edges_, [&](const Edge& edge) {
+    if (edge.at > instant - kLeastWindowNs) return false;
+    const auto [low, high] = std::minmax(edge.from, edge.to);
+    const auto period = static_cast<std::uint8_t>(1 + (edge.at - start) / kPairSpacingNs);
+    return std::exchange(kept_periods[high * kSlots + low], period) == period;
+  });
 }
 
 // Edges are admitted epoch by epoch, so their order is near enough that of time.
@@ -227,7 +251,9 @@ void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& 
     if (leapt) return;
   }
   if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return;
-  edges_.push_back({at, to.walked_m(at) - from.walked_m(at), offset_ns, static_cast<float>(ranging.range_m),
+  const Vec2 from_walked_m = from.walked_m(at);
+  edges_.push_back({at, to.walked_m(at) - from_walked_m, from_walked_m, offset_ns,
+                    static_cast<float>(ranging.range_m), static_cast<float>(rise_m(waiting.from, *slot)),
                     waiting.from, to_slot});
 }
 

@@ -38,8 +38,10 @@ struct Node {
 struct Edge {
   LocalNs at = 0;  // on this device's oscillator
   Vec2 walked_m;   // by `to`, less that by `from`, each from its track's origin
+  Vec2 from_walked_m;
   std::optional<std::uint32_t> offset_ns;
   float range_m = 0;
+  float rise_m = 0;  // of `to` above `from` by their barometers, when it was admitted
   std::uint8_t from = 0;
   std::uint8_t to = 0;
   // 0 if it is recent. Otherwise the number of newer edges at the end that has fewer.
@@ -84,6 +86,8 @@ class Survey {
   const Node& node(int slot) const { return nodes_[slot]; }
   // By the reference barometer of this device's venue.
   std::optional<double> reference_error_m() const { return reference_error_m_; }
+  // Of `to` above `from`, by their barometers' last readings.
+  double rise_m(int from, int to) const;
   std::span<const Edge> edges() const { return edges_; }
   // Those that arrived before the last advance() and after the one before it.
   std::span<const StrangerRange> stranger_ranges() const { return stranger_ranges_; }
@@ -107,6 +111,7 @@ class Survey {
   void add_waiting(int from, const Ranging& ranging);
   std::optional<int> slot_of_tag(Tag tag) const;
   void admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
+  void thin_edges(LocalNs instant);
   void rank_edges(LocalNs instant);
   void forget_leapers(std::span<const Check> checks);
 
