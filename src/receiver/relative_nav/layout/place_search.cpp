@@ -97,15 +97,20 @@ PlaceSearch::PlaceSearch(int slot, const RangeGraph& graph, const Layout& layout
     if (!partner.placed) continue;
     std::uint8_t& number = numbers[range.other(slot)];
     if (number == 0) {
-      pairs_.push_back({range.noise_m2 / range.repeats + layout.spread_m2,
-                        range.noise_m2 + kRangeOverbound * layout.spread_m2, 1.0 / range.repeats,
-                        partner.is_clearly_biased()});
+      pairs_.push_back({.partner_is_biased = partner.is_clearly_biased()});
       number = static_cast<std::uint8_t>(pairs_.size());
     }
     const double sign = range.from == slot ? 1 : -1;
     legs_.push_back({number - 1, partner.position_m + partner.drift_m_s * range.dt_s + sign * range.step_m,
                      sign * std::sqrt(layout.height_share) * range.rise_m, range.dt_s,
-                     range.range_m - partner.bias_m - layout.excess_m});
+                     range.range_m - partner.bias_m - layout.excess_m, 1 / range.noise_m2});
+    pairs_[number - 1].weight += 1 / range.noise_m2;
+    pairs_[number - 1].rangings = range.repeats;
+  }
+  for (Leg& leg : legs_) leg.share /= pairs_[leg.pair].weight;
+  for (Pair& pair : pairs_) {
+    pair.variance_m2 = 1 / pair.weight + layout.spread_m2;
+    pair.wide_variance_m2 = pair.rangings / pair.weight + kRangeOverbound * layout.spread_m2;
   }
 }
 
@@ -237,7 +242,7 @@ double PlaceSearch::step(Candidate& candidate, double slack_m) const {
     const double residual_m = leg.length_m - distance_m - place.bias_m;
     if (residual_m > 0 && candidate.radio == Radio::kInQuestion) continue;
     const Vec3 weighted =
-        pair.share * weight_of(residual_m, pair.wide_variance_m2 + square(slack_m)) * gradient;
+        leg.share * weight_of(residual_m, pair.wide_variance_m2 + square(slack_m)) * gradient;
     normal += weighted * gradient.transpose();
     right += weighted * residual_m;
   }
@@ -253,8 +258,8 @@ std::vector<PairFit> PlaceSearch::fits_at(const Candidate& candidate) const {
   for (const Leg& leg : legs_) {
     const double residual_m = leg.length_m - offset_m(leg, candidate).norm() - candidate.place.bias_m;
     if (residual_m > 0 && candidate.radio == Radio::kInQuestion) continue;
-    fits[leg.pair].mean_m += pairs_[leg.pair].share * residual_m;
-    fits[leg.pair].mean_square_m2 += pairs_[leg.pair].share * square(residual_m);
+    fits[leg.pair].mean_m += leg.share * residual_m;
+    fits[leg.pair].mean_square_m2 += leg.share * square(residual_m);
   }
   for (std::size_t i = 0; i < fits.size(); ++i) {
     const Pair& pair = pairs_[i];

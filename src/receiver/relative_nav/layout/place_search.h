@@ -66,10 +66,11 @@ class PlaceSearch {
  private:
   // The device and one of its partners.
   struct Pair {
-    double variance_m2;       // of the mean of its residuals, on a direct path
-    double wide_variance_m2;  // of one residual, with a margin for the partner's place
-    double share;             // of each ranging in that mean
-    bool partner_is_biased;
+    double variance_m2 = 0;       // of the mean of its residuals, on a direct path
+    double wide_variance_m2 = 0;  // of one residual, with a margin for the partner's place
+    double weight = 0;            // the sum of its rangings' inverse variances
+    int rangings = 0;
+    bool partner_is_biased = false;
     bool is_left_out = false;  // of descents
   };
   // One ranging, seen from the device.
@@ -79,6 +80,7 @@ class PlaceSearch {
     double rise_m;   // of the partner above the device
     double dt_s;
     double length_m;  // without the partner's bias and the excess that all ranges share
+    double share;     // in its pair's mean. An old ranging has less, for the errors of the steps since
   };
   struct Candidate {
     Place place;
