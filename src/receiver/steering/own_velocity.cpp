@@ -1,6 +1,5 @@
 #include "steering/own_velocity.h"
 
-#include <Eigen/Cholesky>
 #include <Eigen/LU>
 #include <utility>
 
@@ -13,7 +12,10 @@ constexpr double kEchoHz = 2;
 // cells.
 constexpr double kMostErrorMS = 10;
 constexpr int kIterations = 4;
-// The carriers count as found, and as contradicting a velocity, from so many deviations on.
+// The carriers count as found from this share of their expected power, and so many deviations of the noise.
+constexpr double kLeastFoundShare = 0.3;
+constexpr double kFoundSigmas = 3;
+// They contradict a velocity from so many deviations on.
 constexpr double kLeastSigmas = 4;
 // A smaller error costs a pilot little, and is within what a walker's sensors and echoes explain.
 constexpr double kLeastErrorMS = 1.2;
@@ -27,6 +29,10 @@ struct Turn {
   double expected = 0;  // length of the sum
   double noise = 0;     // variance of each of its parts without a signal
   double weight = 0;    // of the phase
+
+  std::complex<double> without(const Vec3& error_m_s) const {
+    return sum * std::polar(1.0, -gradient.dot(error_m_s));
+  }
 };
 
 // GPS has data bits between its blocks, so its pieces are the halves of a block. A pilot's are whole blocks.
@@ -64,6 +70,26 @@ std::vector<Turn> turns_of(const Grid& grid, std::span<const BlockSeries> tracks
   return turns;
 }
 
+// A carrier that is gone has no phase, and so seems to confirm any velocity. After an abrupt start, only the
+// satellites across the way remain. The carriers must therefore be there in each direction, weighed by how
+// much they say of the velocity in it.
+bool are_found(std::span<const Turn> turns, const Vec3& error_m_s, const Mat3& covariance) {
+  using ByDirection = Eigen::Array4d;
+  const double half = std::sqrt(0.5);
+  const Eigen::Matrix<double, 4, 3> responses =
+      Eigen::Matrix<double, 4, 2>{{1, 0}, {half, half}, {0, 1}, {-half, half}} * covariance.topRows<2>();
+  ByDirection expected = ByDirection::Zero();
+  ByDirection found = ByDirection::Zero();
+  ByDirection variance = ByDirection::Zero();
+  for (const Turn& turn : turns) {
+    const ByDirection weights = turn.weight * (responses * turn.gradient).array().square();
+    expected += weights;
+    found += weights * turn.without(error_m_s).real() / turn.expected;
+    variance += (weights / turn.expected).square() * turn.noise;
+  }
+  return (found > (kLeastFoundShare * expected).max(kFoundSigmas * variance.sqrt())).all();
+}
+
 }  // namespace
 
 void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky) {
@@ -72,22 +98,16 @@ void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks,
   for (const Turn& turn : turns) normal += turn.weight * turn.gradient * turn.gradient.transpose();
   const Mat3 covariance = normal.inverse();
   Vec3 error_m_s = Vec3::Zero();
-  // The part of the sums that lies along the fitted phases, and its variance without a signal.
-  double found = 0;
-  double variance = 0;
   for (int iteration = 0; iteration < kIterations; ++iteration) {
     Vec3 right = Vec3::Zero();
-    found = variance = 0;
     for (const Turn& turn : turns) {
-      const std::complex<double> rest = turn.sum * std::polar(1.0, -turn.gradient.dot(error_m_s));
+      const std::complex<double> rest = turn.without(error_m_s);
       right += turn.weight * turn.gradient * rest.imag() / std::max(std::abs(rest), turn.expected);
-      found += turn.weight * rest.real() / turn.expected;
-      variance += square(turn.weight / turn.expected) * turn.noise;
     }
     error_m_s += covariance * right;
   }
   measured_.reset();
-  if (found > kLeastSigmas * std::sqrt(variance))
+  if (are_found(turns, error_m_s, covariance))
     measured_ = {grid.reference.velocity_m_s + error_m_s.head<2>(),
                  covariance.topLeftCorner<2, 2>().inverse()};
 }

@@ -75,6 +75,15 @@ TEST(OwnVelocity, LeavesARightVelocityAloneWhateverTheClockRate) {
   }
 }
 
+TEST(OwnVelocity, DoesNotHoldOnToTheSatellitesAcrossAnAbruptStart) {
+  Carriers carriers(3);
+  for (int second = 0; second < 20; ++second) {
+    carriers.correction_m_s = {-12, 0};
+    carriers.observe(Vec2::Zero());
+    EXPECT_TRUE(carriers.correction_m_s.isZero()) << second;
+  }
+}
+
 TEST(OwnVelocity, GivesUpWhenTheCarriersAreGone) {
   Carriers carriers(0);
   for (int second = 0; second < 50; ++second) {
