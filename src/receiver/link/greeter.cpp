@@ -9,6 +9,7 @@ constexpr LocalNs kRoundTripNs = 700 * kNsPerMs;
 constexpr LocalNs kLateMessageNs = 1250 * kNsPerMs;
 constexpr LocalNs kGreetingPeriodNs = 950 * kNsPerMs;
 constexpr LocalNs kFirstRenewalNs = 2100 * kNsPerMs;
+constexpr LocalNs kTightRenewalNs = 2200 * kNsPerMs;
 constexpr LocalNs kRefusedBackoffNs = 30 * kNsPerSecond;
 constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr int kLeastFreedPlaces = 4;
@@ -133,6 +134,13 @@ void Greeter::greet_peers(const LinkTime& now) {
   for (Contact* contact : end_.roster.chosen()) send(*contact, true, now);
 }
 
+// A tight link that has dropped a message for lack of room would only drop more to pay for an early renewal.
+LocalNs Greeter::renewal_period(const Contact& contact) const {
+  const bool is_settled = contact.told.hearing && contact.terms.hearing;
+  const LocalNs usual = contact.sent_message ? kLateMessageNs : kGreetingPeriodNs;
+  return (is_settled && is_budget_tight() ? kTightRenewalNs : usual) + lease_ns(contact.told) - kLeaseNs;
+}
+
 // Answers and refusals, and the renewal of terms while there is no message to carry them.
 void Greeter::answer(const LinkTime& now) {
   // The first terms outlast the wait for the first message.
@@ -152,9 +160,7 @@ void Greeter::answer(const LinkTime& now) {
         send(*contact, wanted, now);
       }
     } else if (renewing && (contact->terms.hearing || contact->terms.grant > 0)) {
-      const LocalNs period =
-          (contact->sent_message ? kLateMessageNs : kGreetingPeriodNs) + lease_ns(contact->told) - kLeaseNs;
-      if (now.local - contact->sent_at >= period) send(*contact, true, now);
+      if (now.local - contact->sent_at >= renewal_period(*contact)) send(*contact, true, now);
     }
   }
 }
@@ -188,9 +194,11 @@ void Greeter::probe(const LinkTime& now) {
     probed_at_ = now.local;
     probes_.set(roster.free_places());
   }
-  // Places that fall free together get their probes together.
+  // Places that fall free together get their probes together. In a partition about half of the probes are
+  // lost too, so a link with bytes to spare sends twice as many.
   const int freed = roster.free_places() - std::exchange(free_places_, roster.free_places());
-  if (freed >= kLeastFreedPlaces) probes_.set(std::max(probes_.available(), freed));
+  if (freed >= kLeastFreedPlaces)
+    probes_.set(std::max(probes_.available(), (unicast_.is_short_of_bytes() ? 1 : 2) * freed));
   const double rate = end_.budget.probes_per_second();
   probes_.refill(now.local, rate, std::max(rate, 1.0));
   if (probes_.available() == 0) return;

@@ -30,6 +30,7 @@ class Greeter {
  private:
   bool start(const LinkTime& now);
   bool is_budget_tight() const;
+  LocalNs renewal_period(const Contact& contact) const;
   bool send(Contact& contact, bool wanted, const LinkTime& now);
   void owe_reply(const Contact& contact);
   void reply(const LinkTime& now);

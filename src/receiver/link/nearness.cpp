@@ -8,12 +8,13 @@ namespace {
 // The nearest neighbours get this share of the places. The rest go by lot, so that a small group beside a
 // crowd is still taken by the crowd's devices, which it needs for their signal and for its rotation.
 constexpr double kNearShare = 0.5;
-// That is only worth while if they outnumber the wrong fifth, which may fill this share of the places.
-constexpr double kMostWrongShare = 0.45;
+// The whole wrong fifth may then be among the peers, where a lot would rarely draw so many. That costs little
+// only if this many places remain beside it.
+constexpr double kLeastSoundPlaces = 22;
 // Where ranging is short, a far peer cannot be placed. The nearest then get all places, and the wrong fifth
 // may fill this share of them.
 constexpr double kMostWrongShareIfShort = 0.9;
-// Once peers are chosen by distance, those two shares may be this many times larger.
+// Once peers are chosen by distance, the places count this many times in both of those limits.
 constexpr double kHysteresis = 1.15;
 // Ranging is short if it has reached less than this share of the neighbours for this long.
 constexpr double kShortShare = 0.75;
@@ -35,10 +36,9 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
   reach_m_ = std::max(reach_m_ * kReachMemory, ranging_reach_m);
   const int short_epochs = std::exchange(short_epochs_, 0);
   const bool was_short = short_epochs == kShortEpochs;
-  const double wrong_share = neighbours / kNeighboursPerWrong /
-                             static_cast<double>(std::max<std::size_t>(places, 1)) /
-                             (std::exchange(is_choosing_, false) ? kHysteresis : 1);
-  if (listed.size() <= places || wrong_share > kMostWrongShareIfShort) return {};
+  const double fifth = neighbours / kNeighboursPerWrong;
+  const double room = static_cast<double>(places) * (std::exchange(is_choosing_, false) ? kHysteresis : 1);
+  if (listed.size() <= places || fifth > kMostWrongShareIfShort * room) return {};
 
   double in_reach = 0;
   std::vector<std::pair<double, Contact*>> known;
@@ -56,7 +56,7 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
   if (in_reach < kShortShare * (was_short ? neighbours : static_cast<double>(known.size())))
     short_epochs_ = std::min(short_epochs + 1, kShortEpochs);
   const bool is_short = short_epochs_ == kShortEpochs;
-  if (!is_short && wrong_share > kMostWrongShare) return {};
+  if (!is_short && room - fifth < kLeastSoundPlaces) return {};
   is_choosing_ = true;
 
   std::ranges::stable_sort(known, {}, &std::pair<double, Contact*>::first);

@@ -116,8 +116,9 @@ void Roster::drop_worst(int own_demand) {
 }
 
 // Peers that go silent together, in a partition or a restart, mostly come back together. Others that took
-// their places would then have to be swapped out again, and each swap costs a place for seconds.
-void Roster::hold_places(LocalNs now, std::size_t places) {
+// their places would then have to be swapped out again, and where the budget is the limit, each swap costs a
+// place for as long as the old grant is reserved.
+void Roster::hold_places(LocalNs now, std::size_t places, bool is_short_of_bytes) {
   std::size_t remaining = 0;
   for (Contact* contact : chosen_) {
     contact->chosen = contact->willing(now);
@@ -126,7 +127,7 @@ void Roster::hold_places(LocalNs now, std::size_t places) {
   }
   // A device that has lost most of its peers needs any that it can get. With few other neighbours, few swaps
   // follow.
-  const bool holds = 3 * remaining >= places && 2 * listed_.size() > 3 * places;
+  const bool holds = is_short_of_bytes && 3 * remaining >= places && 2 * listed_.size() > 3 * places;
   held_places_ = 0;
   for (Contact* contact : listed_) {
     if (!holds || contact->willing(now) || !contact->terms.wanted || contact->held_until <= now)
@@ -139,7 +140,7 @@ void Roster::hold_places(LocalNs now, std::size_t places) {
 void Roster::choose(LocalNs now, const Room& room) {
   const int own_demand = room.own_demand;
   const std::size_t places = std::min<std::size_t>(std::max(room.bytes_s, 0) / (2 * own_demand), room.peers);
-  hold_places(now, places);
+  hold_places(now, places, room.is_short_of_bytes);
   const std::size_t max_peers = room.peers - std::min(guests_.size() + held_places_, room.peers);
   chosen_.clear();
   spare_bytes_s_ = room.bytes_s - static_cast<int>(guests_.size()) * (own_demand + room.greeting_bytes) -

@@ -138,6 +138,7 @@ class Roster {
     std::size_t peers = 0;
     int own_demand = 0;
     int greeting_bytes = 0;
+    bool is_short_of_bytes = true;  // rather than of time on a shared channel
   };
   // Moves towards the best of the willing that fit. Only this device's own ranks decide whom it hears.
   void choose(LocalNs now, const Room& room);
@@ -165,7 +166,7 @@ class Roster {
   void take(Contact& contact, int own_demand);
   void drop_worst(int own_demand);
   void rank_listed();
-  void hold_places(LocalNs now, std::size_t places);
+  void hold_places(LocalNs now, std::size_t places, bool is_short_of_bytes);
   void choose_guests(std::size_t places);
 
   DeviceId self_;

@@ -40,7 +40,8 @@ bool Unicast::plan(LocalNs now) {
   end_.roster.choose(now, {.bytes_s = allowance_.bytes_s,
                            .peers = most_peers(),
                            .own_demand = demand_,
-                           .greeting_bytes = end_.wire_bytes(Cast::kUnicast, 0)});
+                           .greeting_bytes = end_.wire_bytes(Cast::kUnicast, 0),
+                           .is_short_of_bytes = is_short_of_bytes()});
   update_channel();
   // The next plan makes room for new guests.
   plan_is_old_ = end_.roster.guests().size() > guests;

@@ -43,6 +43,8 @@ class Unicast {
   void publish_to(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now,
                   std::span<const DeviceId> peers);
   void publish_until(std::span<const Bytes> bodies, Epoch epoch, const LinkTime& now, LocalNs until);
+  // Whether the budget limits the places, or nearly so.
+  bool is_short_of_bytes() const { return 4 * budget_places() < 5 * most_peers(); }
   SharedChannel& channel() { return channel_; }
 
   // The bytes a second that its links take, both ways.
