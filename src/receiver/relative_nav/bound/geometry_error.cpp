@@ -3,6 +3,7 @@
 #include "relative_nav/bound/layout_bound.h"
 #include "relative_nav/bound/ride.h"
 #include "relative_nav/bound/vertical.h"
+#include "relative_nav/layout/consistency.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -27,7 +28,8 @@ Reaches reaches_of(const Estimates& estimates) {
 
 Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
   const Rotation& rotation = problem.rotation;
-  const Mat2 frame_m2 = adjustment.respond(problem.lever).covariance_m2;
+  const Mat2 frame_m2 =
+      variance_factor(problem.graph(), problem.layout()) * adjustment.respond(problem.lever).covariance_m2;
   return (1 - rotation.mirror_probability) * rotation.best * frame_m2 * rotation.best.transpose() +
          rotation.mirror_probability * rotation.mirror * frame_m2 * rotation.mirror.transpose() +
          rotation.covariance_m2(problem.lever_m);

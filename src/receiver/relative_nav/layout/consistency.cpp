@@ -1,5 +1,6 @@
 #include "relative_nav/layout/consistency.h"
 
+#include "base/statistics.h"
 #include "relative_nav/layout/fault_tests.h"
 #include "relative_nav/math/planar.h"
 
@@ -17,6 +18,8 @@ constexpr double kMisfitSigmas = 4.5;
 constexpr double kUsualLoss = 0.55;
 constexpr double kPriorRanges = 10;
 constexpr double kMostLoss = 2 * kBlockedPairLoss;
+// Half of a Gaussian lies within this many deviations.
+constexpr double kMedianSigmas = 0.67;
 // Half of the share that may be wrong.
 constexpr double kContradictingShare = 0.5 / kPeersPerWrong;
 
@@ -103,6 +106,24 @@ bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout
     if (has_too_many(partners)) return true;
   }
   return has_too_many(seen);
+}
+
+double variance_factor(const RangeGraph& graph, const Layout& layout) {
+  // Each pair's mean residual, in its own deviations.
+  std::vector<double> sigmas(graph.pairs());
+  for (const Range& range : graph.ranges()) {
+    if (!layout.holds(range)) continue;
+    sigmas[range.pair] += layout.misfit(range).residual_m / range.repeats /
+                          std::sqrt(range.noise_m2 / range.repeats + layout.spread_m2);
+  }
+  std::erase(sigmas, 0.0);
+  const auto pairs = static_cast<double>(sigmas.size());
+  const double spare = pairs - (2 * static_cast<double>(layout.count()) - 3);
+  if (spare < 1) return 1;
+  // The fit can make as many residuals small as it has unknowns, so the median is that of the spare ones.
+  for (double& value : sigmas) value = std::abs(value);
+  const double typical = ranked(sigmas, static_cast<std::size_t>(pairs - spare / 2 - 0.5));
+  return std::max(1.0, square(typical / kMedianSigmas));
 }
 
 Mat2 extent_m2(const Layout& layout, bool with_drifting) {

@@ -21,6 +21,10 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet
 // layout.
 bool is_contradicted(const RangeGraph& graph, const SkyPlaces& sky, const Layout& layout);
 
+// The variance of the pairs' errors over the one that the fit gives them, and at least 1. A fit takes up most
+// of the excess where pairs are few, and its ranges then repeat so well that they seem better than they are.
+double variance_factor(const RangeGraph& graph, const Layout& layout);
+
 // The covariance of the places.
 Mat2 extent_m2(const Layout& layout, bool with_drifting);
 
