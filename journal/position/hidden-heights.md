@@ -60,3 +60,37 @@ The riders are over 16 skies, and the others the median of three. The plain scal
 
 Five weak devices whose ranges are 60% blocked by 15 m are still worse among peers: 17 to 19 m against 13.6 m. Ten pairs for seven
 unknowns cannot show the excess, so the layout claims 5 m and errs by 15 m, and the own grid is too noisy to say so in one epoch.
+
+## Several hidden levels: a layout in three dimensions
+
+Each rule above frees one height. We drew 150 scenarios with up to three rooms at hidden heights of 15 to 150 m, and four had a false lever, by up to 1.21. In one, a faint room
+100 m below a hall was laid 130 m to its side. In another, scattered devices 45 m above a hall had no gap in their ranges, so no cut found them.
+
+| Option | Verdict |
+|---|---|
+| One more free height for each group of barometers | Not built. Barometers that hide a level show no group. |
+| Fall back on the reach wherever three dimensions fit better | Not built. Two venues' barometers differ by 11 m, so ordinary overlaps would lose their bounds. |
+| Correct the heights in the estimate | Not built. Ranges do not tell up from down, and a group with long ranges also passes for a raised one. |
+| Fit three dimensions, and give the bound that shape's lever (chosen, `01ff4f2`) | No false claim in 300 new scenarios and 39,582 claims. |
+
+The evidence is plain. In the failures the solid layout's loss was lower by 5 to 13 for each device. In honest venues it is lower by about 1, since a free height takes up blocked paths, and by
+under 2.5 in 98% of epochs. The fit costs 17% of the geometry's time, so a steady layout of `n` devices gets one every `n² / 400` epochs.
+
+The hard part was the tilt, which we had not foreseen. We first laid the shape onto the flat layout and the barometers. It tilted until it matched the very error that we were looking for, and moved the
+lever by 3 m where the truth was 129 m away. The vertical now comes from pairs: two barometers that are wrong together still show their true rise. With equal weights, a tilt that levelled two
+compact rooms beat the true one, and 3 of about 300 scenarios still failed. Short pairs now count for more, eight directions are refined, and every likely one goes to the bound.
+
+## All the ranges across a gap
+
+The station's vertical bound was 58 m on one sky, and 35 m with no term from the geometry. The limit on a hidden height rests on one range, the bottleneck. We estimated that all the ranges across each gap
+would give back 7 m, and built that as the Schur complement of a squared height (`79309bd`, taken back in `6d356a4`).
+
+| Limit | Offset | 5.6 deviations |
+|---|---|---|
+| The bottleneck alone (kept) | 13.7 m | 22.8 m |
+| All ranges, at twice their variance | 13.4 m | 19.7 m |
+| All ranges, at 1.2 times | 13.1 m | 17.9 m |
+| Needed for a bound of 50 m | 10.5 m | 13.5 m |
+
+It would give about 2 m of the bound, for a solve at each gap. The places take up most of what the longer ranges show, so the deviation of the squared height only falls from 141 to 70 m², and the height goes with its
+root. The estimates also lay 1.5 deviations below zero, because the loss rejects more of a short range's excess, so the margin of two is needed. A third of the offset is the floors' own 5 m, whose sign no range shows.

@@ -59,3 +59,25 @@ exchanging peers for 12 s. The cure lies there.
 
 A train that starts at 1 m/s² is noticed after 5 s, and costs one epoch of good fixes when all drifts are freed. Solving again within that epoch would save it, but might pass a
 layout that lags an abrupt start as fitting. We left it.
+
+## False alarms of a misfit
+
+When the newest ranges fit much worse than the older ones, the layout is taken to be wrong, and all older ranges are dropped. In `short-ranging`, with no fault, that happened in 52 of 655 epochs. A device with five
+partners ranges each about three times a second, so one pair whose excess had changed counted as many misfits. With each pair counted once it happens in 1 of 615. Links of 40 m still give 6 in 994.
+
+## Every pair blocked
+
+Three devices with every pair blocked by 15 m broke their bound by 1.11. We took the cause to be the excess, which so small a layout cannot show, and meant to give it the envelope's tail. But the bound had already
+left out all three pairs. It rested on the sky alone, and a faint grid had confirmed the wrong place at which it was aimed. With that mended, 500 drawn scenarios of 3 to 11 devices at the envelope's excess
+had no false lever in 63,021 claims, so no tail was added.
+
+The expected error was wrong there, though. The rangings of a pair repeat to a decimetre, and the fit takes up the rest. Figures are the lever's, in metres, from `neighbourhood_bench` with every pair blocked by 15 m. The root mean square should be 1.2 to 1.4 times the median.
+
+| Devices | Median error | Stated before | Scaled by the spare pairs' residuals (chosen) |
+|---|---|---|---|
+| 5 | 10.5 | 4.6 | 12.9 |
+| 8 | 7.4 | 3.3 | 10.1 |
+| 24 | 3.6 | 2.8 | 4.9 |
+| 20, with ordinary ranging | 1.0 | 1.3 | 1.5 |
+
+A prior that ties the common excess to the spread between pairs lowered those errors by only 5 to 8%, and was not kept.

@@ -41,7 +41,7 @@ averaged over the whole pool. They now take the worst sound subset, which added 
 | Holding every suspect's bias and excess to be positive (`03b10fe`, taken back in `28d009a`) | `short-ranging` 39 to 44%, `thin-link` 1 point | No. It is safe only with a worst set for every direction, at four times the solves. |
 | A bound for any rotation: the two levers' lengths together | No change in eight runs | No |
 
-The third leaves a gap. Where a device hears mostly near peers, and 14 of its 22 are forgers, the lever's claim has been false by 1.11.
+The third left a gap where a device hears mostly forgers. [Forged reports](forged-reports.md) tells how that was closed.
 
 ## What is left, and why
 
@@ -50,7 +50,7 @@ The third leaves a gap. Where a device hears mostly near peers, and 14 of its 22
 - **Short ranging** leaves a device five partners where seven can be wrong. Without the free biases and the three pairs it would reach 60%, from 33%.
   The envelope asks for the biases.
 - **The station's vertical term** is 14 m of offset and 4 m of deviation. Barometers may hide a height `h`, which lengthens a range of 33 m by only `h² / 66`.
-  To use every range across the cut would by estimate give back 7 m. It needs the least-informed cut, after the layout has absorbed what it can, and was not built.
+  To use every range across the cut would by estimate give back 7 m. [It gave 2 m](hidden-heights.md#all-the-ranges-across-a-gap).
 
 ## Hidden heights
 

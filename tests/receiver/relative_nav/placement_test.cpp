@@ -63,6 +63,36 @@ TEST(Locate, ASurroundedDeviceHasNoOtherPlace) {
   EXPECT_EQ(level_m(others.by_ranges) + level_m(others.biased_by_ranges), 0);
 }
 
+// Six partners stand around this device, and claim to be 60 m further north. Four others stand truly near.
+TEST(DisputedPlace, CountsOnlyIfThoseWhoHoldTheDeviceCanAllBeWrong) {
+  std::vector<Partner> partners(10);
+  for (int i = 0; i < 10; ++i) partners[i] = {{15 * std::cos(1.7 * i), 15 * std::sin(1.7 * i), 0}};
+  Star star(Vec3::Zero(), partners, 2);
+  star.layout.places[kSelf].placed = true;
+  for (int slot = kSelf; slot <= 6; ++slot) star.layout.places[slot].position_m.y() += 60;
+  const auto level_with_m = [&](int wrong) {
+    return level_m(PlaceSearch(kSelf, star.graph, star.layout, {})
+                       .place_if_disputes_hold(star.layout.places[kSelf], wrong, Radio::kSound));
+  };
+  EXPECT_NEAR(level_with_m(6), 60, 1);
+  for (int slot = kSelf; slot <= 6; ++slot) star.layout.places[slot].position_m.y() -= 60;
+  EXPECT_EQ(level_with_m(6), 0);
+  // One partner that claims to be elsewhere moves nobody.
+  star.layout.places[1].position_m *= 5;
+  EXPECT_EQ(level_with_m(2), 0);
+}
+
+TEST(DisputedPlace, LongRangesDoNotRuleItOutIfTheRadioIsInQuestion) {
+  // All partners lie to the north, and all ranges but one are 80 m too long.
+  std::vector<Partner> partners(16);
+  for (int i = 0; i < 16; ++i) partners[i] = {{10 * std::sin(1.7 * i), 50.0 + 4 * i, 0}, i == 0 ? 0.0 : 80};
+  Star star(Vec3::Zero(), partners, 2);
+  const Place outside{.placed = true, .position_m = {0, -80}};
+  PlaceSearch search(kSelf, star.graph, star.layout, {});
+  EXPECT_EQ(level_m(search.place_if_disputes_hold(outside, 2, Radio::kSound)), 0);
+  EXPECT_NEAR(level_m(search.place_if_disputes_hold(outside, 2, Radio::kInQuestion)), 80, 1);
+}
+
 TEST(Locate, ADeviceFarBelowItsShownHeightMayBeUnderItsPeers) {
   const Vec3 true_m(20, 10, -250);
   const std::array<Partner, 5> partners{
