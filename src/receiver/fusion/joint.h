@@ -24,10 +24,11 @@ struct JointImage {
   double deflection = 0;      // power over noise_sigma
   bool readable = false;      // whether the peak stands out and lies well inside the image
   double advance_m = 0;
-  Variance advance_m2;    // from noise, echoes and misalignment: all that differs between devices
-  double noise_m2 = 0;    // the part of that which is new in every epoch
-  double far_out_m2 = 0;  // the part that is stated because a pilot's peak lies far from the middle
-  double split_m2 = 0;    // covers a path that only some of the devices have
+  Variance advance_m2;        // from noise, echoes and misalignment: all that differs between devices
+  double noise_m2 = 0;        // the part of that which is new in every epoch
+  double far_out_m2 = 0;      // the part that is stated because a pilot's peak lies far from the middle
+  double echo_margin_m2 = 0;  // the part of the overbound for stronger echoes than the peaks have shown
+  double split_m2 = 0;        // covers a path that only some of the devices have
   double doppler_hz = 0;
   double doppler_hz2 = 0;
   double most_information = 0;  // that any one slice counts for

@@ -105,6 +105,7 @@ void set_variances(JointImage& image, const SlopeVariance& slope, const Variance
   image.far_out_m2 = std::max(side_peak_m2(image) - two_peaks_m2, 0.0);
   const double shape_m2 = interpolation_m2 + two_peaks_m2 + image.far_out_m2;
   image.noise_m2 = slope.noise * (1 + 3 / square(image.deflection)) / bend2;
+  image.echo_margin_m2 = slope.scatter_gain * (scatter_m2.overbound - scatter_m2.expected) / bend2;
   const double worst_scatter_m2 = scatter_m2.overbound + scatter_by_shape_m2(image);
   image.advance_m2 = {
       image.noise_m2 + slope.scatter_gain * scatter_m2.expected / bend2 + shape_m2,

@@ -1,9 +1,9 @@
 #include "fusion/position.h"
 
 #include <Eigen/LU>
-#include <numeric>
 
 #include "base/statistics.h"
+#include "fusion/true_lock.h"
 
 namespace canopy::device {
 namespace {
@@ -18,20 +18,9 @@ using integrity::Pseudorange;
 // The median of a squared Gaussian.
 constexpr double kMedianSquare = 0.455;
 
-// The ranges that are in the fit, and where each is in the sky.
-struct Rows {
-  std::vector<Pseudorange> ranges;
-  std::vector<std::size_t> satellites;
-
-  void erase(std::size_t i) {
-    ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(i));
-    satellites.erase(satellites.begin() + static_cast<std::ptrdiff_t>(i));
-  }
-};
-
-Rows make_rows(const Sky& sky, std::span<const JointImage> images) {
+RangeRows make_rows(const Sky& sky, std::span<const JointImage> images) {
   const integrity::VenueLimits& limits = venue_limits(sky);
-  Rows rows;
+  RangeRows rows;
   for (std::size_t s = 0; s < sky.size(); ++s) {
     if (!images[s].readable) continue;
     rows.ranges.push_back(range_of(sky[s], images[s], limits));
@@ -60,7 +49,7 @@ double harshness(std::span<const Pseudorange> ranges, std::vector<double> square
 }
 
 // Leaves out the worst range until the rest agree. False if that takes too many.
-bool exclude_outliers(Rows& rows, const Priors& priors, std::size_t most) {
+bool exclude_outliers(RangeRows& rows, const Priors& priors, std::size_t most) {
   for (std::size_t excluded = 0; rows.ranges.size() >= priors.least_satellites; ++excluded) {
     const std::vector<double> squares = misfits(rows.ranges, best_fit(rows.ranges, priors.time_limit_s));
     const auto worst = static_cast<std::size_t>(std::ranges::max_element(squares) - squares.begin());
@@ -76,13 +65,13 @@ bool exclude_outliers(Rows& rows, const Priors& priors, std::size_t most) {
 }
 
 // A peak that is noise, or a side peak, is one more wrong range that a fix can do without.
-std::optional<Rows> consistent_rows(const Sky& sky, const Rows& all, const Priors& priors) {
+std::optional<RangeRows> consistent_rows(const Sky& sky, const RangeRows& all, const Priors& priors) {
   const std::size_t most =
       std::max<std::size_t>(venue_limits(sky).wrong_satellites + 1, all.ranges.size() / 5);
-  if (Rows rows = all; exclude_outliers(rows, priors, most)) return rows;
-  std::optional<Rows> best;
+  if (RangeRows rows = all; exclude_outliers(rows, priors, most)) return rows;
+  std::optional<RangeRows> best;
   for (const gnss::System wrong : gnss::kSystems) {
-    Rows rows = all;
+    RangeRows rows = all;
     for (std::size_t i = rows.ranges.size(); i-- > 0;)
       if (rows.ranges[i].system == wrong) rows.erase(i);
     // Of two systems that disagree, neither can be called the right one.
@@ -95,64 +84,6 @@ std::optional<Rows> consistent_rows(const Sky& sky, const Rows& all, const Prior
     best = std::move(rows);
   }
   return best;
-}
-
-// A pilot's side peak passes for its main one, so from a reference that is far enough off, many can agree on
-// a wrong place. The others then have their peaks out of the fit or at the ends of their images. If more do
-// than the envelope lets be wrong, any pilot may be on a side peak. Returns how many more may be wrong, which
-// is then negative. A system that is left out whole does not count.
-int spare_wrong_satellites(const Sky& sky, std::span<const JointImage> images, const Rows& rows) {
-  gnss::SystemSet systems{gnss::System::kGps};
-  for (const Pseudorange& range : rows.ranges) systems.insert(range.system);
-  int elsewhere = 0;
-  for (std::size_t s = 0; s < sky.size(); ++s) {
-    if (systems.contains(sky[s].id.system) && images[s].deflection >= kSureDeflection &&
-        !std::ranges::binary_search(rows.satellites, s))
-      ++elsewhere;
-  }
-  return venue_limits(sky).wrong_satellites - elsewhere;
-}
-
-// From such a reference the peaks lie anywhere across their images. This is the log of how much likelier the
-// residuals of the pilots, or of GPS, are under a true lock, with whatever scatter suits them best.
-// `reflections` of the largest residuals may be passed over, at the odds against picking just those.
-double lock_evidence(std::span<const JointImage> images, const Rows& rows, const BestFit& fit, bool of_pilots,
-                     int reflections) {
-  double freedom = 0;
-  std::vector<double> squares_m2;
-  double width_m = 0;
-  for (std::size_t i = 0; i < rows.ranges.size(); ++i) {
-    const Shape& shape = *images[rows.satellites[i]].shape;
-    if (shape.has_side_peaks() != of_pilots) continue;
-    const Pseudorange& range = rows.ranges[i];
-    freedom += 1 - fit.fitted_m2(range) / range.expected_m2();
-    squares_m2.push_back(square(fit.residual_m(range)));
-    width_m = 2 * shape.readable_reach_m();
-  }
-  std::ranges::sort(squares_m2);
-  double price = 0;
-  for (; reflections > 0 && !squares_m2.empty(); --reflections, --freedom) {
-    price += std::log(2 * static_cast<double>(squares_m2.size()));
-    squares_m2.pop_back();
-  }
-  // GPS could agree with the wrong place but for the satellites that may be wrong.
-  const double counted = freedom - (of_pilots ? 0 : integrity::kSeveralSystems.wrong_satellites);
-  if (!(counted > 0)) return 0;
-  const double variance_m2 = std::reduce(squares_m2.begin(), squares_m2.end()) / freedom;
-  return counted / 2 * std::log(square(width_m) / (2 * kPi * std::numbers::e * variance_m2)) - price;
-}
-
-bool shows_main_peaks(const Sky& sky, std::span<const JointImage> images, const Rows& rows,
-                      const BestFit& fit) {
-  const auto has_side_peaks = [&](std::size_t s) { return images[s].shape->has_side_peaks(); };
-  const int spare = spare_wrong_satellites(sky, images, rows);
-  if (std::ranges::none_of(rows.satellites, has_side_peaks)) return spare >= 0;
-  const double by_gps = lock_evidence(images, rows, fit, false, 0);
-  for (int reflections = 0; reflections <= spare; ++reflections) {
-    if (by_gps + lock_evidence(images, rows, fit, true, reflections) > std::log(integrity::kTrueLockOdds))
-      return true;
-  }
-  return false;
 }
 
 void allow_for_side_peaks(std::span<Pseudorange> ranges) {
@@ -235,14 +166,15 @@ Pseudorange range_of(const Satellite& satellite, const JointImage& image,
       integrity::shared_variance(limits.shared_excess_m, satellite.excess_sigma_m, satellite.direction.z()),
       image.noise_m2,
       image.split_m2,
-      image.far_out_m2};
+      image.far_out_m2,
+      limits.residuals_show_echoes ? image.echo_margin_m2 : 0};
 }
 
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
                                        const Priors& priors) {
   constexpr double kFreeTimeS = 10;
-  const Rows all = make_rows(sky, images);
-  std::optional<Rows> rows = consistent_rows(sky, all, priors);
+  const RangeRows all = make_rows(sky, images);
+  std::optional<RangeRows> rows = consistent_rows(sky, all, priors);
   if (!rows) return std::nullopt;
   // The residuals under the expected variances show how harsh the venue is, and so give better weights.
   const BestFit first = best_fit(rows->ranges, priors.time_limit_s);

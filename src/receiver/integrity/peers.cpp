@@ -44,6 +44,7 @@ std::vector<Pseudorange> ranges_of(std::span<const Pseudorange> ranges, const In
     range.advance_m += step_m;
     range.own_m2.expected *= growth;
     range.noise_m2 *= growth;
+    range.echo_margin_m2 *= growth;
     // The step's own error grows as the cube of its length.
     range.own_m2.overbound = range.own_m2.overbound * growth * square(std::max(weaker, 1.0)) +
                              square(step_m * square(step_m / kMostStepM));
@@ -64,7 +65,7 @@ Eigen::Matrix3Xd gains_of(std::span<const Pseudorange> ranges, double time_limit
   Eigen::Matrix<double, kStates, Eigen::Dynamic> weighted(kStates, ranges.size());
   for (Eigen::Index s = 0; s < weighted.cols(); ++s) {
     const Pseudorange& range = ranges[static_cast<std::size_t>(s)];
-    weighted.col(s) = gradient(range) / range.overbound_m2();
+    weighted.col(s) = gradient(range) / range.fit_m2();
   }
   return NormalEquations(ranges, time_limit_s).solve().covariance.topRows<3>().lazyProduct(weighted);
 }
@@ -74,8 +75,8 @@ Pulls pulls_of(std::span<const Pseudorange> ranges, const Influence& influence, 
   Eigen::VectorXd own_m2(ranges.size());
   for (Eigen::Index s = 0; s < weights.size(); ++s) {
     const Pseudorange& range = ranges[static_cast<std::size_t>(s)];
-    weights[s] = 1 / range.overbound_m2();
-    own_m2[s] = range.own_m2.overbound;
+    weights[s] = 1 / range.fit_m2();
+    own_m2[s] = range.own_m2.overbound - range.echo_margin_m2;
   }
   const Eigen::Matrix3Xd gains = gains_of(ranges, time_limit_s);
   return {gains.lazyProduct(influence.pull_m.matrix()),

@@ -41,18 +41,22 @@ double Quantiles::towards_plane(double roundness) const {
 
 double noise_share_of(std::span<const Pseudorange> ranges) {
   double sum = 0;
-  for (const Pseudorange& range : ranges) sum += range.noise_m2 / range.overbound_m2();
+  for (const Pseudorange& range : ranges) sum += range.noise_m2 / range.fit_m2();
   return sum / static_cast<double>(ranges.size());
 }
 
 Venue venue_of(std::span<const Pseudorange> ranges, const Misfit& best) {
   Venue venue{.noise_share = noise_share_of(ranges)};
-  for (const Pseudorange& range : ranges)
-    venue.expected_share += (range.expected_m2() + range.ambiguity_m2) / range.overbound_m2();
-  venue.expected_share /= static_cast<double>(ranges.size());
+  const auto count = static_cast<double>(ranges.size());
+  for (const Pseudorange& range : ranges) {
+    const double typical_m2 = range.expected_m2() + range.ambiguity_m2;
+    venue.expected_share += typical_m2 / range.fit_m2() / count;
+    venue.least_share += (typical_m2 - (1 - kLeastNoiseShare) * range.noise_m2) / range.fit_m2() / count;
+    venue.most_share = std::max(venue.most_share, range.overbound_m2() / range.fit_m2());
+  }
   // No venue is taken to be better than a typical one. Ranges that fit no hypothesis are worse than the
   // envelope allows, and their misfit is then the scale.
-  venue.least_share = std::max(venue.expected_share, best.chi2 / std::max(best.freedom, 1.0) / 2);
+  venue.least_share = std::max(venue.least_share, best.chi2 / std::max(best.freedom, 1.0) / 2);
   return venue;
 }
 
@@ -67,11 +71,11 @@ VenueQuantiles::VenueQuantiles(const Venue& venue, const MisfitHistory& history,
       // Where even a typical venue's residuals would not narrow the region, the envelope keeps all of the
       // risk. This choice must not look at the residuals themselves.
       measures_variance_(freedom_ + history.misfit.freedom >= kLeastFreedom &&
-                         venue.expected_share * by_residuals_.plane < known_.plane) {}
+                         venue.expected_share * by_residuals_.plane < venue.most_share * known_.plane) {}
 
 Quantiles VenueQuantiles::at(double chi2) const {
   if (!measures_variance_) {
-    const double share = std::max(venue_.least_share, 1.0);
+    const double share = std::max(venue_.least_share, venue_.most_share);
     return {share * known_.line, share * known_.plane};
   }
   const Misfit& earlier = history_.misfit;
@@ -90,7 +94,8 @@ Quantiles VenueQuantiles::at(double chi2) const {
   }
   const auto quantile = [&](double Quantiles::*shape) {
     const double by_residuals = measured * by_residuals_.*shape + certain * known_.*shape;
-    return std::max(std::min(by_residuals, by_envelope_.*shape), venue_.least_share * known_.*shape);
+    return std::max(std::min(by_residuals, venue_.most_share * by_envelope_.*shape),
+                    venue_.least_share * known_.*shape);
   };
   return {quantile(&Quantiles::line), quantile(&Quantiles::plane)};
 }

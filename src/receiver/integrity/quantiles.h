@@ -6,7 +6,7 @@
 
 namespace canopy::integrity {
 
-// How far ranges lie from their fit: the chi-square under the envelope's variances, and its degrees of
+// How far ranges lie from their fit: the chi-square under Pseudorange::fit_m2(), and its degrees of
 // freedom.
 struct Misfit {
   double chi2 = 0;
@@ -17,7 +17,7 @@ struct Misfit {
 struct MisfitHistory {
   Misfit misfit{};         // with as many degrees of freedom as independent residuals would have
   double epochs = 0;       // that they are the mean of
-  double noise_share = 0;  // of the envelope's variance, that noise had in them
+  double noise_share = 0;  // of those variances, that noise had in them
 };
 
 // The squares of the deviations that an error passes with some risk: along a line, and in a plane where the
@@ -36,17 +36,18 @@ struct Quantiles {
   double between(double share) const { return line + share * (plane - line); }
 };
 
-// What a set of ranges says of the venue, whichever hypothesis is true. All are shares of the envelope's
-// variance.
+// What a set of ranges says of the venue, whichever hypothesis is true. All are shares of
+// Pseudorange::fit_m2().
 struct Venue {
   double expected_share = 0;  // in a typical venue
   double least_share = 0;     // that a bound may rest on
   double noise_share = 0;
+  double most_share = 1;  // that the envelope allows
 };
 
 // `best` is the misfit of the hypothesis that fits best.
 Venue venue_of(std::span<const Pseudorange> ranges, const Misfit& best);
-// The mean share of these ranges' envelope variances that noise has.
+// The mean share of these ranges' variances that noise has.
 double noise_share_of(std::span<const Pseudorange> ranges);
 
 // The quantiles of the solutions that have the same degrees of freedom and the same risk.
@@ -56,7 +57,8 @@ class VenueQuantiles {
 
   // For an error whose variance is known.
   const Quantiles& known() const { return known_; }
-  // In the envelope's deviations, for a solution with this chi-square. They never fall as that grows.
+  // In the deviations of Pseudorange::fit_m2(), for a solution with this chi-square. They never fall as that
+  // grows.
   Quantiles at(double chi2) const;
 
  private:

@@ -28,12 +28,17 @@ struct Pseudorange {
   double ambiguity_m2 = 0;
   // The part of the own variance that is stated only because the peak lies far from the middle of its taps.
   double far_out_m2 = 0;
+  // The part of the own overbound that allows for stronger echoes than the devices' peaks have shown.
+  double echo_margin_m2 = 0;
 
   double expected_m2() const { return own_m2.expected + shared_m2.expected; }
   // Strong echoes carry many pilots far out, and their residuals would look small beside the variance that is
   // then stated. A venue's echoes are therefore measured against this one.
   double centred_m2() const { return expected_m2() - far_out_m2; }
   double overbound_m2() const { return own_m2.overbound + shared_m2.overbound + ambiguity_m2; }
+  // By which the bounds' fits weigh the range. For a few devices the echo margin dwarfs the noise, and would
+  // give noisy ranges too much weight. The residuals show the echoes instead, and scale this variance.
+  double fit_m2() const { return overbound_m2() - echo_margin_m2; }
 };
 
 // The excess path, the orbit, whose record may add `record_m` to the usual error, and the troposphere.

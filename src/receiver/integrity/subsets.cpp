@@ -13,7 +13,7 @@ NormalEquations::NormalEquations(std::span<const Pseudorange> ranges, double tim
     : time_ms2_(time_variance_ms2(time_limit_s)) {
   for (const Pseudorange& range : ranges) {
     Sums& sums = systems_[gnss::index_of(range.system)];
-    const double weight = 1 / range.overbound_m2();
+    const double weight = 1 / range.fit_m2();
     const State row = gradient(range);
     const State weighted = weight * row;
     sums.normal.noalias() += weighted * row.transpose();
@@ -57,7 +57,7 @@ Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations&
     misfits_.row(i) = -rows.col(i).transpose() * states;
     if (range != nullptr) misfits_.row(i) += measured(*range);
     for (Eigen::Index j = 0; j <= i; ++j) misfit_covariance_(j, i) = -rows.col(j).dot(gain);
-    misfit_covariance_(i, i) += range != nullptr ? range->overbound_m2() : equations.time_ms2();
+    misfit_covariance_(i, i) += range != nullptr ? range->fit_m2() : equations.time_ms2();
   }
 }
 

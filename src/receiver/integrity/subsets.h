@@ -1,4 +1,4 @@
-// The fit to all ranges under the envelope's variances, and the fits that do without some of them.
+// The fit to all ranges under Pseudorange::fit_m2(), and the fits that do without some of them.
 #pragma once
 
 #include <optional>

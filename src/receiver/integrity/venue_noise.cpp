@@ -16,7 +16,7 @@ constexpr double kScatterWanderEpochs = 10;
 
 double typical_overbound_m2(std::span<const Pseudorange> ranges) {
   double information = 0;
-  for (const Pseudorange& range : ranges) information += 1 / range.overbound_m2();
+  for (const Pseudorange& range : ranges) information += 1 / range.fit_m2();
   return static_cast<double>(ranges.size()) / information;
 }
 

@@ -1,1 +1,1 @@
-canopy_test(fusion canopy_fusion)
+canopy_test(fusion canopy_fusion canopy_positioning)

@@ -56,6 +56,22 @@ TEST(Separation, DowndatesGiveTheFitWithoutTheTwoWrongSatellites) {
   EXPECT_LT((centre_m - fitted_m(ranges)).norm(), 1e-6);
 }
 
+TEST(Separation, TheMarginForUnseenEchoesDoesNotGiveNoisyRangesTheWeightOfSharpOnes) {
+  const auto level_m = [](bool states_margin) {
+    std::vector<Pseudorange> ranges = some_ranges(24, 3, 3, 10);
+    std::mt19937_64 random(2);
+    for (Pseudorange& range : ranges) {
+      const double noise_m = range.system == gnss::System::kGps ? 25 : 8;
+      range.advance_m += std::normal_distribution<>(0, noise_m)(random);
+      range.noise_m2 = square(noise_m);
+      range.own_m2 = {range.noise_m2 + square(8), range.noise_m2 + square(48)};
+      range.echo_margin_m2 = states_margin ? square(48) - square(8) : 0;
+    }
+    return separate_at_fit(ranges, 2).about_centre.horizontal.metres;
+  };
+  EXPECT_LT(level_m(true), 0.9 * level_m(false));
+}
+
 TEST(Separation, CoversAnyTwoWrongSatellitesOfAnySize) {
   for (const double excess_m : {15, 40, 120, 1000}) {
     for (std::size_t i = 0; i < 18; ++i) {
