@@ -15,6 +15,8 @@ using integrity::kTime;
 using integrity::kUp;
 using integrity::Pseudorange;
 
+// With fewer ranges, even a typical venue's residuals cannot exclude the envelope's worst echoes.
+constexpr std::size_t kLeastToShowEchoes = 14;
 // The median of a squared Gaussian.
 constexpr double kMedianSquare = 0.455;
 
@@ -167,7 +169,7 @@ Pseudorange range_of(const Satellite& satellite, const JointImage& image,
       image.noise_m2,
       image.split_m2,
       image.far_out_m2,
-      limits.residuals_show_echoes ? image.echo_margin_m2 : 0};
+      image.echo_margin_m2};
 }
 
 std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImage> images,
@@ -178,7 +180,13 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   if (!rows) return std::nullopt;
   // The residuals under the expected variances show how harsh the venue is, and so give better weights.
   const BestFit first = best_fit(rows->ranges, priors.time_limit_s);
-  if (!shows_main_peaks(sky, images, *rows, first)) allow_for_side_peaks(rows->ranges);
+  const bool are_main_peaks = shows_main_peaks(sky, images, *rows, first);
+  if (!are_main_peaks) allow_for_side_peaks(rows->ranges);
+  // Where few ranges count, the bound rests on the envelope's echoes, and its fit must weigh them as that
+  // does.
+  if (!are_main_peaks || rows->ranges.size() < kLeastToShowEchoes) {
+    for (Pseudorange& range : rows->ranges) range.echo_margin_m2 = 0;
+  }
   Solution solution;
   // A few small residuals must not make the solution seem better known than in a typical venue.
   const integrity::VarianceFactors shown = scatter_of(rows->ranges, first).factors();

@@ -5,9 +5,9 @@
 namespace canopy::integrity {
 namespace {
 
-// A region is the smaller of one from the residuals and one from the envelope, so the two divide the risk.
-// This is the first one's share. It gains more from it, since its quantile grows faster.
-constexpr double kResidualsRiskShare = 0.75;
+// Student's region and the limit's divide the risk. This is the first one's share. It gains more from it,
+// since its quantile grows faster.
+constexpr double kStudentRiskShare = 0.75;
 // With fewer degrees of freedom, residuals say nothing of a variance.
 constexpr double kLeastFreedom = 1;
 // The true variance of noise is at least this share of the stated one.
@@ -17,6 +17,24 @@ constexpr double kLeastAveragedEpochs = 10;
 // This epoch's residuals pass the earlier ones by this factor only rarely, unless the venue has grown
 // harsher.
 constexpr double kMostChanceGrowth = 1.5;
+
+// The likelihood-ratio region is left this many times as often as a region of the same size that knows the
+// variance.
+double likelihood_cost(double freedom, double risk) {
+  return 1 + Quantiles::of_gaussian(risk).plane / std::sqrt(4 * kPi * freedom);
+}
+
+// The rule that gives a typical venue the smallest region. The choice must not look at the residuals
+// themselves, or the rules would add their risks.
+VarianceRule best_rule(const Venue& venue, double freedom, double risk) {
+  using Kind = VarianceRule::Kind;
+  const VarianceRule envelope(Kind::kLimit, freedom, risk);
+  if (freedom < kLeastFreedom) return envelope;
+  return std::ranges::min(
+      {envelope, VarianceRule(Kind::kLikelihood, freedom, risk),
+       VarianceRule(Kind::kStudentOrLimit, freedom, risk)},
+      {}, [&](const VarianceRule& rule) { return rule(venue.expected_share, venue.most_share).plane; });
+}
 
 }  // namespace
 
@@ -60,29 +78,49 @@ Venue venue_of(std::span<const Pseudorange> ranges, const Misfit& best) {
   return venue;
 }
 
+VarianceRule::VarianceRule(Kind kind, double freedom, double risk) : kind_(kind), freedom_(freedom) {
+  switch (kind) {
+    case Kind::kLimit:
+      at_limit_ = Quantiles::of_gaussian(risk);
+      break;
+    case Kind::kLikelihood:
+      at_limit_ = Quantiles::of_gaussian(risk / likelihood_cost(freedom, risk));
+      student_.plane = freedom * std::expm1(at_limit_.plane / freedom);
+      break;
+    case Kind::kStudentOrLimit:
+      at_limit_ = Quantiles::of_gaussian((1 - kStudentRiskShare) * risk);
+      student_ = Quantiles::of_student(kStudentRiskShare * risk, freedom);
+      break;
+  }
+}
+
+Quantiles VarianceRule::operator()(double measured, double limit) const {
+  const Quantiles most = at_limit_.times(limit);
+  if (kind_ == Kind::kStudentOrLimit)
+    return {std::min(measured * student_.line, most.line), std::min(measured * student_.plane, most.plane)};
+  if (kind_ == Kind::kLimit || !(measured < limit && most.plane > 0)) return most;
+  // The region is Fisher's while the variance that is likeliest on its edge stays under the limit.
+  const double share = measured / limit;
+  const double plane = share * (1 + student_.plane / freedom_) <= 1
+                           ? share * student_.plane
+                           : at_limit_.plane - freedom_ * (share - 1 - std::log(share));
+  return most.times(plane / at_limit_.plane);
+}
+
 VenueQuantiles::VenueQuantiles(const Venue& venue, const MisfitHistory& history, int freedom, double risk)
     : venue_(venue),
       history_(history),
       freedom_(std::max(freedom, 0)),
       known_(Quantiles::of_gaussian(risk)),
-      by_residuals_(Quantiles::of_student(kResidualsRiskShare * risk,
-                                          std::max(freedom_ + history.misfit.freedom, kLeastFreedom))),
-      by_envelope_(Quantiles::of_gaussian((1 - kResidualsRiskShare) * risk)),
-      // Where even a typical venue's residuals would not narrow the region, the envelope keeps all of the
-      // risk. This choice must not look at the residuals themselves.
-      measures_variance_(freedom_ + history.misfit.freedom >= kLeastFreedom &&
-                         venue.expected_share * by_residuals_.plane < venue.most_share * known_.plane) {}
+      rule_(best_rule(venue, freedom_ + history.misfit.freedom, risk)) {}
 
 Quantiles VenueQuantiles::at(double chi2) const {
-  if (!measures_variance_) {
-    const double share = std::max(venue_.least_share, venue_.most_share);
-    return {share * known_.line, share * known_.plane};
-  }
   const Misfit& earlier = history_.misfit;
   const double now = chi2 / std::max(freedom_, 1.0);
   const double before = earlier.freedom > 0 ? earlier.chi2 / earlier.freedom : 0;
   // Earlier residuals add certainty, but cannot speak for a venue that has grown harsher.
-  double measured = (chi2 + std::max(before, now / 2) * earlier.freedom) / (freedom_ + earlier.freedom);
+  double measured = (chi2 + std::max(before, now / 2) * earlier.freedom) /
+                    std::max(freedom_ + earlier.freedom, kLeastFreedom);
   double certain = 0;
   if (history_.epochs >= kLeastAveragedEpochs) {
     // Noise is new in every epoch and its variance is known, so only the rest of the mean residuals is
@@ -92,12 +130,10 @@ Quantiles VenueQuantiles::at(double chi2) const {
     measured = std::max(std::max(before, now / kMostChanceGrowth - more_noise) - noise, 0.0);
     certain = noise + more_noise;
   }
-  const auto quantile = [&](double Quantiles::*shape) {
-    const double by_residuals = measured * by_residuals_.*shape + certain * known_.*shape;
-    return std::max(std::min(by_residuals, venue_.most_share * by_envelope_.*shape),
-                    venue_.least_share * known_.*shape);
-  };
-  return {quantile(&Quantiles::line), quantile(&Quantiles::plane)};
+  const Quantiles lasting = rule_(measured, std::max(venue_.most_share - certain, 0.0));
+  const Quantiles least = known_.times(venue_.least_share);
+  return {std::max(lasting.line + certain * known_.line, least.line),
+          std::max(lasting.plane + certain * known_.plane, least.plane)};
 }
 
 }  // namespace canopy::integrity

@@ -33,6 +33,7 @@ struct Quantiles {
   // Where between the line's and the plane's an ellipse's quantile lies, from 0 to 1, if its minor variance
   // is `roundness` times its major one.
   double towards_plane(double roundness) const;
+  Quantiles times(double factor) const { return {factor * line, factor * plane}; }
   double between(double share) const { return line + share * (plane - line); }
 };
 
@@ -50,6 +51,27 @@ Venue venue_of(std::span<const Pseudorange> ranges, const Misfit& best);
 // The mean share of these ranges' variances that noise has.
 double noise_share_of(std::span<const Pseudorange> ranges);
 
+// A rule that turns measured residuals into quantiles. It keeps its risk for every true variance up to a
+// limit.
+class VarianceRule {
+ public:
+  enum class Kind : std::uint8_t {
+    kLimit,           // ignores the residuals, and so pays nothing for their error
+    kLikelihood,      // the likelihood-ratio region, which suits few residuals and harsh venues
+    kStudentOrLimit,  // the smaller of Student's region and the limit's, which suits many small residuals
+  };
+  VarianceRule(Kind kind, double freedom, double risk);
+
+  // `measured` is the chi-square for each degree of freedom.
+  Quantiles operator()(double measured, double limit) const;
+
+ private:
+  Kind kind_;
+  double freedom_;
+  Quantiles at_limit_;
+  Quantiles student_;
+};
+
 // The quantiles of the solutions that have the same degrees of freedom and the same risk.
 class VenueQuantiles {
  public:
@@ -66,9 +88,7 @@ class VenueQuantiles {
   MisfitHistory history_;
   double freedom_;
   Quantiles known_;
-  Quantiles by_residuals_;
-  Quantiles by_envelope_;
-  bool measures_variance_;
+  VarianceRule rule_;
 };
 
 }  // namespace canopy::integrity

@@ -15,12 +15,11 @@ struct VenueLimits {
   int wrong_satellites;    // at one time, by any amount
   double echo_scatter_m;   // deviation of one standing device's peak, under the strongest and latest echoes
   double shared_excess_m;  // mean of the excess path that all devices share on a satellite
-  bool residuals_show_echoes;  // one system has too few satellites for that
 };
 // Echoes as strong as the direct path and 30 m behind it.
-inline constexpr VenueLimits kOneSystem{1, 22, 4, false};
+inline constexpr VenueLimits kOneSystem{1, 22, 4};
 // Echoes with no direct path to speak of, 50 m behind it.
-inline constexpr VenueLimits kSeveralSystems{2, 48, 10, true};
+inline constexpr VenueLimits kSeveralSystems{2, 48, 10};
 
 constexpr const VenueLimits& venue_limits(gnss::SystemSet systems) {
   return systems.size() > 1 ? kSeveralSystems : kOneSystem;

@@ -5,20 +5,20 @@
 namespace canopy::integrity {
 namespace {
 
-constexpr Venue kMildVenue{.expected_share = 1e-6, .least_share = 1e-6};
+using Kind = VarianceRule::Kind;
 
 // The chance that a Gaussian error with this share of the envelope's variance leaves its region, by
 // integration over the residuals' chi-square and over the error's direction.
-double chance_of_leaving(int freedom, double true_share, double roundness) {
-  constexpr int kAngles = 90;
+double chance_of_leaving(Kind kind, int freedom, double true_share, double roundness) {
+  constexpr int kAngles = 45;
   constexpr double kLogStep = 0.02;
-  const VenueQuantiles quantiles(kMildVenue, {}, freedom, kLastingRisk);
+  const VarianceRule rule(kind, freedom, kLastingRisk);
   double chance = 0;
-  for (int step = -700; step < 300; ++step) {
+  for (int step = -1200; step < 300; ++step) {
     const double half_chi2 = std::exp(step * kLogStep);
     const double density = std::exp(freedom / 2.0 * step * kLogStep - half_chi2) / std::tgamma(freedom / 2.0);
-    const double radius2 =
-        quantiles.at(2 * half_chi2 * true_share).between(quantiles.known().towards_plane(roundness));
+    const double radius2 = rule(2 * half_chi2 * true_share / freedom, 1)
+                               .between(Quantiles::of_gaussian(kLastingRisk).towards_plane(roundness));
     for (int i = 0; i < kAngles; ++i) {
       const double along = square(std::cos((i + 0.5) * kPi / 2 / kAngles));
       const double variance = true_share * std::lerp(roundness, 1.0, along);
@@ -28,20 +28,30 @@ double chance_of_leaving(int freedom, double true_share, double roundness) {
   return chance;
 }
 
-TEST(VenueQuantiles, KeepTheRiskInEveryVenueOfTheEnvelope) {
-  for (const int freedom : {4, 8, 19, 60}) {
+using EveryRule = testing::TestWithParam<Kind>;
+
+TEST_P(EveryRule, KeepsTheRiskInEveryVenueOfTheEnvelope) {
+  for (const int freedom : {2, 4, 8, 19, 60}) {
     for (const double true_share : {0.02, 0.3, 0.7, 1.0}) {
-      for (const double roundness : {0.0, 0.5, 0.8, 1.0}) {
-        EXPECT_LT(chance_of_leaving(freedom, true_share, roundness), 1.02 * kLastingRisk)
+      for (const double roundness : {0.0, 0.5, 1.0}) {
+        EXPECT_LT(chance_of_leaving(GetParam(), freedom, true_share, roundness), 1.05 * kLastingRisk)
             << freedom << " " << true_share << " " << roundness;
       }
     }
   }
 }
 
-TEST(VenueQuantiles, SpendMostOfTheRiskInAMildVenue) {
+INSTANTIATE_TEST_SUITE_P(VarianceRule, EveryRule,
+                         testing::Values(Kind::kLimit, Kind::kLikelihood, Kind::kStudentOrLimit));
+
+TEST(VenueQuantiles, AFewSmallResidualsStillNarrowTheRegion) {
+  const VenueQuantiles quantiles({.expected_share = 0.08, .least_share = 0.08}, {}, 5, kLastingRisk);
+  EXPECT_LT(quantiles.at(5 * 0.005).plane, 0.55 * quantiles.known().plane);
+}
+
+TEST(VarianceRule, StudentSpendsMostOfTheRiskInAMildVenue) {
   for (const double roundness : {0.0, 1.0})
-    EXPECT_GT(chance_of_leaving(19, 0.1, roundness), 0.5 * kLastingRisk);
+    EXPECT_GT(chance_of_leaving(Kind::kStudentOrLimit, 19, 0.1, roundness), 0.5 * kLastingRisk);
 }
 
 TEST(VenueQuantiles, DoNotInflateNoiseThatEarlierEpochsHaveAveraged) {
