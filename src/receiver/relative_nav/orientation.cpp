@@ -16,13 +16,6 @@ constexpr double kShortestMemoryS = 2;
 constexpr double kWithoutSharpest = 4;
 // Of the memory: a gap that lost grids make, and that adds little to a mean's age.
 constexpr double kMostUnseenShare = 0.25;
-// The parts of a sky position's error that averaging does not remove. Echoes stay as they are while a device
-// stands, and turn several times a second while it walks. Its radio's delays and its satellites' weights
-// stay.
-constexpr double kStandingSkyM = 4.6;
-constexpr double kWalkingSkyM = 2;
-// In an epoch at this speed, a device moves by more than a carrier's wavelength.
-constexpr double kWalkingMS = 0.3;
 // What the noise of a motion sensor adds to a step.
 constexpr double kOdometerNoiseM2 = 0.02;
 // Memory gives way when this epoch's sky is against it by this many deviations.
@@ -61,7 +54,6 @@ void Orientation::Means::add(const Match& match, double match_weight) {
 
 void Orientation::Means::fade(double factor) {
   weight *= factor;
-  standing_weight *= factor;
   squared_weights_m2 *= square(factor);
 }
 
@@ -79,7 +71,7 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, cons
   }
   const MatchGroup fresh = matches_of(latest_sky, tracker.layout());
   forget_if_contradicted(fresh);
-  take_sky(fresh, survey, instant);
+  take_sky(fresh);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
   for (int slot = 0; slot < kSlots; ++slot)
@@ -109,7 +101,7 @@ void Orientation::forget_if_contradicted(const MatchGroup& fresh) {
 }
 
 // Each epoch's positions are first rid of their shared translation.
-void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant) {
+void Orientation::take_sky(const MatchGroup& fresh) {
   if (fresh.size() < 2) return;
   MatchGroup changes;
   for (const Match& match : fresh) {
@@ -135,14 +127,9 @@ void Orientation::take_sky(const MatchGroup& fresh, const Survey& survey, LocalN
       if (means.is_contradicted) continue;
     }
     means.add(match, 1 / match.variance_m2);
-    const SkyPlace seen = evidence_.latest_sky[match.slot].value_or(SkyPlace{});
-    const double share = 1 / match.variance_m2 / means.weight;
-    means.lasting_m2 = std::lerp(means.lasting_m2, seen.lasting_m2, share);
-    means.venue_m = std::lerp(means.venue_m, seen.venue_m, share);
-    evidence_.venue_m[match.slot] = means.venue_m;
-    const Node& node = survey.node(match.slot);
-    if (node.track.velocity_m_s(instant + node.time_base_ns(), 1).norm() < kWalkingMS)
-      means.standing_weight += 1 / match.variance_m2;
+    means.lasting.add(evidence_.latest_sky[match.slot].value_or(SkyPlace{}),
+                      1 / match.variance_m2 / means.weight);
+    evidence_.venue_m[match.slot] = means.lasting.venue_m;
   }
 }
 
@@ -154,12 +141,8 @@ MatchGroup Orientation::sky_matches(const LayoutTracker& tracker) const {
     if (means.weight < kLeastWeight || means.is_contradicted) continue;
     // A mean that nothing renews grows vaguer as its weight fades.
     const double noise_m2 = (means.squared_weights_m2 / means.weight + 1) / 2 / means.weight;
-    // Walking averages out the echoes of a usual venue. A poor sky or a reflection stays.
-    const double averaged_m2 = square(kStandingSkyM) * (1 - square(means.standing_weight / means.weight));
-    const double lasting_m2 =
-        std::max(means.lasting_m2, square(kWalkingSkyM) + square(kStandingSkyM)) - averaged_m2;
-    group.push_back(
-        {means.frame_m, means.seen_m, noise_m2 + lasting_m2 + tracker.quality(slot).variance_m2 / 2, slot});
+    group.push_back({means.frame_m, means.seen_m,
+                     noise_m2 + means.lasting.variance_m2() + tracker.quality(slot).variance_m2 / 2, slot});
   }
   return group;
 }

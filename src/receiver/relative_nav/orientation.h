@@ -1,6 +1,7 @@
 // Settles how the layout's frame lies on the ground, from sky positions and from dead reckoning.
 #pragma once
 
+#include "relative_nav/layout/sky_means.h"
 #include "relative_nav/layout/tracker.h"
 #include "relative_nav/math/rotation_fit.h"
 #include "relative_nav/rotation.h"
@@ -37,10 +38,8 @@ class Orientation {
     Vec2 frame_m = Vec2::Zero();
     Vec2 seen_m = Vec2::Zero();
     double weight = 0;
-    double standing_weight = 0;     // the part of it from epochs in which the device stood
     double squared_weights_m2 = 0;  // the sum of weight^2 * variance
-    double lasting_m2 = 0;          // the means of SkyPlace's
-    double venue_m = 0;
+    LastingError lasting;
     bool is_contradicted = false;  // by the latest sky position
 
     void add(const Match& match, double match_weight);
@@ -48,7 +47,7 @@ class Orientation {
   };
 
   void forget_if_contradicted(const MatchGroup& fresh);
-  void take_sky(const MatchGroup& fresh, const Survey& survey, LocalNs instant);
+  void take_sky(const MatchGroup& fresh);
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();

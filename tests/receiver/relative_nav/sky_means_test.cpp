@@ -15,7 +15,7 @@ class SkyMeansTest : public testing::Test {
   SkyPlace step(const Vec2& error_m, const Vec2& shared_m = Vec2::Zero()) {
     SkyPlaces latest;
     for (int slot = 0; slot < kDevices; ++slot)
-      latest[slot] = {Vec2(20 * slot, 0) + shared_m + (slot == kWatched ? error_m : Vec2::Zero()), 100, 25,
+      latest[slot] = {Vec2(20 * slot, 0) + shared_m + (slot == kWatched ? error_m : Vec2::Zero()), 100, 16, 3,
                       4};
     instant_ += kNsPerSecond;
     const SkyPlaces sky = means_.update(latest, survey_, layout_, {}, instant_);

@@ -49,9 +49,10 @@ struct Place {
 // Where a device's own grid puts it.
 struct SkyPlace {
   Vec2 position_m = Vec2::Zero();
-  double variance_m2 = 0;            // on each axis; kSkyOverbound times this covers its tails
-  double lasting_m2 = 0;             // the part of that which a mean over epochs keeps
-  double venue_m = 0;                // as SkyError::venue_m
+  double variance_m2 = 0;  // on each axis; kSkyOverbound times this covers its tails
+  double lasting_m2 = 0;   // the part of that which a mean over epochs keeps
+  double standing_m = 0;  // the deviation of echoes, which last too while the device stands; zero if it walks
+  double venue_m = 0;     // as SkyError::venue_m
   double usual_share = 1;            // of the variance, if no satellite is wrong and the venue is as expected
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked; always east and north
 

@@ -20,17 +20,23 @@ constexpr double kSurpriseSigmas = 3.5;
 
 }  // namespace
 
+void LastingError::add(const SkyPlace& place, double share) {
+  lasting_m2 = std::lerp(lasting_m2, place.lasting_m2, share);
+  standing_m = std::lerp(standing_m, place.standing_m, share);
+  venue_m = std::lerp(venue_m, place.venue_m, share);
+}
+
 double SkyMeans::Mean::variance_m2() const {
-  return noise_m2 + lasting_m2 + square(kUnseenSigmaMS * age_s) / kSkyOverbound;
+  return noise_m2 + lasting.variance_m2() + square(kUnseenSigmaMS * age_s) / kSkyOverbound;
 }
 
 void SkyMeans::Mean::add(const SkyPlace& place) {
   weight += 1 / place.variance_m2;
   const double share = 1 / place.variance_m2 / weight;
-  const double place_lasting_m2 = std::min(place.lasting_m2, place.variance_m2);
+  const double new_m2 = std::max(place.variance_m2 - place.lasting_m2 - square(place.standing_m), 0.0);
   position_m += share * (place.position_m - position_m);
-  noise_m2 = square(1 - share) * noise_m2 + square(share) * (place.variance_m2 - place_lasting_m2);
-  lasting_m2 = std::lerp(lasting_m2, place_lasting_m2, share);
+  noise_m2 = square(1 - share) * noise_m2 + square(share) * new_m2;
+  lasting.add(place, share);
   age_s *= 1 - share;
 }
 
@@ -64,7 +70,6 @@ SkyPlaces SkyMeans::update(const SkyPlaces& latest, const Survey& survey, const 
     mean.add(*seen);
     seen->position_m = mean.position_m;
     seen->variance_m2 = mean.variance_m2();
-    seen->lasting_m2 = mean.lasting_m2;
   }
   return sky;
 }

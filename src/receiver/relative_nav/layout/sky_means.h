@@ -6,6 +6,17 @@
 
 namespace canopy::relative_nav {
 
+// The part of its error that a weighted mean of sky places keeps. The members are the means of SkyPlace's.
+struct LastingError {
+  double lasting_m2 = 0;
+  double standing_m = 0;
+  double venue_m = 0;
+
+  // `share` is the new place's weight in the mean.
+  void add(const SkyPlace& place, double share);
+  double variance_m2() const { return lasting_m2 + square(standing_m); }
+};
+
 class SkyMeans {
  public:
   // East and north, with the translation of `latest`. Only a device that has a place in `latest` gets a mean.
@@ -19,7 +30,7 @@ class SkyMeans {
     Vec2 walked_m = Vec2::Zero();  // along the device's track, at the last instant
     double weight = 0;
     double noise_m2 = 0;
-    double lasting_m2 = 0;
+    LastingError lasting{};
     double age_s = 0;  // of its positions, on average
 
     double variance_m2() const;

@@ -11,6 +11,11 @@ namespace {
 constexpr double kMostM = 1e6;
 // What a device's own delays and height add to its position's variance.
 constexpr double kLeastM2 = 4;
+// The part of the lasting error that a usual venue's echoes cause. They stay as they are while a device
+// stands, and turn several times a second while it walks. A poorer sky or a reflection lasts either way.
+constexpr double kUsualEchoM = 4.6;
+// In an epoch at this speed, a device moves by more than a carrier's wavelength.
+constexpr double kWalkingMS = 0.3;
 // Under a whole sky, the worst two satellites and the worst echoes widen a variance by up to this factor.
 constexpr double kMostUsualWidening = 3;
 // Fewer can be fitted by a rotation and a shift whatever they are.
@@ -29,7 +34,7 @@ double relief_of(std::vector<double> widenings) {
 
 }  // namespace
 
-SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) {
+SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey, LocalNs instant) {
   SkyPlaces sky;
   std::vector<double> widenings;
   for (const SkyPosition& position : positions) {
@@ -40,8 +45,15 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) 
       continue;
     const double variance_m2 = square(error->overbound_m) / kSkyOverbound;
     widenings.push_back(variance_m2 / square(position.sigma_m));
-    sky[*slot] = {position.position_m, variance_m2,          square(error->lasting_m) / kSkyOverbound,
-                  error->venue_m,      1 / widenings.back(), position.velocity_m_s};
+    const Node& node = survey.node(*slot);
+    const bool stands = node.track.velocity_m_s(instant + node.time_base_ns(), 1).norm() < kWalkingMS;
+    sky[*slot] = {.position_m = position.position_m,
+                  .variance_m2 = variance_m2,
+                  .lasting_m2 = square(error->lasting_m) / kSkyOverbound,
+                  .standing_m = stands ? kUsualEchoM : 0,
+                  .venue_m = error->venue_m,
+                  .usual_share = 1 / widenings.back(),
+                  .velocity_m_s = position.velocity_m_s};
   }
   if (widenings.empty()) return sky;
   const double relief = relief_of(std::move(widenings));
@@ -49,7 +61,7 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey) 
   for (std::optional<SkyPlace>& place : sky) {
     if (!place) continue;
     place->variance_m2 = variances_m2.emplace_back(place->variance_m2 / relief + kLeastM2);
-    place->lasting_m2 = place->lasting_m2 / relief + kLeastM2;
+    place->lasting_m2 = std::max(place->lasting_m2 / relief - square(kUsualEchoM), 0.0) + kLeastM2;
     place->usual_share = std::min(place->usual_share * relief, 1.0);
   }
   // The best fifth may be under a repeater, whose power must not let them outweigh the rest.

@@ -11,7 +11,7 @@
 namespace canopy::relative_nav {
 
 // East and north. Leaves out what names no known device or is not to be believed.
-SkyPlaces by_slot(std::span<const SkyPosition> sky, const Survey& survey);
+SkyPlaces by_slot(std::span<const SkyPosition> sky, const Survey& survey, LocalNs instant);
 
 // Each placed device's place, and its sky position.
 MatchGroup matches_of(const SkyPlaces& sky, const Layout& layout);
