@@ -49,6 +49,23 @@ devices with split skies have no satellites in common. We did not build them.
 
 Wrong guess: that the loss in `five-riders` came from counting one epoch's noise as lasting. Mending that changed 80.6% to 80.2%.
 
+## The sky's own lever
+
+Five devices were then limited by three terms of about 35 m each: the ranges, the mirror image and the other minima. Each of them was held down only by the sky positions, so the same
+noise was counted three times. The sky positions alone give a lever that needs none of the three, and the distance from it bounds the layout's.
+
+| Step | `five-riders` (64 skies) |
+|---|---|
+| Before | 90.9% |
+| A walker's mean keeps less of its error | 91.1% |
+| This epoch's rotation is tried more often (not kept) | 91.3% |
+| The sky's own lever | 96.3% |
+
+## A turn that the search missed
+
+Seventeen liars in an annex were moved by 160 m, which passed for a turn of 55° and broke bounds by 1.07. The sums for the true set of liars show that turn, but the search never tried it. It
+took the near end of the layout only among the peers with weight in the pool, and the gate had left the liars none. The near end is now a start, and so are the peers that pull the angle hardest either way.
+
 ## A lever that hid
 
 The fifth scenario had no bad sky position. Two heavy peers under a repeater stood opposite the hall, so the pool's lever was 1 m long and pointed anywhere. The longest lever was

@@ -2,6 +2,7 @@
 
 #include "relative_nav/bound/layout_bound.h"
 #include "relative_nav/bound/ride.h"
+#include "relative_nav/bound/sky_lever.h"
 #include "relative_nav/bound/vertical.h"
 #include "relative_nav/layout/consistency.h"
 
@@ -71,6 +72,10 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
       const Bound fitted = by_layout->bound(longest);
       if (fitted.term.cost_m() < bound.term.cost_m()) bound = fitted;
     }
+    if (const std::optional<Term> by_sky =
+            has_lever ? error_by_sky(longest, weights, reaches.placed_m) : std::nullopt;
+        by_sky && by_sky->cost_m() < bound.term.cost_m())
+      bound.term = *by_sky;
     const double unplaced_m = largest_mean_m(reaches.unplaced_m, link_range_m);
     const double most_m2 = square(bound.term.level_m());
     const Term vertical = height.bound(weights, faults);

@@ -120,7 +120,8 @@ Swing WorstTurn::swing_of(const Candidate& candidate) const {
 
 // A peer of a wrong room matters little while the others remain, so no exchange would find that room. The
 // starts take whole sides of the layout: this device's, which lengthens the lever, and then any end, or
-// the peers with the most evidence, which hold the rotation.
+// the peers with the most evidence, which hold the rotation. Wrong peers that have turned the layout pull
+// against the sound ones, so the peers that pull hardest either way are starts too.
 std::vector<WorstTurn::Candidate> WorstTurn::starts(int wrong_peers) const {
   const BySlot<Place>& places = problem_.layout().places;
   const auto ordered = [&](std::vector<int> slots, const auto& score) {
@@ -146,7 +147,8 @@ std::vector<WorstTurn::Candidate> WorstTurn::starts(int wrong_peers) const {
     if (parts_[slot].groups[RotationEvidence::kSky].weight > 0) seen.push_back(slot);
   }
   const std::array for_lever{ordered(pooled, along(lever_m)), ordered(pooled, nearness)};
-  const std::array for_rotation{ordered(seen, along(-lever_m)), ordered(seen, along(perpendicular(lever_m))),
+  const std::array for_rotation{ordered(seen, along(lever_m)), ordered(seen, along(-lever_m)),
+                                ordered(seen, along(perpendicular(lever_m))),
                                 ordered(seen, along(-perpendicular(lever_m))), ordered(peers_, evidence)};
 
   const auto filled = [&](Candidate candidate, std::span<const int> order, int count) {
@@ -168,6 +170,11 @@ std::vector<WorstTurn::Candidate> WorstTurn::starts(int wrong_peers) const {
     }
     candidates.push_back(filled({{}, all_}, first, wrong_peers));
   }
+  std::vector<int> by_pull = ordered(
+      peers_, [&](int slot) { return parts_[slot].groups[0].pull_m2 + parts_[slot].groups[1].pull_m2; });
+  candidates.push_back(filled({{}, all_}, by_pull, wrong_peers));
+  std::ranges::reverse(by_pull);
+  candidates.push_back(filled({{}, all_}, by_pull, wrong_peers));
   return candidates;
 }
 

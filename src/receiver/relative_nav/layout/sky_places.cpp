@@ -62,6 +62,7 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey, 
     if (!place) continue;
     place->variance_m2 = variances_m2.emplace_back(place->variance_m2 / relief + kLeastM2);
     place->lasting_m2 = std::max(place->lasting_m2 / relief - square(kUsualEchoM), 0.0) + kLeastM2;
+    place->relief = relief;
     place->usual_share = std::min(place->usual_share * relief, 1.0);
   }
   // The best fifth may be under a repeater, whose power must not let them outweigh the rest.
