@@ -25,6 +25,20 @@ Neither step touches a bound. The first says where to look, and the second where
 so that peers would see a rider as a fast walker with no free drift at all. That would narrow the bound too, but the geometry would then rest on the own signal, which it exists to
 check. It was not built.
 
+## Abrupt starts
+
+The first tracker made an abrupt start at 12 m/s worse than none. The satellites across the way stayed in their cells, and the others' phases were noise, so the fit confirmed the old
+velocity. It then overrode the layout's right one for the whole ride. The carriers now count only if they are there in each of four directions.
+
+| Variant | A third of 30 devices starts at 12 m/s, and stops | All 12 start at 15 m/s, and stop (5 seeds) |
+|---|---|---|
+| No tracker | 84.0% | 79.8% |
+| The first tracker | 82.1% | |
+| Carriers in every direction | 84.5% | 81.5% |
+| That, a search of the blocks' quarters, and the pool's velocity from most grids (chosen) | 90.6% | 88.8% |
+
+A train of 16 that arrives at a platform and leaves again went from 80% to 96%.
+
 ## Tried, with no gain
 
 A calm venue at 13 to 18 dB-Hz lost 2.8% of its fixes, in single epochs in which a walker's window did not date a ride.

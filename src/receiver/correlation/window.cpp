@@ -177,8 +177,7 @@ Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> track
   return grid;
 }
 
-std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks) {
-  constexpr double kLeastSigmas = 4.5;
+QuarterTurn quarter_turn(std::span<const BlockSeries> tracks) {
   std::complex<double> sum;
   double variance = 0;
   for (const BlockSeries& track : tracks) {
@@ -190,6 +189,12 @@ std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks) {
       }
     }
   }
+  return {sum, variance};
+}
+
+std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks) {
+  constexpr double kLeastSigmas = 4.5;
+  const auto [sum, variance] = quarter_turn(tracks);
   if (!(std::norm(sum) > square(kLeastSigmas) * variance)) return std::nullopt;
   return std::arg(sum) / (2 * kPi * hal::kMsPerQuarter * 1e-3);
 }

@@ -74,6 +74,14 @@ class Window {
 // caller.
 Grid slice_tracks(const Reference& reference, std::span<const BlockSeries> tracks);
 
+// The products of neighbouring quarters of the tracks' blocks, added up. The phase turns with the frequency
+// offset.
+struct QuarterTurn {
+  std::complex<double> sum;
+  double variance = 0;  // of each part of the sum, if there is no signal
+};
+QuarterTurn quarter_turn(std::span<const BlockSeries> tracks);
+
 // The frequency offset common to all tracks, up to 100 Hz either way, if the signal is strong enough to tell.
 std::optional<double> common_offset_hz(std::span<const BlockSeries> tracks);
 

@@ -165,6 +165,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
   const std::vector<relative_nav::SkyPosition> places =
       tracker().reference() ? sky_positions(grids_, clock, seen) : std::vector<relative_nav::SkyPosition>{};
   neighbourhood_.solve(instant_, clock.local_at(1), places);
+  if (const auto carried_m_s = find_carried_m_s(input(), places)) steering_.carry(*carried_m_s);
   update_monitor(clock, inbox, places, sample);
   std::erase_if(grids_, [&](const NamedGrid* named) { return monitor_.sets_aside(named->id.device); });
   fusion_ = steering_.fuse(input(), inbox);

@@ -21,6 +21,12 @@ constexpr double kLeastSigmas = 4;
 constexpr double kLeastErrorMS = 1.2;
 constexpr double kAccelerationGain = 0.5;
 constexpr double kMostAccelerationMS2 = 3;
+// After an abrupt start or stop, the carriers are sought in steps of this size, and this many on each side.
+// The quarters of a block keep half of their power up to 17 m/s, and some up to 38.
+constexpr double kSearchStepMS = 3;
+constexpr int kSearchSteps = 11;
+// Noise passes this in one search of 10,000.
+constexpr double kSearchSigmas = 4.8;
 
 // The products of a carrier's neighbouring pieces, added up. Their phase turns with its frequency offset.
 struct Turn {
@@ -90,6 +96,44 @@ bool are_found(std::span<const Turn> turns, const Vec3& error_m_s, const Mat3& c
   return (found > (kLeastFoundShare * expected).max(kFoundSigmas * variance.sqrt())).all();
 }
 
+// The error of the velocity at which the quarters of the blocks show most signal, if that is clearly more
+// than they show at any one offset for all satellites, as after a step of the oscillator.
+std::optional<Vec2> search_m_s(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky) {
+  constexpr int kSide = 2 * kSearchSteps + 1;
+  constexpr double kRadPerMS = 2 * kPi * gnss::kBitS / hal::kQuarters / gnss::kWavelengthM;
+  using Axis = Eigen::Matrix<std::complex<float>, kSide, 1>;
+  const auto unturns = [](double closing) {
+    const auto step_rad = static_cast<float>(kRadPerMS * kSearchStepMS * closing);
+    return Axis::NullaryExpr([=](Eigen::Index i) {
+             return std::polar(1.0F, step_rad * static_cast<float>(kSearchSteps - i));
+           })
+        .eval();
+  };
+  Eigen::Matrix<float, kSide, kSide> sums = Eigen::Matrix<float, kSide, kSide>::Zero();
+  std::complex<float> common;
+  double variance = 0;
+  for (const BlockSeries& track : tracks) {
+    const auto seen = std::ranges::find(sky, track.id, &Satellite::id);
+    // A track that is far off in frequency has no slice, so only a pilot needs one to show that it is aimed.
+    const bool is_aimed = !gnss::signal_of(track.id).has_pilot() ||
+                          std::ranges::find(grid.slices, track.id, &Slice::id) != grid.slices.end();
+    if (seen == sky.end() || !is_aimed) continue;
+    const QuarterTurn turn = quarter_turn({&track, 1});
+    if (!(turn.variance > 0)) continue;
+    // No one satellite may decide, however strong it is.
+    const double scale = 1 / std::max(std::sqrt(turn.variance), std::abs(turn.sum) / kSearchSigmas);
+    const std::complex<float> scaled(scale * turn.sum);
+    common += scaled;
+    sums += ((scaled * unturns(seen->direction.x())) * unturns(seen->direction.y()).transpose()).real();
+    ++variance;
+  }
+  Eigen::Index east = 0;
+  Eigen::Index north = 0;
+  const float lead = sums.maxCoeff(&east, &north) - std::abs(common);
+  if (!(lead > kSearchSigmas * std::sqrt(variance))) return std::nullopt;
+  return kSearchStepMS * Vec2(east - kSearchSteps, north - kSearchSteps);
+}
+
 }  // namespace
 
 void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks, const Sky& sky) {
@@ -107,9 +151,14 @@ void OwnVelocity::observe(const Grid& grid, std::span<const BlockSeries> tracks,
     error_m_s += covariance * right;
   }
   measured_.reset();
-  if (are_found(turns, error_m_s, covariance))
+  if (are_found(turns, error_m_s, covariance)) {
     measured_ = {grid.reference.velocity_m_s + error_m_s.head<2>(),
                  covariance.topLeftCorner<2, 2>().inverse()};
+  } else if (const std::optional<Vec2> step_m_s = search_m_s(grid, tracks, sky)) {
+    measured_ = {grid.reference.velocity_m_s + *step_m_s, Mat2::Identity() * 12 / square(kSearchStepMS)};
+    // A step says nothing of an acceleration.
+    last_m_s_.reset();
+  }
 }
 
 Vec2 OwnVelocity::next_correction_m_s(const Vec2& believed_m_s) {

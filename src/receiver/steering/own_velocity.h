@@ -2,7 +2,8 @@
 //
 // No motion sensor notices a vehicle. The pool's Doppler shows one that carries all devices, and the ranges
 // show one that carries some, but only after several seconds. Pilots are lost at an error of 2 m/s, which a
-// train reaches in two. This only says where to look: no fix or bound takes its velocity from here.
+// train reaches in two. After an abrupt start or stop, the quarters of the blocks still show the carriers.
+// This only says where to look: no fix or bound takes its velocity from here.
 #pragma once
 
 #include "correlation/window.h"

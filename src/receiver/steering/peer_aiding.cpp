@@ -45,6 +45,30 @@ std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid
 
 }  // namespace
 
+// After an abrupt start or stop, each device follows its own carriers an epoch before a solution could. And
+// when a train leaves its platform behind, the layout comes to take the train for being at rest.
+std::optional<Vec2> find_carried_m_s(const FusionInput& input,
+                                     std::span<const relative_nav::SkyPosition> places) {
+  std::vector<Vec2> others_m_s;
+  for (const relative_nav::SkyPosition& place : places) {
+    const auto relative = relative_to(input, place.device);
+    if (!relative || !place.error) continue;
+    const Vec2 unexplained_m_s = place.velocity_m_s - relative->velocity_m_s;
+    if ((unexplained_m_s - input.carried_m_s).norm() > kLeastCarriedMS) others_m_s.push_back(unexplained_m_s);
+  }
+  for (const Vec2& candidate_m_s : others_m_s) {
+    Vec2 sum_m_s = Vec2::Zero();
+    std::size_t agreeing = 0;
+    for (const Vec2& other_m_s : others_m_s) {
+      if ((other_m_s - candidate_m_s).norm() > kLeastCarriedMS) continue;
+      sum_m_s += other_m_s;
+      ++agreeing;
+    }
+    if (2 * agreeing > input.grids.size()) return sum_m_s / static_cast<double>(agreeing);
+  }
+  return std::nullopt;
+}
+
 double distance_m(const Reference& a, const Reference& b) {
   constexpr double kMetresPerHz = 4;
   constexpr double kTypicalRateMS = 500;

@@ -25,6 +25,11 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                     Epoch epoch);
 
+// The velocity at which the whole pool is carried, if most of its grids have found their signal at one that
+// differs from `input.carried_m_s`. `places` are those of the grids that have found it.
+std::optional<Vec2> find_carried_m_s(const FusionInput& input,
+                                     std::span<const relative_nav::SkyPosition> places);
+
 // How far apart two references look along the code axis, with Doppler counted at 4 m for each hertz. Whole
 // milliseconds count only by how far the satellites move in them.
 double distance_m(const Reference& a, const Reference& b);

@@ -18,6 +18,7 @@ class Steering {
 
   void set_navigation(const gnss::NavigationData& navigation);
   void assist(const hal::Assistance& assistance) { tracker_.assist(assistance); }
+  void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.
   const Sky& sky(const Reference& reference);

@@ -35,6 +35,11 @@ class Tracker {
   // Epochs since the signal was last solved there.
   int quiet_epochs() const { return quiet_epochs_; }
   const Vec2& carried_m_s() const { return carried_m_s_; }
+  // The whole pool has been found to ride at another velocity than the solutions have shown.
+  void carry(const Vec2& velocity_m_s) {
+    carried_m_s_ = velocity_m_s;
+    acceleration_m_s2_.setZero();
+  }
   const std::set<DeviceId>& distrusted() const { return distrusted_; }
 
   // The best guess of the time: the reference, or the last that had the time, or else the assistance.

@@ -75,12 +75,22 @@ TEST(OwnVelocity, LeavesARightVelocityAloneWhateverTheClockRate) {
   }
 }
 
-TEST(OwnVelocity, DoesNotHoldOnToTheSatellitesAcrossAnAbruptStart) {
+TEST(OwnVelocity, FindsAnAbruptStartAndStopInOneWindow) {
+  for (const Vec2& ride_m_s : {Vec2(12, 0), Vec2(-10, 17)}) {
+    Carriers carriers(1);
+    for (const Vec2& true_m_s : {Vec2(0, 0), ride_m_s, Vec2(0, 0)}) {
+      carriers.observe(true_m_s);
+      EXPECT_LT(carriers.observe(true_m_s), 3);
+      for (int second = 0; second < 5; ++second) EXPECT_LT(carriers.observe(true_m_s), 1.5);
+    }
+  }
+}
+
+TEST(OwnVelocity, TakesNoStepOfTheOscillatorForARide) {
   Carriers carriers(3);
-  for (int second = 0; second < 20; ++second) {
-    carriers.correction_m_s = {-12, 0};
-    carriers.observe(Vec2::Zero());
-    EXPECT_TRUE(carriers.correction_m_s.isZero()) << second;
+  for (const double clock_hz : {40.0, 70.0, 100.0, -130.0}) {
+    carriers.observe(Vec2::Zero(), clock_hz);
+    EXPECT_TRUE(carriers.correction_m_s.isZero()) << clock_hz;
   }
 }
 
