@@ -43,4 +43,7 @@ The count of rangings is unchanged, so the cost is too. One seed's rate moves by
 A first trial gave 55%, but took the error of each step for new noise. A heading is wrong in the same way for a minute. Making each step's variance five times larger cost the whole gain.
 Adding up the effect of each device's heading and scale on the lever is exact, and cost 1.5 points.
 
+The longer window at first broke a regression. Six deaf riders left ranging reach, and their old ranges held them at the platform for 25 s, 495 m from where they were. The
+ride's reach covered that, but the lever's claim was false. Old ranges now count only among devices that recent ones still join.
+
 I expected to lose by cutting a suspect device's ranges to 6 s. Without the cut, one seed fell from 58 to 41%.

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "relative_nav/layout/ambiguity.h"
+#include "relative_nav/layout/fault_tests.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -100,6 +101,23 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout) {
     }
   }
   return reach_m;
+}
+
+SlotSet lately_joined(const RangeGraph& graph, const Layout& layout, double age_s) {
+  SlotSet joined;
+  joined.set(kSelf);
+  BySlot<int> queue{kSelf};
+  for (int head = 0, tail = 1; head < tail; ++head) {
+    for (const int i : graph.at(queue[head])) {
+      const Range& range = graph.ranges()[i];
+      const int other = range.other(queue[head]);
+      if (joined[other] || range.dt_s < -age_s || !layout.holds(range) || is_outlier(layout.misfit(range)))
+        continue;
+      joined.set(other);
+      queue[tail++] = other;
+    }
+  }
+  return joined;
 }
 
 // Prim's algorithm.

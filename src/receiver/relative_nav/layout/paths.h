@@ -17,4 +17,7 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout);
 // For each device, the longest range on the path from this one that keeps that shortest.
 BySlot<double> bottlenecks_m(const RangeGraph& graph);
 
+// This device, and all that a chain of fitting ranges from the last `age_s` joins to it.
+SlotSet lately_joined(const RangeGraph& graph, const Layout& layout, double age_s);
+
 }  // namespace canopy::relative_nav

@@ -32,6 +32,8 @@ constexpr double kRemoteRadii = 2;
 constexpr int kRemoteRank = 128;
 // A drift and a bias are constant in the layout, which those of a real fault are only for some seconds.
 constexpr LocalNs kSuspectWindowNs = 6 * kNsPerSecond;
+// The lever's claim holds from 10 s after a ride, so no older range may be all that joins two groups.
+constexpr LocalNs kUnjoinedWindowNs = 8 * kNsPerSecond;
 // After a longer pause, the last layout is no guide to the next.
 constexpr double kMostCoastS = 5;
 // The biases and noise of two barometers in one venue.
@@ -65,14 +67,11 @@ void LayoutTracker::solve(Survey& survey, const Inputs& inputs, LocalNs instant)
   sky_ = inputs.sky;
   noise_ = inputs.clocks.noise();
   framed_sky_ = {};
+  const SlotSet joined = lately_joined(graph_, layout_, seconds(kUnjoinedWindowNs));
   if (std::exchange(new_misfit_, false)) free_every_drift();
   predict(survey, inputs.renewed, instant);
   sky_drifts_.guide(sky_, survey, to_frame_, instant, layout_);
-  for (int slot = 0; slot < kSlots; ++slot) {
-    steady_since_[slot] = std::max(steady_since_[slot], sky_drifts_.steady_since(slot));
-    if (layout_.places[slot].suspect())
-      steady_since_[slot] = std::max(steady_since_[slot], instant - kSuspectWindowNs);
-  }
+  drop_stale_ranges(joined);
   most_rank_ = wanted_rank(layout_);
   survey.keep_at_least(most_rank_);
   graph_ = make_graph(survey, inputs);
@@ -163,6 +162,17 @@ void LayoutTracker::assess() {
   for (const Range& range : graph_.ranges()) {
     if (!layout_.holds(range)) continue;
     longest_range_m_ = std::max(longest_range_m_, std::min(layout_.offset_m(range).norm(), range.range_m));
+  }
+}
+
+// Old ranges hold only while nothing has moved their devices unseen. A group that no recent range joins to
+// this device may have ridden out of reach, and a rider or a suspect has changed since.
+void LayoutTracker::drop_stale_ranges(const SlotSet& joined) {
+  for (int slot = 0; slot < kSlots; ++slot) {
+    LocalNs& since = steady_since_[slot];
+    since = std::max(since, sky_drifts_.steady_since(slot));
+    if (!joined[slot]) since = std::max(since, instant_ - kUnjoinedWindowNs);
+    if (layout_.places[slot].suspect()) since = std::max(since, instant_ - kSuspectWindowNs);
   }
 }
 

@@ -68,6 +68,7 @@ class LayoutTracker {
 
  private:
   void free_every_drift();
+  void drop_stale_ranges(const SlotSet& joined);
   void predict(const Survey& survey, const SlotSet& renewed, LocalNs instant);
   RangeGraph make_graph(const Survey& survey, const Inputs& inputs) const;
   std::vector<Change> find_changed() const;
