@@ -126,6 +126,8 @@ void SearchScheduler::begin_without_gps(const SearchContext& context, const Trac
 void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky, double to_s) {
   if (!tracker.reference()) return;
   const Reference& reference = *tracker.reference();
+  gps_satellites_ =
+      std::ranges::count(sky, gnss::System::kGps, [](const Satellite& each) { return each.id.system; });
   const int reach_ms = tracker.time().pilot_search_reach_ms();
   const bool awaits_peers_time =
       aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;
@@ -256,7 +258,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
 
   // A few satellites can stay in view through a change of velocity, or line up at a false place.
   const std::size_t used = solution.used.size();
-  lost_satellites_ = 2 * used <= usual_satellites_;
+  lost_satellites_ = 2 * used <= usual_satellites_ || (!tracker.proven() && 2 * used < gps_satellites_);
   usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
   resting_ = used >= kLeastSatellites && !lost_satellites_;
   second_looks_ = 0;

@@ -85,6 +85,7 @@ class SearchScheduler {
   bool lacks_clocks_ = false;    // ranging gives none, for whatever reason
   SearchHints hints_;
   std::size_t usual_satellites_ = 0;
+  std::size_t gps_satellites_ = 0;  // in the sky
   bool lost_satellites_ = false;
 
   // Of the open epoch.

@@ -38,8 +38,9 @@ constexpr double kMostCarriedMS = 130;
 // Pilots need the velocity to within 1 m/s, so a train's acceleration is followed.
 constexpr double kAccelerationGain = 0.5;
 constexpr double kMostAccelerationMS2 = 3;
-// A grid reads Doppler shifts within 50 Hz, so a larger error of the velocity comes from sidelobes.
-constexpr double kMostReadableMS = 12;
+// A grid reads Doppler shifts within 50 Hz, so a larger error of the velocity comes from shifts that have
+// wrapped.
+constexpr double kMostReadableMS = 8;
 // A search at rest still finds a slower one.
 constexpr double kLeastRideMS = 6;
 // A noisy solution moves a proven reference only part of the way, so that one bad epoch cannot lose the peak.
