@@ -39,6 +39,8 @@ class SearchScheduler {
   bool is_searching() const {
     return pilot_search_ || doppler_search_ || round_ || without_gps_ || searches_long_;
   }
+  // Whether the last solution had the usual satellites, so that there is nothing to search for.
+  bool is_resting() const { return resting_; }
   void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();

@@ -36,6 +36,11 @@ bool has_own_signal(const FusionInput& input) {
   });
 }
 
+bool have_most_lost_signal(const Inbox& inbox) {
+  const std::vector<const NamedGrid*> grids = inbox.all_grids();
+  return 4 * std::ranges::count_if(grids, Monitor::is_witness, &NamedGrid::grid) < std::ssize(grids);
+}
+
 Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
   const bool hears_fixes = std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
     return named->grid.lock_state == LockState::kConfirmed;
@@ -180,6 +185,7 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
                    fusion.fix && fusion.proves_lock);
     tracker_.check_timestamps(centred_grid);
     searches_.follow_up(tracker_, *fusion.solution, centred_grid, grids);
+    tracker_.compare_with_assistance(searches_.is_resting());
     return centred_grid != nullptr;
   }
   if (centred && own.grid != nullptr && fusion.proves_lock) searches_.note_unconfirmed(own.grid->grid, grids);
@@ -189,9 +195,12 @@ bool Steering::close(const FusionInput& input, const Inbox& inbox, Fusion fusion
       std::abs(clock.since_middle_s(own.window->reference().middle)) > Tracker::kSameWindowS)
     return false;
   if (!fusion.solution) own_signal_sigmas_ = 0;
+  // Peers that had fixes an epoch ago may have lost the signal together with this device.
+  if (!fusion.solution && have_most_lost_signal(inbox)) aid_ = Aid::kNone;
   tracker_.coast();
   if (const auto found = searches_.conclude(tracker_, context_.epoch, input, inbox))
     tracker_.try_found(*found);
+  tracker_.compare_with_assistance(false);
   return false;
 }
 

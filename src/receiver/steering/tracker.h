@@ -3,6 +3,7 @@
 
 #include "steering/clock_model.h"
 #include "steering/peer_aiding.h"
+#include "steering/ride_model.h"
 #include "timing/time_solver.h"
 #include "timing/timestamp_check.h"
 
@@ -17,12 +18,12 @@ class Tracker {
   static constexpr double kMostFixDoubtS = TimeBelief::kMostFixDoubtS;
 
   void assist(const hal::Assistance& assistance);
-  const hal::Assistance& assistance() const { return assistance_; }
+  const hal::Assistance& assistance() const { return assisted_.assistance(); }
   // The assistance's place, time and frequency, on a clock that runs on without its wander. It is named for
   // the epoch that the assistance takes `epoch` of the device's own clock to be.
   Reference assisted(Epoch epoch) const;
   // The velocity of the assistance's place, if that has lately moved steadily and faster than a walk.
-  Vec2 assisted_ride_m_s() const;
+  Vec2 assisted_ride_m_s() const { return steady_ride_m_s(assisted_); }
 
   const std::optional<Reference>& reference() const { return reference_; }
   LockState lock_state() const { return lock_state_; }
@@ -34,12 +35,9 @@ class Tracker {
   bool is_steered() const { return clock_model_.has_update(); }
   // Epochs since the signal was last solved there.
   int quiet_epochs() const { return quiet_epochs_; }
-  const Vec2& carried_m_s() const { return carried_m_s_; }
+  const Vec2& carried_m_s() const { return ride_.velocity_m_s(); }
   // The whole pool has been found to ride at another velocity than the solutions have shown.
-  void carry(const Vec2& velocity_m_s) {
-    carried_m_s_ = velocity_m_s;
-    acceleration_m_s2_.setZero();
-  }
+  void carry(const Vec2& velocity_m_s) { ride_.restart(velocity_m_s); }
   const std::set<DeviceId>& distrusted() const { return distrusted_; }
 
   // The best guess of the time: the reference, or the last that had the time, or else the assistance.
@@ -68,10 +66,10 @@ class Tracker {
     return time_.observe(tracks, grid, search);
   }
   // Changes whenever the assistance's time steps against the oscillator.
-  LocalNs stepped_at() const { return stepped_at_; }
+  LocalNs stepped_at() const { return assisted_.stepped_at(); }
   // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.
   LocalNs fresh_ranging_from(LocalNs instant) const {
-    return std::max(stepped_at_, instant - 3 * kNsPerSecond / 2);
+    return std::max(stepped_at(), instant - 3 * kNsPerSecond / 2);
   }
   // Pools that evidence.
   void settle_time(PeerVotes peers);
@@ -79,6 +77,8 @@ class Tracker {
   // Each epoch ends with one of these two. `sky` is that of the solution.
   void steer(const Solution& solution, const Sky& sky, bool confirmed, bool proves_lock);
   void coast();
+  // After either. A reference that has lost most of its satellites rides on as the assistance does.
+  void compare_with_assistance(bool holds_signal);
   // After steer(). `own` is the device's own grid, or null unless that was centred on the reference.
   void check_timestamps(const Grid* own);
   void retune(double clock_rate);
@@ -88,28 +88,25 @@ class Tracker {
   void roll(Epoch epoch, const Vec2& velocity_m_s);
 
  private:
-  const Reference& present_clock() const { return reference_ ? *reference_ : held_ ? *held_ : assisted_; }
-  void follow_oscillator(const hal::Assistance& assistance);
+  const Reference& present_clock() const {
+    return reference_ ? *reference_ : held_ ? *held_ : assisted_.reference();
+  }
+  void follow_oscillator(const Renewal& renewal);
   void brief_time_solver();
   void set_reference(const std::optional<Reference>& reference);
   void replace(Reference reference);
   void retime(std::int64_t ms);
-  void follow_ride(const Vec2& error_m_s);
   void hold_clock();
   void abandon();
 
-  hal::Assistance assistance_;
-  Reference assisted_;
-  std::array<Vec2, 2> assisted_m_s_{Vec2::Zero(), Vec2::Zero()};  // over the last two renewals
+  AssistedClock assisted_;
   std::optional<Reference> reference_;
   std::optional<Reference> held_;  // the last reference that knew the time
   Epoch held_at_ = 0;
-  LocalNs stepped_at_ = 0;  // past any reading from before the assistance's last step
   LockState lock_state_ = LockState::kFollowing;
   bool proven_ = false;
   int quiet_epochs_ = 0;
-  Vec2 carried_m_s_ = Vec2::Zero();
-  Vec2 acceleration_m_s2_ = Vec2::Zero();
+  RideModel ride_;
   ClockModel clock_model_;
   TimeSolver time_;
   LocalNs time_shown_at_ = 0;
