@@ -88,9 +88,9 @@ std::optional<RangeRows> consistent_rows(const Sky& sky, const RangeRows& all, c
   return best;
 }
 
-void allow_for_side_peaks(std::span<Pseudorange> ranges) {
+void allow_for_side_peaks(std::span<Pseudorange> ranges, double doubt) {
   for (Pseudorange& range : ranges) {
-    if (gnss::signal_of(range.system).has_pilot()) range.ambiguity_m2 += integrity::kSidePeakM2;
+    if (gnss::signal_of(range.system).has_pilot()) range.ambiguity_m2 += doubt * integrity::kSidePeakM2;
   }
 }
 
@@ -180,11 +180,11 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   if (!rows) return std::nullopt;
   // The residuals under the expected variances show how harsh the venue is, and so give better weights.
   const BestFit first = best_fit(rows->ranges, priors.time_limit_s);
-  const bool are_main_peaks = shows_main_peaks(sky, images, *rows, first);
-  if (!are_main_peaks) allow_for_side_peaks(rows->ranges);
+  const double doubt = side_peak_doubt(sky, images, *rows, first);
+  allow_for_side_peaks(rows->ranges, doubt);
   // Where few ranges count, the bound rests on the envelope's echoes, and its fit must weigh them as that
   // does.
-  if (!are_main_peaks || rows->ranges.size() < kLeastToShowEchoes) {
+  if (doubt > 0 || rows->ranges.size() < kLeastToShowEchoes) {
     for (Pseudorange& range : rows->ranges) range.echo_margin_m2 = 0;
   }
   Solution solution;

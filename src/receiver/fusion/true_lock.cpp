@@ -8,6 +8,8 @@ namespace {
 using integrity::BestFit;
 using integrity::Pseudorange;
 
+constexpr double kShortfallExponent = 3;
+
 // A pilot's side peak passes for its main one, so from a reference that is far enough off, many can agree on
 // a wrong place. The others then have their peaks out of the fit or at the ends of their images. If more do
 // than the envelope lets be wrong, any pilot may be on a side peak. Returns how many more may be wrong, which
@@ -68,17 +70,23 @@ double lock_evidence(std::span<const JointImage> images, const RangeRows& rows, 
 
 }  // namespace
 
-bool shows_main_peaks(const Sky& sky, std::span<const JointImage> images, const RangeRows& rows,
-                      const BestFit& fit) {
+// A false lock reaches evidence that falls short of the odds by a factor f no more than f times as often as
+// it reaches the odds. Its error may then pass the bound with a chance of f^-3, which over all f adds half to
+// the risk of the odds themselves. A Gaussian's squared deviations are proportional to the log of that
+// chance.
+double side_peak_doubt(const Sky& sky, std::span<const JointImage> images, const RangeRows& rows,
+                       const BestFit& fit) {
   const auto has_side_peaks = [&](std::size_t s) { return images[s].shape->has_side_peaks(); };
   const int spare = spare_wrong_satellites(sky, images, rows);
-  if (std::ranges::none_of(rows.satellites, has_side_peaks)) return spare >= 0;
+  if (std::ranges::none_of(rows.satellites, has_side_peaks)) return spare >= 0 ? 0 : 1;
   const double by_gps = lock_evidence(images, rows, fit, false, 0);
-  for (int reflections = 0; reflections <= spare; ++reflections) {
-    if (by_gps + lock_evidence(images, rows, fit, true, reflections) > std::log(integrity::kTrueLockOdds))
-      return true;
+  double doubt = 1;
+  for (int reflections = 0; reflections <= spare && doubt > 0; ++reflections) {
+    const double shortfall =
+        std::log(integrity::kTrueLockOdds) - by_gps - lock_evidence(images, rows, fit, true, reflections);
+    doubt = std::min(doubt, kShortfallExponent * shortfall / -std::log(integrity::kLastingRisk));
   }
-  return false;
+  return std::max(doubt, 0.0);
 }
 
 }  // namespace canopy::device

@@ -16,9 +16,9 @@ struct RangeRows {
   }
 };
 
-// `fit` is that of the rows under their expected variances. If this is false, any pilot may be on a side
-// peak.
-bool shows_main_peaks(const Sky& sky, std::span<const JointImage> images, const RangeRows& rows,
-                      const integrity::BestFit& fit);
+// The share of a side peak's variance that every pilot must be given: 0 if the residuals prove the lock, and
+// 1 if they say little. `fit` is that of the rows under their expected variances.
+double side_peak_doubt(const Sky& sky, std::span<const JointImage> images, const RangeRows& rows,
+                       const integrity::BestFit& fit);
 
 }  // namespace canopy::device

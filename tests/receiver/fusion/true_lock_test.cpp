@@ -8,9 +8,9 @@
 namespace canopy::device {
 namespace {
 
-// The share of a lone device's epochs that pass for a true lock. Its ranges are as noisy as at 15 to 20
-// dB-Hz. Under a false lock each peak lies anywhere in its image.
-double share_passed(bool is_true, int trials) {
+// The share of a lone device's epochs with less than this doubt of the lock. Its ranges are as noisy as at 15
+// to 20 dB-Hz. Under a false lock each peak lies anywhere in its image.
+double share_passed(bool is_true, int trials, double most_doubt) {
   std::mt19937_64 random(1);
   Sky sky = some_sky(21);
   for (std::size_t s = 0; s < sky.size(); ++s) sky[s].id.system = gnss::kSystems[s % gnss::kSystems.size()];
@@ -30,15 +30,15 @@ double share_passed(bool is_true, int trials) {
       rows.ranges.push_back(range_of(sky[s], image, venue_limits(sky)));
       rows.satellites.push_back(s);
     }
-    passed += shows_main_peaks(sky, images, rows, integrity::best_fit(rows.ranges, 0)) ? 1 : 0;
+    passed += side_peak_doubt(sky, images, rows, integrity::best_fit(rows.ranges, 0)) < most_doubt ? 1 : 0;
   }
   return static_cast<double>(passed) / trials;
 }
 
-TEST(TrueLock, PeaksThatLieAnywhereInTheirImagesDoNotPass) { EXPECT_EQ(share_passed(false, 20'000), 0); }
+TEST(TrueLock, PeaksThatLieAnywhereInTheirImagesDoNotPass) { EXPECT_EQ(share_passed(false, 20'000, 0.5), 0); }
 
 TEST(TrueLock, AFewNoisyRangesDoNotHideTheAgreementOfTheSharpOnes) {
-  EXPECT_GT(share_passed(true, 1000), 0.95);
+  EXPECT_GT(share_passed(true, 1000, 1e-9), 0.95);
 }
 
 }  // namespace
