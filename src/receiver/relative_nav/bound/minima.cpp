@@ -27,6 +27,13 @@ struct Fold {
   }
 };
 
+// Where a range's two devices were when it was made. A walker may have gone far since.
+std::pair<Vec2, Vec2> ends_m(const Range& range, const Layout& layout) {
+  const Place& from = layout.places[range.from];
+  const Vec2 from_m = from.position_m + range.from_step_m + from.drift_m_s * range.dt_s;
+  return {from_m, from_m + layout.offset_m(range)};
+}
+
 // Nothing if the ranges across the cut rule it out.
 std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec2& along, double cut_m) {
   const Layout& layout = problem.layout();
@@ -39,8 +46,7 @@ std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec
     if (!layout.holds(range) || fold.folded[range.from] == fold.folded[range.to]) continue;
     if (crossing.size() == kMostCrossing) break;
     crossing.push_back(&range);
-    const Vec2& from_m = layout.places[range.from].position_m;
-    const Vec2& to_m = layout.places[range.to].position_m;
+    const auto [from_m, to_m] = ends_m(range, layout);
     fold.origin_m += (from_m + to_m) / 2;
     way_m += fold.folded[range.to] ? Vec2(to_m - from_m) : Vec2(from_m - to_m);
   }
@@ -49,8 +55,7 @@ std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec
   // Both sides could bend to suit the fold, so only what each pair can hold against it alone is counted.
   double loss = 0;
   for (const Range* range : crossing) {
-    const Vec2& from_m = layout.places[range->from].position_m;
-    const Vec2& to_m = layout.places[range->to].position_m;
+    const auto [from_m, to_m] = ends_m(*range, layout);
     const double change_m =
         (fold.apply(range->to, to_m) - fold.apply(range->from, from_m)).norm() - (to_m - from_m).norm();
     const double variance_m2 = kRangeOverbound * (range->noise_m2 / range->repeats + layout.spread_m2);
