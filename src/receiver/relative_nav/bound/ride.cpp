@@ -16,7 +16,9 @@ constexpr double kFirstSinceM = 50;
 constexpr double kGrowth = 1.4;
 // A shorter ride is within the signal's own level, and is not worth a longer search.
 constexpr double kSmallRideM = 15;
-// Over a longer one, half of the angle between two directions is more than a range's tolerance and the lens's
+// Nor are older ranges that could lower the error by less than this.
+constexpr double kLeastGainM = 2;
+// Over a long ride, half of the angle between two directions is more than a range's tolerance and the lens's
 // own width. It is sought in so many times more directions.
 constexpr double kLongRideM = 60;
 constexpr int kFineSteps = 3;
@@ -72,11 +74,14 @@ double worst_error_m(const Problem& problem, const Ties::Partings& partings_m,
   return most_m;
 }
 
-// For rides of up to `longest_m`. Takes in ever older ranges, until the error is small, or the older ranges
-// are too loose to lower it. `partings_of` reads the partings from the ties.
+// For rides of up to `longest_m`. Takes in the ranges since which a ride can have gone `first_m`, and then
+// ever older ones, until the error is small, or the older ranges are too loose to lower it. `partings_of`
+// reads the partings from the ties.
 template <typename PartingsOf>
-double search_m(const Problem& problem, Ties ties, double longest_m, const PartingsOf& partings_of) {
-  for (double from_m = 0, to_m = std::min(kFirstSinceM, longest_m);; from_m = to_m, to_m *= kGrowth) {
+double search_m(const Problem& problem, Ties ties, double first_m, double longest_m,
+                const PartingsOf& partings_of) {
+  for (double from_m = 0, to_m = std::min({kFirstSinceM, first_m, longest_m});;
+       from_m = to_m, to_m *= kGrowth) {
     bool has_older = false;
     for (const Range& range : problem.graph().ranges()) {
       const double since_m = ties.since_m(range);
@@ -87,7 +92,7 @@ double search_m(const Problem& problem, Ties ties, double longest_m, const Parti
     const Ties::Partings& partings_m = partings_of(ties);
     const double error_m = worst_error_m(problem, partings_m, longest_m);
     if (!has_older || to_m >= longest_m || error_m < kSmallRideM ||
-        (error_m < to_m && error_m == worst_error_m(problem, partings_m, to_m)))
+        (error_m < to_m + kLeastGainM && error_m < worst_error_m(problem, partings_m, to_m) + kLeastGainM))
       return error_m;
   }
 }
@@ -100,7 +105,7 @@ double by_signal_m(const Problem& problem, const Doubts& doubts, double untied_m
   ties.follow();
   const double error_m = worst_error_m(problem, ties.with_sky_m());
   if (error_m < kSmallRideM) return error_m;
-  return search_m(problem, std::move(ties), kUnknownReachM, std::mem_fn(&Ties::with_sky_m));
+  return search_m(problem, std::move(ties), error_m, kUnknownReachM, std::mem_fn(&Ties::with_sky_m));
 }
 
 // The own signal limits a ride that began in its window. If it leaves an older ride open, that ride has had
@@ -109,7 +114,7 @@ double by_fix_m(const Problem& problem, const Doubts& doubts, double untied_m, d
   const Faults& faults = problem.faults;
   const auto reach_m = [&](std::optional<double> under_way_by_s, double longest_m) {
     return search_m(problem, Ties(problem, doubts, {problem.lever.after_s, under_way_by_s}, untied_m, step),
-                    longest_m, std::mem_fn(&Ties::partings_m));
+                    kFirstSinceM, longest_m, std::mem_fn(&Ties::partings_m));
   };
   if (!faults.older_ride_before_s) return reach_m(std::nullopt, faults.own_ride_m);
   const double window_s = problem.lever.after_s - *faults.older_ride_before_s;
