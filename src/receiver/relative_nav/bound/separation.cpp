@@ -1,53 +1,23 @@
 #include "relative_nav/bound/separation.h"
 
 #include <Eigen/Eigenvalues>
+#include <numeric>
+#include <utility>
 
 #include "relative_nav/bound/step_errors.h"
+#include "relative_nav/bound/suspects.h"
 #include "relative_nav/bound/wrong_height.h"
 #include "relative_nav/layout/consistency.h"
 
 namespace canopy::relative_nav {
 namespace {
 
-// Pairs that may be blocked by any amount at once. With the envelope's 15 m, a fourth that also bears on the
-// lever would have to be several times that too long while the other three are.
-constexpr std::size_t kWorstPairs = 3;
-// Only those that bear most on the lever are tried in every direction.
-constexpr std::size_t kRankedPairs = 48;
-// Reports are left out where they pull the lever by this many deviations of their own noise. A forgery that
-// pulls less stays within what the bound allows for noise and for the same peers' biases.
-constexpr double kForgedPullSigmas = 3;
-// More of the variance than a fifth of equal peers would carry.
-constexpr double kFirstOrderShare = 0.25;
-// An even hall keeps over half of its leverage without the fifth at one end.
-constexpr double kLeastLeverageShare = 0.4;
 // Of the circle that holds the devices which must be sound. Beyond it, their ranges all point much one way.
 constexpr double kOutsideRadii = 1.5;
-constexpr int kDirections = 12;
-// With this correlation, a bias accounts for half of the variance in a direction.
-constexpr double kFollowsBias = 0.7;
 // A device is no farther from its place than across the circle of a range.
 constexpr double kCircleRanges = 2;
-
-// What one suspect's measurements do to the lever.
-struct Influence {
-  int index = 0;  // a slot, or a pair
-  Vec2 pull_m = Vec2::Zero();
-  Mat2 variance_m2 = Mat2::Zero();
-  Vec2 gain = Vec2::Zero();  // of a pair: by a metre of excess
-  double growth_m = 0;       // of the bound in one direction, to first order, if they are left out
-
-  void add(const Vec2& more_m, const Mat2& more_m2) {
-    pull_m += more_m;
-    variance_m2 += more_m2;
-  }
-};
-
-struct Influences {
-  std::vector<Influence> peers;    // of a bias in all of a peer's ranges, and of its sky position
-  std::vector<Influence> forgers;  // of the ranges that a peer reports, and of its sky position
-  std::vector<Influence> pairs;
-};
+// Where the suspects' own places carry more than this share of the variance, the lever is taken without them.
+constexpr double kOwnPlacesShare = 0.5;
 
 // This device's own faults, and the limits that hold whatever is measured.
 Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout& layout) {
@@ -73,190 +43,6 @@ Hypothesis first_hypothesis(const Problem& problem, const SkyPlaces& sky, Layout
         kCircleRanges * std::max(reach_m, placed_m) / kSigmas / std::sqrt(weight);
   }
   return hypothesis;
-}
-
-Influences influences_of(const Problem& problem, const Adjustment& adjustment,
-                         const Adjustment::Response& response, const SkyPlaces& sky) {
-  const std::span<const Range> ranges = problem.graph().ranges();
-  Influences result{{}, {}, std::vector<Influence>(problem.graph().pairs())};
-  BySlot<Vec2> bias_gains;
-  bias_gains.fill(Vec2::Zero());
-  BySlot<Influence> reports;
-  for (std::size_t i = 0; i < ranges.size(); ++i) {
-    if (!adjustment.uses(i)) continue;
-    const Vec2 gain = adjustment.gain(response, problem.graph(), i);
-    Influence& pair = result.pairs[ranges[i].pair];
-    pair.index = ranges[i].pair;
-    pair.gain += gain;
-    const Vec2 pull_m = gain * adjustment.residual_m(i);
-    const Mat2 variance_m2 = adjustment.variance_m2(i) * gain * gain.transpose();
-    pair.add(pull_m, variance_m2);
-    reports[ranges[i].from].add(pull_m, variance_m2);
-    bias_gains[ranges[i].from] += gain;
-    bias_gains[ranges[i].to] += gain;
-  }
-  if (result.pairs.size() > kRankedPairs) {
-    std::ranges::nth_element(result.pairs, result.pairs.begin() + kRankedPairs, std::greater(),
-                             [](const Influence& pair) { return pair.variance_m2.trace(); });
-    result.pairs.resize(kRankedPairs);
-  }
-  for (int slot = 1; slot < kSlots; ++slot) {
-    const Place& place = problem.layout().places[slot];
-    if (!place.placed) continue;
-    const FaultTest& test = problem.tracker.findings().tests[slot];
-    const Vec2& gain = bias_gains[slot];
-    Influence& peer = result.peers.emplace_back(
-        Influence{slot, gain * std::sqrt(test.bias_chi2 * test.bias_variance_m2),
-                  kRangeOverbound * test.bias_variance_m2 * gain * gain.transpose()});
-    Influence& forger = result.forgers.emplace_back(reports[slot]);
-    forger.index = slot;
-    if (const std::optional<SkyPlace>& seen = sky[slot]) {
-      const Mat2 sky_gain = adjustment.sky_gain(response, slot);
-      const Vec2 pull_m = sky_gain * (seen->position_m - place.position_m);
-      const Mat2 variance_m2 = seen->variance_m2 * sky_gain * sky_gain.transpose();
-      peer.add(pull_m, variance_m2);
-      forger.add(pull_m, variance_m2);
-    }
-  }
-  return result;
-}
-
-// Brings to the front the `count` whose absence would widen the bound most along `direction`. Returns by how
-// much.
-double rank(std::vector<Influence>& influences, std::size_t count, const Vec2& direction, double sigma_m) {
-  for (Influence& influence : influences) {
-    // An excess is never negative, so it can hide the truth on one side only.
-    influence.growth_m = 0;
-    if (direction.dot(influence.gain) > 0) continue;
-    influence.growth_m = -direction.dot(influence.pull_m) +
-                         kSigmas * direction.dot(influence.variance_m2 * direction) / (2 * sigma_m);
-  }
-  const auto worst = std::span(influences).first(std::min(count, influences.size()));
-  std::partial_sort(influences.begin(), influences.begin() + std::ssize(worst), influences.end(),
-                    [](const Influence& a, const Influence& b) { return a.growth_m > b.growth_m; });
-  double sum_m = 0;
-  for (const Influence& influence : worst) sum_m += influence.growth_m;
-  return sum_m;
-}
-
-// The peers and pairs of one hypothesis.
-struct Suspects {
-  std::vector<int> peers;
-  std::vector<int> pairs;
-  bool forge = false;  // the peers' reports are false, where otherwise all their ranges are too long
-
-  bool operator==(const Suspects&) const = default;
-};
-
-Suspects worst_of(std::span<const Influence> peers, std::span<const Influence> ranked_pairs) {
-  Suspects suspects;
-  for (const Influence& peer : peers) suspects.peers.push_back(peer.index);
-  for (const Influence& pair : ranked_pairs.first(std::min(kWorstPairs, ranked_pairs.size()))) {
-    if (pair.growth_m > 0) suspects.pairs.push_back(pair.index);
-  }
-  std::ranges::sort(suspects.peers);
-  std::ranges::sort(suspects.pairs);
-  return suspects;
-}
-
-// Whether these measurements move the lever further than their noise explains.
-bool pull_together(std::span<const Influence> influences) {
-  Influence sum;
-  for (const Influence& influence : influences) sum.add(influence.pull_m, influence.variance_m2);
-  const Vec2 direction = sum.pull_m.normalized();
-  return sum.pull_m.squaredNorm() > square(kForgedPullSigmas) * direction.dot(sum.variance_m2 * direction);
-}
-
-// Sets need no enumeration: in each direction, the worst to first order is the one whose members are worst
-// one by one. `own_bias_m` is how far the lever moves with one deviation of this device's bias.
-std::vector<Suspects> worst_sets(const Problem& problem, const Adjustment::Response& response,
-                                 const Vec2& own_bias_m, Influences influences) {
-  const auto peers = std::min<std::size_t>(std::max(problem.faults.peers, 0), influences.peers.size());
-  const auto direction_of = [](int step) {
-    return Vec2(std::cos(2 * kPi * step / kDirections), std::sin(2 * kPi * step / kDirections));
-  };
-  const auto sigma_m = [&](const Vec2& direction) {
-    return std::sqrt(direction.dot(response.covariance_m2 * direction) + 1e-9);
-  };
-  const auto level_m = [&](std::vector<Influence>& of, const Vec2& direction) {
-    const double along_m = sigma_m(direction);
-    // A bias is never negative either, so the side that a negative one would open stays as it is without.
-    if (direction.dot(own_bias_m) < -kFollowsBias * along_m) return 0.0;
-    return direction.dot(response.step_m) + kSigmas * along_m + rank(of, peers, direction, along_m) +
-           rank(influences.pairs, kWorstPairs, direction, along_m);
-  };
-  // Ranks the pairs too.
-  const auto rank_for_worst_direction = [&](std::vector<Influence>& of) {
-    std::array<double, kDirections> levels_m{};
-    for (int step = 0; step < kDirections; ++step) levels_m[step] = level_m(of, direction_of(step));
-    level_m(of, direction_of(static_cast<int>(std::ranges::max_element(levels_m) - levels_m.begin())));
-  };
-  rank_for_worst_direction(influences.peers);
-  std::vector<Suspects> sets{worst_of(std::span(influences.peers).first(peers), influences.pairs)};
-
-  // Where a few peers carry much of the variance, as in a room apart, to lose them all costs far more than
-  // the first order says.
-  std::ranges::sort(influences.peers, std::greater(),
-                    [](const Influence& peer) { return peer.variance_m2.trace(); });
-  double carried_m2 = 0;
-  for (const Influence& peer : std::span(influences.peers).first(peers))
-    carried_m2 += peer.variance_m2.trace();
-  Suspects carriers = worst_of(std::span(influences.peers).first(peers), influences.pairs);
-  if (carried_m2 > kFirstOrderShare * response.covariance_m2.trace() && carriers != sets.front())
-    sets.push_back(std::move(carriers));
-
-  rank_for_worst_direction(influences.forgers);
-  if (const auto forgers = std::span(influences.forgers).first(peers); pull_together(forgers))
-    sets.emplace_back(worst_of(forgers, influences.pairs)).forge = true;
-  return sets;
-}
-
-// The same for the rotation: an end of the layout without which the sky has little leverage on it.
-void add_ends(const Problem& problem, const SkyPlaces& sky, std::vector<Suspects>& sets) {
-  const auto leverage_without = [&](const SlotSet& end) {
-    MatchMoments sums;
-    for (const Match& match : matches_of(sky, problem.layout())) {
-      if (!end[match.slot]) sums.add(match, 1 / match.variance_m2);
-    }
-    return sums.leverage();
-  };
-  for (const SlotSet& end : problem.ends(matches_of(sky, problem.layout()))) {
-    if (leverage_without(end) >= kLeastLeverageShare * leverage_without({})) continue;
-    Suspects suspects{{}, sets.front().pairs};
-    for (int slot = 1; slot < kSlots; ++slot) {
-      if (end[slot]) suspects.peers.push_back(slot);
-    }
-    sets.push_back(std::move(suspects));
-  }
-}
-
-// Devices whose ranges are all too long are placed outside the rest, and confirm each other's places there.
-void add_outsiders(const Problem& problem, const SlotSet& outside, std::vector<Suspects>& sets) {
-  const BySlot<FaultTest>& tests = problem.tracker.findings().tests;
-  if (!problem.faults.own_ranges || !outside[kSelf]) return;
-  std::vector<int> slots;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    if (outside[slot]) slots.push_back(slot);
-  }
-  std::ranges::sort(slots, std::greater(), [&](int slot) { return tests[slot].shortest_m; });
-  slots.resize(std::min<std::size_t>(slots.size(), std::max(problem.faults.peers, 0)));
-  if (!slots.empty()) sets.push_back({slots, sets.front().pairs});
-}
-
-// Forgers can move a device by making its true ranges seem to have changed. The ranges that would dispute its
-// new place are then gone, and its nearest partners hold it there.
-void add_nearest_forgers(const Problem& problem, std::vector<Suspects>& sets) {
-  if (!problem.tracker.quality(kSelf).has_changed || problem.faults.peers <= 0) return;
-  const BySlot<Place>& places = problem.layout().places;
-  std::vector<int> slots;
-  for (int slot = 1; slot < kSlots; ++slot) {
-    if (places[slot].placed) slots.push_back(slot);
-  }
-  std::ranges::sort(slots, {}, [&](int slot) {
-    return (places[slot].position_m - places[kSelf].position_m).squaredNorm();
-  });
-  slots.resize(std::min<std::size_t>(slots.size(), problem.faults.peers));
-  sets.push_back({slots, sets.front().pairs, true});
 }
 
 // Of an error that the sky places on one side of the layout share.
@@ -285,6 +71,66 @@ Adjustment::Response respond(const Problem& problem, const Adjustment& adjustmen
                             turned == Separation::Turned::kBySky ? problem.lever_m : Vec2::Zero());
 }
 
+// The weight of these peers goes to the others. Nothing if no other has any.
+std::optional<Problem> without_weight_of(std::span<const int> peers, Problem problem) {
+  BySlot<double>& coefficients = problem.lever.coefficients;
+  for (const int slot : peers) coefficients[slot] = 0;
+  const double rest = -std::reduce(coefficients.begin() + 1, coefficients.end());
+  if (!(rest > 0)) return std::nullopt;
+  for (double& coefficient : std::span(coefficients).subspan(1)) coefficient *= coefficients[kSelf] / rest;
+  problem.lever_m = problem.lever.in(problem.layout());
+  return problem;
+}
+
+// The layout solved without what one set of suspects may have spoiled.
+class Rest {
+ public:
+  Rest(const RangeGraph& graph, const Layout& layout, const SlotSet& anchors, Hypothesis hypothesis,
+       const Suspects& suspects)
+      : layout_(layout), hypothesis_(std::move(hypothesis)), adjustment_(solve(graph, anchors, suspects)) {}
+
+  const Adjustment& adjustment() const { return adjustment_; }
+
+  // `first` is the lever's response with nothing left out. The region is about a lever `centre_m` from the
+  // used one.
+  Separation::Estimate estimate(const Problem& problem, Separation::Turned turned,
+                                const Adjustment::Response& response, const Adjustment::Response& first,
+                                const Vec2& centre_m) const {
+    // The set was sought for the worst direction, so every other is widened as much as that one. The set may
+    // also have opened a direction that was not the worst before.
+    const double fitted_m2 = major_variance(response.covariance_m2);
+    const Mat2 widened_m2 = fitted_m2 / (major_variance(first.covariance_m2) + 1e-12) * first.covariance_m2;
+    Region region(centre_m + response.step_m, response.covariance_m2, widened_m2);
+    if (Term{0, fitted_m2}.level_m() > kSmallLevelM / 2)
+      region.shorten_light_tails(problem.graph(), adjustment_, response);
+    if (layout_.places[kSelf].biased) {
+      const Adjustment::Bias bias = adjustment_.bias(kSelf);
+      region.exclude_negative_bias(layout_.places[kSelf].bias_m + bias.step_m, bias.variance_m2,
+                                   adjustment_.bias_covariance_m2(response, kSelf), response);
+    }
+    const double shared_m2 = venue_variance_m2(problem, adjustment_, response, hypothesis_.sky) +
+                             step_variance_m2(problem.graph(), layout_, adjustment_, response);
+    region.widen(shared_m2);
+    if (turned == Separation::Turned::kNo) return {region, fitted_m2 + shared_m2};
+    return {region, major_variance(respond(problem, adjustment_, Separation::Turned::kNo).covariance_m2)};
+  }
+
+ private:
+  Adjustment solve(const RangeGraph& graph, const SlotSet& anchors, const Suspects& suspects) {
+    hypothesis_.pairs_left_out = suspects.pairs;
+    for (const int slot : suspects.peers) {
+      layout_.places[slot].biased |= !suspects.forge;
+      hypothesis_.forgers[slot] = suspects.forge;
+      hypothesis_.sky[slot].reset();
+    }
+    return {graph, layout_, anchors, &hypothesis_};
+  }
+
+  Layout layout_;
+  Hypothesis hypothesis_;
+  Adjustment adjustment_;
+};
+
 }  // namespace
 
 Separation::Separation(const Problem& problem, const SkyPlaces& sky)
@@ -304,50 +150,37 @@ double Separation::move_if_level_m(const Problem& problem) const {
                   move_beyond_wider_gaps_m(problem, hypothesis_));
 }
 
+// A wrong peer has no weight in the lever, so its own place does not matter. The suspects usually keep their
+// weight all the same, since one solution then also stands for the sets in which they are sound. But loosely
+// tied peers that lose their sky positions have no place at all. The lever is then taken without them, and
+// the worst sets are sought once more among the others.
 std::vector<Separation::Estimate> Separation::without_worst(const Problem& problem, Turned turned,
                                                             const Vec2& used_m) const {
+  const bool is_turned = turned == Turned::kBySky;
   const Adjustment::Response first = respond(problem, whole_, turned);
-  const double bias_sigma_m =
-      std::sqrt(kRangeOverbound * problem.tracker.findings().tests[kSelf].bias_variance_m2);
-  const Vec2 own_bias_m = problem.layout().places[kSelf].biased
-                              ? Vec2::Zero()
-                              : Vec2(whole_.bias_covariance_m2(first, kSelf) / bias_sigma_m);
+  const Vec2 centre_m = problem.lever_m - used_m;
+  std::vector<Suspects> sets = suspects_of(problem, hypothesis_, whole_, first, is_turned);
+  bool is_sought_again = false;
   std::vector<Estimate> estimates;
-  std::vector<Suspects> sets =
-      worst_sets(problem, first, own_bias_m, influences_of(problem, whole_, first, hypothesis_.sky));
-  if (turned == Turned::kBySky) add_ends(problem, hypothesis_.sky, sets);
-  add_outsiders(problem, hypothesis_.outside, sets);
-  add_nearest_forgers(problem, sets);
-  for (const Suspects& suspects : sets) {
-    Layout layout = layout_;
-    Hypothesis hypothesis = hypothesis_;
-    hypothesis.pairs_left_out = suspects.pairs;
-    for (const int slot : suspects.peers) {
-      layout.places[slot].biased |= !suspects.forge;
-      hypothesis.forgers[slot] = suspects.forge;
-      hypothesis.sky[slot].reset();
+  for (std::size_t i = 0; i < sets.size(); ++i) {
+    const Rest rest(problem.graph(), layout_, anchors_, hypothesis_, sets[i]);
+    if (!rest.adjustment().ok()) return {};
+    const Adjustment::Response response = respond(problem, rest.adjustment(), turned);
+    const double variance_m2 = major_variance(response.covariance_m2);
+    const std::optional<Problem> sound = Term{0, variance_m2}.level_m() > kSmallLevelM
+                                             ? without_weight_of(sets[i].peers, problem)
+                                             : std::nullopt;
+    const Adjustment::Response less = sound ? respond(*sound, rest.adjustment(), turned) : response;
+    if (!sound || major_variance(less.covariance_m2) > (1 - kOwnPlacesShare) * variance_m2) {
+      estimates.push_back(rest.estimate(problem, turned, response, first, centre_m));
+      continue;
     }
-    const Adjustment rest(problem.graph(), layout, anchors_, &hypothesis);
-    if (!rest.ok()) return {};
-    const Adjustment::Response response = respond(problem, rest, turned);
-    // The set was sought for the worst direction, so every other is widened as much as that one. The set may
-    // also have opened a direction that was not the worst before.
-    const double fitted_m2 = major_variance(response.covariance_m2);
-    const Mat2 widened_m2 = fitted_m2 / (major_variance(first.covariance_m2) + 1e-12) * first.covariance_m2;
-    Region region(problem.lever_m + response.step_m - used_m, response.covariance_m2, widened_m2);
-    if (Term{0, fitted_m2}.level_m() > kSmallLevelM / 2)
-      region.shorten_light_tails(problem.graph(), rest, response);
-    if (layout.places[kSelf].biased) {
-      const Adjustment::Bias bias = rest.bias(kSelf);
-      region.exclude_negative_bias(layout.places[kSelf].bias_m + bias.step_m, bias.variance_m2,
-                                   rest.bias_covariance_m2(response, kSelf), response);
+    const Adjustment::Response sound_first = respond(*sound, whole_, turned);
+    estimates.push_back(rest.estimate(*sound, turned, less, sound_first, centre_m));
+    if (std::exchange(is_sought_again, true)) continue;
+    for (Suspects& others : suspects_of(*sound, hypothesis_, whole_, sound_first, is_turned)) {
+      if (std::ranges::find(sets, others) == sets.end()) sets.push_back(std::move(others));
     }
-    const double shared_m2 = venue_variance_m2(problem, rest, response, hypothesis.sky) +
-                             step_variance_m2(problem.graph(), layout, rest, response);
-    region.widen(shared_m2);
-    estimates.push_back({region, turned == Turned::kNo
-                                     ? fitted_m2 + shared_m2
-                                     : major_variance(respond(problem, rest, Turned::kNo).covariance_m2)});
   }
   return estimates;
 }
