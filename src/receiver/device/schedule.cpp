@@ -101,6 +101,10 @@ Timetable Schedule::lay_out(const Conditions& conditions) const {
   const double before_two_syncs_s = whole_blocks_s(durable_by_s - lag_s) - lag_s;
   if (is_tracking && !is_alone && has_witnesses && before_two_syncs_s >= kShortestWindowS)
     last_s = std::min(last_s, std::floor(before_two_syncs_s / gnss::kBitS) * gnss::kBitS);
+  // A round cannot start before the first part ends. Where that keeps it from ending in time, its late turns
+  // should at least carry all the signal that there is by then.
+  if (table.takes_turns)
+    last_s = std::max(last_s, end_for(std::min(kShortestWindowS + round_s - kTurnS, kSendByS - kTurnS / 2)));
   table.sent_s = turns_until(last_s, std::max(kTurnS, lag_s), table.takes_turns ? round_s : 0);
 
   // The slow peers' part ends early enough for the slowest. Its sync must not hold up the next part's.
