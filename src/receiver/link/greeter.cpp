@@ -102,6 +102,10 @@ bool Greeter::start(const LinkTime& now) {
     if (end_.roster.listed().empty()) return false;
     if (may_have_sent && is_budget_tight() && !unicast_.is_multicasting()) return false;
     started_at_ = now.local;
+    // Every neighbour with a free place is about to greet a newcomer, and on a starved link that is all of
+    // them.
+    const auto probers = static_cast<int>(std::min(end_.roster.listed().size(), kMostProbers));
+    end_.budget.charge(now.local, probers * end_.wire_bytes(Cast::kUnicast, kChallengeBytes));
   }
   const auto round = static_cast<double>(std::min(unicast_.places(), end_.roster.listed().size()));
   first_greetings_.refill(now.local, std::max(round, 4.0) / kFirstRoundS, 2 * round);

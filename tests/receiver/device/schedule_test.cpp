@@ -114,5 +114,15 @@ TEST(Schedule, ServesASharedChannelInTurns) {
   EXPECT_THAT(table.sent_s, Pointwise(DoubleNear(1e-9), {0.36, 0.48, 0.64, 0.8}));
 }
 
+TEST(Schedule, SlowLinksDoNotShortenTheLateTurnsOfAFullRound) {
+  Schedule schedule;
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    for (int grid = 0; grid < 20; ++grid) schedule.note_late_grid(0.2);
+    schedule.close(0);
+  }
+  ASSERT_THAT(schedule.plan({}).sent_s, Pointwise(DoubleNear(1e-9), {0.2}));
+  EXPECT_THAT(schedule.plan({.round_s = 0.68}).sent_s, Pointwise(DoubleNear(1e-9), {0.24, 0.4, 0.56, 0.72}));
+}
+
 }  // namespace
 }  // namespace canopy::device
