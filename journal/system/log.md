@@ -48,3 +48,10 @@ would erase the real last ten minutes.
 
 The checker must know that a sync came before a send without trusting the daemon. A preloaded library times each
 `fdatasync` and injects slow and full disks, so the product has no test hook. It takes 0.3% of a daemon's CPU.
+
+## A segment without an epoch of its own
+
+Segments are kept by the number of epochs in them, and one with none is removed. With parts, an epoch can start in one segment and end in the next, and it
+counted only in the first. A device that was killed in just that second lost its later parts at the restart, though peers had used them. A new scenario
+of 98 devices on a shared channel showed it in two of two runs: six parts a second and a mass restart make the coincidence likely. A full disk in that second
+did the same. An epoch counts in every segment that holds a part of it.

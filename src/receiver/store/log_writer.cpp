@@ -20,8 +20,8 @@ LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device)
           fmt::format("the data folder holds the log of device {}, not {}", content.device, device));
     }
     Segment segment{number, content.provisional.size()};
-    for (const hal::GridRecord& grid : content.grids) {
-      if (!held_at_open_.empty() && held_at_open_.back() == grid.epoch) continue;
+    for (Epoch last = -1; const hal::GridRecord& grid : content.grids) {
+      if (std::exchange(last, grid.epoch) == grid.epoch) continue;
       held_at_open_.push_back(grid.epoch);
       ++segment.epochs;
     }
@@ -77,6 +77,7 @@ bool LogWriter::start_segment() {
   offset_ = content.size();
   content.resize(kSegmentBytes);
   segments_.push_back({next_number_++, 0});
+  last_epoch_ = -1;
   writable_ = disk_.create(segment_name(segments_.back().number));
   // Linux caches one large write as one large page, all of which every later grid would make dirty.
   for (std::size_t at = 0; writable_ && at < kSegmentBytes; at += kPageBytes) {

@@ -28,6 +28,8 @@ class LogWriter {
  private:
   struct Segment {
     std::uint64_t number = 0;
+    // Of which it holds any part. An epoch whose parts lie in two segments counts in both, because a segment
+    // without an epoch is removed.
     std::size_t epochs = 0;
   };
 

@@ -64,6 +64,30 @@ TEST(Log, KeepsTheSumThatWasSentBesideItsLastPart) {
   EXPECT_EQ(read.published(), part.sum);
 }
 
+TEST(Log, ASegmentThatHoldsOnlyLaterPartsOfAnEpochOutlastsARestartOrAFailure) {
+  for (const bool restarts : {true, false}) {
+    SimulatedDisk disk;
+    std::optional<LogWriter> writer(std::in_place, disk, kDevice);
+    const auto append = [&](Epoch epoch, char part) {
+      hal::GridRecord record = grid(epoch);
+      record.part = part;
+      return writer->write({&record, 1}) && writer->sync();
+    };
+    std::size_t durable = 1;
+    ASSERT_TRUE(append(1, 'a'));
+    for (; disk.list().size() < 2; ++durable) ASSERT_TRUE(append(1, 'b'));
+    if (restarts) {
+      writer.emplace(disk, kDevice);
+    } else {
+      disk.set_full(true);
+      ASSERT_FALSE(append(2, 'a'));
+      disk.set_full(false);
+    }
+    ASSERT_TRUE(append(3, 'a'));
+    EXPECT_EQ(read_log(disk).grids.size(), durable + 1) << restarts;
+  }
+}
+
 TEST(Log, AStateSharesTheNextGridsSyncOrGetsItsOwn) {
   SimulatedDisk disk;
   SimulatedLog log(disk, kDevice);
