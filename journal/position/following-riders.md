@@ -37,7 +37,7 @@ velocity. It then overrode the layout's right one for the whole ride. The carrie
 | Carriers in every direction | 84.5% | 81.5% |
 | That, a search of the blocks' quarters, and the pool's velocity from most grids (chosen) | 90.6% | 88.8% |
 
-A train of 16 that arrives at a platform and leaves again went from 80% to 96%.
+`overlaps/train-stop`, in which a train arrives and leaves again, went from 80% to 96%. `overlaps/shuttle-pier` was written after all of this work, and went from 97.6% to 99.1%.
 
 ## Tried, with no gain
 
