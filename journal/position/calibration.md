@@ -40,9 +40,39 @@ freedom. Lasting, exponential errors are worth about six, which also made a sepa
 A fix with a bound of 10 km also had its confidence cut to 0.5. Such bounds come from a lack of confirmation, and in `five-riders` and `corridor` 98% of those
 fixes were within 15 m. The cut is kept for a signal that has moved, or that contradicts the pool.
 
+## The causes that the model left out
+
+In the hunts the top tenth still said 98.2% and was 95.6%, and `radius95_m` held 90% of the fixes. We sorted the excess of misses in 160 scenarios of the independent hunt by what
+the device knew. Fixes whose own signal was not in doubt and that used their own grid were calibrated. The others had three causes.
+
+- **The stated error was that of the usual case.** The blend already weighed a misled geometry and a moved signal, to find its weight, and then forgot them. Two positions 25 m apart
+  gave a blend at 99%. The error is now the mixture of those causes.
+- **Peers err alike on all satellites** when they are misplaced or lie, so the residuals stay small. Their pulls on the position show it, and give a jackknife covariance.
+- **A loose geometry had no case.** Where every pair is blocked, errors were twice the expected ones, but far under the case of a misled geometry.
+
+| Step | Top tenth says; is | Within `radius95_m` |
+|---|---|---|
+| Before | 98.2%; 95.6% | 90% |
+| The mixture and the jackknife | 98.1%; 96.4% | 92% |
+| The loose geometry | 97.9%; 97.2% | 94% |
+| 180 other scenarios, on later code | 98.3%; 97.3% | 94% |
+| Those without the 9% of fixes whose bound `own_signal` has doubled | 98.2%; 98.2% | 95% |
+
+The priors of the causes are round numbers and not measured ones. They cost ordinary scenarios a radius that is a sixth wider, and holds 97 to 98%.
+
+The exponent that scaled the pilots by the factor of GPS stood for something real, and we had guessed the wrong thing. A pilot is not read on another peak. It is given 73 m of deviation
+once it lies far from the middle of its taps, so the largest residuals, a quarter of them in concrete, looked the smallest. They now count at their size. The fit also leans towards the last fix,
+since it keeps only the pilots near that. Dividing each variance by the information that survives the cut overdid it, and said 25% where 38% were. The sandwich variance says 29%.
+In the two harshest venues the tenths from 0.7 to 0.9 said 75 and 84% and were 70 and 77%. They are now 78 and 84%. Lone errors there rose by 2 to 6% with the new weights.
+
+`height95_m` held 75% across venues because the pool's height reaches a device through barometers whose biases differ by venue. With the geometry's expected variance it holds 97%
+in sixteen overlapping workloads, and 87% in the worst.
+
 ## What remains
 
-In concrete a lone device's top tenth says 95% and is 88%. These are standing devices whose lasting residuals happen to be small. They have the
+A device whose signal is moved, and that has no peer's signal to hold it against, says 99% like a sound one. The hunts draw that case far more often than any venue does, and no prior suits both.
+
+In the harshest venues a lone device's top tenth, which holds 2% of its fixes, says 93% and is 88%. These are standing devices whose lasting residuals happen to be small. They have the
 inputs of a device in a typical venue, whose top tenth says 98% and is 98%, so any cure for one spoils the other.
 
 ## The height
