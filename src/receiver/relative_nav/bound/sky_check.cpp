@@ -28,20 +28,24 @@ void drop_own_if_in_question(const Faults& faults, MatchGroup& group) {
     std::erase_if(group, [](const Match& match) { return match.slot == kSelf; });
 }
 
-double safe_lead(std::span<const MatchGroup> groups, const RotationFit& best, const RotationFit& other,
-                 int wrong_peers) {
+BySlot<double> leads_of(std::span<const MatchGroup> groups, const RotationFit& best,
+                        const RotationFit& other) {
   BySlot<double> leads{};
   std::size_t index = 0;
   for (const MatchGroup& group : groups) {
     for (const Match& match : group) {
-      leads[match.slot] += other.losses[index] - best.losses[index];
+      leads[match.slot] += (other.losses[index] - best.losses[index]) / std::max(1.0, best.misfit);
       ++index;
     }
   }
+  return leads;
+}
+
+double safe_lead(BySlot<double> leads, int wrong_peers) {
   const auto wrong = std::span(leads).subspan(1, std::clamp(wrong_peers, 0, kSlots - 1));
   std::partial_sort(wrong.begin(), wrong.end(), std::span(leads).subspan(1).end(), std::greater());
   for (double& lead : wrong) lead = std::min(lead, 0.0);
-  return std::reduce(leads.begin(), leads.end()) / std::max(1.0, best.misfit);
+  return std::reduce(leads.begin(), leads.end());
 }
 
 Handedness::Handedness(const Problem& problem, std::vector<MatchGroup> groups) : groups_(std::move(groups)) {
@@ -67,7 +71,7 @@ double Handedness::apart_m(const Problem& problem, const RotationFit& other) con
 
 Mirror Handedness::mirror(const Problem& problem) const {
   const bool mirrored = best_.matrix.determinant() < 0;
-  Mirror mirror{safe_lead(groups_, best_, other_, problem.faults.peers), 0};
+  Mirror mirror{safe_lead(leads_of(groups_, best_, other_), problem.faults.peers), 0};
   if (mirror.loss > kBeyondRefitLoss) return mirror;
   mirror.apart_m = apart_m(problem, other_);
   if (problem.faults.peers <= 0) return mirror;

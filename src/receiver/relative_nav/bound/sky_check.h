@@ -57,8 +57,10 @@ class SkyCheck {
 // Its signal may be a repeater's, or its place may have moved with its ranges.
 void drop_own_if_in_question(const Faults& faults, MatchGroup& group);
 
-// The loss of `other` over that of `best`, without the peers that could have faked most of it.
-double safe_lead(std::span<const MatchGroup> groups, const RotationFit& best, const RotationFit& other,
-                 int wrong_peers);
+// Each device's part of the loss of `other` over that of `best`.
+BySlot<double> leads_of(std::span<const MatchGroup> groups, const RotationFit& best,
+                        const RotationFit& other);
+// Their sum, without the peers that could have faked most of it.
+double safe_lead(BySlot<double> leads, int wrong_peers);
 
 }  // namespace canopy::relative_nav

@@ -1,0 +1,167 @@
+#include "relative_nav/bound/folds.h"
+
+#include <Eigen/Eigenvalues>
+#include <Eigen/LU>
+#include <numeric>
+
+#include "relative_nav/bound/sky_check.h"
+#include "relative_nav/layout/consistency.h"
+
+namespace canopy::relative_nav {
+namespace {
+
+constexpr std::size_t kCuts = 6;  // along the layout, each in the widest gap of its part
+
+// More ranges could only add to what these hold against a fold.
+constexpr std::size_t kMostCrossing = 150;
+
+// Mirrors the devices past `cut_m` in the line through the middles of the two ends of the ranges that cross
+// it.
+struct Fold {
+  SlotSet folded;
+  Vec2 origin_m = Vec2::Zero();
+  Mat2 mirror = Mat2::Identity();
+
+  Vec2 apply(int slot, const Vec2& position_m) const {
+    return folded[slot] ? Vec2(origin_m + mirror * (position_m - origin_m)) : position_m;
+  }
+};
+
+// Where a range's two devices were when it was made. A walker may have gone far since.
+std::pair<Vec2, Vec2> ends_m(const Range& range, const Layout& layout) {
+  const Place& from = layout.places[range.from];
+  const Vec2 from_m = from.position_m + range.from_step_m + from.drift_m_s * range.dt_s;
+  return {from_m, from_m + layout.offset_m(range)};
+}
+
+// Nothing if the ranges across the cut rule it out.
+std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec2& along, double cut_m) {
+  const Layout& layout = problem.layout();
+  Fold fold;
+  for (int slot = 0; slot < kSlots; ++slot)
+    fold.folded[slot] = along.dot(layout.places[slot].position_m) > cut_m;
+  std::vector<const Range*> crossing;
+  Vec2 way_m = 1e-6 * along;
+  for (const Range& range : problem.graph().ranges()) {
+    if (!layout.holds(range) || fold.folded[range.from] == fold.folded[range.to]) continue;
+    if (crossing.size() == kMostCrossing) break;
+    crossing.push_back(&range);
+    const auto [from_m, to_m] = ends_m(range, layout);
+    fold.origin_m += (from_m + to_m) / 2;
+    way_m += fold.folded[range.to] ? Vec2(to_m - from_m) : Vec2(from_m - to_m);
+  }
+  fold.origin_m /= std::max(1.0, static_cast<double>(crossing.size()));
+  fold.mirror = 2 * way_m.normalized() * way_m.normalized().transpose() - Mat2::Identity();
+  // Both sides could bend to suit the fold, so only what each pair can hold against it alone is counted.
+  double loss = 0;
+  for (const Range* range : crossing) {
+    const auto [from_m, to_m] = ends_m(*range, layout);
+    const double change_m =
+        (fold.apply(range->to, to_m) - fold.apply(range->from, from_m)).norm() - (to_m - from_m).norm();
+    const double variance_m2 = kRangeOverbound * (range->noise_m2 / range->repeats + layout.spread_m2);
+    loss += std::min(square(change_m) / variance_m2 / 2, kBlockedPairLoss) / range->repeats;
+    if (loss > kDecisiveLoss) return std::nullopt;
+  }
+  return std::pair(fold, loss);
+}
+
+// What each device's sky position and steps hold against a fold, if the side that it leaves lies right on the
+// ground.
+BySlot<double> leads_against(const Problem& problem, const Fold& fold, std::vector<MatchGroup> groups) {
+  for (MatchGroup& group : groups) drop_own_if_in_question(problem.faults, group);
+  const Mat2& best = problem.rotation.best;
+  const RotationFit present = fit_rotation(groups, best.determinant() < 0, best);
+  for (std::size_t g = 0; g < groups.size(); ++g) {
+    for (Match& match : groups[g]) {
+      if (!fold.folded[match.slot]) continue;
+      match.source_m = g == RotationEvidence::kSteps ? Vec2(fold.mirror * match.source_m)
+                                                     : fold.apply(match.slot, match.source_m);
+    }
+  }
+  return leads_of(groups, present, fit_rotation(groups, best.determinant() < 0, best));
+}
+
+Ambiguity cheaper(const Ambiguity& a, const Ambiguity& b) {
+  return Term::of(a).cost_m() <= Term::of(b).cost_m() ? a : b;
+}
+
+// Wrong peers can have faked the evidence against a fold, but they then have no weight in the lever. So the
+// evidence is dismissed peer by peer, those first who take least from the lever's move for the evidence that
+// they hold. `loss` is what the ranges hold against the fold.
+Ambiguity ambiguity_of(const Problem& problem, const Fold& fold, double loss, const BySlot<double>& leads) {
+  const double least_loss = loss + safe_lead(leads, problem.faults.peers);
+  if (least_loss >= kDecisiveLoss) return {};
+  const auto move_m = [&](int slot) {
+    const Vec2& position_m = problem.layout().places[slot].position_m;
+    return Vec2(fold.apply(slot, position_m) - position_m);
+  };
+  const auto part_m = [&](int slot) {
+    return Vec2(problem.lever.coefficients[slot] * (move_m(slot) - move_m(kSelf)));
+  };
+  Vec2 whole_m = Vec2::Zero();
+  std::vector<int> witnesses;
+  for (int slot = 1; slot < kSlots; ++slot) {
+    whole_m += part_m(slot);
+    if (leads[slot] > 0) witnesses.push_back(slot);
+  }
+  BySlot<double> along_m{};
+  for (const int slot : witnesses) along_m[slot] = std::max(0.0, whole_m.normalized().dot(part_m(slot)));
+  std::ranges::sort(witnesses, {}, [&](int slot) { return along_m[slot] / leads[slot]; });
+
+  Ambiguity at_once;
+  at_once.include(whole_m.norm(), least_loss);
+  if (witnesses.empty()) return at_once;
+  Ambiguity by_peer;
+  double apart_m = whole_m.norm();
+  double left = loss + std::reduce(leads.begin(), leads.end());
+  for (const int slot : witnesses) {
+    left -= leads[slot];
+    by_peer.include(apart_m, std::max(left, least_loss));
+    apart_m = std::max(0.0, apart_m - along_m[slot]);
+  }
+  return cheaper(at_once, by_peer);
+}
+
+// This epoch's sky and the remembered evidence each hold by themselves.
+void include_fold(const Problem& problem, const Fold& fold, double loss, Ambiguity& result) {
+  const auto by = [&](std::vector<MatchGroup> groups) {
+    return ambiguity_of(problem, fold, loss, leads_against(problem, fold, std::move(groups)));
+  };
+  Ambiguity ambiguity = by({matches_of(problem.tracker.sky(), problem.layout())});
+  if (Term::of(ambiguity).level_m() > 0 && problem.evidence.keeps_hand())
+    ambiguity = cheaper(ambiguity, by({problem.evidence.groups.begin(), problem.evidence.groups.end()}));
+  result.include(ambiguity);
+}
+
+}  // namespace
+
+Ambiguity folds(const Problem& problem) {
+  const Layout& layout = problem.layout();
+  Eigen::SelfAdjointEigenSolver<Mat2> axes;
+  axes.computeDirect(extent_m2(layout, true));
+  const Vec2 along = axes.eigenvectors().col(1);
+  std::vector<double> along_m;
+  for (const Place& place : layout.places) {
+    if (place.placed) along_m.push_back(along.dot(place.position_m));
+  }
+  std::ranges::sort(along_m);
+  Ambiguity result;
+  const std::size_t gaps = along_m.size() - 1;
+  for (std::size_t part = 0; part < kCuts; ++part) {
+    std::size_t end = part * gaps / kCuts + 1;
+    for (std::size_t i = end; i <= (part + 1) * gaps / kCuts; ++i) {
+      if (along_m[i] - along_m[i - 1] > along_m[end] - along_m[end - 1]) end = i;
+    }
+    // To fold one device is to flip it, which its own minima cover.
+    if (end < 2 || end + 2 > along_m.size()) continue;
+    auto found = fold_at(problem, along, (along_m[end - 1] + along_m[end]) / 2);
+    if (!found) continue;
+    auto& [fold, loss] = *found;
+    include_fold(problem, fold, loss, result);
+    fold.folded.flip();
+    include_fold(problem, fold, loss, result);
+  }
+  return result;
+}
+
+}  // namespace canopy::relative_nav
