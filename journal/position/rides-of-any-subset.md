@@ -46,6 +46,12 @@ The honest reach cost `deep` 9 points at first. Weak devices then began to range
   `thin-link` 3 points and mended nothing. The liar's own grid held 90% of the weight, and the reach had been scaled by the other 10%. It is
   now taken of the least weight that can be sound.
 
+## A rider on the path
+
+A later hunt found a false `lever`, 48 m against 42, although neither the device nor its one peer had moved. A third device had ranged the first, ridden 200 m, and ranged the second. The path
+through it made the peer's reach too short. That rider had left the link's range, so the claim's premise saw no ride. Adding the layout's members to the premise would have handed the
+case to the `ride` claim, which held. I kept the claim as it was, and made the path allow for a ride of any device that is not in the pool.
+
 ## Cost
 
 The first version took 5% of a simulated run. The search now takes the newest ranges first, stops at the length that the own signal

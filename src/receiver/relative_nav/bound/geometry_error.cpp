@@ -5,6 +5,7 @@
 #include "relative_nav/bound/sky_lever.h"
 #include "relative_nav/bound/vertical.h"
 #include "relative_nav/layout/consistency.h"
+#include "relative_nav/layout/paths.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -18,11 +19,17 @@ struct Reaches {
   BySlot<double> unplaced_m{};  // their offsets are zero
 };
 
-Reaches reaches_of(const Estimates& estimates) {
+// A ride of this device or of a peer in the pool is a hypothesis of its own. Any other device may have ridden
+// as well, and would shorten a path by ranging one neighbour before its ride and the next one after.
+Reaches reaches_of(const Weights& weights, const Faults& faults, const Estimates& estimates) {
+  const Layout& layout = estimates.tracker.layout();
+  BySlot<double> ride_m_s{};
+  for (int slot = 1; slot < kSlots; ++slot) ride_m_s[slot] = weights.peers[slot] > 0 ? 0 : faults.ride_m_s;
+  const BySlot<double> paths_m = reaches_m(estimates.tracker.graph(), layout, ride_m_s);
   Reaches reaches;
   for (int slot = 1; slot < kSlots; ++slot) {
-    (estimates.tracker.layout().places[slot].placed ? reaches.placed_m : reaches.unplaced_m)[slot] =
-        reach_of(estimates.tracker, slot, estimates.link_range_m);
+    (layout.places[slot].placed ? reaches.placed_m : reaches.unplaced_m)[slot] =
+        reach_of(layout, slot, paths_m[slot], estimates.link_range_m);
   }
   return reaches;
 }
@@ -55,7 +62,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   if (has_lever && tracker.fits()) by_layout.emplace(whole);
   const UnseenRide ride = has_lever ? unseen_ride(whole, link_range_m) : UnseenRide{};
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
-  const Reaches reaches = reaches_of(estimates);
+  const Reaches reaches = reaches_of(weights, ladder.back(), estimates);
   const HeightBound height(estimates);
   const double travel_m2 = square(kStepError * weights.walked_m) + square(kStandingErrorM);
 

@@ -6,12 +6,12 @@
 
 namespace canopy::relative_nav {
 
-double reach_of(const LayoutTracker& tracker, int slot, double link_range_m) {
+double reach_of(const Layout& layout, int slot, double path_m, double link_range_m) {
   // A forged range can make a path too short.
-  const BySlot<Place>& places = tracker.layout().places;
+  const BySlot<Place>& places = layout.places;
   const double placed_m =
       places[slot].placed ? (places[slot].position_m - places[kSelf].position_m).norm() : 0;
-  return std::min(std::max(tracker.quality(slot).reach_m, placed_m), link_range_m);
+  return std::min(std::max(path_m, placed_m), link_range_m);
 }
 
 Vec2 Problem::estimate_m() const {

@@ -29,8 +29,8 @@ inline constexpr double kSmallLevelM = 25;
 // No radio link is longer. It stands in for the distance of a device that no range reaches.
 inline constexpr double kUnknownReachM = 1e5;
 
-// How far a peer can be from this device, whatever the layout says.
-double reach_of(const LayoutTracker& tracker, int slot, double link_range_m);
+// How far a peer can be from this device, whatever the layout says. `path_m` is its shortest path of ranges.
+double reach_of(const Layout& layout, int slot, double path_m, double link_range_m);
 
 // One question: how wrong can this lever be, under these faults?
 struct Problem {

@@ -42,7 +42,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     const double absorbed_m2 = 2 * range_m < width_m ? 2 * range_m * bias_m : square(range_m + bias_m);
     const Term fitted{std::sqrt(square(shown_m) + absorbed_m2 + square(hidden_m)), square(hidden_m / 2)};
     // The reach is a limit that the truth can lie at, so no part of it may pass for noise.
-    const Term reach{reach_of(tracker, slot, link_range_m_), 0};
+    const Term reach{reach_of(layout, slot, tracker.quality(slot).reach_m, link_range_m_), 0};
     const Term& height =
         tracker.fits() && range_m < width_m && fitted.level_m() < reach.level_m() ? fitted : reach;
     // The barometers may have been right where the estimate has levelled them, unless the peer is out of

@@ -82,7 +82,7 @@ BySlot<Vec3> embed_in_space(const RangeGraph& graph) {
   return scale_paths(graph, 3, [](const Range& range) { return std::max(range.range_m, 0.0); });
 }
 
-BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout) {
+BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const BySlot<double>& ride_m_s) {
   BySlot<double> reach_m;
   reach_m.fill(std::numeric_limits<double>::infinity());
   reach_m[kSelf] = 0;
@@ -91,7 +91,8 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout) {
   for (const Range& range : graph.ranges()) {
     const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
     lengths_m.push_back(std::max(0.0, range.range_m) + kSigmas * std::sqrt(range.noise_m2) +
-                        (kPartingMS + drift_m_s.norm()) * std::abs(range.dt_s));
+                        (kPartingMS + drift_m_s.norm() + std::max(ride_m_s[range.from], ride_m_s[range.to])) *
+                            std::abs(range.dt_s));
   }
   for (int pass = 0; pass < kMostPasses; ++pass) {
     for (std::size_t i = 0; i < lengths_m.size(); ++i) {

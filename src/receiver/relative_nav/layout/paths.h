@@ -11,8 +11,9 @@ void embed(const RangeGraph& graph, Layout& layout);
 BySlot<Vec3> embed_in_space(const RangeGraph& graph);
 
 // For each device, a distance from this one that it cannot be beyond, since faults only lengthen ranges.
-// Infinite if it is not connected.
-BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout);
+// Infinite if it is not connected. Each device may have ridden at up to its `ride_m_s` since a range was
+// made.
+BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const BySlot<double>& ride_m_s = {});
 
 // For each device, the longest range on the path from this one that keeps that shortest.
 BySlot<double> bottlenecks_m(const RangeGraph& graph);
