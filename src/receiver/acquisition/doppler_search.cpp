@@ -12,6 +12,9 @@ constexpr int kBinsPerReplica = hal::kQuarters;
 // The blocks that one search correlates: about three times an ordinary epoch's.
 constexpr double kMostBlocks = 3500;
 
+constexpr double kCarrierStepHz = kBinHz / 4;
+constexpr auto kCarrierSteps = static_cast<int>(kMostCarrierOffsetHz / kCarrierStepHz);
+
 constexpr double kVelocityStepMS = 3;
 // The change may have come this much earlier or later than was thought, in these steps.
 constexpr double kTimeStepS = 0.5;
@@ -40,15 +43,16 @@ const auto& quarter_phasors() {
 
 DopplerSearch DopplerSearch::for_velocity(const Reference& reference, const Sky& sky, double since_s,
                                           double to_s) {
-  return {reference, sky, since_s, to_s, true};
+  return {reference, sky, since_s, to_s, true, false};
 }
 
-DopplerSearch DopplerSearch::for_carrier(const Reference& reference, const Sky& sky, double to_s) {
-  return {reference, sky, 0, to_s, false};
+DopplerSearch DopplerSearch::for_carrier(const Reference& reference, const Sky& sky, double to_s,
+                                         bool is_long) {
+  return {reference, sky, 0, to_s, false, is_long};
 }
 
 DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s,
-                             bool for_velocity)
+                             bool for_velocity, bool is_long)
     : reference_(reference), since_s_(since_s), for_velocity_(for_velocity) {
   double frequencies = 0;
   for (const Satellite& satellite : sky) {
@@ -61,7 +65,7 @@ DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double 
     channel.power.setZero(hal::kTaps, 2L * channel.reach_bins);
     frequencies += 2.0 * channel.reach_bins / kBinsPerReplica;
   }
-  const double span_s = std::min(to_s, (kMostBlocks / frequencies + 1) * gnss::kBitS);
+  const double span_s = is_long ? to_s : std::min(to_s, (kMostBlocks / frequencies + 1) * gnss::kBitS);
   for (std::size_t s = 0; s < channels_.size(); ++s) {
     Channel& channel = channels_[s];
     for (const BitBlock& block : bit_blocks(sky[s], reference, (to_s - span_s) / 2, (to_s + span_s) / 2)) {
@@ -148,19 +152,21 @@ std::optional<Reference> DopplerSearch::moved_reference() const {
   return result;
 }
 
-std::optional<double> DopplerSearch::carrier_offset_hz() const {
+std::optional<CarrierScores> DopplerSearch::carrier_scores() const {
   if (for_velocity_) return std::nullopt;
-  constexpr double kStepHz = kBinHz / 4;
-  constexpr auto kSteps = static_cast<int>(kMostCarrierOffsetHz / kStepHz);
-  double best = 0;
-  double best_hz = 0;
-  for (int step = -kSteps; step <= kSteps; ++step) {
+  CarrierScores scores{reference_.carrier_offset_hz, Eigen::ArrayXd(2 * kCarrierSteps + 1)};
+  for (int step = -kCarrierSteps; step <= kCarrierSteps; ++step) {
     double sum = 0;
-    for (const Channel& channel : channels_) sum += channel.sigmas(step * kStepHz, hal::kPromptTap);
-    if (sum > best) std::tie(best, best_hz) = std::tuple(sum, step * kStepHz);
+    for (const Channel& channel : channels_) sum += channel.sigmas(step * kCarrierStepHz, hal::kPromptTap);
+    scores.sigmas[step + kCarrierSteps] = total_sigmas(sum);
   }
-  if (total_sigmas(best) < kCarrierSigmas) return std::nullopt;
-  return reference_.carrier_offset_hz + best_hz;
+  return scores;
+}
+
+std::optional<double> CarrierScores::offset_hz() const {
+  Eigen::Index best = 0;
+  if (sigmas.maxCoeff(&best) < kCarrierSigmas) return std::nullopt;
+  return centre_hz + static_cast<double>(best - kCarrierSteps) * kCarrierStepHz;
 }
 
 }  // namespace canopy::device

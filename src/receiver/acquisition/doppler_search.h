@@ -12,19 +12,29 @@ namespace canopy::device {
 inline constexpr double kMostVelocityStepMS = 105;
 inline constexpr double kMostCarrierOffsetHz = 1200;
 
+// How far the satellites' power stands above the noise at each offset of the carrier, in deviations.
+struct CarrierScores {
+  double centre_hz = 0;
+  Eigen::ArrayXd sigmas;
+
+  // The reference's new carrier offset, if one stands out.
+  std::optional<double> offset_hz() const;
+};
+
 class DopplerSearch {
  public:
   // For a velocity that changed about `since_s` before the reference's middle.
   static DopplerSearch for_velocity(const Reference& reference, const Sky& sky, double since_s, double to_s);
-  static DopplerSearch for_carrier(const Reference& reference, const Sky& sky, double to_s);
+  // One that `is_long` takes the whole window, whatever that costs.
+  static DopplerSearch for_carrier(const Reference& reference, const Sky& sky, double to_s, bool is_long);
 
   // Correlates the blocks whose samples have arrived.
   void advance(hal::Correlator& correlator);
 
   // The reference with the velocity and place that the signal shows, if they are new.
   std::optional<Reference> moved_reference() const;
-  // The carrier offset that the signal shows, unless there is no signal.
-  std::optional<double> carrier_offset_hz() const;
+  // Nothing from a search for the velocity.
+  std::optional<CarrierScores> carrier_scores() const;
 
  private:
   // One GPS satellite's power in each bin of frequency and at each tap.
@@ -39,7 +49,8 @@ class DopplerSearch {
     double sigmas(double hz, int tap) const;
   };
 
-  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s, bool for_velocity);
+  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s, bool for_velocity,
+                bool is_long);
   double total_sigmas(double sum) const;
 
   Reference reference_;

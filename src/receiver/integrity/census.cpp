@@ -32,15 +32,8 @@ constexpr int kGuidingEpochs = 8;
 constexpr double kSteadyMS = 5;
 // Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
 constexpr int kSilenceEpochs = 10;
-// A link is lossy if a witness on it goes unheard with more than this chance.
-constexpr double kLostChance = 0.003;
-// All witnesses have gone once the link's loss would explain a total silence with less than this chance.
-constexpr double kSilenceChance = 1e-5;
-// A longer gap between two messages was an outage, and says nothing of the loss.
-constexpr int kLongestGapEpochs = 6;
 // The first inquiry, stretched by the envelope's loss of 60%: the time in which a witness is heard once.
 constexpr double kLossyInquiryEpochs = kFirstInquiryEpochs / 0.4;
-constexpr double kLossMemory = 0.9;
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
@@ -56,16 +49,14 @@ double possible(const NeighbourRecord& record) {
   return std::max({record.held(), weight, kUnseenWeight * record.unseen()});
 }
 
-// Adds a neighbour that is heard. On a late link a message comes in time by chance, so while `is_any_late`
-// it takes more than one to show a quick link.
-void add_heard(const NeighbourRecord& record, bool is_any_late, Witnesses& witnesses) {
+// Adds a neighbour that is heard. It takes `least_timely` messages to show that its link is quick.
+void add_heard(const NeighbourRecord& record, int least_timely, Witnesses& witnesses) {
   const NeighbourRecord::Link link = record.link();
   if (link == NeighbourRecord::Link::kLate) {
     ++witnesses.late;
     return;
   }
-  const bool is_timely =
-      link == NeighbourRecord::Link::kTimely && (!is_any_late || record.is_steadily_timely());
+  const bool is_timely = link == NeighbourRecord::Link::kTimely && record.timely_messages() >= least_timely;
   const double known = is_timely ? record.shown() : 0;
   witnesses.known += known;
   witnesses.maybe_late += record.shown() - known;
@@ -89,12 +80,7 @@ void Census::note_link(double kbit_s) {
 void Census::hear(const link::Received& received) {
   if (neighbours_.size() >= 2 * kMostNeighbours && !neighbours_.contains(received.from)) return;
   NeighbourRecord& record = neighbours_[received.from].record;
-  if (const std::optional<int> gap = record.silent_epochs(); gap && *gap <= kLongestGapEpochs) {
-    // A second message in one epoch was only delayed, and makes up for one that seemed lost.
-    messages_lost_ = std::max(messages_lost_ + *gap - 1, 0.0);
-    messages_due_ += *gap;
-  }
-  ++messages_;
+  loss_.hear(record.silent_epochs());
   record.hear(received);
 }
 
@@ -129,20 +115,20 @@ WrongPeers Census::count_wrong(std::size_t neighbours, std::span<const DeviceId>
   return most_wrong_peers(neighbours, drawn.size()).plus(beyond, std::min(heard, fifth));
 }
 
-// The witnesses that are not heard, and may only have lost their last messages. The link gives up a peer
-// whose messages are lost, and comes back to it only much later. So on a lossy link no length of silence
-// shows that one neighbour has gone, and only the silence of all shows that all have.
-double Census::count_unlucky() {
-  const double loss = messages_lost_ / std::max(messages_due_, 1.0);
-  messages_lost_ *= kLossMemory;
-  messages_due_ *= kLossMemory;
-  silent_epochs_ = messages_ > 0 ? 0 : silent_epochs_ + 1;
-  if (messages_ > 0) messages_per_epoch_ = (messages_per_epoch_ + messages_) / 2;
-  messages_ = 0;
-  const double due_in_silence = silent_epochs_ * messages_per_epoch_ / (1 - loss);
-  const bool have_all_gone =
-      silent_epochs_ >= kEnvelope.later_inquiry_s && std::pow(loss, due_in_silence) < kSilenceChance;
-  if (have_all_gone || std::pow(loss, kEnvelope.later_inquiry_s) < kLostChance) return 0;
+// On a late link a message comes in time by chance. So the more neighbours seem late, the more timely
+// messages it takes to show that one of the others is not.
+int Census::least_timely_messages() const {
+  std::size_t heard = 0;
+  std::size_t late = 0;
+  for (const auto& [id, neighbour] : neighbours_) {
+    heard += neighbour.record.is_heard() ? 1 : 0;
+    late += neighbour.record.seems_late() ? 1 : 0;
+  }
+  return late == 0 ? 1 : 2 * late < heard ? 2 : kEnvelope.later_inquiry_s;
+}
+
+// The witnesses that are not heard, if they have only lost their last messages.
+double Census::count_unlucky() const {
   double unlucky = 0;
   for (const auto& [id, neighbour] : neighbours_) {
     const NeighbourRecord& record = neighbour.record;
@@ -162,13 +148,12 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
   recent_neighbours_.front() = witnesses.neighbours;
   witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample.drawn);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
-  witnesses.undecided = count_unlucky();
+  witnesses.undecided = loss_.end_epoch() ? count_unlucky() : 0;
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
   std::size_t unheard = 0;
   std::size_t newly_listed = 0;
-  const bool is_any_late =
-      std::ranges::any_of(neighbours_, [](const auto& entry) { return entry.second.record.seems_late(); });
+  const int least_timely = least_timely_messages();
   const bool is_steady =
       (own.velocity_m_s - std::exchange(velocity_m_s_, own.velocity_m_s)).norm() < kSteadyMS;
   guiding_epochs_ = own.has_signal && is_steady ? std::min(guiding_epochs_ + 1, kGuidingEpochs) : 0;
@@ -177,7 +162,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
     if (neighbour.record.is_heard()) {
       ++heard;
       voices += neighbour.was_heard ? 0 : 1;
-      add_heard(neighbour.record, is_any_late, witnesses);
+      add_heard(neighbour.record, least_timely, witnesses);
     } else {
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;

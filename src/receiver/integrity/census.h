@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/types.h"
+#include "integrity/loss_meter.h"
 #include "integrity/neighbour_record.h"
 #include "link/sample.h"
 
@@ -62,19 +63,16 @@ class Census {
   };
 
   WrongPeers count_wrong(std::size_t neighbours, std::span<const DeviceId> drawn) const;
-  double count_unlucky();
+  int least_timely_messages() const;
+  double count_unlucky() const;
 
   std::map<DeviceId, Neighbour> neighbours_;
+  LossMeter loss_;
   int epochs_ = 0;
   double last_kbit_s_ = 0;
   std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs
   std::size_t places_ = 0;                          // that the link had in the last epoch
-  double messages_lost_ = 0;                        // of those that were due lately
-  double messages_due_ = 0;
-  double messages_per_epoch_ = 0;  // lately, while any came
-  int messages_ = 0;               // in this epoch
-  int silent_epochs_ = 0;          // since the last message from anyone
-  int guiding_epochs_ = 0;         // for which this device has had signal
+  int guiding_epochs_ = 0;                          // for which this device has had signal
   Vec2 velocity_m_s_ = Vec2::Zero();
   bool was_wide_at_start_ = false;  // the link, and never since
   bool is_greeted_ = false;         // in this epoch

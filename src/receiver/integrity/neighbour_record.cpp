@@ -8,7 +8,6 @@ namespace {
 constexpr double kMemoryGrids = 8;
 // Noise does not move a grid's power, or the mean of several, by this many deviations.
 constexpr double kSureSigmas = 4;
-constexpr int kSteadyMessages = 2;
 
 }  // namespace
 
@@ -66,7 +65,7 @@ int NeighbourRecord::count(int Arrivals::*kind) const {
 }
 
 bool NeighbourRecord::seems_late() const { return count(&Arrivals::late) > 0; }
-bool NeighbourRecord::is_steadily_timely() const { return count(&Arrivals::timely) >= kSteadyMessages; }
+int NeighbourRecord::timely_messages() const { return count(&Arrivals::timely); }
 
 // A witness's link has been quick for the last 4 s, so one late message that was sent within them excludes
 // its sender. So do late messages that outnumber the timely ones, since a link that has recovered delivers

@@ -53,8 +53,8 @@ class NeighbourRecord {
   Link link() const;
   // Whether any of its latest messages seemed late.
   bool seems_late() const;
-  // Whether enough of them came in time that chance does not explain it on a late link.
-  bool is_steadily_timely() const;
+  // How many of them came in time.
+  int timely_messages() const;
 
  private:
   // The messages that arrived in one epoch.

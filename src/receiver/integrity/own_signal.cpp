@@ -55,7 +55,7 @@ bool OwnSignal::has_crowd_grown() const {
 bool OwnSignal::may_have_had_witnesses() {
   const Witnesses& witnesses = input_.witnesses;
   const double heard = witnesses.heard();
-  const bool were_cut_short = (most_known_ >= kFirstWitnesses && witnesses.known < most_known_ / 2) ||
+  const bool were_cut_short = (most_known_ >= kFirstWitnesses && heard - witnesses.deaf < most_known_ / 2) ||
                               (were_untestable_ && heard < witnesses.needed / 2);
   const bool is_undecided = witnesses.can_object() && witnesses.is_link_wide;
   most_known_ = is_undecided ? std::max(most_known_, witnesses.known) : 0;

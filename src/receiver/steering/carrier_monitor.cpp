@@ -11,6 +11,10 @@ constexpr double kFaintShare = 0.2;
 constexpr double kPowerGain = 0.4;
 // A device may simply be deaf, so it searches after 1, 2, 4 and so on epochs, and then once in this many.
 constexpr unsigned kSearchEvery = 128;
+// One search finds about 14 dB-Hz. A device that may be a witness at 10 dB-Hz adds up this many in a row, so
+// that it is not taken for deaf. It does so while it shows under half of that power and of the pool's.
+constexpr int kEagerSearches = 8;
+constexpr double kHalfWitnessPower = 5 * gnss::kBitS;
 
 // Echoes hold a walker's own Doppler off by a few hertz.
 constexpr double kScatterHz = 3;
@@ -44,7 +48,27 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
   faint_epochs_ =
       faint ? faint_epochs_ + 1 : faint_epochs_ - (own_power_ > pooled_power_ ? faint_epochs_ / 8 : 0);
   wants_search_ = faint && (std::has_single_bit(faint_epochs_ % kSearchEvery == 0 ? 1 : faint_epochs_));
+  const bool may_be_witness = own_power_ < std::min(kHalfWitnessPower, pooled_power_ / 2);
+  wants_search_ = wants_search_ || (may_be_witness && is_eager());
   return faint;
+}
+
+bool CarrierMonitor::is_eager() const { return eager_searches_ < kEagerSearches; }
+
+std::optional<double> CarrierMonitor::add_search(const CarrierScores& scores) {
+  eager_searches_ = std::min(eager_searches_ + 1, kEagerSearches);
+  if (summed_searches_ == 0 || scores.centre_hz != summed_.centre_hz) {
+    summed_ = scores;
+    summed_searches_ = 1;
+  } else {
+    // The sum keeps a variance of one.
+    summed_.sigmas =
+        (std::sqrt(summed_searches_) * summed_.sigmas + scores.sigmas) / std::sqrt(summed_searches_ + 1);
+    ++summed_searches_;
+  }
+  const std::optional<double> offset_hz = scores.offset_hz() ? scores.offset_hz() : summed_.offset_hz();
+  if (offset_hz) summed_searches_ = 0;
+  return offset_hz;
 }
 
 double CarrierMonitor::observe(const Grid* own, const Reference& steered,

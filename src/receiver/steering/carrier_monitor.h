@@ -2,6 +2,7 @@
 // offset of its tuner, and with that wrong it fixes from their grids while its own holds nothing.
 #pragma once
 
+#include "acquisition/doppler_search.h"
 #include "sharing/inbox.h"
 
 namespace canopy::device {
@@ -16,6 +17,10 @@ class CarrierMonitor {
   bool compare(const Grid* own, std::span<const NamedGrid* const> grids);
   // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   bool wants_search() const { return wants_search_; }
+  // Whether it has yet to search for long enough to find the signal of a witness.
+  bool is_eager() const;
+  // Takes in such a search. Gives the carrier offset that it shows, alone or added to the earlier ones.
+  std::optional<double> add_search(const CarrierScores& scores);
 
  private:
   double track(const Grid& own, const Reference& steered);
@@ -24,6 +29,9 @@ class CarrierMonitor {
   double pooled_power_ = 0;
   unsigned faint_epochs_ = 0;
   bool wants_search_ = false;
+  CarrierScores summed_;
+  int summed_searches_ = 0;
+  int eager_searches_ = 0;
   double last_error_hz_ = 0;  // if it stood out
 };
 

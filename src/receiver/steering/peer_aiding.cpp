@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMostAsked = 15;
 constexpr double kFarM = 300;
+constexpr double kClearSigmas = 6;
 // Slower than this, a peer's unexplained velocity is the error of its sensors.
 constexpr double kLeastCarriedMS = 5;
 // Twice the worst oscillator that the search covers. Ranging can take a run of lost samples for a far higher
@@ -28,7 +29,7 @@ std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid
     // Starts at another peer in each epoch.
     const NamedGrid& named = *grids[(i + static_cast<std::size_t>(epoch) * kMostAsked) % grids.size()];
     if (named.grid.lock_state != lock_state || named.peak_power > limit ||
-        distrusted.contains(named.id.device))
+        (distrusted.contains(named.id.device) && !has_clear_find(named.grid)))
       continue;
     const auto relative = relative_to(input, named.id.device);
     if (!relative || !relative->clock_known || !(relative->clock_sigma_m < kFarM)) continue;
@@ -67,6 +68,13 @@ std::optional<Vec2> find_carried_m_s(const FusionInput& input,
     if (2 * agreeing > input.grids.size()) return sum_m_s / static_cast<double>(agreeing);
   }
   return std::nullopt;
+}
+
+bool has_clear_find(const Grid& grid) {
+  double sum = 0;
+  for (const Slice& slice : grid.slices) sum += slice.taps[hal::kPromptTap] * std::sqrt(slice.looks);
+  return grid.lock_state != LockState::kFollowing &&
+         sum > kClearSigmas * std::sqrt(static_cast<double>(grid.slices.size()));
 }
 
 double distance_m(const Reference& a, const Reference& b) {

@@ -15,8 +15,11 @@ struct PeerAid {
   std::vector<DeviceId> sources;
 };
 
+// Whether the grid's sender has found a signal that noise does not explain.
+bool has_clear_find(const Grid& grid);
+
 // The most central of the references that confirmed peers imply, or failing any, that the finders imply who
-// are not `distrusted`. This is only a place to look: a fix there must stand on its own.
+// are clear or not `distrusted`. This is only a place to look: a fix there must stand on its own.
 std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                 Epoch epoch, const std::set<DeviceId>& distrusted);
 

@@ -48,6 +48,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   round_.reset();
   result_.reset();
   doppler_search_.reset();
+  carrier_find_hz_.reset();
   pilot_search_.reset();
   searches_pilots_ = false;
   is_second_look_ = second_looks_ > 0 && tracker.reference();
@@ -56,7 +57,11 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
                    lost_epochs_ >= kEpochsBeforeLongSearch;
   if (searches_long_) begin_long_search(context, tracker, navigation);
   warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
-  if (resting_ || warm_ != Warm::kNone || context.to_s == 0 || lost_epochs_ < patience_epochs(aid)) return;
+  const bool is_busy = warm_ != Warm::kNone;
+  // The peers that it follows may be wrong, so this search does not take the place of the cold one.
+  if (follows_signal_ && has_gps && !is_busy && carrier_.is_eager()) warm_ = Warm::kCarrier;
+  is_summed_ = warm_ == Warm::kCarrier && carrier_.is_eager() && (follows_signal_ || tracker.knows_time());
+  if (resting_ || is_busy || context.to_s == 0 || lost_epochs_ < patience_epochs(aid)) return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
   if (context.systems == gnss::SystemSet{}) return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
@@ -107,7 +112,8 @@ void SearchScheduler::begin_long_search(const SearchContext& context, const Trac
 }
 
 double SearchScheduler::signal_limit(const Tracker& tracker) const {
-  if (!lacks_clocks_ || tracker.proven()) return 0;
+  if (tracker.proven()) return 0;
+  if (!lacks_clocks_) return follows_signal_ && carrier_.is_eager() ? 1 : 0;
   static const double witness_hz = std::pow(10, integrity::kEnvelope.witness_cn0_dbhz / 10);
   return std::min(long_search_.most_cn0_hz() / witness_hz, 1.0);
 }
@@ -133,7 +139,7 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
       aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;
   if (reach_ms > 0 && !awaits_peers_time && (tracker.quiet_epochs() == 0 || !tracker.proven()))
     pilot_search_.emplace(reference, sky, reach_ms, to_s);
-  if (warm_ == Warm::kCarrier) doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s);
+  if (warm_ == Warm::kCarrier) doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s, is_summed_);
   if (warm_ == Warm::kVelocity) {
     // The change came when the signal was lost, unless a tunnel hid it.
     const double lost_s = lost_epochs_ + 0.5;
@@ -153,6 +159,8 @@ void SearchScheduler::advance(hal::Correlator& correlator) {
 
 Bytes SearchScheduler::finish() {
   pilot_find_ = without_gps_ && searches_pilots_ ? without_gps_->finish() : std::nullopt;
+  const auto scores = doppler_search_ ? doppler_search_->carrier_scores() : std::nullopt;
+  carrier_find_hz_ = !scores ? std::nullopt : is_summed_ ? carrier_.add_search(*scores) : scores->offset_hz();
   long_find_ = searches_long_ ? long_search_.finish() : std::nullopt;
   if (!round_) return {};
   result_ = round_->finish();
@@ -188,6 +196,10 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   const RangingState ranging = input.neighbourhood.ranging_state();
   hints_.is_unaided = has_listened && ranging == RangingState::kDistances;
   lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
+  follows_signal_ =
+      tracker.is_following() && std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
+        return !named->provisional && has_clear_find(named->grid);
+      });
   hints_.place = find_place(input, inbox.all_grids(), epoch);
   cooperative_.begin(tracker.assisted(epoch));
   if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
@@ -198,7 +210,7 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   hints_.had_deep_find =
       result_ && result_->found && !result_->shortlist.lists.empty() && result_->sigmas > kSureSigmas;
   if (auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) return moved;
-  if (const auto hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
+  if (const auto hz = carrier_find_hz_;
       hz && tracker.reference() &&
       (tracker.is_following() || std::abs(*hz - tracker.reference()->carrier_offset_hz) > kGuessStepHz)) {
     Reference retuned = *tracker.reference();
@@ -240,7 +252,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
                                 std::span<const NamedGrid* const> grids) {
   if (!tracker.reference()) return;
   const Reference steered = *tracker.reference();
-  const auto found_hz = doppler_search_ ? doppler_search_->carrier_offset_hz() : std::nullopt;
+  const auto found_hz = carrier_find_hz_;
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {
     // It is the oscillator's if the assistance allows that, and no peers have given the clock.
@@ -262,6 +274,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
   resting_ = used >= kLeastSatellites && !lost_satellites_;
   second_looks_ = 0;
+  follows_signal_ = false;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   if (resting_) {
     planner_.restart();

@@ -84,6 +84,7 @@ class SearchScheduler {
   int epochs_to_prove_ = 0;  // until a deep find that has given no fix is searched for its carrier
   bool resting_ = false;
   bool is_unconfirmed_ = false;  // the last epoch's solution rested on too few peers
+  bool follows_signal_ = false;  // the reference is from peers that have a signal, and has shown none here
   bool lacks_clocks_ = false;    // ranging gives none, for whatever reason
   SearchHints hints_;
   std::size_t usual_satellites_ = 0;
@@ -93,6 +94,7 @@ class SearchScheduler {
   // Of the open epoch.
   Warm warm_ = Warm::kNone;
   Aid aid_ = Aid::kNone;
+  bool is_summed_ = false;  // the search for the carrier is one of those that are added up
   bool is_second_look_ = false;
   bool searches_pilots_ = false;  // without_gps_ has opened it
   bool searches_long_ = false;    // long_search_ has opened it
@@ -100,6 +102,7 @@ class SearchScheduler {
   std::optional<SearchResult> result_;
   std::optional<Reference> pilot_find_;
   std::optional<Reference> long_find_;
+  std::optional<double> carrier_find_hz_;
   std::optional<DopplerSearch> doppler_search_;
   std::optional<PilotSearch> pilot_search_;
 };
