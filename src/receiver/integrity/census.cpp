@@ -32,8 +32,8 @@ constexpr int kGuidingEpochs = 8;
 constexpr double kSteadyMS = 5;
 // Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
 constexpr int kSilenceEpochs = 10;
-// The first inquiry, stretched by the envelope's loss of 60%: the time in which a witness is heard once.
-constexpr double kLossyInquiryEpochs = kFirstInquiryEpochs / 0.4;
+// The first inquiry, stretched by the envelope's loss: the time in which a witness is heard once.
+constexpr double kLossyInquiryEpochs = kFirstInquiryEpochs / (1 - kEnvelope.witness_loss);
 constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
@@ -133,7 +133,7 @@ double Census::count_unlucky() const {
   for (const auto& [id, neighbour] : neighbours_) {
     const NeighbourRecord& record = neighbour.record;
     const bool is_overdue = !record.silent_epochs() && neighbour.known_epochs > kLossyInquiryEpochs;
-    if (!record.is_heard() && !is_overdue) unlucky += possible(record);
+    if (!record.is_heard() && !is_overdue && !record.was_late()) unlucky += possible(record);
   }
   return unlucky;
 }
@@ -148,7 +148,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
   recent_neighbours_.front() = witnesses.neighbours;
   witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample.drawn);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
-  witnesses.undecided = loss_.end_epoch() ? count_unlucky() : 0;
+  witnesses.undecided = loss_.end_epoch(sample.places < witnesses.neighbours) ? count_unlucky() : 0;
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
   std::size_t unheard = 0;

@@ -11,8 +11,9 @@ class LossMeter {
  public:
   // A message has come, this many epochs after its sender's last one.
   void hear(std::optional<int> gap_epochs);
-  // Ends an epoch. True if neighbours that are not heard may only have lost their last messages.
-  bool end_epoch();
+  // Ends an epoch. True if neighbours that are not heard may only have lost their last messages. The link
+  // `is_full` if it has no room for all of them.
+  bool end_epoch(bool is_full);
 
  private:
   struct Mean {

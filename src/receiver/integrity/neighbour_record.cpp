@@ -42,6 +42,7 @@ void NeighbourRecord::measure(double cn0_hz, double sigma_hz, bool knows_time) {
 }
 
 void NeighbourRecord::end_epoch(bool is_guided) {
+  if (silent_epochs_ == 0) was_late_ = link() == Link::kLate;
   if (is_heard()) heard_epochs_ = std::min(heard_epochs_ + 1, kFirstInquiryEpochs);
   is_tested_ = is_tested_ || (is_guided && heard_epochs_ == kFirstInquiryEpochs);
   held_epochs_ = std::max(held_epochs_ - 1, 0);

@@ -51,6 +51,8 @@ class NeighbourRecord {
     kLate,      // its messages take longer than a witness's may
   };
   Link link() const;
+  // Whether the last message that came from it was proven late.
+  bool was_late() const { return was_late_; }
   // Whether any of its latest messages seemed late.
   bool seems_late() const;
   // How many of them came in time.
@@ -69,6 +71,7 @@ class NeighbourRecord {
   std::optional<int> silent_epochs_;
   std::array<Arrivals, kEnvelope.later_inquiry_s> arrivals_{};  // the present epoch first
   int heard_epochs_ = 0;
+  bool was_late_ = false;
   bool is_tested_ = false;
   bool withholds_grid_ = false;
   double signal_limit_ = 0;

@@ -61,7 +61,7 @@ bool OwnSignal::may_have_had_witnesses() {
   most_known_ = is_undecided ? std::max(most_known_, witnesses.known) : 0;
   if (heard >= witnesses.needed)
     were_untestable_ = is_undecided && running_s_ >= kEnvelope.witness_s - 1 &&
-                       witnesses.known + input_.without_clock >= witnesses.needed;
+                       witnesses.known + input_.without_clock - witnesses.late >= witnesses.needed;
   return witnesses.are_heard() || were_cut_short;
 }
 

@@ -34,6 +34,7 @@ struct Envelope {
   std::size_t sound_neighbours = 10;
   double witness_cn0_dbhz = 10;  // weaker neighbours count in proportion to their power
   double witness_kbit_s = 30;
+  double witness_loss = 0.6;
   double witness_delay_s = 0.7;
   int witness_s = 4;                // for which it has been in reach
   double early_witness_kbit_s = 8;  // for one whose link falls within that time of the device's start
