@@ -31,6 +31,29 @@ The first check of claims then failed in the scenarios of false turns. The claim
 bound covered by accident. A fix rests on the sound devices, so the claim is now of those. That showed a real fault: the height and the reach had been
 averaged over the whole pool. They now take the worst sound subset, which added 1.5 m to the station's vertical bound.
 
+## One set for the ranges too
+
+The argument above, that the ranges may keep their own set, holds in a stiff layout only. A compact crowd of 30 stated levers of 100 to 280 m, because seven far peers with an eighth of the weight hung
+on it by one range. The solution took them for wrong and dropped their sky positions, and the lever took them for sound and kept their weight. Folds had the same fault.
+
+Figures are the share of fixes whose geometry term is over 40 m, on one sky and about 10 s.
+
+| Design | That crowd and its sparse neighbours | A hall with a far room, on a thin link | `corridor` |
+|---|---|---|---|
+| Suspects keep their weight | 73% | 11% | |
+| They lose it where their own places carry half of the variance, and sets are sought again (`034a884`) | 50% | 3% | |
+| The same from a fifth of the variance | 50% | 3% | |
+| Before the next step, on a later commit | 56% | | 56% |
+| A fold's distance also loses the peers whose evidence is dismissed (`7609583`) | 49% | | 54% |
+
+We kept the old, wider solution wherever it costs little, since it also covers sets that the search does not find.
+
+Holding this device's bias under its shortest range, as a limit in place of a wide prior, changed nothing (13.0% before and after on the thin link).
+
+A room with no more devices than `k`, beside a crowd, remains. We took the freedoms out one at a time. For a room of 14 between two crowds, the mean term fell from 58 m to 40 m without the hidden height, and to 44 m without
+the suspects' biases. Both can only lengthen ranges, yet the solution lets a negative one cancel the other. Holding all of them positive should win most of that. It needs a worst set for each direction, and a model for the range
+between two biased devices, and was not built.
+
 ## Other trials
 
 | Trial | Result | Kept |

@@ -66,6 +66,11 @@ inline std::vector<Case> cases() {
       {"platform", line(5, 8, 20, 10, "east_m", "floors = 1")},
       {"line_harsh", harsh + line(8, 4, 90, 12), 35},
       {"two_halls", line(2, 15, 200, 12)},
+      {"loose_room",
+       "[ranging]\nrange_m = 60\n" + venue(30, "name = 'a'\nradius_m = 15\nwalking = 0") +
+           venue(2, "name = 'b'\neast_m = 55\nradius_m = 4\nwalking = 0") +
+           venue(6, "name = 'c'\neast_m = 105\nradius_m = 12\nwalking = 0"),
+       7},
       {"far_ring", venue(9, "name = 'a'\nradius_m = 115") + venue(40, "name = 'b'\nradius_m = 4\nfloors = 1"),
        0},
       {"far_crowd",
