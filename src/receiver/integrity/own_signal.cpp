@@ -12,11 +12,15 @@ constexpr int kInARow = 3;
 constexpr double kFirstWitnesses = 3.5;
 // Lost messages change the count of the witnesses that are heard by less than this factor.
 constexpr double kMostHeardGrowth = 1.5;
-constexpr std::uint8_t kStateFormat = 1;
 
 // Whether each place lies outside the other's region.
 bool contradict(const Place& a, const Place& b) {
   return horizontal_m(a.ecef, b.ecef) > std::max(a.level_m, b.level_m);
+}
+
+// Whether the signals behind two places can lie as far apart as the shortest jump that the envelope covers.
+bool may_hide_jump(const Place& a, const Place& b) {
+  return horizontal_m(a.ecef, b.ecef) + a.level_m + b.level_m > kEnvelope.jump_m;
 }
 
 }  // namespace
@@ -182,87 +186,72 @@ bool OwnSignal::is_astray() const {
   return may_have_witnesses && !track_.empty() && lies_outside_assistance(track_.expected());
 }
 
-OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) const {
-  const Witnesses& witnesses = input_.witnesses;
-  Hypothesis hypothesis;
-  // A place that proves no lock is no sighting, but a fix may rest on it.
-  bool may_have_jumped = !own || (track_.empty() && may_have_moved_unseen({*own}));
-  bool has_stayed = false;
-  bool is_vague = false;
-  if (own && !track_.empty()) {
-    const SignalTrack::Step step = track_.compare(*own);
-    may_have_jumped = step == SignalTrack::Step::kLarge || step == SignalTrack::Step::kHidden;
-    has_stayed = step == SignalTrack::Step::kStayed;
-    if (!has_stayed) hypothesis.left = track_.expected();
-    const Place before = track_.sharpest();
-    is_vague = horizontal_m(before.ecef, own->ecef) + before.level_m + own->level_m > kEnvelope.jump_m;
-  }
-  if (has_leapt_) hypothesis.left = track_.expected();
-  const std::optional<Place> before_move = before_shared_move_.by_assistance(assisted_, input_.now_s);
-  if (before_move) hypothesis.left = before_move;
+// The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
+// only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
+bool OwnSignal::may_be_in_crowd(bool has_witnessed_place) const {
+  return input_.witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
+                                       (latch_ == Latch::kMoved || has_stepped_ || has_witnessed_place));
+}
 
+// The rows of the table in docs/integrity.md. Each can only open the hypothesis.
+bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_have_jumped) const {
+  const Witnesses& witnesses = input_.witnesses;
+  const std::array rows{
+      witnesses.can_object(),  // clause (a), in this epoch
+      latch_ != Latch::kClear &&
+          may_be_in_crowd(hypothesis.device.has_value()),  // either clause, from before
+      witnesses.is_crowd && may_have_jumped,               // clause (b), in this epoch
+      witnesses.is_crowd && input_.is_finding_out,         // no bound is owed yet
+      is_astray(),                                         // the assistance is against it
+      hypothesis.is_displaced,                             // its track or the peers are
+  };
+  return std::ranges::any_of(rows, std::identity{});
+}
+
+std::optional<Place> OwnSignal::before_shared_move() const {
+  return before_shared_move_.by_assistance(assisted_, input_.now_s);
+}
+
+// Strangers may be the first of a crowd of any size, of which all who moved with this signal are a fifth.
+bool OwnSignal::may_all_be_wrong() const { return input_.list_is_late && before_shared_move(); }
+
+std::size_t OwnSignal::wrong_peers(bool is_displaced) const {
+  if (may_all_be_wrong()) return most_neighbours_;
+  // A pocket of the largest crowd may hold all its wrong devices, and they may share this one's signal.
+  return (is_displaced || has_stepped_) && is_in_pocket() ? fifth_of(most_neighbours_) : 0;
+}
+
+OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) const {
+  using Step = SignalTrack::Step;
+  const Witnesses& witnesses = input_.witnesses;
+  // A place that proves no lock is no sighting, but a fix may rest on it.
+  const bool has_both = own && !track_.empty();
+  const Step step = has_both ? track_.compare(*own) : Step::kStayed;
+  const bool may_have_jumped = !own || step == Step::kLarge || step == Step::kHidden ||
+                               (track_.empty() && may_have_moved_unseen({*own}));
+
+  Hypothesis hypothesis;
+  hypothesis.left = before_shared_move();
+  if (!hypothesis.left && (has_leapt_ || step != Step::kStayed)) hypothesis.left = track_.expected();
   // Without present witnesses or a jump, the envelope covers only an event that the last witnesses saw.
-  if (has_stayed && !witnesses.can_object() && latch_ != Latch::kMoved)
+  if (has_both && step == Step::kStayed && !witnesses.can_object() && latch_ != Latch::kMoved)
     hypothesis.device = witnessed_.by_signal(*own);
   hypothesis.device_m_s =
       hypothesis.device ? Vec2(input_.sensed_m_s + input_.carried_m_s) : assisted_.velocity_m_s();
   if (!hypothesis.device) hypothesis.device = witnessed_.by_assistance(assisted_, input_.now_s);
   hypothesis.is_displaced =
       has_leapt_ || is_contradicted_ || (own && hypothesis.device && contradict(*own, *hypothesis.device));
+  hypothesis.is_open = may_be_moved(hypothesis, may_have_jumped);
+  hypothesis.wrong_peers = wrong_peers(hypothesis.is_displaced);
+  if (may_all_be_wrong()) hypothesis.device.reset();
 
-  // The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
-  // only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
-  const bool may_be_in_crowd =
-      witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
-                             (latch_ == Latch::kMoved || has_stepped_ || hypothesis.device));
-  hypothesis.is_open = hypothesis.is_displaced || (latch_ != Latch::kClear && may_be_in_crowd) ||
-                       witnesses.can_object() || is_astray() ||
-                       (witnesses.is_crowd && (may_have_jumped || input_.is_finding_out));
   // Two vague places cannot exclude a jump even where they agree. If nothing else opens the hypothesis, that
   // jump is its only case, and the device is where its signal was before.
-  if (!hypothesis.is_open && witnesses.is_crowd && is_vague) {
+  if (!hypothesis.is_open && witnesses.is_crowd && has_both && may_hide_jump(track_.sharpest(), *own)) {
     hypothesis.is_open = true;
     hypothesis.before_jump = track_.sharpest();
   }
-  // A pocket of that crowd may hold all its wrong devices, and they may share this one's signal.
-  if ((hypothesis.is_displaced || has_stepped_) && is_in_pocket())
-    hypothesis.wrong_peers = fifth_of(most_neighbours_);
-  // Strangers may be the first of a crowd of any size, of which all who moved with this signal are a fifth.
-  if (before_move && input_.list_is_late) {
-    hypothesis.wrong_peers = most_neighbours_;
-    hypothesis.device.reset();
-  }
   return hypothesis;
-}
-
-Bytes OwnSignal::state() const {
-  if (!has_started_) return restored_;
-  Bytes state;
-  ByteWriter out(state);
-  out.put(kStateFormat);
-  out.put<std::uint8_t>(latch_ == Latch::kMoved ? 1 : 0);
-  out.put(static_cast<float>(running_s_));
-  out.put(input_.now_s);
-  out.put(input_.gps_s);
-  for (const double axis_m : assisted_.latest().ecef) out.put(axis_m);
-  track_.write(out);
-  return state;
-}
-
-void OwnSignal::read_state() {
-  ByteReader in(restored_);
-  if (in.get<std::uint8_t>() != kStateFormat) return;
-  if (in.get<std::uint8_t>() != 0) raise(Latch::kMoved);
-  const double ran_s = in.get<float>();
-  // The oscillator starts again when the machine does, and the assistance's time may be wrong.
-  const double by_oscillator_s = input_.now_s - in.get<double>();
-  const double by_assistance_s = std::abs(input_.gps_s - in.get<double>());
-  const double down_s = by_oscillator_s > 0 ? by_oscillator_s : by_assistance_s;
-  Vec3 step_m = assisted_.latest().ecef;
-  for (double& axis_m : step_m) axis_m -= in.get<double>();
-  track_.read(in, down_s, assisted_.could_ride(step_m, down_s) ? step_m : Vec3::Zero());
-  if (!in.ok()) track_ = {};
-  if (track_.empty() && kEnvelope.ride_m_s * down_s <= kFurthestSignalM) running_s_ = ran_s;
 }
 
 }  // namespace canopy::integrity

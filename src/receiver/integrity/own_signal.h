@@ -69,6 +69,11 @@ class OwnSignal {
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;
   bool is_astray() const;
+  bool may_be_in_crowd(bool has_witnessed_place) const;
+  bool may_be_moved(const Hypothesis& hypothesis, bool may_have_jumped) const;
+  std::optional<Place> before_shared_move() const;
+  bool may_all_be_wrong() const;
+  std::size_t wrong_peers(bool is_displaced) const;
   void note_shared_move(const OwnSighting& own);
   bool lies_outside_assistance(const Place& place) const;
 

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "integrity/census.h"
-#include "integrity/strong_signals.h"
+#include "integrity/repeater_evidence.h"
 
 namespace canopy::integrity {
 
@@ -30,13 +30,15 @@ class RepeaterWatch {
   bool may_be_under(const Sighting& sighting) const;
 
  private:
+  RepeaterFindings weigh(const Candidates& strong);
+
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
   int refutations_ = 0;  // epochs in a row whose signals spoke against a repeater
   bool is_link_wide_ = true;
-  bool may_be_anybody_ = false;      // the antenna's place is not known, so no place clears its device
-  std::vector<StrongDevice> under_;  // the placed candidates that may be under the antenna
-  std::vector<StrongDevice> clear_;  // the other placed ones
+  bool may_be_anybody_ = false;  // the antenna's place is not known, so no place clears its device
+  Group under_;                  // the placed candidates that may be under the antenna
+  Group clear_;                  // the other placed ones
   // If most signals of this epoch follow the ranges: the devices that may be under a repeater all the same.
   std::optional<std::vector<DeviceId>> unvouched_;
 };

@@ -78,8 +78,10 @@ void Monitor::update(const Observation& observation) {
       .witnesses = witnesses_,
       .without_clock = without_clock_,
       .list_is_late = observation.sample.list_is_late};
-  started_s_ = started_s_.value_or(input.now_s);
-  input.is_finding_out = std::round(input.now_s - *started_s_) < integrity::kEnvelope.first_inquiry_s;
+  // A step of the oscillator can make any interval.
+  if (last_s_) age_s_ += std::max(std::round(input.now_s - *last_s_), 1.0);
+  last_s_ = input.now_s;
+  input.is_finding_out = age_s_ < integrity::kEnvelope.first_inquiry_s;
   if (observation.own) input.sighting = sight(*observation.own);
   own_signal_.update(input);
   watch_for_repeater(observation);

@@ -100,7 +100,8 @@ class Monitor {
   integrity::VenueNoise own_harshness_;
   RecentFixes recent_;
   hal::Assistance assistance_;
-  std::optional<double> started_s_;   // its first epoch, on the oscillator
+  std::optional<double> last_s_;      // the last epoch, on the oscillator
+  double age_s_ = 0;                  // since the first one
   std::optional<Reference> untimed_;  // of the last own place, if the time was not known then
 
   // Of the open epoch.

@@ -356,6 +356,18 @@ TEST(RepeaterWatch, AFewSignalsThatLandAmongSoundOnesAreTheOnlySuspects) {
   }
 }
 
+TEST(RepeaterWatch, RidersWhoKeepOnlyAFewStrongSatellitesHoldItOpenForAnyTime) {
+  for (const auto& [best_hz, expected] :
+       {std::pair(kStrongHz, Repeater::kPossible), {4 * kFaintHz, Repeater::kExcluded}}) {
+    RepeaterWatch watch(1);
+    ASSERT_EQ(show(watch, {}), Repeater::kExcluded);
+    std::vector<Sighting> riding = Ring{.cn0_hz = kFaintHz}.sightings();
+    for (Sighting& sighting : riding) sighting.best_hz = best_hz;
+    for (int epoch = 0; epoch < 60; ++epoch) watch.observe(riding, Ring{}.devices());
+    EXPECT_EQ(watch.state(), expected);
+  }
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
