@@ -89,6 +89,8 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
       unvouched_->size() > fifth_of(devices.size()))
     unvouched_.reset();
   if (unvouched_) state_ = Repeater::kPossible;
+  was_vouched_for_ =
+      unvouched_ || (was_vouched_for_ && !has_changed && findings.evidence == RepeaterEvidence::kUndecided);
   clear_ = those_of(strong.all, [&](const StrongDevice& device) {
     return device.signal && !contains(findings.suspects, device.ranged.device);
   });

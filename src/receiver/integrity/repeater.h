@@ -26,6 +26,9 @@ class RepeaterWatch {
   Repeater state() const {
     return state_ == Repeater::kPossible && !is_link_wide_ ? Repeater::kExcluded : state_;
   }
+  // Whether those who placed the device in earlier epochs may have been under a repeater that had not shown
+  // itself.
+  bool doubts_witnesses() const { return state() != Repeater::kExcluded && !was_vouched_for_; }
   // Whether this grid may hold the antenna's signal.
   bool may_be_under(const Sighting& sighting) const;
 
@@ -35,6 +38,8 @@ class RepeaterWatch {
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
   int refutations_ = 0;  // epochs in a row whose signals spoke against a repeater
+  bool was_vouched_for_ =
+      false;  // the crowd, since the last change and the last group that leant to a repeater
   bool is_link_wide_ = true;
   bool may_be_anybody_ = false;  // the antenna's place is not known, so no place clears its device
   Group under_;                  // the placed candidates that may be under the antenna

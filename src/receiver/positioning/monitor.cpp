@@ -188,8 +188,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
 integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integrity::Place>& own) const {
   integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
   moved.is_open = moved.is_open || may_be_repeated_;
-  // The witnesses may have been under a wide repeater before it could be suspected.
-  if (repeater_.state() != integrity::Repeater::kExcluded) moved.device = moved.before_jump = std::nullopt;
+  if (repeater_.doubts_witnesses()) moved.device = moved.before_jump = std::nullopt;
   moved.is_displaced =
       moved.is_displaced || (may_be_repeated_ && repeater_.state() == integrity::Repeater::kSeen);
   return moved;

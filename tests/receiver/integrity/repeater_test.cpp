@@ -313,7 +313,10 @@ TEST(RepeaterWatch, WhileItWaitsForTheSilentItSuspectsOnlySignalsThatAreOffTheLa
   const CrowdWithLiars sound({.count = 60}, true);
   EXPECT_EQ(sound.watch.state(), Repeater::kPossible);
   EXPECT_EQ(sound.suspects(), CrowdWithLiars::kLiars);
-  EXPECT_EQ(CrowdWithLiars({.count = 60, .signal_m = 0}, true).suspects(), CrowdWithLiars::kHeard);
+  EXPECT_FALSE(sound.watch.doubts_witnesses());
+  const CrowdWithLiars as_one({.count = 60, .signal_m = 0}, true);
+  EXPECT_EQ(as_one.suspects(), CrowdWithLiars::kHeard);
+  EXPECT_TRUE(as_one.watch.doubts_witnesses());
 }
 
 TEST(RepeaterWatch, StrongSignalsWithoutRangesPutNoDoubtOnFaintOnesElsewhere) {
