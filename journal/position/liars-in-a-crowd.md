@@ -60,6 +60,9 @@ where neighbours are silent.
 The opposite fault showed in `open-platform`. Three liars landed among the places of twelve sound devices, 100 m from their own places in the layout. The fit is by least squares, so that group had odds of −7, a repeater
 was "seen", and 34 sound devices refused. The crowd may now vouch against such a group, if at most a fifth stay suspects. That scenario went from 80 to 89% good.
 
+My first form of that was unsafe. It took the members on the layout for sound, since an antenna's devices are mostly far from it. But under strong echoes a place's tolerance was
+75 m, and a sound venue next door proved the layout. The crowd then overruled a group with odds of −38, and 5 of 16 seeds had false counts. The members on the layout must follow their own ranges too.
+
 ## The numbers
 
 | Good fixes | Before | After |

@@ -29,6 +29,16 @@ bool is_still_shared(const Group& seen) {
   return may_stand_apart(firm, 2) && !follow_their_ranges(firm);
 }
 
+// Adds a doubted group to the unvouched, unless its other members follow their own ranges. Under strong
+// echoes, many of an antenna's devices lie within their tolerance of a layout that others have proven.
+void add_unless_sound(const Group& doubted, std::vector<DeviceId>& unvouched) {
+  const Group rest = those_of(doubted, [&](const StrongDevice& device) {
+    return std::ranges::find(unvouched, device.ranged.device) == unvouched.end();
+  });
+  if (follow_their_ranges(rest)) return;
+  for (const StrongDevice& device : rest) unvouched.push_back(device.ranged.device);
+}
+
 // A crowd whose signals follow its ranges is not under one antenna, whatever its silent neighbours hear. That
 // leaves the signals that are off the layout, and the strong ones that cannot be compared with it. Returns
 // none if the crowd's signals do not show this.
@@ -41,13 +51,19 @@ std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> si
   for (const Sighting& sighting : sightings) {
     if (sighting.age > 0) continue;
     const auto ranged = std::ranges::find(devices, sighting.device, &RangedPlace::device);
-    if (sighting.place && ranged != devices.end() && is_firm(*ranged) && !signals.has_risen(sighting.device))
+    if (sighting.place && ranged != devices.end() && is_firm(*ranged) &&
+        !signals.has_risen(sighting.device, 1))
       compared.push_back({*ranged, sighting.place});
     else if (is_strong(sighting.cn0_hz) || sighting.may_be_mistuned())
       uncompared.push_back(sighting.device);
   }
   std::optional<std::vector<DeviceId>> unvouched = find_off_layout(compared);
-  if (unvouched) unvouched->insert(unvouched->end(), uncompared.begin(), uncompared.end());
+  if (!unvouched) return std::nullopt;
+  unvouched->insert(unvouched->end(), uncompared.begin(), uncompared.end());
+  const auto has_lately_risen = [&](const StrongDevice& device) {
+    return signals.has_risen(device.ranged.device, kSignalMemoryEpochs);
+  };
+  add_unless_sound(those_of(compared, has_lately_risen), *unvouched);
   return unvouched;
 }
 
@@ -82,12 +98,12 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   }
   state_ = next_state(findings.evidence, is_open);
   unvouched_ = state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;
-  // A few wrong signals that land among sound ones make that group look like one antenna's. Devices that are
-  // spread widely enough to expose an antenna are mostly off the layout, so the fifth covers the rest if few
-  // are off.
-  if (unvouched_ && findings.evidence >= RepeaterEvidence::kLeaning &&
-      unvouched_->size() > fifth_of(devices.size()))
-    unvouched_.reset();
+  // A few wrong signals that land among sound ones make that group look like one antenna's. The crowd's word
+  // prevails against such a group only if it leaves few suspects.
+  if (unvouched_ && findings.evidence >= RepeaterEvidence::kLeaning) {
+    add_unless_sound(findings.suspects, *unvouched_);
+    if (unvouched_->size() > fifth_of(devices.size())) unvouched_.reset();
+  }
   if (unvouched_) state_ = Repeater::kPossible;
   was_vouched_for_ =
       unvouched_ || (was_vouched_for_ && !has_changed && findings.evidence == RepeaterEvidence::kUndecided);

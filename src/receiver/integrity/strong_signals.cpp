@@ -13,9 +13,6 @@ constexpr double kLossRatio = 8;
 // Shadowing leaves the best satellite less than this far over a typical one, and a Doppler sidelobe is
 // further down.
 constexpr double kMistunedRatio = 20;
-// At the envelope's loss of 60%, one neighbour in 3,500 is silent for this long. An antenna does not move, so
-// places of any age can be compared.
-constexpr int kMemoryEpochs = 16;
 // A device may take longer than the envelope's inquiry to find out only while it has this many witnesses.
 constexpr int kWitnessesToWait = 3;
 
@@ -85,12 +82,12 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   Record& record = records_[sighting.device];
   if (epoch <= record.epoch) return;
   const bool was_placed = record.place && record.placed_epoch == record.epoch;
-  record.has_risen =
-      record.epoch != kNever && is_strong(sighting.cn0_hz) && sighting.cn0_hz > kRiseRatio * record.cn0_hz;
+  if (record.epoch != kNever && is_strong(sighting.cn0_hz) && sighting.cn0_hz > kRiseRatio * record.cn0_hz)
+    record.risen_epoch = record.displaced_epoch = epoch;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
   if (sighting.may_be_mistuned()) record.mistuned_epoch = epoch;
-  if (sighting.has_jumped || record.has_risen) record.displaced_epoch = epoch;
+  if (sighting.has_jumped) record.displaced_epoch = epoch;
   if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
     SignalPlace expected = *record.place;
     expected.ecef += (epoch - record.placed_epoch) * expected.velocity_m_s;
@@ -122,16 +119,17 @@ bool StrongSignals::add(std::span<const Sighting> sightings) {
     for (auto& [device, record] : records_) record.faint_grids = 0;
   }
   for (const Sighting& sighting : sightings) record(sighting, !is_mixed_);
-  std::erase_if(records_, [&](const auto& entry) { return epoch_ - entry.second.epoch >= kMemoryEpochs; });
+  std::erase_if(records_,
+                [&](const auto& entry) { return epoch_ - entry.second.epoch >= kSignalMemoryEpochs; });
   if (have_places_gone()) changed_epoch_ = epoch_;
   // An inquiry that was cut short for want of witnesses goes on when they come.
   const int before = std::exchange(patience_, patience());
   return changed_epoch_ == epoch_ || (patience_ > before && epoch_ - changed_epoch_ <= patience_);
 }
 
-bool StrongSignals::has_risen(DeviceId device) const {
+bool StrongSignals::has_risen(DeviceId device, int epochs) const {
   const auto found = records_.find(device);
-  return found != records_.end() && found->second.has_risen;
+  return found != records_.end() && epoch_ - found->second.risen_epoch < epochs;
 }
 
 int StrongSignals::patience() const {
@@ -139,7 +137,7 @@ int StrongSignals::patience() const {
     const auto& [device, record] = entry;
     return device != self_ && is_strong(record.cn0_hz) && epoch_ - record.epoch < kEnvelope.witness_s;
   });
-  return strong_peers >= kWitnessesToWait ? kMemoryEpochs : kEnvelope.later_inquiry_s;
+  return strong_peers >= kWitnessesToWait ? kSignalMemoryEpochs : kEnvelope.later_inquiry_s;
 }
 
 std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace> devices,
@@ -159,7 +157,8 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
     const bool is_lost = record.has_lost_signal() && record.confirmed_grids < kEnvelope.later_inquiry_s;
     const bool may_be_strong =
         (is_strong(record.cn0_hz) || is_lost) &&
-        epoch_ - record.strong_epoch < (is_lost && witnesses >= kWitnessesToWait ? kMemoryEpochs : patience_);
+        epoch_ - record.strong_epoch <
+            (is_lost && witnesses >= kWitnessesToWait ? kSignalMemoryEpochs : patience_);
     const bool may_be_mistuned = epoch_ - record.mistuned_epoch < kEnvelope.witness_s;
     if (!is_placed && !may_be_strong && !may_be_mistuned && !is_undecided) continue;
     candidates.push_back({device, is_placed ? record.place : std::nullopt, epoch_ - record.epoch});

@@ -8,6 +8,10 @@
 
 namespace canopy::integrity {
 
+// At the envelope's loss of 60%, one neighbour in 3,500 is silent for this long. An antenna does not move, so
+// places of any age can be compared.
+inline constexpr int kSignalMemoryEpochs = 16;
+
 // What one grid says of its sender's signal.
 struct Sighting {
   DeviceId device = 0;
@@ -37,15 +41,15 @@ class StrongSignals {
   std::size_t heard() const { return records_.size(); }
   // Whether this epoch's grids may each hold two signals, so that their places prove nothing.
   bool is_mixed() const { return is_mixed_; }
-  // Whether one device's latest grid may, since its power has risen.
-  bool has_risen(DeviceId device) const;
+  // Whether a device's power has risen to a strong signal within so many epochs, counting this one.
+  bool has_risen(DeviceId device, int epochs) const;
 
  private:
   static constexpr int kNever = std::numeric_limits<int>::min() / 2;
   struct Record {
     int epoch = kNever;  // of the latest grid
     double cn0_hz = 0;
-    bool has_risen = false;  // in that grid, to a strong signal
+    int risen_epoch = kNever;  // in which its power last rose to a strong signal
     int mistuned_epoch = kNever;
     int strong_epoch = kNever;
     double strong_hz = 0;     // in that epoch

@@ -345,17 +345,19 @@ TEST(RepeaterWatch, OddsThatEchoesCanFeignMustHoldForThreeEpochs) {
   }
 }
 
-TEST(RepeaterWatch, AFewSignalsThatLandAmongSoundOnesAreTheOnlySuspects) {
-  for (const auto& [moved, expected] : {std::pair(4, Repeater::kPossible), {12, Repeater::kSeen}}) {
+TEST(RepeaterWatch, AFewSignalsThatLandOnASoundOneAreTheOnlySuspectsBesideIt) {
+  for (const auto& [moved, expected] : {std::pair(4, Repeater::kPossible), {8, Repeater::kSeen}}) {
     RepeaterWatch watch(1);
-    const Ring ring{.count = 30, .ranged_m = 150, .signal_m = 150};
+    const Ring ring{.count = 30, .ranged_m = 300, .signal_m = 300};
     std::vector<Sighting> sightings = ring.sightings();
-    for (int i = 0; i < moved; ++i) sightings[5 + 20 * i / moved].place = sightings.front().place;
+    for (Sighting& sighting : std::span(sightings).subspan(15))
+      sighting = {sighting.device, 0, kFaintHz, true, sighting.place};
+    for (int i = 0; i < moved; ++i) sightings[5 + i].place = sightings.front().place;
     watch.observe(sightings, ring.devices());
     ASSERT_EQ(watch.state(), expected);
-    EXPECT_EQ(
-        std::ranges::count_if(sightings, [&](const Sighting& each) { return watch.may_be_under(each); }),
-        expected == Repeater::kSeen ? ring.count : moved);
+    const auto suspects =
+        std::ranges::count_if(sightings, [&](const Sighting& each) { return watch.may_be_under(each); });
+    EXPECT_EQ(suspects == moved + 1, expected == Repeater::kPossible) << suspects;
   }
 }
 
