@@ -63,6 +63,9 @@ was "seen", and 34 sound devices refused. The crowd may now vouch against such a
 My first form of that was unsafe. It took the members on the layout for sound, since an antenna's devices are mostly far from it. But under strong echoes a place's tolerance was
 75 m, and a sound venue next door proved the layout. The crowd then overruled a group with odds of −38, and 5 of 16 seeds had false counts. The members on the layout must follow their own ranges too.
 
+Two hundred more scenarios, with rides and liars added, gave two more kinds. Under the worst echoes a risen venue's places scattered, and all signals together reached odds of 33 by the distance to
+the next venue alone. Signals that rose together must therefore follow their own ranges. And ten sound devices vouched for seventeen riders without a place, whom they must outnumber.
+
 ## The numbers
 
 | Good fixes | Before | After |

@@ -48,17 +48,20 @@ std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> si
   if (signals.is_mixed()) return std::nullopt;
   Group compared;
   std::vector<DeviceId> uncompared;
+  std::size_t unplaced = 0;
   for (const Sighting& sighting : sightings) {
     if (sighting.age > 0) continue;
     const auto ranged = std::ranges::find(devices, sighting.device, &RangedPlace::device);
-    if (sighting.place && ranged != devices.end() && is_firm(*ranged) &&
-        !signals.has_risen(sighting.device, 1))
+    const bool is_laid_out = ranged != devices.end() && is_firm(*ranged);
+    unplaced += is_laid_out && !sighting.place ? 1 : 0;
+    if (is_laid_out && sighting.place && !signals.has_risen(sighting.device, 1))
       compared.push_back({*ranged, sighting.place});
     else if (is_strong(sighting.cn0_hz) || sighting.may_be_mistuned())
       uncompared.push_back(sighting.device);
   }
   std::optional<std::vector<DeviceId>> unvouched = find_off_layout(compared);
-  if (!unvouched) return std::nullopt;
+  // Those on the layout speak for the faint signals that have no place only if they outnumber them.
+  if (!unvouched || compared.size() - unvouched->size() <= unplaced) return std::nullopt;
   unvouched->insert(unvouched->end(), uncompared.begin(), uncompared.end());
   const auto has_lately_risen = [&](const StrongDevice& device) {
     return signals.has_risen(device.ranged.device, kSignalMemoryEpochs);

@@ -73,6 +73,12 @@ bool may_be_scattered(const Candidates& strong, double refuting_odds) {
   });
 }
 
+// Signals that rose together may be one antenna's, however echoes scatter them. They must follow their own
+// ranges, since all signals together can do so by the distance between two venues alone.
+bool may_share_their_rise(const Candidates& strong, double refuting_odds) {
+  return may_stand_apart(strong.risen, strong.needed) && log_odds_of_sound(strong.risen) < refuting_odds;
+}
+
 }  // namespace
 
 bool contains(std::span<const StrongDevice> group, DeviceId id) {
@@ -97,14 +103,18 @@ Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPla
       kEnvelope.repeater_devices - std::min(silent, kEnvelope.repeater_devices - least);
   strong.are_many_unplaced =
       strong.unplaced.size() > fifth_of(devices.size()) && may_stand_apart(strong.unplaced, at_worst);
+  strong.risen = those_of(strong.all, [&](const StrongDevice& device) {
+    return is_testable(device) && signals.has_risen(device.ranged.device, kSignalMemoryEpochs);
+  });
+  if (2 * strong.risen.size() <= fifth_of(devices.size())) strong.risen.clear();
   return strong;
 }
 
 RepeaterFindings weigh_all(const Candidates& strong, Refutation refutation) {
   const double odds = refutation == Refutation::kProven ? kProvingOdds : kDecisiveOdds;
   RepeaterFindings findings{weigh({}, strong, odds), {}};
-  findings.may_be_anybody =
-      findings.evidence != Evidence::kRefuted || strong.are_many_unplaced || may_be_scattered(strong, odds);
+  findings.may_be_anybody = findings.evidence != Evidence::kRefuted || strong.are_many_unplaced ||
+                            may_be_scattered(strong, odds) || may_share_their_rise(strong, odds);
   if (findings.may_be_anybody) findings.evidence = Evidence::kUndecided;
   // In a huddle every device is the centre of the same group.
   std::set<std::vector<DeviceId>> weighed;

@@ -21,6 +21,7 @@ bool contains(std::span<const StrongDevice> group, DeviceId id);
 struct Candidates {
   Group all;
   Group unplaced;                  // those of them who count as agreeing with anybody
+  Group risen{};                   // lately, if they are over half of those who may be wrong
   std::size_t needed = 0;          // of those who stand apart
   bool are_many_unplaced = false;  // more than may be wrong, and the silent could complete their count
 };
