@@ -66,6 +66,9 @@ My first form of that was unsafe. It took the members on the layout for sound, s
 Two hundred more scenarios, with rides and liars added, gave two more kinds. Under the worst echoes a risen venue's places scattered, and all signals together reached odds of 33 by the distance to
 the next venue alone. Signals that rose together must therefore follow their own ranges. And ten sound devices vouched for seventeen riders without a place, whom they must outnumber.
 
+`seven_under_one_repeater` then failed once more, at odds of only 2.7. Three of its seven had no place, and the other four did not all stand apart, so "ranges are at hand" was false and signals that
+merely differed excluded the repeater. Ranges count as at hand whenever most candidates are laid out.
+
 ## The numbers
 
 | Good fixes | Before | After |

@@ -63,8 +63,12 @@ Evidence weigh(const Group& agreeing, const Candidates& strong, double refuting_
 bool may_be_scattered(const Candidates& strong, double refuting_odds) {
   const Group testable = those_of(strong.all, is_testable);
   const bool are_few_placed = 2 * those_of(strong.all, is_placed).size() < strong.all.size();
-  if (!(are_few_placed || may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart))) ||
-      !may_stand_apart(strong.all, strong.needed) || log_odds_of_sound(testable) >= refuting_odds)
+  const auto firm =
+      static_cast<std::size_t>(std::ranges::count_if(strong.all, is_firm, &StrongDevice::ranged));
+  const bool has_ranges = (firm >= kEnvelope.repeater_devices && 2 * firm > strong.all.size()) ||
+                          may_stand_apart(testable, std::max(strong.needed - 1, kLeastApart));
+  if (!(are_few_placed || has_ranges) || !may_stand_apart(strong.all, strong.needed) ||
+      log_odds_of_sound(testable) >= refuting_odds)
     return false;
   return std::ranges::none_of(testable, [&](const StrongDevice& centre) {
     return log_odds_of_sound(those_of(testable, [&](const StrongDevice& device) {
