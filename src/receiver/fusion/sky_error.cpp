@@ -11,6 +11,7 @@ namespace canopy::device {
 namespace {
 
 using relative_nav::kSigmas;
+using relative_nav::SatelliteErrors;
 using relative_nav::SkyError;
 using Vec4 = Eigen::Vector4d;
 using Mat4 = Eigen::Matrix4d;
@@ -49,6 +50,7 @@ struct Row {
   double residual_m;
   double noise_m2;
   double presence;  // the share of its weight that its power bears out
+  int bin;          // in SatelliteErrors
 
   double weight(double scatter_m2) const { return presence / (noise_m2 + scatter_m2); }
 };
@@ -63,6 +65,8 @@ struct Solution {
   double redundancy(const Row& row) const {
     return std::max(1 - row.weight(scatter_m2) * row.gradient.dot(covariance * row.gradient), 1e-9);
   }
+  // How far the position moves for a metre of error in that row.
+  Vec2 gain(const Row& row) const { return row.weight(scatter_m2) * covariance.topRows<2>() * row.gradient; }
   Mat2 horizontal_m2() const { return covariance.topLeftCorner<2, 2>(); }
   // The deviation whose level around the judged position holds this solution's own level.
   double overbound_m() const {
@@ -70,9 +74,9 @@ struct Solution {
   }
   Solution without(const Row& row) const {
     const Vec4 response = covariance * row.gradient;
-    const double gain = row.weight(scatter_m2) / redundancy(row);
-    return {scatter_m2, state - gain * residual_m(row) * response,
-            covariance + gain * response * response.transpose()};
+    const double scale = row.weight(scatter_m2) / redundancy(row);
+    return {scatter_m2, state - scale * residual_m(row) * response,
+            covariance + scale * response * response.transpose()};
   }
 };
 
@@ -82,6 +86,12 @@ struct Scatter {
   double sigma_m2 = 0;  // of that value
   double freedom = 0;
 };
+
+// Most systems have about half as many satellites as there are bins.
+int bin_of(gnss::SatelliteId id) {
+  constexpr int kBins = SatelliteErrors::Bins::SizeAtCompileTime;
+  return (id.prn + kBins / 2 * static_cast<int>(gnss::index_of(id.system))) % kBins;
+}
 
 bool is_clear(const SkyRange& range) { return range.level_sigmas >= kClearSigmas; }
 
@@ -118,7 +128,11 @@ std::vector<Row> rows_with_power(std::span<const SkyRange> ranges, bool in_faint
     const double share = std::min((kFadingRatio * range.power_sigmas + 1) / range.level_sigmas, 1.0);
     if (share > 0 && (counts_faint || is_clear(range))) {
       const Vec3& way = range.direction;
-      rows.push_back({{way.x(), way.y(), way.z(), 1}, range.residual_m, range.noise_m2, square(share)});
+      rows.push_back({{way.x(), way.y(), way.z(), 1},
+                      range.residual_m,
+                      range.noise_m2,
+                      square(share),
+                      bin_of(range.id)});
     }
   }
   return rows;
@@ -188,7 +202,7 @@ double usual_scatter_m2(std::span<const Scatter> scatters) {
 Mat2 dilution_of(std::span<const Row> rows, const Solution& solution) {
   Mat2 sum = Mat2::Zero();
   for (const Row& row : rows) {
-    const Vec2 gain = row.weight(solution.scatter_m2) * solution.covariance.topRows<2>() * row.gradient;
+    const Vec2 gain = solution.gain(row);
     sum += gain * gain.transpose();
   }
   return sum;
@@ -205,7 +219,15 @@ std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, dou
                       worst_m2);
   };
   const Solution whole = solve(rows, scatter_m2(own.value_m2));
-  const double venue_m = limits.shared_excess_m * std::sqrt(dilution_of(rows, whole).trace() / 2);
+  SatelliteErrors satellites;
+  double venue_m2 = 0;
+  for (const Row& row : rows) {
+    const double gain = whole.gain(row).norm() / std::numbers::sqrt2;
+    satellites.shown_m[row.bin] +=
+        static_cast<float>(gain * row.residual_m / std::sqrt(whole.redundancy(row)));
+    satellites.excess_m[row.bin] += static_cast<float>(gain * limits.shared_excess_m);
+    venue_m2 += square(gain * limits.shared_excess_m);
+  }
 
   // Solution separation: the satellites whose absence gives the widest level are left out, one by one.
   Solution rest = whole;
@@ -219,8 +241,9 @@ std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, dou
   const double by_noise_m2 = square(kLastingSigmas) * (rest.horizontal_m2() - whole.horizontal_m2()).trace();
   const double lasting_apart_m = std::sqrt(std::max(rest.state.head<2>().squaredNorm() - by_noise_m2, 0.0));
   const double lasting_m = std::sqrt(relative_nav::major_variance(lasting_m2)) + lasting_apart_m / kSigmas;
-  if (!std::isfinite(rest.overbound_m() + lasting_m + venue_m)) return std::nullopt;
-  return SkyError{rest.overbound_m(), lasting_m, venue_m};
+  if (!std::isfinite(rest.overbound_m() + lasting_m + venue_m2 + satellites.shown_m.sum()))
+    return std::nullopt;
+  return SkyError{rest.overbound_m(), lasting_m, std::sqrt(venue_m2), satellites};
 }
 
 }  // namespace

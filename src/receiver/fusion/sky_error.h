@@ -8,6 +8,7 @@ namespace canopy::device {
 
 // One slice, read at the position that was fitted to its grid.
 struct SkyRange {
+  gnss::SatelliteId id;
   Vec3 direction = Vec3::Zero();  // to the satellite: east, north, up
   double residual_m = 0;
   double noise_m2 = 0;      // of the residual, if the slice holds its level

@@ -202,7 +202,7 @@ std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
   ranges.reserve(fit.readings.size());
   for (const Reading& reading : fit.readings) {
     const double sigmas = std::sqrt(reading.slice->looks);
-    ranges.push_back({sky[reading.satellite].direction, reading.residual_m,
+    ranges.push_back({reading.slice->id, sky[reading.satellite].direction, reading.residual_m,
                       1 / reading.weight - kTypicalScatterM2, sigmas * reading.level,
                       sigmas * power_at(reading, fit.state)});
   }

@@ -43,12 +43,21 @@ struct OwnMotion {
   double height_sigma_m = 0;
 };
 
+// What each satellite adds to the error of a sky position, on each axis. A satellite keeps its bin from grid
+// to grid, and a few share one.
+struct SatelliteErrors {
+  using Bins = Eigen::Array<float, 64, 1>;
+  Bins shown_m = Bins::Zero();   // as its residual shows it, with that residual's sign
+  Bins excess_m = Bins::Zero();  // under the envelope's mean excess path
+};
+
 // The error of a sky position anywhere in the envelope, as deviations on each axis.
 struct SkyError {
   double overbound_m = 0;  // covers the whole error, whichever satellites are reflections
   double lasting_m = 0;    // covers the part that a mean over epochs keeps
   double venue_m =
       0;  // of the excess paths that the devices of one venue share, and those of the next do not
+  SatelliteErrors satellites{};
 };
 
 // Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch

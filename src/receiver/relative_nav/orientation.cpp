@@ -58,7 +58,7 @@ void Orientation::Means::fade(double factor) {
 }
 
 void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
-                        LocalNs instant) {
+                        std::span<const SkyPosition> positions, LocalNs instant) {
   evidence_.latest_sky = latest_sky;
   // Memory is worth keeping only while the frame slips by less than one epoch's sky errs.
   const double fresh_rad = kWithoutSharpest * std::sqrt(fresh_variance_rad2_);
@@ -71,7 +71,7 @@ void Orientation::solve(const Survey& survey, const LayoutTracker& tracker, cons
   }
   const MatchGroup fresh = matches_of(latest_sky, tracker.layout());
   forget_if_contradicted(fresh);
-  take_sky(fresh);
+  take_satellites(positions, take_sky(fresh), survey);
   evidence_.groups = {sky_matches(tracker), take_steps(survey, tracker, instant)};
   decide();
   for (int slot = 0; slot < kSlots; ++slot)
@@ -100,9 +100,10 @@ void Orientation::forget_if_contradicted(const MatchGroup& fresh) {
   }
 }
 
-// Each epoch's positions are first rid of their shared translation.
-void Orientation::take_sky(const MatchGroup& fresh) {
-  if (fresh.size() < 2) return;
+// Each epoch's positions are first rid of their shared translation. Returns each one's share of its mean.
+BySlot<double> Orientation::take_sky(const MatchGroup& fresh) {
+  BySlot<double> shares{};
+  if (fresh.size() < 2) return shares;
   MatchGroup changes;
   for (const Match& match : fresh) {
     const Means& means = sky_means_[match.slot];
@@ -127,9 +128,23 @@ void Orientation::take_sky(const MatchGroup& fresh) {
       if (means.is_contradicted) continue;
     }
     means.add(match, 1 / match.variance_m2);
-    means.lasting.add(evidence_.latest_sky[match.slot].value_or(SkyPlace{}),
-                      1 / match.variance_m2 / means.weight);
+    shares[match.slot] = 1 / match.variance_m2 / means.weight;
+    means.lasting.add(evidence_.latest_sky[match.slot].value_or(SkyPlace{}), shares[match.slot]);
     evidence_.venue_m[match.slot] = means.lasting.venue_m;
+  }
+  return shares;
+}
+
+// With the shares of the positions, so that these means err as those do.
+void Orientation::take_satellites(std::span<const SkyPosition> positions, const BySlot<double>& shares,
+                                  const Survey& survey) {
+  for (const SkyPosition& position : positions) {
+    const std::optional<int> slot = survey.slot_of(position.device);
+    if (!slot || !position.error) continue;
+    SatelliteErrors& mean = evidence_.satellites[*slot];
+    const auto share = static_cast<float>(shares[*slot]);
+    mean.shown_m += share * (position.error->satellites.shown_m - mean.shown_m);
+    mean.excess_m += share * (position.error->satellites.excess_m - mean.excess_m);
   }
 }
 

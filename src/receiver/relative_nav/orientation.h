@@ -15,7 +15,8 @@ struct RotationEvidence {
   std::array<MatchGroup, 2> groups;
   // This epoch's sky positions alone, east and north. The tracker has their means over a few epochs.
   SkyPlaces latest_sky;
-  BySlot<double> venue_m{};  // of each mean sky position, as SkyError::venue_m
+  BySlot<double> venue_m{};            // of each mean sky position, as SkyError::venue_m
+  BySlot<SatelliteErrors> satellites;  // the means of those that went into each
   // The most that the frame can have turned since, by motion that no sensor noticed.
   double slip_rad = kPi;
 
@@ -26,8 +27,9 @@ struct RotationEvidence {
 
 class Orientation {
  public:
+  // `latest_sky` has the places that were taken from `positions`.
   void solve(const Survey& survey, const LayoutTracker& tracker, const SkyPlaces& latest_sky,
-             LocalNs instant);
+             std::span<const SkyPosition> positions, LocalNs instant);
   const Rotation& rotation() const { return rotation_; }
   const RotationEvidence& evidence() const { return evidence_; }
 
@@ -47,7 +49,9 @@ class Orientation {
   };
 
   void forget_if_contradicted(const MatchGroup& fresh);
-  void take_sky(const MatchGroup& fresh);
+  BySlot<double> take_sky(const MatchGroup& fresh);
+  void take_satellites(std::span<const SkyPosition> positions, const BySlot<double>& shares,
+                       const Survey& survey);
   MatchGroup sky_matches(const LayoutTracker& tracker) const;
   MatchGroup take_steps(const Survey& survey, const LayoutTracker& tracker, LocalNs instant);
   void decide();

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "relative_nav/bound/sky_pull.h"
+
 namespace canopy::relative_nav {
 namespace {
 
@@ -83,35 +85,47 @@ Vec2 WorstTurn::lever_of(const Sums& rest) const {
   return rest.share > 1e-10 ? Vec2(rest.lever_m / rest.share) : Vec2::Zero();
 }
 
-// `sides_m2` is the squared pull of the error that the sky positions on one side share.
-Term WorstTurn::angle_of(const Sums& rest, double sides_m2) const {
-  const double leverage = rest.groups[0].leverage() + rest.groups[1].leverage() + kLeastLeverage;
-  const double pull = std::abs(rest.groups[0].pull() + rest.groups[1].pull());
-  const double concentration = std::max(leverage, kLeastLeverage);
+// The sky's evidence counts by `sky_share`, and `sky_variance` is that of its pull.
+Term WorstTurn::angle_of(const Sums& rest, double sky_variance, double sky_share) const {
+  const Moments& sky = rest.groups[RotationEvidence::kSky];
+  const Moments& steps = rest.groups[RotationEvidence::kSteps];
+  const double concentration = std::max(sky_share * sky.leverage() + steps.leverage(), 0.0) + kLeastLeverage;
+  const double pull = std::abs(sky_share * sky.pull() + steps.pull());
+  const double shared = square(sky_share) * sky_variance - sky_share * std::max(sky.leverage(), 0.0);
   // The tangent is no less than the angle.
   return {std::min(pull / concentration, kPi) + problem_.evidence.slip_rad,
-          1 / concentration + sides_m2 / square(concentration)};
+          1 / concentration + shared / square(concentration)};
+}
+
+// The estimate weighs the sky as if its errors were independent. Where they are mostly shared, the steps
+// deserve more, and the angle that they then give bounds the estimate's too.
+Term WorstTurn::angle_of(const Sums& rest, double sky_variance) const {
+  const Term as_estimated = angle_of(rest, sky_variance, 1);
+  const double leverage = rest.groups[RotationEvidence::kSky].leverage();
+  if (!(leverage > 0 && leverage < sky_variance)) return as_estimated;
+  const Term reweighed = angle_of(rest, sky_variance, leverage / sky_variance);
+  return reweighed.level_m() < as_estimated.level_m() ? reweighed : as_estimated;
 }
 
 double WorstTurn::rough_level_m(const Sums& rest) const {
   const Moments& sky = rest.groups[RotationEvidence::kSky];
-  const double sides_m2 = square(kRoughSideGain * mean_venue_m_) * std::max(sky.weight * sky.leverage(), 0.0);
-  return lever_of(rest).norm() * angle_of(rest, sides_m2).level_m();
+  const double sky_variance =
+      std::max(sky.leverage(), 0.0) * (1 + square(kRoughSideGain * mean_venue_m_) * sky.weight);
+  return lever_of(rest).norm() * angle_of(rest, sky_variance).level_m();
 }
 
 Swing WorstTurn::swing_of(const Candidate& candidate) const {
   const Moments& sky = candidate.rest.groups[RotationEvidence::kSky];
   const Vec2 middle_m = sky.arm_m / std::max(sky.weight, 1e-9);
-  Mat2 sides = Mat2::Zero();  // the pulls of an error shared by the east half, and by the north half
+  std::vector<WeightedArm> arms;
+  arms.reserve(peers_.size() + 1);
   for (int slot = 0; slot < kSlots; ++slot) {
     const Moments& part = parts_[slot].groups[RotationEvidence::kSky];
-    const Vec2 arm_m = part.arm_m - part.weight * middle_m;
-    for (const int axis : {0, 1}) {
-      if (!candidate.wrong[slot] && arm_m[axis] > 0)
-        sides.col(axis) += problem_.evidence.venue_m[slot] * arm_m;
-    }
+    if (part.weight > 0 && !candidate.wrong[slot])
+      arms.push_back({slot, part.arm_m - part.weight * middle_m});
   }
-  const Term angle = angle_of(candidate.rest, sides.colwise().squaredNorm().maxCoeff());
+  const Term angle =
+      angle_of(candidate.rest, pull_variance(arms, std::max(sky.leverage(), 0.0), problem_.evidence));
   const Vec2 lever_m = lever_of(candidate.rest);
   const double length_m = lever_m.norm();
   return {perpendicular(lever_m).normalized(),

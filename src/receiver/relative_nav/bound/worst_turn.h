@@ -53,7 +53,8 @@ class WorstTurn {
   };
 
   Vec2 lever_of(const Sums& rest) const;
-  Term angle_of(const Sums& rest, double sides_m2) const;
+  Term angle_of(const Sums& rest, double sky_variance, double sky_share) const;
+  Term angle_of(const Sums& rest, double sky_variance) const;
   double rough_level_m(const Sums& rest) const;
   Swing swing_of(const Candidate& candidate) const;
   std::vector<Candidate> starts(int wrong_peers) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/types.h"
 
@@ -17,6 +18,12 @@ inline constexpr double kRangeOverbound = 2;
 // The variance that covers the tail of a sky position, over the one that it states. A standing device's
 // echoes give its satellites' errors exponential tails, and a position is the sum of ten to thirty.
 inline constexpr double kSkyOverbound = 1.4;
+
+// The factor on a variance that has been measured with so many degrees of freedom, under which kSigmas keeps
+// its risk.
+inline double student_factor(double freedom) {
+  return freedom * std::expm1(square(kSigmas) / freedom) / square(kSigmas);
+}
 
 // A minimum at a distance d, less likely by exp(-loss), needs only sqrt(kSigmas^2 - 2 loss) deviations of the
 // other errors beside it. By Cauchy's inequality, a variance of d^2 / (2 loss) then covers it. For a small

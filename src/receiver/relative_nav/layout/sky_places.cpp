@@ -26,8 +26,7 @@ constexpr std::size_t kLeastMatches = 4;
 // usual size. It does so within Student's factor for the crowd's degrees of freedom.
 double relief_of(std::vector<double> widenings) {
   if (widenings.size() < kLeastMatches) return 1;
-  const double freedom = 2 * static_cast<double>(widenings.size()) - 3;
-  const double student = freedom * std::expm1(square(kSigmas) / freedom) / square(kSigmas);
+  const double student = student_factor(2 * static_cast<double>(widenings.size()) - 3);
   const double usual = std::min(median(widenings), kMostUsualWidening);
   return std::max(1.0, usual / std::max(1.0, student / kSkyOverbound));
 }
