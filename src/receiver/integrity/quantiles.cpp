@@ -30,10 +30,11 @@ VarianceRule best_rule(const Venue& venue, double freedom, double risk) {
   using Kind = VarianceRule::Kind;
   const VarianceRule envelope(Kind::kLimit, freedom, risk);
   if (freedom < kLeastFreedom) return envelope;
-  return std::ranges::min(
-      {envelope, VarianceRule(Kind::kLikelihood, freedom, risk),
-       VarianceRule(Kind::kStudentOrLimit, freedom, risk)},
-      {}, [&](const VarianceRule& rule) { return rule(venue.expected_share, venue.most_share).plane; });
+  const std::array rules{envelope, VarianceRule(Kind::kLikelihood, freedom, risk),
+                         VarianceRule(Kind::kStudentOrLimit, freedom, risk)};
+  return *std::ranges::min_element(rules, {}, [&](const VarianceRule& rule) {
+    return rule(venue.expected_share, venue.most_share).plane;
+  });
 }
 
 }  // namespace
