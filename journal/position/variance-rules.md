@@ -38,6 +38,9 @@ third design gives the likelihood ratio the cost that its degrees of freedom nee
 A part of the gain comes from treating noise as known whenever ten epochs have averaged it. It used to be done only where noise was a quarter of the residuals.
 Taking 75% of the stated noise as certain, in place of 60%, would add half a point, and leave no margin on the model.
 
+That subtraction had a hole. The stated noise of a strong signal can be twice the true one, and nothing was then left of the residuals. With five degrees of freedom the level
+follows the logarithm of what is left, so one device stated 66 m with one part of its signal and 120 m with two. A quarter of the residuals now always counts as lasting.
+
 ## A lone device's weights
 
 A lone device's level was 17 times its deviation. It cannot compare peaks with peers, so each range had the envelope's 48 m of echoes, times a factor for

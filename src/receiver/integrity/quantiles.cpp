@@ -12,6 +12,9 @@ constexpr double kStudentRiskShare = 0.75;
 constexpr double kLeastFreedom = 1;
 // The true variance of noise is at least this share of the stated one.
 constexpr double kLeastNoiseShare = 0.6;
+// It is usually 80%, so noise alone leaves this share of the residuals certain. Smaller residuals show that
+// the stated noise is too large, and not that nothing in them lasts.
+constexpr double kMostNoiseOfResiduals = kLeastNoiseShare / 0.8;
 // Noise is told from lasting errors once this many epochs have averaged it.
 constexpr double kLeastAveragedEpochs = 10;
 // This epoch's residuals pass the earlier ones by this factor only rarely, unless the venue has grown
@@ -126,7 +129,7 @@ Quantiles VenueQuantiles::at(double chi2) const {
   if (history_.epochs >= kLeastAveragedEpochs) {
     // Noise is new in every epoch and its variance is known, so only the rest of the mean residuals is
     // uncertain.
-    const double noise = kLeastNoiseShare * history_.noise_share;
+    const double noise = std::min(kLeastNoiseShare * history_.noise_share, kMostNoiseOfResiduals * before);
     const double more_noise = std::max(venue_.noise_share - history_.noise_share, 0.0);
     measured = std::max(std::max(before, now / kMostChanceGrowth - more_noise) - noise, 0.0);
     certain = noise + more_noise;

@@ -54,6 +54,14 @@ TEST(VarianceRule, StudentSpendsMostOfTheRiskInAMildVenue) {
     EXPECT_GT(chance_of_leaving(Kind::kStudentOrLimit, 19, 0.1, roundness), 0.5 * kLastingRisk);
 }
 
+TEST(VenueQuantiles, AnOverstatedNoiseDoesNotProveThatNothingLasts) {
+  const auto plane = [](double noise_share) {
+    const Venue venue{.expected_share = 0.05, .least_share = 0.05, .noise_share = noise_share};
+    return VenueQuantiles(venue, {{0.008, 1}, 20, noise_share}, 4, kLastingRisk).at(0.008 * 4).plane;
+  };
+  EXPECT_GT(plane(0.02), 0.7 * plane(0.008));
+}
+
 TEST(VenueQuantiles, DoNotInflateNoiseThatEarlierEpochsHaveAveraged) {
   const auto plane = [](double epochs) {
     const Venue venue{.expected_share = 0.05, .least_share = 0.05, .noise_share = 0.1};
