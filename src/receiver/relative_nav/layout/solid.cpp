@@ -1,7 +1,6 @@
 #include "relative_nav/layout/solid.h"
 
 #include <Eigen/Geometry>
-#include <ranges>
 #include <utility>
 
 #include "relative_nav/heights.h"
@@ -49,15 +48,15 @@ Legs legs_of(const RangeGraph& graph, const Layout& flat) {
   legs.all.reserve(2 * graph.pairs());
   for (int slot = 0; slot < kSlots; ++slot) {
     SlotSet taken;
-    for (const int i : std::views::reverse(graph.at(slot))) {
-      const Range& range = graph.ranges()[i];
+    for (auto i = graph.at(slot).rbegin(); i != graph.at(slot).rend(); ++i) {
+      const Range& range = graph.ranges()[*i];
       const int partner = range.other(slot);
       if (!flat.holds(range) || taken[partner]) continue;
       taken.set(partner);
       const Vec2 way_m = flat.places[slot].position_m - flat.places[partner].position_m;
-      const Leg& leg =
-          legs.all.emplace_back(partner, (slot == range.to ? 1 : -1) * flat.offset_m(range) - way_m,
-                                range.range_m, range.noise_m2 + flat.spread_m2);
+      const Leg leg{partner, (slot == range.to ? 1 : -1) * flat.offset_m(range) - way_m, range.range_m,
+                    range.noise_m2 + flat.spread_m2};
+      legs.all.push_back(leg);
       if (partner < slot) legs.flat_loss += leg.loss(flat.misfit(range).residual_m);
     }
     legs.starts[slot + 1] = legs.all.size();
