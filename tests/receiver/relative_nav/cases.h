@@ -68,8 +68,8 @@ inline std::vector<Case> cases() {
       {"two_halls", line(2, 15, 200, 12)},
       {"loose_room",
        "[ranging]\nrange_m = 60\n" + venue(30, "name = 'a'\nradius_m = 30\nwalking = 0") +
-           venue(2, "name = 'b'\neast_m = 70\nradius_m = 4\nwalking = 0") +
-           venue(6, "name = 'c'\neast_m = 120\nradius_m = 12\nwalking = 0"),
+           venue(1, "name = 'b'\neast_m = 75\nradius_m = 4\nwalking = 0") +
+           venue(6, "name = 'c'\neast_m = 130\nradius_m = 12\nwalking = 0"),
        7},
       {"far_ring", venue(9, "name = 'a'\nradius_m = 115") + venue(40, "name = 'b'\nradius_m = 4\nfloors = 1"),
        0},

@@ -111,7 +111,7 @@ TEST(ShortRanging, SkyVelocitiesLetTheLayoutFollowScatteredRiders) {
   EXPECT_LT(of_fixes(outcomes, &Outcome::horizontal_m, 0.95), 10);
 }
 
-// The room's six devices can all be wrong, and two partners hold it. If it is wrong, it has no weight.
+// The room's six devices can all be wrong, and one partner holds it. If it is wrong, it has no weight.
 TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   const Outcomes outcomes = run("loose_room", 1, 8, 14);
   EXPECT_LT(of_fixes(outcomes, &Outcome::bound_m, 0.5), 25);
