@@ -133,9 +133,8 @@ std::optional<Monitor::Own> Navigator::own_for_monitor() {
   if (own_ == nullptr) return std::nullopt;
   const Reference& looked = own_->grid.reference;
   const bool knows_time = tracker().knows_time();
-  const double limit_s = knows_time
-                             ? tracker().time_range().limit_s() + std::abs(looked.since_middle_s(instant_))
-                             : tracker().assistance().time_limit_s;
+  const double limit_s = knows_time ? tracker().time_limit_s() + std::abs(looked.since_middle_s(instant_))
+                                    : tracker().assistance().time_limit_s;
   return Monitor::Own{*own_, steering_.sky(looked), limit_s, knows_time};
 }
 

@@ -98,7 +98,7 @@ Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
   const Reference reference = tracker_.clock(epoch);
   if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS)
     return no_fusion(hal::Reason::kFindingTime);
-  return device::fuse(input, reference, sky(reference), tracker_.time_range().limit_s());
+  return device::fuse(input, reference, sky(reference), tracker_.time_limit_s());
 }
 
 Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {

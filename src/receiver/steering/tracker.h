@@ -46,8 +46,10 @@ class Tracker {
   Epoch epoch_at(LocalNs local) const;
   const TimeSolver& time() const { return time_; }
   bool knows_time() const { return time_.is_known(); }
-  // Where GPS time lies from the clock, for a solution.
+  // Where GPS time lies from the clock.
   TimeRange time_range() const;
+  // How far a solution must allow the time to be off.
+  double time_limit_s() const { return knows_time() ? time_.limit_s() : kCoarseTimeS; }
   // Where the assistance puts GPS time, from the clock.
   TimeRange assisted_range() const;
   // No evidence on which the range of the time rests is older than this reading of the oscillator.

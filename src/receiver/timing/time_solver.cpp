@@ -17,8 +17,6 @@ constexpr double kMostSearchOffsetHz = 12;
 constexpr double kSubframeDoubtS = 0.012;
 constexpr int kSubframeSpreadMs = 7;
 constexpr double kRunnerUpFactor = 1.5;
-constexpr double kMostEdgeSigmaMs = 3;
-constexpr double kLeastEdgeMoveMs = 0.6;
 // Devices pool only if their windows are within 45 ms, so a cluster without the time keeps to one guess.
 constexpr std::int64_t kMostApartMs = 9;
 
@@ -34,6 +32,11 @@ constexpr double kMostMotionBiasS = 0.2;
 constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-3; }
 
 }  // namespace
+
+double TimeSolver::limit_s() const {
+  const double limit_s = range().value_or(TimeRange{}).limit_s();
+  return belief_.has_open_step() ? limit_s : pooled_edge_.narrowed(limit_s);
+}
 
 int TimeSolver::pilot_search_reach_ms() const {
   if ((is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
@@ -93,7 +96,7 @@ void TimeSolver::shift(double seconds) {
   bits_.shift(ms);
   subframe_tally_.shift(ms);
   pilots_.shift(ms);
-  pooled_edge_ *= std::polar(1.0, -static_cast<double>(ms) * kEdgeRadPerMs);
+  pooled_edge_.shift(ms);
   own_ = {};
   if (motion_) motion_->error_s -= seconds;
   motion_baseline_s_.reset();
@@ -128,7 +131,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   const bool is_tuned = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMostSearchOffsetHz;
   const PilotLock::Proposal found =
       pilots_.propose(is_tuned ? search : PilotEvidence{},
-                      is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_);
+                      is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_.evidence());
   vote.proposal = found.proposal;
   own_.proposal_is_certain = found.is_certain;
   bits_.observe(tracks, grid);
@@ -137,7 +140,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   // A clear proposal of the pilots is the better one, until the clock has moved there.
   const bool pilots_lead = found.is_certain || (found.proposal.error_ms != 0 && !is_exact() &&
                                                 found.proposal.weight >= kCertainEvidence);
-  if (const auto subframe = bits_.subframe(own_.epoch, pooled_edge_); subframe && !pilots_lead) {
+  if (const auto subframe = bits_.subframe(own_.epoch, pooled_edge_.evidence()); subframe && !pilots_lead) {
     vote.proposal = *subframe;
     vote.from_subframe = true;
   }
@@ -157,7 +160,7 @@ std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
     return is_known() ? 0 : heed_peers(peers, epoch).value_or(0);
   if (own_.epoch != epoch) own_ = {};
   if (const auto ms = check_pilots(peers, epoch)) return *ms;
-  pooled_edge_ = pool_bit_edge(own_.vote, peers);
+  pooled_edge_ = BitEdge(pool_bit_edge(own_.vote, peers));
   if (const auto ms = check_words(epoch)) return *ms;
   if (const auto ms = check_subframe(peers, epoch)) return *ms;
   if (const auto ms = heed_peers(peers, epoch)) return *ms;
@@ -250,14 +253,7 @@ std::int64_t TimeSolver::accept_bits(int error_ms, bool are_words, Epoch epoch) 
 // The error nearest to `error_ms` that the pilots or the bit edge allow.
 std::int64_t TimeSolver::sharpened(int error_ms) const {
   if (is_exact() && std::abs(error_ms) < kSubframeResolutionMs) return 0;
-  if (edge_sigma_ms() > kMostEdgeSigmaMs) return error_ms;
-  const double off_rad = std::remainder(std::arg(pooled_edge_) - error_ms * kEdgeRadPerMs, 2 * kPi);
-  return error_ms + std::clamp<std::int64_t>(std::llround(off_rad / kEdgeRadPerMs), -hal::kMsPerQuarter,
-                                             hal::kMsPerQuarter);
-}
-
-double TimeSolver::edge_sigma_ms() const {
-  return 1 / (kEdgeRadPerMs * std::sqrt(std::abs(pooled_edge_) + 1e-9));
+  return pooled_edge_.sharpened(error_ms);
 }
 
 std::optional<std::int64_t> TimeSolver::heed_peers(PeerVotes peers, Epoch epoch) {
@@ -285,13 +281,11 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
   if (is_exact() || pilots_.is_promising()) return 0;
   if (const std::int64_t ms = median_ahead_ms(peers); !is_known() && std::abs(ms) > kMostApartMs)
     return move(ms);
-  const double edge_ms = std::arg(pooled_edge_) / kEdgeRadPerMs;
-  const double sigma_ms = edge_sigma_ms();
   // Peers whom their pilots pin give no bit edge.
-  if (sigma_ms > kMostEdgeSigmaMs) return is_known() ? move(confirmed_peers_ahead_ms(peers).value_or(0)) : 0;
-  if (std::abs(edge_ms) <= std::max(kLeastEdgeMoveMs, sigma_ms)) return 0;
+  if (!pooled_edge_.is_read()) return is_known() ? move(confirmed_peers_ahead_ms(peers).value_or(0)) : 0;
+  if (pooled_edge_.move_ms() == 0) return 0;
   // Noise moves the edge to and fro by a millisecond, within the range.
-  const std::int64_t ms = move(std::llround(edge_ms));
+  const std::int64_t ms = move(pooled_edge_.move_ms());
   if (std::abs(ms) == 1 && is_known()) belief_.shift(-seconds(ms));
   return ms;
 }

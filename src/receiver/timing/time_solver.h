@@ -2,6 +2,7 @@
 // establish them. Assistance says where to look, and can raise a doubt.
 #pragma once
 
+#include "timing/bit_edge.h"
 #include "timing/bit_sync.h"
 #include "timing/pilot_lock.h"
 #include "timing/word_sync.h"
@@ -25,6 +26,9 @@ class TimeSolver {
   // As in TimeBelief.
   const std::optional<TimeRange>& range() const { return belief_.range(); }
   bool is_known() const { return belief_.is_known(); }
+  // How far a known time can be off, unless the oscillator has stepped. The edges of the data bits can make
+  // that less than the range.
+  double limit_s() const;
   // The first epoch of the evidence that last established the range.
   Epoch shown_in() const { return shown_in_; }
   // Whether pilots show at this time.
@@ -73,7 +77,6 @@ class TimeSolver {
   bool is_subframe_clear(int error_ms) const;
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
   std::int64_t sharpened(int error_ms) const;
-  double edge_sigma_ms() const;
   void establish(double within_s, Epoch evidence_from, bool by_signal);
   std::int64_t move(std::int64_t ms);
 
@@ -89,7 +92,7 @@ class TimeSolver {
 
   BitSync bits_;
   TimeScores subframe_tally_;
-  std::complex<double> pooled_edge_;
+  BitEdge pooled_edge_;
   PilotLock pilots_;
   Observation own_;
   Epoch decided_at_ = 0;
