@@ -86,7 +86,8 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
     record.risen_epoch = record.displaced_epoch = epoch;
   record.epoch = epoch;
   record.cn0_hz = sighting.cn0_hz;
-  if (sighting.may_be_mistuned()) record.mistuned_epoch = epoch;
+  if (sighting.may_be_mistuned() && epoch - std::exchange(record.mistuned_epoch, epoch) > kEnvelope.witness_s)
+    record.displaced_epoch = epoch;
   if (sighting.has_jumped) record.displaced_epoch = epoch;
   if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
     SignalPlace expected = *record.place;
