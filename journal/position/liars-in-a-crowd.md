@@ -69,7 +69,8 @@ the next venue alone. Signals that rose together must therefore follow their own
 `seven_under_one_repeater` then failed once more, at odds of only 2.7. Three of its seven had no place, and the other four did not all stand apart, so "ranges are at hand" was false and signals that
 merely differed excluded the repeater. Ranges count as at hand whenever most candidates are laid out.
 
-One case stays open, as `ride_hides_a_repeaters_start`. A faint venue starts to ride at 30 m/s in the instant in which a repeater begins. Taking many mistuned signals for a change cut its
+One kind stays open: a device under a repeater whose grid holds only noise counts as wrong, and looks deaf. `riders_never_find_the_repeater` shows it late in a ride, and
+`ride_hides_a_repeaters_start` at its start. In the latter, a faint venue starts to ride at 30 m/s in the instant in which a repeater begins. Taking many mistuned signals for a change cut its
 false counts from 290 to 10. In the first two epochs the grids hold only noise, exactly as after a sound crowd's sudden ride. Only calling every mass loss of signal a change would cover those, and
 every fade and tunnel would then cost its neighbours 3 s of wide bounds, for grids that move no fix.
 

@@ -373,6 +373,20 @@ TEST(RepeaterWatch, RidersWhoKeepOnlyAFewStrongSatellitesHoldItOpenForAnyTime) {
   }
 }
 
+TEST(RepeaterWatch, AMinorityDoesNotVouchForThoseWhoHaveLostTheirPlaces) {
+  for (const auto& [placed, is_suspect] : {std::pair(20, false), {12, true}}) {
+    RepeaterWatch watch(1);
+    const Ring ring{.count = 30};
+    ASSERT_EQ(show(watch, ring), Repeater::kExcluded);
+    std::vector<Sighting> sightings = ring.sightings();
+    for (Sighting& lost : std::span(sightings).subspan(placed))
+      lost = {lost.device, 0, kFaintHz, false, std::nullopt};
+    watch.observe(sightings, ring.devices());
+    ASSERT_EQ(watch.state(), Repeater::kPossible);
+    EXPECT_EQ(watch.may_be_under(sightings.back()), is_suspect) << placed;
+  }
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
