@@ -376,7 +376,7 @@ TEST(RepeaterWatch, RidersWhoKeepOnlyAFewStrongSatellitesHoldItOpenForAnyTime) {
 TEST(RepeaterWatch, AMinorityDoesNotVouchForThoseWhoHaveLostTheirPlaces) {
   for (const auto& [placed, is_suspect] : {std::pair(20, false), {12, true}}) {
     RepeaterWatch watch(1);
-    const Ring ring{.count = 30};
+    const Ring ring{.count = 30, .ranged_m = 200, .signal_m = 200};
     ASSERT_EQ(show(watch, ring), Repeater::kExcluded);
     std::vector<Sighting> sightings = ring.sightings();
     for (Sighting& lost : std::span(sightings).subspan(placed))
