@@ -23,8 +23,10 @@ constexpr LocalNs kOpenAfterNs = 20 * kNsPerMs;
 // A device that hears no one takes as long a window as one without neighbours.
 constexpr LocalNs kAloneAfterNs = 3 * kNsPerSecond;
 constexpr LocalNs kMostStaggerNs = 30 * kNsPerMs;
-// At 15 to 20 dB-Hz, a narrow bound takes the grids of this many peers besides those that may be wrong.
-constexpr std::size_t kSoundPeers = 11;
+// At 15 to 20 dB-Hz, a narrow bound takes this many peers besides those that may be wrong. It takes more
+// where ranging gives no clocks.
+constexpr std::size_t kSoundPeers = 13;
+constexpr std::size_t kSoundPeersWithoutClocks = 18;
 
 }  // namespace
 
@@ -45,7 +47,6 @@ class Device::Core {
         publisher_({ports, navigator_, guard_, neighbourhood_, settings.solo ? nullptr : &link_,
                     [this] { return link_time(); }}),
         outputs_(settings.id, guard_, ports.outputs) {
-    link_.set_needs({kLongestRoundS, kSoundPeers});
     navigator_.restore(ports.log.state_at_open());
   }
 
@@ -157,6 +158,8 @@ class Device::Core {
     clock_ = tracker.clock(epoch);
     const bool is_tracking =
         tracker.knows_time() && tracker.lock_state() == LockState::kConfirmed && guard_.can_log(clock_);
+    const bool has_clocks = neighbourhood_.ranging_state() != relative_nav::RangingState::kDistances;
+    link_.set_needs({kLongestRoundS, has_clocks ? kSoundPeers : kSoundPeersWithoutClocks});
     table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch),
                              is_tracking, navigator_.needs_ranges(), link_.counters().multicast,
                              navigator_.has_witnesses()});
@@ -181,7 +184,6 @@ class Device::Core {
         schedule_.note_request(peer->id.device, peer->grid.head_start_s);
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);
       navigator_.close(inbox_);
-      link_.note_timely_grids(clock_.epoch, inbox_.grids_of(clock_.epoch).size());
       link_.note_distances([this](DeviceId id) { return neighbourhood_.distance_m(id); },
                            neighbourhood_.ranging_reach_m());
       ports_.log.keep_state(navigator_.state());

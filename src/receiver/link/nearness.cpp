@@ -29,8 +29,6 @@ constexpr int kTrialEpochs = 8;
 
 }  // namespace
 
-bool Nearness::is_ranging_short() const { return short_epochs_ == kShortEpochs; }
-
 std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::size_t places,
                                        const DistanceOf& distance_m, double ranging_reach_m) {
   for (Contact* contact : listed) contact->listed_epochs = std::min(contact->listed_epochs + 1, kTrialEpochs);
@@ -57,7 +55,7 @@ std::vector<Contact*> Nearness::choose(std::span<Contact* const> listed, std::si
   // By lot, the known distances are a fair sample. By distance, it is the far ones that become unknown.
   if (in_reach < kShortShare * (was_short ? neighbours : static_cast<double>(known.size())))
     short_epochs_ = std::min(short_epochs + 1, kShortEpochs);
-  const bool is_short = is_ranging_short();
+  const bool is_short = short_epochs_ == kShortEpochs;
   if (!is_short && room - fifth < kLeastSoundPlaces) return {};
   is_choosing_ = true;
 

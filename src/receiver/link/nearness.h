@@ -16,7 +16,6 @@ class Nearness {
   // Once an epoch. The neighbours to put before the others, nearest first, or none to choose by lot.
   std::vector<Contact*> choose(std::span<Contact* const> listed, std::size_t places,
                                const DistanceOf& distance_m, double ranging_reach_m);
-  bool is_ranging_short() const;
 
  private:
   double reach_m_ = 0;        // of ranging

@@ -268,14 +268,6 @@ void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach
   Roster& roster = state.end.roster;
   if (roster.prefer(state.nearness.choose(roster.listed(), state.places(), distance_m, ranging_reach_m)))
     state.replan();
-  state.unicast.channel().set_ranging_short(state.nearness.is_ranging_short());
-}
-
-void PeerLink::note_timely_grids(Epoch epoch, std::size_t count) {
-  SharedChannel& channel = state_->unicast.channel();
-  const std::size_t peers = state_->end.roster.chosen().size();
-  if (peers > 0 && channel.is_due(state_->end.self, epoch))
-    channel.note_delivered(static_cast<double>(count) / static_cast<double>(peers));
 }
 
 Sample PeerLink::sample(LocalNs now) const {

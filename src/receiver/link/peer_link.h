@@ -74,8 +74,6 @@ class PeerLink {
   void note_signal(bool shows_signal);
   // Once an epoch: rough distances to the neighbours, by which a full link may choose its peers.
   void note_distances(const DistanceOf& distance_m, double ranging_reach_m);
-  // Once an epoch: how many peers' grids came in time for the fix.
-  void note_timely_grids(Epoch epoch, std::size_t count);
   Sample sample(LocalNs now) const;
   // Whether a datagram without a message has come since the last call. Links begin with those.
   bool take_greeting();

@@ -10,12 +10,6 @@ namespace {
 // A rotation costs whole seconds, so it starts only where a round serves less than this share of the peers
 // that are needed.
 constexpr double kRotateBelowShare = 0.88;
-// Where ranging is short, some peers cannot be placed, and a fix needs this many more.
-constexpr std::size_t kMoreIfRangingIsShort = 5;
-// An epoch that brings less than this share of the peers' grids shows an outage, and not the link's usual
-// loss.
-constexpr double kLeastDeliveredShare = 0.55;
-constexpr double kDeliveryMemoryEpochs = 10;
 // A round may serve this many more peers than it has time for, before it leaves any out.
 constexpr double kOverrunPeers = 2;
 // With at least this share of the seconds, a peer never goes three in a row without a message. The census
@@ -49,8 +43,7 @@ std::size_t SharedChannel::most_peers() const {
   if (offer_.air_mbit_s == 0) return std::numeric_limits<std::size_t>::max();
   const double places = round_places();
   const std::size_t fifth = neighbours_ / kNeighboursPerWrong;
-  const std::size_t sound = needs_.sound_peers + (is_ranging_short_ ? kMoreIfRangingIsShort : 0);
-  const double needed = static_cast<double>(fifth + sound) / delivered_share_;
+  const auto needed = static_cast<double>(fifth + needs_.sound_peers);
   const bool is_short = needs_.sound_peers > 0 && places < kRotateBelowShare * needed;
   return static_cast<std::size_t>(is_short ? std::min(needed, places / kLeastShare) : places);
 }
@@ -66,11 +59,6 @@ double SharedChannel::share() const {
 bool SharedChannel::is_due(DeviceId peer, Epoch epoch) const {
   const std::uint32_t phase = ring_position(~peer) + static_cast<std::uint32_t>(epoch) * kGoldenStep;
   return std::ldexp(phase, -32) < share();
-}
-
-void SharedChannel::note_delivered(double share) {
-  if (share >= kLeastDeliveredShare)
-    delivered_share_ += (std::min(share, 1.0) - delivered_share_) / kDeliveryMemoryEpochs;
 }
 
 void SharedChannel::note_sent(int bytes, std::optional<Epoch> epoch, LocalNs now) {

@@ -25,9 +25,6 @@ class SharedChannel {
   };
 
   void set_needs(const Needs& needs) { needs_ = needs; }
-  void set_ranging_short(bool is_short) { is_ranging_short_ = is_short; }
-  // The share of the peers whose grids came in time, in an epoch in which this device was due.
-  void note_delivered(double share);
   // Call whenever one of these may have changed.
   void update(const hal::LinkOffer& offer, std::size_t neighbours, int message_bytes, std::size_t served);
 
@@ -51,8 +48,6 @@ class SharedChannel {
   double share() const;
 
   Needs needs_;
-  bool is_ranging_short_ = false;
-  double delivered_share_ = 1;
   hal::LinkOffer offer_;
   std::size_t neighbours_ = 0;
   int message_bytes_ = 0;
