@@ -61,6 +61,10 @@ noise was counted three times. The sky positions alone give a lever that needs n
 | This epoch's rotation is tried more often (not kept) | 91.3% |
 | The sky's own lever | 96.3% |
 
+A search then found that term false by 1.25, between two devices under the worst echoes. One was aimed 207 m too high and 103 m too far north, along a direction that only three of its satellites could
+see. One of those was a reflection and two lay about a side peak off, so leaving out two was not enough. We first suspected its time, which was right. Leaving out a third satellite would cost every position, so
+the aim's height is held against the barometers instead. Three of the worst cases that remained in the first table had heights over 150 m off too.
+
 ## A turn that the search missed
 
 Seventeen liars in an annex were moved by 160 m, which passed for a turn of 55° and broke bounds by 1.07. The sums for the true set of liars show that turn, but the search never tried it. It

@@ -68,6 +68,7 @@ struct Solution {
   // How far the position moves for a metre of error in that row.
   Vec2 gain(const Row& row) const { return row.weight(scatter_m2) * covariance.topRows<2>() * row.gradient; }
   Mat2 horizontal_m2() const { return covariance.topLeftCorner<2, 2>(); }
+  double by_height() const { return covariance.block<2, 1>(0, 2).norm() / covariance(2, 2); }
   // The deviation whose level around the judged position holds this solution's own level.
   double overbound_m() const {
     return std::sqrt(relative_nav::major_variance(horizontal_m2())) + state.head<2>().norm() / kSigmas;
@@ -243,7 +244,8 @@ std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, dou
   const double lasting_m = std::sqrt(relative_nav::major_variance(lasting_m2)) + lasting_apart_m / kSigmas;
   if (!std::isfinite(rest.overbound_m() + lasting_m + venue_m2 + satellites.shown_m.sum()))
     return std::nullopt;
-  return SkyError{rest.overbound_m(), lasting_m, std::sqrt(venue_m2), satellites};
+  return SkyError{rest.overbound_m(), lasting_m, std::sqrt(venue_m2), satellites,
+                  std::max(whole.by_height(), rest.by_height())};
 }
 
 }  // namespace

@@ -243,8 +243,9 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     const Fit& fit = located[i];
     Reference reference = fit.named->grid.reference;
     reference.advance_clock(fit.state.z() / kLightSpeed);
-    positions.push_back({fit.named->id.device, fit.state.head<2>() + origin.offset_to(reference).head<2>(),
-                         factor * fit.sigma_m(), reference.middle, errors[i], reference.velocity_m_s});
+    const Vec3 aim_m = origin.offset_to(reference);
+    positions.push_back({fit.named->id.device, fit.state.head<2>() + aim_m.head<2>(), factor * fit.sigma_m(),
+                         reference.middle, errors[i], reference.velocity_m_s, aim_m.z()});
   }
   return positions;
 }

@@ -143,7 +143,7 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
   state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
-  const SkyPlaces latest_sky = by_slot(sky, state.survey, instant);
+  const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
   state.tracker.solve(state.survey,

@@ -55,9 +55,9 @@ struct SatelliteErrors {
 struct SkyError {
   double overbound_m = 0;  // covers the whole error, whichever satellites are reflections
   double lasting_m = 0;    // covers the part that a mean over epochs keeps
-  double venue_m =
-      0;  // of the excess paths that the devices of one venue share, and those of the next do not
+  double venue_m = 0;      // of the excess paths that the devices of one venue share
   SatelliteErrors satellites{};
+  double by_height = 0;  // how far the position moves for each metre by which its grid is aimed too high
 };
 
 // Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch
@@ -73,6 +73,7 @@ struct SkyPosition {
   // None if the grid's satellites cannot vouch for the position. The geometry then takes only its clock.
   std::optional<SkyError> error = std::nullopt;
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked, and found its signal
+  double up_m = 0;  // the height at which the grid looked, from an origin that is the same for all
 };
 
 struct Share {

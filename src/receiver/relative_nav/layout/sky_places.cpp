@@ -31,10 +31,37 @@ double relief_of(std::vector<double> widenings) {
   return std::max(1.0, usual / std::max(1.0, student / kSkyOverbound));
 }
 
+// The height at which a grid is aimed, over that of its sender's barometer.
+struct Aim {
+  int slot;
+  double above_m;
+  double by_height;  // as in SkyError
+};
+
+// A grid that is aimed far too high can seem to fit there: its few low satellites are then on side peaks, and
+// late echoes flatten the other peaks. So where the aims and the barometers disagree, either may be right.
+void widen_for_aims(std::span<const Aim> aims, SkyPlaces& sky) {
+  if (aims.empty()) return;
+  std::vector<double> above_m;
+  std::ranges::transform(aims, std::back_inserter(above_m), &Aim::above_m);
+  const double lower_m = ranked(above_m, (aims.size() - 1) / 2);
+  const double upper_m = ranked(above_m, aims.size() / 2);
+  for (const Aim& aim : aims) {
+    std::optional<SkyPlace>& place = sky[aim.slot];
+    if (!place) continue;
+    const double moved_m = aim.by_height * std::max(aim.above_m - lower_m, upper_m - aim.above_m);
+    const double added_m2 = square(std::sqrt(place->variance_m2) + moved_m / kSigmas) - place->variance_m2;
+    place->variance_m2 += added_m2;
+    place->lasting_m2 += added_m2;
+  }
+}
+
 }  // namespace
 
-SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey, LocalNs instant) {
+SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey,
+                  const BySlot<std::optional<double>>& heights_m, LocalNs instant) {
   SkyPlaces sky;
+  std::vector<Aim> aims;
   std::vector<double> widenings;
   for (const SkyPosition& position : positions) {
     const std::optional<int> slot = survey.slot_of(position.device);
@@ -44,6 +71,8 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey, 
       continue;
     const double variance_m2 = square(error->overbound_m) / kSkyOverbound;
     widenings.push_back(variance_m2 / square(position.sigma_m));
+    if (const std::optional<double>& height_m = heights_m[*slot])
+      aims.push_back({*slot, position.up_m - *height_m, error->by_height});
     const Node& node = survey.node(*slot);
     const bool stands = node.track.velocity_m_s(instant + node.time_base_ns(), 1).norm() < kWalkingMS;
     sky[*slot] = {.position_m = position.position_m,
@@ -64,6 +93,7 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey, 
     place->relief = relief;
     place->usual_share = std::min(place->usual_share * relief, 1.0);
   }
+  widen_for_aims(aims, sky);
   // The best fifth may be under a repeater, whose power must not let them outweigh the rest.
   const auto fifth = variances_m2.begin() + std::ssize(variances_m2) / kPeersPerWrong;
   std::nth_element(variances_m2.begin(), fifth, variances_m2.end());

@@ -11,7 +11,8 @@
 namespace canopy::relative_nav {
 
 // East and north. Leaves out what names no known device or is not to be believed.
-SkyPlaces by_slot(std::span<const SkyPosition> sky, const Survey& survey, LocalNs instant);
+SkyPlaces by_slot(std::span<const SkyPosition> sky, const Survey& survey,
+                  const BySlot<std::optional<double>>& heights_m, LocalNs instant);
 
 // Each placed device's place, and its sky position.
 MatchGroup matches_of(const SkyPlaces& sky, const Layout& layout);
