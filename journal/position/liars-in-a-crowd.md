@@ -76,6 +76,8 @@ every fade and tunnel would then cost its neighbours 3 s of wide bounds, for gri
 
 ## The numbers
 
+These are of the first changes alone, with the geometry and the link as they were.
+
 | Good fixes | Before | After |
 |---|---|---|
 | `stadium-exit` | 40% | 86% |
