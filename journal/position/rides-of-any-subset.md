@@ -52,6 +52,12 @@ A later hunt found a false `lever`, 48 m against 42, although neither the device
 through it made the peer's reach too short. That rider had left the link's range, so the claim's premise saw no ride. Adding the layout's members to the premise would have handed the
 case to the `ride` claim, which held. I kept the claim as it was, and made the path allow for a ride of any device that is not in the pool.
 
+## A rider's own grid as a tie
+
+Small groups with short ranging, half of which ride at 30 to 100 m/s, gave one false `ride` in 160 scenarios: 105 m against 96. The rider's grid had kept two satellites across its way,
+and gave the place at which it was aimed. Its overbound was 116 m, but ties use the usual noise, which assumes that every slice has its power, and was 9 m. At a tie's far end the
+noise was not counted at all. A grid that has lost half of its information in some direction now ties nothing.
+
 ## Cost
 
 The first version took 5% of a simulated run. The search now takes the newest ranges first, stops at the length that the own signal

@@ -26,6 +26,9 @@ constexpr double kMostSurplusSigmas = 1.5;
 constexpr std::size_t kLeastFaintCrowd = 10;
 // A slice keeps its whole weight while fading, by this factor, and one deviation of noise explain its power.
 constexpr double kFadingRatio = 1.5;
+// A grid has lost its signal in some direction if the slices with power leave this many times the variance
+// that all its slices would.
+constexpr double kLostVariance = 2;
 // A range that lies this many deviations from the others is a reflection, and is no measure of the echoes.
 constexpr double kReflectionSigmas = 4;
 // What lies within this many deviations of one epoch's noise is not taken to last.
@@ -94,6 +97,11 @@ int bin_of(gnss::SatelliteId id) {
   return (id.prn + kBins / 2 * static_cast<int>(gnss::index_of(id.system))) % kBins;
 }
 
+Row row_of(const SkyRange& range, double presence) {
+  const Vec3& way = range.direction;
+  return {{way.x(), way.y(), way.z(), 1}, range.residual_m, range.noise_m2, presence, bin_of(range.id)};
+}
+
 bool is_clear(const SkyRange& range) { return range.level_sigmas >= kClearSigmas; }
 
 Power faint_power(std::span<const SkyRange> ranges) {
@@ -127,14 +135,7 @@ std::vector<Row> rows_with_power(std::span<const SkyRange> ranges, bool in_faint
   rows.reserve(ranges.size());
   for (const SkyRange& range : ranges) {
     const double share = std::min((kFadingRatio * range.power_sigmas + 1) / range.level_sigmas, 1.0);
-    if (share > 0 && (counts_faint || is_clear(range))) {
-      const Vec3& way = range.direction;
-      rows.push_back({{way.x(), way.y(), way.z(), 1},
-                      range.residual_m,
-                      range.noise_m2,
-                      square(share),
-                      bin_of(range.id)});
-    }
+    if (share > 0 && (counts_faint || is_clear(range))) rows.push_back(row_of(range, square(share)));
   }
   return rows;
 }
@@ -149,6 +150,17 @@ Solution solve(std::span<const Row> rows, double scatter_m2) {
   }
   const Mat4 covariance = normal.inverse();
   return {scatter_m2, covariance * right, covariance};
+}
+
+// A rider keeps only the satellites across its way, and along the way its grid confirms wherever it is aimed.
+bool has_lost_signal(std::span<const SkyRange> ranges, std::span<const Row> with_power) {
+  std::vector<Row> all;
+  all.reserve(ranges.size());
+  for (const SkyRange& range : ranges) all.push_back(row_of(range, 1));
+  const auto variance_m2 = [](std::span<const Row> rows) {
+    return relative_nav::major_variance(solve(rows, kTypicalScatterM2).horizontal_m2());
+  };
+  return !(variance_m2(with_power) < kLostVariance * variance_m2(all));
 }
 
 // Takes the row with the highest score out of `rows` and `solution`. False if none scores over `least`.
@@ -263,8 +275,11 @@ std::vector<std::optional<SkyError>> sky_errors(std::span<const std::vector<SkyR
   const double usual_m2 = usual_scatter_m2(scatters);
   std::vector<std::optional<SkyError>> errors;
   errors.reserve(grids.size());
-  for (std::size_t i = 0; i < grids.size(); ++i)
-    errors.push_back(error_of(rows[i], scatters[i], usual_m2, limits));
+  for (std::size_t i = 0; i < grids.size(); ++i) {
+    const bool is_lost = has_lost_signal(grids[i], rows[i]);
+    std::optional<SkyError>& error = errors.emplace_back(error_of(rows[i], scatters[i], usual_m2, limits));
+    if (error) error->has_lost_signal = is_lost;
+  }
   return errors;
 }
 

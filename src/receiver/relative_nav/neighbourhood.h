@@ -58,6 +58,7 @@ struct SkyError {
   double venue_m = 0;      // of the excess paths that the devices of one venue share
   SatelliteErrors satellites{};
   double by_height = 0;  // how far the position moves for each metre by which its grid is aimed too high
+  bool has_lost_signal = false;  // in some direction, as a rider's grid has. It then shows nothing of a ride
 };
 
 // Where one device's own grid of this epoch puts it, whatever the others' say. The positions of an epoch

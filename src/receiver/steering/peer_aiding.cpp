@@ -53,7 +53,7 @@ std::optional<Vec2> find_carried_m_s(const FusionInput& input,
   std::vector<Vec2> others_m_s;
   for (const relative_nav::SkyPosition& place : places) {
     const auto relative = relative_to(input, place.device);
-    if (!relative || !place.error) continue;
+    if (!relative || !place.error || place.error->has_lost_signal) continue;
     const Vec2 unexplained_m_s = place.velocity_m_s - relative->velocity_m_s;
     if ((unexplained_m_s - input.carried_m_s).norm() > kLeastCarriedMS) others_m_s.push_back(unexplained_m_s);
   }

@@ -30,7 +30,9 @@ void read_sky(const Problem& problem, Doubts& doubts) {
   for (const Match& match : matches) {
     const SkyPlace seen{turn.transpose() * (match.target_m - shift_m),
                         kSkyOverbound * match.variance_m2 + problem.tracker.quality(match.slot).variance_m2};
-    (seen.is_elsewhere(match.source_m) ? doubts.elsewhere : doubts.confirmed).set(match.slot);
+    const bool has_lost_signal = problem.evidence.latest_sky[match.slot].value_or(SkyPlace{}).has_lost_signal;
+    doubts.elsewhere[match.slot] = seen.is_elsewhere(match.source_m);
+    doubts.confirmed[match.slot] = !doubts.elsewhere[match.slot] && !has_lost_signal;
     doubts.sky_residuals_m[match.slot] = seen.position_m - match.source_m;
   }
 }

@@ -53,6 +53,7 @@ struct SkyPlace {
   double lasting_m2 = 0;   // the part of that which a mean over epochs keeps
   double standing_m = 0;  // the deviation of echoes, which last too while the device stands; zero if it walks
   double venue_m = 0;     // as SkyError::venue_m
+  bool has_lost_signal = false;      // as SkyError::has_lost_signal
   double usual_share = 1;            // of the variance, if no satellite is wrong and the venue is as expected
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked; always east and north
   double relief = 1;  // the factor by which its variances have been narrowed, as one of a crowd

@@ -27,7 +27,7 @@ BySlot<std::optional<Vec2>> unsensed_m_s(const SkyPlaces& sky, const Survey& sur
   std::array<std::vector<double>, 2> rest_m_s;
   for (int slot = 0; slot < kSlots; ++slot) {
     const std::optional<SkyPlace>& seen = sky[slot];
-    if (!seen || !layout.places[slot].placed) continue;
+    if (!seen || seen->has_lost_signal || !layout.places[slot].placed) continue;
     const Node& node = survey.node(slot);
     const Vec2 walked_m = node.walked_m(instant) - node.walked_m(instant - kNsPerSecond);
     const Vec2& velocity_m_s = velocities_m_s[slot].emplace(to_frame * (seen->velocity_m_s - walked_m));

@@ -80,6 +80,7 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey,
                   .lasting_m2 = square(error->lasting_m) / kSkyOverbound,
                   .standing_m = stands ? kUsualEchoM : 0,
                   .venue_m = error->venue_m,
+                  .has_lost_signal = error->has_lost_signal,
                   .usual_share = 1 / widenings.back(),
                   .velocity_m_s = position.velocity_m_s};
   }
