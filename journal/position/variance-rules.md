@@ -66,6 +66,12 @@ A false lock is rare at such odds too, so the variance now grows with the shortf
 We first tried to limit the variance by the number of pilots, since few of them cannot move a position by 5.9 deviations. That gave 14. We also weighed carrying a proof over
 from the last epoch, and did not build it: one lucky epoch would then vouch for a false lock for as long as that lasts.
 
+## The station's vertical bound
+
+It is 54 m where 50 were asked: 24 m from the ranges, 2 from the ionosphere, 6 from the wrong peers and 22 from a height that the barometers may hide. The hidden height is a
+square root of a range's error, and is covered by a tangent. Moving the tangent from 2 deviations to 3 gave 1.4 m, with no false claim in 233 scenarios. We left it, because it also
+takes a sixth off a claim that the hunts bring to 0.84, and that is known to fall short in some layouts. The remaining way is to use every range across the cut, and not only the best.
+
 ## What is the envelope's price
 
 `separation_bench` now draws excess paths that wander, and feeds the memory of the residuals. These are errors over their bounds.
