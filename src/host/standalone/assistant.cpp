@@ -47,7 +47,8 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
           s.frequency_limit_ppm,
           s.link_kbit_s,
           s.live() ? s.sample_delay_s : 0,
-          s.link_range_m};
+          s.link_range_m,
+          s.tuner_limit_hz};
 }
 
 double wall_clock_unix_s() {

@@ -21,6 +21,7 @@ struct Settings {
   std::optional<double> sample_delay_s;  // the most by which live samples arrive after they were taken
   double frequency_ppm = 0;
   double frequency_limit_ppm = 2;
+  double tuner_limit_hz = hal::kMostCarrierOffsetHz;
   double link_kbit_s = 300;
   double link_range_m = 0;
   std::vector<frontend::Neighbour> peers;
@@ -44,6 +45,8 @@ inline constexpr auto kNumberSettings = std::to_array<NumberSetting>({
     {"time_limit_s", &Settings::time_limit_s, 0.001, 10, "How far off --time, or the wall clock, may be"},
     {"frequency_ppm", &Settings::frequency_ppm, -200, 200, "The oscillator's error, positive if fast"},
     {"frequency_limit_ppm", &Settings::frequency_limit_ppm, 0.001, 50, "How far off that may be"},
+    {"tuner_limit_hz", &Settings::tuner_limit_hz, 0, hal::kMostCarrierOffsetHz,
+     "How far the tuner may be off the sample clock"},
     {"link_kbit_s", &Settings::link_kbit_s, 1, 100'000, "The budget for bytes sent plus received"},
     {"link_range_m", &Settings::link_range_m, 0, 100'000, "How far off a peer can be; 0 if unknown"},
 });

@@ -43,35 +43,34 @@ const auto& quarter_phasors() {
 
 DopplerSearch DopplerSearch::for_velocity(const Reference& reference, const Sky& sky, double since_s,
                                           double to_s) {
-  return {reference, sky, since_s, to_s, true, false};
+  return {reference, sky, since_s, to_s, std::nullopt};
 }
 
 DopplerSearch DopplerSearch::for_carrier(const Reference& reference, const Sky& sky, double to_s,
-                                         bool is_long) {
-  return {reference, sky, 0, to_s, false, is_long};
+                                         double reach_hz) {
+  return {reference, sky, 0, to_s, reach_hz};
 }
 
 DopplerSearch::DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s,
-                             bool for_velocity, bool is_long)
-    : reference_(reference), since_s_(since_s), for_velocity_(for_velocity) {
+                             std::optional<double> carrier_reach_hz)
+    : reference_(reference), since_s_(since_s), for_velocity_(!carrier_reach_hz) {
   double frequencies = 0;
   for (const Satellite& satellite : sky) {
     if (satellite.id.system != gnss::System::kGps) break;
     Channel& channel = channels_.emplace_back();
     channel.hz_per_m_s = satellite.direction.head<2>() / gnss::kWavelengthM;
-    const double reach_hz =
-        for_velocity ? channel.hz_per_m_s.norm() * kMostVelocityStepMS : kMostCarrierOffsetHz;
+    const double reach_hz = carrier_reach_hz.value_or(channel.hz_per_m_s.norm() * kMostVelocityStepMS);
     channel.reach_bins = static_cast<int>(std::ceil(reach_hz / kBinHz / 2 + 0.25)) * 2;
     channel.power.setZero(hal::kTaps, 2L * channel.reach_bins);
     frequencies += 2.0 * channel.reach_bins / kBinsPerReplica;
   }
-  const double span_s = is_long ? to_s : std::min(to_s, (kMostBlocks / frequencies + 1) * gnss::kBitS);
+  const double span_s = std::min(to_s, (kMostBlocks / frequencies + 1) * gnss::kBitS);
   for (std::size_t s = 0; s < channels_.size(); ++s) {
     Channel& channel = channels_[s];
     for (const BitBlock& block : bit_blocks(sky[s], reference, (to_s - span_s) / 2, (to_s + span_s) / 2)) {
       const double moving_s =
-          for_velocity ? since_s + reference.since_middle_s(hal::time_of_sample(block.replica.first_sample))
-                       : 0;
+          for_velocity_ ? since_s + reference.since_middle_s(hal::time_of_sample(block.replica.first_sample))
+                        : 0;
       for (int bin = -channel.reach_bins; bin < channel.reach_bins; bin += kBinsPerReplica) {
         // A satellite that has been approached for so long is that much earlier.
         const double hz = (bin + kBinsPerReplica / 2.0) * kBinHz;
@@ -117,10 +116,14 @@ double DopplerSearch::Channel::sigmas(double hz, int tap) const {
   return compressed_score(static_cast<float>(blend / std::sqrt(looks * (1 - 1.7 * upper * (1 - upper)))));
 }
 
+double DopplerSearch::looks() const {
+  double sum = 0;
+  for (const Channel& channel : channels_) sum += channel.looks;
+  return sum;
+}
+
 double DopplerSearch::total_sigmas(double sum) const {
-  double looks = 0;
-  for (const Channel& channel : channels_) looks += channel.looks;
-  return looks > 0 ? gaussian_sigmas(sum / std::sqrt(static_cast<double>(channels_.size())), looks) : 0;
+  return looks() > 0 ? gaussian_sigmas(sum / std::sqrt(static_cast<double>(channels_.size())), looks()) : 0;
 }
 
 std::optional<Reference> DopplerSearch::moved_reference() const {
@@ -154,7 +157,7 @@ std::optional<Reference> DopplerSearch::moved_reference() const {
 
 std::optional<CarrierScores> DopplerSearch::carrier_scores() const {
   if (for_velocity_) return std::nullopt;
-  CarrierScores scores{reference_.carrier_offset_hz, Eigen::ArrayXd(2 * kCarrierSteps + 1)};
+  CarrierScores scores{reference_.carrier_offset_hz, Eigen::ArrayXd(2 * kCarrierSteps + 1), looks()};
   for (int step = -kCarrierSteps; step <= kCarrierSteps; ++step) {
     double sum = 0;
     for (const Channel& channel : channels_) sum += channel.sigmas(step * kCarrierStepHz, hal::kPromptTap);

@@ -5,17 +5,19 @@
 #include <optional>
 
 #include "correlation/sky.h"
+#include "hal/hardware.h"
 
 namespace canopy::device {
 
-// The largest change of velocity in the envelope, with a margin, and the largest offset of a tuner.
+// The largest change of velocity in the envelope, with a margin.
 inline constexpr double kMostVelocityStepMS = 105;
-inline constexpr double kMostCarrierOffsetHz = 1200;
+using hal::kMostCarrierOffsetHz;
 
 // How far the satellites' power stands above the noise at each offset of the carrier, in deviations.
 struct CarrierScores {
   double centre_hz = 0;
   Eigen::ArrayXd sigmas;
+  double looks = 0;  // the blocks of all satellites
 
   // The reference's new carrier offset, if one stands out.
   std::optional<double> offset_hz() const;
@@ -25,8 +27,8 @@ class DopplerSearch {
  public:
   // For a velocity that changed about `since_s` before the reference's middle.
   static DopplerSearch for_velocity(const Reference& reference, const Sky& sky, double since_s, double to_s);
-  // One that `is_long` takes the whole window, whatever that costs.
-  static DopplerSearch for_carrier(const Reference& reference, const Sky& sky, double to_s, bool is_long);
+  // A narrower search takes more of the window for the same cost.
+  static DopplerSearch for_carrier(const Reference& reference, const Sky& sky, double to_s, double reach_hz);
 
   // Correlates the blocks whose samples have arrived.
   void advance(hal::Correlator& correlator);
@@ -49,8 +51,9 @@ class DopplerSearch {
     double sigmas(double hz, int tap) const;
   };
 
-  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s, bool for_velocity,
-                bool is_long);
+  DopplerSearch(const Reference& reference, const Sky& sky, double since_s, double to_s,
+                std::optional<double> carrier_reach_hz);
+  double looks() const;
   double total_sigmas(double sum) const;
 
   Reference reference_;

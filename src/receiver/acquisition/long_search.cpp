@@ -14,12 +14,6 @@ constexpr std::size_t kMostGuesses = 24;
 constexpr double kMostPositionM = 300;
 // Among 1e6 cells, noise passes this once in 1,000 sums.
 constexpr double kFoundSigmas = 6;
-// The share of a signal's power that its nearest cell holds on average. The steps of the frequency, the bit
-// edge, the code and the place each lose a tenth to a fifth.
-constexpr double kCellShare = 0.5;
-// Noise may have lowered the signal's own cell. The census adds up ten or more limits, which averages that
-// noise, so each allows for only this much.
-constexpr double kMarginSigmas = 1;
 
 }  // namespace
 
@@ -77,8 +71,7 @@ std::optional<Reference> LongSearch::finish() {
     most_sigmas = detection.sigmas;
     if (most_sigmas > kFoundSigmas) found = corrected(sum.reference, {}, detection);
   }
-  // Each look adds C/N0 times the length of a bit to the signal's cell, in deviations of one look's noise.
-  const double limit_hz = (most_sigmas + kMarginSigmas) / (kCellShare * gnss::kBitS * std::sqrt(least_looks));
+  const double limit_hz = cn0_limit_hz(most_sigmas, least_looks);
   const bool is_complete = epochs_ + 1 >= kSumEpochs;
   // The limit of the last complete sum stands until the next one is lower or complete, or finds a signal.
   most_cn0_hz_ = is_complete ? limit_hz : std::min(most_cn0_hz_, limit_hz);

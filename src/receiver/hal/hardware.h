@@ -11,6 +11,9 @@
 
 namespace canopy::hal {
 
+// The largest offset of a tuner that the searches cover.
+inline constexpr double kMostCarrierOffsetHz = 1200;
+
 // Coarse knowledge from the phone's network, renewed about once a second. Its errors persist.
 struct Assistance {
   LocalNs at = 0;
@@ -26,6 +29,8 @@ struct Assistance {
   // must be the host's present time within its limit.
   std::optional<double> sample_delay_s = 0;
   double link_range_m = 0;  // no neighbour that is heard is further off; 0 if that is not known
+  // The most that the tuner adds to every carrier. It is 0 if the tuner runs from the samples' oscillator.
+  double tuner_limit_hz = kMostCarrierOffsetHz;
 };
 
 // A two-way exchange that this device asked for. Only the asker gets the result.

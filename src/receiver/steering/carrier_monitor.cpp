@@ -1,7 +1,10 @@
 #include "steering/carrier_monitor.h"
 
 #include <bit>
+#include <limits>
 #include <numeric>
+
+#include "acquisition/collective_detector.h"
 
 namespace canopy::device {
 namespace {
@@ -11,10 +14,11 @@ constexpr double kFaintShare = 0.2;
 constexpr double kPowerGain = 0.4;
 // A device may simply be deaf, so it searches after 1, 2, 4 and so on epochs, and then once in this many.
 constexpr unsigned kSearchEvery = 128;
-// One search finds about 14 dB-Hz. A device that may be a witness at 10 dB-Hz adds up this many in a row, so
-// that it is not taken for deaf. It does so while it shows under half of that power and of the pool's.
-constexpr int kEagerSearches = 8;
-constexpr double kHalfWitnessPower = 5 * gnss::kBitS;
+// One search finds about 14 dB-Hz. A device whose own signal has never shown adds up this many in a row,
+// which finds a witness's 10 dB-Hz or limits the signal to a third of that.
+constexpr int kEagerSearches = 30;
+// Half a witness's power. Noise does not lift the mean of the own power this far.
+constexpr double kShownPower = 5 * gnss::kBitS;
 
 // Echoes hold a walker's own Doppler off by a few hertz.
 constexpr double kScatterHz = 3;
@@ -48,26 +52,30 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
   faint_epochs_ =
       faint ? faint_epochs_ + 1 : faint_epochs_ - (own_power_ > pooled_power_ ? faint_epochs_ / 8 : 0);
   wants_search_ = faint && (std::has_single_bit(faint_epochs_ % kSearchEvery == 0 ? 1 : faint_epochs_));
-  const bool may_be_witness = own_power_ < std::min(kHalfWitnessPower, pooled_power_ / 2);
-  wants_search_ = wants_search_ || (may_be_witness && is_eager());
+  is_tuned_ = is_tuned_ || own_power_ > kShownPower;
   return faint;
 }
 
-bool CarrierMonitor::is_eager() const { return eager_searches_ < kEagerSearches; }
+bool CarrierMonitor::is_eager() const { return !is_tuned_ && eager_searches_ < kEagerSearches; }
+
+double CarrierMonitor::most_cn0_hz() const {
+  if (is_tuned_) return 0;
+  if (summed_.looks == 0) return std::numeric_limits<double>::infinity();
+  return cn0_limit_hz(summed_.sigmas.maxCoeff(), summed_.looks);
+}
 
 std::optional<double> CarrierMonitor::add_search(const CarrierScores& scores) {
   eager_searches_ = std::min(eager_searches_ + 1, kEagerSearches);
-  if (summed_searches_ == 0 || scores.centre_hz != summed_.centre_hz) {
+  if (summed_.looks == 0 || scores.centre_hz != summed_.centre_hz) {
     summed_ = scores;
-    summed_searches_ = 1;
   } else {
     // The sum keeps a variance of one.
-    summed_.sigmas =
-        (std::sqrt(summed_searches_) * summed_.sigmas + scores.sigmas) / std::sqrt(summed_searches_ + 1);
-    ++summed_searches_;
+    summed_.sigmas = (std::sqrt(summed_.looks) * summed_.sigmas + std::sqrt(scores.looks) * scores.sigmas) /
+                     std::sqrt(summed_.looks + scores.looks);
+    summed_.looks += scores.looks;
   }
   const std::optional<double> offset_hz = scores.offset_hz() ? scores.offset_hz() : summed_.offset_hz();
-  if (offset_hz) summed_searches_ = 0;
+  if (offset_hz) summed_.looks = 0;
   return offset_hz;
 }
 

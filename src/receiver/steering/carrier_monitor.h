@@ -17,8 +17,10 @@ class CarrierMonitor {
   bool compare(const Grid* own, std::span<const NamedGrid* const> grids);
   // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   bool wants_search() const { return wants_search_; }
-  // Whether it has yet to search for long enough to find the signal of a witness.
+  // Whether the own signal has never shown, and more searches would find a fainter one.
   bool is_eager() const;
+  // The most C/N0 that an offset of the tuner may be hiding, in Hz.
+  double most_cn0_hz() const;
   // Takes in such a search. Gives the carrier offset that it shows, alone or added to the earlier ones.
   std::optional<double> add_search(const CarrierScores& scores);
 
@@ -30,7 +32,7 @@ class CarrierMonitor {
   unsigned faint_epochs_ = 0;
   bool wants_search_ = false;
   CarrierScores summed_;
-  int summed_searches_ = 0;
+  bool is_tuned_ = false;  // the own signal has shown
   int eager_searches_ = 0;
   double last_error_hz_ = 0;  // if it stood out
 };

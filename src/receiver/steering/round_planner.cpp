@@ -61,16 +61,17 @@ bool RoundPlanner::is_quick(const Tracker& tracker, const SearchHints& hints, do
 
 SearchPlan RoundPlanner::deep_guesses(const Tracker& tracker, const SearchHints& hints, bool has_long_search,
                                       double limit_hz) {
-  if (hints.place && !tracker.proven() && rounds_ > kNarrowRounds) {
+  const double tuner_hz = std::min(tracker.assistance().tuner_limit_hz, kMostCarrierOffsetHz);
+  if (tuner_hz > 0 && hints.place && !tracker.proven() && rounds_ > kNarrowRounds) {
     // Peers show that the signal is there, so by now the tuner is as likely a cause as a fade.
     SearchPlan plan = has_long_search ? SearchPlan{} : planner_.deep(limit_hz, 2 * kUnaidedGuesses / 3);
-    std::ranges::copy(planner_.deep(limit_hz + kMostCarrierOffsetHz, kUnaidedGuesses).guesses,
+    std::ranges::copy(planner_.deep(limit_hz + tuner_hz, kUnaidedGuesses).guesses,
                       std::back_inserter(plan.guesses));
     return plan;
   }
   const bool is_wide = rounds_ > kNarrowRounds && random_() % kDoubtOneIn == 0;
-  const bool is_eager = hints.place || (hints.is_unaided && rounds_ < kQuickEvery);
-  return planner_.deep(limit_hz + (is_wide ? kMostCarrierOffsetHz : 0),
+  const bool is_eager = (hints.place && !has_long_search) || (hints.is_unaided && rounds_ < kQuickEvery);
+  return planner_.deep(limit_hz + (is_wide ? tuner_hz : 0),
                        is_eager ? kUnaidedGuesses : Shortlist::kMostLists);
 }
 

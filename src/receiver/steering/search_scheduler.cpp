@@ -40,6 +40,15 @@ constexpr int patience_epochs(Aid aid) {
   return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
 }
 
+// A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
+// rate.
+constexpr double kPeersRateHz = 250;
+
+double tuner_reach_hz(const Tracker& tracker) {
+  const double offset_hz = tracker.reference() ? std::abs(tracker.reference()->carrier_offset_hz) : 0;
+  return std::min(tracker.assistance().tuner_limit_hz + offset_hz + kPeersRateHz, kMostCarrierOffsetHz);
+}
+
 }  // namespace
 
 void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker,
@@ -59,8 +68,9 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   warm_ = is_second_look_ || !has_gps ? Warm::kNone : choose_warm_search(tracker);
   const bool is_busy = warm_ != Warm::kNone;
   // The peers that it follows may be wrong, so this search does not take the place of the cold one.
-  if (follows_signal_ && has_gps && !is_busy && carrier_.is_eager()) warm_ = Warm::kCarrier;
-  is_summed_ = warm_ == Warm::kCarrier && carrier_.is_eager() && (follows_signal_ || tracker.knows_time());
+  is_summed_ = has_gps && tracker.assistance().tuner_limit_hz > 0 && follows_signal_ && carrier_.is_eager() &&
+               warm_ != Warm::kVelocity;
+  if (is_summed_) warm_ = Warm::kCarrier;
   if (resting_ || is_busy || context.to_s == 0 || lost_epochs_ < patience_epochs(aid)) return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
   if (context.systems == gnss::SystemSet{}) return;
@@ -81,10 +91,11 @@ SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker
     const unsigned one_in = lost_epochs_ <= kEagerEpochs ? 2 : kVelocityOneIn;
     return (phase_ + static_cast<unsigned>(lost_epochs_)) % one_in == 0 ? Warm::kVelocity : Warm::kNone;
   }
-  if (std::exchange(is_unconfirmed_, false) && !tracker.proven() && carrier_.wants_search())
+  const bool has_tuner = tracker.assistance().tuner_limit_hz > 0;
+  if (std::exchange(is_unconfirmed_, false) && has_tuner && !tracker.proven() && carrier_.wants_search())
     return Warm::kCarrier;
   // Peers give their clock, but not the offset of this device's tuner.
-  if (!tracker.proven() && tracker.is_following() && tracker.quiet_epochs() == 1 &&
+  if (has_tuner && !tracker.proven() && tracker.is_following() && tracker.quiet_epochs() == 1 &&
       phase_ % 2 == aids_tried_++ % 2)
     return Warm::kCarrier;
   return resting_ && (std::exchange(may_be_sidelobe_, false) || carrier_.wants_search()) ? Warm::kCarrier
@@ -112,10 +123,11 @@ void SearchScheduler::begin_long_search(const SearchContext& context, const Trac
 }
 
 double SearchScheduler::signal_limit(const Tracker& tracker) const {
-  if (tracker.proven()) return 0;
-  if (!lacks_clocks_) return follows_signal_ && carrier_.is_eager() ? 1 : 0;
+  const double tuner_hz = tracker.assistance().tuner_limit_hz;
+  double most_hz = lacks_clocks_ && !tracker.proven() ? long_search_.most_cn0_hz() : 0;
+  if (tuner_hz > 0) most_hz = std::max(most_hz, carrier_.most_cn0_hz());
   static const double witness_hz = std::pow(10, integrity::kEnvelope.witness_cn0_dbhz / 10);
-  return std::min(long_search_.most_cn0_hz() / witness_hz, 1.0);
+  return std::min(most_hz / witness_hz, 1.0);
 }
 
 void SearchScheduler::begin_without_gps(const SearchContext& context, const Tracker& tracker,
@@ -139,7 +151,9 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
       aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;
   if (reach_ms > 0 && !awaits_peers_time && (tracker.quiet_epochs() == 0 || !tracker.proven()))
     pilot_search_.emplace(reference, sky, reach_ms, to_s);
-  if (warm_ == Warm::kCarrier) doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s, is_summed_);
+  if (warm_ == Warm::kCarrier)
+    doppler_search_ = DopplerSearch::for_carrier(reference, sky, to_s,
+                                                 is_summed_ ? tuner_reach_hz(tracker) : kMostCarrierOffsetHz);
   if (warm_ == Warm::kVelocity) {
     // The change came when the signal was lost, unless a tunnel hid it.
     const double lost_s = lost_epochs_ + 0.5;
@@ -196,10 +210,6 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   const RangingState ranging = input.neighbourhood.ranging_state();
   hints_.is_unaided = has_listened && ranging == RangingState::kDistances;
   lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
-  follows_signal_ =
-      tracker.is_following() && std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
-        return !named->provisional && has_clear_find(named->grid);
-      });
   hints_.place = find_place(input, inbox.all_grids(), epoch);
   cooperative_.begin(tracker.assisted(epoch));
   if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
@@ -243,6 +253,15 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   return winner ? std::optional(with_tuner_offset(*winner, tracker)) : std::nullopt;
 }
 
+// Until a peer knows the time, the edges of its blocks may be far from those of the bits.
+void SearchScheduler::note_peers(const Tracker& tracker, const Inbox& inbox) {
+  follows_signal_ = carrier_.is_eager() && tracker.reference() && !lacks_clocks_ &&
+                    (tracker.is_following() || resting_ || is_unconfirmed_) &&
+                    std::ranges::any_of(inbox.all_grids(), [](const NamedGrid* named) {
+                      return !named->provisional && has_clear_find(named->grid);
+                    });
+}
+
 void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGrid* const> grids) {
   carrier_.compare(&own, grids);
   is_unconfirmed_ = true;
@@ -274,7 +293,6 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
   resting_ = used >= kLeastSatellites && !lost_satellites_;
   second_looks_ = 0;
-  follows_signal_ = false;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   if (resting_) {
     planner_.restart();

@@ -49,6 +49,8 @@ class SearchScheduler {
   // the device has found the signal, or has the clocks with which to follow its peers and to pool its search.
   double signal_limit(const Tracker& tracker) const;
 
+  // At the end of every epoch.
+  void note_peers(const Tracker& tracker, const Inbox& inbox);
   // After an epoch without signal: where this device's searches, or else everyone's shortlists, say to look.
   std::optional<Reference> conclude(const Tracker& tracker, Epoch epoch, const FusionInput& input,
                                     const Inbox& inbox);

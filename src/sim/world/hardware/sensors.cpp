@@ -151,6 +151,8 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   assistance.frequency_ppm = assisted_frequency_ppm(world, device, time_s);
   assistance.frequency_limit_ppm = limits.frequency_ppm;
   assistance.link_kbit_s = world.link_settings(device.id(), device.id(), time_s).kbit_s;
+  const Interval& tuner_hz = world.scenario().clock.carrier_offset_hz;
+  assistance.tuner_limit_hz = std::max(-tuner_hz.low, tuner_hz.high);
   assistance.link_range_m = told_range_m(world.scenario());
   return assistance;
 }
