@@ -4,6 +4,7 @@
 #include <array>
 
 #include "frontend/neighbour.h"
+#include "hal/hardware.h"
 #include "recording/description.h"
 
 namespace canopy::standalone {
