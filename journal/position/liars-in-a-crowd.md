@@ -75,7 +75,7 @@ false counts from 290 to 10. In the first two epochs the grids hold only noise, 
 every fade and tunnel would then cost its neighbours 3 s of wide bounds, for grids that move no fix.
 
 We also weighed leaving out every grid that has lost its signal, with the count of wrong peers unchanged. We measured each grid's power at the joint peaks in the failing epochs of
-`ride_hides_a_repeaters_start`. Of the 17 wrong peers of one device, eleven held a fifth of their usual power or less, but six held the antenna's signal, some at over 100 deviations. So that
+`ride_hides_a_repeaters_start`. Of the 17 wrong peers of one device, eleven held about a quarter of their usual power or less, but six held the antenna's signal, one at over 100 deviations. So that
 run would pass, but only because six is under eight. Nothing limits how many faint riders keep a few satellites in their cells, and the claim would be false again in a larger crowd. The
 change would also harm two things. The pool dates a ride by the power that it has lost, and without those grids it would show no loss. And after a fade of 10 dB a sound grid looks the same
 for some seconds, while it still holds most of what a fix needs. We left the case open.
