@@ -18,6 +18,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Steps of the oscillator that the device does not see](signal/clock-steps.md)
 - [Peaks that are not the signal](signal/false-peaks.md)
 - [Recovery after a fault](signal/recovery.md)
+- [Finding the signal sooner, and finding it again](signal/sooner.md)
 - [Positions from 12 ms snapshots](signal/snapshots.md)
 - [Snapshots with three systems](signal/snapshots-three-systems.md)
 - [Our RINEX reader and orbits, or RTKLIB's](signal/rtklib.md)
@@ -46,6 +47,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [One repeater over many: open until excluded](position/repeaters.md)
 - [One latch for the own signal](position/own-signal-latch.md)
 - [What a sample of the neighbours can prove](position/the-draw.md)
+- [What a neighbour must show to be no witness](position/excluding-witnesses.md)
 - [Where the signal's part of the bound had slack](position/ladder-and-slack.md)
 - [Confidence that follows the venue](position/calibration.md)
 - [One set of wrong peers, and what else narrows the geometry's term](position/one-wrong-set.md)
