@@ -58,6 +58,16 @@ Small groups with short ranging, half of which ride at 30 to 100 m/s, gave one f
 and gave the place at which it was aimed. Its overbound was 116 m, but ties use the usual noise, which assumes that every slice has its power, and was 9 m. At a tie's far end the
 noise was not counted at all. A grid that has lost half of its information in some direction now ties nothing.
 
+The next 400 such scenarios, and one of another hunt, gave three more. Two of them broke a bound.
+
+| Case | Cause | Change |
+|---|---|---|
+| 308 m against a bound of 190 | A rider had stopped 290 m from where its grid was aimed. The grid showed 103 m of that, and its overbound of 35 m let that pass for agreement. | Agreement is judged by the usual noise |
+| `ride`, 203.1 m against 203.0 | A faint rider's grid was noise, and lay where it was aimed. | The own position ties only if the own window dates a ride |
+| 143 m against a bound of 140 | The reference followed the ride at 98 m/s, and the layout did not. The error at the signal and the error of the travel were two reaches, of which the larger counted. | They add up |
+
+The first two fail at 0d1949f too. The third came with following the own carriers, since a window could not before date a ride that the fix did not know of.
+
 ## Cost
 
 The first version took 5% of a simulated run. The search now takes the newest ranges first, stops at the length that the own signal

@@ -22,6 +22,7 @@ struct OwnReach {
   bool is_dated = false;
   double within_m = integrity::kUnbounded;  // of a ride that began in the window
   double from_s = 0;                        // the window's start, in the epoch
+  double apart_m = 0;                       // between the fix's travel and the way of the window's reference
 };
 
 using integrity::Region;

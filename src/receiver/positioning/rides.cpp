@@ -92,7 +92,7 @@ OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, con
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
   return {std::max(window.reach_m, older_reach_m(older_m_s, window.velocity_m_s)) + apart_m,
-          older_m_s <= kDatingSpeedMS, window.reach_m + apart_m, window.from_s};
+          older_m_s <= kDatingSpeedMS, window.reach_m + apart_m, window.from_s, apart_m};
 }
 
 // A grid that lost samples is taken to have lost its last ones, which dates a ride earliest.
@@ -114,10 +114,12 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
 
 // The own window dates any ride of this device, unless it never shows the signal: the ride may then be older.
 // The pool's power shows a ride of all, and the ranges one of some. Only the ranges show one that the peers
-// made, or that had ended before the signal.
+// made, or that had ended before the signal. A window that finds its signal at another velocity than the
+// fix takes shows a ride that goes on, and that adds to whatever the ride had done before the signal.
 double ride_reach_m(const OwnReach& own, double by_power_m, const Geometry& geometry) {
   const double by_peers_m = std::max(by_power_m, geometry.ride_m);
-  return std::max(own.is_dated ? std::min(own.reach_m, by_peers_m) : by_peers_m, geometry.peers_ride_m);
+  if (!own.is_dated) return std::max(by_peers_m, geometry.peers_ride_m);
+  return std::max(std::min(own.reach_m, by_peers_m), geometry.peers_ride_m + own.apart_m);
 }
 
 double signal_to_fix_s(const Sum& sum) {

@@ -30,11 +30,17 @@ void read_sky(const Problem& problem, Doubts& doubts) {
   for (const Match& match : matches) {
     const SkyPlace seen{turn.transpose() * (match.target_m - shift_m),
                         kSkyOverbound * match.variance_m2 + problem.tracker.quality(match.slot).variance_m2};
-    const bool has_lost_signal = problem.evidence.latest_sky[match.slot].value_or(SkyPlace{}).has_lost_signal;
+    // A grid that is aimed far from its signal finds a side peak, and shows only a part of the way. Its
+    // slices then disagree, which widens its overbound, so only its usual noise may explain a residual.
+    const SkyPlace latest = problem.evidence.latest_sky[match.slot].value_or(SkyPlace{});
+    SkyPlace usual = seen;
+    usual.variance_m2 -= kSkyOverbound * (1 - latest.usual_share) * match.variance_m2;
     doubts.elsewhere[match.slot] = seen.is_elsewhere(match.source_m);
-    doubts.confirmed[match.slot] = !doubts.elsewhere[match.slot] && !has_lost_signal;
+    doubts.confirmed[match.slot] = !usual.is_elsewhere(match.source_m) && !latest.has_lost_signal;
     doubts.sky_residuals_m[match.slot] = seen.position_m - match.source_m;
   }
+  // The own window is the stricter test of whether the own grid holds its signal.
+  if (problem.faults.older_ride_before_s) doubts.confirmed.reset(kSelf);
 }
 
 }  // namespace

@@ -10,8 +10,8 @@ struct Doubts {
   SlotSet unsettled;    // their places may have followed a ride that they took no part in
   double excess_m = 0;  // few blocked paths are longer than the layout by more
 
-  SlotSet confirmed;             // their sky positions agree with their places
-  SlotSet elsewhere;             // theirs do not
+  SlotSet confirmed;             // their grids hold their signal, and clearly agree with their places
+  SlotSet elsewhere;             // their sky positions contradict their places
   BySlot<Vec2> sky_residuals_m;  // of those devices, in the frame
 };
 

@@ -142,7 +142,6 @@ void Ties::follow() {
 // out, since it hides a ride for only half of the peers.
 Ties::Partings Ties::with_sky_m() const {
   Partings partings_m = partings_m_;
-  // A grid that is aimed far from its signal finds a side peak, and shows only a part of the way.
   if (!doubts_.confirmed[kSelf] || std::cmp_greater(doubts_.elsewhere.count(), problem_.faults.peers))
     return partings_m;
   const auto moved_m = [&](int slot) { return along(doubts_.sky_residuals_m[slot]); };
