@@ -63,7 +63,10 @@ layout that lags an abrupt start as fitting. We left it.
 ## False alarms of a misfit
 
 When the newest ranges fit much worse than the older ones, the layout is taken to be wrong, and all older ranges are dropped. In `short-ranging`, with no fault, that happened in 52 of 655 epochs. A device with five
-partners ranges each about three times a second, so one pair whose excess had changed counted as many misfits. With each pair counted once it happens in 1 of 615. Links of 40 m still give 6 in 994.
+partners ranges each about three times a second, so one pair whose excess had changed counted as many misfits. With each pair counted once it happens in 1 of 615. Denser layouts still gave 2 to 8 in a thousand.
+
+The test's statistic had a median of 0.7 to 1.0 there, where it should be 0. The newest ranges are later than their devices' last reports, so their steps are extrapolated. With 0.7 m² for that, the median is
+within 0.3 of zero, and four scenarios gave no false alarm in 3,555 epochs, from 17.
 
 ## Every pair blocked
 

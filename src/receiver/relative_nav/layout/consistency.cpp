@@ -14,6 +14,9 @@ constexpr double kMostShortShare = 0.015;
 // The newest ranges stand out from those before this time by this many deviations once in days.
 constexpr double kOldBeforeS = -1.4;
 constexpr double kMisfitSigmas = 4.5;
+// The newest ranges can be later than the last report of their devices. A walker who has stopped or turned
+// since is off by 1.4 m/s for about 0.6 s, which has this square.
+constexpr double kUnreportedStepM2 = 0.7;
 // Losses have about this mean and variance where all is well, and are capped so that one pair cannot decide.
 constexpr double kUsualLoss = 0.55;
 constexpr double kPriorRanges = 10;
@@ -72,7 +75,7 @@ bool has_new_misfit(const RangeGraph& graph, const Layout& layout, const SlotSet
   for (const Range& range : graph.ranges()) {
     if (!layout.holds(range) || range.touches(excused)) continue;
     RangeResidual misfit = layout.misfit(range);
-    misfit.variance_m2 = range.noise_m2 + layout.spread_m2;
+    misfit.variance_m2 = range.noise_m2 + layout.spread_m2 + (range.dt_s > kNewS ? kUnreportedStepM2 : 0);
     const double loss = std::min(misfit.loss(), kMostLoss);
     if (range.dt_s > kNewS) new_pairs[range.pair].add(loss);
     if (range.dt_s < kOldBeforeS) old.add(loss);
