@@ -104,9 +104,9 @@ class Rest {
     if (Term{0, fitted_m2}.level_m() > kSmallLevelM / 2)
       region.shorten_light_tails(problem.graph(), adjustment_, response);
     if (layout_.places[kSelf].biased) {
-      const Adjustment::Bias bias = adjustment_.bias(kSelf);
-      region.exclude_negative_bias(layout_.places[kSelf].bias_m + bias.step_m, bias.variance_m2,
-                                   adjustment_.bias_covariance_m2(response, kSelf), response);
+      const Adjustment::Unknown bias = adjustment_.bias(response, kSelf);
+      region.exclude_negative_bias(layout_.places[kSelf].bias_m + bias.step, bias.variance, bias.with_lever,
+                                   response);
     }
     const double shared_m2 = venue_variance_m2(problem, adjustment_, response, hypothesis_.sky) +
                              step_variance_m2(problem.graph(), layout_, adjustment_, response);
@@ -146,8 +146,9 @@ double Separation::least_variance_m2(const Problem& problem, Turned turned) cons
 }
 
 double Separation::move_if_level_m(const Problem& problem) const {
-  return std::max(relative_nav::move_if_level_m(problem, hypothesis_),
-                  move_beyond_wider_gaps_m(problem, hypothesis_));
+  return std::max({relative_nav::move_if_level_m(problem, hypothesis_),
+                   move_beyond_wider_gaps_m(problem, hypothesis_),
+                   move_beyond_tangent_m(hypothesis_, whole_.level(whole_.respond(problem.lever)))});
 }
 
 // A wrong peer has no weight in the lever, so its own place does not matter. The suspects usually keep their

@@ -89,8 +89,7 @@ void allow_other_level(const Problem& problem, Hypothesis& hypothesis) {
     most_m = weight * gap_m;
   }
   for (const int slot : slots) hypothesis.other_level[slot] = bottleneck_m[slot] >= gap_m;
-  // To first order, a square of twice the gap's takes the whole distance away.
-  hypothesis.level_sigma_m2 = 2 * square(gap_m) / kSigmas;
+  hypothesis.level_gap_m = gap_m;
 }
 
 // A steep range hardly shows its flat part, so a linear step from there falls short of the level place.
@@ -109,6 +108,15 @@ double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis) {
   for (int slot = 1; slot < kSlots; ++slot)
     weight -= hypothesis.other_level[slot] ? problem.lever.coefficients[slot] : 0;
   return weight * (range_m - std::sqrt(std::max(square(range_m) - height_m2, 0.0)));
+}
+
+// A squared height q takes r - sqrt(r^2 - q) from the flat part of a range r. The solution follows the
+// tangent q / 2r, which is only half of that for a steep range.
+double move_beyond_tangent_m(const Hypothesis& hypothesis, const Adjustment::Unknown& level) {
+  const double gap_m = hypothesis.level_gap_m;
+  const double most_m2 = std::max(0.0, level.step + kSigmas * std::sqrt(level.variance));
+  const double taken_m = gap_m - std::sqrt(std::max(0.0, square(gap_m) - most_m2));
+  return level.with_lever.norm() / level.variance * std::max(0.0, 2 * gap_m * taken_m - most_m2);
 }
 
 // The solution frees one gap only. The whole length of another may be height, unless a sky position limits

@@ -11,6 +11,10 @@ void allow_other_level(const Problem& problem, Hypothesis& hypothesis);
 // How far the lever moves if the height that barometers show across that gap is false.
 double move_if_level_m(const Problem& problem, const Hypothesis& hypothesis);
 
+// How much further than the linear solution says the lever moves, if that gap hides as much height as `level`
+// allows.
+double move_beyond_tangent_m(const Hypothesis& hypothesis, const Adjustment::Unknown& level);
+
 // How far the lever moves if the few peers beyond a much wider gap are on a level of their own.
 double move_beyond_wider_gaps_m(const Problem& problem, const Hypothesis& hypothesis);
 

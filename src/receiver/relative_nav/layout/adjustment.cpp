@@ -139,7 +139,9 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
   pull_to_zero(columns_.excess, layout.excess_m, kExcessM);
   if (layout.doubts_heights) pull_to_zero(columns_.heights, layout.height_share - 1, kHeightShareSigma);
   if (hypothesis != nullptr) {
-    pull_to_zero(columns_.level, 0, std::max(hypothesis->level_sigma_m2, 1.0));
+    // Since r^2 = d^2 + h^2, an error in h^2 shifts d by that error over 2d. With this prior, kSigmas
+    // deviations shift d by the whole gap.
+    pull_to_zero(columns_.level, 0, std::max(2 * square(hypothesis->level_gap_m) / kSigmas, 1.0));
     for (const int axis : {0, 1, 2})
       pull_to_zero(columns_.sky + axis, 0, axis < 2 ? kAnyMoveM : kAnyRotationRad);
   }
@@ -254,6 +256,11 @@ Vec2 Adjustment::gain(const Response& response, const RangeGraph& graph, std::si
     sum += term.value * response.columns.row(term.column);
   }
   return rows_[range].weight * sum;
+}
+
+Adjustment::Unknown Adjustment::unknown(const Response& response, int column) const {
+  const Eigen::VectorXd covariances = normals_.solve(Eigen::VectorXd::Unit(columns_.excess + 1, column));
+  return {covariances.dot(normals_.right()), covariances[column], response.columns.row(column)};
 }
 
 Vec2 Adjustment::bias_covariance_m2(const Response& response, int slot) const {

@@ -16,10 +16,10 @@ struct Hypothesis {
 
   SlotSet outside;  // the devices whose ranges could hide a bias of more than a blocked path
 
-  // Wrong barometers may hide or feign a difference in height between these devices and the rest. This is the
-  // deviation of its square.
+  // Wrong barometers may hide or feign a difference in height between these devices and the rest. It is no
+  // larger than the gap, which is the shortest range between them.
   SlotSet other_level;
-  double level_sigma_m2 = 0;
+  double level_gap_m = 0;
 
   // Two biases may or may not add up on one range, which leaves it wrong by up to the smaller.
   bool leaves_out(const Range& range, const Layout& layout) const {
@@ -69,16 +69,16 @@ class Adjustment {
   // Of that lever with a device's bias. Zero if it has none.
   Vec2 bias_covariance_m2(const Response& response, int slot) const;
 
-  // What the step does to the bias of a device that has one.
-  struct Bias {
-    double step_m;
-    double variance_m2;
+  // What the step does to one unknown, and its covariance with a lever.
+  struct Unknown {
+    double step;
+    double variance;
+    Vec2 with_lever;
   };
-  Bias bias(int slot) const {
-    const Eigen::VectorXd response =
-        normals_.solve(Eigen::VectorXd::Unit(columns_.excess + 1, columns_.bias[slot]));
-    return {response.dot(normals_.right()), response[columns_.bias[slot]]};
-  }
+  // Of a device that has a bias.
+  Unknown bias(const Response& response, int slot) const { return unknown(response, columns_.bias[slot]); }
+  // The squared height between the two levels of a hypothesis.
+  Unknown level(const Response& response) const { return unknown(response, columns_.level); }
 
   // The variance of each range as it was weighed.
   double variance_m2(std::size_t range) const { return 1 / rows_[range].weight; }
@@ -115,6 +115,7 @@ class Adjustment {
   using Terms = std::array<Term, 15>;
 
   static Columns assign_columns(const Layout& layout, bool for_bound);
+  Unknown unknown(const Response& response, int column) const;
   int terms_of(const Range& range, const Row& row, Terms& terms) const;
   void add_terms(std::span<const Term> terms, double residual_m, double weight);
   void add_plain_range(const Range& range, const Row& row);

@@ -186,14 +186,24 @@ PlaceSearch::Choice PlaceSearch::choose(Move move) const {
     if (!minimum.raised_m && minimum.loss() < best->loss()) best = &minimum;
   }
   if (move == Move::kNever || minima_.front().loss() < best->loss() + kClearLoss) best = minima_.data();
+  const auto needs_fault = [&](const Candidate& minimum) {
+    return minimum.raised_m || (minimum.place.biased && !best->place.biased);
+  };
+  double faultless_loss = best->envelope_loss;
+  for (const Candidate& minimum : minima_) {
+    if (!needs_fault(minimum)) faultless_loss = std::min(faultless_loss, minimum.envelope_loss);
+  }
   Minima others;
   for (const Candidate& minimum : minima_) {
     const double apart_m = (minimum.place.position_m - best->place.position_m).norm();
     if (apart_m < kOtherMinimumM) continue;
     const double ranges_loss = minimum.envelope_loss - best->envelope_loss;
-    const bool needs_fault = minimum.raised_m || (minimum.place.biased && !best->place.biased);
-    (needs_fault ? others.biased_by_ranges : others.by_ranges).include(apart_m, ranges_loss);
-    (needs_fault ? others.biased_with_sky : others.with_sky)
+    // A bias that the ranges call for is more than a hypothesis. The layout has then bent to suit the wrong
+    // place, which an analysis about that place does not show.
+    const bool is_called_for = !minimum.raised_m && minimum.envelope_loss < faultless_loss - kFaultLoss;
+    const bool is_supposed = needs_fault(minimum) && !is_called_for;
+    (is_supposed ? others.biased_by_ranges : others.by_ranges).include(apart_m, ranges_loss);
+    (is_supposed ? others.biased_with_sky : others.with_sky)
         .include(apart_m, ranges_loss + sky_evidence(minimum, *best));
   }
   return {best->place, others};

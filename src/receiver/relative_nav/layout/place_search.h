@@ -19,7 +19,7 @@ inline constexpr double kSamePlaceM = 4;
 struct Minima {
   Ambiguity with_sky;  // if its own sky place is right
   Ambiguity by_ranges;
-  // The same for those that need a bias where it has none, or a wrong barometer.
+  // The same for those that need a wrong barometer, or a bias that the ranges do not call for.
   Ambiguity biased_with_sky;
   Ambiguity biased_by_ranges;
 
