@@ -94,3 +94,9 @@ would give back 7 m, and built that as the Schur complement of a squared height 
 
 It would give about 2 m of the bound, for a solve at each gap. The places take up most of what the longer ranges show, so the deviation of the squared height only falls from 141 to 70 m², and the height goes with its
 root. The estimates also lay 1.5 deviations below zero, because the loss rejects more of a short range's excess, so the margin of two is needed. A third of the offset is the floors' own 5 m, whose sign no range shows.
+
+## A height of the whole gap
+
+An aimed search later found a lever at 1.01 of its claim: a faint room 40 m above a compact group, laid level with it. Nine devices are too few for the solid layout to be decisive. The prior on the free height was doubled so that
+its tangent reaches the whole gap, but the ranges and the sky narrowed that prior, and the tangent then fell short again. The shortfall of the tangent at the solution's own limit is now an offset. It added 3 m there, and
+0.1 m to the mean term of three ordinary scenarios. The case holds at 0.94, so it stays thin.
