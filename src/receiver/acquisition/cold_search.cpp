@@ -7,7 +7,7 @@ namespace canopy::device {
 namespace {
 
 // For each satellite: in a whole quick round, and in one of its guesses.
-constexpr double kQuickBlocks = 160;
+constexpr double kQuickBlocks = 170;
 constexpr double kMostQuickBlocks = 20;
 
 // A round tries about 1e5 cells nearby and 1e10 to 1e11 far away. Noise passes the first once in 1,000

@@ -27,6 +27,13 @@ constexpr std::size_t kUnaidedGuesses = 9;
 constexpr int kNarrowRounds = 8;
 constexpr unsigned kDoubtOneIn = 4;
 
+// A wide quick round also covers a ride that the assistance does not show.
+constexpr double kRideHz = kMostVelocityStepMS / gnss::kWavelengthM;
+
+double tuner_hz(const Tracker& tracker) {
+  return std::min(tracker.assistance().tuner_limit_hz, kMostCarrierOffsetHz);
+}
+
 // Moves the assistance's reference to where peers without clocks put this device.
 void move_to(const Reference& place, Reference& centre) {
   const Reference there = place.for_epoch(place.epoch + std::llround(place.since_middle_s(centre.middle)));
@@ -61,17 +68,16 @@ bool RoundPlanner::is_quick(const Tracker& tracker, const SearchHints& hints, do
 
 SearchPlan RoundPlanner::deep_guesses(const Tracker& tracker, const SearchHints& hints, bool has_long_search,
                                       double limit_hz) {
-  const double tuner_hz = std::min(tracker.assistance().tuner_limit_hz, kMostCarrierOffsetHz);
-  if (tuner_hz > 0 && hints.place && !tracker.proven() && rounds_ > kNarrowRounds) {
+  if (tuner_hz(tracker) > 0 && hints.place && !tracker.proven() && rounds_ > kNarrowRounds) {
     // Peers show that the signal is there, so by now the tuner is as likely a cause as a fade.
     SearchPlan plan = has_long_search ? SearchPlan{} : planner_.deep(limit_hz, 2 * kUnaidedGuesses / 3);
-    std::ranges::copy(planner_.deep(limit_hz + tuner_hz, kUnaidedGuesses).guesses,
+    std::ranges::copy(planner_.deep(limit_hz + tuner_hz(tracker), kUnaidedGuesses).guesses,
                       std::back_inserter(plan.guesses));
     return plan;
   }
   const bool is_wide = rounds_ > kNarrowRounds && random_() % kDoubtOneIn == 0;
   const bool is_eager = (hints.place && !has_long_search) || (hints.is_unaided && rounds_ < kQuickEvery);
-  return planner_.deep(limit_hz + (is_wide ? tuner_hz : 0),
+  return planner_.deep(limit_hz + (is_wide ? tuner_hz(tracker) : 0),
                        is_eager ? kUnaidedGuesses : Shortlist::kMostLists);
 }
 
@@ -93,7 +99,7 @@ RoundPlan RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHi
     centre.velocity_m_s += tracker.assisted_ride_m_s();
   }
   RoundPlan plan{rounded(centre),
-                 quick ? planner_.quick(limit_hz + (rounds_ > 0 ? kMostCarrierOffsetHz : 0))
+                 quick ? planner_.quick(limit_hz + (rounds_ > 0 ? std::max(tuner_hz(tracker), kRideHz) : 0))
                        : deep_guesses(tracker, hints, has_long_search, limit_hz),
                  next_limits(assistance)};
   plan.limits.eager = hints.place && !quick && !tracker.proven();

@@ -119,8 +119,11 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   own_ = {grid.reference.epoch};
   TimeVote& vote = own_.vote;
   if (range() && !is_known()) vote.status = TimeStatus::kDoubted;
-  if (is_known() && by_signal_)
-    vote.status = belief_.has_open_step() ? TimeStatus::kDoubted : TimeStatus::kConfirmed;
+  // Peers take a confirmed time to be as good as a subframe makes it. A clock that has been moved since may
+  // still be near enough for this device's own fixes.
+  const bool is_sharp = !belief_.has_open_step() &&
+                        range().value_or(TimeRange{}).limit_s() <= kSubframeDoubtS + kPeersPilotDoubtS;
+  if (is_known() && by_signal_) vote.status = is_sharp ? TimeStatus::kConfirmed : TimeStatus::kDoubted;
   for (const gnss::System system : gnss::kSystems) {
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
