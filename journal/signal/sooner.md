@@ -29,10 +29,12 @@ margin and a steadier test of the tuner's drift (fe2246e).
 A device noticed the loss in one epoch, searched for its velocity in the next, and found its time again in a third, because the search leaves 1.5 m/s and the pilots need less. The assistance's place
 shows the new velocity within two renewals. A device that has lost most of its satellites now rides on with it (3c11bb4).
 
-| 24 devices | Search alone | With the assistance |
+| Case | Search alone | With the assistance |
 |---|---|---|
-| Seconds without a good fix at a start to 25 m/s, and at the stop | 4 and 3 to 4 | 2 to 3, and 2 |
-| Eight devices: available in the 2 to 6 s after a tunnel in which a ride began | 72% | Over 95% |
+| 24 devices: seconds without a good fix at a start to 25 m/s, and at the stop | 4 and 3 to 4 | 2 to 3, and 2 |
+| Eight devices and a ride that starts in a tunnel: fixes in 38 s, over eight seeds | 185 | 194 |
+
+After a tunnel the signal is back in the first epoch, but the pilots take one to three more to confirm the time.
 
 Real assistance may be a fixed position. It is therefore followed only if it agreed with the signal's velocity when the signal was last held.
 
@@ -47,6 +49,9 @@ One part of that width was the timing's. With GPS alone a solution allowed for 1
 |---|---|---|
 | Sky 1008, nine satellites | 45.6% | 61.4% |
 | Sky 1004, nine satellites | 89.2% | 92.3% |
+
+The narrower limit exposed a fault that the 12 ms had hidden from the claim of the time. A peer whose clock had moved by a whole bit, within its own allowance of 50 ms, still voted its time confirmed,
+and others adopted it to within 15 ms. A vote is now confirmed only while the voter's own range is that narrow.
 
 ## What did not help
 

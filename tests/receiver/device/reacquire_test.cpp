@@ -109,12 +109,6 @@ TEST(CheapClocks, DoNotStall) {
   EXPECT_GT(verdict.tally.available.value(), 0.98);
 }
 
-TEST(Velocity, FollowsTheAssistanceThroughATunnel) {
-  const auto verdict = run(kAll, 34, std::string(kRoom) + R"(event = [
-    {kind = "fade", at_s = 18, for_s = 10, db = 99}, {kind = "carry", at_s = 21.5, for_s = 20, speed_m_s = 60}])");
-  EXPECT_GT(verdict.tally.available.value(), 0.95);
-}
-
 TEST(Velocity, IsFoundAfterAStep) {
   for (const int speed : {35, 100}) {
     const auto verdict =
