@@ -10,6 +10,11 @@ namespace {
 // A rotation costs whole seconds, so it starts only where a round serves less than this share of the peers
 // that are needed.
 constexpr double kRotateBelowShare = 0.88;
+// More peers without signal narrow no bound. A rotation also looks like loss to the census, which could then
+// never rule out witnesses among them. So it starts only if the first share of the peers has signal, and ends
+// below the second.
+constexpr double kSignalShareToStart = 0.4;
+constexpr double kSignalShareToEnd = 0.25;
 // A round may serve this many more peers than it has time for, before it leaves any out.
 constexpr double kOverrunPeers = 2;
 // With at least this share of the seconds, a peer never goes three in a row without a message. The census
@@ -30,6 +35,10 @@ void SharedChannel::update(const hal::LinkOffer& offer, std::size_t neighbours, 
   served_ = served;
 }
 
+void SharedChannel::note_signal_share(double share) {
+  peers_have_signal_ = share >= (peers_have_signal_ ? kSignalShareToEnd : kSignalShareToStart);
+}
+
 // Every neighbour may send once before each of this device's datagrams.
 double SharedChannel::turn_s(int bytes) const {
   return static_cast<double>(neighbours_ + 1) * offer_.air_s(bytes);
@@ -44,14 +53,14 @@ std::size_t SharedChannel::most_peers() const {
   const double places = round_places();
   const std::size_t fifth = neighbours_ / kNeighboursPerWrong;
   const auto needed = static_cast<double>(fifth + needs_.sound_peers);
-  const bool is_short = needs_.sound_peers > 0 && places < kRotateBelowShare * needed;
+  const bool is_short = may_rotate() && places < kRotateBelowShare * needed;
   return static_cast<std::size_t>(is_short ? std::min(needed, places / kLeastShare) : places);
 }
 
 // Of the peers, in one round.
 double SharedChannel::share() const {
   const auto served = static_cast<double>(served_);
-  if (offer_.air_mbit_s == 0 || needs_.sound_peers == 0 || served <= round_places() + kOverrunPeers) return 1;
+  if (offer_.air_mbit_s == 0 || !may_rotate() || served <= round_places() + kOverrunPeers) return 1;
   return std::max(round_places() / served, kLeastShare);
 }
 

@@ -27,6 +27,8 @@ class SharedChannel {
   void set_needs(const Needs& needs) { needs_ = needs; }
   // Call whenever one of these may have changed.
   void update(const hal::LinkOffer& offer, std::size_t neighbours, int message_bytes, std::size_t served);
+  // The share of the peers that say that they have signal.
+  void note_signal_share(double share);
 
   // The time for which a datagram holds up the next, or 0 if the channel is not shared.
   double turn_s(int bytes) const;
@@ -44,10 +46,12 @@ class SharedChannel {
   bool is_idle(LocalNs now) const;
 
  private:
+  bool may_rotate() const { return needs_.sound_peers > 0 && peers_have_signal_; }
   double round_places() const;
   double share() const;
 
   Needs needs_;
+  bool peers_have_signal_ = false;
   hal::LinkOffer offer_;
   std::size_t neighbours_ = 0;
   int message_bytes_ = 0;

@@ -35,6 +35,10 @@ bool Unicast::plan(LocalNs now) {
   const auto update_channel = [&] {
     channel_.update(end_.offer, end_.roster.listed().size(), demand_, served());
   };
+  if (const std::span<Contact* const> peers = end_.roster.chosen(); !peers.empty()) {
+    const auto with_signal = std::ranges::count_if(peers, &Contact::has_signal);
+    channel_.note_signal_share(static_cast<double>(with_signal) / static_cast<double>(peers.size()));
+  }
   update_channel();
   const std::size_t guests = end_.roster.guests().size();
   end_.roster.choose(now, {.bytes_s = allowance_.bytes_s,

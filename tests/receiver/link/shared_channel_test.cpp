@@ -47,5 +47,15 @@ TEST_F(CrowdedChannel, InALargeCrowdEachDeviceHearsEnoughPeersInAboutHalfOfItsSe
   EXPECT_LE(grids / (76 * 10), 17);
 }
 
+TEST_F(CrowdedChannel, ACrowdWithoutSignalTakesNoTurns) {
+  const std::vector<Node*> nodes = cluster.add(76);
+  for (Node* node : nodes) node->has_signal = node->id <= 2;
+  cluster.run(15.2);
+  for (int second = 0; second < 5; ++second) {
+    cluster.run(1);
+    EXPECT_GE(fewest(), 10) << second;
+  }
+}
+
 }  // namespace
 }  // namespace canopy::link::testing
