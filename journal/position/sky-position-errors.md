@@ -65,6 +65,9 @@ A search then found that term false by 1.25, between two devices under the worst
 see. One of those was a reflection and two lay about a side peak off, so leaving out two was not enough. We first suspected its time, which was right. Leaving out a third satellite would cost every position, so
 the aim's height is held against the barometers instead. Three of the worst cases that remained in the first table had heights over 150 m off too.
 
+In 900 cold starts aimed at that fault, eight more positions passed 6 deviations and one lever was false. Most were young locks, 130 to 200 m off under late echoes, whose levels had adapted to the wrong aim.
+No test of a single grid told them from sound ones. So an unconfirmed lock is widened by the distance of a side peak, and a position carries the lever only after four steady epochs.
+
 ## A turn that the search missed
 
 Seventeen liars in an annex were moved by 160 m, which passed for a turn of 55° and broke bounds by 1.07. The sums for the true set of liars show that turn, but the search never tried it. It

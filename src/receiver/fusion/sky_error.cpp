@@ -227,9 +227,13 @@ std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, dou
   // The sender may stand in a harsher venue than most. A few residuals can be small by chance, so the
   // envelope's worst scatter gives way to them only as their number grows.
   const double worst_m2 = square(limits.echo_scatter_m);
+  // Scatter that is plainly beyond a typical building's is known only within Student's factor.
+  const double plain_m2 = own.value_m2 - kLastingSigmas * own.sigma_m2;
+  const double doubt_m2 = worst_m2 * std::exp(-own.freedom / 2) +
+                          std::max(plain_m2 - kTypicalScatterM2, 0.0) *
+                              (relative_nav::student_factor(std::max(own.freedom, 1.0)) - 1);
   const auto scatter_m2 = [&](double own_m2) {
-    return std::clamp(std::max(own_m2, usual_m2) + worst_m2 * std::exp(-own.freedom / 2), kLeastScatterM2,
-                      worst_m2);
+    return std::clamp(std::max(own_m2, usual_m2) + doubt_m2, kLeastScatterM2, worst_m2);
   };
   const Solution whole = solve(rows, scatter_m2(own.value_m2));
   SatelliteErrors satellites;
@@ -249,8 +253,8 @@ std::optional<SkyError> error_of(std::vector<Row>& rows, const Scatter& own, dou
       return std::nullopt;
   }
   const Vec2 by_height_m = rest.covariance.block<2, 1>(0, 2) / kHeightSigmaM;
-  const Mat2 lasting_m2 = scatter_m2(own.value_m2 - kLastingSigmas * own.sigma_m2) * dilution_of(rows, rest) +
-                          by_height_m * by_height_m.transpose();
+  const Mat2 lasting_m2 =
+      scatter_m2(plain_m2) * dilution_of(rows, rest) + by_height_m * by_height_m.transpose();
   const double by_noise_m2 = square(kLastingSigmas) * (rest.horizontal_m2() - whole.horizontal_m2()).trace();
   const double lasting_apart_m = std::sqrt(std::max(rest.state.head<2>().squaredNorm() - by_noise_m2, 0.0));
   const double lasting_m = std::sqrt(relative_nav::major_variance(lasting_m2)) + lasting_apart_m / kSigmas;

@@ -245,7 +245,8 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     reference.advance_clock(fit.state.z() / kLightSpeed);
     const Vec3 aim_m = origin.offset_to(reference);
     positions.push_back({fit.named->id.device, fit.state.head<2>() + aim_m.head<2>(), factor * fit.sigma_m(),
-                         reference.middle, errors[i], reference.velocity_m_s, aim_m.z()});
+                         reference.middle, errors[i], reference.velocity_m_s, aim_m.z(),
+                         fit.named->grid.lock_state == LockState::kConfirmed});
   }
   return positions;
 }

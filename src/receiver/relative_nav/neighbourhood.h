@@ -74,7 +74,8 @@ struct SkyPosition {
   // None if the grid's satellites cannot vouch for the position. The geometry then takes only its clock.
   std::optional<SkyError> error = std::nullopt;
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked, and found its signal
-  double up_m = 0;  // the height at which the grid looked, from an origin that is the same for all
+  double up_m = 0;           // the height at which the grid looked, from an origin that is the same for all
+  bool is_confirmed = true;  // its sender had the signal in the epoch before, and not only a find
 };
 
 struct Share {

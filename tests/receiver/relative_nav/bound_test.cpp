@@ -38,13 +38,13 @@ TEST(Bound, IsNarrowEnoughForSmallGroupsAndShortRadios) {
 TEST(Bound, SkyPositionsLimitASmallGroupWhosePairsAreAllBlocked) {
   const std::string scenario = "duration_s = 30\n[ranging]\nblocked = 1\nblocked_excess_m = 15\n" +
                                venue(5, "radius_m = 50\nchurn_per_min = 0");
-  const Outcomes outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 7});
+  Outcomes outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 7});
+  EXPECT_LT(worst_ratio(outcomes), 1);
+  // A position must first keep its place for some epochs.
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 5; });
   EXPECT_LT(of_fixes(
                 outcomes, [](const Outcome& o) { return o.bound_m - o.horizontal_m(); }, 0.8),
             50);
-  EXPECT_LT(of_fixes(
-                outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
-            1);
 }
 
 // With a worst set each for the lever and the rotation, the crowd paid for the room's distance and for its

@@ -53,6 +53,8 @@ TEST_F(SkyMeansTest, StartsAgainAfterAJump) {
   settle();
   const SkyPlace place = step({0, 60});
   EXPECT_NEAR(place.position_m.y(), 60, 1e-6);
+  EXPECT_EQ(place.steady_epochs, 1);
+  EXPECT_EQ(step({0, 60}).steady_epochs, 2);
   EXPECT_DOUBLE_EQ(place.variance_m2, 100);
 }
 

@@ -6,13 +6,17 @@ namespace {
 // A slice shows a peak up to about half a chip, this far, from where it is aimed. A position with a wider
 // level may only repeat that aim, so it cannot carry a bound by itself.
 constexpr double kMostLevelM = 146;
+// Under late echoes, a device that is aimed 200 m off takes some epochs to pull in, and its slices seem to
+// fit all the way. Its position moves meanwhile, so one that has kept its place for this long is past that.
+constexpr int kLeastSteadyEpochs = 4;
 constexpr int kDirections = 8;
 
 // A crowd's misfit to the layout says nothing here, so each position has the error that its grid states.
 double overbound_m2(const SkyPlace& place) { return kSkyOverbound * place.relief * place.variance_m2; }
 
 bool is_sharp(const std::optional<SkyPlace>& place) {
-  return place && Term{0, overbound_m2(*place)}.level_m() < kMostLevelM;
+  return place && place->steady_epochs >= kLeastSteadyEpochs &&
+         Term{0, overbound_m2(*place)}.level_m() < kMostLevelM;
 }
 
 }  // namespace

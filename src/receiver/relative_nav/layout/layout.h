@@ -56,7 +56,8 @@ struct SkyPlace {
   bool has_lost_signal = false;      // as SkyError::has_lost_signal
   double usual_share = 1;            // of the variance, if no satellite is wrong and the venue is as expected
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked; always east and north
-  double relief = 1;  // the factor by which its variances have been narrowed, as one of a crowd
+  double relief = 1;      // the factor by which its variances have been narrowed, as one of a crowd
+  int steady_epochs = 1;  // in a row, in which its sender had a confirmed lock at this place
 
   double chi2(const Vec2& at_m) const { return (at_m - position_m).squaredNorm() / variance_m2; }
   // By four deviations, which noise does once in 3,000.

@@ -38,6 +38,7 @@ void SkyMeans::Mean::add(const SkyPlace& place) {
   noise_m2 = square(1 - share) * noise_m2 + square(share) * new_m2;
   lasting.add(place, share);
   age_s *= 1 - share;
+  steady_epochs = place.steady_epochs > 0 ? steady_epochs + 1 : 0;
 }
 
 SkyPlaces SkyMeans::update(const SkyPlaces& latest, const Survey& survey, const Layout& layout,
@@ -70,6 +71,7 @@ SkyPlaces SkyMeans::update(const SkyPlaces& latest, const Survey& survey, const 
     mean.add(*seen);
     seen->position_m = mean.position_m;
     seen->variance_m2 = mean.variance_m2();
+    seen->steady_epochs = mean.steady_epochs;
   }
   return sky;
 }

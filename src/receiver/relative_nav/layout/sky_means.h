@@ -31,6 +31,7 @@ class SkyMeans {
     double weight = 0;
     double noise_m2 = 0;
     LastingError lasting{};
+    int steady_epochs = 0;
     double age_s = 0;  // of its positions, on average
 
     double variance_m2() const;

@@ -16,6 +16,8 @@ constexpr double kLeastM2 = 4;
 constexpr double kUsualEchoM = 4.6;
 // In an epoch at this speed, a device moves by more than a carrier's wavelength.
 constexpr double kWalkingMS = 0.3;
+// A device that has only just found the signal may have its pilots on their side peaks, which lie so far off.
+constexpr double kSidePeakM = 190;
 // Under a whole sky, the worst two satellites and the worst echoes widen a variance by up to this factor.
 constexpr double kMostUsualWidening = 3;
 // Fewer can be fitted by a rotation and a shift whatever they are.
@@ -29,6 +31,13 @@ double relief_of(std::vector<double> widenings) {
   const double student = student_factor(2 * static_cast<double>(widenings.size()) - 3);
   const double usual = std::min(median(widenings), kMostUsualWidening);
   return std::max(1.0, usual / std::max(1.0, student / kSkyOverbound));
+}
+
+// So that its level also holds an error of this size, which lasts.
+void widen(SkyPlace& place, double moved_m) {
+  const double added_m2 = square(std::sqrt(place.variance_m2) + moved_m / kSigmas) - place.variance_m2;
+  place.variance_m2 += added_m2;
+  place.lasting_m2 += added_m2;
 }
 
 // The height at which a grid is aimed, over that of its sender's barometer.
@@ -50,9 +59,7 @@ void widen_for_aims(std::span<const Aim> aims, SkyPlaces& sky) {
     std::optional<SkyPlace>& place = sky[aim.slot];
     if (!place) continue;
     const double moved_m = aim.by_height * std::max(aim.above_m - lower_m, upper_m - aim.above_m);
-    const double added_m2 = square(std::sqrt(place->variance_m2) + moved_m / kSigmas) - place->variance_m2;
-    place->variance_m2 += added_m2;
-    place->lasting_m2 += added_m2;
+    widen(*place, moved_m);
   }
 }
 
@@ -82,7 +89,8 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey,
                   .venue_m = error->venue_m,
                   .has_lost_signal = error->has_lost_signal,
                   .usual_share = 1 / widenings.back(),
-                  .velocity_m_s = position.velocity_m_s};
+                  .velocity_m_s = position.velocity_m_s,
+                  .steady_epochs = position.is_confirmed ? 1 : 0};
   }
   if (widenings.empty()) return sky;
   const double relief = relief_of(std::move(widenings));
@@ -92,6 +100,7 @@ SkyPlaces by_slot(std::span<const SkyPosition> positions, const Survey& survey,
     place->variance_m2 = variances_m2.emplace_back(place->variance_m2 / relief + kLeastM2);
     place->lasting_m2 = std::max(place->lasting_m2 / relief - square(kUsualEchoM), 0.0) + kLeastM2;
     place->relief = relief;
+    if (place->steady_epochs == 0) widen(*place, kSidePeakM);
     place->usual_share = std::min(place->usual_share * relief, 1.0);
   }
   widen_for_aims(aims, sky);
