@@ -65,6 +65,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Half again as many peers, by smaller messages](system/smaller-messages.md)
 - [An epoch in parts, against one grid for each epoch](system/epoch-in-parts.md)
 - [Old datagrams, claimed ranks and crash loops](system/replays-and-restarts.md)
+- [A crowded channel: enough peers in some seconds](system/a-crowded-channel.md)
 - [A key for each device](system/device-keys.md)
 - [The durable log](system/log.md)
 - [Getting samples into the daemon](system/front-end.md)

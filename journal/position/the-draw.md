@@ -62,6 +62,28 @@ lot would rarely draw so many.
 
 We wanted the gain on thin links too, and the trap `near_forgers` passed. But at 150 kbit/s the same trap made the geometry's claim
 false in two of seven seeds, by up to 1.11 times, where the lot's worst was 0.38. The count was true. The geometry keeps forged
-*reports* in its solution, and a lot had been hiding that. So peers are chosen by distance only where ranging is short. There the far
-peers cannot be ranged anyway, and forgers in a corridor reached 0.38 of the claim by distance and 0.46 by lot. A geometry that
-leaves forged reports out would win the other four points.
+*reports* in its solution, and a lot had been hiding that. So at first peers were chosen by distance only where ranging is short. There the far
+peers cannot be ranged anyway, and forgers in a corridor reached 0.38 of the claim by distance and 0.46 by lot.
+
+### Half near, half by lot
+
+Once the geometry's bound allowed for forged reports, we expected those four points on `two-decks-slow-mesh`. Choosing all peers by distance gave only 1.5.
+A unicast link needs both ends, and the saloon's 54 devices filled their places with each other. The quay then heard its own 20 and five more, on half of its budget.
+Two seeds of correlator signal:
+
+| Places for the nearest | The quay hears | Of its own | The quay is good | The scenario |
+|---|---|---|---|---|
+| None | 44 | 14 | 57% | 85.8% |
+| All | 25 | 20 | 61% | 87.3% |
+| 70% | 41 | 20 | 98% | 99.0% |
+| Half | 44 | 20 | 99% | 99.4% |
+
+The half that goes by lot is what makes the crowd take the small group. It needs no claimed rank, which we had dropped because a forger gains by it.
+
+The choice is not free, even where the top rung of the ladder is already the whole fifth. A lot's lower rungs are smaller, and a choice by distance loses them.
+With half of the places near, `thin-link` fell from 97.5 to 96.1%, and `terminal-on-wifi` from 80.9 to 75.9% over four seeds. Those links have 13 and 17 places beside
+the fifth. With 24 or more, five other scenarios moved by −1 to +3 points, so the limit is 22. Where ranging is short the nearest still get every place: half of them left
+`corridor` at 23.5% against 43.6.
+
+A present peer had two advantages, 6 ranks and a quarter of its distance. A far peer could therefore keep out a near neighbour for good, and the test of a room of 18 had been cut
+to 12 to hide that. Among the near only the second advantage remains.

@@ -75,3 +75,19 @@ left a place empty for 5 s, because the old grant was still reserved. One sky of
 
 Holding loses where there are few other neighbours, since they could have been used and would not need swapping out. A hold of
 15 s also left long partitions half empty. Faster swaps mattered more when 90 devices joined 30: good fixes went from 64% to 86%.
+
+### Recovery from a mass restart
+
+With near peers first and the narrower geometry, half of `two-decks-slow-mesh` recovers from a partition in 1 to 2 s, and from a restart in 5 s in four seeds of six. The others took 6 and 9 s.
+The restarted devices need 2 s to get grids and 2 s more for their layouts. Meanwhile their greetings cost each survivor about 16 kB, which its account takes back by dropping a quarter of its messages for 4 s.
+Dropping a message also drew an early renewal, which dropped more. A tight link renews after 2.2 s, for 2 points. These gained a point or less, and were left out:
+
+- no grant in a probe to a silent neighbour;
+- a usual demand in a process's first 4 s, so that it greets fewer neighbours;
+- never evicting a peer with signal for one without;
+- counting unasked bytes once, and not 1.5 times.
+
+### A newcomer on a starved link
+
+At 9.61 kbit/s a search found one newcomer over its budget. Every one of its 15 neighbours had a free place and probed it, after it had spent its account. Spreading the probes would have
+to take longer than the budget's 5 s to help. A new process charges its account in advance for one greeting from each neighbour. The case was rare, at none of 16 other seeds, so this rests on the arithmetic and not on a measured rate.

@@ -62,3 +62,9 @@ forgeries of noise took a forger to 157 kbit/s of 150. Its radio therefore repor
 
 The least rate that a multicast states had shrunk with the usual grid, to 240 bytes. The first strong grid after a tunnel then did not fit, and was lost
 for a second. The least rate is that of the longest grid, 292 bytes. A usual message takes 281, so this costs a full multicast link 3% of its peers.
+
+## Why a thin link stays at a third more peers
+
+`thin-link` uses 23.7 peers, against 17.8, and half again as many would take 24 bytes out of each message. Grids that are coarser by one and two steps gave 4 and 5.5% more peers on a link of 80 kbit/s, and 1.5 points.
+The rest is in fields that seldom change: the satellites, the session, the second and the high bits of the reference, about 25 bytes in all. Leaving those out needs state at both ends, and an auditor could not open a
+datagram by itself. The scenario is 98% good as it is, so we left that.
