@@ -66,9 +66,24 @@ A false lock is rare at such odds too, so the variance now grows with the shortf
 We first tried to limit the variance by the number of pilots, since few of them cannot move a position by 5.9 deviations. That gave 14. We also weighed carrying a proof over
 from the last epoch, and did not build it: one lucky epoch would then vouch for a false lock for as long as that lasts.
 
+## Where that left the targets
+
+These are whole runs on skies that no trial had used, from 2001 on.
+
+| Scenario | Skies | Good fixes | Median bounds |
+|---|---|---|---|
+| `station`, 75 s | 8 | 99.96% | 24 and 60 m |
+| `five-riders` | 16 | 98.3% | 50 m |
+| `third-of-sky` | 16 | 83.4% | 49 m |
+| `terminal-on-wifi` | 4 | 94.9% | 42 and 47 m in its two halls |
+| `abyss`, 100 s | 8 | 80.4%, and 40% under the worst sky | 66 m |
+
+Much of the gain of `five-riders` and `terminal-on-wifi` is the geometry's. `third-of-sky` misses 85%. Three of those skies leave 13 to 15 satellites, and start with levels of
+114 to 208 m. Two wrong satellites and an unknown variance leave them too few residuals, and no narrowing of a few percent reaches them.
+
 ## The station's vertical bound
 
-It is 54 m where 50 were asked: 24 m from the ranges, 2 from the ionosphere, 6 from the wrong peers and 22 from a height that the barometers may hide. The hidden height is a
+It is 54 m on the skies of the trials, where 50 were asked: 24 m from the ranges, 2 from the ionosphere, 6 from the wrong peers and 22 from a height that the barometers may hide. The hidden height is a
 square root of a range's error, and is covered by a tangent. Moving the tangent from 2 deviations to 3 gave 1.4 m, with no false claim in 233 scenarios. We left it, because it also
 takes a sixth off a claim that the hunts bring to 0.84, and that is known to fall short in some layouts. The remaining way is to use every range across the cut, and not only the best.
 
