@@ -8,6 +8,8 @@ namespace {
 // Student's region and the limit's divide the risk. This is the first one's share. It gains more from it,
 // since its quantile grows faster.
 constexpr double kStudentRiskShare = 0.75;
+// Covers the terms that the first-order cost of the likelihood-ratio region leaves out.
+constexpr double kHigherOrderCost = 0.25;
 // With fewer degrees of freedom, residuals say nothing of a variance.
 constexpr double kLeastFreedom = 1;
 // The true variance of noise is at least this share of the stated one.
@@ -24,7 +26,7 @@ constexpr double kMostChanceGrowth = 1.5;
 // The likelihood-ratio region is left this many times as often as a region of the same size that knows the
 // variance.
 double likelihood_cost(double freedom, double risk) {
-  return 1 + Quantiles::of_gaussian(risk).plane / std::sqrt(4 * kPi * freedom);
+  return 1 + kHigherOrderCost + Quantiles::of_gaussian(risk).plane / std::sqrt(4 * kPi * freedom);
 }
 
 // The rule that gives a typical venue the smallest region. The choice must not look at the residuals

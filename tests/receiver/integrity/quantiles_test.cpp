@@ -10,7 +10,7 @@ using Kind = VarianceRule::Kind;
 // The chance that a Gaussian error with this share of the envelope's variance leaves its region, by
 // integration over the residuals' chi-square and over the error's direction.
 double chance_of_leaving(Kind kind, int freedom, double true_share, double roundness) {
-  constexpr int kAngles = 45;
+  constexpr int kAngles = 90;
   constexpr double kLogStep = 0.02;
   const VarianceRule rule(kind, freedom, kLastingRisk);
   double chance = 0;
@@ -33,8 +33,8 @@ using EveryRule = testing::TestWithParam<Kind>;
 TEST_P(EveryRule, KeepsTheRiskInEveryVenueOfTheEnvelope) {
   for (const int freedom : {2, 4, 8, 19, 60}) {
     for (const double true_share : {0.02, 0.3, 0.7, 1.0}) {
-      for (const double roundness : {0.0, 0.5, 1.0}) {
-        EXPECT_LT(chance_of_leaving(GetParam(), freedom, true_share, roundness), 1.05 * kLastingRisk)
+      for (const double roundness : {0.0, 0.5, 0.8, 1.0}) {
+        EXPECT_LT(chance_of_leaving(GetParam(), freedom, true_share, roundness), 1.02 * kLastingRisk)
             << freedom << " " << true_share << " " << roundness;
       }
     }
