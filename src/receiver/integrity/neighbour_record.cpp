@@ -1,6 +1,7 @@
 #include "integrity/neighbour_record.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace canopy::integrity {
 namespace {
@@ -8,11 +9,15 @@ namespace {
 constexpr double kMemoryGrids = 8;
 // Noise does not move a grid's power, or the mean of several, by this many deviations.
 constexpr double kSureSigmas = 4;
+// A message may have been sent this much earlier than its least transit says.
+constexpr double kTransitSlackS = 0.5;
 
 }  // namespace
 
 void NeighbourRecord::hear(const link::Received& received) {
   silent_epochs_ = 0;
+  // A neighbour that restarts begins its search afresh.
+  if (std::exchange(session_, received.session) != received.session) heard_epochs_ = 0;
   withholds_grid_ = received.message.withholds_grid;
   signal_limit_ = received.message.signal_limit;
   Arrivals& now = arrivals_.front();
@@ -77,8 +82,8 @@ NeighbourRecord::Link NeighbourRecord::link() const {
   for (std::size_t age = 0; age < arrivals_.size(); ++age) {
     const Arrivals& arrivals = arrivals_[age];
     if (!arrivals.is_dated || arrivals.late == 0) continue;
-    // The message may have been sent up to a second before its least transit says.
-    if (static_cast<double>(age) + arrivals.least_transit_s + 1 <= kEnvelope.witness_s) return Link::kLate;
+    if (static_cast<double>(age) + arrivals.least_transit_s + kTransitSlackS <= kEnvelope.witness_s)
+      return Link::kLate;
     proven += arrivals.late;
   }
   return proven > count(&Arrivals::timely) ? Link::kLate : Link::kDoubtful;

@@ -70,6 +70,7 @@ class NeighbourRecord {
 
   std::optional<int> silent_epochs_;
   std::array<Arrivals, kEnvelope.later_inquiry_s> arrivals_{};  // the present epoch first
+  std::uint32_t session_ = 0;
   int heard_epochs_ = 0;
   bool was_late_ = false;
   bool is_tested_ = false;

@@ -167,10 +167,11 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   if (!opened->message || !is_new || !is_usable(*contact, *opened, now.local)) return std::nullopt;
   contact->message_at = now.local;
   ++end_.counters.accepted;
-  // A unicast is stamped with its second alone, and any datagram may have waited since the last poll.
-  const double least_transit_s = age_s(header, now) - (header.cast == Cast::kUnicast ? 1 : 0) - waited_s -
+  // Any datagram may have waited since the last poll.
+  const double least_transit_s = age_s(header, now) -
+                                 (header.cast == Cast::kUnicast ? opened->message->sent_by : 0) - waited_s -
                                  kKnownTimeS - kHiddenStepShare * doubt_s(now);
-  return Received{header.from, std::move(*opened->message), least_transit_s};
+  return Received{header.from, std::move(*opened->message), least_transit_s, header.session};
 }
 
 std::size_t Admission::strangers(LocalNs now) const {

@@ -29,6 +29,12 @@ constexpr double kDrawnPerPlace = 1.05;
 
 static_assert(PeerLink::kMaxPeers < hal::kMaxGroups);
 
+// A unicast is stamped with its second alone, and the census needs its delay more closely than that.
+std::vector<Bytes> variants_of(Message message, const LinkTime& now) {
+  message.sent_by = now.gps.fraction;
+  return encode_variants(std::move(message), stamp(now));
+}
+
 }  // namespace
 
 struct PeerLink::State {
@@ -224,7 +230,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
 
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
-  const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
+  const std::vector<Bytes> bodies = variants_of(message, now);
   state.multicast.publish(bodies, now);
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
   if (message.grid) state.grid_bytes = message.grid->payload.size();
@@ -239,7 +245,7 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
 
 void PeerLink::publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;
-  state_->unicast.publish_to(encode_variants(message, stamp(now)), message.grid->epoch, now, peers);
+  state_->unicast.publish_to(variants_of(message, now), message.grid->epoch, now, peers);
   state_->end.network.flush();
 }
 
@@ -248,7 +254,7 @@ void PeerLink::set_needs(const SharedChannel::Needs& needs) { state_->unicast.ch
 
 void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalNs until) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;
-  state_->unicast.publish_until(encode_variants(message, stamp(now)), message.grid->epoch, now, until);
+  state_->unicast.publish_until(variants_of(message, now), message.grid->epoch, now, until);
   state_->end.network.flush();
 }
 

@@ -28,7 +28,11 @@ constexpr unsigned kFirstPart = 2;
 // It goes on with how far the grid's epoch lies before the datagram's second, or with kOtherEpoch.
 constexpr unsigned kLagBits = 2;
 constexpr unsigned kOtherEpoch = 3;
-constexpr double kSignalLimitSteps = 255;
+// One more byte holds the two limits, unless they are the usual ones.
+constexpr unsigned kSignalLimitBits = 5;
+constexpr double kSignalLimitSteps = (1U << kSignalLimitBits) - 1;
+constexpr double kSentBySteps = 1U << (8 - kSignalLimitBits);
+constexpr double kUsuallySentAfter = 0.75;
 
 // The shares of ranging that a datagram can state: every step up to 16, and then a fifth more each time.
 constexpr std::array<int, 1U << kRangingBits> kRangingShares = {
@@ -77,7 +81,7 @@ std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
   const auto part = static_cast<unsigned>(head.get(kPartBits));
   const auto lag = static_cast<unsigned>(head.get(kLagBits));
   const bool has_votes = head.get_flag();
-  const bool has_signal_limit = head.get_flag();
+  const bool has_limits = head.get_flag();
   ByteReader in(head.rest());
   Message message;
   message.withholds_grid = part == kWithheld;
@@ -86,7 +90,11 @@ std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
     message.grid = SharedGrid{epoch, static_cast<char>('a' + part - kFirstPart), get_field(in)};
   }
   if (has_votes) message.votes = get_field(in);
-  if (has_signal_limit) message.signal_limit = in.get<std::uint8_t>() / kSignalLimitSteps;
+  if (has_limits) {
+    const unsigned limits = in.get<std::uint8_t>();
+    message.signal_limit = (limits % (1U << kSignalLimitBits)) / kSignalLimitSteps;
+    message.sent_by = ((limits >> kSignalLimitBits) + 1) / kSentBySteps;
+  }
   if (!in.ok() || in.remaining() > kMaxFieldBytes) return std::nullopt;
   message.report = copy_of(in.get_bytes(in.remaining()));
   return message;
@@ -157,13 +165,19 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   head.put(part, kPartBits);
   head.put(lag, kLagBits);
   head.put_flag(!message.votes.empty());
-  head.put_flag(message.signal_limit > 0);
+  const bool has_limits = message.signal_limit > 0 || message.sent_by <= kUsuallySentAfter;
+  head.put_flag(has_limits);
   ByteWriter out(body);
   if (lag == kOtherEpoch) out.put(epoch);
   if (message.grid) put_field(out, message.grid->payload);
   if (!message.votes.empty()) put_field(out, message.votes);
-  if (message.signal_limit > 0)
-    out.put(saturate<std::uint8_t>(std::ceil(message.signal_limit * kSignalLimitSteps)));
+  if (has_limits) {
+    const auto signal =
+        static_cast<unsigned>(std::ceil(std::clamp(message.signal_limit, 0.0, 1.0) * kSignalLimitSteps));
+    const auto sent =
+        static_cast<unsigned>(std::clamp(std::ceil(message.sent_by * kSentBySteps), 1.0, kSentBySteps)) - 1;
+    out.put(static_cast<std::uint8_t>(sent << kSignalLimitBits | signal));
+  }
   out.put_bytes(message.report);
   return body;
 }

@@ -247,9 +247,11 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   }
   second_looks_ = 0;
   if (pilot_find_) return pilot_find_;
-  // A trial under way is not broken off for a weaker hint.
-  const std::optional<Reference> winner =
-      tracker.reference() && !tracker.proven() ? std::nullopt : cooperative_.winner();
+  // A trial under way is not broken off for a weaker hint. Peers that have shown nothing twice may be too far
+  // away to place this device, and it would follow them for as long as they have a signal.
+  const bool is_on_trial =
+      tracker.reference() && !tracker.proven() && !(tracker.is_following() && tracker.quiet_epochs() > 1);
+  const std::optional<Reference> winner = is_on_trial ? std::nullopt : cooperative_.winner();
   return winner ? std::optional(with_tuner_offset(*winner, tracker)) : std::nullopt;
 }
 
