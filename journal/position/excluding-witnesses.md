@@ -40,7 +40,7 @@ anything only if half the square of that passes the logarithm of its cells, whic
 are independent, so they cannot pool. The pilots would add 16 satellites, and multiply the cells by the 41 milliseconds of their secondary codes.
 
 The contract then asks for the solo bound among deaf neighbours, and for a true bound among faint ones that look the same. We fail closed. `open/large_deaf_crowd_without_clocks.toml` is the price.
-In its twin the neighbours have 7 dB-Hz and the room is under a liar. There the solo bound is broken 1.86 times, and the pooled one holds.
+In `liars/faint_crowd_without_clocks.toml` the neighbours have 7 dB-Hz, the loss is 60% and the room is under a liar. There the solo bound is broken 1.86 times, and the pooled one holds.
 
 ## Wrong guesses, each found by a harder scenario
 
@@ -49,6 +49,8 @@ In its twin the neighbours have 7 dB-Hz and the room is under a liar. There the 
 | A witness shows most of its power | Ten at 10 dB-Hz with half a sky counted 3.5, and 32 at 5.1 dB-Hz counted 4.5: 28 and 4 false claims | A neighbour that shows a quarter may be a whole witness. Eight such are still over three witnesses, so nothing owed is lost (ec104a2) |
 | A named grid proves that its stamp is right | With assistance good to 2 s, messages that were timed before the time was found made 23 witnesses late | Both clocks must have known the time in that epoch (4ea0bf8) |
 | One timely message shows a quick link | With delays of 50 to 2,370 ms, 5 of 23 were timely by chance, and their later lateness raised the latch | Up to three in a row (f7ee488) |
+| A unicast's second is stamp enough | On slow links peers send early in their second. At 750 to 1,300 ms, all 14 then seemed timely | An early message says in which eighth it left |
+| A neighbour's 17 s count from when it was first heard | 14 faint ones restarted at 12 s, and were deaf at 20 s | A restart begins them again |
 | The loss changes slowly | 3 s after a step to 60% its mean was 7% | The larger of a long and a short mean (f7ee488) |
 | Neighbours follow whoever has a signal | They gave up a finder after 4 s, and it had no fix to keep them because it was waiting for them | A clear find is never distrusted (f7ee488) |
 

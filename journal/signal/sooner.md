@@ -53,6 +53,10 @@ One part of that width was the timing's. With GPS alone a solution allowed for 1
 The narrower limit exposed a fault that the 12 ms had hidden from the claim of the time. A peer whose clock had moved by a whole bit, within its own allowance of 50 ms, still voted its time confirmed,
 and others adopted it to within 15 ms. A vote is now confirmed only while the voter's own range is that narrow.
 
+It also exposed a false lock. At 37 Hz off the carrier, a change of bit in the middle of a block adds power, so the edge points half a bit away. There the halves of a block read the frequency
+as right. Strong devices stayed so for good, 10 ms off and at a third of their power. The edge is now read with the carrier's offset taken out, which the quarters of a block still show, and it limits
+the time only after eight steady epochs.
+
 ## What did not help
 
 One lone GPS device at 45 dB-Hz has a level of 255 to 450 m for five seconds, which keeps a test's availability at 91.7%. Two of its satellites fade by 15 dB, and the guard against cross-correlation drops

@@ -42,13 +42,22 @@ constexpr Epoch kSubframeEpochs = 3;
 Epoch place_in_subframe(Epoch epoch) { return (epoch + 1) % kSubframeS; }
 
 // A 20 ms sum that starts off the edge loses power whenever the bit changes. The first harmonic of the power
-// over four starts points at the edge.
-std::complex<double> edge_evidence(const BlockSeries& track, double level) {
+// over four starts points at the edge. But at 37 Hz off the carrier, a change in the middle of the sum adds
+// power, and the harmonic points half a bit away. So the carrier's offset is taken out first.
+std::complex<double> edge_evidence(const BlockSeries& track, double level, double offset_hz) {
+  std::array<std::complex<float>, 2 * hal::kQuarters> unturn{};
+  for (std::size_t q = 0; q < unturn.size(); ++q)
+    unturn[q] = std::polar(1.0, -2 * kPi * offset_hz * static_cast<double>(q * hal::kMsPerQuarter) * 1e-3);
   std::array<double, hal::kQuarters> power{};
   for (std::size_t b = 1; b < track.blocks.size(); ++b) {
     if (track.blocks[b - 1].fill < 1 || track.blocks[b].fill < 1) continue;
-    const auto sums = staggered_sums(track.blocks[b - 1], track.blocks[b]);
-    for (int q = 0; q < hal::kQuarters; ++q) power[q] += std::norm(sums[q]);
+    std::complex<float> sum;
+    for (int q = 0; q < hal::kQuarters; ++q) sum += track.blocks[b - 1].quarters[q] * unturn[q];
+    for (int q = 0; q < hal::kQuarters; ++q) {
+      power[q] += std::norm(sum);
+      sum += track.blocks[b].quarters[q] * unturn[q + hal::kQuarters] -
+             track.blocks[b - 1].quarters[q] * unturn[q];
+    }
   }
   return std::complex<double>(power[0] - power[2], power[3] - power[1]) * level / (3 * square(1 + level));
 }
@@ -147,7 +156,8 @@ void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   const Epoch epoch = grid.reference.epoch;
   const std::span<const BlockSeries> gps = gps_tracks(tracks);
   const bool reads_bits = place_in_subframe(epoch) < kSubframeEpochs;
-  const bool is_tuned = reads_bits && std::abs(common_offset_hz(gps).value_or(0)) < kMostBitOffsetHz;
+  const double offset_hz = common_offset_hz(gps).value_or(0);
+  const bool is_tuned = std::abs(offset_hz) < kMostBitOffsetHz;
   if (!reads_bits || seen_to_ != epoch - 1) {
     subframe_.clear();
     seen_from_ = epoch;
@@ -160,7 +170,10 @@ void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
     const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
     if (slice == grid.slices.end()) continue;
     const double level = std::max<double>(slice->level, 0.5 * slice->taps[hal::kPromptTap]);
-    edge_ += edge_evidence(track, level);
+    const double own_hz = level >= kLeastTurnedLevel ? common_offset_hz({&track, 1}).value_or(offset_hz)
+                          : is_tuned                 ? 0
+                                                     : offset_hz;
+    edge_ += edge_evidence(track, level, own_hz);
     if (reads_bits && (is_tuned || level >= kLeastTurnedLevel)) add_changes(track, level, changes);
     information += kBitGain * square(level) / (2 + 4 * level);
   }

@@ -17,6 +17,9 @@ constexpr double kMostSearchOffsetHz = 12;
 constexpr double kSubframeDoubtS = 0.012;
 constexpr int kSubframeSpreadMs = 7;
 constexpr double kRunnerUpFactor = 1.5;
+// While a reference is pulled in, its bit edge can be half a bit off. The edge limits the time only once the
+// clock and the carrier have held still for this long.
+constexpr int kSteadyEpochs = 8;
 // Devices pool only if their windows are within 45 ms, so a cluster without the time keeps to one guess.
 constexpr std::int64_t kMostApartMs = 9;
 
@@ -35,7 +38,7 @@ constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-
 
 double TimeSolver::limit_s() const {
   const double limit_s = range().value_or(TimeRange{}).limit_s();
-  return belief_.has_open_step() ? limit_s : pooled_edge_.narrowed(limit_s);
+  return belief_.has_open_step() || steady_epochs_ < kSteadyEpochs ? limit_s : pooled_edge_.narrowed(limit_s);
 }
 
 int TimeSolver::pilot_search_reach_ms() const {
@@ -93,6 +96,7 @@ void TimeSolver::shift(double seconds) {
   assisted_ = assisted_.shifted(seconds);
   const std::int64_t ms = std::llround(seconds * 1e3);
   if (ms == 0) return;
+  if (std::abs(ms) > 1) steady_epochs_ = 0;
   bits_.shift(ms);
   subframe_tally_.shift(ms);
   pilots_.shift(ms);
@@ -132,6 +136,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
 
   // Off their frequency, strong pilots fit wrong times.
   const bool is_tuned = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMostSearchOffsetHz;
+  steady_epochs_ = is_tuned ? std::min(steady_epochs_ + 1, kSteadyEpochs) : 0;
   const PilotLock::Proposal found =
       pilots_.propose(is_tuned ? search : PilotEvidence{},
                       is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_.evidence());

@@ -93,6 +93,7 @@ class TimeSolver {
   BitSync bits_;
   TimeScores subframe_tally_;
   BitEdge pooled_edge_;
+  int steady_epochs_ = 0;
   PilotLock pilots_;
   Observation own_;
   Epoch decided_at_ = 0;
