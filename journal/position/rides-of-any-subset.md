@@ -68,6 +68,10 @@ The next 400 such scenarios, and one of another hunt, gave three more. Two of th
 
 The first two fail at 0d1949f too. The third came with following the own carriers, since a window could not before date a ride that the fix did not know of.
 
+After that, 1,400 more scenarios gave one violation, 144 m against 128. A weak rider had stopped 150 m from its aim, where the pilots' side peaks passed for its signal. Its position showed 42 m of
+the way, and only its overbound covered the rest. Asking that overbound to exclude the side peak in every epoch cost 0.5 to 2.8 points in four scenarios on slow links. A device cannot be on a side peak
+if it was within the main one a second before, so the overbound is asked only after a reach of 98 m or more.
+
 ## Cost
 
 The first version took 5% of a simulated run. The search now takes the newest ranges first, stops at the length that the own signal

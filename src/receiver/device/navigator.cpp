@@ -46,6 +46,7 @@ void Navigator::add_readings(const hal::Readings& readings) {
 void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
                       const hal::Capabilities& capabilities) {
   capabilities_ = capabilities;
+  if (epoch != epoch_ + 1) last_parted_m_ = integrity::kUnbounded;
   epoch_ = epoch;
   end_s_ = timetable.end_s;
   head_start_s_ = timetable.head_start_s;
@@ -102,8 +103,8 @@ std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {
 }
 
 FusionInput Navigator::input() const {
-  return {neighbourhood_,          instant_,        grids_,   settings_.id,
-          tracker().carried_m_s(), settings_.audit, monitor_, own_ride_};
+  return {neighbourhood_,  instant_, grids_,    settings_.id,  tracker().carried_m_s(),
+          settings_.audit, monitor_, own_ride_, last_parted_m_};
 }
 
 // Provisional grids stand in only while the time is unknown and most devices have nothing better.
@@ -191,6 +192,7 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
 void Navigator::close(const Inbox& inbox) {
   has_witnesses_ =
       std::ranges::count_if(inbox.all_grids(), Monitor::is_witness, &NamedGrid::grid) >= kLeastWitnesses;
+  last_parted_m_ = fusion_.parted_m;
   if (fusion_.solution) usual_reach_m_ += (own_ride_.reach_m - usual_reach_m_) / kReachMemoryEpochs;
   if (durable_parts_ == 0 && own_ != nullptr) monitor_.follow_unlogged(*own_for_monitor());
   if (tracker().knows_time()) monitor_.learn(fusion_.findings);

@@ -79,6 +79,7 @@ class Navigator {
   std::optional<double> height_m_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
+  double last_parted_m_ = integrity::kUnbounded;
   double usual_reach_m_ = 0;  // of a ride, by the own window
   bool has_witnesses_ = false;
   Steering steering_;

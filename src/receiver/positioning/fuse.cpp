@@ -73,10 +73,10 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   std::vector<relative_nav::Faults> ladder;
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
-    ladder.push_back({static_cast<int>(rung.count), input.monitor.witnesses().is_crowd,
-                      !input.monitor.trusts_own_signal(), integrity::kEnvelope.ride_m_s,
-                      own.is_dated ? own.reach_m : own.within_m,
-                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS)});
+    ladder.push_back(
+        {static_cast<int>(rung.count), input.monitor.witnesses().is_crowd, !input.monitor.trusts_own_signal(),
+         integrity::kEnvelope.ride_m_s, own.is_dated ? own.reach_m : own.within_m,
+         own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m});
   }
   const double swing_m = polar_swing_m(input, setting.reference, shares);
   std::vector<Geometry> geometries;
@@ -181,6 +181,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
     setting.geometries = geometries_of(input, setting, *sums.pool, sums.dissenting);
+    fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};
   }
 

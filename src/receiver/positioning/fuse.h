@@ -15,6 +15,7 @@ struct FusionInput {
   bool audit = false;
   const Monitor& monitor;
   integrity::OwnRide own_ride{};
+  double last_parted_m = integrity::kUnbounded;  // Fusion::parted_m of the epoch before
 };
 
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
@@ -27,7 +28,8 @@ struct Fusion {
   Bytes alignment;                   // of the fix, for an audit
   bool supported = false;            // devices that cannot all be wrong show the signal
   bool proves_lock = false;
-  bool is_disputed = false;  // the own grid puts the device elsewhere
+  bool is_disputed = false;                 // the own grid puts the device elsewhere
+  double parted_m = integrity::kUnbounded;  // how far a ride can have taken the device from its pool, unseen
   std::size_t gated = 0;
 
   Monitor::Findings findings{};

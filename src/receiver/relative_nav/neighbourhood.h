@@ -93,6 +93,8 @@ struct Faults {
   double own_ride_m = std::numeric_limits<double>::infinity();
   // If the own signal leaves open a ride that began before it, this is the window's start, from the instant.
   std::optional<double> older_ride_before_s{};
+  // How far a ride can have taken this device from its place by the last epoch's fix.
+  double last_parted_m = std::numeric_limits<double>::infinity();
 };
 
 // The largest term of a bound.

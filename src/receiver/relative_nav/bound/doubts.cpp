@@ -8,6 +8,10 @@ namespace {
 
 // One range in this many has a larger excess than Doubts::excess_m.
 constexpr std::size_t kRangesPerExcess = 20;
+// Half a chip. A grid that is aimed this far from its signal has pilots that seem to confirm its aim.
+constexpr double kSidePeakM = 146;
+// Their main peak ends at a third of a chip.
+constexpr double kMainPeakM = 98;
 
 void read_ranges(const Problem& problem, Doubts& doubts) {
   if (!problem.tracker.fits()) doubts.too_near.set();
@@ -20,6 +24,15 @@ void read_ranges(const Problem& problem, Doubts& doubts) {
     residuals_m.push_back(misfit.residual_m);
   }
   doubts.excess_m = ranked(residuals_m, residuals_m.size() - 1 - residuals_m.size() / kRangesPerExcess);
+}
+
+// Every sky tie rests on the own position. The own window must therefore hold the signal, and either the last
+// epoch's reach or the position's whole overbound must exclude the pilots' side peak.
+bool is_on_main_peak(const Problem& problem, const Vec2& residual_m) {
+  const std::optional<SkyPlace>& own = problem.evidence.latest_sky[kSelf];
+  if (!own || problem.faults.older_ride_before_s) return false;
+  return problem.faults.last_parted_m < kMainPeakM ||
+         residual_m.norm() + kSigmas * std::sqrt(kSkyOverbound * own->variance_m2) < kSidePeakM;
 }
 
 void read_sky(const Problem& problem, Doubts& doubts) {
@@ -39,8 +52,7 @@ void read_sky(const Problem& problem, Doubts& doubts) {
     doubts.confirmed[match.slot] = !usual.is_elsewhere(match.source_m) && !latest.has_lost_signal;
     doubts.sky_residuals_m[match.slot] = seen.position_m - match.source_m;
   }
-  // The own window is the stricter test of whether the own grid holds its signal.
-  if (problem.faults.older_ride_before_s) doubts.confirmed.reset(kSelf);
+  if (!is_on_main_peak(problem, doubts.sky_residuals_m[kSelf])) doubts.confirmed.reset(kSelf);
 }
 
 }  // namespace
