@@ -25,7 +25,8 @@ from audit.verdict import Verdict
 
 TOOLS = Path(__file__).resolve().parent
 SCENARIOS = [TOOLS / "audit" / "scenarios" / f"{name}.toml"
-             for name in ("machine", "crashes", "lies", "radios", "wrong-time", "restarts", "instants")]
+             for name in ("machine", "crashes", "lies", "radios", "wrong-time", "restarts", "near-peers",
+                          "rotation", "instants")]
 CORES_FOR_A_RUN = 5
 
 
