@@ -17,6 +17,7 @@ class CarrierMonitor {
   bool compare(const Grid* own, std::span<const NamedGrid* const> grids);
   // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   bool wants_search() const { return wants_search_; }
+  bool is_tuned() const { return is_tuned_; }
   // Whether the own signal has never shown, and more searches would find a fainter one.
   bool is_eager() const;
   // The most C/N0 that an offset of the tuner may be hiding, in Hz.

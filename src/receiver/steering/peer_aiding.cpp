@@ -1,6 +1,7 @@
 #include "steering/peer_aiding.h"
 
 #include "base/statistics.h"
+#include "timing/timestamp_check.h"
 
 namespace canopy::device {
 namespace {
@@ -71,10 +72,7 @@ std::optional<Vec2> find_carried_m_s(const FusionInput& input,
 }
 
 bool has_clear_find(const Grid& grid) {
-  double sum = 0;
-  for (const Slice& slice : grid.slices) sum += slice.taps[hal::kPromptTap] * std::sqrt(slice.looks);
-  return grid.lock_state != LockState::kFollowing &&
-         sum > kClearSigmas * std::sqrt(static_cast<double>(grid.slices.size()));
+  return grid.lock_state != LockState::kFollowing && prompt_sigmas(grid) > kClearSigmas;
 }
 
 double distance_m(const Reference& a, const Reference& b) {

@@ -29,6 +29,8 @@ constexpr double kLeastRunM = 100;
 // Velocity is searched for in half of the first epochs after a loss, and then less often.
 constexpr int kEagerEpochs = 4;
 constexpr unsigned kVelocityOneIn = 4;
+// Longer than a crowd waits for a subframe.
+constexpr int kMostUnseenEpochs = 8;
 // A find this far from a solution that few satellites support replaces it.
 constexpr double kElsewhereM = 300;
 
@@ -293,7 +295,11 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   const std::size_t used = solution.used.size();
   lost_satellites_ = 2 * used <= usual_satellites_ || (!tracker.proven() && 2 * used < gps_satellites_);
   usual_satellites_ = std::max(used, usual_satellites_ - (usual_satellites_ > 0 ? 1 : 0));
-  resting_ = used >= kLeastSatellites && !lost_satellites_;
+  // Peers give a device the time along with their clock. If they do not, and its own signal has never shown,
+  // it is looking in the wrong place or at the wrong carrier.
+  unseen_epochs_ = tracker.knows_time() || carrier_.is_tuned() ? 0 : unseen_epochs_ + 1;
+  const bool is_misled = unseen_epochs_ > kMostUnseenEpochs;
+  resting_ = used >= kLeastSatellites && !lost_satellites_ && !is_misled;
   second_looks_ = 0;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
   if (resting_) {
@@ -305,7 +311,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     tracker.try_found(*moved);
   } else if (pilot_find_ && !tracker.proven()) {
     tracker.try_found(*pilot_find_);
-  } else if (result_ && result_->found && result_->sigmas > kStrongSigmas &&
+  } else if (result_ && result_->found && result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
              distance_m(*result_->found, steered) > kElsewhereM) {
     tracker.try_found(with_tuner_offset(*result_->found, tracker));
   }

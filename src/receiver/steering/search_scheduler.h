@@ -79,6 +79,7 @@ class SearchScheduler {
   std::optional<PilotStart> without_gps_;
   LongSearch long_search_;
   CarrierMonitor carrier_;
+  int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution

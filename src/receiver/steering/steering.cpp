@@ -123,6 +123,11 @@ Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
       std::abs(aid->reference.since_middle_s(before.clock(aid->reference.epoch).middle)) >
       Tracker::kSameWindowS;
   if (is_other_window && !own_view.fix && !before.knows_time()) return followed;
+  // Peers that cannot give the time are no reason to leave a reference that holds the own signal.
+  if (!tracker_.knows_time() && has_own_signal(input)) {
+    tracker_ = before;
+    return own_view;
+  }
   // Ranging may leave open on which side of distant peers the device is. Its own signal then says that best.
   const auto& by_peers = followed.findings.by_peers;
   const bool peers_allow_own =

@@ -12,14 +12,13 @@ constexpr double kSoughtSigmas = 2;
 // longer is not such a step.
 constexpr int kRefutingEpochs = 3;
 
-// The power at the middle of all slices, in deviations of noise.
+}  // namespace
+
 double prompt_sigmas(const Grid& grid) {
   double sum = 0;
   for (const Slice& slice : grid.slices) sum += slice.taps[hal::kPromptTap] * std::sqrt(slice.looks);
   return sum / std::sqrt(static_cast<double>(std::max<std::size_t>(grid.slices.size(), 1)));
 }
-
-}  // namespace
 
 // The rate is read from the carrier, so a tuner's offset that has yet to be found counts in it.
 bool is_oscillators_rate(double clock_rate, const hal::Assistance& assistance) {

@@ -8,6 +8,9 @@
 
 namespace canopy::device {
 
+// The power at the middle of all slices, in deviations of noise.
+double prompt_sigmas(const Grid& grid);
+
 // Whether the assistance allows the oscillator this rate.
 bool is_oscillators_rate(double clock_rate, const hal::Assistance& assistance);
 // The most by which a clock that runs at this rate can gain or lose on GPS time in a second.
