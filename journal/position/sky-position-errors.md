@@ -68,6 +68,10 @@ the aim's height is held against the barometers instead. Three of the worst case
 In 900 cold starts aimed at that fault, eight more positions passed 6 deviations and one lever was false. Most were young locks, 130 to 200 m off under late echoes, whose levels had adapted to the wrong aim.
 No test of a single grid told them from sound ones. So an unconfirmed lock is widened by the distance of a side peak, and a position carries the lever only after four steady epochs.
 
+That was not enough. The next 780 runs held a false lock 220 m off that its sender confirmed for 14 s, and one that lasted past the fourth epoch. In the first, half of the satellites had sunk to the floor of their levels,
+against three in ten at a sound neighbour. A small group now treats such a grid as unconfirmed, and the wait is eight epochs. A wall darkens satellites too, so this widens sound positions under a narrow sky, and it
+took `five-riders` from 95.8% to 93.2% (32 skies). Holding each lasting error at its recent peak would also have covered both, but every cold start would then have stayed wide for half a minute.
+
 ## A turn that the search missed
 
 Seventeen liars in an annex were moved by 160 m, which passed for a turn of 55° and broke bounds by 1.07. The sums for the true set of liars show that turn, but the search never tried it. It

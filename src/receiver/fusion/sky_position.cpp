@@ -24,6 +24,12 @@ constexpr double kOutlierSigmas = 2.5;
 constexpr double kFading = 0.3;
 // With less of the expected power, slices are aimed at the wrong place, and would seem to confirm it.
 constexpr double kLeastPowerShare = 0.5;
+// A satellite is dark if it has less than this share of the level of its system's best quarter, which
+// is about where a level has its floor. Fading alone darkens fewer than four in ten at most times.
+constexpr double kDarkShare = 0.3;
+constexpr double kLeastShownShare = 0.6;
+// Among so many positions, a false lock is one outlier of the layout, and the bound leaves out two or more.
+constexpr std::size_t kLeastCrowd = 10;
 
 // The stated variances count as this many ranges, which steadies the factor where a grid has few.
 constexpr double kPriorRanges = 2;
@@ -197,6 +203,25 @@ double variance_factor(std::span<const Fit> fits) {
   return factors.empty() ? 1 : ranked(factors, factors.size() / 2);
 }
 
+// A false lock lines up a part of the satellites, and the levels of the others sink. A wall does the same,
+// and one grid cannot tell the two apart.
+bool shows_most_of_sky(const Fit& fit, const Sky& sky) {
+  std::ptrdiff_t sought = 0;
+  std::ptrdiff_t shown = 0;
+  for (const gnss::System system : gnss::kSystems) {
+    std::vector<double> levels;
+    for (const Reading& reading : fit.readings) {
+      if (reading.slice->id.system == system) levels.push_back(reading.level);
+    }
+    if (levels.empty()) continue;
+    const double least = kDarkShare * ranked(levels, levels.size() - 1 - levels.size() / 4);
+    sought +=
+        std::ranges::count_if(sky, [&](const Satellite& satellite) { return satellite.id.system == system; });
+    shown += std::ranges::count_if(levels, [&](double level) { return level > least; });
+  }
+  return static_cast<double>(shown) >= kLeastShownShare * static_cast<double>(sought);
+}
+
 std::vector<SkyRange> ranges_of(const Fit& fit, const Sky& sky) {
   std::vector<SkyRange> ranges;
   ranges.reserve(fit.readings.size());
@@ -246,7 +271,8 @@ std::vector<relative_nav::SkyPosition> sky_positions(std::span<const NamedGrid* 
     const Vec3 aim_m = origin.offset_to(reference);
     positions.push_back({fit.named->id.device, fit.state.head<2>() + aim_m.head<2>(), factor * fit.sigma_m(),
                          reference.middle, errors[i], reference.velocity_m_s, aim_m.z(),
-                         fit.named->grid.lock_state == LockState::kConfirmed});
+                         fit.named->grid.lock_state == LockState::kConfirmed &&
+                             (located.size() >= kLeastCrowd || shows_most_of_sky(fit, sky))});
   }
   return positions;
 }

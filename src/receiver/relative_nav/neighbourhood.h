@@ -74,8 +74,9 @@ struct SkyPosition {
   // None if the grid's satellites cannot vouch for the position. The geometry then takes only its clock.
   std::optional<SkyError> error = std::nullopt;
   Vec2 velocity_m_s = Vec2::Zero();  // at which the grid looked, and found its signal
-  double up_m = 0;           // the height at which the grid looked, from an origin that is the same for all
-  bool is_confirmed = true;  // its sender had the signal in the epoch before, and not only a find
+  double up_m = 0;  // the height at which the grid looked, from an origin that is the same for all
+  // False if the lock may be a false one: it is only a find, or few devices are here and it shows little sky.
+  bool is_confirmed = true;
 };
 
 struct Share {

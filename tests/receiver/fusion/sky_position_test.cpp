@@ -131,6 +131,21 @@ TEST_F(SkyPositions, CoverWhatAnyTwoReflectionsDoToANarrowSky) {
   EXPECT_GT(worst_m, 3) << "the expected deviation alone would have covered these reflections";
 }
 
+TEST_F(SkyPositions, AreUnconfirmedInASmallGroupIfHalfOfTheSkyIsDark) {
+  add_sound();
+  add(Vec3::Zero());
+  for (Slice& slice : grids_.back().grid.slices) {
+    if (slice.id.prn % 2 == 0) continue;
+    slice.taps.setZero();
+    slice.level = 0.2F;
+  }
+  EXPECT_TRUE(locate().at(0).is_confirmed);
+  EXPECT_FALSE(locate().at(4).is_confirmed);
+  add_sound();
+  add_sound();
+  EXPECT_TRUE(locate().at(4).is_confirmed);
+}
+
 TEST_F(SkyPositions, WidenForAHarshVenueBesideAMildOne) {
   add_sound();
   add(

@@ -8,7 +8,7 @@ namespace {
 constexpr double kMostLevelM = 146;
 // Under late echoes, a device that is aimed 200 m off takes some epochs to pull in, and its slices seem to
 // fit all the way. Its position moves meanwhile, so one that has kept its place for this long is past that.
-constexpr int kLeastSteadyEpochs = 4;
+constexpr int kLeastSteadyEpochs = 8;
 constexpr int kDirections = 8;
 
 // A crowd's misfit to the layout says nothing here, so each position has the error that its grid states.

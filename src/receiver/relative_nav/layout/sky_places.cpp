@@ -16,7 +16,7 @@ constexpr double kLeastM2 = 4;
 constexpr double kUsualEchoM = 4.6;
 // In an epoch at this speed, a device moves by more than a carrier's wavelength.
 constexpr double kWalkingMS = 0.3;
-// A device that has only just found the signal may have its pilots on their side peaks, which lie so far off.
+// A device whose lock is not confirmed may have its pilots on their side peaks, which lie so far off.
 constexpr double kSidePeakM = 190;
 // Under a whole sky, the worst two satellites and the worst echoes widen a variance by up to this factor.
 constexpr double kMostUsualWidening = 3;
