@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "steering/tuner.h"
+
 namespace canopy::device {
 namespace {
 
@@ -14,8 +16,7 @@ constexpr double kFirstSearchers = 6;
 // The first rounds find a signal of ordinary strength, and cost less than the long search.
 constexpr int kEpochsBeforeLongSearch = 2;
 
-// A find as clear as this is looked at again if it gives no solution. If its code has run from its carrier by
-// more than noise would, the tuner is off.
+// A find as clear as this is looked at again if it gives no solution.
 constexpr double kStrongSigmas = 9;
 // A deep round tries few frequencies, so its find may be a Doppler sidelobe of a far stronger signal. The
 // carrier of a find as clear as the first number is always searched. So is that of one as clear as the
@@ -24,7 +25,6 @@ constexpr double kSidelobeSigmas = 11;
 constexpr double kSureSigmas = 6;
 constexpr int kUnprovenEpochs = 2;
 constexpr int kSecondLooks = 3;
-constexpr double kLeastRunM = 100;
 
 // Velocity is searched for in half of the first epochs after a loss, and then less often.
 constexpr int kEagerEpochs = 4;
@@ -40,15 +40,6 @@ constexpr unsigned rest_period(int lost_epochs) { return lost_epochs < 60 ? 1 : 
 
 constexpr int patience_epochs(Aid aid) {
   return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
-}
-
-// A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
-// rate.
-constexpr double kPeersRateHz = 250;
-
-double tuner_reach_hz(const Tracker& tracker) {
-  const double offset_hz = tracker.reference() ? std::abs(tracker.reference()->carrier_offset_hz) : 0;
-  return std::min(tracker.assistance().tuner_limit_hz + offset_hz + kPeersRateHz, kMostCarrierOffsetHz);
 }
 
 }  // namespace
@@ -184,21 +175,9 @@ Bytes SearchScheduler::finish() {
   return result_->shortlist.lists.empty() ? Bytes{} : encode_shortlist(result_->shortlist);
 }
 
-// Splits a find's frequency between the oscillator and the tuner, where the two can be told apart.
-Reference SearchScheduler::with_tuner_offset(Reference found, const Tracker& tracker) const {
-  if (is_second_look_ && tracker.reference()) {
-    found.clock_rate = tracker.reference()->clock_rate;  // which may have been retuned since
-    const double run_m = split_time(found.since_middle_s(tracker.clock(found.epoch).middle)).rest_m;
-    const double hz = -run_m / gnss::kWavelengthM;
-    if (std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz) separate_carrier(hz, found);
-    return found;
-  }
-  const hal::Assistance& assistance = tracker.assistance();
-  const double off_hz = (found.clock_rate - assistance.frequency_ppm * 1e-6) * gnss::kCarrierHz;
-  const double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
-  if (std::abs(off_hz) > limit_hz + 2 * kGuessStepHz && limit_hz < kMostCarrierOffsetHz)
-    separate_carrier(-off_hz, found);
-  return found;
+Reference SearchScheduler::with_tuner_offset(const Reference& found, const Tracker& tracker) const {
+  return is_second_look_ && tracker.reference() ? split_by_run(found, tracker)
+                                                : split_by_limit(found, tracker.assistance());
 }
 
 std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch epoch,

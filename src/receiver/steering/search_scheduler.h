@@ -70,7 +70,7 @@ class SearchScheduler {
                          const gnss::NavigationData& navigation);
   void begin_without_gps(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
-  Reference with_tuner_offset(Reference found, const Tracker& tracker) const;
+  Reference with_tuner_offset(const Reference& found, const Tracker& tracker) const;
 
   RoundPlanner planner_;
   std::mt19937_64 random_;

@@ -1,0 +1,38 @@
+#include "steering/tuner.h"
+
+#include "acquisition/doppler_search.h"
+#include "acquisition/search_plan.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr double kLeastRunM = 100;
+// A peer that has found the signal by itself may have taken this much of its tuner's offset for its clock's
+// rate.
+constexpr double kPeersRateHz = 250;
+
+}  // namespace
+
+Reference split_by_limit(Reference found, const hal::Assistance& assistance) {
+  const double off_hz = (found.clock_rate - assistance.frequency_ppm * 1e-6) * gnss::kCarrierHz;
+  const double limit_hz = assistance.frequency_limit_ppm * 1e-6 * gnss::kCarrierHz;
+  if (std::abs(off_hz) > limit_hz + 2 * kGuessStepHz && limit_hz < kMostCarrierOffsetHz)
+    separate_carrier(-off_hz, found);
+  return found;
+}
+
+Reference split_by_run(Reference found, const Tracker& tracker) {
+  const Reference expected = tracker.clock(found.epoch);
+  found.clock_rate = expected.clock_rate;  // which may have been retuned since
+  const double run_m = split_time(found.since_middle_s(expected.middle)).rest_m;
+  const double hz = -run_m / gnss::kWavelengthM;
+  if (std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz) separate_carrier(hz, found);
+  return found;
+}
+
+double tuner_reach_hz(const Tracker& tracker) {
+  const double offset_hz = tracker.reference() ? std::abs(tracker.reference()->carrier_offset_hz) : 0;
+  return std::min(tracker.assistance().tuner_limit_hz + offset_hz + kPeersRateHz, kMostCarrierOffsetHz);
+}
+
+}  // namespace canopy::device

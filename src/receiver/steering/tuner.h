@@ -1,0 +1,17 @@
+// A search finds one frequency, which is the sum of the oscillator's error and the tuner's offset. These tell
+// the two apart.
+#pragma once
+
+#include "steering/tracker.h"
+
+namespace canopy::device {
+
+// Gives the tuner all of a frequency that the oscillator cannot have.
+Reference split_by_limit(Reference found, const hal::Assistance& assistance);
+// For a second find of the tracker's signal. If its code has run from its carrier by more than noise would,
+// the tuner is off.
+Reference split_by_run(Reference found, const Tracker& tracker);
+// How far a reference from peers can be from this device's carrier.
+double tuner_reach_hz(const Tracker& tracker);
+
+}  // namespace canopy::device
