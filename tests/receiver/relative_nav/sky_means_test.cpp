@@ -63,6 +63,7 @@ TEST_F(SkyMeansTest, KeepsNoMemoryOfADeviceThatDrifts) {
   layout_.places[kWatched].drifting = true;
   const SkyPlace place = step({15, 0});
   EXPECT_NEAR(place.position_m.x(), 15, 1e-6);
+  EXPECT_EQ(place.steady_epochs, 21);
   EXPECT_DOUBLE_EQ(place.variance_m2, 100);
 }
 

@@ -66,8 +66,11 @@ SkyPlaces SkyMeans::update(const SkyPlaces& latest, const Survey& survey, const 
     if (!seen) continue;
     const bool is_surprise = (seen->position_m - mean.position_m).squaredNorm() >
                              square(kSurpriseSigmas) * (seen->variance_m2 + mean.noise_m2);
-    if (is_surprise || mean.weight * seen->variance_m2 < kLeastWeightShare)
-      mean = {.walked_m = mean.walked_m};
+    if (is_surprise || mean.weight * seen->variance_m2 < kLeastWeightShare) {
+      // A drift in the ranges is no sign of a false lock, so a position that stays in place stays steady.
+      const bool is_steady = layout.places[slot].drifting && !is_surprise && !renewed[slot];
+      mean = {.walked_m = mean.walked_m, .steady_epochs = is_steady ? mean.steady_epochs : 0};
+    }
     mean.add(*seen);
     seen->position_m = mean.position_m;
     seen->variance_m2 = mean.variance_m2();
