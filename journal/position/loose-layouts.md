@@ -84,3 +84,9 @@ The expected error was wrong there, though. The rangings of a pair repeat to a d
 | 20, with ordinary ranging | 1.0 | 1.3 | 1.5 |
 
 A prior that ties the common excess to the spread between pairs lowered those errors by only 5 to 8%, and was not kept.
+
+## A room ten kilometres away
+
+A hunt found a lever at 1.11 of its claim in a hall whose link reached a room 10 km off. That exact run did not fail again on later code, but its layout showed a fault. Every place was damped by 60 m, so the room's
+bearing converged slowly, was 2.9 km wrong in one run, and still stated 60 m. On so long an arm its sky positions turned the hall by 9°. The damping now grows with the distance, as an angle of 0.3 rad. Over 30 small variations
+of that scenario, the worst lever fell from 0.55 of its claim to 0.35.

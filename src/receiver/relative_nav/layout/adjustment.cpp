@@ -13,6 +13,9 @@ constexpr double kStiffness = 30;
 
 // Damps the directions that no range sees.
 constexpr double kFreeMoveM = 60;
+// A far device can swing about the rest by this angle instead. To damp that more would slow its fit, and
+// would make its place seem so precise that its sky position turned the whole layout.
+constexpr double kFreeSwingRad = 0.3;
 // For a bound nothing may be damped, and these only keep the equations regular.
 constexpr double kAnyMoveM = 1e5;
 constexpr double kAnyBiasRateMS = 1e3;
@@ -148,8 +151,10 @@ void Adjustment::add_priors(const Layout& layout, const Hypothesis* hypothesis) 
   for (int slot = 0; slot < kSlots; ++slot) {
     const Place& place = layout.places[slot];
     if (!place.placed) continue;
+    const double free_m =
+        std::max(kFreeMoveM, kFreeSwingRad * (place.position_m - layout.places[kSelf].position_m).norm());
     for (const int axis : {0, 1}) {
-      pull_to_zero(columns_.position[slot] + axis, 0, hypothesis != nullptr ? kAnyMoveM : kFreeMoveM);
+      pull_to_zero(columns_.position[slot] + axis, 0, hypothesis != nullptr ? kAnyMoveM : free_m);
       if (const SkyPlace* seen = layout.guide(slot)) {
         pull_to_zero(columns_.position[slot] + axis, place.position_m[axis] - seen->position_m[axis],
                      std::sqrt(seen->variance_m2 / match_weight(seen->chi2(place.position_m))));
