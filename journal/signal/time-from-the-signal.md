@@ -177,3 +177,13 @@ the chance is 1 in 8 at one bit off and 1 in 32 at two. I first suspected the bi
 Taking the start with the most passes would have mended this run. It fails where the window's edge cuts the true word and not its neighbour. So each start is
 now held against each of the other 29, by the likelihood of the passes and failures at both, with the chance that belongs to their distance. The same search
 of parity also feeds `refutes`, which only raises a doubt, and is unchanged.
+
+## A hidden step is not rare
+
+With GPS alone and an assistance good to 2 s, a step of 80 ms under a reflection of 108 m broke a bound by 1.04 times. The same run had stood at 0.89 before
+the bit edge narrowed the time's limit, so the narrowing only uncovered it. The bound had dropped `time_step_and_satellite`, whose prior is under its risk unless
+the residuals speak for it. Among seven satellites they did so for two epochs, and then the reflection changed.
+
+That prior supposes that a step is soon seen. One that the assistance cannot show lasts until the next subframe. Reverting the narrowing would have passed the run and
+left the claim false. Instead the time's limit is never less than the largest step that the assistance hides, unless pilots show the time in every epoch. With the usual
+20 ms of assistance that is 3 ms, which costs next to nothing.

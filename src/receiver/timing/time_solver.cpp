@@ -38,7 +38,12 @@ constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-
 
 double TimeSolver::limit_s() const {
   const double limit_s = range().value_or(TimeRange{}).limit_s();
-  return belief_.has_open_step() || steady_epochs_ < kSteadyEpochs ? limit_s : pooled_edge_.narrowed(limit_s);
+  const bool is_steady = !belief_.has_open_step() && steady_epochs_ >= kSteadyEpochs;
+  const double shown_s = is_steady ? pooled_edge_.narrowed(limit_s) : limit_s;
+  // Without pilots, a step that the assistance hides lasts unseen until the next subframe, so it is not rare
+  // beside a reflection. A solution allows for over twice its limit, so the larger of the two covers their
+  // sum.
+  return is_exact() ? shown_s : std::max(shown_s, hidden_step_s_);
 }
 
 int TimeSolver::pilot_search_reach_ms() const {

@@ -26,8 +26,8 @@ class TimeSolver {
   // As in TimeBelief.
   const std::optional<TimeRange>& range() const { return belief_.range(); }
   bool is_known() const { return belief_.is_known(); }
-  // How far a known time can be off, unless the oscillator has stepped. The edges of the data bits can make
-  // that less than the range.
+  // How far a known time can be off, unless the oscillator has stepped by more than the assistance can hide.
+  // The edges of the data bits can make that less than the range.
   double limit_s() const;
   // The first epoch of the evidence that last established the range.
   Epoch shown_in() const { return shown_in_; }
