@@ -68,3 +68,8 @@ for a second. The least rate is that of the longest grid, 292 bytes. A usual mes
 `thin-link` uses 23.7 peers, against 17.8, and half again as many would take 24 bytes out of each message. Grids that are coarser by one and two steps gave 4 and 5.5% more peers on a link of 80 kbit/s, and 1.5 points.
 The rest is in fields that seldom change: the satellites, the session, the second and the high bits of the reference, about 25 bytes in all. Leaving those out needs state at both ends, and an auditor could not open a
 datagram by itself. The scenario is 98% good as it is, so we left that.
+
+## A grid that no rounding shortens
+
+A search crashed on a forged grid that was 29 dB louder than a strong one. A step has an upper limit, so such a grid's cells stay large at every coarseness, and it passed the 255 bytes of a
+message's field. We had taken 180 bytes for a limit when it was only an aim. A grid over 250 bytes loses satellites. The other fields have fixed counts: a shortlist and a report each stay under 150 bytes.

@@ -97,6 +97,9 @@ Bytes encode_grid(const Grid& grid) {
   Bytes bytes = encode(grid, 0);
   for (unsigned coarseness = 1; bytes.size() > kMostGridBytes && coarseness <= kMostCoarseness; ++coarseness)
     bytes = encode(grid, coarseness);
+  if (bytes.size() <= kLongestGridBytes) return bytes;
+  for (Grid fewer = grid; bytes.size() > kLongestGridBytes; bytes = encode(fewer, kMostCoarseness))
+    fewer.slices.pop_back();
   return bytes;
 }
 

@@ -78,6 +78,9 @@ struct NamedGrid {
 
 // A grid of 28 satellites takes about 110 bytes. One that would take more than this is rounded more coarsely.
 inline constexpr std::size_t kMostGridBytes = 180;
+// The cells of an absurdly loud grid stay large however it is rounded. It loses its last satellites until it
+// is no longer than this, so that it fits a message's field, with a provisional grid's header too.
+inline constexpr std::size_t kLongestGridBytes = 250;
 
 Bytes encode_grid(const Grid& grid);
 std::optional<Grid> decode_grid(ByteView payload, Epoch epoch);

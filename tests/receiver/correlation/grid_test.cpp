@@ -72,6 +72,20 @@ TEST(Grid, OfRandomCellsAndEveryPrnFitsAMessage) {
   }
 }
 
+TEST(Grid, ThatNoRoundingShortensLosesItsLastSatellites) {
+  Grid grid{some_reference(), LockState::kConfirmed, {}, 42, {}};
+  for (int prn = 1; prn <= 12; ++prn) {
+    Taps taps;
+    for (int k = 0; k < hal::kTaps; ++k) taps[k] = k % 2 == 0 ? 1e7F : -1e7F;
+    grid.slices.push_back({{gnss::System::kGps, prn}, taps, {-1e7F, 1e7F}, 1e7F, 0});
+  }
+  const Bytes payload = encode_grid(grid);
+  EXPECT_LE(payload.size(), kLongestGridBytes);
+  const std::size_t kept = decode_grid(payload, kEpoch).value_or(Grid{}).slices.size();
+  EXPECT_GE(kept, 4U);
+  EXPECT_LT(kept, 12U);
+}
+
 TEST(Grid, ASignalThatHasVanishedIsRoundedAsFinelyAsNoise) {
   Grid grid{
       some_reference(), LockState::kFound, {}, 42, {{{gnss::System::kGps, 1}, peak_at(0, 0.2), {}, 500}}};
