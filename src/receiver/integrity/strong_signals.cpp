@@ -88,6 +88,8 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   record.cn0_hz = sighting.cn0_hz;
   if (sighting.may_be_mistuned() && epoch - std::exchange(record.mistuned_epoch, epoch) > kEnvelope.witness_s)
     record.displaced_epoch = epoch;
+  if (sighting.place && sighting.place->sigma_m < kEnvelope.repeater_baseline_m / 2)
+    record.sharp_epoch = epoch;
   if (sighting.has_jumped) record.displaced_epoch = epoch;
   if (was_placed && (is_strong(sighting.cn0_hz) || record.has_lost_signal())) {
     SignalPlace expected = *record.place;
@@ -160,7 +162,9 @@ std::vector<StrongDevice> StrongSignals::candidates(std::span<const RangedPlace>
         (is_strong(record.cn0_hz) || is_lost) &&
         epoch_ - record.strong_epoch <
             (is_lost && witnesses >= kWitnessesToWait ? kSignalMemoryEpochs : patience_);
-    const bool may_be_mistuned = epoch_ - record.mistuned_epoch < kEnvelope.witness_s;
+    // The satellites across a rider's way come and go, so only a place shows that it has found its signal
+    // again.
+    const bool may_be_mistuned = record.mistuned_epoch > record.sharp_epoch;
     if (!is_placed && !may_be_strong && !may_be_mistuned && !is_undecided) continue;
     candidates.push_back({device, is_placed ? record.place : std::nullopt, epoch_ - record.epoch});
   }

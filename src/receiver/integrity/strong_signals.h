@@ -51,6 +51,7 @@ class StrongSignals {
     double cn0_hz = 0;
     int risen_epoch = kNever;  // in which its power last rose to a strong signal
     int mistuned_epoch = kNever;
+    int sharp_epoch = kNever;  // in which its place, strong or faint, was last sharper than noise makes one
     int strong_epoch = kNever;
     double strong_hz = 0;     // in that epoch
     int faint_grids = 0;      // in a row since the last change

@@ -357,7 +357,8 @@ TEST(RepeaterWatch, AFewSignalsThatLandOnASoundOneAreTheOnlySuspectsBesideIt) {
     ASSERT_EQ(watch.state(), expected);
     const auto suspects =
         std::ranges::count_if(sightings, [&](const Sighting& each) { return watch.may_be_under(each); });
-    EXPECT_EQ(suspects == moved + 1, expected == Repeater::kPossible) << suspects;
+    // A seen repeater takes all 15 strong signals, and the faint one that is next to the antenna.
+    EXPECT_EQ(suspects, expected == Repeater::kPossible ? moved + 1 : 16);
   }
 }
 
