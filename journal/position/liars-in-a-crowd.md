@@ -69,10 +69,12 @@ the next venue alone. Signals that rose together must therefore follow their own
 `seven_under_one_repeater` then failed once more, at odds of only 2.7. Three of its seven had no place, and the other four did not all stand apart, so "ranges are at hand" was false and signals that
 merely differed excluded the repeater. Ranges count as at hand whenever most candidates are laid out.
 
-One kind stays open: a device under a repeater whose grid holds only noise counts as wrong, and looks deaf. `riders_never_find_the_repeater` shows it late in a ride, and
-`ride_hides_a_repeaters_start` at its start. In the latter, a faint venue starts to ride at 30 m/s in the instant in which a repeater begins. Taking many mistuned signals for a change cut its
-false counts from 290 to 10. In the first two epochs the grids hold only noise, exactly as after a sound crowd's sudden ride. Only calling every mass loss of signal a change would cover those, and
-every fade and tunnel would then cost its neighbours 3 s of wide bounds, for grids that move no fix.
+A device under a repeater whose grid holds only noise counts as wrong, and looks deaf. I first judged that no device could count those, and was wrong both times.
+
+- In `riders_never_find_the_repeater` the satellites across the way came and went, and a rider passed for deaf after 4 s without one. It stays a candidate until it has a place.
+- In `ride_hides_a_repeaters_start` a faint venue starts to ride in the instant in which a repeater begins. Taking many mistuned signals for a change cut the false counts from 290 to 10, all in
+  the first two epochs. I expected that calling every mass loss of signal a change would cost each fade and tunnel 3 s. Measured, it cost nothing in fades of 8 and 12 dB, in two tunnels or in `abyss`,
+  on one seed each. A loss by half left one false count, and a loss by a fifth left none.
 
 We also weighed leaving out every grid that has lost its signal, with the count of wrong peers unchanged. We measured each grid's power at the joint peaks in the failing epochs of
 `ride_hides_a_repeaters_start`. Of the 17 wrong peers of one device, eleven held about a quarter of their usual power or less, but six held the antenna's signal, one at over 100 deviations. So that

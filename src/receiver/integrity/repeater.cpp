@@ -1,5 +1,7 @@
 #include "integrity/repeater.h"
 
+#include <utility>
+
 namespace canopy::integrity {
 namespace {
 
@@ -86,7 +88,12 @@ RepeaterFindings RepeaterWatch::weigh(const Candidates& strong) {
 void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const RangedPlace> devices,
                             const Witnesses& witnesses) {
   is_link_wide_ = witnesses.is_link_wide;
-  const bool has_changed = signals_.add(sightings);
+  // A repeater's signal is nowhere in the grids of those who look at another place or velocity. So a crowd
+  // of which over a fifth lose their signals at once may be under one, though none of them was strong.
+  const bool is_heard = witnesses.heard() >= kEnvelope.sound_neighbours;
+  const double before = std::exchange(signal_share_, is_heard ? witnesses.known / witnesses.heard() : 0);
+  const bool has_changed =
+      signals_.add(sightings, is_heard && before - signal_share_ > 1.0 / kEnvelope.neighbours_per_wrong);
   if (has_changed) refutations_ = 0;
   const bool is_open = has_changed || state_ != Repeater::kExcluded;
   const Candidates strong = candidates_of(signals_, devices, sightings.size(), witnesses.known);

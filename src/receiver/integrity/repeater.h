@@ -37,7 +37,8 @@ class RepeaterWatch {
 
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
-  int refutations_ = 0;  // epochs in a row whose signals spoke against a repeater
+  double signal_share_ = 0;  // of the neighbours that were heard in the last epoch
+  int refutations_ = 0;      // epochs in a row whose signals spoke against a repeater
   bool was_vouched_for_ =
       false;  // the crowd, since the last change and the last group that leant to a repeater
   bool is_link_wide_ = true;

@@ -113,11 +113,11 @@ void StrongSignals::record(const Sighting& sighting, bool keeps_place) {
   record.placed_epoch = epoch;
 }
 
-bool StrongSignals::add(std::span<const Sighting> sightings) {
+bool StrongSignals::add(std::span<const Sighting> sightings, bool have_many_vanished) {
   ++epoch_;
   const bool has_risen = shows_rise(sightings);
   is_mixed_ = has_risen && may_be_mixed(sightings);
-  if (has_risen) {
+  if (has_risen || have_many_vanished) {
     changed_epoch_ = epoch_;
     for (auto& [device, record] : records_) record.faint_grids = 0;
   }

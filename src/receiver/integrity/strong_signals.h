@@ -34,7 +34,8 @@ class StrongSignals {
   explicit StrongSignals(DeviceId self) : self_(self) {}
 
   // Takes one epoch's grids. Returns whether they call for a new inquiry, as the start of a repeater does.
-  bool add(std::span<const Sighting> sightings);
+  // `have_many_vanished` says that over a fifth of the signals, of any strength, have just gone.
+  bool add(std::span<const Sighting> sightings, bool have_many_vanished);
   // Those of `devices` that have not been shown to be faint.
   std::vector<StrongDevice> candidates(std::span<const RangedPlace> devices, double witnesses) const;
   // The devices whose grids have come lately.

@@ -388,6 +388,20 @@ TEST(RepeaterWatch, AMinorityDoesNotVouchForThoseWhoHaveLostTheirPlaces) {
   }
 }
 
+TEST(RepeaterWatch, FaintSignalsOpenItIfOverAFifthVanishAtOnce) {
+  for (const auto& [vanished, expected] : {std::pair(3.0, Repeater::kExcluded), {5.0, Repeater::kPossible}}) {
+    RepeaterWatch watch(1);
+    const Ring faint{.count = 21, .cn0_hz = kFaintHz};
+    Witnesses witnesses;
+    witnesses.known = 20;
+    for (int epoch = 0; epoch < 10; ++epoch) watch.observe(faint.sightings(), faint.devices(), witnesses);
+    witnesses.known -= vanished;
+    witnesses.deaf = vanished;
+    watch.observe(faint.sightings(), faint.devices(), witnesses);
+    EXPECT_EQ(watch.state(), expected);
+  }
+}
+
 TEST(RepeaterWatch, AHuddleIsNoRepeaterAndNorAreFour) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.count = 30, .ranged_m = 15, .signal_m = 3}), Repeater::kExcluded);
