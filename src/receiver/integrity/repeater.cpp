@@ -126,7 +126,7 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
 
 bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
   if (state() == Repeater::kExcluded) return false;
-  if (unvouched_ && std::ranges::find(*unvouched_, sighting.device) == unvouched_->end()) return false;
+  if (unvouched_) return std::ranges::find(*unvouched_, sighting.device) != unvouched_->end();
   if (!sighting.place || may_be_anybody_) return true;
   const bool is_seen = state_ == Repeater::kSeen;
   // A wrong height or the relay's delay can scatter one antenna's places, even into the shape of the layout.
