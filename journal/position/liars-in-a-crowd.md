@@ -82,6 +82,9 @@ run would pass, but only because six is under eight. Nothing limits how many fai
 change would also harm two things. The pool dates a ride by the power that it has lost, and without those grids it would show no loss. And after a fade of 10 dB a sound grid looks the same
 for some seconds, while it still holds most of what a fix needs. We left the case open.
 
+A hunt then found 16 of 41 strong devices under an antenna 437 m off, with 69 false counts. Eight had no place and the rest were at most a fifth of the candidates, so every group was
+refuted, while the crowd's layout showed 15 signals in doubt. The hypothesis stays open while over a fifth are. One count stayed false in an epoch in which the crowd could not vouch, so that doubt lasts three epochs.
+
 ## The numbers
 
 These are of the first changes alone, with the geometry and the link as they were.

@@ -107,18 +107,29 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
     if (is_still_shared(under_)) return;
   }
   state_ = next_state(findings.evidence, is_open);
-  unvouched_ = state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;
+  unvouched_ =
+      is_open || state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;
   // A few wrong signals that land among sound ones make that group look like one antenna's. The crowd's word
   // prevails against such a group only if it leaves few suspects.
   if (unvouched_ && findings.evidence >= RepeaterEvidence::kLeaning) {
     add_unless_sound(findings.suspects, *unvouched_);
     if (unvouched_->size() > fifth_of(devices.size())) unvouched_.reset();
   }
+  // Refuted groups exclude nothing while more signals are in doubt than may be wrong without a repeater. That
+  // doubt outlasts a few epochs in which the crowd cannot vouch.
+  const bool are_many_in_doubt = unvouched_ && unvouched_->size() > fifth_of(devices.size());
+  doubt_epochs_ = are_many_in_doubt ? kRefutationsInARow : unvouched_ ? 0 : std::max(doubt_epochs_ - 1, 0);
+  if (state_ == Repeater::kExcluded && doubt_epochs_ == 0) unvouched_.reset();
+  if (state_ == Repeater::kExcluded && doubt_epochs_ > 0) {
+    state_ = Repeater::kPossible;
+    findings.may_be_anybody = true;
+  }
   if (unvouched_) state_ = Repeater::kPossible;
   was_vouched_for_ =
       unvouched_ || (was_vouched_for_ && !has_changed && findings.evidence == RepeaterEvidence::kUndecided);
   clear_ = those_of(strong.all, [&](const StrongDevice& device) {
-    return device.signal && !contains(findings.suspects, device.ranged.device);
+    return device.signal && !contains(findings.suspects, device.ranged.device) &&
+           !contains(strong.risen, device.ranged.device);
   });
   may_be_anybody_ = findings.may_be_anybody && state_ == Repeater::kPossible;
   under_ = std::move(findings.suspects);

@@ -38,6 +38,7 @@ class RepeaterWatch {
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
   double signal_share_ = 0;  // of the neighbours that were heard in the last epoch
+  int doubt_epochs_ = 0;     // for which over a fifth of the signals still count as in doubt
   int refutations_ = 0;      // epochs in a row whose signals spoke against a repeater
   bool was_vouched_for_ =
       false;  // the crowd, since the last change and the last group that leant to a repeater
