@@ -31,6 +31,10 @@ Each honest test cost good fixes at first, on one seed of 80 and 100 s:
 I had guessed that the grid of clock rates cost the evidence, but a finer one gained nothing. The cost is the worst rate itself, which removes the densest
 band of satellites in place of the one across the way. A weak device cannot spare them, and its pool can.
 
+The pool's word for the clock rate was at first taken for the whole of a window's frequency. A rider then found two satellites that closed at one speed, and took their 324 Hz for an
+offset of its tuner. Its clock rate was right, so the window passed: 50 m against a claim of 23. I first blamed a reference that had been taken from the peers after the window, and
+checking for that changed nothing. No peer can confirm a tuner, so a window with such an offset is tested beside every common speed.
+
 ## What is not proved
 
 A pool whose satellites are *all* on sidelobes, with none in its cell, would look like a weak pool at rest. Only the Doppler residuals tell the two apart, and

@@ -31,6 +31,8 @@ struct OwnRide {
   OlderRide older{};
   double from_s = 0;                 // the window's start, in the epoch
   Vec2 velocity_m_s = Vec2::Zero();  // of the window's reference. A ride is a change from that
+  double clock_rate = 0;             // of that reference
+  double carrier_offset_hz = 0;      // likewise
 };
 
 // The satellites' blocks start `from_s` into the window.

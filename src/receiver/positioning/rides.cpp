@@ -39,13 +39,17 @@ double older_ride_m_s(const Sum& pool, const Sky& sky) {
   return integrity::older_pool_ride_m_s(powers_of(pool.joint), directions);
 }
 
-// Timestamps carry the peers' clock rates over to this device. Its reference's rate is therefore right if the
-// pool agrees with that rate, and the pool's own satellites exclude an older ride.
-bool confirms_clock_rate(const Sum& pool, const Sky& sky) {
+// Timestamps carry the peers' clock rates over to this device. The window's rate is therefore right if the
+// pool agrees with it, and the pool's own satellites exclude an older ride. The pool may have been solved
+// about a reference that was taken from the peers after the window. No peer can confirm an offset of this
+// device's tuner.
+bool confirms_clock_rate(const Sum& pool, const Setting& setting, const integrity::OwnRide& window) {
+  const double apart_rate =
+      std::abs(window.clock_rate - setting.reference.clock_rate) + std::abs(pool.solution.clock_rate);
+  const double apart_hz = apart_rate * gnss::kCarrierHz + std::abs(window.carrier_offset_hz);
   return std::ranges::all_of(pool.grids,
                              [](const Contribution* grid) { return grid->alignment.clock_known; }) &&
-         std::abs(pool.solution.clock_rate) * gnss::kCarrierHz < integrity::kHiddenHz &&
-         older_ride_m_s(pool, sky) <= kDatingSpeedMS;
+         apart_hz < integrity::kHiddenHz && older_ride_m_s(pool, setting.sky) <= kDatingSpeedMS;
 }
 
 }  // namespace
@@ -81,13 +85,15 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
   }
   integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s());
   ride.velocity_m_s = grid.reference.velocity_m_s;
+  ride.clock_rate = grid.reference.clock_rate;
+  ride.carrier_offset_hz = grid.reference.carrier_offset_hz;
   return ride;
 }
 
 OwnReach own_reach(const integrity::OwnRide& window, const Setting& setting, const std::optional<Sum>& pool) {
   const integrity::OlderRide& older = window.older;
   const bool is_tuned =
-      older.if_tuned_m_s < older.speed_m_s && pool && confirms_clock_rate(*pool, setting.sky);
+      older.if_tuned_m_s < older.speed_m_s && pool && confirms_clock_rate(*pool, setting, window);
   const double older_m_s = is_tuned ? older.if_tuned_m_s : older.speed_m_s;
   // The window limits the way from its reference's, and the layout or the peers may have given another.
   const double apart_m = (setting.travel_m.head<2>() - window.velocity_m_s * kMiddleToFixS).norm();
