@@ -116,9 +116,9 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
     if (unvouched_->size() > fifth_of(devices.size())) unvouched_.reset();
   }
   // Refuted groups exclude nothing while more signals are in doubt than may be wrong without a repeater. That
-  // doubt outlasts a few epochs in which the crowd cannot vouch.
+  // doubt outlasts a few epochs in which fewer of them show.
   const bool are_many_in_doubt = unvouched_ && unvouched_->size() > fifth_of(devices.size());
-  doubt_epochs_ = are_many_in_doubt ? kRefutationsInARow : unvouched_ ? 0 : std::max(doubt_epochs_ - 1, 0);
+  doubt_epochs_ = are_many_in_doubt ? kRefutationsInARow : std::max(doubt_epochs_ - 1, 0);
   if (state_ == Repeater::kExcluded && doubt_epochs_ == 0) unvouched_.reset();
   if (state_ == Repeater::kExcluded && doubt_epochs_ > 0) {
     state_ = Repeater::kPossible;
