@@ -85,6 +85,9 @@ for some seconds, while it still holds most of what a fix needs. We left the cas
 A hunt then found 16 of 41 strong devices under an antenna 437 m off, with 69 false counts. Eight had no place and the rest were at most a fifth of the candidates, so every group was
 refuted, while the crowd's layout showed 15 signals in doubt. The hypothesis stays open while over a fifth are. One count stayed false in an epoch in which the crowd could not vouch, so that doubt lasts three epochs.
 
+With GPS alone that scenario still has false counts on some seeds, and one is kept as `weak_repeater_over_two_fifths`. Counting peers that had lost a strong signal as suspects mended none of them, and cost
+`open-platform` 3.6 points, so I left it out.
+
 ## The numbers
 
 These are of the first changes alone, with the geometry and the link as they were.
