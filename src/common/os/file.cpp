@@ -62,4 +62,14 @@ void replace_file(const std::filesystem::path& file, std::string_view content) {
   fail("cannot write " + file.string());
 }
 
+// Blocks that never reached the disk read as zeros.
+void keep_whole_lines(const std::filesystem::path& file) {
+  std::ifstream in(file, std::ios::binary);
+  off_t whole_bytes = 0;
+  for (std::string line; std::getline(in, line) && !in.eof() && line.find('\0') == std::string::npos;)
+    whole_bytes += std::ssize(line) + 1;
+  if (!in.is_open() || in.bad()) fail("cannot read " + file.string());
+  if (::truncate(file.c_str(), whole_bytes) != 0) fail("cannot write " + file.string());
+}
+
 }  // namespace canopy::os

@@ -24,5 +24,7 @@ bool sync_name(const std::filesystem::path& file);
 // For results: a reader, even after a crash, finds the old content or the new, whole. A link is followed, and
 // a pipe or device is simply written to. Throws InputError.
 void replace_file(const std::filesystem::path& file, std::string_view content);
+// Cuts a text file before its first line that a crash has torn. Throws InputError.
+void keep_whole_lines(const std::filesystem::path& file);
 
 }  // namespace canopy::os

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "os/descriptor.h"
+#include "os/file.h"
 
 namespace canopy::hal {
 
@@ -131,8 +132,18 @@ bool append(const std::filesystem::path& file, const Record& record) {
   const std::string line = nlohmann::json(record).dump() + '\n';
   std::error_code shown_by_the_write;
   std::filesystem::create_directories(file.parent_path(), shown_by_the_write);
-  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  return out && ::write(out.get(), line.data(), line.size()) == std::ssize(line);
+  const os::Descriptor out(::open(file.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  if (!out) return false;
+  // A line is longer than a page, so a kill or a full disk can end its write part way.
+  char last = '\n';
+  if (::pread(out.get(), &last, 1, ::lseek(out.get(), -1, SEEK_END)) == 1 && last != '\n') {
+    try {
+      os::keep_whole_lines(file);
+    } catch (const InputError&) {
+      return false;
+    }
+  }
+  return ::write(out.get(), line.data(), line.size()) == std::ssize(line);
 }
 
 Record parse(std::string_view line) {

@@ -18,7 +18,8 @@ struct Record {
 // The file of claims lies beside the device's file of alignments.
 std::filesystem::path path_beside(std::filesystem::path alignments);
 
-// Creates the file and its folder if need be, for its owner alone to read. Does not sync.
+// Creates the file and its folder if need be, for its owner alone to read. Does not sync. A torn last
+// line is cut off first.
 bool append(const std::filesystem::path& file, const Record& record);
 
 // Throws InputError.

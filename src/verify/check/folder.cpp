@@ -121,8 +121,9 @@ std::vector<AuditRecord> RunFolder::audit(DeviceId device) const {
                     [&](std::string_view line) { return parse_audit(device, line); });
 }
 
+// The daemon writes this file itself, and may be killed within a line. It has not yet given that fix.
 std::vector<claims::Record> RunFolder::claims(DeviceId device) const {
-  return read_lines(claims::path_beside(store::alignment_path(path_, device)), run_.complete, claims::parse);
+  return read_lines(claims::path_beside(store::alignment_path(path_, device)), false, claims::parse);
 }
 
 std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const {

@@ -11,17 +11,6 @@ namespace fs = std::filesystem;
 
 fs::path checkpoint_file(const run::Folder& folder) { return folder.work() / "checkpoint"; }
 
-// Blocks that never reached the disk read as zeros.
-void repair(const fs::path& file) {
-  std::ifstream in(file, std::ios::binary);
-  std::uintmax_t sound_bytes = 0;
-  for (std::string line; std::getline(in, line) && !in.eof() && line.find('\0') == std::string::npos;) {
-    sound_bytes += line.size() + 1;
-  }
-  if (!in.is_open() || in.bad()) throw InputError("cannot read " + file.string());
-  if (sound_bytes < fs::file_size(file)) fs::resize_file(file, sound_bytes);
-}
-
 }  // namespace
 
 void save_checkpoint(const run::Folder& folder, Epoch epoch) {
@@ -42,7 +31,7 @@ void repair_records(const run::Folder& folder) {
     if (!fs::is_directory(folder.path() / name)) continue;
     for (const fs::directory_entry& entry : fs::directory_iterator(folder.path() / name)) {
       const fs::path extension = entry.path().extension();
-      if (extension == ".jsonl" || extension == ".csv") repair(entry.path());
+      if (extension == ".jsonl" || extension == ".csv") os::keep_whole_lines(entry.path());
     }
   }
 }
