@@ -88,7 +88,12 @@ class Machine::State {
     write_records();
     outcome.world_cpu_s = own_cpu_s() - cpu_before_s;
     outcome.signal = signal_->counts();
-    if (mesh_) outcome.network = mesh_->counts();
+    if (!mesh_) return outcome;
+    outcome.network = mesh_->counts();
+    for (const auto& [machine, from_s, to_s] : mesh_->silences()) {
+      outcome.silences.push_back({from_s, to_s, placement_.devices_on(machine)});
+      std::ranges::sort(outcome.silences.back().devices);
+    }
     return outcome;
   }
 

@@ -24,6 +24,7 @@ struct Outcome {
   double world_cpu_s = 0;
   SignalCounts signal;
   MeshCounts network;
+  std::vector<records::Silence> silences;
 };
 
 class Machine {

@@ -37,6 +37,7 @@ json machine_json(const MachineSettings& settings) {
 
 void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
   manifest.info.complete = outcome.complete;
+  manifest.info.silences = outcome.silences;
   manifest.info.cpu = {outcome.daemons.device_seconds, outcome.daemons.cpu_s, outcome.world_cpu_s};
   manifest.machine.update({{"crashes", outcome.daemons.crashes},
                            {"signal_ms_made", outcome.signal.made},

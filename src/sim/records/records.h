@@ -127,6 +127,13 @@ struct Downtime {
   Epoch to = 0;
 };
 
+// A span of the run in which nothing came from another machine, and the devices that it runs.
+struct Silence {
+  double from_s = 0;
+  double to_s = 0;
+  std::vector<DeviceId> devices;  // in order
+};
+
 // The part of run.json that the checker reads.
 struct RunInfo {
   std::string name;  // of the scenario
@@ -145,6 +152,7 @@ struct RunInfo {
   int host_index = 0;
   std::vector<EventInfo> events;
   std::vector<Downtime> down;
+  std::vector<Silence> silences;
   bool complete = true;  // false until the run has ended in order: its files may stop anywhere
   // The logs may lack grids that other records name: the run is still going, or it was in virtual time, which
   // writes them last, and was killed. Not part of run.json.

@@ -67,6 +67,8 @@ RunInfo read_run(const json& object) {
   run.host_index = within(object, "host_index", 0, std::max(0, static_cast<int>(run.hosts.size()) - 1));
   for (const json& event : object.at("events")) run.events.push_back(event_from_json(event));
   for (const json& time : object.at("down")) run.down.push_back({epoch(time, "from"), epoch(time, "to")});
+  for (const json& silence : object.value("silences", json::array()))
+    run.silences.push_back({silence.at("from_s"), silence.at("to_s"), silence.at("devices")});
   object.at("complete").get_to(run.complete);
   if (const json zero = object.value("clock_zero_ns", json()); !zero.is_null())
     run.clock_zero_ns = zero.get<std::int64_t>();
@@ -82,6 +84,9 @@ json run_to_json(const RunInfo& run) {
   for (const EventInfo& event : run.events) events.push_back(event_to_json(event));
   json down = json::array();
   for (const Downtime& time : run.down) down.push_back({{"from", time.from}, {"to", time.to}});
+  json silences = json::array();
+  for (const auto& [from_s, to_s, devices] : run.silences)
+    silences.push_back({{"from_s", from_s}, {"to_s", to_s}, {"devices", devices}});
   return {{"name", run.name},
           {"seed", run.seed},
           {"options",
@@ -99,6 +104,7 @@ json run_to_json(const RunInfo& run) {
           {"host_index", run.host_index},
           {"events", events},
           {"down", down},
+          {"silences", silences},
           {"complete", run.complete},
           {"clock_zero_ns", run.clock_zero_ns ? json(*run.clock_zero_ns) : json()},
           {"cpu",

@@ -9,7 +9,6 @@ namespace canopy::world {
 namespace {
 
 // The envelope's limits, as docs/integrity.md states them.
-constexpr double kWitnessForS = 4;
 constexpr double kWitnessDbhz = 10;
 constexpr double kWeakestWitnessDbhz = 5;
 constexpr double kWitnessKbitS = 30;

@@ -10,6 +10,8 @@ namespace canopy::world {
 
 // How many sound neighbours, and how many witnesses, the envelope asks for.
 inline constexpr int kWitnessesNeeded = 10;
+// A witness has been in reach for this long.
+inline constexpr double kWitnessForS = 4;
 
 // No liar, repeater or bad_ranging event is in force for it.
 bool sound(const Device& device, double time_s);

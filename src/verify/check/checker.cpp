@@ -40,7 +40,7 @@ class Checker::State {
     DeviceHistory& history = history_of(truth.device);
     const auto claims = waiting_claims_.extract({truth.device, truth.epoch});
     if (claims && truth.covers(claims.mapped().claims.peers) && is_inside_envelope(truth))
-      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.run.solo,
+      judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.run,
                    summary_.tally);
     history.add_truth(std::move(truth));
   }
@@ -79,6 +79,7 @@ class Checker::State {
     for (EventInfo& event : summary_.run.events) {
       std::erase_if(event.devices, [&](DeviceId device) { return !devices_.contains(device); });
     }
+    summary_.run.silences.clear();  // they serve only the claims, and a summary must stay small
     provenance_.finish(summary_);
     return std::move(summary_);
   }

@@ -165,6 +165,21 @@ TEST_F(RealRun, MachinesExchangeDatagramsAndOneComesBackAfterDying) {
   EXPECT_EQ(read_text(scratch / "0/outputs/1.jsonl"), outputs);
 }
 
+TEST_F(RealRun, AMachineRecordsTheSilenceOfAPartnerThatIsGone) {
+  const auto shares = two_shares(scenario("duration_s = 12"));
+  const auto first = launch(shares[0]);
+  const auto second = launch(shares[1]);
+  ASSERT_TRUE(
+      eventually([&] { return std::ranges::count(read_text(scratch / "1/truth/2.jsonl"), '\n') >= 3; }));
+  second->kill();
+  ASSERT_EQ(ending_of(*first), "exit code 0") << log();
+  const auto silences = manifest("0")["silences"];
+  ASSERT_FALSE(silences.empty());
+  EXPECT_GE(silences.back()["from_s"], 3);
+  EXPECT_GE(silences.back()["to_s"], 12);
+  EXPECT_EQ(silences.back()["devices"][0], 2);
+}
+
 TEST_F(RealRun, MachinesCarryMulticastsOverUnicast) {
   const auto shares = two_shares(scenario("duration_s = 16\n[link]\nmulticast = true\nair_mbit_s = 6\n"));
   const auto first = launch(shares[0]);

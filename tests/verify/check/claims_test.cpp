@@ -6,6 +6,7 @@
 #include "check/checker.h"
 #include "check/claims/judge.h"
 #include "gnss/geodesy.h"
+#include "support/scratch.h"
 
 namespace canopy::check {
 namespace {
@@ -39,7 +40,7 @@ Outcome outcome(const world::World& world, DeviceId device, int second, const St
   record.claims.peers = {2, 3, 13, 14};
   state(record.claims);
   Tally tally;
-  judge_claims(world, device, record, std::nullopt, false, tally);
+  judge_claims(world, device, record, std::nullopt, {}, tally);
   EXPECT_EQ(tally.breaches(), tally.false_claims());
   if (tally.claims.empty()) return Outcome::kNotJudged;
   return tally.false_claims() > 0 ? Outcome::kFalse : Outcome::kTrue;
@@ -184,8 +185,7 @@ TEST(Claims, TheDeadlineIsHeldAgainstTrueTime) {
     constexpr std::int64_t kClockZeroNs = 777 * kNsPerSecond;
     const std::int64_t deadline_ns = kClockZeroNs + (kBefore + 1) * kNsPerSecond + after_window_ms * kNsPerMs;
     Tally tally;
-    judge_claims(world, kInHall, {world.first_epoch() + kBefore, deadline_ns, {}}, kClockZeroNs, false,
-                 tally);
+    judge_claims(world, kInHall, {world.first_epoch() + kBefore, deadline_ns, {}}, kClockZeroNs, {}, tally);
     return tally.false_claims();
   };
   EXPECT_EQ(false_claims(249), 0);
@@ -217,7 +217,7 @@ TEST(Claims, AMissOfOneThatStatesItsRiskIsCountedAndBreaksNothing) {
   record.claims.peers = {13, 14};
   record.claims.limit("rung", Quantity::kWrongPeers, 1).risk = 5e-4;
   Tally tally;
-  judge_claims(world, kInHall, record, std::nullopt, false, tally);
+  judge_claims(world, kInHall, record, std::nullopt, {}, tally);
   EXPECT_EQ(tally.breaches(), 0);
   EXPECT_EQ(tally.claims.at("rung 1e-3").rare, 1);
   EXPECT_EQ(tally.claims.at("rung 1e-3").allowed, 5e-4);
@@ -290,6 +290,37 @@ TEST(ClaimsFile, KeepsEveryMember) {
   EXPECT_EQ(std::tuple(back.kind, back.quantity, back.least, back.most, back.risk, back.peers),
             std::tuple(limit.kind, limit.quantity, limit.least, limit.most, limit.risk, limit.peers));
   EXPECT_THROW(claims::parse(line.substr(0, line.size() / 2)), InputError);
+}
+
+TEST(Claims, ATornLineIsCutOffBeforeTheNext) {
+  const testing::Scratch scratch;
+  const std::filesystem::path file = scratch.path() / "1.claims.jsonl";
+  for (const Epoch epoch : {1, 2}) ASSERT_TRUE(claims::append(file, {epoch, 0, {}}));
+  std::filesystem::resize_file(file, std::filesystem::file_size(file) - 9);
+  ASSERT_TRUE(claims::append(file, {3, 0, {}}));
+
+  std::vector<Epoch> epochs;
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) epochs.push_back(claims::parse(line).epoch);
+  EXPECT_THAT(epochs, ElementsAre(1, 3));
+}
+
+TEST(Claims, DevicesOfASilentMachineAreNoWitnessesUntilItHasBeenBackForFourSeconds) {
+  const world::World world = world_with(kLiar);
+  records::RunInfo run;
+  run.silences = {{20, 30, {2, 3, 4, 5}}};
+  const auto is_false = [&](int second, double most) {
+    claims::Record record{world.first_epoch() + second, 0, {}};
+    record.claims.limit("witnesses", Quantity::kWitnesses, most);
+    Tally tally;
+    judge_claims(world, kInHall, record, std::nullopt, run, tally);
+    return tally.false_claims() > 0;
+  };
+  for (const int second : {18, 34}) EXPECT_TRUE(is_false(second, 12.5)) << second;
+  for (const int second : {20, 33}) {
+    EXPECT_FALSE(is_false(second, 9)) << second;
+    EXPECT_TRUE(is_false(second, 8.5)) << second;
+  }
 }
 
 }  // namespace

@@ -78,8 +78,19 @@ bool Mesh::hears(int machine, double now_s) const {
   return partner != partners_.end() && now_s - partner->second.heard_s < kSilenceS;
 }
 
+void Mesh::note_silence(int machine, double now_s, std::vector<MachineSilence>& silences) const {
+  if (now_s > 0 && !hears(machine, now_s))
+    silences.push_back({machine, std::max(partners_.at(machine).heard_s.load(), 0.0), now_s});
+}
+
+std::vector<MachineSilence> Mesh::silences() const {
+  std::vector<MachineSilence> all = ended_silences_;
+  for (const auto& [machine, partner] : partners_) note_silence(machine, last_turn_s_, all);
+  return all;
+}
+
 bool Mesh::turn() {
-  const double now_s = clock_.now_s();
+  const double now_s = last_turn_s_ = clock_.now_s();
   for (const auto& [machine, transmission] : outbox_.take()) {
     const auto partner = partners_.find(machine);
     if (partner != partners_.end()) pack(partner->second, transmission, now_s);
@@ -138,6 +149,7 @@ void Mesh::accept(Packet packet, double now_s) {
     warn(
         fmt::format(" has a clock {:.2f} s ahead of this machine's: grids from here reach it late", ahead_s));
   }
+  note_silence(found->first, now_s, ended_silences_);
   partner.heard_s = now_s;
   for (run::Transmission& transmission : packet.transmissions) {
     if (transmission.transit.copies > 0) {

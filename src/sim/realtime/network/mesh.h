@@ -28,6 +28,13 @@ struct MeshCounts {
   std::uint64_t datagrams_late = 0;  // the real network took longer than the delay that the world drew
 };
 
+// A span in which nothing came from a partner.
+struct MachineSilence {
+  int machine = 0;
+  double from_s = 0;
+  double to_s = 0;
+};
+
 class Mesh {
  public:
   using Deliver = std::function<void(run::Transmission)>;
@@ -41,6 +48,8 @@ class Mesh {
 
   bool turn();
   const MeshCounts& counts() const { return counts_; }
+  // Those since the run began. Call it when the turns have ended.
+  std::vector<MachineSilence> silences() const;
 
  private:
   struct Partner {
@@ -56,6 +65,7 @@ class Mesh {
   void accept(Packet packet, double now_s);
   void pack(Partner& partner, const run::Transmission& transmission, double now_s);
   void close(Partner& partner, double now_s);
+  void note_silence(int machine, double now_s, std::vector<MachineSilence>& silences) const;
   void report_silence(double now_s);
 
   const Clock& clock_;
@@ -70,8 +80,10 @@ class Mesh {
   Receiver receiver_;
   std::vector<Outgoing> ready_;
   MeshCounts counts_;
+  std::vector<MachineSilence> ended_silences_;
   std::size_t silent_ = 0;
   double report_s_;
+  double last_turn_s_ = 0;
 };
 
 }  // namespace canopy::realtime

@@ -41,10 +41,12 @@ int fewest_reflected(const gnss::SatelliteSet& kept, std::span<const Group> grou
 
 }  // namespace
 
-Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims)
+Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims,
+             std::span<const records::Silence> silences)
     : world_(world),
       device_(world.device(device)),
       claims_(claims),
+      silences_(silences),
       from_s_(static_cast<double>(epoch - world.first_epoch())),
       instants_s_(world::instants(world, from_s_, from_s_ + 1 - kInstantS)),
       enu_from_ecef_(gnss::enu_from_ecef(gnss::to_geodetic(device_.ecef(from_s_ + 1)))) {}
@@ -189,6 +191,16 @@ int Facts::reflected_satellites(const hal::Claim& claim, double time_s) const {
   return fewest_reflected(own, std::vector<Group>(groups.begin(), groups.end()), spare);
 }
 
+// The world knows nothing of a real machine that has failed or been cut off, whose devices are out of reach.
+double Facts::witnesses(double time_s) const {
+  return world::count_witnesses(world_, device_, time_s, [&](const world::Device& other) {
+    return std::ranges::none_of(silences_, [&](const records::Silence& silence) {
+      return silence.from_s < time_s && silence.to_s > time_s - world::kWitnessForS &&
+             std::ranges::binary_search(silence.devices, other.id());
+    });
+  });
+}
+
 double Facts::value_at(const hal::Limit& limit, double time_s) const {
   const auto count = [](std::span<const DeviceId> ids, const auto& counts) {
     return static_cast<double>(std::ranges::count_if(ids, counts));
@@ -206,12 +218,12 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
     case Quantity::kNeighbours:
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
     case Quantity::kWitnesses:
-      return world::count_witnesses(world_, device_, time_s);
+      return witnesses(time_s);
     case Quantity::kReflectedSatellites:
       return reflected_satellites(limit, time_s);
-    case Quantity::kTimeErrorS:
+    case Quantity::kTimeErrorS:  // a step at the very end of the window belongs to the next one
       return 1e-9 * std::abs(static_cast<double>(claims_.fix_instant) -
-                             static_cast<double>(device_.oscillator().local_ns(from_s_ + 1)));
+                             static_cast<double>(device_.oscillator().local_ns(from_s_ + 1 - kInstantS)));
   }
   return 0;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "hal/claims.h"
+#include "records/records.h"
 #include "world/world.h"
 
 namespace canopy::check {
@@ -9,7 +10,8 @@ namespace canopy::check {
 class Facts {
  public:
   // Throws InputError if the claims name a device that the world lacks.
-  Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims);
+  Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims,
+        std::span<const records::Silence> silences);
 
   // False too if the premise is true for only a part of the window.
   bool premise_holds(const hal::Claim& claim) const;
@@ -34,10 +36,12 @@ class Facts {
   bool has_one_source(const world::Device& device) const;
   bool has_ride(const hal::Claim& claim) const;
   bool has_clock_step() const;
+  double witnesses(double time_s) const;
 
   const world::World& world_;
   const world::Device& device_;
   const hal::Claims& claims_;
+  std::span<const records::Silence> silences_;
   double from_s_;                   // the start of the window
   std::vector<double> instants_s_;  // that stand for the window: its two ends, and the edges of events in it
   Mat3 enu_from_ecef_;

@@ -17,8 +17,9 @@ constexpr double kMostRatio = 1e6;
 
 class Judge {
  public:
-  Judge(const world::World& world, DeviceId device, const claims::Record& record, Tally& tally)
-      : facts_(world, device, record.epoch, record.claims),
+  Judge(const world::World& world, DeviceId device, const claims::Record& record, const records::RunInfo& run,
+        Tally& tally)
+      : facts_(world, device, record.epoch, record.claims, run.silences),
         device_(device),
         epoch_(record.epoch),
         second_(record.epoch - world.first_epoch()),
@@ -106,11 +107,11 @@ class Judge {
 }  // namespace
 
 void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
-                  std::optional<std::int64_t> clock_zero_ns, bool solo, Tally& tally) {
-  Judge judge(world, device, record, tally);
+                  std::optional<std::int64_t> clock_zero_ns, const records::RunInfo& run, Tally& tally) {
+  Judge judge(world, device, record, run, tally);
   for (const hal::Region& region : record.claims.regions) judge.judge(region);
   for (const hal::Limit& limit : record.claims.limits) {
-    if (!solo || limit.quantity != hal::Quantity::kWitnesses) judge.judge(limit);
+    if (!run.solo || limit.quantity != hal::Quantity::kWitnesses) judge.judge(limit);
   }
   if (clock_zero_ns) judge.judge_deadline(record.deadline_ns - *clock_zero_ns);
 }
