@@ -34,7 +34,8 @@ Vec3 SignalTrack::median_of(Vec3 Entry::*place) const {
 Place SignalTrack::expected() const {
   std::vector<double> levels_m(entries_.size());
   std::ranges::transform(entries_, levels_m.begin(), &Entry::level_m);
-  return {median_of(&Entry::ecef) + reckoned_m_, median(levels_m)};
+  // The middle of an even number of places can lie at the vaguer half's, so the level is of that half.
+  return {median_of(&Entry::ecef) + reckoned_m_, ranked(levels_m, levels_m.size() / 2)};
 }
 
 Place SignalTrack::sharpest() const {

@@ -343,6 +343,14 @@ TEST_F(OwnSignalTest, PeersWhoMovedWithAStrongSignalNeitherEraseItsOldPlaceNorSp
   EXPECT_EQ(run(10, at(0, 30), at(0, 50)).wrong_peers, 0U);
 }
 
+TEST_F(OwnSignalTest, AVagueFirstPlaceDoesNotMakeALeapOfTheSharpOnesAfterIt) {
+  for (const double first_m : {-170.0, 170.0}) {
+    restart({}, 0);
+    epoch(at(first_m, 500));
+    EXPECT_FALSE(run(10, at(0, 50)).is_displaced) << first_m;
+  }
+}
+
 TEST_F(OwnSignalTest, ALateSignalMayHaveMovedIfItIsStrongOrAwayFromTheAssistance) {
   for (const auto& [is_strong, east_m, is_open] :
        {std::tuple(true, 0, true), {false, 250, true}, {false, 100, false}}) {
