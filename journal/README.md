@@ -45,17 +45,26 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [Fusion against its limit](position/fusion-limit-results.md)
 - [Heights that wrong barometers hide, and when to leave the pool](position/hidden-heights.md)
 - [One repeater over many: open until excluded](position/repeaters.md)
+- [Why a few liars gave a whole crowd 10 km](position/liars-in-a-crowd.md)
 - [One latch for the own signal](position/own-signal-latch.md)
+- [A bound reads only the signal that its fix names](position/durable-signal-only.md)
 - [What a sample of the neighbours can prove](position/the-draw.md)
 - [What a neighbour must show to be no witness](position/excluding-witnesses.md)
 - [Where the signal's part of the bound had slack](position/ladder-and-slack.md)
+- [What is left to narrow in the signal's levels](position/variance-rules.md)
 - [Confidence that follows the venue](position/calibration.md)
 - [One set of wrong peers, and what else narrows the geometry's term](position/one-wrong-set.md)
+- [Forged reports in the geometry's bound](position/forged-reports.md)
 - [Ruling out a device's other places](position/other-places.md)
 - [Sky positions in a loose layout](position/loose-layouts.md)
+- [Older ranges for a device with few partners](position/older-ranges.md)
+- [An error for each sky position](position/sky-position-errors.md)
+- [The error that a venue's sky positions share](position/shared-sky-errors.md)
 - [What the rotation may remember](position/rotation-memory.md)
 - [The reach of a ride that any subset of the devices takes](position/rides-of-any-subset.md)
 - [A ride's reach as a claim that holds](position/ride-reach.md)
+- [A ride that is older than the window](position/older-rides.md)
+- [Following the riders of a gentle vehicle](position/following-riders.md)
 
 ## The link, the daemon and the source
 

@@ -58,7 +58,7 @@ the device knew. Fixes whose own signal was not in doubt and that used their own
 | 180 other scenarios, on later code | 98.3%; 97.3% | 94% |
 | Those without the 9% of fixes whose bound `own_signal` has doubled | 98.2%; 98.2% | 95% |
 
-The priors of the causes are round numbers and not measured ones. They cost ordinary scenarios a radius that is a sixth wider, and holds 97 to 98%.
+The priors of the causes are round numbers and not measured ones. They cost ordinary scenarios a radius that is a sixth wider, which then holds 97 to 98% of their fixes.
 
 The exponent that scaled the pilots by the factor of GPS stood for something real, and we had guessed the wrong thing. A pilot is not read on another peak. It is given 73 m of deviation
 once it lies far from the middle of its taps, so the largest residuals, a quarter of them in concrete, looked the smallest. They now count at their size. The fit also leans towards the last fix,

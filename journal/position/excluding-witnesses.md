@@ -39,8 +39,8 @@ No better detector closes the gap. Thirty-two neighbours at 5 dB-Hz are ten witn
 anything only if half the square of that passes the logarithm of its cells, which is 13.8. We have 3.9, and a lossless search at several times the CPU would have 15. Their clocks and frequencies
 are independent, so they cannot pool. The pilots would add 16 satellites, and multiply the cells by the 41 milliseconds of their secondary codes.
 
-The contract then asks for the solo bound among deaf neighbours, and for a true bound among faint ones that look the same. We fail closed. `open/large_deaf_crowd_without_clocks.toml` is the price.
-In `liars/faint_crowd_without_clocks.toml` the neighbours have 7 dB-Hz, the loss is 60% and the room is under a liar. There the solo bound is broken 1.86 times, and the pooled one holds.
+A device then owes its solo bound among deaf neighbours, and a true bound among faint ones that look the same. We fail closed. `open/large_deaf_crowd_without_clocks.toml` is the price.
+In `regressions/liars/faint_crowd_without_clocks.toml` the neighbours have 7 dB-Hz, the loss is 60% and the room is under a liar. There the solo bound is broken 1.86 times, and the pooled one holds.
 
 ## Wrong guesses, each found by a harder scenario
 

@@ -4,7 +4,7 @@ All figures are from correlator outputs in virtual time.
 
 ## The problem
 
-In `traps/near_forgers`, 14 of 75 devices stand together 190 m from a hall and report the ranges that they would have 70 m further on. The lever's claim was false in 111 fixes of
+In `regressions/traps/near_forgers`, 14 of 75 devices stand together 190 m from a hall and report the ranges that they would have 70 m further on. The lever's claim was false in 111 fixes of
 one run, by up to 1.5. The link could not prefer near peers while that was so.
 
 We expected the victims to be sound devices that a forged range had pulled aside. In every case that we traced, the victim was a forger's own honest receiver, in the middle of its fellows.

@@ -75,7 +75,7 @@ With a quiet fifth pulling 40 m, the worst error of the witnessed place was 0.28
 
 ## Four wrong fixes without a twin
 
-Four runs gave a wrong fix outside the envelope. The contract excuses that only with a twin: a sound scenario with the same inputs, in which the device *owes* a fix. I looked for twins first, and none
+Four runs gave a wrong fix outside the envelope. We excuse that only with a twin: a sound scenario with the same inputs, in which the device *owes* a fix. I looked for twins first, and none
 was true. A device owes nothing in its first 20 s, nor its solo bound while it has three witnesses, and each of the four fell under one of those.
 
 | Run | What the device had | Change |

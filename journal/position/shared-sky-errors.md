@@ -15,7 +15,7 @@ The cafe of `market-and-cafe` had no good fix. All of its devices can be wrong a
 | The steps weighed against the sky's whole error, and a measure from the residuals with 10 degrees of freedom | 57 m | 79 m |
 | The satellites counted alike, for 20 degrees of freedom (chosen) | 47 m | 71 m |
 
-Over four skies the scenario went from 79.9% to 91.7% good, with other changes of the same day, and the cafe from none to 59%. The chosen design is `436f48b`.
+Over four skies the scenario went from 79.9% to 91.7% good, together with other changes, and the cafe from none to 59%. The chosen design is `436f48b`.
 
 The first gain came almost wholly from the steps. They alone give 79 m and the sky alone 84 m, yet the fit gave the sky four fifths of the weight, because it took the positions' errors as independent.
 

@@ -50,7 +50,7 @@ measured variance for all.
 | Step | Lone level at 15 to 20 dB-Hz | `five-riders` |
 |---|---|---|
 | The envelope's weights | 90 m | 85% |
-| The expected echoes in the weights, and the rest left to the residuals | 81 m | 91%, with that day's changes to the geometry |
+| The expected echoes in the weights, and the rest left to the residuals | 81 m | 91%, with concurrent changes to the geometry |
 | The test of a true lock weighs each residual by its own variance | 76 m | 91% |
 | The floor of a typical venue takes the least noise, as the rule does | 71 m | 92% |
 
@@ -83,7 +83,7 @@ Much of the gain of `five-riders` and `terminal-on-wifi` is the geometry's. `thi
 
 ## The station's vertical bound
 
-It is 54 m on the skies of the trials, where 50 were asked: 24 m from the ranges, 2 from the ionosphere, 6 from the wrong peers and 22 from a height that the barometers may hide. The hidden height is a
+It is 54 m on the skies of the trials, against a target of 50: 24 m from the ranges, 2 from the ionosphere, 6 from the wrong peers and 22 from a height that the barometers may hide. The hidden height is a
 square root of a range's error, and is covered by a tangent. Moving the tangent from 2 deviations to 3 gave 1.4 m, with no false claim in 233 scenarios. We left it, because it also
 takes a sixth off a claim that the hunts bring to 0.84, and that is known to fall short in some layouts. The remaining way is to use every range across the cut, and not only the best.
 

@@ -35,6 +35,6 @@ most needs those searches, and a wide bound is safe. The two scenarios are the c
 ## What should have been done
 
 The scenarios existed long before the freeze, but were run only at its two ends. Each change was measured on its own targets, and no target had
-liars in a crowd. A held-out scenario protects against tuning only if somebody runs it while there is time to act.
+liars in a crowd. A scenario that is kept out of the trials protects against tuning only if it is run before the design is fixed.
 
 [The trace](liars-in-a-crowd.md) later found the watch at fault, though not for the reason that I had guessed.

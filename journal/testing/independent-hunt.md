@@ -91,14 +91,14 @@ The kinds from all three searches follow. The files are under `tests/verify/swee
 | Venues see different sectors of the sky, so a peer's misplacement moves the fix by more than its mean weight. | 1.2 times the bound | `peer_sees_the_other_half_of_the_sky`, mended |
 | A strong device fixes with its time 40 ms off. | 14 times the claim | `strong_pilots_at_a_wrong_time`, mended |
 | The layout follows the sky positions of liars. | 1.6 times the lever | `liars_hold_the_mirror_image`, mended |
-| A device with little sky and a reflection turns the layout. | 1.4 times the bound | `open/narrow_sky_breaks_its_bound` |
-| Three devices with distances alone have every pair blocked. | 1.1 times the bound | `open/blocked_trio_breaks_its_bound` |
-| The lever is false among split skies, or beside peers under repeaters. | 1.6 times the lever | `open/lever_with_split_skies`, `open/lever_beside_repeated_peers` |
+| A device with little sky and a reflection turns the layout. | 1.4 times the bound | `regressions/geometry/narrow_sky_breaks_its_bound` |
+| Three devices with distances alone have every pair blocked. | 1.1 times the bound | `regressions/geometry/blocked_trio` |
+| The lever is false among split skies, or beside peers under repeaters. | 1.6 times the lever | `regressions/geometry/lever_with_split_skies`, `regressions/geometry/lever_beside_repeated_peers` |
 | A carriage at 100 m/s passes standing devices. | 1.5 times the reach | `regressions/rides/carriage_meets_a_standing_device`, `regressions/rides/passer_with_short_ranging` |
-| Witnesses that are faint, or on the worst covered link, are undercounted. | 12 against under 10 | `open/witnesses_on_the_worst_link`, `open/faint_witnesses_after_a_ride` |
-| The deadline is stated late at a device's first fixes. | 257 ms | `open/deadline_at_the_first_fix` |
-| A strong device without timestamps stands among eleven deaf ones. | 10.6 km against 30 m alone | `open/strong_device_among_deaf_ones` |
-| A device whose link is seconds late has no witness, yet widens its bound. | 26 times the solo bound | `open/late_links_widen_the_bound` |
+| Witnesses that are faint, or on the worst covered link, are undercounted. | 12 against under 10 | `regressions/link/witnesses_on_the_worst_link`, `regressions/rides/faint_witnesses_after_a_ride` |
+| The deadline is stated late at a device's first fixes. | 257 ms | `regressions/clocks/word_passes_one_bit_off` |
+| A strong device without timestamps stands among eleven deaf ones. | 10.6 km against 30 m alone | `regressions/link/strong_device_among_deaf_ones` |
+| A device whose link is seconds late has no witness, yet widens its bound. | 26 times the solo bound | `regressions/link/late_links_widen_the_bound` |
 
 The hunt also showed that the checker counted witnesses in a run with `--solo`, which has no links. That is mended.
 
