@@ -84,7 +84,10 @@ class Machine::State {
                          std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.supervisor.done(); });
     }
     crew.finish();
-    for (Lane& lane : lanes_) lane.finish(outcome.daemons);
+    for (Lane& lane : lanes_) {
+      lane.finish(outcome.daemons);
+      std::ranges::copy(lane.relay.stalls(), std::back_inserter(outcome.silences));
+    }
     write_records();
     outcome.world_cpu_s = own_cpu_s() - cpu_before_s;
     outcome.signal = signal_->counts();

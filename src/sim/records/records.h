@@ -127,8 +127,11 @@ struct Downtime {
   Epoch to = 0;
 };
 
-// A span of the run in which nothing came from another machine, and the devices that it runs.
+// A span of the run in which no datagram came from these devices, because their machine was gone, cut off or
+// frozen.
 struct Silence {
+  static constexpr double kLeastS = 1.2;
+
   double from_s = 0;
   double to_s = 0;
   std::vector<DeviceId> devices;  // in order

@@ -7,6 +7,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "records/records.h"
+
 namespace canopy::realtime {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr double kLongestLingerS = 0.016;
 // Signs of life also open the routes of an overlay network before the run needs them.
 constexpr double kGreetingS = 0.5;
 constexpr double kGreetFromS = -60;
-constexpr double kSilenceS = 1.2;
+constexpr double kSilenceS = records::Silence::kLeastS;
 constexpr double kReportS = 5;
 constexpr double kSkewWarningS = 0.25;
 constexpr int kBufferBytes = 16 << 20;

@@ -66,6 +66,12 @@ bool Relay::turn() {
   const double now_s = stage_.clock.now_s();
   for (auto& [id, station] : stations_) deliver(station, now_s);
   send_all(sender_, arrived_);
+  if (const double last_s = std::max<double>(reached_s_, stage_.from_s);
+      now_s - last_s > records::Silence::kLeastS) {
+    stalls_.push_back({last_s, now_s, {}});
+    for (const auto& [id, station] : stations_) stalls_.back().devices.push_back(id);
+    std::ranges::sort(stalls_.back().devices);
+  }
 
   for (auto entry = stations_.begin(); entry != stations_.end();) {
     Station& station = entry->second;

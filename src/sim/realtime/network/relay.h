@@ -21,6 +21,8 @@ class Relay {
   bool turn();
   // Writes the truth that is still owed, after the last turn.
   void finish();
+  // The spans in which this relay stood still. Call it after the last turn.
+  const std::vector<records::Silence>& stalls() const { return stalls_; }
 
  private:
   struct Station {
@@ -60,6 +62,7 @@ class Relay {
   WallStamps stamps_;
   std::vector<Outgoing> arrived_;
   std::atomic<double> reached_s_ = 0;
+  std::vector<records::Silence> stalls_;
 };
 
 }  // namespace canopy::realtime
