@@ -124,7 +124,11 @@ std::optional<Vec2> search_m_s(const Grid& grid, std::span<const BlockSeries> tr
     const double scale = 1 / std::max(std::sqrt(turn.variance), std::abs(turn.sum) / kSearchSigmas);
     const std::complex<float> scaled(scale * turn.sum);
     common += scaled;
-    sums += ((scaled * unturns(seen->direction.x())) * unturns(seen->direction.y()).transpose()).real();
+    // Eigen's product with a complex scalar loads it as a double, for which it need not be aligned.
+    const Axis eastward =
+        unturns(seen->direction.x()).unaryExpr([&](std::complex<float> unturn) { return scaled * unturn; });
+    const Axis northward = unturns(seen->direction.y());
+    sums += eastward.real() * northward.real().transpose() - eastward.imag() * northward.imag().transpose();
     ++variance;
   }
   Eigen::Index east = 0;
