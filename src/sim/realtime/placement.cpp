@@ -1,7 +1,10 @@
 #include "realtime/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <numbers>
+#include <numeric>
 #include <set>
 
 namespace canopy::realtime {
@@ -21,6 +24,15 @@ void sort_by_entry(const world::Population& population, std::vector<DeviceId>& d
   std::ranges::stable_sort(devices, {}, [&](DeviceId id) { return population.members[id - 1].enter_s; });
 }
 
+// A device in a large venue costs more, and a venue's copies follow one another. Steps of the golden ratio
+// spread any such run of groups evenly over the teams.
+std::vector<int> spread_order(std::size_t groups) {
+  std::vector<int> order(groups);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [](int group) { return std::fmod(group * std::numbers::phi, 1.0); });
+  return order;
+}
+
 }  // namespace
 
 Placement::Placement(const world::Population& population, int machines)
@@ -33,8 +45,8 @@ Placement::Placement(const world::Population& population, int machines)
   std::vector<std::vector<DeviceId>> devices(teams);
   double before = 0;
   int team = 0;
-  for (const std::vector<int>& group : population.groups) {
-    for (const int site : group) {
+  for (const int group : spread_order(population.groups.size())) {
+    for (const int site : population.groups[group]) {
       const double size = first_devices(population, site);
       while (team + 1 < teams && (before + size / 2) / total * machines >= first_machine(team + 1)) ++team;
       for (const world::Member& member : members_of(population, site)) devices[team].push_back(member.id);

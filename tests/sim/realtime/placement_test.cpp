@@ -31,6 +31,19 @@ TEST(Placement, AMachinesShareDoesNotGrowWithTheMetro) {
   }
 }
 
+TEST(Placement, LargeVenuesGoToDifferentTeams) {
+  const world::Population population =
+      world::populate(world::load_scenario(CANOPY_SOURCE_DIR "/scenarios/harborline-mixed.toml"));
+  const Placement placement(population, 1000);
+  std::vector<int> in_interchanges(1000);
+  for (const world::Member& member : population.members) {
+    if (member.enter_s == 0 && population.sites[member.site].name.starts_with("interchange"))
+      ++in_interchanges[placement.machine_of(member.id)];
+  }
+  // One interchange of 200 over a team of 31.
+  EXPECT_EQ(std::ranges::max(in_interchanges), 7);
+}
+
 TEST(Placement, NeighboursAreOnDifferentMachines) {
   const world::Population population = metro(100);
   const Placement placement(population, 100);
