@@ -51,3 +51,29 @@ About 0.03% of eligible seconds have no line at all. A device that leaves betwee
 On 4 machines of 8 cores at 8a6be68, the district with a fifth restarted gave 99.24% good fixes, 0.00% `missed` and a p99 of 216 ms, and twice the district 99.88%, 0.01% and
 232 ms. On one shared machine of 32 at 7d43ac0 they gave 98.88% with 0.31% `missed`, and 99.62% with 0.28%. The 0.31% is no overload: by then a device reported the
 epoch in which it starts as `missed`, where it had said `no_fix`. The doubled district there gave 99.16% and 0.60% while other work held half of the cores.
+
+## The metro again, with every claim checked
+
+The rehearsal on 100 machines found two faults, both in the checking and neither in the device.
+
+| Seen | Cause | Mend |
+|---|---|---|
+| 2,885 false claims of `witnesses`, all on the ten machines that were cut off | The world did not know of a cut in the real network, and counted neighbours that could not be heard | Each machine records the spans in which a partner was silent, and the check counts no witness there |
+| One machine gave no summary | A device left, by SIGKILL, part way through a write of 6 KB to its claims | A torn last line is ignored, and cut off before the next |
+
+I could have passed the fault's times to `canopy check`. But each machine judges its claims before the merge, and a cut takes half a minute to reach 1,000 machines,
+so only the machine itself knows when it was cut off. The audit then met the same blindness on one machine, by freezing the runner, so its own stalls are silences too.
+
+The run on 1,000 machines kept every promise in 5.2 million fixes, but its interchanges were 30% good, against 96% in the rehearsal. Venues were dealt to teams in the
+order of the file, so all ten fell to the last two teams. The rehearsal had one interchange, and could not show that. The rate follows the load:
+
+| Interchanges' share of a team's devices | Their seconds with a fix |
+|---|---|
+| 16%, on 100 machines | 88 to 95% |
+| About a third, on 100 machines | 79 to 88% |
+| All, on 1,000 machines | None for the whole run |
+
+The order of the venues is now spread by the golden ratio. I expected that to give the 96% back. On 100 machines with four interchanges it gave 83%, with 4.8% of all lines
+`missed`, and the stations that shared those machines lost 3 points. So the order was the lesser cause, and the greater is that a device among 200 costs too much for 20 to a core.
+The order stays, since no team then fails whole. That the last team never started also shows that an overload does not clear by itself: devices without the signal keep searching,
+which is their dearest state. I read that from the load and the reasons, and did not trace it in a device.
