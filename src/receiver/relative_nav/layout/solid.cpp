@@ -89,6 +89,7 @@ void sweep(const Legs& legs, double slack_m, SolidLayout& places_m) {
 
 // Turns and shifts the places onto the flat layout, in whose frame the steps are known.
 void superpose(const Layout& flat, SolidLayout& places_m) {
+  if (flat.count() == 0) return;
   Eigen::Matrix3Xd sources_m(3, flat.count());
   Eigen::Matrix3Xd targets_m = Eigen::Matrix3Xd::Zero(3, flat.count());
   for (int slot = 0, column = 0; slot < kSlots; ++slot) {
