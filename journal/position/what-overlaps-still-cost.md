@@ -44,7 +44,7 @@ liars in a crowd. A scenario that is kept out of the trials protects against tun
 The guess was right in part, and [liars in a crowd](liars-in-a-crowd.md) has the trace. This time I drew 32 ordinary workloads at random before any change: two or three
 overlapping venues of unlike size and strength, a random link, and one to three mild faults. Sixteen were open to those who changed the code, and sixteen were not.
 
-The first sixteen averaged 68% good, far under every shipped scenario. Two of them had no liar at all, and still stated 10 km for the whole run, because a weak venue could not range a
+The first sixteen averaged 67% good, far under every shipped scenario. Two of them had no liar at all, and still stated 10 km for the whole run, because a weak venue could not range a
 stronger one beside it. One had a false `lever`. After the first mends (51004ff) the same sixteen were at 80%, and the unseen sixteen at 93%. The unseen ones had not been run before,
 so that figure shows no gain, only that the level carries over. On samples at 336bb73, `stadium-exit` is 95% good and `mall` 98%.
 
