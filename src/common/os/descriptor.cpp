@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <ctime>
 #include <system_error>
 
 #include "base/types.h"
@@ -39,6 +40,21 @@ void fail(const std::string& what) {
 
 std::int64_t monotonic_ns() {
   return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+std::int64_t boottime_ns() {
+  timespec now{};
+  ::clock_gettime(CLOCK_BOOTTIME, &now);
+  return now.tv_sec * kNsPerSecond + now.tv_nsec;
+}
+
+std::int64_t suspended_ns() {
+  // Readings that the scheduler came between are taken again.
+  while (true) {
+    const std::int64_t before_ns = boottime_ns();
+    const std::int64_t awake_ns = monotonic_ns();
+    if (boottime_ns() - before_ns <= kSuspendedSlackNs) return before_ns - awake_ns;
+  }
 }
 
 }  // namespace canopy::os

@@ -50,5 +50,11 @@ std::string shared_path(const Descriptor& file);
 
 // CLOCK_MONOTONIC, which all processes of a machine share. It is std::chrono::steady_clock too.
 std::int64_t monotonic_ns();
+// CLOCK_BOOTTIME, which unlike that clock runs on while the machine is suspended.
+std::int64_t boottime_ns();
+// The second less the first: how long the machine has been suspended since it started. It reads up to
+// kSuspendedSlackNs too little, so only a greater growth shows a suspend.
+std::int64_t suspended_ns();
+inline constexpr std::int64_t kSuspendedSlackNs = 100'000;
 
 }  // namespace canopy::os
