@@ -31,6 +31,9 @@ struct Assistance {
   double link_range_m = 0;  // no neighbour that is heard is further off; 0 if that is not known
   // The most that the tuner adds to every carrier. It is 0 if the tuner runs from the samples' oscillator.
   double tuner_limit_hz = kMostCarrierOffsetHz;
+  // Whether `position` goes with the device in each second, in a tunnel too, to within a tenth of its limit.
+  // A fixed place does not, and nor does that of a cell or an access point.
+  bool position_follows = false;
 };
 
 // A two-way exchange that this device asked for. Only the asker gets the result.

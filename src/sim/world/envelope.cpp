@@ -108,10 +108,17 @@ double carry_speed_m_s(const World& world, const Device& device, double time_s) 
   return std::abs(sum_m_s);
 }
 
+// Beyond its usual error: by wrong assistance, and by the device's way if it does not follow that.
+double assistance_off_m(const World& world, const Device& device, double time_s) {
+  const std::optional<int> bad = device.latest_event(time_s, moves_assistance);
+  const double wrong_m = bad ? world.scenario().events[*bad].position_m : 0;
+  if (world.scenario().assist.follows) return wrong_m;
+  return wrong_m + (device.motion(time_s).position - device.motion(device.member().enter_s).position).norm();
+}
+
 bool covered_at(const World& world, const Device& device, const Rules& rules, double time_s) {
   const std::vector<Event>& events = world.scenario().events;
-  const std::optional<int> bad_assist = device.latest_event(time_s, moves_assistance);
-  if (bad_assist && events[*bad_assist].position_m > kMaxBadAssistM) return false;
+  if (assistance_off_m(world, device, time_s) > kMaxBadAssistM) return false;
   const auto in_force = [&](EventKind kind) {
     return std::ranges::any_of(
         events, [&](const Event& event) { return event.kind == kind && event.active(time_s); });

@@ -64,6 +64,7 @@ struct AssistSettings {
   double position_m = 300;
   double time_ms = 20;
   double frequency_ppm = 0.1;
+  bool follows = true;  // if not, its place stays where the device entered
 };
 
 struct Venue {

@@ -34,6 +34,8 @@ TEST(Envelope, EndsExactlyAtItsStatedValues) {
            "rician_k_db = -0.1", "echo_delay_m = 31", "shared_excess_m = 4.1", "[ranging]\nsigma_m = 2.1",
            "[ranging]\nblocked_excess_m = 8.1", event("bad_assist", "position_m = 10001"),
            event("carry", "speed_m_s = 60") + event("carry", "speed_m_s = 41"),
+           "[assist]\nfollows = false" + event("bad_assist", "position_m = 9950") +
+               event("carry", "speed_m_s = 100"),
            event("reflection", "satellites = 2\nexcess_m = 1"),
            event("bad_assist", "at_s = 61.2\nfor_s = 0.1\nposition_m = 20000")}) {
     EXPECT_FALSE(inside(rest)) << rest;

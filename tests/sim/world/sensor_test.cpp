@@ -54,6 +54,18 @@ TEST(Assistance, BadAssistIsFarOffInOneDirectionAndClaimsTheUsualLimit) {
   EXPECT_EQ(read_assistance(world, world.device(1), 61).position_limit_m, 300);
 }
 
+TEST(Assistance, OneThatDoesNotFollowKeepsItsFirstPlaceAndSaysSo) {
+  for (const bool follows : {false, true}) {
+    const std::string assist = follows ? "" : "[assist]\nfollows = false";
+    const World world(steady(1, assist + event("carry", "speed_m_s = 100")));
+    const hal::Assistance first = read_assistance(world, world.device(1), 0);
+    const hal::Assistance later = read_assistance(world, world.device(1), 69);
+    EXPECT_EQ(later.position_follows, follows);
+    EXPECT_NEAR((gnss::to_ecef(later.position) - gnss::to_ecef(first.position)).norm(), follows ? 900 : 0,
+                follows ? 150 : 0);
+  }
+}
+
 TEST(Sensors, MotionAndBarometerHaveTheirErrorsAndMissACarry) {
   const World world(steady(2, "copies = 500\nwalking = 1" + event("carry", "at_s = 0\nspeed_m_s = 15")));
   Moments along;

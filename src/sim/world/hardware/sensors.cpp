@@ -62,9 +62,10 @@ class AssistError {
 // could read their true relative positions from their assistance.
 gnss::Geodetic assisted_position(const World& world, const Device& device, double time_s) {
   const Site& site = device.site();
-  const AssistError error(world.key("assisted position"), device, time_s);
+  const double taken_s = world.scenario().assist.follows ? time_s : device.member().enter_s;
+  const AssistError error(world.key("assisted position"), device, taken_s);
   const double limit_m = world.scenario().assist.position_m;
-  const Vec3 here = device.motion(time_s).position + limit_m * error.own_vector();
+  const Vec3 here = device.motion(taken_s).position + limit_m * error.own_vector();
   const std::optional<int> bad = device.latest_event(time_s, moves_assistance);
   if (!bad) return gnss::to_geodetic(site.to_ecef(here + limit_m * error.venue_vector()));
   // Along the ground, so that it stays a believable place however far off it is.
@@ -148,6 +149,7 @@ hal::Assistance read_assistance(const World& world, const Device& device, double
   }
   assistance.position = assisted_position(world, device, time_s);
   assistance.position_limit_m = limits.position_m;
+  assistance.position_follows = limits.follows;
   assistance.frequency_ppm = assisted_frequency_ppm(world, device, time_s);
   assistance.frequency_limit_ppm = limits.frequency_ppm;
   assistance.link_kbit_s = world.link_settings(device.id(), device.id(), time_s).kbit_s;

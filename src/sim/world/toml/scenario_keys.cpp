@@ -195,6 +195,7 @@ void visit_settings(Table& table, Scenario& scenario) {
     assist.real("position_m", scenario.assist.position_m, {0, 1e6}, kOptional);
     assist.real("time_ms", scenario.assist.time_ms, {0, 6e5}, kOptional);
     assist.real("frequency_ppm", scenario.assist.frequency_ppm, {0, 100}, kOptional);
+    assist.flag("follows", scenario.assist.follows);
   });
 }
 
