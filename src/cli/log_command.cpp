@@ -12,7 +12,9 @@ namespace {
 std::string json_line(DeviceId device, const hal::GridRecord& grid) {
   std::vector<std::string> satellites;
   for (const gnss::SatelliteId satellite : grid.satellites.ids()) satellites.push_back(to_string(satellite));
-  nlohmann::ordered_json line{{"grid", client::grid_name({device, grid.epoch, grid.part})},
+  std::string name = client::grid_name({device, grid.epoch, grid.part});
+  if (device == 0) name.replace(0, name.find('/'), "?");
+  nlohmann::ordered_json line{{"grid", name},
                               {"epoch", grid.epoch},
                               {"satellites", satellites},
                               {"span_ms", {grid.from_ms, grid.to_ms}},
@@ -26,6 +28,8 @@ void print_log(const std::filesystem::path& folder) {
   const store::LogContent log = store::read_log(folder);
   for (const hal::GridRecord& grid : log.grids) fmt::print("{}\n", json_line(log.device, grid));
   if (log.damaged_bytes > 0) fmt::print(stderr, "canopy: passed over {} damaged bytes\n", log.damaged_bytes);
+  if (log.device == 0 && !log.grids.empty())
+    fmt::print(stderr, "canopy: every header is damaged, so the device's id is lost and is printed as ?\n");
   if (log.grids.empty()) {
     fmt::print(stderr, "canopy: {} holds no grids. A run keeps its logs in devices/<device>\n",
                folder.string());

@@ -50,7 +50,11 @@ void run_plan(Arguments& arguments) {
   request.options.coherent = !arguments.noncoherent;
   request.solo = !arguments.no_solo;
   request.jobs = arguments.jobs.value_or(request.real_time ? 1 : sweep::usable_cores());
-  if (!arguments.out.empty()) run::make_folder(arguments.out);
+  if (!arguments.out.empty()) {
+    run::make_folder(arguments.out);
+    os::require_replaceable(arguments.out / "plan.json", "\"coherent\":", "an earlier plan");
+    os::require_replaceable(arguments.out / "plan.html", "<title>Canopy site plan", "an earlier plan");
+  }
 
   const auto start = std::chrono::steady_clock::now();
   const std::vector<plan::Case> cases = plan::run_plan(request, [&](std::size_t done, std::size_t total) {

@@ -26,20 +26,21 @@ struct Request {
   fs::path audit_file() const { return by_hand() ? run : store::alignment_path(run, device); }
 };
 
-hal::Output audited_fix(const Request& request) {
-  const std::optional<store::RecordedOutput> answer = store::find_answer(request.run, request.epoch);
-  if (!answer)
-    throw InputError(fmt::format("{} is not an --audit file with a fix for epoch {}", request.run.string(),
-                                 request.epoch));
-  hal::Output output = client::parse_json(answer->json_line).output;
+std::string no_audited_fix(const Request& request) {
+  return fmt::format("{} is not an --audit file with a fix for epoch {}", request.run.string(),
+                     request.epoch);
+}
+
+hal::Output audited_fix(const Request& request, const store::AuditedFix& audited) {
+  if (!audited.answer) throw InputError(no_audited_fix(request));
+  hal::Output output = client::parse_json(audited.answer->json_line).output;
   if (output.device != request.device)
     throw InputError(fmt::format("{} is of device {}", request.run.string(), output.device));
   if (request.logs.empty()) throw InputError("give --logs: the data folders of the device and its peers");
   return output;
 }
 
-hal::Output recorded_fix(const Request& request) {
-  if (request.by_hand()) return audited_fix(request);
+hal::Output received_fix(const Request& request) {
   const fs::path file = request.run / "outputs" / fmt::format("{}.jsonl", request.device);
   std::optional<hal::Output> found;
   client::read_outputs(file, [&](const hal::Output& output) {
@@ -53,20 +54,19 @@ hal::Output recorded_fix(const Request& request) {
   return *found;
 }
 
-Bytes recorded_alignment(const Request& request) {
+std::vector<store::AuditedFix> audited_fixes(const Request& request) {
   const fs::path file = request.audit_file();
   if (!fs::exists(file)) throw InputError(file.string() + " is missing. Only a run with --audit keeps it");
-  const std::optional<Bytes> alignment = store::find_alignment(file, request.epoch);
-  if (!alignment) throw InputError(fmt::format("{} has nothing for epoch {}", file.string(), request.epoch));
-  return *alignment;
+  std::vector<store::AuditedFix> fixes = store::find_fixes(file, request.epoch);
+  if (!fixes.empty()) return fixes;
+  throw InputError(request.by_hand()
+                       ? no_audited_fix(request)
+                       : fmt::format("{} has nothing for epoch {}", file.string(), request.epoch));
 }
 
 // The build that made the fix, if it is known and is not this one.
-std::optional<std::string> other_build(const Request& request) {
-  std::string build;
-  if (fs::is_regular_file(request.audit_file())) {
-    build = store::find_answer(request.audit_file(), request.epoch).value_or(store::RecordedOutput{}).version;
-  }
+std::optional<std::string> other_build(const Request& request, const store::AuditedFix& audited) {
+  std::string build = audited.answer ? audited.answer->version : "";
   if (build.empty() && !request.by_hand()) {
     const auto run = nlohmann::json::parse(std::ifstream(request.run / "run.json"), nullptr, false);
     if (run.contains("commit") && run["commit"].is_string()) build = run["commit"];
@@ -82,12 +82,17 @@ std::string json_of(const hal::Output& output) {
 }
 
 // Two fixes are the same if every digit that a client gets is.
-void replay(const Request& request) {
-  const hal::Output recorded = recorded_fix(request);
+void replay_one(const Request& request, const hal::Output& recorded, const store::AuditedFix& audited) {
+  if (const auto build = other_build(request, audited)) {
+    fmt::print(stderr,
+               "canopy: the fix was made by build {}, and this is {}. Two builds may differ: replay with "
+               "that one\n",
+               *build, daemon::built_version());
+  }
   std::vector<fs::path> runs = request.other_machines;
   runs.push_back(request.run);
   const std::optional<hal::Fix> fix =
-      device::recompute_fix(recorded_alignment(request), recorded.fix.grids, [&](const hal::GridId& id) {
+      device::recompute_fix(audited.alignment, recorded.fix.grids, [&](const hal::GridId& id) {
         return request.logs.empty() ? store::find_payload(runs, id)
                                     : store::find_payload_in_logs(request.logs, id);
       });
@@ -95,12 +100,34 @@ void replay(const Request& request) {
   hal::Output output = recorded;
   output.fix = *fix;
   const std::string recomputed = json_of(output);
-  fmt::print("{}", recomputed);
   if (json_of(client::parse_json(recomputed).output) != json_of(recorded)) {
-    throw InputError("that differs from the recorded fix:\n" + json_of(recorded));
+    throw InputError(fmt::format("the grids give\n{}and that differs from the recorded fix:\n{}", recomputed,
+                                 json_of(recorded)));
   }
+  fmt::print("{}", recomputed);
   fmt::print(stderr, "The same fix, from {} logged grids.\n{}\n", recorded.fix.grids.size(),
              device::kTakenOnTrust);
+}
+
+// A recording that is played again adds its own records to the file. The logs decide which play is meant.
+void replay(const Request& request) {
+  const std::optional<hal::Output> received =
+      request.by_hand() ? std::nullopt : std::optional(received_fix(request));
+  const std::vector<store::AuditedFix> fixes = audited_fixes(request);
+  std::string latest_failure;
+  for (std::size_t play = fixes.size(); play > 0; --play) {
+    const store::AuditedFix& audited = fixes[play - 1];
+    try {
+      replay_one(request, received ? *received : audited_fix(request, audited), audited);
+      if (fixes.size() > 1)
+        fmt::print(stderr, "The file has {} fixes for that epoch, and this is number {}.\n", fixes.size(),
+                   play);
+      return;
+    } catch (const InputError& error) {
+      if (latest_failure.empty()) latest_failure = error.what();
+    }
+  }
+  throw InputError(latest_failure);
 }
 
 }  // namespace
@@ -116,12 +143,6 @@ void add_replay_command(CLI::App& app) {
   command->add_option("--logs", request->logs, "The data folders of daemons that were started by hand");
   command->callback([request] {
     try {
-      if (const auto build = other_build(*request)) {
-        fmt::print(stderr,
-                   "canopy: the fix was made by build {}, and this is {}. Two builds may differ: replay with "
-                   "that one\n",
-                   *build, daemon::built_version());
-      }
       replay(*request);
     } catch (const InputError& error) {
       fmt::print(stderr, "canopy: not reproduced: {}\n", error.what());

@@ -14,10 +14,10 @@ struct ReportOptions {
 };
 
 void run_report(const ReportOptions& options) {
-  const std::string page = report::make_page(options.folders, options.device);
   const std::filesystem::path file =
       options.out.empty() ? options.folders.front() / "report.html" : options.out;
-  os::replace_file(file, page);
+  os::require_replaceable(file, "<title>Canopy run", "an earlier report");
+  os::replace_file(file, report::make_page(options.folders, options.device));
   fmt::print("Open the report in a browser: {}\n", std::filesystem::absolute(file).string());
 }
 

@@ -62,6 +62,22 @@ void replace_file(const std::filesystem::path& file, std::string_view content) {
   fail("cannot write " + file.string());
 }
 
+bool has_content(const std::filesystem::path& file) {
+  std::error_code absent;
+  return std::filesystem::is_regular_file(file, absent) && !std::filesystem::is_empty(file, absent);
+}
+
+void require_replaceable(const std::filesystem::path& file, std::string_view mark, std::string_view kind) {
+  constexpr std::uintmax_t kSearchedBytes = 64 << 20;
+  if (!has_content(file)) return;
+  std::string start(std::min(std::filesystem::file_size(file), kSearchedBytes), '\0');
+  if (!std::ifstream(file, std::ios::binary).read(start.data(), std::ssize(start)))
+    fail("cannot read " + file.string());
+  if (start.find(mark) != std::string::npos) return;
+  throw InputError(fmt::format("{} is not {}, and would be lost. Choose another name, or move that file",
+                               file.string(), kind));
+}
+
 // Blocks that never reached the disk read as zeros.
 void keep_whole_lines(const std::filesystem::path& file) {
   std::ifstream in(file, std::ios::binary);

@@ -24,6 +24,11 @@ bool sync_name(const std::filesystem::path& file);
 // For results: a reader, even after a crash, finds the old content or the new, whole. A link is followed, and
 // a pipe or device is simply written to. Throws InputError.
 void replace_file(const std::filesystem::path& file, std::string_view content);
+// Whether the name is taken by a file with content, which writing there would destroy.
+bool has_content(const std::filesystem::path& file);
+// For a result that is about to be written. Throws InputError if the file has content and lacks `mark`, which
+// every earlier result of that `kind` holds.
+void require_replaceable(const std::filesystem::path& file, std::string_view mark, std::string_view kind);
 // Cuts a text file before its first line that a crash has torn. Throws InputError.
 void keep_whole_lines(const std::filesystem::path& file);
 

@@ -4,7 +4,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "frontend/layout.h"
+#include "os/file.h"
 
 namespace canopy::frontend {
 namespace {
@@ -17,8 +20,25 @@ std::size_t checked_bytes(int samples_per_frame) {
   return Layout::total_bytes(samples_per_frame);
 }
 
+// Of any version. One that died as it started has not written its mark.
+bool is_feeders(const std::filesystem::path& path) {
+  constexpr std::uint64_t kWithoutVersion = 0xFFFF'FFFF'FFFF;
+  std::uint64_t magic = 0;
+  std::ifstream in(path, std::ios::binary);
+  if (!in.read(reinterpret_cast<char*>(&magic), sizeof magic)) return false;
+  if (magic != 0) return ((magic ^ kLayoutMagic) & kWithoutVersion) == 0;
+  const std::uintmax_t size = std::filesystem::file_size(path);
+  for (int samples = 1; samples <= kMaxSamplesPerFrame; ++samples) {
+    if (size == Layout::total_bytes(samples)) return true;
+  }
+  return false;
+}
+
 // A new file, because a running canopyd may still have the old one mapped.
 os::Descriptor replace_file(const std::filesystem::path& path, std::size_t size) {
+  std::error_code absent;
+  if (std::filesystem::is_other(path, absent) || (os::has_content(path) && !is_feeders(path)))
+    throw InputError(path.string() + " is not an earlier feeder's memory, and would be lost");
   ::unlink(path.c_str());
   os::Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0660));
   if (!file) os::fail("cannot create " + path.string());

@@ -7,7 +7,6 @@
 
 #include "base/bytes.h"
 #include "os/descriptor.h"
-#include "os/file.h"
 #include "store/format.h"
 
 namespace canopy::store {
@@ -16,7 +15,7 @@ namespace fs = std::filesystem;
 
 namespace {
 
-constexpr std::size_t kMaxFileBytes = std::size_t{2} << 30;
+constexpr std::size_t kPieceBytes = 8 * kMaxBodyBytes;
 
 bool append(const fs::path& file, Tag tag, Epoch epoch, ByteView content) {
   Bytes body;
@@ -31,24 +30,32 @@ bool append(const fs::path& file, Tag tag, Epoch epoch, ByteView content) {
   return out && ::write(out.get(), frame.data(), frame.size()) == std::ssize(frame);
 }
 
-std::map<Epoch, Bytes> find_all(const fs::path& file, Tag wanted, std::span<const Epoch> epochs) {
-  const std::string frames = os::read_file(file, kMaxFileBytes);
-  std::map<Epoch, Bytes> found;
-  scan_frames({reinterpret_cast<const std::uint8_t*>(frames.data()), frames.size()},
-              [&](Tag tag, ByteView body) {
-                ByteReader in(body);
-                const auto epoch = in.get<Epoch>();
-                if (tag != wanted || !std::ranges::binary_search(epochs, epoch)) return;
-                const ByteView content = in.get_bytes(in.remaining());
-                found.try_emplace(epoch, content.begin(), content.end());
-              });
-  return found;
+using Visit = std::function<void(Tag, Epoch, ByteView content)>;
+
+// The file is never trimmed, so it is read in pieces.
+void scan_file(const fs::path& file, const Visit& visit) {
+  const os::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!in) os::fail("cannot read " + file.string());
+  Bytes piece(kPieceBytes);
+  for (off_t at = 0;;) {
+    const ssize_t size = ::pread(in.get(), piece.data(), piece.size(), at);
+    if (size < 0) os::fail("cannot read " + file.string());
+    // A frame that the piece cuts is read again with the next.
+    std::ptrdiff_t done = size - static_cast<std::ptrdiff_t>(kMaxBodyBytes + kFrameOverhead);
+    scan_frames(ByteView(piece).first(size), [&](Tag tag, ByteView body) {
+      done = std::max(done, body.data() + body.size() - piece.data());
+      ByteReader reader(body);
+      const auto epoch = reader.get<Epoch>();
+      visit(tag, epoch, reader.get_bytes(reader.remaining()));
+    });
+    if (size < std::ssize(piece)) return;
+    at += done;
+  }
 }
 
-std::optional<Bytes> find(const fs::path& file, Tag wanted, Epoch epoch) {
-  std::map<Epoch, Bytes> found = find_all(file, wanted, {&epoch, 1});
-  if (found.empty()) return {};
-  return std::move(found.begin()->second);
+RecordedOutput decode_answer(ByteView text) {
+  const auto newline = std::ranges::find(text, '\n');
+  return {{text.begin(), newline}, {newline + (newline == text.end() ? 0 : 1), text.end()}};
 }
 
 }  // namespace
@@ -61,12 +68,13 @@ bool append_alignment(const fs::path& file, Epoch epoch, ByteView alignment) {
   return append(file, Tag::kAlignment, epoch, alignment);
 }
 
-std::optional<Bytes> find_alignment(const fs::path& file, Epoch epoch) {
-  return find(file, Tag::kAlignment, epoch);
-}
-
 std::map<Epoch, Bytes> find_alignments(const fs::path& file, std::span<const Epoch> epochs) {
-  return find_all(file, Tag::kAlignment, epochs);
+  std::map<Epoch, Bytes> found;
+  scan_file(file, [&](Tag tag, Epoch epoch, ByteView content) {
+    if (tag == Tag::kAlignment && std::ranges::binary_search(epochs, epoch))
+      found.try_emplace(epoch, content.begin(), content.end());
+  });
+  return found;
 }
 
 bool append_answer(const fs::path& file, Epoch epoch, const RecordedOutput& answer) {
@@ -74,11 +82,15 @@ bool append_answer(const fs::path& file, Epoch epoch, const RecordedOutput& answ
   return append(file, Tag::kAnswer, epoch, Bytes(text.begin(), text.end()));
 }
 
-std::optional<RecordedOutput> find_answer(const fs::path& file, Epoch epoch) {
-  const std::optional<Bytes> text = find(file, Tag::kAnswer, epoch);
-  if (!text) return {};
-  const auto newline = std::ranges::find(*text, '\n');
-  return RecordedOutput{{text->begin(), newline}, {newline + (newline == text->end() ? 0 : 1), text->end()}};
+std::vector<AuditedFix> find_fixes(const fs::path& file, Epoch wanted) {
+  std::vector<AuditedFix> fixes;
+  scan_file(file, [&](Tag tag, Epoch epoch, ByteView content) {
+    if (epoch != wanted) return;
+    if (tag == Tag::kAlignment) fixes.push_back({{content.begin(), content.end()}, std::nullopt});
+    if (tag == Tag::kAnswer && !fixes.empty() && !fixes.back().answer)
+      fixes.back().answer = decode_answer(content);
+  });
+  return fixes;
 }
 
 }  // namespace canopy::store

@@ -17,9 +17,7 @@ std::filesystem::path alignment_path(const std::filesystem::path& run, DeviceId 
 // disk, but does not sync.
 bool append_alignment(const std::filesystem::path& file, Epoch epoch, ByteView alignment);
 
-// The first one kept for `epoch`. Throws InputError if the file cannot be read.
-std::optional<Bytes> find_alignment(const std::filesystem::path& file, Epoch epoch);
-// The same for several epochs, in one pass. They are sorted.
+// The first one kept for each of `epochs`, which are sorted. Throws InputError if the file cannot be read.
 std::map<Epoch, Bytes> find_alignments(const std::filesystem::path& file, std::span<const Epoch> epochs);
 
 // What canopyd made of an alignment, so that a daemon started by hand can be replayed from this file alone.
@@ -28,6 +26,13 @@ struct RecordedOutput {
   std::string json_line;
 };
 bool append_answer(const std::filesystem::path& file, Epoch epoch, const RecordedOutput& answer);
-std::optional<RecordedOutput> find_answer(const std::filesystem::path& file, Epoch epoch);
+
+struct AuditedFix {
+  Bytes alignment;
+  std::optional<RecordedOutput> answer;
+};
+// In the order written. There are several if a recording was played again into the same file. Throws
+// InputError if the file cannot be read.
+std::vector<AuditedFix> find_fixes(const std::filesystem::path& file, Epoch epoch);
 
 }  // namespace canopy::store

@@ -1,18 +1,25 @@
 #include "store/folder_disk.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "os/file.h"
+#include <algorithm>
 
 namespace canopy::store {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t kMaxFileBytes = 16 << 20;
+constexpr off_t kMaxFileBytes = 16 << 20;
+constexpr off_t kPageBytes = 4096;
+// Unlike a zero, it counts as damage.
+constexpr std::uint8_t kUnreadable = 0xFF;
+
+// A bad sector, or a file system that has found its own checksum or structure wrong.
+bool is_damage(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
 
 os::Descriptor open_folder(const fs::path& path) {
   return os::Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -55,14 +62,30 @@ std::vector<std::string> FolderDisk::list() const {
 }
 
 Bytes FolderDisk::read(const std::string& name) const {
-  try {
-    const std::string content = os::read_file(path_ / name, kMaxFileBytes);
-    return {content.begin(), content.end()};
-  } catch (const InputError&) {
+  const fs::path path = path_ / name;
+  const os::Descriptor in(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!in || ::fstat(in.get(), &status) != 0) {
     // A running daemon removes old segments. Any other failure could hide grids.
-    if (fs::exists(path_ / name)) throw;
-    return {};
+    if (errno == ENOENT) return {};
+    if (!is_damage(errno)) os::fail("cannot read " + path.string());
+    return {kUnreadable};
   }
+  if (status.st_size > kMaxFileBytes)
+    throw InputError(fmt::format("{} is longer than the limit of {} bytes", path.string(), kMaxFileBytes));
+  Bytes content(status.st_size);
+  for (off_t at = 0; at < status.st_size; at += kPageBytes) {
+    const std::span page = std::span(content).subspan(at, std::min(kPageBytes, status.st_size - at));
+    if (::lseek(in.get(), at, SEEK_SET) == at && ::read(in.get(), page.data(), page.size()) >= 0) continue;
+    if (!is_damage(errno)) os::fail("cannot read " + path.string());
+    std::ranges::fill(page, kUnreadable);
+  }
+  return content;
+}
+
+bool FolderDisk::is_deleted() const {
+  struct stat status {};
+  return ::fstat(folder_.get(), &status) == 0 && status.st_nlink == 0;
 }
 
 bool FolderDisk::create(const std::string& name) {
@@ -73,7 +96,10 @@ bool FolderDisk::create(const std::string& name) {
   unsynced_parents_.clear();
   file_ =
       os::Descriptor(::openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  return file_ && ::fsync(folder_.get()) == 0;
+  if (!file_) return false;
+  if (::fsync(folder_.get()) == 0) return true;
+  remove(name);
+  return false;
 }
 
 bool FolderDisk::write(std::size_t offset, ByteView bytes) {

@@ -23,6 +23,9 @@ class FolderDisk final : public Disk {
   bool sync() override;
   void remove(const std::string& name) override;
 
+  // Whether someone has deleted the folder. Nothing can be written then, even if another takes its name.
+  bool is_deleted() const;
+
  private:
   std::filesystem::path path_;
   os::Descriptor folder_;

@@ -3,15 +3,16 @@
 #include <fmt/core.h>
 #include <zlib.h>
 
+#include <array>
 #include <charconv>
+#include <cstring>
 
 #include "base/bytes.h"
 
 namespace canopy::store {
 namespace {
 
-constexpr std::size_t kFrameOverhead = 12;
-constexpr std::size_t kMaxBodyBytes = 1 << 20;
+constexpr std::array<std::uint8_t, 1024> kZeros{};
 constexpr std::string_view kPrefix = "grids-";
 
 std::uint32_t checksum(ByteView bytes) { return ::crc32_z(0, bytes.data(), bytes.size()); }
@@ -84,13 +85,14 @@ std::size_t scan_frames(ByteView bytes, const std::function<void(Tag, ByteView)>
   std::size_t damaged = 0;
   while (!bytes.empty()) {
     std::size_t step = 1;
-    if (bytes.front() != 0) {
-      if (const std::optional<Frame> frame = frame_at(bytes)) {
-        visit(frame->tag, frame->body);
-        step = frame->body.size() + kFrameOverhead;
-      } else {
-        ++damaged;
-      }
+    if (bytes.front() == 0) {
+      if (bytes.size() >= kZeros.size() && std::memcmp(bytes.data(), kZeros.data(), kZeros.size()) == 0)
+        step = kZeros.size();
+    } else if (const std::optional<Frame> frame = frame_at(bytes)) {
+      visit(frame->tag, frame->body);
+      step = frame->body.size() + kFrameOverhead;
+    } else {
+      ++damaged;
     }
     bytes = bytes.subspan(step);
   }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
 
 #include "store/format.h"
@@ -25,6 +26,9 @@ LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device)
       held_at_open_.push_back(grid.epoch);
       ++segment.epochs;
     }
+    // What cannot be read now may be read later, so such a segment waits its turn to be removed.
+    if (content.damaged_bytes > 0) segment.epochs = std::max<std::size_t>(segment.epochs, 1);
+    damaged_bytes_at_open_ += content.damaged_bytes;
     if (content.state) {
       state_at_open_ = *content.state;
       state_segment_ = number;
@@ -70,15 +74,29 @@ bool LogWriter::sync() {
   return true;
 }
 
+// Segments that someone has copied into the folder are passed over, and left alone until the next start.
+bool LogWriter::create_segment() {
+  if (disk_.create(segment_name(next_number_))) return true;
+  try {
+    const std::vector<std::uint64_t> numbers = segment_numbers(disk_);
+    if (numbers.empty() || numbers.back() < next_number_) return false;
+    next_number_ = numbers.back() + 1;
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return disk_.create(segment_name(next_number_));
+}
+
 // A segment is filled with zeros first, so that later syncs change no file size and need no journal commit.
 bool LogWriter::start_segment() {
   remove_old_segments();
+  writable_ = create_segment();
+  if (!writable_) return false;
   Bytes content = encode_header(device_);
   offset_ = content.size();
   content.resize(kSegmentBytes);
   segments_.push_back({next_number_++, 0});
   last_epoch_ = -1;
-  writable_ = disk_.create(segment_name(segments_.back().number));
   // Linux caches one large write as one large page, all of which every later grid would make dirty.
   for (std::size_t at = 0; writable_ && at < kSegmentBytes; at += kPageBytes) {
     writable_ = disk_.write(at, std::span(content).subspan(at, kPageBytes));

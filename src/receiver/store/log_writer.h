@@ -21,9 +21,10 @@ class LogWriter {
   bool write(std::span<const hal::GridRecord> records, const std::optional<Bytes>& state = {});
   bool sync();
 
-  // These two are safe to call from any thread.
+  // These three are safe to call from any thread.
   bool held_at_open(Epoch epoch) const;
   const Bytes& state_at_open() const { return state_at_open_; }
+  std::size_t damaged_bytes_at_open() const { return damaged_bytes_at_open_; }
 
  private:
   struct Segment {
@@ -33,6 +34,7 @@ class LogWriter {
     std::size_t epochs = 0;
   };
 
+  bool create_segment();
   bool start_segment();
   bool give_up_segment();
   void remove_old_segments();
@@ -41,6 +43,7 @@ class LogWriter {
   DeviceId device_;
   std::vector<Epoch> held_at_open_;  // sorted
   Bytes state_at_open_;
+  std::size_t damaged_bytes_at_open_ = 0;
   std::deque<Segment> segments_;
   std::uint64_t state_segment_ = 0;  // holds the latest durable state, and is kept even if it has no grid
   bool has_unsynced_state_ = false;

@@ -13,6 +13,30 @@ namespace canopy::store {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+constexpr const char* kReused = "two different grids were logged as ";
+
+bool has_id(const hal::GridRecord& grid, const hal::GridId& id) {
+  return grid.epoch == id.epoch && grid.part == id.part;
+}
+
+Bytes only_payload(std::span<const LogContent> logs, const hal::GridId& id, const char* if_several) {
+  const std::string name = fmt::format("{}/{}/{}", id.device, id.epoch, id.part);
+  const Bytes* found = nullptr;
+  for (const LogContent& log : logs) {
+    for (const hal::GridRecord& grid : log.grids) {
+      if (!has_id(grid, id)) continue;
+      if (found != nullptr && *found != grid.payload) throw InputError(if_several + name);
+      found = &grid.payload;
+    }
+  }
+  if (found == nullptr) throw InputError("grid " + name + " is not in its sender's log");
+  return *found;
+}
+
+}  // namespace
+
 LogContent read_log(const fs::path& folder) {
   return read_log(FolderDisk(folder, FolderDisk::Access::kRead));
 }
@@ -50,26 +74,26 @@ std::vector<fs::path> log_folders(const fs::path& run, DeviceId device) {
 }
 
 Bytes find_payload(std::span<const fs::path> runs, const hal::GridId& id) {
-  std::vector<fs::path> folders;
-  for (const fs::path& run : runs)
-    std::ranges::copy(log_folders(run, id.device), std::back_inserter(folders));
-  return find_payload_in_logs(folders, id);
+  std::vector<LogContent> logs;
+  for (const fs::path& run : runs) {
+    for (const fs::path& folder : log_folders(run, id.device)) logs.push_back(read_log(folder));
+  }
+  std::erase_if(logs, [&](const LogContent& log) { return log.device != 0 && log.device != id.device; });
+  return only_payload(logs, id, kReused);
 }
 
+// A log that has lost its id is taken for the sender's only if none that names the sender holds the grid.
 Bytes find_payload_in_logs(std::span<const fs::path> folders, const hal::GridId& id) {
-  const std::string name = fmt::format("{}/{}/{}", id.device, id.epoch, id.part);
-  std::optional<Bytes> found;
+  std::vector<LogContent> own;
+  std::vector<LogContent> nameless;
   for (const fs::path& folder : folders) {
     LogContent log = read_log(folder);
-    if (log.device != 0 && log.device != id.device) continue;
-    for (hal::GridRecord& grid : log.grids) {
-      if (grid.epoch != id.epoch || grid.part != id.part) continue;
-      if (found && *found != grid.payload) throw InputError("two different grids were logged as " + name);
-      found = std::move(grid.payload);
-    }
+    std::erase_if(log.grids, [&](const hal::GridRecord& grid) { return !has_id(grid, id); });
+    if (log.grids.empty() || (log.device != 0 && log.device != id.device)) continue;
+    (log.device == 0 ? nameless : own).push_back(std::move(log));
   }
-  if (!found) throw InputError("grid " + name + " is not in its sender's log");
-  return *found;
+  if (!own.empty()) return only_payload(own, id, kReused);
+  return only_payload(nameless, id, "several logs have lost their device's id, and each may hold ");
 }
 
 }  // namespace canopy::store

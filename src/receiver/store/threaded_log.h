@@ -24,6 +24,7 @@ class ThreadedLog final : public hal::GridLog {
   void keep_state(ByteView state) override;
   Bytes state_at_open() const override { return writer_.state_at_open(); }
 
+  std::size_t damaged_bytes_at_open() const { return writer_.damaged_bytes_at_open(); }
   // Whether any ticket is pending.
   bool busy();
   // Whether the latest write or sync failed.

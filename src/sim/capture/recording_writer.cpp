@@ -9,6 +9,7 @@
 #include "capture/sensor_writer.h"
 #include "generator/iq_generator.h"
 #include "os/descriptor.h"
+#include "os/file.h"
 #include "records/formats.h"
 #include "run/records.h"
 #include "world/hardware/sensors.h"
@@ -17,6 +18,8 @@ namespace canopy::capture {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kRecorder = "canopy generate";
 
 // Takes its name only when it is whole.
 class NewFile {
@@ -80,6 +83,31 @@ void require_room(const fs::path& stem, double bytes) {
   }
 }
 
+// An input may have an output's name only if it would come out the same.
+void spare_input(const fs::path& input, const fs::path& output, std::string_view content) {
+  std::error_code absent;
+  if (!fs::equivalent(input, output, absent)) return;
+  if (fs::file_size(input) == content.size() && os::read_file(input, content.size()) == content) return;
+  throw InputError(fmt::format(
+      "{} is an input of the scenario, and would be written over. Choose another --out", output.string()));
+}
+
+// Only the files of an earlier simulated recording are replaced. Its metadata vouches for those that do not
+// name their maker.
+void spare_other_files(const std::string& stem, bool has_galileo) {
+  constexpr const char* kKind = "from an earlier `canopy generate`";
+  const fs::path meta = stem + ".sigmf-meta";
+  os::require_replaceable(meta, fmt::format("\"{}\"", kRecorder), kKind);
+  os::require_replaceable(stem + ".rnx", fmt::format("{:60}PGM", "canopy"), kKind);
+  if (has_galileo) os::require_replaceable(stem + ".galileo.txt", "# Galileo E1: the component", kKind);
+  for (const char* ending : {".sigmf-data", ".rnx", ".truth.jsonl", ".sensors.jsonl"}) {
+    if (os::has_content(meta) || !os::has_content(stem + ending)) continue;
+    throw InputError(
+        fmt::format("{}{} is there without {}, and would be lost. Choose another --out, or move it", stem,
+                    ending, meta.string()));
+  }
+}
+
 // The seconds of the run that have a truth line.
 std::vector<std::int64_t> truth_seconds(world::Interval span_s) {
   std::vector<std::int64_t> seconds;
@@ -110,7 +138,7 @@ std::string metadata(const world::World& world, DeviceId id, std::int64_t first_
       {"core:version", "1.0.0"},
       {"core:datatype", "ci8"},
       {"core:sample_rate", world.scenario().sample_rate_hz},
-      {"core:recorder", "canopy generate"},
+      {"core:recorder", kRecorder},
       {"core:description",
        fmt::format("Simulated signals on L1: device {}, seed {}", id, world.scenario().seed)},
       {"core:geolocation",
@@ -152,6 +180,14 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   require_room(request.stem,
                static_cast<double>(frames * generator.samples_per_frame() * sizeof(hal::Sample)));
 
+  const std::string stem = request.stem;
+  const std::string rinex = to_rinex(*world.broadcast_navigation());
+  const gnss::GalileoTable* table = world.codes().galileo();
+  const std::string table_text = table != nullptr ? gnss::to_text(*table) : "";
+  spare_input(world.scenario().navigation, stem + ".rnx", rinex);
+  if (table != nullptr) spare_input(world.scenario().galileo_codes, stem + ".galileo.txt", table_text);
+  spare_other_files(stem, table != nullptr);
+
   NewFile data(request.stem, ".sigmf-data");
   NewFile meta(request.stem, ".sigmf-meta");
   NewFile navigation(request.stem, ".rnx");
@@ -159,13 +195,12 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   NewFile sensors(request.stem, ".sensors.jsonl");
   write_sensors(world, request.device, span_s, [&](const std::string& line) { sensors.write(line); });
   meta.write(metadata(world, request.device, first_frame, span_s));
-  navigation.write(to_rinex(*world.broadcast_navigation()));
+  navigation.write(rinex);
   for (const std::int64_t second : truth_seconds(span_s)) {
     truth.write(records::format_truth(run::truth_line(world, {}, request.device, second, 0)));
   }
   std::optional<NewFile> codes;
-  if (const gnss::GalileoTable* table = world.codes().galileo())
-    codes.emplace(request.stem, ".galileo.txt").write(gnss::to_text(*table));
+  if (table != nullptr) codes.emplace(request.stem, ".galileo.txt").write(table_text);
   write_samples(generator, first_frame, frames, data);
   if (codes) codes->keep();
   for (NewFile* file : {&data, &navigation, &truth, &sensors, &meta}) file->keep();

@@ -18,7 +18,7 @@ struct RecordingRequest {
 // Writes `stem` with the endings .sigmf-data, .sigmf-meta, .rnx, .sensors.jsonl and .truth.jsonl, and with
 // .galileo.txt for Galileo's codes if it is in the sky. Returns the recording's length in seconds. Samples
 // that the front end drops are zeros. Throws InputError, and then leaves the files of an earlier recording as
-// they were.
+// they were. It replaces no other file, and no input of the scenario.
 double write_recording(const world::World& world, const RecordingRequest& request);
 
 }  // namespace canopy::capture

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "os/file.h"
 #include "realtime/host.h"
 #include "realtime/machine.h"
 #include "realtime/network/rejoin.h"
@@ -15,21 +16,70 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t kMaxHosts = 10000;
+constexpr std::size_t kMaxInputBytes = 1 << 30;
 constexpr double kLongestWaitS = 86400;
 // Of the packets between machines and of the placement. Machines that differ in it ignore each other.
 constexpr int kMeshVersion = 2;
 
-std::uint64_t run_hash(const run::Manifest& manifest, const Share& share, double start_unix_s) {
-  json run = manifest.to_json();
-  // The file may be in another folder on each machine.
-  run["scenario"].erase("navigation");
-  const json agreed = {kMeshVersion, run["scenario"], run["options"], share.hosts, start_unix_s};
-  return world::Key().with(agreed.dump(-1, ' ', false, json::error_handler_t::replace)).bits();
+// The scenario's files may be in another folder on each machine, so their content stands for them.
+json input_hashes(const world::Scenario& scenario) {
+  json hashes = json::object();
+  for (const auto& [key, file] :
+       {std::pair{"navigation", scenario.navigation}, {"galileo_codes", scenario.galileo_codes}}) {
+    if (file.empty()) continue;
+    hashes[key] =
+        fmt::format("content {:016x}", world::Key().with(os::read_file(file, kMaxInputBytes)).bits());
+  }
+  return hashes;
+}
+
+// From a run.json: what the machines of a run must agree on.
+json agreed_terms(const json& run) {
+  json scenario = run.at("scenario");
+  scenario.update(run.value("/machine/inputs"_json_pointer, json::object()));
+  return {{"scenario", scenario},
+          {"options", run.at("options")},
+          {"--hosts", run.at("hosts")},
+          {"--start-at", run.value("/machine/start_unix_s"_json_pointer, json())}};
+}
+
+std::string text_of(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
+
+std::uint64_t run_hash(const json& run) {
+  const json terms = agreed_terms(run);
+  const json agreed = {kMeshVersion, terms["scenario"], terms["options"], terms["--hosts"],
+                       terms["--start-at"]};
+  return world::Key().with(text_of(agreed)).bits();
+}
+
+// Empty if a machine that wrote `earlier` may carry on as `present`.
+std::string differences(const json& earlier, const json& present) {
+  constexpr std::size_t kMostNamed = 5;
+  const bool is_over = earlier.at("complete");
+  const auto flat = [&](const json& run) {
+    json terms = agreed_terms(run);
+    terms.update({{"name of the scenario", run.at("name")}, {"--host-index", run.at("host_index")}});
+    if (!is_over) terms["build"] = run.value("commit", json());
+    // As it would be read back from the file.
+    return json::parse(text_of(terms)).flatten();
+  };
+  const json before = flat(earlier);
+  const json now = flat(present);
+  json either = before;
+  either.update(now);
+  std::vector<std::string> named;
+  for (const auto& [key, unused] : either.items()) {
+    const auto value = [&key = key](const json& terms) {
+      return terms.value(key, json()).is_null() ? "absent" : text_of(terms[key]);
+    };
+    if (value(before) == value(now) || named.size() == kMostNamed) continue;
+    named.push_back(fmt::format("{} was {} and is now {}", key.substr(1), value(before), value(now)));
+  }
+  return fmt::format("{}", fmt::join(named, "; "));
 }
 
 json machine_json(const MachineSettings& settings) {
   return {{"run", fmt::format("{:016x}", settings.run)},
-          {"start_unix_s", settings.start_unix_s},
           {"start_monotonic_ns", settings.clock.monotonic_ns(0)},
           {"processor", processor_name()},
           {"threads", settings.threads}};
@@ -48,15 +98,19 @@ void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
                            {"datagrams_late", outcome.network.datagrams_late}});
 }
 
-std::optional<records::RunInfo> earlier_part(const run::Folder& folder, const run::Manifest& manifest) {
+// Nothing if the folder holds no run, or one that is over and may be replaced.
+std::optional<records::RunInfo> earlier_part(const run::Folder& folder, const json& present) {
   const std::optional<json>& earlier = folder.earlier_run();
-  if (!earlier || earlier->value("/machine/run"_json_pointer, json()) != manifest.machine["run"]) return {};
+  if (!earlier) return {};
   records::RunInfo info = records::run_from_json(*earlier);
-  if (info.host_index != manifest.info.host_index) {
-    throw InputError(fmt::format("{} holds machine {} of this run: give each machine its own --out",
-                                 folder.path().string(), info.host_index));
-  }
-  return info;
+  const bool same_start = agreed_terms(*earlier)["--start-at"] == agreed_terms(present)["--start-at"];
+  if (info.hosts.empty() || (info.complete && !same_start)) return {};
+  const std::string different = differences(*earlier, present);
+  if (different.empty()) return info;
+  throw InputError(fmt::format(
+      "{} holds machine {} of {} run, and this command differs from that run's: {}. Repeat that command to "
+      "rejoin. For anything else choose another --out, or delete the folder",
+      folder.path().string(), info.host_index, info.complete ? "a finished" : "an unfinished", different));
 }
 
 // The records that the machine lacks, from `from` until it serves again.
@@ -97,19 +151,21 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   records::RunInfo& info = manifest.info;
   info.hosts = share.hosts;
   info.host_index = share.host_index;
+  const json inputs = input_hashes(world.scenario());
   // Removing a large run takes seconds.
   if (!share.start_unix_s) folder.clear();
   const double ready_unix_s = unix_now_s() + Machine::kLeadS;
   const double start_unix_s = share.start_unix_s.value_or(ready_unix_s);
+  manifest.machine = {{"start_unix_s", start_unix_s}, {"inputs", inputs}};
   const MachineSettings settings{.hosts = share.hosts,
                                  .host_index = share.host_index,
                                  .start_unix_s = start_unix_s,
                                  .from_s = std::max(0.0, ready_unix_s - start_unix_s),
-                                 .run = run_hash(manifest, share, start_unix_s),
+                                 .run = run_hash(manifest.to_json()),
                                  .threads = threads};
-  manifest.machine = machine_json(settings);
+  manifest.machine.update(machine_json(settings));
   info.clock_zero_ns = settings.clock.monotonic_ns(0);
-  const std::optional<records::RunInfo> earlier = earlier_part(folder, manifest);
+  const std::optional<records::RunInfo> earlier = earlier_part(folder, manifest.to_json());
   if (earlier && earlier->complete) {
     info = *earlier;
     return 0;

@@ -15,9 +15,9 @@ struct Share {
 // Throws InputError unless the hosts, the index and the start make sense together.
 void validate(const Share& share);
 
-// A folder that holds an unfinished part of the same run is carried on; any other run's is replaced. Returns
-// the number of daemons that ended by themselves, and leaves manifest.info.complete false if the user stopped
-// it.
+// A folder that holds an unfinished share is carried on by the same command, and refused to any other. Any
+// other run is replaced. Returns the number of daemons that ended by themselves, and leaves
+// manifest.info.complete false if the user stopped it.
 int run_share(const world::World& world, const run::Options& options, const Share& share, int threads,
               run::Manifest& manifest, run::Folder& folder, run::Progress& progress);
 

@@ -6,6 +6,8 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <map>
+#include <set>
 
 #include "os/file.h"
 #include "records/formats.h"
@@ -45,12 +47,36 @@ Folder::Folder(const fs::path& path) : path_(fs::absolute(path)) {
 }
 
 void Folder::clear() {
-  // run.json stays until it is replaced, so that a run stopped just now leaves a folder that can be reused.
-  for (const char* name :
-       {"outputs", "truth", "audit", "devices", "archive", "runner", "summary.json.gz", "report.html"}) {
-    fs::remove_all(path_ / name);
+  if (earlier_run_ && !earlier_run_->at("complete").get<bool>() && !earlier_run_->at("hosts").empty()) {
+    throw InputError(fmt::format(
+        "{} holds one machine's share of an unfinished run. Rejoin with that run's command, choose another "
+        "--out, or delete the folder",
+        path_.string()));
   }
+  for (const char* name : {"outputs", "truth", "audit", "devices", "archive"}) {
+    for (const fs::path& entry : entries_of_devices(name)) fs::remove_all(entry);
+    ::rmdir((path_ / name).c_str());
+  }
+  // run.json stays until it is replaced, so that a run stopped just now leaves a folder that can be reused.
+  for (const char* name : {"runner", "summary.json.gz", "report.html"}) fs::remove_all(path_ / name);
   earlier_run_.reset();
+}
+
+std::vector<fs::path> Folder::entries_of_devices(const std::string& part) const {
+  static const std::map<std::string, std::set<std::string>> endings{
+      {"outputs", {".jsonl"}},
+      {"truth", {".jsonl"}},
+      {"audit", {".csv", ".alignments", ".claims.jsonl"}},
+      {"devices", {""}},
+      {"archive", {""}}};
+  std::vector<fs::path> entries;
+  if (!fs::is_directory(path_ / part)) return entries;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path_ / part)) {
+    const std::string name = entry.path().filename();
+    const std::size_t digits = std::min(name.find_first_not_of("0123456789"), name.size());
+    if (digits > 0 && endings.at(part).contains(name.substr(digits))) entries.push_back(entry.path());
+  }
+  return entries;
 }
 
 void Folder::write_run(const nlohmann::json& run) const {

@@ -21,8 +21,11 @@ class Folder {
 
   // The run.json that was there.
   const std::optional<nlohmann::json>& earlier_run() const { return earlier_run_; }
-  // Removes what an earlier run wrote, and nothing else.
+  // Removes what an earlier run wrote, and nothing else. Refuses an unfinished share of a run on many
+  // machines, whose partners' fixes name grids in its logs.
   void clear();
+  // What a run has written in one of outputs, truth, audit, devices and archive. A user may keep more there.
+  std::vector<std::filesystem::path> entries_of_devices(const std::string& part) const;
   void write_run(const nlohmann::json& run) const;
   // Makes everything written so far durable.
   void sync() const;

@@ -267,6 +267,7 @@ Totals parse_totals(std::string_view text) {
 }
 
 void write_totals(const Totals& totals, const std::filesystem::path& file) {
+  os::require_replaceable(file, "\"sweep_format\"", "the totals of an earlier sweep");
   os::replace_file(file, format_totals(totals));
 }
 

@@ -146,7 +146,7 @@ TEST_F(Ports, AuditedFixWaitsForItsAlignment) {
   EXPECT_EQ(drain(json), "");
   publisher.keep_alignment(1, Bytes(9, 1));
   EXPECT_EQ(client::parse_json(drain(json)).output.status, hal::Status::kFix);
-  EXPECT_EQ(store::find_alignment(options.audit, 1), Bytes(9, 1));
+  EXPECT_EQ(store::find_fixes(options.audit, 1).at(0).alignment, Bytes(9, 1));
   EXPECT_EQ(std::filesystem::status(options.audit).permissions(), std::filesystem::perms{0600});
 }
 

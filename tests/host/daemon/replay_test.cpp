@@ -2,6 +2,7 @@
 #include "client/json.h"
 #include "client/output_file.h"
 #include "os/file.h"
+#include "store/alignments.h"
 #include "store/format.h"
 #include "support.h"
 
@@ -90,6 +91,48 @@ TEST_F(Replay, FindsAGridOnAnotherMachineOnlyIfToldOfIt) {
   std::filesystem::rename(run_ / a_peers_folder(), dir_ / "other" / a_peers_folder());
   expect_failure("not in its sender's log");
   EXPECT_EQ(replay(fixes_.back().epoch, {"--with", dir_ / "other"}).status, 0);
+}
+
+class ReplayByHand : public Replay {
+ protected:
+  // As a daemon's --audit file would have it.
+  void append(const hal::Output& fix) const {
+    std::string line;
+    client::append_json(line, fix);
+    const Bytes alignment = store::find_fixes(store::alignment_path(run_, 1), fix.epoch).at(0).alignment;
+    ASSERT_TRUE(store::append_alignment(audit_, fix.epoch, alignment));
+    ASSERT_TRUE(store::append_answer(audit_, fix.epoch, {"", line}));
+  }
+  testing::Outcome replay_last() const {
+    Words words{"replay", audit_, "1", std::to_string(fixes_.back().epoch), "--logs"};
+    for (const auto& folder : std::filesystem::directory_iterator(run_ / "devices"))
+      words.push_back(folder.path());
+    return testing::run_canopy(words);
+  }
+
+  std::filesystem::path audit_ = dir_ / "1.audit";
+};
+
+TEST_F(ReplayByHand, FindsThePlayThatTheLogsAreOf) {
+  hal::Output other_play = fixes_.back();
+  other_play.fix.position.height_m += 1;
+  append(other_play);
+  EXPECT_EQ(replay_last().status, 1);
+  append(fixes_.back());
+  append(other_play);
+  const testing::Outcome outcome = replay_last();
+  EXPECT_EQ(outcome.status, 0);
+  EXPECT_THAT(outcome.err, HasSubstr("has 3 fixes for that epoch, and this is number 2"));
+}
+
+TEST_F(ReplayByHand, ALogThatHasLostItsIdStandsOnlyForItsOwnDevice) {
+  append(fixes_.back());
+  const auto segment = run_ / a_peers_folder() / store::segment_name(1);
+  dir_.write(segment, "?" + testing::read_text(segment).substr(1));
+  EXPECT_EQ(replay_last().status, 0);
+  const testing::Outcome log = testing::run_canopy({"log", run_ / a_peers_folder()});
+  EXPECT_THAT(log.out, ::testing::StartsWith(R"({"grid":"?/)"));
+  EXPECT_THAT(log.err, HasSubstr("id is lost"));
 }
 
 }  // namespace

@@ -271,5 +271,14 @@ TEST(Shared, ReaderNeverSeesAHalfWrittenValue) {
   }
 }
 
+TEST(Feeder, ReplacesAnEarlierFeedersFileAndNoOther) {
+  const testing::Scratch scratch;
+  const Feeder first(1, scratch / "memory");
+  EXPECT_NO_THROW(Feeder(2, scratch / "memory"));
+  const auto mine = scratch.write("samples.bin", "a recording of mine");
+  EXPECT_THAT(refusal([&] { Feeder(1, mine); }), HasSubstr("would be lost"));
+  EXPECT_TRUE(testing::read_text(mine) == "a recording of mine");
+}
+
 }  // namespace
 }  // namespace canopy::frontend

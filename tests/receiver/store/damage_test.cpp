@@ -1,4 +1,5 @@
 // One test for each kind of damage to a real folder.
+#include "bad_sector.h"
 #include "os/file.h"
 #include "store/folder_disk.h"
 #include "support/grids.h"
@@ -116,6 +117,60 @@ TEST_F(Damage, SegmentDeletedWhileItIsWritten) {
   EXPECT_FALSE(commit(writer, 5));
   EXPECT_TRUE(commit(writer, 6));
   EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(1, 2, 3, 6));
+}
+
+TEST_F(Damage, SegmentsRestoredUnderARunningWriterAreKept) {
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  ASSERT_TRUE(commit(writer, 4));
+  for (const std::uint64_t number : {3, 4, 6}) os::write_file(folder_ / segment_name(number), bytes_);
+  for (Epoch epoch = 5; epoch < 600; ++epoch) EXPECT_TRUE(commit(writer, epoch)) << epoch;
+  for (const std::uint64_t number : {3, 4, 6})
+    EXPECT_TRUE(disk.read(segment_name(number)) == bytes_) << number;
+  EXPECT_EQ(read_log(disk).grids.back().epoch, 599);
+}
+
+TEST_F(Damage, ABackupCopiedIntoAnEmptyFolderHoldsItsEpochsAndItsState) {
+  {
+    FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+    LogWriter writer(disk, kDevice);
+    ASSERT_TRUE(writer.write({}, Bytes{7}) && writer.sync());
+  }
+  const testing::Scratch restored;
+  ASSERT_EQ(testing::run_program({"cp", "-a", folder_ / ".", restored.path()}).status, 0);
+  FolderDisk disk(restored.path(), FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  EXPECT_TRUE(writer.held_at_open(3));
+  EXPECT_EQ(writer.state_at_open(), Bytes{7});
+  ASSERT_TRUE(commit(writer, 4));
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(Damage, ABadSectorCostsOnlyTheGridsInIt) {
+  {
+    FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+    LogWriter writer(disk, kDevice);
+    for (Epoch epoch = 4; epoch < 100; ++epoch) ASSERT_TRUE(commit(writer, epoch));
+  }
+  const BadSector bad(folder_ / segment_name(2), 8192);
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  EXPECT_GE(writer.damaged_bytes_at_open(), 4096);
+  ASSERT_TRUE(commit(writer, 100));
+  const std::size_t in_a_page = 4096 / encode_record(grid(1)).size() + 2;
+  EXPECT_THAT(epochs_in(read_log(disk)).size(),
+              ::testing::AllOf(::testing::Ge(100 - in_a_page), ::testing::Lt(100)));
+}
+
+TEST_F(Damage, ASegmentThatCannotBeReadForAWhileIsKept) {
+  {
+    const BadSector bad(folder_ / segment_name(1), 0);
+    FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+    LogWriter writer(disk, kDevice);
+    ASSERT_TRUE(commit(writer, 9));
+    EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(9));
+  }
+  EXPECT_THAT(epochs_in(read_log(folder_.path())), ElementsAre(1, 2, 3, 9));
 }
 
 TEST_F(Damage, StrayFilesAreLeftAlone) {

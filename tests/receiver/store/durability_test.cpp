@@ -257,8 +257,24 @@ TEST(Audit, FindsAlignmentsAfterATornOne) {
   ASSERT_TRUE(append_alignment(file, 1, Bytes(100, 1)));
   std::filesystem::resize_file(file, 50);
   ASSERT_TRUE(append_alignment(file, 2, Bytes(100, 2)));
-  EXPECT_EQ(find_alignment(file, 1), std::nullopt);
-  EXPECT_EQ(find_alignment(file, 2), Bytes(100, 2));
+  EXPECT_THAT(find_fixes(file, 1), IsEmpty());
+  EXPECT_EQ(find_fixes(file, 2).at(0).alignment, Bytes(100, 2));
+}
+
+TEST(Audit, FindsEachRecordOnceInAFileOfAnySize) {
+  const testing::Scratch run;
+  const auto file = run / "1.audit";
+  std::vector<Epoch> epochs;
+  for (Epoch epoch = 1; epoch <= 30; ++epoch) {
+    ASSERT_TRUE(append_alignment(file, epochs.emplace_back(epoch), Bytes(700'001, epoch)));
+    ASSERT_TRUE(append_alignment(file, 99, Bytes{1}));
+  }
+  EXPECT_EQ(find_alignments(file, epochs).size(), epochs.size());
+  std::filesystem::resize_file(file, std::uintmax_t{2} << 30);
+  ASSERT_TRUE(append_alignment(file, 99, Bytes{2}));
+  const std::vector<AuditedFix> fixes = find_fixes(file, 99);
+  ASSERT_EQ(fixes.size(), epochs.size() + 1);
+  EXPECT_EQ(fixes.back().alignment, Bytes{2});
 }
 
 TEST(Audit, FindsAGridInTheArchiveAndRefusesAReusedId) {

@@ -170,5 +170,53 @@ TEST(Generate, BadRequestNamesTheCauseAndSparesTheEarlierRecording) {
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), files_before);
 }
 
+TEST(Generate, SparesTheScenariosOwnInputs) {
+  const Scratch scratch;
+  const std::string venue = "systems = ['G', 'E']\nvenue = [{devices = 1}]\n";
+  const auto run = [&](const std::string& keys) {
+    return testing::run_canopy(
+        {"generate", scratch.write("s.toml", keys + venue), "--out", scratch / "sky", "--seconds", "0.01"});
+  };
+  ASSERT_EQ(run("duration_s = 86400\n").status, 0);
+  const std::string whole_day = read_text(scratch / "sky.rnx");
+  std::filesystem::create_symlink("sky.rnx", scratch / "latest.rnx");
+  for (const std::string name : {"sky.rnx", "./sky.rnx", "latest.rnx"}) {
+    EXPECT_THAT(run("navigation = '" + name + "'\n").err, HasSubstr("sky.rnx is an input")) << name;
+    EXPECT_TRUE(read_text(scratch / "sky.rnx") == whole_day);
+  }
+  EXPECT_EQ(run("galileo_codes = 'sky.galileo.txt'\n").status, 0);
+  scratch.write("sky.galileo.txt", read_text(scratch / "sky.galileo.txt") + "# my note\n");
+  EXPECT_THAT(run("galileo_codes = 'sky.galileo.txt'\n").err, HasSubstr("sky.galileo.txt is an input"));
+}
+
+TEST(Generate, SparesFilesThatItDidNotMake) {
+  for (const std::string ending :
+       {".sigmf-data", ".sigmf-meta", ".rnx", ".galileo.txt", ".sensors.jsonl", ".truth.jsonl"}) {
+    const Scratch scratch;
+    const auto mine = scratch.write("sky" + ending, "mine");
+    EXPECT_THAT(generate(scratch / "sky", {"--seconds", "0.01"}).err, HasSubstr("would be lost")) << ending;
+    EXPECT_TRUE(read_text(mine) == "mine") << ending;
+    EXPECT_EQ(std::distance(std::filesystem::directory_iterator(scratch.path()), {}), 1);
+  }
+}
+
+TEST(Results, NoCommandWritesOverAFileOfAnotherKind) {
+  const Scratch scratch;
+  const std::string scenario = scratch.write("s.toml", "duration_s = 2\nvenue = [{devices = 1}]\n");
+  const std::string run = scratch / "run";
+  ASSERT_EQ(
+      testing::run_canopy({"run", scenario, "--virtual", "--signal", "correlator", "--out", run}).status, 0);
+  const std::pair<std::vector<std::string>, std::string> commands[] = {
+      {{"report", run, "--out", run + "/run.json"}, run + "/run.json"},
+      {{"sweep", "--near", scenario, "--count", "1", "--out", scenario}, scenario},
+      {{"plan", scenario, "--out", scratch.path()}, scratch.write("plan.json", "{}")}};
+  for (const auto& [words, file] : commands) {
+    const std::string before = read_text(file);
+    EXPECT_THAT(testing::run_canopy(words).err, HasSubstr("would be lost")) << words.front();
+    EXPECT_TRUE(read_text(file) == before) << words.front();
+  }
+  for (int k = 0; k < 2; ++k) EXPECT_EQ(testing::run_canopy({"report", run}).status, 0);
+}
+
 }  // namespace
 }  // namespace canopy::capture

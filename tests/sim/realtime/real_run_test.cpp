@@ -231,5 +231,51 @@ TEST_F(RealRun, TheBundleRunsFromAnyPathOnItsOwnLibraries) {
   EXPECT_EQ(outcome.status, 0) << outcome.err;
 }
 
+TEST_F(RealRun, ARejoinKeepsTheLogsFromAnyFolderAndAnySlipInItIsRefused) {
+  ASSERT_EQ(run_canopy({"generate", scenario(""), "--out", scratch / "sky", "--seconds", "0.01"}).status, 0);
+  const std::string keys = "duration_s = 60\nnavigation = 'sky.rnx'\ngalileo_codes = 'sky.galileo.txt'\n";
+  for (const char* home : {"first", "copy", "edited"}) {
+    fs::create_directory(scratch / home);
+    for (const fs::path& file : {scratch / "sky.rnx", scratch / "sky.galileo.txt", fs::path(scenario(keys))})
+      fs::copy(file, scratch / home);
+  }
+  std::ofstream(scratch / "edited/sky.galileo.txt", std::ios::app) << "# more\n";
+  fs::copy(scratch / "first/s.toml", scratch / "first/t.toml");
+  const std::vector<std::string> command = two_shares(scratch / "first/s.toml")[1];
+  const auto with = [&](std::size_t index, const std::string& word) {
+    std::vector<std::string> words = command;
+    words[index] = word;
+    return words;
+  };
+  const auto logged = [&] { return run_canopy({"log", scratch / "1/devices/2"}).out; };
+  const auto machine = launch(command);
+  ASSERT_TRUE(eventually([&] { return !logged().empty(); })) << log();
+  machine->kill();
+  ASSERT_TRUE(eventually([&] { return daemons().empty(); }));
+  const std::string grids = logged();
+  const json before = manifest("1");
+
+  const std::vector<std::string> alone(command.begin(), command.begin() + 5);
+  const std::pair<std::vector<std::string>, const char*> slips[] = {
+      {with(1, scratch / "edited/s.toml"), "scenario/galileo_codes was"},
+      {with(1, scratch / "first/t.toml"), "name of the scenario was"},
+      {with(2, "--quiet"), "options/audit was true and is now false"},
+      {with(6, command[6] + ",127.0.0.1:14722"), "--hosts/2 was absent"},
+      {with(8, "0"), "--host-index was 1 and is now 0"},
+      {with(10, std::to_string(unix_now_s() + 2)), "--start-at was"},
+      {alone, "unfinished run"},
+      {{"run", command[1], "--virtual", "--out", command[4]}, "unfinished run"}};
+  for (const auto& [words, cause] : slips) {
+    ASSERT_THAT(run_canopy(words).err, HasSubstr(cause));
+    EXPECT_EQ(manifest("1"), before);
+    EXPECT_EQ(logged(), grids);
+  }
+
+  const auto rejoined = launch(with(1, scratch / "copy/s.toml"));
+  ASSERT_TRUE(eventually([&] { return manifest("1") != before; })) << log();
+  EXPECT_EQ(manifest("1")["machine"]["run"], before["machine"]["run"]);
+  EXPECT_THAT(logged(), ::testing::StartsWith(grids));
+}
+
 }  // namespace
 }  // namespace canopy::realtime

@@ -33,11 +33,13 @@ TEST(Folder, ReplacesAnEarlierRunButNotTheUsersFiles) {
     append_to_file(folder.outputs(1), "line\n");
   }
   scratch.write("notes.txt", "keep");
+  scratch.write("outputs/1.nmea", "keep");
   Folder folder(scratch.path());
   EXPECT_EQ(folder.earlier_run().value_or(nlohmann::json())["commit"], "commit");
   folder.clear();
   EXPECT_FALSE(std::filesystem::exists(folder.outputs(1)));
   EXPECT_EQ(testing::read_text(scratch / "notes.txt"), "keep");
+  EXPECT_EQ(testing::read_text(scratch / "outputs/1.nmea"), "keep");
 }
 
 }  // namespace

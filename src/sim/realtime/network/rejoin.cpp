@@ -28,10 +28,8 @@ std::optional<Epoch> read_checkpoint(const run::Folder& folder) {
 
 void repair_records(const run::Folder& folder) {
   for (const char* name : {"outputs", "truth", "audit"}) {
-    if (!fs::is_directory(folder.path() / name)) continue;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder.path() / name)) {
-      const fs::path extension = entry.path().extension();
-      if (extension == ".jsonl" || extension == ".csv") os::keep_whole_lines(entry.path());
+    for (const fs::path& file : folder.entries_of_devices(name)) {
+      if (file.extension() != ".alignments") os::keep_whole_lines(file);
     }
   }
 }
