@@ -12,12 +12,13 @@ constexpr double kLeastMoveS = 0.03;
 
 // The datagrams never leave this process, so nothing is secret, and a trial gives the same outputs every
 // time.
-device::Settings settings_of(const Receiver& receiver, const Options& options) {
+device::Settings settings_of(const Trial& trial, const Receiver& receiver, const Options& options) {
   return {.id = receiver.id,
           .entropy = receiver.id,
           .solo = options.solo,
           .audit = true,
-          .search_effort = options.search_effort};
+          .search_effort = options.search_effort,
+          .systems = trial.systems.used};
 }
 
 }  // namespace
@@ -33,7 +34,7 @@ Player::Player(const Trial& trial, const Receiver& receiver, const Options& opti
       log_(disk_, receiver.id),
       keeper_(simulation::keep_in_folder(folder, receiver.id, progress)),
       results_(trial, receiver, keeper_->records()),
-      device_(settings_of(receiver, options), {hardware_, correlator_, *this, log_, *this}) {}
+      device_(settings_of(trial, receiver, options), {hardware_, correlator_, *this, log_, *this}) {}
 
 bool Player::finished() const {
   const std::optional<LocalNs> length_ns = samples_.length_ns();

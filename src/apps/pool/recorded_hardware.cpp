@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "frontend/neighbour.h"
 #include "os/descriptor.h"
 #include "os/file.h"
 #include "standalone/assistant.h"
@@ -44,7 +45,7 @@ void RecordedHardware::add_assistance() {
   if (now_ < next_navigation_) return;
   next_navigation_ = now_ + kNavigationPeriodNs;
   pending_.navigation = std::make_shared<const gnss::NavigationData>(
-      standalone::records_near(trial_.navigation, pending_.assistance->time));
+      gnss::records_near(trial_.navigation, pending_.assistance->time, frontend::kMaxEphemerides));
 }
 
 // A surveyed antenna stands still. Its height tells it from its peers', and is no more absolute than the

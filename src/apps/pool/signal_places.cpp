@@ -44,13 +44,12 @@ SignalPlaces signal_places(const Trial& trial, const Logs& logs) {
         by_epoch[record.epoch].push_back(std::move(*named));
     }
   }
-  const gnss::NavigationData navigation = gnss::vetted(trial.navigation);
   std::map<DeviceId, std::vector<relative_nav::SkyPosition>> sightings;
   for (const auto& [epoch, grids] : by_epoch) {
     std::vector<const device::NamedGrid*> pointers;
     for (const device::NamedGrid& named : grids) pointers.push_back(&named);
     device::Reference origin = grids.front().grid.reference;
-    const device::Sky sky = device::sky_at(navigation, origin, trial.systems.used);
+    const device::Sky sky = device::sky_at(trial.navigation, origin, trial.systems.used);
     origin.ecef = gnss::to_ecef(trial.receivers.front().settings.position);
     for (const relative_nav::SkyPosition& seen : device::sky_positions(pointers, origin, sky))
       sightings[seen.device].push_back(seen);

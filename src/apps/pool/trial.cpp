@@ -148,6 +148,7 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
   if (const std::string left_out = gnss::describe_left_out(trial.navigation, trial.receivers.front().start());
       !left_out.empty())
     warn(left_out);
+  trial.navigation = gnss::vetted(trial.navigation);
   for (const Receiver& receiver : trial.receivers) {
     gnss::require_coverage(trial.navigation, receiver.start(), navigation, trial.systems.used);
     if (tables.size() > 1 && receiver.settings.sensors.empty() && !trial.distances.includes(receiver.id)) {

@@ -48,7 +48,7 @@ struct Trial {
   Distances distances;
   hal::Site site;  // the receivers that have an offset
   standalone::Systems systems;
-  gnss::NavigationData navigation;
+  gnss::NavigationData navigation;  // vetted
 };
 
 // Reads every file but the samples and the sensor logs. Throws InputError, naming the file and the line.

@@ -35,6 +35,8 @@ std::string describe_left_out(const NavigationData& data, GpsTime time) {
   for (const auto& [fault, satellites] : names)
     text += fmt::format("{}{} ({})", text.empty() ? "satellites left out: " : "; ",
                         fmt::join(satellites, " "), fault);
+  if (!data.passed_over.empty())
+    text += fmt::format("{}not used: {}", text.empty() ? "" : "; ", fmt::join(data.passed_over, "; "));
   return text;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "gnss/orbit.h"
 #include "gnss/signal.h"
@@ -80,6 +81,18 @@ bool is_copy(const Ephemeris& a, const Ephemeris& b) {
   return a.toe == b.toe && a.iode == b.iode && usable(a) == usable(b) && disagreement_m(a, b) < 0.1;
 }
 
+// Copies need not stand side by side: a satellite's messages and uploads can share a toe.
+std::vector<Ephemeris> without_copies(std::vector<Ephemeris> records) {
+  std::ranges::stable_sort(records, {}, &Ephemeris::toe);
+  std::vector<Ephemeris> distinct;
+  for (const Ephemeris& record : records) {
+    const auto latest = std::span(distinct).last(std::min(std::ssize(distinct), kMostWitnesses));
+    if (std::ranges::none_of(latest, [&](const Ephemeris& kept) { return is_copy(kept, record); }))
+      distinct.push_back(record);
+  }
+  return distinct;
+}
+
 struct Votes {
   int agree = 0;
   int disagree = 0;
@@ -140,6 +153,16 @@ class Selection {
 
 }  // namespace
 
+// Each term is a signed byte with a scale of its own. Files round the terms to four digits.
+bool can_be_sent(const Klobuchar& terms) {
+  constexpr double kMostSteps = 128.1;
+  constexpr Klobuchar kSteps{{0x1p-30, 0x1p-27, 0x1p-24, 0x1p-24}, {0x1p11, 0x1p14, 0x1p16, 0x1p16}};
+  for (std::size_t k = 0; k < terms.alpha.size(); ++k) {
+    if (!within(kMostSteps, {terms.alpha[k] / kSteps.alpha[k], terms.beta[k] / kSteps.beta[k]})) return false;
+  }
+  return true;
+}
+
 double usual_accuracy_m(System system) { return kRules[index_of(system)].usual_accuracy_m; }
 
 double excess_sigma_m(const Ephemeris& record) {
@@ -149,6 +172,7 @@ double excess_sigma_m(const Ephemeris& record) {
 NavigationData vetted(const NavigationData& data) {
   NavigationData result = data;
   result.ephemerides.clear();
+  if (!can_be_sent(data.ionosphere)) result.ionosphere = {};
   std::map<SatelliteId, std::vector<Ephemeris>> by_satellite;
   for (const Ephemeris& eph : data.ephemerides) {
     if (!has_signal(eph)) continue;
@@ -159,8 +183,7 @@ NavigationData vetted(const NavigationData& data) {
     }
   }
   for (auto& [satellite, records] : by_satellite) {
-    std::ranges::stable_sort(records, {}, &Ephemeris::toe);
-    records.erase(std::unique(records.begin(), records.end(), is_copy), records.end());
+    records = without_copies(std::move(records));
     for (const Ephemeris& eph : records) {
       if (!usable(eph) || !is_contradicted(eph, records)) result.ephemerides.push_back(eph);
     }
@@ -190,6 +213,36 @@ std::vector<const Ephemeris*> select_ephemerides(const NavigationData& data, Gps
     if (const Ephemeris* record = selection.record(time)) records.push_back(record);
   }
   return records;
+}
+
+SystemSet navigated_systems(const NavigationData& data, GpsTime time) {
+  const std::vector<const Ephemeris*> records = select_ephemerides(data, time);
+  SystemSet systems;
+  for (const Ephemeris* record : records) systems.insert(record->system);
+  if (std::ranges::count(records, System::kGps, &Ephemeris::system) < kLeastValidSatellites)
+    systems.erase(System::kGps);
+  return systems;
+}
+
+NavigationData records_near(const NavigationData& data, GpsTime time, std::size_t most) {
+  // It takes in the neighbouring records, by which a device vets each one.
+  constexpr double kSpanS = 6 * 3600;
+  // Galileo has a record every ten minutes, which must not crowd out the other systems.
+  constexpr std::size_t kMostOfSatellite = 7;
+  NavigationData near = data;
+  const auto distance_s = [&](const Ephemeris& record) { return std::abs(record.toe - time); };
+  std::erase_if(near.ephemerides, [&](const Ephemeris& record) { return distance_s(record) > kSpanS; });
+  std::ranges::stable_sort(near.ephemerides, {}, distance_s);
+  // Warnings are counted apart, and once for each toe, so that no number of other records hides one.
+  std::map<SatelliteId, std::size_t> usable_kept;
+  std::map<SatelliteId, std::set<GpsTime>> warnings_kept;
+  std::erase_if(near.ephemerides, [&](const Ephemeris& record) {
+    if (usable(record)) return ++usable_kept[record.id()] > kMostOfSatellite;
+    std::set<GpsTime>& toes = warnings_kept[record.id()];
+    return toes.size() == kMostOfSatellite || !toes.insert(record.toe).second;
+  });
+  near.ephemerides.resize(std::min(near.ephemerides.size(), most));
+  return near;
 }
 
 // A count below the table's is a stale header, unless the file announces the step down.

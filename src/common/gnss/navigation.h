@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "gnss/satellite.h"
@@ -35,6 +36,9 @@ struct Klobuchar {
   std::array<double, 4> beta{};
 };
 
+// Whether GPS's message can carry these terms.
+bool can_be_sent(const Klobuchar& terms);
+
 struct NavigationData {
   std::vector<Ephemeris> ephemerides;  // any number for each satellite, right or wrong
   Klobuchar ionosphere;
@@ -42,6 +46,8 @@ struct NavigationData {
   // A leap second that is announced: the count from `next_leap` on.
   int next_leap_seconds = 0;
   std::optional<GpsTime> next_leap{};
+  // Lines of its file that hold impossible values and were not used, each with its number and the cause.
+  std::vector<std::string> passed_over{};
 };
 
 // A record that predicts a larger range error is not used. GPS's "at your own risk" and Galileo's "no
@@ -63,9 +69,13 @@ double usual_accuracy_m(System system);
 // adds to a range's variance.
 double excess_sigma_m(const Ephemeris& record);
 
-// Without usable records that are no orbit of their system, or that others contradict. The records that are
-// not usable stay, because they say when their satellite must be left out.
+// Without copies, usable records that are no orbit of their system or that others contradict, and ionosphere
+// terms that cannot be sent. The records that are not usable stay, because they say when their satellite must
+// be left out.
 NavigationData vetted(const NavigationData& data);
+
+// A position takes this many.
+inline constexpr std::ptrdiff_t kLeastValidSatellites = 4;
 
 // No record is used further than this from its toe. The extra minutes let a run cross the edge of two hours.
 inline constexpr double kEphemerisValidS = 7200 + 600;
@@ -77,6 +87,12 @@ const Ephemeris* select_ephemeris(const NavigationData& data, SatelliteId satell
 const Ephemeris* select_ephemeris(const NavigationData& data, int prn, GpsTime time);
 // select_ephemeris for every satellite that has a record then, in order, in one pass.
 std::vector<const Ephemeris*> select_ephemerides(const NavigationData& data, GpsTime time);
+// The systems that have records at `time`. A search starts from GPS wherever it can, so GPS counts only with
+// enough satellites for that.
+SystemSet navigated_systems(const NavigationData& data, GpsTime time);
+// Of vetted data, at most `most` records within six hours of `time`. They give the same choice as all do, for
+// the next ten minutes or more.
+NavigationData records_near(const NavigationData& data, GpsTime time, std::size_t most);
 
 // The leap seconds that `data` knows at `time` and the table of gnss/time.h does not. Add them to a GPS time
 // that was read from UTC, and take them from one before it is written as UTC.

@@ -15,6 +15,8 @@ namespace {
 // The messages that serve the signals on L1. BeiDou's D1 is sent on B1I, from the same clock and orbit.
 enum class Message { kLnav, kInav, kD1, kCnv1 };
 
+constexpr int kTaiAheadOfGpsS = 19;
+
 // The numbers of a record after its first line.
 using Rows = std::array<std::array<double, 4>, 9>;
 
@@ -80,6 +82,12 @@ bool sends_no_b1c(const Ephemeris& eph, Message message, const Rows& rows) {
           b2i_delay_s != eph.tgd);
 }
 
+// After its first, in any ephemeris of the system with this letter.
+std::size_t least_lines(std::string_view letter) {
+  if (letter == "R" || letter == "S") return 3;
+  return letter.find_first_of("GECJI") == 0 ? 7 : 0;
+}
+
 class Parser {
  public:
   Parser(std::string_view text, std::string_view name) : lines_(text, name), name_(name) {}
@@ -98,18 +106,38 @@ class Parser {
         read_ephemeris(System::kGalileo, Message::kInav);
       } else if (lines_.starts_with("C")) {
         read_ephemeris(System::kBeidou, Message::kD1);
+      } else {
+        lines_.skip_record(least_lines(lines_.columns(0, 1)), indent());
       }
     }
     if (data_.ephemerides.empty()) {
-      throw InputError(fmt::format("{}: holds no GPS ephemeris, and none of Galileo or BeiDou", name_));
+      throw InputError(fmt::format("{}: holds no GPS ephemeris, and none of Galileo or BeiDou{}{}", name_,
+                                   data_.passed_over.empty() ? "" : ". ",
+                                   fmt::join(data_.passed_over, "; ")));
     }
     data_.leap_seconds = leap_seconds_.value_or(leap_seconds_at(data_.ephemerides.back().toe));
     return std::move(data_);
   }
 
  private:
+  std::size_t indent() const { return version_ == 2 ? 3 : 4; }
+
   std::array<double, 4> fields(std::size_t required, std::size_t skipped = 0) const {
-    return lines_.fields(version_ == 2 ? 3 : 4, required, skipped);
+    return lines_.fields(indent(), required, skipped);
+  }
+
+  // One impossible value costs only what holds it.
+  void pass_over(std::string_view cause) {
+    constexpr std::size_t kMostNamed = 5;
+    if (data_.passed_over.size() < kMostNamed) data_.passed_over.push_back(lines_.describe(cause));
+  }
+
+  void take_ionosphere(const Klobuchar& terms) {
+    if (can_be_sent(terms)) {
+      data_.ionosphere = terms;
+    } else {
+      pass_over("the ionosphere terms up to here are larger than a satellite can send");
+    }
   }
 
   std::array<double, 4> ionosphere_terms(std::size_t first) const {
@@ -117,15 +145,19 @@ class Parser {
             lines_.number(first + 36, 12)};
   }
 
-  void read_version() {
+  // False for a file of RINEX 2 that is another system's.
+  bool read_version() {
     if (lines_.starts_with("\x1F\x9D")) lines_.fail("this is a .Z file: uncompress it first, with `gzip -d`");
     if (lines_.label() != kRinexVersionLabel) {
       lines_.fail(
           "not RINEX, which is plain or gzipped ASCII text that starts with a RINEX VERSION / TYPE line");
     }
     version_ = lines_.bounded(std::floor(lines_.number(0, 9)), 2, 4, "the RINEX version");
-    if (lines_.columns(20, 1) != "N")
-      lines_.fail(fmt::format("holds \"{}\", not GPS navigation data", lines_.word(20, 20)));
+    const std::string_view type = lines_.columns(20, 1);
+    if (version_ == 2 && (type == "G" || type == "H" || type == "J" || lines_.columns(40, 2) == "J:"))
+      return false;
+    if (type != "N") lines_.fail(fmt::format("holds \"{}\", not GPS navigation data", lines_.word(20, 20)));
+    return true;
   }
 
   // The present count, then perhaps the next one, with the week and the day at whose end it starts.
@@ -133,7 +165,12 @@ class Parser {
     const auto field = [&](int index, int high, std::string_view what) {
       return lines_.bounded(lines_.number(6 * index, 6), 0, high, what);
     };
-    leap_seconds_ = field(0, 127, "the count of leap seconds");
+    const int count = field(0, 127, "the count of leap seconds");
+    if (count >= kTaiAheadOfGpsS + leap_seconds_at(last_listed_leap())) {
+      pass_over(fmt::format("{} leap seconds are TAI's count, not GPS's", count));
+      return;
+    }
+    leap_seconds_ = count;
     // Writers leave fields out, so only a step of one second on a stated day announces anything.
     const double step = lines_.number(6, 6) - *leap_seconds_;
     if (std::abs(step) != 1 || lines_.word(18, 6).empty()) return;
@@ -145,59 +182,69 @@ class Parser {
   }
 
   void read_header() {
-    read_version();
+    if (!read_version()) return lines_.skip_file();
+    Klobuchar terms;
     while (lines_.next()) {
       const std::string_view label = lines_.label();
-      if (label == "END OF HEADER") return;
-      if (label == "ION ALPHA") data_.ionosphere.alpha = ionosphere_terms(2);
-      if (label == "ION BETA") data_.ionosphere.beta = ionosphere_terms(2);
-      if (label == "IONOSPHERIC CORR" && lines_.starts_with("GPSA"))
-        data_.ionosphere.alpha = ionosphere_terms(5);
-      if (label == "IONOSPHERIC CORR" && lines_.starts_with("GPSB"))
-        data_.ionosphere.beta = ionosphere_terms(5);
+      if (label == "END OF HEADER") {
+        if (terms.alpha != Klobuchar{}.alpha) take_ionosphere(terms);
+        return;
+      }
+      if (label == "ION ALPHA") terms.alpha = ionosphere_terms(2);
+      if (label == "ION BETA") terms.beta = ionosphere_terms(2);
+      if (label == "IONOSPHERIC CORR" && lines_.starts_with("GPSA")) terms.alpha = ionosphere_terms(5);
+      if (label == "IONOSPHERIC CORR" && lines_.starts_with("GPSB")) terms.beta = ionosphere_terms(5);
       if (label == "LEAP SECONDS" && lines_.columns(24, 3) != "BDS") read_leap_seconds();
     }
     lines_.fail("the file is cut off inside its header");
   }
 
-  // RINEX 4 names each record on a line of its own. Other systems and messages are skipped line by line.
+  // RINEX 4 names each record on a line of its own. Other systems and messages are skipped.
   void read_tagged_record() {
-    const auto read_if = [&](std::string_view tag, std::string_view name, System system, Message message) {
-      if (!lines_.starts_with(tag) || lines_.word(10, 4) != name) return;
-      if (!lines_.next()) lines_.fail("the file is cut off inside a record");
-      read_ephemeris(system, message);
+    const RinexLines tag = lines_;
+    const auto is = [&](std::string_view kind, std::string_view message) {
+      return tag.starts_with(kind) && tag.word(10, 4) == message;
     };
-    read_if("> EPH G", "LNAV", System::kGps, Message::kLnav);
-    read_if("> EPH E", "INAV", System::kGalileo, Message::kInav);
-    read_if("> EPH C", "D1", System::kBeidou, Message::kD1);
-    read_if("> EPH C", "CNV1", System::kBeidou, Message::kCnv1);
-    if (!lines_.starts_with("> ION G") || lines_.word(10, 4) != "LNAV") return;
+    if (is("> ION G", "LNAV")) return read_ionosphere_record();
+    if (!tag.starts_with("> EPH")) return lines_.skip_record(tag.starts_with(">") ? 2 : 0, indent());
+    if (!lines_.next()) lines_.fail("the file is cut off inside a record");
+    if (is("> EPH G", "LNAV")) return read_ephemeris(System::kGps, Message::kLnav);
+    if (is("> EPH E", "INAV")) return read_ephemeris(System::kGalileo, Message::kInav);
+    if (is("> EPH C", "D1")) return read_ephemeris(System::kBeidou, Message::kD1);
+    if (is("> EPH C", "CNV1")) return read_ephemeris(System::kBeidou, Message::kCnv1);
+    lines_.skip_record(least_lines(tag.columns(6, 1)), indent());
+  }
+
+  void read_ionosphere_record() {
     lines_.continue_record();
     const std::array<double, 4> first = fields(4, 1);
     lines_.continue_record();
     const std::array<double, 4> second = fields(4);
     lines_.continue_record();
-    data_.ionosphere = {{first[1], first[2], first[3], second[0]},
-                        {second[1], second[2], second[3], fields(1)[0]}};
+    take_ionosphere(
+        {{first[1], first[2], first[3], second[0]}, {second[1], second[2], second[3], fields(1)[0]}});
   }
 
-  // On the system's own time.
-  GpsTime clock_time() const {
+  // On the system's own time. Nothing if there is no such time.
+  std::optional<GpsTime> clock_time() const {
+    bool is_possible = true;
+    const auto part = [&](std::size_t first, std::size_t width, int low, int high) {
+      const double value = lines_.number(first, width);
+      is_possible = is_possible && value >= low && value <= high;
+      return is_possible ? static_cast<int>(value) : low;
+    };
     const std::size_t month_column = version_ == 2 ? 5 : 8;
-    int year = version_ == 2 ? lines_.bounded(lines_.number(2, 3), 0, 99, "the year")
-                             : lines_.bounded(lines_.number(3, 5), 1980, 2200, "the year");
+    int year = version_ == 2 ? part(2, 3, 0, 99) : part(3, 5, 1980, 2200);
     if (version_ == 2) year += year < 80 ? 2000 : 1900;
     const std::chrono::year_month_day date =
-        std::chrono::year(year) / lines_.bounded(lines_.number(month_column, 3), 1, 12, "the month") /
-        lines_.bounded(lines_.number(month_column + 3, 3), 1, 31, "the day");
-    if (!date.ok()) lines_.fail("there is no such date");
+        std::chrono::year(year) / part(month_column, 3, 1, 12) / part(month_column + 3, 3, 1, 31);
+    const int second_of_day = 3600 * part(month_column + 6, 3, 0, 23) +
+                              60 * part(month_column + 9, 3, 0, 59) +
+                              part(month_column + 12, version_ == 2 ? 5 : 3, 0, 60);
+    if (!is_possible || !date.ok()) return std::nullopt;
     const std::int64_t midnight_s =
         std::chrono::sys_seconds(std::chrono::sys_days(date)).time_since_epoch().count();
-    return {midnight_s - kGpsOriginUnix +
-                3600 * lines_.bounded(lines_.number(month_column + 6, 3), 0, 23, "the hour") +
-                60 * lines_.bounded(lines_.number(month_column + 9, 3), 0, 59, "the minute") +
-                lines_.bounded(lines_.number(month_column + 12, version_ == 2 ? 5 : 3), 0, 60, "the second"),
-            0};
+    return GpsTime{midnight_s - kGpsOriginUnix + second_of_day, 0};
   }
 
   Rows read_rows(Message message) {
@@ -222,17 +269,23 @@ class Parser {
     Ephemeris eph;
     eph.system = system;
     const std::array<double, 4> clock = fields(4, 1);
-    eph.prn = lines_.bounded(lines_.number(version_ == 2 ? 0 : 1, 2), 1, 99, "the PRN");
-    const GpsTime toc = clock_time();
+    eph.prn = flags(lines_.number(version_ == 2 ? 0 : 1, 2));
+    const std::optional<GpsTime> toc = clock_time();
+    if (!toc) pass_over("there is no such date or time");
+    if (eph.prn == 0) pass_over("there is no PRN 0");
     eph.af0 = clock[1];
     eph.af1 = clock[2];
     eph.af2 = clock[3];
     const Rows rows = read_rows(message);
+    if (!toc || eph.prn == 0) return;
     assign_orbit(rows, eph);
-    // Writers disagree on the week field, so toe goes in the week that puts it nearest to toc.
-    const int toe_of_week_s = lines_.bounded(rows[2][0], 0, kSecondsPerWeek, "the record's toe");
-    eph.toc = toc + signal_of(system).behind_gps_s;
-    eph.toe = eph.toc + std::remainder(static_cast<double>(toe_of_week_s - toc.seconds), kSecondsPerWeek);
+    eph.toe = eph.toc = *toc + signal_of(system).behind_gps_s;
+    if (const double of_week_s = std::trunc(rows[2][0]); of_week_s >= 0 && of_week_s <= kSecondsPerWeek) {
+      // Writers disagree on the week field, so toe goes in the week that puts it nearest to toc.
+      eph.toe = eph.toc + std::remainder(of_week_s - static_cast<double>(toc->seconds), kSecondsPerWeek);
+    } else {
+      eph.sqrt_a = 0;  // It is no orbit, but may still warn that its satellite is unhealthy.
+    }
     if (!assign_status(message, rows, eph) || eph.prn > signal_of(system).max_prn) return;
     if (system == System::kBeidou && sends_no_b1c(eph, message, rows)) eph.health = kSendsNoSignal;
     data_.ephemerides.push_back(eph);
@@ -245,6 +298,11 @@ class Parser {
   NavigationData data_;
 };
 
+std::ptrdiff_t count_valid(const NavigationData& data, GpsTime time, SystemSet systems) {
+  return std::ranges::count_if(select_ephemerides(data, time),
+                               [&](const Ephemeris* record) { return systems.contains(record->system); });
+}
+
 }  // namespace
 
 NavigationData parse_navigation(std::string_view text, std::string_view name) {
@@ -255,18 +313,20 @@ NavigationData read_navigation(const std::filesystem::path& path) {
   return parse_navigation(read_rinex_text(path), path.string());
 }
 
+bool covers(const NavigationData& data, GpsTime time, SystemSet systems) {
+  return count_valid(data, time, systems) >= kLeastValidSatellites;
+}
+
 void require_coverage(const NavigationData& data, GpsTime time, const std::filesystem::path& source,
                       SystemSet systems) {
-  const auto valid = std::ranges::count_if(select_ephemerides(data, time), [&](const Ephemeris* record) {
-    return systems.contains(record->system);
-  });
-  if (valid >= 4) return;
+  if (covers(data, time, systems)) return;
   if (data.ephemerides.empty())
     throw InputError(fmt::format("{}: holds no sound ephemeris", source.string()));
   const auto [first, last] = std::ranges::minmax(data.ephemerides, {}, &Ephemeris::toe);
   throw InputError(fmt::format(
       "{}: stale ephemeris: {} satellites are valid at {}, and 4 are needed. Its records are for {} to {}",
-      source.string(), valid, utc_text(time), utc_text(first.toe), utc_text(last.toe)));
+      source.string(), count_valid(data, time, systems), utc_text(time), utc_text(first.toe),
+      utc_text(last.toe)));
 }
 
 }  // namespace canopy::gnss

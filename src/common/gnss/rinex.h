@@ -19,8 +19,9 @@ NavigationData read_navigation(const std::filesystem::path& path);
 // `name` stands for the text in messages.
 NavigationData parse_navigation(std::string_view text, std::string_view name);
 
-// Throws InputError, naming `source` and the span that it covers, unless four satellites of `systems` are
-// valid at `time`.
+// Whether four satellites of `systems` are valid at `time`.
+bool covers(const NavigationData& data, GpsTime time, SystemSet systems);
+// Throws InputError, naming `source` and the span that it covers, unless they are.
 void require_coverage(const NavigationData& data, GpsTime time, const std::filesystem::path& source,
                       SystemSet systems = {System::kGps});
 

@@ -16,6 +16,8 @@ namespace canopy::gnss {
 namespace {
 
 constexpr std::size_t kFieldWidth = 19;
+constexpr std::size_t kLineWidth = 80;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::string_view kIndent = "   ";  // of a record's lines after its first
 
 std::string_view trimmed(std::string_view text) {
@@ -48,27 +50,62 @@ std::string read_rinex_text(const std::filesystem::path& path) {
   return text;
 }
 
-RinexLines::RinexLines(std::string_view text, std::string_view name)
-    : rest_(os::without_byte_order_mark(text)), name_(name) {}
+RinexLines::RinexLines(std::string_view text, std::string_view name) : rest_(text), name_(name) {}
 
-void RinexLines::fail(std::string_view cause) const {
-  throw InputError(fmt::format("{}:{}: {}", name_, line_number_, cause));
+std::string RinexLines::describe(std::string_view cause) const {
+  return fmt::format("{}:{}: {}", name_, line_number_, cause);
+}
+
+void RinexLines::fail(std::string_view cause) const { throw InputError(describe(cause)); }
+
+// A file that was joined to one without a last line end starts inside that line.
+void RinexLines::take_line() {
+  if (line_is_whole_) ++line_number_;
+  const auto end = std::ranges::find_if(rest_, [](char letter) { return letter == '\n' || letter == '\r'; });
+  line_ = {rest_.begin(), end};
+  if (const std::size_t label = line_.find(kRinexVersionLabel, kLabelColumn + 1); label != line_.npos) {
+    line_ = line_.substr(0, label - kLabelColumn);
+    line_is_whole_ = false;
+    rest_.remove_prefix(line_.size());
+    if (line_.ends_with(kByteOrderMark)) line_.remove_suffix(kByteOrderMark.size());
+    return;
+  }
+  line_is_whole_ = line_.size() < rest_.size();
+  rest_.remove_prefix(line_.size());
+  if (rest_.starts_with('\r')) rest_.remove_prefix(1);
+  if (rest_.starts_with('\n')) rest_.remove_prefix(1);
+  line_ = os::without_byte_order_mark(line_);
 }
 
 bool RinexLines::next() {
   while (!rest_.empty()) {
-    const auto end =
-        std::ranges::find_if(rest_, [](char letter) { return letter == '\n' || letter == '\r'; });
-    line_ = {rest_.begin(), end};
-    line_is_whole_ = line_.size() < rest_.size();
-    rest_.remove_prefix(line_.size());
-    if (rest_.starts_with('\r')) rest_.remove_prefix(1);
-    if (rest_.starts_with('\n')) rest_.remove_prefix(1);
-    ++line_number_;
-
+    take_line();
     if (!trimmed(line_).empty()) return true;
   }
   return false;
+}
+
+void RinexLines::require_text() const {
+  if (line_.find('\0') != line_.npos) fail("the file is damaged: the line holds zero bytes");
+}
+
+void RinexLines::skip_record(std::size_t least, std::size_t indent) {
+  for (std::size_t count = 0;; ++count) {
+    require_text();
+    RinexLines ahead = *this;
+    if (!ahead.next() || ahead.label() == kRinexVersionLabel) {
+      if (count + (record_ends_with_blank_line() ? 1 : 0) < least)
+        fail("the file is cut off inside a record");
+      if (least > 0 && ends_in_a_field(indent)) fail("the line is cut off");
+      return;
+    }
+    if (!ahead.starts_with(kIndent)) return;
+    *this = ahead;
+  }
+}
+
+void RinexLines::skip_file() {
+  for (RinexLines ahead = *this; ahead.next() && ahead.label() != kRinexVersionLabel;) *this = ahead;
 }
 
 void RinexLines::continue_record() {
@@ -114,12 +151,15 @@ int RinexLines::bounded(double value, int low, int high, std::string_view what) 
   return static_cast<int>(value);
 }
 
-// Numbers are right-justified, so a short line has lost digits.
+// Numbers are right-justified, so a short line has lost digits. Writers may pad a line to its full width.
+bool RinexLines::ends_in_a_field(std::size_t indent) const {
+  return !line_is_whole_ && (line_.size() < kLineWidth || !line_.ends_with(' ')) &&
+         (line_.size() - indent) % kFieldWidth != 0;
+}
+
 std::array<double, 4> RinexLines::fields(std::size_t indent, std::size_t required,
                                          std::size_t skipped) const {
-  const bool ends_in_a_field =
-      !line_is_whole_ && !line_.ends_with(' ') && (line_.size() - indent) % kFieldWidth != 0;
-  if (line_.size() < indent + required * kFieldWidth || ends_in_a_field) fail("the line is cut off");
+  if (line_.size() < indent + required * kFieldWidth || ends_in_a_field(indent)) fail("the line is cut off");
   std::array<double, 4> values{};
   for (std::size_t i = skipped; i < values.size(); ++i)
     values[i] = number(indent + i * kFieldWidth, kFieldWidth);

@@ -38,6 +38,12 @@ class SystemSet {
     for (const bool member : members_) count += member ? 1 : 0;
     return count;
   }
+  friend constexpr SystemSet operator&(SystemSet a, SystemSet b) {
+    for (const System system : kSystems) {
+      if (!b.contains(system)) a.erase(system);
+    }
+    return a;
+  }
   friend constexpr bool operator==(const SystemSet&, const SystemSet&) = default;
 
  private:

@@ -36,6 +36,7 @@ device::Settings settings_of(const Options& options, const link::Keyring& keyrin
   settings.solo = options.solo;
   settings.audit = !options.audit.empty();
   settings.coherent = options.coherent;
+  settings.systems = options.systems.used;
   return settings;
 }
 

@@ -1,7 +1,5 @@
 #include "standalone/assistant.h"
 
-#include <map>
-
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "standalone/worker.h"
@@ -13,24 +11,8 @@ constexpr LocalNs kFileCheckNs = 10 * kNsPerSecond;
 // Until a radio's first burst of buffered samples is through, their count outruns the wall clock.
 constexpr LocalNs kBacklogDrainsNs = 300 * kNsPerMs;
 constexpr double kChoiceLastsS = 600;
-// Each side of the present. It takes in the neighbouring records, by which the device vets each one.
-constexpr double kRecordSpanS = 6 * 3600;
-// Galileo has a record every ten minutes, which must not crowd out the other systems.
-constexpr std::size_t kMostRecordsOfSatellite = 7;
 
 }  // namespace
-
-gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTime time) {
-  gnss::NavigationData near = data;
-  const auto distance_s = [&](const gnss::Ephemeris& record) { return std::abs(record.toe - time); };
-  std::erase_if(near.ephemerides, [&](const auto& record) { return distance_s(record) > kRecordSpanS; });
-  std::ranges::stable_sort(near.ephemerides, {}, distance_s);
-  std::map<gnss::SatelliteId, std::size_t> kept;
-  std::erase_if(near.ephemerides,
-                [&](const auto& record) { return ++kept[record.id()] > kMostRecordsOfSatellite; });
-  near.ephemerides.resize(std::min(near.ephemerides.size(), frontend::kMaxEphemerides));
-  return near;
-}
 
 hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& navigation, LocalNs now) {
   const double elapsed_s = static_cast<double>(now) / kNsPerSecond;
@@ -68,14 +50,22 @@ void Assistant::renew_navigation(gnss::GpsTime time) {
   if (reload_.exchange(false)) file_time_.reset();
   if (std::exchange(file_time_, file_time) != file_time) {
     file_ = gnss::read_navigation(settings_.navigation);
+    vetted_ = gnss::vetted(file_);
     chosen_for_.reset();
   }
   if (chosen_for_ && std::abs(time - *chosen_for_) < kChoiceLastsS) return;
   chosen_for_ = time;
-  gnss::require_coverage(file_, time, settings_.navigation, settings_.systems);
   const std::string left_out = gnss::describe_left_out(file_, time);
   if (std::exchange(left_out_, left_out) != left_out && !left_out.empty()) warn_(left_out);
-  feeder_.set_navigation(records_near(file_, time));
+  // A file that does not cover the time replaces no record, but its warnings count.
+  if (gnss::covers(vetted_, time, settings_.systems)) {
+    in_force_ = vetted_;
+  } else {
+    std::ranges::remove_copy_if(gnss::records_near(vetted_, time, frontend::kMaxEphemerides).ephemerides,
+                                std::back_inserter(in_force_.ephemerides), gnss::usable);
+  }
+  feeder_.set_navigation(gnss::records_near(in_force_, time, frontend::kMaxEphemerides));
+  gnss::require_coverage(vetted_, time, settings_.navigation, settings_.systems);
 }
 
 void Assistant::run(const Oscillator& oscillator, const std::stop_token& stop) {

@@ -16,7 +16,8 @@ class Assistant {
   void run(const Oscillator& oscillator, const std::stop_token& stop);
   // For live samples, `now` must be the present.
   gnss::GpsTime time_at(LocalNs now) const;
-  // Throws InputError if the file has become unreadable or stale. The records given before stay in force.
+  // Throws InputError if the file has become unreadable or stale. The records given before stay in force,
+  // unless the file warns of their satellites.
   void renew_navigation(gnss::GpsTime time);
   // From any thread: read the file at the next renewal, whether or not it seems to have changed.
   void request_reload() { reload_ = true; }
@@ -26,6 +27,8 @@ class Assistant {
   const Warn& warn_;
   frontend::Feeder& feeder_;
   gnss::NavigationData file_;
+  gnss::NavigationData vetted_;
+  gnss::NavigationData in_force_;  // of the last file that covered the time, with later warnings
   std::optional<std::filesystem::file_time_type> file_time_;
   std::optional<gnss::GpsTime> chosen_for_;
   std::string left_out_;  // the last warning about satellites that are not used
@@ -34,8 +37,6 @@ class Assistant {
 
 // For live samples, `now` must be the present. `navigation` may know of a new leap second.
 hal::Assistance assistance_at(const Settings& settings, const gnss::NavigationData& navigation, LocalNs now);
-// The records that a device needs for the next ten minutes or more, and no more than a front end can hold.
-gnss::NavigationData records_near(const gnss::NavigationData& data, gnss::GpsTime time);
 
 double wall_clock_unix_s();
 

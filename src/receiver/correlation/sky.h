@@ -23,7 +23,11 @@ struct Satellite {
 };
 
 // The highest satellites, as many as a grid has room for, in order of id.
-using Sky = std::vector<Satellite>;
+struct Sky : std::vector<Satellite> {
+  using vector::vector;
+  // The systems that the device looks for, whether or not it has records of them.
+  gnss::SystemSet sought;
+};
 
 Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference,
            gnss::SystemSet systems = {gnss::System::kGps});

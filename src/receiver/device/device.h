@@ -24,6 +24,8 @@ struct Settings {
   std::optional<link::Keyring> keyring{};  // from link::MemberList
   // Multiplies the work of a deep cold search, for a host that has no deadline or has CPU to spare.
   unsigned search_effort = 1;
+  // It looks for those of these that its correlator has codes for. Their number sets the envelope.
+  gnss::SystemSet systems = gnss::SystemSet::all();
 };
 
 struct Ports {

@@ -53,7 +53,8 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   own_ = nullptr;
   Vec2 velocity_m_s = neighbourhood_.own_motion().velocity_m_s;
   velocity_m_s += own_velocity_.next_correction_m_s(velocity_m_s + tracker().carried_m_s());
-  steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_, capabilities.systems},
+  steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_,
+                   capabilities.systems & settings_.systems},
                   velocity_m_s);
   is_searching_ = true;
   const double first_part_s = timetable.sent_s.front();

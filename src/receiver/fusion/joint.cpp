@@ -162,7 +162,7 @@ double weight_in(const JointImage& image, const Contribution& contribution, std:
 }
 
 const integrity::VenueLimits& venue_limits(const Sky& sky) {
-  gnss::SystemSet systems;
+  gnss::SystemSet systems = sky.sought;
   for (const Satellite& satellite : sky) systems.insert(satellite.id.system);
   return integrity::venue_limits(systems);
 }

@@ -8,7 +8,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 4;
+constexpr std::uint8_t kFormat = 5;
 
 // What a grid was to the fix.
 struct Use {
@@ -58,6 +58,11 @@ void visit_record(Archive& archive, Record& record) {
   for (std::vector<Region>* regions : {&setting.lately, &doubt.regions}) {
     archive.length(*regions);
     for (Region& region : *regions) fields(region.centre_m, region.level_m, region.vertical_m);
+  }
+  for (const gnss::System system : gnss::kSystems) {
+    bool is_sought = setting.sky.sought.contains(system);
+    fields(is_sought);
+    if (is_sought) setting.sky.sought.insert(system);
   }
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)

@@ -53,21 +53,19 @@ Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
 
 void Steering::set_navigation(const gnss::NavigationData& navigation) {
   navigation_ = gnss::vetted(navigation);
-  navigated_ = {};
-  for (const gnss::Ephemeris& record : navigation_.ephemerides) navigated_.insert(record.system);
 }
 
 const Sky& Steering::sky(const Reference& reference) {
   if (!sky_ || sky_->first.epoch != reference.epoch || sky_->first.ecef != reference.ecef)
     sky_ = {reference, sky_at(navigation_, reference, context_.systems)};
+  sky_->second.sought = sought_;
   return sky_->second;
 }
 
 void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   context_ = context;
-  for (const gnss::System system : gnss::kSystems) {
-    if (!navigated_.contains(system)) context_.systems.erase(system);
-  }
+  sought_ = context.systems;
+  context_.systems = context.systems & gnss::navigated_systems(navigation_, {context.epoch, 0});
   tracker_.roll(context.epoch, walking_m_s);
   searches_.begin(context_, tracker_, navigation_, aid_);
   if (const auto& reference = tracker_.reference(); reference && context.to_s > 0) {

@@ -45,7 +45,7 @@ class Steering {
   bool holds_own_clock(const Solution& solution);
 
   gnss::NavigationData navigation_;
-  gnss::SystemSet navigated_;  // the systems that it has records of
+  gnss::SystemSet sought_;  // of which `context_` keeps those that have valid records
   std::optional<std::pair<Reference, Sky>> sky_;
   Tracker tracker_;
   SearchScheduler searches_;

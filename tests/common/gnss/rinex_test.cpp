@@ -112,6 +112,68 @@ TEST_P(RinexVersion, ReadsFilesThatWereJoined) {
   EXPECT_EQ(parse_navigation(text + sample(3) + text, "nav").ephemerides.size(), 3);
 }
 
+TEST_P(RinexVersion, JoinedFilesMayHaveBomsAndLackTheirLastLineEnds) {
+  const std::string bom = "\xEF\xBB\xBF";
+  const std::string unended = text.substr(0, text.size() - 1);
+  const std::array files{text + bom + text, unended + text, bom + unended + bom + unended};
+  for (const std::string& joined : files) EXPECT_EQ(parse_navigation(joined, "nav").ephemerides.size(), 2);
+  EXPECT_THAT(parse_error(text.substr(0, text.size() - 60) + text), HasSubstr("cut off"));
+}
+
+TEST(Rinex, SkipsAJoinedFileOfAnotherSystem) {
+  const std::string glonass =
+      replaced(sample(2), "N: GPS NAV DATA    |NAVIGATION DATA    ", "G: GLONASS NAV DATA");
+  ASSERT_NE(glonass, sample(2));
+  expect_the_sample(parse_navigation(glonass + sample(3), "nav"));
+  expect_the_sample(parse_navigation(sample(3) + glonass, "nav"));
+  EXPECT_THAT(parse_error(glonass), HasSubstr("no GPS ephemeris"));
+}
+
+TEST(Rinex, ACutInsideARecordThatIsSkippedIsNamed) {
+  const std::string record = replaced(sample(3).substr(sample(3).find("G07")), "G07", "J07");
+  for (const auto& [text, skipped] :
+       {std::pair(sample(3), record), {sample(4), "> EPH J07 LNAV\n" + record}}) {
+    expect_the_sample(parse_navigation(text + skipped, "nav"));
+    // Only a cut between the last line's fields looks like a line that leaves the rest blank.
+    for (std::size_t size = 1; size < skipped.rfind("\n    "); ++size)
+      EXPECT_THAT(parse_error(text + skipped.substr(0, size)), HasSubstr("cut off")) << size;
+    EXPECT_THAT(parse_error(text + skipped.substr(0, skipped.size() - 5)), HasSubstr("cut off"));
+    EXPECT_THAT(parse_error(std::string(text).append(4096, '\0').append(skipped)), HasSubstr("zero bytes"));
+  }
+}
+
+TEST(Rinex, AGarbledRecordCostsOnlyItself) {
+  const std::string record = replaced(sample(3).substr(sample(3).find("G07")), "G07", "G08");
+  for (const auto& [pattern, by, said] :
+       {std::tuple("4\\.608", "8.782", "G08 (a record that is impossible"),
+        std::tuple("2024 03 01", "2024 13 01", "no such date"), std::tuple("G08", "G00", "no PRN 0")}) {
+    const NavigationData data = parse_navigation(sample(3) + replaced(record, pattern, by), "nav");
+    expect_the_sample(vetted(data));
+    EXPECT_THAT(describe_left_out(data, kToe), HasSubstr(said));
+  }
+}
+
+TEST_P(RinexVersion, IonosphereTermsThatCannotBeSentAreNotUsed) {
+  const std::string wrong = replaced(text, R"((1\.250*[DE])-08)", "$1-06");
+  NavigationData data = parse_navigation(wrong, "nav");
+  EXPECT_THAT(data.ionosphere.alpha, ElementsAre(0, 0, 0, 0));
+  EXPECT_THAT(describe_left_out(data, kToe), HasSubstr("ionosphere terms"));
+  EXPECT_EQ(parse_navigation(text + wrong, "nav").ionosphere.alpha[0], 1.25e-8);
+  data.ionosphere.alpha[0] = 1.25e-6;  // as a driver might give them
+  EXPECT_EQ(vetted(data).ionosphere.alpha[0], 0);
+}
+
+TEST(Rinex, NoNumberOfOtherRecordsHidesAWarning) {
+  NavigationData data = parse_navigation(sample(3), "nav");
+  const Ephemeris sound = data.ephemerides[0];
+  for (int upload = 0; upload < 40; ++upload) data.ephemerides.emplace_back(sound).iode = upload % 10;
+  Ephemeris& warning = data.ephemerides.emplace_back(sound);
+  warning.health = 1;
+  warning.toe = warning.toc = kToe + 7200;
+  EXPECT_EQ(vetted(data).ephemerides.size(), 12);
+  EXPECT_EQ(select_ephemeris(records_near(vetted(data), kToe + 600, 100), 7, kToe + 600), nullptr);
+}
+
 TEST(Rinex, ReadsExponentsOfThreeDigits) {
   const std::string text = replaced(sample(3), "-2.500000000000E-12 0.000000000000E\\+00",
                                     "-0.250000000000-011 0.499063314480-369");
@@ -142,6 +204,7 @@ TEST(Rinex, TheHeaderCanTellOfALeapSecondThatTheTableLacks) {
   EXPECT_EQ(unlisted("    18", kToe), 0);
   EXPECT_EQ(unlisted("    19", kToe), 1);
   EXPECT_EQ(unlisted("    17", kToe), 0);
+  EXPECT_EQ(unlisted("    37", kToe), 0);  // TAI's count
   EXPECT_EQ(unlisted("    17    18  1929     7", kToe), 0);
   EXPECT_EQ(unlisted("    19  2303     7", kToe), 1);
   EXPECT_EQ(unlisted("    18    19  2303", kToe), 0);

@@ -4,6 +4,7 @@
 
 #include "capture/rinex_writer.h"
 #include "frontend/receiver.h"
+#include "gnss/rinex.h"
 #include "support/refusal.h"
 #include "support/scratch.h"
 #include "world/world.h"
@@ -40,7 +41,7 @@ TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   Settings settings;
   settings.samples.start = today;
   settings.navigation = dir / "nav.rnx";
-  const Warn warn;
+  const Warn warn = [](const std::string&) {};
   frontend::Feeder feeder(1);
   feeder.set_clock(0, 0);
   frontend::Receiver device(feeder.path());
@@ -55,6 +56,16 @@ TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   EXPECT_THAT(refusal([&] { assistant.renew_navigation(today + 10); }), HasSubstr("nav.rnx"));
   assistant.renew_navigation(today + 700);
   EXPECT_TRUE(is_given(today));
+
+  gnss::NavigationData warning = gnss::parse_navigation(navigation_at("2024-03-01T08:00:00Z"), "nav");
+  std::erase_if(warning.ephemerides, [](const gnss::Ephemeris& record) { return record.prn != 5; });
+  for (gnss::Ephemeris& record : warning.ephemerides) record.health = 1;
+  replace(capture::to_rinex(warning));
+  EXPECT_THAT(refusal([&] { assistant.renew_navigation(today + 710); }), HasSubstr("4 are needed"));
+  const auto given = device.poll().navigation;
+  ASSERT_TRUE(given);
+  EXPECT_EQ(gnss::select_ephemeris(*given, 5, today + 710), nullptr);
+  EXPECT_NE(gnss::select_ephemeris(*given, 6, today + 710), nullptr);
 
   EXPECT_THAT(refusal([&] { assistant.renew_navigation(later); }), HasSubstr("2024-03-05"));
   replace(navigation_at("2024-03-05T08:00:00Z"));
