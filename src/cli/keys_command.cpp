@@ -46,6 +46,12 @@ void certify(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
   folder.certify(ids);
+  if (folder.adopts_key()) {
+    fmt::print(stderr,
+               "canopy: this starts a new member list for an existing key. If that key has signed a list "
+               "before, copy the latest over {}: devices refuse one that has forgotten a revocation\n",
+               folder.member_list().string());
+  }
   show(folder.membership());
   fmt::print("Give each device its own file from {}, and every device {}.\n", folder.devices().string(),
              folder.member_list().string());
@@ -56,18 +62,35 @@ void revoke(const Arguments& arguments) {
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   folder.revoke(ids);
   show(folder.membership());
-  fmt::print("Copy {} to every device. A revoked device can read multicasts until `canopy keys roll`.\n",
-             folder.member_list().string());
+  if (folder.has_pending_roll()) {
+    fmt::print(
+        "Before {}, copy {} to every device: the roll at that time has new keys. A revoked device can "
+        "read multicasts until then.\n",
+        utc(folder.membership().generations.back().from_second), folder.member_list().string());
+  } else {
+    fmt::print("Copy {} to every device. A revoked device can read multicasts until `canopy keys roll`.\n",
+               folder.member_list().string());
+  }
 }
 
 void roll(const Arguments& arguments) {
   const std::uint32_t from =
       arguments.at.empty() ? now_second() + kRollLeadS : gps_second(gnss::parse_utc(arguments.at));
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
+  const bool was_pending = folder.has_pending_operator_key();
   folder.roll(from, arguments.operator_key);
   show(folder.membership());
-  fmt::print("Before {}, copy {} to every device{}.\n", utc(from), folder.member_list().string(),
-             arguments.operator_key ? ", with its new file from " + folder.devices().string() : "");
+  if (was_pending && arguments.operator_key) {
+    fmt::print(
+        "The operator's key was already being replaced, and the new one stays the same. If that one may "
+        "have leaked too, roll again once it has started.\n");
+  } else if (arguments.operator_key) {
+    fmt::print("operator.key has changed: back it up again.\n");
+  }
+  fmt::print(
+      "Before {}, copy {} to every device{}.\n", utc(folder.membership().generations.back().from_second),
+      folder.member_list().string(),
+      was_pending || arguments.operator_key ? ", with its new file from " + folder.devices().string() : "");
 }
 
 void show_file(const Arguments& arguments) {

@@ -6,7 +6,6 @@
 
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
-#include "gnss/time.h"
 #include "standalone/assistant.h"
 #include "support.h"
 #include "support/refusal.h"
@@ -67,10 +66,15 @@ TEST_F(Keys, BadRequestsAreRefusedAndChangeNothing) {
   ASSERT_EQ(keys("revoke", {"2"}).status, 0);
   const std::string before = testing::read_text(members_);
   const std::tuple<const char*, Words, const char*> cases[] = {
-      {"certify", {"0"}, "is not an id"},          {"certify", {"5-4"}, "is not an id"},
-      {"certify", {"4294967296"}, "is not an id"}, {"certify", {"1-4294967295"}, "at most 1000000"},
-      {"certify", {"1-5"}, "device 2 is revoked"}, {"revoke", {"1", "4"}, "device 4 was never certified"},
-      {"roll", {"--at", "soon"}, "soon"},          {"roll", {"--at", "2200-01-01T00:00:00Z"}, "2116"}};
+      {"certify", {"0"}, "is not an id"},
+      {"certify", {"5-4"}, "is not an id"},
+      {"certify", {"4294967296"}, "is not an id"},
+      {"certify", {"1-4294967295"}, "at most 1000000"},
+      {"certify", {"1-5"}, "device 2 is revoked"},
+      {"revoke", {"1", "4"}, "device 4 was never certified"},
+      {"roll", {"--at", "soon"}, "soon"},
+      {"roll", {"--at", "2200-01-01T00:00:00Z"}, "2116"},
+      {"roll", {"--at", "2024-03-01T00:00:00Z"}, "has passed"}};
   for (const auto& [command, words, cause] : cases) {
     const testing::Outcome outcome = keys(command, words);
     EXPECT_EQ(outcome.status, 2) << cause;
@@ -131,6 +135,65 @@ TEST_F(Keys, ARestartedDaemonDoesNotGoBackToAnOlderList) {
   EXPECT_FALSE(restarted.keyring().at(0).public_key_of(3));
 }
 
+TEST_F(Keys, ARevocationOutlastsAnErasedDataFolderOrADamagedCopyOfTheRecord) {
+  keys("certify", {"1-3"});
+  const std::string old_list = testing::read_text(members_);
+  keys("revoke", {"3"});
+  EXPECT_EQ(watcher(1).revision(), 2);
+  dir_.write(members_, old_list);
+  fs::remove_all(data_of(1));
+  EXPECT_TRUE(watcher(1).is_list_old());
+  dir_.write(data_of(1) / "members.revision", "{");
+  EXPECT_TRUE(watcher(1).is_list_old());
+  fs::remove(key_of(1).string() + ".revision");
+  EXPECT_TRUE(watcher(1).is_list_old());
+}
+
+TEST_F(Keys, TheFoldersOfVersion02KeepTheirRevision) {
+  fs::create_directory(folder_);
+  write_key_file(folder_ / "operator.key", link::NetworkKey{7});
+  keys("certify", {"1-3"});
+  const std::string issuer = to_hex(link::issuer_of(link::NetworkKey{7}).public_key());
+  dir_.write(data_of(1) / "members.revision", issuer + " 1 2\n");
+  // Its key file had a newer operator's key, which had signed no list yet.
+  dir_.write(data_of(2) / "members.revision", to_hex({9}) + " 0 2\n");
+  for (const int id : {1, 2}) EXPECT_TRUE(watcher(id).is_list_old()) << id;
+  keys("revoke", {"3"});
+  for (const int id : {1, 2}) EXPECT_FALSE(watcher(id).keyring().empty()) << id;
+}
+
+TEST_F(Keys, TheDocumentedBackupRestoresTheFolderAndTheKeyAloneIsRefused) {
+  keys("certify", {"1-4"});
+  fs::copy(folder_ / "operator.key", dir_ / "backup.key");
+  keys("revoke", {"4"});
+  const std::string list = testing::read_text(members_);
+  const std::string key_file = testing::read_text(key_of(1));
+  fs::remove_all(folder_);
+  fs::create_directory(folder_);
+  fs::copy(dir_ / "backup.key", folder_ / "operator.key");
+  EXPECT_THAT(keys("certify", {"1-4"}).err, HasSubstr("members is missing"));
+  EXPECT_FALSE(fs::exists(members_));
+
+  dir_.write(members_, list);
+  EXPECT_THAT(keys("certify", {"1-4"}).err, HasSubstr("device 4 is revoked"));
+  EXPECT_THAT(keys("certify", {"1-3"}).out, HasSubstr("revision 2"));
+  EXPECT_EQ(testing::read_text(key_of(1)), key_file);
+}
+
+TEST_F(Keys, AListThatHasForgottenARevocationIsRefusedButItsOwnCounts) {
+  keys("certify", {"1-4"});
+  const std::string old_list = testing::read_text(members_);
+  keys("revoke", {"4"});
+  KeyWatcher device = watcher(1);
+  dir_.write(members_, old_list);
+  keys("revoke", {"3"});
+  EXPECT_THAT(next_note(device), HasSubstr("has forgotten the revocation of 4"));
+  for (const DeviceId id : {2, 3, 4})
+    EXPECT_EQ(device.keyring().at(0).public_key_of(id).has_value(), id == 2);
+  keys("revoke", {"4"});
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
+}
+
 TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
   fs::create_directory(folder_);
   ASSERT_EQ(testing::run_canopy({"keygen", folder_ / "operator.key"}).status, 0);
@@ -180,7 +243,8 @@ TEST_F(Keys, RunningDaemonsLoseNoFixToARevocationOrARoll) {
 
   keys("revoke", {"4"});
   const Epoch roll = from + 7;
-  ASSERT_EQ(keys("roll", {"--at", gnss::utc_text({roll, 0})}).status, 0);
+  // The recordings' time is the past.
+  KeyFolder(folder_, KeyFolder::Open::kExisting, from).roll(roll, false);
   for (int id = 1; id <= 3; ++id) {
     ASSERT_TRUE(await(id, 1, [&](const hal::Output& output) { return output.epoch > roll + 1; }));
     for (const hal::Output& output : outputs_[id]) {

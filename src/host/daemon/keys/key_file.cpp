@@ -5,6 +5,7 @@
 #include <sodium.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "os/descriptor.h"
@@ -16,7 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDeviceKeyWord = "canopy-device-key";
-constexpr std::size_t kMaxKeyFileBytes = 4096;
+constexpr std::size_t kMaxKeyFileBytes = 1 << 20;
+constexpr std::string_view kListMark = "# Back this file up together with the member list, `members`.\n";
 constexpr mode_t kOwnerAlone = 0600;
 constexpr mode_t kEveryone = 0644;
 
@@ -31,32 +33,22 @@ void create_file(const fs::path& file, std::string_view content, mode_t mode, Sy
 }
 
 // A daemon may read the file at any moment, and a secret must have its mode from its first byte.
-void replace_file(const fs::path& file, std::string_view content, mode_t mode, Sync sync) {
-  const fs::path fresh = file.string() + ".new";
+// A link is followed, since the operator's key may lie on a disk of its own.
+void replace_file(const fs::path& name, std::string_view content, mode_t mode, Sync sync) {
+  std::error_code error;
+  const fs::path file = fs::is_symlink(name, error) ? fs::weakly_canonical(name, error) : name;
+  const fs::path fresh = file.string() + ".canopy-draft";
   ::unlink(fresh.c_str());
   create_file(fresh, content, mode, sync);
   if (sync == Sync::kYes ? !os::rename_durably(fresh, file) : ::rename(fresh.c_str(), file.c_str()) != 0)
     os::fail("cannot write " + file.string());
 }
 
-std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
-
-// Nothing unless the text is a whole number of keys, and at least one.
-std::optional<std::vector<link::Secret>> from_hex(std::string_view text) {
-  std::vector<link::Secret> keys(text.size() / (2 * sizeof(link::Secret)) + 1);
-  std::size_t size = 0;
-  if (::sodium_hex2bin(keys.front().data(), keys.size() * sizeof(link::Secret), text.data(), text.size(),
-                       " \t\r\n", &size, nullptr) != 0 ||
-      size == 0 || size % sizeof(link::Secret) != 0) {
-    return std::nullopt;
-  }
-  keys.resize(size / sizeof(link::Secret));
-  return keys;
-}
-
 std::string read_text(const fs::path& file) {
   return std::string(os::without_byte_order_mark(os::read_file(file, kMaxKeyFileBytes)));
 }
+
+std::string without_comment(const std::string& text) { return text.substr(0, text.find('#')); }
 
 std::vector<link::DeviceKey> parse_device_keys(const std::string& text, const fs::path& file) {
   std::vector<link::DeviceKey> keys;
@@ -75,6 +67,26 @@ std::vector<link::DeviceKey> parse_device_keys(const std::string& text, const fs
 
 }  // namespace
 
+std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+std::optional<std::vector<link::Secret>> from_hex(std::string_view text) {
+  std::vector<link::Secret> keys(text.size() / (2 * sizeof(link::Secret)) + 1);
+  std::size_t size = 0;
+  if (::sodium_hex2bin(keys.front().data(), keys.size() * sizeof(link::Secret), text.data(), text.size(),
+                       " \t\r\n", &size, nullptr) != 0 ||
+      size == 0 || size % sizeof(link::Secret) != 0) {
+    return std::nullopt;
+  }
+  keys.resize(size / sizeof(link::Secret));
+  return keys;
+}
+
+std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b) {
+  std::vector<DeviceId> both;
+  std::ranges::set_union(a, b, std::back_inserter(both));
+  return both;
+}
+
 void write_key_file(const fs::path& file, const link::NetworkKey& key) {
   create_file(file, to_hex(key) + "\n", kOwnerAlone, Sync::kYes);
   if (!os::sync_name(file)) os::fail("cannot write " + file.string());
@@ -83,12 +95,16 @@ void write_key_file(const fs::path& file, const link::NetworkKey& key) {
 void write_operator_keys(const fs::path& file, std::span<const link::NetworkKey> keys) {
   std::string text;
   for (const link::NetworkKey& key : keys) text += to_hex(key) + "\n";
-  replace_file(file, text, kOwnerAlone, Sync::kYes);
+  write_private_file(file, text.append(kListMark));
 }
 
 std::vector<link::NetworkKey> read_operator_keys(const fs::path& file) {
-  if (auto keys = from_hex(read_text(file))) return std::move(*keys);
+  if (auto keys = from_hex(without_comment(read_text(file)))) return std::move(*keys);
   throw InputError(file.string() + " does not hold an operator's key of 64 hexadecimal digits");
+}
+
+bool has_signed_a_list(const fs::path& operator_file) {
+  return read_text(operator_file).find(kListMark.substr(0, kListMark.size() - 1)) != std::string::npos;
 }
 
 void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> keys) {
@@ -102,7 +118,7 @@ void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> ke
 std::variant<std::vector<link::DeviceKey>, link::NetworkKey> read_key_file(const fs::path& file) {
   const std::string text = read_text(file);
   if (text.starts_with(kDeviceKeyWord)) return parse_device_keys(text, file);
-  if (const auto keys = from_hex(text); keys && keys->size() == 1) return keys->front();
+  if (const auto keys = from_hex(without_comment(text)); keys && keys->size() == 1) return keys->front();
   throw InputError(file.string() +
                    " holds neither a device's key from `canopy keys certify` nor 64 hexadecimal digits");
 }
@@ -120,22 +136,8 @@ link::MemberList read_member_list(const fs::path& file) {
   }
 }
 
-void write_list_rank(const fs::path& file, const ListRank& rank) {
-  replace_file(file,
-               fmt::format("{} {:d} {}\n", to_hex(rank.newest_issuer), rank.by_newest_issuer, rank.revision),
-               kOwnerAlone, Sync::kYes);
-}
-
-ListRank read_list_rank(const fs::path& file) {
-  ListRank rank;
-  if (!fs::exists(file)) return rank;
-  std::istringstream in(read_text(file));
-  std::string issuer;
-  const auto keys = in >> issuer >> rank.by_newest_issuer >> rank.revision ? from_hex(issuer) : std::nullopt;
-  if (!keys)
-    throw InputError(file.string() + " is damaged. Check that the member list is the latest, and delete it");
-  rank.newest_issuer = keys->front();
-  return rank;
+void write_private_file(const fs::path& file, std::string_view text) {
+  replace_file(file, text, kOwnerAlone, Sync::kYes);
 }
 
 }  // namespace canopy::daemon

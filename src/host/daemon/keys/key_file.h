@@ -13,9 +13,10 @@ inline constexpr const char* kMemberListName = "members";
 
 // An operator's key is 64 hexadecimal digits on one line. This never replaces a file.
 void write_key_file(const std::filesystem::path& file, const link::NetworkKey& key);
-// A file has several while the operator's key is being replaced.
+// A file has every key that the operator has had, oldest first. This marks it as one that has a member list.
 void write_operator_keys(const std::filesystem::path& file, std::span<const link::NetworkKey> keys);
 std::vector<link::NetworkKey> read_operator_keys(const std::filesystem::path& file);
+bool has_signed_a_list(const std::filesystem::path& operator_file);
 
 // One line for each operator's key that has certified the device. It is not synced to the disk.
 void write_device_keys(const std::filesystem::path& file, std::span<const link::DeviceKey> keys);
@@ -25,16 +26,13 @@ std::variant<std::vector<link::DeviceKey>, link::NetworkKey> read_key_file(const
 void write_member_list(const std::filesystem::path& file, ByteView bytes);
 link::MemberList read_member_list(const std::filesystem::path& file);
 
-// What decides which of two member lists is the newer.
-struct ListRank {
-  link::PublicKey newest_issuer{};  // in the device's key file; zero under a shared key
-  bool by_newest_issuer = false;    // that key has signed the list
-  std::uint32_t revision = 0;
-  friend bool operator==(const ListRank&, const ListRank&) = default;
-};
+// For its owner alone, and synced to the disk.
+void write_private_file(const std::filesystem::path& file, std::string_view text);
 
-void write_list_rank(const std::filesystem::path& file, const ListRank& rank);
-// The lowest rank if there is no such file.
-ListRank read_list_rank(const std::filesystem::path& file);
+std::string to_hex(const link::Secret& bytes);
+// Nothing unless the text is a whole number of keys, and at least one.
+std::optional<std::vector<link::Secret>> from_hex(std::string_view text);
+// Both are in increasing order, and so is the result.
+std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b);
 
 }  // namespace canopy::daemon

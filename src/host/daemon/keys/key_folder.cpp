@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "gnss/time.h"
 #include "os/file.h"
 
 namespace canopy::daemon {
@@ -18,16 +19,12 @@ namespace fs = std::filesystem;
 
 // A generation that was replaced this long ago is left out of the next list.
 constexpr std::uint32_t kReplacedKeptS = 86400;
+// A time that has passed by less than this means "now".
+constexpr std::uint32_t kTypingS = 60;
 
 void make_private_folder(const fs::path& folder) {
   if (::mkdir(folder.c_str(), 0700) == 0 ? !os::sync_name(fs::canonical(folder)) : errno != EEXIST)
     os::fail("cannot make " + folder.string());
-}
-
-std::vector<DeviceId> united(std::span<const DeviceId> a, std::span<const DeviceId> b) {
-  std::vector<DeviceId> both;
-  std::ranges::set_union(a, b, std::back_inserter(both));
-  return both;
 }
 
 [[noreturn]] void refuse_count() {
@@ -45,11 +42,15 @@ KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
   if (!has_list && open == Open::kExisting) {
     throw InputError(folder_.string() + " holds no member list. `canopy keys certify` makes one");
   }
-  // A list made afresh would forget who was revoked, and running daemons would refuse it as old.
-  if (!has_list && fs::exists(devices())) {
-    throw InputError(member_list().string() + " is missing. Copy the latest back from any device");
+  is_key_new_ = !has_list && !fs::exists(operator_file());
+  // A list made afresh would forget who was revoked, and running daemons would refuse it.
+  if (!has_list && (fs::exists(devices()) || (!is_key_new_ && has_signed_a_list(operator_file())))) {
+    throw InputError(member_list().string() +
+                     " is missing. Copy the latest back, from a backup or from the device with the highest "
+                     "members_revision");
   }
-  if (!has_list && !fs::exists(operator_file())) write_key_file(operator_file(), link::random_secret());
+  if (is_key_new_) write_key_file(operator_file(), link::random_secret());
+  adopts_key_ = !has_list && !is_key_new_;
   keys_ = read_operator_keys(operator_file());
   if (!has_list) {
     membership_.generations = {{.issuer = link::issuer_of(keys_.back()).public_key()}};
@@ -87,9 +88,19 @@ void KeyFolder::write_device_files(std::span<const DeviceId> ids) const {
   if (::syncfs(lock_.get()) != 0) os::fail("cannot write " + devices().string());
 }
 
+bool KeyFolder::has_pending_roll() const {
+  return membership_.generations.size() > 1 && membership_.generations.back().from_second > now_second_;
+}
+
+bool KeyFolder::has_pending_operator_key() const {
+  return has_pending_roll() &&
+         membership_.generations.front().issuer != membership_.generations.back().issuer;
+}
+
 void KeyFolder::save() {
   ++membership_.revision;
   write_member_list(member_list(), link::sign_member_list(membership_, keys_));
+  if (std::exchange(is_key_new_, false)) write_operator_keys(operator_file(), keys_);
 }
 
 void KeyFolder::certify(std::span<const DeviceId> ids) {
@@ -113,7 +124,10 @@ void KeyFolder::revoke(std::span<const DeviceId> ids) {
     if (!std::ranges::binary_search(known, id))
       throw InputError(fmt::format("device {} was never certified", id));
   }
-  membership_.revoked = united(membership_.revoked, ids);
+  std::vector<DeviceId> revoked = united(membership_.revoked, ids);
+  // The lists so far have given these devices the keys of the generation that is to come.
+  if (has_pending_roll() && revoked != membership_.revoked) ++membership_.generations.back().number;
+  membership_.revoked = std::move(revoked);
   std::erase_if(membership_.members, [&](DeviceId id) { return std::ranges::binary_search(ids, id); });
   save();
   for (const DeviceId id : ids) ::unlink(device_file(id).c_str());
@@ -122,12 +136,18 @@ void KeyFolder::revoke(std::span<const DeviceId> ids) {
 void KeyFolder::roll(std::uint32_t from_second, bool new_operator_key) {
   std::vector<link::Generation>& generations = membership_.generations;
   link::Generation next = generations.back();
-  const link::Generation current = next.from_second <= now_second_ ? next : generations.front();
+  const link::Generation current = has_pending_roll() ? generations.front() : next;
+  // Devices would change over as each got the list, and the next roll would drop the keys that the rest use.
+  if (std::int64_t{from_second} + kTypingS < now_second_) {
+    throw InputError(fmt::format("{} has passed: it is now {}", gnss::utc_text({from_second, 0}),
+                                 gnss::utc_text({now_second_, 0})));
+  }
   if (from_second <= current.from_second) throw InputError("the new keys must start after those in use did");
   ++next.number;
-  next.from_second = from_second;
-  if (new_operator_key) {
-    keys_ = keys_in_use();
+  next.from_second = std::max(from_second, now_second_);
+  // Devices that have seen the pending key's signature take no list without it. No key is ever dropped from
+  // the file, since the list may be an old copy.
+  if (new_operator_key && !has_pending_operator_key()) {
     keys_.push_back(link::random_secret());
     write_operator_keys(operator_file(), keys_);
     next.issuer = link::issuer_of(keys_.back()).public_key();

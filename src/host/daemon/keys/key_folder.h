@@ -16,11 +16,16 @@ class KeyFolder {
 
   // `ids` are in increasing order. The key file of one that is a member already is written again, the same.
   void certify(std::span<const DeviceId> ids);
+  // A roll that has not started gets keys that these devices have never had.
   void revoke(std::span<const DeviceId> ids);
   // Starts a new generation at that time, in place of any that has not started. With `new_operator_key` every
-  // member needs its key file again.
+  // member needs its key file again. A new operator's key that has not started stays the same.
   void roll(std::uint32_t from_second, bool new_operator_key);
 
+  bool has_pending_roll() const;
+  bool has_pending_operator_key() const;
+  // Whether it starts a list for a key that was there before, as in the upgrade from a shared key.
+  bool adopts_key() const { return adopts_key_; }
   const link::Membership& membership() const { return membership_; }
   std::filesystem::path member_list() const { return folder_ / kMemberListName; }
   std::filesystem::path devices() const { return folder_ / "devices"; }
@@ -35,6 +40,8 @@ class KeyFolder {
   std::filesystem::path folder_;
   std::uint32_t now_second_;
   os::Descriptor lock_;
+  bool is_key_new_ = false;
+  bool adopts_key_ = false;
   std::vector<link::NetworkKey> keys_;
   link::Membership membership_;
 };

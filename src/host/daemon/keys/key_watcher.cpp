@@ -5,11 +5,14 @@
 
 #include <algorithm>
 
+#include "os/file.h"
+
 namespace canopy::daemon {
 namespace {
 
 constexpr std::int64_t kCheckPeriodNs = 2 * kNsPerSecond;
-constexpr const char* kRankFileName = "members.revision";
+constexpr const char* kRecordName = "members.revision";
+constexpr std::size_t kMaxRecordBytes = 64 << 20;
 
 std::array<std::int64_t, 3> stamp_of(const std::filesystem::path& file) {
   struct stat status {};
@@ -21,24 +24,57 @@ std::array<std::int64_t, 3> stamp_of(const std::filesystem::path& file) {
 }  // namespace
 
 KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::path members,
-                       const std::filesystem::path& data, Note note)
+                       const std::filesystem::path& data, Note note,
+                       const std::filesystem::path& second_record)
     : id_(id),
       key_(std::move(key)),
       members_(members.empty() ? key_.parent_path() / kMemberListName : std::move(members)),
-      rank_file_(data / kRankFileName),
+      record_files_{data / kRecordName, second_record.empty()
+                                            ? std::filesystem::path(key_.string() + ".revision")
+                                            : second_record},
       note_(std::move(note)) {
   if (key_.empty()) return;
   seen_ = stamps();
-  held_.rank = recorded_ = read_list_rank(rank_file_);
-  Loaded loaded = load();
-  if (const std::string refusal = objection(loaded.rank); !refusal.empty()) {
-    is_list_old_ = true;
-    note_(refusal + ". This device has no peers until it gets the latest list");
-    return;
+  const Loaded loaded = load();
+  read_record(loaded.offer);
+  revision_ = record_.revision(loaded.offer);
+  if (const std::string refusal = adopt(loaded); !refusal.empty()) {
+    note_(fmt::format(
+        "{}. This device has no peers until it gets the latest files. If it has moved to another network, "
+        "stop it and delete {} and {}",
+        refusal, record_files_[0].string(), record_files_[1].string()));
+  } else if (revision_ == 0 || keyring_.empty()) {
+    note_(loaded.description);
   }
-  held_ = std::move(loaded);
-  if (held_.rank.revision == 0 || held_.keyring.empty()) note_(held_.description);
-  record_rank();
+}
+
+KeyWatcher::~KeyWatcher() {
+  try {
+    write_record(record_, recording_.valid() ? recording_.get() : written_);
+  } catch (const std::exception& error) {
+    note_(error.what());
+  }
+}
+
+// One sound copy is enough. The second may have been named by a slip, so it is never written over unread.
+void KeyWatcher::read_record(const Offer& offer) {
+  std::array<std::string, 2> damage;
+  for (std::size_t k = 0; k < record_files_.size(); ++k) {
+    if (!os::has_content(record_files_[k])) continue;
+    try {
+      written_[k] = ListRecord::from_text(os::read_file(record_files_[k], kMaxRecordBytes), offer.issuers);
+      record_.merge(written_[k]);
+    } catch (const InputError& error) {
+      damage[k] = fmt::format("{}: {}", record_files_[k].string(), error.what());
+    }
+  }
+  is_second_record_ours_ = damage[1].empty();
+  for (const std::string& text : damage) {
+    if (text.empty()) continue;
+    if (record_ == ListRecord{})
+      throw InputError(text + ". Check that the member list is the latest, and delete it");
+    note_(text + ". The other copy of the record is used");
+  }
 }
 
 KeyWatcher::Stamps KeyWatcher::stamps() const { return {stamp_of(key_), stamp_of(members_)}; }
@@ -47,7 +83,7 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   const auto content = read_key_file(key_);
   if (const auto* shared = std::get_if<link::NetworkKey>(&content)) {
     return {link::shared_keyring(*shared, id_),
-            {},
+            {{link::issuer_of(*shared).public_key()}, {}, ""},
             key_.string() +
                 " is a shared key: any device that has it can pose as any other. `canopy keys certify` "
                 "gives each its own"};
@@ -70,9 +106,10 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   }
   const link::Membership& membership = list.membership();
   Loaded loaded{list.keyring(keys),
-                {keys.back().issuer, list.is_issued_by(keys.back().issuer), membership.revision},
+                {{}, membership, to_hex(list.digest())},
                 fmt::format("using revision {} of the member list, with {} members", membership.revision,
                             membership.members.size())};
+  for (const link::DeviceKey& key : keys) loaded.offer.issuers.push_back(key.issuer);
   if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
     loaded.description = fmt::format("device {} is {} in {}, so it has no peers", id_,
@@ -83,52 +120,51 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   return loaded;
 }
 
-// An old list is genuine too, and would let a revoked device back in. So would a new one that is signed only
-// with an operator's key that has been replaced, and whose revision means nothing.
-std::string KeyWatcher::objection(const ListRank& rank) const {
-  if (rank.newest_issuer != held_.rank.newest_issuer) return {};
-  if (held_.rank.by_newest_issuer && !rank.by_newest_issuer)
-    return members_.string() + " is signed only with an operator's key that has been replaced";
-  if (rank.by_newest_issuer != held_.rank.by_newest_issuer || rank.revision >= held_.rank.revision) return {};
-  return fmt::format("{} is revision {}, older than revision {}", members_.string(), rank.revision,
-                     held_.rank.revision);
-}
-
-bool KeyWatcher::adopt(Loaded loaded) {
-  const std::string refusal = objection(loaded.rank);
+std::string KeyWatcher::adopt(const Loaded& loaded) {
+  const std::string refusal = record_.consider(loaded.offer);
   is_list_old_ = !refusal.empty();
-  if (is_list_old_) {
-    note_(refusal + ". The keys in use stay");
-    return false;
+  if (!is_list_old_) {
+    listed_ = loaded.keyring;
+    revision_ = loaded.offer.membership.revision;
   }
-  held_ = std::move(loaded);
-  record_rank();
-  note_(held_.description);
-  return true;
+  keyring_ = record_.without_revoked(listed_, id_);
+  keep_record();
+  if (!is_list_old_) return {};
+  return fmt::format("{} {}", (loaded.offer.digest.empty() ? key_ : members_).string(), refusal);
 }
 
-// Another thread waits for the disk. A write that fails is tried again at the next check of the files.
-void KeyWatcher::record_rank() {
+KeyWatcher::Written KeyWatcher::write_record(const ListRecord& record, Written written) const {
+  if (record == ListRecord{}) return written;
+  for (std::size_t k = 0; k < (is_second_record_ours_ ? 2 : 1); ++k) {
+    if (written[k] == record && os::has_content(record_files_[k])) continue;
+    try {
+      write_private_file(record_files_[k], record.to_text());
+      written[k] = record;
+    } catch (const InputError&) {
+      continue;  // the status says so if the data folder fails, and the key's folder may be read-only
+    }
+  }
+  return written;
+}
+
+// Another thread waits for the disk. A file that is gone or could not be written is tried at the next check.
+void KeyWatcher::keep_record() {
   if (recording_.valid()) {
     if (recording_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-    if (const std::optional<ListRank> written = recording_.get()) recorded_ = *written;
+    written_ = recording_.get();
   }
-  if (held_.rank.revision == 0 || held_.rank == recorded_) return;
-  recording_ = std::async(std::launch::async, [this, rank = held_.rank]() -> std::optional<ListRank> {
-    try {
-      write_list_rank(rank_file_, rank);
-      return rank;
-    } catch (const InputError&) {
-      return std::nullopt;  // the status already says that this disk fails
-    }
-  });
+  if (record_ == ListRecord{}) return;
+  recording_ = std::async(std::launch::async, &KeyWatcher::write_record, this, record_, written_);
 }
 
 bool KeyWatcher::poll(std::int64_t now_ns) {
   if (loading_.valid()) {
     if (loading_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
     try {
-      return adopt(loading_.get());
+      const Loaded loaded = loading_.get();
+      const std::string refusal = adopt(loaded);
+      note_(refusal.empty() ? loaded.description : refusal + ". The keys in use stay");
+      return true;
     } catch (const InputError& error) {
       note_(fmt::format("{}. The keys in use stay", error.what()));
       return false;
@@ -136,7 +172,7 @@ bool KeyWatcher::poll(std::int64_t now_ns) {
   }
   if (key_.empty() || (checked_ns_ && now_ns - *checked_ns_ < kCheckPeriodNs)) return false;
   checked_ns_ = now_ns;
-  record_rank();
+  keep_record();
   if (const Stamps present = stamps(); present != seen_) {
     seen_ = present;
     loading_ = std::async(std::launch::async, [this] { return load(); });

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "daemon/keys/key_file.h"
+#include "daemon/keys/list_record.h"
 
 namespace canopy::daemon {
 
@@ -11,18 +12,21 @@ class KeyWatcher {
  public:
   using Note = std::function<void(const std::string&)>;
 
-  // With no `key` the device has no keys. With no `members` the list is beside the key. The newest list that
-  // has been used is recorded in the folder `data`. If the list is older than that, the device has no keys
-  // until the list is replaced. Throws InputError.
+  // With no `key` the device has no keys. With no `members` the list is beside the key. The ListRecord is
+  // kept in the folder `data`, and again in `second_record`, by default beside the key, so that it outlasts
+  // either. If it refuses the list, the device has no keys until the list is replaced. Throws InputError.
   KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::path members,
-             const std::filesystem::path& data, Note note);
+             const std::filesystem::path& data, Note note, const std::filesystem::path& second_record = {});
+  KeyWatcher(const KeyWatcher&) = delete;
+  KeyWatcher& operator=(const KeyWatcher&) = delete;
+  ~KeyWatcher();
 
-  const link::Keyring& keyring() const { return held_.keyring; }
+  const link::Keyring& keyring() const { return keyring_; }
   // Of the newest member list that has been used. Zero under a shared key.
-  std::uint32_t revision() const { return held_.rank.revision; }
-  // Whether the list in the file has been refused as older than that.
+  std::uint32_t revision() const { return revision_; }
+  // Whether the list in the file has been refused.
   bool is_list_old() const { return is_list_old_; }
-  // Call at every step. True if keyring() has changed. A long list takes some milliseconds to check, so
+  // Call at every step. True if keyring() may have changed. A long list takes some milliseconds to check, so
   // another thread reads it. Files that cannot be used are reported, and the keys in use stay.
   bool poll(std::int64_t now_ns);
   // Makes the next poll() read the files whether or not they seem changed.
@@ -34,32 +38,38 @@ class KeyWatcher {
  private:
   struct Loaded {
     link::Keyring keyring;
-    ListRank rank;
+    Offer offer;
     std::string description;
   };
   // Of each file: its inode, size and time of change.
   using Stamps = std::array<std::array<std::int64_t, 3>, 2>;
+  // For each file of the record, what it is known to hold.
+  using Written = std::array<ListRecord, 2>;
 
   Stamps stamps() const;
   Loaded load() const;
-  // Why a list of this rank may not replace the one in use, or nothing.
-  std::string objection(const ListRank& rank) const;
-  // False if the list is refused.
-  bool adopt(Loaded loaded);
-  void record_rank();
+  void read_record(const Offer& offer);
+  // Why the files are refused, or nothing.
+  std::string adopt(const Loaded& loaded);
+  Written write_record(const ListRecord& record, Written written) const;
+  void keep_record();
 
   const DeviceId id_;
   const std::filesystem::path key_;
   const std::filesystem::path members_;
-  const std::filesystem::path rank_file_;
+  const std::array<std::filesystem::path, 2> record_files_;
   const Note note_;
   Stamps seen_{};
   std::optional<std::int64_t> checked_ns_;
-  Loaded held_;
+  link::Keyring listed_;  // as the list in use gives it
+  link::Keyring keyring_;
+  std::uint32_t revision_ = 0;
   bool is_list_old_ = false;
-  ListRank recorded_;
+  ListRecord record_;
+  Written written_;
+  bool is_second_record_ours_ = true;
   // Last, since their threads read the members above.
-  std::future<std::optional<ListRank>> recording_;
+  std::future<Written> recording_;
   std::future<Loaded> loading_;
 };
 

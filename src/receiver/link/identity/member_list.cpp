@@ -115,7 +115,8 @@ MemberList::MemberList(ByteView bytes) {
          get_array<WrappedKey>(in, ids_->size())});
   }
   require(in.remaining() == generations * sizeof(Signature));
-  const auto hash = digest(bytes.first(bytes.size() - in.remaining()));
+  const auto hash = link::digest(bytes.first(bytes.size() - in.remaining()));
+  std::copy_n(hash.begin(), digest_.size(), digest_.begin());
   for (const Generation& generation : membership_.generations) {
     if (!is_signed(generation.issuer, hash, in.get_bytes(sizeof(Signature)))) {
       throw InputError("the member list does not match its signature");

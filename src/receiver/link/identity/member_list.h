@@ -36,6 +36,8 @@ class MemberList {
   explicit MemberList(ByteView bytes);
 
   const Membership& membership() const { return membership_; }
+  // A hash of all that is signed.
+  const Secret& digest() const { return digest_; }
   bool is_issued_by(const PublicKey& issuer) const;
   // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member. It
   // does not refer to this object. Throws InputError if a key does not match its entry.
@@ -49,6 +51,7 @@ class MemberList {
   };
 
   Membership membership_;
+  Secret digest_{};
   std::shared_ptr<const std::vector<DeviceId>> ids_;
   std::vector<Entries> entries_;  // for each generation, in the order of the members
 };

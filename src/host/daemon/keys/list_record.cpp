@@ -1,0 +1,171 @@
+#include "daemon/keys/list_record.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "daemon/keys/key_file.h"
+
+namespace canopy::daemon {
+namespace {
+
+using link::PublicKey;
+using nlohmann::json;
+
+constexpr std::size_t kMostNamedIds = 8;
+constexpr const char* kDamaged = "it is damaged";
+
+PublicKey parse_key(const std::string& text) {
+  const auto keys = from_hex(text);
+  if (!keys || keys->size() != 1) throw InputError(kDamaged);
+  return keys->front();
+}
+
+std::vector<PublicKey> signers_of(const link::Membership& membership) {
+  std::vector<PublicKey> keys;
+  keys.reserve(membership.generations.size());
+  for (const link::Generation& generation : membership.generations) keys.push_back(generation.issuer);
+  return keys;
+}
+
+}  // namespace
+
+ListRecord::Issuer ListRecord::known(const PublicKey& key) const {
+  const auto found = issuers_.find(key);
+  return found == issuers_.end() ? Issuer{} : found->second;
+}
+
+// The newest key on the list that this device has reason to believe. Anyone can add a signature of their own.
+PublicKey ListRecord::signer_of(const Offer& offer) const {
+  PublicKey signer = offer.issuers.front();
+  for (const PublicKey& key : signers_of(offer.membership)) {
+    if (std::ranges::count(offer.issuers, key) > 0 || known(key).standing != Standing::kNamed) signer = key;
+  }
+  return signer;
+}
+
+bool ListRecord::is_replaced(const PublicKey& signer, const Offer& offer) const {
+  return known(signer).standing == Standing::kReplaced ||
+         std::any_of(std::ranges::find(offer.issuers, signer), offer.issuers.end(),
+                     [&](const PublicKey& later) {
+                       return later != signer && known(later).standing != Standing::kNamed;
+                     });
+}
+
+std::string ListRecord::objection(const Issuer& signer, const Offer& offer) const {
+  const link::Membership& list = offer.membership;
+  if (list.revision < signer.revision)
+    return fmt::format("is revision {}, older than revision {}", list.revision, signer.revision);
+  // The list in use stays usable when a refused one has told of more revocations.
+  if (offer.digest == signer.digest) return {};
+  std::vector<DeviceId> forgotten;
+  std::ranges::set_intersection(list.members, revoked_, std::back_inserter(forgotten));
+  if (!forgotten.empty()) {
+    return fmt::format("has forgotten the revocation of {}{}, which the operator must repeat",
+                       fmt::join(std::span(forgotten).first(std::min(forgotten.size(), kMostNamedIds)), ", "),
+                       forgotten.size() > kMostNamedIds ? " and more" : "");
+  }
+  if (list.generations.back().number < signer.generation)
+    return fmt::format("has forgotten the roll to generation {}", signer.generation);
+  return {};
+}
+
+void ListRecord::learn(const PublicKey& key, const Issuer& news) {
+  Issuer& issuer = issuers_[key];
+  issuer.standing = std::max(issuer.standing, news.standing);
+  issuer.generation = std::max(issuer.generation, news.generation);
+  if (news.digest.empty() ? news.revision <= issuer.revision : news.revision < issuer.revision) return;
+  issuer.revision = news.revision;
+  issuer.digest = news.digest;
+}
+
+void ListRecord::take(const PublicKey& signer, const Offer& offer) {
+  const link::Membership& list = offer.membership;
+  const std::vector<PublicKey> signers = signers_of(list);
+  for (const PublicKey& key : signers) {
+    learn(key, {key == signer ? Standing::kTrusted : Standing::kNamed, list.revision,
+                list.generations.back().number, offer.digest});
+  }
+  for (const std::vector<PublicKey>* oldest_first : {&signers, &offer.issuers}) {
+    const auto end = std::ranges::find(*oldest_first, signer);
+    if (end == oldest_first->end()) continue;
+    std::for_each(oldest_first->begin(), end, [&](const PublicKey& key) {
+      learn(key, {Standing::kReplaced, 0, 0, ""});
+    });
+  }
+}
+
+std::string ListRecord::consider(const Offer& offer) {
+  const PublicKey signer = signer_of(offer);
+  const bool is_shared_key = offer.membership.generations.empty();
+  // A key is replaced because it may have leaked, so nothing that it signs counts.
+  if (is_replaced(signer, offer)) {
+    return is_shared_key ? "is a shared key that has been replaced"
+                         : "is signed only with an operator's key that has been replaced, or with one that "
+                           "this device's key file does not name yet";
+  }
+  if (is_shared_key) return {};
+  std::string refusal = objection(known(signer), offer);
+  revoked_ = united(revoked_, offer.membership.revoked);
+  if (refusal.empty()) take(signer, offer);
+  return refusal;
+}
+
+link::Keyring ListRecord::without_revoked(link::Keyring keyring, DeviceId self) const {
+  if (std::ranges::binary_search(revoked_, self)) return {};
+  const auto revoked = std::make_shared<const std::vector<DeviceId>>(revoked_);
+  for (link::Credentials& credentials : keyring) {
+    credentials.public_key_of = [revoked, listed = std::move(credentials.public_key_of)](DeviceId id) {
+      return std::ranges::binary_search(*revoked, id) ? std::nullopt : listed(id);
+    };
+  }
+  return keyring;
+}
+
+std::uint32_t ListRecord::revision(const Offer& offer) const { return known(signer_of(offer)).revision; }
+
+void ListRecord::merge(const ListRecord& other) {
+  for (const auto& [key, issuer] : other.issuers_) learn(key, issuer);
+  revoked_ = united(revoked_, other.revoked_);
+}
+
+std::string ListRecord::to_text() const {
+  json record{{"operators", json::object()}, {"revoked", revoked_}};
+  for (const auto& [key, issuer] : issuers_) {
+    record["operators"][to_hex(key)] = {{"standing", issuer.standing},
+                                        {"revision", issuer.revision},
+                                        {"generation", issuer.generation},
+                                        {"digest", issuer.digest}};
+  }
+  return record.dump() + "\n";
+}
+
+ListRecord ListRecord::from_text(const std::string& text, std::span<const PublicKey> issuers) {
+  ListRecord record;
+  if (!text.starts_with('{')) {
+    std::istringstream in(text);
+    std::string newest;
+    bool by_newest = false;
+    Issuer issuer{Standing::kTrusted, 0, 0, ""};
+    if (!(in >> newest >> by_newest >> issuer.revision)) throw InputError(kDamaged);
+    const PublicKey key = parse_key(newest);
+    if (by_newest || key != issuers.front()) record.issuers_[by_newest ? key : issuers.front()] = issuer;
+    return record;
+  }
+  try {
+    const json object = json::parse(text);
+    for (const auto& [key, issuer] : object.at("operators").items()) {
+      record.issuers_[parse_key(key)] = {issuer.at("standing"), issuer.at("revision"),
+                                         issuer.at("generation"), issuer.at("digest")};
+    }
+    object.at("revoked").get_to(record.revoked_);
+  } catch (const json::exception&) {
+    throw InputError(kDamaged);
+  }
+  if (!std::ranges::is_sorted(record.revoked_)) throw InputError(kDamaged);
+  return record;
+}
+
+}  // namespace canopy::daemon

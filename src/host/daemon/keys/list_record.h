@@ -1,0 +1,66 @@
+// What a device remembers of the member lists that it has seen, and the one rule by which it takes another.
+// docs/keys.md states that rule under "A revocation is final".
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "link/identity/member_list.h"
+
+namespace canopy::daemon {
+
+// A genuine member list, and the operators' keys that the device's key file names, oldest first.
+struct Offer {
+  std::vector<link::PublicKey> issuers;
+  // Without generations under a shared key, which has no list.
+  link::Membership membership;
+  std::string digest;  // of the list
+};
+
+class ListRecord {
+ public:
+  // Learns what the offer proves, even if it is refused. Returns why it is refused, to follow the file's
+  // name, or nothing if it is taken.
+  std::string consider(const Offer& offer);
+  // The keyring without any device that is known to be revoked. Empty if `self` is.
+  link::Keyring without_revoked(link::Keyring keyring, DeviceId self) const;
+  // The highest that has been taken from the operator's key that decides about this offer.
+  std::uint32_t revision(const Offer& offer) const;
+  // Adds all that another copy knows.
+  void merge(const ListRecord& other);
+
+  std::string to_text() const;
+  // Version 0.2 recorded one revision, of an operator's key that it did not always name. That is then the
+  // oldest of `issuers`. Throws InputError.
+  static ListRecord from_text(const std::string& text, std::span<const link::PublicKey> issuers);
+
+  friend bool operator==(const ListRecord&, const ListRecord&) = default;
+
+ private:
+  // An operator's key moves only forward through these.
+  enum class Standing {
+    kNamed,    // it has signed a list beside a trusted key, but was in no key file yet
+    kTrusted,  // a list has been taken on its word
+    kReplaced
+  };
+  struct Issuer {
+    Standing standing = Standing::kNamed;
+    // Of the newest list with its signature that has been taken.
+    std::uint32_t revision = 0;
+    std::uint32_t generation = 0;
+    std::string digest;
+    friend bool operator==(const Issuer&, const Issuer&) = default;
+  };
+
+  Issuer known(const link::PublicKey& key) const;
+  link::PublicKey signer_of(const Offer& offer) const;
+  bool is_replaced(const link::PublicKey& signer, const Offer& offer) const;
+  std::string objection(const Issuer& signer, const Offer& offer) const;
+  void take(const link::PublicKey& signer, const Offer& offer);
+  void learn(const link::PublicKey& key, const Issuer& news);
+
+  std::map<link::PublicKey, Issuer> issuers_;
+  std::vector<DeviceId> revoked_;  // in increasing order
+};
+
+}  // namespace canopy::daemon

@@ -1,0 +1,187 @@
+// Random histories of the operator's commands, late files, restarts and restored backups, held to the rule
+// that a revocation is final.
+#include <random>
+#include <set>
+
+#include "daemon/keys/key_folder.h"
+#include "daemon/keys/key_watcher.h"
+#include "support.h"
+
+namespace canopy::daemon {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr DeviceId kSelf = 1;
+constexpr DeviceId kLastId = 12;
+
+class History {
+ public:
+  explicit History(std::uint64_t seed) : random_(seed), restores_operator_(seed % 2 == 0) {
+    std::vector<DeviceId> ids;
+    for (DeviceId id = kSelf; id <= kLastId; ++id) ids.push_back(id);
+    KeyFolder(folder_, KeyFolder::Open::kOrCreate, now_).certify(ids);
+    publish();
+    fs::create_directory(dir_ / "data");
+    hand_over(true, true);
+    restart();
+  }
+
+  void step() {
+    now_ += pick<std::uint32_t>({1, 1, 1, 700, 90'000});
+    switch (random_() % 10) {
+      case 0:
+      case 1:
+        revoke();
+        break;
+      case 2:
+        roll();
+        break;
+      case 3:
+        restore_operator();
+        break;
+      case 4:
+        lose_a_record();
+        break;
+      case 5:
+        restart();
+        break;
+      case 6:
+        expect_the_latest_to_be_taken();
+        break;
+      default:
+        hand_over(random_() % 3 == 0, random_() % 2 == 0);
+    }
+    if (!device_) return;
+    for (const link::Credentials& credentials : device_->keyring()) {
+      for (const DeviceId id : known_revoked_) EXPECT_FALSE(credentials.public_key_of(id)) << id;
+    }
+  }
+
+ private:
+  template <typename T>
+  T pick(const std::vector<T>& options) {
+    return options[random_() % options.size()];
+  }
+  KeyFolder open() const { return {folder_, KeyFolder::Open::kExisting, now_}; }
+
+  void publish() {
+    open().certify(std::array{kSelf});
+    lists_.push_back(testing::read_text(folder_ / "members"));
+    key_files_.push_back(testing::read_text(folder_ / "devices/1.key"));
+  }
+
+  // No earlier list may have given a newly revoked device the keys of a roll that is still to come.
+  void revoke() {
+    const auto id = static_cast<DeviceId>(2 + random_() % (kLastId - 1));
+    const link::Membership before = open().membership();
+    open().revoke(std::array{id});
+    const link::Generation next = open().membership().generations.back();
+    if (next.from_second > now_ && std::ranges::count(before.members, id) > 0) {
+      EXPECT_GT(next.number, before.generations.back().number);
+    }
+    publish();
+  }
+
+  // The keys in force stay in the list, whatever time is typed.
+  void roll() {
+    const std::vector<link::Generation> before = open().membership().generations;
+    const link::Generation in_force = before.back().from_second <= now_ ? before.back() : before.front();
+    const int lead_s = pick<int>({-4000, 5, 86400, 7 * 86400});
+    try {
+      open().roll(now_ + lead_s, random_() % 2 == 0);
+      EXPECT_GT(lead_s, 0);
+    } catch (const InputError&) {
+      EXPECT_LT(lead_s, 0);
+    }
+    EXPECT_GT(std::ranges::count(open().membership().generations, in_force.number, &link::Generation::number),
+              0);
+    publish();
+  }
+
+  void restore_operator() {
+    if (!restores_operator_) return;
+    dir_.write(folder_ / "members", pick(lists_));
+    publish();
+  }
+
+  // One of its two copies is erased, or put back from a backup.
+  void lose_a_record() {
+    restart();
+    if (!device_) return;
+    device_.reset();
+    const auto file = pick<fs::path>({dir_ / "data/members.revision", dir_ / "network.key.revision"});
+    records_.push_back(testing::read_text(file));
+    dir_.write(file, pick(records_));
+    if (random_() % 2 == 0) fs::remove(file);
+    restart();
+  }
+
+  void restart() {
+    device_.reset();
+    try {
+      device_.emplace(kSelf, dir_ / "network.key", "", dir_ / "data",
+                      [this](const std::string& text) { noted_ = text; });
+      note_revocations(!device_->is_list_old());
+    } catch (const InputError& error) {
+      EXPECT_THAT(error.what(), ::testing::HasSubstr("not from the operator"));
+    }
+  }
+
+  // Whether a running device has taken the list.
+  bool hand_over(bool key_file, bool latest) {
+    if (key_file) dir_.write("network.key", latest ? key_files_.back() : pick(key_files_));
+    dir_.write("members", latest ? lists_.back() : pick(lists_));
+    if (!device_) return false;
+    device_->reload();
+    for (noted_.clear(); noted_.empty(); std::this_thread::yield()) device_->poll(0);
+    const bool taken = noted_.starts_with("using revision");
+    note_revocations(taken || noted_.find("has forgotten") != std::string::npos);
+    return taken;
+  }
+
+  void note_revocations(bool counts) {
+    if (!counts) return;
+    const link::MemberList list = read_member_list(dir_ / "members");
+    known_revoked_.insert(list.membership().revoked.begin(), list.membership().revoked.end());
+  }
+
+  // An operator who has not gone back to an old list is always obeyed. Only an operator's key that has
+  // started may need the new key file.
+  void expect_the_latest_to_be_taken() {
+    if (restores_operator_ || !device_) return;
+    const link::MemberList list = read_member_list(folder_ / "members");
+    const auto held = std::get<std::vector<link::DeviceKey>>(read_key_file(dir_ / "network.key"));
+    const bool needs_key_file = !list.is_issued_by(held.back().issuer);
+    ASSERT_TRUE(hand_over(needs_key_file, true)) << noted_;
+    ASSERT_FALSE(device_->keyring().empty());
+    for (const DeviceId id : list.membership().members)
+      EXPECT_TRUE(device_->keyring().back().public_key_of(id));
+  }
+
+  testing::Scratch dir_;
+  const fs::path folder_ = dir_ / "operator";
+  std::mt19937_64 random_;
+  const bool restores_operator_;
+  std::uint32_t now_ = 1'400'000'000;
+  std::vector<std::string> lists_;
+  std::vector<std::string> key_files_;
+  std::vector<std::string> records_;
+  std::set<DeviceId> known_revoked_;
+  std::string noted_;
+  std::optional<KeyWatcher> device_;
+};
+
+TEST(Revocation, IsFinalInAnyHistory) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    History history(seed);
+    for (int step = 0; step < 60; ++step) {
+      SCOPED_TRACE(fmt::format("seed {}, step {}", seed, step));
+      history.step();
+      if (HasFailure()) return;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace canopy::daemon
