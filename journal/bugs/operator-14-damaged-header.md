@@ -7,11 +7,12 @@ an id.
 
 **Cause:** Only the header holds the id, and a log without one was taken for every device's.
 
-**Fix:** Such a log stands for a sender only if no log that names the sender holds the grid. `canopy log` prints `?` for the id
+**Fix:** A new segment ends with a copy of its header, which older readers take too. A log that has lost every header
+stands for a sender only if no log that names the sender holds the grid. `canopy log` prints `?` for the id
 and says that it is lost.
 
-**Test:** `ReplayByHand.ALogThatHasLostItsIdStandsOnlyForItsOwnDevice`.
+**Test:** `Damage.HeaderDestroyed` and `ReplayByHand.ALogThatHasLostItsIdStandsOnlyForItsOwnDevice`.
 
-**Cost:** With two such logs among `--logs`, a replay still fails, but names that cause.
+**Cost:** 20 bytes of each segment. With two such logs among `--logs`, a replay still fails, but names that cause.
 
-**Tried:** Nothing else was tried.
+**Tried:** Printing `?` alone was honest, but the grids still lost their ids to one flipped bit.

@@ -103,7 +103,7 @@ Host::Host(const Options& options)
     : options_(options),
       disk_(options.data, store::FolderDisk::Access::kWrite),
       nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea)),
-      keys_(options.id, options.key, options.members, options.data, note),
+      keys_(options.id, options.key, options.members, options.data, note, options.key_record),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       standalone_(open_standalone(options, log_)),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
@@ -120,6 +120,8 @@ Host::Host(const Options& options)
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
   }
+  if (const std::size_t damaged = log_.damaged_bytes_at_open(); damaged > 0)
+    note("passed over " + std::to_string(damaged) + " damaged bytes of the log");
   front_end_.announce(network_.address());
   poller_.watch(signals_.fd(), [this] { take_signal(); });
   poller_.watch(log_settled_.fd(), [this] {
@@ -167,6 +169,10 @@ void Host::reload() {
 void Host::review() {
   if (os::monotonic_ns() - reviewed_ns_ < kReviewPeriodNs) return;
   reviewed_ns_ = os::monotonic_ns();
+  // Its lock and its status socket went with it.
+  if (disk_.is_deleted())
+    throw InputError("the data folder " + options_.data.string() +
+                     " has been deleted. Start the daemon again");
   has_locked_ = has_locked_ || device_.health().state == "locked";
   if (standalone_ && !has_locked_) inputs_.check_time();
   const Status present = status();

@@ -47,6 +47,8 @@ void add_device_options(CLI::App& app, Options& o) {
   add_path(app, "--data", o.data, "The folder of its log")->required();
   add_path(app, "--key", o.key, "This device's key, from `canopy keys certify`");
   add_path(app, "--members", o.members, "The operator's member list. Default: `members` beside the key");
+  add_path(app, "--key-record", o.key_record,
+           "The second copy of its record of revocations. Default: beside the key");
   app.add_flag("--solo", o.solo, "Use no peers. Needs no key");
   app.add_flag("--coherent,!--no-coherent", o.coherent, "Integrate pilots past 20 ms (the default)");
   add_path(app, "--audit", o.audit, "Append each fix's alignment to this file, for `canopy replay`");

@@ -13,6 +13,7 @@ struct Options {
   std::filesystem::path data;
   std::filesystem::path key;
   std::filesystem::path members;
+  std::filesystem::path key_record;
   std::filesystem::path audit;
   std::string frontend;
   std::string correlator;

@@ -13,6 +13,7 @@ inline constexpr std::uint32_t kFormatVersion = 3;
 inline constexpr std::size_t kSegmentBytes = 32768;
 inline constexpr std::size_t kMaxPayloadBytes = 1200;
 inline constexpr std::size_t kFrameOverhead = 12;
+inline constexpr std::size_t kHeaderBytes = kFrameOverhead + 8;
 inline constexpr std::size_t kMaxBodyBytes = 1 << 20;
 
 // A frame is a tag, a length, a body and a checksum.

@@ -54,7 +54,7 @@ bool LogWriter::write(std::span<const hal::GridRecord> records, const std::optio
     if (state->size() > kMaxPayloadBytes) return false;
     size += frames.emplace_back(encode_frame(Tag::kState, *state)).size();
   }
-  if ((!writable_ || offset_ + size > kSegmentBytes) && !start_segment()) return false;
+  if ((!writable_ || offset_ + size > kSegmentBytes - kHeaderBytes) && !start_segment()) return false;
   for (const Bytes& frame : frames) {
     if (!disk_.write(offset_, frame)) return give_up_segment();
     offset_ += frame.size();
@@ -95,6 +95,8 @@ bool LogWriter::start_segment() {
   Bytes content = encode_header(device_);
   offset_ = content.size();
   content.resize(kSegmentBytes);
+  // Only the header names the device, so the last page has a copy.
+  std::copy_n(content.begin(), kHeaderBytes, content.end() - kHeaderBytes);
   segments_.push_back({next_number_++, 0});
   last_epoch_ = -1;
   // Linux caches one large write as one large page, all of which every later grid would make dirty.

@@ -227,5 +227,16 @@ TEST_F(Daemons, GpsdShowsTheFixItsBoundsAndAMissedEpochAndOutlastsARestart) {
       << restarted.printed();
 }
 
+TEST_F(Daemons, OneWhoseFolderIsDeletedSaysSoAndExits) {
+  generate(1, 20);
+  Running daemon(playing(1) + Words{"--solo"});
+  ASSERT_TRUE(eventually([&] { return !status(1).empty(); })) << daemon.printed();
+  // It may make a segment between the removal of the last and that of the folder.
+  ASSERT_TRUE(eventually([&] { return testing::run_program({"rm", "-r", file(1, ".data")}).status == 0; }));
+  std::filesystem::create_directory(file(1, ".data"));
+  EXPECT_EQ(daemon.ending(), "exit code 2");
+  EXPECT_THAT(daemon.printed(), HasSubstr("has been deleted"));
+}
+
 }  // namespace
 }  // namespace canopy::daemon

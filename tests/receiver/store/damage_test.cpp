@@ -94,6 +94,7 @@ TEST_F(Damage, HoleOfZerosInTheMiddle) {
 
 TEST_F(Damage, HeaderDestroyed) {
   std::fill_n(bytes_.begin(), start_of(1), 0x55);
+  EXPECT_EQ(decode_segment(bytes_).device, kDevice);
   EXPECT_THAT(after_restart(), ElementsAre(1, 2, 3, 9));
   EXPECT_EQ(read_log(folder_.path()).device, kDevice);
 }

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "os/file.h"
 
@@ -157,26 +158,32 @@ void KeyWatcher::keep_record() {
   recording_ = std::async(std::launch::async, &KeyWatcher::write_record, this, record_, written_);
 }
 
+KeyWatcher::Look KeyWatcher::look(const std::optional<Stamps>& seen) const {
+  Look found{stamps(), std::nullopt, ""};
+  try {
+    if (found.stamps != seen) found.loaded = load();
+  } catch (const InputError& error) {
+    found.error = error.what();
+  }
+  return found;
+}
+
 bool KeyWatcher::poll(std::int64_t now_ns) {
-  if (loading_.valid()) {
-    if (loading_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
-    try {
-      const Loaded loaded = loading_.get();
-      const std::string refusal = adopt(loaded);
-      note_(refusal.empty() ? loaded.description : refusal + ". The keys in use stay");
-      return true;
-    } catch (const InputError& error) {
-      note_(fmt::format("{}. The keys in use stay", error.what()));
-      return false;
-    }
+  if (looking_.valid()) {
+    if (looking_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
+    const Look found = looking_.get();
+    seen_ = found.stamps;
+    const std::string refusal = found.loaded ? adopt(*found.loaded) : found.error;
+    if (!refusal.empty()) note_(refusal + ". The keys in use stay");
+    if (refusal.empty() && found.loaded) note_(found.loaded->description);
+    return found.loaded.has_value();
   }
   if (key_.empty() || (checked_ns_ && now_ns - *checked_ns_ < kCheckPeriodNs)) return false;
+  const bool is_forced = std::exchange(is_reload_due_, false);
   checked_ns_ = now_ns;
   keep_record();
-  if (const Stamps present = stamps(); present != seen_) {
-    seen_ = present;
-    loading_ = std::async(std::launch::async, [this] { return load(); });
-  }
+  looking_ = std::async(std::launch::async, &KeyWatcher::look, this,
+                        is_forced ? std::nullopt : std::optional(seen_));
   return false;
 }
 

@@ -26,12 +26,12 @@ class KeyWatcher {
   std::uint32_t revision() const { return revision_; }
   // Whether the list in the file has been refused.
   bool is_list_old() const { return is_list_old_; }
-  // Call at every step. True if keyring() may have changed. A long list takes some milliseconds to check, so
-  // another thread reads it. Files that cannot be used are reported, and the keys in use stay.
+  // Call at every step. True if keyring() may have changed. A disk may stall, so another thread looks at the
+  // files. Files that cannot be used are reported, and the keys in use stay.
   bool poll(std::int64_t now_ns);
   // Makes the next poll() read the files whether or not they seem changed.
   void reload() {
-    seen_ = {};
+    is_reload_due_ = true;
     checked_ns_.reset();
   }
 
@@ -43,11 +43,17 @@ class KeyWatcher {
   };
   // Of each file: its inode, size and time of change.
   using Stamps = std::array<std::array<std::int64_t, 3>, 2>;
+  struct Look {
+    Stamps stamps;
+    std::optional<Loaded> loaded;  // if the files have changed, and can be read
+    std::string error;
+  };
   // For each file of the record, what it is known to hold.
   using Written = std::array<ListRecord, 2>;
 
   Stamps stamps() const;
   Loaded load() const;
+  Look look(const std::optional<Stamps>& seen) const;
   void read_record(const Offer& offer);
   // Why the files are refused, or nothing.
   std::string adopt(const Loaded& loaded);
@@ -60,6 +66,7 @@ class KeyWatcher {
   const std::array<std::filesystem::path, 2> record_files_;
   const Note note_;
   Stamps seen_{};
+  bool is_reload_due_ = false;
   std::optional<std::int64_t> checked_ns_;
   link::Keyring listed_;  // as the list in use gives it
   link::Keyring keyring_;
@@ -70,7 +77,7 @@ class KeyWatcher {
   bool is_second_record_ours_ = true;
   // Last, since their threads read the members above.
   std::future<Written> recording_;
-  std::future<Loaded> loading_;
+  std::future<Look> looking_;
 };
 
 }  // namespace canopy::daemon
