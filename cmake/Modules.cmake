@@ -45,3 +45,9 @@ function(canopy_test name)
                                                   CANOPY_BIN_DIR="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST NO_PRETTY_VALUES TEST_PREFIX ${name}.)
 endfunction()
+
+# Lets a module's tests use tests/support/bad_sector.h.
+function(canopy_bad_sectors name)
+  target_sources(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests/support/bad_sector.cpp)
+  target_link_options(${name}_test PRIVATE -Wl,--wrap=read,--wrap=access)
+endfunction()

@@ -1,5 +1,7 @@
+#include <cerrno>
 #include <cstdio>
 #include <exception>
+#include <system_error>
 
 #include "base/types.h"
 #include "cli/commands.h"
@@ -52,7 +54,10 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
-    return canopy::cli::run(argc, argv);
+    const int status = canopy::cli::run(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw std::system_error(errno, std::generic_category(), "cannot write the output");
+    return status;
   } catch (const canopy::InputError& error) {
     std::fprintf(stderr, "canopy: %s\n", error.what());
     return canopy::cli::kBadInput;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -76,6 +77,13 @@ void require_replaceable(const std::filesystem::path& file, std::string_view mar
   if (start.find(mark) != std::string::npos) return;
   throw InputError(fmt::format("{} is not {}, and would be lost. Choose another name, or move that file",
                                file.string(), kind));
+}
+
+void close_to_others(const Descriptor& file) {
+  struct stat status {};
+  if (::fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0)
+    ::fchmod(file.get(), status.st_mode & S_IRWXU);
 }
 
 // Blocks that never reached the disk read as zeros.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "os/descriptor.h"
 
 namespace canopy::os {
 
@@ -29,6 +30,8 @@ bool has_content(const std::filesystem::path& file);
 // For a result that is about to be written. Throws InputError if the file has content and lacks `mark`, which
 // every earlier result of that `kind` holds.
 void require_replaceable(const std::filesystem::path& file, std::string_view mark, std::string_view kind);
+// Takes from other users any right that they have to an open regular file.
+void close_to_others(const Descriptor& file);
 // Cuts a text file before its first line that a crash has torn. Throws InputError.
 void keep_whole_lines(const std::filesystem::path& file);
 

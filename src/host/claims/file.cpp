@@ -134,6 +134,7 @@ bool append(const std::filesystem::path& file, const Record& record) {
   std::filesystem::create_directories(file.parent_path(), shown_by_the_write);
   const os::Descriptor out(::open(file.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   if (!out) return false;
+  os::close_to_others(out);
   // A line is longer than a page, so a kill or a full disk can end its write part way.
   char last = '\n';
   if (::pread(out.get(), &last, 1, ::lseek(out.get(), -1, SEEK_END)) == 1 && last != '\n') {

@@ -170,9 +170,9 @@ void Host::review() {
   if (os::monotonic_ns() - reviewed_ns_ < kReviewPeriodNs) return;
   reviewed_ns_ = os::monotonic_ns();
   // Its lock and its status socket went with it.
-  if (disk_.is_deleted())
+  if (disk_.is_gone())
     throw InputError("the data folder " + options_.data.string() +
-                     " has been deleted. Start the daemon again");
+                     " has been deleted or moved. Start the daemon again");
   has_locked_ = has_locked_ || device_.health().state == "locked";
   if (standalone_ && !has_locked_) inputs_.check_time();
   const Status present = status();

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "os/descriptor.h"
+#include "os/file.h"
 #include "store/format.h"
 
 namespace canopy::store {
@@ -27,6 +28,7 @@ bool append(const fs::path& file, Tag tag, Epoch epoch, ByteView content) {
   std::error_code shown_by_the_write;
   fs::create_directories(file.parent_path(), shown_by_the_write);
   const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  os::close_to_others(out);
   return out && ::write(out.get(), frame.data(), frame.size()) == std::ssize(frame);
 }
 

@@ -25,6 +25,14 @@ os::Descriptor open_folder(const fs::path& path) {
   return os::Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
+// Whether the open file or folder has been deleted or moved.
+bool has_left(const os::Descriptor& open, const fs::path& path) {
+  struct stat held {};
+  struct stat named {};
+  if (::stat(path.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
+  return ::fstat(open.get(), &held) == 0 && (held.st_dev != named.st_dev || held.st_ino != named.st_ino);
+}
+
 }  // namespace
 
 FolderDisk::FolderDisk(fs::path folder, Access access) : path_(std::move(folder)) {
@@ -42,7 +50,9 @@ FolderDisk::FolderDisk(fs::path folder, Access access) : path_(std::move(folder)
   folder_ = open_folder(path_);
   if (!folder_) os::fail("cannot open the folder " + path_.string());
   if (access == Access::kRead) return;
-  if (::access(path_.c_str(), W_OK) != 0) os::fail("cannot write to the folder " + path_.string());
+  // The kernel makes a failing disk read-only, and a device goes on fixing without its disk.
+  if (::access(path_.c_str(), W_OK) != 0 && errno != EROFS)
+    os::fail("cannot write to the folder " + path_.string());
   if (::flock(folder_.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) throw InputError("another canopyd is using the folder " + path_.string());
     os::fail("cannot lock the folder " + path_.string());
@@ -83,12 +93,10 @@ Bytes FolderDisk::read(const std::string& name) const {
   return content;
 }
 
-bool FolderDisk::is_deleted() const {
-  struct stat status {};
-  return ::fstat(folder_.get(), &status) == 0 && status.st_nlink == 0;
-}
-
 bool FolderDisk::create(const std::string& name) {
+  is_gone_ = has_left(folder_, path_);
+  if (is_gone_) return false;
+  file_path_ = path_ / name;
   for (const fs::path& path : unsynced_parents_) {
     const os::Descriptor parent = open_folder(path);
     if (parent && ::fsync(parent.get()) != 0 && errno != EINVAL && errno != EROFS) return false;
@@ -106,11 +114,8 @@ bool FolderDisk::write(std::size_t offset, ByteView bytes) {
   return ::pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
 }
 
-// A file that someone has deleted still syncs, but holds nothing once the daemon ends.
-bool FolderDisk::sync() {
-  struct stat status {};
-  return ::fdatasync(file_.get()) == 0 && ::fstat(file_.get(), &status) == 0 && status.st_nlink > 0;
-}
+// A file that someone has deleted or moved still syncs, but is no longer in the log.
+bool FolderDisk::sync() { return ::fdatasync(file_.get()) == 0 && !has_left(file_, file_path_); }
 
 void FolderDisk::remove(const std::string& name) { ::unlinkat(folder_.get(), name.c_str(), 0); }
 

@@ -1,6 +1,7 @@
 // A real folder.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 
 #include "os/descriptor.h"
@@ -23,13 +24,16 @@ class FolderDisk final : public Disk {
   bool sync() override;
   void remove(const std::string& name) override;
 
-  // Whether someone has deleted the folder. Nothing can be written then, even if another takes its name.
-  bool is_deleted() const;
+  // Whether create() has found the folder deleted or moved. Nothing can be written then, even if another
+  // takes its name. Safe to call from any thread.
+  bool is_gone() const { return is_gone_; }
 
  private:
   std::filesystem::path path_;
   os::Descriptor folder_;
   os::Descriptor file_;
+  std::filesystem::path file_path_;
+  std::atomic<bool> is_gone_ = false;
   std::vector<std::filesystem::path> unsynced_parents_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <system_error>
 #include <utility>
 
@@ -24,6 +25,7 @@ LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device)
     for (Epoch last = -1; const hal::GridRecord& grid : content.grids) {
       if (std::exchange(last, grid.epoch) == grid.epoch) continue;
       held_at_open_.push_back(grid.epoch);
+      segment.latest = std::max(segment.latest, grid.epoch);
       ++segment.epochs;
     }
     // What cannot be read now may be read later, so such a segment waits its turn to be removed.
@@ -60,6 +62,8 @@ bool LogWriter::write(std::span<const hal::GridRecord> records, const std::optio
     offset_ += frame.size();
   }
   for (const hal::GridRecord& record : records) {
+    if (record.part != hal::kProvisionalPart)
+      segments_.back().latest = std::max(segments_.back().latest, record.epoch);
     if (std::exchange(last_epoch_, record.epoch) != record.epoch) ++unsynced_epochs_;
   }
   has_unsynced_state_ = has_unsynced_state_ || state;
@@ -119,18 +123,27 @@ bool LogWriter::give_up_segment() {
   return false;
 }
 
+// Either order may mislead: a restored backup has high numbers, and a wrong clock gives late epochs. So a
+// segment stays if it is recent by one of them.
 void LogWriter::remove_old_segments() {
-  std::deque<Segment> kept;
-  std::size_t epochs = 0;
-  for (auto segment = segments_.rbegin(); segment != segments_.rend(); ++segment) {
-    if ((epochs < kKeptEpochs && segment->epochs > 0) || segment->number == state_segment_) {
-      epochs += segment->epochs;
-      kept.push_front(*segment);
-    } else {
-      disk_.remove(segment_name(segment->number));
+  std::set<std::uint64_t> kept{state_segment_};
+  std::vector<Segment> newest_first(segments_.rbegin(), segments_.rend());
+  const auto keep_recent = [&] {
+    std::size_t epochs = 0;
+    for (const Segment& segment : newest_first) {
+      if (epochs < kKeptEpochs && segment.epochs > 0) kept.insert(segment.number);
+      epochs += segment.epochs;
     }
+  };
+  keep_recent();
+  std::erase_if(newest_first, [](const Segment& segment) { return segment.latest == kNoEpoch; });
+  std::ranges::stable_sort(newest_first, std::greater(), &Segment::latest);
+  keep_recent();
+  const auto is_old = [&](const Segment& segment) { return !kept.contains(segment.number); };
+  for (const Segment& segment : segments_) {
+    if (is_old(segment)) disk_.remove(segment_name(segment.number));
   }
-  segments_ = std::move(kept);
+  std::erase_if(segments_, is_old);
 }
 
 }  // namespace canopy::store

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <optional>
 
 #include "hal/grid_log.h"
@@ -27,11 +28,14 @@ class LogWriter {
   std::size_t damaged_bytes_at_open() const { return damaged_bytes_at_open_; }
 
  private:
+  static constexpr Epoch kNoEpoch = std::numeric_limits<Epoch>::min();
+
   struct Segment {
     std::uint64_t number = 0;
     // Of which it holds any part. An epoch whose parts lie in two segments counts in both, because a segment
     // without an epoch is removed.
     std::size_t epochs = 0;
+    Epoch latest = kNoEpoch;  // of its grids that have an id
   };
 
   bool create_segment();

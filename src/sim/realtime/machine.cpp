@@ -42,6 +42,10 @@ int most_at_once(const world::World& world, const std::vector<DeviceId>& by_entr
   return static_cast<int>(most);
 }
 
+void reserve_room_for(int devices, const world::World& world, const run::Options& options) {
+  reserve_room(devices, options.signal == run::Signal::kSamples ? world.scenario().sample_rate_hz / 1000 : 0);
+}
+
 }  // namespace
 
 class Machine::State {
@@ -57,7 +61,7 @@ class Machine::State {
         lane_count_(std::clamp((devices_ + kDevicesPerLane - 1) / kDevicesPerLane, 1, threads_)),
         router_(world, placement_, settings.host_index, lane_count_) {
     const bool samples = options.signal == run::Signal::kSamples;
-    reserve_room(devices_, samples ? world.scenario().sample_rate_hz / 1000 : 0);
+    reserve_room_for(devices_, world, options);
     setup_.program = find_daemon();
     signal_ = samples ? make_sample_source(stage_) : make_correlator_source(stage_);
     for (int lane = 0; lane < lane_count_; ++lane) lanes_.emplace_back(*this, lane);
@@ -219,6 +223,11 @@ class Machine::State {
   SignalCounts told_;
   double quiet_until_s_ = 0;
 };
+
+void Machine::require_room_alone(const world::World& world, const run::Options& options) {
+  reserve_room_for(most_at_once(world, Placement(world.population(), 1).devices_on(0)), world, options);
+  find_daemon();
+}
 
 Machine::Machine(const world::World& world, const run::Options& options, const MachineSettings& settings,
                  const run::Folder& folder, run::Progress& progress)

@@ -32,6 +32,9 @@ class Machine {
   // The time that a machine needs before it can serve.
   static constexpr double kLeadS = kPrepareS + 0.2;
 
+  // Throws InputError if this machine cannot do a whole run alone.
+  static void require_room_alone(const world::World& world, const run::Options& options);
+
   // Touches no file. Throws InputError if this machine cannot do its part.
   Machine(const world::World& world, const run::Options& options, const MachineSettings& settings,
           const run::Folder& folder, run::Progress& progress);

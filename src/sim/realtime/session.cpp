@@ -153,7 +153,10 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   info.host_index = share.host_index;
   const json inputs = input_hashes(world.scenario());
   // Removing a large run takes seconds.
-  if (!share.start_unix_s) folder.clear();
+  if (!share.start_unix_s) {
+    Machine::require_room_alone(world, options);
+    folder.clear();
+  }
   const double ready_unix_s = unix_now_s() + Machine::kLeadS;
   const double start_unix_s = share.start_unix_s.value_or(ready_unix_s);
   manifest.machine = {{"start_unix_s", start_unix_s}, {"inputs", inputs}};

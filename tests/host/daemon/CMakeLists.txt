@@ -1,2 +1,3 @@
 canopy_test(daemon canopy_daemon canopy_realtime)
 add_dependencies(daemon_test canopy canopyd device_example)
+canopy_bad_sectors(daemon)

@@ -8,6 +8,7 @@
 #include "daemon/keys/key_watcher.h"
 #include "standalone/assistant.h"
 #include "support.h"
+#include "support/bad_sector.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
@@ -92,13 +93,61 @@ TEST_F(Keys, ADaemonNamesWhatIsWrongWithItsFiles) {
   };
   EXPECT_THAT(open(2, key_of(1), members_), HasSubstr("is the key of device 1, but --id is 2"));
   EXPECT_THAT(open(1, key_of(1), {}), HasSubstr("needs the operator's member list"));
-  EXPECT_THAT(open(1, key_of(1), key_of(2)), HasSubstr("not a whole member list"));
   const std::string text = testing::read_text(key_of(1));
   EXPECT_THAT(open(1, dir_.write("cut.key", text.substr(0, 120)), members_),
               HasSubstr("not a whole device key"));
   EXPECT_EQ(open(1, dir_.write("edited.key", "\xEF\xBB\xBF" + text + "\r\n"), members_), "(accepted)");
+}
+
+TEST_F(Keys, ADaemonStartsWithoutPeersBesideADamagedListOrRecord) {
+  keys("certify", {"1-2"});
   testing::run_canopy({"keys", "certify", dir_ / "other", "1"});
-  EXPECT_THAT(open(1, key_of(1), dir_ / "other/members"), HasSubstr("not from the operator"));
+  const std::string list = testing::read_text(members_);
+  const std::tuple<fs::path, std::string, const char*> cases[] = {
+      {members_, list.substr(0, 100), "not a whole member list"},
+      {members_, testing::read_text(dir_ / "other/members"), "not from the operator"},
+      {data_of(1) / "members.revision", "garbled", "members.revision: it is damaged"}};
+  for (const auto& [file, content, cause] : cases) {
+    dir_.write(members_, list);
+    dir_.write(file, content);
+    const KeyWatcher device = watcher(1);
+    EXPECT_THAT(noted_, HasSubstr(cause));
+    EXPECT_TRUE(device.is_list_old() && device.keyring().empty()) << cause;
+  }
+}
+
+TEST_F(Keys, AListThatCouldNotBeReadIsReadAgainThoughItHasNotChanged) {
+  keys("certify", {"1-3"});
+  KeyWatcher device = watcher(1);
+  keys("revoke", {"3"});
+  {
+    const testing::BadSector bad(members_, 0);
+    EXPECT_THAT(next_note(device), HasSubstr("Input/output error"));
+    EXPECT_TRUE(device.is_list_old());
+  }
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
+  EXPECT_FALSE(device.is_list_old());
+}
+
+TEST_F(Keys, ADeviceSaysThatItsNewKeyFileIsDue) {
+  keys("certify", {"1-2"});
+  const std::string old_key = testing::read_text(key_of(1));
+  keys("roll", {"--operator-key"});
+  dir_.write(key_of(1), old_key);
+  EXPECT_TRUE(watcher(1).is_list_old());
+  EXPECT_THAT(noted_, HasSubstr("needs its new key file"));
+  EXPECT_FALSE(watcher(2).is_list_old());
+}
+
+TEST_F(Keys, TheCommandsWriteThroughLinks) {
+  keys("certify", {"1-2"});
+  for (const char* name : {"members", "operator.key"}) {
+    fs::rename(folder_ / name, dir_ / name);
+    fs::create_symlink(dir_ / name, folder_ / name);
+  }
+  ASSERT_EQ(keys("roll", {"--operator-key"}).status, 0);
+  EXPECT_EQ(read_member_list(dir_ / "members").membership().revision, 2);
+  EXPECT_EQ(read_operator_keys(dir_ / "operator.key").size(), 2);
 }
 
 TEST_F(Keys, ARunningDaemonTakesANewListButNeitherAnOldNorAHalfCopiedOne) {

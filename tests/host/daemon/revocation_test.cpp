@@ -52,7 +52,6 @@ class History {
       default:
         hand_over(random_() % 3 == 0, random_() % 2 == 0);
     }
-    if (!device_) return;
     for (const link::Credentials& credentials : device_->keyring()) {
       for (const DeviceId id : known_revoked_) EXPECT_FALSE(credentials.public_key_of(id)) << id;
     }
@@ -107,8 +106,6 @@ class History {
 
   // One of its two copies is erased, or put back from a backup.
   void lose_a_record() {
-    restart();
-    if (!device_) return;
     device_.reset();
     const auto file = pick<fs::path>({dir_ / "data/members.revision", dir_ / "network.key.revision"});
     records_.push_back(testing::read_text(file));
@@ -119,13 +116,9 @@ class History {
 
   void restart() {
     device_.reset();
-    try {
-      device_.emplace(kSelf, dir_ / "network.key", "", dir_ / "data",
-                      [this](const std::string& text) { noted_ = text; });
-      note_revocations(!device_->is_list_old());
-    } catch (const InputError& error) {
-      EXPECT_THAT(error.what(), ::testing::HasSubstr("not from the operator"));
-    }
+    device_ = std::make_unique<KeyWatcher>(kSelf, dir_ / "network.key", "", dir_ / "data",
+                                           [this](const std::string& text) { noted_ = text; });
+    note_revocations(!device_->keyring().empty());
   }
 
   // Whether a running device has taken the list.
@@ -149,7 +142,7 @@ class History {
   // An operator who has not gone back to an old list is always obeyed. Only an operator's key that has
   // started may need the new key file.
   void expect_the_latest_to_be_taken() {
-    if (restores_operator_ || !device_) return;
+    if (restores_operator_) return;
     const link::MemberList list = read_member_list(folder_ / "members");
     const auto held = std::get<std::vector<link::DeviceKey>>(read_key_file(dir_ / "network.key"));
     const bool needs_key_file = !list.is_issued_by(held.back().issuer);
@@ -169,7 +162,7 @@ class History {
   std::vector<std::string> records_;
   std::set<DeviceId> known_revoked_;
   std::string noted_;
-  std::optional<KeyWatcher> device_;
+  std::unique_ptr<KeyWatcher> device_;
 };
 
 TEST(Revocation, IsFinalInAnyHistory) {

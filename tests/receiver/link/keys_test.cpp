@@ -112,6 +112,53 @@ TEST_P(LinkKeys, OldKeysStopWorkingSoonAfterARollWhateverTheirStamps) {
   expect_first_cut_off(10);
 }
 
+// Device 1 has no list with the roll, or one from before a revocation gave the roll other keys.
+TEST_P(LinkKeys, ADeviceWithALateListKeepsItsPeersForTenMinutes) {
+  for (const bool knows_of_roll : {false, true}) {
+    cluster = MockCluster(1);
+    cluster.loss = 0;
+    cluster.offer.multicast = GetParam();
+    cluster.keyring_of = [&](DeviceId id) {
+      Membership membership = membership_of(kDevices);
+      if (id > 1 || knows_of_roll)
+        membership.generations.push_back(
+            {id > 1 ? 2U : 1U, kStartSecond - 580, membership.generations[0].issuer});
+      return MemberList(sign(membership)).keyring(std::array{device_key(id)});
+    };
+    cluster.add(kDevices);
+    cluster.run(30);
+    for (std::int64_t second = 8; second < 20; ++second) {
+      EXPECT_EQ(cluster.node(1).grids[second].size(), kDevices - 1) << second << " " << knows_of_roll;
+      EXPECT_TRUE(cluster.node(2).grids[second].contains(1)) << second << " " << knows_of_roll;
+    }
+    expect_first_cut_off(25);
+    expect_no_grid_lost(2);
+  }
+}
+
+TEST_P(LinkKeys, AClockFromBeforeTheRollKeepsNoOneOutWhoHasTheKeys) {
+  Membership membership = membership_of(kDevices);
+  membership.generations.push_back({1, kStartSecond - 660, membership.generations[0].issuer});
+  const MemberList list(sign(membership));
+  cluster.keyring_of = [&](DeviceId id) { return list.keyring(std::array{device_key(id)}); };
+  cluster.add(kDevices).front()->clock_error_s = -900;
+  cluster.run(10);
+  EXPECT_GT(cluster.node(1).link->counters().accepted, 3 * (kDevices - 1));
+}
+
+TEST_P(LinkKeys, AReplacedOperatorsKeyEndsEvenForDevicesWithoutTheirNewKeyFile) {
+  Membership membership = membership_of(kDevices);
+  membership.generations.push_back({1, kStartSecond - 590, issuer_of(NetworkKey{4}).public_key()});
+  const MemberList list(sign(membership));
+  cluster.keyring_of = [&](DeviceId id) {
+    return id == 1 ? shared_keyring(kKey, id) : list.keyring(std::array{device_key(id)});
+  };
+  cluster.add(kDevices);
+  cluster.run(18);
+  EXPECT_TRUE(cluster.node(2).grids[8].contains(1));
+  expect_first_cut_off(15);
+}
+
 TEST_P(LinkKeys, DevicesMoveFromASharedKeyToTheirOwnOneByOne) {
   cluster.keyring_of = [](DeviceId id) { return shared_keyring(kKey, id); };
   cluster.add(kDevices);

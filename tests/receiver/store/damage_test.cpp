@@ -1,7 +1,7 @@
 // One test for each kind of damage to a real folder.
-#include "bad_sector.h"
 #include "os/file.h"
 #include "store/folder_disk.h"
+#include "support/bad_sector.h"
 #include "support/grids.h"
 #include "support/program.h"
 #include "support/refusal.h"
@@ -9,6 +9,7 @@
 namespace canopy::store {
 namespace {
 
+using testing::BadSector;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
@@ -174,6 +175,38 @@ TEST_F(Damage, ASegmentThatCannotBeReadForAWhileIsKept) {
   EXPECT_THAT(epochs_in(read_log(folder_.path())), ElementsAre(1, 2, 3, 9));
 }
 
+TEST_F(Damage, ARestoredBackupWithHigherNumbersDoesNotEvictNewerGrids) {
+  SimulatedDisk backup;
+  LogWriter last_week(backup, kDevice);
+  for (Epoch epoch = -5000; epoch < -2000; ++epoch) ASSERT_TRUE(commit(last_week, epoch));
+  ASSERT_THAT(backup.read(segment_name(1)), IsEmpty());
+  backup.dump(folder_.path());
+  EXPECT_THAT(after_restart(), ::testing::IsSupersetOf({1, 2, 3, 9}));
+}
+
+TEST_F(Damage, SegmentOrFolderMovedWhileItIsWritten) {
+  FolderDisk disk(folder_ / "log", FolderDisk::Access::kWrite);
+  LogWriter writer(disk, kDevice);
+  ASSERT_TRUE(commit(writer, 4));
+  std::filesystem::rename(folder_ / "log" / segment_name(1), folder_ / "archived");
+  EXPECT_FALSE(commit(writer, 5));
+  EXPECT_TRUE(commit(writer, 6));
+  EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(6));
+  EXPECT_FALSE(disk.is_gone());
+
+  std::filesystem::rename(folder_ / "log", folder_ / "old");
+  std::filesystem::create_directory(folder_ / "log");
+  for (const Epoch epoch : {7, 8}) EXPECT_FALSE(commit(writer, epoch));
+  EXPECT_TRUE(disk.is_gone());
+  EXPECT_THAT(epochs_in(read_log(folder_ / "old")), ::testing::Contains(6));
+}
+
+TEST_F(Damage, ADiskThatHasGoneReadOnlyIsAFailingDisk) {
+  const testing::ReadOnlyDisk read_only;
+  FolderDisk disk(folder_.path(), FolderDisk::Access::kWrite);
+  EXPECT_TRUE(LogWriter(disk, kDevice).held_at_open(3));
+}
+
 TEST_F(Damage, StrayFilesAreLeftAlone) {
   folder_.write("grids-1.log.bak", "mine");
   folder_.write("notes.txt", "mine");
@@ -239,6 +272,13 @@ TEST(FormatTwo, OpensWholeAndTakesNewGrids) {
   EXPECT_TRUE(writer.held_at_open(before.back().epoch));
   ASSERT_TRUE(commit(writer, before.back().epoch + 1));
   EXPECT_EQ(read_log(disk).grids.size(), before.size() + 1);
+}
+
+TEST_F(Damage, OutputThatAFullDiskCutsIsAFailure) {
+  const testing::Outcome log = testing::run_program(
+      {"sh", "-c", R"("$0" log "$1" > /dev/full)", std::string(CANOPY_BIN_DIR) + "/canopy", folder_.path()});
+  EXPECT_EQ(log.status, 3);
+  EXPECT_THAT(log.err, HasSubstr("No space left"));
 }
 
 TEST(LogCommand, NamesAMissingFolder) {

@@ -261,6 +261,15 @@ TEST(Audit, FindsAlignmentsAfterATornOne) {
   EXPECT_EQ(find_fixes(file, 2).at(0).alignment, Bytes(100, 2));
 }
 
+TEST(Audit, ClosesAnOlderFileToOtherUsers) {
+  using std::filesystem::perms;
+  const testing::Scratch run;
+  const auto file = run.write("1.audit", "");
+  std::filesystem::permissions(file, perms::all);
+  ASSERT_TRUE(append_alignment(file, 1, Bytes{1}));
+  EXPECT_EQ(std::filesystem::status(file).permissions(), perms::owner_all);
+}
+
 TEST(Audit, FindsEachRecordOnceInAFileOfAnySize) {
   const testing::Scratch run;
   const auto file = run / "1.audit";

@@ -277,5 +277,16 @@ TEST_F(RealRun, ARejoinKeepsTheLogsFromAnyFolderAndAnySlipInItIsRefused) {
   EXPECT_THAT(logged(), ::testing::StartsWith(grids));
 }
 
+TEST_F(RealRun, ARunThatTheMachineCannotDoSparesTheEarlierOne) {
+  const std::string file = scenario("duration_s = 2");
+  ASSERT_EQ(run_canopy({"run", file, "--virtual", "--signal", "correlator", "--out", scratch / "run"}).status,
+            0);
+  const Outcome refused =
+      testing::run_program({"prlimit", "--nofile=100", std::string(CANOPY_BIN_DIR) + "/canopy", "run", file,
+                            "--out", scratch / "run"});
+  EXPECT_THAT(refused.err, HasSubstr("open files"));
+  EXPECT_TRUE(fs::exists(scratch / "run/truth/1.jsonl"));
+}
+
 }  // namespace
 }  // namespace canopy::realtime

@@ -115,7 +115,7 @@ void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> ke
   replace_file(file, text, kOwnerAlone, Sync::kNo);
 }
 
-std::variant<std::vector<link::DeviceKey>, link::NetworkKey> read_key_file(const fs::path& file) {
+KeyFile read_key_file(const fs::path& file) {
   const std::string text = read_text(file);
   if (text.starts_with(kDeviceKeyWord)) return parse_device_keys(text, file);
   if (const auto keys = from_hex(without_comment(text)); keys && keys->size() == 1) return keys->front();

@@ -21,7 +21,8 @@ bool has_signed_a_list(const std::filesystem::path& operator_file);
 // One line for each operator's key that has certified the device. It is not synced to the disk.
 void write_device_keys(const std::filesystem::path& file, std::span<const link::DeviceKey> keys);
 // What --key may name: a device's own keys, or an operator's key that all devices share.
-std::variant<std::vector<link::DeviceKey>, link::NetworkKey> read_key_file(const std::filesystem::path& file);
+using KeyFile = std::variant<std::vector<link::DeviceKey>, link::NetworkKey>;
+KeyFile read_key_file(const std::filesystem::path& file);
 
 void write_member_list(const std::filesystem::path& file, ByteView bytes);
 link::MemberList read_member_list(const std::filesystem::path& file);

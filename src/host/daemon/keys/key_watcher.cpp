@@ -22,6 +22,19 @@ std::array<std::int64_t, 3> stamp_of(const std::filesystem::path& file) {
           status.st_ctim.tv_sec * kNsPerSecond + status.st_ctim.tv_nsec};
 }
 
+bool lacks_next_generation(const link::Keyring& keyring) {
+  return !keyring.empty() && keyring.back().until_second != std::numeric_limits<std::uint32_t>::max();
+}
+
+std::vector<link::PublicKey> issuers_of(const KeyFile& content) {
+  if (const auto* shared = std::get_if<link::NetworkKey>(&content))
+    return {link::issuer_of(*shared).public_key()};
+  std::vector<link::PublicKey> issuers;
+  for (const link::DeviceKey& key : std::get<std::vector<link::DeviceKey>>(content))
+    issuers.push_back(key.issuer);
+  return issuers;
+}
+
 }  // namespace
 
 KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::path members,
@@ -35,17 +48,21 @@ KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::
                                             : second_record},
       note_(std::move(note)) {
   if (key_.empty()) return;
-  seen_ = stamps();
-  const Loaded loaded = load();
-  read_record(loaded.offer);
-  revision_ = record_.revision(loaded.offer);
-  if (const std::string refusal = adopt(loaded); !refusal.empty()) {
-    note_(fmt::format(
-        "{}. This device has no peers until it gets the latest files. If it has moved to another network, "
-        "stop it and delete {} and {}",
-        refusal, record_files_[0].string(), record_files_[1].string()));
-  } else if (revision_ == 0 || keyring_.empty()) {
-    note_(loaded.description);
+  const Offer own{issuers_of(read_own_key()), {}, ""};
+  read_record(own);
+  const Look found = look(std::nullopt);
+  if (found.stamps[1][0] < 0 && !found.loaded) throw InputError(found.error);
+  reported_error_ = found.error;
+  revision_ = record_.revision(found.loaded ? found.loaded->offer : own);
+  if (const std::string refusal = take(found); !refusal.empty()) {
+    std::string text = refusal + ". This device has no peers until that is mended";
+    if (found.loaded && record_damage_.empty()) {
+      text += fmt::format(". If it has moved to another network, stop it and delete {} and {}",
+                          record_files_[0].string(), record_files_[1].string());
+    }
+    note_(text);
+  } else if (found.loaded && (revision_ == 0 || keyring_.empty() || needs_key_file_)) {
+    note_(found.loaded->description);
   }
 }
 
@@ -72,28 +89,37 @@ void KeyWatcher::read_record(const Offer& offer) {
   is_second_record_ours_ = damage[1].empty();
   for (const std::string& text : damage) {
     if (text.empty()) continue;
-    if (record_ == ListRecord{})
-      throw InputError(text + ". Check that the member list is the latest, and delete it");
-    note_(text + ". The other copy of the record is used");
+    if (record_ == ListRecord{}) {
+      record_damage_ = text + ". Check that the member list is the latest, delete it, and restart the daemon";
+    } else {
+      note_(text + ". The other copy of the record is used");
+    }
   }
 }
 
 KeyWatcher::Stamps KeyWatcher::stamps() const { return {stamp_of(key_), stamp_of(members_)}; }
 
+KeyFile KeyWatcher::read_own_key() const {
+  KeyFile content = read_key_file(key_);
+  if (const auto* keys = std::get_if<std::vector<link::DeviceKey>>(&content)) {
+    for (const link::DeviceKey& key : *keys) {
+      if (key.id == id_) continue;
+      throw InputError(fmt::format("{} is the key of device {}, but --id is {}", key_.string(), key.id, id_));
+    }
+  }
+  return content;
+}
+
 KeyWatcher::Loaded KeyWatcher::load() const {
-  const auto content = read_key_file(key_);
+  const KeyFile content = read_own_key();
   if (const auto* shared = std::get_if<link::NetworkKey>(&content)) {
     return {link::shared_keyring(*shared, id_),
-            {{link::issuer_of(*shared).public_key()}, {}, ""},
+            {issuers_of(content), {}, ""},
             key_.string() +
                 " is a shared key: any device that has it can pose as any other. `canopy keys certify` "
                 "gives each its own"};
   }
   const auto& keys = std::get<std::vector<link::DeviceKey>>(content);
-  for (const link::DeviceKey& key : keys) {
-    if (key.id == id_) continue;
-    throw InputError(fmt::format("{} is the key of device {}, but --id is {}", key_.string(), key.id, id_));
-  }
   if (stamp_of(members_).front() < 0) {
     throw InputError(
         fmt::format("a device's key needs the operator's member list. Copy it to {}, or name it with "
@@ -107,30 +133,38 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   }
   const link::Membership& membership = list.membership();
   Loaded loaded{list.keyring(keys),
-                {{}, membership, to_hex(list.digest())},
+                {issuers_of(content), membership, to_hex(list.digest())},
                 fmt::format("using revision {} of the member list, with {} members", membership.revision,
                             membership.members.size())};
-  for (const link::DeviceKey& key : keys) loaded.offer.issuers.push_back(key.issuer);
   if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
     loaded.description = fmt::format("device {} is {} in {}, so it has no peers", id_,
                                      revoked ? "revoked" : "not listed", members_.string());
-  } else if (loaded.keyring.back().from_second != membership.generations.back().from_second) {
+  } else if (lacks_next_generation(loaded.keyring)) {
     loaded.description += ". The operator's key is being replaced, and this device needs its new key file";
   }
   return loaded;
 }
 
-std::string KeyWatcher::adopt(const Loaded& loaded) {
+std::string KeyWatcher::take(const Look& found) {
+  // A file that could not be read is read again, changed or not.
+  seen_ = found.error.empty() ? std::optional(found.stamps) : std::nullopt;
+  if (!found.loaded && found.error.empty()) return {};
+  is_refused_ = true;
+  if (!record_damage_.empty()) return record_damage_;
+  if (!found.loaded) return found.error;
+  const Loaded& loaded = *found.loaded;
   const std::string refusal = record_.consider(loaded.offer);
-  is_list_old_ = !refusal.empty();
-  if (!is_list_old_) {
+  is_refused_ = !refusal.empty();
+  if (!is_refused_) {
     listed_ = loaded.keyring;
     revision_ = loaded.offer.membership.revision;
+    needs_key_file_ = lacks_next_generation(listed_);
   }
   keyring_ = record_.without_revoked(listed_, id_);
+  is_record_due_ = true;
   keep_record();
-  if (!is_list_old_) return {};
+  if (!is_refused_) return {};
   return fmt::format("{} {}", (loaded.offer.digest.empty() ? key_ : members_).string(), refusal);
 }
 
@@ -154,6 +188,7 @@ void KeyWatcher::keep_record() {
     if (recording_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
     written_ = recording_.get();
   }
+  is_record_due_ = false;
   if (record_ == ListRecord{}) return;
   recording_ = std::async(std::launch::async, &KeyWatcher::write_record, this, record_, written_);
 }
@@ -169,21 +204,24 @@ KeyWatcher::Look KeyWatcher::look(const std::optional<Stamps>& seen) const {
 }
 
 bool KeyWatcher::poll(std::int64_t now_ns) {
+  if (is_record_due_) keep_record();
   if (looking_.valid()) {
     if (looking_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return false;
     const Look found = looking_.get();
-    seen_ = found.stamps;
-    const std::string refusal = found.loaded ? adopt(*found.loaded) : found.error;
-    if (!refusal.empty()) note_(refusal + ". The keys in use stay");
+    const std::string refusal = take(found);
+    const bool is_repeated = std::exchange(reported_error_, found.error) == found.error && !found.loaded;
+    if (!refusal.empty() && !is_repeated) note_(refusal + ". The keys in use stay");
     if (refusal.empty() && found.loaded) note_(found.loaded->description);
     return found.loaded.has_value();
   }
   if (key_.empty() || (checked_ns_ && now_ns - *checked_ns_ < kCheckPeriodNs)) return false;
-  const bool is_forced = std::exchange(is_reload_due_, false);
+  if (std::exchange(is_reload_due_, false)) {
+    seen_.reset();
+    reported_error_.clear();
+  }
   checked_ns_ = now_ns;
   keep_record();
-  looking_ = std::async(std::launch::async, &KeyWatcher::look, this,
-                        is_forced ? std::nullopt : std::optional(seen_));
+  looking_ = std::async(std::launch::async, &KeyWatcher::look, this, seen_);
   return false;
 }
 

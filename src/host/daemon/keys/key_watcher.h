@@ -14,7 +14,8 @@ class KeyWatcher {
 
   // With no `key` the device has no keys. With no `members` the list is beside the key. The ListRecord is
   // kept in the folder `data`, and again in `second_record`, by default beside the key, so that it outlasts
-  // either. If it refuses the list, the device has no keys until the list is replaced. Throws InputError.
+  // either. If it or the list is damaged, or it refuses the list, the device has no keys. Throws InputError
+  // if the key is unusable or the list is absent.
   KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::path members,
              const std::filesystem::path& data, Note note, const std::filesystem::path& second_record = {});
   KeyWatcher(const KeyWatcher&) = delete;
@@ -24,8 +25,8 @@ class KeyWatcher {
   const link::Keyring& keyring() const { return keyring_; }
   // Of the newest member list that has been used. Zero under a shared key.
   std::uint32_t revision() const { return revision_; }
-  // Whether the list in the file has been refused.
-  bool is_list_old() const { return is_list_old_; }
+  // Whether the operator has to act: the files cannot be read or are refused, or a new key file is due.
+  bool is_list_old() const { return is_refused_ || needs_key_file_; }
   // Call at every step. True if keyring() may have changed. A disk may stall, so another thread looks at the
   // files. Files that cannot be used are reported, and the keys in use stay.
   bool poll(std::int64_t now_ns);
@@ -52,11 +53,12 @@ class KeyWatcher {
   using Written = std::array<ListRecord, 2>;
 
   Stamps stamps() const;
+  KeyFile read_own_key() const;
   Loaded load() const;
   Look look(const std::optional<Stamps>& seen) const;
   void read_record(const Offer& offer);
   // Why the files are refused, or nothing.
-  std::string adopt(const Loaded& loaded);
+  std::string take(const Look& found);
   Written write_record(const ListRecord& record, Written written) const;
   void keep_record();
 
@@ -65,15 +67,19 @@ class KeyWatcher {
   const std::filesystem::path members_;
   const std::array<std::filesystem::path, 2> record_files_;
   const Note note_;
-  Stamps seen_{};
+  std::optional<Stamps> seen_;
+  std::string reported_error_;
   bool is_reload_due_ = false;
   std::optional<std::int64_t> checked_ns_;
   link::Keyring listed_;  // as the list in use gives it
   link::Keyring keyring_;
   std::uint32_t revision_ = 0;
-  bool is_list_old_ = false;
+  bool is_refused_ = false;
+  bool needs_key_file_ = false;
+  std::string record_damage_;  // empty if a copy could be read, or there was none
   ListRecord record_;
   Written written_;
+  bool is_record_due_ = false;  // it has changed while an earlier write was under way
   bool is_second_record_ours_ = true;
   // Last, since their threads read the members above.
   std::future<Written> recording_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 
 #include "link/message.h"
 
@@ -50,11 +51,13 @@ Secret wrapping_key(const Secret& device_secret, std::uint32_t generation);
 
 // What one device holds of one generation.
 struct Credentials {
-  std::uint32_t from_second = 0;  // of GPS time. They hold until the next generation's
+  std::uint32_t from_second = 0;  // of GPS time
   Signer identity;
   Secret group_key{};  // encrypts multicasts
   // Nothing for a device that is no member.
   std::function<std::optional<PublicKey>(DeviceId)> public_key_of;
+  // When the next generation starts, whether or not this device has its keys.
+  std::uint32_t until_second = std::numeric_limits<std::uint32_t>::max();
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

@@ -142,6 +142,7 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
           const std::optional<std::size_t> index = index_of(*ids, id);
           return index ? std::optional((*public_keys)[*index]) : std::nullopt;
         }};
+    if (k + 1 < entries_.size()) credentials.until_second = membership_.generations[k + 1].from_second;
     const WrappedKey& wrapped = entries_[k].group_keys[*own];
     if (crypto_secretbox_open_easy(credentials.group_key.data(), wrapped.data(), wrapped.size(),
                                    kWrappingNonce.data(),

@@ -9,8 +9,10 @@ namespace {
 
 // Part of every nonce, so that a datagram of another version is simply not authentic.
 constexpr std::uint32_t kProtocolVersion = 3;
-// After a roll the old keys are honoured for this long, for devices whose clocks are behind.
+// After a roll the old keys are honoured for this long, for devices whose list or clock is behind.
 constexpr std::uint32_t kGraceS = 600;
+// What was sealed in the last moment of that time is still on its way.
+constexpr std::uint32_t kInFlightS = 3;
 // Past this many, all are forgotten and agreed again when they are needed.
 constexpr std::size_t kMaxRememberedPeers = 4096;
 
@@ -45,6 +47,8 @@ void Sealer::set_keyring(const Keyring& keyring) {
     std::erase_if(keys.peers, [&](const auto& entry) {
       return credentials.public_key_of(entry.first) != entry.second.public_key;
     });
+    keys.lacking = std::move(same->lacking);
+    std::erase_if(keys.lacking, [&](DeviceId id) { return !credentials.public_key_of(id); });
   }
   generations_ = std::move(next);
 }
@@ -54,14 +58,19 @@ Sealer::Keys* Sealer::keys_at(std::uint32_t second) {
   for (Keys& keys : generations_) {
     if (keys.credentials.from_second <= second) latest = &keys;
   }
-  return latest;
+  // A device may have a roll's list and still lack the key file for it.
+  return latest != nullptr && second >= std::uint64_t{latest->credentials.until_second} + kGraceS ? nullptr
+                                                                                                  : latest;
 }
 
 Sealer::Peer* Sealer::find_peer(Keys& keys, DeviceId id) {
   if (const auto known = keys.peers.find(id); known != keys.peers.end()) return &known->second;
   const std::optional<PublicKey> public_key = keys.credentials.public_key_of(id);
   if (!public_key) return nullptr;
-  if (keys.peers.size() >= kMaxRememberedPeers) keys.peers.clear();
+  if (keys.peers.size() >= kMaxRememberedPeers) {
+    keys.peers.clear();
+    keys.lacking.clear();
+  }
   return &(keys.peers[id] = {*public_key, std::nullopt});
 }
 
@@ -70,8 +79,18 @@ bool Sealer::is_member(DeviceId id, std::uint32_t second) {
   return keys != nullptr && find_peer(*keys, id) != nullptr;
 }
 
-bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) {
-  return keys_at(second) < keys_at(now_second - std::min(now_second, kGraceS));
+Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
+  Keys* keys = keys_at(header.second);
+  if (generations_.size() < 2) return keys;
+  Keys& next = generations_.back();
+  const bool is_multicast = header.cast == Cast::kMulticast;
+  if (keys != &next) {
+    // This device's clock may be so slow that the peer has retired the old keys.
+    const auto peer = is_multicast ? next.peers.end() : next.peers.find(to);
+    return peer != next.peers.end() && peer->second.is_using ? &next : keys;
+  }
+  const bool is_lacked = is_multicast ? !next.lacking.empty() : next.lacking.contains(to);
+  return is_lacked && header.second - next.credentials.from_second < kGraceS ? &generations_.front() : keys;
 }
 
 // Both ends know each other's public key from the member list, so they agree without a handshake.
@@ -94,7 +113,7 @@ const Sealer::PairKeys* Sealer::pair_keys(Keys& keys, DeviceId id) {
 }
 
 Bytes Sealer::seal(DeviceId to, const Header& header, ByteView body) {
-  Keys* keys = keys_at(header.second);
+  Keys* keys = sealing_keys(to, header);
   if (keys == nullptr) return {};
   Bytes datagram;
   datagram.reserve(datagram_bytes(header.cast, header.from, body.size() + 2 * kChallengeBytes));
@@ -137,18 +156,46 @@ std::optional<Opened> Sealer::decrypt(Keys& keys, DeviceId peer, const Sealed& s
   return decode(header, ByteView(plain).first(sealed.secret.size()));
 }
 
-std::optional<Opened> Sealer::open(const Sealed& sealed) {
+std::optional<Opened> Sealer::open_with(Keys& keys, const Sealed& sealed) {
   const Header& header = sealed.header;
-  Keys* keys = keys_at(header.second);
-  if (keys == nullptr || header.from == self_) return std::nullopt;
+  opened_until_ = keys.credentials.until_second;
   if (header.cast == Cast::kMulticast) {
-    const Peer* peer = find_peer(*keys, header.from);
+    const Peer* peer = find_peer(keys, header.from);
     if (peer == nullptr) return std::nullopt;
     ++public_key_operations_;
     const ByteView content(sealed.clear.data(), sealed.clear.size() + sealed.secret.size());
     if (!is_signed(peer->public_key, content, sealed.proof)) return std::nullopt;
   }
-  return decrypt(*keys, header.from, sealed);
+  return decrypt(keys, header.from, sealed);
+}
+
+bool Sealer::is_retired(std::uint32_t second, std::uint32_t now_second) const {
+  return std::max(second, now_second) >= std::uint64_t{opened_until_} + kGraceS + kInFlightS;
+}
+
+std::optional<Opened> Sealer::open(const Sealed& sealed) {
+  const DeviceId from = sealed.header.from;
+  if (generations_.empty() || from == self_) return std::nullopt;
+  Keys& old = generations_.front();
+  Keys& next = generations_.back();
+  if (&old == &next) return open_with(next, sealed);
+
+  const bool is_due = keys_at(sealed.header.second) == &next;
+  std::optional<Opened> opened = open_with(is_due ? next : old, sealed);
+  const bool by_stamp = opened.has_value();
+  if (!by_stamp) opened = open_with(is_due ? old : next, sealed);
+  Peer* peer = find_peer(next, from);
+  if (peer == nullptr) return opened;
+  if (opened) peer->is_using = by_stamp == is_due;
+  peer->has_keys = peer->has_keys || peer->is_using;
+  // One that opens under neither may be from a list whose roll has since been given other keys. A forgery can
+  // do no more by this than keep the old keys in use for their ten minutes.
+  if (peer->has_keys) {
+    next.lacking.erase(from);
+  } else if (is_due) {
+    next.lacking.insert(from);
+  }
+  return opened;
 }
 
 std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {

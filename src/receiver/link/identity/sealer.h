@@ -3,6 +3,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "link/identity/keys.h"
 #include "link/wire.h"
@@ -17,13 +18,14 @@ class Sealer {
   void set_keyring(const Keyring& keyring);
   bool has_keys() const { return !generations_.empty(); }
   bool is_member(DeviceId id, std::uint32_t second);
-  // Whether a datagram's second picks a generation that was replaced well before `now_second`.
-  bool is_retired(std::uint32_t second, std::uint32_t now_second);
 
-  // The header's second picks the generation. A multicast ignores `to`. Empty if either end is no member.
+  // The header's second picks the generation, unless the receiver has shown that it needs the other. A
+  // multicast ignores `to`. Empty if either end is no member.
   Bytes seal(DeviceId to, const Header& header, ByteView body);
   // Nothing unless another member made the datagram, for this device or for a group.
   std::optional<Opened> open(const Sealed& sealed);
+  // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
+  bool is_retired(std::uint32_t second, std::uint32_t now_second) const;
   // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks no
   // signature.
   std::optional<Opened> read(DeviceId peer, ByteView datagram);
@@ -39,21 +41,28 @@ class Sealer {
   struct Peer {
     PublicKey public_key;
     std::optional<PairKeys> pair;
+    bool has_keys = false;  // a datagram of its has opened under this generation
+    bool is_using = false;  // its latest has
   };
   struct Keys {
     Credentials credentials;
     Secret exchange_secret;
     std::array<std::uint8_t, 32> exchange_key;  // X25519
     std::unordered_map<DeviceId, Peer> peers;
+    // Members that should be using this generation by their stamps, and have not shown that they have it.
+    std::unordered_set<DeviceId> lacking{};
   };
 
   Keys* keys_at(std::uint32_t second);
+  Keys* sealing_keys(DeviceId to, const Header& header);
   static Peer* find_peer(Keys& keys, DeviceId id);
   const PairKeys* pair_keys(Keys& keys, DeviceId id);
   std::optional<Opened> decrypt(Keys& keys, DeviceId peer, const Sealed& sealed);
+  std::optional<Opened> open_with(Keys& keys, const Sealed& sealed);
 
   DeviceId self_;
   std::vector<Keys> generations_;
+  std::uint32_t opened_until_ = 0;  // the end of the keys that were tried last
   std::uint64_t public_key_operations_ = 0;
 };
 

@@ -1,18 +1,20 @@
-#include "bad_sector.h"
+#include "support/bad_sector.h"
 
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 
 namespace {
 
 struct stat bad_file {};
-off_t bad_offset = -1;
+std::atomic<off_t> bad_offset = -1;
+std::atomic<bool> is_read_only = false;
 
 }  // namespace
 
-namespace canopy::store {
+namespace canopy::testing {
 
 BadSector::BadSector(const std::filesystem::path& file, off_t offset) {
   if (::stat(file.c_str(), &bad_file) == 0) bad_offset = offset;
@@ -20,7 +22,10 @@ BadSector::BadSector(const std::filesystem::path& file, off_t offset) {
 
 BadSector::~BadSector() { bad_offset = -1; }
 
-}  // namespace canopy::store
+ReadOnlyDisk::ReadOnlyDisk() { is_read_only = true; }
+ReadOnlyDisk::~ReadOnlyDisk() { is_read_only = false; }
+
+}  // namespace canopy::testing
 
 // The linker's --wrap gives these their names.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
@@ -37,5 +42,13 @@ extern "C" ssize_t __wrap_read(int fd, void* buffer, std::size_t size) {
     }
   }
   return __real_read(fd, buffer, size);
+}
+
+extern "C" int __real_access(const char* path, int mode);
+
+extern "C" int __wrap_access(const char* path, int mode) {
+  if (!is_read_only || (mode & W_OK) == 0) return __real_access(path, mode);
+  errno = EROFS;
+  return -1;
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
