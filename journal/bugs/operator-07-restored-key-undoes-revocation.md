@@ -15,7 +15,7 @@ the steps of backup and restore.
 `Keys.AListThatHasForgottenARevocationIsRefusedButItsOwnCounts`, and `Revocation.IsFinalInAnyHistory`, which plays seeded random
 sequences of commands, late files, restarts and restored backups.
 
-**Cost:** An older `canopy` cannot read a marked `operator.key` until its last line is deleted.
+**Cost:** An older `canopy` cannot read a marked `operator.key` until its comment is deleted.
 
 **Tried:** Taking such a list and masking the forgotten ids would be simpler, but the list hands those devices the group key of
 every later roll.

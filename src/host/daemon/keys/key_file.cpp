@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDeviceKeyWord = "canopy-device-key";
 constexpr std::size_t kMaxKeyFileBytes = 1 << 20;
-constexpr std::string_view kListMark = "# Back this file up together with the member list, `members`.\n";
+constexpr std::string_view kListMark = " # Back this file up together with the member list, `members`.";
 constexpr mode_t kOwnerAlone = 0600;
 constexpr mode_t kEveryone = 0644;
 
@@ -94,8 +94,8 @@ void write_key_file(const fs::path& file, const link::NetworkKey& key) {
 
 void write_operator_keys(const fs::path& file, std::span<const link::NetworkKey> keys) {
   std::string text;
-  for (const link::NetworkKey& key : keys) text += to_hex(key) + "\n";
-  write_private_file(file, text.append(kListMark));
+  for (const link::NetworkKey& key : keys) text += (text.empty() ? "" : "\n") + to_hex(key);
+  write_private_file(file, text.append(kListMark) + "\n");
 }
 
 std::vector<link::NetworkKey> read_operator_keys(const fs::path& file) {
@@ -104,7 +104,7 @@ std::vector<link::NetworkKey> read_operator_keys(const fs::path& file) {
 }
 
 bool has_signed_a_list(const fs::path& operator_file) {
-  return read_text(operator_file).find(kListMark.substr(0, kListMark.size() - 1)) != std::string::npos;
+  return read_text(operator_file).find(kListMark) != std::string::npos;
 }
 
 void write_device_keys(const fs::path& file, std::span<const link::DeviceKey> keys) {
