@@ -51,6 +51,9 @@ class Exporter {
     } else if (request_.format == "nmea") {
       formats::append_nmea(text_, output);
     } else if (output.status == hal::Status::kFix) {
+      if (std::ranges::all_of(output.fix.satellites, [](const auto& s) { return s.pseudorange_m == 0; }))
+        throw InputError(
+            fmt::format("the line of epoch {} has no pseudoranges, which RINEX needs", output.epoch));
       if (!std::exchange(has_header_, true)) formats::append_rinex_header(text_, output);
       formats::append_rinex_epoch(text_, output);
     }

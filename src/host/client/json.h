@@ -17,11 +17,14 @@ struct Line {
   std::optional<double> latency_ms;
   // Only from canopyd to its clients: the last instant at which a fix may be handed on (os::monotonic_ns).
   std::optional<std::int64_t> due_monotonic_ns;
+  // The same instant on the clock that counts a suspend (os::boottime_ns).
+  std::optional<std::int64_t> due_boottime_ns;
 };
 
 // Appends one line with its newline. Numbers are rounded far below their errors, and bounds upwards.
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms = {},
-                 std::optional<std::int64_t> due_monotonic_ns = {});
+                 std::optional<std::int64_t> due_monotonic_ns = {},
+                 std::optional<std::int64_t> due_boottime_ns = {});
 
 // Appends, each with a comma before it, the members of a fix that say how far off it may be, its height above
 // sea level and its velocity.
@@ -29,6 +32,11 @@ void append_fix_summary(std::string& out, const hal::Fix& fix);
 
 // Ignores members that it does not know. Throws InputError. Safe to call from many threads.
 Line parse_json(std::string_view text);
+
+// The one line that a reader gets if the daemon does not admit it.
+std::string refusal_line(std::string_view why);
+// Why, if `text` is such a line.
+std::optional<std::string> parse_refusal(std::string_view text);
 
 // "17/1393315248/a".
 std::string grid_name(const hal::GridId& id);

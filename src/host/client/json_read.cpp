@@ -103,6 +103,7 @@ hal::Fix parse_fix(Object object) {
   fix.confidence = member<double>(object, "confidence");
   fix.sigma_enu_m = extra_vector(object, "sigma_enu_m");
   fix.velocity_enu_m_s = extra_vector(object, "velocity_enu_m_s");
+  fix.has_velocity = optional_member<Array>(object, "velocity_enu_m_s").has_value();
   fix.bound_h_hypothesis = optional_member<std::string_view>(object, "bound_h_hypothesis").value_or("");
   fix.bound_v_hypothesis = optional_member<std::string_view>(object, "bound_v_hypothesis").value_or("");
   if (const auto id = optional_member<std::string_view>(object, "excluded"))
@@ -125,6 +126,12 @@ hal::Status parse_status(std::string_view name) {
   refuse("status");
 }
 
+std::optional<std::int64_t> optional_instant(Object object, std::string_view name) {
+  const std::optional<std::int64_t> instant_ns = optional_member<std::int64_t>(object, name);
+  if (!instant_ns) return {};
+  return in_range(*instant_ns, -kMaxMonotonicNs, kMaxMonotonicNs, name);
+}
+
 Line parse_line(Object object) {
   Line line;
   hal::Output& output = line.output;
@@ -141,14 +148,24 @@ Line parse_line(Object object) {
   output.unlisted_leap_seconds =
       static_cast<int>(in_range(optional_member<std::int64_t>(object, "unlisted_leap_seconds").value_or(0),
                                 -kMaxLeapSeconds, kMaxLeapSeconds, "unlisted_leap_seconds"));
+  output.in_unlisted_leap_second =
+      output.unlisted_leap_seconds > 0 &&
+      optional_member<std::string_view>(object, "utc").value_or("").ends_with(":60Z");
   line.latency_ms = optional_member<double>(object, "latency_ms");
-  if (const auto due_ns = optional_member<std::int64_t>(object, "due_monotonic_ns")) {
-    line.due_monotonic_ns = in_range(*due_ns, -kMaxMonotonicNs, kMaxMonotonicNs, "due_monotonic_ns");
-  }
+  line.due_monotonic_ns = optional_instant(object, "due_monotonic_ns");
+  line.due_boottime_ns = optional_instant(object, "due_boottime_ns");
   return line;
 }
 
 }  // namespace
+
+std::optional<std::string> parse_refusal(std::string_view text) {
+  simdjson::dom::parser parser;
+  std::string_view why;
+  if (text.empty() || parser.parse(text.data(), text.size())["refused"].get(why) != simdjson::SUCCESS)
+    return {};
+  return std::string(why);
+}
 
 Line parse_json(std::string_view text) {
   thread_local simdjson::dom::parser parser;

@@ -98,9 +98,11 @@ void put_satellite(std::string& out, const hal::SatelliteReading& satellite) {
   put_member<5>(out, R"(","code_phase_chips":)", wraps ? 0 : satellite.code_phase_chips);
   put_member<2>(out, R"(,"doppler_hz":)", satellite.doppler_hz);
   put_member<1>(out, R"(,"cn0_dbhz":)", satellite.cn0_dbhz);
-  put_member<3>(out, R"(,"pseudorange_m":)", satellite.pseudorange_m);
-  put_member<1>(out, R"(,"elevation_deg":)", satellite.elevation_deg);
-  put_member<1>(out, R"(,"azimuth_deg":)", satellite.azimuth_deg);
+  if (satellite.pseudorange_m != 0) put_member<3>(out, R"(,"pseudorange_m":)", satellite.pseudorange_m);
+  if (satellite.has_direction()) {
+    put_member<1>(out, R"(,"elevation_deg":)", satellite.elevation_deg);
+    put_member<1>(out, R"(,"azimuth_deg":)", satellite.azimuth_deg);
+  }
   out += '}';
 }
 
@@ -114,7 +116,7 @@ void put_fix(std::string& out, const hal::Fix& fix) {
   append_fix_summary(out, fix);
   put_text_member(out, "bound_h_hypothesis", fix.bound_h_hypothesis);
   put_text_member(out, "bound_v_hypothesis", fix.bound_v_hypothesis);
-  put_vector(out, R"(,"sigma_enu_m":)", fix.sigma_enu_m);
+  if (!fix.sigma_enu_m.isZero(0)) put_vector(out, R"(,"sigma_enu_m":)", fix.sigma_enu_m);
   put_excluded(out, fix.excluded);
   out += R"(,"satellites":[)";
   for (const hal::SatelliteReading& satellite : fix.satellites) {
@@ -139,6 +141,12 @@ std::string_view status_name(hal::Status status) {
   return status == hal::Status::kNoFix ? "no_fix" : "missed";
 }
 
+std::string refusal_line(std::string_view why) {
+  std::string line = R"({"refused":")";
+  put_text(line, why);
+  return line + "\"}\n";
+}
+
 void append_fix_summary(std::string& out, const hal::Fix& fix) {
   if (const std::optional<double> height_m = sea_level_height_m(fix.position))
     put_member<3>(out, R"(,"height_msl_m":)", *height_m);
@@ -149,11 +157,11 @@ void append_fix_summary(std::string& out, const hal::Fix& fix) {
   put_stated_distance(out, R"(,"radius95_m":)", fix.radius95_m);
   put_stated_distance(out, R"(,"height95_m":)", fix.height95_m);
   put_member<6>(out, R"(,"confidence":)", fix.confidence);
-  put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
+  if (fix.has_velocity) put_vector(out, R"(,"velocity_enu_m_s":)", fix.velocity_enu_m_s);
 }
 
 void append_json(std::string& out, const hal::Output& output, std::optional<double> latency_ms,
-                 std::optional<std::int64_t> due_monotonic_ns) {
+                 std::optional<std::int64_t> due_monotonic_ns, std::optional<std::int64_t> due_boottime_ns) {
   out += R"({"device":")";
   put_integer(out, output.device);
   out += R"(","epoch":)";
@@ -168,6 +176,10 @@ void append_json(std::string& out, const hal::Output& output, std::optional<doub
   if (due_monotonic_ns) {
     out += R"(,"due_monotonic_ns":)";
     put_integer(out, *due_monotonic_ns);
+  }
+  if (due_boottime_ns) {
+    out += R"(,"due_boottime_ns":)";
+    put_integer(out, *due_boottime_ns);
   }
   if (output.status == hal::Status::kFix) {
     put_fix(out, output.fix);

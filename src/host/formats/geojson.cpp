@@ -15,26 +15,31 @@ constexpr std::string_view kOpening = R"({"type":"FeatureCollection","features":
 void GeoJsonWriter::append(std::string& out, const hal::Output& output) {
   if (output.status != hal::Status::kFix) return;
   const hal::Fix& fix = output.fix;
-  if (output.device != device_) end_track(out);
+  Track& track = tracks_[output.device];
   // A line across a gap would claim positions that nobody measured, and none may cross the antimeridian.
-  const bool follows = output.epoch == last_epoch_ || output.epoch == last_epoch_ + 1;
-  if (!follows || std::abs(fix.position.lon_deg - last_lon_deg_) > 180) end_stretch();
-  device_ = output.device;
-  last_epoch_ = output.epoch;
-  last_lon_deg_ = fix.position.lon_deg;
-  stretch_.push_back(fmt::format("[{:.8f},{:.8f},{:.2f}]", fix.position.lon_deg, fix.position.lat_deg,
-                                 fix.position.height_m));
+  const bool follows = output.epoch == track.last_epoch || output.epoch == track.last_epoch + 1;
+  if (!follows || std::abs(fix.position.lon_deg - track.last_lon_deg) > 180) track.end_stretch();
+  track.last_epoch = output.epoch;
+  track.last_lon_deg = fix.position.lon_deg;
+  track.stretch.push_back(fmt::format("[{:.8f},{:.8f},{:.2f}]", fix.position.lon_deg, fix.position.lat_deg,
+                                      fix.position.height_m));
 
   begin_feature(out);
   out += fmt::format(
       R"({{"type":"Point","coordinates":{}}},"properties":{{"device":"{}","epoch":{},"time":"{}","peers":{})",
-      stretch_.back(), output.device, output.epoch, client::utc_text_of_fix(output), fix.peers);
+      track.stretch.back(), output.device, output.epoch, client::utc_text_of_fix(output), fix.peers);
   client::append_fix_summary(out, fix);
   out += "}}";
 }
 
 void GeoJsonWriter::finish(std::string& out) {
-  end_track(out);
+  for (auto& [device, track] : tracks_) {
+    track.end_stretch();
+    if (track.stretches.empty()) continue;
+    begin_feature(out);
+    out += fmt::format(R"({{"type":"MultiLineString","coordinates":[{}]}},"properties":{{"device":"{}"}}}})",
+                       fmt::join(track.stretches, ","), device);
+  }
   if (!started_) out += kOpening;
   out += "\n]}\n";
 }
@@ -44,18 +49,9 @@ void GeoJsonWriter::begin_feature(std::string& out) {
   out += "\n{\"type\":\"Feature\",\"geometry\":";
 }
 
-void GeoJsonWriter::end_stretch() {
-  if (stretch_.size() > 1) stretches_.push_back(fmt::format("[{}]", fmt::join(stretch_, ",")));
-  stretch_.clear();
-}
-
-void GeoJsonWriter::end_track(std::string& out) {
-  end_stretch();
-  if (stretches_.empty()) return;
-  begin_feature(out);
-  out += fmt::format(R"({{"type":"MultiLineString","coordinates":[{}]}},"properties":{{"device":"{}"}}}})",
-                     fmt::join(stretches_, ","), device_);
-  stretches_.clear();
+void GeoJsonWriter::Track::end_stretch() {
+  if (stretch.size() > 1) stretches.push_back(fmt::format("[{}]", fmt::join(stretch, ",")));
+  stretch.clear();
 }
 
 }  // namespace canopy::formats

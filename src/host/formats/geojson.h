@@ -1,6 +1,7 @@
 // Fixes as a GeoJSON feature collection: a point for each fix and a track for each device.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "hal/output.h"
@@ -9,21 +10,25 @@ namespace canopy::formats {
 
 class GeoJsonWriter {
  public:
-  // Takes each device's outputs together and in order.
+  // Takes each device's outputs in order. Those of several devices may be interleaved.
   void append(std::string& out, const hal::Output& output);
+  // Writes the tracks, and ends the collection.
   void finish(std::string& out);
 
  private:
+  struct Track {
+    Epoch last_epoch = 0;
+    double last_lon_deg = 0;
+    std::vector<std::string> stretch;  // positions at consecutive epochs
+    std::vector<std::string> stretches;
+
+    void end_stretch();
+  };
+
   void begin_feature(std::string& out);
-  void end_stretch();
-  void end_track(std::string& out);
 
   bool started_ = false;
-  DeviceId device_ = 0;
-  Epoch last_epoch_ = 0;
-  double last_lon_deg_ = 0;
-  std::vector<std::string> stretch_;  // positions at consecutive epochs
-  std::vector<std::string> stretches_;
+  std::map<DeviceId, Track> tracks_;
 };
 
 }  // namespace canopy::formats

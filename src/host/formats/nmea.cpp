@@ -19,6 +19,8 @@ constexpr std::size_t kGsvSatellites = 4;
 // The metres of error that gpsd takes one unit of dilution to mean. No common reader assumes more.
 constexpr double kHorizontalMPerDilution = 19;
 constexpr double kVerticalMPerDilution = 23;
+// From release 3.26, gpsd takes a greater one for "unknown", and uses the satellites' geometry in its place.
+constexpr double kMostDilution = 89.9;
 
 // From NMEA 0183 version 4.11, in the order of gnss::System.
 struct SystemIds {
@@ -50,33 +52,38 @@ struct Dilution {
   double vertical = 0;
 };
 
-// Many readers know no error but a multiple of the dilution, and assume an open sky. So it is that of the
-// satellites' geometry, raised until such a reader's estimate reaches the bounds.
-Dilution dilution(const hal::Fix& fix) {
-  constexpr double kWorst = 99.9;  // of a geometry that gives no position
+// Whether dilutions can say how far off the fix may be.
+bool fits_dilutions(const hal::Fix& fix) {
+  return std::hypot(fix.bound_h_m, fix.bound_v_m) <= kMostDilution * kHorizontalMPerDilution;
+}
+
+// Of east, north, up and the clock. Zero if a satellite's direction is not stated.
+Eigen::Vector4d geometric_variance(const hal::Fix& fix) {
   Eigen::Matrix4d normal = Eigen::Matrix4d::Zero();
   for (const hal::SatelliteReading& satellite : fix.satellites) {
+    if (!satellite.has_direction()) return Eigen::Vector4d::Zero();
     const double elevation = satellite.elevation_deg * kRadPerDeg;
     const double azimuth = satellite.azimuth_deg * kRadPerDeg;
     const Eigen::Vector4d row(std::cos(elevation) * std::sin(azimuth),
                               std::cos(elevation) * std::cos(azimuth), std::sin(elevation), 1);
     normal += row * row.transpose();
   }
-  const Eigen::Vector4d variance = normal.inverse().diagonal();
-  const auto root = [&](double sum) { return sum > 0 && sum < square(kWorst) ? std::sqrt(sum) : kWorst; };
-  const auto raised = [&](double geometric, double least) {
-    return std::max(geometric, std::ceil(least * 10) / 10);
+  return normal.inverse().diagonal();
+}
+
+// Many readers know no error but a multiple of the dilution, and assume an open sky. So it is that of the
+// satellites' geometry, raised until such a reader's estimate reaches the bounds.
+Dilution dilution(const hal::Fix& fix) {
+  const Eigen::Vector4d variance = geometric_variance(fix);
+  const auto root = [](double sum) { return sum >= 0 ? std::sqrt(sum) : kMostDilution; };
+  const auto raised = [](double geometric, double least) {
+    return std::min(std::max(geometric, std::ceil(least * 10) / 10), kMostDilution);
   };
   const double horizontal = raised(root(variance.head<2>().sum()), fix.bound_h_m / kHorizontalMPerDilution);
   const double vertical = raised(root(variance[2]), fix.bound_v_m / kVerticalMPerDilution);
   const double distance_m = std::hypot(fix.bound_h_m, fix.bound_v_m);
   return {raised(std::hypot(horizontal, vertical), distance_m / kHorizontalMPerDilution), horizontal,
           vertical};
-}
-
-// In whole numbers from 100, which keeps a sentence within its 82 characters.
-std::string dilution_text(double dilution) {
-  return dilution < 100 ? fmt::format("{:.1f}", dilution) : fmt::format("{:.0f}", std::ceil(dilution));
 }
 
 // Speed in knots and course, both empty if no motion was measured.
@@ -103,8 +110,8 @@ class FixWriter {
         angle(fix_.position.lat_deg, 2, 'N', 'S') + "," + angle(fix_.position.lon_deg, 3, 'E', 'W');
     // Without the geoid, the ellipsoid stands in for it: altitude plus separation is still the true height.
     const double geoid_m = std::round(client::geoid_height_m(fix_.position).value_or(0) * 10) / 10;
-    sentence(out_, "{}GGA,{},{},1,{:02},{},{:.2f},M,{:.1f},M,,", talker_, time, place, fix_.satellites.size(),
-             dilution_text(dilution_.horizontal), fix_.position.height_m - geoid_m, geoid_m);
+    sentence(out_, "{}GGA,{},{},1,{:02},{:.1f},{:.2f},M,{:.1f},M,,", talker_, time, place,
+             fix_.satellites.size(), dilution_.horizontal, fix_.position.height_m - geoid_m, geoid_m);
     // After GGA, or gpsd would take its horizontal error from the dilution of the epoch before.
     sentence(out_, "{}RMC,{},A,{},{},{:%d%m%y},,,A", talker_, time, place, motion(fix_.velocity_enu_m_s),
              date);
@@ -129,9 +136,8 @@ class FixWriter {
       for (std::size_t k = first; k < first + kGsaSatellites; ++k) {
         ids += k < satellites.size() ? fmt::format("{:02},", satellites[k].prn) : ",";
       }
-      sentence(out_, "{}GSA,A,3,{}{},{},{}{}", talker_, ids, dilution_text(dilution_.position),
-               dilution_text(dilution_.horizontal), dilution_text(dilution_.vertical),
-               id_field(kIds[gnss::index_of(system)].system));
+      sentence(out_, "{}GSA,A,3,{}{:.1f},{:.1f},{:.1f}{}", talker_, ids, dilution_.position,
+               dilution_.horizontal, dilution_.vertical, id_field(kIds[gnss::index_of(system)].system));
     }
   }
 
@@ -144,8 +150,11 @@ class FixWriter {
       std::string fields;
       const auto rest = std::span(satellites).subspan(page * kGsvSatellites);
       for (const hal::SatelliteReading& s : rest.first(std::min(rest.size(), kGsvSatellites))) {
-        fields += fmt::format(",{:02},{:02},{:03},{:02}", s.prn, whole(s.elevation_deg, 90),
-                              whole(s.azimuth_deg, 360) % 360, whole(s.cn0_dbhz, 99));
+        const std::string direction =
+            s.has_direction()
+                ? fmt::format("{:02},{:03}", whole(s.elevation_deg, 90), whole(s.azimuth_deg, 360) % 360)
+                : ",";
+        fields += fmt::format(",{:02},{},{:02}", s.prn, direction, whole(s.cn0_dbhz, 99));
       }
       sentence(out_, "{}GSV,{},{},{:02}{}{}", ids.talker, count, page + 1, satellites.size(), fields,
                id_field(ids.signal));
@@ -154,7 +163,8 @@ class FixWriter {
 
   void write_errors(const std::string& time) {
     const Vec3& sigma = fix_.sigma_enu_m;
-    sentence(out_, "{}GST,{},,,,,{:.2f},{:.2f},{:.2f}", talker_, time, sigma.y(), sigma.x(), sigma.z());
+    if (!sigma.isZero(0))
+      sentence(out_, "{}GST,{},,,,,{:.2f},{:.2f},{:.2f}", talker_, time, sigma.y(), sigma.x(), sigma.z());
     std::string suspect = ",,,";
     if (!fix_.excluded.empty()) {
       const gnss::SatelliteId first = fix_.excluded.front();
@@ -164,6 +174,9 @@ class FixWriter {
         suspect += fmt::format(",{},{}", ids.system, ids.signal);
     }
     const auto rounded_up = [](double bound_m) { return std::ceil(bound_m * 10 - 1e-6) / 10; };
+    // Without it, gpsd takes its spherical error from the dilution of the epoch before.
+    sentence(out_, "PGRME,{:.1f},M,{:.1f},M,{:.1f},M", rounded_up(fix_.bound_h_m), rounded_up(fix_.bound_v_m),
+             rounded_up(std::hypot(fix_.bound_h_m, fix_.bound_v_m)));
     sentence(out_, "{0}GBS,{1},{2:.1f},{2:.1f},{3:.1f},{4}", talker_, time, rounded_up(fix_.bound_h_m),
              rounded_up(fix_.bound_v_m), suspect);
   }
@@ -180,7 +193,8 @@ class FixWriter {
 void append_nmea(std::string& out, const hal::Output& output) {
   const std::tm utc = client::utc_of_fix(output);
   const std::string time = fmt::format("{:%H%M%S}.00", utc);
-  if (output.status == hal::Status::kFix) return FixWriter(out, output.fix).write(time, utc);
+  if (output.status == hal::Status::kFix && fits_dilutions(output.fix))
+    return FixWriter(out, output.fix).write(time, utc);
   sentence(out, "GPGGA,{},,,,,0,00,,,,,,,", time);
   sentence(out, "GPRMC,{},V,,,,,,,{:%d%m%y},,,N", time, utc);
   sentence(out, "GPGSA,A,1,,,,,,,,,,,,,,,");
@@ -188,5 +202,7 @@ void append_nmea(std::string& out, const hal::Output& output) {
   // each later fix before it had read the bounds.
   sentence(out, "GPGBS,{},,,,,,,", time);
 }
+
+void append_nmea_error(std::string& out, std::string_view text) { sentence(out, "GPTXT,01,01,00,{}", text); }
 
 }  // namespace canopy::formats

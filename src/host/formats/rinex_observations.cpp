@@ -52,8 +52,10 @@ void append_rinex_epoch(std::string& out, const hal::Output& fix) {
   out +=
       fmt::format("> {:%Y %m %d %H %M}{:3}.0000000  0{:3}\n", date, date.tm_sec, fix.fix.satellites.size());
   for (const hal::SatelliteReading& satellite : fix.fix.satellites) {
-    out += fmt::format("{}{:14.3f}  {:14.3f}  {:14.3f}\n", gnss::to_string(satellite.id()),
-                       satellite.pseudorange_m, satellite.doppler_hz, satellite.cn0_dbhz);
+    const std::string range =
+        satellite.pseudorange_m == 0 ? "" : fmt::format("{:.3f}", satellite.pseudorange_m);
+    out += fmt::format("{}{:>14}  {:14.3f}  {:14.3f}\n", gnss::to_string(satellite.id()), range,
+                       satellite.doppler_hz, satellite.cn0_dbhz);
   }
 }
 

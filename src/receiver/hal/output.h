@@ -26,12 +26,13 @@ struct SatelliteReading {
   double code_phase_chips = 0;
   double doppler_hz = 0;
   double cn0_dbhz = 0;
-  double pseudorange_m = 0;  // the code phase with its whole milliseconds
+  double pseudorange_m = 0;  // the code phase with its whole milliseconds. Zero if not stated
   double elevation_deg = 0;
   double azimuth_deg = 0;
   gnss::System system = gnss::System::kGps;
 
   gnss::SatelliteId id() const { return {system, prn}; }
+  bool has_direction() const { return elevation_deg != 0 || azimuth_deg != 0; }
 };
 
 struct Fix {
@@ -42,7 +43,7 @@ struct Fix {
   double bound_h_m = 0;
   double bound_v_m = 0;
   double confidence = 0;
-  Vec3 sigma_enu_m = Vec3::Zero();       // expected error, not a bound
+  Vec3 sigma_enu_m = Vec3::Zero();       // expected error, not a bound. Zero if not stated
   Vec3 velocity_enu_m_s = Vec3::Zero();  // exactly zero if neither sensors nor Doppler show a motion
   int excluded_prn = 0;                  // the first GPS satellite of `excluded`, or 0
   std::vector<SatelliteReading> satellites;
@@ -57,6 +58,7 @@ struct Fix {
   // The bounds that hold if the device's own signal and all of its peers are sound. Zero if not stated.
   double sound_bound_h_m = 0;
   double sound_bound_v_m = 0;
+  bool has_velocity = true;  // or else its zero does not mean that the device stands
 
   void exclude(gnss::SatelliteId satellite) {
     if (excluded_prn == 0 && satellite.system == gnss::System::kGps) excluded_prn = satellite.prn;
@@ -76,6 +78,8 @@ struct Output {
   // The device may not know of a jump of its oscillator after this reading. A host that has a second clock
   // brings the deadline forward by any jump back since then.
   LocalNs time_shown_at = 0;
+  // Added by the host: the fix's instant is the last of those leap seconds, which UTC calls second 60.
+  bool in_unlisted_leap_second = false;
 };
 
 // Outputs without a position, each with its reason's sentence.

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "client/calendar.h"
 #include "client/json.h"
 #include "support/outputs.h"
 #include "support/program.h"
@@ -14,6 +15,7 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using testing::kSomeEpoch;
 using testing::no_fix;
+using ::testing::Not;
 using testing::run_canopy;
 using testing::some_fix;
 
@@ -42,10 +44,61 @@ TEST_F(Export, GeoJsonTrackBreaksAtGapsAndAtTheAntimeridian) {
   EXPECT_THAT(features[0]["geometry"]["coordinates"], ElementsAre(-122.34, 47.6, 20.5));
   EXPECT_EQ(features[0]["properties"]["bound_h_m"], 31.25);
   EXPECT_EQ(features[0]["properties"]["time"], "1980-01-06T00:00:02Z");
-  EXPECT_EQ(features[6]["geometry"]["type"], "MultiLineString");
-  EXPECT_THAT(features[6]["geometry"]["coordinates"],
+  EXPECT_EQ(features[8]["geometry"]["type"], "MultiLineString");
+  EXPECT_THAT(features[8]["geometry"]["coordinates"],
               ElementsAre(::testing::SizeIs(2), ::testing::SizeIs(3)));
-  EXPECT_EQ(features[8]["geometry"]["type"], "Point");
+  EXPECT_EQ(features[7]["geometry"]["type"], "Point");
+}
+
+TEST_F(Export, GeoJsonHasATrackForEachOfTwoInterleavedDevices) {
+  record({some_fix(1, 7), some_fix(1, 8), some_fix(2, 7), some_fix(2, 8), some_fix(3, 8)});
+  const auto features =
+      nlohmann::json::parse(run_canopy({"export", "geojson", run_ / "outputs/7.jsonl"}).out).at("features");
+  ASSERT_EQ(features.size(), 7);
+  EXPECT_THAT(features[5]["geometry"]["coordinates"], ElementsAre(::testing::SizeIs(2)));
+  EXPECT_THAT(features[6]["geometry"]["coordinates"], ElementsAre(::testing::SizeIs(3)));
+  EXPECT_EQ(features[6]["properties"]["device"], "8");
+}
+
+TEST_F(Export, WhatALineLacksIsNotWrittenAsZero) {
+  const auto file = run_.write(
+      "old.jsonl", R"({"device":"1","epoch":5,"status":"fix","peers":0,"lat_deg":1,"lon_deg":2,"height_m":3,)"
+                   R"("bound_h_m":40,"bound_v_m":50,"confidence":0.5,"grids":[],)"
+                   R"("satellites":[{"id":"G02","code_phase_chips":1,"doppler_hz":2,"cn0_dbhz":40}]})");
+  EXPECT_THAT(run_canopy({"export", "geojson", file}).out,
+              AllOf(HasSubstr("bound_h_m"), Not(HasSubstr("velocity"))));
+  EXPECT_THAT(run_canopy({"export", "nmea", file}).out, AllOf(HasSubstr(",02,,,40*"), Not(HasSubstr("GST"))));
+  const testing::Outcome rinex = run_canopy({"export", "rinex", file});
+  EXPECT_EQ(rinex.status, 2);
+  EXPECT_THAT(rinex.err, HasSubstr("no pseudoranges"));
+
+  std::string again;
+  client::append_json(again, client::parse_json(testing::read_text(file)).output);
+  for (const char* name : {"pseudorange", "elevation", "azimuth", "sigma", "velocity"})
+    EXPECT_THAT(again, Not(HasSubstr(name)));
+
+  hal::Output output = some_fix(kSomeEpoch);
+  output.fix.satellites[0].pseudorange_m = 0;
+  record({output});
+  EXPECT_THAT(run_canopy({"export", "rinex", run_.path()}).out,
+              HasSubstr("\nG02                     -1200.250"));
+}
+
+TEST_F(Export, LeapSecondIsSecondSixtyWhetherListedOrAnnounced) {
+  gnss::NavigationData navigation;
+  navigation.next_leap_seconds = 19;
+  navigation.next_leap = gnss::parse_utc("2027-01-01T00:00:00Z") + 1;
+  for (const char* year : {"2016", "2026"}) {
+    const Epoch first = gnss::parse_utc(std::string(year) + "-12-31T23:59:59Z").seconds - 1;
+    std::vector<hal::Output> outputs;
+    for (Epoch epoch = first; epoch < first + 4; ++epoch)
+      client::set_leap_seconds(outputs.emplace_back(some_fix(epoch)), navigation);
+    record(outputs);
+    EXPECT_THAT(run_canopy({"export", "nmea", run_.path()}).out,
+                ::testing::ContainsRegex("RMC,235959.*RMC,235960[^$]*,3112.*RMC,000000.*RMC,000001"))
+        << year;
+    EXPECT_EQ(client::utc_text_of_fix(outputs[1]), std::string(year) + "-12-31T23:59:60Z");
+  }
 }
 
 TEST_F(Export, UtcAllowsForALeapSecondNewerThanTheRelease) {

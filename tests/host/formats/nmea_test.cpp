@@ -22,7 +22,7 @@ std::vector<std::string> sentences(const hal::Output& output) {
   std::vector<std::string> bodies;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
-    EXPECT_THAT(line, ::testing::MatchesRegex("\\$G[PNAB][A-Z0-9,.-]+\\*[0-9A-F]{2}\r"));
+    EXPECT_THAT(line, ::testing::MatchesRegex("\\$(G[PNAB]|PGRME)[A-Z0-9,.-]+\\*[0-9A-F]{2}\r"));
     EXPECT_LE(line.size() + 1, 82);
     int checksum = std::stoi(line.substr(line.size() - 3, 2), nullptr, 16);
     for (const char c : bodies.emplace_back(line.substr(1, line.size() - 5))) checksum ^= c;
@@ -38,16 +38,45 @@ TEST(Nmea, Fix) {
                           "GPGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1",
                           "GPGSV,2,1,05,02,80,010,18,07,30,000,15,13,25,120,19,21,20,240,16",
                           "GPGSV,2,2,05,32,10,000,18", "GPGST,080000.00,,,,,4.00,3.00,6.50",
-                          "GPGBS,080000.00,31.3,31.3,48.0,09,,,"));
+                          "PGRME,31.3,M,48.0,M,57.3,M", "GPGBS,080000.00,31.3,31.3,48.0,09,,,"));
 }
 
 TEST(Nmea, DilutionReachesTheWidestBoundInSentencesOfLegalLength) {
   hal::Output output = testing::fix_of_three_systems(kSomeEpoch);
   for (int prn = 22; prn < 30; ++prn) output.fix.satellites.push_back({prn, 0, 0, 15, 22e6, 40, prn * 12.0});
   output.fix.position = {4.7, 78.8, -210};  // where the geoid is lowest
-  output.fix.bound_h_m = output.fix.bound_v_m = 25'000;
-  EXPECT_THAT(sentences(output)[0], HasSubstr(",1316,-103.00,M,-107.0,M"));
-  EXPECT_THAT(sentences(output)[2], HasSubstr(",1861,1316,1087,"));
+  output.fix.bound_h_m = 1700;
+  output.fix.bound_v_m = 160;
+  EXPECT_THAT(sentences(output)[0], HasSubstr(",89.5,-103.00,M,-107.0,M"));
+  EXPECT_THAT(sentences(output)[2], HasSubstr(",89.9,89.5,7.0,"));
+}
+
+// gpsd 3.26 and later drop a dilution over 89.99, and then report an error of a few metres.
+TEST(Nmea, FixThatNoDilutionCanDescribeIsInvalid) {
+  for (const auto& [horizontal_m, vertical_m] :
+       {std::pair{1710, 10}, {10, 1710}, {1300, 1300}, {25'000, 25'000}}) {
+    hal::Output output = some_fix(kSomeEpoch);
+    output.fix.bound_h_m = horizontal_m;
+    output.fix.bound_v_m = vertical_m;
+    EXPECT_EQ(sentences(output), sentences(testing::no_fix(kSomeEpoch))) << horizontal_m;
+  }
+}
+
+TEST(Nmea, GeometryThatGivesNoPositionHasADilutionThatGpsdTakes) {
+  hal::Output output = some_fix(kSomeEpoch);
+  for (hal::SatelliteReading& satellite : output.fix.satellites) satellite.azimuth_deg = 0;
+  EXPECT_THAT(sentences(output)[2], ::testing::EndsWith(",89.9,89.9,89.9"));
+}
+
+TEST(Nmea, DirectionsAndErrorsThatAreNotStatedAreLeftOut) {
+  hal::Output output = some_fix(kSomeEpoch);
+  output.fix.sigma_enu_m.setZero();
+  for (hal::SatelliteReading& satellite : output.fix.satellites)
+    satellite.elevation_deg = satellite.azimuth_deg = 0;
+  EXPECT_THAT(sentences(output),
+              ElementsAre(HasSubstr(",05,1.7,"), StartsWith("GPRMC"), HasSubstr(",3.1,1.7,2.1"),
+                          "GPGSV,2,1,05,02,,,18,07,,,15,13,,,19,21,,,16", "GPGSV,2,2,05,32,,,18",
+                          StartsWith("PGRME"), StartsWith("GPGBS")));
 }
 
 TEST(Nmea, MissedEpochIsInvalidAndHasNoPosition) {
@@ -65,7 +94,7 @@ TEST(Nmea, EachSystemHasItsOwnSatelliteSentences) {
                   "GNGSA,A,3,02,07,13,21,32,,,,,,,,3.1,1.7,2.1,1", "GNGSA,A,3,11,,,,,,,,,,,,3.1,1.7,2.1,3",
                   "GNGSA,A,3,45,,,,,,,,,,,,3.1,1.7,2.1,4", StartsWith("GPGSV,2,1,05,"),
                   "GPGSV,2,2,05,32,10,000,18,1", "GAGSV,1,1,01,11,45,090,16,7", "GBGSV,1,1,01,45,55,200,14,3",
-                  StartsWith("GNGST,"), "GNGBS,080000.00,31.3,31.3,48.0,20,,,,4,3"));
+                  StartsWith("GNGST,"), StartsWith("PGRME,"), "GNGBS,080000.00,31.3,31.3,48.0,20,,,,4,3"));
 }
 
 TEST(Nmea, ThirteenthSatelliteOfASystemIsListedAsUsed) {
