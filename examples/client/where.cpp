@@ -1,6 +1,7 @@
 // Prints where a running device is, once a second: `where [ENDPOINT]`.
 #include <client/client.h>
 
+#include <cmath>
 #include <cstdio>
 
 namespace {
@@ -8,7 +9,8 @@ namespace {
 void print(const canopy::hal::Output& output) {
   const canopy::hal::Fix& fix = output.fix;
   if (output.status == canopy::hal::Status::kFix) {
-    std::printf("%.6f %.6f, within %.0f m\n", fix.position.lat_deg, fix.position.lon_deg, fix.bound_h_m);
+    std::printf("%.6f %.6f, within %.0f m\n", fix.position.lat_deg, fix.position.lon_deg,
+                std::ceil(fix.bound_h_m));
   } else {
     std::printf("no position: %s\n", output.reason.c_str());
   }

@@ -17,7 +17,8 @@ MOST_BACKLOG = 2  # epochs
 
 
 def without_times(line: Json) -> Json:
-    return {name: value for name, value in line.items() if name not in ("latency_ms", "due_monotonic_ns")}
+    times = "latency_ms", "due_monotonic_ns", "due_boottime_ns"
+    return {name: value for name, value in line.items() if name not in times}
 
 
 def check_sockets(run: Run, seen: Json, logged: dict[str, Json], verdict: Verdict) -> None:

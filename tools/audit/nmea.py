@@ -12,6 +12,8 @@ DAY_S = 86400
 SAME_PLACE_M = 0.25  # NMEA has fewer digits than JSON
 # The port tests the deadline before it writes, and may lose the CPU in between.
 WRITE_ALLOWANCE_S = 0.05
+# Until the device names an epoch, the port sends invalid sentences that count from the start of GPS time.
+UNDATED_RMC = ",V,,,,,,,060180,"
 
 
 @dataclass
@@ -34,9 +36,9 @@ def degrees(text: str, hemisphere: str) -> float:
 
 def reports_of(run: Run, client: Json) -> list[Report]:
     reports = []
-    for read_s, sentence in client["lines"]:
+    for (read_s, sentence), (_, following) in pairwise([*client["lines"], (0, "")]):
         fields = sentence.split(",")
-        if not fields[0].endswith("GGA"):
+        if not fields[0].endswith("GGA") or (fields[6] == "0" and UNDATED_RMC in following):
             continue
         utc_s = int(fields[1][:2]) * 3600 + int(fields[1][2:4]) * 60 + round(float(fields[1][4:]))
         # The sentence has no date, so take the day that puts it nearest to the run.

@@ -5,6 +5,8 @@
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -31,9 +33,18 @@ void copy_end(const sockaddr_storage& end, __be16& port, void* address) {
   }
 }
 
-// Asks the kernel for the socket at the connection's other end, as `ss` does.
-std::optional<std::size_t> receive_queue_of_peer(const Descriptor& socket, const sockaddr_storage& own) {
-  constexpr unsigned kEstablished = 1;
+sockaddr_storage own_end(const Descriptor& socket) {
+  sockaddr_storage own{};
+  socklen_t size = sizeof own;
+  ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size);
+  return own;
+}
+
+// Asks the kernel for the TCP socket at the connection's other end, as `ss` does. If there is none, the
+// kernel may answer with a listener on that port.
+std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
+  const sockaddr_storage own = own_end(socket);
+  if (own.ss_family != AF_INET && own.ss_family != AF_INET6) return {};
   sockaddr_storage peer{};
   socklen_t size = sizeof peer;
   if (::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) return {};
@@ -55,20 +66,46 @@ std::optional<std::size_t> receive_queue_of_peer(const Descriptor& socket, const
   } reply{};
   if (!kernel || ::send(kernel.get(), &request, sizeof request, 0) < 0 ||
       ::recv(kernel.get(), &reply, sizeof reply, 0) != sizeof reply ||
-      reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.idiag_state != kEstablished) {
+      reply.header.nlmsg_type != SOCK_DIAG_BY_FAMILY || reply.body.idiag_state == TCP_LISTEN) {
     return {};
   }
-  return reply.body.idiag_rqueue;
+  return reply.body;
+}
+
+// A socket that no process holds any longer has no inode, and passes for root's.
+bool is_held(const std::optional<inet_diag_msg>& end) { return end && end->idiag_inode != 0; }
+
+std::optional<Reader> unix_reader(const Descriptor& socket) {
+  ucred process{};
+  socklen_t size = sizeof process;
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &process, &size) != 0) return {};
+  size = 0;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERGROUPS, nullptr, &size);
+  std::vector<gid_t> groups(size / sizeof(gid_t));
+  if (::getsockopt(socket.get(), SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0) groups.clear();
+  groups.push_back(process.gid);
+  return Reader{process.uid, std::move(groups)};
 }
 
 }  // namespace
 
 bool has_unread_bytes(const Descriptor& socket) {
-  sockaddr_storage own{};
-  socklen_t size = sizeof own;
-  if (::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size) != 0) return false;
-  const auto in_peer = own.ss_family == AF_UNIX ? std::nullopt : receive_queue_of_peer(socket, own);
-  return (in_peer ? *in_peer + queued_bytes(socket, SIOCOUTQNSD) : queued_bytes(socket, SIOCOUTQ)) > 0;
+  const std::optional<inet_diag_msg> end = far_end(socket);
+  return (end ? end->idiag_rqueue + queued_bytes(socket, SIOCOUTQNSD) : queued_bytes(socket, SIOCOUTQ)) > 0;
+}
+
+bool has_reader_gone(const Descriptor& socket) {
+  pollfd state{socket.get(), POLLRDHUP, 0};
+  if (::poll(&state, 1, 0) <= 0) return false;
+  if ((state.revents & (POLLHUP | POLLERR)) != 0) return true;
+  return own_end(socket).ss_family != AF_UNIX && !is_held(far_end(socket));
+}
+
+std::optional<Reader> reader_of(const Descriptor& socket) {
+  if (own_end(socket).ss_family == AF_UNIX) return unix_reader(socket);
+  const std::optional<inet_diag_msg> end = far_end(socket);
+  if (!end || !is_held(end)) return {};
+  return Reader{end->idiag_uid};
 }
 
 void discard_unsent_on_close(const Descriptor& socket) {

@@ -1,5 +1,10 @@
-// Whether the reader of a stream socket keeps up.
+// Who reads a stream socket, and whether it keeps up.
 #pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
 
 #include "os/descriptor.h"
 
@@ -8,6 +13,17 @@ namespace canopy::os {
 // Whether anything written to `socket` has yet to be taken by its reader. Of a TCP reader on another machine,
 // or in another network namespace, only what its kernel has not acknowledged can be seen.
 bool has_unread_bytes(const Descriptor& socket);
+
+// Whether the reader has closed its socket. One that has only shut down its sending side is still there,
+// though of a TCP reader that cannot be seen the two look alike.
+bool has_reader_gone(const Descriptor& socket);
+
+struct Reader {
+  uid_t user = 0;
+  std::vector<gid_t> groups{};  // only a Unix socket shows them
+};
+// Nothing for a TCP reader that cannot be seen, or has gone.
+std::optional<Reader> reader_of(const Descriptor& socket);
 
 // Otherwise the kernel goes on delivering old text after the socket is closed.
 void discard_unsent_on_close(const Descriptor& socket);

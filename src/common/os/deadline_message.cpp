@@ -29,13 +29,13 @@ DeadlineMessage::DeadlineMessage(std::string_view text, std::int64_t deadline_ns
   event.sigev_notify = SIGEV_THREAD_ID;
   event.sigev_signo = SIGRTMIN;
   event._sigev_un._tid = ::gettid();
-  if (::sigaction(SIGRTMIN, &action, nullptr) != 0 || ::timer_create(CLOCK_MONOTONIC, &event, &timer_) != 0) {
+  if (::sigaction(SIGRTMIN, &action, nullptr) != 0 || ::timer_create(CLOCK_BOOTTIME, &event, &timer_) != 0) {
     fail("cannot create a timer");
   }
   guarded = &text_;
   const std::int64_t at_ns = std::max<std::int64_t>(deadline_ns, 1);
   const itimerspec once{{}, {at_ns / kNsPerSecond, at_ns % kNsPerSecond}};
-  if (::timer_settime(timer_, TIMER_ABSTIME, &once, nullptr) != 0 || monotonic_ns() > deadline_ns)
+  if (::timer_settime(timer_, TIMER_ABSTIME, &once, nullptr) != 0 || boottime_ns() > deadline_ns)
     text_.iov_len = 0;
 }
 
@@ -45,6 +45,7 @@ DeadlineMessage::~DeadlineMessage() {
 }
 
 ssize_t DeadlineMessage::send(const Descriptor& socket) {
+  if (text_.iov_len == 0) return 0;  // spares a datagram's reader an empty one
   msghdr header{};
   header.msg_iov = &text_;
   header.msg_iovlen = 1;

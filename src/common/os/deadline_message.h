@@ -1,5 +1,5 @@
-// Text that cannot be sent after its deadline, even by a process that is paused between reading the clock and
-// sending.
+// Text that cannot be sent after its deadline, even by a process that is paused, or a machine that is
+// suspended, between reading the clock and sending.
 #pragma once
 
 #include <sys/uio.h>
@@ -17,7 +17,7 @@ namespace canopy::os {
 // thread that made it. It takes over the signal SIGRTMIN.
 class DeadlineMessage {
  public:
-  // `text` outlives the message. The deadline is on os::monotonic_ns.
+  // `text` outlives the message. The deadline is on os::boottime_ns.
   DeadlineMessage(std::string_view text, std::int64_t deadline_ns);
   DeadlineMessage(const DeadlineMessage&) = delete;
   DeadlineMessage& operator=(const DeadlineMessage&) = delete;

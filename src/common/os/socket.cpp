@@ -17,7 +17,7 @@
 namespace canopy::os {
 namespace {
 
-constexpr int kBacklog = 16;
+constexpr int kBacklog = 128;
 
 Descriptor stream_socket(const Endpoint& endpoint) {
   return Descriptor(::socket(endpoint.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -28,6 +28,13 @@ bool is_abandoned_path(const Endpoint& endpoint) {
   if (endpoint.family() != AF_UNIX || !std::filesystem::is_socket(endpoint.text(), ignored)) return false;
   const Descriptor probe = stream_socket(endpoint);
   return ::connect(probe.get(), endpoint.address(), endpoint.size()) != 0 && errno == ECONNREFUSED;
+}
+
+bool is_bound_to(const Descriptor& socket, const Endpoint& endpoint) {
+  sockaddr_storage own{};
+  socklen_t size = sizeof own;
+  return ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&own), &size) == 0 &&
+         size == endpoint.size() && std::memcmp(&own, endpoint.address(), size) == 0;
 }
 
 using Ipv6Bytes = std::array<std::uint8_t, 16>;
@@ -135,7 +142,7 @@ UdpAddress bound_address(const Descriptor& socket) {
 
 Endpoint::Endpoint(const std::string& text) : text_(text) {
   const bool abstract = text.starts_with('@');
-  if (!abstract && text.find('/') == std::string::npos) {
+  if (!abstract && !is_path(text)) {
     const SocketAddress address(parse_udp_address(text));
     size_ = address.size();
     std::memcpy(&storage_, address.get(), size_);
@@ -177,7 +184,15 @@ Descriptor accept_stream(const Descriptor& listener) {
 Descriptor connect_stream(const Endpoint& endpoint) {
   Descriptor socket = stream_socket(endpoint);
   if (!socket) fail("cannot open a socket");
+  // The kernel may pick as this socket's own port one on which a daemon is yet to listen. It still can.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (::connect(socket.get(), endpoint.address(), endpoint.size()) != 0 && errno != EINPROGRESS) return {};
+  if (is_bound_to(socket, endpoint)) {
+    // It picked the very port, and TCP has joined the socket to itself. A reset leaves nothing on the port.
+    const linger at_once{1, 0};
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+    return {};
+  }
   return socket;
 }
 

@@ -58,6 +58,11 @@ class Endpoint {
   // Throws InputError.
   explicit Endpoint(const std::string& text);
 
+  // Whether `text` would be taken for a Unix socket's path.
+  static bool is_path(const std::string& text) {
+    return !text.starts_with('@') && text.find('/') != std::string::npos;
+  }
+
   const sockaddr* address() const { return reinterpret_cast<const sockaddr*>(&storage_); }
   socklen_t size() const { return size_; }
   int family() const { return storage_.ss_family; }

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
+#include <limits>
 #include <set>
 #include <unordered_map>
 
@@ -15,6 +17,7 @@ namespace {
 constexpr std::int64_t kRetryNs = 200 * kNsPerMs;
 constexpr int kMaxReadsInATurn = 16;
 
+// Its times are on os::boottime_ns, so that they count a suspend.
 struct Connection {
   os::Endpoint endpoint;
   Sequencer sequencer;
@@ -22,6 +25,7 @@ struct Connection {
   std::string unread{};
   std::int64_t retry_at_ns = 0;
   std::int64_t wake_at_ns = 0;
+  bool refused = false;  // the daemon's latest line was a refusal
 };
 
 }  // namespace
@@ -46,7 +50,7 @@ class Client::State {
 
   void expect(DeviceId device, Epoch epoch, std::int64_t due_ns) {
     Connection& connection = connections_.at(device);
-    connection.sequencer.expect(epoch, due_ns);
+    connection.sequencer.expect(epoch, due_ns + os::suspended_ns());
     schedule(device, connection);
   }
 
@@ -61,41 +65,47 @@ class Client::State {
   void poll(int timeout_ms) {
     std::int64_t wait_ms = timeout_ms;
     if (!wakes_.empty()) {
-      const std::int64_t left_ns = wakes_.begin()->first - os::monotonic_ns();
-      wait_ms = std::min(wait_ms, std::max<std::int64_t>(left_ns + kNsPerMs - 1, 0) / kNsPerMs);
+      const std::int64_t left_ns = wakes_.begin()->first - os::boottime_ns();
+      const std::int64_t most_ms = timeout_ms < 0 ? std::numeric_limits<int>::max() : timeout_ms;
+      wait_ms = std::clamp<std::int64_t>((left_ns + kNsPerMs - 1) / kNsPerMs, 0, most_ms);
     }
     std::array<epoll_event, 256> events;
     const int count = ::epoll_wait(epoll_.get(), events.data(), events.size(), static_cast<int>(wait_ms));
     for (int i = 0; i < count; ++i) serve(events[i].data.u32);
 
-    const std::int64_t now_ns = os::monotonic_ns();
+    const std::int64_t now_ns = os::boottime_ns();
     for (std::size_t left = wakes_.size(); left > 0 && !wakes_.empty() && wakes_.begin()->first <= now_ns;
          --left) {
       serve(wakes_.begin()->second);
     }
+    if (!refusals_.empty()) throw InputError(std::exchange(refusals_, {}));
   }
 
   std::int64_t arrival_ns() const { return arrival_ns_; }
 
  private:
+  std::int64_t arrive() {
+    arrival_ns_ = os::monotonic_ns();
+    return os::boottime_ns();
+  }
+
   void serve(DeviceId device) {
     Connection& connection = connections_.at(device);
-    if (!connection.socket && os::monotonic_ns() >= connection.retry_at_ns) connect(device, connection);
+    if (!connection.socket && os::boottime_ns() >= connection.retry_at_ns) connect(device, connection);
     if (connection.socket && !read(connection)) disconnect(connection);
-    arrival_ns_ = os::monotonic_ns();
-    connection.sequencer.advance(arrival_ns_);
+    connection.sequencer.advance(arrive());
     schedule(device, connection);
   }
 
   void connect(DeviceId device, Connection& connection) {
-    connection.retry_at_ns = os::monotonic_ns() + kRetryNs;
+    connection.retry_at_ns = os::boottime_ns() + kRetryNs;
     connection.socket = os::connect_stream(connection.endpoint);
     if (!connection.socket) return;
     epoll_event event{};
     event.events = EPOLLIN;
     event.data.u32 = device;
     if (::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, connection.socket.get(), &event) != 0) os::fail("epoll_ctl");
-    connection.sequencer.set_connected(true);
+    connection.sequencer.set_connected(!connection.refused);
   }
 
   void disconnect(Connection& connection) {
@@ -122,14 +132,26 @@ class Client::State {
   void hand_on_lines(Connection& connection) {
     std::string_view rest = connection.unread;
     for (std::size_t end = rest.find('\n'); end != std::string_view::npos; end = rest.find('\n')) {
-      const std::optional<Line> line = parse_or_nothing(rest.substr(0, end));
-      if (line && line->due_monotonic_ns) {
-        arrival_ns_ = os::monotonic_ns();
-        connection.sequencer.receive(line->output, *line->due_monotonic_ns, arrival_ns_);
-      }
+      hand_on(connection, rest.substr(0, end));
       rest.remove_prefix(end + 1);
     }
     connection.unread.erase(0, connection.unread.size() - rest.size());
+  }
+
+  void hand_on(Connection& connection, std::string_view text) {
+    const std::optional<Line> line = parse_or_nothing(text);
+    if (line && line->due_monotonic_ns) {
+      connection.refused = false;
+      connection.sequencer.set_connected(true);
+      const std::int64_t due_ns =
+          line->due_boottime_ns.value_or(*line->due_monotonic_ns + os::suspended_ns());
+      arrive();
+      connection.sequencer.receive(line->output, due_ns, [this] { return arrive(); });
+    } else if (const std::optional<std::string> why = parse_refusal(text)) {
+      if (std::exchange(connection.refused, true)) return;
+      refusals_ += fmt::format("{}the canopyd at {} refuses this reader: {}", refusals_.empty() ? "" : "; ",
+                               connection.endpoint.text(), *why);
+    }
   }
 
   // The epoch of a line that cannot be read is `missed`, like any other with no output.
@@ -156,6 +178,7 @@ class Client::State {
   std::set<std::pair<std::int64_t, DeviceId>> wakes_;
   std::array<char, 16384> chunk_{};
   std::int64_t arrival_ns_ = 0;
+  std::string refusals_;  // yet to be thrown
 };
 
 Client::Client() : state_(std::make_unique<State>()) {}

@@ -24,7 +24,9 @@ class Client {
   void expect(DeviceId device, Epoch epoch, std::int64_t due_monotonic_ns);
   void remove(DeviceId device);
 
-  // Waits at most `timeout_ms` for something to do, and does it. Handlers run inside this call.
+  // Waits at most `timeout_ms`, or without limit if that is negative, for something to do, and does it.
+  // Handlers run inside this call. Throws InputError, once, if a daemon does not admit this user. The
+  // client can go on after that, and keeps trying.
   void poll(int timeout_ms);
   // Inside a handler: the instant that was held against the deadline (CLOCK_MONOTONIC).
   std::int64_t arrival_ns() const;

@@ -22,10 +22,12 @@ void Sequencer::expect(Epoch epoch, std::int64_t due_ns) {
   guessing_ = true;
 }
 
-void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int64_t now_ns) {
+void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, const Clock& now_ns) {
   if (device_ == kAnyDevice) device_ = output.device;
   if (output.device != device_) return;
   unlisted_leap_seconds_ = output.unlisted_leap_seconds;
+  samples_late_at_ns_ =
+      output.reason_code == hal::Reason::kSamplesLate ? std::optional(now_ns()) : std::nullopt;
   // Even an output that comes too late to be used says when the next is due.
   anchor_epoch_ = output.epoch;
   anchor_due_ns_ = due_ns;
@@ -34,7 +36,7 @@ void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int
 
   next_ = std::max(*next_, output.epoch - kMaxGapEpochs);
   while (*next_ < output.epoch) miss(hal::Reason::kSkipped);
-  if (output.status != hal::Status::kMissed && now_ns > due_ns) {
+  if (output.status != hal::Status::kMissed && now_ns() > due_ns) {
     miss(hal::Reason::kLate);
   } else {
     ++*next_;
@@ -44,7 +46,7 @@ void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, std::int
 
 void Sequencer::advance(std::int64_t now_ns) {
   for (Epoch count = 0; count < kMaxGapEpochs && next_ && now_ns > due_ns(*next_); ++count) {
-    miss(connected_ ? hal::Reason::kSilent : hal::Reason::kDown);
+    miss(why_silent(now_ns));
   }
 }
 
@@ -58,6 +60,13 @@ void Sequencer::miss(hal::Reason reason) {
   hal::Output output = hal::missed(device_, (*next_)++, reason);
   output.unlisted_leap_seconds = unlisted_leap_seconds_;
   handler_(output);
+}
+
+// Behind late samples every line comes after its own deadline, so its reason stands for the next epochs.
+hal::Reason Sequencer::why_silent(std::int64_t now_ns) const {
+  if (!connected_) return hal::Reason::kDown;
+  const bool lately = samples_late_at_ns_ && now_ns - *samples_late_at_ns_ < 2 * kNsPerSecond;
+  return lately ? hal::Reason::kSamplesLate : hal::Reason::kSilent;
 }
 
 std::int64_t Sequencer::due_ns(Epoch epoch) const {

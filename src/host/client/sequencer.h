@@ -10,6 +10,7 @@
 namespace canopy::client {
 
 using Handler = std::function<void(const hal::Output&)>;
+using Clock = std::function<std::int64_t()>;
 
 // Stands for whichever device is heard first.
 inline constexpr DeviceId kAnyDevice = 0;
@@ -22,8 +23,9 @@ class Sequencer {
   // it, lines start with the device's first output. The device's own deadlines replace this one.
   void expect(Epoch epoch, std::int64_t due_ns);
 
-  // An output has arrived, with the deadline that the device gave it.
-  void receive(const hal::Output& output, std::int64_t due_ns, std::int64_t now_ns);
+  // An output has arrived, with the deadline that the device gave it. The clock is read after the handler
+  // has had any skipped epochs, which takes time.
+  void receive(const hal::Output& output, std::int64_t due_ns, const Clock& now_ns);
   // Writes `missed` for each epoch whose deadline has passed.
   void advance(std::int64_t now_ns);
   // The first instant at which advance() has something to do.
@@ -34,12 +36,14 @@ class Sequencer {
 
  private:
   void miss(hal::Reason reason);
+  hal::Reason why_silent(std::int64_t now_ns) const;
   std::int64_t due_ns(Epoch epoch) const;
 
   DeviceId device_;
   Handler handler_;
   bool connected_ = true;
-  int unlisted_leap_seconds_ = 0;  // of the latest output, for the lines that are made here
+  int unlisted_leap_seconds_ = 0;                   // of the latest output, for the lines that are made here
+  std::optional<std::int64_t> samples_late_at_ns_;  // when the latest output came, if that was its reason
   std::optional<Epoch> next_;
   bool guessing_ = false;  // next_ is from expect(), and no line has been written
   Epoch anchor_epoch_ = 0;

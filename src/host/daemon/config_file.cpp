@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 
 #include "os/file.h"
+#include "os/socket.h"
 
 namespace canopy::daemon {
 namespace {
@@ -19,6 +20,12 @@ std::string text_of(const toml::node& value) {
   std::ostringstream text;
   value.visit([&](const auto& other) { text << other; });
   return text.str();
+}
+
+bool is_path(const CLI::Option& option, const std::string& text) {
+  if (option.get_type_name() == kEndpointType)
+    return os::Endpoint::is_path(text) && !text.starts_with("udp://");
+  return option.get_type_name() == kPathType && text != "-";
 }
 
 class TomlConfig final : public CLI::ConfigBase {
@@ -49,7 +56,7 @@ class TomlConfig final : public CLI::ConfigBase {
     }
     if (const toml::array* list = value.as_array()) {
       for (const toml::node& element : *list) item.inputs.push_back(text_of(element));
-    } else if (option->get_type_name() == kPathType && text_of(value) != "-") {
+    } else if (is_path(*option, text_of(value))) {
       item.inputs.push_back(file.parent_path() / text_of(value));
     } else {
       item.inputs.push_back(text_of(value));

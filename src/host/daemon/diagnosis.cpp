@@ -8,6 +8,7 @@ namespace {
 using enum Problem;
 
 constexpr auto kTexts = std::to_array<ProblemText>({
+    {kNoSamples, "no_samples", "the radio delivers nothing: look at it, its antenna and its pipe"},
     {kLogFailing, "log_failing", "the log cannot be written, so no grid is published"},
     {kSamplesLost, "samples_lost", "samples are being lost: the radio or its pipe overflows"},
     {kMembersOld, "members_old",
@@ -63,6 +64,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const auto add_if = [&](bool present, Problem problem) {
     if (present) found.push_back(problem);
   };
+  add_if(is_front_end_silent(now), kNoSamples);
   add_if(now.log_failing, kLogFailing);
   add_if(now.inputs.lost_sample_ms > before.inputs.lost_sample_ms, kSamplesLost);
   add_if(now.members_old, kMembersOld);

@@ -78,6 +78,7 @@ class Host {
   Bell log_settled_;
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
   std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
+  NoteWriter notes_;
   KeyWatcher keys_;
   store::ThreadedLog log_;
   std::unique_ptr<standalone::FrontEnd> standalone_;
@@ -102,7 +103,7 @@ class Host {
 Host::Host(const Options& options)
     : options_(options),
       disk_(options.data, store::FolderDisk::Access::kWrite),
-      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea)),
+      nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea, options.readers)),
       keys_(options.id, options.key, options.members, options.data, note, options.key_record),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
       standalone_(open_standalone(options, log_)),
@@ -135,7 +136,7 @@ void Host::run() {
     const LocalNs next = device_.step();
     network_.flush();
     publisher_.flush();
-    publisher_.set_unlisted_leap_seconds(inputs_.unlisted_leap_seconds());
+    publisher_.set_navigation(inputs_.navigation());
     if (keys_.poll(os::monotonic_ns())) device_.set_keyring(keys_.keyring());
     inputs_.count_frames();
     review();

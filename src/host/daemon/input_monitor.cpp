@@ -1,6 +1,7 @@
 #include "daemon/input_monitor.h"
 
 #include <algorithm>
+#include <bitset>
 
 namespace canopy::daemon {
 namespace {
@@ -36,10 +37,6 @@ void InputMonitor::check_time() {
   if (assistance_ && all_systems_) time_check_.poll(front_end_, *assistance_, all_systems_);
 }
 
-int InputMonitor::unlisted_leap_seconds() const {
-  return navigation_ && assistance_ ? gnss::unlisted_leap_seconds(*navigation_, assistance_->time) : 0;
-}
-
 Inputs InputMonitor::inputs() const {
   Inputs inputs;
   inputs.sample_age_s = static_cast<double>(os::monotonic_ns() - frame_seen_ns_) / kNsPerSecond;
@@ -54,14 +51,15 @@ Inputs InputMonitor::inputs() const {
 
 double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time) {
   std::array<double, gnss::kSatelliteIndices> left_s{};
+  std::bitset<gnss::kSatelliteIndices> listed;
   for (const gnss::Ephemeris& record : navigation.ephemerides) {
     if (record.prn < 1 || record.prn > gnss::kPrnsPerSystem) continue;
+    listed.set(record.id().index());
     double& most_s = left_s[record.id().index()];
     most_s = std::max(most_s, record.toe - time + gnss::kEphemerisValidS);
   }
   std::ranges::sort(left_s, std::greater{});
-  const auto valid = std::ranges::count_if(left_s, [](double seconds) { return seconds > 0; });
-  return left_s[valid / 2];
+  return left_s[listed.count() / 2];
 }
 
 }  // namespace canopy::daemon

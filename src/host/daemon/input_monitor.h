@@ -23,7 +23,8 @@ class InputMonitor final : public hal::Hardware {
   void count_frames();
   // Call every second or two while the device has yet to find a signal.
   void check_time();
-  int unlisted_leap_seconds() const;
+  // Null until it has come.
+  std::shared_ptr<const gnss::NavigationData> navigation() const { return navigation_; }
   Inputs inputs() const;
 
  private:
@@ -40,7 +41,7 @@ class InputMonitor final : public hal::Hardware {
   TimeCheck time_check_;
 };
 
-// Seconds from `time` until half of the satellites that have a valid record then have none.
+// Seconds from `time` until half of the satellites that have any record have no valid one.
 double ephemeris_left_s(const gnss::NavigationData& navigation, gnss::GpsTime time);
 
 }  // namespace canopy::daemon

@@ -56,10 +56,16 @@ void add_device_options(CLI::App& app, Options& o) {
 
   app.option_defaults()->group("Ports (a port on loopback, ADDRESS:PORT, a socket's path, or @name)");
   app.add_option("--udp", o.udp, "Where peers' datagrams arrive")->capture_default_str();
-  app.add_option("--listen", o.listen, "Outputs as JSON Lines")->capture_default_str();
-  app.add_option("--nmea", o.nmea,
-                 "Outputs as NMEA 0183. udp://ADDRESS:PORT sends them there, as gpsd needs");
-  app.add_option("--metrics", o.metrics, "Prometheus metrics over HTTP");
+  app.add_option("--listen", o.listen, "Outputs as JSON Lines")
+      ->type_name(kEndpointType)
+      ->capture_default_str();
+  app.add_option("--nmea", o.nmea, "Outputs as NMEA 0183. udp://ADDRESS:PORT sends them there, as gpsd needs")
+      ->type_name(kEndpointType);
+  app.add_option_function<std::string>(
+         "--readers", [&o](const std::string& group) { o.readers = Admission(group); },
+         "Who may read those two, besides root and the daemon's user")
+      ->type_name("GROUP");
+  app.add_option("--metrics", o.metrics, "Prometheus metrics over HTTP")->type_name(kEndpointType);
 
   app.option_defaults()->group("The link");
   app.add_option("--multicast", o.multicast.interface, "Find peers and multicast to them on this interface");
@@ -71,7 +77,8 @@ void add_device_options(CLI::App& app, Options& o) {
 
   app.option_defaults()->group("A front end in another process");
   add_path(app, "--frontend", o.frontend, "Its shared memory");
-  app.add_option("--correlator", o.correlator, "Its correlator, in place of samples");
+  app.add_option("--correlator", o.correlator, "Its correlator, in place of samples")
+      ->type_name(kEndpointType);
 }
 
 void add_signal_options(CLI::App& app, Typed& typed) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "daemon/ports/admission.h"
 #include "daemon/ports/multicast_socket.h"
 #include "standalone/settings.h"
 #include "standalone/systems.h"
@@ -23,6 +24,7 @@ struct Options {
   MulticastSettings multicast;
   std::string listen = client::kDefaultEndpoint;
   std::string nmea;
+  Admission readers;  // of `listen` and `nmea`
   std::string metrics;
   bool solo = false;
   bool coherent = true;

@@ -112,9 +112,15 @@ std::optional<double> time_error_s(const Status& status) {
   return status.has_locked ? status.health.assisted_time_error_s : status.inputs.gross_time_error_s;
 }
 
+bool is_front_end_silent(const Status& status) { return status.inputs.sample_age_s > kSilentAfterS; }
+
 hal::Reason why_no_fix(const Status& status) {
-  if (status.inputs.sample_age_s > kSilentAfterS) return hal::Reason::kNoSamples;
-  if (status.last && status.output_age_s < kStaleAfterS) return status.last->reason;
+  const std::optional<hal::Reason> latest =
+      status.last && status.output_age_s < kStaleAfterS ? std::optional(status.last->reason) : std::nullopt;
+  // A device whose own radio is silent can still have a fix from its peers.
+  if (latest == hal::Reason::kNone && !status.next_is_overdue) return hal::Reason::kNone;
+  if (is_front_end_silent(status)) return hal::Reason::kNoSamples;
+  if (latest) return latest == hal::Reason::kNone ? hal::Reason::kSilent : *latest;
   // A device gives no output for an epoch that it cannot name.
   return status.health.reason_code == hal::Reason::kNone ? hal::Reason::kSearching
                                                          : status.health.reason_code;

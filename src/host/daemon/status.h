@@ -33,6 +33,7 @@ struct Inputs {
 
 // What lies behind missing or poor fixes, the most basic first. docs/status.md lists them.
 enum class Problem {
+  kNoSamples,
   kLogFailing,
   kSamplesLost,
   kMembersOld,
@@ -55,7 +56,8 @@ struct Status {
   Inputs inputs;
   std::optional<LastOutput> last;
   double output_age_s = 0;
-  bool has_locked = true;  // since the daemon started
+  bool next_is_overdue = false;  // the deadline of the epoch after `last` has passed
+  bool has_locked = true;        // since the daemon started
   bool log_failing = false;
   std::uint32_t members_revision = 0;
   bool members_old = false;  // the member list in the file is older than one that has been used
@@ -67,7 +69,8 @@ struct Status {
 
 // The assistance's time less the signal's, if that is known.
 std::optional<double> time_error_s(const Status& status);
-// kNone if the device has a fix. A silent front end comes first, since it explains everything else.
+bool is_front_end_silent(const Status& status);
+// kNone if the device has a fix. Otherwise a silent front end comes first, since it explains everything else.
 hal::Reason why_no_fix(const Status& status);
 
 // One line, which stays the same while nothing changes that a person would care about.

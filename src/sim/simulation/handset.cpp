@@ -230,7 +230,7 @@ void Handset::emit(const hal::Output& output, LocalNs due) {
   const std::int64_t deadline_ns = clock_.deadline_ns(output, due);
   if (options_.audit && output.status == hal::Status::kFix)
     keeper_->keep_claims({output.epoch, deadline_ns, output.fix.claims});
-  client_.receive(output, deadline_ns, to_ns(now_s_));
+  client_.receive(output, deadline_ns, [this] { return to_ns(now_s_); });
 }
 
 }  // namespace canopy::simulation

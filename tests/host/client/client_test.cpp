@@ -8,7 +8,9 @@
 #include "client/json.h"
 #include "os/socket.h"
 #include "support/outputs.h"
+#include "support/refusal.h"
 #include "support/scratch.h"
+#include "support/suspend.h"
 
 namespace canopy::client {
 namespace {
@@ -98,6 +100,68 @@ TEST_F(Socket, ReportsADeadDeviceByItselfAndFindsItAgain) {
   await(100);
   for (std::size_t k = 0; k < outputs_.size(); ++k) EXPECT_EQ(outputs_[k].epoch, k + 1);
   EXPECT_EQ(outputs_.back().status, Status::kFix);
+}
+
+TEST_F(Socket, FixThatWaitedInTheSocketOverASuspendIsMissedAndSoAreTheEpochsSleptThrough) {
+  start_device();
+  std::string line;
+  append_json(line, some_fix(1), {}, os::monotonic_ns() + 100 * kNsPerSecond,
+              os::boottime_ns() + 100 * kNsPerSecond);
+  say(line);
+  testing::suspend(600);
+  await(1);
+  EXPECT_EQ(outputs_[0].reason_code, hal::Reason::kLate);
+  EXPECT_GE(outputs_.size(), 500);
+}
+
+TEST_F(Socket, PollWithNoTimeoutConnectsAndKeepsDeadlines) {
+  const os::Descriptor listener = os::listen_stream(os::Endpoint(path_));
+  ::alarm(60);
+  while (!(device_ = os::accept_stream(listener))) client_.poll(-1);
+  say(line_of(1, -900 * kNsPerMs));
+  while (outputs_.size() < 2) client_.poll(-1);
+  ::alarm(0);
+  EXPECT_EQ(outputs_[1].reason_code, hal::Reason::kSilent);
+}
+
+TEST_F(Socket, RefusalIsThrownOnceAndTheClientGoesOn) {
+  start_device();
+  say(refusal_line("not in the \"group\""));
+  device_ = {};
+  EXPECT_THAT(testing::refusal([&] { client_.poll(1000); }),
+              HasSubstr("refuses this reader: not in the \"group\""));
+  start_device();
+  say(refusal_line("again") + line_of(1, kHourNs));
+  await(1);
+  EXPECT_EQ(outputs_[0].status, Status::kFix);
+}
+
+// The kernel takes the port for a connection's own end from a range, and prefers the even ones.
+TEST(Connecting, NeverTakesThePortThatItWaitsFor) {
+  const auto free_port = [] { return os::bound_address(os::listen_stream(os::Endpoint("0"))).port & ~1U; };
+  const auto is_free = [](std::uint32_t port) {
+    try {
+      return static_cast<bool>(os::listen_stream(os::Endpoint(std::to_string(port))));
+    } catch (const InputError&) {
+      return false;
+    }
+  };
+  std::uint32_t port = free_port();
+  while (!is_free(port)) port = free_port();
+  const os::Endpoint endpoint(std::to_string(port));
+  for (int attempt = 0; attempt < 100'000; ++attempt) {
+    const os::Descriptor socket = os::connect_stream(endpoint);
+    ASSERT_TRUE(!socket || os::bound_address(socket).port != port) << attempt;
+  }
+}
+
+TEST(Connecting, LeavesItsOwnPortFreeForADaemon) {
+  const os::Descriptor listener = os::listen_stream(os::Endpoint("0"));
+  const os::Descriptor socket = os::connect_stream(os::Endpoint(os::to_text(os::bound_address(listener))));
+  int reusable = 0;
+  socklen_t size = sizeof reusable;
+  ASSERT_EQ(::getsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reusable, &size), 0);
+  EXPECT_EQ(reusable, 1);
 }
 
 TEST(Endpoint, OnlyLoopbackAndUnixSocketsShareTheClientsClock) {

@@ -21,7 +21,7 @@ constexpr std::int64_t due_ns(Epoch epoch) { return (epoch + 1) * kNsPerSecond +
 class Order : public ::testing::Test {
  protected:
   void arrive(const hal::Output& output, std::int64_t late_ns = -kNsPerMs) {
-    sequencer_.receive(output, due_ns(output.epoch), due_ns(output.epoch) + late_ns);
+    sequencer_.receive(output, due_ns(output.epoch), [&] { return due_ns(output.epoch) + late_ns; });
   }
 
   std::vector<std::string> lines_;
@@ -93,11 +93,33 @@ TEST_F(Order, DeviceThatNeverStartsIsMissedIfExpected) {
   EXPECT_THAT(last_.reason, HasSubstr("down"));
 }
 
+TEST_F(Order, LateSamplesStayTheReasonWhileTheDeviceSaysSo) {
+  arrive(hal::missed(7, 1, hal::Reason::kSamplesLate), 600 * kNsPerMs);
+  sequencer_.advance(due_ns(2) + 1);
+  EXPECT_EQ(last_.epoch, 2);
+  EXPECT_EQ(last_.reason_code, hal::Reason::kSamplesLate);
+  sequencer_.advance(due_ns(4) + 1);
+  EXPECT_EQ(last_.reason_code, hal::Reason::kSilent);
+}
+
+TEST(Sequencer, FixThatGoesStaleWhileAGapIsFilledIsMissed) {
+  std::int64_t now_ns = due_ns(1800) - 68 * kNsPerMs;
+  hal::Output last;
+  Sequencer sequencer(7, [&](const hal::Output& output) {
+    last = output;
+    now_ns += kNsPerMs;
+  });
+  sequencer.expect(1, now_ns + 3 * kNsPerSecond);
+  sequencer.receive(some_fix(1800), due_ns(1800), [&] { return now_ns; });
+  EXPECT_EQ(last.epoch, 1800);
+  EXPECT_EQ(last.reason_code, hal::Reason::kLate);
+}
+
 TEST(Sequencer, AnyDeviceKeepsToTheFirstThatItHears) {
   std::vector<DeviceId> devices;
   Sequencer sequencer(kAnyDevice, [&](const hal::Output& output) { devices.push_back(output.device); });
-  sequencer.receive(some_fix(1, 8), due_ns(1), 0);
-  sequencer.receive(some_fix(2, 9), due_ns(2), 0);
+  sequencer.receive(some_fix(1, 8), due_ns(1), [] { return 0; });
+  sequencer.receive(some_fix(2, 9), due_ns(2), [] { return 0; });
   sequencer.advance(due_ns(2) + 1);
   EXPECT_THAT(devices, ElementsAre(8, 8));
 }
@@ -113,11 +135,11 @@ TEST(Sequencer, GivesOneLineAnEpochAndNoLateFixWhateverArrives) {
     ++fixes;
     ASSERT_LE(now_ns, due_ns(output.epoch));
   });
-  sequencer.receive(some_fix(10), due_ns(10), now_ns);
+  sequencer.receive(some_fix(10), due_ns(10), [&] { return now_ns; });
   for (int turn = 0; turn < 20000; ++turn) {
     now_ns += static_cast<std::int64_t>(random() % kNsPerSecond);
     const Epoch epoch = now_ns / kNsPerSecond - static_cast<Epoch>(random() % 4);
-    if (random() % 3 != 0) sequencer.receive(some_fix(epoch), due_ns(epoch), now_ns);
+    if (random() % 3 != 0) sequencer.receive(some_fix(epoch), due_ns(epoch), [&] { return now_ns; });
     if (random() % 2 == 0) continue;
     sequencer.advance(now_ns);
     ASSERT_GE(due_ns(next), now_ns);

@@ -53,6 +53,23 @@ TEST(Options, ConfigFileAsAnEditorSavedItYieldsToTheCommandLine) {
   EXPECT_EQ(settings.peers[0].id, 4);
 }
 
+TEST(Options, SocketInTheConfigFileIsBesideTheFile) {
+  const testing::Scratch dir;
+  const auto parse_with = [&](const std::string& ports) {
+    return parse(
+        {"--config", dir.write("c.toml", "id = 1\ndata = 'd'\nsolo = true\nfrontend = 'f'\n" + ports)});
+  };
+  const Options paths = parse_with("listen = './l'\nnmea = 'run/n'\nmetrics = '/m'\ncorrelator = './c'");
+  EXPECT_EQ(paths.listen, dir / "./l");
+  EXPECT_EQ(paths.nmea, dir / "run/n");
+  EXPECT_EQ(paths.metrics, "/m");
+  EXPECT_EQ(paths.correlator, dir / "./c");
+  const Options others =
+      parse_with("listen = '@a/b'\nnmea = 'udp://127.0.0.1:10110'\nmetrics = 9471\nreaders = 777");
+  EXPECT_EQ(others.listen + " " + others.nmea + " " + others.metrics, "@a/b udp://127.0.0.1:10110 9471");
+  EXPECT_TRUE(others.readers.admits({54321, {777}}));
+}
+
 TEST(Options, NumbersAreDecimalWhateverTheirLeadingZeros) {
   const auto id_of = [](const char* text) {
     return parse({"--id", text, "--data", "d", "--solo", "--frontend", "f"}).id;

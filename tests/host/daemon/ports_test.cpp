@@ -1,4 +1,6 @@
 // No reader or sender, however it behaves, makes the device's thread wait.
+#include <regex>
+
 #include "client/json.h"
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
@@ -15,13 +17,9 @@ using ::testing::HasSubstr;
 using ::testing::Not;
 using ::testing::StartsWith;
 
-std::string drain(const os::Descriptor& socket) {
-  std::string text;
-  std::array<char, 65536> chunk;
-  for (ssize_t size = 0; (size = ::recv(socket.get(), chunk.data(), chunk.size(), 0)) > 0;) {
-    text.append(chunk.data(), size);
-  }
-  return text;
+// Without what the NMEA port sends until its first line.
+std::string without_undated(const std::string& text) {
+  return std::regex_replace(text, std::regex(R"(\$GPGGA,00(0[0-9])..\.00,,,,,0[^]*?GBS.*\r\n)"), "");
 }
 
 class Ports : public ::testing::Test {
@@ -68,7 +66,7 @@ TEST_F(Ports, ClientsAreLimitedButThoseThatLeftMakeRoom) {
 TEST_F(Ports, ReaderThatStallsIsDroppedWithTwoEpochsAtMost) {
   for (const std::string& name : {endpoint_.text(), own_address(10111)}) {
     std::int64_t now_ns = 0;
-    Broadcaster port(os::Endpoint(name), [&] { return now_ns; });
+    Broadcaster port(os::Endpoint(name), {}, [&] { return now_ns; });
     const os::Descriptor stalled = os::connect_stream(os::Endpoint(name));
     const os::Descriptor polling = os::connect_stream(os::Endpoint(name));
     ASSERT_TRUE(eventually([&] { return port.accept(), port.counts().connected == 2; }));
@@ -83,12 +81,33 @@ TEST_F(Ports, ReaderThatStallsIsDroppedWithTwoEpochsAtMost) {
   }
 }
 
+TEST_F(Ports, ReaderThatHasShutDownItsSendingSideIsTreatedLikeAnyOther) {
+  for (const std::string& name : {endpoint_.text(), own_address(10111)}) {
+    std::int64_t now_ns = 0;
+    Broadcaster port(os::Endpoint(name), {}, [&] { return now_ns; });
+    std::vector<os::Descriptor> readers;
+    while (readers.size() < Broadcaster::kMaxClients) {
+      ::shutdown(readers.emplace_back(os::connect_stream(os::Endpoint(name))).get(), SHUT_WR);
+      ASSERT_TRUE(eventually([&] { return port.accept(), port.counts().connected == readers.size(); }));
+    }
+    const os::Descriptor one_too_many = os::connect_stream(os::Endpoint(name));
+    port.accept();
+    for (const char* epoch : {"1", "2", "3", "4"}) {
+      now_ns += kNsPerSecond;
+      port.send(epoch);
+      ASSERT_TRUE(eventually([&] { return drain(readers[0]) == epoch; })) << name;
+    }
+    EXPECT_EQ(drain(readers[1]), "12") << name;
+    EXPECT_EQ(port.counts().dropped, Broadcaster::kMaxClients - 1) << name;
+  }
+}
+
 TEST_F(Ports, MessageWhoseSenderPausesPastItsDeadlineIsNotSent) {
   const os::Descriptor listener = os::listen_stream(endpoint_);
   const os::Descriptor reader = os::connect_stream(endpoint_);
   const os::Descriptor writer = os::accept_stream(listener);
-  EXPECT_EQ(os::DeadlineMessage("early", os::monotonic_ns() + 100 * kNsPerSecond).send(writer), 5);
-  os::DeadlineMessage message("late", os::monotonic_ns() + 20 * kNsPerMs);
+  EXPECT_EQ(os::DeadlineMessage("early", os::boottime_ns() + 100 * kNsPerSecond).send(writer), 5);
+  os::DeadlineMessage message("late", os::boottime_ns() + 20 * kNsPerMs);
   std::this_thread::sleep_for(std::chrono::milliseconds(100));
   EXPECT_EQ(message.send(writer), 0);
   EXPECT_EQ(drain(reader), "early");
@@ -110,7 +129,7 @@ TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
   const os::Descriptor json = connect();
   const auto next_sentences = [&] {
     std::string text;
-    eventually([&] { return !(text = drain(nmea)).empty(); });
+    eventually([&] { return !(text = without_undated(drain(nmea))).empty(); });
     return text;
   };
 
@@ -123,8 +142,13 @@ TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
   // The first is late by the device's clock. The second passes that test, as if the pause came just after it.
   for (const LocalNs due : {999, 1000}) {
     publisher.emit(testing::some_fix(due), due);
-    publisher.flush();
-    EXPECT_EQ(client::parse_json(drain(json)).output.reason_code, hal::Reason::kLate);
+    std::string lines;
+    const std::string wanted = fmt::format(R"({{"device":"7","epoch":{},)", due);
+    ASSERT_TRUE(eventually([&] {
+      publisher.flush();
+      return (lines += drain(json)).find(wanted) != std::string::npos && lines.ends_with('\n');
+    }));
+    EXPECT_EQ(client::parse_json(lines.substr(lines.find(wanted))).output.reason_code, hal::Reason::kLate);
     if (due == 999) {
       EXPECT_THAT(next_sentences(), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
     }
@@ -154,7 +178,7 @@ TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
   Status status;
   status.last = {5, hal::Reason::kWeakSignal};
   const StatusPort port(endpoint_, poller_, [&] { return status; });
-  std::vector<os::Descriptor> idle(40);
+  std::vector<os::Descriptor> idle(StatusPort::kMaxVisits + 32);
   for (os::Descriptor& visitor : idle) visitor = connect();
   const auto ask = [&](const Words& pieces) {
     const os::Descriptor socket = connect();
@@ -169,6 +193,18 @@ TEST_F(Ports, StatusAnswersPastVisitorsThatSayNothing) {
   EXPECT_THAT(ask({"GET /metrics?x=1 HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 200"));
   EXPECT_THAT(ask({"GET /other HTTP/1.1\r\n\r\n"}), StartsWith("HTTP/1.1 404"));
   EXPECT_EQ(ask({std::string(20'000, 'x'), "\r\n\r\n"}), "");
+}
+
+TEST_F(Ports, ScrapesThatConnectTogetherAreAllAnswered) {
+  const StatusPort port(endpoint_, poller_, [] { return Status{}; });
+  std::vector<os::Descriptor> scrapers(64);
+  for (os::Descriptor& scraper : scrapers) scraper = connect();
+  for (const os::Descriptor& scraper : scrapers) {
+    constexpr std::string_view kRequest = "GET /metrics HTTP/1.1\r\n\r\n";
+    ::send(scraper.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL);
+    serve();
+    EXPECT_THAT(drain(scraper), StartsWith("HTTP/1.1 200"));
+  }
 }
 
 TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {

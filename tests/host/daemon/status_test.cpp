@@ -95,6 +95,18 @@ TEST(Status, CountsEachSystemAndAnOldFixIsNoFix) {
   EXPECT_THAT(status_metrics(status), AllOf(HasSubstr("\ncanopy_has_fix 0\n"), Not(HasSubstr("bound_h"))));
 }
 
+TEST(Status, FixFromPeersStandsBesideASilentRadioUntilTheNextDeadline) {
+  Status status;
+  status.last = last_output(testing::some_fix(5));
+  status.inputs.sample_age_s = 20;
+  EXPECT_EQ(why_no_fix(status), hal::Reason::kNone);
+  EXPECT_THAT(Diagnosis().problems(status), ElementsAre(Problem::kNoSamples));
+  status.next_is_overdue = true;
+  EXPECT_EQ(why_no_fix(status), hal::Reason::kNoSamples);
+  status.inputs.sample_age_s = 0;
+  EXPECT_EQ(why_no_fix(status), hal::Reason::kSilent);
+}
+
 TEST(InputMonitor, CountsTheFramesThatADriverLeftOut) {
   frontend::Feeder feeder(1);
   feeder.set_clock(0, 0);
@@ -123,11 +135,13 @@ TEST(InputMonitor, PassesOnOnlyTheChosenSystems) {
 TEST(InputMonitor, EphemeridesLastUntilHalfOfTheSatellitesHaveNone) {
   const gnss::GpsTime now{1'400'000'000, 0};
   gnss::NavigationData navigation;
-  for (const auto& [prn, toe_s] : {std::pair{1, 7200}, {2, -7000}, {2, -20000}, {3, -7400}, {4, -20000}}) {
+  for (const auto& [prn, toe_s] : {std::pair{1, 7200}, {2, -7000}, {2, -20000}, {3, -6000}, {4, -20000}}) {
     navigation.ephemerides.emplace_back().prn = prn;
     navigation.ephemerides.back().toe = now + toe_s;
   }
   EXPECT_EQ(ephemeris_left_s(navigation, now), gnss::kEphemerisValidS - 7000);
+  // Those that have expired still count, so the figure does not leap up to that of the rest.
+  EXPECT_EQ(ephemeris_left_s(navigation, now + (gnss::kEphemerisValidS - 6500)), 0);
   EXPECT_EQ(ephemeris_left_s(navigation, now + 30'000), 0);
 }
 

@@ -37,6 +37,16 @@ inline std::string own_address(int port) {
       {0x7F400000U | static_cast<std::uint32_t>(::getpid()), static_cast<std::uint32_t>(port)});
 }
 
+// What has come on a socket that does not block.
+inline std::string drain(const os::Descriptor& socket) {
+  std::string text;
+  std::array<char, 65536> chunk;
+  for (ssize_t size = 0; (size = ::recv(socket.get(), chunk.data(), chunk.size(), 0)) > 0;) {
+    text.append(chunk.data(), size);
+  }
+  return text;
+}
+
 class Running {
  public:
   explicit Running(Words words, Words environment = {})

@@ -1,7 +1,9 @@
 #include "daemon/ports/broadcaster.h"
 
 #include <netinet/tcp.h>
-#include <poll.h>
+#include <sys/stat.h>
+
+#include <algorithm>
 
 #include "os/backlog.h"
 #include "os/deadline_message.h"
@@ -9,16 +11,37 @@
 namespace canopy::daemon {
 namespace {
 
-bool has_hung_up(const os::Descriptor& socket) {
-  pollfd state{socket.get(), POLLRDHUP, 0};
-  return ::poll(&state, 1, 0) > 0;
+// An hour of `missed` lines fits.
+constexpr std::size_t kMostUnsentBytes = 2 << 20;
+
+// Sends what the socket takes of `unsent` and then `text`, and leaves the rest in `unsent`.
+bool send_after(const os::Descriptor& socket, std::string& unsent, std::string_view text) {
+  unsent += text;
+  if (unsent.empty()) return true;
+  const ssize_t sent = ::send(socket.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  if (sent < 0 && errno != EAGAIN) return false;
+  unsent.erase(0, std::max<ssize_t>(sent, 0));
+  return unsent.size() <= kMostUnsentBytes;
 }
 
-bool send_whole(const os::Descriptor& socket, std::string_view text) {
-  return ::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL) == std::ssize(text);
+// A datagram that found no reader leaves an error on the socket, which fails the next send alone.
+void send_datagram(const os::Descriptor& socket, std::string_view text) {
+  const auto attempt = [&] { return ::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL) >= 0; };
+  if (!attempt()) attempt();
 }
 
 }  // namespace
+
+Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<std::int64_t()> now_ns)
+    : socket_(os::listen_stream(endpoint)),
+      door_(std::move(door)),
+      is_public_(!endpoint.is_local()),
+      now_ns_(std::move(now_ns)) {
+  // The umask would keep the group out. Who is let in is decided by accept().
+  if (door_.admission.has_group() && os::Endpoint::is_path(endpoint.text()) &&
+      ::chmod(endpoint.text().c_str(), 0666) != 0)
+    os::fail("cannot open " + endpoint.text() + " to its readers");
+}
 
 Broadcaster::Broadcaster(const os::UdpAddress& reader) : listens_(false) {
   const os::SocketAddress address(reader);
@@ -30,39 +53,61 @@ Broadcaster::Broadcaster(const os::UdpAddress& reader) : listens_(false) {
 void Broadcaster::accept() {
   os::Descriptor socket = os::accept_stream(socket_);
   if (!socket) return;
+  if (!admits(socket)) {
+    ::send(socket.get(), door_.refusal.data(), door_.refusal.size(), MSG_NOSIGNAL);
+    return;
+  }
   if (clients_.size() == kMaxClients)
-    std::erase_if(clients_, [](const Client& c) { return has_hung_up(c.socket); });
+    std::erase_if(clients_, [](const Client& c) { return os::has_reader_gone(c.socket); });
   if (clients_.size() == kMaxClients) return;
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   clients_.push_back({std::move(socket)});
 }
 
+// A reader on another machine has no user here. It can connect only to an address that the operator chose for
+// it.
+bool Broadcaster::admits(const os::Descriptor& socket) const {
+  const std::optional<os::Reader> reader = os::reader_of(socket);
+  return reader ? door_.admission.admits(*reader) : is_public_;
+}
+
 void Broadcaster::send(std::string_view text) {
-  serve([&](const os::Descriptor& socket) { return send_whole(socket, text); });
+  if (!listens_) return send_datagram(socket_, text);
+  serve([&](Client& client) { return send_after(client.socket, client.unsent, text); });
 }
 
 void Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text) {
   if (listens_ && clients_.empty()) return;
   os::DeadlineMessage message(text, deadline_ns);
-  serve([&](const os::Descriptor& socket) {
-    const ssize_t sent = message.send(socket);
-    return sent == 0 ? send_whole(socket, late_text) : sent == std::ssize(text);
+  if (!listens_) {
+    ssize_t sent = message.send(socket_);
+    if (sent < 0) sent = message.send(socket_);  // as in send_datagram
+    if (sent == 0) send_datagram(socket_, late_text);
+    return;
+  }
+  serve([&](Client& client) {
+    if (!send_after(client.socket, client.unsent, "")) return false;
+    // `text` cannot wait here, where nothing would hold it to its deadline.
+    const ssize_t sent = client.unsent.empty() ? message.send(client.socket) : 0;
+    const bool none_sent = sent == 0 || (sent < 0 && errno == EAGAIN);
+    return none_sent ? send_after(client.socket, client.unsent, late_text) : sent == std::ssize(text);
   });
 }
 
-void Broadcaster::serve(const std::function<bool(const os::Descriptor&)>& send_to) {
-  if (!listens_) {
-    // A datagram that found no reader leaves an error on the socket, which fails the next send alone.
-    if (!send_to(socket_)) send_to(socket_);
-    return;
-  }
-  const std::int64_t now_ns = now_ns_();
+void Broadcaster::flush() {
+  if (std::ranges::any_of(clients_, [](const Client& client) { return !client.unsent.empty(); })) send("");
+}
+
+void Broadcaster::serve(const std::function<bool(Client&)>& send_to) {
   std::erase_if(clients_, [&](Client& client) {
-    if (!os::has_unread_bytes(client.socket)) client.waiting_since_ns = now_ns;
-    const bool behind = now_ns - client.waiting_since_ns > kMostLagNs;
-    if (!behind && send_to(client.socket)) return false;
-    if (!has_hung_up(client.socket)) ++dropped_;
+    const bool has_waiting = os::has_unread_bytes(client.socket);
+    const bool behind = has_waiting && now_ns_() - client.waiting_since_ns > kMostLagNs;
+    if (!behind && send_to(client)) {
+      if (!has_waiting) client.waiting_since_ns = now_ns_();
+      return false;
+    }
+    if (!os::has_reader_gone(client.socket)) ++dropped_;
     os::discard_unsent_on_close(client.socket);
     return true;
   });

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "daemon/ports/admission.h"
 #include "os/socket.h"
 
 namespace canopy::daemon {
@@ -12,6 +13,12 @@ namespace canopy::daemon {
 struct ClientCounts {
   std::uint64_t connected = 0;
   std::uint64_t dropped = 0;  // for falling behind
+};
+
+// Whom a port lets in, and what it says to anyone else before it hangs up.
+struct Door {
+  Admission admission{};
+  std::string refusal{};
 };
 
 class Broadcaster {
@@ -22,8 +29,8 @@ class Broadcaster {
   static constexpr std::int64_t kMostLagNs = 1'500'000'000;
 
   // Throws InputError.
-  explicit Broadcaster(const os::Endpoint& endpoint, std::function<std::int64_t()> now_ns = os::monotonic_ns)
-      : socket_(os::listen_stream(endpoint)), now_ns_(std::move(now_ns)) {}
+  explicit Broadcaster(const os::Endpoint& endpoint, Door door = {},
+                       std::function<std::int64_t()> now_ns = os::boottime_ns);
 
   // Sends datagrams to one address, whether or not anyone reads them. Throws InputError.
   explicit Broadcaster(const os::UdpAddress& reader);
@@ -33,21 +40,27 @@ class Broadcaster {
   bool listens() const { return listens_; }
   void accept();
   void send(std::string_view text);
-  // A client that cannot be sent `text` by the deadline (os::monotonic_ns) gets `late_text` in its place.
+  // A client that cannot be sent `text` by the deadline (os::boottime_ns) gets `late_text` in its place.
   void send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text);
+  // Goes on with text that a client's socket had no room for.
+  void flush();
   ClientCounts counts() const { return {clients_.size(), dropped_}; }
 
  private:
   struct Client {
     os::Descriptor socket;
     std::int64_t waiting_since_ns = 0;  // when it was last sent text with none unread
+    std::string unsent{};
   };
 
-  // `send_to` returns whether the socket took the whole text.
-  void serve(const std::function<bool(const os::Descriptor&)>& send_to);
+  bool admits(const os::Descriptor& socket) const;
+  // `send_to` returns false if the client must go.
+  void serve(const std::function<bool(Client&)>& send_to);
 
   os::Descriptor socket_;
   bool listens_ = true;  // or else it sends datagrams
+  Door door_;
+  bool is_public_ = false;  // other machines can reach it
   std::function<std::int64_t()> now_ns_;
   std::vector<Client> clients_;
   std::uint64_t dropped_ = 0;

@@ -24,16 +24,24 @@ void close_all_but(int first, int second) {
   ::close_range(high + 1, ~0U, 0);
 }
 
-Broadcaster open_port(const std::string& address) {
+Broadcaster open_port(const std::string& address, const Admission& admission) {
   constexpr std::string_view kUdp = "udp://";
   if (address.starts_with(kUdp)) return Broadcaster(os::parse_udp_address(address.substr(kUdp.size())));
-  return Broadcaster(os::Endpoint(address));
+  Door door{admission};
+  formats::append_nmea_error(door.refusal, "REFUSED - THIS USER IS NOT IN THE READERS GROUP OF CANOPYD");
+  return Broadcaster(os::Endpoint(address), std::move(door));
 }
 
 std::string sentences(const hal::Output& output) {
   std::string text;
   formats::append_nmea(text, output);
   return text;
+}
+
+// Invalid sentences from a port that has no time, which count from the start of GPS time. With an empty time
+// instead, gpsd would forget for good where an epoch ends, and report later fixes before their bounds.
+std::string undated_sentences(Epoch count) {
+  return sentences(hal::no_fix(0, count, hal::Reason::kStarting));
 }
 
 // A client of the daemon, which writes NMEA.
@@ -47,8 +55,13 @@ class Relay {
 
   // False once the daemon has ended.
   bool turn() {
-    poller_.wait_until(sequencer_.next_deadline_ns().value_or(os::monotonic_ns() + kNsPerSecond));
-    sequencer_.advance(os::monotonic_ns());
+    // A reader may still hold the last fix of a port that was killed together with its daemon.
+    if (!sequencer_.next_deadline_ns() && os::boottime_ns() >= undated_due_ns_) {
+      port_.send(undated_sentences(undated_count_++));
+      undated_due_ns_ = os::boottime_ns() + kNsPerSecond;
+    }
+    poller_.wait_until(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns());
+    sequencer_.advance(os::boottime_ns());
     const std::optional<std::int64_t> next_ns = sequencer_.next_deadline_ns();
     if (ended_ && next_ns) sequencer_.advance(*next_ns);
     if (!invalid_.empty()) port_.send(std::exchange(invalid_, {}));
@@ -62,8 +75,8 @@ class Relay {
     if (size <= 0) return;
     try {
       const client::Line line = client::parse_json({message_.data(), static_cast<std::size_t>(size)});
-      due_ns_ = line.due_monotonic_ns.value_or(0);
-      sequencer_.receive(line.output, due_ns_, os::monotonic_ns());
+      due_ns_ = line.due_boottime_ns.value_or(0);
+      sequencer_.receive(line.output, due_ns_, os::boottime_ns);
     } catch (const InputError&) {
       // As for any client, the epoch of a line that cannot be read is missed.
     }
@@ -87,14 +100,16 @@ class Relay {
   std::vector<char> message_ = std::vector<char>(kMaxMessageBytes);
   std::int64_t due_ns_ = 0;
   std::string invalid_;
+  Epoch undated_count_ = 0;
+  std::int64_t undated_due_ns_ = 0;
   bool ended_ = false;
 };
 
 }  // namespace
 
-NmeaPort::NmeaPort(const std::string& address)
+NmeaPort::NmeaPort(const std::string& address, const Admission& admission)
     : shared_(os::memory_file("canopy-nmea", sizeof(Shared)), sizeof(Shared)) {
-  Broadcaster port = open_port(address);
+  Broadcaster port = open_port(address, admission);
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0) {
     os::fail("cannot open the NMEA port");
@@ -104,12 +119,15 @@ NmeaPort::NmeaPort(const std::string& address)
   process_ = ::fork();
   if (process_ < 0) os::fail("cannot start the NMEA port's process");
   if (process_ == 0) serve(port, far_end);
+  if (!port.listens()) datagrams_ = std::move(port);
 }
 
 NmeaPort::~NmeaPort() {
   channel_ = {};
   ::kill(process_, SIGCONT);
-  ::waitpid(process_, nullptr, 0);
+  int ending = 0;
+  ::waitpid(process_, &ending, 0);
+  if (ending != 0 && datagrams_) datagrams_->send(undated_sentences(0));
 }
 
 void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {

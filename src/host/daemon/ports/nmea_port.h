@@ -14,16 +14,17 @@ class NmeaPort {
  public:
   // `address` is an os::Endpoint to listen at, or "udp://" and an address to send to. It forks, so call it
   // before any thread starts. Throws InputError.
-  explicit NmeaPort(const std::string& address);
+  explicit NmeaPort(const std::string& address, const Admission& admission = {});
   NmeaPort(const NmeaPort&) = delete;
   NmeaPort& operator=(const NmeaPort&) = delete;
-  // The readers are told that the next epoch has no fix, as they are if this process dies.
+  // The readers are told that the next epoch has no fix, as they are if either process dies.
   ~NmeaPort();
 
   // One line as the JSON port sends it, with its deadline. Never waits. Throws if the port's process has
   // ended.
   void forward(std::string_view json_line);
   ClientCounts counts() const;
+  pid_t process() const { return process_; }
 
  private:
   struct Shared {
@@ -35,6 +36,7 @@ class NmeaPort {
   Shared& shared() const { return *static_cast<Shared*>(shared_.data()); }
 
   os::SharedMapping shared_;
+  std::optional<Broadcaster> datagrams_;  // to speak for a port's process that is killed
   os::Descriptor channel_;
   pid_t process_ = 0;
 };

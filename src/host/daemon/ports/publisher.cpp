@@ -1,27 +1,41 @@
 #include "daemon/ports/publisher.h"
 
 #include "claims/file.h"
+#include "client/calendar.h"
 #include "client/json.h"
 #include "daemon/note.h"
 #include "daemon/version.h"
 #include "store/alignments.h"
 
 namespace canopy::daemon {
+namespace {
+
+// As in the client library.
+constexpr Epoch kMostGapEpochs = 3600;
+constexpr std::string_view kNotAdmitted =
+    "only root, the daemon's user and the group that its --readers names may read the position. The group's "
+    "members are read when the daemon starts";
+
+}  // namespace
 
 Publisher::Publisher(const Options& options, frontend::Receiver& clock, Poller& poller, NmeaPort* nmea)
     : clock_(clock),
       // With --samples, the clock is the count of them.
       clock_went_back_(options.standalone ? hal::Reason::kSamplesLost : hal::Reason::kClockJump),
-      json_port_(os::Endpoint(options.listen)),
+      json_port_(os::Endpoint(options.listen), {options.readers, client::refusal_line(kNotAdmitted)}),
       nmea_(nmea),
       audit_(options.audit) {
   poller.watch(json_port_.fd(), [this] { json_port_.accept(); });
 }
 
-std::string Publisher::json_line(hal::Output output, std::optional<std::int64_t> deadline_ns) const {
-  output.unlisted_leap_seconds = unlisted_leap_seconds_;
+std::string Publisher::json_line(hal::Output output, std::optional<Deadline> deadline) const {
+  if (navigation_) client::set_leap_seconds(output, *navigation_);
   std::string line;
-  client::append_json(line, output, {}, deadline_ns);
+  if (deadline) {
+    client::append_json(line, output, {}, deadline->monotonic_ns, deadline->boottime_ns);
+  } else {
+    client::append_json(line, output);
+  }
   return line;
 }
 
@@ -50,36 +64,73 @@ void Publisher::release() {
   if (const auto held = std::exchange(held_, {})) publish_in_time(held->output, held->due);
 }
 
-// Not every reader is the client library, so an output that is late already stops here.
-void Publisher::publish_in_time(const hal::Output& output, LocalNs due) {
-  if (output.status == hal::Status::kMissed || !clock_.has_passed(output, due)) return publish(output, due);
-  // Only a step back of the oscillator brings a deadline forward.
-  const hal::Reason reason = clock_.now() > due ? hal::Reason::kLate : clock_went_back_;
-  publish(hal::missed_instead(output, reason), due);
+void Publisher::watch_for_suspend() {
+  const std::int64_t suspended_ns = os::suspended_ns();
+  suspends_.follow(suspended_ns, os::monotonic_ns());
 }
 
-void Publisher::publish(const hal::Output& output, LocalNs due) {
-  const std::int64_t deadline_ns = clock_.host_deadline_ns(output, due);
-  const std::string line = json_line(output, deadline_ns);
+// Not every reader is the client library, so an output that is late already stops here.
+void Publisher::publish_in_time(const hal::Output& output, LocalNs due) {
+  const bool has_passed = output.status != hal::Status::kMissed && clock_.has_passed(output, due);
+  const std::int64_t stated_ns = clock_.host_deadline_ns(output, due);
+  watch_for_suspend();
+  const Deadline deadline = suspends_.deadline(output, stated_ns);
+  fill_gap_before(output, deadline);
+  if (has_passed) {
+    // Only a step back of the oscillator brings the stated deadline forward.
+    publish(hal::missed_instead(output, clock_.now() > due ? hal::Reason::kLate : clock_went_back_),
+            deadline);
+  } else if (output.status != hal::Status::kMissed &&
+             (deadline.slept_through || os::boottime_ns() > deadline.boottime_ns)) {
+    publish(hal::missed_instead(output, hal::Reason::kLate), deadline);
+  } else {
+    publish(output, deadline);
+  }
+}
+
+// After a long pause, the device itself reports only the latest epochs.
+void Publisher::fill_gap_before(const hal::Output& output, const Deadline& deadline) {
+  const Epoch gap = last_ ? std::max<Epoch>(output.epoch - last_->epoch - 1, 0) : 0;
+  missed_ += gap;
+  for (Epoch back = std::min(gap, kMostGapEpochs); back > 0; --back) {
+    const std::int64_t earlier_ns = back * kNsPerSecond;
+    missed_lines_ +=
+        json_line(hal::missed(output.device, output.epoch - back, hal::Reason::kLate),
+                  Deadline{deadline.monotonic_ns - earlier_ns, deadline.boottime_ns - earlier_ns});
+  }
+}
+
+void Publisher::publish(const hal::Output& output, const Deadline& deadline) {
+  const std::string line = json_line(output, deadline);
   if (output.status == hal::Status::kMissed) {
+    ++missed_;
     missed_lines_ += line;
   } else {
+    ++(output.status == hal::Status::kFix ? fixes_ : no_fixes_);
     flush();
     const hal::Output late = hal::missed_instead(output, hal::Reason::kLate);
-    json_port_.send_by(deadline_ns, line, json_line(late, deadline_ns));
+    json_port_.send_by(deadline.boottime_ns, line, json_line(late, deadline));
   }
   if (nmea_ != nullptr) nmea_->forward(line);
   last_ = last_output(output);
-  last_at_ns_ = os::monotonic_ns();
+  last_at_ns_ = os::boottime_ns();
+  last_due_ns_ = deadline.boottime_ns;
 }
 
 void Publisher::flush() {
+  watch_for_suspend();
   if (!missed_lines_.empty()) json_port_.send(std::exchange(missed_lines_, {}));
+  json_port_.flush();
 }
 
 void Publisher::describe(Status& status) const {
+  const std::int64_t now_ns = os::boottime_ns();
   status.last = last_;
-  status.output_age_s = static_cast<double>(os::monotonic_ns() - last_at_ns_) / kNsPerSecond;
+  status.output_age_s = static_cast<double>(now_ns - last_at_ns_) / kNsPerSecond;
+  status.next_is_overdue = now_ns > last_due_ns_ + kNsPerSecond;
+  status.health.fixes = fixes_;
+  status.health.no_fixes = no_fixes_;
+  status.health.missed = missed_;
   const ClientCounts json = json_port_.counts();
   const ClientCounts nmea = nmea_ != nullptr ? nmea_->counts() : ClientCounts{};
   status.clients = json.connected + nmea.connected;

@@ -5,6 +5,7 @@
 #include "daemon/ports/broadcaster.h"
 #include "daemon/ports/nmea_port.h"
 #include "daemon/ports/poller.h"
+#include "daemon/ports/suspend_guard.h"
 #include "daemon/status.h"
 #include "frontend/receiver.h"
 #include "hal/output.h"
@@ -21,29 +22,41 @@ class Publisher final : public hal::OutputSink {
   // Call after each step. A run of `missed` waits for it, so that it goes out in one piece.
   void flush();
 
-  void set_unlisted_leap_seconds(int seconds) { unlisted_leap_seconds_ = seconds; }
-  // Fills in the latest output and the counts of clients.
+  // For its leap seconds. It may be null.
+  void set_navigation(std::shared_ptr<const gnss::NavigationData> navigation) {
+    navigation_ = std::move(navigation);
+  }
+  // Fills in the latest output, and the counts of outputs and of clients.
   void describe(Status& status) const;
 
  private:
+  using Deadline = SuspendGuard::Deadline;
+
   struct HeldFix {
     hal::Output output;
     LocalNs due = 0;
   };
 
-  std::string json_line(hal::Output output, std::optional<std::int64_t> deadline_ns = {}) const;
+  std::string json_line(hal::Output output, std::optional<Deadline> deadline = {}) const;
   void release();
   void publish_in_time(const hal::Output& output, LocalNs due);
-  void publish(const hal::Output& output, LocalNs due);
+  void watch_for_suspend();
+  void fill_gap_before(const hal::Output& output, const Deadline& deadline);
+  void publish(const hal::Output& output, const Deadline& deadline);
 
   frontend::Receiver& clock_;
   hal::Reason clock_went_back_;
   Broadcaster json_port_;
   std::string missed_lines_;
   NmeaPort* nmea_;
-  int unlisted_leap_seconds_ = 0;
+  SuspendGuard suspends_{os::suspended_ns()};
+  std::shared_ptr<const gnss::NavigationData> navigation_;
   std::optional<LastOutput> last_;
-  std::int64_t last_at_ns_ = 0;
+  std::int64_t last_at_ns_ = 0;   // on os::boottime_ns
+  std::int64_t last_due_ns_ = 0;  // likewise
+  std::uint64_t fixes_ = 0;
+  std::uint64_t no_fixes_ = 0;
+  std::uint64_t missed_ = 0;
   std::filesystem::path audit_;
   bool audit_failing_ = false;
   std::optional<HeldFix> held_;  // until its alignment is written

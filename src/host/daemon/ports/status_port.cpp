@@ -9,7 +9,6 @@
 namespace canopy::daemon {
 namespace {
 
-constexpr std::size_t kMaxVisits = 8;
 constexpr std::size_t kMaxMessageBytes = 8192;
 constexpr int kPatienceMs = 3000;
 constexpr std::string_view kEndOfHeaders = "\r\n\r\n";
@@ -39,6 +38,8 @@ void StatusPort::accept() {
   os::Descriptor socket = os::accept_stream(listener_);
   if (!socket) return;
   if (visits_.size() == kMaxVisits) {
+    const std::string busy = response("503 Service Unavailable", "text/plain", "Too many connections\n");
+    ::send(visits_.front().socket.get(), busy.data(), busy.size(), MSG_NOSIGNAL);
     poller_.forget(visits_.front().socket.get());
     visits_.pop_front();
   }

@@ -12,6 +12,9 @@ namespace canopy::daemon {
 
 class StatusPort {
  public:
+  // Connections that have yet to finish their request. One more ends the oldest, which is told so.
+  static constexpr std::size_t kMaxVisits = 128;
+
   // Throws InputError.
   StatusPort(const os::Endpoint& endpoint, Poller& poller, std::function<Status()> status);
   StatusPort(const StatusPort&) = delete;

@@ -1,0 +1,76 @@
+// Who may read positions.
+#include "daemon/ports/admission.h"
+
+#include <pwd.h>
+
+#include "client/json.h"
+#include "daemon/ports/publisher.h"
+#include "support.h"
+#include "support/outputs.h"
+#include "support/refusal.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr uid_t kStranger = 54321;
+
+TEST(Admission, IsForRootTheOwnUserAndTheNamedGroup) {
+  EXPECT_TRUE(Admission().admits({0}));
+  EXPECT_TRUE(Admission().admits({::geteuid()}));
+  EXPECT_FALSE(Admission().admits({kStranger, {0, ::getegid()}}));
+  EXPECT_TRUE(Admission("777").admits({kStranger, {5, 777}}));
+  EXPECT_FALSE(Admission("777").admits({kStranger, {5}}));
+  // Debian gives this user a group of the same name.
+  EXPECT_TRUE(Admission("daemon").admits({::getpwnam("daemon")->pw_uid}));
+  EXPECT_FALSE(Admission("daemon").admits({kStranger}));
+  EXPECT_THAT(testing::refusal([] { return Admission("no such"); }), HasSubstr("no group 'no such'"));
+}
+
+os::Descriptor connect_as(uid_t user, const std::string& endpoint) {
+  EXPECT_EQ(::seteuid(user), 0);
+  os::Descriptor socket = os::connect_stream(os::Endpoint(endpoint));
+  EXPECT_EQ(::seteuid(0), 0);
+  return socket;
+}
+
+TEST(Admission, BothPortsTellAStrangerWhyAndServeTheGroup) {
+  if (::geteuid() != 0 || ::seteuid(kStranger) != 0) GTEST_SKIP() << "only root can connect as other users";
+  ASSERT_EQ(::seteuid(0), 0);
+  const testing::Scratch dir;
+  std::filesystem::permissions(dir.path(), std::filesystem::perms{0755});
+  const std::string abstract = fmt::format("@canopy-test-{}", ::getpid());
+  for (const auto& [json, nmea] :
+       {std::pair{own_address(4710), own_address(10110)}, {dir / "socket", abstract}}) {
+    frontend::Feeder feeder(1);
+    feeder.set_clock(os::monotonic_ns(), 0);
+    frontend::Receiver clock(feeder.path());
+    Options options;
+    options.listen = json;
+    options.readers = Admission("daemon");
+    Poller poller;
+    NmeaPort nmea_port(nmea, options.readers);
+    Publisher publisher(options, clock, poller, &nmea_port);
+    const uid_t member = ::getpwnam("daemon")->pw_uid;
+    const std::array readers{connect_as(kStranger, json), connect_as(kStranger, nmea),
+                             connect_as(member, json), connect_as(member, nmea)};
+    ASSERT_TRUE(eventually([&] {
+      poller.wait_until(0);
+      Status status;
+      publisher.describe(status);
+      return status.clients >= 2;
+    }));
+    publisher.emit(testing::some_fix(testing::kSomeEpoch), 100 * kNsPerSecond);
+    std::string sentences;
+    EXPECT_TRUE(
+        eventually([&] { return (sentences += drain(readers[3])).find(",A,4736") != std::string::npos; }));
+    EXPECT_THAT(drain(readers[2]), HasSubstr("lat_deg"));
+    EXPECT_THAT(client::parse_refusal(drain(readers[0])).value_or(""), HasSubstr("--readers"));
+    EXPECT_THAT(drain(readers[1]), AllOf(HasSubstr("$GPTXT,01,01,00,REFUSED"), Not(HasSubstr("GGA"))));
+  }
+}
+
+}  // namespace
+}  // namespace canopy::daemon

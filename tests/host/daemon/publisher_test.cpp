@@ -1,0 +1,138 @@
+// What the readers of both ports get across a suspend, a long pause and the death of the daemon.
+#include "daemon/ports/publisher.h"
+
+#include "client/json.h"
+#include "support.h"
+#include "support/outputs.h"
+#include "support/suspend.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::kSomeEpoch;
+using testing::some_fix;
+
+TEST(SuspendGuard, CountsOnFromTheLastDeadlineUntilTheSignalBearsOutTheTime) {
+  constexpr std::int64_t kS = kNsPerSecond;
+  SuspendGuard guard(5 * kS);
+  guard.follow(5 * kS + os::kSuspendedSlackNs, 9 * kS);
+  EXPECT_FALSE(guard.deadline(some_fix(10), 10 * kS).slept_through);
+  guard.follow(605 * kS, 10 * kS);
+  EXPECT_TRUE(guard.deadline(some_fix(11), 11 * kS).slept_through);
+  const auto due_s = [&](const hal::Output& output, std::int64_t stated_s) {
+    const SuspendGuard::Deadline deadline = guard.deadline(output, stated_s * kS);
+    EXPECT_FALSE(deadline.slept_through);
+    EXPECT_EQ(deadline.boottime_ns - deadline.monotonic_ns, 605 * kS);
+    return deadline.boottime_ns / kS;
+  };
+  EXPECT_EQ(due_s(testing::no_fix(12), 12), 17);
+  EXPECT_EQ(due_s(testing::no_fix(613), 13), 618);
+  // A recording goes on from where it was.
+  EXPECT_EQ(due_s(some_fix(14), 14), 619);
+  EXPECT_EQ(due_s(testing::no_fix(15), 15), 620);
+}
+
+class Publishing : public ::testing::Test {
+ protected:
+  Publishing() {
+    feeder_.set_clock(os::monotonic_ns(), 0);
+    clock_ = std::make_unique<frontend::Receiver>(feeder_.path());
+    options_.listen = dir_ / "socket";
+  }
+
+  void start(NmeaPort* nmea = nullptr) {
+    publisher_ = std::make_unique<Publisher>(options_, *clock_, poller_, nmea);
+    json_ = os::connect_stream(os::Endpoint(options_.listen));
+    poller_.wait_until(0);
+  }
+  // With its deadline that far ahead.
+  void emit(const hal::Output& output, LocalNs ahead_ns = 100 * kNsPerSecond) {
+    publisher_->emit(output, clock_->now() + ahead_ns);
+    publisher_->flush();
+  }
+  Status status() const {
+    Status status;
+    publisher_->describe(status);
+    return status;
+  }
+  std::string await_datagram(const std::string& part) const {
+    std::string text;
+    eventually([&] { return (text += drain(datagrams_)).find(part) != std::string::npos; });
+    return text;
+  }
+
+  testing::Scratch dir_;
+  frontend::Feeder feeder_{1};
+  std::unique_ptr<frontend::Receiver> clock_;
+  Options options_;
+  Poller poller_;
+  std::unique_ptr<Publisher> publisher_;
+  os::Descriptor json_;
+  os::Descriptor datagrams_ = os::bind_udp(os::parse_udp_address("0"));
+  std::string udp_ = "udp://" + os::to_text(os::bound_address(datagrams_));
+};
+
+TEST_F(Publishing, FixWhoseWindowBeganBeforeASuspendIsMissedInBothFormats) {
+  NmeaPort nmea(udp_);
+  start(&nmea);
+  testing::suspend(600);
+  emit(some_fix(kSomeEpoch), 1200 * kNsPerMs);
+  EXPECT_EQ(client::parse_json(drain(json_)).output.reason_code, hal::Reason::kLate);
+  EXPECT_THAT(await_datagram("010324"),
+              AllOf(HasSubstr(",V,,,,,,,010324"), ::testing::Not(HasSubstr("4736"))));
+  EXPECT_EQ(status().health.fixes, 0);
+}
+
+TEST_F(Publishing, SuspendEndsTheFixThatNmeaReadersAndTheStatusHold) {
+  NmeaPort nmea(udp_);
+  start(&nmea);
+  emit(some_fix(kSomeEpoch));
+  const client::Line line = client::parse_json(drain(json_));
+  EXPECT_NEAR(line.due_boottime_ns.value_or(0) - line.due_monotonic_ns.value_or(0), os::suspended_ns(),
+              kNsPerMs);
+  ASSERT_THAT(await_datagram(",A,4736"), HasSubstr(",A,4736"));
+  testing::suspend(600);
+  EXPECT_NE(why_no_fix(status()), hal::Reason::kNone);
+  nmea.forward("wakes the port");
+  EXPECT_THAT(await_datagram(",V,"), HasSubstr("RMC,0808"));
+}
+
+TEST_F(Publishing, EveryEpochOfALongPauseHasALineAndIsCounted) {
+  start();
+  emit(some_fix(kSomeEpoch));
+  emit(testing::no_fix(kSomeEpoch + 3000, hal::Status::kMissed));
+  std::string text;
+  for (std::string more; !(more = drain(json_)).empty(); publisher_->flush()) text += more;
+  emit(some_fix(kSomeEpoch + 3001));
+  std::istringstream lines(text + drain(json_));
+  Epoch next = kSomeEpoch;
+  for (std::string line; std::getline(lines, line);) ASSERT_EQ(client::parse_json(line).output.epoch, next++);
+  EXPECT_EQ(next, kSomeEpoch + 3002);
+  EXPECT_EQ(status().health.missed, 3000);
+  EXPECT_EQ(status().health.fixes, 2);
+}
+
+TEST_F(Publishing, NewNmeaPortTakesBackAnyOldFixEverySecond) {
+  const NmeaPort nmea(udp_);
+  EXPECT_THAT(await_datagram("GBS,000002"),
+              AllOf(HasSubstr("RMC,000001.00,V,,,,,,,060180,"), HasSubstr("RMC,000002.00,V,")));
+}
+
+TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatWasKilled) {
+  {
+    NmeaPort nmea(udp_);
+    start(&nmea);
+    emit(some_fix(kSomeEpoch));
+    ASSERT_THAT(await_datagram(",A,4736"), HasSubstr(",A,4736"));
+    ::kill(nmea.process(), SIGKILL);
+    ASSERT_TRUE(eventually([&] {
+      siginfo_t ended{};
+      return ::waitid(P_PID, nmea.process(), &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid != 0;
+    }));
+  }
+  EXPECT_THAT(drain(datagrams_), HasSubstr(",V,"));
+}
+
+}  // namespace
+}  // namespace canopy::daemon
