@@ -12,7 +12,8 @@ bound of 1,000 m.
 A PGRME sentence carries the bounds, and gpsd takes `sep` from it, at about twice their size.
 
 **Test:** `Nmea.FixThatNoDilutionCanDescribeIsInvalid`, `Nmea.GeometryThatGivesNoPositionHasADilutionThatGpsdTakes` and
-`Nmea.Fix`. gpsd 3.22 and 3.27 were also fed by hand.
+`Nmea.Fix`.
+`Gpsd.*` feeds a real gpsd, which `$GPSD` may name.
 
 **Cost:** NMEA readers lose fixes with bounds over 1,708 m. JSON keeps them.
 

@@ -44,9 +44,13 @@ DeadlineMessage::~DeadlineMessage() {
   guarded = nullptr;
 }
 
-ssize_t DeadlineMessage::send(const Descriptor& socket) {
+ssize_t DeadlineMessage::send(const Descriptor& socket, SocketAddress* to) {
   if (text_.iov_len == 0) return 0;  // spares a datagram's reader an empty one
   msghdr header{};
+  if (to != nullptr) {
+    header.msg_name = to->get();
+    header.msg_namelen = to->size();
+  }
   header.msg_iov = &text_;
   header.msg_iovlen = 1;
   return ::sendmsg(socket.get(), &header, MSG_NOSIGNAL);

@@ -8,7 +8,7 @@
 #include <ctime>
 #include <string_view>
 
-#include "os/descriptor.h"
+#include "os/socket.h"
 
 namespace canopy::os {
 
@@ -23,8 +23,8 @@ class DeadlineMessage {
   DeadlineMessage& operator=(const DeadlineMessage&) = delete;
   ~DeadlineMessage();
 
-  // As send() returns: zero once the deadline has passed.
-  ssize_t send(const Descriptor& socket);
+  // As send() returns: zero once the deadline has passed. `to` is for a socket that is not connected.
+  ssize_t send(const Descriptor& socket, SocketAddress* to = nullptr);
 
  private:
   iovec text_;

@@ -28,6 +28,10 @@ bool is_path(const CLI::Option& option, const std::string& text) {
   return option.get_type_name() == kPathType && text != "-";
 }
 
+[[noreturn]] void refuse(const std::filesystem::path& file, const toml::node& value, const std::string& why) {
+  throw InputError(fmt::format("{}:{}: {}", file.string(), value.source().begin.line, why));
+}
+
 class TomlConfig final : public CLI::ConfigBase {
  public:
   explicit TomlConfig(const CLI::App& app) : app_(app) {}
@@ -37,7 +41,13 @@ class TomlConfig final : public CLI::ConfigBase {
     std::vector<CLI::ConfigItem> entries;
     try {
       const toml::table table = toml::parse(os::read_file(file, kMaxConfigBytes));
-      for (const auto& [key, value] : table) entries.push_back(item(file, std::string(key.str()), value));
+      for (const auto& [key, value] : table) {
+        CLI::ConfigItem entry = item(file, std::string(key.str()), value);
+        if (std::ranges::count(entries, entry.name, &CLI::ConfigItem::name) > 0)
+          refuse(file, value, fmt::format("`{}` is given twice, with _ and with -", key.str()));
+        entries.push_back(std::move(entry));
+      }
+      std::erase_if(entries, [](const CLI::ConfigItem& entry) { return entry.inputs.empty(); });
     } catch (const toml::parse_error& error) {
       throw InputError(
           fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
@@ -52,9 +62,15 @@ class TomlConfig final : public CLI::ConfigBase {
     std::ranges::replace(item.name, '_', '-');
     const CLI::Option* option = app_.get_option_no_throw("--" + item.name);
     if (option == nullptr || !option->get_configurable() || value.is_table()) {
-      throw InputError(fmt::format("{}:{}: unknown key `{}`", file.string(), value.source().begin.line, key));
+      refuse(file, value, fmt::format("unknown key `{}`", key));
     }
+    if (value.is_boolean() && option->get_expected_min() > 0)
+      refuse(file, value,
+             fmt::format("`{}` takes a value, not true or false. Leave it out to have none", key));
     if (const toml::array* list = value.as_array()) {
+      if (option->get_items_expected_max() <= 1) refuse(file, value, fmt::format("`{}` takes no list", key));
+      if (list->empty() && option->get_type_name() != kListType)
+        refuse(file, value, fmt::format("`{}` is empty", key));
       for (const toml::node& element : *list) item.inputs.push_back(text_of(element));
     } else if (is_path(*option, text_of(value))) {
       item.inputs.push_back(file.parent_path() / text_of(value));

@@ -9,6 +9,8 @@ namespace canopy::daemon {
 inline constexpr const char* kPathType = "PATH";
 // The same for an option whose value is a path only if it names a Unix socket.
 inline constexpr const char* kEndpointType = "ENDPOINT";
+// The type name of an option whose list, in the file, may be empty.
+inline constexpr const char* kListType = "LIST";
 
 // Adds --config. The command line overrides the file. Parsing then throws InputError for a fault in the file.
 void add_config_option(CLI::App& app);

@@ -12,10 +12,13 @@ constexpr auto kTexts = std::to_array<ProblemText>({
     {kLogFailing, "log_failing", "the log cannot be written, so no grid is published"},
     {kSamplesLost, "samples_lost", "samples are being lost: the radio or its pipe overflows"},
     {kMembersOld, "members_old",
-     "the member list is older than one that this device has used: install the latest"},
+     "the member list or the key file is old or damaged: the daemon's messages say which. Install the "
+     "latest"},
     {kNotCertified, "not_certified",
      "this device's identity is revoked, or is not in the network's member list"},
     {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
+    {kSendsFailing, "sends_failing",
+     "datagrams cannot be sent: the network interface is down or gone, or a neighbour has no address"},
     {kPeersSilent, "peers_silent", "no neighbour has answered"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
@@ -58,6 +61,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const bool refused =
       link.unauthentic + link.uncertified > before.health.link.unauthentic + before.health.link.uncertified;
   const bool has_had_neighbours = !now.solo && before.health.neighbours > 0 && now.health.neighbours > 0;
+  const bool cannot_send = full && !heard && now.send_errors > before.send_errors;
   const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
 
   std::vector<Problem> found;
@@ -70,7 +74,8 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   add_if(now.members_old, kMembersOld);
   add_if(!link.certified && !now.members_old, kNotCertified);
   add_if(link.certified && !heard && refused, kWrongKey);
-  add_if(has_had_neighbours && !heard && !refused, kPeersSilent);
+  add_if(cannot_send, kSendsFailing);
+  add_if(has_had_neighbours && !heard && !refused && !cannot_send, kPeersSilent);
   add_if(has_had_neighbours && rangings == 0, kNoRanging);
   add_if(now.health.ranging == relative_nav::RangingState::kDisagrees, kRangingDisagrees);
   add_if(now.inputs.ephemeris_left_s.value_or(kEphemerisWarningS) < kEphemerisWarningS, kEphemerisExpiring);

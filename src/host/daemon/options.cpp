@@ -112,7 +112,9 @@ void add_standalone_options(CLI::App& app, Typed& typed) {
                  "The most by which live samples lag the antenna. Default: measured on the wall clock")
       ->check(CLI::Range(0.0, 0.5).description(""));
   app.add_option("--start-at", s.play_at_unix_s, "Play a recording's first sample at this Unix time");
-  app.add_option("--peers", typed.peers, "Neighbours, each like 7=192.0.2.7:4710")->delimiter(',');
+  app.add_option("--peers", typed.peers, "Neighbours, each like 7=192.0.2.7:4710")
+      ->type_name(kListType)
+      ->delimiter(',');
   add_path(app, "--sensors", s.sensors, "Ranging, neighbours, motion and height: a file or a named pipe");
   add_path(app, "--ranging-requests", s.ranging_requests, "Where requests for ranging are written");
   recording::add_format_options(app, typed.format);

@@ -43,6 +43,7 @@ std::vector<Figure> figures(const Status& status) {
        "What doubt and the samples' delay take off the deadline"},
       {"clients", status.clients, "Connected readers of outputs"},
       {"clients_dropped_total", status.clients_dropped, "Readers disconnected for falling behind"},
+      {"nmea_send_errors_total", status.nmea_send_errors, "NMEA datagrams that the kernel refused to send"},
       {"fixes_total", health.fixes, "Epochs with a fix"},
       {"no_fixes_total", health.no_fixes, "Epochs with too little evidence"},
       {"missed_total", health.missed, "Epochs whose deadline passed"},

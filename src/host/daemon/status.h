@@ -39,6 +39,7 @@ enum class Problem {
   kMembersOld,
   kNotCertified,
   kWrongKey,
+  kSendsFailing,
   kPeersSilent,
   kNoRanging,
   kRangingDisagrees,
@@ -64,6 +65,7 @@ struct Status {
   std::size_t clients = 0;
   std::uint64_t clients_dropped = 0;
   std::uint64_t send_errors = 0;
+  std::uint64_t nmea_send_errors = 0;
   std::vector<Problem> problems;  // from a Diagnosis
 };
 

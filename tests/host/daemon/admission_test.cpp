@@ -2,6 +2,7 @@
 #include "daemon/ports/admission.h"
 
 #include <pwd.h>
+#include <sys/prctl.h>
 
 #include "client/json.h"
 #include "daemon/ports/publisher.h"
@@ -33,6 +34,8 @@ os::Descriptor connect_as(uid_t user, const std::string& endpoint) {
   EXPECT_EQ(::seteuid(user), 0);
   os::Descriptor socket = os::connect_stream(os::Endpoint(endpoint));
   EXPECT_EQ(::seteuid(0), 0);
+  // A change of user clears this, and LeakSanitizer needs it.
+  ::prctl(PR_SET_DUMPABLE, 1);
   return socket;
 }
 

@@ -70,6 +70,24 @@ TEST(Options, SocketInTheConfigFileIsBesideTheFile) {
   EXPECT_TRUE(others.readers.admits({54321, {777}}));
 }
 
+TEST(Options, ConfigFileTakesNoPeersAndNamesAValueOfTheWrongKind) {
+  const testing::Scratch dir;
+  const auto parse_with = [&](const std::string& lines) {
+    return parse(
+        {"--config", dir.write("c.toml", "id = 1\ndata = 'd'\nsolo = true\nfrontend = 'f'\n" + lines)});
+  };
+  EXPECT_EQ(parse_with("peers = []").id, 1);
+  for (const auto& [lines, message] :
+       {std::pair{"audit = false", "c.toml:5: `audit` takes a value"},
+        {"nmea = true", "c.toml:5: `nmea` takes a value"},
+        {"audit = ['a']", "c.toml:5: `audit` takes no list"},
+        {"systems = []", "c.toml:5: `systems` is empty"},
+        {"time-limit-s = 1\ntime_limit_s = 2", "c.toml:6: `time_limit_s` is given twice"}}) {
+    const std::string text = lines;
+    EXPECT_THAT(refusal([&] { parse_with(text); }), HasSubstr(message));
+  }
+}
+
 TEST(Options, NumbersAreDecimalWhateverTheirLeadingZeros) {
   const auto id_of = [](const char* text) {
     return parse({"--id", text, "--data", "d", "--solo", "--frontend", "f"}).id;

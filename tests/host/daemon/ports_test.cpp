@@ -1,4 +1,8 @@
 // No reader or sender, however it behaves, makes the device's thread wait.
+#include <net/if.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
 #include <regex>
 
 #include "client/json.h"
@@ -100,6 +104,39 @@ TEST_F(Ports, ReaderThatHasShutDownItsSendingSideIsTreatedLikeAnyOther) {
     EXPECT_EQ(drain(readers[1]), "12") << name;
     EXPECT_EQ(port.counts().dropped, Broadcaster::kMaxClients - 1) << name;
   }
+}
+
+// Gives loopback a second address, in place of the one that this function gave it before.
+void set_second_address(const std::string& ip) {
+  const os::Descriptor control(::socket(AF_INET, SOCK_DGRAM, 0));
+  ifreq request{};
+  std::string_view("lo").copy(request.ifr_name, IFNAMSIZ);
+  request.ifr_flags = IFF_UP;
+  ASSERT_EQ(::ioctl(control.get(), SIOCSIFFLAGS, &request), 0);
+  std::string_view("lo:1").copy(request.ifr_name, IFNAMSIZ);
+  const sockaddr_in address = os::to_sockaddr(os::parse_udp_address(ip + ":0"));
+  std::memcpy(&request.ifr_addr, &address, sizeof address);
+  ASSERT_EQ(::ioctl(control.get(), SIOCSIFADDR, &request), 0);
+}
+
+TEST(Datagrams, StartWithNoRouteAndOutlastAChangeOfAddress) {
+  bool isolated = false;
+  // Only this thread enters the new network namespace.
+  std::thread([&] {
+    isolated = ::unshare(CLONE_NEWNET) == 0;
+    if (!isolated) return;
+    const os::Descriptor reader = os::bind_udp(os::parse_udp_address("0.0.0.0:10110"));
+    // On loopback, every address of an interface's network is this machine's.
+    Broadcaster port(os::parse_udp_address("192.0.2.1:10110"));
+    port.send("lost");
+    EXPECT_EQ(port.counts().send_errors, 1);
+    for (const char* own : {"192.0.2.10", "192.0.2.11"}) {
+      set_second_address(own);
+      port.send_by(os::boottime_ns() + 100 * kNsPerSecond, own, "late");
+      EXPECT_TRUE(eventually([&] { return drain(reader) == own; }));
+    }
+  }).join();
+  if (!isolated) GTEST_SKIP() << "this user may not make a network namespace";
 }
 
 TEST_F(Ports, MessageWhoseSenderPausesPastItsDeadlineIsNotSent) {

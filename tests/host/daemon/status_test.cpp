@@ -60,6 +60,12 @@ TEST_F(Diagnosing, KeyThatBecomesWrongIsNamedButAStrangerIsNot) {
               ElementsAre(Problem::kWrongKey));
 }
 
+TEST_F(Diagnosing, SendsThatFailAreNotBlamedOnTheNeighbours) {
+  EXPECT_THAT(after(100, [](Status& s) { sound(s), ++s.send_errors; }), IsEmpty());
+  EXPECT_THAT(after(12, [](Status& s) { ++s.send_errors, ++s.inputs.rangings; }),
+              ElementsAre(Problem::kSendsFailing));
+}
+
 TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {
   after(20, sound);
   status_.inputs.lost_sample_ms = 4;

@@ -24,12 +24,6 @@ bool send_after(const os::Descriptor& socket, std::string& unsent, std::string_v
   return unsent.size() <= kMostUnsentBytes;
 }
 
-// A datagram that found no reader leaves an error on the socket, which fails the next send alone.
-void send_datagram(const os::Descriptor& socket, std::string_view text) {
-  const auto attempt = [&] { return ::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL) >= 0; };
-  if (!attempt()) attempt();
-}
-
 }  // namespace
 
 Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<std::int64_t()> now_ns)
@@ -43,11 +37,11 @@ Broadcaster::Broadcaster(const os::Endpoint& endpoint, Door door, std::function<
     os::fail("cannot open " + endpoint.text() + " to its readers");
 }
 
-Broadcaster::Broadcaster(const os::UdpAddress& reader) : listens_(false) {
-  const os::SocketAddress address(reader);
-  socket_ = os::Descriptor(::socket(address.get()->sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!socket_ || ::connect(socket_.get(), address.get(), address.size()) != 0)
-    os::fail("cannot send to " + os::to_text(reader));
+// The socket is not connected, which would tie it to the address that this machine has now.
+Broadcaster::Broadcaster(const os::UdpAddress& reader)
+    : socket_(::socket(reader.ipv6 ? AF_INET6 : AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      destination_(reader) {
+  if (!socket_) os::fail("cannot send to " + os::to_text(reader));
 }
 
 void Broadcaster::accept() {
@@ -73,17 +67,21 @@ bool Broadcaster::admits(const os::Descriptor& socket) const {
 }
 
 void Broadcaster::send(std::string_view text) {
-  if (!listens_) return send_datagram(socket_, text);
+  if (destination_) {
+    if (::sendto(socket_.get(), text.data(), text.size(), 0, destination_->get(), destination_->size()) < 0)
+      ++send_errors_;
+    return;
+  }
   serve([&](Client& client) { return send_after(client.socket, client.unsent, text); });
 }
 
 void Broadcaster::send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text) {
-  if (listens_ && clients_.empty()) return;
+  if (listens() && clients_.empty()) return;
   os::DeadlineMessage message(text, deadline_ns);
-  if (!listens_) {
-    ssize_t sent = message.send(socket_);
-    if (sent < 0) sent = message.send(socket_);  // as in send_datagram
-    if (sent == 0) send_datagram(socket_, late_text);
+  if (destination_) {
+    const ssize_t sent = message.send(socket_, &*destination_);
+    if (sent < 0) ++send_errors_;
+    if (sent == 0) send(late_text);
     return;
   }
   serve([&](Client& client) {

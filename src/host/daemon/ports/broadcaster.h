@@ -12,7 +12,8 @@ namespace canopy::daemon {
 
 struct ClientCounts {
   std::uint64_t connected = 0;
-  std::uint64_t dropped = 0;  // for falling behind
+  std::uint64_t dropped = 0;      // for falling behind
+  std::uint64_t send_errors = 0;  // datagrams that the kernel refused
 };
 
 // Whom a port lets in, and what it says to anyone else before it hangs up.
@@ -37,14 +38,14 @@ class Broadcaster {
 
   // Readable when accept() has something to do.
   int fd() const { return socket_.get(); }
-  bool listens() const { return listens_; }
+  bool listens() const { return !destination_; }
   void accept();
   void send(std::string_view text);
   // A client that cannot be sent `text` by the deadline (os::boottime_ns) gets `late_text` in its place.
   void send_by(std::int64_t deadline_ns, std::string_view text, std::string_view late_text);
   // Goes on with text that a client's socket had no room for.
   void flush();
-  ClientCounts counts() const { return {clients_.size(), dropped_}; }
+  ClientCounts counts() const { return {clients_.size(), dropped_, send_errors_}; }
 
  private:
   struct Client {
@@ -58,12 +59,13 @@ class Broadcaster {
   void serve(const std::function<bool(Client&)>& send_to);
 
   os::Descriptor socket_;
-  bool listens_ = true;  // or else it sends datagrams
+  std::optional<os::SocketAddress> destination_;  // if it sends datagrams, and does not listen
   Door door_;
   bool is_public_ = false;  // other machines can reach it
   std::function<std::int64_t()> now_ns_;
   std::vector<Client> clients_;
   std::uint64_t dropped_ = 0;
+  std::uint64_t send_errors_ = 0;
 };
 
 }  // namespace canopy::daemon

@@ -139,6 +139,7 @@ void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
     for (Relay relay(port, daemon); relay.turn();) {
       shared().connected = port.counts().connected;
       shared().dropped = port.counts().dropped;
+      shared().send_errors = port.counts().send_errors;
     }
   } catch (const std::exception&) {
     ::_exit(1);
@@ -151,6 +152,6 @@ void NmeaPort::forward(std::string_view json_line) {
   if (errno == EPIPE || errno == ECONNRESET) throw std::runtime_error("the NMEA port's process has ended");
 }
 
-ClientCounts NmeaPort::counts() const { return {shared().connected, shared().dropped}; }
+ClientCounts NmeaPort::counts() const { return {shared().connected, shared().dropped, shared().send_errors}; }
 
 }  // namespace canopy::daemon

@@ -30,6 +30,7 @@ class NmeaPort {
   struct Shared {
     std::atomic<std::uint64_t> connected;
     std::atomic<std::uint64_t> dropped;
+    std::atomic<std::uint64_t> send_errors;
   };
 
   [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon);

@@ -135,6 +135,7 @@ void Publisher::describe(Status& status) const {
   const ClientCounts nmea = nmea_ != nullptr ? nmea_->counts() : ClientCounts{};
   status.clients = json.connected + nmea.connected;
   status.clients_dropped = json.dropped + nmea.dropped;
+  status.nmea_send_errors = nmea.send_errors;
 }
 
 }  // namespace canopy::daemon
