@@ -40,7 +40,7 @@ void pool_trial(const Request& request) {
   std::fflush(stdout);
   if (!outcome.unchecked.empty()) {
     warn(
-        fmt::format("the survey could not be checked for receivers {}, whose own signal was not found. A "
+        fmt::format("the survey could not be checked for receivers {}, whose own signal is too weak. A "
                     "slip in it gives "
                     "them wrong fixes",
                     fmt::join(outcome.unchecked, ", ")));

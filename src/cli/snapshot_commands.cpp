@@ -4,12 +4,14 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "client/json.h"
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "recording/options.h"
 #include "snapshot/search.h"
 #include "snapshot/series.h"
 #include "snapshot/solver.h"
+#include "snapshot/twins.h"
 #include "standalone/systems.h"
 
 namespace canopy::cli {
@@ -104,6 +106,10 @@ void acquire(const Options& options) {
                     name, signal->ms()));
     throw CLI::RuntimeError(1);
   }
+  if (snapshot::have_twins(found, searcher)) {
+    warn(fmt::format("{}: {}", name, snapshot::kTwinsHint));
+    throw CLI::RuntimeError(1);
+  }
   const bool mirrored = series.description().format.is_mirrored();
   if (mirrored)
     warn("these samples are real, with L1 on its own image, so Doppler is given without its sign");
@@ -120,37 +126,29 @@ void acquire(const Options& options) {
   }
 }
 
-// It is also an output line of device 1, which `canopy export` reads. Its epoch ends at the nearest second.
-Json result_json(const std::string& time, gnss::GpsTime start, const snapshot::Result& result) {
-  Json line = {{"time", time}, {"device", "1"}, {"epoch", (start - 0.5).seconds}};
-  if (!result.fix) {
-    line.update({{"status", "no_fix"},
-                 {"reason", result.reason},
-                 {"reason_code", hal::reason_code(result.reason_code)}});
-    return line;
+// An output line, which `canopy export` reads, with the snapshot's own time stamp, position and satellites.
+std::string result_json(const std::string& time, const snapshot::Result& result) {
+  Json extra = {{"time", time}};
+  if (result.recorded) {
+    const hal::Fix& fix = *result.recorded;
+    Json satellites = Json::array();
+    for (const hal::SatelliteReading& s : fix.satellites)
+      satellites.push_back(satellite_json(s.id(), s.code_phase_chips, s.doppler_hz, s.cn0_dbhz));
+    extra["snapshot"] = {
+        {"lat_deg", rounded(fix.position.lat_deg, 7)},   {"lon_deg", rounded(fix.position.lon_deg, 7)},
+        {"height_m", rounded(fix.position.height_m, 2)}, {"bound_h_m", std::ceil(fix.bound_h_m)},
+        {"bound_v_m", std::ceil(fix.bound_v_m)},         {"satellites", satellites}};
   }
-  const hal::Fix& fix = *result.fix;
-  Json satellites = Json::array();
-  for (const hal::SatelliteReading& s : fix.satellites) {
-    satellites.push_back(satellite_json(s.id(), s.code_phase_chips, s.doppler_hz, s.cn0_dbhz));
-  }
-  line.update({{"status", "fix"},
-               {"mode", "solo"},
-               {"peers", 0},
-               {"grids", Json::array()},
-               {"lat_deg", rounded(fix.position.lat_deg, 7)},
-               {"lon_deg", rounded(fix.position.lon_deg, 7)},
-               {"height_m", rounded(fix.position.height_m, 2)},
-               {"bound_h_m", std::ceil(fix.bound_h_m)},
-               {"bound_v_m", std::ceil(fix.bound_v_m)},
-               {"confidence", rounded(fix.confidence, 3)},
-               {"satellites", satellites}});
-  return line;
+  std::string text;
+  client::append_json(text, result.line);
+  Json line = Json::parse(text);
+  line.update(extra);
+  return line.dump();
 }
 
 std::string result_row(const std::string& time, const snapshot::Result& result) {
-  if (!result.fix) return fmt::format("{}  no fix: {}", time, result.reason);
-  const hal::Fix& fix = *result.fix;
+  if (!result.recorded) return fmt::format("{}  no fix: {}", time, result.line.reason);
+  const hal::Fix& fix = *result.recorded;
   return fmt::format("{}  {:10.6f}  {:11.6f}  {:9.1f}  {:10.0f}  {:10.0f}  {:10}", time, fix.position.lat_deg,
                      fix.position.lon_deg, fix.position.height_m, std::ceil(fix.bound_h_m),
                      std::ceil(fix.bound_v_m), fix.satellites.size());
@@ -194,9 +192,9 @@ void solve(Options options) {
       fmt::print("{:24}    latitude    longitude  height, m  bound h, m  bound v, m  satellites\n", "time");
     }
     const std::string time = gnss::utc_text(stamp);
-    fmt::print("{}\n", options.json ? result_json(time, start, result).dump() : result_row(time, result));
+    fmt::print("{}\n", options.json ? result_json(time, result) : result_row(time, result));
     std::fflush(stdout);
-    fixes += result.fix ? 1 : 0;
+    fixes += result.recorded ? 1 : 0;
   }
   warn(fmt::format("{} of {} snapshots fixed", fixes, count));
   if (fixes == 0) throw CLI::RuntimeError(1);

@@ -41,8 +41,8 @@ void attempt(Action action) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace canopy::recording;
   const std::string_view text(reinterpret_cast<const char*>(data), size);
-  attempt([&] { parse_sigmf(text, "absent/made.sigmf-meta", ignore); });
-  attempt([&] { parse_wav({data, size}, size, "made.wav"); });
+  attempt([&] { parse_sigmf(text, "absent/made.sigmf-meta", {}, ignore); });
+  attempt([&] { parse_wav({data, size}, size, "made.wav", ignore); });
   attempt([&] { parse_snapper(text, "made.json"); });
   attempt([&] { read_as_samples({data, size}); });
   return 0;

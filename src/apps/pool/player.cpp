@@ -24,15 +24,15 @@ device::Settings settings_of(const Trial& trial, const Receiver& receiver, const
 }  // namespace
 
 Player::Player(const Trial& trial, const Receiver& receiver, const Options& options,
-               const run::Folder& folder, run::Progress& progress)
+               std::unique_ptr<simulation::Keeper> keeper, const recording::Warn& warn)
     : navigation_(trial.navigation),
       receiver_(receiver),
       start_(receiver.start()),
-      samples_(receiver.settings.samples, [&progress](const std::string& text) { progress.say(text); }),
+      samples_(receiver.settings.samples, warn),
       hardware_(trial, receiver),
       correlator_(samples_, trial.systems.codes),
       log_(disk_, receiver.id),
-      keeper_(simulation::keep_in_folder(folder, receiver.id, progress)),
+      keeper_(std::move(keeper)),
       results_(trial, receiver, keeper_->records()),
       device_(settings_of(trial, receiver, options), {hardware_, correlator_, *this, log_, *this}) {}
 
@@ -82,6 +82,8 @@ void Player::emit(const hal::Output& output, LocalNs due) {
   if (std::abs(late_s) > kLeastMoveS) start_ = start_ - late_s;
   first_epoch_ = first_epoch_.value_or(std::min(epochs().first, output.epoch));
   const double latency_s = device::kDeadlineS - 1 - static_cast<double>(due - hardware_.now()) / kNsPerSecond;
+  if (output.status == hal::Status::kFix)
+    heights_.push_back({output.fix.position.height_m, output.fix.sigma_enu_m.z()});
   hal::Output dated = output;
   dated.unlisted_leap_seconds = gnss::unlisted_leap_seconds(navigation_, {output.epoch, 0});
   results_.add(dated, latency_s * 1000, *first_epoch_);

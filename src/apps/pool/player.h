@@ -9,6 +9,7 @@
 #include "pool/recorded_hardware.h"
 #include "pool/recorded_samples.h"
 #include "pool/results.h"
+#include "pool/signal_places.h"
 #include "store/reader.h"
 #include "store/simulated_log.h"
 
@@ -26,8 +27,8 @@ struct Datagram {
 class Player final : private hal::Network, private hal::OutputSink {
  public:
   // Throws InputError.
-  Player(const Trial& trial, const Receiver& receiver, const Options& options, const run::Folder& folder,
-         run::Progress& progress);
+  Player(const Trial& trial, const Receiver& receiver, const Options& options,
+         std::unique_ptr<simulation::Keeper> keeper, const recording::Warn& warn);
 
   DeviceId id() const { return receiver_.id; }
   // Of the first sample, on the timeline.
@@ -37,6 +38,8 @@ class Player final : private hal::Network, private hal::OutputSink {
   bool has_named_an_epoch() const { return first_epoch_.has_value(); }
   std::optional<hal::Reason> why_no_fix() const { return results_.why_no_fix(); }
   std::vector<hal::GridRecord> logged_grids() const { return store::read_log(disk_).grids; }
+  // Of each fix so far.
+  std::span<const SignalHeight> heights() const { return heights_; }
   void advance(gnss::GpsTime until);
 
   void set_neighbours(std::vector<DeviceId> neighbours) { hardware_.set_neighbours(std::move(neighbours)); }
@@ -70,6 +73,7 @@ class Player final : private hal::Network, private hal::OutputSink {
   store::SimulatedLog log_;
   std::unique_ptr<simulation::Keeper> keeper_;
   Results results_;
+  std::vector<SignalHeight> heights_;
   std::vector<Datagram> sent_;
   std::deque<Bytes> arrived_;
   Bytes received_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "pool/player.h"
+#include "pool/solo_check.h"
 #include "pool/survey_check.h"
 #include "records/formats.h"
 #include "simulation/workers.h"
@@ -115,7 +116,6 @@ class Timeline {
 
 // What keeps a receiver from pooling is seldom plain from the figures.
 void explain(const Receiver& receiver, const Player& player, run::Progress& progress) {
-  const double moved_s = player.start() - receiver.start();
   if (!player.has_named_an_epoch()) {
     progress.say(
         fmt::format("receiver {} never found the signal and the time: check its `time`, `position`, format "
@@ -127,17 +127,32 @@ void explain(const Receiver& receiver, const Player& player, run::Progress& prog
     progress.say(fmt::format("receiver {} had no fix, mostly for `{}`: {}", receiver.id,
                              hal::reason_code(*reason), hal::reason_sentence(*reason)));
   }
-  if (std::abs(moved_s) > receiver.settings.time_limit_s) {
-    progress.say(fmt::format(
-        "receiver {}'s signal is {:.2f} s {} than its start time says: that is wrong, or samples were lost",
-        receiver.id, std::abs(moved_s), moved_s > 0 ? "later" : "earlier"));
+  report_move(receiver, player.start(), progress);
+}
+
+// Returns a fault if the track scores nothing.
+std::optional<std::string> check_track(const Receiver& receiver, EpochSpan epochs, run::Progress& progress) {
+  const auto& track = receiver.true_track;
+  const Epoch seconds = epochs.end - epochs.first;
+  const auto known = std::distance(track.lower_bound(epochs.first), track.lower_bound(epochs.end));
+  if (track.empty() || known == seconds) return std::nullopt;
+  if (known > 0) {
+    progress.say(fmt::format("receiver {}'s true track lacks {} of its {} seconds, which are not scored",
+                             receiver.id, seconds - known, seconds));
+    return std::nullopt;
   }
+  return fmt::format(
+      "receiver {}'s true track scores nothing: its epochs are {} to {}, and the recording's are {} to {}. "
+      "Give "
+      "them in GPS seconds",
+      receiver.id, track.begin()->first, track.rbegin()->first, epochs.first, epochs.end - 1);
 }
 
 struct Pass {
   bool complete = false;
   bool has_fix = false;
   Logs logs;
+  std::vector<std::string> faults{};
 };
 
 // Plays every recording once, and writes the folder anew.
@@ -146,7 +161,9 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
   run::Progress progress(info.duration_s, options.quiet);
   Players players;
   for (const Receiver& receiver : trial.receivers) {
-    players[receiver.id] = std::make_unique<Player>(trial, receiver, options, folder, progress);
+    players[receiver.id] = std::make_unique<Player>(
+        trial, receiver, options, simulation::keep_in_folder(folder, receiver.id, progress),
+        [&progress](const std::string& text) { progress.say(text); });
   }
   folder.clear();
   write_run(folder, info, trial, options);
@@ -167,6 +184,8 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
   for (const Receiver& receiver : trial.receivers) {
     Player& player = *players.at(receiver.id);
     if (info.complete) explain(receiver, player, progress);
+    if (const auto fault = info.complete ? check_track(receiver, player.epochs(), progress) : std::nullopt)
+      pass.faults.push_back(*fault);
     pass.has_fix = pass.has_fix || !player.why_no_fix();
     pass.logs[receiver.id] = player.logged_grids();
     player.close(static_cast<int>(players.size()));
@@ -182,6 +201,9 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
 
 Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder) {
   Outcome outcome;
+  const bool pools = !options.solo && trial.receivers.size() > 1;
+  const SignalHeights heights = pools ? check_alone(trial, options) : SignalHeights{};
+  outcome.faults = remove_wrong_heights(trial, heights);
   for (;;) {
     const Pass pass = play(trial, options, folder);
     outcome.complete = pass.complete;
@@ -191,9 +213,11 @@ Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder
     outcome.faults.insert(outcome.faults.end(), slips.begin(), slips.end());
     if (!slips.empty()) continue;
     for (const Receiver& receiver : trial.receivers) {
-      if (trial.distances.includes(receiver.id) && !places.contains(receiver.id))
-        outcome.unchecked.push_back(receiver.id);
+      const bool is_checked =
+          places.contains(receiver.id) && (!pools || !receiver.up_m || heights.contains(receiver.id));
+      if (trial.distances.includes(receiver.id) && !is_checked) outcome.unchecked.push_back(receiver.id);
     }
+    outcome.faults.insert(outcome.faults.end(), pass.faults.begin(), pass.faults.end());
     if (!pass.has_fix)
       outcome.faults.emplace_back("no receiver had a fix. The messages above say why for each");
     return outcome;

@@ -55,9 +55,8 @@ void RecordedHardware::add_standing_readings() {
   for (; next_motion_ <= now_; next_motion_ += kMotionPeriodNs) {
     pending_.motion.push_back({next_motion_, 0, 0});
     if (receiver_.up_m && next_motion_ % kNsPerSecond == 0) {
-      pending_.barometer.push_back({.at = next_motion_,
-                                    .height_m = receiver_.settings.position.height_m + *receiver_.up_m,
-                                    .relative_only = true});
+      pending_.barometer.push_back(
+          {.at = next_motion_, .height_m = trial_.origin_height_m + *receiver_.up_m, .relative_only = true});
     }
   }
 }

@@ -14,8 +14,8 @@ constexpr std::size_t kLeastSightings = 5;
 constexpr double kMedianSquaredDistance = 1.386;
 constexpr double kMedianInefficiency = 1.571;
 
-template <typename Value>
-double median_of(std::span<const relative_nav::SkyPosition> sightings, Value value) {
+template <typename Seen, typename Value>
+double median_of(std::span<const Seen> sightings, Value value) {
   std::vector<double> values(sightings.size());
   std::ranges::transform(sightings, values.begin(), value);
   return median(values);
@@ -34,6 +34,13 @@ SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
 }
 
 }  // namespace
+
+// Most of a solo height's error is from echoes that outlast these fixes, so their number buys nothing.
+std::optional<SignalHeight> average_height(std::span<const SignalHeight> fixes) {
+  if (fixes.size() < kLeastSightings) return std::nullopt;
+  return SignalHeight{median_of(fixes, [](const SignalHeight& fix) { return fix.height_m; }),
+                      median_of(fixes, [](const SignalHeight& fix) { return fix.sigma_m; })};
+}
 
 SignalPlaces signal_places(const Trial& trial, const Logs& logs) {
   std::map<Epoch, std::vector<device::NamedGrid>> by_epoch;

@@ -16,9 +16,18 @@ struct SignalPlace {
   double sigma_m = 0;  // on each axis
 };
 using SignalPlaces = std::map<DeviceId, SignalPlace>;
+// Above the ellipsoid.
+struct SignalHeight {
+  double height_m = 0;
+  double sigma_m = 0;
+};
+using SignalHeights = std::map<DeviceId, SignalHeight>;
 using Logs = std::map<DeviceId, std::vector<hal::GridRecord>>;
 
 // A receiver whose grids seldom hold a signal has no place.
 SignalPlaces signal_places(const Trial& trial, const Logs& logs);
+
+// Of one receiver's solo fixes. Nothing if they are too few.
+std::optional<SignalHeight> average_height(std::span<const SignalHeight> fixes);
 
 }  // namespace canopy::pool

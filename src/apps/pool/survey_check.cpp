@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <Eigen/Geometry>
+#include <numeric>
 
 #include "base/statistics.h"
 
@@ -11,6 +12,9 @@ namespace {
 
 // A sound survey of 256 receivers passes this in all but one trial of a thousand.
 constexpr double kSigmas = 5;
+// A solo height is so rough that a slip of that many deviations would break a pool's vertical bound. A sound
+// receiver's place is left out once in 2,000 times.
+constexpr double kHeightSigmas = 3.5;
 constexpr double kFeetPerMetre = 3.28084;
 // A scale nearer to 1 than this is no mistake of units.
 constexpr double kLeastWrongScale = 1.25;
@@ -130,7 +134,62 @@ void forget_place(Trial& trial, DeviceId id) {
   receiver.truth_is_void = receiver.truth_is_surveyed;
 }
 
+// How far each signal's height lies above the surveyed one times `sign`, beyond what all have in common.
+std::map<DeviceId, double> height_misfits_m(const Trial& trial, const SignalHeights& seen, double sign) {
+  std::map<DeviceId, double> misfits;
+  std::vector<double> gaps_m;
+  for (const Receiver& receiver : trial.receivers) {
+    if (receiver.up_m && seen.contains(receiver.id))
+      gaps_m.push_back(misfits[receiver.id] = seen.at(receiver.id).height_m - sign * *receiver.up_m);
+  }
+  // Of two that disagree, neither may pass for the right one.
+  std::ranges::sort(gaps_m);
+  const std::size_t count = gaps_m.size();
+  const double origin_m = count == 0 ? 0 : std::midpoint(gaps_m[(count - 1) / 2], gaps_m[count / 2]);
+  for (auto& [id, misfit_m] : misfits) misfit_m -= origin_m;
+  return misfits;
+}
+
 }  // namespace
+
+std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights& seen) {
+  const std::map<DeviceId, double> misfits = height_misfits_m(trial, seen, 1);
+  // The median that they are counted from errs too.
+  const double factor =
+      std::sqrt(1 + kPi / 2 / static_cast<double>(std::max<std::size_t>(misfits.size(), 1)));
+  // A receiver's deviation rests on its own few residuals, and may be small by chance. All share one venue.
+  double venue_m2 = 0;
+  for (const auto& [id, height] : seen) venue_m2 += square(height.sigma_m) / static_cast<double>(seen.size());
+  const auto sigmas = [&](DeviceId id, double misfit_m) {
+    return std::max(0.0, std::abs(misfit_m) - trial.site.limit_m) /
+           (factor * std::max(seen.at(id).sigma_m, std::sqrt(venue_m2)));
+  };
+  const auto chi2 = [&](double sign) {
+    double sum = 0;
+    for (const auto& [id, misfit_m] : height_misfits_m(trial, seen, sign))
+      sum += square(sigmas(id, misfit_m));
+    return sum;
+  };
+  double worst = 0;
+  for (const auto& [id, misfit_m] : misfits) worst = std::max(worst, square(sigmas(id, misfit_m)));
+  if (chi2(1) - chi2(-1) > square(kSigmas) && chi2(-1) < chi2(1) - worst) {
+    for (const Receiver& receiver : trial.receivers) forget_place(trial, receiver.id);
+    return {
+        "the survey's heights fit the receivers' signals only upside down: give each as up, not down. The "
+        "survey was left out"};
+  }
+  std::vector<std::string> slips;
+  for (const auto& [id, misfit_m] : misfits) {
+    if (sigmas(id, misfit_m) <= kHeightSigmas) continue;
+    slips.push_back(
+        fmt::format("receiver {}'s signal comes from {:.0f} m {} its surveyed height: check the sign, and "
+                    "that it is this "
+                    "recording's. Its place was left out",
+                    id, std::abs(misfit_m), misfit_m > 0 ? "above" : "below"));
+    forget_place(trial, id);
+  }
+  return slips;
+}
 
 std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen) {
   const SignalPlaces places = sharpened(trial, seen);

@@ -45,8 +45,7 @@ gnss::Geodetic moved(const gnss::Geodetic& origin, const Vec3& offset_m) {
   return gnss::to_geodetic(gnss::to_ecef(origin) + gnss::enu_from_ecef(origin).transpose() * offset_m);
 }
 
-// `trial.position` is filled in from the first recording that has one, so that all heights count from one
-// place.
+// `trial.position` is filled in from the first recording that has one.
 Receiver read_receiver(Keys& keys, Shared& trial, DeviceId place_in_file, const recording::Warn& warn) {
   const Shared own = read_shared(keys, trial);
   Receiver receiver;
@@ -141,6 +140,9 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
     check_against_earlier(table, receiver, trial.receivers);
     trial.receivers.push_back(std::move(receiver));
   }
+  const Receiver& first = trial.receivers.front();
+  trial.origin_height_m =
+      shared.position ? shared.position->height_m : first.settings.position.height_m - first.up_m.value_or(0);
   if (!distances.empty()) trial.distances = read_distances(distances, trial.receivers);
   add_offsets(trial);
   trial.systems = standalone::choose_systems(systems, galileo_codes, "`galileo_codes`", warn);

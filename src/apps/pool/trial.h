@@ -46,7 +46,8 @@ struct Trial {
   std::string name;
   std::vector<Receiver> receivers;  // all have truth, or none has
   Distances distances;
-  hal::Site site;  // the receivers that have an offset
+  hal::Site site;              // the receivers that have an offset
+  double origin_height_m = 0;  // rough. Every `up_m` counts from it
   standalone::Systems systems;
   gnss::NavigationData navigation;  // vetted
 };

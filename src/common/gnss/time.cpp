@@ -53,7 +53,9 @@ GpsTime parse_utc(const std::string& text) {
   if (text.size() <= kMaxLength && std::regex_match(text, parts, pattern)) {
     const auto part = [&](int index) { return parts[index].matched ? std::stoi(parts[index]) : 0; };
     const std::chrono::year_month_day date = std::chrono::year(part(1)) / part(2) / part(3);
-    if (date.ok() && part(1) >= 1980) {
+    if (date.ok() && part(1) < 1980)
+      throw InputError(fmt::format("\"{}\" is before 1980, when GPS time began", text));
+    if (date.ok()) {
       const int zone_s = (parts[8] == "-" ? -60 : 60) * (60 * part(9) + part(10));
       const auto midnight = std::chrono::sys_seconds(std::chrono::sys_days(date)).time_since_epoch().count();
       const std::int64_t minute_unix = midnight + 3600 * part(4) + 60 * part(5) - zone_s;

@@ -35,7 +35,7 @@ std::optional<fs::path> find_metadata(const fs::path& path) {
   return std::nullopt;
 }
 
-Description describe_raw(const fs::path& path, const FormatOptions& options) {
+Description describe_raw(const fs::path& path, const FormatOptions& options, const Warn& warn) {
   std::error_code error;
   if (path != "-" && !fs::exists(fs::status(path, error))) {
     throw InputError(fmt::format("{}: {}", path.string(), error.message()));
@@ -48,7 +48,7 @@ Description describe_raw(const fs::path& path, const FormatOptions& options) {
     std::ifstream file(path, std::ios::binary);
     if (!file) os::fail(path.string());
     start.resize(file.read(reinterpret_cast<char*>(start.data()), std::ssize(start)).gcount());
-    return parse_wav(start, std::filesystem::file_size(path), path);
+    return parse_wav(start, std::filesystem::file_size(path), path, warn);
   }
   if (options.type.empty()) {
     throw InputError(
@@ -97,8 +97,9 @@ hal::Band Format::band() const { return hal::nearest_band(2 * band_hz()); }
 
 Description describe(const fs::path& path, const FormatOptions& options, const Warn& warn) {
   const std::optional<fs::path> metadata = find_metadata(path);
-  Description description = metadata ? parse_sigmf(os::read_file(*metadata, kMaxSigmfBytes), *metadata, warn)
-                                     : describe_raw(path, options);
+  Description description =
+      metadata ? parse_sigmf(os::read_file(*metadata, kMaxSigmfBytes), *metadata, options, warn)
+               : describe_raw(path, options, warn);
   Format& format = description.format;
   if (!options.type.empty()) format.type = parse_sample_type(options.type);
   format.rate_hz = options.rate_hz.value_or(format.rate_hz);

@@ -19,7 +19,21 @@ std::uint64_t count_at(const Json& object, const char* key, double otherwise = 0
   return static_cast<std::uint64_t>(count);
 }
 
-std::optional<gnss::GpsTime> time_of(const Json& capture) { return time_at(capture, "core:datetime"); }
+// The samples can be read without their time and place, and options can give both.
+template <typename Read>
+auto unless_wrong(Read read, const Warn& warn) -> decltype(read()) {
+  try {
+    return read();
+  } catch (const InputError& error) {
+    warn(fmt::format("{}. It is not used", error.what()));
+    return std::nullopt;
+  }
+}
+
+std::optional<gnss::GpsTime> time_of(
+    const Json& capture, const Warn& warn = [](const std::string&) {}) {
+  return unless_wrong([&] { return time_at(capture, "core:datetime"); }, warn);
+}
 
 // Sample indices are absolute, and the data file starts at core:offset. Some writers count from the file's
 // start all the same, which shows in a first capture that lies before it.
@@ -67,8 +81,8 @@ void read_captures(const Json& root, Description& description, const Warn& warn)
   description.first_byte =
       count_at(first, "core:header_bytes") + bytes_of(first_sample - first_index(root), description);
   description.format.if_hz = gnss::kCarrierHz - number_at(first, "core:frequency").value_or(gnss::kCarrierHz);
-  description.start = time_of(first);
-  if (const std::optional<gnss::Geodetic> place = place_of(first)) description.position = place;
+  description.start = time_of(first, warn);
+  if (const auto place = unless_wrong([&] { return place_of(first); }, warn)) description.position = place;
   for (const Json& capture : captures.subspan(1)) {
     if (continues(first, capture, description.format.rate_hz)) continue;
     const std::uint64_t end_sample = std::max(count_at(capture, "core:sample_start"), first_sample);
@@ -102,9 +116,11 @@ void check_length(const Json& root, Description& description, const Warn& warn) 
   }
 }
 
-Description read_root(const Json& root, const fs::path& path, const Warn& warn) {
+Description read_root(const Json& root, const fs::path& path, const FormatOptions& options,
+                      const Warn& warn) {
   const Json& global = member(root, "global");
-  const std::optional<std::string> type = text_at(global, "core:datatype");
+  const std::optional<std::string> type =
+      options.type.empty() ? text_at(global, "core:datatype") : options.type;
   if (!type) throw InputError("not SigMF metadata: it has no \"global\" object with a core:datatype");
   if (const std::uint64_t channels = count_at(global, "core:num_channels", 1); channels != 1) {
     throw InputError(fmt::format("holds {} channels, and only one can be read", channels));
@@ -114,8 +130,9 @@ Description read_root(const Json& root, const fs::path& path, const Warn& warn) 
   description.data =
       dataset ? path.parent_path() / fs::path(*dataset).filename() : sigmf_sibling(path, "data");
   description.format.type = parse_sample_type(*type);
-  description.format.rate_hz = number_at(global, "core:sample_rate").value_or(0);
-  description.position = place_of(global);
+  description.format.rate_hz =
+      options.rate_hz ? *options.rate_hz : number_at(global, "core:sample_rate").value_or(0);
+  description.position = unless_wrong([&] { return place_of(global); }, warn);
   read_captures(root, description, warn);
   check_length(root, description, warn);
   return description;
@@ -131,10 +148,11 @@ fs::path sigmf_sibling(const fs::path& path, std::string_view kind) {
   return fs::path(path).replace_extension(extension);
 }
 
-Description parse_sigmf(std::string_view text, const fs::path& path, const Warn& warn) {
+Description parse_sigmf(std::string_view text, const fs::path& path, const FormatOptions& options,
+                        const Warn& warn) {
   const auto named = [&](std::string_view cause) { return fmt::format("{}: {}", path.string(), cause); };
   try {
-    return read_root(parse_json(text), path, [&](const std::string& cause) { warn(named(cause)); });
+    return read_root(parse_json(text), path, options, [&](const std::string& cause) { warn(named(cause)); });
   } catch (const InputError& error) {
     throw InputError(named(error.what()));
   }

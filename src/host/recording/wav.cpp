@@ -38,30 +38,54 @@ Format read_format(ByteView chunk) {
           static_cast<double>(rate_hz)};
 }
 
-// A header has 32 bits for the length of the samples. A recorder that was stopped leaves them at zero. Past
-// 4 GiB it leaves their largest value or lets them wrap, and the samples then run on for whole multiples of
-// that.
-std::uint64_t sample_bytes(std::uint64_t stated, std::uint64_t in_file) {
+// What the header says of the lengths.
+struct Lengths {
+  std::uint64_t file = 0;
+  std::uint64_t samples = 0;
+};
+
+// A header has 32 bits for each length, unless it is RF64. A recorder that was stopped leaves them at zero,
+// at a placeholder or at an earlier value. Past 4 GiB it leaves their largest value or lets them wrap, and
+// the samples then run on for whole multiples of that. So the samples end before the file does only if the
+// header accounts for what follows them, or that is no longer than a header.
+std::uint64_t sample_bytes(Lengths stated, std::uint64_t first_byte, std::uint64_t file_bytes,
+                           const Warn& warn) {
   constexpr std::uint64_t kWrap = std::uint64_t{1} << 32;
-  if (stated == 0 || stated == kWrap - 1 || stated > in_file) return in_file;
-  return stated + (in_file - stated) / kWrap * kWrap;
+  const std::uint64_t in_file = file_bytes - first_byte;
+  if (stated.samples == 0 || stated.samples == kWrap - 1) return in_file;
+  if (stated.samples > in_file) {
+    warn(fmt::format("its header states {} bytes of samples, but it is cut off after {}", stated.samples,
+                     in_file));
+    return in_file;
+  }
+  const std::uint64_t samples = stated.samples + (in_file - stated.samples) / kWrap * kWrap;
+  if (in_file - samples <= kMaxWavHeaderBytes || (file_bytes - stated.file) % kWrap == 0) return samples;
+  warn(fmt::format("its header states {} bytes of samples, but {} follow it. All are read", stated.samples,
+                   in_file));
+  return in_file;
 }
 
-Description read_chunks(ByteView start, std::uint64_t file_bytes) {
+Description read_chunks(ByteView start, std::uint64_t file_bytes, const Warn& warn) {
   if (start.size() < 12 || (tag_of(start) != "RIFF" && tag_of(start) != "RF64") ||
       tag_of(start.subspan(8)) != "WAVE") {
     throw InputError("not a WAV file. For bare samples, give --header-bytes 0");
   }
   Description description;
+  Lengths stated{kChunkHeaderBytes + ByteReader(start.subspan(4)).get<std::uint32_t>()};
   for (std::size_t at = 12; at + kChunkHeaderBytes <= start.size();) {
     const std::string_view tag = tag_of(start.subspan(at));
     const std::uint64_t size = ByteReader(start.subspan(at + tag.size())).get<std::uint32_t>();
     at += kChunkHeaderBytes;
     if (tag == "fmt ")
       description.format = read_format(start.subspan(at, std::min<std::uint64_t>(size, start.size() - at)));
+    if (tag == "ds64" && at + sizeof(Lengths) <= start.size()) {
+      ByteReader in(start.subspan(at));
+      stated = {kChunkHeaderBytes + in.get<std::uint64_t>(), in.get<std::uint64_t>()};
+    }
     if (tag == "data" && description.format.rate_hz > 0) {
       description.first_byte = at;
-      description.most_bytes = sample_bytes(size, file_bytes - at);
+      if (stated.samples == 0) stated.samples = size;
+      description.most_bytes = sample_bytes(stated, at, file_bytes, warn);
       return description;
     }
     at += size + size % 2;
@@ -71,13 +95,16 @@ Description read_chunks(ByteView start, std::uint64_t file_bytes) {
 
 }  // namespace
 
-Description parse_wav(ByteView start, std::uint64_t file_bytes, const std::filesystem::path& path) {
+Description parse_wav(ByteView start, std::uint64_t file_bytes, const std::filesystem::path& path,
+                      const Warn& warn) {
+  const auto named = [&](std::string_view cause) { return fmt::format("{}: {}", path.string(), cause); };
   try {
-    Description description = read_chunks(start, file_bytes);
+    Description description =
+        read_chunks(start, file_bytes, [&](const std::string& cause) { warn(named(cause)); });
     description.data = path;
     return description;
   } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+    throw InputError(named(error.what()));
   }
 }
 

@@ -20,6 +20,31 @@ double time_error_s(const device::Sky& sky, std::span<const device::JointImage> 
   return sum / norm;
 }
 
+// The truth is near the time that the ranges give without the wrong ones, whichever those are.
+double time_bound_s(std::vector<integrity::Pseudorange> ranges, int wrong, double solved_s,
+                    std::size_t first_wrong = 0) {
+  constexpr double kSigmas = 6;  // a fiftieth of a fix's risk
+  constexpr double kFreeTimeS = 1000;
+  if (wrong == 0) {
+    for (integrity::Pseudorange& range : ranges) {
+      range.own_m2.expected = range.own_m2.overbound;
+      range.shared_m2.expected = range.shared_m2.overbound + range.ambiguity_m2;
+    }
+    const integrity::BestFit fit = integrity::best_fit(ranges, kFreeTimeS);
+    constexpr int kTime = integrity::kTime;
+    const double bound_ms = std::abs(fit.state[kTime] - solved_s * 1e3) + std::abs(fit.ionosphere[kTime]) +
+                            kSigmas * std::sqrt(fit.covariance(kTime, kTime));
+    return std::isfinite(bound_ms) ? bound_ms * 1e-3 : kFreeTimeS;
+  }
+  double bound_s = 0;
+  for (std::size_t k = first_wrong; k < ranges.size(); ++k) {
+    std::vector<integrity::Pseudorange> rest = ranges;
+    rest.erase(rest.begin() + static_cast<std::ptrdiff_t>(k));
+    bound_s = std::max(bound_s, time_bound_s(std::move(rest), wrong - 1, solved_s, k));
+  }
+  return bound_s;
+}
+
 std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found, const Limits& limits,
                             double slack_m) {
   Guess guess = view.guess();
@@ -45,6 +70,13 @@ std::optional<Fit> fit_once(const View& view, std::span<const Measurement> found
   guess.velocity_m_s += solution->velocity_m_s;
   Fit fit{guess, device::bound_error(*solution), {}, solution->excluded};
   for (const std::size_t s : solution->used) fit.used.push_back(view.sky()[s].id);
+  if (slack_m > 0) return fit;
+  fit.time_bound_s = std::min(limits.time_limit_s + std::abs(error_s),
+                              time_bound_s(solution->ranges, solution->wrong_satellites, error_s));
+  // The guess may carry an earlier snapshot's velocity, which this one's noise hides.
+  constexpr double kLeastSigmas2 = 16;
+  if (guess.velocity_m_s.dot(solution->velocity_m2_s2.ldlt().solve(guess.velocity_m_s)) > kLeastSigmas2)
+    fit.velocity_m_s = guess.velocity_m_s;
   return fit;
 }
 

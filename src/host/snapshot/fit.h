@@ -17,6 +17,8 @@ struct Fit {
   device::Bounds bounds;
   std::vector<gnss::SatelliteId> used;
   std::vector<gnss::SatelliteId> excluded;
+  Vec2 velocity_m_s = Vec2::Zero();  // zero unless it stands out from the noise
+  double time_bound_s = 0;           // on the error of `guess.late_s`
 };
 
 // Nothing if the measurements are too few, or contradict each other or the limits.

@@ -109,6 +109,10 @@ Measurement measure(const Snapshot& snapshot, const Channels& channels, Signal g
   }
   Measurement result{.signal = signal};
   result.signal.advance(0);
+  const auto wraps = static_cast<int>(
+      std::lround((signal.code_phase_chips - result.signal.code_phase_chips) / kind.code_chips));
+  const int periods = kind.symbol_ms / kind.code_period_ms();
+  result.first_period = (cell.first_period - wraps + periods) % periods;
   if (powers.symbols == 0) return result;
 
   const int edge_period =

@@ -8,6 +8,7 @@ namespace canopy::snapshot {
 struct Measurement {
   Signal signal;
   std::int64_t edge_sample = 0;  // where a symbol starts, at or before the first sample
+  int first_period = 0;          // of the code, with which a symbol starts. Period 0 holds the first sample
   double cn0_dbhz = 0;           // of all its channels, within the band
   double excess = 0;             // its power over the noise's, summed over the symbols
   double deflection = 0;         // that over the noise's deviation

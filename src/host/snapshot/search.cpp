@@ -130,6 +130,14 @@ std::optional<Measurement> Searcher::confirm(const Signal& expected, Reach reach
   return if_above_noise(best, period_ms * cells_within(*snapshot_, expected.id, reach), false_alarm);
 }
 
+double Searcher::excess_at(const Measurement& peak, double chips) {
+  Signal signal = peak.signal;
+  signal.code_phase_chips += chips;
+  const Pieces pieces(snapshot_->chips(gnss::signal_of(signal.id).modulation), snapshot_->band(),
+                      channels(signal.id), signal);
+  return pieces.powers(peak.first_period).excess()[kFineTaps / 2];
+}
+
 std::vector<Measurement> Searcher::acquire(gnss::SystemSet systems, double limit_ppm) {
   const std::vector<gnss::SatelliteId> all = gnss::satellites_of(systems);
   const double false_alarm = kAcquireFalseAlarm / static_cast<double>(all.size());

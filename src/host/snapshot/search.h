@@ -26,6 +26,8 @@ class Searcher {
                                     double false_alarm);
   // The same where the code phase is known too, within a millisecond.
   std::optional<Measurement> confirm(const Signal& expected, Reach reach, double false_alarm);
+  // The power over the noise's, this many chips from a peak.
+  double excess_at(const Measurement& peak, double chips);
 
   // Every satellite of these systems that is there, in order, from an oscillator that is off by up to
   // `limit_ppm`. It uses several cores.

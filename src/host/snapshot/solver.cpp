@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/statistics.h"
+#include "snapshot/line.h"
 #include "snapshot/sample_grid.h"
 #include "snapshot/slip.h"
+#include "snapshot/twins.h"
 
 namespace canopy::snapshot {
 namespace {
@@ -61,54 +65,36 @@ void adopt(Fit& fit, const Fit& timed) {
       gnss::enu_from_ecef(gnss::to_geodetic(fit.guess.ecef)) * (timed.guess.ecef - fit.guess.ecef);
   const double variance = fit.bounds.sigma_m.squaredNorm() - timed.bounds.sigma_m.squaredNorm();
   if (timed.used != fit.used || !(moved_m.squaredNorm() <= square(kMostSigmas) * variance)) return;
-  fit.guess.ecef = timed.guess.ecef;
+  fit.time_bound_s += std::abs(timed.guess.late_s - fit.guess.late_s);
+  fit.guess = timed.guess;
   fit.bounds.horizontal_m += moved_m.head<2>().norm();
   fit.bounds.vertical_m += std::abs(moved_m.z());
   fit.bounds.sigma_m = timed.bounds.sigma_m;
   fit.bounds.accuracy = timed.bounds.accuracy;
 }
 
-hal::Fix make_fix(const Fit& fit, const Measurements& found) {
-  hal::Fix fix;
-  fix.position = gnss::to_geodetic(fit.guess.ecef);
-  fix.bound_h_m = fit.bounds.horizontal_m;
-  fix.bound_v_m = fit.bounds.vertical_m;
-  fix.confidence = fit.bounds.accuracy.confidence;
-  fix.radius95_m = fit.bounds.accuracy.radius95_m;
-  fix.height95_m = fit.bounds.accuracy.height95_m;
-  fix.sound_bound_h_m = fix.bound_h_m;
-  fix.sound_bound_v_m = fix.bound_v_m;
-  fix.sigma_enu_m = fit.bounds.accuracy.sigma_m;
-  for (const gnss::SatelliteId id : fit.excluded) fix.exclude(id);
-  for (const gnss::SatelliteId id : fit.used) {
-    const Measurement& used = *std::ranges::find(found, id, id_of);
-    hal::SatelliteReading& reading = fix.satellites.emplace_back();
-    reading.prn = id.prn;
-    reading.system = id.system;
-    reading.code_phase_chips = used.signal.code_phase_chips;
-    reading.doppler_hz = used.signal.doppler_hz;
-    reading.cn0_dbhz = used.cn0_dbhz;
-  }
-  return fix;
+Result refusal(hal::Reason reason, std::string sentence) {
+  Result result{hal::no_fix(0, 0, reason)};
+  result.line.reason = std::move(sentence);
+  return result;
 }
 
 Result failure(const std::optional<Fit>& fit, std::size_t satellites) {
   if (fit)
-    return {{},
-            hal::Reason::kBoundTooWide,
-            fmt::format("{} satellites cannot bound the error", fit->used.size())};
+    return refusal(hal::Reason::kBoundTooWide,
+                   fmt::format("{} satellites cannot bound the error", fit->used.size()));
   if (satellites == 0) {
-    return {{},
-            hal::Reason::kWeakSignal,
-            "no satellite found where the position, the time and the format put them"};
+    return refusal(hal::Reason::kWeakSignal,
+                   "no satellite found where the position, the time and the format put them");
   }
   if (satellites < device::kLeastSatellites) {
-    return {{}, hal::Reason::kWeakSignal, fmt::format("{} satellites found, too few for a fix", satellites)};
+    return refusal(hal::Reason::kWeakSignal,
+                   fmt::format("{} satellites found, too few for a fix", satellites));
   }
-  return {{},
-          hal::Reason::kSatellitesDisagree,
-          fmt::format("the {} satellites found fit no position: is the rough position or time too far off?",
-                      satellites)};
+  return refusal(
+      hal::Reason::kSatellitesDisagree,
+      fmt::format("the {} satellites found fit no position: is the rough position or time too far off?",
+                  satellites));
 }
 
 }  // namespace
@@ -193,13 +179,44 @@ void Solver::use_learnt_time(const View& view, const Measurements& found, Fit& f
   if (const std::optional<Fit> timed = fit_position(view, found, learnt)) adopt(fit, *timed);
 }
 
+// Several systems must allow for two wrong satellites, which a few of a second system may not make up for.
+// `found` then keeps only GPS's.
+std::optional<Fit> Solver::fit_of(const View& view, Measurements& found) const {
+  const Limits limits{assistance_.height_m, 0, assistance_.time_limit_s};
+  std::optional<Fit> fit = fit_position(clocked(view, found), found, limits);
+  if (!fit || is_bounded(fit)) return fit;
+  Measurements gps = found;
+  std::erase_if(gps, [](const Measurement& one) { return one.signal.id.system != gnss::System::kGps; });
+  std::optional<Fit> alone = fit_position(view.with(fit->guess), gps, limits);
+  if (!is_bounded(alone)) return fit;
+  found = std::move(gps);
+  return alone;
+}
+
+// The epoch that ends nearest. Snapshots that fall half way between two ends must not waver between them.
+Epoch Solver::next_epoch(gnss::GpsTime time) const {
+  constexpr double kFarthestS = 0.6;
+  const bool follows = std::abs(gnss::GpsTime{last_epoch_ + 2, 0} - time) < kFarthestS;
+  return follows ? last_epoch_ + 1 : (time - 0.5).seconds;
+}
+
 Result Solver::solve(Snapshot& snapshot, gnss::GpsTime start) {
+  const gnss::GpsTime middle_stamp = start + snapshot.ms() * 0.5e-3;
+  Result result = find_fix(snapshot, middle_stamp);
+  hal::Output& line = result.line;
+  line.device = 1;
+  if (!result.recorded) line.epoch = next_epoch(middle_stamp + guess_.late_s);
+  line.unlisted_leap_seconds = gnss::unlisted_leap_seconds(assistance_.navigation, {line.epoch, 0});
+  last_epoch_ = line.epoch;
+  return result;
+}
+
+Result Solver::find_fix(Snapshot& snapshot, gnss::GpsTime middle_stamp) {
   if (snapshot.is_silent())
-    return {{}, hal::Reason::kSamplesLost, "the front end is silent: every sample has the same value"};
+    return refusal(hal::Reason::kSamplesLost, "the front end is silent: every sample has the same value");
   snapshot_ = &snapshot;
   searcher_.open(snapshot);
-  const double middle = static_cast<double>(snapshot.samples()) / 2;
-  View view(assistance_.navigation, start + middle / hal::kSampleRateHz, middle, guess_);
+  View view(assistance_.navigation, middle_stamp, static_cast<double>(snapshot.samples()) / 2, guess_);
   Measurements found;
   if (knows_clock_rate_) search_near(view, false, found);
   if (found.size() < device::kLeastSatellites) {
@@ -215,34 +232,32 @@ Result Solver::solve(Snapshot& snapshot, gnss::GpsTime start) {
     search_near(view, true, found);
     fit = fit_found();
   }
-  const bool has_fixed = !lates_s_.empty();
-  if (fit && (!has_fixed || is_bounded(fit))) {
-    view = view.with(fit->guess);
-    add_expected(view, kAidedSigmas * fit->bounds.sigma_m.norm(), found);
-  } else if (has_fixed && !found.empty()) {
-    view = clocked(view, found);
-    add_expected(view, kMostAidedM / 2, found);
+  // A loose fit may be further from the truth than the last fix is, unless the receiver has moved.
+  const std::optional<Fit> loose = std::exchange(fit, std::nullopt);
+  if (!lates_s_.empty() && !is_bounded(loose) && !found.empty()) {
+    Measurements more = found;
+    const View last = clocked(view, found);
+    add_expected(last, kMostAidedM / 2, more);
+    fit = fit_of(last, more);
+    if (is_bounded(fit) || !loose) found = std::move(more);
   }
-  fit = fit_found();
-  // Several systems must allow for two wrong satellites, which a few of a second system may not make up for.
-  if (fit && !is_bounded(fit)) {
-    Measurements gps = found;
-    std::erase_if(gps, [](const Measurement& one) { return one.signal.id.system != gnss::System::kGps; });
-    if (std::optional<Fit> alone = fit_position(view.with(fit->guess), gps, limits); is_bounded(alone)) {
-      fit = std::move(alone);
-      found = std::move(gps);
-    }
+  if (loose && !is_bounded(fit)) {
+    view = view.with(loose->guess);
+    add_expected(view, kAidedSigmas * loose->bounds.sigma_m.norm(), found);
+    fit = fit_of(view, found);
   }
   if (const std::optional<double> slip_m = find_slip_m(snapshot, found, searcher_)) {
-    return {{},
-            hal::Reason::kSamplesLost,
-            fmt::format("the front end lost samples inside this snapshot: the code jumps by {:.0f} m",
-                        std::abs(*slip_m))};
+    return refusal(hal::Reason::kSamplesLost,
+                   fmt::format("the front end lost samples inside this snapshot: the code jumps by {:.0f} m",
+                               std::abs(*slip_m)));
   }
+  if (have_twins(found, searcher_)) return refusal(hal::Reason::kSatellitesDisagree, std::string(kTwinsHint));
   if (!fit || !is_bounded(fit)) return failure(fit, found.size());
-  use_learnt_time(view, found, *fit);
+  use_learnt_time(view.with(fit->guess), found, *fit);
   guess_ = fit->guess;
-  return {make_fix(*fit, found)};
+  const Epoch epoch = next_epoch(middle_stamp + guess_.late_s);
+  return {{0, epoch, hal::Status::kFix, {}, fix_of_epoch(view, *fit, found, epoch)},
+          fix_as_recorded(*fit, found)};
 }
 
 }  // namespace canopy::snapshot

@@ -19,11 +19,9 @@ struct Assistance {
   double frequency_limit_ppm = 3;
 };
 
-// For the middle of its snapshot.
 struct Result {
-  std::optional<hal::Fix> fix;
-  hal::Reason reason_code = hal::Reason::kNone;  // these two if there is none
-  std::string reason{};
+  hal::Output line;                    // of device 1, for a whole second near the snapshot
+  std::optional<hal::Fix> recorded{};  // its fix for the snapshot itself: see fix_as_recorded
 };
 
 class Solver {
@@ -36,6 +34,9 @@ class Solver {
  private:
   using Measurements = std::vector<Measurement>;
 
+  Result find_fix(Snapshot& snapshot, gnss::GpsTime middle_stamp);
+  std::optional<Fit> fit_of(const View& view, Measurements& found) const;
+  Epoch next_epoch(gnss::GpsTime time) const;
   void search_near(const View& view, bool pilots, Measurements& found);
   void search_all_dopplers(const View& view, Measurements& found);
   void add_expected(const View& view, double doubt_m, Measurements& found);
@@ -47,6 +48,7 @@ class Solver {
   const Snapshot* snapshot_ = nullptr;
   Guess guess_;
   bool knows_clock_rate_ = false;
+  Epoch last_epoch_ = 0;
   std::vector<double> lates_s_;  // that the last fixes gave
 };
 

@@ -22,6 +22,8 @@ class View {
   View(const gnss::NavigationData& navigation, gnss::GpsTime stamp, double middle_sample, const Guess& guess);
 
   const Guess& guess() const { return guess_; }
+  // Of the snapshot's middle, under the guess.
+  gnss::GpsTime time() const { return stamp_ + guess_.late_s; }
   const device::Sky& sky() const { return sky_; }
   // The same snapshot under another guess.
   View with(const Guess& guess) const { return {*navigation_, stamp_, middle_sample_, guess}; }

@@ -52,6 +52,18 @@ Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference, g
   return sky;
 }
 
+void place_reading(hal::SatelliteReading& reading, const Satellite& satellite, double pseudorange_m) {
+  reading.prn = satellite.id.prn;
+  reading.system = satellite.id.system;
+  reading.pseudorange_m = pseudorange_m;
+  const int code_chips = gnss::signal_of(satellite.id).code_chips;
+  const double periods = -pseudorange_m / gnss::kChipM / code_chips;
+  reading.code_phase_chips = std::fmod((periods - std::floor(periods)) * code_chips, code_chips);
+  reading.elevation_deg = std::asin(satellite.direction.z()) / kRadPerDeg;
+  reading.azimuth_deg =
+      std::fmod(std::atan2(satellite.direction.x(), satellite.direction.y()) / kRadPerDeg + 360, 360);
+}
+
 double expected_doppler_hz(const Satellite& satellite, const Reference& reference) {
   return gnss::kCarrierHz * (arrival_rate(satellite, reference) / (1 + reference.clock_rate) - 1);
 }

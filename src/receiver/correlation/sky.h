@@ -4,6 +4,7 @@
 #include "correlation/reference.h"
 #include "gnss/navigation.h"
 #include "hal/correlator.h"
+#include "hal/output.h"
 
 namespace canopy::device {
 
@@ -31,6 +32,10 @@ struct Sky : std::vector<Satellite> {
 
 Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference,
            gnss::SystemSet systems = {gnss::System::kGps});
+
+// Gives a reading its satellite, that satellite's direction, a pseudorange at a whole second, and the code
+// phase that follows from it.
+void place_reading(hal::SatelliteReading& reading, const Satellite& satellite, double pseudorange_m);
 
 // One GPS data bit, or as long a stretch of a pilot.
 struct BitBlock {

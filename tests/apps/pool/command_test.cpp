@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "client/output_file.h"
@@ -91,6 +92,44 @@ TEST_F(Pooling, AReceiverWithASlipInItsOffsetIsNamedAndStillRight) {
   EXPECT_THAT(outcome.err, HasSubstr("receiver 3's signal comes from"));
   EXPECT_EQ(figures()["violations"], 0);
   EXPECT_GT(figures()["fixes"], 20);
+}
+
+TEST_F(Pooling, AWrongHeightIsNamed) {
+  generate(0);
+  const testing::Outcome outcome = pool("", [&](int id) {
+    const std::string offset = offset_line(id);
+    return (id == 3 ? offset.substr(0, offset.rfind(',')) + ", 150]\n" : offset) +
+           fmt::format("truth = '{}.truth.jsonl'\n", id);
+  });
+  EXPECT_EQ(outcome.status, 1);
+  EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 3's signal comes from 1.. m below"));
+  EXPECT_EQ(figures()["violations"], 0);
+}
+
+TEST_F(Pooling, EachStartIsFoundAloneBeforePeersCanConfirmAWrongOne) {
+  generate(0);
+  const testing::Outcome outcome =
+      pool("", [&](int id) { return offset_line(id) + (id == 1 ? "time = 2024-03-01T08:00:06Z\n" : ""); });
+  EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 1's signal is (5.9|6.0). s earlier"));
+  // It is pooled from its true start, and not only moved there once it has found its time.
+  const auto first_epoch = [&](int id) {
+    std::ifstream lines(run_ / fmt::format("outputs/{}.jsonl", id));
+    json line;
+    lines >> line;
+    return line["epoch"].get<Epoch>();
+  };
+  EXPECT_NEAR(first_epoch(1), first_epoch(2), 1);
+}
+
+TEST_F(Pooling, ATrueTrackThatScoresNothingFails) {
+  generate(0);
+  dir_.write("unix.jsonl", R"({"epoch": 1709280010, "lat_deg": 47.6, "lon_deg": -122.34, "height_m": 20})");
+  const testing::Outcome outcome = pool("", [&](int id) {
+    return offset_line(id) +
+           (id == 2 ? "truth = 'unix.jsonl'\n" : fmt::format("truth = '{}.truth.jsonl'\n", id));
+  });
+  EXPECT_EQ(outcome.status, 1);
+  EXPECT_THAT(outcome.err, HasSubstr("receiver 2's true track scores nothing"));
 }
 
 TEST_F(Pooling, ATrialWithoutAFixSaysWhy) {

@@ -79,6 +79,37 @@ TEST_F(SurveyCheck, TakesOutOneWrongDistanceAndKeepsItsReceivers) {
   EXPECT_TRUE(trial.distances.includes(5));
 }
 
+class HeightCheck : public SurveyCheck {
+ protected:
+  // The receivers stand 8 m above one another, and `surveyed` gives what was written for each height.
+  std::vector<std::string> slips_of(const std::function<double(DeviceId, double)>& surveyed) {
+    survey(true);
+    SignalHeights heights;
+    for (Receiver& receiver : trial.receivers) {
+      const double up_m = 8.0 * receiver.id - 48;
+      receiver.up_m = surveyed(receiver.id, up_m);
+      heights[receiver.id] = {120 + up_m + (receiver.id % 2 == 0 ? 6 : -6), 6};
+    }
+    return remove_wrong_heights(trial, heights);
+  }
+};
+
+TEST_F(HeightCheck, LeavesSoundHeightsAlone) {
+  EXPECT_THAT(slips_of([](DeviceId, double up_m) { return up_m; }), IsEmpty());
+}
+
+TEST_F(HeightCheck, NamesAWrongSign) {
+  EXPECT_THAT(slips_of([](DeviceId id, double up_m) { return id == 2 ? -up_m : up_m; }),
+              ElementsAre(::testing::ContainsRegex("receiver 2's .* below")));
+  EXPECT_FALSE(trial.distances.includes(2));
+  EXPECT_FALSE(trial.receivers[1].up_m);
+}
+
+TEST_F(HeightCheck, KnowsASurveyThatCountsDown) {
+  EXPECT_THAT(slips_of([](DeviceId, double up_m) { return -up_m; }), ElementsAre(HasSubstr("upside down")));
+  EXPECT_TRUE(trial.distances.empty());
+}
+
 TEST_F(SurveyCheck, KnowsFeet) {
   for (auto& [id, offset_m] : offsets_m) offset_m /= 0.3048;
   EXPECT_THAT(slips(false), ElementsAre(HasSubstr("not feet")));

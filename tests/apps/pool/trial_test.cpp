@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "pool/recorded_hardware.h"
 #include "support/program.h"
 #include "support/refusal.h"
 
@@ -53,6 +54,15 @@ TEST_F(TrialFile, OffsetsGiveDistancesHeightsAndTruth) {
   EXPECT_EQ(second.settings.frequency_limit_ppm, 0.5);
   EXPECT_EQ(trial.receivers[0].settings.frequency_limit_ppm, 5);
   EXPECT_THAT(warnings_, AllOf(HasSubstr("using GPS and BeiDou"), Not(HasSubstr("cannot pool"))));
+}
+
+TEST_F(TrialFile, HeightsCountFromOneOriginWhateverEachRoughPosition) {
+  const Trial trial = read("", "offset_m = [0, 0, 5]\nposition = [47.6, -122.34, 25]",
+                           "offset_m = [0, 0, 45]\nposition = [47.6, -122.34, 70]");
+  const auto reading_m = [&](std::size_t k) {
+    return RecordedHardware(trial, trial.receivers.at(k)).poll().barometer.at(0).height_m;
+  };
+  EXPECT_DOUBLE_EQ(reading_m(1) - reading_m(0), 40);
 }
 
 TEST_F(TrialFile, ReceiverWithNoGeometryIsWarnedOf) {

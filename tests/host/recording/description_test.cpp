@@ -128,7 +128,33 @@ TEST_F(Describing, NamesWhatIsWrongWithMetadata) {
   EXPECT_THAT(error_with("ci16_le", "ci12"), HasSubstr("\"ci12\" is no sample format"));
   EXPECT_THAT(error_with("1575000000", "1176450000"), HasSubstr("outside the band"));
   EXPECT_THAT(error_with("\"core:version", "\"core:num_channels\": 2, $&"), HasSubstr("2 channels"));
-  EXPECT_THAT(error_with("-122.34, 47.6", "47.6, -122.34"), HasSubstr("a longitude, a latitude"));
+}
+
+TEST_F(Describing, NamesAnImpossibleTimeOrPlaceAndDoesWithoutIt) {
+  EXPECT_FALSE(with("-122.34, 47.6", "47.6, -122.34").position);
+  EXPECT_FALSE(with("\"20(..-..-..T)", "\"19$1").start);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("a longitude, a latitude"), HasSubstr("before 1980")));
+}
+
+TEST_F(Describing, OptionsReplaceFieldsThatAreWrongOrMissing) {
+  const std::uint64_t whole = with("", "").most_bytes;
+  options.type = "ci16_le";
+  options.rate_hz = 4e6;
+  EXPECT_EQ(with("ci16_le", "ci12").most_bytes, whole);
+  EXPECT_EQ(with("core:sample_rate", "other:rate").most_bytes, whole);
+  EXPECT_THAT(warnings, ElementsAre());
+}
+
+TEST_F(Describing, NamesAWavFileWhoseLengthDisagreesWithItsHeader) {
+  using namespace std::string_literals;
+  constexpr std::uint64_t kStated = 1 << 20;
+  const std::string header =
+      "RIFF\x24\0\x10\0WAVEfmt \x10\0\0\0\1\0\2\0\0\x9f\x24\0\0\0\0\0\2\0\x08\0data\0\0\x10\0"s;
+  for (const std::uint64_t held : {kStated, kStated / 2, 4 * kStated}) {
+    std::filesystem::resize_file(scratch.write("a.wav", header), header.size() + held);
+    EXPECT_EQ(described("a.wav").most_bytes, held);
+  }
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("cut off after 524288"), HasSubstr("4194304 follow it")));
 }
 
 TEST_F(Describing, RawSamplesNeedTheirFormat) {

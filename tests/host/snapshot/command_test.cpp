@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 #include <random>
+#include <regex>
 
 #include "gnss/codes.h"
 #include "gnss/geodesy.h"
@@ -122,7 +123,8 @@ TEST_F(SnapshotCommands, AFastReceiverGetsTheDopplersThatAcquireFinds) {
                run_canopy({"acquire", name, "--json", "--ppm", "2", "--systems", "G", "--skip", skip}).out)) {
         acquired[line["id"]] = line["doppler_hz"];
       }
-      const json fix = lines_of(solve({"--skip", "0.1", "--every", "0.8"}).out).at(skip == "0.1" ? 0 : 1);
+      const json fix =
+          lines_of(solve({"--skip", "0.1", "--every", "0.8"}).out).at(skip == "0.1" ? 0 : 1)["snapshot"];
       ASSERT_EQ(fix["satellites"].size(), acquired.size());
       for (const json& satellite : fix["satellites"])
         EXPECT_NEAR(satellite["doppler_hz"].get<double>(), acquired[satellite["id"]], 5);
@@ -140,7 +142,7 @@ TEST_F(SnapshotCommands, ChipsLockedToTheSamplesLowerTheConfidence) {
   std::normal_distribution<float> noise;
   std::vector<std::complex<float>> samples(21 * 2046);
   for (std::complex<float>& sample : samples) sample = {noise(random), noise(random)};
-  for (const json& satellite : filtered["satellites"]) {
+  for (const json& satellite : filtered["snapshot"]["satellites"]) {
     const auto id = gnss::parse_satellite(satellite["id"].get<std::string>()).value_or(gnss::SatelliteId{});
     const gnss::Code code = gnss::CodeBook().primary(id, gnss::Component::kData);
     const double doppler_hz = satellite["doppler_hz"];
@@ -155,7 +157,7 @@ TEST_F(SnapshotCommands, ChipsLockedToTheSamplesLowerTheConfidence) {
                 std::string(reinterpret_cast<const char*>(samples.data()), 8 * samples.size()));
   const json square = lines_of(solve({"--ms", "20", "--format", "cf32"}).out).at(0);
   EXPECT_LT(square["confidence"], 0.15);
-  EXPECT_LT(worst_error_m(truth, {"--ms", "20", "--format", "cf32"}, 1), square["bound_h_m"]);
+  EXPECT_LT(worst_error_m(truth, {"--ms", "20", "--format", "cf32"}, 1), square["snapshot"]["bound_h_m"]);
 }
 
 TEST_F(SnapshotCommands, ACombOfSpursIsNoSatellite) {
@@ -207,6 +209,73 @@ TEST_F(SnapshotCommands, ItsLinesExportAsATrack) {
   ASSERT_EQ(features.size(), 4);
   EXPECT_EQ(features[2]["properties"]["time"], "2024-03-01T08:00:01Z");
   EXPECT_EQ(features[3]["geometry"]["coordinates"][0].size(), 3);
+}
+
+TEST_F(SnapshotCommands, ALineIsTrueOfTheSecondThatItNames) {
+  const json truth = generate("4.096e6", "[[event]]\nat_s = 0\nfor_s = 5\nkind = 'carry'\nspeed_m_s = 100\n",
+                              "[42, 45]", R"(["G", "C"])");
+  for (const char* stamp : {"2024-03-01T08:00:00Z", "2024-03-01T08:00:08Z"}) {
+    const json line = lines_of(solve({"--skip", "0.6", "--time", stamp}).out).at(0);
+    EXPECT_EQ(line["epoch"], truth["epoch"]);
+    EXPECT_LT((ecef_of(line) - ecef_of(truth)).norm(), 10);
+    EXPECT_NEAR((ecef_of(line["snapshot"]) - ecef_of(truth)).norm(), 37, 10);
+    EXPECT_GT(line["bound_h_m"], line["snapshot"]["bound_h_m"].get<double>() + 37);
+    EXPECT_NEAR(line["velocity_enu_m_s"][0].get<double>(), 100, 3);
+    EXPECT_GT(line["sigma_enu_m"][0], 0);
+    std::map<std::string, json> seen;
+    for (const json& satellite : truth["satellites"]) seen[satellite["id"]] = satellite;
+    for (const json& satellite : line["satellites"]) {
+      const json& right = seen.at(satellite["id"]);
+      EXPECT_NEAR(satellite["code_phase_chips"].get<double>(), right["code_phase_chips"].get<double>(), 0.1);
+      EXPECT_NEAR(satellite["doppler_hz"].get<double>(), right["doppler_hz"].get<double>(), 15);
+      EXPECT_GT(satellite["pseudorange_m"], 19e6);
+      EXPECT_GT(satellite["elevation_deg"], 5);
+    }
+  }
+}
+
+TEST_F(SnapshotCommands, ALineCarriesALeapSecondThatOnlyTheFileKnows) {
+  generate("2.048e6");
+  scratch.write("made.rnx", std::regex_replace(testing::read_text(name + ".rnx"),
+                                               std::regex("    18(.*LEAP SECONDS)"), "    19$1"));
+  const json line = lines_of(solve({"--skip", "0.9"}).out).at(0);
+  EXPECT_EQ(line["unlisted_leap_seconds"], 1);
+  EXPECT_THAT(line["utc"].get<std::string>(), HasSubstr("08:00:00"));
+}
+
+TEST_F(SnapshotCommands, AForgottenIfOfTheChipRateIsNamed) {
+  generate("4.092e6");
+  std::string bytes = testing::read_text(name + ".sigmf-data");
+  std::complex<int> turn = 1;
+  for (std::size_t n = 0; n < bytes.size(); n += 2, turn *= std::complex(0, 1)) {
+    const std::complex<int> value =
+        turn * std::complex<int>(static_cast<std::int8_t>(bytes[n]), static_cast<std::int8_t>(bytes[n + 1]));
+    bytes[n] = static_cast<char>(value.real());
+    bytes[n + 1] = static_cast<char>(value.imag());
+  }
+  scratch.write("made.sigmf-data", bytes);
+  EXPECT_EQ(solve({"--if", "1.023e6"}).status, 0);
+  const Outcome solved = solve({"--every", "0.25"});
+  EXPECT_EQ(solved.status, 1);
+  EXPECT_THAT(solved.out, HasSubstr("check --if"));
+  const Outcome acquired = run_canopy({"acquire", name, "--ppm", "2", "--systems", "G"});
+  EXPECT_EQ(acquired.out, "");
+  EXPECT_THAT(acquired.err, HasSubstr("two peaks"));
+}
+
+TEST_F(SnapshotCommands, ASeriesFixesWhatItsSnapshotsFixAlone) {
+  const auto scenario = scratch.write("ride.toml", R"(duration_s = 60
+      systems = ['G', 'C']
+      sample_rate_hz = 2048000
+      venue = [{devices = 1, walking = 0, churn_per_min = 0, rician_k_db = 20, cn0_dbhz = [30, 39]}]
+      event = [{kind = 'carry', at_s = 0, for_s = 60, speed_m_s = 100}])");
+  ASSERT_EQ(run_canopy({"generate", scenario, "--out", name}).status, 0);
+  const std::vector<json> series = lines_of(solve({"--ms", "12", "--every", "5"}).out);
+  int alone = 0;
+  for (std::size_t k = 0; k < series.size(); ++k)
+    alone += solve({"--ms", "12", "--every", "100", "--skip", std::to_string(5 * k)}).status == 0 ? 1 : 0;
+  ASSERT_GE(alone, 6);
+  EXPECT_GE(std::ranges::count_if(series, [](const json& line) { return line["status"] == "fix"; }), alone);
 }
 
 TEST_F(SnapshotCommands, NamesNoiseSilenceAndACutOffFile) {

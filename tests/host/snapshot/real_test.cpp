@@ -162,8 +162,8 @@ std::vector<double> errors_of_walk(const std::vector<std::string>& options) {
         gnss::enu_from_ecef(truth) *
         (gnss::to_ecef({fix["lat_deg"], fix["lon_deg"], fix["height_m"]}) - gnss::to_ecef(truth));
     errors_m.back() = error.head<2>().norm();
-    EXPECT_LE(errors_m.back(), fix["bound_h_m"].get<double>());
-    EXPECT_LE(std::abs(error.z()), fix["bound_v_m"].get<double>());
+    EXPECT_LE(errors_m.back(), fix["snapshot"]["bound_h_m"].get<double>());
+    EXPECT_LE(std::abs(error.z()), fix["snapshot"]["bound_v_m"].get<double>());
   }
   EXPECT_EQ(errors_m.size(), 301);
   std::ranges::sort(errors_m);
