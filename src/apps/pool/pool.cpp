@@ -200,6 +200,7 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
 }  // namespace
 
 Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder) {
+  check_formats(trial, options);
   Outcome outcome;
   const bool pools = !options.solo && trial.receivers.size() > 1;
   const SignalHeights heights = pools ? check_alone(trial, options) : SignalHeights{};

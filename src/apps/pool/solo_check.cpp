@@ -4,6 +4,7 @@
 
 #include "pool/player.h"
 #include "simulation/workers.h"
+#include "snapshot/twins.h"
 
 namespace canopy::pool {
 namespace {
@@ -19,6 +20,25 @@ class Discarder final : public simulation::Keeper, private run::Records {
 };
 
 }  // namespace
+
+void check_formats(const Trial& trial, const Options& options) {
+  constexpr int kSnapshotMs = 60;
+  simulation::Workers(options.threads).for_each(trial.receivers.size(), [&](std::size_t k) {
+    const Receiver& receiver = trial.receivers[k];
+    const standalone::Settings& settings = receiver.settings;
+    recording::Reader reader(settings.samples, [](const std::string&) {});
+    snapshot::Snapshot start(reader, kSnapshotMs);
+    if (start.ms() < kSnapshotMs || start.is_silent()) return;
+    snapshot::Searcher searcher;
+    searcher.open(start);
+    const double limit_ppm = std::abs(settings.frequency_ppm) + settings.frequency_limit_ppm +
+                             settings.tuner_limit_hz / gnss::kCarrierHz * 1e6;
+    if (snapshot::have_twins(searcher.acquire({gnss::System::kGps}, limit_ppm), searcher)) {
+      throw InputError(fmt::format("receiver {}: {}. Here an option is a key without its dashes", receiver.id,
+                                   snapshot::kTwinsHint));
+    }
+  });
+}
 
 bool report_move(const Receiver& receiver, gnss::GpsTime true_start, run::Progress& progress) {
   const double moved_s = true_start - receiver.start();

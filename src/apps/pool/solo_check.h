@@ -10,6 +10,9 @@
 
 namespace canopy::pool {
 
+// Throws InputError if the strong satellites of a recording show that L1 is not where its format says.
+void check_formats(const Trial& trial, const Options& options);
+
 // Plays the start of each recording alone, and moves each start in `trial` that its signal contradicts.
 // Returns the heights that the signals give.
 SignalHeights check_alone(Trial& trial, Options options);

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "client/output_file.h"
@@ -18,15 +17,15 @@ using testing::run_canopy;
 
 class Pooling : public ::testing::Test {
  protected:
-  static constexpr int kReceivers = 3;
-
   // Receiver k starts `k * stagger_s` into the scenario.
-  void generate(double stagger_s) {
-    const auto scenario = dir_.write(
-        "site.toml",
-        "duration_s = 24\nsystems = ['G']\n[clock]\noffset_ppm = [-0.03, 0.03]\n[[venue]]\nname = 'site'\n"
-        "devices = 3\nradius_m = 30\nwalking = 0\nchurn_per_min = 0\ncn0_dbhz = [33, 36]\n");
-    for (int id = 1; id <= kReceivers; ++id) {
+  void generate(double stagger_s, int duration_s = 24, const char* cn0_dbhz = "[33, 36]") {
+    const auto scenario =
+        dir_.write("site.toml",
+                   fmt::format("duration_s = {}\nsystems = ['G']\n[clock]\noffset_ppm = [-0.03, "
+                               "0.03]\n[[venue]]\nname = 'site'\n"
+                               "devices = {}\nradius_m = 30\nwalking = 0\nchurn_per_min = 0\ncn0_dbhz = {}\n",
+                               duration_s, receivers_, cn0_dbhz));
+    for (int id = 1; id <= receivers_; ++id) {
       const std::string name = std::to_string(id);
       ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / name, "--device", name, "--from",
                             std::to_string(id * stagger_s), "--rate", id == 2 ? "2.4e6" : "2.048e6"})
@@ -49,7 +48,7 @@ class Pooling : public ::testing::Test {
   testing::Outcome pool(const std::string& top, const std::function<std::string(int)>& keys,
                         const char* jobs = "2") {
     std::string trial = "navigation = '1.rnx'\nposition_limit_m = 400\nfrequency_limit_ppm = 0.05\n" + top;
-    for (int id = 1; id <= kReceivers; ++id)
+    for (int id = 1; id <= receivers_; ++id)
       trial += fmt::format("[[receiver]]\nsamples = '{}.sigmf-meta'\n{}", id, keys(id));
     return run_canopy({"pool", dir_.write("trial.toml", trial), "--out", run_, "-j", jobs});
   }
@@ -57,11 +56,12 @@ class Pooling : public ::testing::Test {
   std::vector<Epoch> pooled_epochs(int id) const {
     std::vector<Epoch> epochs;
     client::read_outputs(run_ / fmt::format("outputs/{}.jsonl", id), [&](const hal::Output& output) {
-      if (output.fix.peers == kReceivers - 1) epochs.push_back(output.epoch);
+      if (output.fix.peers == receivers_ - 1) epochs.push_back(output.epoch);
     });
     return epochs;
   }
 
+  int receivers_ = 3;
   testing::Scratch dir_;
   std::filesystem::path run_ = dir_ / "run";
 };
@@ -74,7 +74,7 @@ TEST_F(Pooling, SurveyedRecordingsThatStartApartPoolThoughOneStartTimeIsWrong) {
            [&](int id) { return offset_line(id) + (id == 1 ? "time = 2024-03-01T08:00:02.3Z\n" : ""); });
   ASSERT_EQ(outcome.status, 0) << outcome.err << outcome.out;
   EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 1's signal is (0.9|1.0). s earlier"));
-  for (int id = 1; id <= kReceivers; ++id) ASSERT_GE(pooled_epochs(id).size(), 3) << id << outcome.out;
+  for (int id = 1; id <= receivers_; ++id) ASSERT_GE(pooled_epochs(id).size(), 3) << id << outcome.out;
   EXPECT_LT(figures()["error_h_m"]["p50"], 15);
 
   EXPECT_EQ(run_canopy({"replay", run_, "1", std::to_string(pooled_epochs(1).back())}).status, 0);
@@ -106,19 +106,25 @@ TEST_F(Pooling, AWrongHeightIsNamed) {
   EXPECT_EQ(figures()["violations"], 0);
 }
 
+// Receiver 2 is the weakest, so its peers know their time before it does.
 TEST_F(Pooling, EachStartIsFoundAloneBeforePeersCanConfirmAWrongOne) {
-  generate(0);
+  receivers_ = 4;
+  generate(0, 42, "[24, 34]");
   const testing::Outcome outcome =
-      pool("", [&](int id) { return offset_line(id) + (id == 1 ? "time = 2024-03-01T08:00:06Z\n" : ""); });
-  EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 1's signal is (5.9|6.0). s earlier"));
-  // It is pooled from its true start, and not only moved there once it has found its time.
-  const auto first_epoch = [&](int id) {
-    std::ifstream lines(run_ / fmt::format("outputs/{}.jsonl", id));
-    json line;
-    lines >> line;
-    return line["epoch"].get<Epoch>();
-  };
-  EXPECT_NEAR(first_epoch(1), first_epoch(2), 1);
+      pool("", [&](int id) { return offset_line(id) + (id == 2 ? "time = 2024-03-01T08:00:06Z\n" : ""); });
+  EXPECT_THAT(outcome.err, ::testing::ContainsRegex("receiver 2's signal is (5.9|6.0). s earlier"));
+  EXPECT_GE(pooled_epochs(2).size(), 20);
+}
+
+TEST_F(Pooling, AnIfThatIsWrongByTheChipRateIsRefused) {
+  ASSERT_EQ(run_canopy({"generate", dir_.write("a.toml", "systems = ['G']\nvenue = [{cn0_dbhz = [48, 50]}]"),
+                        "--out", dir_ / "1", "--rate", "4.096e6", "--seconds", "0.1"})
+                .status,
+            0);
+  receivers_ = 1;
+  const testing::Outcome outcome = pool("if = 1023000\n", [](int) { return "frequency_limit_ppm = 3\n"; });
+  EXPECT_EQ(outcome.status, 2);
+  EXPECT_THAT(outcome.err, HasSubstr("two peaks"));
 }
 
 TEST_F(Pooling, ATrueTrackThatScoresNothingFails) {

@@ -1,6 +1,7 @@
 // canopy acquire and canopy solve, on recordings that canopy generate makes.
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <regex>
@@ -264,18 +265,32 @@ TEST_F(SnapshotCommands, AForgottenIfOfTheChipRateIsNamed) {
 }
 
 TEST_F(SnapshotCommands, ASeriesFixesWhatItsSnapshotsFixAlone) {
-  const auto scenario = scratch.write("ride.toml", R"(duration_s = 60
-      systems = ['G', 'C']
-      sample_rate_hz = 2048000
-      venue = [{devices = 1, walking = 0, churn_per_min = 0, rician_k_db = 20, cn0_dbhz = [30, 39]}]
-      event = [{kind = 'carry', at_s = 0, for_s = 60, speed_m_s = 100}])");
-  ASSERT_EQ(run_canopy({"generate", scenario, "--out", name}).status, 0);
-  const std::vector<json> series = lines_of(solve({"--ms", "12", "--every", "5"}).out);
-  int alone = 0;
-  for (std::size_t k = 0; k < series.size(); ++k)
-    alone += solve({"--ms", "12", "--every", "100", "--skip", std::to_string(5 * k)}).status == 0 ? 1 : 0;
-  ASSERT_GE(alone, 6);
-  EXPECT_GE(std::ranges::count_if(series, [](const json& line) { return line["status"] == "fix"; }), alone);
+  constexpr int kCount = 8;
+  constexpr int kEveryS = 20;
+  const auto scenario = scratch.write("ride.toml", R"(seed = 2
+      duration_s = 1000
+      venue = [{devices = 1, walking = 0, churn_per_min = 0, cn0_dbhz = [30, 39]}]
+      event = [{kind = 'carry', at_s = 0, for_s = 1000, speed_m_s = 25}])");
+  // Between the snapshots the file is a hole.
+  std::ofstream samples(scratch / "ride", std::ios::binary);
+  for (int k = kCount - 1; k >= 0; --k) {
+    run_canopy(
+        {"generate", scenario, "--out", name, "--from", std::to_string(k * kEveryS), "--seconds", "0.02"});
+    samples.seekp(std::int64_t{k} * kEveryS * 2 * 4'096'000) << testing::read_text(name + ".sigmf-data");
+  }
+  samples.close();
+  std::filesystem::rename(scratch / "ride", name + ".sigmf-data");
+  const auto fixes = [&](int every_s, int skip_s) {
+    return std::ranges::count_if(
+        lines_of(solve({"--ms", "12", "--galileo-codes", name + ".galileo.txt", "--every",
+                        std::to_string(every_s), "--skip", std::to_string(skip_s)})
+                     .out),
+        [](const json& line) { return line["status"] == "fix"; });
+  };
+  std::ptrdiff_t alone = 0;
+  for (int k = 0; k < kCount; ++k) alone += fixes(1000, k * kEveryS);
+  ASSERT_GE(alone, kCount / 2);
+  EXPECT_GE(fixes(kEveryS, 0), alone);
 }
 
 TEST_F(SnapshotCommands, NamesNoiseSilenceAndACutOffFile) {
