@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "client/calendar.h"
 #include "client/json.h"
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
@@ -187,7 +188,8 @@ void solve(Options options) {
     const gnss::GpsTime stamp = *description.start + item.offset_s;
     const gnss::GpsTime start = stamp + gnss::unlisted_leap_seconds(options.assistance.navigation, stamp);
     gnss::require_coverage(options.assistance.navigation, start, options.navigation, systems.used);
-    const snapshot::Result result = solver.solve(*item.snapshot, start);
+    snapshot::Result result = solver.solve(*item.snapshot, start);
+    client::set_leap_seconds(result.line, options.assistance.navigation);
     if (count++ == 0 && !options.json) {
       fmt::print("{:24}    latitude    longitude  height, m  bound h, m  bound v, m  satellites\n", "time");
     }

@@ -206,7 +206,6 @@ Result Solver::solve(Snapshot& snapshot, gnss::GpsTime start) {
   hal::Output& line = result.line;
   line.device = 1;
   if (!result.recorded) line.epoch = next_epoch(middle_stamp + guess_.late_s);
-  line.unlisted_leap_seconds = gnss::unlisted_leap_seconds(assistance_.navigation, {line.epoch, 0});
   last_epoch_ = line.epoch;
   return result;
 }
