@@ -11,6 +11,9 @@ does the same. Each satellite took one by chance, and the search blanked the oth
 **Fix:** `have_twins` measures each satellite a chip to either side of its peak, where a sound signal has no power. If the
 satellites have 40% of their power there on average, both commands give nothing and name `--if` and the packing.
 
-**Test:** `SnapshotCommands.AForgottenIfOfTheChipRateIsNamed`.
+`canopy pool` gave fixes up to 520 m off in four of six such recordings, within their bounds. It now tries the first 60 ms of each
+recording in the same way, and refuses the trial. `canopyd` does not yet.
+
+**Test:** `Pooling.AnIfThatIsWrongByTheChipRateIsRefused`, and `SnapshotCommands.AForgottenIfOfTheChipRateIsNamed`.
 
 **Cost:** Three more correlations for each satellite. The Oxford walk keeps all its fixes.
