@@ -36,6 +36,11 @@ class History {
         break;
       case 2:
         roll();
+        // An operator often hands out a roll's files, and then types the command again.
+        if (random_() % 2 == 0) break;
+        hand_over(true, true);
+        roll();
+        expect_the_latest_to_be_taken();
         break;
       case 3:
         restore_operator();
@@ -145,7 +150,8 @@ class History {
     if (restores_operator_) return;
     const link::MemberList list = read_member_list(folder_ / "members");
     const auto held = std::get<std::vector<link::DeviceKey>>(read_key_file(dir_ / "network.key"));
-    const bool needs_key_file = !list.is_issued_by(held.back().issuer);
+    const link::PublicKey& in_force = list.membership().generations.front().issuer;
+    const bool needs_key_file = std::ranges::count(held, in_force, &link::DeviceKey::issuer) == 0;
     ASSERT_TRUE(hand_over(needs_key_file, true)) << noted_;
     ASSERT_FALSE(device_->keyring().empty());
     for (const DeviceId id : list.membership().members)

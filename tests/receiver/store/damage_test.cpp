@@ -255,11 +255,14 @@ TEST(FormatOne, OpensWholeAndTakesNewGrids) {
   EXPECT_EQ(read_log(disk).grids.size(), 5);
 }
 
-// Commit e6ce5a8 wrote this segment in a run with three systems, and printed the lines. They must never
-// change.
-TEST(FormatTwo, OpensWholeAndTakesNewGrids) {
+// Commit e6ce5a8 wrote format-2 in a run with three systems, and printed the lines. Commit 1bf3a5d did the
+// same for format-3, which has a stored state. They must never change.
+class EarlierLog : public ::testing::TestWithParam<int> {};
+
+TEST_P(EarlierLog, OpensWholeAndTakesNewGrids) {
   const testing::Scratch folder;
-  std::filesystem::copy(CANOPY_SOURCE_DIR "/tests/receiver/store/format-2", folder.path());
+  std::filesystem::copy(CANOPY_SOURCE_DIR "/tests/receiver/store/format-" + std::to_string(GetParam()),
+                        folder.path());
   const testing::Outcome log = testing::run_canopy({"log", folder.path()});
   EXPECT_EQ(log.status, 0);
   EXPECT_EQ(log.out, testing::read_text(folder / "expected.jsonl"));
@@ -272,7 +275,10 @@ TEST(FormatTwo, OpensWholeAndTakesNewGrids) {
   EXPECT_TRUE(writer.held_at_open(before.back().epoch));
   ASSERT_TRUE(commit(writer, before.back().epoch + 1));
   EXPECT_EQ(read_log(disk).grids.size(), before.size() + 1);
+  EXPECT_EQ(writer.state_at_open().empty(), GetParam() == 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(Format, EarlierLog, ::testing::Values(2, 3));
 
 TEST_F(Damage, OutputThatAFullDiskCutsIsAFailure) {
   const testing::Outcome log = testing::run_program(
