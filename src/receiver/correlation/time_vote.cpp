@@ -18,6 +18,9 @@ constexpr Field kEdgeOctaves{7, -7, 0.125};
 constexpr Field kPilotSigmas{7, -4, 0.25};
 constexpr Field kErrorMs{10, -512, 1};
 constexpr Field kRootWeight{7, 0, 0.0625};
+constexpr Field kCountChange{5, -3.75, 0.25};
+// In place of a status: the evidence of the count comes first, and then the status.
+constexpr double kCountFollows = 3;
 static_assert(-kErrorMs.least > kTimeReachMs);
 
 unsigned code_of(const Field& field, double value) {
@@ -33,6 +36,10 @@ double get(BitReader& in, const Field& field) {
 
 // A device that knows the time seldom has a bit edge or a proposal, so a flag stands for each.
 void write_time_vote(BitWriter& out, const TimeVote& vote) {
+  if (vote.count) {
+    put(out, kStatus, kCountFollows);
+    for (const double change : *vote.count) put(out, kCountChange, change);
+  }
   put(out, kStatus, static_cast<double>(vote.status));
   for (const gnss::System system : gnss::kSystems) {
     if (gnss::signal_of(system).has_pilot())
@@ -56,8 +63,12 @@ void write_time_vote(BitWriter& out, const TimeVote& vote) {
 
 TimeVote read_time_vote(BitReader& in) {
   TimeVote vote;
-  vote.status =
-      static_cast<TimeStatus>(std::min(get(in, kStatus), static_cast<double>(TimeStatus::kConfirmed)));
+  double status = get(in, kStatus);
+  if (status == kCountFollows) {
+    for (double& change : vote.count.emplace()) change = get(in, kCountChange);
+    status = get(in, kStatus);
+  }
+  vote.status = static_cast<TimeStatus>(std::min(status, static_cast<double>(TimeStatus::kConfirmed)));
   for (const gnss::System system : gnss::kSystems) {
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = get(in, kPilotSigmas);

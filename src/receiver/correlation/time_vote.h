@@ -3,6 +3,7 @@
 
 #include <array>
 #include <complex>
+#include <optional>
 
 #include "base/bits.h"
 #include "gnss/satellite.h"
@@ -25,6 +26,10 @@ struct TimeProposal {
   double weight = 0;
 };
 
+// Each subframe counts itself, in its time of week and its number within the frame. For each known change
+// among those bits, the last first, this is half the log-likelihood ratio by which the bit stays the same.
+using CountEvidence = std::array<double, 19>;
+
 // A vote holds the sender's own evidence only, so pooling votes counts nothing twice.
 struct TimeVote {
   TimeStatus status = TimeStatus::kUnknown;
@@ -35,6 +40,8 @@ struct TimeVote {
   // From the start of a subframe or else from the search of the secondary codes.
   TimeProposal proposal{};
   bool from_subframe = false;
+  // At the sender's own time. It is sent only if nothing else says which subframe has just begun.
+  std::optional<CountEvidence> count{};
 };
 
 void write_time_vote(BitWriter& out, const TimeVote& vote);

@@ -56,7 +56,6 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_,
                    capabilities.systems & settings_.systems},
                   velocity_m_s);
-  is_searching_ = true;
   const double first_part_s = timetable.sent_s.front();
   sleeps_ = !steering_.is_searching() && duty_cycle_.sleeps(first_part_s);
   std::optional<Window> window;
@@ -78,12 +77,7 @@ bool Navigator::needs_ranges() const { return tracker().knows_time() && usual_re
 
 void Navigator::advance(hal::Correlator& correlator) {
   parts_.advance(correlator);
-  if (is_searching_) steering_.advance(correlator);
-}
-
-Bytes Navigator::finish_searches() {
-  is_searching_ = false;
-  return steering_.finish_searches();
+  steering_.advance(correlator);
 }
 
 std::optional<hal::GridRecord> Navigator::cut(Part part, double to_s) {

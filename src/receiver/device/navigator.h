@@ -53,7 +53,7 @@ class Navigator {
   // Takes the signal up to `to_s` into the present part.
   void extend_part(double to_s) { parts_.extend_part(to_s); }
   // Ends the searches, and returns the shortlist for peers, or nothing.
-  Bytes finish_searches();
+  Bytes finish_searches() { return steering_.finish_searches(); }
 
   struct Answer {
     hal::Output output;
@@ -92,7 +92,6 @@ class Navigator {
   double end_s_ = 0;
   double head_start_s_ = 0;
   bool sleeps_ = false;
-  bool is_searching_ = false;  // the searches have not been finished
   LocalNs instant_ = 0;
   const NamedGrid* own_ = nullptr;  // the sum of the durable parts, or of all if none is
   integrity::OwnRide own_ride_;

@@ -68,15 +68,31 @@ void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
   context_.systems = context.systems & gnss::navigated_systems(navigation_, {context.epoch, 0});
   tracker_.roll(context.epoch, walking_m_s);
   searches_.begin(context_, tracker_, navigation_, aid_);
+  has_finished_ = false;
+  if (count_ && (count_->reference().epoch + 1 != context.epoch || !tracker_.time().needs_count()))
+    count_.reset();
   if (const auto& reference = tracker_.reference(); reference && context.to_s > 0) {
+    if (BitSync::starts_subframe(context.epoch) && tracker_.time().needs_count())
+      count_ = count_window(*reference, sky(*reference));
     tracker_.assume_fitted_to(sky(*reference));
     searches_.begin_at_reference(tracker_, sky(*reference), context.to_s);
   }
 }
 
+void Steering::advance(hal::Correlator& correlator) {
+  if (!has_finished_) searches_.advance(correlator);
+  if (count_) count_->advance(correlator);
+}
+
+Bytes Steering::finish_searches() {
+  has_finished_ = true;
+  return searches_.finish();
+}
+
 void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last) {
   grid.lock_state = tracker_.lock_state();
-  grid.time = is_last ? tracker_.observe_time(tracks, grid, searches_.time_evidence())
+  const Window* const count = count_ && count_->reference().epoch < context_.epoch ? &*count_ : nullptr;
+  grid.time = is_last ? tracker_.observe_time(tracks, grid, searches_.time_evidence(), count)
                       : TimeSolver(tracker_.time()).observe(tracks, grid, {});
   if (!context_.systems.contains(gnss::System::kGps)) return;
   // A find can be 100 m off, where pilots show only their side peaks. GPS first pulls it in.

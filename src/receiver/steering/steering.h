@@ -26,9 +26,9 @@ class Steering {
   // Moves the reference on to an epoch, and starts the searches that it needs.
   void begin(const SearchContext& context, const Vec2& walking_m_s);
   bool is_searching() const { return searches_.is_searching(); }
-  void advance(hal::Correlator& correlator) { searches_.advance(correlator); }
+  void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
-  Bytes finish_searches() { return searches_.finish(); }
+  Bytes finish_searches();
   double signal_limit() const { return searches_.signal_limit(tracker_); }
   // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show. The
   // time solver takes in the tracks once in an epoch, at the call that `is_last`.
@@ -49,7 +49,9 @@ class Steering {
   std::optional<std::pair<Reference, Sky>> sky_;
   Tracker tracker_;
   SearchScheduler searches_;
+  std::optional<Window> count_;  // of the subframe that began in this epoch or the last
   SearchContext context_;
+  bool has_finished_ = false;     // this epoch's searches
   double own_signal_sigmas_ = 0;  // lately
   Aid aid_ = Aid::kNone;
 };

@@ -39,6 +39,19 @@ Vec3 time_coupling_m_s(const Sky& sky, std::span<const std::size_t> used) {
   return normal.llt().solve(right);
 }
 
+CoarseTime coarse_time(const Solution& solution, bool proves_lock, bool needs_range) {
+  CoarseTime coarse{solution.free_time_s, solution.free_time_sigma_s, proves_lock};
+  if (needs_range) coarse.range = motion_range(solution.ranges, solution.factors, solution.wrong_satellites);
+  if (!solution.own_signal_sigmas) return coarse;
+  // The ranges are of the peers' grids, each on its own time, so they only show that the place is no false
+  // one. The own slices give the time there.
+  const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;
+  if (coarse.range && coarse.range->limit_s() * 1e3 < kSubframeMs) {
+    coarse.range = {coarse.error_s - doubt_s, coarse.error_s + doubt_s};
+  }
+  return coarse;
+}
+
 }  // namespace
 
 Epoch Tracker::epoch_at(LocalNs local) const {
@@ -141,11 +154,22 @@ void Tracker::assume_fitted_to(const Sky& sky) {
   time_coupling_m_s_ = time_coupling_m_s(sky, all);
 }
 
+TimeVote Tracker::observe_time(std::span<const BlockSeries> tracks, const Grid& grid,
+                               const PilotEvidence& search, const Window* count) {
+  if (count == nullptr) return time_.observe(tracks, grid, search);
+  const std::int64_t ahead_ms = std::llround(seconds_ahead(present_clock(), count->reference()) * 1e3);
+  return time_.observe(tracks, grid, search, {count->tracks(), grid, ahead_ms});
+}
+
 void Tracker::settle_time(PeerVotes peers) {
   if (!reference_) return;
   const Epoch shown_in = time_.shown_in();
   retime(time_.decide(peers, reference_->epoch));
-  if (time_.shown_in() != shown_in) time_shown_at_ = clock(time_.shown_in()).local_at(-kEvidenceSpanS);
+  date_time_evidence(shown_in);
+}
+
+void Tracker::date_time_evidence(Epoch shown_before) {
+  if (time_.shown_in() != shown_before) time_shown_at_ = clock(time_.shown_in()).local_at(-kEvidenceSpanS);
 }
 
 // The reference was steered to suit its old time, so its place and clock move too.
@@ -167,9 +191,9 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   clock_model_.correct(
       {solution.clock_m - taken_m.z(), solution.clock_rate, gain, std::sqrt(solution.expected_m2.trace())},
       *reference_);
-  retime(time_.observe_motion({solution.free_time_s, solution.free_time_sigma_s, proves_lock,
-                               solution.used.size() >= kLeastSatellites},
-                              reference_->epoch));
+  const Epoch shown_in = time_.shown_in();
+  retime(time_.observe_motion(coarse_time(solution, proves_lock, !knows_time()), reference_->epoch));
+  date_time_evidence(shown_in);
 
   ride_.correct(solution.velocity_m_s, proven_, quiet_epochs_ == 0);
   lock_state_ = confirmed ? LockState::kConfirmed : LockState::kFound;

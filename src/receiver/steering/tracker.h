@@ -64,9 +64,9 @@ class Tracker {
   // Until a solution says which satellites hold it, a reference is taken to have been fitted to all of these.
   void assume_fitted_to(const Sky& sky);
   // Takes in this device's own evidence of the whole milliseconds, and gives its vote.
-  TimeVote observe_time(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search) {
-    return time_.observe(tracks, grid, search);
-  }
+  // `count` is the count_window() that began in the epoch before, or null.
+  TimeVote observe_time(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search,
+                        const Window* count);
   // Changes whenever the assistance's time steps against the oscillator.
   LocalNs stepped_at() const { return assisted_.stepped_at(); }
   // An older exchange may be from before a step of this oscillator, or of a peer that has the time again.
@@ -98,6 +98,7 @@ class Tracker {
   void set_reference(const std::optional<Reference>& reference);
   void replace(Reference reference);
   void retime(std::int64_t ms);
+  void date_time_evidence(Epoch shown_before);
   void hold_clock();
   void abandon();
 

@@ -1,7 +1,5 @@
 #include "timing/bit_sync.h"
 
-#include <map>
-
 namespace canopy::device {
 namespace {
 
@@ -10,13 +8,7 @@ constexpr int kReachBits = kTimeReachMs / kBitMs;
 constexpr Epoch kSubframeS = gnss::kBitsPerSubframe / gnss::kBitsPerSecond;
 
 constexpr double kEdgeMemory = 0.97;  // for each epoch
-// From 12.5 Hz on, a bit that stays looks like one that changes, and the true time would be ruled out.
-constexpr double kMostBitOffsetHz = 12.5;
-// A satellite this strong shows its own frequency to 2 Hz, so its bits are read at any offset.
-constexpr double kLeastTurnedLevel = 8;
-// A log-likelihood ratio. It keeps a burst or a dropout in one strong satellite from deciding.
 constexpr double kMostBitEvidence = 2;
-constexpr double kBitGain = 1.5;  // 2 for a steady signal of exactly the expected level
 // Satellites send the same bits in the almanac and the first two words. A chance match is then one event, and
 // not one for each satellite.
 constexpr double kCommonShare = 0.25;
@@ -62,34 +54,6 @@ std::complex<double> edge_evidence(const BlockSeries& track, double level, doubl
   return std::complex<double>(power[0] - power[2], power[3] - power[1]) * level / (3 * square(1 + level));
 }
 
-// What all satellites show of the change at one bit, summed over them as log-likelihoods.
-struct Change {
-  double if_same = 0;    // and the negative of this if the bit changes
-  double if_random = 0;  // each satellite's by itself
-};
-// By the reference's number of the bit, for the sums that start in each quarter.
-using Changes = std::map<int, std::array<Change, hal::kQuarters>>;
-
-double log_cosh(double x) { return std::abs(x) + std::log1p(std::exp(-2 * std::abs(x))) - std::numbers::ln2; }
-
-// Changes between neighbouring bits need neither the carrier's phase nor the bit edge.
-void add_changes(const BlockSeries& track, double level, Changes& changes) {
-  const std::complex<float> turn = bit_turn(track, level);
-  std::array<std::complex<float>, hal::kQuarters> before{};
-  for (std::size_t b = 0; b + 1 < track.blocks.size(); ++b) {
-    const auto sums = staggered_sums(track.blocks[b], track.blocks[b + 1]);
-    auto& here = changes[track.blocks[b].bit];
-    for (int q = 0; q < hal::kQuarters; ++q) {
-      const double product = (std::conj(before[q] * turn) * sums[q]).real();
-      const double evidence =
-          std::clamp(kBitGain * level / (1 + 2 * level) * product, -kMostBitEvidence, kMostBitEvidence);
-      here[q].if_same += evidence;
-      here[q].if_random += log_cosh(evidence);
-    }
-    before = sums;
-  }
-}
-
 // Scores each time error, a quarter apart, by how well the known changes fit there.
 void score_changes(const Changes& changes, Epoch epoch, TimeScores& scores) {
   std::array<std::array<double, 2 * kReachBits + 1>, hal::kQuarters> sums{};
@@ -116,24 +80,6 @@ void score_changes(const Changes& changes, Epoch epoch, TimeScores& scores) {
 }
 
 }  // namespace
-
-std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next) {
-  std::array<std::complex<float>, hal::kQuarters> sums{block.taps[hal::kPromptTap]};
-  for (int q = 1; q < hal::kQuarters; ++q)
-    sums[q] = sums[q - 1] + next.quarters[q - 1] - block.quarters[q - 1];
-  return sums;
-}
-
-std::span<const BlockSeries> gps_tracks(std::span<const BlockSeries> tracks) {
-  return {tracks.begin(), std::ranges::find_if(tracks, [](const BlockSeries& track) {
-            return track.id.system != gnss::System::kGps;
-          })};
-}
-
-std::complex<float> bit_turn(const BlockSeries& track, double level) {
-  const double hz = level >= kLeastTurnedLevel ? common_offset_hz({&track, 1}).value_or(0) : 0;
-  return std::polar(1.0F, static_cast<float>(2 * kPi * hz * gnss::kBitS));
-}
 
 double edge_prior(std::complex<double> edge, int error_ms) {
   // The edge's model is rough, and must not rule out a time that other evidence shows clearly.
@@ -164,21 +110,19 @@ void BitSync::observe(std::span<const BlockSeries> tracks, const Grid& grid) {
   }
   if (reads_bits) seen_to_ = epoch;
   edge_ *= kEdgeMemory;
-  Changes changes;
   double information = 0;
   for (const BlockSeries& track : gps) {
-    const auto slice = std::ranges::find(grid.slices, track.id, &Slice::id);
-    if (slice == grid.slices.end()) continue;
-    const double level = std::max<double>(slice->level, 0.5 * slice->taps[hal::kPromptTap]);
+    const std::optional<double> seen = level_in(grid, track.id);
+    if (!seen) continue;
+    const double level = *seen;
     const double own_hz = level >= kLeastTurnedLevel ? common_offset_hz({&track, 1}).value_or(offset_hz)
                           : is_tuned                 ? 0
                                                      : offset_hz;
     edge_ += edge_evidence(track, level, own_hz);
-    if (reads_bits && (is_tuned || level >= kLeastTurnedLevel)) add_changes(track, level, changes);
-    information += kBitGain * square(level) / (2 + 4 * level);
+    information += change_information(level);
   }
   if (!reads_bits) return;
-  score_changes(changes, epoch, subframe_);
+  score_changes(read_changes(tracks, grid, kMostBitEvidence), epoch, subframe_);
   least_score_ = kLeastChanges * std::min(information, -std::log(kCommonShare / 2));
 }
 

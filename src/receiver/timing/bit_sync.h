@@ -1,7 +1,7 @@
 // Bit and subframe synchronisation on GPS data bits that are far too weak to decode.
 #pragma once
 
-#include "correlation/window.h"
+#include "timing/bit_changes.h"
 #include "timing/time_scores.h"
 
 namespace canopy::device {
@@ -42,15 +42,6 @@ class BitSync {
   Epoch seen_from_ = 0;     // subframe_ holds these epochs
   Epoch seen_to_ = 0;
 };
-
-// The 20 ms sums that start in each quarter of the block before `next`.
-std::array<std::complex<float>, hal::kQuarters> staggered_sums(const Block& block, const Block& next);
-
-// The first of a window's tracks.
-std::span<const BlockSeries> gps_tracks(std::span<const BlockSeries> tracks);
-
-// How far the carrier turns in a bit, as far as a satellite with this power in a block shows it.
-std::complex<float> bit_turn(const BlockSeries& track, double level);
 
 // +1 if the data bit with this number, counted from the start of GPS time, is known to equal the one before
 // it, -1 if known to differ, and 0 if that depends on the message.

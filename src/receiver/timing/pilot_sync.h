@@ -12,6 +12,7 @@ namespace canopy::device {
 double pilot_sigmas(std::span<const BlockSeries> tracks, gnss::System system);
 
 inline constexpr int kGalileoPeriodMs = gnss::signal_of(gnss::System::kGalileo).tiered_period_ms();
+inline constexpr int kBeidouPeriodMs = gnss::signal_of(gnss::System::kBeidou).tiered_period_ms();
 
 // Whether a system's secondary code is longer than any error that leaves the GPS signal in place.
 constexpr bool pins_time(gnss::System system) {

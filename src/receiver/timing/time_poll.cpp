@@ -79,6 +79,24 @@ void add_proposals(const TimeVote& own, PeerVotes peers, bool from_subframe, int
   }
 }
 
+CountEvidence pool_count(PeerVotes peers, int error_ms) {
+  CountEvidence sums{};
+  std::vector<double> values;
+  for (std::size_t change = 0; change < sums.size(); ++change) {
+    values.clear();
+    for (const PeerTime& peer : peers.votes) {
+      if (peer.vote.count && std::abs(peer.ahead_ms - error_ms) <= hal::kMsPerQuarter)
+        values.push_back((*peer.vote.count)[change]);
+    }
+    // Wrong peers may push either way, so both ends are left out.
+    const auto wrong = static_cast<std::ptrdiff_t>(most_wrong(values.size(), peers.neighbours));
+    std::ranges::sort(values);
+    if (std::ssize(values) > 2 * wrong)
+      sums[change] = std::reduce(values.begin() + wrong, values.end() - wrong);
+  }
+  return sums;
+}
+
 std::optional<std::int64_t> confirmed_peers_ahead_ms(PeerVotes peers) {
   std::vector<double> aheads_ms;
   std::ptrdiff_t opinions = 0;

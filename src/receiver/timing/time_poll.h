@@ -24,6 +24,9 @@ double pool_pilot_sigmas(const TimeVote& own, PeerVotes peers, gnss::System syst
 void add_proposals(const TimeVote& own, PeerVotes peers, bool from_subframe, int spread_ms,
                    TimeScores& tally);
 
+// The evidence of a subframe's count from the peers that are on the clock's time plus `error_ms`.
+CountEvidence pool_count(PeerVotes peers, int error_ms);
+
 // How far ahead the peers are whose time the signal has confirmed, if they are most of those with an opinion,
 // most of the fresh ones, and more than can be wrong.
 std::optional<std::int64_t> confirmed_peers_ahead_ms(PeerVotes peers);

@@ -17,6 +17,8 @@ constexpr double kMostSearchOffsetHz = 12;
 constexpr double kSubframeDoubtS = 0.012;
 constexpr int kSubframeSpreadMs = 7;
 constexpr double kRunnerUpFactor = 1.5;
+// A reference that is further off than the cold search reaches does not lead to the true one.
+constexpr std::int64_t kMostMovedSubframes = 5;
 // While a reference is pulled in, its bit edge can be half a bit off. The edge limits the time only once the
 // clock and the carrier have held still for this long.
 constexpr int kSteadyEpochs = 8;
@@ -29,7 +31,6 @@ constexpr Epoch kPeerDelayEpochs = 2;
 // The satellites' motion moves a time that is unknown, and puts one that is known in doubt, at these.
 constexpr double kLeastMotionMoveS = 0.1;
 constexpr double kMotionMoveSigmas = 2.5;
-constexpr double kMotionDoubtSigmas = 5;
 constexpr double kMostMotionBiasS = 0.2;
 
 constexpr double seconds(std::int64_t ms) { return static_cast<double>(ms) * 1e-3; }
@@ -47,8 +48,12 @@ double TimeSolver::limit_s() const {
 }
 
 int TimeSolver::pilot_search_reach_ms() const {
-  if ((is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
+  if (pilots_.is_pinned() || (is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
   return is_known() ? static_cast<int>(range().value_or(TimeRange{}).limit_s() * 1e3) + 1 : kTimeReachMs;
+}
+
+bool TimeSolver::needs_count() const {
+  return !range() || range().value_or(TimeRange{}).limit_s() >= seconds(kSubframeMs - 2 * kTimeReachMs);
 }
 
 void TimeSolver::assist(const TimeRange& range, double hidden_step_s) {
@@ -62,12 +67,16 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
   const bool repeats =
       epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < std::abs(step_s) / 4;
   pilots_.question();
+  awaits_motion_.reset();
+  if (motion_) motion_->range.reset();
   // The subframe under way is kept, or jittery assistance would never let one finish. The range covers its
   // step.
   if (!repeats) {
     bits_.forget_edge();
     pooled_edge_ = {};
     subframe_tally_.clear();
+    count_ = {};
+    sky_ = {};
     pilots_.forget_search();
     proposed_.reset();
     belief_.add_step(step_s, epoch, assisted_.most_s - assisted_.least_s);
@@ -83,12 +92,16 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
 void TimeSolver::doubt(Epoch epoch) {
   if (range() && !belief_.is_doubted()) forget_evidence();
   pilots_.question();
+  awaits_motion_.reset();
   belief_.doubt(epoch);
 }
 
 void TimeSolver::forget_evidence() {
   bits_ = {};
   subframe_tally_.clear();
+  count_ = {};
+  sky_ = {};
+  awaits_motion_.reset();
   pooled_edge_ = {};
   pilots_.forget_search();
   own_.proposal_is_certain = false;
@@ -107,7 +120,13 @@ void TimeSolver::shift(double seconds) {
   pilots_.shift(ms);
   pooled_edge_.shift(ms);
   own_ = {};
+  if (!TimeScores::reaches(ms)) {
+    count_ = {};
+    sky_ = {};
+  }
+  awaits_motion_.reset();
   if (motion_) motion_->error_s -= seconds;
+  if (motion_ && motion_->range) motion_->range = motion_->range->shifted(seconds);
   motion_baseline_s_.reset();
 }
 
@@ -124,7 +143,7 @@ void TimeSolver::establish(double within_s, Epoch evidence_from, bool by_signal)
 }
 
 TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& grid,
-                             const PilotEvidence& search) {
+                             const PilotEvidence& search, CountReading count) {
   own_ = {grid.reference.epoch};
   TimeVote& vote = own_.vote;
   if (range() && !is_known()) vote.status = TimeStatus::kDoubted;
@@ -147,9 +166,12 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
                       is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_.evidence());
   vote.proposal = found.proposal;
   own_.proposal_is_certain = found.is_certain;
+  sky_.observe(grid);
   bits_.observe(tracks, grid);
   vote.bit_edge = bits_.bit_edge();
   own_.words = find_words(tracks, own_.epoch, std::arg(vote.bit_edge) / kEdgeRadPerMs);
+  own_.count = std::move(count);
+  if (!own_.count.empty() && !is_alone_within(kSubframeMs, 0)) vote.count = own_.count.at(0);
   // A clear proposal of the pilots is the better one, until the clock has moved there.
   const bool pilots_lead = found.is_certain || (found.proposal.error_ms != 0 && !is_exact() &&
                                                 found.proposal.weight >= kCertainEvidence);
@@ -183,23 +205,34 @@ std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
 std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoch) {
   const PilotLock::Event event = pilots_.test(own_.vote, peers);
   if (event == PilotLock::Event::kLost) doubt(epoch);
-  // The satellites' motion can rule out Galileo's other periods. A reflection could fake that, so the
-  // assistance must agree.
-  const bool period_is_clear =
-      motion_ && motion_->is_sound && assisted_.holds(0, 0) &&
-      std::abs(motion_->error_s) + kMotionDoubtSigmas * motion_->sigma_s < seconds(kGalileoPeriodMs);
+  // The satellites' motion can rule out Galileo's other periods, if the assistance agrees.
+  const bool period_is_clear = motion_ && motion_->is_sound && assisted_.holds(0, 0) && motion_->range &&
+                               motion_->range->limit_s() < seconds(kGalileoPeriodMs);
   if (event == PilotLock::Event::kShown ||
       (event == PilotLock::Event::kShownInPeriod && (is_known() || period_is_clear))) {
-    establish(PilotLock::shows(own_.vote) ? kPilotDoubtS : kPeersPilotDoubtS, epoch,
-              by_signal_ || pilots_.is_pinned() || period_is_clear);
+    accept_pilots({PilotLock::shows(own_.vote) ? kPilotDoubtS : kPeersPilotDoubtS, epoch,
+                   by_signal_ || pilots_.is_pinned() || period_is_clear},
+                  peers);
     pilots_.forget_search();
   }
   if (is_settled()) return 0;
   if (!own_.proposal_is_certain) return std::nullopt;
   const std::int64_t ms = move(own_.vote.proposal.error_ms);
-  establish(kPilotDoubtS, epoch, true);
+  accept_pilots({kPilotDoubtS, epoch, true}, ms == 0 ? peers : PeerVotes{});
   pilots_.pin();
   return ms;
+}
+
+// BeiDou's code repeats after 18 s, which is just how far GPS time is from UTC.
+void TimeSolver::accept_pilots(const Evidence& evidence, PeerVotes peers) {
+  const auto peers_agree = [&] {
+    return TimeScores::reaches(confirmed_peers_ahead_ms(peers).value_or(kSubframeMs));
+  };
+  if (is_alone_within(kBeidouPeriodMs, 0) || sky_.rules_out_other_periods() || peers_agree()) {
+    establish(evidence.within_s, evidence.from, evidence.by_signal);
+  } else {
+    awaits_motion_ = evidence;
+  }
 }
 
 std::optional<std::int64_t> TimeSolver::check_subframe(PeerVotes peers, Epoch epoch) {
@@ -208,22 +241,42 @@ std::optional<std::int64_t> TimeSolver::check_subframe(PeerVotes peers, Epoch ep
   const TimeScores::Best best = subframe_tally_.best(kSubframeResolutionMs);
   // All devices see the same bits, so a wrong time that they happen to fit gathers votes in proportion too.
   if (best.score - kRunnerUpFactor * best.runner_up < kCertainEvidence) return std::nullopt;
-  subframe_tally_.clear();
 
   // The scores mean nothing if the true time is out of their reach.
   if (motion_ && std::abs(motion_->error_s - seconds(best.error_ms)) >
-                     kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2))
+                     kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2)) {
+    subframe_tally_.clear();
     return std::nullopt;
-  if (!is_subframe_clear(best.error_ms)) return std::nullopt;
-  return accept_bits(best.error_ms, false, epoch);
+  }
+  return accept_subframe(best.error_ms, peers, epoch);
+}
+
+bool TimeSolver::is_alone_within(std::int64_t period_ms, int error_ms) const {
+  const auto excludes_others = [&](const std::optional<TimeRange>& range) {
+    return range && range->shifted(seconds(error_ms)).limit_s() < seconds(period_ms) - kSubframeDoubtS;
+  };
+  return excludes_others(range()) || (motion_ && excludes_others(motion_->range));
 }
 
 // Nearly all the known bits are the same in the next subframe, so something else must say which one this is.
-bool TimeSolver::is_subframe_clear(int error_ms) const {
-  constexpr double kOtherS = gnss::kBitsPerSubframe * gnss::kBitS - kSubframeDoubtS;
-  if (range().value_or(assisted_).shifted(seconds(error_ms)).limit_s() < kOtherS) return true;
-  return motion_ && motion_->is_redundant &&
-         std::abs(motion_->error_s - seconds(error_ms)) + kMotionDoubtSigmas * motion_->sigma_s < kOtherS;
+std::int64_t TimeSolver::accept_subframe(int error_ms, PeerVotes peers, Epoch epoch) {
+  SubframeCount::Best count;
+  if (needs_count()) {
+    CountEvidence evidence = pool_count(peers, error_ms);
+    std::ranges::transform(evidence, own_.count.at(error_ms), evidence.begin(), std::plus{});
+    count_.add(epoch - 1, evidence);
+    count = count_.best();
+  }
+  const bool is_counted = count.lead > kCertainEvidence;
+  if (is_counted ? count.error == 0
+                 : is_alone_within(kSubframeMs, error_ms) && count.over_clock < kCertainEvidence / 2) {
+    subframe_tally_.clear();
+    return accept_bits(error_ms, false, epoch);
+  }
+  // The next subframe is read from the right bit, and need not find that bit all by itself.
+  subframe_tally_.scale(0.5F);
+  const bool is_near = is_counted && std::abs(count.error) <= kMostMovedSubframes;
+  return move(sharpened(error_ms) + (is_near ? count.error * kSubframeMs : 0));
 }
 
 std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
@@ -234,8 +287,8 @@ std::optional<std::int64_t> TimeSolver::check_words(Epoch epoch) {
   const double apart_s = motion_ ? std::abs(motion_->error_s - seconds(*words.error_ms)) : 1;
   const bool is_alone = motion_ && motion_->is_sound && apart_s < seconds(kWordMs / 4) &&
                         seconds(kWordMs) - apart_s > kMotionDoubtSigmas * motion_->sigma_s;
-  if (!is_alone) return std::nullopt;
-  // A reflection can fake a word's worth of motion. If the assistance names another word, a subframe decides.
+  if (!is_alone || !is_alone_within(kWordMs, *words.error_ms)) return std::nullopt;
+  // If the assistance names another word, a subframe decides.
   const TimeRange assisted = assisted_.shifted(seconds(*words.error_ms));
   const double named_s =
       std::round((assisted.least_s + assisted.most_s) / 2 / seconds(kWordMs)) * seconds(kWordMs);
@@ -305,7 +358,9 @@ std::int64_t TimeSolver::refine(PeerVotes peers) {
 
 std::int64_t TimeSolver::observe_motion(const CoarseTime& coarse, Epoch epoch) {
   motion_ = coarse;
-  if (is_settled()) return 0;
+  if (const auto pilots = std::exchange(awaits_motion_, {}); pilots && pilots->from == epoch)
+    accept_pilots(*pilots, {});
+  if (pilots_.is_pinned()) return 0;
   const double doubt_s = kMotionDoubtSigmas * coarse.sigma_s;
   if (is_known()) {
     // Echoes and reflections bias the estimate, so what it was when the time was established is allowed for.

@@ -4,7 +4,10 @@
 
 #include "timing/bit_edge.h"
 #include "timing/bit_sync.h"
+#include "timing/motion_range.h"
 #include "timing/pilot_lock.h"
+#include "timing/sky_tally.h"
+#include "timing/subframe_count.h"
 #include "timing/word_sync.h"
 
 namespace canopy::device {
@@ -16,8 +19,8 @@ struct CoarseTime {
   // From a solution that gave a fix. After a large step, the few peaks that stay in their slices show no
   // error.
   bool is_sound = false;
-  // From more satellites than a wrong time can be fitted to.
-  bool is_redundant = false;
+  // As motion_range() gives it. It is needed only while the time is not known.
+  std::optional<TimeRange> range{};
 };
 
 // Each function that returns milliseconds has taken them as added to the clock. The caller must add them.
@@ -37,6 +40,8 @@ class TimeSolver {
   bool shows_pilots() const { return is_exact() || PilotLock::shows(own_.vote); }
   // How far the secondary codes should be searched in this epoch, or zero.
   int pilot_search_reach_ms() const;
+  // Whether the subframes' count should be read, since the clock may be whole subframes off.
+  bool needs_count() const;
 
   // The assistance puts the time within `range`, and would not show a step of less than `hidden_step_s`.
   void assist(const TimeRange& range, double hidden_step_s);
@@ -51,7 +56,8 @@ class TimeSolver {
   void forget_evidence();
 
   // Takes in this device's own signal of one epoch, and gives its vote.
-  TimeVote observe(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search);
+  TimeVote observe(std::span<const BlockSeries> tracks, const Grid& grid, const PilotEvidence& search,
+                   CountReading count = {});
   // Pools the votes of an epoch. A second call for the same epoch only heeds confirmed peers.
   [[nodiscard]] std::int64_t decide(PeerVotes peers, Epoch epoch);
   [[nodiscard]] std::int64_t observe_motion(const CoarseTime& coarse, Epoch epoch);
@@ -63,6 +69,13 @@ class TimeSolver {
     TimeVote vote{};
     bool proposal_is_certain = false;
     WordSync words{};
+    CountReading count{};
+  };
+  // The arguments of establish().
+  struct Evidence {
+    double within_s = 0;
+    Epoch from = 0;
+    bool by_signal = false;
   };
 
   // Whether the pilots make all other evidence needless.
@@ -74,7 +87,11 @@ class TimeSolver {
   std::optional<std::int64_t> heed_peers(PeerVotes peers, Epoch epoch);
   std::int64_t refine(PeerVotes peers);
 
-  bool is_subframe_clear(int error_ms) const;
+  // The signal shows the time only within a period of its own. Whether the held time or the satellites'
+  // motion rules out the other periods.
+  bool is_alone_within(std::int64_t period_ms, int error_ms) const;
+  void accept_pilots(const Evidence& evidence, PeerVotes peers);
+  std::int64_t accept_subframe(int error_ms, PeerVotes peers, Epoch epoch);
   std::int64_t accept_bits(int error_ms, bool are_words, Epoch epoch);
   std::int64_t sharpened(int error_ms) const;
   void establish(double within_s, Epoch evidence_from, bool by_signal);
@@ -92,6 +109,10 @@ class TimeSolver {
 
   BitSync bits_;
   TimeScores subframe_tally_;
+  SubframeCount count_;
+  SkyTally sky_;
+  std::optional<Evidence>
+      awaits_motion_;  // by pilots, if this epoch's solution rules out their other periods
   BitEdge pooled_edge_;
   int steady_epochs_ = 0;
   PilotLock pilots_;

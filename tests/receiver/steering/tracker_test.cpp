@@ -21,7 +21,7 @@ hal::Assistance assistance_at(int second, int stepped_back_s) {
 
 // The window that is open during a step holds signal from before it, and so do the peers' grids.
 TEST(Tracker, PilotsFromBeforeAStepBackDoNotConfirmTheTimeAfterIt) {
-  TimeVote pilots;
+  TimeVote pilots{TimeStatus::kConfirmed};
   pilots.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
   const std::vector<PeerTime> peers(20, {pilots, 0});
   for (const int step_s : {1, 2, 30}) {

@@ -26,8 +26,15 @@ TimeVote pilots(System system, double sigmas) {
   return vote;
 }
 
-TimeSolver established() {
+// Under a sky whose motion rules out every other subframe.
+TimeSolver under_a_full_sky() {
   TimeSolver solver;
+  EXPECT_EQ(solver.observe_motion({0, 0.1, false, TimeRange{-1, 1}}, kSubframeVote - 1), 0);
+  return solver;
+}
+
+TimeSolver established() {
+  TimeSolver solver = under_a_full_sky();
   EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote), 0);
   EXPECT_TRUE(solver.is_known());
   return solver;
@@ -89,7 +96,7 @@ TEST(TimeSolver, AfterAnUnseenStepASecondSubframeMustAgree) {
 }
 
 TEST(TimeSolver, ASubframeThatContradictsTheAssistanceNeedsASecond) {
-  TimeSolver solver;
+  TimeSolver solver = under_a_full_sky();
   solver.assist({-0.02, 0.02}, 0);
   EXPECT_EQ(solver.decide({crowd(subframe_at(200))}, kSubframeVote), 200);
   EXPECT_FALSE(solver.range());
@@ -106,11 +113,11 @@ TEST(TimeSolver, OneSubframeCannotMoveTheDeadlineLater) {
 TEST(TimeSolver, ASubframeIsNotTakenForAnotherWithoutSatellitesToSpare) {
   TimeSolver solver;
   solver.assist({5.98, 6.02}, 0);
-  EXPECT_EQ(solver.observe_motion({0, 0.2, false, false}, kSubframeVote - 1), 0);
+  EXPECT_EQ(solver.observe_motion({0, 0.2, false}, kSubframeVote - 1), 0);
   for (const Epoch later : {0, 6, 12})
     EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + later), 0);
   EXPECT_FALSE(solver.range());
-  EXPECT_EQ(solver.observe_motion({0, 0.2, false, true}, kSubframeVote + 13), 0);
+  EXPECT_EQ(solver.observe_motion({0, 0.2, false, TimeRange{-1, 1}}, kSubframeVote + 13), 0);
   for (const Epoch later : {18, 24})
     EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote + later), 0);
   EXPECT_TRUE(solver.is_known());
@@ -176,17 +183,17 @@ TEST(TimeSolver, ANewcomerTakesItsPeersTimeButDoesNotPassItOn) {
 }
 
 TEST(TimeSolver, OnlyALongSecondaryCodeEstablishesTheTime) {
-  TimeSolver solver;
+  TimeSolver solver = under_a_full_sky();
   EXPECT_EQ(solver.decide({crowd(pilots(System::kGalileo, 5))}, 602), 0);
   EXPECT_TRUE(solver.is_exact());
   EXPECT_FALSE(solver.is_known());
-  TimeSolver other;
+  TimeSolver other = under_a_full_sky();
   EXPECT_EQ(other.decide({crowd(pilots(System::kBeidou, 5))}, 602), 0);
   EXPECT_TRUE(other.is_known());
 }
 
 TEST(TimeSolver, StrongPilotsThatVanishRaiseADoubtInThatEpoch) {
-  TimeSolver solver;
+  TimeSolver solver = under_a_full_sky();
   for (Epoch epoch = 602; epoch < 606; ++epoch)
     EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 5))}, epoch), 0);
   EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 0.25))}, 606), 0);
@@ -194,7 +201,7 @@ TEST(TimeSolver, StrongPilotsThatVanishRaiseADoubtInThatEpoch) {
 }
 
 TEST(TimeSolver, ALockFromBeforeAStepDoesNotShowTheTimeAgain) {
-  TimeSolver solver;
+  TimeSolver solver = under_a_full_sky();
   for (Epoch epoch = 602; epoch < 612; ++epoch)
     EXPECT_EQ(solver.decide({crowd(pilots(System::kBeidou, 0.75))}, epoch), 0);
   ASSERT_TRUE(solver.is_known());
