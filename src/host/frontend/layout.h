@@ -49,6 +49,7 @@ struct alignas(4096) Layout {
   Slot<GroupBlock> groups;
   Slot<hal::SleepPlan> sleep_plan;
 
+  std::atomic<std::int64_t> skipped_frames;  // in all, by Feeder::note_skip
   std::atomic<std::int64_t> end_frame;
   std::atomic<std::int64_t> newest_begun;  // the frame that is being written, or was last
   // Frame m is in place m % kRingFrames while that place's tag is m + 1. It is -(m + 1) if the front

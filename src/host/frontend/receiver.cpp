@@ -79,6 +79,7 @@ std::vector<T> Receiver::take_due(const Ring<T, N>& ring, Early<T>& early, Local
 hal::Readings Receiver::poll() {
   const LocalNs time = now();
   hal::Readings readings;
+  poll_breaks(readings);
   poll_navigation(readings);
   poll_neighbours(readings);
   hal::Assistance fresh;
@@ -90,6 +91,15 @@ hal::Readings Receiver::poll() {
     readings.ranging.push_back(ranging.result);
   }
   return readings;
+}
+
+void Receiver::poll_breaks(hal::Readings& readings) {
+  const std::int64_t skipped = layout_.skipped_frames;
+  readings.skipped_s = static_cast<double>(skipped - std::exchange(skipped_seen_, skipped)) * 1e-3;
+  const std::int64_t slept_ns = os::suspended_ns() - suspended_seen_ns_;
+  if (slept_ns <= os::kSuspendedSlackNs) return;
+  suspended_seen_ns_ += slept_ns;
+  readings.slept_s = static_cast<double>(slept_ns) * 1e-9;
 }
 
 void Receiver::poll_navigation(hal::Readings& readings) {

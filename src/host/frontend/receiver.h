@@ -52,6 +52,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   template <typename T, std::uint64_t N>
   std::vector<T> take_due(const Ring<T, N>& ring, Early<T>& early, LocalNs time);
+  void poll_breaks(hal::Readings& readings);
   void poll_navigation(hal::Readings& readings);
   void poll_neighbours(hal::Readings& readings);
 
@@ -63,6 +64,8 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
 
   HostClock clock_;
   LocalNs started_ = 0;
+  std::int64_t skipped_seen_ = layout_.skipped_frames;
+  std::int64_t suspended_seen_ns_ = os::suspended_ns();
   std::uint64_t clock_seen_ = 0;
   std::uint64_t assistance_seen_ = 0;
   std::uint64_t neighbours_seen_ = 0;

@@ -61,6 +61,7 @@ void SampleFeed::follow(const std::stop_token& stop) {
     oscillator.set_origin(clock.origin_ns());
     slipped_ms = clock.slipped_ms();
     if (index != expected) {
+      feeder.note_skip(index - expected);
       warn(fmt::format("{} ms of samples never arrived: the radio overflowed, or --rate or --format is wrong",
                        index - expected));
     }

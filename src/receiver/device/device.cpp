@@ -101,8 +101,8 @@ class Device::Core {
     hal::Readings readings = ports_.hardware.poll();
     if (readings.neighbours) link_.set_neighbours(*readings.neighbours);
     readings.neighbours = link_.take_neighbours();
-    readings.foreign_timestamps |= navigator_.tracker().timestamps().is_refuted();
-    navigator_.add_readings(readings);
+    readings.foreign_timestamps |= navigator_.tracker().refutes_timestamps();
+    navigator_.add_readings(readings, now());
     neighbourhood_.add_readings(readings, now());
     if (navigator_.assisted()) link_.set_budget(navigator_.tracker().assistance().link_kbit_s);
   }
@@ -134,8 +134,10 @@ class Device::Core {
         table_.ranging_s ? std::optional(clock_.local_at(*table_.ranging_s)) : std::nullopt;
     const LocalNs present = now();
     for (; (range_at_ = pace_.next(present, rate, burst_end)) == present; pace_.note_request(present)) {
-      if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), present))
+      if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), present)) {
+        navigator_.note_ranging_request(peer, now());
         ports_.hardware.request_ranging(peer);
+      }
     }
   }
 

@@ -11,8 +11,6 @@ constexpr double kMostNamingDoubtS = 0.6;
 constexpr double kLeapS = 0.2;
 // A reading of the oscillator is good to this, as hal::Hardware says.
 constexpr double kReadingErrorS = 1e-3;
-// Behind a longer delay of the samples, the shortest window and its fusion do not fit before the deadline.
-constexpr double kMostSampleDelayS = 0.5;
 // While the time is in more doubt than this, there is no fix, and haste would only lose peers' grids.
 constexpr double kMostHurriedDoubtS = 0.2;
 
@@ -38,7 +36,7 @@ std::optional<double> EpochGuard::sample_delay_s() const {
 
 bool EpochGuard::samples_may_be_late() const {
   const std::optional<double> delay_s = sample_delay_s();
-  return !delay_s || *delay_s > kMostSampleDelayS;
+  return !delay_s || *delay_s > hal::kMostSampleDelayS;
 }
 
 std::optional<double> EpochGuard::assisted_time_error_s() const {
@@ -47,13 +45,19 @@ std::optional<double> EpochGuard::assisted_time_error_s() const {
 }
 
 double EpochGuard::most_ahead_s() const {
-  return tracker_.time().range().value_or(TimeRange{}).most_s + sample_delay_s().value_or(0) +
+  // A measured delay rests on the host's time, and so covers any offset of the ranging's timestamps too.
+  const double by_samples_s =
+      tracker_.sample_range().value_or(TimeRange{}).most_s + tracker_.assistance().sample_delay_s.value_or(0);
+  return std::max(by_samples_s,
+                  tracker_.time().range().value_or(TimeRange{}).most_s + sample_delay_s().value_or(0)) +
          tracker_.timestamps().drift_s() + kReadingErrorS;
 }
 
 double EpochGuard::lead_s() const {
   const TimeRange range = tracker_.time().range().value_or(TimeRange{});
-  const bool is_hopeless = samples_may_be_late() || range.most_s - range.least_s >= kMostHurriedDoubtS;
+  const bool is_hopeless =
+      samples_may_be_late() || range.most_s - range.least_s >= kMostHurriedDoubtS ||
+      tracker_.sample_range().value_or(range).most_s > range.most_s + hal::kMostSampleDelayS;
   return is_hopeless ? 0 : std::max(most_ahead_s(), 0.0);
 }
 
@@ -64,14 +68,16 @@ LocalNs EpochGuard::deadline(Epoch epoch) const {
 bool EpochGuard::can_log(const Reference& clock) const {
   const bool moved =
       std::abs(tracker_.clock(clock.epoch).since_middle_s(clock.middle)) > Tracker::kMostFixDoubtS;
-  const std::optional<TimeRange>& range = tracker_.time().range();
+  const std::optional<TimeRange> range = tracker_.sample_range();
   return !may_have_leapt() && !moved && range && range->limit_s() <= kMostNamingDoubtS;
 }
 
 // An earlier run logged its last grid before this one started, and not before the shortest window had passed
 // by a clock that was at most its doubt and an unnoticed leap ahead.
 Epoch EpochGuard::oldest_unused(LocalNs now) {
-  const double slack_s = tracker_.time_range().limit_s() + kMostNamingDoubtS + kLeapS - kShortestWindowS;
+  const double limit_s =
+      std::max(tracker_.time_range().limit_s(), tracker_.sample_range().value_or(TimeRange{}).limit_s());
+  const double slack_s = limit_s + kMostNamingDoubtS + kLeapS - kShortestWindowS;
   if (!oldest_unused_)
     oldest_unused_ = tracker_.epoch_at(std::min(started_, now) + std::llround(slack_s * 1e9)) + 1;
   return *oldest_unused_;
@@ -84,7 +90,7 @@ hal::Reason EpochGuard::objection(Epoch epoch) const {
 
 std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
-  if (!range || tracker_.is_clock_suspect()) return std::nullopt;
+  if (!range || !tracker_.sample_range() || tracker_.is_clock_suspect()) return std::nullopt;
   const LocalNs due = deadline(epoch);
   // Behind late samples, the window has ended sooner than the clock says.
   const LocalNs ended = tracker_.clock(epoch).local_at(1 - range->least_s - sample_delay_s().value_or(0));

@@ -24,7 +24,7 @@ Navigator::Navigator(const Settings& settings, relative_nav::Neighbourhood& neig
       parts_(settings.id, settings.coherent),
       monitor_(settings.id) {}
 
-void Navigator::add_readings(const hal::Readings& readings) {
+void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
   if (readings.navigation) steering_.set_navigation(*readings.navigation);
   if (readings.neighbours && !settings_.solo) {
     neighbours_ = readings.neighbours->size();
@@ -41,6 +41,7 @@ void Navigator::add_readings(const hal::Readings& readings) {
     steering_.assist(assistance);
     assisted_ = true;
   }
+  steering_.add_readings(readings, now);
 }
 
 void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,

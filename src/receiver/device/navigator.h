@@ -14,7 +14,8 @@ class Navigator {
  public:
   Navigator(const Settings& settings, relative_nav::Neighbourhood& neighbourhood);
 
-  void add_readings(const hal::Readings& readings);
+  void add_readings(const hal::Readings& readings, LocalNs now);
+  void note_ranging_request(DeviceId peer, LocalNs now) { steering_.note_ranging_request(peer, now); }
   bool assisted() const { return assisted_; }
   const Tracker& tracker() const { return steering_.tracker(); }
   std::size_t neighbours() const { return neighbours_; }

@@ -13,6 +13,8 @@ namespace canopy::hal {
 
 // The largest offset of a tuner that the searches cover.
 inline constexpr double kMostCarrierOffsetHz = 1200;
+// Behind a longer delay of the samples, the shortest window and its fusion do not fit before the deadline.
+inline constexpr double kMostSampleDelayS = 0.5;
 
 // Coarse knowledge from the phone's network, renewed about once a second. Its errors persist.
 struct Assistance {
@@ -84,6 +86,10 @@ struct Readings {
   std::shared_ptr<const Site> site{};  // null if unchanged, or if there is none
   // Whether the ranging radio's timestamps are known to count on another clock than the samples.
   bool foreign_timestamps = false;
+  // Breaks in the count of the samples, either of which puts the time in doubt. The front end has moved the
+  // count on past samples that were lost earlier, or the count may have stood still while the host slept.
+  double skipped_s = 0;
+  double slept_s = 0;
 };
 
 class Hardware {

@@ -27,6 +27,8 @@ class AssistedClock {
  public:
   // Nothing for the first assistance.
   std::optional<Renewal> renew(const hal::Assistance& assistance);
+  // The count of the samples has broken.
+  void note_break(LocalNs at) { stepped_at_ = std::max(stepped_at_, at); }
   // The device walks at this velocity.
   void walk(const Vec2& velocity_m_s) { reference_.velocity_m_s = velocity_m_s; }
   void set_carrier_offset(double hz) { reference_.carrier_offset_hz = hz; }

@@ -110,14 +110,18 @@ Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
                                                  tracker_.fresh_ranging_from(input.instant));
   tracker_.settle_time({votes, context_.neighbours});
   const Reference reference = tracker_.clock(epoch);
-  if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS)
+  // Timestamps that have just been refuted still align this epoch's grids.
+  if (std::abs(reference.since_middle_s(input.instant)) > Tracker::kCoarseTimeS ||
+      tracker_.time().refutes_stamps())
     return no_fusion(hal::Reason::kFindingTime);
   return device::fuse(input, reference, sky(reference), tracker_.time_limit_s());
 }
 
 Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
   const std::optional<PeerAid> aid =
-      find_aid(input, inbox.all_grids(), context_.epoch, tracker_.distrusted());
+      tracker_.refutes_timestamps()
+          ? std::nullopt
+          : find_aid(input, inbox.all_grids(), context_.epoch, tracker_.distrusted());
   aid_ = aid && aid->lock_state == LockState::kConfirmed ? Aid::kGiven : expected_aid(input, inbox);
   const bool differs = aid && (!tracker_.reference() ||
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);

@@ -69,7 +69,21 @@ void Tracker::assist(const hal::Assistance& assistance) {
   brief_time_solver();
 }
 
+void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
+  for (const hal::RangingResult& result : readings.ranging)
+    stamp_offset_.requests().note_result(result, assistance().sample_delay_s.value_or(0));
+  time_.question_stamps(stamp_offset_.requests().may_be_offset() && !refutes_timestamps());
+  // The clock may have made up for the lost samples already, and is then ahead by as much.
+  for (const double step_s : {-readings.skipped_s, readings.slept_s}) {
+    if (step_s == 0 || (!reference_ && !held_)) continue;
+    time_.note_break(step_s, epoch_at(now));
+    assisted_.note_break(now);
+    stamp_offset_.forgive();
+  }
+}
+
 void Tracker::follow_oscillator(const Renewal& renewal) {
+  if (renewal.step_s.value_or(0) > 0) stamp_offset_.requests().note_step(assisted_.stepped_at());
   if (!reference_ && !held_) {
     if (renewal.jump_s != 0) time_.shift(renewal.jump_s);
     return;
@@ -99,6 +113,18 @@ void Tracker::brief_time_solver() { time_.assist(assisted_range(), assisted_.hid
 
 TimeRange Tracker::time_range() const {
   return knows_time() ? time_.range().value_or(TimeRange{}) : TimeRange{-kCoarseTimeS, kCoarseTimeS};
+}
+
+std::optional<TimeRange> Tracker::sample_range() const {
+  const auto placement = stamp_offset_.place(time_, assisted_for_stamps());
+  return placement ? std::optional(placement->range) : std::nullopt;
+}
+
+LocalNs Tracker::time_shown_at() const {
+  const auto placement = stamp_offset_.place(time_, assisted_for_stamps());
+  if (placement && placement->own_from)
+    return std::min(time_shown_at_, clock(*placement->own_from).local_at(-kEvidenceSpanS));
+  return placement ? std::min(time_shown_at_, placement->asked_at.value_or(time_shown_at_)) : time_shown_at_;
 }
 
 // Changes the clock, and keeps what is known of the time relative to it.
@@ -133,6 +159,7 @@ void Tracker::replace(Reference reference) {
 void Tracker::try_found(const Reference& reference) {
   replace(reference);
   lock_state_ = LockState::kFound;
+  has_peers_clock_ = false;
   ride_.restart(reference.velocity_m_s - assisted_.reference().velocity_m_s);
 }
 
@@ -145,6 +172,7 @@ void Tracker::follow(const PeerAid& aid) {
   lock_state_ = LockState::kFollowing;
   ride_.restart(aid.carried_m_s);
   sources_ = aid.sources;
+  has_peers_clock_ = true;
 }
 
 void Tracker::assume_fitted_to(const Sky& sky) {
@@ -164,7 +192,9 @@ TimeVote Tracker::observe_time(std::span<const BlockSeries> tracks, const Grid& 
 void Tracker::settle_time(PeerVotes peers) {
   if (!reference_) return;
   const Epoch shown_in = time_.shown_in();
+  if (stamp_offset_.is_refuted()) peers.votes = {};
   retime(time_.decide(peers, reference_->epoch));
+  if (time_.refutes_stamps()) stamp_offset_.refute();
   date_time_evidence(shown_in);
 }
 
@@ -213,8 +243,11 @@ void Tracker::check_timestamps(const Grid* own) {
   if (!reference_) return;
   const bool was_refuted = timestamps_.is_refuted();
   timestamps_.observe(own, reference_->clock_rate, assistance());
-  if (was_refuted || !timestamps_.is_refuted()) return;
-  // The clock and the time were those of the ranging radio, so the device starts again from its assistance.
+  if (!was_refuted && timestamps_.is_refuted()) start_again();
+}
+
+// The clock and the time were those of the ranging radio, so the device starts again from its assistance.
+void Tracker::start_again() {
   held_.reset();
   time_ = {};
   sources_.clear();
@@ -264,6 +297,7 @@ void Tracker::set_carrier_offset(double hz) {
 
 void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (epoch >= forgive_at_) distrusted_.clear();
+  if (stamp_offset_.close(time_, assisted_for_stamps(), reference_ && has_peers_clock_)) start_again();
   assisted_.walk(velocity_m_s);
   // In epochs that no solution steered, the clock has drifted by the error of its rate.
   const Epoch passed = std::max<Epoch>(epoch - std::exchange(rolled_to_, epoch).value_or(epoch), 1);

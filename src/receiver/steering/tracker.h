@@ -4,7 +4,7 @@
 #include "steering/clock_model.h"
 #include "steering/peer_aiding.h"
 #include "steering/ride_model.h"
-#include "timing/time_solver.h"
+#include "timing/stamp_offset.h"
 #include "timing/timestamp_check.h"
 
 namespace canopy::device {
@@ -18,6 +18,9 @@ class Tracker {
   static constexpr double kMostFixDoubtS = TimeBelief::kMostFixDoubtS;
 
   void assist(const hal::Assistance& assistance);
+  // The ranging results and the breaks in the count of the samples.
+  void add_readings(const hal::Readings& readings, LocalNs now);
+  void note_ranging_request(DeviceId peer, LocalNs now) { stamp_offset_.requests().note_request(peer, now); }
   const hal::Assistance& assistance() const { return assisted_.assistance(); }
   // The assistance's place, time and frequency, on a clock that runs on without its wander. It is named for
   // the epoch that the assistance takes `epoch` of the device's own clock to be.
@@ -52,8 +55,13 @@ class Tracker {
   double time_limit_s() const { return knows_time() ? time_.limit_s() : kCoarseTimeS; }
   // Where the assistance puts GPS time, from the clock.
   TimeRange assisted_range() const;
-  // No evidence on which the range of the time rests is older than this reading of the oscillator.
-  LocalNs time_shown_at() const { return time_shown_at_; }
+  // Where GPS time lies from the clock as the samples count it, which a time from peers does not say by
+  // itself. Nothing if no epoch can be named.
+  std::optional<TimeRange> sample_range() const;
+  // No evidence on which those ranges rest is older than this reading of the oscillator.
+  LocalNs time_shown_at() const;
+  // Whether the ranging's timestamps are to be used only as distances.
+  bool refutes_timestamps() const { return timestamps_.is_refuted() || stamp_offset_.is_refuted(); }
   // Whether the clock came from peers, at a rate that the oscillator cannot have.
   bool is_clock_suspect() const;
   const TimestampCheck& timestamps() const { return timestamps_; }
@@ -93,6 +101,9 @@ class Tracker {
   const Reference& present_clock() const {
     return reference_ ? *reference_ : held_ ? *held_ : assisted_.reference();
   }
+  StampOffset::Assisted assisted_for_stamps() const {
+    return {assisted_range(), assistance().sample_delay_s};
+  }
   void follow_oscillator(const Renewal& renewal);
   void brief_time_solver();
   void set_reference(const std::optional<Reference>& reference);
@@ -101,6 +112,7 @@ class Tracker {
   void date_time_evidence(Epoch shown_before);
   void hold_clock();
   void abandon();
+  void start_again();
 
   AssistedClock assisted_;
   std::optional<Reference> reference_;
@@ -114,6 +126,8 @@ class Tracker {
   TimeSolver time_;
   LocalNs time_shown_at_ = 0;
   TimestampCheck timestamps_;
+  StampOffset stamp_offset_;
+  bool has_peers_clock_ = false;  // the reference began as theirs
   // The change of east, north and clock that best makes up for each second of time, in metres.
   Vec3 time_coupling_m_s_ = Vec3::Zero();
   std::vector<DeviceId> sources_;

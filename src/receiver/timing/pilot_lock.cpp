@@ -93,12 +93,15 @@ PilotLock::Proposal PilotLock::propose(const PilotEvidence& search, const TimeRa
   const double total = evidence_.log_likelihood(ms);
   return {{ms, std::max(weight(ms), 0.0)},
           total > kCertainSearch && evidence_.pinning_log_likelihood(ms) > kCertainPinning &&
-              search.log_likelihood(ms) > kLeastFreshShare * total};
+              search.log_likelihood(ms) > kLeastFreshShare * total,
+          // Half of what the search saw, which has nothing to take off for other devices.
+          std::sqrt(2 * std::max(search.pinning_log_likelihood(ms), 0.0)) / 2};
 }
 
-void PilotLock::pin() {
+void PilotLock::pin(double sigmas) {
   for (const gnss::System system : gnss::kSystems) {
-    if (pins_time(system)) tests_[gnss::index_of(system)] = {kMostScore, kMostScore, kSoughtSigmas, true};
+    if (pins_time(system))
+      tests_[gnss::index_of(system)] = {kMostScore, kMostScore, std::max(sigmas, kSoughtSigmas), true};
   }
   forget_search();
 }

@@ -32,11 +32,13 @@ class PilotLock {
   struct Proposal {
     TimeProposal proposal{};
     bool is_certain = false;
+    double sigmas = 0;  // that the test can expect there in each epoch
   };
   // Takes in one epoch's search, which is empty if there was none. The other two are priors.
   Proposal propose(const PilotEvidence& search, const TimeRange& likely, std::complex<double> bit_edge);
   // The clock has been set to a certain proposal.
-  void pin();
+  void pin(double sigmas);
+  void unlock() { tests_ = {}; }
 
   // The time may have stepped. A lock outlasts that, but only new evidence can show the time again.
   void question();

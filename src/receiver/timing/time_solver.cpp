@@ -5,18 +5,11 @@
 namespace canopy::device {
 namespace {
 
-constexpr double kPilotDoubtS = 1e-5;  // far more than the code leaves
-// Peers' pilots come through the ranging's timestamps, which may lie a little off the samples.
-constexpr double kPeersPilotDoubtS = 1e-3;
 // A move to the pilots' likeliest time is only a trial. Noise alone gives the best of all times about 4.
 constexpr double kPilotNoiseWeight = 4;
 constexpr double kPilotLead = 4;
 constexpr double kMostSearchOffsetHz = 12;
 
-// A subframe places the time within a bit, and the pooled bit edge then does better.
-constexpr double kSubframeDoubtS = 0.012;
-constexpr int kSubframeSpreadMs = 7;
-constexpr double kRunnerUpFactor = 1.5;
 // A reference that is further off than the cold search reaches does not lead to the true one.
 constexpr std::int64_t kMostMovedSubframes = 5;
 // While a reference is pulled in, its bit edge can be half a bit off. The edge limits the time only once the
@@ -48,7 +41,9 @@ double TimeSolver::limit_s() const {
 }
 
 int TimeSolver::pilot_search_reach_ms() const {
-  if (pilots_.is_pinned() || (is_exact() && is_known()) || !pilots_.is_search_due()) return 0;
+  if (!pilots_.is_search_due()) return 0;
+  if (checks_stamps()) return kTimeReachMs;
+  if (pilots_.is_pinned() || (is_exact() && is_known())) return 0;
   return is_known() ? static_cast<int>(range().value_or(TimeRange{}).limit_s() * 1e3) + 1 : kTimeReachMs;
 }
 
@@ -66,27 +61,46 @@ std::int64_t TimeSolver::note_step(double step_s, Epoch epoch) {
   const auto [last_epoch, last_s] = std::exchange(last_step_, {epoch, step_s});
   const bool repeats =
       epoch - last_epoch <= kPeerDelayEpochs && std::abs(step_s - last_s) < std::abs(step_s) / 4;
-  pilots_.question();
-  awaits_motion_.reset();
-  if (motion_) motion_->range.reset();
-  // The subframe under way is kept, or jittery assistance would never let one finish. The range covers its
-  // step.
   if (!repeats) {
-    bits_.forget_edge();
-    pooled_edge_ = {};
-    subframe_tally_.clear();
-    count_ = {};
-    sky_ = {};
-    pilots_.forget_search();
-    proposed_.reset();
-    belief_.add_step(step_s, epoch, assisted_.most_s - assisted_.least_s);
+    forget_for_step();
+    add_step(step_s, epoch, assisted_.most_s - assisted_.least_s);
     return 0;
   }
   // The clock follows by whole milliseconds. The range covers both the rest of the step and no step at all.
   const std::int64_t followed_ms = std::llround(step_s * 1e3);
-  belief_.add_step(step_s - seconds(followed_ms), epoch, 0);
-  belief_.add_step(-seconds(followed_ms), epoch, 0);
+  add_step(step_s - seconds(followed_ms), epoch, 0);
+  add_step(-seconds(followed_ms), epoch, 0);
   return followed_ms;
+}
+
+// The subframe under way is kept, or jittery assistance would never let one finish. The range covers its
+// step.
+void TimeSolver::forget_for_step() {
+  bits_.forget_edge();
+  pooled_edge_ = {};
+  subframe_tally_.clear();
+  count_ = {};
+  sky_ = {};
+  pilots_.forget_search();
+  proposed_.reset();
+}
+
+void TimeSolver::note_break(double step_s, Epoch epoch) {
+  forget_for_step();
+  add_step(step_s, epoch, 0);
+}
+
+void TimeSolver::add_step(double step_s, Epoch epoch, double jitter_s) {
+  pilots_.question();
+  awaits_motion_.reset();
+  if (motion_) motion_->range.reset();
+  belief_.add_step(step_s, epoch, jitter_s);
+  own_time_.add_step(step_s, epoch, jitter_s);
+}
+
+void TimeSolver::widen(double seconds) {
+  belief_.widen(seconds);
+  own_time_.widen(seconds);
 }
 
 void TimeSolver::doubt(Epoch epoch) {
@@ -110,6 +124,7 @@ void TimeSolver::forget_evidence() {
 
 void TimeSolver::shift(double seconds) {
   belief_.shift(seconds);
+  own_time_.shift(seconds);
   if (proposed_) proposed_ = proposed_->shifted(seconds);
   assisted_ = assisted_.shifted(seconds);
   const std::int64_t ms = std::llround(seconds * 1e3);
@@ -138,6 +153,8 @@ std::int64_t TimeSolver::move(std::int64_t ms) {
 void TimeSolver::establish(double within_s, Epoch evidence_from, bool by_signal) {
   belief_.establish(within_s, evidence_from);
   shown_in_ = evidence_from;
+  rests_on_peers_ = unheard_epochs_ < kPeersLastEpochs;
+  if (!rests_on_peers_) own_time_.establish(within_s, evidence_from);
   by_signal_ = by_signal;
   motion_baseline_s_.reset();
 }
@@ -156,16 +173,18 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
-  if (is_settled()) return vote;
+  if (is_settled() && !checks_stamps()) return vote;
+  const TimeVote settled = vote;
 
   // Off their frequency, strong pilots fit wrong times.
   const bool is_tuned = std::abs(common_offset_hz(gps_tracks(tracks)).value_or(0)) < kMostSearchOffsetHz;
   steady_epochs_ = is_tuned ? std::min(steady_epochs_ + 1, kSteadyEpochs) : 0;
-  const PilotLock::Proposal found =
-      pilots_.propose(is_tuned ? search : PilotEvidence{},
-                      is_known() ? range().value_or(assisted_) : assisted_, pooled_edge_.evidence());
+  const PilotLock::Proposal found = pilots_.propose(
+      is_tuned ? search : PilotEvidence{},
+      is_known() && !checks_stamps() ? range().value_or(assisted_) : assisted_, pooled_edge_.evidence());
   vote.proposal = found.proposal;
   own_.proposal_is_certain = found.is_certain;
+  own_.pilot_sigmas = found.sigmas;
   sky_.observe(grid);
   bits_.observe(tracks, grid);
   vote.bit_edge = bits_.bit_edge();
@@ -179,7 +198,7 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
     vote.proposal = *subframe;
     vote.from_subframe = true;
   }
-  return vote;
+  return is_settled() ? settled : vote;
 }
 
 std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
@@ -191,9 +210,35 @@ std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
   }
   // Offsets that came through others can also be a whole wrap of their 32 bits off.
   if (!is_known() && std::ranges::none_of(peers.votes, &PeerTime::is_fresh)) peers.votes = {};
+  refutes_stamps_ = false;
+  if (!peers.votes.empty()) unheard_epochs_ = 0;
   if (std::exchange(decided_at_, epoch) == epoch)
     return is_known() ? 0 : heed_peers(peers, epoch).value_or(0);
+  if (peers.votes.empty()) unheard_epochs_ = std::min(unheard_epochs_ + 1, kPeersLastEpochs);
   if (own_.epoch != epoch) own_ = {};
+  const auto own = own_time_.observe(own_.vote, own_.proposal_is_certain, own_.words, epoch);
+  if (own && questions_stamps_ && contradicts(peers, *own)) {
+    refute_stamps(*own, epoch);
+    peers.votes = {};
+  }
+  const std::int64_t ms = weigh(peers, epoch);
+  if (own && own->is_whole && range() && std::abs(seconds(own->error_ms - ms)) <= own->within_s)
+    own_time_.establish(own->within_s + std::abs(seconds(own->error_ms - ms)), own->from);
+  return ms;
+}
+
+void TimeSolver::refute_stamps(const OwnTime::Finding& own, Epoch epoch) {
+  refutes_stamps_ = true;
+  unheard_epochs_ = kPeersLastEpochs;
+  if (std::abs(seconds(own.error_ms)) <= own.within_s) return;
+  // The clock is on the peers' time.
+  pilots_.unlock();
+  subframe_tally_.clear();
+  belief_.include(std::abs(seconds(own.error_ms)) + own.within_s);
+  belief_.doubt(epoch);
+}
+
+std::int64_t TimeSolver::weigh(PeerVotes peers, Epoch epoch) {
   if (const auto ms = check_pilots(peers, epoch)) return *ms;
   pooled_edge_ = BitEdge(pool_bit_edge(own_.vote, peers));
   if (const auto ms = check_words(epoch)) return *ms;
@@ -213,13 +258,14 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
     accept_pilots({PilotLock::shows(own_.vote) ? kPilotDoubtS : kPeersPilotDoubtS, epoch,
                    by_signal_ || pilots_.is_pinned() || period_is_clear},
                   peers);
-    pilots_.forget_search();
+    if (!checks_stamps()) pilots_.forget_search();
   }
   if (is_settled()) return 0;
   if (!own_.proposal_is_certain) return std::nullopt;
+  const double sigmas = own_.pilot_sigmas;
   const std::int64_t ms = move(own_.vote.proposal.error_ms);
   accept_pilots({kPilotDoubtS, epoch, true}, ms == 0 ? peers : PeerVotes{});
-  pilots_.pin();
+  pilots_.pin(sigmas);
   return ms;
 }
 
@@ -237,18 +283,17 @@ void TimeSolver::accept_pilots(const Evidence& evidence, PeerVotes peers) {
 
 std::optional<std::int64_t> TimeSolver::check_subframe(PeerVotes peers, Epoch epoch) {
   if (!BitSync::ends_subframe_start(epoch)) return std::nullopt;
-  add_proposals(own_.vote, peers, true, kSubframeSpreadMs, subframe_tally_);
-  const TimeScores::Best best = subframe_tally_.best(kSubframeResolutionMs);
-  // All devices see the same bits, so a wrong time that they happen to fit gathers votes in proportion too.
-  if (best.score - kRunnerUpFactor * best.runner_up < kCertainEvidence) return std::nullopt;
+  add_subframes(own_.vote, peers, subframe_tally_);
+  const std::optional<int> error_ms = certain_error_ms(subframe_tally_);
+  if (!error_ms) return std::nullopt;
 
   // The scores mean nothing if the true time is out of their reach.
-  if (motion_ && std::abs(motion_->error_s - seconds(best.error_ms)) >
+  if (motion_ && std::abs(motion_->error_s - seconds(*error_ms)) >
                      kMotionDoubtSigmas * motion_->sigma_s + seconds(kTimeReachMs / 2)) {
     subframe_tally_.clear();
     return std::nullopt;
   }
-  return accept_subframe(best.error_ms, peers, epoch);
+  return accept_subframe(*error_ms, peers, epoch);
 }
 
 bool TimeSolver::is_alone_within(std::int64_t period_ms, int error_ms) const {

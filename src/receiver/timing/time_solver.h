@@ -5,10 +5,9 @@
 #include "timing/bit_edge.h"
 #include "timing/bit_sync.h"
 #include "timing/motion_range.h"
-#include "timing/pilot_lock.h"
+#include "timing/own_time.h"
 #include "timing/sky_tally.h"
 #include "timing/subframe_count.h"
-#include "timing/word_sync.h"
 
 namespace canopy::device {
 
@@ -34,6 +33,11 @@ class TimeSolver {
   double limit_s() const;
   // The first epoch of the evidence that last established the range.
   Epoch shown_in() const { return shown_in_; }
+  // Whether peers' evidence entered that, so that it holds for the ranging's timestamps.
+  bool rests_on_peers() const { return rests_on_peers_; }
+  const OwnTime& own() const { return own_time_; }
+  // Whether the last decision found the own signal at another time than the timestamps give.
+  bool refutes_stamps() const { return refutes_stamps_; }
   // Whether pilots show at this time.
   bool is_exact() const { return pilots_.is_locked(); }
   // Whether this epoch's pilots are worth sending: at a wrong time they hold only noise.
@@ -47,11 +51,15 @@ class TimeSolver {
   void assist(const TimeRange& range, double hidden_step_s);
   // The assistance's time has stepped against the oscillator's during `epoch`.
   [[nodiscard]] std::int64_t note_step(double step_s, Epoch epoch);
+  // The count of the samples has broken during `epoch`, and the time may be this much later than before.
+  void note_break(double step_s, Epoch epoch);
+  // Whether the ranging's timestamps may lie off the samples. The own signal is then held against them.
+  void question_stamps(bool may_be_offset) { questions_stamps_ = may_be_offset; }
   // The signal has moved as only a step of the oscillator, or lost samples, would move it.
   void doubt(Epoch epoch);
   // The clock has been advanced for some other cause, or has run on unchecked and may have drifted.
   void shift(double seconds);
-  void widen(double seconds) { belief_.widen(seconds); }
+  void widen(double seconds);
   // Drops the evidence that came from a reference which has proved false.
   void forget_evidence();
 
@@ -63,11 +71,15 @@ class TimeSolver {
   [[nodiscard]] std::int64_t observe_motion(const CoarseTime& coarse, Epoch epoch);
 
  private:
+  // A peer's vote weighs in the tests and the tallies for less than this.
+  static constexpr int kPeersLastEpochs = 30;
+
   // What this device's own signal showed in one epoch.
   struct Observation {
     Epoch epoch = 0;
     TimeVote vote{};
     bool proposal_is_certain = false;
+    double pilot_sigmas = 0;  // at that proposal
     WordSync words{};
     CountReading count{};
   };
@@ -80,6 +92,10 @@ class TimeSolver {
 
   // Whether the pilots make all other evidence needless.
   bool is_settled() const { return pilots_.is_pinned() && is_known(); }
+  // Whether those are the peers' pilots alone, so that the own signal must be read all the same.
+  bool checks_stamps() const { return questions_stamps_ && !own_time_.is_pinned(); }
+  void refute_stamps(const OwnTime::Finding& own, Epoch epoch);
+  std::int64_t weigh(PeerVotes peers, Epoch epoch);
   // Each gives the milliseconds to add, if it has decided this epoch.
   std::optional<std::int64_t> check_pilots(PeerVotes peers, Epoch epoch);
   std::optional<std::int64_t> check_words(Epoch epoch);
@@ -96,6 +112,8 @@ class TimeSolver {
   std::int64_t sharpened(int error_ms) const;
   void establish(double within_s, Epoch evidence_from, bool by_signal);
   std::int64_t move(std::int64_t ms);
+  void forget_for_step();
+  void add_step(double step_s, Epoch epoch, double jitter_s);
 
   TimeBelief belief_;
   Epoch shown_in_ = 0;
@@ -117,6 +135,11 @@ class TimeSolver {
   int steady_epochs_ = 0;
   PilotLock pilots_;
   Observation own_;
+  OwnTime own_time_;
+  int unheard_epochs_ = kPeersLastEpochs;  // since a peer's vote came
+  bool rests_on_peers_ = false;
+  bool questions_stamps_ = false;
+  bool refutes_stamps_ = false;
   Epoch decided_at_ = 0;
 };
 

@@ -280,5 +280,15 @@ TEST(Feeder, ReplacesAnEarlierFeedersFileAndNoOther) {
   EXPECT_TRUE(testing::read_text(mine) == "a recording of mine");
 }
 
+TEST(Receiver, TellsOnceOfFramesThatWereSkippedSinceItAttached) {
+  Feeder feeder(1);
+  feeder.set_clock(0, 0);
+  feeder.note_skip(5);
+  Receiver receiver(feeder.path());
+  feeder.note_skip(64);
+  EXPECT_DOUBLE_EQ(receiver.poll().skipped_s, 0.064);
+  EXPECT_EQ(receiver.poll().skipped_s, 0);
+}
+
 }  // namespace
 }  // namespace canopy::frontend

@@ -297,6 +297,35 @@ std::vector<BlockSeries> word_tracks(Epoch epoch, int error_ms, unsigned seed = 
   return tracks;
 }
 
+TEST(TimeSolver, TheOwnSignalRefutesATimeThatOffsetTimestampsGave) {
+  TimeVote vote = pilots(System::kBeidou, 8);
+  vote.status = TimeStatus::kConfirmed;
+  for (const int error_ms : {0, 120}) {
+    TimeSolver solver;
+    solver.question_stamps(true);
+    EXPECT_EQ(solver.decide({crowd(vote)}, 601), 0);
+    ASSERT_TRUE(solver.is_known() && solver.rests_on_peers());
+    EXPECT_EQ(solver.pilot_search_reach_ms(), kTimeReachMs);
+    Grid grid;
+    grid.reference.epoch = 602;
+    solver.observe(word_tracks(602, error_ms), grid, {});
+    EXPECT_EQ(solver.decide({crowd(vote)}, 602), 0);
+    EXPECT_EQ(solver.refutes_stamps(), error_ms != 0);
+    EXPECT_EQ(solver.is_known(), error_ms == 0);
+    EXPECT_TRUE(solver.range().value_or(TimeRange{}).holds(error_ms * 1e-3, 0));
+  }
+}
+
+TEST(PilotLock, AStrongPinEndsAtOnceIfThePilotsDoNotShowThere) {
+  PilotEvidence search;
+  search.add(System::kBeidou, 0, 40, 1);
+  PilotLock lock;
+  const PilotLock::Proposal found = lock.propose(search, {}, {});
+  ASSERT_TRUE(found.is_certain);
+  lock.pin(found.sigmas);
+  EXPECT_EQ(lock.test({}, {}), PilotLock::Event::kLost);
+}
+
 TEST(WordSync, ChanceOfParityIsThatOfRandomWords) {
   constexpr int kWords = 40000;
   std::mt19937 random(1);

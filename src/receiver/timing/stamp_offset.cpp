@@ -1,0 +1,69 @@
+#include "timing/stamp_offset.h"
+
+namespace canopy::device {
+namespace {
+
+// Within so wide a range, no output is sure to come after its window and before its deadline. The device
+// first gives its own signal the time for one subframe.
+constexpr double kVagueS = 0.2;
+constexpr int kWaitEpochs = 8;
+// The host takes the drift of the oscillator since then off the deadline, so older evidence would cost more
+// than the assistance does.
+constexpr Epoch kOwnLastsEpochs = 60;
+// Two subframes, and then long enough for a cold start.
+constexpr int kMostDoubtedEpochs = 14;
+constexpr int kBanEpochs = 40;
+
+TimeRange hull(const TimeRange& a, const TimeRange& b) {
+  return {std::min(a.least_s, b.least_s), std::max(a.most_s, b.most_s)};
+}
+
+bool allows_clock(const StampOffset::Assisted& assisted) {
+  const double delay_s = assisted.sample_delay_s ? 0 : hal::kMostSampleDelayS;
+  return TimeRange{assisted.range.least_s - delay_s, assisted.range.most_s}.holds(0, kSubframeDoubtS);
+}
+
+}  // namespace
+
+std::optional<StampOffset::Placement> StampOffset::place_by_evidence(const TimeSolver& time,
+                                                                     const Assisted& assisted) const {
+  if (!time.range()) return std::nullopt;
+  const TimeRange range = time.range().value_or(TimeRange{});
+  if (!time.rests_on_peers()) return Placement{range};
+  std::optional<Placement> placement;
+  if (const auto bound = requests_.bound()) {
+    // The bound includes the delay of the samples, and a stated one comes off the deadline anyway.
+    const double ahead_s = std::max(bound->most_ahead_s - assisted.sample_delay_s.value_or(0), 0.0);
+    placement = {.range = {range.least_s, range.most_s + ahead_s}, .asked_at = bound->at};
+  }
+  const OwnTime& own = time.own();
+  const TimeRange shown = own.range().value_or(TimeRange{1, 1});
+  const bool is_recent = time.shown_in() - own.shown_in() <= kOwnLastsEpochs;
+  const bool is_better = !placement || (own.is_pinned() && requests_.may_be_offset());
+  if (shown.limit_s() <= TimeBelief::kMostFixDoubtS && is_recent && is_better)
+    placement = {.range = hull(range, shown), .own_from = own.shown_in()};
+  return placement;
+}
+
+std::optional<StampOffset::Placement> StampOffset::place(const TimeSolver& time,
+                                                         const Assisted& assisted) const {
+  if (const auto placement = place_by_evidence(time, assisted); placement || !time.range()) return placement;
+  // The assistance and the timestamps would both have to be wrong, and by as much.
+  const bool waits = assisted.range.most_s - assisted.range.least_s > kVagueS && waited_epochs_ < kWaitEpochs;
+  if (!allows_clock(assisted) || waits) return std::nullopt;
+  return Placement{hull(time.range().value_or(TimeRange{}), assisted.range)};
+}
+
+bool StampOffset::close(const TimeSolver& time, const Assisted& assisted, bool follows_peers) {
+  if (banned_epochs_ > 0 && !time.is_known()) --banned_epochs_;
+  const bool is_placed = place_by_evidence(time, assisted).has_value();
+  if (time.range() && !is_placed) waited_epochs_ = std::min(waited_epochs_ + 1, kWaitEpochs);
+  const bool is_doubted = !is_placed && (follows_peers || time.range()) && !allows_clock(assisted) &&
+                          requests_.may_be_offset() && !is_refuted();
+  doubted_epochs_ = is_doubted ? doubted_epochs_ + 1 : 0;
+  if (doubted_epochs_ < kMostDoubtedEpochs) return false;
+  banned_epochs_ = kBanEpochs;
+  return true;
+}
+
+}  // namespace canopy::device

@@ -1,0 +1,54 @@
+// Peers give the time on the clock that stamps the ranging, and the deadline is counted on the samples'
+// oscillator. The two may be any whole number of milliseconds apart, which no code phase shows: a radio's
+// count may start elsewhere, and lost samples set the oscillator's back. This says where the time lies from
+// the samples.
+#pragma once
+
+#include "timing/request_bracket.h"
+#include "timing/time_solver.h"
+
+namespace canopy::device {
+
+class StampOffset {
+ public:
+  struct Placement {
+    TimeRange range;  // of GPS time, from the clock
+    // The oldest evidence that it rests on besides the solver's: an epoch of the own signal, or a request.
+    std::optional<Epoch> own_from{};
+    std::optional<LocalNs> asked_at{};
+  };
+
+  // As in hal::Assistance. Without a stated delay, the range is of the host's present and not of the samples.
+  struct Assisted {
+    TimeRange range;
+    std::optional<double> sample_delay_s;
+  };
+
+  RequestBracket& requests() { return requests_; }
+  const RequestBracket& requests() const { return requests_; }
+
+  // Nothing if no epoch can be named.
+  std::optional<Placement> place(const TimeSolver& time, const Assisted& assisted) const;
+
+  // Ends an epoch. `follows_peers` if the clock was taken from them. True if the assistance has ruled that
+  // clock out for so long that the device should give it up, and search by itself.
+  [[nodiscard]] bool close(const TimeSolver& time, const Assisted& assisted, bool follows_peers);
+  // The own signal has shown an offset.
+  void refute() { is_shown_ = true; }
+  // The count of the samples has been mended, which may have ended the offset.
+  void forgive() { is_shown_ = false; }
+  // Whether the timestamps should be used only as distances.
+  bool is_refuted() const { return (is_shown_ || banned_epochs_ > 0) && requests_.may_be_offset(); }
+
+ private:
+  // Without the assistance.
+  std::optional<Placement> place_by_evidence(const TimeSolver& time, const Assisted& assisted) const;
+
+  RequestBracket requests_;
+  bool is_shown_ = false;
+  int waited_epochs_ = 0;  // for the own signal, with the time from peers
+  int doubted_epochs_ = 0;
+  int banned_epochs_ = 0;
+};
+
+}  // namespace canopy::device

@@ -1,0 +1,123 @@
+// A time from peers holds for the ranging's timestamps. The deadline must hold for the samples.
+#include <gtest/gtest.h>
+
+#include "device/epoch_guard.h"
+
+namespace canopy::device {
+namespace {
+
+constexpr Epoch kFirst = 1'393'315'200;
+constexpr int kWaited = 12;  // seconds, in which a device gives up waiting for its own signal
+
+// A device without signal, among peers whose pilots show at its clock.
+class DeafDevice : public testing::Test {
+ protected:
+  // The oscillator reads 100 s at the start of the first epoch.
+  static LocalNs local_at(double second) { return std::llround((100 + second) * 1e9); }
+
+  // Its clock is the peers', and so behind by as much as its timestamps are ahead.
+  void join(double stamps_ahead_s) {
+    stamps_ahead_ns_ = std::llround(stamps_ahead_s * 1e9);
+    assist();
+    Reference peers = tracker_.clock(kFirst);
+    peers.middle = local_at(kMiddleS) + stamps_ahead_ns_;
+    tracker_.follow({peers, LockState::kConfirmed, Vec2::Zero(), {2}});
+  }
+  void assist() {
+    tracker_.assist({local_at(second_),
+                     gnss::GpsTime{kFirst + second_, 0} + assistance_error_s_,
+                     limit_s_,
+                     {47.6, -122.3, 20},
+                     300,
+                     0,
+                     0.1,
+                     300});
+  }
+  void run(int seconds) {
+    TimeVote vote{TimeStatus::kConfirmed};
+    vote.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
+    const std::vector<PeerTime> peers(10, {vote, 0});
+    for (const int end = second_ + seconds; second_ < end;) {
+      ++second_;
+      assist();
+      hal::Readings readings;
+      for (DeviceId peer = 2; peer < 10; ++peer) {
+        const LocalNs at = local_at(second_ - 1 + 0.1 * peer);
+        if (asks_) tracker_.note_ranging_request(peer, at);
+        readings.ranging.push_back({peer, at + stamps_ahead_ns_});
+      }
+      tracker_.add_readings(readings, local_at(second_));
+      tracker_.roll(epoch(), Vec2::Zero());
+      tracker_.settle_time({peers, peers.size()});
+    }
+  }
+  Epoch epoch() const { return kFirst + second_; }
+  // From the true end of the open epoch's window. Nothing if the device gives no line.
+  std::optional<double> due_s() const {
+    const std::optional<LocalNs> due = guard_.due(epoch(), tracker_.clock(epoch()).local_at(1.02));
+    return due ? std::optional(static_cast<double>(*due - local_at(second_ + 1)) * 1e-9) : std::nullopt;
+  }
+
+  Tracker tracker_;
+  EpochGuard guard_{tracker_, 0};
+  int second_ = 0;
+  LocalNs stamps_ahead_ns_ = 0;
+  double limit_s_ = 0.2;
+  double assistance_error_s_ = 0;
+  bool asks_ = false;  // for the results that it gets
+};
+
+TEST_F(DeafDevice, AllowsForTimestampsThatAreAheadAndStillAnswers) {
+  join(0.128);
+  run(2);
+  ASSERT_TRUE(tracker_.knows_time());
+  EXPECT_FALSE(due_s());
+  EXPECT_FALSE(guard_.can_log(tracker_.clock(epoch())));
+  run(kWaited);
+  EXPECT_LE(due_s().value_or(1), 0.25);
+  EXPECT_GE(due_s().value_or(0), 0.04);
+  EXPECT_TRUE(guard_.can_log(tracker_.clock(epoch())));
+}
+
+TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
+  asks_ = true;
+  assistance_error_s_ = 500;
+  join(0);
+  run(1);
+  EXPECT_NEAR(due_s().value_or(1), 0.248, 0.001);
+}
+
+TEST_F(DeafDevice, TakesTheOffsetThatItsRequestsShowOffTheDeadline) {
+  asks_ = true;
+  join(0.03);
+  run(1);
+  EXPECT_NEAR(due_s().value_or(1), 0.248, 0.001);
+}
+
+TEST_F(DeafDevice, GivesUpTimestampsThatNothingBearsOutAndTriesThemAgainLater) {
+  join(-1);
+  for (int second = 0; second < 16; ++second) {
+    run(1);
+    EXPECT_FALSE(due_s());
+  }
+  EXPECT_TRUE(tracker_.refutes_timestamps());
+  EXPECT_FALSE(tracker_.reference());
+  run(45);
+  EXPECT_FALSE(tracker_.refutes_timestamps());
+}
+
+TEST_F(DeafDevice, DoubtsTheTimeAfterABreakInTheCountOfItsSamples) {
+  asks_ = true;
+  join(0);
+  for (const hal::Readings& readings : {hal::Readings{.skipped_s = 0.088}, hal::Readings{.slept_s = 600}}) {
+    run(4);
+    ASSERT_TRUE(tracker_.knows_time());
+    tracker_.add_readings(readings, local_at(second_ + 0.5));
+    EXPECT_FALSE(tracker_.knows_time());
+    EXPECT_TRUE(
+        tracker_.time().range().value_or(TimeRange{}).holds(readings.slept_s - readings.skipped_s, 0));
+  }
+}
+
+}  // namespace
+}  // namespace canopy::device
