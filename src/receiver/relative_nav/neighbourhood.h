@@ -31,7 +31,7 @@ struct Relative {
   Vec2 velocity_m_s = Vec2::Zero();  // the peer's over the ground, as far as sensors and ranges show it
   // When this device last ranged with it. Otherwise the offset came through others, and its whole
   // milliseconds can lag a step of either oscillator by some seconds.
-  LocalNs ranged_at = 0;
+  LocalNs ranged_at = std::numeric_limits<LocalNs>::min();
 };
 
 // This device's own motion.

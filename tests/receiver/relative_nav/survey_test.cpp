@@ -51,6 +51,30 @@ TEST(Survey, APeerMayHaveLeftOnceItIsUnlistedOrSilentForTwoEpochs) {
   EXPECT_TRUE(survey.may_have_left(slot, kStart));
 }
 
+// The peers' oscillators read the same as this device's, whose `now` lags by the delay of its samples.
+TEST(Survey, ADeviceBehindLateSamplesKeepsItsPeersTrueClocks) {
+  for (const std::optional<double> stated_s : {std::optional(0.26), std::optional<double>()}) {
+    constexpr LocalNs kNow = kStart - 250 * kNsPerMs;
+    Survey survey(1);
+    hal::Readings readings;
+    readings.assistance.emplace().sample_delay_s = stated_s;
+    survey.add_readings(readings, kNow);
+    survey.add_report(2, {kStart, Vec2::Zero(), {}, {}}, kNow);
+    constexpr LocalNs kSent = kNow - 10 * kNsPerMs;
+    readings.ranging.push_back({2, kSent, kSent + 100, kSent + 1100, kSent + 1200});
+    survey.add_readings(readings, kNow);
+    survey.add_report(3, {kStart, Vec2::Zero(), {}, {{tag_of(2), kSent, 0, 30}}}, kNow);
+    survey.add_report(2, {kStart + kTurn, Vec2::Zero(), {}, {}}, kNow + kTurn);
+    survey.advance(kNow + kTurn);
+    const Node& ranged = survey.node(survey.slot_of(2).value_or(kSelf));
+    const Node& other = survey.node(survey.slot_of(3).value_or(kSelf));
+    EXPECT_EQ(ranged.base_ns, 0);
+    EXPECT_EQ(other.base_ns, 0);
+    // A live daemon's local time starts at zero, which must not pass for the time of an exchange.
+    EXPECT_LT(other.ranged_at, -kStart);
+  }
+}
+
 TEST(Proximity, KnowsANeighbourThatIsNoPeerForHalfAMinute) {
   Survey survey(1);
   const LayoutTracker tracker;

@@ -21,7 +21,7 @@ constexpr LocalNs kTwoEpochsNs = 1500 * kNsPerMs;
 constexpr LocalNs kSilenceNs = 4 * kNsPerSecond;
 constexpr std::size_t kMostWaiting = 3 * kSlots * kMaxReportRangings;
 constexpr std::size_t kMostEdges = 12 * kSlots * kMaxReportRangings;
-// A report can seem to arrive this long before it was made, through the errors of `now`.
+// The errors of `now`, besides the delay of the samples.
 constexpr LocalNs kEarliestNs = 50 * kNsPerMs;
 constexpr LocalNs kMostBaseErrorNs = kNsPerMs;
 // An oscillator that leaps further ahead spoils its track, and not only its clock.
@@ -31,10 +31,11 @@ constexpr LocalNs kSameRangingNs = kNsPerSecond / hal::kRangingsPerSecond / 2;
 constexpr double kMotionSpanS = 0.1;
 constexpr Tag kNoTag = 0xffff;
 
-// The one base that equals `wrapped_ns` modulo 2^32 and means a delay of 0 to 4.2 s for the node's reports.
-void unwrap_base(Node& node, std::uint32_t wrapped_ns) {
+// The one base that equals `wrapped_ns` modulo 2^32 and lets the node's reports seem up to `earliest_ns`
+// early.
+void unwrap_base(Node& node, std::uint32_t wrapped_ns, LocalNs earliest_ns) {
   if (node.base_ns || !node.least_base_ns || node.foreign_timestamps) return;
-  const std::int64_t least_ns = *node.least_base_ns - kEarliestNs;
+  const std::int64_t least_ns = *node.least_base_ns - earliest_ns;
   node.base_ns = least_ns + static_cast<std::uint32_t>(wrapped_ns - static_cast<std::uint32_t>(least_ns));
 }
 
@@ -69,9 +70,15 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
     reference_error_m_ =
         std::isfinite(sample.reference_error_m.value_or(0)) ? sample.reference_error_m : std::nullopt;
   }
+  if (readings.assistance) {
+    const double delay_s = readings.assistance->sample_delay_s.value_or(hal::kMostSampleDelayS);
+    sample_delay_ns_ = std::llround(std::min(delay_s, hal::kMostSampleDelayS) * 1e9);
+  }
   known_foreign_ = readings.foreign_timestamps;
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
 }
+
+LocalNs Survey::earliest_ns() const { return kEarliestNs + sample_delay_ns_; }
 
 void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   Node& self = nodes_[kSelf];
@@ -99,7 +106,7 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   Node& node = nodes_[*slot];
   const std::int64_t offset_ns = clock_offset_ns(result);
   if (std::abs(node.base_ns.value_or(offset_ns) - offset_ns) > kMostBaseErrorNs) forget_clock(*slot);
-  if (!node.base_ns && offset_ns > node.least_base_ns.value_or(0) - kEarliestNs) node.base_ns = offset_ns;
+  if (!node.base_ns && offset_ns > node.least_base_ns.value_or(0) - earliest_ns()) node.base_ns = offset_ns;
   if (node.base_ns) node.ranged_at = result.sent;
 }
 
@@ -110,8 +117,8 @@ void Survey::add_report(DeviceId from, const Report& report, LocalNs now) {
     node.foreign_timestamps = report.foreign_timestamps;
     if (node.foreign_timestamps) forget_clock(*known);
     const std::int64_t delay_ns = node.time_base_ns() - least_ns;
-    if (delay_ns > kSilenceNs) return;
-    if (delay_ns < -kEarliestNs) forget_clock(*known);
+    if (delay_ns > kSilenceNs - sample_delay_ns_) return;
+    if (delay_ns < -earliest_ns()) forget_clock(*known);
     if (delay_ns < -kMostLeapNs) forget(*known);
   }
   const int slot = claim_slot(from, now);
@@ -224,8 +231,10 @@ void Survey::spread_bases() {
       Node& from = nodes_[from_slot];
       Node& to = nodes_[*slot];
       if (from.foreign_timestamps || to.foreign_timestamps) continue;
-      if (from.base_ns) unwrap_base(to, static_cast<std::uint32_t>(*from.base_ns) + *ranging.offset_ns);
-      if (to.base_ns) unwrap_base(from, static_cast<std::uint32_t>(*to.base_ns) - *ranging.offset_ns);
+      if (from.base_ns)
+        unwrap_base(to, static_cast<std::uint32_t>(*from.base_ns) + *ranging.offset_ns, earliest_ns());
+      if (to.base_ns)
+        unwrap_base(from, static_cast<std::uint32_t>(*to.base_ns) - *ranging.offset_ns, earliest_ns());
     }
   }
 }
@@ -278,7 +287,7 @@ void Survey::forget(int slot) {
 void Survey::forget_clock(int slot) {
   if (!nodes_[slot].base_ns) return;
   nodes_[slot].base_ns.reset();
-  nodes_[slot].ranged_at = 0;
+  nodes_[slot].ranged_at = kLongAgo;
   nodes_[slot].base_rate = 0;
   renewed_.clocks.set(slot);
   for (Edge& edge : edges_) {

@@ -16,8 +16,8 @@ struct Node {
   LocalNs heard_at = kLongAgo;
   // Its oscillator's reading minus this device's, to well under a millisecond, if timestamps give it.
   std::optional<std::int64_t> base_ns;
-  LocalNs ranged_at = 0;  // when an exchange of this device's own last showed that
-  double base_rate = 0;   // by which that has grown since `base_at`, once the clocks have been solved
+  LocalNs ranged_at = kLongAgo;  // when an exchange of this device's own last showed that
+  double base_rate = 0;          // by which that has grown since `base_at`, once the clocks have been solved
   LocalNs base_at = 0;
   // The same from the arrival of its last reports: too low by the least of their delays.
   std::optional<std::int64_t> least_base_ns;
@@ -106,6 +106,8 @@ class Survey {
 
   int claim_slot(DeviceId id, LocalNs now);
   void add_own_ranging(const hal::RangingResult& result, LocalNs now);
+  // How long before it was made a report can seem to arrive.
+  LocalNs earliest_ns() const;
   void forget_clock(int slot);
   void spread_bases();
   void add_waiting(int from, const Ranging& ranging);
@@ -121,7 +123,8 @@ class Survey {
   int most_rank_ = kUsualRank;
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
   StampClock stamp_clock_;
-  bool known_foreign_ = false;  // as the last readings said of this device's timestamps
+  LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
+  bool known_foreign_ = false;   // as the last readings said of this device's timestamps
   std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;
