@@ -11,6 +11,7 @@
 #include "daemon/ports/publisher.h"
 #include "daemon/ports/status_port.h"
 #include "daemon/ports/udp_network.h"
+#include "daemon/replay_guard.h"
 #include "daemon/stream_correlator.h"
 #include "device/device.h"
 #include "frontend/remote_correlator.h"
@@ -45,20 +46,6 @@ std::unique_ptr<hal::Correlator> open_correlator(const Options& options, fronten
   return std::make_unique<frontend::RemoteCorrelator>(os::Endpoint(options.correlator), front_end);
 }
 
-// Playing a recording again would reuse its epochs, which the device refuses one by one.
-std::unique_ptr<standalone::FrontEnd> open_standalone(const Options& options, const hal::GridLog& log) {
-  constexpr Epoch kFirstChecked = 3;
-  constexpr Epoch kLastChecked = 3600;
-  if (!options.standalone) return nullptr;
-  auto front_end = std::make_unique<standalone::FrontEnd>(*options.standalone, note);
-  for (Epoch ahead = kFirstChecked; !options.standalone->live() && ahead <= kLastChecked; ++ahead) {
-    if (!log.held_at_open(front_end->first_epoch() + ahead)) continue;
-    throw InputError("the log in " + options.data.string() +
-                     " already holds this recording's epochs, and no epoch is used twice. Give a new --data");
-  }
-  return front_end;
-}
-
 class Host {
  public:
   explicit Host(const Options& options);
@@ -87,6 +74,7 @@ class Host {
   std::unique_ptr<hal::Correlator> correlator_;
   UdpNetwork network_;
   Publisher publisher_;
+  ReplayGuard outputs_;
   StatusPort status_port_;
   std::optional<StatusPort> metrics_port_;
   device::Device device_;
@@ -106,7 +94,8 @@ Host::Host(const Options& options)
       nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea, options.readers)),
       keys_(options.id, options.key, options.members, options.data, note, options.key_record),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
-      standalone_(open_standalone(options, log_)),
+      standalone_(options.standalone ? std::make_unique<standalone::FrontEnd>(*options.standalone, note)
+                                     : nullptr),
       front_end_(standalone_ ? standalone_->path() : options.frontend),
       inputs_(front_end_, options.systems, options.correlator.empty()),
       correlator_(open_correlator(options, front_end_)),
@@ -116,8 +105,9 @@ Host::Host(const Options& options)
            [this](std::span<const hal::GroupId> groups) { front_end_.set_groups(groups); }},
           options.multicast),
       publisher_(options, front_end_, poller_, nmea_port_.get()),
+      outputs_(standalone_.get(), log_, options.data, publisher_),
       status_port_(status_endpoint(options.data), poller_, [this] { return status(); }),
-      device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, publisher_}) {
+      device_(settings_of(options, keys_.keyring()), {inputs_, *correlator_, network_, log_, outputs_}) {
   if (!options.metrics.empty()) {
     metrics_port_.emplace(os::Endpoint(options.metrics), poller_, [this] { return status(); });
   }

@@ -5,9 +5,11 @@
 namespace canopy::standalone {
 namespace {
 
+constexpr Epoch kSecondsPerDay = 86400;
+
 // Negative before the start.
 LocalNs played_ns(const Settings& settings) {
-  constexpr double kMostS = 30 * 86400;
+  constexpr double kMostS = 30 * kSecondsPerDay;
   if (!settings.play_at_unix_s) return 0;
   const double played_s = wall_clock_unix_s() - *settings.play_at_unix_s;
   if (!(std::abs(played_s) < kMostS))
@@ -37,6 +39,17 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
       std::make_unique<Worker>([this](const std::stop_token& stop) { assistant_.run(oscillator_, stop); });
   sensor_worker_ =
       std::make_unique<Worker>([this](const std::stop_token& stop) { sensors_.run(oscillator_, stop); });
+}
+
+Epoch FrontEnd::seconds_left() const {
+  const recording::Description& samples = settings_.samples;
+  std::error_code is_no_file;
+  const std::uint64_t size = std::filesystem::file_size(samples.data, is_no_file);
+  if (is_no_file) return kSecondsPerDay;
+  const auto bytes =
+      static_cast<double>(std::min(size - std::min(size, samples.first_byte), samples.most_bytes));
+  const double length_s = 8 * bytes / samples.format.type.bits_per_sample() / samples.format.rate_hz;
+  return static_cast<Epoch>(length_s - static_cast<double>(oscillator_.now().value_or(0)) / kNsPerSecond);
 }
 
 bool FrontEnd::finished() const {

@@ -17,6 +17,9 @@ class FrontEnd {
   const std::string& path() const { return feeder_.path(); }
   // Roughly the epoch of the first samples that the device gets.
   Epoch first_epoch() const { return first_epoch_; }
+  bool live() const { return settings_.live(); }
+  // The whole seconds of a recording that are still to be played. A day, if it comes through a pipe.
+  Epoch seconds_left() const;
   // Whether a recording has been played to its end. Throws InputError if the input has failed.
   bool finished() const;
   // Reads the navigation file again within a second.

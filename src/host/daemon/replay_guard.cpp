@@ -1,0 +1,34 @@
+#include "daemon/replay_guard.h"
+
+#include <utility>
+
+namespace canopy::daemon {
+
+ReplayGuard::ReplayGuard(const standalone::FrontEnd* front_end, const hal::GridLog& log,
+                         std::filesystem::path data, hal::OutputSink& sink)
+    : recording_(front_end != nullptr && !front_end->live() ? front_end : nullptr),
+      log_(log),
+      data_(std::move(data)),
+      sink_(sink) {
+  // A daemon that restarts within a recording has logged the epochs just before.
+  constexpr Epoch kFirstChecked = 3;
+  if (recording_ != nullptr)
+    refuse_if_held(recording_->first_epoch() + kFirstChecked,
+                   recording_->first_epoch() + recording_->seconds_left());
+}
+
+void ReplayGuard::emit(const hal::Output& output, LocalNs due) {
+  if (const standalone::FrontEnd* const recording = std::exchange(recording_, nullptr))
+    refuse_if_held(output.epoch, output.epoch + recording->seconds_left());
+  sink_.emit(output, due);
+}
+
+void ReplayGuard::refuse_if_held(Epoch from, Epoch to) const {
+  for (Epoch epoch = from; epoch < to; ++epoch) {
+    if (!log_.held_at_open(epoch)) continue;
+    throw InputError("the log in " + data_.string() +
+                     " already holds this recording's epochs, and no epoch is used twice. Give a new --data");
+  }
+}
+
+}  // namespace canopy::daemon

@@ -1,0 +1,31 @@
+// Refuses a recording whose epochs the log already holds, since they have been answered.
+#pragma once
+
+#include "hal/grid_log.h"
+#include "hal/output.h"
+#include "standalone/front_end.h"
+
+namespace canopy::daemon {
+
+// The recording's stated time may be 20 s wrong, so it looks once by that time, and again when the signal has
+// named the first epoch. Its constructor and emit() throw InputError. Outputs of live samples pass straight
+// through.
+class ReplayGuard final : public hal::OutputSink {
+ public:
+  // `front_end` is null unless the daemon reads the samples itself.
+  ReplayGuard(const standalone::FrontEnd* front_end, const hal::GridLog& log, std::filesystem::path data,
+              hal::OutputSink& sink);
+
+  void emit(const hal::Output& output, LocalNs due) override;
+  void keep_alignment(Epoch epoch, ByteView alignment) override { sink_.keep_alignment(epoch, alignment); }
+
+ private:
+  void refuse_if_held(Epoch from, Epoch to) const;
+
+  const standalone::FrontEnd* recording_;  // null once it has been checked
+  const hal::GridLog& log_;
+  std::filesystem::path data_;
+  hal::OutputSink& sink_;
+};
+
+}  // namespace canopy::daemon

@@ -1,0 +1,67 @@
+#include "daemon/replay_guard.h"
+
+#include "gnss/time.h"
+#include "store/simulated_disk.h"
+#include "store/simulated_log.h"
+#include "support.h"
+#include "support/refusal.h"
+
+namespace canopy::daemon {
+namespace {
+
+using ::testing::HasSubstr;
+using testing::refusal;
+
+class PlayingAgain : public Daemons, public hal::OutputSink {
+ protected:
+  void emit(const hal::Output& /*output*/, LocalNs /*due*/) override { ++lines_; }
+  void keep_alignment(Epoch /*epoch*/, ByteView /*alignment*/) override {}
+
+  // A silent recording that starts at `first_`, and says that it starts `late_s` later.
+  standalone::FrontEnd play(std::uintmax_t seconds, double late_s) {
+    generate(1, 0.1);
+    standalone::Settings settings;
+    settings.samples = recording::describe(file(1, ".sigmf-meta"), {}, warn_);
+    std::filesystem::resize_file(settings.samples.data, seconds * 4'096'000);
+    settings.samples.start = gnss::GpsTime{first_, 0} + late_s;
+    settings.navigation = file(1, ".rnx");
+    return {settings, warn_};
+  }
+  store::SimulatedLog log_holding(Epoch epoch) {
+    store::LogWriter writer(disk_, 1);
+    const hal::GridRecord grid{epoch, 'a', gnss::SatelliteSet::of_mask(gnss::System::kGps, 1), 0, 860, {1}};
+    EXPECT_TRUE(writer.write({&grid, 1}, {}) && writer.sync());
+    return {disk_, 1};
+  }
+
+  Epoch first_ = gnss::parse_utc("2024-03-01T08:00:00Z").seconds;
+  standalone::Warn warn_ = [](const std::string&) {};
+  store::SimulatedDisk disk_;
+  int lines_ = 0;
+};
+
+TEST_F(PlayingAgain, WithALateTimeIsRefusedBeforeTheFirstLine) {
+  const standalone::FrontEnd front_end = play(20, 18);
+  const store::SimulatedLog log = log_holding(first_ + 9);
+  ReplayGuard guard(&front_end, log, "log", *this);
+  EXPECT_THAT(refusal([&] { guard.emit(hal::no_fix(1, first_ + 2, hal::Reason::kFindingTime), 0); }),
+              HasSubstr("already holds"));
+  EXPECT_EQ(lines_, 0);
+}
+
+TEST_F(PlayingAgain, IsRefusedIfTheLogHoldsOnlyTheEndOfALongRecording) {
+  const standalone::FrontEnd front_end = play(7200, 0);
+  const store::SimulatedLog log = log_holding(first_ + 5400);
+  EXPECT_THAT(refusal([&] { const ReplayGuard guard(&front_end, log, "log", *this); }),
+              HasSubstr("already holds"));
+}
+
+TEST_F(PlayingAgain, IsNotTheRecordingThatFollows) {
+  const standalone::FrontEnd front_end = play(20, 0);
+  const store::SimulatedLog log = log_holding(first_ - 1);
+  ReplayGuard(&front_end, log, "log", *this).emit(hal::no_fix(1, first_ + 2, hal::Reason::kFindingTime), 0);
+  EXPECT_EQ(lines_, 1);
+}
+
+}  // namespace
+}  // namespace canopy::daemon
