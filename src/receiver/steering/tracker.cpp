@@ -296,7 +296,7 @@ void Tracker::set_carrier_offset(double hz) {
 }
 
 void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
-  if (epoch >= forgive_at_) distrusted_.clear();
+  if (epoch >= forgive_at_ || epoch < forgive_at_ - kDistrustEpochs) distrusted_.clear();
   if (stamp_offset_.close(time_, assisted_for_stamps(), reference_ && has_peers_clock_)) start_again();
   assisted_.walk(velocity_m_s);
   // In epochs that no solution steered, the clock has drifted by the error of its rate.

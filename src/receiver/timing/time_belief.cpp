@@ -50,6 +50,8 @@ void TimeBelief::widen(double seconds) {
 
 void TimeBelief::shift(double seconds) {
   if (range_) range_ = range_->shifted(seconds);
+  if (doubted_at_) doubted_at_ = renamed(*doubted_at_, seconds);
+  for (Step& step : steps_) step.epoch = renamed(step.epoch, seconds);
 }
 
 }  // namespace canopy::device

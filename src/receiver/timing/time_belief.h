@@ -27,6 +27,11 @@ struct TimeRange {
   TimeRange shifted(double seconds) const { return {least_s - seconds, most_s - seconds}; }
 };
 
+// What an epoch is called once the clock has been advanced. Where two names could be meant, it is the later.
+inline Epoch renamed(Epoch epoch, double seconds) {
+  return std::abs(seconds) < 1 ? epoch : epoch + static_cast<Epoch>(std::ceil(seconds));
+}
+
 class TimeBelief {
  public:
   // With more doubt in the time than this, a device cannot place its epoch's edges.
@@ -50,6 +55,7 @@ class TimeBelief {
   // Makes the range cover this much around the clock too.
   void include(double within_s);
   void widen(double seconds);
+  // The clock has been advanced, and so has other names for the epochs of its steps.
   void shift(double seconds);
 
  private:

@@ -125,6 +125,7 @@ void TimeSolver::forget_evidence() {
 void TimeSolver::shift(double seconds) {
   belief_.shift(seconds);
   own_time_.shift(seconds);
+  last_step_.first = renamed(last_step_.first, seconds);
   if (proposed_) proposed_ = proposed_->shifted(seconds);
   assisted_ = assisted_.shifted(seconds);
   const std::int64_t ms = std::llround(seconds * 1e3);

@@ -143,6 +143,16 @@ TEST(TimeSolver, AStepOfTheAssistanceCoversBothTimes) {
   EXPECT_TRUE(solver.is_known());
 }
 
+TEST(TimeSolver, AStepThatAFalseClockDatedEndsWithTheFirstEvidenceOnTheTrueOne) {
+  TimeSolver solver;
+  EXPECT_EQ(solver.note_step(-3600, kSubframeVote + 3590), 0);
+  solver.shift(-3600);
+  EXPECT_EQ(solver.observe_motion({0, 0.1, false, TimeRange{-1, 1}}, kSubframeVote - 1), 0);
+  solver.assist({-0.2, 0.2}, 0);
+  EXPECT_EQ(solver.decide({crowd(subframe_at(0))}, kSubframeVote), 0);
+  EXPECT_TRUE(solver.is_known());
+}
+
 TEST(TimeSolver, AssistanceThatJittersWithinItsLimitCostsNoFix) {
   TimeSolver solver = established();
   solver.assist({-0.2, 0.2}, 0.01);
