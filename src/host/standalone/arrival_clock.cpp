@@ -7,6 +7,8 @@ namespace {
 
 // Less than this over a whole window is jitter or drift.
 constexpr std::int64_t kLeastLossNs = 20 * kNsPerMs;
+// A delay that falls by this much in half a window is a backlog that drains, and not jitter.
+constexpr std::int64_t kLeastDrainNs = 10 * kNsPerMs;
 // More than any radio's driver buffers.
 constexpr std::int64_t kMostBacklogNs = 5 * kNsPerSecond;
 constexpr std::int64_t kMostGainInWindowNs = ArrivalClock::kWindowNs / 50;
@@ -27,8 +29,11 @@ std::int64_t ArrivalClock::arrive(std::int64_t host_ns) {
   least_delay_ns_ = std::max<std::int64_t>(restarts ? delay_ns : std::min(least_delay_ns_, delay_ns), 0);
   if (delay_ns < 0) {
     origin_ns_ += delay_ns;
-    gained_ns_ -= delay_ns;
+    const std::int64_t returned_ns = std::min(-delay_ns, skipped_ns_);
+    skipped_ns_ -= returned_ns;
+    gained_ns_ -= delay_ns + returned_ns;
   }
+  if (host_ns - window_start_ns_ <= kWindowNs / 2) early_delay_ns_ = least_delay_ns_;
   if (host_ns - window_start_ns_ >= kWindowNs) end_window(host_ns);
   if (gained_ns_ > kMostBacklogNs || fast_windows_ > kMostFastWindows) {
     throw InputError(
@@ -40,9 +45,11 @@ std::int64_t ArrivalClock::arrive(std::int64_t host_ns) {
 }
 
 void ArrivalClock::end_window(std::int64_t host_ns) {
-  if (least_delay_ns_ >= kLeastLossNs) {
+  const bool is_draining = early_delay_ns_ - least_delay_ns_ >= kLeastDrainNs;
+  if (!is_draining && least_delay_ns_ >= kLeastLossNs) {
     next_ += least_delay_ns_ / kNsPerMs;
-  } else {
+    skipped_ns_ += least_delay_ns_;
+  } else if (!is_draining) {
     origin_ns_ += least_delay_ns_;
   }
   count_slip();

@@ -30,7 +30,9 @@ class ArrivalClock {
   std::int64_t last_ns_ = 0;
   std::int64_t window_start_ns_ = 0;
   std::int64_t least_delay_ns_ = 0;
+  std::int64_t early_delay_ns_ = 0;  // the least in the window's first half
   std::int64_t gained_ns_ = 0;
+  std::int64_t skipped_ns_ = 0;  // that may yet turn out to have been only late
   int fast_windows_ = 0;
   std::deque<std::int64_t> origins_ns_;  // at the ends of the last windows
   std::uint64_t slipped_ms_ = 0;

@@ -55,6 +55,28 @@ TEST(ArrivalClock, StallThatBuffersCoverLosesNothing) {
   EXPECT_NEAR(radio.error_ms(), 0, 6);
 }
 
+TEST(ArrivalClock, StallThatDrainsGentlyLosesNothing) {
+  for (const auto& [stall_s, speed] : {std::pair{1, 1.1}, {3, 1.3}, {1, 1.04}}) {
+    Radio radio;
+    radio.run(11);
+    radio.taken_ns += stall_s * kNsPerSecond;
+    radio.run(stall_s * speed / (speed - 1), speed);
+    radio.run(10);
+    EXPECT_EQ(radio.skipped(), 0) << speed;
+    EXPECT_NEAR(radio.error_ms(), 0, 6) << speed;
+  }
+}
+
+TEST(ArrivalClock, SamplesThatWereTakenForLostMayStillComeWithoutSeemingTooFast) {
+  Radio radio;
+  radio.run(11);
+  radio.taken_ns += kNsPerSecond;
+  radio.run(5);
+  radio.run(11, 1.1);
+  radio.run(10);
+  EXPECT_NEAR(radio.error_ms(), 0, 6);
+}
+
 TEST(ArrivalClock, LostSamplesBecomeAGapSoTheClockStaysTrue) {
   for (const int lost_ms : {64, 7000}) {
     Radio radio;
