@@ -181,7 +181,8 @@ class Device::Core {
       if (outputs_.has_sent() && navigator_.tracker().knows_time())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
-      deliver(navigator_.answer(inbox_, publisher_.named_parts(), link_.sample(now())));
+      deliver(navigator_.answer(inbox_, publisher_.named_parts(), publisher_.why_unlogged(),
+                                link_.sample(now())));
       for (const NamedGrid* peer : inbox_.all_grids())
         schedule_.note_request(peer->id.device, peer->grid.head_start_s);
       schedule_.close(static_cast<double>(now() - fuse_at_) * 1e-9);

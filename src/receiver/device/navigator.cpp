@@ -149,7 +149,7 @@ void Navigator::update_monitor(const Reference& clock, const Inbox& inbox,
                    tracker().carried_m_s(), sample});
 }
 
-Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_parts,
+Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_parts, hal::Reason unlogged,
                                     const link::Sample& sample) {
   durable_parts_ = durable_parts;
   const bool own_is_durable = durable_parts > 0;
@@ -170,8 +170,8 @@ Navigator::Answer Navigator::answer(const Inbox& inbox, std::size_t durable_part
   const hal::Reason reason = objection(fusion_);
   duty_cycle_.observe(fusion_, reason == hal::Reason::kNone, grids_);
   if (reason != hal::Reason::kNone) {
-    const bool log_failed = own_ != nullptr && !own_is_durable && grids_.empty();
-    answer.output = hal::no_fix(settings_.id, epoch_, log_failed ? hal::Reason::kLogFailing : reason);
+    const hal::Reason cause = own_ != nullptr && !own_is_durable && grids_.empty() ? unlogged : reason;
+    answer.output = (cause == hal::Reason::kLate ? hal::missed : hal::no_fix)(settings_.id, epoch_, cause);
     return answer;
   }
   answer.output.status = hal::Status::kFix;

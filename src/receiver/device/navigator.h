@@ -60,8 +60,9 @@ class Navigator {
     hal::Output output;
     Bytes alignment;
   };
-  // A fix may name the first `durable_parts` of the own parts.
-  Answer answer(const Inbox& inbox, std::size_t durable_parts, const link::Sample& sample);
+  // A fix may name the first `durable_parts` of the own parts. `unlogged` says why none is, if none is.
+  Answer answer(const Inbox& inbox, std::size_t durable_parts, hal::Reason unlogged,
+                const link::Sample& sample);
   // The work after the answer, which has no deadline.
   void close(const Inbox& inbox);
 

@@ -5,6 +5,8 @@ namespace {
 
 constexpr double kFrontEndDelayS = 0.002;
 constexpr double kMostSampleWaitS = 0.06;
+// For making a part, and for a sync that is slower than the last ones.
+constexpr double kCutMarginS = 0.025;
 constexpr LocalNs kSampleWaitStepNs = 4 * kNsPerMs;
 
 }  // namespace
@@ -15,6 +17,7 @@ void Publisher::begin(const Reference& clock, const Timetable& table) {
   writer_.begin();
   cuts_ = served_parts_ = 0;
   has_grid_ = is_provisional_ = false;
+  unlogged_ = hal::Reason::kLogFailing;
   phase_ = Phase::kCorrelating;
 }
 
@@ -40,10 +43,12 @@ void Publisher::count_into(Health& health) const {
   health.grids_withheld = withheld_;
 }
 
-// Whether a part can be cut at `to_s`: its samples have come, or it can wait for them no longer.
+// Whether a part can be cut at `to_s`: its samples have come, or it can wait for them no longer. A part that
+// lacks its last blocks is worth more than one whose sync ends after the fusion.
 bool Publisher::has_reached(double to_s) const {
+  const double latest_s = std::max(table_.fuse_s - writer_.lag_s() - kCutMarginS, to_s + kFrontEndDelayS);
   return context_.ports.correlator.end_sample() > hal::sample_at_or_before(clock_.local_at(to_s)) + 1 ||
-         now() >= clock_.local_at(std::min(to_s + kMostSampleWaitS, table_.fuse_s));
+         now() >= clock_.local_at(std::min({to_s + kMostSampleWaitS, latest_s, table_.fuse_s}));
 }
 
 void Publisher::cut_sent_part() {
@@ -79,9 +84,19 @@ void Publisher::cut_own_part() {
 bool Publisher::submit(const hal::GridRecord& part) {
   EpochGuard& guard = context_.guard;
   const LocalNs present = guard.watch(now());
-  if (!guard.can_log(clock_)) return false;
-  writer_.submit(part, guard.oldest_unused(present), present);
-  return true;
+  const bool can_log = guard.can_log(clock_);
+  const bool is_taken = can_log && writer_.submit(part, guard.oldest_unused(present), present);
+  if (part.part == hal::kFirstPart) {
+    const bool is_late =
+        present > clock_.local_at(std::min(part.to_ms * 1e-3 + kMostSampleWaitS + kCutMarginS,
+                                           table_.fuse_s - kCutMarginS / 2));
+    const hal::Reason objection = guard.objection(clock_.epoch);
+    unlogged_ = is_taken                          ? (is_late ? hal::Reason::kLate : hal::Reason::kLogFailing)
+                : objection != hal::Reason::kNone ? objection
+                : can_log                         ? hal::Reason::kStarting
+                                                  : hal::Reason::kFindingTime;
+  }
+  return can_log;
 }
 
 // Serves the slow peers, and keeps a shared channel busy with the newest durable sum until the next part

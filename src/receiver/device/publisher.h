@@ -31,6 +31,8 @@ class Publisher {
 
   // How many of the own parts a fix may name.
   std::size_t named_parts() const { return is_provisional_ ? 0 : writer_.durable_parts(); }
+  // Why none is durable, if a part was cut.
+  hal::Reason why_unlogged() const { return writer_.has_failed() ? hal::Reason::kLogFailing : unlogged_; }
   double log_lag_s() const { return writer_.lag_s(); }
   void count_into(Health& health) const;
 
@@ -63,6 +65,7 @@ class Publisher {
   std::size_t served_parts_ = 0;  // that were durable at the last turn
   bool has_grid_ = false;         // under the epoch's name
   bool is_provisional_ = false;   // its one part went to the log under an epoch that is only a guess
+  hal::Reason unlogged_ = hal::Reason::kLogFailing;  // if its first part should not become durable
   Bytes shortlist_;
 };
 

@@ -30,6 +30,7 @@ class GridWriter {
   std::optional<link::SharedGrid> durable() const;
   // Whether another part may yet become durable.
   bool pending() const { return durable_ < parts_.size() && !has_failed_; }
+  bool has_failed() const { return has_failed_; }
   // The longest that a part has waited for its sync in the last few epochs.
   double lag_s() const;
 

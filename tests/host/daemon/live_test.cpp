@@ -18,16 +18,15 @@ using ::testing::HasSubstr;
 // A radio's driver: writes the recording into the pipe as it would be sampled, from `start_ns`. It passes
 // over what was sampled before the pipe was open, and loses `lose_ms` whenever that is set.
 void drive(const std::string& recording, const std::string& pipe, std::int64_t start_ns,
-           std::atomic<int>& lose_ms, const std::stop_token& stop) {
-  constexpr std::int64_t kBufferMs = 8;
+           std::int64_t buffer_ms, std::atomic<int>& lose_ms, const std::stop_token& stop) {
   constexpr std::int64_t kBytesPerMs = 4096;
   std::signal(SIGPIPE, SIG_IGN);
   std::ifstream in(recording, std::ios::binary);
   std::ofstream out(pipe, std::ios::binary);
-  std::vector<char> buffer(kBufferMs * kBytesPerMs);
+  std::vector<char> buffer(buffer_ms * kBytesPerMs);
   std::int64_t ms = std::max<std::int64_t>(os::monotonic_ns() - start_ns, 0) / kNsPerMs;
   while (!stop.stop_requested() && in.seekg(ms * kBytesPerMs).read(buffer.data(), std::ssize(buffer))) {
-    ms += kBufferMs;
+    ms += buffer_ms;
     std::this_thread::sleep_for(std::chrono::nanoseconds(start_ns + ms * kNsPerMs - os::monotonic_ns()));
     out.write(buffer.data(), std::ssize(buffer)).flush();
     ms += lose_ms.exchange(0);
@@ -59,7 +58,7 @@ class LiveDaemon : public Daemons {
   }
   std::jthread start_driver(std::int64_t late_ms = 0) {
     return std::jthread([this, late_ms](const std::stop_token& stop) {
-      drive(file(1, ".sigmf-data"), pipe_, start_ns_ + late_ms * kNsPerMs, lose_ms_, stop);
+      drive(file(1, ".sigmf-data"), pipe_, start_ns_ + late_ms * kNsPerMs, buffer_ms_, lose_ms_, stop);
     });
   }
   // The lines that the daemon itself sends, until `count` of them are `wanted`. The client library would hide
@@ -86,6 +85,7 @@ class LiveDaemon : public Daemons {
   std::string pipe_ = dir_ / "samples";
   int cn0_dbhz_ = 28;
   std::int64_t start_ns_ = 0;
+  std::int64_t buffer_ms_ = 8;
   std::atomic<int> lose_ms_ = 0;
   double wall_offset_s_ = 0;
   diskshim::Monitor shim_;
@@ -105,6 +105,17 @@ TEST_F(LiveDaemon, FixesFromAPipeAndSaysWhenItsDiskIsFull) {
   }
   EXPECT_EQ(daemon.ending(), "exit code 2");
   EXPECT_THAT(daemon.printed(), HasSubstr("ended after"));
+}
+
+// As `rtl_sdr` gives them. Buffers and seconds beat with a period of 8 s.
+TEST_F(LiveDaemon, FixesInEveryEpochFromBuffersOf64MsAtTheDefaultTimeLimit) {
+  buffer_ms_ = 64;
+  cn0_dbhz_ = 35;
+  const Running daemon = start(50, {"--time-limit-s", "0.2"});
+  const std::jthread driver = start_driver();
+  read_lines(daemon, 1, is_fix);
+  // A busy machine may still cost some. It lost three in four.
+  EXPECT_LE(read_lines(daemon, 8, is_fix).size(), 12U);
 }
 
 TEST_F(LiveDaemon, SaysThatItsFrontEndIsSilentAndStillStops) {

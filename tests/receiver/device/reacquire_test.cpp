@@ -1,6 +1,6 @@
 // Whole devices in the simulated world, whose time, velocity or carrier is not what they were told.
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "check/verdict.h"
 #include "sweep/checked_run.h"
@@ -100,6 +100,21 @@ TEST(Aiding, ByPeersInAnUnknownDirectionDoesNotCostADeviceItsSignal) {
     venue = [{name = "hall", devices = 14, cn0_dbhz = [18, 22], churn_per_min = 0},
              {name = "room", devices = 1, east_m = 8000, cn0_dbhz = [28, 31], churn_per_min = 0}])");
   EXPECT_GE(verdict.tally.fixes, 15U * 32 - 5);
+}
+
+TEST(Pause, OverTheEndOfAWindowIsNotBlamedOnTheLog) {
+  const world::World world(world::parse_scenario(R"(duration_s = 16
+    venue = [{devices = 1, cn0_dbhz = [30, 35], churn_per_min = 0}]
+    event = [{kind = "pause", at_s = 11.9, for_s = 0.29}, {kind = "pause", at_s = 13.7, for_s = 0.5}])"));
+  std::vector<std::string> paused;
+  sweep::simulate_and_check(world, {.signal = run::Signal::kCorrelator, .solo = true},
+                            [&](DeviceId, const check::Seconds& seconds) {
+                              for (const auto& [epoch, second] : seconds) {
+                                if (second.has_truth && !second.running && !second.fix)
+                                  paused.push_back(second.reason);
+                              }
+                            });
+  EXPECT_THAT(paused, testing::ElementsAre(testing::HasSubstr("late"), testing::HasSubstr("clock_jump")));
 }
 
 TEST(CheapClocks, DoNotStall) {
