@@ -135,6 +135,10 @@ void Host::run() {
 }
 
 bool Host::is_over() const {
+  if (!standalone_ && front_end_.is_replaced()) {
+    note("the front end's driver has restarted, so this daemon must start again");
+    return true;
+  }
   return stopping_ || front_end_.closed() || (standalone_ && standalone_->finished());
 }
 

@@ -28,7 +28,7 @@ class Feeder {
   explicit Feeder(int samples_per_frame);
   // In a file, best on a tmpfs. It replaces any file of that name.
   Feeder(int samples_per_frame, const std::filesystem::path& file);
-  // canopyd exits when it sees that its feeder has closed.
+  // canopyd exits when it sees that its feeder has closed, or that another has replaced its file.
   ~Feeder();
 
   // For canopyd's --frontend. Set the clock before canopyd starts.

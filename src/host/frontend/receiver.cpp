@@ -34,7 +34,8 @@ int checked_samples_per_frame(const os::Descriptor& file, const std::string& pat
 }  // namespace
 
 Receiver::Receiver(const std::string& path, HostNow host_now)
-    : file_(open_block(path)),
+    : path_(path),
+      file_(open_block(path)),
       samples_per_frame_(checked_samples_per_frame(file_, path)),
       mapping_(file_, Layout::total_bytes(samples_per_frame_)),
       layout_(*static_cast<Layout*>(mapping_.data())),
@@ -47,6 +48,13 @@ Receiver::Receiver(const std::string& path, HostNow host_now)
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   throw InputError("the front end " + path + " has not set its clock");
+}
+
+bool Receiver::is_replaced() const {
+  struct stat held {};
+  struct stat named {};
+  return ::fstat(file_.get(), &held) == 0 && held.st_nlink == 0 && ::stat(path_.c_str(), &named) == 0 &&
+         (named.st_dev != held.st_dev || named.st_ino != held.st_ino);
 }
 
 LocalNs Receiver::now() {

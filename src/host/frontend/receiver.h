@@ -41,6 +41,8 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   const RadioLink& link();
   void set_groups(std::span<const hal::GroupId> groups);
   bool closed() const { return layout_.closed != 0; }
+  // Whether the path now names another feeder's block. A driver that has crashed never closes its own.
+  bool is_replaced() const;
 
  private:
   // Readings that were pushed ahead of their time.
@@ -56,6 +58,7 @@ class Receiver final : public hal::Hardware, public hal::SampleSource {
   void poll_navigation(hal::Readings& readings);
   void poll_neighbours(hal::Readings& readings);
 
+  std::string path_;
   os::Descriptor file_;
   int samples_per_frame_;
   os::SharedMapping mapping_;

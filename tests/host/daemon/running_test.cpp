@@ -104,6 +104,17 @@ TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
   EXPECT_THAT(again.err, HasSubstr("already holds this recording's epochs"));
 }
 
+TEST_F(Daemons, ExitsWhenADriverThatNeverClosedItsFrontEndHasRestarted) {
+  frontend::Feeder crashed(2048, dir_ / "block");
+  crashed.set_clock(os::monotonic_ns(), 0);
+  Running daemon({kCanopyd, "--id", "1", "--solo", "--data", file(1, ".data"), "--listen", file(1, ".socket"),
+                  "--frontend", dir_ / "block"});
+  ASSERT_TRUE(eventually([&] { return !status(1).empty(); })) << daemon.printed();
+  const frontend::Feeder restarted(2048, dir_ / "block");
+  EXPECT_EQ(daemon.ending(), "exit code 0");
+  EXPECT_THAT(daemon.printed(), HasSubstr("driver has restarted"));
+}
+
 TEST_F(Daemons, EmbeddingExampleGetsTheTruePlace) {
   generate(1, 16, 35);
   const testing::Outcome outcome =
