@@ -21,7 +21,8 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
   // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
   const double drift_s = s.live() ? 0 : elapsed_s * s.frequency_limit_ppm * 1e-6;
   return {now,
-          by_table + gnss::unlisted_leap_seconds(navigation, by_table),
+          by_table +  // A recording's count runs on through a leap second.
+              gnss::unlisted_leap_seconds(navigation, s.samples.start.value_or(by_table)),
           s.time_limit_s + drift_s,
           s.position,
           s.position_limit_m,

@@ -29,6 +29,17 @@ TEST(Assistant, TimeAllowsForALeapSecondThatOnlyTheFileKnows) {
   EXPECT_EQ(assistance_at(settings, navigation, 0).time, start + 1);
 }
 
+TEST(Assistant, ARecordingsTimeDoesNotStepAtALeapSecond) {
+  Settings settings;
+  const gnss::GpsTime start = gnss::parse_utc("2031-06-30T23:59:50Z");
+  settings.samples.start = start;
+  gnss::NavigationData navigation;
+  navigation.leap_seconds = gnss::leap_seconds_at(start);
+  navigation.next_leap = start + 11;
+  navigation.next_leap_seconds = navigation.leap_seconds + 1;
+  EXPECT_EQ(assistance_at(settings, navigation, 20 * kNsPerSecond).time, start + 20);
+}
+
 TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   const testing::Scratch dir;
   auto replace = [&, version = 0](const std::string& text) mutable {
