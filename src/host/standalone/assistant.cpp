@@ -20,10 +20,13 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
                                                  : gnss::gps_from_unix(wall_clock_unix_s());
   // A recording's time is counted from its first sample, so the oscillator's error adds up in it.
   const double drift_s = s.live() ? 0 : elapsed_s * s.frequency_limit_ppm * 1e-6;
+  // The oscillator reads the newest live sample, which was taken up to the stated delay ago.
+  const double half_delay_s = s.live() ? s.sample_delay_s.value_or(0) / 2 : 0;
+  // A recording's count runs on through a leap second.
+  const int leap_s = gnss::unlisted_leap_seconds(navigation, s.samples.start.value_or(by_table));
   return {now,
-          by_table +  // A recording's count runs on through a leap second.
-              gnss::unlisted_leap_seconds(navigation, s.samples.start.value_or(by_table)),
-          s.time_limit_s + drift_s,
+          by_table + (leap_s - half_delay_s),
+          s.time_limit_s + drift_s + half_delay_s,
           s.position,
           s.position_limit_m,
           s.frequency_ppm,

@@ -40,6 +40,16 @@ TEST(Assistant, ARecordingsTimeDoesNotStepAtALeapSecond) {
   EXPECT_EQ(assistance_at(settings, navigation, 20 * kNsPerSecond).time, start + 20);
 }
 
+TEST(Assistant, TimeOfLiveSamplesIsWithinItsLimitAtAnyDelayUpToTheStatedOne) {
+  Settings settings;
+  settings.sample_delay_s = 0.5;
+  const gnss::GpsTime before = gnss::gps_from_unix(wall_clock_unix_s());
+  const hal::Assistance assistance = assistance_at(settings, {}, 0);
+  const gnss::GpsTime after = gnss::gps_from_unix(wall_clock_unix_s());
+  EXPECT_LE(assistance.time - after - assistance.time_limit_s, -0.5 - settings.time_limit_s + 1e-6);
+  EXPECT_GE(assistance.time - before + assistance.time_limit_s, settings.time_limit_s - 1e-6);
+}
+
 TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   const testing::Scratch dir;
   auto replace = [&, version = 0](const std::string& text) mutable {
