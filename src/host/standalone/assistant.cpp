@@ -1,5 +1,7 @@
 #include "standalone/assistant.h"
 
+#include <sys/stat.h>
+
 #include "gnss/left_out.h"
 #include "gnss/rinex.h"
 #include "standalone/worker.h"
@@ -48,14 +50,30 @@ Assistant::Assistant(const Settings& settings, const Warn& warn, frontend::Feede
 
 gnss::GpsTime Assistant::time_at(LocalNs now) const { return assistance_at(settings_, file_, now).time; }
 
+Assistant::Version Assistant::version_of(const std::filesystem::path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) != 0) return {};
+  return {static_cast<std::int64_t>(status.st_ino), status.st_size,
+          status.st_mtim.tv_sec * kNsPerSecond + status.st_mtim.tv_nsec,
+          status.st_ctim.tv_sec * kNsPerSecond + status.st_ctim.tv_nsec};
+}
+
 void Assistant::renew_navigation(gnss::GpsTime time) {
-  std::error_code shown_by_the_read;
-  const auto file_time = std::filesystem::last_write_time(settings_.navigation, shown_by_the_read);
-  if (reload_.exchange(false)) file_time_.reset();
-  if (std::exchange(file_time_, file_time) != file_time) {
-    file_ = gnss::read_navigation(settings_.navigation);
-    vetted_ = gnss::vetted(file_);
-    chosen_for_.reset();
+  if (reload_.exchange(false)) {
+    read_version_.reset();
+    complaint_.clear();
+  }
+  if (const Version version = version_of(settings_.navigation); read_version_ != version) {
+    // A file that could not be read is tried again each time, since the cause may pass.
+    try {
+      file_ = gnss::read_navigation(settings_.navigation);
+      vetted_ = gnss::vetted(file_);
+      read_version_ = version;
+      chosen_for_.reset();
+      complaint_.clear();
+    } catch (const InputError& error) {
+      if (std::exchange(complaint_, error.what()) != error.what()) throw;
+    }
   }
   if (chosen_for_ && std::abs(time - *chosen_for_) < kChoiceLastsS) return;
   chosen_for_ = time;

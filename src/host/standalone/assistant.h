@@ -23,13 +23,18 @@ class Assistant {
   void request_reload() { reload_ = true; }
 
  private:
+  // A file's inode, size and times of change.
+  using Version = std::array<std::int64_t, 4>;
+  static Version version_of(const std::filesystem::path& file);
+
   const Settings& settings_;
   const Warn& warn_;
   frontend::Feeder& feeder_;
   gnss::NavigationData file_;
   gnss::NavigationData vetted_;
   gnss::NavigationData in_force_;  // of the last file that covered the time, with later warnings
-  std::optional<std::filesystem::file_time_type> file_time_;
+  std::optional<Version> read_version_;
+  std::string complaint_;  // the last one about reading the file
   std::optional<gnss::GpsTime> chosen_for_;
   std::string left_out_;  // the last warning about satellites that are not used
   std::atomic<bool> reload_ = false;

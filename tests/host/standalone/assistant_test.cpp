@@ -50,6 +50,24 @@ TEST(Assistant, TimeOfLiveSamplesIsWithinItsLimitAtAnyDelayUpToTheStatedOne) {
   EXPECT_GE(assistance.time - before + assistance.time_limit_s, settings.time_limit_s - 1e-6);
 }
 
+TEST(Assistant, ReadsAFileThatItCouldNotReadThoughItsTimeStaysTheSame) {
+  const testing::Scratch dir;
+  const auto replace = [&](const std::string& text) {
+    std::filesystem::last_write_time(dir.write("nav.rnx", text), std::filesystem::file_time_type());
+  };
+  replace(navigation_at("2024-03-01T08:00:00Z"));
+  Settings settings;
+  settings.samples.start = gnss::parse_utc("2024-03-01T08:00:00Z");
+  settings.navigation = dir / "nav.rnx";
+  const Warn warn;
+  frontend::Feeder feeder(1);
+  Assistant assistant(settings, warn, feeder, 0);
+  replace("<html>Not found</html>");
+  EXPECT_THAT(refusal([&] { assistant.renew_navigation(assistant.time_at(0)); }), HasSubstr("nav.rnx"));
+  replace(navigation_at("2024-03-05T08:00:00Z"));
+  EXPECT_NO_THROW(assistant.renew_navigation(gnss::parse_utc("2024-03-05T08:00:00Z")));
+}
+
 TEST(Assistant, FollowsTheNavigationFileThroughAStaleAndABrokenOne) {
   const testing::Scratch dir;
   auto replace = [&, version = 0](const std::string& text) mutable {
