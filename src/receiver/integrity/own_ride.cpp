@@ -128,7 +128,7 @@ Presence presence_of(const Prompts& satellite, const Eigen::Vector2f& sums) {
 
 }  // namespace
 
-OwnRide own_ride(std::span<const Prompts> satellites, double from_s) {
+OwnRide own_ride(std::span<const Prompts> satellites, double from_s, const Vec2& velocity_m_s) {
   Terms terms = Terms::Zero(gnss::kBitsPerSecond, 2 * std::ssize(satellites));
   Weights weights(terms.cols(), kTests);
   std::vector<Presence> presences;
@@ -147,14 +147,18 @@ OwnRide own_ride(std::span<const Prompts> satellites, double from_s) {
   const Eigen::Matrix<float, gnss::kBitsPerSecond, kTests> ratios = terms * weights;
 
   const auto blocks = static_cast<int>(std::lround((1 - from_s) / gnss::kBitS));
-  OwnRide ride{.reach_m = kSpeedsMS.back() * (1 - from_s), .older = older_ride(presences), .from_s = from_s};
+  OwnRide ride{.reach_m = kSpeedsMS.back() * (1 - from_s),
+               .older = older_ride(presences),
+               .from_s = from_s,
+               .velocity_m_s = velocity_m_s};
   for (int test = 0; test < kTests; ++test) {
     const std::size_t speed = test / kSectors;
     Sums sums{};
     std::partial_sum(ratios.col(test).begin(), ratios.col(test).end(), sums.begin() + 1);
     const int stretch =
         std::max(last_stretch(sums, blocks) + kStartBlocks, longest_stretch(sums, blocks) + kHoleBlocks);
-    ride.reach_m = std::max(ride.reach_m, kSpeedsMS[speed] * std::min(stretch * gnss::kBitS, 1.0));
+    const double top_m_s = speed == 0 ? most_change_m_s(velocity_m_s) : kSpeedsMS[speed];
+    ride.reach_m = std::max(ride.reach_m, top_m_s * std::min(stretch * gnss::kBitS, 1.0));
   }
   return ride;
 }

@@ -60,12 +60,20 @@ bool is_steady(std::span<const Span> grids, double squared_shares) {
 
 }  // namespace
 
-double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids) {
+double most_change_m_s(const Vec2& velocity_m_s) {
+  const double speed_m_s = velocity_m_s.norm();
+  const double vehicle_m_s = speed_m_s > kWalkingMS ? speed_m_s + kWalkingMS : 0;
+  return kEnvelope.ride_m_s + vehicle_m_s;
+}
+
+double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids,
+                   const Vec2& velocity_m_s) {
+  const double change_m_s = most_change_m_s(velocity_m_s);
   double squared_shares = 0;
   for (const Span& grid : grids) squared_shares += square(grid.share);
   const Ratio ratio = ratio_of(powers, 1 / squared_shares);
   // A fade that has just ended can make up for any loss, so a window that is not steady shows nothing.
-  if (!is_steady(grids, squared_shares)) return kEnvelope.ride_m_s;
+  if (!is_steady(grids, squared_shares)) return change_m_s;
   const double share = (ratio.value - kSigmas * ratio.sigma) / usual;
   const double before = std::min((share - kKeptShare) / (1 - kKeptShare), kMostBefore);
   const auto taken_by = [&](double time_s) {
@@ -79,7 +87,7 @@ double pool_ride_m(std::span<const Power> powers, double usual, std::span<const 
   for (double step_s = 0.5; step_s > 1e-3; step_s /= 2) {
     if (taken_by(start_s + step_s) < before) start_s += step_s;
   }
-  return std::max(kEnvelope.ride_m_s * (1 - start_s), kSlowestSeenMS);
+  return std::max(change_m_s * (1 - start_s), kSlowestSeenMS);
 }
 
 double older_pool_ride_m_s(std::span<const Power> powers, std::span<const Vec2> directions) {

@@ -14,6 +14,9 @@
 
 namespace canopy::integrity {
 
+// No one walks faster. It limits what a start or a stop between two instants adds to a device's way.
+inline constexpr double kWalkingMS = 2;
+
 // One satellite's prompt in each 20 ms block of the own window, where noise has a variance of 1.
 struct Prompts {
   Vec2 direction = Vec2::Zero();  // east and north of the unit vector towards it
@@ -35,8 +38,12 @@ struct OwnRide {
   double carrier_offset_hz = 0;      // likewise
 };
 
-// The satellites' blocks start `from_s` into the window.
-OwnRide own_ride(std::span<const Prompts> satellites, double from_s);
+// The largest change of a device's velocity from this one. The envelope limits a vehicle's speed, so one that
+// is under way may turn back at twice that.
+double most_change_m_s(const Vec2& velocity_m_s);
+
+// The satellites' blocks start `from_s` into the window, and are turned for a device at `velocity_m_s`.
+OwnRide own_ride(std::span<const Prompts> satellites, double from_s, const Vec2& velocity_m_s = Vec2::Zero());
 
 // One satellite's peak in a sum of grids.
 struct Power {
@@ -69,8 +76,9 @@ struct Span {
 };
 
 // How far a ride of the whole pool can have gone. The share of its usual power that the sum holds is the
-// share of its signal that came before the ride.
-double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids);
+// share of its signal that came before the ride. Until then the pool had `velocity_m_s`.
+double pool_ride_m(std::span<const Power> powers, double usual, std::span<const Span> grids,
+                   const Vec2& velocity_m_s = Vec2::Zero());
 
 // The highest speed of a ride of the whole pool that began before the window. Its power cannot show such a
 // ride, since the expected power has sunk to what the ride leaves. `directions` has one for each power.

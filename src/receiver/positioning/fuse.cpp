@@ -25,6 +25,7 @@ bool are_mostly_confirmed(std::span<const NamedGrid* const> grids) {
 std::vector<Contribution> shift_all(const FusionInput& input, const Reference& reference, const Sky& sky) {
   std::vector<Contribution> contributions;
   contributions.reserve(input.grids.size());
+  const bool can_do_alone = input.monitor.has_own_place() && input.monitor.trusts_own_signal();
   for (const NamedGrid* named : input.grids) {
     const auto relative = relative_to(input, named->id.device);
     // A peer whose clock is unknown can be summed only once its own signal has set that clock.
@@ -32,6 +33,10 @@ std::vector<Contribution> shift_all(const FusionInput& input, const Reference& r
     const Alignment alignment =
         align(reference, named->grid.reference, *relative, input.instant, input.carried_m_s);
     if (!(std::abs(alignment.late_s) <= kMostWindowMismatchS && alignment.sigma_m <= kMostAlignmentSigmaM))
+      continue;
+    // The peer rides otherwise than the layout has it, so the layout is no longer to be trusted with its
+    // place.
+    if (can_do_alone && named->id.device != input.self && alignment.velocity_m_s.norm() > kLeastCarriedMS)
       continue;
     contributions.push_back(shift_grid(named->id, named->grid, alignment, sky));
     contributions.back().witness = input.monitor.witness(named->id.device);
@@ -70,13 +75,19 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
   for (const Contribution* grid : dissenting) shares.push_back({grid->id.device, kDissentingShare});
 
   const OwnReach& own = setting.own_ride;
+  double ride_m_s = integrity::most_change_m_s(setting.velocity_m_s);
+  for (const NamedGrid* named : input.grids) {
+    // A sender may state any velocity.
+    ride_m_s = std::clamp(integrity::most_change_m_s(named->grid.reference.velocity_m_s), ride_m_s,
+                          std::max(ride_m_s, 2 * integrity::kEnvelope.ride_m_s));
+  }
   std::vector<relative_nav::Faults> ladder;
   ladder.reserve(setting.wrong_peers.rungs.size());
   for (const integrity::WrongPeers::Rung& rung : setting.wrong_peers.rungs) {
-    ladder.push_back(
-        {static_cast<int>(rung.count), input.monitor.witnesses().is_crowd, !input.monitor.trusts_own_signal(),
-         integrity::kEnvelope.ride_m_s, own.is_dated ? own.reach_m : own.within_m,
-         own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS), input.last_parted_m});
+    ladder.push_back({static_cast<int>(rung.count), input.monitor.witnesses().is_crowd,
+                      !input.monitor.trusts_own_signal(), ride_m_s, own.is_dated ? own.reach_m : own.within_m,
+                      own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS),
+                      input.last_parted_m});
   }
   const double swing_m = polar_swing_m(input, setting.reference, shares);
   std::vector<Geometry> geometries;

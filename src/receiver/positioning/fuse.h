@@ -18,6 +18,9 @@ struct FusionInput {
   double last_parted_m = integrity::kUnbounded;  // Fusion::parted_m of the epoch before
 };
 
+// Slower than this, a grid's unexplained velocity is the error of its sender's sensors.
+inline constexpr double kLeastCarriedMS = 5;
+
 // A device's state relative to this one, which may be itself. Nothing if it is too vague to shift a grid by.
 std::optional<relative_nav::Relative> relative_to(const FusionInput& input, DeviceId device);
 

@@ -56,6 +56,7 @@ class Monitor {
   const integrity::Witnesses& witnesses() const { return witnesses_; }
   // Whether the own signal is sound, as far as the envelope lets it be otherwise.
   bool trusts_own_signal() const { return !hypothesis(own_).is_open; }
+  bool has_own_place() const { return own_.has_value(); }
   double most_confidence(Epoch epoch, std::size_t grids) const {
     return recent_.most_confidence(epoch, grids);
   }
@@ -110,6 +111,7 @@ class Monitor {
   double without_clock_ = 0;  // neighbours
   std::optional<integrity::Place> own_;
   bool may_be_repeated_ = false;  // the own signal
+  bool is_repeated_ = false;      // as far as the evidence goes
   std::vector<DeviceId> strong_peers_;
   std::vector<DeviceId> set_aside_;
   std::optional<integrity::Place> in_reach_;

@@ -83,8 +83,7 @@ integrity::OwnRide own_ride(const Grid& grid, std::span<const BlockSeries> track
           block.fill >= kLeastFill ? std::optional(unturn * block.taps[hal::kPromptTap]) : std::nullopt);
     }
   }
-  integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s());
-  ride.velocity_m_s = grid.reference.velocity_m_s;
+  integrity::OwnRide ride = integrity::own_ride(satellites, grid.from_s(), grid.reference.velocity_m_s);
   ride.clock_rate = grid.reference.clock_rate;
   ride.carrier_offset_hz = grid.reference.carrier_offset_hz;
   return ride;
@@ -113,9 +112,10 @@ double pool_ride_m(const Sum& pool, const Setting& setting) {
                      std::min(grid.from_s + grid.looks * gnss::kBitS, grid.to_s), grid.trend});
   }
   // The own grid's power cannot show more than the blocks that it is made of.
-  return std::max({integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans),
-                   older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s),
-                   own_share * setting.own_ride.reach_m});
+  return std::max(
+      {integrity::pool_ride_m(powers_of(pool.joint), setting.usual_power, spans, setting.velocity_m_s),
+       older_reach_m(older_ride_m_s(pool, setting.sky), setting.velocity_m_s),
+       own_share * setting.own_ride.reach_m});
 }
 
 // The own window dates any ride of this device, unless it never shows the signal: the ride may then be older.

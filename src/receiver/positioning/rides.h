@@ -6,8 +6,7 @@
 
 namespace canopy::device {
 
-// No one walks faster. It limits what a start or a stop between two instants adds to a device's way.
-inline constexpr double kWalkingMS = 2;
+using integrity::kWalkingMS;
 
 // `grid` has the levels of the tracks, and `sky` is that of its reference. All carriers are `offset_hz` above
 // that reference's. Only the blocks of the first `parts` are read.

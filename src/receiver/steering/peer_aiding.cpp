@@ -9,8 +9,6 @@ namespace {
 constexpr std::size_t kMostAsked = 15;
 constexpr double kFarM = 300;
 constexpr double kClearSigmas = 6;
-// Slower than this, a peer's unexplained velocity is the error of its sensors.
-constexpr double kLeastCarriedMS = 5;
 // Twice the worst oscillator that the search covers. Ranging can take a run of lost samples for a far higher
 // rate, and a clock that ran at it would leave its range of the time unseen.
 constexpr double kMostOscillatorRate = 200e-6;
@@ -18,6 +16,10 @@ constexpr double kMostOscillatorRate = 200e-6;
 Vec2 carried_m_s(const NamedGrid& named, const relative_nav::Relative& relative) {
   const Vec2 unexplained_m_s = named.grid.reference.velocity_m_s - relative.velocity_m_s;
   return unexplained_m_s.norm() > kLeastCarriedMS ? unexplained_m_s : Vec2::Zero();
+}
+
+bool holds_signal(const relative_nav::SkyPosition& place) {
+  return place.error && !place.error->has_lost_signal;
 }
 
 std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid* const> grids, Epoch epoch,
@@ -51,12 +53,27 @@ std::vector<PeerAid> aids_of(const FusionInput& input, std::span<const NamedGrid
 // when a train leaves its platform behind, the layout comes to take the train for being at rest.
 std::optional<Vec2> find_carried_m_s(const FusionInput& input,
                                      std::span<const relative_nav::SkyPosition> places) {
+  // Only ranges show that a peer rides with this device. One without them may be on a passing train.
+  const auto is_tied = [&](DeviceId device) {
+    const auto relative = relative_to(input, device);
+    return device == input.self || (relative && relative->layout_m);
+  };
+  const bool has_tied = std::ranges::any_of(places, [&](const relative_nav::SkyPosition& place) {
+    return holds_signal(place) && is_tied(place.device);
+  });
+  const auto votes = [&](DeviceId device) { return !has_tied || is_tied(device); };
+  const auto voters = static_cast<std::size_t>(
+      std::ranges::count_if(input.grids, [&](const NamedGrid* named) { return votes(named->id.device); }));
   std::vector<Vec2> others_m_s;
   for (const relative_nav::SkyPosition& place : places) {
     const auto relative = relative_to(input, place.device);
-    if (!relative || !place.error || place.error->has_lost_signal) continue;
+    if (!relative || !holds_signal(place) || !votes(place.device)) continue;
     const Vec2 unexplained_m_s = place.velocity_m_s - relative->velocity_m_s;
-    if ((unexplained_m_s - input.carried_m_s).norm() > kLeastCarriedMS) others_m_s.push_back(unexplained_m_s);
+    const bool differs = (unexplained_m_s - input.carried_m_s).norm() > kLeastCarriedMS;
+    // A signal that is sound is the best witness of its own device's ride.
+    if (place.device == input.self && input.monitor.trusts_own_signal())
+      return differs ? std::optional(unexplained_m_s) : std::nullopt;
+    if (differs) others_m_s.push_back(unexplained_m_s);
   }
   for (const Vec2& candidate_m_s : others_m_s) {
     Vec2 sum_m_s = Vec2::Zero();
@@ -66,7 +83,7 @@ std::optional<Vec2> find_carried_m_s(const FusionInput& input,
       sum_m_s += other_m_s;
       ++agreeing;
     }
-    if (2 * agreeing > input.grids.size()) return sum_m_s / static_cast<double>(agreeing);
+    if (2 * agreeing > voters) return sum_m_s / static_cast<double>(agreeing);
   }
   return std::nullopt;
 }

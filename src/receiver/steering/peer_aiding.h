@@ -28,8 +28,9 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
                                     Epoch epoch);
 
-// The velocity at which the whole pool is carried, if most of its grids have found their signal at one that
-// differs from `input.carried_m_s`. `places` are those of the grids that have found it.
+// The velocity at which the whole pool is carried, if the trusted own grid, or else most grids, have found
+// their signal at one that differs from `input.carried_m_s`. `places` are those of the grids that have found
+// it.
 std::optional<Vec2> find_carried_m_s(const FusionInput& input,
                                      std::span<const relative_nav::SkyPosition> places);
 

@@ -58,6 +58,14 @@ TEST(OwnRide, ReachesAsFarAsEveryRideThatStartsOrStopsInTheWindow) {
   }
 }
 
+TEST(OwnRide, AVehicleThatTurnsBackChangesItsVelocityByTwiceItsSpeed) {
+  std::mt19937_64 random(1);
+  for (const double from_s : {0.0, 0.41, 0.73}) {
+    const Ride back{200, from_s, 1};
+    EXPECT_GE(own_ride(window_of(30, back, random), 0, {-100, 0}).reach_m, back.way_m()) << from_s;
+  }
+}
+
 TEST(OwnRide, ASteadySignalLeavesLittleOpen) {
   std::mt19937_64 random(1);
   const OwnRide ride = own_ride(window_of(1, {}, random), 0);
