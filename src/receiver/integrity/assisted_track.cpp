@@ -1,5 +1,7 @@
 #include "integrity/assisted_track.h"
 
+#include "integrity/stride.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -10,25 +12,18 @@ constexpr double kWalkMS = 3;
 
 }  // namespace
 
-bool AssistedTrack::could_ride(const Vec3& step_m, double elapsed_s) const {
-  return step_m.norm() <= (kEnvelope.ride_m_s + kWalkMS) * elapsed_s + wander_m();
-}
-
 void AssistedTrack::add(const Vec3& ecef, double limit_m, double at_s, const Vec2& velocity_m_s) {
   if (at_s_ == at_s) return;
   const Vec3 step_m = ecef - latest_.ecef;
   latest_ = {ecef, limit_m, limit_m};
   if (at_s_) {
-    // A step of the oscillator can make any interval. Assistance is renewed about once a second.
+    // A step of the oscillator can make any interval.
     const double elapsed_s = std::max(at_s - *at_s_, 1.0);
-    const bool is_ride = could_ride(step_m, elapsed_s);
-    if (is_ride) ridden_m_ += step_m;
+    const double jitter_m = (kWalkMS + kWanderPerS * wander_m()) * elapsed_s;
     velocity_m_s_ = from_east_north(ecef, velocity_m_s);
-    const Vec3 surplus_m = step_m - velocity_m_s_ * elapsed_s;
-    if (surplus_m.norm() > (kWalkMS + kWanderPerS * wander_m()) * elapsed_s) {
-      unexplained_m_ += surplus_m;
-      if (is_ride) velocity_m_s_ = step_m / elapsed_s;
-    }
+    const bool shows_ride = (step_m - velocity_m_s_ * elapsed_s).norm() > jitter_m &&
+                            step_m.norm() <= fastest_ride_m(elapsed_s) + jitter_m;
+    if (shows_ride) velocity_m_s_ = step_m / elapsed_s;
   }
   at_s_ = at_s;
 }

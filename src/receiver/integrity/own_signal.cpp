@@ -12,6 +12,10 @@ constexpr int kInARow = 3;
 constexpr double kFirstWitnesses = 3.5;
 // Lost messages change the count of the witnesses that are heard by less than this factor.
 constexpr double kMostHeardGrowth = 1.5;
+// The Doppler shifts show a vehicle from this speed on. A slower signal may be a repeater's, beside a walker.
+constexpr double kRidingMS = 3;
+// A clock that gains this much on the oscillator in one epoch has counted time that the oscillator has not.
+constexpr double kLostS = 2.5;
 
 // Whether each place lies outside the other's region.
 bool contradict(const Place& a, const Place& b) {
@@ -19,22 +23,50 @@ bool contradict(const Place& a, const Place& b) {
 }
 
 // Whether the signals behind two places can lie as far apart as the shortest jump that the envelope covers.
-bool may_hide_jump(const Place& a, const Place& b) {
+bool are_too_vague(const Place& a, const Place& b) {
   return horizontal_m(a.ecef, b.ecef) + a.level_m + b.level_m > kEnvelope.jump_m;
 }
 
 }  // namespace
 
+// The oscillator stands still while a machine sleeps, and a step of it can make any interval. The signal's
+// time is right, but comes late. The assistance's may be wrong, so it only excuses a leap.
+double OwnSignal::count_time(const Input& input) {
+  double elapsed_s = std::max(input.now_s - input_.now_s, 1.0);
+  if (const double lost_s = input.gps_s - input_.gps_s - elapsed_s; lost_s > kLostS) track_.allow_for(lost_s);
+  if (input.signal_s) {
+    const double lost_s = signal_ahead_s_ ? *input.signal_s - *signal_ahead_s_ - running_s_ - elapsed_s : 0;
+    if (lost_s > kLostS) elapsed_s += lost_s;
+    signal_ahead_s_ = *input.signal_s - running_s_ - elapsed_s;
+  }
+  return elapsed_s;
+}
+
+Stride OwnSignal::stride_to(const Input& input) {
+  const Vec3 assisted_before = assisted_.at(input_.now_s);
+  const Vec2 velocity_m_s = input.sensed_m_s + input.carried_m_s;
+  assisted_.add(input.assisted.ecef, input.assisted.level_m, input.assisted_at_s, velocity_m_s);
+  if (!has_started_) return {.wander_m = assisted_.wander_m()};
+  Stride stride{.elapsed_s = count_time(input), .wander_m = assisted_.wander_m()};
+  stride.walked_m = from_east_north(input.assisted.ecef, input.sensed_m_s * stride.elapsed_s);
+  stride.reckoned_m = velocity_m_s.norm() > kRidingMS
+                          ? from_east_north(input.assisted.ecef, velocity_m_s * stride.elapsed_s)
+                          : stride.walked_m;
+  if (!input.sighting) stride.excluded_share = std::max(1 - input.most_ride_m_s / kEnvelope.ride_m_s, 0.0);
+  if (input.assistance_follows && input_.assistance_follows)
+    stride.assisted_m = assisted_.at(input.now_s) - assisted_before;
+  return stride;
+}
+
 void OwnSignal::update(const Input& input) {
-  // A step of the oscillator can make any interval.
-  const double elapsed_s = has_started_ ? std::max(input.now_s - input_.now_s, 1.0) : 0;
+  const Stride stride = stride_to(input);
   input_ = input;
-  assisted_.add(input.assisted.ecef, input.assisted.level_m, input.assisted_at_s,
-                input.sensed_m_s + input.carried_m_s);
+  track_.advance(stride);
+  witnessed_.advance(stride);
+  before_shared_move_.advance(stride);
+  running_s_ += stride.elapsed_s;
   if (!std::exchange(has_started_, true)) read_state();
-  running_s_ += elapsed_s;
-  track_.advance(elapsed_s, input.sensed_m_s * elapsed_s, assisted_.ridden_m(input.now_s),
-                 assisted_.wander_m());
+  if (input.witnesses.is_crowd) in_crowd_s_ = running_s_;
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
   if (has_crowd_grown()) witnessed_.clear();
@@ -76,38 +108,64 @@ bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
          (first.is_strong || horizontal_m(assisted_.latest().ecef, first.place.ecef) > kHalfJumpM);
 }
 
+// The track does not exclude a jump before this sighting. Clause (b) covers none in a new device's first
+// seconds, when a find that is still being pulled in can give a place that is far off.
+void OwnSignal::note_break(Latch latch) {
+  if (running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty()) raise(latch);
+  witnessed_.lose_watch();
+}
+
 void OwnSignal::observe(const OwnSighting& sighting) {
   input_.sighting = sighting;
   track_.blur(sighting.blur_m);
   // A signal that turns strong may have made a step that its weak places could not show.
   if (sighting.is_strong && !std::exchange(was_strong_, true) && latch_ != Latch::kClear) has_stepped_ = true;
-  if (track_.empty()) {
-    if (may_have_moved_unseen(sighting)) raise(Latch::kMoved);
-    track_.restart(sighting);
-    return;
+  // Outside a crowd nothing else would end a doubt. A signal that was lost for long may be another one now.
+  const double lost_s = running_s_ - std::exchange(sighted_s_, running_s_);
+  if (!input_.witnesses.is_crowd && fastest_ride_m(lost_s - 1) > kEnvelope.jump_m) {
+    strikes_ = 0;
+    is_contradicted_ = false;
   }
-  const SignalTrack::Step step = track_.compare(sighting.place);
-  if (step == SignalTrack::Step::kHidden) raise(Latch::kMoved);
-  if (step == SignalTrack::Step::kStayed || step == SignalTrack::Step::kHidden) {
+  if (track_.empty()) {
+    if (may_have_moved_unseen(sighting)) {
+      raise(Latch::kUnwatched);
+      has_stepped_ = true;
+    }
+    witnessed_.lose_watch();
+    track_.restart(sighting);
+  } else if (const auto step = track_.compare(sighting.place); step != SignalTrack::Step::kStayed) {
+    note_step(sighting, step);
+  } else {
+    if (track_.may_hide_jump(sighting.place)) note_break(Latch::kUnwatched);
     track_.follow(sighting);
     strikes_ = 0;
     has_leapt_ = false;
-    return;
   }
+  if (strikes_ == 0) witnessed_.follow_signal(sighting.place, input_.witnesses.can_object());
+}
+
+void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
+  const bool is_large = step == SignalTrack::Step::kLarge;
   const Place home = track_.expected();
-  const double step_m = horizontal_m(home.ecef, sighting.place.ecef);
-  const double levels_m = home.level_m + sighting.place.level_m;
   if (strikes_++ == 0) {
-    // A window that shows no vehicle in its Doppler was free of a ride. In a vehicle the track may lag.
-    const double ride_s = track_.unseen_s() + (track_.is_riding(sighting) ? 1 : -1);
-    has_leapt_ = step_m > levels_m / 2 + kEnvelope.ride_m_s * ride_s;
-    has_just_jumped_ = step == SignalTrack::Step::kLarge;
+    // A device that has flown is further from its track than its assistance can be wrong.
+    const Place& assisted = assisted_.latest();
+    const bool has_flown =
+        horizontal_m(assisted.ecef, home.ecef) > assisted.level_m + kEnvelope.assistance_m &&
+        !lies_outside_assistance(sighting.place);
+    has_leapt_ = !track_.could_ride(sighting) && !has_flown;
+    has_just_jumped_ = is_large && (has_leapt_ || !input_.assistance_follows ||
+                                    track_.is_assistance_against(sighting.place));
+    if (has_leapt_) displaced_s_ = running_s_;
   }
-  if (strikes_ < kInARow && step_m <= levels_m) return;
-  // Clause (b) covers no jump in a new device's first seconds, when a find that is still being pulled in can
-  // give a place that is far off.
-  const bool has_run = running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty();
-  if (step == SignalTrack::Step::kLarge && has_run) raise(Latch::kMoved);
+  if (strikes_ < kInARow &&
+      horizontal_m(home.ecef, sighting.place.ecef) <= home.level_m + sighting.place.level_m)
+    return;
+  if (is_large && (has_leapt_ || track_.is_assistance_against(sighting.place))) {
+    note_break(Latch::kMoved);
+  } else if (is_large || track_.may_hide_jump(sighting.place)) {
+    note_break(Latch::kUnwatched);
+  }
   witnessed_.forget_signal();
   has_stepped_ = true;
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
@@ -134,12 +192,12 @@ bool OwnSignal::has_quorum() const {
 // old one, since a crowd that brings the device back into the envelope may come at any moment.
 void OwnSignal::note_shared_move(const OwnSighting& own) {
   const auto has_left = [&](const WitnessedPlace& witnessed) {
-    const std::optional<Place> place = witnessed.by_assistance(assisted_, input_.now_s);
+    const std::optional<Place> place = witnessed.likely();
     return own.is_strong && place && disagree(own.place, *place);
   };
   if (has_left(before_shared_move_)) return;
   const bool is_shared =
-      !is_contradicted_ && input_.now_s - placed_s_ < kEnvelope.witness_s && has_left(witnessed_);
+      !is_contradicted_ && running_s_ - placed_s_ < kEnvelope.witness_s && has_left(witnessed_);
   before_shared_move_ = is_shared ? witnessed_ : WitnessedPlace{};
 }
 
@@ -147,7 +205,10 @@ void OwnSignal::compare(const Place& by_peers) {
   const std::optional<OwnSighting>& own = input_.sighting;
   if (own) {
     is_contradicted_ = contradict(own->place, by_peers);
-    if (is_contradicted_) raise(Latch::kWitnessed);
+    if (is_contradicted_) {
+      raise(Latch::kWitnessed);
+      displaced_s_ = running_s_;
+    }
   }
   if (own && strikes_ > 0) {
     // The peers may have jumped with the signal, so they cannot prevail if the assistance is against them.
@@ -167,13 +228,14 @@ void OwnSignal::compare(const Place& by_peers) {
   if (!has_quorum()) return;
   if (own) note_shared_move(*own);
   placed_among_ = input_.witnesses;
-  placed_s_ = input_.now_s;
+  placed_s_ = running_s_;
   if (own && !is_contradicted_ && !is_in_pocket()) has_stepped_ = false;
   Place place = by_peers;
   // The own grid's level holds the errors that a venue shares, and echoes that stand still. Its noise does
   // not last.
   place.lasting_m = own ? std::hypot(by_peers.lasting_m, track_.sharpest().level_m) : by_peers.level_m;
-  witnessed_.add(place, own ? std::optional(own->place) : std::nullopt, assisted_, input_.now_s);
+  if (!own) witnessed_.lose_watch();
+  witnessed_.add(place, own ? std::optional(own->place) : std::nullopt, may_have_jumped());
 }
 
 // A signal outside the assistance's limit shows a fault of either. If the assistance is right, a crowd that
@@ -186,31 +248,31 @@ bool OwnSignal::is_astray() const {
   return may_have_witnesses && !track_.empty() && lies_outside_assistance(track_.expected());
 }
 
-// The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
-// only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
-bool OwnSignal::may_be_in_crowd(bool has_witnessed_place) const {
-  return input_.witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
-                                       (latch_ == Latch::kMoved || has_stepped_ || has_witnessed_place));
+// The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. It
+// allows for that if it has seen a jump, or has a place that costs it little. A doubt that a ride explains as
+// well would stay with every sound rider for good. After a while it relies on the crowd's first greeting, as
+// a device does that has never met one.
+bool OwnSignal::may_be_in_crowd(bool has_carried_place) const {
+  return input_.witnesses.is_crowd ||
+         (most_neighbours_ >= kEnvelope.sound_neighbours &&
+          (latch_ == Latch::kMoved || has_carried_place || (has_stepped_ && is_lately(in_crowd_s_))));
 }
 
 // The rows of the table in docs/integrity.md. Each can only open the hypothesis.
-bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_have_jumped) const {
+bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bool has_carried_place) const {
   const Witnesses& witnesses = input_.witnesses;
   const std::array rows{
-      witnesses.can_object(),  // clause (a), in this epoch
-      latch_ != Latch::kClear &&
-          may_be_in_crowd(hypothesis.device.has_value()),  // either clause, from before
-      witnesses.is_crowd && may_have_jumped,               // clause (b), in this epoch
-      witnesses.is_crowd && input_.is_finding_out,         // no bound is owed yet
-      is_astray(),                                         // the assistance is against it
-      hypothesis.is_displaced,                             // its track or the peers are
+      witnesses.can_object(),                                         // clause (a), in this epoch
+      latch_ != Latch::kClear && may_be_in_crowd(has_carried_place),  // either clause, from before
+      witnesses.is_crowd && may_jump_now,                             // clause (b), in this epoch
+      witnesses.is_crowd && input_.is_finding_out,                    // no bound is owed yet
+      is_astray(),                                                    // the assistance is against it
+      hypothesis.is_displaced,                                        // its track or the peers are
   };
   return std::ranges::any_of(rows, std::identity{});
 }
 
-std::optional<Place> OwnSignal::before_shared_move() const {
-  return before_shared_move_.by_assistance(assisted_, input_.now_s);
-}
+std::optional<Place> OwnSignal::before_shared_move() const { return before_shared_move_.likely(); }
 
 // Strangers may be the first of a crowd of any size, of which all who moved with this signal are a fifth.
 bool OwnSignal::may_all_be_wrong() const { return input_.list_is_late && before_shared_move(); }
@@ -227,27 +289,34 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   // A place that proves no lock is no sighting, but a fix may rest on it.
   const bool has_both = own && !track_.empty();
   const Step step = has_both ? track_.compare(*own) : Step::kStayed;
-  const bool may_have_jumped = !own || step == Step::kLarge || step == Step::kHidden ||
-                               (track_.empty() && may_have_moved_unseen({*own}));
+  const bool is_unwatched = has_both && track_.may_hide_jump(*own);
+  const bool may_jump_now =
+      !own || step == Step::kLarge || is_unwatched || (track_.empty() && may_have_moved_unseen({*own}));
 
   Hypothesis hypothesis;
   hypothesis.left = before_shared_move();
   if (!hypothesis.left && (has_leapt_ || step != Step::kStayed)) hypothesis.left = track_.expected();
-  // Without present witnesses or a jump, the envelope covers only an event that the last witnesses saw.
-  if (has_both && step == Step::kStayed && !witnesses.can_object() && latch_ != Latch::kMoved)
-    hypothesis.device = witnessed_.by_signal(*own);
-  hypothesis.device_m_s =
-      hypothesis.device ? Vec2(input_.sensed_m_s + input_.carried_m_s) : assisted_.velocity_m_s();
-  if (!hypothesis.device) hypothesis.device = witnessed_.by_assistance(assisted_, input_.now_s);
+  WitnessedPlace witnessed = witnessed_;
+  if (!has_both || is_unwatched) witnessed.lose_watch();
+  if (step != Step::kStayed) witnessed.forget_signal();
+  using Carrier = WitnessedPlace::Carrier;
+  const std::optional<WitnessedPlace::Carried> carried = witnessed.where(own, may_have_jumped());
+  const Carrier carrier = carried ? carried->by : Carrier::kNone;
+  if (carried) hypothesis.device = carried->place;
+  hypothesis.device_m_s = input_.sensed_m_s;
+  if (carrier == Carrier::kSignal) hypothesis.device_m_s += input_.carried_m_s;
+  if (carrier == Carrier::kAssistance) hypothesis.device_m_s = assisted_.velocity_m_s();
   hypothesis.is_displaced =
       has_leapt_ || is_contradicted_ || (own && hypothesis.device && contradict(*own, *hypothesis.device));
-  hypothesis.is_open = may_be_moved(hypothesis, may_have_jumped);
+  // Outside a crowd no peer may ever come to clear the signal, and a wide bound is still true.
+  hypothesis.is_refused = hypothesis.is_displaced && is_lately(std::max(in_crowd_s_, displaced_s_));
+  hypothesis.is_open = may_be_moved(hypothesis, may_jump_now, carrier != Carrier::kNone);
   hypothesis.wrong_peers = wrong_peers(hypothesis.is_displaced);
   if (may_all_be_wrong()) hypothesis.device.reset();
 
   // Two vague places cannot exclude a jump even where they agree. If nothing else opens the hypothesis, that
   // jump is its only case, and the device is where its signal was before.
-  if (!hypothesis.is_open && witnesses.is_crowd && has_both && may_hide_jump(track_.sharpest(), *own)) {
+  if (!hypothesis.is_open && witnesses.is_crowd && has_both && are_too_vague(track_.sharpest(), *own)) {
     hypothesis.is_open = true;
     hypothesis.before_jump = track_.sharpest();
   }

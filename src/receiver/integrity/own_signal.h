@@ -2,6 +2,7 @@
 // docs/integrity.md has the state table, and the reason why each of its claims is true.
 #pragma once
 
+#include "integrity/assisted_track.h"
 #include "integrity/census.h"
 #include "integrity/signal_track.h"
 #include "integrity/witnessed_place.h"
@@ -14,7 +15,8 @@ class OwnSignal {
   enum class Latch : std::uint8_t {
     kClear,
     kWitnessed,  // (a): this process has had witnesses
-    kMoved,      // (b): the signal may have jumped by 400 m. It outlasts a restart.
+    kUnwatched,  // (b): a jump of 400 m is not excluded, though a ride explains all. It outlasts a restart.
+    kMoved,      // (b): the inputs speak for such a jump. So does this.
   };
 
   // What one epoch shows before its fusion.
@@ -29,7 +31,10 @@ class OwnSignal {
     std::optional<OwnSighting> sighting{};
     double without_clock = 0;   // neighbours that neither ranging nor their own signal has given one
     bool list_is_late = false;  // several devices that are not in the list of neighbours have just been heard
-    bool is_finding_out = false;  // the process is so young that it owes no bound of its own
+    bool is_finding_out = false;                // the process is so young that it owes no bound of its own
+    bool assistance_follows = false;            // the device
+    std::optional<double> signal_s{};           // the GPS time of `now_s`, if the signal has told it
+    double most_ride_m_s = kEnvelope.ride_m_s;  // that the own window allows, even if it gives no place
   };
   void update(const Input& input);
   // Takes the epoch's sighting, if it comes too late for the update.
@@ -43,6 +48,7 @@ class OwnSignal {
   struct Hypothesis {
     bool is_open = false;
     bool is_displaced = false;  // evidence speaks for it
+    bool is_refused = false;    // and is so fresh that only a region near the signal may give a fix
     std::size_t wrong_peers = 0;
     std::optional<Place> device{};  // where witnesses have put the device
     Vec2 device_m_s = Vec2::Zero();
@@ -62,6 +68,12 @@ class OwnSignal {
 
  private:
   void read_state();
+  double count_time(const Input& input);
+  Stride stride_to(const Input& input);
+  void note_step(const OwnSighting& sighting, SignalTrack::Step step);
+  void note_break(Latch latch);
+  bool may_have_jumped() const { return latch_ >= Latch::kUnwatched; }
+  bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
@@ -69,8 +81,8 @@ class OwnSignal {
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;
   bool is_astray() const;
-  bool may_be_in_crowd(bool has_witnessed_place) const;
-  bool may_be_moved(const Hypothesis& hypothesis, bool may_have_jumped) const;
+  bool may_be_in_crowd(bool has_carried_place) const;
+  bool may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bool has_carried_place) const;
   std::optional<Place> before_shared_move() const;
   bool may_all_be_wrong() const;
   std::size_t wrong_peers(bool is_displaced) const;
@@ -86,7 +98,12 @@ class OwnSignal {
   Bytes restored_;
   bool has_started_ = false;
   double running_s_ = 0;
-  double placed_s_ = 0;  // when a quorum last placed the device
+  std::optional<double> signal_ahead_s_;  // of `running_s_`, when the signal last told the time
+  // When each last happened, by `running_s_`.
+  double placed_s_ = -kUnbounded;     // a quorum placed the device
+  double in_crowd_s_ = -kUnbounded;   // it was in a crowd
+  double sighted_s_ = -kUnbounded;    // its signal had a place, on the track or off it
+  double displaced_s_ = -kUnbounded;  // its signal leapt, or peers contradicted it
   std::size_t most_neighbours_ = 0;
   double most_known_ = 0;         // witnesses, since the census last ruled out ten
   bool were_untestable_ = false;  // the neighbours, when enough of them were last heard

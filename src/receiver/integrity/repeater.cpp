@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/statistics.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -148,6 +150,17 @@ bool RepeaterWatch::may_be_under(const Sighting& sighting) const {
            return suspect.signal && (is_seen ? !are_far_apart(*sighting.place, *suspect.signal)
                                              : agree(*sighting.place, *suspect.signal));
          });
+}
+
+bool RepeaterWatch::is_seen_under(const Sighting& sighting) const {
+  if (state_ != Repeater::kSeen || !may_be_under(sighting)) return false;
+  // Echoes scatter single places far, so some of a large group agree with any signal nearby.
+  std::array<std::vector<double>, 3> axes;
+  for (const StrongDevice& suspect : under_) {
+    for (int axis = 0; axis < 3 && suspect.signal; ++axis) axes[axis].push_back(suspect.signal->ecef[axis]);
+  }
+  if (!sighting.place || axes[0].empty()) return true;
+  return agree({{median(axes[0]), median(axes[1]), median(axes[2])}, 0}, *sighting.place);
 }
 
 }  // namespace canopy::integrity

@@ -31,6 +31,8 @@ class RepeaterWatch {
   bool doubts_witnesses() const { return state() != Repeater::kExcluded && !was_vouched_for_; }
   // Whether this grid may hold the antenna's signal.
   bool may_be_under(const Sighting& sighting) const;
+  // Whether the evidence says so: the repeater is seen, and this signal is where that antenna's are.
+  bool is_seen_under(const Sighting& sighting) const;
 
  private:
   RepeaterFindings weigh(const Candidates& strong);

@@ -10,8 +10,10 @@ namespace {
 constexpr std::size_t kSightings = 21;
 // The signal's Doppler holds for this long. A longer silence may hide the start or the end of a ride.
 constexpr double kSteadyS = 2.5;
-// Doppler shows a vehicle from this speed on.
-constexpr double kRidingMS = 3;
+// The Doppler shifts give a velocity to within this share of it.
+constexpr double kSpeedShare = 0.1;
+// The envelope gives a process 3 s to find its signal, and its first epoch has taken up to half of them.
+constexpr double kStartS = 1.5;
 
 // How far apart two places of one signal can be.
 double tolerance_m(const Place& a, const Place& b) {
@@ -20,22 +22,21 @@ double tolerance_m(const Place& a, const Place& b) {
 
 }  // namespace
 
-Vec3 SignalTrack::median_of(Vec3 Entry::*place) const {
-  Vec3 middle;
+// The middle of an even number of places can lie at the vaguer half's, so the value is of that half.
+double SignalTrack::median_of(double Entry::*value) const {
   std::vector<double> values(entries_.size());
-  for (int axis = 0; axis < 3; ++axis) {
-    std::ranges::transform(entries_, values.begin(),
-                           [&](const Entry& entry) { return (entry.*place)[axis]; });
-    middle[axis] = median(values);
-  }
-  return middle;
+  std::ranges::transform(entries_, values.begin(), value);
+  return ranked(values, values.size() / 2);
 }
 
 Place SignalTrack::expected() const {
-  std::vector<double> levels_m(entries_.size());
-  std::ranges::transform(entries_, levels_m.begin(), &Entry::level_m);
-  // The middle of an even number of places can lie at the vaguer half's, so the level is of that half.
-  return {median_of(&Entry::ecef) + reckoned_m_, ranked(levels_m, levels_m.size() / 2)};
+  Vec3 middle;
+  std::vector<double> values(entries_.size());
+  for (int axis = 0; axis < 3; ++axis) {
+    std::ranges::transform(entries_, values.begin(), [&](const Entry& entry) { return entry.ecef[axis]; });
+    middle[axis] = median(values);
+  }
+  return {middle + reckoned_m_, median_of(&Entry::level_m)};
 }
 
 Place SignalTrack::sharpest() const {
@@ -43,59 +44,91 @@ Place SignalTrack::sharpest() const {
   return {entry.ecef + reckoned_m_, entry.level_m, entry.vertical_m};
 }
 
-bool SignalTrack::is_riding(const OwnSighting& sighting) const {
-  return std::max(velocity_m_s_.norm(), sighting.velocity_m_s.norm()) > kRidingMS;
-}
-
-void SignalTrack::advance(double elapsed_s, const Vec2& walked_m, const Vec3& ridden_m, double wander_m) {
-  ridden_m_ = ridden_m;
-  wander_m_ = wander_m;
+void SignalTrack::advance(const Stride& stride) {
+  wander_m_ = stride.wander_m;
   if (empty()) return;
-  unseen_s_ += elapsed_s;
-  reckoned_m_ += from_east_north(entries_.back().ecef,
-                                 unseen_s_ < kSteadyS ? Vec2(velocity_m_s_ * elapsed_s) : walked_m);
+  unseen_s_ += stride.elapsed_s;
+  excused_s_ += stride.excluded_share;
+  reckoned_m_ += unseen_s_ < kSteadyS
+                     ? from_east_north(entries_.back().ecef, velocity_m_s_ * stride.elapsed_s)
+                     : stride.walked_m;
+  assisted_m_ = assisted_m_ && stride.assisted_m ? std::optional<Vec3>(*assisted_m_ + *stride.assisted_m)
+                                                 : std::nullopt;
 }
 
 SignalTrack::Step SignalTrack::compare(const Place& place) const {
   const Place home = expected();
   const double step_m = horizontal_m(home.ecef, place.ecef);
-  const double slip_m = horizontal_m(by_assistance(), place.ecef);
-  if (step_m <= tolerance_m(home, place))
-    return unseen_s_ > kSteadyS && slip_m > kHalfJumpM + wander_m_ ? Step::kHidden : Step::kStayed;
-  // The assistance has gone the same way, so it was a ride.
-  if (slip_m < step_m / 2 && slip_m <= std::min(tolerance_m(home, place) + wander_m_, kHalfJumpM))
-    return Step::kStayed;
+  if (step_m <= tolerance_m(home, place)) return Step::kStayed;
   return step_m > kHalfJumpM ? Step::kLarge : Step::kSmall;
 }
 
-void SignalTrack::follow(const OwnSighting& sighting) {
+// The track runs on into the first such second, and the vehicle may have turned back there.
+double SignalTrack::unseen_ride_m(double blind_s) const {
+  return fastest_ride_m(blind_s) + velocity_m_s_.norm() * std::clamp(blind_s, 0.0, 1.0);
+}
+
+// The two windows at the ends of a loss show their own seconds' rides.
+bool SignalTrack::may_hide_jump(const Place& place) const {
   const Place home = expected();
-  const bool has_ridden = horizontal_m(home.ecef, sighting.place.ecef) > tolerance_m(home, sighting.place);
+  const double noise_m = std::min(kNoiseShare * (home.level_m + place.level_m), kHalfJumpM);
+  return horizontal_m(home.ecef, place.ecef) + noise_m + unseen_ride_m(unseen_s_ - 1 - excused_s_) >
+         kEnvelope.jump_m;
+}
+
+// The velocity may have changed at any time between two windows. A few satellites can line up at a wrong
+// velocity, so a vague sighting shows nothing of a ride.
+double SignalTrack::slack_to_m(const OwnSighting& sighting) const {
+  const bool is_vague = sighting.place.level_m > kHalfJumpM;
+  return unseen_ride_m(is_vague ? unseen_s_ : unseen_s_ - 1) +
+         (sighting.velocity_m_s - velocity_m_s_).norm() + kSpeedShare * sighting.velocity_m_s.norm();
+}
+
+bool SignalTrack::could_ride(const OwnSighting& sighting) const {
+  const Place home = expected();
+  return horizontal_m(home.ecef, sighting.place.ecef) <=
+         kNoiseShare * (home.level_m + sighting.place.level_m) + median_of(&Entry::slack_m) +
+             slack_to_m(sighting);
+}
+
+bool SignalTrack::is_assistance_against(const Place& place) const {
+  return assisted_m_ &&
+         horizontal_m(expected().ecef - reckoned_m_ + *assisted_m_, place.ecef) > kHalfJumpM + wander_m_;
+}
+
+void SignalTrack::follow(const OwnSighting& sighting) {
+  const double slack_m = slack_to_m(sighting);
   std::deque<Entry> earlier = std::move(entries_);
   if (earlier.size() == kSightings) earlier.pop_front();
-  for (Entry& entry : earlier)
-    entry.ecef = has_ridden ? entry.less_ridden + ridden_m_ : entry.ecef + reckoned_m_;
+  for (Entry& entry : earlier) {
+    entry.ecef += reckoned_m_;
+    entry.slack_m += slack_m;
+  }
   restart(sighting);
   entries_.insert(entries_.begin(), earlier.begin(), earlier.end());
 }
 
 void SignalTrack::restart(const OwnSighting& sighting) {
-  entries_ = {{sighting.place.ecef, sighting.place.ecef - ridden_m_, sighting.place.level_m,
-               sighting.place.vertical_m}};
+  entries_ = {{sighting.place.ecef, sighting.place.level_m, sighting.place.vertical_m, 0}};
   velocity_m_s_ = sighting.velocity_m_s;
-  unseen_s_ = 0;
+  unseen_s_ = excused_s_ = 0;
   reckoned_m_.setZero();
+  assisted_m_ = Vec3::Zero();
 }
 
 void SignalTrack::blur(double metres) {
   for (Entry& entry : entries_) entry.level_m += metres;
 }
 
+void SignalTrack::allow_for(double lost_s) {
+  for (Entry& entry : entries_) entry.slack_m += fastest_ride_m(lost_s);
+}
+
 void SignalTrack::write(ByteWriter& out) const {
   out.put(static_cast<std::uint8_t>(entries_.size()));
   if (empty()) return;
   const Place home = expected();
-  const Vec3 slip_m = by_assistance() - home.ecef;
+  const Vec3 slip_m = assisted_m_.value_or(reckoned_m_) - reckoned_m_;
   for (int axis = 0; axis < 3; ++axis) {
     out.put(home.ecef[axis]);
     out.put(static_cast<float>(slip_m[axis]));
@@ -104,22 +137,23 @@ void SignalTrack::write(ByteWriter& out) const {
   out.put(static_cast<float>(unseen_s_));
 }
 
-void SignalTrack::read(ByteReader& in, double down_s, const Vec3& ridden_m) {
+void SignalTrack::read(ByteReader& in, const Stride& down) {
   const std::size_t count = std::min<std::size_t>(in.get<std::uint8_t>(), kSightings);
   if (count == 0) return;
-  Entry home{};
+  Entry home{.ecef = {}, .level_m = 0, .vertical_m = kUnbounded, .slack_m = fastest_ride_m(kSteadyS)};
+  Vec3 slip_m;
   for (int axis = 0; axis < 3; ++axis) {
     home.ecef[axis] = in.get<double>();
-    home.less_ridden[axis] = home.ecef[axis] + in.get<float>() + ridden_m[axis];
+    slip_m[axis] = in.get<float>();
   }
   home.level_m = in.get<float>();
-  home.vertical_m = kUnbounded;
-  unseen_s_ = in.get<float>();
-  // If the signal was in its place when the process ended, the envelope covers only a move that is longer
-  // than any ride since. After a long time, no search finds a signal that far off.
-  if (unseen_s_ < kSteadyS && kEnvelope.ride_m_s * down_s > kFurthestSignalM) return;
-  unseen_s_ += std::max(down_s, kSteadyS);
   entries_.assign(count, home);
+  if (down.assisted_m) assisted_m_ = slip_m + *down.assisted_m;
+  const double unseen_s = in.get<float>();
+  unseen_s_ = unseen_s + std::max(down.elapsed_s, kSteadyS);
+  // If the last stored epoch had the signal in its place, the envelope covers only a move that is a whole
+  // jump longer than any ride from then until the restart.
+  if (unseen_s == 0) excused_s_ = unseen_s_ - 1 + kStartS;
 }
 
 }  // namespace canopy::integrity

@@ -186,16 +186,39 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
   return own.bound.levels.horizontal.metres < to_beat_m ? own : pooled;
 }
 
+// A wide bound is no evidence of an error, but two things are. The peers and the remembered places hold the
+// device whatever its signal, so a fix outside one of them is surely that far off. A signal that is displaced
+// may be anywhere within the bound, unless peers place the device without it.
+std::vector<Outcome> with_moved_signal(std::vector<Outcome> outcomes, const Setting& setting,
+                                       const Choice& choice) {
+  const integrity::Bound& bound = choice.bound;
+  std::vector<Region> regions = setting.doubt.regions;
+  regions.push_back({bound.by_peers_m, bound.by_peers_level_m, bound.by_peers_vertical_m});
+  const auto apart_m = [&](const Region& region) {
+    return (region.centre_m - choice.position_m).head<2>().norm();
+  };
+  const Region& against = *std::ranges::max_element(
+      regions, {}, [&](const Region& region) { return apart_m(region) - region.level_m; });
+  const bool is_outside = apart_m(against) > against.level_m;
+  if (!is_outside && !(setting.doubt.is_displaced && bound.by_peers_level_m == integrity::kUnbounded))
+    return outcomes;
+
+  Outcome moved{is_outside ? 1 : 1 - kDisputedConfidence, outcomes.front().model};
+  const double error_m =
+      is_outside ? apart_m(against) : std::min(bound.levels.horizontal.metres, kWidestBoundM);
+  moved.model.geometry_m2 += square(error_m) / 2 * Mat2::Identity();
+  for (Outcome& outcome : outcomes) outcome.chance *= 1 - moved.chance;
+  outcomes.push_back(moved);
+  return outcomes;
+}
+
 hal::Fix describe(const Setting& setting, const Choice& choice, const Rivals& rivals) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
   const integrity::ProtectionLevels& levels = choice.bound.levels;
   const Vec3 offset_m = choice.position_m + travel_m(setting, sum);
-  const Accuracy accuracy = expected_accuracy(blend_outcomes(rivals, choice.pool_weight));
-  // A wide bound is no evidence of an error. A signal that has moved is, unless peers place the device
-  // without it.
-  const bool is_doubtful =
-      setting.doubt.is_displaced && choice.bound.by_peers_level_m == integrity::kUnbounded;
+  const Accuracy accuracy =
+      expected_accuracy(with_moved_signal(blend_outcomes(rivals, choice.pool_weight), setting, choice));
 
   hal::Fix fix;
   fix.coherent = is_coherent(sum.grids, sum.joint);
@@ -206,10 +229,10 @@ hal::Fix describe(const Setting& setting, const Choice& choice, const Rivals& ri
   fix.sound_bound_v_m = std::min(choice.bound.if_sound.vertical.metres, fix.bound_v_m);
   fix.bound_h_hypothesis = integrity::row_of(levels.horizontal.set_by).name;
   fix.bound_v_hypothesis = integrity::row_of(levels.vertical.set_by).name;
-  fix.confidence = std::min({accuracy.confidence, setting.most_confidence,
-                             choice.is_disputed || is_doubtful ? kDisputedConfidence : 1});
+  fix.confidence =
+      std::min({accuracy.confidence, setting.most_confidence, choice.is_disputed ? kDisputedConfidence : 1});
   fix.sigma_enu_m = accuracy.sigma_m;
-  fix.radius95_m = accuracy.radius95_m;
+  fix.radius95_m = std::min(accuracy.radius95_m, fix.bound_h_m);
   fix.height95_m = accuracy.height95_m;
   for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
   fix.velocity_enu_m_s.head<2>() =

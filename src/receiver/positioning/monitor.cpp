@@ -82,6 +82,10 @@ void Monitor::update(const Observation& observation) {
   if (last_s_) age_s_ += std::max(std::round(input.now_s - *last_s_), 1.0);
   last_s_ = input.now_s;
   input.is_finding_out = age_s_ < integrity::kEnvelope.first_inquiry_s;
+  if (observation.own && is_locked(observation.own->grid.grid))
+    input.most_ride_m_s = kLockedMS + observation.own->grid.grid.reference.velocity_m_s.norm();
+  input.assistance_follows = assistance_.position_follows;
+  if (observation.own && observation.own->knows_time) input.signal_s = static_cast<double>(epoch_);
   if (observation.own) input.sighting = sight(*observation.own);
   own_signal_.update(input);
   watch_for_repeater(observation);
@@ -189,8 +193,7 @@ integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integri
   integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
   moved.is_open = moved.is_open || may_be_repeated_;
   if (repeater_.doubts_witnesses()) moved.device = moved.before_jump = std::nullopt;
-  moved.is_displaced =
-      moved.is_displaced || (may_be_repeated_ && repeater_.state() == integrity::Repeater::kSeen);
+  if (is_repeated_) moved.is_displaced = moved.is_refused = true;
   return moved;
 }
 
@@ -202,9 +205,9 @@ std::vector<Monitor::Fallback> Monitor::fallbacks(const integrity::OwnSignal::Hy
   const auto is_near = [&](const integrity::Place& place) {
     return integrity::horizontal_m(place.ecef, own->ecef) < gnss::kChipM;
   };
-  if (moved.device && (!moved.is_displaced || is_near(*moved.device)))
+  if (moved.device && (!moved.is_refused || is_near(*moved.device)))
     places.push_back({"witnessed_place", *moved.device});
-  if (moved.is_displaced) return places;
+  if (moved.is_refused) return places;
   if (moved.before_jump) places.push_back({"signal_track", *moved.before_jump});
   if (in_reach_) places.push_back({"link_reach", *in_reach_});
   // A device waits for a better limit than the assistance's if it has just started, or the witnesses' logs
@@ -235,13 +238,16 @@ void Monitor::watch_for_repeater(const Observation& observation) {
   if (repeater_.state() == integrity::Repeater::kSeen) own_signal_.forget_peers();
   // Those under a repeater that shows itself come on top of the fifth.
   may_be_repeated_ = repeater_.state() != integrity::Repeater::kExcluded;
+  is_repeated_ = repeater_.state() == integrity::Repeater::kSeen;
   std::size_t suspects = 0;
   strong_peers_.clear();
   set_aside_.clear();
   for (const integrity::Sighting& sighting : sightings) {
     const bool is_suspect = repeater_.may_be_under(sighting);
-    if (sighting.device == self_ && repeater_.state() == integrity::Repeater::kSeen)
+    if (sighting.device == self_ && repeater_.state() == integrity::Repeater::kSeen) {
       may_be_repeated_ = is_suspect;
+      is_repeated_ = repeater_.is_seen_under(sighting);
+    }
     if (sighting.device != self_ && sighting.age == 0 && integrity::is_strong(sighting.cn0_hz))
       strong_peers_.push_back(sighting.device);
     if (!is_suspect || sighting.device == self_) continue;

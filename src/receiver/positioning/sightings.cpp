@@ -15,8 +15,8 @@ double best_cn0_hz(const Grid& grid) {
   return best / gnss::kBitS;
 }
 
-// Whether most satellites have power where the sender looked. A place far from the signal lines up only a
-// few.
+}  // namespace
+
 bool is_locked(const Grid& grid) {
   constexpr double kLeastSigmas = 2;
   const auto shown = std::ranges::count_if(grid.slices, [](const Slice& slice) {
@@ -25,8 +25,6 @@ bool is_locked(const Grid& grid) {
   return grid.lock_state != LockState::kFollowing && shown > static_cast<std::ptrdiff_t>(kLeastSatellites) &&
          2 * shown > std::ssize(grid.slices);
 }
-
-}  // namespace
 
 std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,
                                                const Reference& origin, double link_range_m,

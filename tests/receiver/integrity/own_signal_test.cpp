@@ -31,11 +31,13 @@ class OwnSignalTest : public testing::Test {
  protected:
   OwnSignal::Hypothesis epoch(const std::optional<Place>& own, const std::optional<Place>& by_peers = {}) {
     now_s_ += 1;
-    OwnSignal::Input input{now_s_,    now_s_, at(assisted_m_, 300), now_s_, {0, 0}, {doppler_m_s_, 0},
-                           witnesses_};
+    OwnSignal::Input input{
+        now_s_, now_s_ + slept_s_, at(assisted_m_, limit_m_), now_s_, {0, 0}, {doppler_m_s_, 0}, witnesses_};
+    if (own) input.signal_s = now_s_ + slept_s_;
     input.without_clock = without_clock_;
     input.list_is_late = list_is_late_;
     input.is_finding_out = is_finding_out_;
+    input.assistance_follows = follows_;
     if (own) input.sighting = {*own, {doppler_m_s_, 0}, is_strong_};
     signal_.update(input);
     if (by_peers) signal_.compare(*by_peers);
@@ -61,12 +63,15 @@ class OwnSignalTest : public testing::Test {
   OwnSignal signal_;
   Witnesses witnesses_ = crowd(30, 0);
   double now_s_ = 1000;
+  double slept_s_ = 0;  // which the oscillator has not counted
   double assisted_m_ = 0;
+  double limit_m_ = 300;
   double doppler_m_s_ = 0;
   double without_clock_ = 0;
   bool is_strong_ = false;
   bool list_is_late_ = false;
   bool is_finding_out_ = false;
+  bool follows_ = true;
 };
 
 TEST_F(OwnSignalTest, ASteadySignalInADeafCrowdIsSound) { EXPECT_FALSE(run(100, at(0, 80)).is_open); }
@@ -101,6 +106,37 @@ TEST_F(OwnSignalTest, TheWitnessedPlaceHoldsUnderARepeaterThroughARideOfAnySpeed
       EXPECT_TRUE(holds(epoch(at(10, 80)).device, assisted_m_)) << speed_m_s << " m/s, " << s << " s";
     }
   }
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceGrowsByTheFastestRideIfTheAssistanceDoesNotFollow) {
+  follows_ = false;
+  meet_witnesses(10);
+  for (int s = 1; s <= 60; ++s) {
+    const OwnSignal::Hypothesis moved = epoch(at(10, 80));
+    EXPECT_TRUE(holds(moved.device, 100 * s) && holds(moved.device, -100 * s)) << s;
+  }
+  slept_s_ = 30;
+  EXPECT_TRUE(holds(epoch(at(10, 80)).device, 9100));
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceHoldsWhileTheAssistanceDriftsOrStepsDuringAPause) {
+  limit_m_ = 3000;
+  meet_witnesses(0);
+  for (int s = 0; s < 100; ++s) {
+    assisted_m_ += 25;
+    EXPECT_TRUE(holds(epoch(at(0, 80)).device, 0)) << s;
+  }
+  limit_m_ = 300;
+  meet_witnesses(0);
+  now_s_ += 35;
+  assisted_m_ += 250;
+  EXPECT_TRUE(holds(epoch(at(0, 80)).device, 0));
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceHoldsARideInATunnelThatWrongAssistanceCancels) {
+  meet_witnesses(100);
+  run(12, std::nullopt);
+  for (int s = 0; s < 10; ++s) EXPECT_TRUE(holds(epoch(at(350, 130)).device, 250)) << s;
 }
 
 TEST_F(OwnSignalTest, TheWitnessedPlaceFollowsALiarsSignalThroughARideAndWrongAssistance) {
@@ -251,18 +287,52 @@ TEST_F(OwnSignalTest, PlacesTooVagueToExcludeAJumpKeepTheOldOneInReach) {
   EXPECT_FALSE(epoch(at(450, 300)).before_jump);
 }
 
-TEST_F(OwnSignalTest, ARideThatTheDopplerOrTheAssistanceShowsIsNoJump) {
+TEST_F(OwnSignalTest, ARideThatTheDopplerShowsIsNoJump) {
   doppler_m_s_ = 50;
   for (int s = 0; s < 20; ++s) {
     assisted_m_ = 50 * s;
     EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open) << s;
   }
-  doppler_m_s_ = 0;
-  for (int s = 0; s < 20; ++s) {
-    assisted_m_ += 90;
-    epoch(std::nullopt);
+}
+
+TEST_F(OwnSignalTest, AJumpBackAlongARideIsNoRide) {
+  for (const bool follows : {false, true}) {
+    restart({}, 0);
+    follows_ = follows;
+    doppler_m_s_ = 42;
+    for (int s = 0; s < 30; ++s) {
+      assisted_m_ = follows ? 42 * s : 0;
+      EXPECT_EQ(epoch(at(42 * s - (s < 25 ? 0 : 450), 50)).is_displaced, s >= 25) << follows << " " << s;
+    }
   }
-  EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open);
+}
+
+// A liar, a ride and wrong assistance can add up to any of these.
+TEST_F(OwnSignalTest, ALongLossOfTheSignalMayHideAJumpWhereverTheSignalAndTheAssistanceComeBack) {
+  for (const bool follows : {false, true}) {
+    for (const double signal_m : {0, 90, 900}) {
+      for (const double assisted_m : {0, 330, 900}) {
+        restart({}, 0);
+        follows_ = follows;
+        assisted_m_ = 0;
+        witnesses_ = crowd(30, 0);
+        run(20, at(0, 60));
+        assisted_m_ = assisted_m;
+        run(14, std::nullopt);
+        for (int s = 0; s < 30; ++s) EXPECT_TRUE(epoch(at(signal_m, 60)).is_open) << signal_m << " " << s;
+        restart(signal_.state(), 1);
+        EXPECT_TRUE(run(5, at(signal_m, 60)).is_open) << signal_m << " " << assisted_m;
+      }
+    }
+  }
+}
+
+TEST_F(OwnSignalTest, ALossThatIsTooShortForARideToUndoAJumpHidesNone) {
+  follows_ = false;
+  for (int losses = 0; losses < 20; ++losses) {
+    run(2, std::nullopt);
+    EXPECT_FALSE(run(3, at(0, 60)).is_open);
+  }
 }
 
 TEST_F(OwnSignalTest, VagueSightingsInAVehicleThatSpeedsUpLeaveNoJumpBehind) {
@@ -280,8 +350,79 @@ TEST_F(OwnSignalTest, ARideCannotUndoAJumpUnseen) {
     assisted_m_ += 45;
     epoch(std::nullopt);
   }
-  epoch(at(0, 60));
-  EXPECT_EQ(signal_.latch(), Latch::kMoved);
+  EXPECT_TRUE(run(100, at(0, 60)).is_open);
+}
+
+TEST_F(OwnSignalTest, ARiderWhoLeavesItsCrowdThroughATunnelIsSoundOnTheStreet) {
+  for (const bool follows : {false, true}) {
+    restart({}, 0);
+    follows_ = follows;
+    assisted_m_ = 0;
+    meet_witnesses(0);
+    witnesses_ = crowd(0, 0);
+    for (int s = 0; s < 40; ++s) {
+      assisted_m_ += follows ? 25 : 0;
+      epoch(std::nullopt);
+    }
+    is_strong_ = true;
+    EXPECT_FALSE(epoch(at(1000, 40)).is_open) << follows;
+    witnesses_ = crowd(30, 0);
+    EXPECT_TRUE(holds(epoch(at(1000, 40)).device, 1000)) << follows;
+  }
+}
+
+TEST_F(OwnSignalTest, ACrowdThatRidesWithAConstantAssistanceLeavesNoPlaceBehind) {
+  follows_ = false;
+  is_strong_ = true;
+  doppler_m_s_ = 25;
+  witnesses_ = crowd(12, 12);
+  for (int s = 0; s < 40; ++s) {
+    const OwnSignal::Hypothesis moved = epoch(at(25 * s, 40), at(25 * s, 35));
+    EXPECT_FALSE(moved.left || moved.is_displaced) << s;
+  }
+}
+
+TEST_F(OwnSignalTest, AVagueSightingAfterAnAbruptStopMakesNoLeapOfTheSharpOnes) {
+  follows_ = false;
+  witnesses_ = crowd(0, 0);
+  doppler_m_s_ = 35;
+  for (int s = 0; s <= 30; ++s) epoch(at(35 * s, 50));
+  run(3, std::nullopt);
+  doppler_m_s_ = 0;
+  epoch(at(1050, 440));
+  EXPECT_FALSE(run(5, at(1050, 50)).is_open);
+}
+
+TEST_F(OwnSignalTest, ADeviceThatIsCarriedWhileItSleepsOrIsOffHasNotLeapt) {
+  follows_ = false;
+  witnesses_ = crowd(0, 0);
+  limit_m_ = 3000;
+  run(20, at(0, 50));
+  slept_s_ = 900;
+  EXPECT_FALSE(epoch(at(2800, 50)).is_open);
+  run(5, std::nullopt);
+  restart(signal_.state(), 3600);
+  assisted_m_ = 800'000;
+  EXPECT_FALSE(epoch(at(assisted_m_, 50)).is_open);
+  EXPECT_FALSE(epoch(at(assisted_m_, 50)).left);
+}
+
+TEST_F(OwnSignalTest, AloneItRefusesALeapOnlyForAWhileAndDoubtsItUntilTheSignalIsLost) {
+  witnesses_ = crowd(0, 0);
+  run(20, at(0, 50));
+  EXPECT_TRUE(run(kEnvelope.first_inquiry_s, at(500, 50)).is_refused);
+  const OwnSignal::Hypothesis later = run(100, at(500, 50));
+  EXPECT_TRUE(later.is_open);
+  EXPECT_FALSE(later.is_refused);
+  run(10, std::nullopt);
+  EXPECT_FALSE(epoch(at(500, 50)).is_open);
+}
+
+TEST_F(OwnSignalTest, AContradictionDoesNotSilenceALoneDeviceForGood) {
+  witnesses_ = crowd(30, 20);
+  EXPECT_TRUE(epoch(at(500, 100), at(0, 40)).is_refused);
+  witnesses_ = crowd(0, 0);
+  EXPECT_FALSE(run(30, at(500, 100)).is_refused);
 }
 
 TEST_F(OwnSignalTest, AloneItDoubtsOnlyWhatNoVehicleCouldDo) {
@@ -378,14 +519,64 @@ TEST_F(OwnSignalTest, AnOldCopyShowsAJumpThatItDoesNotHold) {
   EXPECT_EQ(signal_.latch(), Latch::kMoved);
 }
 
-TEST_F(OwnSignalTest, ASoundDeviceIsSoundAfterARestartThoughItHasRidden) {
+TEST_F(OwnSignalTest, AStoredTrackShowsAJumpAfterAnyTime) {
+  limit_m_ = 40'000;
+  for (const auto& [lost_s, moved_m] : {std::pair(1, 2000), {2, 2000}, {0, 26'500}}) {
+    restart({}, 0);
+    run(20, at(0, 60));
+    for (int s = 0; s < lost_s; ++s) epoch(std::nullopt);
+    restart(signal_.state(), 253);
+    EXPECT_TRUE(run(30, at(moved_m, 60)).is_open) << lost_s;
+  }
+}
+
+TEST_F(OwnSignalTest, ASignalThatIsInItsPlaceBeforeAndSoonAfterARestartIsSound) {
   is_strong_ = true;
   for (const double down_s : {5.0, 100.0, 1e5}) {
+    run(20, at(0, 60));
+    restart(signal_.state(), down_s);
+    run(3, std::nullopt);
+    EXPECT_FALSE(run(5, at(0, 60)).is_open) << down_s;
+  }
+}
+
+// A longer jump and a ride back give the same inputs, so only a device outside a crowd is owed its own bound.
+TEST_F(OwnSignalTest, ARideDuringARestartOpensItInACrowdAlone) {
+  for (const double down_s : {5.0, 100.0, 1e5}) {
+    restart({}, 0);
     run(20, at(assisted_m_, 60));
     restart(signal_.state(), down_s);
     assisted_m_ += 400;
-    run(3, std::nullopt);
-    EXPECT_FALSE(run(5, at(assisted_m_, 60)).is_open) << down_s;
+    witnesses_ = crowd(30, 0);
+    EXPECT_TRUE(run(5, at(assisted_m_, 60)).is_open) << down_s;
+    witnesses_ = crowd(0, 0);
+    EXPECT_FALSE(run(25, at(assisted_m_, 60)).is_open) << down_s;
+  }
+}
+
+// As commit 1bf3a5d wrote it: a clear or a raised latch, and a track of 21 places at 0.
+TEST_F(OwnSignalTest, TheStateOfTheLastReleaseStillCounts) {
+  for (const bool is_latched : {false, true}) {
+    Bytes state{};
+    ByteWriter out(state);
+    out.put<std::uint8_t>(1);
+    out.put<std::uint8_t>(is_latched ? 1 : 0);
+    out.put(30.0F);
+    out.put(now_s_);
+    out.put(now_s_);
+    const Vec3 home = at(0, 0).ecef;
+    for (const double axis_m : home) out.put(axis_m);
+    out.put<std::uint8_t>(21);
+    for (const double axis_m : home) {
+      out.put(axis_m);
+      out.put(0.0F);
+    }
+    out.put(60.0F);
+    out.put(0.0F);
+    restart(state, 1);
+    EXPECT_EQ(epoch(at(0, 60)).is_open, is_latched);
+    restart(state, 1);
+    EXPECT_TRUE(epoch(at(2000, 60)).is_displaced);
   }
 }
 

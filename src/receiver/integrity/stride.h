@@ -1,0 +1,25 @@
+// What is known of the device's way from one epoch to the next, without a place from any signal.
+#pragma once
+
+#include <optional>
+
+#include "integrity/place.h"
+
+namespace canopy::integrity {
+
+// No sensor feels a vehicle, so only the envelope's limit on its speed is always true.
+inline constexpr double fastest_ride_m(double seconds) { return kEnvelope.ride_m_s * std::max(seconds, 0.0); }
+
+// The ways are in the Earth's frame.
+struct Stride {
+  double elapsed_s = 0;
+  Vec3 walked_m = Vec3::Zero();    // by the sensors
+  Vec3 reckoned_m = Vec3::Zero();  // the same with the ride that the Doppler shifts have shown
+  // By an assistance that follows the device. It holds every ride, and the assistance's own faults too.
+  std::optional<Vec3> assisted_m{};
+  double wander_m = 0;  // the most by which any sum of those errs without a fault
+  // The share of the fastest ride that the last second's window has excluded.
+  double excluded_share = 0;
+};
+
+}  // namespace canopy::integrity
