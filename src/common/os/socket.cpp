@@ -105,6 +105,13 @@ sockaddr_in to_sockaddr(const UdpAddress& address) {
   return result;
 }
 
+UdpAddress from_sockaddr(const sockaddr& address) {
+  if (address.sa_family == AF_INET6) return from_ipv6(reinterpret_cast<const sockaddr_in6&>(address));
+  sockaddr_in ipv4{};
+  std::memcpy(&ipv4, &address, sizeof ipv4);
+  return {ntohl(ipv4.sin_addr.s_addr), ntohs(ipv4.sin_port)};
+}
+
 std::string to_text(const UdpAddress& address) {
   if (address.ipv6) {
     const SocketAddress kernel(address);
@@ -134,10 +141,7 @@ UdpAddress bound_address(const Descriptor& socket) {
   sockaddr_in6 address{};
   socklen_t size = sizeof address;
   if (::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) fail("getsockname");
-  if (address.sin6_family == AF_INET6) return from_ipv6(address);
-  sockaddr_in ipv4{};
-  std::memcpy(&ipv4, &address, sizeof ipv4);
-  return {ntohl(ipv4.sin_addr.s_addr), ntohs(ipv4.sin_port)};
+  return from_sockaddr(reinterpret_cast<const sockaddr&>(address));
 }
 
 Endpoint::Endpoint(const std::string& text) : text_(text) {

@@ -46,6 +46,8 @@ enum class PortUse { kExclusive, kShared };
 UdpAddress parse_udp_address(const std::string& text);
 // Of an IPv4 address.
 sockaddr_in to_sockaddr(const UdpAddress& address);
+// Of an address of either IP family.
+UdpAddress from_sockaddr(const sockaddr& address);
 std::string to_text(const UdpAddress& address);
 // A socket on "[::]" serves IPv4 too. Throws InputError.
 Descriptor bind_udp(const UdpAddress& address, PortUse use = PortUse::kExclusive);

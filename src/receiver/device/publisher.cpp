@@ -124,7 +124,6 @@ void Publisher::publish() {
   if (!message.grid) message.votes = std::move(shortlist_);
   const bool is_witness = context_.navigator.is_witness();
   message.withholds_grid = !durable && is_witness;
-  message.signal_limit = context_.navigator.signal_limit();
   context_.link->note_signal(is_witness);
   context_.link->publish(message, context_.link_time());
 }

@@ -6,30 +6,9 @@
 namespace canopy::integrity {
 namespace {
 
-// Between the three witnesses that allow a wider bound and the ten that demand it, with room for the noise of
-// the count and for lost messages.
-constexpr double kNeededWitnesses = 5.5;
-// A signal that may be unseen is an upper limit, which needs no room for noise. Nine witnesses' worth of it
-// stay just under the number that is needed.
-constexpr double kUnseenWeight = 0.6;
-// A grid shows the mean power of all satellites, so a witness that sees a third of the sky shows only about
-// 0.25 of its power. A neighbour that shows as much may therefore be a whole witness. Its weight rises
-// between these points. It starts above what most neighbours under 5 dB-Hz show, since they are no witnesses
-// however many they are. It stays low enough that the needed number takes the three witnesses that allow a
-// wider bound.
-struct Weight {
-  double shown;
-  double weight;
-};
-constexpr std::array<Weight, 3> kWeights{{{0.08, 0}, {0.25, 0.75}, {0.45, 1}}};
 // In a small sample of a crowd, one peer who disagrees stands for many.
 constexpr double kLeastNeeded = 0.8;
 constexpr double kLeastNeededShare = 0.1;
-// Neighbours follow this device's reference, or give it up for their own search, and then fill the memory of
-// their mean power, within this time.
-constexpr int kGuidingEpochs = 8;
-// A change of velocity that is larger than a walker's makes them all search again.
-constexpr double kSteadyMS = 5;
 // Greetings on a link that carries no messages come more often than this, and must not keep the inquiry open.
 constexpr int kSilenceEpochs = 10;
 // The first inquiry, stretched by the envelope's loss: the time in which a witness is heard once.
@@ -38,18 +17,8 @@ constexpr std::size_t kMostNeighbours = 4096;
 
 double real(std::size_t count) { return static_cast<double>(count); }
 
-// How much of a witness a neighbour may be, on the scale of kNeededWitnesses.
-double possible(const NeighbourRecord& record) {
-  double weight = 0;
-  for (std::size_t i = 1; i < kWeights.size(); ++i) {
-    const auto [from, to] = std::pair(kWeights[i - 1], kWeights[i]);
-    weight += (to.weight - from.weight) *
-              std::clamp((record.held() - from.shown) / (to.shown - from.shown), 0.0, 1.0);
-  }
-  return std::max({record.held(), weight, kUnseenWeight * record.unseen()});
-}
-
-// Adds a neighbour that is heard. It takes `least_timely` messages to show that its link is quick.
+// Adds a neighbour that is heard. Unless it is late it may be a whole witness, whatever its grids show. It
+// takes `least_timely` messages to show that its link is quick.
 void add_heard(const NeighbourRecord& record, int least_timely, Witnesses& witnesses) {
   const NeighbourRecord::Link link = record.link();
   if (link == NeighbourRecord::Link::kLate) {
@@ -62,7 +31,7 @@ void add_heard(const NeighbourRecord& record, int least_timely, Witnesses& witne
   witnesses.maybe_late += record.shown() - known;
   witnesses.deaf += 1 - record.shown();
   witnesses.withholding += is_timely && record.withholds_grid() ? 1 : 0;
-  witnesses.undecided += (witnesses.is_first_inquiry ? 1 : possible(record)) - known;
+  witnesses.undecided += 1 - known;
 }
 
 }  // namespace
@@ -133,12 +102,12 @@ double Census::count_unlucky() const {
   for (const auto& [id, neighbour] : neighbours_) {
     const NeighbourRecord& record = neighbour.record;
     const bool is_overdue = !record.silent_epochs() && neighbour.known_epochs > kLossyInquiryEpochs;
-    if (!record.is_heard() && !is_overdue && !record.was_late()) unlucky += possible(record);
+    if (!record.is_heard() && !is_overdue && !record.was_late()) ++unlucky;
   }
   return unlucky;
 }
 
-Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const OwnState& own) {
+Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool knows_time) {
   std::erase_if(neighbours_,
                 [](const auto& entry) { return !entry.second.is_listed && !entry.second.record.is_heard(); });
   Witnesses witnesses;
@@ -154,11 +123,8 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
   std::size_t unheard = 0;
   std::size_t newly_listed = 0;
   const int least_timely = least_timely_messages();
-  const bool is_steady =
-      (own.velocity_m_s - std::exchange(velocity_m_s_, own.velocity_m_s)).norm() < kSteadyMS;
-  guiding_epochs_ = own.has_signal && is_steady ? std::min(guiding_epochs_ + 1, kGuidingEpochs) : 0;
   for (auto& [id, neighbour] : neighbours_) {
-    if (!own.knows_time) neighbour.record.doubt_clock();
+    if (!knows_time) neighbour.record.doubt_clock();
     if (neighbour.record.is_heard()) {
       ++heard;
       voices += neighbour.was_heard ? 0 : 1;
@@ -168,7 +134,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
     neighbour.was_heard = neighbour.record.is_heard();
-    neighbour.record.end_epoch(guiding_epochs_ == kGuidingEpochs);
+    neighbour.record.end_epoch();
     ++neighbour.known_epochs;
   }
   // The first few voices after a silence may be followed by everybody's. Greetings come a round trip sooner.
@@ -183,34 +149,44 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, const Ow
   epochs_ = std::min(epochs_ + 1, kFirstInquiryEpochs);
   witnesses.undecided += real(inquiring ? unheard : newly_listed);
 
-  witnesses.is_crowd = witnesses.neighbours >= kEnvelope.sound_neighbours;
+  // Beacons get lost as messages do, so a list that is made from them needs the same room.
+  witnesses.is_crowd = real(witnesses.neighbours) >=
+                       (sample.is_discovered ? kNeededWitnesses : real(kEnvelope.sound_neighbours));
   // A link with room for more peers hears all who are in reach. A full one hears a sample.
   const double sampled =
       real(std::max(heard, sample.places)) / real(std::max<std::size_t>(witnesses.neighbours, 1));
   witnesses.needed =
       std::min(std::max({kNeededWitnesses * sampled, kLeastNeededShare * real(heard), kLeastNeeded}),
                kNeededWitnesses);
-  // A sample can miss all ten witnesses, so the link asks the other neighbours. `needed` is for the sample,
-  // and they are counted on its scale.
-  const double scale = witnesses.needed / kNeededWitnesses;
-  witnesses.unheard = scale * sample.unheard_with_signal;
-  witnesses.undecided += scale * sample.unasked;
+  // A sample can miss all ten witnesses. `needed` is for the sample, so the others are counted on its scale.
+  witnesses.undecided += witnesses.needed / kNeededWitnesses * real(sample.left_out);
   // A budget that has just fallen may have held for the whole of this epoch's window.
   const double kbit_s = std::max(link_kbit_s, std::exchange(last_kbit_s_, link_kbit_s));
   // Witnesses whose link falls before they have had time to speak remain witnesses on a thinner one.
   witnesses.is_link_wide =
       kbit_s >= (was_wide_at_start_ ? kEnvelope.early_witness_kbit_s : kEnvelope.witness_kbit_s);
-  if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs)
-    witnesses.known = witnesses.unheard = witnesses.undecided = 0;
+  if (!witnesses.is_link_wide && epochs_ == kFirstInquiryEpochs) witnesses.known = witnesses.undecided = 0;
+  const bool is_budget_wide = witnesses.is_link_wide;
   // The devices that expose a wide repeater need the links of witnesses too.
   if (witnesses.late > 0 && real(witnesses.neighbours) < witnesses.late + real(kEnvelope.repeater_devices))
     witnesses.is_link_wide = false;
   // A small group that hears several strangers may have met a crowd of any size.
-  if (sample.list_is_late && !witnesses.is_crowd) {
+  if (sample.list_is_late && witnesses.neighbours < kEnvelope.sound_neighbours) {
     witnesses.is_crowd = true;
     witnesses.wrong_peers = WrongPeers::exactly(heard);
     witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
+  // The first messages of a late link are its quickest, so there only the whole past can tell.
+  const auto seems_late = [](const link::Voice& voice) {
+    return voice.least_transit_s > kEnvelope.witness_delay_s;
+  };
+  had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
+  if (!had_ten_) {
+    const PastWitnesses::Verdict past = past_.add(sample, witnesses.is_crowd, is_budget_wide);
+    had_ten_ = past == PastWitnesses::Verdict::kPossible;
+    if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
+  }
+  witnesses.may_have_had_ten = had_ten_;
   return witnesses;
 }
 

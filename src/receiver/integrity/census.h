@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "integrity/loss_meter.h"
 #include "integrity/neighbour_record.h"
+#include "integrity/past_witnesses.h"
 #include "link/sample.h"
 
 namespace canopy::integrity {
@@ -17,21 +18,21 @@ struct Witnesses {
   bool is_crowd = false;   // the envelope can cover this device under a repeater
   double known = 0;        // with signal, whether or not their grids have come
   double withholding = 0;  // those of them whose logs fail
-  double undecided = 0;    // who may yet find a signal, or be heard again
+  double undecided = 0;    // who may have a signal that they do not show, or be heard again
   double needed = 0;       // with fewer, this device's own signal is outside the envelope or sound
   double deaf = 0;         // heard, and with no signal where they look
   double late = 0;         // heard, on a link that is too slow for a witness
   double maybe_late = 0;   // with signal, on a link that may be too slow
   bool is_first_inquiry = false;
-  double unheard = 0;        // that have said they have signal, but are no peers; scaled as `needed` is
-  bool is_link_wide = true;  // enough for witnesses
+  bool is_link_wide = true;       // enough for witnesses
+  bool may_have_had_ten = false;  // at some time since the process started; it never falls
 
   double heard() const { return known + deaf + late + maybe_late; }
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
-  double spare() const { return known + unheard + undecided - needed; }
+  double spare() const { return known + undecided - needed; }
   // Ten may be there, and enough of them have shown their signal.
   bool are_heard() const {
-    return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known + unheard >= needed;
+    return is_link_wide && neighbours >= kEnvelope.sound_neighbours && known >= needed;
   }
   bool can_object() const { return is_crowd && spare() >= 0; }
 };
@@ -48,8 +49,8 @@ class Census {
   // Its grid has this mean C/N0, in Hz, where its sender looked.
   void measure(DeviceId peer, double cn0_hz, double sigma_hz, bool knows_time);
 
-  // Ends an epoch, on a link with this budget.
-  Witnesses count(double link_kbit_s, const link::Sample& sample, const OwnState& own);
+  // Ends an epoch, on a link with this budget. `knows_time` is said of this device.
+  Witnesses count(double link_kbit_s, const link::Sample& sample, bool knows_time);
   std::vector<DeviceId> neighbours() const;
   // From 0 to 1.
   double witness(DeviceId peer) const;
@@ -68,14 +69,14 @@ class Census {
 
   std::map<DeviceId, Neighbour> neighbours_;
   LossMeter loss_;
+  PastWitnesses past_;
+  bool had_ten_ = false;
   int epochs_ = 0;
   double last_kbit_s_ = 0;
   std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs
   std::size_t places_ = 0;                          // that the link had in the last epoch
-  int guiding_epochs_ = 0;                          // for which this device has had signal
-  Vec2 velocity_m_s_ = Vec2::Zero();
-  bool was_wide_at_start_ = false;  // the link, and never since
-  bool is_greeted_ = false;         // in this epoch
+  bool was_wide_at_start_ = false;                  // the link, and never since
+  bool is_greeted_ = false;                         // in this epoch
   int ungreeted_epochs_ = 0;
   int reopened_epochs_ = 0;  // for which the unheard may be witnesses again
 };

@@ -1,7 +1,6 @@
 #include "integrity/neighbour_record.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace canopy::integrity {
 namespace {
@@ -16,10 +15,7 @@ constexpr double kTransitSlackS = 0.5;
 
 void NeighbourRecord::hear(const link::Received& received) {
   silent_epochs_ = 0;
-  // A neighbour that restarts begins its search afresh.
-  if (std::exchange(session_, received.session) != received.session) heard_epochs_ = 0;
   withholds_grid_ = received.message.withholds_grid;
-  signal_limit_ = received.message.signal_limit;
   Arrivals& now = arrivals_.front();
   if (received.least_transit_s <= kEnvelope.witness_delay_s) {
     ++now.timely;
@@ -40,18 +36,10 @@ void NeighbourRecord::measure(double cn0_hz, double sigma_hz, bool knows_time) {
   grids_ = has_changed ? 1 : std::min(grids_ + 1, kMemoryGrids);
   cn0_hz_ += (cn0_hz - cn0_hz_) / grids_;
   variance_hz2_ = square(sigma_hz);
-  if (cn0_hz_ > kSureSigmas * std::sqrt(variance_hz2_ / grids_) && shown() >= held_) {
-    held_ = shown();
-    held_epochs_ = kFirstInquiryEpochs;
-  }
 }
 
-void NeighbourRecord::end_epoch(bool is_guided) {
+void NeighbourRecord::end_epoch() {
   if (silent_epochs_ == 0) was_late_ = link() == Link::kLate;
-  if (is_heard()) heard_epochs_ = std::min(heard_epochs_ + 1, kFirstInquiryEpochs);
-  is_tested_ = is_tested_ || (is_guided && heard_epochs_ == kFirstInquiryEpochs);
-  held_epochs_ = std::max(held_epochs_ - 1, 0);
-  if (is_guided && held_epochs_ == 0) held_ = 0;
   if (silent_epochs_) ++*silent_epochs_;
   std::shift_right(arrivals_.begin(), arrivals_.end(), 1);
   arrivals_.front() = {};

@@ -1,7 +1,6 @@
 // What one neighbour has said and shown of its signal and its link, and so how much of a witness it may be.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -13,13 +12,6 @@ namespace canopy::integrity {
 // The inquiry starts with the first epoch, and its answer goes out at the end of the next.
 inline constexpr int kFirstInquiryEpochs = kEnvelope.first_inquiry_s - 3;
 
-// What this device has in one epoch, to judge its neighbours by.
-struct OwnState {
-  bool knows_time = false;
-  bool has_signal = false;           // its grid shows a signal at a reference that neighbours can follow
-  Vec2 velocity_m_s = Vec2::Zero();  // of that reference
-};
-
 class NeighbourRecord {
  public:
   void hear(const link::Received& received);
@@ -28,22 +20,15 @@ class NeighbourRecord {
   void measure(double cn0_hz, double sigma_hz, bool knows_time);
   // This device does not know the time, so no message that it has timed so far proves anything.
   void doubt_clock();
-  // Ends an epoch. `is_guided` if this device has shown its neighbours where to look for long enough that a
-  // witness would have followed.
-  void end_epoch(bool is_guided);
+  void end_epoch();
 
   // Epochs since its last message, if there was one.
   std::optional<int> silent_epochs() const { return silent_epochs_; }
   bool is_heard() const { return silent_epochs_ && *silent_epochs_ < kEnvelope.later_inquiry_s; }
   bool withholds_grid() const { return withholds_grid_; }
 
-  // The share of a witness's power that its grids show, from 0 to 1.
+  // The share of a witness's power that its grids show, from 0 to 1. It may have more.
   double shown() const;
-  // The share that it has lately shown. A neighbour that has lost its signal may find it again.
-  double held() const { return std::max(shown(), held_); }
-  // The share that it may have though its grids do not show it. One with clocks from ranging may have all of
-  // it until it has had the time and the guidance to find its signal. One without states its own limit.
-  double unseen() const { return signal_limit_ > 0 ? signal_limit_ : is_tested_ ? 0 : 1; }
 
   enum class Link : std::uint8_t {
     kTimely,
@@ -70,17 +55,11 @@ class NeighbourRecord {
 
   std::optional<int> silent_epochs_;
   std::array<Arrivals, kEnvelope.later_inquiry_s> arrivals_{};  // the present epoch first
-  std::uint32_t session_ = 0;
-  int heard_epochs_ = 0;
   bool was_late_ = false;
-  bool is_tested_ = false;
   bool withholds_grid_ = false;
-  double signal_limit_ = 0;
   double cn0_hz_ = 0;
   double variance_hz2_ = 0;
   double grids_ = 0;
-  double held_ = 0;
-  int held_epochs_ = 0;
 };
 
 }  // namespace canopy::integrity

@@ -8,8 +8,6 @@ namespace {
 // One sighting that is off the track may be noise, and opens the hypothesis for its own epoch only. This many
 // in a row are a jump. As many comparisons clear one, since one may fall in a moment outside the envelope.
 constexpr int kInARow = 3;
-// A sound device owes its solo bound unless it has three witnesses. This many are surely more than three.
-constexpr double kFirstWitnesses = 3.5;
 // Lost messages change the count of the witnesses that are heard by less than this factor.
 constexpr double kMostHeardGrowth = 1.5;
 // The Doppler shifts show a vehicle from this speed on. A slower signal may be a repeater's, beside a walker.
@@ -70,7 +68,7 @@ void OwnSignal::update(const Input& input) {
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
   if (has_crowd_grown()) witnessed_.clear();
-  if (may_have_had_witnesses()) raise(Latch::kWitnessed);
+  if (input.witnesses.may_have_had_ten) raise(Latch::kWitnessed);
   has_just_jumped_ = false;
   if (input.sighting) observe(*input.sighting);
 }
@@ -83,22 +81,6 @@ bool OwnSignal::has_crowd_grown() const {
   const bool is_list_late = now.is_crowd && now.neighbours < kEnvelope.sound_neighbours;
   return is_list_late || now.neighbours > placed_among_.neighbours + fifth_of(placed_among_.neighbours) ||
          now.known > kMostHeardGrowth * placed_among_.known;
-}
-
-// Witnesses count from the fourth second, and weak ones can take longer to show their signal, above all
-// without a clock. So neighbours that go before the census has decided on them may have been witnesses, if
-// the first of them had shown a signal or too many could not be told where to look.
-bool OwnSignal::may_have_had_witnesses() {
-  const Witnesses& witnesses = input_.witnesses;
-  const double heard = witnesses.heard();
-  const bool were_cut_short = (most_known_ >= kFirstWitnesses && heard - witnesses.deaf < most_known_ / 2) ||
-                              (were_untestable_ && heard < witnesses.needed / 2);
-  const bool is_undecided = witnesses.can_object() && witnesses.is_link_wide;
-  most_known_ = is_undecided ? std::max(most_known_, witnesses.known) : 0;
-  if (heard >= witnesses.needed)
-    were_untestable_ = is_undecided && running_s_ >= kEnvelope.witness_s - 1 &&
-                       witnesses.known + input_.without_clock - witnesses.late >= witnesses.needed;
-  return witnesses.are_heard() || were_cut_short;
 }
 
 // Clause (b) needs ten seconds of running, in which a weak signal is not always found. A strong one would

@@ -29,7 +29,6 @@ class OwnSignal {
     Vec2 carried_m_s = Vec2::Zero();  // the ride that the last solutions have shown
     Witnesses witnesses;
     std::optional<OwnSighting> sighting{};
-    double without_clock = 0;   // neighbours that neither ranging nor their own signal has given one
     bool list_is_late = false;  // several devices that are not in the list of neighbours have just been heard
     bool is_finding_out = false;                // the process is so young that it owes no bound of its own
     bool assistance_follows = false;            // the device
@@ -75,7 +74,6 @@ class OwnSignal {
   bool may_have_jumped() const { return latch_ >= Latch::kUnwatched; }
   bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
-  bool may_have_had_witnesses();
   bool may_have_moved_unseen(const OwnSighting& first) const;
   bool has_crowd_grown() const;
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
@@ -105,13 +103,11 @@ class OwnSignal {
   double sighted_s_ = -kUnbounded;    // its signal had a place, on the track or off it
   double displaced_s_ = -kUnbounded;  // its signal leapt, or peers contradicted it
   std::size_t most_neighbours_ = 0;
-  double most_known_ = 0;         // witnesses, since the census last ruled out ten
-  bool were_untestable_ = false;  // the neighbours, when enough of them were last heard
-  Witnesses placed_among_;        // when they last placed the device
-  int strikes_ = 0;               // sightings in a row that were off the track
-  int acquittals_ = 0;            // comparisons in a row in which peers sided with such a signal
-  bool has_leapt_ = false;        // further than any vehicle goes
-  bool has_stepped_ = false;      // or turned strong, since the whole crowd last bore it out
+  Witnesses placed_among_;    // when they last placed the device
+  int strikes_ = 0;           // sightings in a row that were off the track
+  int acquittals_ = 0;        // comparisons in a row in which peers sided with such a signal
+  bool has_leapt_ = false;    // further than any vehicle goes
+  bool has_stepped_ = false;  // or turned strong, since the whole crowd last bore it out
   bool was_strong_ = false;
   bool has_just_jumped_ = false;
   bool is_contradicted_ = false;

@@ -21,6 +21,10 @@ constexpr LocalNs kWarningPeriodNs = 20 * kNsPerSecond;
 // A sender whose multicasts have cited nothing new for this long may not hear this device's neighbours, and
 // is challenged by unicast.
 constexpr LocalNs kCitationPatienceNs = 2500 * kNsPerMs;
+// A sender that is there echoes a challenge within this time, even on a witness's lossiest link.
+constexpr LocalNs kLongestProofNs = 60 * kNsPerSecond;
+// Between two samples. Replays can fill only half.
+constexpr std::size_t kMostVoices = 2048;
 // What arrives unasked counts extra, for its like that was lost on the way.
 constexpr double kUnaskedWeight = 1.5;
 
@@ -31,8 +35,24 @@ std::size_t hash_of(const Message& message, std::uint32_t second) {
          second;
 }
 
+// A unicast is admitted by its second alone.
 double age_s(const Header& header, const LinkTime& now) {
+  return now.gps - gnss::GpsTime{header.second, header.cast == Cast::kMulticast ? header.fraction : 0};
+}
+
+bool is_dated(const Header& header, const LinkTime& now) {
+  return header.is_signal_time && now.is_from_signal;
+}
+
+double exact_age_s(const Header& header, const LinkTime& now) {
   return now.gps - gnss::GpsTime{header.second, header.fraction};
+}
+
+// If both devices' times are right. Any datagram may have waited since the last poll.
+double least_transit_s(const Header& header, double waited_s, const LinkTime& now) {
+  const double clocks_s =
+      kKnownTimeS + kHiddenStepShare * doubt_s(now) + (is_dated(header, now) ? 0 : 2 * kRightStampS);
+  return exact_age_s(header, now) - kFractionStepS - waited_s - clocks_s;
 }
 
 double trusted_doubt_s(const LinkTime& now) { return std::min(doubt_s(now), kMostDoubtS); }
@@ -58,7 +78,7 @@ bool Admission::is_of_interest(const Sealed& sealed, LocalNs now) {
 }
 
 // The sender of an authentic datagram, or null if the datagram is refused.
-Contact* Admission::admit(const Header& header, const LinkTime& now) {
+Contact* Admission::admit(const Header& header, double waited_s, const LinkTime& now) {
   const auto refuse = [](std::uint64_t& count) {
     ++count;
     return nullptr;
@@ -72,12 +92,14 @@ Contact* Admission::admit(const Header& header, const LinkTime& now) {
   const double before_start_s = age_s(header, now) + trusted_doubt_s(now) - end_.age_s(now);
   if (header.cast == Cast::kMulticast && before_start_s > 0 && !contact->guard.follows_echo(header)) {
     if (before_start_s > kLongestTransitS) greeter_.hear_undated(*contact, header, now.local);
+    note_undated(*contact, header, waited_s, now);
     return refuse(counters.stale);
   }
   const ReplayGuard::Verdict verdict = contact->guard.admit(header, is_recent(header, now), now.local);
   if (verdict == ReplayGuard::Verdict::kRepeated) return refuse(counters.repeated);
   if (verdict == ReplayGuard::Verdict::kUndated) {
     greeter_.hear_undated(*contact, header, now.local);
+    note_undated(*contact, header, waited_s, now);
     return refuse(counters.stale);
   }
   if (verdict == ReplayGuard::Verdict::kNewSession) {
@@ -89,12 +111,35 @@ Contact* Admission::admit(const Header& header, const LinkTime& now) {
   }
   note_heard(*contact, header, now.local);
   contact->allowance.refill(now.local, kSenderDatagramsPerSecond, kSenderBurst);
-  return contact->allowance.take() ? contact : refuse(counters.over_limit);
+  if (!contact->allowance.take()) return refuse(counters.over_limit);
+  note_voice(header, waited_s, now, true);
+  return contact;
+}
+
+void Admission::note_voice(const Header& header, double waited_s, const LinkTime& now, bool is_fresh) {
+  if (voices_.size() >= (is_fresh ? kMostVoices : kMostVoices / 2)) return;
+  voices_.push_back({header.from, header.session, header.counter, end_.age_s(now), exact_age_s(header, now),
+                     least_transit_s(header, waited_s, now), is_dated(header, now),
+                     header.were_stamps_right && end_.stamps.were_right(), is_fresh});
+}
+
+// The datagram is a replay, or its sender is there and one of the two clocks is wrong. Until a challenge
+// shows which, the sender may be the first of a crowd.
+void Admission::note_undated(Contact& contact, const Header& header, double waited_s, const LinkTime& now) {
+  note_voice(header, waited_s, now, false);
+  if (now.local - std::exchange(contact.undated_at, now.local) > kComebackNs)
+    contact.undated_since = now.local;
+  if (end_.discovers() && !contact.listed && !is_dated(header, now) &&
+      now.local - contact.undated_since < kLongestProofNs)
+    discovery_.hear_news(now.local);
 }
 
 void Admission::note_heard(Contact& contact, const Header& header, LocalNs now) {
   const Terms& terms = header.terms;
-  if (end_.discovers()) discovery_.hear(contact.id, now);
+  if (end_.discovers()) {
+    discovery_.hear(contact.id, now);
+    end_.network.note_sender(contact.id);
+  }
   if (now - contact.heard_at > kComebackNs) contact.unlisted_since.reset();
   contact.heard_at = now;
   contact.has_signal = terms.has_signal;
@@ -139,7 +184,7 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes - header.handshake_bytes());
   // A sender that understates its messages is given the room that they take.
   if (opened->message) header.terms.demand = std::max(header.terms.demand, bytes - kGrowthBytes);
-  Contact* contact = admit(header, now);
+  Contact* contact = admit(header, waited_s, now);
   if (contact == nullptr) return std::nullopt;
 
   bool is_new = contact->guard.follows_echo(header);
@@ -167,11 +212,7 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
   if (!opened->message || !is_new || !is_usable(*contact, *opened, now.local)) return std::nullopt;
   contact->message_at = now.local;
   ++end_.counters.accepted;
-  // Any datagram may have waited since the last poll.
-  const double least_transit_s = age_s(header, now) -
-                                 (header.cast == Cast::kUnicast ? opened->message->sent_by : 0) - waited_s -
-                                 kKnownTimeS - kHiddenStepShare * doubt_s(now);
-  return Received{header.from, std::move(*opened->message), least_transit_s, header.session};
+  return Received{header.from, std::move(*opened->message), least_transit_s(header, waited_s, now)};
 }
 
 std::size_t Admission::strangers(LocalNs now) const {

@@ -25,10 +25,13 @@ class Admission {
   // Whether a peer has just said that it has met a crowd.
   bool is_warned(LocalNs now) const { return now - warned_at_ < kOldestListNs; }
   bool take_greeting() { return std::exchange(is_greeted_, false); }
+  std::vector<Voice> take_voices() { return std::exchange(voices_, {}); }
 
  private:
   bool is_of_interest(const Sealed& sealed, LocalNs now);
-  Contact* admit(const Header& header, const LinkTime& now);
+  Contact* admit(const Header& header, double waited_s, const LinkTime& now);
+  void note_voice(const Header& header, double waited_s, const LinkTime& now, bool is_fresh);
+  void note_undated(Contact& contact, const Header& header, double waited_s, const LinkTime& now);
   void note_heard(Contact& contact, const Header& header, LocalNs now);
   bool is_usable(Contact& contact, const Opened& opened, LocalNs now);
 
@@ -38,6 +41,7 @@ class Admission {
   Multicast& multicast_;
   Discovery& discovery_;
   bool is_greeted_ = false;
+  std::vector<Voice> voices_;
   std::array<std::pair<DeviceId, LocalNs>, 2> strangers_{{{0, kLongAgo}, {0, kLongAgo}}};  // the latest first
   LocalNs warned_at_ = kLongAgo;
 };

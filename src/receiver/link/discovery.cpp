@@ -15,6 +15,11 @@ constexpr double kNewcomersShare = 0.8;
 // In periods. With it, the number that have spoken triples in a link's delay.
 constexpr double kLongestFirstWait = 1.7;
 constexpr double kLargestCrowd = 600;
+// In so many periods of the smallest crowd, the half of it that is still unknown sends ten beacons.
+constexpr int kFindingPeriods = 2;
+constexpr LocalNs kTransitNs = 700 * kNsPerMs;
+// A link that takes longer is too thin for witnesses.
+constexpr LocalNs kLongestFindingNs = 10 * kNsPerSecond;
 
 }  // namespace
 
@@ -22,7 +27,9 @@ int Discovery::load(int capacity) { return std::min(kBeaconBytesS, capacity / kM
 
 void Discovery::hear(DeviceId id, LocalNs now) {
   if (heard_at_.size() >= Roster::kMaxListed && !heard_at_.contains(id)) return;
-  changed_ |= heard_at_.insert_or_assign(id, now).second;
+  if (!heard_at_.insert_or_assign(id, now).second) return;
+  changed_ = true;
+  hear_news(now);
 }
 
 bool Discovery::is_news(DeviceId id, LocalNs now) const {
@@ -31,8 +38,13 @@ bool Discovery::is_news(DeviceId id, LocalNs now) const {
 }
 
 bool Discovery::tick(LocalNs now, int beacon_bytes, int capacity) {
-  const auto devices = static_cast<LocalNs>(heard_at_.size() + 1);
-  period_ = std::max(kNsPerSecond, devices * beacon_bytes * kNsPerSecond / std::max(load(capacity), 1));
+  const auto period_among = [&](std::size_t neighbours) {
+    const auto devices = static_cast<LocalNs>(neighbours + 1);
+    return std::max(kNsPerSecond, devices * beacon_bytes * kNsPerSecond / std::max(load(capacity), 1));
+  };
+  period_ = period_among(heard_at_.size());
+  finding_ns_ = std::min(kFindingPeriods * period_among(kCrowd) + kTransitNs, kLongestFindingNs);
+  if (!news_at_) hear_news(now);
   if (now - tidied_at_ >= kNsPerSecond) {
     tidied_at_ = now;
     const LocalNs oldest = now - kPeriodsRemembered * period_;

@@ -21,6 +21,10 @@ class Discovery {
 
   // Any authentic datagram shows that its sender is there.
   void hear(DeviceId id, LocalNs now);
+  // A sender that is not known yet may be there.
+  void hear_news(LocalNs now) { news_at_ = now; }
+  // Whether the beacons of a crowd may still be coming in. They are rationed, so a crowd is found one by one.
+  bool is_finding(LocalNs now) const { return !news_at_ || now - *news_at_ < finding_ns_; }
   // A device's first beacon.
   void hear_newcomer() { ++newcomers_; }
   bool has_spoken() const { return has_spoken_; }
@@ -41,6 +45,8 @@ class Discovery {
   std::optional<LocalNs> waiting_since_;
   double wait_ = 0;  // in periods
   LocalNs period_ = kNsPerSecond;
+  std::optional<LocalNs> news_at_;
+  LocalNs finding_ns_ = 0;
   LocalNs tidied_at_ = kLongAgo;
 };
 

@@ -5,6 +5,7 @@
 #include "link/identity/sealer.h"
 #include "link/peer_link.h"
 #include "link/roster.h"
+#include "link/stamp_record.h"
 
 namespace canopy::link {
 
@@ -33,9 +34,10 @@ struct Endpoint {
 
   bool discovers() const { return offer.multicast && offer.needs_discovery; }
   // The time since the process first polled its link.
-  double age_s(const LinkTime& now) const {
-    return static_cast<double>(now.local - started_at.value_or(now.local)) / kNsPerSecond;
+  double age_s(LocalNs now) const {
+    return static_cast<double>(now - started_at.value_or(now)) / kNsPerSecond;
   }
+  double age_s(const LinkTime& now) const { return age_s(now.local); }
 
   // What a datagram of this device's costs, IP and UDP headers included.
   int wire_bytes(Cast cast, std::size_t body_bytes) const {
@@ -48,7 +50,11 @@ struct Endpoint {
     if (counter == 0) ++session;
     terms.has_signal = has_signal;
     terms.warns = terms.warns || now.local < warns_until;
-    return {self, session, counter, stamp(now), terms, cast, now.gps.fraction};
+    stamps.note(now);
+    Header header{self, session, counter, stamp(now), terms, cast, now.gps.fraction};
+    header.is_signal_time = now.is_from_signal;
+    header.were_stamps_right = stamps.were_right();
+    return header;
   }
 
   DeviceId self;
@@ -63,6 +69,7 @@ struct Endpoint {
   // For the terms of every datagram.
   bool has_signal = false;
   LocalNs warns_until = kLongAgo;
+  StampRecord stamps;
   Roster roster;
   Budget budget;
   LinkCounters counters;

@@ -47,7 +47,8 @@ void Greeter::hear(Contact& contact, const Header& header, LocalNs now) {
 
 void Greeter::hear_undated(Contact& contact, const Header& header, LocalNs now) {
   // While the sender's own datagrams arrive, this one is a replay.
-  if (now - contact.heard_at < kLateMessageNs || !contact.listed) return;
+  if (now - contact.heard_at < kLateMessageNs || !may_greet(contact)) return;
+  if (end_.discovers()) end_.network.note_sender(contact.id);
   if (header.challenge) {
     contact.echo = header.challenge;
     contact.owed_echo = true;
@@ -67,7 +68,7 @@ void Greeter::challenge(Contact& contact, const Header& header, LocalNs now) {
 }
 
 void Greeter::owe_reply(const Contact& contact) {
-  if (contact.listed && std::ranges::find(owed_replies_, contact.id) == owed_replies_.end())
+  if (may_greet(contact) && std::ranges::find(owed_replies_, contact.id) == owed_replies_.end())
     owed_replies_.push_back(contact.id);
 }
 
@@ -99,7 +100,7 @@ bool Greeter::start(const LinkTime& now) {
   if (!started_at_) {
     const bool may_have_sent =
         now.gps.fraction > kEarliestMessageS && end_.age_s(now) < kEarliestMessageS * 2;
-    if (end_.roster.listed().empty()) return false;
+    if (end_.roster.listed().empty() && owed_replies_.empty()) return false;
     if (may_have_sent && is_budget_tight() && !unicast_.is_multicasting()) return false;
     started_at_ = now.local;
     // Every neighbour with a free place is about to greet a newcomer, and on a starved link that is all of
@@ -126,11 +127,6 @@ void Greeter::greet(const LinkTime& now) {
   answer(now);
   reply(now);
   if (!unicast_.is_multicasting()) probe(now);
-  while (Contact* contact = search_.take_target(now.local, end_.roster.listed())) {
-    contact->challenge_at = now.local;
-    if (!send(*contact, contact->is_served(), now)) break;
-    contact->asked_at = now.local;
-  }
 }
 
 void Greeter::greet_peers(const LinkTime& now) {
@@ -173,7 +169,7 @@ void Greeter::answer(const LinkTime& now) {
 void Greeter::reply(const LinkTime& now) {
   std::erase_if(owed_replies_, [&](DeviceId id) {
     Contact* contact = end_.roster.find(id);
-    if (contact == nullptr || !contact->listed || (!contact->owed_echo && !contact->challenge_at))
+    if (contact == nullptr || !may_greet(*contact) || (!contact->owed_echo && !contact->challenge_at))
       return true;
     const bool is_due = contact->owed_echo || now.local >= contact->challenge_at;
     if (!is_due || now.local - contact->sent_at < kRoundTripNs) return false;

@@ -2,14 +2,12 @@
 #pragma once
 
 #include "link/unicast.h"
-#include "link/witness_search.h"
 
 namespace canopy::link {
 
 class Greeter {
  public:
-  Greeter(Endpoint& endpoint, Unicast& unicast, WitnessSearch& search)
-      : end_(endpoint), unicast_(unicast), search_(search) {}
+  Greeter(Endpoint& endpoint, Unicast& unicast) : end_(endpoint), unicast_(unicast) {}
 
   // From an authentic, new unicast, before Unicast::take_terms().
   void hear(Contact& contact, const Header& header, LocalNs now);
@@ -29,6 +27,8 @@ class Greeter {
 
  private:
   bool start(const LinkTime& now);
+  // Where beacons make the list, a sender whose clock differs gets into it only by echoing a challenge.
+  bool may_greet(const Contact& contact) const { return contact.listed || end_.discovers(); }
   bool is_budget_tight() const;
   LocalNs renewal_period(const Contact& contact) const;
   bool send(Contact& contact, bool wanted, const LinkTime& now);
@@ -41,7 +41,6 @@ class Greeter {
 
   Endpoint& end_;
   Unicast& unicast_;
-  WitnessSearch& search_;
   std::optional<LocalNs> started_at_;  // when it began to greet
   std::optional<LocalNs> probed_at_;   // when it began its first round of probes
   TokenBucket first_greetings_;

@@ -23,11 +23,6 @@ struct Message {
   Bytes report;                 // raw ranging and sensor measurements
   Bytes votes;                  // cold-start candidates
   bool withholds_grid = false;  // the sender has signal, but no grid that it may publish
-  // From 0 to 1: the share of a witness's power that the sender may have though its grids do not show it. It
-  // is rounded up.
-  double signal_limit = 0;
-  // The message left by this fraction of its datagram's second. The link sets it, and rounds it up.
-  double sent_by = 1;
 };
 
 struct Received {
@@ -35,7 +30,6 @@ struct Received {
   Message message;
   // The datagram travelled for at least this long, if both devices know the time.
   double least_transit_s = 0;
-  std::uint32_t session = 0;  // changes when the sender restarts
 };
 
 // For an auditor that holds the operator's key: the content of a datagram that reached `to` before any roll

@@ -230,12 +230,11 @@ bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
   used_.add(now.local, end_.wire_bytes(Cast::kMulticast, body.size() + citation_bytes));
   stated_.emplace_back(now.local, demand_);
   if (stated_.size() > kStatementsKept) stated_.erase(stated_.begin());
-  send(end_.self, std::move(header), body, now);
+  send(end_.self, header, body, now);
   return true;
 }
 
-void Multicast::send(hal::GroupId group, Header header, ByteView body, const LinkTime& now) {
-  header.is_signal_time = now.is_from_signal;
+void Multicast::send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now) {
   const Bytes datagram = end_.sealer.seal(group, header, body);
   if (datagram.empty()) return;
   citations_.note_new(header, now.local);

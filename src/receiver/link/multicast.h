@@ -49,7 +49,7 @@ class Multicast {
   bool is_starting(LocalNs now) const;
   bool needs_citation(const LinkTime& now) const;
   bool send_within_rate(ByteView body, const LinkTime& now);
-  void send(hal::GroupId group, Header header, ByteView body, const LinkTime& now);
+  void send(hal::GroupId group, const Header& header, ByteView body, const LinkTime& now);
 
   Endpoint& end_;
   Citations citations_;

@@ -2,6 +2,8 @@
 // the exchange.
 #include "link/peer_link.h"
 
+#include <bitset>
+
 #include "link/admission.h"
 #include "link/nearness.h"
 
@@ -18,8 +20,6 @@ constexpr int kUsualMessageBytes = 250;
 constexpr std::size_t kUsualGridBytes = 112;
 // Joined while multicast seems not to work, to see when it does.
 constexpr std::size_t kGroupsOnTrial = 2;
-// The most of the budget, and of a shared channel's time, that the search for witnesses takes.
-constexpr double kSearchShare = 0.15;
 // A device warns its peers for this long, so that a lost datagram is made up for.
 constexpr LocalNs kWarningNs = 1200 * kNsPerMs;
 // Peers lie a little further round the ring than their number, because some neighbours refuse or stay silent
@@ -29,11 +29,9 @@ constexpr double kDrawnPerPlace = 1.05;
 
 static_assert(PeerLink::kMaxPeers < hal::kMaxGroups);
 
-// A unicast is stamped with its second alone, and the census needs its delay more closely than that.
-std::vector<Bytes> variants_of(Message message, const LinkTime& now) {
-  message.sent_by = now.gps.fraction;
-  return encode_variants(std::move(message), stamp(now));
-}
+// Noise passes for signal in one epoch of 40, so a device says that it has signal after most of the last few.
+constexpr std::size_t kSignalEpochs = 4;
+constexpr std::size_t kLeastEpochsWithSignal = 3;
 
 }  // namespace
 
@@ -42,9 +40,8 @@ struct PeerLink::State {
   Unicast unicast{end};
   Multicast multicast{end};
   Discovery discovery;
-  WitnessSearch search;
   Nearness nearness;
-  Greeter greeter{end, unicast, search};
+  Greeter greeter{end, unicast};
   Admission admission{end, unicast, greeter, multicast, discovery};
 
   std::vector<DeviceId> listed_by_hardware;
@@ -55,6 +52,7 @@ struct PeerLink::State {
   std::optional<LocalNs> drained_at;  // when no datagram was last left waiting
   LocalNs tidied_at = kLongAgo;
   bool was_small_group = false;
+  std::bitset<kSignalEpochs> signal_epochs;  // the latest lowest
   std::size_t grid_bytes = kUsualGridBytes;  // of the last that was published
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
@@ -63,12 +61,10 @@ struct PeerLink::State {
   std::size_t places() const {
     return end.counters.multicast ? multicast.places() + end.roster.chosen().size() : unicast.places();
   }
-  // The bytes of one ask of the search for witnesses, or of its answer.
-  int ask_bytes() const { return end.wire_bytes(Cast::kUnicast, kChallengeBytes); }
   void merge_neighbours();
   void replan();
   void plan(const LinkTime& now);
-  void plan_search(LocalNs now);
+  std::size_t count_left_out(LocalNs now) const;
   void list_peers(LocalNs now);
   void warn_of_crowd(const LinkTime& now);
 };
@@ -94,9 +90,7 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int capacity = end.budget.capacity() -
-                       (end.discovers() ? Discovery::load(end.budget.capacity()) : 0) -
-                       static_cast<int>(search.reserved_asks_per_second(now.local) * 2 * ask_bytes());
+  const int capacity = end.budget.capacity() - (end.discovers() ? Discovery::load(end.budget.capacity()) : 0);
   const bool multicasting = multicast.works(now.local);
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
   if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();
@@ -110,18 +104,28 @@ void PeerLink::State::plan(const LinkTime& now) {
   if (!changed) return;
   end.counters.multicast = multicasting;
   list_peers(now.local);
-  plan_search(now.local);
   if (now.local - tidied_at >= kTidyPeriodNs) {
     tidied_at = now.local;
     end.roster.forget(now.local, now.local - kForgetNs);
   }
 }
 
-void PeerLink::State::plan_search(LocalNs now) {
-  const double by_budget = kSearchShare * end.budget.capacity() / (2 * ask_bytes());
-  const double turn_s = unicast.channel().turn_s(ask_bytes());
-  search.update(now, end.roster.listed(), places(),
-                turn_s > 0 ? std::min(by_budget, kSearchShare / turn_s) : by_budget);
+// Neighbours go unheard if either end lacks room. A link that hears almost no one greets its silent
+// neighbours anyway, and would hear those that are in reach.
+std::size_t PeerLink::State::count_left_out(LocalNs now) const {
+  const std::span<Contact* const> listed = end.roster.listed();
+  std::size_t heard = 0;
+  std::size_t in_reach = 0;
+  bool any_has_refused = false;
+  for (const Contact* contact : listed) {
+    const bool has_refused = !contact->terms.wanted && contact->unanswered == 0 && now < contact->next_probe;
+    any_has_refused = any_has_refused || has_refused;
+    in_reach += now - contact->heard_at < kLeaseNs || has_refused ? 1 : 0;
+    heard += now - contact->message_at < kLeaseNs ? 1 : 0;
+  }
+  const bool is_full =
+      (listed.size() > places() || any_has_refused) && 4 * (in_reach + 1) > std::min(places(), listed.size());
+  return is_full ? listed.size() - heard : 0;
 }
 
 // The envelope covers a small group under a repeater from the moment that a crowd is in reach. The first of
@@ -194,6 +198,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   State& state = *state_;
   Endpoint& end = state.end;
   end.started_at = end.started_at.value_or(now.local);
+  end.stamps.note(now);
   if (const hal::LinkOffer offer = end.network.offer(); offer != end.offer) {
     const bool discovered = end.discovers();
     end.offer = offer;
@@ -230,7 +235,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
 
 void PeerLink::publish(const Message& message, const LinkTime& now) {
   State& state = *state_;
-  const std::vector<Bytes> bodies = variants_of(message, now);
+  const std::vector<Bytes> bodies = encode_variants(message, stamp(now));
   state.multicast.publish(bodies, now);
   // Places that were given out while messages had no grid would have to be taken back when the grids return.
   if (message.grid) state.grid_bytes = message.grid->payload.size();
@@ -245,7 +250,7 @@ void PeerLink::publish(const Message& message, const LinkTime& now) {
 
 void PeerLink::publish_to(const Message& message, const LinkTime& now, std::span<const DeviceId> peers) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;
-  state_->unicast.publish_to(variants_of(message, now), message.grid->epoch, now, peers);
+  state_->unicast.publish_to(encode_variants(message, stamp(now)), message.grid->epoch, now, peers);
   state_->end.network.flush();
 }
 
@@ -254,7 +259,7 @@ void PeerLink::set_needs(const SharedChannel::Needs& needs) { state_->unicast.ch
 
 void PeerLink::publish_until(const Message& message, const LinkTime& now, LocalNs until) {
   if (!message.grid || state_->greeter.replaces_message(now.local)) return;
-  state_->unicast.publish_until(variants_of(message, now), message.grid->epoch, now, until);
+  state_->unicast.publish_until(encode_variants(message, stamp(now)), message.grid->epoch, now, until);
   state_->end.network.flush();
 }
 
@@ -265,8 +270,9 @@ const LinkCounters& PeerLink::counters() const { return state_->end.counters; }
 bool PeerLink::take_greeting() { return state_->admission.take_greeting(); }
 
 void PeerLink::note_signal(bool shows_signal) {
-  state_->search.note_signal(shows_signal);
-  state_->end.has_signal = state_->search.has_signal();
+  state_->signal_epochs <<= 1;
+  state_->signal_epochs[0] = shows_signal;
+  state_->end.has_signal = state_->signal_epochs.count() >= kLeastEpochsWithSignal;
 }
 
 void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
@@ -276,15 +282,19 @@ void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach
     state.replan();
 }
 
-Sample PeerLink::sample(LocalNs now) const {
-  const State& state = *state_;
+Sample PeerLink::sample(LocalNs now) {
+  State& state = *state_;
   const std::size_t strangers = state.admission.strangers(now);
-  Sample sample{state.places(),
-                {},
-                state.search.unheard_with_signal(),
-                state.search.unasked(),
-                strangers > 1 || state.admission.is_warned(now),
-                strangers > 0};
+  const bool is_finding =
+      state.end.discovers() && state.end.roster.listed().size() < kCrowd && state.discovery.is_finding(now);
+  Sample sample{.places = state.places(),
+                .drawn = {},
+                .left_out = state.count_left_out(now),
+                .list_is_late = strangers > 1 || state.admission.is_warned(now) || is_finding,
+                .has_stranger = strangers > 0,
+                .is_discovered = state.end.discovers(),
+                .age_s = state.end.age_s(now),
+                .voices = state.admission.take_voices()};
   const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;
   for (const Contact* contact : state.end.roster.listed()) {
     if (contact->ring_rank < drawn) sample.drawn.push_back(contact->id);

@@ -74,7 +74,8 @@ class PeerLink {
   void note_signal(bool shows_signal);
   // Once an epoch: rough distances to the neighbours, by which a full link may choose its peers.
   void note_distances(const DistanceOf& distance_m, double ranging_reach_m);
-  Sample sample(LocalNs now) const;
+  // Once an epoch.
+  Sample sample(LocalNs now);
   // Whether a datagram without a message has come since the last call. Links begin with those.
   bool take_greeting();
   const LinkCounters& counters() const;

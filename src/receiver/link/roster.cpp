@@ -96,7 +96,8 @@ void Roster::forget(LocalNs now, LocalNs heard_before) {
   for (auto entry = contacts_.begin(); entry != contacts_.end();) {
     Contact& contact = entry->second;
     const bool idle = !contact.listed && !contact.is_served() && !contact.group.joined &&
-                      contact.heard_at < heard_before && contact.held_grant(now) == 0;
+                      std::max(contact.heard_at, contact.undated_at) < heard_before &&
+                      contact.held_grant(now) == 0;
     entry = idle ? contacts_.erase(entry) : std::next(entry);
   }
 }

@@ -68,12 +68,13 @@ struct Contact {
   ReplayGuard guard;
   TokenBucket allowance{kSenderBurst};  // of datagrams from it
   LocalNs heard_at = kLongAgo;
+  LocalNs undated_at = kLongAgo;          // when a datagram of its was last refused for its stamp
+  LocalNs undated_since = kLongAgo;       // and the first of that run
   std::optional<LocalNs> unlisted_since;  // when it was first heard without being listed
   LocalNs message_at = kLongAgo;          // when its last message was handed on
   std::size_t message_hash = 0;           // of the last that was handed on
   Subscription group;
   bool has_signal = false;       // as it last said
-  LocalNs asked_at = kLongAgo;   // by the search for witnesses
   LocalNs warned_at = kLongAgo;  // when its warning last counted
 
   std::optional<std::uint32_t> echo;    // the challenge in its last datagram

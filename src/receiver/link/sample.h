@@ -7,21 +7,39 @@
 
 namespace canopy::link {
 
+// An authentic datagram, with or without a message.
+struct Voice {
+  DeviceId from = 0;
+  std::uint32_t session = 0;
+  std::uint32_t counter = 0;
+  double read_s = 0;  // the age of this process when it was read
+  // By its stamp: how old it was then, and how long it travelled at least.
+  double age_s = 0;
+  double least_transit_s = 0;
+  bool is_dated = false;  // both devices had the time from the signal
+  // Both devices have found that their times were right until then. That dates the earlier datagrams of its
+  // session.
+  bool dates_earlier = false;
+  bool is_fresh = true;  // otherwise it is a replay, or its sender's clock is far off
+};
+
 struct Sample {
   // How many peers the link has room for.
   std::size_t places = 0;
   // The neighbours that come first on the ring, sorted by id. Their number follows from `places`, so nothing
   // that a neighbour does can change who is among them. Whether one of them is heard is not by lot.
   std::vector<DeviceId> drawn;
-  // Of the neighbours that the link has no room for: how many have signal, judging by those that have
-  // answered, and how many it has not asked lately.
-  double unheard_with_signal = 0;
-  double unasked = 0;
-  // Several devices that are not in the list of neighbours have just been heard, here or by a peer. A crowd
-  // of any size may be in reach.
+  // The neighbours that are no peers because one end lacks room. Their silence says nothing.
+  std::size_t left_out = 0;
+  // Several devices that are not in the list of neighbours have just been heard, here or by a peer, or
+  // beacons are still bringing news to a small group. A crowd of any size may be in reach.
   bool list_is_late = false;
   // One such device has been heard, as when a newcomer enters.
   bool has_stranger = false;
+  // The list is made from beacons, so it lacks the neighbours whose beacons have all been lost.
+  bool is_discovered = false;
+  double age_s = 0;             // of this process
+  std::vector<Voice> voices{};  // since the last sample
 };
 
 }  // namespace canopy::link

@@ -9,7 +9,7 @@ namespace canopy::link {
 namespace {
 
 constexpr std::size_t kClearBytesAfterSender = 4 + 3 + 4;
-constexpr std::size_t kUnicastTermsBytes = 4;
+constexpr std::size_t kUnicastTermsBytes = 5;
 constexpr std::size_t kMulticastTermsBytes = 3;
 constexpr std::size_t kMaxFieldBytes = 255;
 
@@ -17,7 +17,6 @@ constexpr unsigned kCounterBits = 23;
 constexpr unsigned kRankBits = 3;
 constexpr unsigned kRangingBits = 5;
 constexpr unsigned kRateBits = 8;
-constexpr unsigned kFractionBits = 7;
 constexpr unsigned kCitedCountBits = 7;
 
 // A message's first byte starts with one of these, or with the number of its grid's part after them.
@@ -26,13 +25,8 @@ constexpr unsigned kNoGrid = 0;
 constexpr unsigned kWithheld = 1;
 constexpr unsigned kFirstPart = 2;
 // It goes on with how far the grid's epoch lies before the datagram's second, or with kOtherEpoch.
-constexpr unsigned kLagBits = 2;
-constexpr unsigned kOtherEpoch = 3;
-// One more byte holds the two limits, unless they are the usual ones.
-constexpr unsigned kSignalLimitBits = 5;
-constexpr double kSignalLimitSteps = (1U << kSignalLimitBits) - 1;
-constexpr double kSentBySteps = 1U << (8 - kSignalLimitBits);
-constexpr double kUsuallySentAfter = 0.75;
+constexpr unsigned kLagBits = 3;
+constexpr unsigned kOtherEpoch = 7;
 
 // The shares of ranging that a datagram can state: every step up to 16, and then a fifth more each time.
 constexpr std::array<int, 1U << kRangingBits> kRangingShares = {
@@ -81,7 +75,6 @@ std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
   const auto part = static_cast<unsigned>(head.get(kPartBits));
   const auto lag = static_cast<unsigned>(head.get(kLagBits));
   const bool has_votes = head.get_flag();
-  const bool has_limits = head.get_flag();
   ByteReader in(head.rest());
   Message message;
   message.withholds_grid = part == kWithheld;
@@ -90,11 +83,6 @@ std::optional<Message> decode_message(ByteView body, std::uint32_t second) {
     message.grid = SharedGrid{epoch, static_cast<char>('a' + part - kFirstPart), get_field(in)};
   }
   if (has_votes) message.votes = get_field(in);
-  if (has_limits) {
-    const unsigned limits = in.get<std::uint8_t>();
-    message.signal_limit = (limits % (1U << kSignalLimitBits)) / kSignalLimitSteps;
-    message.sent_by = ((limits >> kSignalLimitBits) + 1) / kSentBySteps;
-  }
   if (!in.ok() || in.remaining() > kMaxFieldBytes) return std::nullopt;
   message.report = copy_of(in.get_bytes(in.remaining()));
   return message;
@@ -126,8 +114,6 @@ void get_unicast_terms(BitReader& in, Header& header) {
 
 void put_multicast_terms(BitWriter& out, const Header& header) {
   const bool has_citations = header.asks_citation || !header.cited.empty();
-  out.put(saturate<std::uint8_t>(std::floor(header.fraction * (1U << kFractionBits))), kFractionBits);
-  out.put_flag(header.is_signal_time);
   out.put_flag(has_citations);
   if (!has_citations) return;
   out.put_flag(header.asks_citation);
@@ -136,8 +122,6 @@ void put_multicast_terms(BitWriter& out, const Header& header) {
 }
 
 void get_multicast_terms(BitReader& in, Header& header) {
-  header.fraction = static_cast<double>(in.get(kFractionBits)) / (1U << kFractionBits);
-  header.is_signal_time = in.get_flag();
   if (!in.get_flag()) return;
   header.asks_citation = in.get_flag();
   const std::uint64_t count = in.get(kCitedCountBits);
@@ -165,19 +149,10 @@ Bytes encode_message(const Message& message, std::uint32_t second) {
   head.put(part, kPartBits);
   head.put(lag, kLagBits);
   head.put_flag(!message.votes.empty());
-  const bool has_limits = message.signal_limit > 0 || message.sent_by <= kUsuallySentAfter;
-  head.put_flag(has_limits);
   ByteWriter out(body);
   if (lag == kOtherEpoch) out.put(epoch);
   if (message.grid) put_field(out, message.grid->payload);
   if (!message.votes.empty()) put_field(out, message.votes);
-  if (has_limits) {
-    const auto signal =
-        static_cast<unsigned>(std::ceil(std::clamp(message.signal_limit, 0.0, 1.0) * kSignalLimitSteps));
-    const auto sent =
-        static_cast<unsigned>(std::clamp(std::ceil(message.sent_by * kSentBySteps), 1.0, kSentBySteps)) - 1;
-    out.put(static_cast<std::uint8_t>(sent << kSignalLimitBits | signal));
-  }
   out.put_bytes(message.report);
   return body;
 }
@@ -210,6 +185,9 @@ void put_secret_part(Bytes& datagram, const Header& header, ByteView body) {
   out.put_flag(header.terms.warns);
   put_rate(out, header.terms.demand);
   put_ranging(out, header.terms.ranging);
+  out.put(saturate<std::uint8_t>(std::floor(header.fraction / kFractionStepS)), kFractionBits);
+  out.put_flag(header.is_signal_time);
+  out.put_flag(header.were_stamps_right);
   if (header.cast == Cast::kUnicast) {
     put_unicast_terms(out, header);
   } else {
@@ -248,6 +226,9 @@ std::optional<Opened> decode(const Header& clear, ByteView secret) {
   header.terms.warns = in.get_flag();
   header.terms.demand = get_rate(in);
   header.terms.ranging = kRangingShares[in.get(kRangingBits)];
+  header.fraction = static_cast<double>(in.get(kFractionBits)) * kFractionStepS;
+  header.is_signal_time = in.get_flag();
+  header.were_stamps_right = in.get_flag();
   if (header.cast == Cast::kUnicast) {
     get_unicast_terms(in, header);
   } else {

@@ -13,6 +13,8 @@ inline constexpr int kRateStepBytes = 4;
 inline constexpr int kMaxRateBytes = 255 * kRateStepBytes;
 inline constexpr int kRangingSteps = 32;  // in one exchange a second
 inline constexpr std::uint32_t kCounterMask = (1U << 23) - 1;
+inline constexpr unsigned kFractionBits = 6;
+inline constexpr double kFractionStepS = 1.0 / (1U << kFractionBits);
 inline constexpr std::size_t kChallengeBytes = 3;
 inline constexpr std::uint32_t kChallengeMask = (1U << 8 * kChallengeBytes) - 1;
 inline constexpr std::size_t kDigestBytes = 4;
@@ -50,13 +52,16 @@ struct Header {
   std::uint32_t second = 0;  // the sender's idea of GPS time
   Terms terms;
   Cast cast = Cast::kUnicast;
-  double fraction = 0;  // of that second, in a multicast
+  double fraction = 0;  // of that second, rounded down to kFractionStepS
   // In a unicast: a number that the receiver is to send back, and the receiver's own number sent back.
   std::optional<std::uint32_t> challenge{};
   std::optional<std::uint32_t> echo{};
-  // In a multicast: whether the stamp is from the satellites' signal, the digests of multicasts that the
-  // sender has just heard, and whether it needs its own to be cited. link/citations.h explains the last two.
+  // Whether the stamp is from the satellites' signal, and whether that has shown the session's earlier stamps
+  // to be right within kRightStampS.
   bool is_signal_time = false;
+  bool were_stamps_right = false;
+  // In a multicast: the digests of multicasts that the sender has just heard, and whether it needs its own to
+  // be cited. link/citations.h explains both.
   std::vector<std::uint32_t> cited{};
   bool asks_citation = false;
 

@@ -63,7 +63,6 @@ void Monitor::update(const Observation& observation) {
   epoch_ = observation.reference.epoch;
   own_.reset();
   own_ranges_.clear();
-  without_clock_ = 0;
   count_witnesses(observation);
 
   // By the oscillator, since the epoch's number can leap when the device finds the time.
@@ -76,7 +75,6 @@ void Monitor::update(const Observation& observation) {
       .sensed_m_s = observation.neighbourhood.own_motion().velocity_m_s,
       .carried_m_s = observation.carried_m_s,
       .witnesses = witnesses_,
-      .without_clock = without_clock_,
       .list_is_late = observation.sample.list_is_late};
   // A step of the oscillator can make any interval.
   if (last_s_) age_s_ += std::max(std::round(input.now_s - *last_s_), 1.0);
@@ -95,25 +93,13 @@ void Monitor::update(const Observation& observation) {
 }
 
 void Monitor::count_witnesses(const Observation& observation) {
-  const std::span<const NamedGrid* const> peers = observation.peers;
-  const relative_nav::Neighbourhood& neighbourhood = observation.neighbourhood;
-  for (const NamedGrid* peer : peers) {
+  for (const NamedGrid* peer : observation.peers) {
     const Strength strength = strength_of(peer->grid);
     const bool knows_time = !peer->provisional && peer->grid.time.status != TimeStatus::kDoubted;
     census_.measure(peer->id.device, strength.cn0_hz, strength.sigma_hz, knows_time);
   }
-  for (const DeviceId id : census_.neighbours()) {
-    const std::optional<relative_nav::Relative> relative = neighbourhood.relative(id);
-    const auto is_locked = [&](const NamedGrid* peer) {
-      return peer->id.device == id && peer->grid.lock_state == LockState::kConfirmed;
-    };
-    if (relative && !relative->clock_known && std::ranges::none_of(peers, is_locked)) ++without_clock_;
-  }
-  const std::optional<Own>& own = observation.own;
-  const bool has_signal =
-      own && own->grid.grid.lock_state != LockState::kFollowing && is_witness(own->grid.grid);
   witnesses_ = census_.count(assistance_.link_kbit_s, observation.sample,
-                             {own && own->knows_time, has_signal, observation.reference.velocity_m_s});
+                             observation.own && observation.own->knows_time);
 }
 
 integrity::Place Monitor::place_of(const Solution& own, const Reference& reference) const {

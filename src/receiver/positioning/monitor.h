@@ -108,7 +108,6 @@ class Monitor {
   // Of the open epoch.
   Epoch epoch_ = 0;
   integrity::Witnesses witnesses_;
-  double without_clock_ = 0;  // neighbours
   std::optional<integrity::Place> own_;
   bool may_be_repeated_ = false;  // the own signal
   bool is_repeated_ = false;      // as far as the evidence goes

@@ -19,6 +19,7 @@ constexpr const char* kMakeLink =
     "ip address add fe80::2/64 dev air1 nodad && ip link set dev air0 up && ip link set dev air1 up && "
     "until ip -6 route show table local dev air1 | grep -q ff00; do sleep 0.05; done && "
     "until ip -6 route show table local dev air0 | grep -q ff00; do sleep 0.05; done";
+const std::string kRemakeLink = std::string("ip link delete dev air0 && ") + kMakeLink;
 
 class LocalLink : public Daemons, public ::testing::WithParamInterface<bool> {
  protected:
@@ -86,6 +87,63 @@ TEST_P(LocalLink, OneSocketReachesLinkLocalAndIpv4Peers) {
   sender.send(2, Bytes(9, 7));
   sender.flush();
   EXPECT_EQ(receive(receiver, 1), std::vector<Bytes>{Bytes(9, 7)});
+}
+
+TEST_P(LocalLink, AUnicastGoesBackToWhereAMulticastCameFrom) {
+  if (!is_inside()) return;
+  // The second is an address that the link does not reach.
+  for (const char* local : {any_address(), ipv6() ? "[::1]:0" : "127.0.0.1:0"}) {
+    UdpNetwork finder(os::parse_udp_address(any_address()), {}, {interface(2)});
+    UdpNetwork found(os::parse_udp_address(local), {}, {interface(1)});
+    finder.send(7, Bytes(2, 2));
+    EXPECT_EQ(finder.send_errors(), 1);
+    found.send_to_group(hal::kDiscoveryGroup, Bytes(1, 1));
+    ASSERT_TRUE(eventually([&] { return !finder.receive().empty(); }));
+    finder.note_sender(7);
+    finder.send(7, Bytes(3, 3));
+    finder.flush();
+    EXPECT_TRUE(eventually([&] { return found.receive().size() == 3; })) << local;
+  }
+}
+
+// Whether a datagram that is sent again and again arrives, while both ends go on with their steps.
+bool gets_through(UdpNetwork& sender, UdpNetwork& receiver, const std::function<void(ByteView)>& send) {
+  const auto drain = [](UdpNetwork& network) {
+    bool has_any = false;
+    while (!network.receive().empty()) has_any = true;
+    return has_any;
+  };
+  drain(receiver);
+  return eventually([&] {
+    send(Bytes(1, 1));
+    sender.flush();
+    drain(sender);
+    return drain(receiver);
+  });
+}
+
+TEST_P(LocalLink, MulticastsGoOnOnceTheInterfaceIsBack) {
+  if (!is_inside()) return;
+  UdpNetwork sender(os::parse_udp_address(any_address()), {}, {interface(1)});
+  UdpNetwork receiver(os::parse_udp_address(any_address()), {}, {interface(2)});
+  receiver.set_groups(std::array<hal::GroupId, 1>{5});
+  // A small MTU ends an interface's IPv6 and its groups, and leaves its index.
+  for (const std::string& fault :
+       {std::string("true"), kRemakeLink,
+        std::string("ip link set dev air1 mtu 1000 && ip link set dev air1 mtu 1500")}) {
+    ASSERT_EQ(testing::run_program({"sh", "-c", fault}).status, 0);
+    EXPECT_TRUE(gets_through(sender, receiver, [&](ByteView bytes) { sender.send_to_group(5, bytes); }))
+        << fault;
+  }
+}
+
+TEST_P(LocalLink, UnicastsGoOnOnceTheInterfaceIsBack) {
+  if (!is_inside()) return;
+  UdpNetwork receiver(os::parse_udp_address(ipv6() ? "[fe80::2%air1]:4710" : "192.0.2.1:4710"), {});
+  const os::UdpAddress peer = os::parse_udp_address(ipv6() ? "[fe80::2%air0]:4710" : "192.0.2.1:4710");
+  UdpNetwork sender(os::parse_udp_address("[::]:0"), {[&](DeviceId) { return peer; }});
+  ASSERT_EQ(testing::run_program({"sh", "-c", kRemakeLink}).status, 0);
+  EXPECT_TRUE(gets_through(sender, receiver, [&](ByteView bytes) { sender.send(2, bytes); }));
 }
 
 TEST_P(LocalLink, DaemonsFindEachOtherWithoutAListAndPool) {

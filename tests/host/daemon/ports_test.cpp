@@ -262,7 +262,7 @@ TEST(Udp, CarriesBatchesAndPassesOverWhatItCannotSendOrTake) {
     sender.send(1, sent.emplace_back(k + 1, k));
   }
   sender.flush();
-  EXPECT_EQ(sender.send_errors(), 100);
+  EXPECT_EQ(sender.send_errors(), 200);
 
   std::vector<Bytes> received;
   eventually([&] {

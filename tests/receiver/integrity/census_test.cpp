@@ -10,7 +10,7 @@
 namespace canopy::integrity {
 namespace {
 
-const OwnState kTracking{.knows_time = true, .has_signal = true};
+constexpr bool kKnowsTime = true;
 
 // Neighbours 1 to `listed`, of whom the first `heard` send a message in each epoch and the first `strong`
 // have signal.
@@ -26,7 +26,7 @@ Witnesses run_census(Census& census, int epochs, DeviceId listed, DeviceId heard
       census.measure(id, id <= strong ? 30 : 0, 2, true);
     }
     witnesses =
-        census.count(kbit_s, {.places = static_cast<std::size_t>(kbit_s / 5), .drawn = ids}, kTracking);
+        census.count(kbit_s, {.places = static_cast<std::size_t>(kbit_s / 5), .drawn = ids}, kKnowsTime);
   }
   return witnesses;
 }
@@ -35,33 +35,33 @@ Witnesses run_census(Census& census, int epochs, DeviceId listed, DeviceId heard
 struct Crowd {
   DeviceId count = 12;
   double cn0_hz = 0;
-  double signal_limit = 0;
   double transit_s = 0;
   bool knows_time = true;
-  OwnState own = kTracking;
+  bool own_knows_time = true;
 };
 
 Witnesses run_census(Census& census, int epochs, const Crowd& crowd) {
   std::vector<DeviceId> ids(crowd.count);
   std::iota(ids.begin(), ids.end(), 1);
-  link::Message message;
-  message.signal_limit = crowd.signal_limit;
   Witnesses witnesses;
   for (int epoch = 0; epoch < epochs; ++epoch) {
     census.list(ids);
     for (const DeviceId id : ids) {
-      census.hear({id, message, crowd.transit_s});
+      census.hear({id, {}, crowd.transit_s});
       census.measure(id, crowd.cn0_hz, 2, crowd.knows_time);
     }
-    witnesses = census.count(300, {.places = 60, .drawn = ids}, crowd.own);
+    witnesses = census.count(300, {.places = 60, .drawn = ids}, crowd.own_knows_time);
   }
   return witnesses;
 }
 
-TEST(Census, DeafNeighboursAreFoundOutWithinTheFirstInquiry) {
+TEST(Census, NeighboursThatShowNoSignalMayBeWitnessesForAnyLengthOfTime) {
   Census census;
-  EXPECT_TRUE(run_census(census, 10, 33, 33, 3).can_object());
-  EXPECT_FALSE(run_census(census, kEnvelope.first_inquiry_s - 12, 33, 33, 3).can_object());
+  for (int epoch = 0; epoch < 200; ++epoch) {
+    const Witnesses witnesses = run_census(census, 1, {.count = 10});
+    ASSERT_TRUE(witnesses.can_object()) << epoch;
+    ASSERT_FALSE(witnesses.are_heard()) << epoch;
+  }
 }
 
 TEST(Census, TenWitnessesCanAlwaysObjectAndAreMissedWithinTheLaterInquiry) {
@@ -85,40 +85,13 @@ TEST(Census, AGreetingEndsASilenceButEndlessGreetingsDoNotKeepTheInquiryOpen) {
   }
 }
 
-TEST(Census, NeighboursWithoutAClockCountByTheLimitsThatTheyState) {
-  Census census;
-  EXPECT_FALSE(run_census(census, 30, {.count = 20}).can_object());
-  EXPECT_TRUE(run_census(census, 1, {.count = 20, .signal_limit = 0.5}).can_object());
-  EXPECT_FALSE(run_census(census, 1, {.count = 20, .signal_limit = 0.45}).can_object());
-  EXPECT_TRUE(run_census(census, 30, {.count = 10, .signal_limit = 1}).can_object());
-}
-
-TEST(Census, NoNeighbourIsDeafUntilThisDeviceHasShownItWhereToLook) {
-  Census census;
-  EXPECT_TRUE(run_census(census, 40, {.own = {.knows_time = true}}).can_object());
-  EXPECT_TRUE(run_census(census, 6, {}).can_object());
-  OwnState riding = kTracking;
-  riding.velocity_m_s = {30, 0};
-  EXPECT_TRUE(run_census(census, 6, {.own = riding}).can_object());
-  EXPECT_FALSE(run_census(census, 6, {.own = riding}).can_object());
-  // A deaf neighbour stays so while this device has no signal.
-  EXPECT_FALSE(run_census(census, 40, {.own = {.knows_time = true}}).can_object());
-}
-
-TEST(Census, WitnessesThatLoseTheirSignalHaveTimeToFindItAgain) {
+TEST(Census, WitnessesThatLoseTheirSignalAreNoLongerKnownButStayPossible) {
   Census census;
   run_census(census, 30, {.cn0_hz = 10});
-  const Witnesses searching = run_census(census, 14, {});
+  const Witnesses searching = run_census(census, 60, {});
   EXPECT_TRUE(searching.can_object());
+  EXPECT_TRUE(searching.may_have_had_ten);
   EXPECT_LT(searching.known, 1);
-  EXPECT_FALSE(run_census(census, 6, {}).can_object());
-}
-
-TEST(Census, WitnessesMayShowOnlyAThirdOfTheirPower) {
-  Census narrow_sky;
-  EXPECT_TRUE(run_census(narrow_sky, 40, {.count = 10, .cn0_hz = 3}).can_object());
-  Census under_five_dbhz;
-  EXPECT_FALSE(run_census(under_five_dbhz, 40, {.count = 40, .cn0_hz = 1.6}).can_object());
 }
 
 TEST(Census, NeighboursOnLateLinksAreNoWitnesses) {
@@ -131,8 +104,7 @@ TEST(Census, NeighboursOnLateLinksAreNoWitnesses) {
 
 TEST(Census, AClockThatMayBeWrongProvesNoLinkLate) {
   Census census;
-  const Witnesses witnesses =
-      run_census(census, 30, {.cn0_hz = 30, .transit_s = 2, .own = {.has_signal = true}});
+  const Witnesses witnesses = run_census(census, 30, {.cn0_hz = 30, .transit_s = 2, .own_knows_time = false});
   EXPECT_TRUE(witnesses.can_object());
   EXPECT_FALSE(witnesses.are_heard());
   // The time has just been found, and the earlier messages were timed by the wrong clock.
@@ -148,7 +120,7 @@ TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
     Census census;
     census.list(ids);
     for (DeviceId id = first; id <= last; ++id) census.hear({id, {}});
-    return census.count(300, sample, kTracking).wrong_peers.most();
+    return census.count(300, sample, kKnowsTime).wrong_peers.most();
   };
   const std::size_t by_lot = most_wrong_peers(300, 40).most();
   EXPECT_EQ(wrong_among(1, 40), by_lot);
@@ -158,17 +130,48 @@ TEST(Census, TheSilentCountAsDrawnAndThoseBeyondTheDrawAsWrong) {
   EXPECT_EQ(wrong_among(101, 200), 60);
 }
 
-TEST(Census, DeafPeersExcludeNoWitnessesUntilTheOtherNeighboursHaveAnswered) {
+TEST(Census, LatePeersExcludeNoNeighbourThatTheLinkHasNoRoomFor) {
+  std::vector<DeviceId> ids(60);
+  std::iota(ids.begin(), ids.end(), 1);
+  for (const std::size_t left_out : {0, 52}) {
+    Census census;
+    census.list(ids);
+    Witnesses witnesses;
+    for (int epoch = 0; epoch < 30; ++epoch) {
+      for (DeviceId id = 1; id <= 8; ++id) {
+        census.hear({id, {}, 2});
+        census.measure(id, 30, 2, true);
+      }
+      witnesses = census.count(40, {.places = 8, .drawn = {}, .left_out = left_out}, kKnowsTime);
+    }
+    EXPECT_EQ(witnesses.can_object(), left_out > 0);
+  }
+}
+
+TEST(Census, NeighboursThatGoBeforeTheyShowASignalKeepTheQuestionOpenAndThenSettleIt) {
+  std::vector<DeviceId> ids(10);
+  std::iota(ids.begin(), ids.end(), 1);
   Census census;
-  run_census(census, 30, 60, 8, 0, 40);
-  const auto count = [&](double with_signal, double unasked) {
-    for (DeviceId id = 1; id <= 8; ++id) census.hear({id, {}});
-    return census.count(40, {8, {}, with_signal, unasked}, kTracking);
-  };
-  EXPECT_TRUE(count(0, 52).can_object());
-  EXPECT_FALSE(count(0, 52).are_heard());
-  EXPECT_TRUE(count(10, 0).are_heard());
-  EXPECT_FALSE(count(2, 0).can_object());
+  census.list(ids);
+  Witnesses witnesses;
+  for (std::uint32_t second = 1; second < 100; ++second) {
+    link::Sample sample{.places = 60, .drawn = ids, .age_s = second + 0.2};
+    for (const DeviceId id : ids) {
+      if (second <= 4) sample.voices.push_back({.from = id, .counter = second, .read_s = second - 0.1});
+    }
+    witnesses = census.count(second <= 4 ? 300 : 5, sample, kKnowsTime);
+    ASSERT_TRUE(witnesses.can_object() || witnesses.may_have_had_ten) << second;
+  }
+  EXPECT_TRUE(witnesses.may_have_had_ten);
+}
+
+TEST(Census, AListThatIsMadeFromBeaconsMayLackSomeOfTen) {
+  for (const auto& [count, is_crowd] : {std::pair<DeviceId, bool>(5, false), {6, true}}) {
+    Census census;
+    run_census(census, 30, {.count = count});
+    EXPECT_EQ(census.count(300, {.places = 60, .drawn = {}, .is_discovered = true}, kKnowsTime).can_object(),
+              is_crowd);
+  }
 }
 
 TEST(Census, TenWitnessesOnTheLossiestLinkAreNeverMissed) {
@@ -207,7 +210,7 @@ TEST(Census, WitnessesOutlastTheEpochInWhichTheLinkFalls) {
 TEST(Census, NeitherASmallGroupNorASlowLinkCanObject) {
   Census small;
   EXPECT_FALSE(run_census(small, 1, 9, 9, 9).can_object());
-  EXPECT_TRUE(small.count(300, {.places = 60, .drawn = {}, .list_is_late = true}, kTracking).can_object());
+  EXPECT_TRUE(small.count(300, {.places = 60, .drawn = {}, .list_is_late = true}, kKnowsTime).can_object());
   Census slow;
   EXPECT_FALSE(run_census(slow, 20, 30, 2, 2, 12).can_object());
 }

@@ -19,6 +19,7 @@ Witnesses crowd(std::size_t neighbours, double known) {
   witnesses.is_crowd = neighbours >= kEnvelope.sound_neighbours;
   witnesses.known = known;
   witnesses.needed = 5.5;
+  witnesses.may_have_had_ten = witnesses.are_heard();
   return witnesses;
 }
 
@@ -34,7 +35,6 @@ class OwnSignalTest : public testing::Test {
     OwnSignal::Input input{
         now_s_, now_s_ + slept_s_, at(assisted_m_, limit_m_), now_s_, {0, 0}, {doppler_m_s_, 0}, witnesses_};
     if (own) input.signal_s = now_s_ + slept_s_;
-    input.without_clock = without_clock_;
     input.list_is_late = list_is_late_;
     input.is_finding_out = is_finding_out_;
     input.assistance_follows = follows_;
@@ -67,7 +67,6 @@ class OwnSignalTest : public testing::Test {
   double assisted_m_ = 0;
   double limit_m_ = 300;
   double doppler_m_s_ = 0;
-  double without_clock_ = 0;
   bool is_strong_ = false;
   bool list_is_late_ = false;
   bool is_finding_out_ = false;
@@ -207,30 +206,11 @@ TEST_F(OwnSignalTest, TheWordOfAPocketLapsesWhenItHearsAStranger) {
   EXPECT_FALSE(epoch(at(0, 80)).device);
 }
 
-TEST_F(OwnSignalTest, AFewWitnessesLatchItOnlyIfTheyGoBeforeTheRestAreShownDeaf) {
-  for (const bool are_shown_deaf : {false, true}) {
-    restart({}, 0);
-    witnesses_ = crowd(12, 4);
-    witnesses_.undecided = 8;
-    run(8, at(0, 80));
-    if (are_shown_deaf) {
-      witnesses_.undecided = 0;
-      epoch(at(0, 80));
-    }
-    witnesses_ = crowd(12, 0);
-    EXPECT_EQ(run(5, at(0, 80)).is_open, !are_shown_deaf);
-  }
-}
-
-TEST_F(OwnSignalTest, NeighboursWithoutAClockLatchItIfTheyFallSilentUndecided) {
-  for (const double without_clock : {0, 12}) {
-    restart({}, 0);
-    without_clock_ = without_clock;
-    witnesses_.undecided = witnesses_.deaf = 12;
-    run(8, at(0, 80));
-    witnesses_.undecided = witnesses_.deaf = 0;
-    EXPECT_EQ(run(5, at(0, 80)).is_open, without_clock > 0);
-  }
+TEST_F(OwnSignalTest, WitnessesThatTheCensusCouldNotExcludeLatchIt) {
+  witnesses_.may_have_had_ten = true;
+  epoch(at(0, 80));
+  witnesses_ = crowd(12, 0);
+  EXPECT_TRUE(run(5, at(0, 80)).is_open);
 }
 
 TEST_F(OwnSignalTest, AContradictionOutlastsItsWitnesses) {

@@ -134,7 +134,7 @@ TEST_F(LinkGuard, NeighboursThatRefuseALinkWithRoomMayStillBeWitnesses) {
     deliver({greeting(header)});
   }
   wait(10);
-  EXPECT_EQ(link->sample(now().local).unasked, 12);
+  EXPECT_EQ(link->sample(now().local).left_out, 12);
 }
 
 TEST_F(LinkGuard, AMessageWithoutAGrantIsRefused) {

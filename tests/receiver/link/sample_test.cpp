@@ -75,34 +75,64 @@ TEST_F(LinkSample, ASmallGroupHearsItselfAndFillsItsOtherPlacesFromTheCrowd) {
   }
 }
 
-// Whether the link has multicast, and how many of the other neighbours have signal.
-class WitnessesAmongTheDeaf : public LinkSample,
-                              public ::testing::WithParamInterface<std::tuple<bool, int>> {};
-
-TEST_P(WitnessesAmongTheDeaf, AreCountedWithinTheFirstInquiryThoughNoneIsAPeer) {
-  const auto [multicast, witnesses] = GetParam();
-  cluster.offer = {.multicast = multicast, .air_mbit_s = 6};
-  cluster.kbit_s = multicast ? 50 : 300;
-  const std::vector<Node*> nodes = cluster.add(60);
-  for (Node* node : nodes) node->has_signal = false;
-  Node& strong = *nodes.front();
-  strong.has_signal = true;
-  cluster.run(2.2);
-  const Sample first = sample_of(strong);
-  int left = witnesses;
-  for (Node* node : nodes) {
-    if (node != &strong && !std::ranges::binary_search(first.drawn, node->id) && left-- > 0)
-      node->has_signal = true;
+TEST_F(LinkSample, NeighboursThatAFullLinkDoesNotHearAreLeftOut) {
+  cluster.kbit_s = 50;
+  cluster.run(0.2);
+  for (const bool multicast : {false, true}) {
+    cluster.offer = {.multicast = multicast};
+    Node& node = *cluster.add(60, multicast ? 5000 : 0).front();
+    cluster.run(10);
+    EXPECT_NEAR(sample_of(node).left_out, 59 - heard_by(node).size(), 3);
   }
-  cluster.run(2);
-  EXPECT_GE(sample_of(strong).unasked, 10);
-  cluster.run(12);
-  EXPECT_LT(sample_of(strong).unasked, 1);
-  EXPECT_NEAR(sample_of(strong).unheard_with_signal, witnesses, 0.3 * witnesses);
 }
 
-INSTANTIATE_TEST_SUITE_P(Links, WitnessesAmongTheDeaf,
-                         ::testing::Combine(::testing::Bool(), ::testing::Values(0, 10)));
+TEST_F(LinkSample, ASmallGroupKnowsThatItsListIsLateUntilBeaconsHaveBroughtAllOfACrowd) {
+  cluster.offer = {.multicast = true, .needs_discovery = true};
+  cluster.kbit_s = 30;
+  Node& lone = *cluster.add(1).front();
+  cluster.run(12);
+  EXPECT_FALSE(sample_of(lone).list_is_late);
+  cluster.add(10);
+  cluster.run(3);
+  std::size_t known = 0;
+  for (int second = 0; second < 15; ++second, cluster.run(1)) {
+    if (const auto neighbours = lone.link->take_neighbours()) known = neighbours->size();
+    EXPECT_EQ(sample_of(lone).list_is_late, known < 10) << second;
+  }
+  EXPECT_EQ(known, 10);
+}
+
+TEST_F(LinkSample, AClockThatIsWrongByAnyAmountKeepsNoOneOutOfAListOfBeacons) {
+  cluster.offer = {.multicast = true, .needs_discovery = true};
+  cluster.has_signal_time = false;
+  cluster.loss = 0;
+  cluster.run(0.2);
+  double east_m = 0;
+  for (const double error_s : {0.6, 2.0, -2.0, 30.0, -3600.0}) {
+    const std::vector<Node*> nodes = cluster.add(5, east_m += 5000);
+    nodes.front()->clock_error_s = error_s;
+    cluster.run(9);
+    for (Node* node : nodes) EXPECT_EQ(heard_by(*node).size(), 4) << error_s;
+  }
+}
+
+TEST_F(LinkSample, StampsDateEarlierDatagramsOnlyIfBothClocksWereRight) {
+  cluster.has_signal_time = false;
+  const std::vector<Node*> nodes = cluster.add(3);
+  nodes[2]->clock_error_s = 0.2;
+  cluster.run(4);
+  EXPECT_TRUE(std::ranges::none_of(sample_of(*nodes[0]).voices, &Voice::dates_earlier));
+  cluster.has_signal_time = true;
+  nodes[2]->clock_error_s = 0;
+  cluster.run(4);
+  for (Node* node : nodes) {
+    std::set<DeviceId> dated;
+    for (const Voice& voice : sample_of(*node).voices) {
+      if (voice.dates_earlier) dated.insert(voice.from);
+    }
+    EXPECT_EQ(dated, node->id == 3 ? std::set<DeviceId>{} : std::set<DeviceId>{3 - node->id});
+  }
+}
 
 }  // namespace
 }  // namespace canopy::link::testing

@@ -20,18 +20,16 @@ constexpr std::array<std::uint8_t, 16> kIpv6Groups = {0xff, 0x12, 0, 0, 0, 0, 0,
 }  // namespace
 
 MulticastSocket::MulticastSocket(const MulticastSettings& settings, bool ipv6)
-    : ipv6_(ipv6), interface_(::if_nametoindex(settings.interface.c_str())), port_(settings.port) {
+    : ipv6_(ipv6),
+      name_(settings.interface),
+      interface_(::if_nametoindex(name_.c_str())),
+      port_(settings.port) {
   if (interface_ == 0)
     throw InputError("--multicast: there is no network interface '" + settings.interface + "'");
   os::UdpAddress any{.port = port_};
   if (ipv6) any.ipv6.emplace();
   socket_ = os::bind_udp(any, os::PortUse::kShared);
-  const ip_mreqn by_index{{}, {}, static_cast<int>(interface_)};
-  const int result =
-      ipv6 ? ::setsockopt(socket_.get(), IPPROTO_IPV6, IPV6_MULTICAST_IF, &interface_, sizeof interface_)
-           : ::setsockopt(socket_.get(), IPPROTO_IP, IP_MULTICAST_IF, &by_index, sizeof by_index);
-  if (result != 0 || !join(address_of(hal::kDiscoveryGroup)))
-    os::fail("cannot multicast on " + settings.interface);
+  if (!set_groups(std::array{hal::kDiscoveryGroup})) os::fail("cannot multicast on " + name_);
 }
 
 os::UdpAddress MulticastSocket::address_of(hal::GroupId group) const {
@@ -65,7 +63,8 @@ bool MulticastSocket::join(const os::UdpAddress& group) {
 
 bool MulticastSocket::set_groups(std::span<const hal::GroupId> groups) {
   std::set<os::UdpAddress> missing;
-  for (const hal::GroupId group : groups) missing.insert(address_of(group));
+  groups_.assign(groups.begin(), groups.end());
+  for (const hal::GroupId group : groups_) missing.insert(address_of(group));
   for (Holder& holder : holders_) {
     std::erase_if(holder.groups, [&](const os::UdpAddress& group) {
       if (missing.erase(group) > 0) return false;
@@ -75,7 +74,31 @@ bool MulticastSocket::set_groups(std::span<const hal::GroupId> groups) {
   }
   bool joined = true;
   for (const os::UdpAddress& group : missing) joined &= join(group);
+  has_failed_ = has_failed_ || !joined;
   return joined;
+}
+
+bool MulticastSocket::send(const os::Descriptor& from, const os::UdpAddress& address, ByteView datagram) {
+  const os::SocketAddress to(address, ipv6_);
+  // An IPv6 group's address names the interface itself.
+  const ip_mreqn by_index{{}, {}, static_cast<int>(interface_)};
+  const bool is_sent =
+      (ipv6_ || ::setsockopt(from.get(), IPPROTO_IP, IP_MULTICAST_IF, &by_index, sizeof by_index) == 0) &&
+      ::sendto(from.get(), datagram.data(), datagram.size(), 0, to.get(), to.size()) >= 0;
+  has_failed_ = has_failed_ || (!is_sent && errno != EAGAIN && errno != ENOBUFS);
+  return is_sent;
+}
+
+bool MulticastSocket::mend(bool is_silent) {
+  const unsigned index = ::if_nametoindex(name_.c_str());
+  if (index == 0) return false;
+  if (index == interface_ && !has_failed_ && !is_silent) return true;
+  // A socket that leaves a group which the kernel has dropped would end the new membership, so the old go
+  // first.
+  holders_.clear();
+  interface_ = index;
+  has_failed_ = false;
+  return set_groups(std::vector(groups_));
 }
 
 }  // namespace canopy::daemon

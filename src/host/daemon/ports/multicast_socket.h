@@ -25,6 +25,11 @@ class MulticastSocket {
   os::UdpAddress address_of(hal::GroupId group) const;
   // False if the kernel refused one.
   bool set_groups(std::span<const hal::GroupId> groups);
+  // Sends on the interface, from any socket of its family. False if the kernel refused.
+  bool send(const os::Descriptor& from, const os::UdpAddress& address, ByteView datagram);
+  // Call about once a second. Joins the groups again if the interface has been made anew, if a send or a join
+  // has failed, or if not even the own multicasts come back. False while that cannot be done.
+  bool mend(bool is_silent);
 
  private:
   // Linux lets a socket join only 20 groups, but delivers to any socket on the port what another has joined.
@@ -38,10 +43,13 @@ class MulticastSocket {
   bool change(const Holder& holder, int option, const os::UdpAddress& group) const;
 
   bool ipv6_;
+  std::string name_;
   unsigned interface_;
   std::uint16_t port_;
   os::Descriptor socket_;
   std::vector<Holder> holders_;
+  std::vector<hal::GroupId> groups_;
+  bool has_failed_ = false;
 };
 
 }  // namespace canopy::daemon

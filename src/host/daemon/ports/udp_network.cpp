@@ -7,6 +7,11 @@ namespace {
 
 // Of empty or oversized datagrams, in one call of receive().
 constexpr int kMostBatchesSkipped = 4;
+constexpr std::chrono::seconds kMendPeriod{1};
+// A device hears beacons more often, if only its own.
+constexpr std::chrono::seconds kLongestSilence{5};
+// Twice the devices that the link remembers. The addresses of those that are still there come again.
+constexpr std::size_t kMostSenders = 8192;
 
 }  // namespace
 
@@ -15,6 +20,7 @@ UdpNetwork::Incoming::Incoming() {
     pieces[k] = {bytes[k].data(), bytes[k].size()};
     headers[k].msg_hdr.msg_iov = &pieces[k];
     headers[k].msg_hdr.msg_iovlen = 1;
+    headers[k].msg_hdr.msg_name = &sources[k];
   }
 }
 
@@ -22,8 +28,30 @@ UdpNetwork::UdpNetwork(const os::UdpAddress& local, Radio radio, const Multicast
     : ipv6_(local.ipv6.has_value()),
       air_mbit_s_(multicast.air_mbit_s),
       socket_(os::bind_udp(local)),
+      local_(os::bound_address(socket_)),
       radio_(std::move(radio)) {
-  if (!multicast.interface.empty()) multicast_.emplace(multicast, ipv6_);
+  if (multicast.interface.empty()) return;
+  multicast_.emplace(multicast, ipv6_);
+  is_on_link_ = is_on_link(local_, multicast.interface);
+}
+
+// An interface can go and come back under its name at any time.
+void UdpNetwork::mend() {
+  const Clock::time_point now = Clock::now();
+  if (now - mended_at_ < kMendPeriod) return;
+  mended_at_ = now;
+  interfaces_.renew();
+  if (const os::UdpAddress local = interfaces_.present(local_); local != local_) {
+    try {
+      socket_ = os::bind_udp(local);
+      local_ = local;
+    } catch (const InputError&) {
+      ++send_errors_;  // the new interface lacks the address as yet
+    }
+  }
+  const bool is_silent = now - multicast_at_ > kLongestSilence;
+  if (is_silent) multicast_at_ = now;
+  if (multicast_ && !multicast_->mend(is_silent)) ++send_errors_;
 }
 
 hal::LinkOffer UdpNetwork::offer() {
@@ -38,20 +66,31 @@ void UdpNetwork::queue(const os::UdpAddress& to, ByteView prefix, ByteView datag
   if (datagram.size() > hal::kMaxDatagramBytes) return;
   out_bytes_.insert(out_bytes_.end(), prefix.begin(), prefix.end());
   out_bytes_.insert(out_bytes_.end(), datagram.begin(), datagram.end());
-  out_.push_back({os::SocketAddress(to, ipv6_), out_bytes_.size()});
+  out_.push_back({os::SocketAddress(interfaces_.present(to), ipv6_), out_bytes_.size()});
 }
 
 void UdpNetwork::send(DeviceId to, ByteView datagram) {
-  if (const std::optional<os::UdpAddress> address = radio_.address_of(to)) queue(*address, {}, datagram);
+  if (const auto address = radio_.address_of ? radio_.address_of(to) : std::nullopt)
+    return queue(*address, {}, datagram);
+  const auto sender = senders_.find(to);
+  if (sender != senders_.end() && is_on_link_) return queue(sender->second, {}, datagram);
+  if (sender == senders_.end() || !multicast_ ||
+      !multicast_->send(multicast_->descriptor(), sender->second, datagram))
+    ++send_errors_;
+}
+
+void UdpNetwork::note_sender(DeviceId from) {
+  if (!multicast_ || next_in_ == 0) return;
+  if (senders_.size() >= kMostSenders) senders_.clear();
+  senders_[from] = os::from_sockaddr(reinterpret_cast<const sockaddr&>(in_.sources[next_in_ - 1]));
 }
 
 void UdpNetwork::send_to_group(hal::GroupId group, ByteView datagram) {
   if (multicast_) {
-    const os::SocketAddress to(multicast_->address_of(group), ipv6_);
-    if (::sendto(multicast_->descriptor().get(), datagram.data(), datagram.size(), 0, to.get(), to.size()) <
-        0) {
+    // Those who find this device by its multicasts send their unicasts to where these came from.
+    if (!multicast_->send(is_on_link_ ? socket_ : multicast_->descriptor(), multicast_->address_of(group),
+                          datagram))
       ++send_errors_;
-    }
   } else if (radio_.link) {
     queue(radio_.link().address, std::bit_cast<std::array<std::uint8_t, sizeof group>>(group), datagram);
   }
@@ -94,11 +133,14 @@ ByteView UdpNetwork::receive() {
     }
     if (drained_ == sockets || reads == kMostBatchesSkipped) break;
     const os::Descriptor& socket = multicast_ && drained_ == 0 ? multicast_->descriptor() : socket_;
+    for (mmsghdr& header : in_.headers) header.msg_hdr.msg_namelen = sizeof(sockaddr_in6);
     in_.size = std::max(::recvmmsg(socket.get(), in_.headers.data(), Incoming::kCapacity, 0, nullptr), 0);
+    if (in_.size > 0 && &socket != &socket_) multicast_at_ = Clock::now();
     next_in_ = 0;
     if (in_.size < Incoming::kCapacity) ++drained_;
   }
   drained_ = 0;
+  mend();
   return {};
 }
 

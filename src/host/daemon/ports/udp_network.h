@@ -3,8 +3,11 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <functional>
+#include <unordered_map>
 
+#include "daemon/ports/interfaces.h"
 #include "daemon/ports/multicast_socket.h"
 #include "frontend/neighbour.h"
 
@@ -12,9 +15,9 @@ namespace canopy::daemon {
 
 class UdpNetwork final : public hal::Network {
  public:
-  // What the front end knows of the link. The last two may be empty.
+  // What the front end knows of the link. Each may be empty.
   struct Radio {
-    // A datagram for a device with no address is dropped.
+    // A device that has none is reached where its datagrams came from. Failing that, a send to it fails.
     std::function<std::optional<os::UdpAddress>(DeviceId)> address_of{};
     std::function<frontend::RadioLink()> link{};
     std::function<void(std::span<const hal::GroupId>)> set_groups{};
@@ -28,12 +31,14 @@ class UdpNetwork final : public hal::Network {
   ByteView receive() override;
   hal::LinkOffer offer() override;
   void send_to_group(hal::GroupId group, ByteView datagram) override;
+  void note_sender(DeviceId from) override;
   void set_groups(std::span<const hal::GroupId> groups) override;
 
-  os::UdpAddress address() const { return os::bound_address(socket_); }
+  os::UdpAddress address() const { return local_; }
   std::uint64_t send_errors() const { return send_errors_; }
 
  private:
+  using Clock = std::chrono::steady_clock;
   // Datagrams lie end to end, so that a step touches few pages.
   struct Outgoing {
     os::SocketAddress to;
@@ -47,17 +52,25 @@ class UdpNetwork final : public hal::Network {
 
     std::array<mmsghdr, kCapacity> headers{};
     std::array<iovec, kCapacity> pieces{};
+    std::array<sockaddr_in6, kCapacity> sources{};
     std::array<std::array<std::uint8_t, hal::kMaxDatagramBytes>, kCapacity> bytes;
     std::size_t size = 0;
   };
 
   void queue(const os::UdpAddress& to, ByteView prefix, ByteView datagram);
+  void mend();
 
   const bool ipv6_;
   const double air_mbit_s_;
+  Interfaces interfaces_;
   os::Descriptor socket_;
+  os::UdpAddress local_;
   Radio radio_;
   std::optional<MulticastSocket> multicast_;
+  bool is_on_link_ = false;  // socket_ is reached on the link of the multicasts
+  std::unordered_map<DeviceId, os::UdpAddress> senders_;
+  Clock::time_point mended_at_ = Clock::now();
+  Clock::time_point multicast_at_ = Clock::now();  // when one last came
   std::vector<Outgoing> out_;
   Bytes out_bytes_;
   Incoming in_;

@@ -8,7 +8,7 @@ namespace canopy::link {
 namespace {
 
 // Part of every nonce, so that a datagram of another version is simply not authentic.
-constexpr std::uint32_t kProtocolVersion = 3;
+constexpr std::uint32_t kProtocolVersion = 4;
 // After a roll the old keys are honoured for this long, for devices whose list or clock is behind.
 constexpr std::uint32_t kGraceS = 600;
 // What was sealed in the last moment of that time is still on its way.
