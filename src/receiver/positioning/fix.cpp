@@ -20,20 +20,12 @@ constexpr double kDisputedConfidence = 0.5;
 hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImage& image, double advance_m,
                                      double doppler_hz) {
   hal::SatelliteReading reading;
-  reading.prn = satellite.id.prn;
-  reading.system = satellite.id.system;
-  reading.pseudorange_m = satellite.pseudorange_m + satellite.rate_m_s * kMiddleToFixS - advance_m;
+  place_reading(reading, satellite, satellite.pseudorange_m + satellite.rate_m_s * kMiddleToFixS - advance_m);
   const gnss::Signal& signal = gnss::signal_of(satellite.id);
-  const double periods = -reading.pseudorange_m / gnss::kChipM / signal.code_chips;
-  reading.code_phase_chips =
-      std::fmod((periods - std::floor(periods)) * signal.code_chips, signal.code_chips);
   reading.doppler_hz = doppler_hz - satellite.rate_m_s / gnss::kWavelengthM;
   reading.cn0_dbhz =
       10 * std::log10(image.power / gnss::kBitS / signal.tracked_share() / image.shape->band_share()) +
       kFrontEndLossDb;
-  reading.elevation_deg = std::asin(satellite.direction.z()) / kRadPerDeg;
-  reading.azimuth_deg =
-      std::fmod(std::atan2(satellite.direction.x(), satellite.direction.y()) / kRadPerDeg + 360, 360);
   return reading;
 }
 
