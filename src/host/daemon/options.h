@@ -15,6 +15,9 @@ struct Options {
   std::filesystem::path key;
   std::filesystem::path members;
   std::filesystem::path key_record;
+  // Lets `canopy replay` recompute each fix, and gains no accuracy. It is off because it writes some
+  // kilobytes before each fix goes out, so a stalled disk delays fixes. Its CPU was not measured. Turn it on
+  // for trials and to trace a wrong fix. See journal/testing/checking-claims.md.
   std::filesystem::path audit;
   std::string frontend;
   std::string correlator;
@@ -26,6 +29,8 @@ struct Options {
   std::string nmea;
   Admission readers;  // of `listen` and `nmea`
   std::string metrics;
+  // Needs no key and sends nothing. It is off because pooling is the product: a station has 45% good fixes
+  // alone. Turn it on for a lone receiver, or as a baseline. See journal/position/fusion-limit-results.md.
   bool solo = false;
   bool coherent = true;
   bool quiet = false;

@@ -22,7 +22,9 @@ struct Settings {
   bool audit = false;         // keep each fix's alignment
   bool coherent = true;       // integrates pilots past 20 ms
   std::optional<link::Keyring> keyring{};  // from link::MemberList
-  // Multiplies the work of a deep cold search, for a host that has no deadline or has CPU to spare.
+  // Multiplies the work of a deep cold search. At 12, four trials had 100% good fixes, against 40 to 82%. It
+  // is 1 because a live device has a deadline. Raise it for a host that has none, or has CPU to spare. See
+  // journal/system/offline-pooling.md.
   unsigned search_effort = 1;
   // It looks for those of these that its correlator has codes for. Their number sets the envelope.
   gnss::SystemSet systems = gnss::SystemSet::all();

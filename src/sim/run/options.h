@@ -6,11 +6,22 @@ namespace canopy::run {
 enum class Signal { kSamples, kCorrelator };
 
 struct Options {
+  // Correlator outputs save making and correlating samples, of which the making takes 2 ms a device-second.
+  // They are off because they are a model that bypasses the device's correlator. Use them for runs of many
+  // fixes. See journal/testing/signal-modes.md.
   Signal signal = Signal::kSamples;
+  // Gains nothing: it takes the links away. Turn it on for the baseline. See
+  // journal/position/fusion-limit-results.md.
   bool solo = false;
+  // Lets the checker judge each claim and each grid's timing, and so find faults that a wide bound hides. It
+  // is off because it writes about 6 KB a fix. Its CPU was not measured. Turn it on whenever a run is to find
+  // faults. See journal/testing/checking-claims.md.
   bool audit = false;
   bool coherent = true;
-  bool twin_rule = false;  // `covered` follows world::covered_by_twin_rule
+  // `covered` follows world::covered_by_twin_rule, which has shown four wrong fixes outside the envelope. It
+  // is off because it judges more than is promised. Turn it on for regression scenarios. See
+  // journal/position/own-signal-latch.md.
+  bool twin_rule = false;
 };
 
 // The last window's output is due 250 ms after the scenario ends.

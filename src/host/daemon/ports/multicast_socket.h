@@ -11,8 +11,15 @@ namespace canopy::daemon {
 inline constexpr std::uint16_t kDefaultMulticastPort = 4711;
 
 struct MulticastSettings {
-  std::string interface;  // empty for no IP multicast
+  // Empty for no IP multicast. With it, 60 devices had 99.1% good fixes on a shared channel where unicast had
+  // none, and 94% against 30% at 100 kbit/s, for a third more CPU. It is off because only the operator knows
+  // the interface, and whether its network passes multicast. Turn it on wherever it does, above all on Wi-Fi.
+  // See journal/system/multicast.md.
+  std::string interface;
   std::uint16_t port = kDefaultMulticastPort;
+  // With a rate, devices take turns so that their messages fit a channel that they share. The gain of the
+  // setting alone was not measured. It is off because a device cannot see that rate. Give it on Wi-Fi. See
+  // journal/system/a-crowded-channel.md.
   double air_mbit_s = 0;
 };
 
