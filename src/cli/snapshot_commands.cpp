@@ -186,7 +186,10 @@ void solve(Options options) {
   int fixes = 0;
   for (snapshot::Series::Item item = series.next(); item.snapshot; item = series.next()) {
     const gnss::GpsTime stamp = *description.start + item.offset_s;
-    const gnss::GpsTime start = stamp + gnss::unlisted_leap_seconds(options.assistance.navigation, stamp);
+    // A stream's samples run on through a leap second.
+    const gnss::GpsTime start =
+        stamp + gnss::unlisted_leap_seconds(options.assistance.navigation,
+                                            series.is_stream() ? *description.start : stamp);
     gnss::require_coverage(options.assistance.navigation, start, options.navigation, systems.used);
     snapshot::Result result = solver.solve(*item.snapshot, start);
     client::set_leap_seconds(result.line, options.assistance.navigation);

@@ -1,5 +1,6 @@
 #include "pool/player.h"
 
+#include "client/calendar.h"
 #include "device/schedule.h"
 
 namespace canopy::pool {
@@ -85,7 +86,7 @@ void Player::emit(const hal::Output& output, LocalNs due) {
   if (output.status == hal::Status::kFix)
     heights_.push_back({output.fix.position.height_m, output.fix.sigma_enu_m.z()});
   hal::Output dated = output;
-  dated.unlisted_leap_seconds = gnss::unlisted_leap_seconds(navigation_, {output.epoch, 0});
+  client::set_leap_seconds(dated, navigation_);
   results_.add(dated, latency_s * 1000, *first_epoch_);
 }
 

@@ -27,13 +27,17 @@ void check_formats(const Trial& trial, const Options& options) {
     const Receiver& receiver = trial.receivers[k];
     const standalone::Settings& settings = receiver.settings;
     recording::Reader reader(settings.samples, [](const std::string&) {});
-    snapshot::Snapshot start(reader, kSnapshotMs);
-    if (start.ms() < kSnapshotMs || start.is_silent()) return;
-    snapshot::Searcher searcher;
-    searcher.open(start);
     const double limit_ppm = std::abs(settings.frequency_ppm) + settings.frequency_limit_ppm +
                              settings.tuner_limit_hz / gnss::kCarrierHz * 1e6;
-    if (snapshot::have_twins(searcher.acquire({gnss::System::kGps}, limit_ppm), searcher)) {
+    const auto next_has_twins = [&] {
+      snapshot::Snapshot next(reader, kSnapshotMs);
+      if (next.ms() < kSnapshotMs || next.is_silent()) return false;
+      snapshot::Searcher searcher;
+      searcher.open(next);
+      return snapshot::have_twins(searcher.acquire({gnss::System::kGps}, limit_ppm), searcher);
+    };
+    // Samples that are lost inside one snapshot can give it two peaks as well.
+    if (const bool first = next_has_twins(); first && next_has_twins()) {
       throw InputError(fmt::format("receiver {}: {}. Here an option is a key without its dashes", receiver.id,
                                    snapshot::kTwinsHint));
     }

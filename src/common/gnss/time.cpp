@@ -46,6 +46,12 @@ std::string utc_text(GpsTime time) {
 }
 
 GpsTime parse_utc(const std::string& text) {
+  const GpsTime time = parse_any_utc(text);
+  if (time < GpsTime{}) throw InputError(fmt::format("\"{}\" is before 1980, when GPS time began", text));
+  return time;
+}
+
+GpsTime parse_any_utc(const std::string& text) {
   constexpr std::size_t kMaxLength = 64;
   static const std::regex pattern(
       R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(\.\d+)?(?:[Zz]|([+-])(\d\d):?(\d\d)))");
@@ -53,8 +59,6 @@ GpsTime parse_utc(const std::string& text) {
   if (text.size() <= kMaxLength && std::regex_match(text, parts, pattern)) {
     const auto part = [&](int index) { return parts[index].matched ? std::stoi(parts[index]) : 0; };
     const std::chrono::year_month_day date = std::chrono::year(part(1)) / part(2) / part(3);
-    if (date.ok() && part(1) < 1980)
-      throw InputError(fmt::format("\"{}\" is before 1980, when GPS time began", text));
     if (date.ok()) {
       const int zone_s = (parts[8] == "-" ? -60 : 60) * (60 * part(9) + part(10));
       const auto midnight = std::chrono::sys_seconds(std::chrono::sys_days(date)).time_since_epoch().count();

@@ -40,5 +40,7 @@ double unix_from_gps(GpsTime time);
 std::string utc_text(GpsTime time);
 // Reads an RFC 3339 time, such as that. Throws InputError.
 GpsTime parse_utc(const std::string& text);
+// The same for a clock that may never have been set, whose times can be before GPS time began.
+GpsTime parse_any_utc(const std::string& text);
 
 }  // namespace canopy::gnss

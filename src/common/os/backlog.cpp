@@ -4,6 +4,7 @@
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -11,6 +12,7 @@
 #include <sys/socket.h>
 
 #include <cstring>
+#include <memory>
 #include <optional>
 
 namespace canopy::os {
@@ -42,9 +44,8 @@ sockaddr_storage own_end(const Descriptor& socket) {
 
 // Asks the kernel for the TCP socket at the connection's other end, as `ss` does. If there is none, the
 // kernel may answer with a listener on that port.
-std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
+std::optional<inet_diag_msg> far_end_on(const Descriptor& socket, unsigned interface) {
   const sockaddr_storage own = own_end(socket);
-  if (own.ss_family != AF_INET && own.ss_family != AF_INET6) return {};
   sockaddr_storage peer{};
   socklen_t size = sizeof peer;
   if (::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) != 0) return {};
@@ -56,6 +57,7 @@ std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
   request.body.sdiag_protocol = IPPROTO_TCP;
   inet_diag_sockid& id = request.body.id;
   id.idiag_cookie[0] = id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
+  id.idiag_if = interface;
   copy_end(peer, id.idiag_sport, id.idiag_src);
   copy_end(own, id.idiag_dport, id.idiag_dst);
 
@@ -70,6 +72,19 @@ std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
     return {};
   }
   return reply.body;
+}
+
+// A socket that is bound to an interface, as every link-local one is, is found only under that interface.
+std::optional<inet_diag_msg> far_end(const Descriptor& socket) {
+  if (own_end(socket).ss_family == AF_UNIX) return {};
+  std::optional<inet_diag_msg> end = far_end_on(socket, 0);
+  if (end) return end;
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> all(::if_nameindex(),
+                                                                              if_freenameindex);
+  for (const auto* interface = all.get(); !end && interface != nullptr && interface->if_index != 0;
+       ++interface)
+    end = far_end_on(socket, interface->if_index);
+  return end;
 }
 
 // A socket that no process holds any longer has no inode, and passes for root's.

@@ -46,12 +46,13 @@ inline std::optional<std::string> text_at(const Json& object, const char* key) {
 }
 
 // These formats define their times as UTC, so one without a zone is not ambiguous.
-inline std::optional<gnss::GpsTime> time_at(const Json& object, const char* key) {
+inline std::optional<gnss::GpsTime> time_at(const Json& object, const char* key,
+                                            decltype(&gnss::parse_utc) parse = gnss::parse_utc) {
   const std::optional<std::string> text = text_at(object, key);
   if (!text) return std::nullopt;
   const bool has_zone =
       text->find_first_of("Zz+-", std::string_view("2021-11-22").size()) != std::string::npos;
-  return gnss::parse_utc(has_zone ? *text : *text + "Z");
+  return parse(has_zone ? *text : *text + "Z");
 }
 
 // Empty if `object` lacks the key.

@@ -30,9 +30,9 @@ auto unless_wrong(Read read, const Warn& warn) -> decltype(read()) {
   }
 }
 
-std::optional<gnss::GpsTime> time_of(
-    const Json& capture, const Warn& warn = [](const std::string&) {}) {
-  return unless_wrong([&] { return time_at(capture, "core:datetime"); }, warn);
+// A clock that was never set still shows how far apart two captures are.
+std::optional<gnss::GpsTime> clock_of(const Json& capture) {
+  return time_at(capture, "core:datetime", gnss::parse_any_utc);
 }
 
 // Sample indices are absolute, and the data file starts at core:offset. Some writers count from the file's
@@ -61,8 +61,8 @@ bool continues(const Json& first, const Json& capture, double rate_hz) {
     return number_at(of, "core:global_index").value_or(start(of)) - start(of);
   };
   const std::optional<double> frequency_hz = number_at(capture, "core:frequency");
-  const std::optional<gnss::GpsTime> began = time_of(first);
-  const std::optional<gnss::GpsTime> resumed = time_of(capture);
+  const std::optional<gnss::GpsTime> resumed = clock_of(capture);
+  const std::optional<gnss::GpsTime> began = resumed ? clock_of(first) : std::nullopt;
   return count_at(capture, "core:header_bytes") == 0 && dropped(capture) == dropped(first) &&
          (!frequency_hz || frequency_hz == number_at(first, "core:frequency")) &&
          (!began || !resumed ||
@@ -81,7 +81,7 @@ void read_captures(const Json& root, Description& description, const Warn& warn)
   description.first_byte =
       count_at(first, "core:header_bytes") + bytes_of(first_sample - first_index(root), description);
   description.format.if_hz = gnss::kCarrierHz - number_at(first, "core:frequency").value_or(gnss::kCarrierHz);
-  description.start = time_of(first, warn);
+  description.start = unless_wrong([&] { return time_at(first, "core:datetime"); }, warn);
   if (const auto place = unless_wrong([&] { return place_of(first); }, warn)) description.position = place;
   for (const Json& capture : captures.subspan(1)) {
     if (continues(first, capture, description.format.rate_hz)) continue;

@@ -27,6 +27,8 @@ class Series {
   // There is at least one.
   Item next();
 
+  // Otherwise each snapshot has a time stamp of its own.
+  bool is_stream() const { return stream_.has_value(); }
   const recording::Description& description() const { return description_; }
 
  private:

@@ -196,8 +196,10 @@ std::optional<Fit> Solver::fit_of(const View& view, Measurements& found) const {
 // The epoch that ends nearest. Snapshots that fall half way between two ends must not waver between them.
 Epoch Solver::next_epoch(gnss::GpsTime time) const {
   constexpr double kFarthestS = 0.6;
-  const bool follows = std::abs(gnss::GpsTime{last_epoch_ + 2, 0} - time) < kFarthestS;
-  return follows ? last_epoch_ + 1 : (time - 0.5).seconds;
+  for (const Epoch epoch : {last_epoch_ + 1, last_epoch_}) {
+    if (std::abs(gnss::GpsTime{epoch + 1, 0} - time) < kFarthestS) return epoch;
+  }
+  return (time - 0.5).seconds;
 }
 
 Result Solver::solve(Snapshot& snapshot, gnss::GpsTime start) {

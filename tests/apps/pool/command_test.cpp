@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "client/output_file.h"
 #include "gnss/time.h"
@@ -118,13 +119,26 @@ TEST_F(Pooling, EachStartIsFoundAloneBeforePeersCanConfirmAWrongOne) {
 
 TEST_F(Pooling, AnIfThatIsWrongByTheChipRateIsRefused) {
   ASSERT_EQ(run_canopy({"generate", dir_.write("a.toml", "systems = ['G']\nvenue = [{cn0_dbhz = [48, 50]}]"),
-                        "--out", dir_ / "1", "--rate", "4.096e6", "--seconds", "0.1"})
+                        "--out", dir_ / "1", "--rate", "4.096e6", "--seconds", "0.2"})
                 .status,
             0);
   receivers_ = 1;
   const testing::Outcome outcome = pool("if = 1023000\n", [](int) { return "frequency_limit_ppm = 3\n"; });
   EXPECT_EQ(outcome.status, 2);
   EXPECT_THAT(outcome.err, HasSubstr("two peaks"));
+}
+
+TEST_F(Pooling, AnAnnouncedLeapSecondIsSecondSixty) {
+  receivers_ = 1;
+  const auto scenario = dir_.write("a.toml",
+                                   "systems = ['G']\nstart = 2028-01-01T23:59:40Z\nduration_s = 24\n"
+                                   "venue = [{devices = 1, churn_per_min = 0, cn0_dbhz = [42, 45]}]");
+  ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "1"}).status, 0);
+  const std::string announcement = fmt::format("{:60}LEAP SECONDS", "    18    19  2503     7");
+  dir_.write("1.rnx", std::regex_replace(testing::read_text(dir_ / "1.rnx"), std::regex(".*LEAP SECONDS"),
+                                         announcement));
+  pool("", [](int) { return "frequency_limit_ppm = 3\n"; });
+  EXPECT_THAT(testing::read_text(run_ / "outputs/1.jsonl"), HasSubstr("T23:59:60Z"));
 }
 
 TEST_F(Pooling, ATrueTrackThatScoresNothingFails) {

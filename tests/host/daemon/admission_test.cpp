@@ -39,6 +39,19 @@ os::Descriptor connect_as(uid_t user, const std::string& endpoint) {
   return socket;
 }
 
+// As every socket is that connects to a link-local address.
+TEST(Admission, SeesWhoReadsThroughASocketThatIsBoundToAnInterface) {
+  const os::Descriptor listener = os::listen_stream(os::Endpoint("0"));
+  sockaddr_storage address{};
+  socklen_t size = sizeof address;
+  ASSERT_EQ(::getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
+  const os::Descriptor reader(::socket(address.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(::setsockopt(reader.get(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 3), 0);
+  ASSERT_EQ(::connect(reader.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+  const os::Descriptor served(::accept(listener.get(), nullptr, nullptr));
+  EXPECT_EQ(os::reader_of(served).value_or(os::Reader{kStranger}).user, ::geteuid());
+}
+
 TEST(Admission, BothPortsTellAStrangerWhyAndServeTheGroup) {
   if (::geteuid() != 0 || ::seteuid(kStranger) != 0) GTEST_SKIP() << "only root can connect as other users";
   ASSERT_EQ(::seteuid(0), 0);

@@ -116,6 +116,11 @@ TEST_F(Describing, StopsAtABreakInTheStream) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("breaks or is retuned at sample 4000")));
 }
 
+TEST_F(Describing, StopsAtABreakByAClockThatWasNeverSet) {
+  metadata = std::regex_replace(metadata, std::regex("\"20(..-..-..T)"), "\"19$1");
+  EXPECT_EQ(with("00\\.251Z", "07Z").most_bytes, 16000);
+}
+
 TEST_F(Describing, NamesDataThatIsShorterThanDescribed) {
   with("7900", "8000");
   EXPECT_THAT(warnings, ElementsAre(AllOf(HasSubstr("8100 samples"), HasSubstr("cut off"))));

@@ -235,6 +235,15 @@ TEST_F(SnapshotCommands, ALineIsTrueOfTheSecondThatItNames) {
   }
 }
 
+TEST_F(SnapshotCommands, EpochsNeverGoBack) {
+  generate("2.048e6");
+  std::vector<Epoch> epochs;
+  for (const json& line : lines_of(solve({"--ms", "12", "--every", "0.04"}).out))
+    epochs.push_back(line["epoch"]);
+  ASSERT_GT(epochs.size(), 20);
+  EXPECT_TRUE(std::ranges::is_sorted(epochs));
+}
+
 TEST_F(SnapshotCommands, ALineCarriesALeapSecondThatOnlyTheFileKnows) {
   generate("2.048e6");
   scratch.write("made.rnx", std::regex_replace(testing::read_text(name + ".rnx"),
