@@ -16,4 +16,7 @@ signal, and a time that differs from the peers' refutes the timestamps. docs/acq
 **Cost.** None where results answer requests at once. Elsewhere a device without signal answers earlier by the assistance's limit, and at the default limit starts 8 s later. It gives
 no output if its assistance is wrong too, or vaguer than 0.5 s: nothing then bounds the offset. It also searches the secondary codes in one epoch of eight.
 
+**What failed.** The first rule held the assistance against the clock. With an offset of a whole second, each find of the own search moved the clock to where the assistance allows
+it, so the wrong time was never given up. It is now held against the time. That trace also showed a lead of a second, with which one epoch was fused dozens of times in a row.
+
 **Set aside.** When a result or a report arrives bounds the offset only from below, which is the harmless side. To demand the own signal would take every fix from a deaf device.

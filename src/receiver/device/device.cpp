@@ -155,7 +155,8 @@ class Device::Core {
     const Tracker& tracker = navigator_.tracker();
     Epoch epoch = tracker.epoch_at(now() - kOpenAfterNs);
     // Behind late samples, an epoch is answered before the clock has left it.
-    if (is_open_ && epoch == clock_.epoch && now() >= tracker.clock(epoch).local_at(table_.sent_s.back()))
+    if (is_open_ && epoch == clock_.epoch &&
+        now() >= tracker.clock(epoch).local_at(std::min(table_.sent_s.back(), table_.fuse_s)))
       ++epoch;
     clock_ = tracker.clock(epoch);
     const bool is_tracking =

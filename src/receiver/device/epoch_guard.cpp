@@ -56,7 +56,7 @@ double EpochGuard::most_ahead_s() const {
 double EpochGuard::lead_s() const {
   const TimeRange range = tracker_.time().range().value_or(TimeRange{});
   const bool is_hopeless =
-      samples_may_be_late() || range.most_s - range.least_s >= kMostHurriedDoubtS ||
+      samples_may_be_late() || range.most_s - std::min(range.least_s, 0.0) >= kMostHurriedDoubtS ||
       tracker_.sample_range().value_or(range).most_s > range.most_s + hal::kMostSampleDelayS;
   return is_hopeless ? 0 : std::max(most_ahead_s(), 0.0);
 }

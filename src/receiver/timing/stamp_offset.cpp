@@ -18,9 +18,12 @@ TimeRange hull(const TimeRange& a, const TimeRange& b) {
   return {std::min(a.least_s, b.least_s), std::max(a.most_s, b.most_s)};
 }
 
-bool allows_clock(const StampOffset::Assisted& assisted) {
+// The time that is held, or else the clock's.
+bool allows_time(const StampOffset::Assisted& assisted, const TimeSolver& time) {
   const double delay_s = assisted.sample_delay_s ? 0 : hal::kMostSampleDelayS;
-  return TimeRange{assisted.range.least_s - delay_s, assisted.range.most_s}.holds(0, kSubframeDoubtS);
+  const TimeRange held = time.range().value_or(TimeRange{});
+  return held.most_s + kSubframeDoubtS >= assisted.range.least_s - delay_s &&
+         held.least_s - kSubframeDoubtS <= assisted.range.most_s;
 }
 
 }  // namespace
@@ -50,7 +53,7 @@ std::optional<StampOffset::Placement> StampOffset::place(const TimeSolver& time,
   if (const auto placement = place_by_evidence(time, assisted); placement || !time.range()) return placement;
   // The assistance and the timestamps would both have to be wrong, and by as much.
   const bool waits = assisted.range.most_s - assisted.range.least_s > kVagueS && waited_epochs_ < kWaitEpochs;
-  if (!allows_clock(assisted) || waits) return std::nullopt;
+  if (!allows_time(assisted, time) || waits) return std::nullopt;
   return Placement{hull(time.range().value_or(TimeRange{}), assisted.range)};
 }
 
@@ -58,10 +61,12 @@ bool StampOffset::close(const TimeSolver& time, const Assisted& assisted, bool f
   if (banned_epochs_ > 0 && !time.is_known()) --banned_epochs_;
   const bool is_placed = place_by_evidence(time, assisted).has_value();
   if (time.range() && !is_placed) waited_epochs_ = std::min(waited_epochs_ + 1, kWaitEpochs);
-  const bool is_doubted = !is_placed && (follows_peers || time.range()) && !allows_clock(assisted) &&
+  const bool is_doubted = !is_placed && (follows_peers || time.range()) && !allows_time(assisted, time) &&
                           requests_.may_be_offset() && !is_refuted();
-  doubted_epochs_ = is_doubted ? doubted_epochs_ + 1 : 0;
+  // A clock that shows no signal is dropped and taken up again by turns, so only a time ends the count.
+  doubted_epochs_ = place(time, assisted) ? 0 : doubted_epochs_ + (is_doubted ? 1 : 0);
   if (doubted_epochs_ < kMostDoubtedEpochs) return false;
+  doubted_epochs_ = 0;
   banned_epochs_ = kBanEpochs;
   return true;
 }

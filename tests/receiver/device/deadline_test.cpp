@@ -106,6 +106,15 @@ TEST_F(DeafDevice, GivesUpTimestampsThatNothingBearsOutAndTriesThemAgainLater) {
   EXPECT_FALSE(tracker_.refutes_timestamps());
 }
 
+TEST_F(DeafDevice, GivesThemUpThoughItsOwnSearchKeepsMovingTheClockAndDoesNotHurryMeanwhile) {
+  join(-1);
+  run(2);
+  tracker_.try_found(tracker_.assisted(epoch() - 1));
+  EXPECT_EQ(guard_.lead_s(), 0);
+  for (int second = 0; second < 14; ++second) tracker_.roll(epoch() + second, Vec2::Zero());
+  EXPECT_TRUE(tracker_.refutes_timestamps());
+}
+
 TEST_F(DeafDevice, DoubtsTheTimeAfterABreakInTheCountOfItsSamples) {
   asks_ = true;
   join(0);
