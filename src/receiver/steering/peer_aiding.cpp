@@ -124,11 +124,12 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
 }
 
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
-                                    Epoch epoch) {
+                                    Epoch epoch, bool with_unranged) {
   std::vector<Reference> places;
   for (const NamedGrid* named : grids) {
     const auto relative = input.neighbourhood.relative(named->id.device);
     if (named->grid.lock_state != LockState::kConfirmed || !relative || relative->clock_known) continue;
+    if (!with_unranged && !input.neighbourhood.distance_m(named->id.device)) continue;
     places.push_back(inherit(named->grid.reference, *relative, input.instant, epoch));
     places.back().velocity_m_s =
         input.neighbourhood.own_motion().velocity_m_s + carried_m_s(*named, *relative);

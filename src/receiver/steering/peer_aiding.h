@@ -24,9 +24,10 @@ std::optional<PeerAid> find_aid(const FusionInput& input, std::span<const NamedG
                                 Epoch epoch, const std::set<DeviceId>& distrusted);
 
 // Where confirmed peers put this device if ranging gives no clocks. Its time is then good only to the link's
-// delay, and its clock rate means nothing.
+// delay, and its clock rate means nothing. A peer that no range has reached may be in another town, and
+// counts only `with_unranged`.
 std::optional<Reference> find_place(const FusionInput& input, std::span<const NamedGrid* const> grids,
-                                    Epoch epoch);
+                                    Epoch epoch, bool with_unranged);
 
 // The velocity at which the whole pool is carried, if the trusted own grid, or else most grids, have found
 // their signal at one that differs from `input.carried_m_s`. `places` are those of the grids that have found

@@ -33,10 +33,28 @@ constexpr unsigned kVelocityOneIn = 4;
 constexpr int kMostUnseenEpochs = 8;
 // A find this far from a solution that few satellites support replaces it.
 constexpr double kElsewhereM = 300;
+// Rounds around two places that are further apart than this cover different ground.
+constexpr double kApartM = 600;
 
 // A search costs twice what a fix does, so a device that has long had no signal searches in one epoch of so
 // many.
 constexpr unsigned rest_period(int lost_epochs) { return lost_epochs < 60 ? 1 : lost_epochs < 300 ? 2 : 4; }
+
+// A few satellites can line up at a false place and stay there, so a lock that has given no fix is searched
+// again: first in one epoch of four, and after a minute in one of sixteen.
+constexpr bool is_time_to_doubt(int unproven_epochs) {
+  return unproven_epochs % (unproven_epochs < 60 ? 4 : 16) == 3;
+}
+
+// Whether a round may go to where peers are that no range has reached. If that is not where the assistance
+// is, either the assistance is wrong or the link reaches further than the ranging.
+bool is_turn_of(const Reference& peers, const Reference& assisted, int rounds) {
+  constexpr double kMostAssistanceErrorM = integrity::kEnvelope.assistance_m + kApartM;
+  constexpr int kRoundsInTurn = 4;  // one of each kind
+  constexpr int kTurns = 8;
+  const double apart_m = (peers.ecef - assisted.ecef).norm();
+  return apart_m <= kApartM || (apart_m <= kMostAssistanceErrorM && rounds / kRoundsInTurn % kTurns == 2);
+}
 
 constexpr int patience_epochs(Aid aid) {
   return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
@@ -64,7 +82,9 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   is_summed_ = has_gps && tracker.assistance().tuner_limit_hz > 0 && follows_signal_ && carrier_.is_eager() &&
                warm_ != Warm::kVelocity;
   if (is_summed_) warm_ = Warm::kCarrier;
-  if (resting_ || is_busy || context.to_s == 0 || lost_epochs_ < patience_epochs(aid)) return;
+  doubts_lock_ = resting_ && is_time_to_doubt(unproven_epochs_);
+  if ((resting_ && !doubts_lock_) || is_busy || context.to_s == 0 || lost_epochs_ < patience_epochs(aid))
+    return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
   if (context.systems == gnss::SystemSet{}) return;
   if (!has_gps) return begin_without_gps(context, tracker, navigation);
@@ -102,6 +122,7 @@ void SearchScheduler::begin_round(const SearchContext& context, const Tracker& t
                                              : planner_.next(context.epoch, tracker, hints_, searches_long_);
   if (is_second_look_) --second_looks_;
   const double from_s = centre.since_middle_s(tracker.clock(context.epoch).middle);
+  assisted_height_m_ = tracker.assistance().position.height_m;
   round_.emplace(centre, sky_at(navigation, centre), guesses, limits, from_s, from_s + context.to_s);
 }
 
@@ -191,7 +212,14 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
   const RangingState ranging = input.neighbourhood.ranging_state();
   hints_.is_unaided = has_listened && ranging == RangingState::kDistances;
   lacks_clocks_ = ranging == RangingState::kDistances || ranging == RangingState::kNone;
-  hints_.place = find_place(input, inbox.all_grids(), epoch);
+  hints_.place = find_place(input, inbox.all_grids(), epoch, true);
+  if (hints_.place && !is_turn_of(*hints_.place, tracker.assisted(epoch), planner_.rounds()))
+    hints_.place = find_place(input, inbox.all_grids(), epoch, false);
+  // The search is flat. At a height that the barometer has since replaced, it lines up only some satellites.
+  if (result_ && std::abs(tracker.assistance().position.height_m - assisted_height_m_) > kApartM) {
+    result_.reset();
+    planner_.restart();
+  }
   cooperative_.begin(tracker.assisted(epoch));
   if (result_) cooperative_.add(result_->shortlist, {}, input.instant);
   for (const auto& [sender, shortlist] : inbox.shortlists()) {
@@ -281,7 +309,14 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   resting_ = used >= kLeastSatellites && !lost_satellites_ && !is_misled;
   second_looks_ = 0;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
-  if (resting_) {
+  unproven_epochs_ = tracker.proven() ? 0 : unproven_epochs_ + 1;
+  const bool is_found_elsewhere = result_ && result_->found &&
+                                  result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
+                                  distance_m(*result_->found, steered) > kElsewhereM;
+  if (doubts_lock_ && is_found_elsewhere && !tracker.proven()) {
+    planner_.restart();
+    tracker.try_found(with_tuner_offset(*result_->found, tracker));
+  } else if (resting_) {
     planner_.restart();
     without_gps_.reset();
     cooperative_.clear();
@@ -290,8 +325,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     tracker.try_found(*moved);
   } else if (pilot_find_ && !tracker.proven()) {
     tracker.try_found(*pilot_find_);
-  } else if (result_ && result_->found && result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
-             distance_m(*result_->found, steered) > kElsewhereM) {
+  } else if (is_found_elsewhere) {
     tracker.try_found(with_tuner_offset(*result_->found, tracker));
   }
 }

@@ -81,6 +81,7 @@ class SearchScheduler {
   CarrierMonitor carrier_;
   int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
+  int unproven_epochs_ = 0;  // solved without a fix so far
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
@@ -99,9 +100,11 @@ class SearchScheduler {
   Aid aid_ = Aid::kNone;
   bool is_summed_ = false;  // the search for the carrier is one of those that are added up
   bool is_second_look_ = false;
+  bool doubts_lock_ = false;      // the search runs although the last solution had the usual satellites
   bool searches_pilots_ = false;  // without_gps_ has opened it
   bool searches_long_ = false;    // long_search_ has opened it
   std::optional<SearchRound> round_;
+  double assisted_height_m_ = 0;  // when that began
   std::optional<SearchResult> result_;
   std::optional<Reference> pilot_find_;
   std::optional<Reference> long_find_;

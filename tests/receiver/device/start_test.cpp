@@ -60,6 +60,40 @@ TEST_P(Start, AStrongSignalIsNotTakenOnADopplerSidelobe) {
   }
 }
 
+// The fewest fixes that any device has.
+std::ptrdiff_t least_fixes(const std::string& scenario) {
+  std::ptrdiff_t least = 1000;
+  const check::Summary summary = sweep::simulate_and_check(
+      world::World(world::parse_scenario(scenario)), {.signal = run::Signal::kCorrelator},
+      [&](DeviceId, const check::Seconds& seconds) {
+        least =
+            std::min(least, std::ranges::count_if(seconds, [](const auto& each) { return each.second.fix; }));
+      });
+  EXPECT_TRUE(check::conclude(summary).passed());
+  return least;
+}
+
+// Four of them rested on a lock that the first round had found at the assistance's height.
+TEST(StartUnderAnOpenSky, NoDeviceRestsOnAFalseLockAtTheDefaultLimit) {
+  EXPECT_GE(least_fixes(R"(seed = 8
+    duration_s = 22
+    start = 2024-03-01T11:47:25Z
+    assist = {position_m = 3000}
+    venue = [{devices = 1, copies = 25, spacing_m = 5000, cn0_dbhz = [42, 47], churn_per_min = 0}])"),
+            2);
+}
+
+TEST(StartBesideARoutedLink, PeersInAnotherTownDoNotDrawTheSearchAway) {
+  EXPECT_GE(least_fixes(R"(duration_s = 26
+    link = {range_m = 20000}
+    ranging = {range_m = 100}
+    assist = {frequency_ppm = 2}
+    venue = [{name = "hall", devices = 3, cn0_dbhz = [30, 35], radius_m = 20, churn_per_min = 0},
+             {name = "far", devices = 1, copies = 4, spacing_m = 1000, east_m = 15000, cn0_dbhz = [25, 28], churn_per_min = 0}]
+    event = [{kind = "fade", venue = "far", at_s = 0, for_s = 8, db = 99}])"),
+            2);
+}
+
 TEST(StartWithGpsAlone, AStrongSignalIsAvailable) {
   constexpr int kSeeds = 6;
   double available = 0;
