@@ -17,6 +17,7 @@ reads the subframe's count: see [bounds-10](bounds-10-epochs-reused-after-a-time
 
 **Cost.** With five GPS satellites, words no longer give the time. The report's control keeps its 54 fixes. Under its sky, 12 devices at 15 to 20 dB-Hz
 have the time 6 s later, 25 at 8 to 12 dB-Hz 12 s later, and of 12 lone ones at 15 to 20 dB-Hz, 6 have it within 70 s where 11 did (one virtual run each).
+Galileo alone must rule out its periods of 100 ms in the same way. Of 12 strong devices under four skies, 3 have a fix within 45 s where 6 did.
 
 **Set aside.** Asking for six or seven satellites would only make the coincidence rarer: the tester had already found a case with six.
 Asking the motion alone for BeiDou's period delayed the time of a faint cluster by 6 to 12 s, since it has the pilots long before a solution. A count

@@ -72,6 +72,10 @@ bool EpochGuard::can_log(const Reference& clock) const {
   return !may_have_leapt() && !moved && range && range->limit_s() <= kMostNamingDoubtS;
 }
 
+bool EpochGuard::has_begun(const Reference& clock, LocalNs now) const {
+  return now >= tracker_.clock(clock.epoch).local_at(-tracker_.sample_range().value_or(TimeRange{}).least_s);
+}
+
 // An earlier run logged its last grid before this one started, and not before the shortest window had passed
 // by a clock that was at most its doubt and an unnoticed leap ahead.
 Epoch EpochGuard::oldest_unused(LocalNs now) {

@@ -18,6 +18,8 @@ class EpochGuard {
 
   // Whether the grid of a window that was placed by `clock` may be logged.
   bool can_log(const Reference& clock) const;
+  // Whether its epoch has surely begun. Needs can_log().
+  bool has_begun(const Reference& clock, LocalNs now) const;
   // The first epoch that an earlier run of this device cannot have logged. Needs can_log().
   Epoch oldest_unused(LocalNs now);
 

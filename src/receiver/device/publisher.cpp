@@ -84,7 +84,7 @@ void Publisher::cut_own_part() {
 bool Publisher::submit(const hal::GridRecord& part) {
   EpochGuard& guard = context_.guard;
   const LocalNs present = guard.watch(now());
-  const bool can_log = guard.can_log(clock_);
+  const bool can_log = guard.can_log(clock_) && guard.has_begun(clock_, present);
   const bool is_taken = can_log && writer_.submit(part, guard.oldest_unused(present), present);
   if (part.part == hal::kFirstPart) {
     const bool is_late =

@@ -79,6 +79,16 @@ TEST_F(DeafDevice, AllowsForTimestampsThatAreAheadAndStillAnswers) {
   EXPECT_TRUE(guard_.can_log(tracker_.clock(epoch())));
 }
 
+TEST_F(DeafDevice, NamesNoGridBeforeItsEpochMustHaveBegun) {
+  limit_s_ = 0.3;
+  join(-0.25);
+  run(kWaited);
+  const Reference clock = tracker_.clock(epoch());
+  ASSERT_TRUE(guard_.can_log(clock));
+  EXPECT_FALSE(guard_.has_begun(clock, local_at(second_ - 0.001)));
+  EXPECT_TRUE(guard_.has_begun(clock, clock.local_at(0.86)));
+}
+
 TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
   asks_ = true;
   assistance_error_s_ = 500;
