@@ -6,6 +6,7 @@
 
 #include "hunt/faults.h"
 #include "hunt/setting.h"
+#include "sweep/random_scenario.h"
 
 namespace canopy::hunt {
 namespace {
@@ -104,6 +105,8 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     const double hall_dbhz = genome.integer("weak hall level", -15, 20);
     if (genome.chance("has weak hall", 0.6)) scenario.venues.front().cn0_dbhz = {hall_dbhz, hall_dbhz + 5};
   }
+  scenario.assist.follows = genome.chance("assistance follows", 0.5);
+  if (genome.chance("has the daemon's limits", 0.2)) sweep::use_daemon_limits(scenario);
 
   const world::Interval span_s = draw_span(genome, scenario.duration_s);
   for (const world::Interval spell_s : draw_spells(genome, span_s))

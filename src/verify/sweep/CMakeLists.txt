@@ -1,1 +1,1 @@
-canopy_library(sweep canopy_check canopy_gnss canopy_os canopy_run canopy_simulation canopy_world)
+canopy_library(sweep canopy_check canopy_gnss canopy_hal canopy_os canopy_run canopy_simulation canopy_world)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "gnss/time.h"
+#include "hal/hardware.h"
 #include "sweep/random_events.h"
 #include "world/envelope.h"
 
@@ -180,6 +181,11 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   return kinds;
 }
 
+void use_daemon_limits(Scenario& scenario) {
+  scenario.assist = {3000, 200, 2, scenario.assist.follows};
+  scenario.clock.carrier_offset_hz = {-hal::kMostCarrierOffsetHz, hal::kMostCarrierOffsetHz};
+}
+
 Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::EventKind> focus,
                          gnss::SystemSet systems) {
   Dice dice(world::Key(seed).with("sweep"));
@@ -202,6 +208,8 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   draw_hardware(dice, limits, scenario);
   if (dice.chance(0.12)) go_to_corner(limits, scenario);
   scenario.events = focus.empty() ? random_events(dice, scenario) : focused_events(dice, scenario, focus);
+  scenario.assist.follows = dice.chance(0.5);
+  if (dice.chance(0.2)) use_daemon_limits(scenario);
   return scenario;
 }
 
