@@ -10,8 +10,13 @@ seemed to leap.
 **Fix:** Each place of the track keeps the rides that may have passed since it was taken, and a vague sighting shows none of them. Outside
 a crowd no refusal lasts.
 
-**Test:** `OwnSignalTest.AVagueSightingAfterAnAbruptStopMakesNoLeapOfTheSharpOnes`.
+One daemon in 16 then still had no fix, since it was searching. A find of a few satellites had replaced its reference, and the cold
+search had forgotten the oscillator's rate. The search now keeps the last proven rate, and also tries a vehicle that has stopped.
 
-**Cost:** Not measured.
+**Test:** `OwnSignalTest.AVagueSightingAfterAnAbruptStopMakesNoLeapOfTheSharpOnes`, and
+`AbruptRide.ALoneDeviceWithAConstantAssistanceSoonFindsItsSignalAgain`, whose availability rose from 42% to 87%. Twenty devices at
+15 to 20 dB-Hz with the daemon's limits have good fixes 7 s after a tunnel of 55 s, where they took 31 s (one virtual run).
 
-**What failed:** Nothing was tried and dropped.
+**Cost:** If the oscillator's frequency steps during a loss, only one round in four can find the signal. That was not measured.
+
+**What failed:** Taking the rate when the first round is planned changed little, because a false find usually comes before it.

@@ -14,6 +14,8 @@ constexpr int kQuickRoundsInRide = 2;
 constexpr double kNearM = 300;
 // A clock whose rate has been measured is within this for as long as a tunnel lasts.
 constexpr double kHeldRateHz = 160;
+// After that it may drift by 2 ppb a second.
+constexpr double kRampHzPerS = 3;
 // Assistance may be this far off while it claims to be near. The longer time covers UTC taken for GPS time.
 constexpr double kLeastFarawayM = 10'500;
 constexpr double kLeastFarawayS = 2.5;
@@ -81,6 +83,15 @@ SearchPlan RoundPlanner::deep_guesses(const Tracker& tracker, const SearchHints&
                        is_eager ? kUnaidedGuesses : Shortlist::kMostLists);
 }
 
+// A false find or a long tunnel ends the reference, but the rate that it measured is still the best guess.
+// One round in a few doubts it.
+void RoundPlanner::narrow_to_last_rate(Reference& centre, double& limit_hz) {
+  const double held_hz = kHeldRateHz + kRampHzPerS * std::abs(last_proven_->since_middle_s(centre.middle));
+  if (limit_hz <= held_hz || random_() % kDoubtOneIn == 0) return;
+  centre.clock_rate = last_proven_->clock_rate;
+  limit_hz = held_hz;
+}
+
 RoundPlan RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHints& hints,
                              bool has_long_search) {
   const hal::Assistance& assistance = tracker.assistance();
@@ -93,11 +104,15 @@ RoundPlan RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHi
     // The oscillator's frequency may have stepped too.
     if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
     if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;
+    // Nothing else shows that the vehicle has stopped.
+    if (!assistance.position_follows && !tracker.carried_m_s().isZero() && random_() % 2 == 0)
+      centre.velocity_m_s = tracker.assisted(epoch).velocity_m_s;
   } else if (hints.place) {
     move_to(*hints.place, centre);
   } else if (rounds_ <= kNarrowRounds || random_() % kDoubtOneIn != 0) {
     centre.velocity_m_s += tracker.assisted_ride_m_s();
   }
+  if (last_proven_ && !tracker.proven()) narrow_to_last_rate(centre, limit_hz);
   RoundPlan plan{rounded(centre),
                  quick ? planner_.quick(limit_hz + (rounds_ > 0 ? std::max(tuner_hz(tracker), kRideHz) : 0))
                        : deep_guesses(tracker, hints, has_long_search, limit_hz),

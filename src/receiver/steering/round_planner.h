@@ -33,8 +33,11 @@ class RoundPlanner {
   // Since the signal was last solved.
   int rounds() const { return rounds_; }
   void restart() { rounds_ = 0; }
+  // This reference has given fixes, and holds most of its satellites.
+  void note_proven(const Reference& reference) { last_proven_ = reference; }
 
  private:
+  void narrow_to_last_rate(Reference& centre, double& limit_hz);
   bool is_quick(const Tracker& tracker, const SearchHints& hints, double limit_hz);
   SearchPlan deep_guesses(const Tracker& tracker, const SearchHints& hints, bool has_long_search,
                           double limit_hz);
@@ -42,6 +45,7 @@ class RoundPlanner {
 
   SearchPlanner planner_;
   std::mt19937_64 random_;
+  std::optional<Reference> last_proven_;
   int rounds_ = 0;
   int rounds_in_ride_ = 0;
 };

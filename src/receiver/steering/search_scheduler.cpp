@@ -320,7 +320,10 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
     planner_.restart();
     without_gps_.reset();
     cooperative_.clear();
-    if (tracker.proven()) long_search_ = {};
+    if (tracker.proven()) {
+      long_search_ = {};
+      planner_.note_proven(steered);
+    }
   } else if (const auto moved = doppler_search_ ? doppler_search_->moved_reference() : std::nullopt) {
     tracker.try_found(*moved);
   } else if (pilot_find_ && !tracker.proven()) {

@@ -56,6 +56,18 @@ TEST(WrongTime, SamplesThatAreSilentlyLostStopFixesUntilTheTimeIsSolvedAgain) {
   }
 }
 
+// A few satellites line up at a false velocity, which ends the reference. A cold search over the whole limit
+// on the frequency would then take a minute.
+TEST(AbruptRide, ALoneDeviceWithAConstantAssistanceSoonFindsItsSignalAgain) {
+  const auto verdict = run(R"(["G", "C"])", 55, R"(
+    assist = {follows = false, position_m = 3000, time_ms = 200, frequency_ppm = 2}
+    venue = [{devices = 12, cn0_dbhz = [34, 39], churn_per_min = 0}]
+    event = [{kind = "fade", at_s = 10, for_s = 60, db = 12},
+             {kind = "carry", at_s = 14.62, for_s = 10, speed_m_s = 35}])",
+                           true);
+  EXPECT_GT(verdict.tally.available.value(), 0.75);
+}
+
 TEST(Pilots, GiveTheTimeBeforeASubframeCould) {
   EXPECT_LE(run(kAll, 8, "venue = [{devices = 20, sky_blocked_deg = [90, 270]}]").cluster_start_s, 7);
 }
