@@ -8,7 +8,7 @@
 **Cause:** The assistance had gone the same way as the signal, so the step counted as a ride, and nothing remembered that it might have
 been a jump.
 
-**Fix:** A step that a ride explains still raises the latch, to the new value Unwatched. See [the
+**Fix:** A step that a ride explains still raises the latch. See [the
 design](../position/rides-that-nothing-shows.md).
 
 **Test:** `repeaters/ride_to_the_antenna.toml`, which broke 16 bounds.

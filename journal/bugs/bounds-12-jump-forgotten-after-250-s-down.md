@@ -11,7 +11,6 @@ last stored epoch is two seconds old.
 
 **Test:** `OwnSignalTest.AStoredTrackShowsAJumpAfterAnyTime`.
 
-**Cost:** A device that is switched on over 200 m from where it was switched off raises its latch to Unwatched. That matters only in a
-crowd without witnesses.
+**Cost:** A device that is switched on over 200 m from where it was switched off raises its latch, which matters once it has met a crowd.
 
 **What failed:** Nothing was tried and dropped.

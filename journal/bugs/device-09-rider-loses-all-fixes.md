@@ -7,13 +7,10 @@ alone.
 
 **Cause:** The witnessed place stayed at the old station, contradicted the signal, and left no region.
 
-**Fix:** The place grows by the unseen ride, so it contradicts nothing. Outside a crowd, a doubt that a ride explains no longer keeps the
-hypothesis open. See [the design](../position/rides-that-nothing-shows.md).
+**Fix:** The place grows by the unseen ride, so it contradicts nothing. Outside a crowd no refusal lasts. See [the design](../position/rides-that-nothing-shows.md).
 
-**Test:** `OwnSignalTest.ARiderWhoLeavesItsCrowdThroughATunnelIsSoundOnTheStreet`. The daemon now gives 51 fixes.
+**Test:** `OwnSignalTest.ARiderWhoLeavesItsCrowdThroughATunnelKeepsAPlaceThatHoldsIt`. The daemon now gives 51 fixes.
 
-**Cost:** Such a device relies on the first sign of the next crowd, which can come one fix late, as it can for a device that has never met
-one.
+**Cost:** Those fixes have a bound of several kilometres, up to 10 km, where `--solo` gives 40 m.
 
-**What failed:** Nothing was run and dropped. Staying open would have given every rider a bound of 10 km on the street until its next
-restart.
+**What failed:** Giving them the solo bound [broke a bound](riders-01-first-fix-back-in-a-crowd.md).

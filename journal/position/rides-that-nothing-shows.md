@@ -12,7 +12,7 @@ narrower one needs a premise, and the new design names the premise and falls bac
 |---|---|---|
 | The signal's Doppler and place | A repeater, and any loss of the signal | The track. The witnessed place, once the signal has travelled. |
 | The sensors | A ride | One end of the witnessed place's region |
-| An assistance that follows | Wrong assistance | The other end. For the track it only tells Moved from Unwatched. |
+| An assistance that follows | Wrong assistance | The other end. |
 
 The witnessed place can use the last two together because clause (a) excepts a repeater with both a ride and wrong assistance. Clause (b) has no such exception,
 so the track can use neither.
@@ -25,14 +25,19 @@ is constant or wrong. Its inputs are the same, and the second world is covered. 
 I weighed trusting an assistance that follows and has stood still through every second of a fade. Four steps of wrong assistance can cancel a ride of four seconds, so that would have
 left a covered wrong answer. It would also have saved little, since a phone that rides through one tunnel is latched anyway.
 
-The cost falls only on crowds without witnesses, such as those on a link under 30 kbit/s. With witnesses the hypothesis is open in any case, and the peers give the bound.
+The cost falls on crowds without witnesses, such as those on a link under 30 kbit/s, and on devices that have left a crowd. With witnesses the hypothesis is open in any case, and the peers give the bound.
 
-## Why the street is different
+## The street
 
-The old latch stayed open outside a crowd, because the list of neighbours is up to 2 s old. With every rider latched, that would have meant 10 km on the street for good.
-Hence two values. Moved, for which the inputs speak, behaves as before. Unwatched counts only in a crowd. That leaves the one fix that can pass before a new crowd is noticed,
-which a device that has never met a crowd has always had. Closing it would take 10 km from every lone device that has ever lost its signal.
+The latch keeps the hypothesis open after a device has left a crowd, because the list of neighbours is up to 2 s old. With every rider latched, that means
+10 km on the street. My first version therefore had a second value of the latch, for doubts that a ride explains, which counted only in a crowd. A tester
+[broke a bound](../bugs/riders-01-first-fix-back-in-a-crowd.md) through it within twenty minutes, and it is gone.
 
-## The stored state
+A device that has never met a crowd still takes its solo bound, and can give one wrong fix as it enters one. Closing that would take 10 km from every lone
+receiver that has ever lost its signal. A list that is never more than a second old would end both the gap and the cost.
 
-Its layout has not changed. The latch's byte has a third value, which the last release reads as Moved.
+## Windows without a place
+
+Weak or echo-laden signals often give no place for an epoch or two. Counting each such epoch as blind latched sound devices in four regression scenarios. A window in which most
+satellites still have power excludes a fast ride, and now counts for 22 m. Reading that power from the middle tap failed under echoes of 50 m, which move a pilot's peak. Asking for
+more than a sidelobe of the strongest satellite failed under fading. It is now the highest tap, against a sidelobe of the satellite's own usual power.

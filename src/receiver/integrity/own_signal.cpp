@@ -50,7 +50,8 @@ Stride OwnSignal::stride_to(const Input& input) {
   stride.reckoned_m = velocity_m_s.norm() > kRidingMS
                           ? from_east_north(input.assisted.ecef, velocity_m_s * stride.elapsed_s)
                           : stride.walked_m;
-  if (!input.sighting) stride.excluded_share = std::max(1 - input.most_ride_m_s / kEnvelope.ride_m_s, 0.0);
+  if (!input.sighting && input.window_m_s)
+    stride.glimpsed_m = from_east_north(input.assisted.ecef, *input.window_m_s);
   if (input.assistance_follows && input_.assistance_follows)
     stride.assisted_m = assisted_.at(input.now_s) - assisted_before;
   return stride;
@@ -92,8 +93,8 @@ bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
 
 // The track does not exclude a jump before this sighting. Clause (b) covers none in a new device's first
 // seconds, when a find that is still being pulled in can give a place that is far off.
-void OwnSignal::note_break(Latch latch) {
-  if (running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty()) raise(latch);
+void OwnSignal::note_break() {
+  if (running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty()) raise(Latch::kMoved);
   witnessed_.lose_watch();
 }
 
@@ -109,16 +110,13 @@ void OwnSignal::observe(const OwnSighting& sighting) {
     is_contradicted_ = false;
   }
   if (track_.empty()) {
-    if (may_have_moved_unseen(sighting)) {
-      raise(Latch::kUnwatched);
-      has_stepped_ = true;
-    }
+    if (may_have_moved_unseen(sighting)) raise(Latch::kMoved);
     witnessed_.lose_watch();
     track_.restart(sighting);
   } else if (const auto step = track_.compare(sighting.place); step != SignalTrack::Step::kStayed) {
     note_step(sighting, step);
   } else {
-    if (track_.may_hide_jump(sighting.place)) note_break(Latch::kUnwatched);
+    if (track_.may_hide_jump(sighting.place)) note_break();
     track_.follow(sighting);
     strikes_ = 0;
     has_leapt_ = false;
@@ -136,18 +134,13 @@ void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
         horizontal_m(assisted.ecef, home.ecef) > assisted.level_m + kEnvelope.assistance_m &&
         !lies_outside_assistance(sighting.place);
     has_leapt_ = !track_.could_ride(sighting) && !has_flown;
-    has_just_jumped_ = is_large && (has_leapt_ || !input_.assistance_follows ||
-                                    track_.is_assistance_against(sighting.place));
+    has_just_jumped_ = is_large;
     if (has_leapt_) displaced_s_ = running_s_;
   }
   if (strikes_ < kInARow &&
       horizontal_m(home.ecef, sighting.place.ecef) <= home.level_m + sighting.place.level_m)
     return;
-  if (is_large && (has_leapt_ || track_.is_assistance_against(sighting.place))) {
-    note_break(Latch::kMoved);
-  } else if (is_large || track_.may_hide_jump(sighting.place)) {
-    note_break(Latch::kUnwatched);
-  }
+  if (is_large || track_.may_hide_jump(sighting.place)) note_break();
   witnessed_.forget_signal();
   has_stepped_ = true;
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
@@ -230,26 +223,24 @@ bool OwnSignal::is_astray() const {
   return may_have_witnesses && !track_.empty() && lies_outside_assistance(track_.expected());
 }
 
-// The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. It
-// allows for that if it has seen a jump, or has a place that costs it little. A doubt that a ride explains as
-// well would stay with every sound rider for good. After a while it relies on the crowd's first greeting, as
-// a device does that has never met one.
-bool OwnSignal::may_be_in_crowd(bool has_carried_place) const {
-  return input_.witnesses.is_crowd ||
-         (most_neighbours_ >= kEnvelope.sound_neighbours &&
-          (latch_ == Latch::kMoved || has_carried_place || (has_stepped_ && is_lately(in_crowd_s_))));
+// The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
+// only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
+bool OwnSignal::may_be_in_crowd(bool has_witnessed_place) const {
+  return input_.witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
+                                       (may_have_jumped() || has_stepped_ || has_witnessed_place));
 }
 
 // The rows of the table in docs/integrity.md. Each can only open the hypothesis.
-bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bool has_carried_place) const {
+bool OwnSignal::may_be_moved(const Hypothesis& hypothesis, bool may_jump_now) const {
   const Witnesses& witnesses = input_.witnesses;
   const std::array rows{
-      witnesses.can_object(),                                         // clause (a), in this epoch
-      latch_ != Latch::kClear && may_be_in_crowd(has_carried_place),  // either clause, from before
-      witnesses.is_crowd && may_jump_now,                             // clause (b), in this epoch
-      witnesses.is_crowd && input_.is_finding_out,                    // no bound is owed yet
-      is_astray(),                                                    // the assistance is against it
-      hypothesis.is_displaced,                                        // its track or the peers are
+      witnesses.can_object(),  // clause (a), in this epoch
+      latch_ != Latch::kClear &&
+          may_be_in_crowd(hypothesis.device.has_value()),  // either clause, from before
+      witnesses.is_crowd && may_jump_now,                  // clause (b), in this epoch
+      witnesses.is_crowd && input_.is_finding_out,         // no bound is owed yet
+      is_astray(),                                         // the assistance is against it
+      hypothesis.is_displaced,                             // its track or the peers are
   };
   return std::ranges::any_of(rows, std::identity{});
 }
@@ -292,7 +283,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
       has_leapt_ || is_contradicted_ || (own && hypothesis.device && contradict(*own, *hypothesis.device));
   // Outside a crowd no peer may ever come to clear the signal, and a wide bound is still true.
   hypothesis.is_refused = hypothesis.is_displaced && is_lately(std::max(in_crowd_s_, displaced_s_));
-  hypothesis.is_open = may_be_moved(hypothesis, may_jump_now, carrier != Carrier::kNone);
+  hypothesis.is_open = may_be_moved(hypothesis, may_jump_now);
   hypothesis.wrong_peers = wrong_peers(hypothesis.is_displaced);
   if (may_all_be_wrong()) hypothesis.device.reset();
 

@@ -15,8 +15,7 @@ class OwnSignal {
   enum class Latch : std::uint8_t {
     kClear,
     kWitnessed,  // (a): this process has had witnesses
-    kUnwatched,  // (b): a jump of 400 m is not excluded, though a ride explains all. It outlasts a restart.
-    kMoved,      // (b): the inputs speak for such a jump. So does this.
+    kMoved,      // (b): the signal may have jumped by 400 m. It outlasts a restart.
   };
 
   // What one epoch shows before its fusion.
@@ -30,10 +29,10 @@ class OwnSignal {
     Witnesses witnesses;
     std::optional<OwnSighting> sighting{};
     bool list_is_late = false;  // several devices that are not in the list of neighbours have just been heard
-    bool is_finding_out = false;                // the process is so young that it owes no bound of its own
-    bool assistance_follows = false;            // the device
-    std::optional<double> signal_s{};           // the GPS time of `now_s`, if the signal has told it
-    double most_ride_m_s = kEnvelope.ride_m_s;  // that the own window allows, even if it gives no place
+    bool is_finding_out = false;       // the process is so young that it owes no bound of its own
+    bool assistance_follows = false;   // the device
+    std::optional<double> signal_s{};  // the GPS time of `now_s`, if the signal has told it
+    std::optional<Vec2> window_m_s{};  // at which the own window shows most satellites, if it does
   };
   void update(const Input& input);
   // Takes the epoch's sighting, if it comes too late for the update.
@@ -70,8 +69,8 @@ class OwnSignal {
   double count_time(const Input& input);
   Stride stride_to(const Input& input);
   void note_step(const OwnSighting& sighting, SignalTrack::Step step);
-  void note_break(Latch latch);
-  bool may_have_jumped() const { return latch_ >= Latch::kUnwatched; }
+  void note_break();
+  bool may_have_jumped() const { return latch_ == Latch::kMoved; }
   bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   bool may_have_moved_unseen(const OwnSighting& first) const;
@@ -79,8 +78,8 @@ class OwnSignal {
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;
   bool is_astray() const;
-  bool may_be_in_crowd(bool has_carried_place) const;
-  bool may_be_moved(const Hypothesis& hypothesis, bool may_jump_now, bool has_carried_place) const;
+  bool may_be_in_crowd(bool has_witnessed_place) const;
+  bool may_be_moved(const Hypothesis& hypothesis, bool may_jump_now) const;
   std::optional<Place> before_shared_move() const;
   bool may_all_be_wrong() const;
   std::size_t wrong_peers(bool is_displaced) const;

@@ -4,11 +4,9 @@
 namespace canopy::integrity {
 namespace {
 
-constexpr std::uint8_t kStateFormat = 1;
-// Of the latch. Clause (a) starts again with each process.
-constexpr std::uint8_t kStoredClear = 0;
-constexpr std::uint8_t kStoredMoved = 1;
-constexpr std::uint8_t kStoredUnwatched = 2;
+constexpr std::uint8_t kStateFormat = 2;
+// It also held the assistance's place, and its way beside the track's.
+constexpr std::uint8_t kFirstFormat = 1;
 
 }  // namespace
 
@@ -17,30 +15,25 @@ Bytes OwnSignal::state() const {
   Bytes state;
   ByteWriter out(state);
   out.put(kStateFormat);
-  const std::uint8_t unless_moved = may_have_jumped() ? kStoredUnwatched : kStoredClear;
-  out.put(latch_ == Latch::kMoved ? kStoredMoved : unless_moved);
+  out.put<std::uint8_t>(may_have_jumped() ? 1 : 0);
   out.put(static_cast<float>(running_s_));
   out.put(input_.now_s);
   out.put(input_.gps_s);
-  for (const double axis_m : assisted_.latest().ecef) out.put(axis_m);
   track_.write(out);
   return state;
 }
 
 void OwnSignal::read_state() {
   ByteReader in(restored_);
-  if (in.get<std::uint8_t>() != kStateFormat) return;
-  if (const auto latch = in.get<std::uint8_t>(); latch != kStoredClear)
-    raise(latch == kStoredUnwatched ? Latch::kUnwatched : Latch::kMoved);
+  const auto format = in.get<std::uint8_t>();
+  if (format != kStateFormat && format != kFirstFormat) return;
+  if (in.get<std::uint8_t>() != 0) raise(Latch::kMoved);
   const double ran_s = in.get<float>();
   // The oscillator starts again when the machine does, and the assistance's time may be wrong.
   const double by_oscillator_s = input_.now_s - in.get<double>();
   const double by_assistance_s = std::abs(input_.gps_s - in.get<double>());
-  Stride down{.elapsed_s = std::max(by_oscillator_s, by_assistance_s)};
-  Vec3 step_m = assisted_.latest().ecef;
-  for (double& axis_m : step_m) axis_m -= in.get<double>();
-  if (input_.assistance_follows) down.assisted_m = step_m;
-  track_.read(in, down);
+  if (format == kFirstFormat) in.get_bytes(3 * sizeof(double));
+  track_.read(in, std::max(by_oscillator_s, by_assistance_s), format == kFirstFormat);
   if (!in.ok()) track_ = {};
   if (track_.empty()) running_s_ = ran_s;
 }

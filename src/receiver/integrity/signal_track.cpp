@@ -12,6 +12,8 @@ constexpr std::size_t kSightings = 21;
 constexpr double kSteadyS = 2.5;
 // The Doppler shifts give a velocity to within this share of it.
 constexpr double kSpeedShare = 0.1;
+// At this speed from a window's, a satellite stays in its cell only within 22 degrees of a right angle.
+constexpr double kGlimpsedMS = 22;
 // The envelope gives a process 3 s to find its signal, and its first epoch has taken up to half of them.
 constexpr double kStartS = 1.5;
 
@@ -19,6 +21,8 @@ constexpr double kStartS = 1.5;
 double tolerance_m(const Place& a, const Place& b) {
   return std::min(kNoiseShare * std::max(a.level_m, b.level_m), kHalfJumpM);
 }
+
+bool is_vague(const OwnSighting& sighting) { return sighting.place.level_m > kHalfJumpM; }
 
 }  // namespace
 
@@ -45,15 +49,15 @@ Place SignalTrack::sharpest() const {
 }
 
 void SignalTrack::advance(const Stride& stride) {
-  wander_m_ = stride.wander_m;
   if (empty()) return;
   unseen_s_ += stride.elapsed_s;
-  excused_s_ += stride.excluded_share;
-  reckoned_m_ += unseen_s_ < kSteadyS
-                     ? from_east_north(entries_.back().ecef, velocity_m_s_ * stride.elapsed_s)
-                     : stride.walked_m;
-  assisted_m_ = assisted_m_ && stride.assisted_m ? std::optional<Vec3>(*assisted_m_ + *stride.assisted_m)
-                                                 : std::nullopt;
+  if (stride.glimpsed_m) {
+    excused_s_ += 1 - kGlimpsedMS / kEnvelope.ride_m_s;
+    velocity_m_s_ = to_enu(entries_.back().ecef, *stride.glimpsed_m).head<2>();
+  }
+  quiet_s_ = stride.glimpsed_m ? stride.elapsed_s - 1 : quiet_s_ + stride.elapsed_s;
+  reckoned_m_ += quiet_s_ < kSteadyS ? from_east_north(entries_.back().ecef, velocity_m_s_ * stride.elapsed_s)
+                                     : stride.walked_m;
 }
 
 SignalTrack::Step SignalTrack::compare(const Place& place) const {
@@ -79,8 +83,7 @@ bool SignalTrack::may_hide_jump(const Place& place) const {
 // The velocity may have changed at any time between two windows. A few satellites can line up at a wrong
 // velocity, so a vague sighting shows nothing of a ride.
 double SignalTrack::slack_to_m(const OwnSighting& sighting) const {
-  const bool is_vague = sighting.place.level_m > kHalfJumpM;
-  return unseen_ride_m(is_vague ? unseen_s_ : unseen_s_ - 1) +
+  return unseen_ride_m(is_vague(sighting) ? unseen_s_ : unseen_s_ - 1) +
          (sighting.velocity_m_s - velocity_m_s_).norm() + kSpeedShare * sighting.velocity_m_s.norm();
 }
 
@@ -91,13 +94,11 @@ bool SignalTrack::could_ride(const OwnSighting& sighting) const {
              slack_to_m(sighting);
 }
 
-bool SignalTrack::is_assistance_against(const Place& place) const {
-  return assisted_m_ &&
-         horizontal_m(expected().ecef - reckoned_m_ + *assisted_m_, place.ecef) > kHalfJumpM + wander_m_;
-}
-
 void SignalTrack::follow(const OwnSighting& sighting) {
   const double slack_m = slack_to_m(sighting);
+  // The satellites across a ride's way give the old place, vaguely, so such a sighting ends no loss.
+  const double blind_s =
+      is_vague(sighting) && !sighting.shows_most ? std::max(unseen_s_ - excused_s_, 0.0) : 0;
   std::deque<Entry> earlier = std::move(entries_);
   if (earlier.size() == kSightings) earlier.pop_front();
   for (Entry& entry : earlier) {
@@ -105,15 +106,15 @@ void SignalTrack::follow(const OwnSighting& sighting) {
     entry.slack_m += slack_m;
   }
   restart(sighting);
+  excused_s_ = -blind_s;
   entries_.insert(entries_.begin(), earlier.begin(), earlier.end());
 }
 
 void SignalTrack::restart(const OwnSighting& sighting) {
   entries_ = {{sighting.place.ecef, sighting.place.level_m, sighting.place.vertical_m, 0}};
   velocity_m_s_ = sighting.velocity_m_s;
-  unseen_s_ = excused_s_ = 0;
+  unseen_s_ = excused_s_ = quiet_s_ = 0;
   reckoned_m_.setZero();
-  assisted_m_ = Vec3::Zero();
 }
 
 void SignalTrack::blur(double metres) {
@@ -128,29 +129,23 @@ void SignalTrack::write(ByteWriter& out) const {
   out.put(static_cast<std::uint8_t>(entries_.size()));
   if (empty()) return;
   const Place home = expected();
-  const Vec3 slip_m = assisted_m_.value_or(reckoned_m_) - reckoned_m_;
-  for (int axis = 0; axis < 3; ++axis) {
-    out.put(home.ecef[axis]);
-    out.put(static_cast<float>(slip_m[axis]));
-  }
+  for (const double axis_m : home.ecef) out.put(axis_m);
   out.put(static_cast<float>(home.level_m));
-  out.put(static_cast<float>(unseen_s_));
+  out.put(static_cast<float>(unseen_s_ - std::min(excused_s_, 0.0)));
 }
 
-void SignalTrack::read(ByteReader& in, const Stride& down) {
+void SignalTrack::read(ByteReader& in, double down_s, bool has_slips) {
   const std::size_t count = std::min<std::size_t>(in.get<std::uint8_t>(), kSightings);
   if (count == 0) return;
   Entry home{.ecef = {}, .level_m = 0, .vertical_m = kUnbounded, .slack_m = fastest_ride_m(kSteadyS)};
-  Vec3 slip_m;
-  for (int axis = 0; axis < 3; ++axis) {
-    home.ecef[axis] = in.get<double>();
-    slip_m[axis] = in.get<float>();
+  for (double& axis_m : home.ecef) {
+    axis_m = in.get<double>();
+    if (has_slips) in.get<float>();
   }
   home.level_m = in.get<float>();
   entries_.assign(count, home);
-  if (down.assisted_m) assisted_m_ = slip_m + *down.assisted_m;
   const double unseen_s = in.get<float>();
-  unseen_s_ = unseen_s + std::max(down.elapsed_s, kSteadyS);
+  unseen_s_ = quiet_s_ = unseen_s + std::max(down_s, kSteadyS);
   // If the last stored epoch had the signal in its place, the envelope covers only a move that is a whole
   // jump longer than any ride from then until the restart.
   if (unseen_s == 0) excused_s_ = unseen_s_ - 1 + kStartS;

@@ -19,6 +19,7 @@ struct OwnSighting {
   Vec2 velocity_m_s = Vec2::Zero();  // by its Doppler
   bool is_strong = false;            // so that a search finds it at once
   double blur_m = 0;                 // what a correction of the time adds to the levels of earlier sightings
+  bool shows_most = true;            // of the satellites. A few stay in their cells through any ride
 };
 
 class SignalTrack {
@@ -45,8 +46,6 @@ class SignalTrack {
   bool may_hide_jump(const Place& place) const;
   // Whether a vehicle could have made the step to it.
   bool could_ride(const OwnSighting& sighting) const;
-  // Whether an assistance that follows the device has gone another way than to `place`, by half of a jump.
-  bool is_assistance_against(const Place& place) const;
   // Takes a sighting that has stayed.
   void follow(const OwnSighting& sighting);
   void restart(const OwnSighting& sighting);
@@ -56,8 +55,8 @@ class SignalTrack {
   void allow_for(double lost_s);
 
   void write(ByteWriter& out) const;
-  // `down` is the stride since the track was written.
-  void read(ByteReader& in, const Stride& down);
+  // It was written `down_s` ago. With `has_slips`, each axis of the place has a number after it to skip.
+  void read(ByteReader& in, double down_s, bool has_slips);
 
  private:
   // One of the last sightings that stayed.
@@ -74,11 +73,11 @@ class SignalTrack {
 
   std::deque<Entry> entries_;
   Vec2 velocity_m_s_ = Vec2::Zero();
-  double unseen_s_ = 0;             // since the latest entry
-  double excused_s_ = 0;            // of those, in which no ride can have hidden a jump
+  double unseen_s_ = 0;  // since the latest entry
+  double excused_s_ =
+      0;                // of those, in which no ride can have hidden a jump. Less than 0 if earlier ones can
+  double quiet_s_ = 0;  // since a window last showed the velocity
   Vec3 reckoned_m_ = Vec3::Zero();  // the way since then
-  std::optional<Vec3> assisted_m_;  // the same by an assistance that follows
-  double wander_m_ = 0;
 };
 
 }  // namespace canopy::integrity

@@ -18,8 +18,8 @@ struct Stride {
   // By an assistance that follows the device. It holds every ride, and the assistance's own faults too.
   std::optional<Vec3> assisted_m{};
   double wander_m = 0;  // the most by which any sum of those errs without a fault
-  // The share of the fastest ride that the last second's window has excluded.
-  double excluded_share = 0;
+  // In the last second, by a window that gave no place and yet showed most satellites.
+  std::optional<Vec3> glimpsed_m{};
 };
 
 }  // namespace canopy::integrity

@@ -80,8 +80,8 @@ void Monitor::update(const Observation& observation) {
   if (last_s_) age_s_ += std::max(std::round(input.now_s - *last_s_), 1.0);
   last_s_ = input.now_s;
   input.is_finding_out = age_s_ < integrity::kEnvelope.first_inquiry_s;
-  if (observation.own && is_locked(observation.own->grid.grid))
-    input.most_ride_m_s = kLockedMS + observation.own->grid.grid.reference.velocity_m_s.norm();
+  if (observation.own && shows_most(observation.own->grid.grid))
+    input.window_m_s = observation.own->grid.grid.reference.velocity_m_s;
   input.assistance_follows = assistance_.position_follows;
   if (observation.own && observation.own->knows_time) input.signal_s = static_cast<double>(epoch_);
   if (observation.own) input.sighting = sight(*observation.own);
@@ -129,7 +129,7 @@ std::optional<integrity::OwnSighting> Monitor::sight(const Own& seen) {
   if (knows_time && place.level_m < kWidestBoundM) own_ = place;
   place.level_m = std::min(place.level_m, kLockedM + kTimeCouplingMS * time_limit_s);
   return integrity::OwnSighting{place, reference.velocity_m_s + sum->solution.velocity_m_s, is_strong(own),
-                                blur_m};
+                                blur_m, shows_most(own.grid)};
 }
 
 void Monitor::follow_unlogged(const Own& own) {

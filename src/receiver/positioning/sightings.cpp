@@ -3,6 +3,7 @@
 #include "base/statistics.h"
 #include "fusion/position.h"
 #include "fusion/sky_position.h"
+#include "integrity/older_ride.h"
 
 namespace canopy::device {
 namespace {
@@ -15,15 +16,29 @@ double best_cn0_hz(const Grid& grid) {
   return best / gnss::kBitS;
 }
 
+// Whether most satellites have power, above the noise, in the part of their slices that `power` reads.
+template <typename Power>
+bool have_most(const Grid& grid, const Power& power) {
+  constexpr double kLeastSigmas = 2;
+  const auto shown = std::ranges::count_if(
+      grid.slices, [&](const Slice& slice) { return power(slice) * std::sqrt(slice.looks) > kLeastSigmas; });
+  return shown > static_cast<std::ptrdiff_t>(kLeastSatellites) && 2 * shown > std::ssize(grid.slices);
+}
+
+// A place far from the signal lines up only a few.
+bool is_locked(const Grid& grid) {
+  return grid.lock_state != LockState::kFollowing &&
+         have_most(grid, [](const Slice& slice) { return slice.taps[hal::kPromptTap]; });
+}
+
 }  // namespace
 
-bool is_locked(const Grid& grid) {
-  constexpr double kLeastSigmas = 2;
-  const auto shown = std::ranges::count_if(grid.slices, [](const Slice& slice) {
-    return slice.taps[hal::kPromptTap] * std::sqrt(slice.looks) > kLeastSigmas;
+// Echoes can move a peak off the middle tap.
+bool shows_most(const Grid& grid) {
+  return have_most(grid, [](const Slice& slice) {
+    const double peak = slice.taps.maxCoeff();
+    return peak > 2 * integrity::kSidelobeShare * slice.level ? peak : 0;
   });
-  return grid.lock_state != LockState::kFollowing && shown > static_cast<std::ptrdiff_t>(kLeastSatellites) &&
-         2 * shown > std::ssize(grid.slices);
 }
 
 std::optional<integrity::Place> place_in_reach(std::span<const NamedGrid* const> peers,

@@ -11,12 +11,10 @@ namespace canopy::device {
 
 // Peaks that prove a lock all lie within their slices, which places the signal this near to the reference.
 inline constexpr double kLockedM = 1.5 * gnss::kChipM;
-// At this speed from the reference's, a satellite stays in its cell only within 22 degrees of a right angle.
-inline constexpr double kLockedMS = 22;
 
-// Whether most satellites have power where the sender looked. A place or a velocity far from the signal's
-// lines up only a few.
-bool is_locked(const Grid& grid);
+// Whether most satellites are in the Doppler cells where the sender looked, with more than a sidelobe's
+// power.
+bool shows_most(const Grid& grid);
 bool is_strong(const NamedGrid& named);
 
 // One for each grid, which may be late or provisional. `origin` is this epoch's reference. Strong grids are

@@ -38,7 +38,8 @@ class OwnSignalTest : public testing::Test {
     input.list_is_late = list_is_late_;
     input.is_finding_out = is_finding_out_;
     input.assistance_follows = follows_;
-    if (own) input.sighting = {*own, {doppler_m_s_, 0}, is_strong_};
+    if (own) input.sighting = {*own, {doppler_m_s_, 0}, is_strong_, 0, shows_most_};
+    if (is_glimpsed_) input.window_m_s = Vec2(doppler_m_s_, 0);
     signal_.update(input);
     if (by_peers) signal_.compare(*by_peers);
     return signal_.hypothesis(own);
@@ -71,6 +72,8 @@ class OwnSignalTest : public testing::Test {
   bool list_is_late_ = false;
   bool is_finding_out_ = false;
   bool follows_ = true;
+  bool shows_most_ = true;
+  bool is_glimpsed_ = false;
 };
 
 TEST_F(OwnSignalTest, ASteadySignalInADeafCrowdIsSound) { EXPECT_FALSE(run(100, at(0, 80)).is_open); }
@@ -307,6 +310,18 @@ TEST_F(OwnSignalTest, ALongLossOfTheSignalMayHideAJumpWhereverTheSignalAndTheAss
   }
 }
 
+TEST_F(OwnSignalTest, OnlyAWindowWithMostOfItsSatellitesExcludesARide) {
+  for (const bool shows_most : {false, true}) {
+    for (const std::optional<Place>& place : {std::optional(at(0, 440)), std::optional<Place>()}) {
+      restart({}, 0);
+      run(21, at(0, 60));
+      shows_most_ = is_glimpsed_ = shows_most;
+      run(5, place);
+      EXPECT_EQ(run(5, at(0, 60)).is_open, !shows_most) << place.has_value();
+    }
+  }
+}
+
 TEST_F(OwnSignalTest, ALossThatIsTooShortForARideToUndoAJumpHidesNone) {
   follows_ = false;
   for (int losses = 0; losses < 20; ++losses) {
@@ -330,10 +345,11 @@ TEST_F(OwnSignalTest, ARideCannotUndoAJumpUnseen) {
     assisted_m_ += 45;
     epoch(std::nullopt);
   }
-  EXPECT_TRUE(run(100, at(0, 60)).is_open);
+  epoch(at(0, 60));
+  EXPECT_EQ(signal_.latch(), Latch::kMoved);
 }
 
-TEST_F(OwnSignalTest, ARiderWhoLeavesItsCrowdThroughATunnelIsSoundOnTheStreet) {
+TEST_F(OwnSignalTest, ARiderWhoLeavesItsCrowdThroughATunnelKeepsAPlaceThatHoldsIt) {
   for (const bool follows : {false, true}) {
     restart({}, 0);
     follows_ = follows;
@@ -345,9 +361,10 @@ TEST_F(OwnSignalTest, ARiderWhoLeavesItsCrowdThroughATunnelIsSoundOnTheStreet) {
       epoch(std::nullopt);
     }
     is_strong_ = true;
-    EXPECT_FALSE(epoch(at(1000, 40)).is_open) << follows;
-    witnesses_ = crowd(30, 0);
-    EXPECT_TRUE(holds(epoch(at(1000, 40)).device, 1000)) << follows;
+    // It may be back in a crowd that its list does not show yet.
+    const OwnSignal::Hypothesis moved = run(30, at(1000, 40));
+    EXPECT_TRUE(moved.is_open && !moved.is_displaced) << follows;
+    EXPECT_TRUE(holds(moved.device, 1000)) << follows;
   }
 }
 
@@ -520,17 +537,17 @@ TEST_F(OwnSignalTest, ASignalThatIsInItsPlaceBeforeAndSoonAfterARestartIsSound) 
   }
 }
 
-// A longer jump and a ride back give the same inputs, so only a device outside a crowd is owed its own bound.
-TEST_F(OwnSignalTest, ARideDuringARestartOpensItInACrowdAlone) {
+// A longer jump and a ride back give the same inputs.
+TEST_F(OwnSignalTest, ARideDuringARestartOpensItOnceItMeetsACrowd) {
   for (const double down_s : {5.0, 100.0, 1e5}) {
     restart({}, 0);
     run(20, at(assisted_m_, 60));
     restart(signal_.state(), down_s);
     assisted_m_ += 400;
-    witnesses_ = crowd(30, 0);
-    EXPECT_TRUE(run(5, at(assisted_m_, 60)).is_open) << down_s;
     witnesses_ = crowd(0, 0);
-    EXPECT_FALSE(run(25, at(assisted_m_, 60)).is_open) << down_s;
+    EXPECT_FALSE(run(5, at(assisted_m_, 60)).is_open) << down_s;
+    witnesses_ = crowd(30, 0);
+    EXPECT_TRUE(epoch(at(assisted_m_, 60)).is_open) << down_s;
   }
 }
 

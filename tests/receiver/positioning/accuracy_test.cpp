@@ -70,6 +70,24 @@ TEST(Accuracy, PeersThatAreMisplacedLowerTheConfidenceThoughNoResidualShowsThem)
   EXPECT_NEAR(calibration.said, calibration.was, 0.12);
 }
 
+TEST(Accuracy, ASignalThatIsKnownToBeMovedHasNoLikelyErrorOfItsOwn) {
+  Cluster cluster(1, some_sky(12));
+  cluster.add(300);
+  const Sums own{cluster.sums(cluster.all()).pool, std::nullopt, {}};
+  const auto fix_beside = [&](const Region& remembered, bool is_displaced) {
+    Setting setting = cluster.setting();
+    setting.doubt = {true, is_displaced, 0, {remembered}};
+    return make_fix(setting, own).fix;
+  };
+  EXPECT_GT(fix_beside({{250, 0, 0}, 10'000, 10'000}, false).confidence, 0.9);
+  const hal::Fix outside = fix_beside({{250, 0, 0}, 120, 120}, false);
+  EXPECT_LT(outside.confidence, 0.01);
+  EXPECT_GT(outside.radius95_m, 250);
+  const hal::Fix displaced = fix_beside({{250, 0, 0}, 10'000, 10'000}, true);
+  EXPECT_NEAR(displaced.confidence, 0.5, 0.01);
+  EXPECT_GT(displaced.radius95_m, 5000);
+}
+
 TEST(Accuracy, PilotsThatEchoesCarryFarOutCountAsEvidenceOfThoseEchoes) {
   const auto pilots_factor = [](double far_m) {
     std::vector<integrity::Pseudorange> ranges;
