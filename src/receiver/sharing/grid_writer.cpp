@@ -5,6 +5,7 @@
 namespace canopy::device {
 
 void GridWriter::begin() {
+  if (pending()) overdue_ = Overdue{parts_[durable_].ticket, parts_[durable_].waiting_since, false};
   parts_.clear();
   durable_ = 0;
   has_failed_ = false;
@@ -31,17 +32,33 @@ void GridWriter::submit_provisional(hal::GridRecord record, LocalNs now) {
 
 void GridWriter::append(const hal::GridRecord& record, LocalNs now) {
   if (parts_.empty()) {
+    overdue_.reset();
     std::shift_right(lags_s_.begin(), lags_s_.end(), 1);
     lags_s_.front() = 0;
   }
   parts_.push_back({{record.epoch, record.part, record.published()}, log_.append(record), now});
 }
 
+void GridWriter::note_wait(LocalNs wait_ns) {
+  lags_s_.front() = std::max(lags_s_.front(), static_cast<double>(wait_ns) * 1e-9);
+}
+
+// Timed only until the fusion, a sync that has turned slow would seem longer by only one block in each epoch.
+void GridWriter::time_overdue(LocalNs now) {
+  if (!overdue_) return;
+  const bool is_pending = log_.durability(overdue_->ticket) == hal::Durability::kPending;
+  // One that was over at the first look may have been over for long.
+  if (is_pending || overdue_->was_seen_pending) note_wait(now - overdue_->waiting_since);
+  overdue_->was_seen_pending = true;
+  if (!is_pending) overdue_.reset();
+}
+
 void GridWriter::poll(LocalNs now) {
+  time_overdue(now);
   while (pending()) {
     const Part& part = parts_[durable_];
     const hal::Durability durability = log_.durability(part.ticket);
-    lags_s_.front() = std::max(lags_s_.front(), static_cast<double>(now - part.waiting_since) * 1e-9);
+    note_wait(now - part.waiting_since);
     has_failed_ = durability == hal::Durability::kFailed;
     if (durability != hal::Durability::kDurable) return;
     if (++durable_ < parts_.size()) parts_[durable_].waiting_since = now;

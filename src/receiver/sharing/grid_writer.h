@@ -40,14 +40,23 @@ class GridWriter {
     hal::GridLog::Ticket ticket;
     LocalNs waiting_since;  // it was submitted, and the part before it was durable
   };
+  // A part of the last epoch whose sync had not returned when this one began.
+  struct Overdue {
+    hal::GridLog::Ticket ticket;
+    LocalNs waiting_since;
+    bool was_seen_pending;
+  };
 
   void append(const hal::GridRecord& record, LocalNs now);
+  void note_wait(LocalNs wait_ns);
+  void time_overdue(LocalNs now);
 
   hal::GridLog& log_;
   std::optional<Epoch> last_used_;
   std::vector<Part> parts_;
   std::size_t durable_ = 0;
   bool has_failed_ = false;
+  std::optional<Overdue> overdue_;
   std::array<double, 3> lags_s_{};  // of the last epochs that had a part, the latest first
 };
 

@@ -98,6 +98,19 @@ TEST(GridWriter, GivesTheSumOfTheDurablePartsAndTimesEachSyncByItself) {
   EXPECT_NEAR(writer.lag_s(), 0.3, 1e-9);
 }
 
+TEST(GridWriter, TimesASyncThatOutlastsItsEpochToItsEnd) {
+  FakeLog log;
+  GridWriter writer(log);
+  writer.submit(record_of(10), 0, 0);
+  writer.poll(20 * kNsPerMs);
+  writer.begin();
+  writer.poll(25 * kNsPerMs);
+  log.state = hal::Durability::kDurable;
+  for (const LocalNs ms : {300, 600}) writer.poll(ms * kNsPerMs);
+  EXPECT_NEAR(writer.lag_s(), 0.3, 1e-9);
+  EXPECT_FALSE(writer.durable());
+}
+
 TEST(GridWriter, GivesNoPartAfterOneThatFailed) {
   FakeLog log;
   GridWriter writer(log);
