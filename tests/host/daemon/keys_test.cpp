@@ -198,6 +198,26 @@ TEST_F(Keys, ARevocationOutlastsAnErasedDataFolderOrADamagedCopyOfTheRecord) {
   EXPECT_TRUE(watcher(1).is_list_old());
 }
 
+TEST_F(Keys, ARunningDaemonWritesItsRecordOverARestoredCopy) {
+  keys("certify", {"1-3"});
+  const fs::path second = dir_ / "new folder/record";
+  const auto start = [&] {
+    return std::make_unique<KeyWatcher>(
+        1, key_of(1), members_, data_of(1), [](const std::string&) {}, second);
+  };
+  start();
+  const std::string backup = testing::read_text(second);
+  ASSERT_FALSE(backup.empty());
+  keys("revoke", {"3"});
+  start();
+  const std::string latest = testing::read_text(second);
+  ASSERT_NE(latest, backup);
+  auto device = start();
+  dir_.write(second, backup);
+  device.reset();
+  EXPECT_EQ(testing::read_text(second), latest);
+}
+
 TEST_F(Keys, TheFoldersOfVersion02KeepTheirRevision) {
   fs::create_directory(folder_);
   write_key_file(folder_ / "operator.key", link::NetworkKey{7});

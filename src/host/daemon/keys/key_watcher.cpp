@@ -22,6 +22,15 @@ std::array<std::int64_t, 3> stamp_of(const std::filesystem::path& file) {
           status.st_ctim.tv_sec * kNsPerSecond + status.st_ctim.tv_nsec};
 }
 
+// A backup may be copied over a file of the record while the daemon runs.
+bool holds(const std::filesystem::path& file, const std::string& text) {
+  try {
+    return os::read_file(file, text.size()) == text;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 bool lacks_next_generation(const link::Keyring& keyring) {
   return !keyring.empty() && keyring.back().until_second != std::numeric_limits<std::uint32_t>::max();
 }
@@ -170,10 +179,13 @@ std::string KeyWatcher::take(const Look& found) {
 
 KeyWatcher::Written KeyWatcher::write_record(const ListRecord& record, Written written) const {
   if (record == ListRecord{}) return written;
+  const std::string text = record.to_text();
   for (std::size_t k = 0; k < (is_second_record_ours_ ? 2 : 1); ++k) {
-    if (written[k] == record && os::has_content(record_files_[k])) continue;
+    if (written[k] == record && holds(record_files_[k], text)) continue;
     try {
-      write_private_file(record_files_[k], record.to_text());
+      std::error_code shown_by_the_write;
+      std::filesystem::create_directories(record_files_[1].parent_path(), shown_by_the_write);
+      write_private_file(record_files_[k], text);
       written[k] = record;
     } catch (const InputError&) {
       continue;  // the status says so if the data folder fails, and the key's folder may be read-only
