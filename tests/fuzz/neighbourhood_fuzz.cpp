@@ -20,7 +20,7 @@ Bytes plausible_report(ByteReader& reader, LocalNs now) {
                 reader.get<std::uint8_t>(),
                 {}};
   for (int count = reader.get<std::uint8_t>() % 10; count > 0; --count) {
-    report.rangings.push_back({static_cast<Tag>(reader.get<std::uint8_t>() % kDevices + 1),
+    report.rangings.push_back({static_cast<DeviceId>(reader.get<std::uint8_t>() % kDevices + 1),
                                now - count * 100 * kNsPerMs,
                                static_cast<std::uint32_t>(int{reader.get<std::int8_t>()}),
                                square(reader.get<std::uint8_t>()) / 16});

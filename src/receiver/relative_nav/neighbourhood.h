@@ -139,7 +139,7 @@ enum class RangingState : std::uint8_t {
 class Neighbourhood {
  public:
   static constexpr std::size_t kMaxPeers = 127;
-  static constexpr std::size_t kMaxReportBytes = 100;
+  static constexpr std::size_t kMaxReportBytes = 120;
 
   explicit Neighbourhood(DeviceId self);
   ~Neighbourhood();

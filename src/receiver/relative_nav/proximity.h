@@ -23,7 +23,7 @@ class Proximity {
     int age_epochs = 0;
   };
 
-  std::map<Tag, Interval> intervals_;
+  std::map<DeviceId, Interval> intervals_;
 };
 
 }  // namespace canopy::relative_nav

@@ -102,8 +102,8 @@ Bytes forge_grid(const Lie& lie, Bytes payload, Epoch epoch) {
 }
 
 // How much longer a range would be if all the event's forgers stood where they claim.
-double moved_excess_m(const Lie& lie, std::span<const DeviceId> neighbours, relative_nav::Tag tag) {
-  const auto peer = std::ranges::find(neighbours, tag, relative_nav::tag_of);
+double moved_excess_m(const Lie& lie, std::span<const DeviceId> neighbours, DeviceId id) {
+  const auto peer = std::ranges::find(neighbours, id);
   if (peer == neighbours.end() || lie.world.device(*peer).drawn_by(lie.event)) return 0;
   const world::Device& forger = lie.world.device(lie.forger);
   const Vec3 apart =

@@ -51,7 +51,7 @@ double upper_floor_m(DeviceId reporters) {
   for (DeviceId i = 0; i < 10; ++i) {
     survey.add_report(2 + i, {kNsPerSecond, Vec2::Zero(), 500, {}}, kNsPerSecond);
     Report report{kNsPerSecond, Vec2::Zero(), 600, {}};
-    for (const Tag lower : {2, 3, 4}) {
+    for (const DeviceId lower : {2, 3, 4}) {
       if (i < reporters) report.rangings.push_back({lower, kNsPerSecond, {}, 5});
     }
     survey.add_report(kUpper + i, report, kNsPerSecond);

@@ -14,7 +14,7 @@ Report report_with(std::size_t rangings) {
   for (std::size_t i = 0; i < rangings; ++i) {
     const auto n = static_cast<int>(i);
     report.rangings.push_back(
-        {tag_of(70000 + n), kNow - (1500 - 100 * n) * kNsPerMs + 300'000, 0xfffffff0U + n, 37.7 * n - 2});
+        {70000U + n, kNow - (1500 - 100 * n) * kNsPerMs + 300'000, 0xfffffff0U + n, 37.7 * n - 2});
   }
   return report;
 }
@@ -41,9 +41,10 @@ TEST(Report, FitsItsLimitByDroppingTheOldest) {
   EXPECT_EQ(unpack(bytes).value_or(report_with(1)).rangings.back().peer, sent.rangings.back().peer);
 }
 
-TEST(Report, KeepsScatteredTagsAndTheLongestRange) {
+TEST(Report, KeepsScatteredIdsAndTheLongestRange) {
   Report sent = report_with(kMaxReportRangings);
-  for (std::size_t i = 0; i < sent.rangings.size(); ++i) sent.rangings[i].peer = tag_of(40'503 * (i + 1));
+  for (std::size_t i = 0; i < sent.rangings.size(); ++i)
+    sent.rangings[i].peer = static_cast<DeviceId>(0xffffffffU - 536'870'911 * i);
   for (Ranging& ranging : sent.rangings) ranging.range_m = kLongestRangeM;
   const Bytes bytes = pack(sent);
   EXPECT_LE(bytes.size(), Neighbourhood::kMaxReportBytes);

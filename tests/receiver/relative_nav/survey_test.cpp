@@ -63,7 +63,7 @@ TEST(Survey, ADeviceBehindLateSamplesKeepsItsPeersTrueClocks) {
     constexpr LocalNs kSent = kNow - 10 * kNsPerMs;
     readings.ranging.push_back({2, kSent, kSent + 100, kSent + 1100, kSent + 1200});
     survey.add_readings(readings, kNow);
-    survey.add_report(3, {kStart, Vec2::Zero(), {}, {{tag_of(2), kSent, 0, 30}}}, kNow);
+    survey.add_report(3, {kStart, Vec2::Zero(), {}, {{2, kSent, 0, 30}}}, kNow);
     survey.add_report(2, {kStart + kTurn, Vec2::Zero(), {}, {}}, kNow + kTurn);
     survey.advance(kNow + kTurn);
     const Node& ranged = survey.node(survey.slot_of(2).value_or(kSelf));

@@ -1,6 +1,7 @@
 #include "relative_nav/measurements/report.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/bits.h"
 
@@ -9,10 +10,10 @@ namespace {
 
 // A report is: its time in ms, the foreign flag, the velocity, the height, and two lists of rangings, the
 // first with clock offsets and the second without. Ids in one venue are often close, and exchanges are evenly
-// spaced. So a list gives its tags above the lowest, and its ages by how their gaps differ from the usual
+// spaced. So a list gives its ids above the lowest, and its ages by how their gaps differ from the usual
 // one.
 constexpr unsigned kCountBits = 4;
-constexpr unsigned kTagWidthBits = 5;
+constexpr unsigned kIdWidthBits = 6;
 constexpr unsigned kOffsetBits = 32;
 constexpr unsigned kAgeOrder = 8;
 constexpr unsigned kGapOrder = 7;
@@ -44,9 +45,9 @@ void put_rangings(BitWriter& out, std::span<Ranging> rangings, std::int64_t at_m
   if (rangings.empty()) return;
   std::ranges::sort(rangings, {}, [&](const Ranging& ranging) { return age_ms(ranging, at_ms); });
   const auto [lowest, highest] = std::ranges::minmax(rangings, {}, &Ranging::peer);
-  const auto tag_bits = static_cast<unsigned>(std::bit_width<Tag>(highest.peer - lowest.peer));
+  const auto id_bits = static_cast<unsigned>(std::bit_width(highest.peer - lowest.peer));
   out.put_sized(lowest.peer);
-  out.put(tag_bits, kTagWidthBits);
+  out.put(id_bits, kIdWidthBits);
   std::vector<std::int64_t> gaps_ms;
   for (std::size_t i = 1; i < rangings.size(); ++i)
     gaps_ms.push_back(age_ms(rangings[i], at_ms) - age_ms(rangings[i - 1], at_ms));
@@ -57,7 +58,7 @@ void put_rangings(BitWriter& out, std::span<Ranging> rangings, std::int64_t at_m
   if (!gaps_ms.empty()) out.put_golomb(usual_ms, kGapOrder);
   for (std::size_t i = 0; i < rangings.size(); ++i) {
     if (i > 0) out.put_signed(gaps_ms[i - 1] - usual_ms, kGapErrorOrder);
-    out.put(rangings[i].peer - lowest.peer, tag_bits);
+    out.put(rangings[i].peer - lowest.peer, id_bits);
     out.put_golomb(range_code(rangings[i].range_m), kRangeOrder);
     if (const auto offset_ns = rangings[i].offset_ns) out.put(*offset_ns, kOffsetBits);
   }
@@ -68,7 +69,8 @@ void get_rangings(BitReader& in, bool are_timed, Report& report) {
   const auto count = static_cast<std::ptrdiff_t>(in.get(kCountBits));
   if (count == 0) return;
   const std::uint64_t lowest = in.get_sized();
-  const auto tag_bits = static_cast<unsigned>(in.get(kTagWidthBits));
+  const auto id_bits = static_cast<unsigned>(in.get(kIdWidthBits));
+  if (id_bits > std::numeric_limits<DeviceId>::digits) return in.fail();
   std::uint64_t age = in.get_golomb(kAgeOrder);
   const std::uint64_t usual_ms = count > 1 ? in.get_golomb(kGapOrder) : 0;
   for (std::ptrdiff_t i = 0; i < count; ++i) {
@@ -76,7 +78,9 @@ void get_rangings(BitReader& in, bool are_timed, Report& report) {
     if (age > kMaxReportedAgeNs / kNsPerMs) return in.fail();
     Ranging& ranging = report.rangings.emplace_back();
     ranging.at = report.at - static_cast<LocalNs>(age) * kNsPerMs;
-    ranging.peer = static_cast<Tag>(lowest + in.get(tag_bits));
+    const std::uint64_t peer = lowest + in.get(id_bits);
+    if (peer > std::numeric_limits<DeviceId>::max()) return in.fail();
+    ranging.peer = static_cast<DeviceId>(peer);
     ranging.range_m = std::min(range_of(in.get_golomb(kRangeOrder)), kLongestRangeM);
     if (are_timed) ranging.offset_ns = in.get(kOffsetBits);
   }
@@ -102,14 +106,14 @@ std::optional<Ranging> to_ranging(const hal::RangingResult& result) {
   };
   if (result.distance_m) {
     if (!is_possible(*result.distance_m)) return std::nullopt;
-    return Ranging{tag_of(result.peer), result.sent, std::nullopt, *result.distance_m};
+    return Ranging{result.peer, result.sent, std::nullopt, *result.distance_m};
   }
   const LocalNs round_ns = result.received - result.sent;
   const LocalNs flight_ns = round_ns - (result.peer_replied - result.peer_received);
   const double range_m = static_cast<double>(flight_ns) * 1e-9 * kLightSpeed / 2;
   if (round_ns < 0 || !is_possible(range_m)) return std::nullopt;
-  return Ranging{tag_of(result.peer), result.sent + round_ns / 2,
-                 static_cast<std::uint32_t>(clock_offset_ns(result)), range_m};
+  return Ranging{result.peer, result.sent + round_ns / 2, static_cast<std::uint32_t>(clock_offset_ns(result)),
+                 range_m};
 }
 
 Bytes pack(const Report& report) {

@@ -15,12 +15,8 @@ inline constexpr LocalNs kMaxReportedAgeNs = 2000 * kNsPerMs;
 inline constexpr double kShortestRangeM = -24;
 inline constexpr double kLongestRangeM = 69e3;
 
-// A device's id in two bytes. Ids that are close never share one.
-using Tag = std::uint16_t;
-constexpr Tag tag_of(DeviceId id) { return static_cast<Tag>(id % 65521); }
-
 struct Ranging {
-  Tag peer = 0;
+  DeviceId peer = 0;
   LocalNs at = 0;                          // on the asker's oscillator
   std::optional<std::uint32_t> offset_ns;  // the peer's reading minus the asker's, modulo 2^32
   double range_m = 0;

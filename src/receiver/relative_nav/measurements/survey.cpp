@@ -29,7 +29,6 @@ constexpr LocalNs kMostLeapNs = kNsPerSecond;
 // Half of the shortest time between one device's rangings. Two reports round a ranging's time differently.
 constexpr LocalNs kSameRangingNs = kNsPerSecond / hal::kRangingsPerSecond / 2;
 constexpr double kMotionSpanS = 0.1;
-constexpr Tag kNoTag = 0xffff;
 
 // The one base that equals `wrapped_ns` modulo 2^32 and lets the node's reports seem up to `earliest_ns`
 // early.
@@ -41,7 +40,7 @@ void unwrap_base(Node& node, std::uint32_t wrapped_ns, LocalNs earliest_ns) {
 
 // False if an earlier report of the node has brought the same ranging.
 bool remember_ranging(Node& node, const Ranging& ranging) {
-  const auto is_same = [&](const std::pair<Tag, LocalNs>& known) {
+  const auto is_same = [&](const std::pair<DeviceId, LocalNs>& known) {
     return known.first == ranging.peer && std::abs(known.second - ranging.at) < kSameRangingNs;
   };
   if (std::ranges::any_of(node.last_rangings, is_same)) return false;
@@ -53,8 +52,7 @@ bool remember_ranging(Node& node, const Ranging& ranging) {
 }  // namespace
 
 Survey::Survey(DeviceId self) {
-  tags_.fill(kNoTag);
-  tags_[kSelf] = tag_of(self);
+  ids_[kSelf] = self;
   nodes_[kSelf].id = self;
   nodes_[kSelf].base_ns = nodes_[kSelf].least_base_ns = 0;
 }
@@ -148,7 +146,7 @@ Report Survey::take_report(LocalNs now) {
   for (OwnRanging& own : own_rangings_) {
     if (std::exchange(own.reported, true) && std::abs(now - own.arrived_at) >= kNsPerSecond) continue;
     Ranging& ranging = report.rangings.emplace_back(own.ranging);
-    const std::optional<int> slot = slot_of_tag(ranging.peer);
+    const std::optional<int> slot = slot_of(ranging.peer);
     if (!slot || !ranging.offset_ns) continue;
     // A report gives times in whole milliseconds, in half of which two cheap oscillators can part by 15 m.
     const LocalNs step_ns = (ranging.at + kNsPerMs / 2) / kNsPerMs * kNsPerMs - ranging.at;
@@ -206,7 +204,7 @@ void Survey::rank_edges(LocalNs instant) {
   std::erase_if(edges_, [&](const Edge& edge) { return edge.rank == most_rank_; });
 }
 
-// One failure may be a stranger with a peer's tag. If this device has leapt, every base is wrong.
+// One failure may be a forged report. If this device has leapt, every base is wrong.
 void Survey::forget_leapers(std::span<const Check> checks) {
   constexpr int kLeastFailures = 2;
   if (std::ranges::none_of(checks, &Check::failed)) return;
@@ -226,7 +224,7 @@ void Survey::spread_bases() {
   for (std::ptrdiff_t pass = 0, before = 0; pass < kMostPasses && std::exchange(before, count()) != count();
        ++pass) {
     for (const auto& [ranging, from_slot] : waiting_) {
-      const std::optional<int> slot = ranging.offset_ns ? slot_of_tag(ranging.peer) : std::nullopt;
+      const std::optional<int> slot = ranging.offset_ns ? slot_of(ranging.peer) : std::nullopt;
       if (!slot) continue;
       Node& from = nodes_[from_slot];
       Node& to = nodes_[*slot];
@@ -241,7 +239,7 @@ void Survey::spread_bases() {
 
 void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks) {
   const Ranging& ranging = waiting.ranging;
-  const std::optional<int> slot = slot_of_tag(ranging.peer);
+  const std::optional<int> slot = slot_of(ranging.peer);
   if (!slot) stranger_ranges_.push_back({ranging.peer, waiting.from, ranging.range_m});
   if (!slot || *slot == waiting.from) return;
   const Node& from = nodes_[waiting.from];
@@ -256,7 +254,6 @@ void Survey::admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& 
         static_cast<std::int32_t>(*offset_ns - static_cast<std::uint32_t>(*to.base_ns - *from.base_ns));
     const bool leapt = std::abs(std::int64_t{unexplained_ns}) > kMostBaseErrorNs;
     checks.push_back({waiting.from, to_slot, leapt, at});
-    // The peer may be a stranger with this one's tag.
     if (leapt) return;
   }
   if (at < instant - kWindowNs || at > instant + kLeadNs || edges_.size() == kMostEdges) return;
@@ -277,7 +274,7 @@ void Survey::move_base(int slot, std::int64_t by_ns, double rate, LocalNs instan
 void Survey::forget(int slot) {
   if (nodes_[slot].id == 0) return;
   nodes_[slot] = {};
-  tags_[slot] = kNoTag;
+  ids_[slot] = 0;
   renewed_.devices.set(slot);
   renewed_.clocks.set(slot);
   std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.from == slot; });
@@ -302,15 +299,9 @@ bool Survey::may_have_left(int slot, LocalNs instant) const {
 }
 
 std::optional<int> Survey::slot_of(DeviceId id) const {
-  const auto found = std::ranges::find(nodes_, id, &Node::id);
-  if (id == 0 || found == nodes_.end()) return std::nullopt;
-  return static_cast<int>(found - nodes_.begin());
-}
-
-std::optional<int> Survey::slot_of_tag(Tag tag) const {
-  const auto found = std::ranges::find(tags_, tag);
-  if (tag == kNoTag || found == tags_.end()) return std::nullopt;
-  return static_cast<int>(found - tags_.begin());
+  const auto found = std::ranges::find(ids_, id);
+  if (id == 0 || found == ids_.end()) return std::nullopt;
+  return static_cast<int>(found - ids_.begin());
 }
 
 // A free slot has never been heard from, so it goes first.
@@ -322,7 +313,7 @@ int Survey::claim_slot(DeviceId id, LocalNs now) {
     renewed_.devices.set(*slot);
     renewed_.clocks.set(*slot);
     nodes_[*slot].id = id;
-    tags_[*slot] = tag_of(id);
+    ids_[*slot] = id;
   }
   nodes_[*slot].heard_at = std::max(nodes_[*slot].heard_at, now);
   return *slot;

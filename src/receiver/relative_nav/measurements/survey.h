@@ -24,7 +24,7 @@ struct Node {
   std::array<LocalNs, 4> last_reports{};           // the newest first
   std::array<std::int64_t, 4> arrival_bases_ns{};  // of the last to arrive
   // The peer and the time of the rangings in its last reports, which may overlap.
-  std::array<std::pair<Tag, LocalNs>, 2 * kMaxReportRangings> last_rangings{};
+  std::array<std::pair<DeviceId, LocalNs>, 2 * kMaxReportRangings> last_rangings{};
   bool foreign_timestamps = false;  // by its own report
   bool refuted_timestamps = false;  // by the satellite signal
   DeadReckoning track;              // on its own oscillator
@@ -51,7 +51,7 @@ struct Edge {
 
 // A ranging with a neighbour whose reports this device does not get.
 struct StrangerRange {
-  Tag stranger = 0;
+  DeviceId stranger = 0;
   int from = 0;
   double range_m = 0;
 };
@@ -111,14 +111,13 @@ class Survey {
   void forget_clock(int slot);
   void spread_bases();
   void add_waiting(int from, const Ranging& ranging);
-  std::optional<int> slot_of_tag(Tag tag) const;
   void admit(const Waiting& waiting, LocalNs instant, std::vector<Check>& checks);
   void thin_edges(LocalNs instant);
   void rank_edges(LocalNs instant);
   void forget_leapers(std::span<const Check> checks);
 
   BySlot<Node> nodes_;
-  BySlot<Tag> tags_{};
+  BySlot<DeviceId> ids_{};  // the nodes', side by side for a quick search
   Renewed renewed_;
   int most_rank_ = kUsualRank;
   std::optional<std::vector<DeviceId>> neighbours_;  // sorted
