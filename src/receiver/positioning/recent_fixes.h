@@ -25,13 +25,14 @@ class RecentFixes {
     if (std::ssize(fixes_) > kEpochs) fixes_.pop_front();
   }
 
-  // A device that has just lost half its grids states less confidence than it did, even if the rest look
+  // A device that has just lost half its peers states less confidence than it did, even if the rest look
   // better.
   double most_confidence(Epoch epoch, std::size_t grids) const {
     constexpr double kLossFactor = 0.98;
     double most = 1;
     for (const Entry& fix : fixes_) {
-      if (epoch - fix.epoch <= kEpochs && 2 * grids <= fix.grids)
+      // Both counts may hold the device's own grid.
+      if (epoch - fix.epoch <= kEpochs && grids < fix.grids && 2 * grids <= fix.grids + 1)
         most = std::min(most, kLossFactor * fix.confidence);
     }
     return most;

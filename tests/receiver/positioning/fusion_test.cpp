@@ -145,6 +145,18 @@ TEST(RecentFixes, EachHalvingOfTheGridsLowersTheConfidenceAgain) {
   EXPECT_EQ(recent.most_confidence(epoch + 6, 1), 1);
 }
 
+TEST(RecentFixes, LosingExactlyHalfOfThePeersLowersTheConfidence) {
+  for (const auto& [peers, left, is_lower] :
+       {std::tuple(20U, 10U, true), {20U, 11U, false}, {2U, 1U, true}, {0U, 0U, false}}) {
+    RecentFixes recent;
+    hal::Fix fix;
+    fix.confidence = 1;
+    fix.grids.resize(peers + 1);
+    recent.add(0, fix);
+    EXPECT_EQ(recent.most_confidence(1, left + 1) < 1, is_lower) << peers << ' ' << left;
+  }
+}
+
 TEST(Replay, GivesTheSameFixFromTheNamedGridsAndNoOthers) {
   Cluster cluster(7);
   cluster.add_scattered(10, 1);
