@@ -21,6 +21,11 @@ inline LocalNs window_start(const LinkTime& now) {
   const double into_second_s = (now.gps - limit_s).fraction;
   return now.local - to_ns(std::min(kWindowSeconds - 1 + into_second_s + 2 * limit_s, kWindowSeconds + 0.01));
 }
+// The same for a device that has the time from the signal, whatever the limit of its assistance.
+inline LocalNs signal_window_start(const LinkTime& now) {
+  constexpr double kSignalTimeLimitS = 0.004;
+  return window_start({now.local, now.gps, kSignalTimeLimitS});
+}
 
 struct Endpoint {
   Endpoint(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)

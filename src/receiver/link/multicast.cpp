@@ -49,6 +49,7 @@ void Multicast::take_terms(Contact& contact, const Header& header, LocalNs now) 
   group.silent_at = kLongAgo;
   group.demand = header.terms.demand;
   group.rangings = header.terms.ranging;
+  group.partners = header.terms.partners;
 }
 
 bool Multicast::prove_new(Contact& contact, const Header& header, bool is_recent, const LinkTime& now) {
@@ -94,11 +95,30 @@ void Multicast::update_typical_demand(LocalNs now) {
   typical_demand_ = sum / count;
 }
 
+// The budget allows for answering as many exchanges as the device asks for. A device between groups that do
+// not hear one another is asked that often by each of them.
+int Multicast::extra_ranging_load(LocalNs now) const {
+  const std::vector<Contact*>& joined = end_.roster.subscriptions();
+  const auto listed = static_cast<double>(end_.roster.listed().size());
+  double asked = 0;
+  for (const Contact* contact : joined) {
+    const Subscription& group = contact->group;
+    if (!group.is_heard(now) || group.partners == 0) continue;
+    // One with far fewer partners takes all in its reach. So do its like, whose groups this device has left.
+    const double like =
+        std::cmp_less(2 * group.partners, joined.size()) ? listed / static_cast<double>(joined.size()) : 1;
+    asked += like * std::min(group.rangings, end_.budget.rangings_per_second()) / group.partners;
+  }
+  return std::max(static_cast<int>(asked) - end_.budget.rangings_per_second(), 0) *
+         static_cast<int>(hal::kRangingBytes);
+}
+
 bool Multicast::plan(LocalNs now, int bytes_s, std::size_t most_groups) {
   if (!plan_is_old_ && bytes_s == planned_bytes_s_ && now - planned_at_ < kNsPerSecond) return false;
   plan_is_old_ = false;
   planned_at_ = now;
   planned_bytes_s_ = bytes_s;
+  bytes_s -= extra_ranging_load(now);
   const bool offered = end_.offer.multicast;
   const int sending = offered ? std::max(demand_, kLeastDemand) : 0;
   places_ = offered ? std::min<std::size_t>(std::max(bytes_s - sending, 0) / sending, most_groups) : 0;
@@ -210,13 +230,15 @@ int Multicast::notified_demand(LocalNs now) const {
 
 bool Multicast::send_within_rate(ByteView body, const LinkTime& now) {
   const int rate = std::min(notified_demand(now.local), end_.budget.capacity());
+  const LocalNs start = now.is_from_signal ? signal_window_start(now) : window_start(now);
   // Receivers fill their budgets by the rates, so a quiet past leaves no room for a burst.
-  const int spare =
-      std::min(rate - introduction_bytes_, kWindowSeconds * rate - used_.since(window_start(now))) +
-      kGrowthBytes - end_.wire_bytes(Cast::kMulticast, body.size());
+  const int spare = std::min(rate - introduction_bytes_, kWindowSeconds * rate - used_.since(start)) +
+                    kGrowthBytes - end_.wire_bytes(Cast::kMulticast, body.size());
   if (spare < 0) return false;
-  Header header = end_.next_header(Cast::kMulticast,
-                                   {.demand = demand_, .ranging = end_.budget.rangings_per_second()}, now);
+  const auto partners = static_cast<int>(end_.roster.subscriptions().size() + end_.roster.chosen().size());
+  Header header = end_.next_header(
+      Cast::kMulticast,
+      {.demand = demand_, .ranging = end_.budget.rangings_per_second(), .partners = partners}, now);
   if (spare > 0) {
     header.asks_citation = needs_citation(now);
     // A multicast without a message is sent out of turn, so it stays short.

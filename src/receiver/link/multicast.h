@@ -42,6 +42,7 @@ class Multicast {
  private:
   void choose(LocalNs now, int bytes_s, std::size_t most_groups);
   int cost(const Contact& contact, LocalNs now) const;
+  int extra_ranging_load(LocalNs now) const;
   void update_typical_demand(LocalNs now);
   void join_groups();
   // The rate that receivers have had time to allow for.

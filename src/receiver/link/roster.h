@@ -47,6 +47,7 @@ struct Subscription {
   LocalNs silent_at = kLongAgo;  // when it was left for its silence
   int demand = 0;                // as last stated
   int rangings = 0;              // a second, that the neighbour can answer
+  int partners = 0;              // among whom it spreads as many of its own
   // Of its latest multicast, which this device may cite.
   std::uint32_t digest = 0;
   LocalNs digest_at = kLongAgo;

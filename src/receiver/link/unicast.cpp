@@ -5,7 +5,6 @@ namespace {
 
 // Just under five seconds, so that a steady message a second counts five times despite jitter.
 constexpr LocalNs kLeastWindowNs = 4930 * kNsPerMs;
-constexpr double kSignalTimeLimitS = 0.004;
 // A message is sent less than this long after the end of its epoch.
 constexpr double kLatestRoundS = 0.15;
 constexpr int kMaxExtraGrant = 160;
@@ -83,8 +82,8 @@ int Unicast::grant_for(Contact& contact, LocalNs now) const {
 // The window reaches back to where five whole seconds begin. A device that sends a grid has the time from the
 // signal. Any other may have it wrong by more than it says.
 void Unicast::begin_sends(const LinkTime& now, bool has_grid) {
-  window_start_ = has_grid ? window_start({now.local, now.gps, kSignalTimeLimitS})
-                           : std::min(now.local - kLeastWindowNs, window_start(now));
+  window_start_ =
+      has_grid ? signal_window_start(now) : std::min(now.local - kLeastWindowNs, window_start(now));
   end_.budget.note_granted(now.local, granted_total_);
   room_ = end_.budget.room(now.local, window_start_);
 }

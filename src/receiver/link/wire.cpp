@@ -10,13 +10,14 @@ namespace {
 
 constexpr std::size_t kClearBytesAfterSender = 4 + 3 + 4;
 constexpr std::size_t kUnicastTermsBytes = 5;
-constexpr std::size_t kMulticastTermsBytes = 3;
+constexpr std::size_t kMulticastTermsBytes = 4;
 constexpr std::size_t kMaxFieldBytes = 255;
 
 constexpr unsigned kCounterBits = 23;
 constexpr unsigned kRankBits = 3;
 constexpr unsigned kRangingBits = 5;
 constexpr unsigned kRateBits = 8;
+constexpr unsigned kPartnersBits = 8;
 constexpr unsigned kCitedCountBits = 7;
 
 // A message's first byte starts with one of these, or with the number of its grid's part after them.
@@ -114,6 +115,7 @@ void get_unicast_terms(BitReader& in, Header& header) {
 
 void put_multicast_terms(BitWriter& out, const Header& header) {
   const bool has_citations = header.asks_citation || !header.cited.empty();
+  out.put(saturate<std::uint8_t>(header.terms.partners), kPartnersBits);
   out.put_flag(has_citations);
   if (!has_citations) return;
   out.put_flag(header.asks_citation);
@@ -122,6 +124,7 @@ void put_multicast_terms(BitWriter& out, const Header& header) {
 }
 
 void get_multicast_terms(BitReader& in, Header& header) {
+  header.terms.partners = static_cast<int>(in.get(kPartnersBits));
   if (!in.get_flag()) return;
   header.asks_citation = in.get_flag();
   const std::uint64_t count = in.get(kCitedCountBits);

@@ -25,7 +25,7 @@ inline constexpr std::size_t kSignatureBytes = 64;
 enum class Cast : std::uint8_t { kUnicast, kMulticast };
 
 // What the sender says of its link with the receiver. Rates are in bytes a second, headers included. A
-// multicast carries only `demand`, `ranging`, `has_signal` and `warns`.
+// multicast carries only `demand`, `ranging`, `partners`, `has_signal` and `warns`.
 struct Terms {
   bool wanted = false;   // it wants the link; false is a refusal
   bool hearing = false;  // it has heard the receiver lately
@@ -35,6 +35,7 @@ struct Terms {
   // The receiver's share of the exchanges that it can answer, in kRangingSteps. By multicast, their whole
   // number.
   int ranging = 0;
+  int partners = 0;           // by multicast alone: the devices among which it spreads its own exchanges
   bool multicasting = false;  // multicast works for it
   bool rotates = false;       // it serves its peers in rotation, so these terms hold longer
   bool has_signal = false;    // its own grids show signal

@@ -101,7 +101,8 @@ void MockCluster::range(Node& asker) {
 
 LinkTime MockCluster::time_of(const Node& node) const {
   return {(tick_ + node.id) * 100 * kNsPerMs,
-          gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), 0.02, has_signal_time};
+          gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), time_limit_s,
+          has_signal_time};
 }
 
 void MockCluster::step(Node& node) {

@@ -168,6 +168,24 @@ TEST_F(ThinMulticast, FallsBackToUnicastWhereMulticastIsFiltered) {
   EXPECT_FALSE(cluster.node(1).link->counters().multicast);
 }
 
+TEST_F(LinkMulticast, ALooseLimitOnTheAssistancesTimeCostsNoMessage) {
+  cluster.loss = 0;
+  cluster.time_limit_s = 0.2;
+  cluster.add(6);
+  cluster.run(3.2);
+  for (int second = 0; second < 20; ++second, cluster.run(1)) EXPECT_EQ(fewest(), 5) << second;
+}
+
+TEST_F(ThinMulticast, ADeviceBetweenGroupsLeavesRoomForAllTheirRanging) {
+  cluster.add(1, 0, 0);
+  for (int gate = 0; gate < 5; ++gate) {
+    const double angle = 2 * kPi * gate / 5;
+    for (Node* node : cluster.add(6)) node->place = 280 * Vec2(std::cos(angle), std::sin(angle));
+  }
+  cluster.run(30.2);
+  EXPECT_GE(cluster.node(1).grids[cluster.second() - 1].size(), 15);
+}
+
 TEST_F(LinkMulticast, DevicesFindEachOtherWithoutAListAndForgetThoseThatLeave) {
   cluster.loss = 0;
   cluster.offer.needs_discovery = true;
