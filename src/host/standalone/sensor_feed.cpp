@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <bit>
 
 #include "os/file.h"
+#include "standalone/earlier_lines.h"
 #include "standalone/worker.h"
 
 namespace canopy::standalone {
@@ -34,7 +36,27 @@ SensorFeed::SensorFeed(const Settings& settings, const Warn& warn, frontend::Fee
       warn_(warn),
       feeder_(feeder),
       lines_(open_stream(settings.sensors, O_RDONLY)),
-      requests_(open_stream(settings.ranging_requests, O_WRONLY | O_CREAT | O_APPEND)) {}
+      requests_(open_stream(settings.ranging_requests, O_WRONLY | O_CREAT | O_APPEND)) {
+  std::error_code is_no_file;
+  follows_file_ = settings.live() && std::filesystem::is_regular_file(settings.sensors, is_no_file);
+  if (!follows_file_) return;
+  const EarlierLines earlier = find_earlier_lines(settings.sensors);
+  if (earlier.bytes == 0) return;
+  ::lseek(lines_.get(), earlier.bytes, SEEK_SET);
+  if (earlier.neighbours) hand_over(*earlier.neighbours);
+  warn_(fmt::format("{}: its first {} bytes are from before this run, so its lines count from there",
+                    settings.sensors.string(), earlier.bytes));
+}
+
+// A driver that starts after the daemon may empty the file.
+void SensorFeed::follow_truncation() {
+  struct stat status {};
+  if (::fstat(lines_.get(), &status) != 0 || status.st_size >= ::lseek(lines_.get(), 0, SEEK_CUR)) return;
+  ::lseek(lines_.get(), 0, SEEK_SET);
+  unread_.clear();
+  next_.reset();
+  line_number_ = 0;
+}
 
 void SensorFeed::run(const Oscillator& oscillator, const std::stop_token& stop) {
   while (!stop.stop_requested() && (lines_ || requests_)) {
@@ -44,6 +66,7 @@ void SensorFeed::run(const Oscillator& oscillator, const std::stop_token& stop) 
 }
 
 void SensorFeed::pump(LocalNs now) {
+  if (follows_file_) follow_truncation();
   for (int count = 0; lines_ && count < kMaxLinesInATurn; ++count) {
     if (!next_) {
       const std::optional<std::string> text = next_text();

@@ -19,6 +19,7 @@ class SensorFeed {
   void pump(LocalNs now);
 
  private:
+  void follow_truncation();
   std::optional<std::string> next_text();
   void parse(std::string_view text, LocalNs now);
   void hand_over(const SensorLine& line);
@@ -28,6 +29,7 @@ class SensorFeed {
   frontend::Feeder& feeder_;
   os::Descriptor lines_;
   os::Descriptor requests_;
+  bool follows_file_ = false;  // to which a live driver appends
   std::string unread_;
   std::optional<SensorLine> next_;
   std::uint64_t line_number_ = 0;
