@@ -25,7 +25,7 @@ inline Sky some_sky(int count = 10) {
                     std::sin(elevation)},
                    2.2e7 + 1e5 * i,
                    600 * std::sin(1.7 * i),
-                   3});
+                   Vec3(0.5, 0, 0)});
   }
   return sky;
 }

@@ -8,6 +8,19 @@ namespace canopy::gnss {
 
 double ionosphere_delay_m(const Klobuchar& model, const Geodetic& place, const Vec3& direction_enu,
                           GpsTime time);
+// Where a signal crosses the ionosphere.
+struct PiercePoint {
+  Vec2 offset_deg;   // east and north of the receiver, as arcs about the Earth's centre
+  double obliquity;  // its delay over that of a vertical signal there
+};
+PiercePoint pierce_point(const Vec3& direction_enu);
+
+// What ionosphere_delay_m() misses has three independent parts, each common to the whole sky: the vertical
+// delay overhead, and its slopes to the east and to the north. Returns the delay that one deviation of each
+// adds in this direction. A model whose terms are all zero is taken to be absent.
+Vec3 ionosphere_errors_m(const Klobuchar& model, const Geodetic& place, const Vec3& direction_enu,
+                         GpsTime time);
+
 double troposphere_delay_m(const Geodetic& place, const Vec3& direction_enu);
 
 }  // namespace canopy::gnss

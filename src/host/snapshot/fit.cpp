@@ -32,8 +32,8 @@ double time_bound_s(std::vector<integrity::Pseudorange> ranges, int wrong, doubl
     }
     const integrity::BestFit fit = integrity::best_fit(ranges, kFreeTimeS);
     constexpr int kTime = integrity::kTime;
-    const double bound_ms = std::abs(fit.state[kTime] - solved_s * 1e3) + std::abs(fit.ionosphere[kTime]) +
-                            kSigmas * std::sqrt(fit.covariance(kTime, kTime));
+    const double bound_ms = std::abs(fit.state[kTime] - solved_s * 1e3) +
+                            kSigmas * std::sqrt(fit.covariance(kTime, kTime) + fit.ionosphere(kTime, kTime));
     return std::isfinite(bound_ms) ? bound_ms * 1e-3 : kFreeTimeS;
   }
   double bound_s = 0;

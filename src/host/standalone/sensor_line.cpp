@@ -59,6 +59,7 @@ hal::BarometerSample parse_barometer(Object object, LocalNs at) {
   hal::BarometerSample sample{at, has(object, "pressure_pa")
                                       ? pressure_height_m(object, "pressure_pa")
                                       : number(object, "height_m", -kMaxHeightM, kMaxHeightM)};
+  sample.is_pressure_height = has(object, "pressure_pa");
   if (has(object, "reference_pressure_pa") || has(object, "reference_height_m")) {
     sample.reference_error_m = pressure_height_m(object, "reference_pressure_pa") -
                                number(object, "reference_height_m", -kMaxHeightM, kMaxHeightM);

@@ -45,7 +45,8 @@ Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference, g
     const double ionosphere_m = gnss::ionosphere_delay_m(navigation.ionosphere, place, direction, time);
     sky.push_back({ephemeris->id(), direction,
                    sight.pseudorange_m + ionosphere_m + gnss::troposphere_delay_m(place, direction),
-                   sight.rate_m_s, ionosphere_m, gnss::excess_sigma_m(*ephemeris)});
+                   sight.rate_m_s, gnss::ionosphere_errors_m(navigation.ionosphere, place, direction, time),
+                   gnss::excess_sigma_m(*ephemeris)});
   }
   keep_highest(sky, false, kMaxGpsSatellites);
   keep_highest(sky, true, kMaxPilots);

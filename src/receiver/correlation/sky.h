@@ -19,7 +19,7 @@ struct Satellite {
   Vec3 direction = Vec3::Zero();  // east, north, up
   double pseudorange_m = 0;       // with the modelled atmosphere
   double rate_m_s = 0;
-  double ionosphere_m = 0;
+  Vec3 ionosphere_errors_m = Vec3::Zero();  // as gnss::ionosphere_errors_m() gives them
   double excess_sigma_m = 0;  // of its range, where its record predicts a worse error than is usual
 };
 

@@ -30,14 +30,15 @@ void Navigator::add_readings(const hal::Readings& readings, LocalNs now) {
     neighbours_ = readings.neighbours->size();
     monitor_.list(*readings.neighbours);
   }
-  if (!readings.barometer.empty()) height_m_ = readings.barometer.back().height_m;
+  if (!readings.barometer.empty()) barometer_ = readings.barometer.back();
   if (readings.assistance) {
     monitor_.assist(*readings.assistance);
     hal::Assistance assistance = *readings.assistance;
     // The barometer is usually the better guess, but may be wrong by any amount.
-    if (height_m_ &&
-        std::abs(*height_m_ - assistance.position.height_m) <= assistance.position_limit_m + kBarometerBiasM)
-      assistance.position.height_m = *height_m_;
+    if (barometer_ && std::abs(assistance.at - barometer_->at) <= hal::BarometerSample::kLifeNs &&
+        std::abs(barometer_->height_m - assistance.position.height_m) <=
+            assistance.position_limit_m + kBarometerBiasM)
+      assistance.position.height_m = barometer_->height_m;
     steering_.assist(assistance);
     assisted_ = true;
   }

@@ -78,7 +78,7 @@ class Navigator {
   relative_nav::Neighbourhood& neighbourhood_;
   hal::Capabilities capabilities_;
   bool assisted_ = false;
-  std::optional<double> height_m_;
+  std::optional<hal::BarometerSample> barometer_;
   std::size_t neighbours_ = 0;
   std::uint64_t grids_gated_ = 0;
   double last_parted_m_ = integrity::kUnbounded;

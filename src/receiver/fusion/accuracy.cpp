@@ -99,7 +99,7 @@ ErrorModel error_model(const Solution& solution, const integrity::Scatter& earli
     cut_response += weight * kept;
     most += square(weight) * range.overbound_m2();
   }
-  const Mat3 ranges_m2 = solution.expected_m2 - solution.ionosphere_m2;
+  const Mat3 ranges_m2 = solution.expected_m2 - solution.unseen_m2;
   // The sandwich variance of a fit whose ranges are cut off: their spread over the square of their response.
   const double scale = cut_spread * stated / square(cut_response);
   ErrorModel model{scale * ranges_m2, std::min(all.freedom() + kLeastFreedom, kMostFreedom), most / likely,
@@ -109,7 +109,7 @@ ErrorModel error_model(const Solution& solution, const integrity::Scatter& earli
   const double up_m2 = ranges_m2(2, 2);
   model.signal_m2(2, 2) =
       up_m2 * std::lerp(1.0, scale, std::min(up_m2 / square(solution.signal_up_sigma_m), 1.0));
-  model.signal_m2 += solution.ionosphere_m2;
+  model.signal_m2 += solution.unseen_m2;
   return model;
 }
 

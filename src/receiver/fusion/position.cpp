@@ -97,7 +97,7 @@ void allow_for_side_peaks(std::span<Pseudorange> ranges, double doubt) {
 // The variance of the part of the height's error that no mean over epochs removes: all but the noise's.
 double lasting_up_m2(std::span<const Pseudorange> ranges, const BestFit& fit,
                      const integrity::VarianceFactors& factors) {
-  double sum_m2 = square(fit.ionosphere[kUp]) / 3;
+  double sum_m2 = fit.ionosphere(kUp, kUp);
   for (const Pseudorange& range : ranges) {
     const double variance_m2 = factors.variance_m2(range);
     const double gain = fit.covariance.row(kUp).dot(integrity::gradient(range)) / variance_m2;
@@ -106,15 +106,16 @@ double lasting_up_m2(std::span<const Pseudorange> ranges, const BestFit& fit,
   return sum_m2;
 }
 
-// A barometer whose bias was learnt from the signal holds the signal's lasting error, so the two do not
-// average as independent heights would. Returns what their covariance adds to the variance of their weighted
-// mean.
-double shared_with_barometer_m2(const Solution& solution, const BestFit& fused,
-                                const integrity::Barometer& barometer) {
-  const double barometer_m2 = square(barometer.sigma_m);
-  const double learnt = std::max(1 - barometer_m2 / square(kUnlearntBarometerM), 0.0);
+// Adds what the fit's covariance lacks in height. A barometer whose bias was learnt from the signal holds the
+// signal's lasting error, so the two do not average as independent heights would. It may also be wrong.
+void allow_for_barometer(Solution& solution, const BestFit& fused, const Priors& priors) {
+  const double barometer_m2 = square(priors.up_sigma_m);
   const double weight = fused.covariance(kUp, kUp) / barometer_m2;
-  return 2 * weight * (1 - weight) * std::min(learnt * square(solution.lasting_up_sigma_m), barometer_m2);
+  const double shared_m2 =
+      priors.up_is_learnt ? std::min(square(solution.lasting_up_sigma_m), barometer_m2) : 0;
+  const double doubt_m2 = square(weight) * priors.up_doubt_m2;
+  solution.expected_m2(kUp, kUp) += 2 * weight * (1 - weight) * shared_m2 + doubt_m2;
+  solution.unseen_m2(kUp, kUp) += doubt_m2;
 }
 
 // Doppler gives the oscillator's rate, and any motion that all devices share without their sensors noticing.
@@ -162,7 +163,7 @@ Pseudorange range_of(const Satellite& satellite, const JointImage& image,
       satellite.id.system,
       satellite.direction,
       satellite.rate_m_s,
-      satellite.ionosphere_m,
+      satellite.ionosphere_errors_m,
       image.advance_m,
       image.advance_m2,
       integrity::shared_variance(limits.shared_excess_m, satellite.excess_sigma_m, satellite.direction.z()),
@@ -196,7 +197,7 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   solution.scatter = scatter_of(rows->ranges, fit, solution.factors);
 
   solution.signal_up_m = fit.state[kUp];
-  solution.signal_up_sigma_m = std::sqrt(fit.covariance(kUp, kUp) + square(fit.ionosphere[kUp]) / 3);
+  solution.signal_up_sigma_m = std::sqrt(fit.covariance(kUp, kUp) + fit.ionosphere(kUp, kUp));
   solution.lasting_up_sigma_m = std::sqrt(lasting_up_m2(rows->ranges, fit, solution.factors));
   std::optional<integrity::Barometer> barometer;
   if (priors.up_m && std::abs(*priors.up_m - solution.signal_up_m) <
@@ -212,9 +213,9 @@ std::optional<Solution> solve_position(const Sky& sky, std::span<const JointImag
   const BestFit free = best_fit(rows->ranges, kFreeTimeS, solution.factors, barometer);
   solution.free_time_s = free.state[kTime] * 1e-3;
   solution.free_time_sigma_s = std::sqrt(2 * free.covariance(kTime, kTime)) * 1e-3;
-  solution.ionosphere_m2 = fit.ionosphere.head<3>() * fit.ionosphere.head<3>().transpose() / 3;
-  solution.expected_m2 = fit.covariance.topLeftCorner<3, 3>() + solution.ionosphere_m2;
-  if (barometer) solution.expected_m2(kUp, kUp) += shared_with_barometer_m2(solution, fit, *barometer);
+  solution.unseen_m2 = fit.ionosphere.topLeftCorner<3, 3>();
+  solution.expected_m2 = fit.covariance.topLeftCorner<3, 3>() + solution.unseen_m2;
+  if (barometer) allow_for_barometer(solution, fit, priors);
   for (const Pseudorange& range : rows->ranges) solution.residuals_m.push_back(fit.residual_m(range));
   for (const std::size_t s : all.satellites)
     if (!std::ranges::binary_search(rows->satellites, s)) solution.excluded.push_back(sky[s].id);

@@ -17,6 +17,8 @@ struct Priors {
   double time_limit_s = 0;     // on the whole milliseconds of the reference's time
   double up_sigma_m = kUnlearntBarometerM;
   std::size_t least_satellites = kLeastSatellites;
+  bool up_is_learnt = false;  // its bias, from the signal's earlier heights
+  double up_doubt_m2 = 0;     // widens its expected error, and leaves its weight
 };
 
 // Corrections to the reference.
@@ -25,7 +27,7 @@ struct Solution {
   double clock_m = 0;                  // GPS time past the reference's, within a code period
   double time_s = 0;                   // the same in whole periods, as far as the satellites' motion shows it
   Mat3 expected_m2 = Mat3::Zero();     // in a venue that is no milder than a typical one
-  Mat3 ionosphere_m2 = Mat3::Zero();   // its part of that, which no residual shows
+  Mat3 unseen_m2 = Mat3::Zero();       // the part that no residual shows: ionosphere, barometer
   integrity::VarianceFactors factors;  // under which the ranges were weighed
   integrity::Scatter scatter;          // of the residuals
 

@@ -60,12 +60,17 @@ struct MotionSample {
 };
 
 struct BarometerSample {
+  // A reading is used for this long.
+  static constexpr LocalNs kLifeNs = 3 * kNsPerSecond;
+
   LocalNs at = 0;
   double height_m = 0;  // above the ellipsoid
   // Where the venue has a reference barometer: the height that it reads, less its surveyed height.
   std::optional<double> reference_error_m = std::nullopt;
   // The height counts from a datum that the neighbours share but that is not known, as in a local survey.
   bool relative_only = false;
+  // The height is the standard atmosphere's for a pressure, so it is off by the weather and the geoid.
+  bool is_pressure_height = false;
 };
 
 // Antennas that stand still at surveyed places.

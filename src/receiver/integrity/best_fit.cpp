@@ -20,7 +20,7 @@ BestFit best_fit(std::span<const Pseudorange> ranges, double time_limit_s, const
   StateMatrix normal = prior_information(kSystemOffsetM2.expected * square(std::max(factors.wide, 1.0)));
   normal(kTime, kTime) += 1 / time_variance_ms2(time_limit_s);
   State right = State::Zero();
-  State ionosphere = State::Zero();
+  Eigen::Matrix<double, kStates, 3> ionosphere = Eigen::Matrix<double, kStates, 3>::Zero();
   if (barometer) {
     normal(kUp, kUp) += 1 / square(barometer->sigma_m);
     right[kUp] = barometer->up_m / square(barometer->sigma_m);
@@ -30,10 +30,11 @@ BestFit best_fit(std::span<const Pseudorange> ranges, double time_limit_s, const
     const State weighted = row / factors.variance_m2(range);
     normal.noalias() += weighted * row.transpose();
     right += weighted * range.advance_m;
-    ionosphere += weighted * kIonosphereShare * range.ionosphere_m;
+    ionosphere.noalias() += weighted * range.ionosphere_errors_m.transpose();
   }
   const StateMatrix covariance = inverse(normal);
-  return {covariance * right, covariance, covariance * ionosphere};
+  const Eigen::Matrix<double, kStates, 3> shifts = covariance * ionosphere;
+  return {covariance * right, covariance, shifts * shifts.transpose()};
 }
 
 Scatter Scatter::plus(const Scatter& other, double weight) const {

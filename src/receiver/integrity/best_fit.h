@@ -30,7 +30,7 @@ struct Barometer {
 struct BestFit {
   State state;
   StateMatrix covariance;
-  State ionosphere;  // what the model's error can add, either way
+  StateMatrix ionosphere;  // the covariance that the model's error adds
 
   double residual_m(const Pseudorange& range) const { return range.advance_m - gradient(range).dot(state); }
   // The variance of the fit's own value for a range.

@@ -19,11 +19,11 @@ struct Pseudorange {
   gnss::System system = gnss::System::kGps;
   Vec3 direction = Vec3::Zero();  // to the satellite: east, north, up
   double rate_m_s = 0;
-  double ionosphere_m = 0;  // as modelled
-  double advance_m = 0;     // how much shorter it is than at the reference
-  Variance own_m2;          // of what differs between devices: noise, echoes and misalignment
-  Variance shared_m2;       // of what pooling cannot average away
-  double noise_m2 = 0;      // the part of the own variance that is new in every epoch
+  Vec3 ionosphere_errors_m = Vec3::Zero();  // of one deviation of its level, and of its two slopes
+  double advance_m = 0;                     // how much shorter it is than at the reference
+  Variance own_m2;                          // of what differs between devices: noise, echoes and misalignment
+  Variance shared_m2;                       // of what pooling cannot average away
+  double noise_m2 = 0;                      // the part of the own variance that is new in every epoch
   // Of being on a side peak, or on a path that only some devices have. Small residuals do not rule these out.
   double ambiguity_m2 = 0;
   // The part of the own variance that is stated only because the peak lies far from the middle of its taps.
@@ -50,9 +50,6 @@ inline constexpr double kSidePeakM2 = 2.0 / 3 * square(0.65 * gnss::kChipM);
 
 // A pilot's peak that lies this far from the middle of its taps may be a side peak, and counts for little.
 inline constexpr double kFarOutM = 0.14 * gnss::kChipM;
-
-// The broadcast model is within this share of the true ionospheric delay.
-inline constexpr double kIonosphereShare = 0.3;
 
 // East, north, up and clock in metres, whole milliseconds of time, and each further system's offset from GPS.
 inline constexpr int kUp = 2;

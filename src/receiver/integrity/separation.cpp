@@ -33,7 +33,9 @@ class Regions {
   // The same for each subset that lacks `wrong` satellites.
   void cover_each(const Downdates& fit, int wrong, Separation& separation) const {
     const Quantiles most = quantiles_.at(fit.all().chi2);
-    const double radius_m2 = major_variance(squared_radii_m2(fit.all(), most, 1));
+    Subset bare = fit.all();
+    bare.ionosphere_m.setZero();
+    const double radius_m2 = major_variance(squared_radii_m2(bare, most, 1));
     fit.for_each_without(wrong, [&](const Subset& subset) {
       if (!is_covered(subset, fit.all(), radius_m2, most, separation)) cover(subset, separation);
     });
@@ -45,34 +47,37 @@ class Regions {
     double vertical_m;
   };
 
-  // Whether the levels surely hold the region of a subset of `all`, whose squared radius is given. Most
-  // subsets end here, so it takes no root: leaving ranges out adds no more to the major variance than to the
-  // trace.
+  // Whether the levels surely hold the region of a subset of `all`, whose squared radius without the
+  // ionosphere is given. Most subsets end here, so it takes no root: leaving ranges out adds no more to the
+  // major variance than to the trace.
   bool is_covered(const Subset& subset, const Subset& all, double radius_m2, const Quantiles& most,
                   const Separation& separation) const {
     const Allowance& allowance = question_.allowance;
-    const double plane_m2 = radius_m2 + most.plane * (subset.plane_m2.trace() - all.plane_m2.trace());
+    const double plane_m2 = radius_m2 + most.plane * (subset.plane_m2.trace() - all.plane_m2.trace()) +
+                            quantiles_.known().plane * subset.ionosphere_m.topRows<2>().squaredNorm();
     const double up_m2 = squared_height_m2(subset, most);
     const auto holds = [&](const ProtectionLevels& levels, const Vec3& point_m) {
       const Vec3 apart_m = subset.position_m - point_m;
       const double room_m = levels.horizontal.metres - allowance.plane_m;
-      const double bias = bias_m2(apart_m, subset);
+      const double bias = apart_m.head<2>().squaredNorm();
       const double spare_m2 = square(room_m) - bias - plane_m2;
-      const double up_room_m =
-          levels.vertical.metres - allowance.up_m - std::abs(apart_m.z()) - std::abs(subset.ionosphere_m.z());
+      const double up_room_m = levels.vertical.metres - allowance.up_m - std::abs(apart_m.z());
       return room_m > 0 && spare_m2 > 0 && square(spare_m2) >= 4 * bias * plane_m2 && up_room_m > 0 &&
              square(up_room_m) >= up_m2;
     };
     return holds(separation.levels, question_.fix_m) && holds(separation.about_centre, separation.centre_m);
   }
 
-  // The ranges' covariance and the allowance's, each times its own quantile.
+  // The ranges' covariance, and those of the allowance and the ionosphere, each times its own quantile.
   Mat2 squared_radii_m2(const Subset& subset, const Quantiles& of_ranges, double towards_plane) const {
+    const Eigen::Matrix<double, 2, 3> shifts_m = subset.ionosphere_m.topRows<2>();
     return of_ranges.between(towards_plane) * subset.plane_m2 +
-           quantiles_.known().between(towards_plane) * question_.allowance.plane_m2;
+           quantiles_.known().between(towards_plane) *
+               (question_.allowance.plane_m2 + shifts_m * shifts_m.transpose());
   }
   double squared_height_m2(const Subset& subset, const Quantiles& of_ranges) const {
-    return of_ranges.line * subset.up_m2 + quantiles_.known().line * question_.allowance.up_m2;
+    return of_ranges.line * subset.up_m2 +
+           quantiles_.known().line * (question_.allowance.up_m2 + subset.ionosphere_m.row(kUp).squaredNorm());
   }
 
   Radii radii_of(const Subset& subset) const {
@@ -81,20 +86,13 @@ class Regions {
     const Mat2 shape_m2 = squared_radii_m2(subset, of_ranges, 1);
     const double towards_plane =
         quantiles_.known().towards_plane(shape_m2.trace() / major_variance(shape_m2) - 1);
-    return {
-        allowance.plane_m + std::sqrt(major_variance(squared_radii_m2(subset, of_ranges, towards_plane))),
-        allowance.up_m + std::abs(subset.ionosphere_m.z()) + std::sqrt(squared_height_m2(subset, of_ranges))};
-  }
-
-  // The squared distance to the subset's solution, with the ionosphere's bias on its worse side.
-  static double bias_m2(const Vec3& apart_m, const Subset& subset) {
-    return apart_m.head<2>().squaredNorm() + subset.ionosphere_m.head<2>().squaredNorm() +
-           2 * std::abs(apart_m.head<2>().dot(subset.ionosphere_m.head<2>()));
+    return {allowance.plane_m + std::sqrt(major_variance(squared_radii_m2(subset, of_ranges, towards_plane))),
+            allowance.up_m + std::sqrt(squared_height_m2(subset, of_ranges))};
   }
 
   ProtectionLevels about(const Vec3& point_m, const Subset& subset, const Radii& radii) const {
     const Vec3 apart_m = subset.position_m - point_m;
-    return {{std::sqrt(bias_m2(apart_m, subset)) + radii.horizontal_m, threat_},
+    return {{apart_m.head<2>().norm() + radii.horizontal_m, threat_},
             {std::abs(apart_m.z()) + radii.vertical_m, threat_}};
   }
 

@@ -3,8 +3,9 @@
 namespace canopy::integrity {
 namespace {
 
-Eigen::RowVector2d measured(const Pseudorange& range) {
-  return {range.advance_m, kIonosphereShare * range.ionosphere_m};
+Eigen::RowVector4d measured(const Pseudorange& range) {
+  const Vec3& errors_m = range.ionosphere_errors_m;
+  return {range.advance_m, errors_m[0], errors_m[1], errors_m[2]};
 }
 
 }  // namespace
@@ -33,12 +34,12 @@ NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> witho
              total.count + sums.count};
   }
   const StateMatrix covariance = inverse(total.normal);
-  const Eigen::Matrix<double, kStates, 2> states = covariance * total.right;
+  const Eigen::Matrix<double, kStates, 4> states = covariance * total.right;
   const double chi2 = std::max(total.squares - states.col(0).dot(total.right.col(0)), 0.0);
   return {covariance,
           states,
           {states.col(0).head<3>(), covariance.topLeftCorner<2, 2>(), covariance(kUp, kUp),
-           states.col(1).head<3>(), chi2, total.count - kTime}};
+           states.topRightCorner<3, 3>(), chi2, total.count - kTime}};
 }
 
 Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) {
@@ -46,7 +47,7 @@ Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations&
   const auto count = std::ssize(ranges) + 1;
   all_ = all;
   gains_.resize(3, count);
-  misfits_.resize(count, 2);
+  misfits_.resize(count, 4);
   misfit_covariance_.resize(count, count);
   Eigen::Matrix<double, kStates, Eigen::Dynamic> rows(kStates, count);
   for (Eigen::Index i = 0; i < count; ++i) {

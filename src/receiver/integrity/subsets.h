@@ -12,7 +12,7 @@ struct Subset {
   Vec3 position_m;
   Mat2 plane_m2;
   double up_m2;
-  Vec3 ionosphere_m;  // what the model's error can add, either way
+  Mat3 ionosphere_m;  // each column is the shift by one of Pseudorange::ionosphere_errors_m
   double chi2;
   int freedom;
 };
@@ -24,7 +24,7 @@ class NormalEquations {
 
   struct Solved {
     StateMatrix covariance;
-    Eigen::Matrix<double, kStates, 2> states;  // from the advances, and from the ionosphere's bias
+    Eigen::Matrix<double, kStates, 4> states;  // from the advances, and from the ionosphere's errors
     Subset subset;
   };
   Solved solve(std::optional<gnss::System> without = std::nullopt) const;
@@ -34,7 +34,7 @@ class NormalEquations {
  private:
   struct Sums {
     StateMatrix normal = StateMatrix::Zero();
-    Eigen::Matrix<double, kStates, 2> right = Eigen::Matrix<double, kStates, 2>::Zero();
+    Eigen::Matrix<double, kStates, 4> right = Eigen::Matrix<double, kStates, 4>::Zero();
     double squares = 0;
     int count = 0;
   };
@@ -79,21 +79,21 @@ class Downdates {
   static constexpr double kUncheckedM2 = 1e-12;
 
   [[gnu::always_inline]] static Subset less(const Subset& from, const Vec3& gain,
-                                            const Eigen::RowVector2d& misfit, double variance) {
+                                            const Eigen::RowVector4d& misfit, double variance) {
     const double weight = 1 / std::max(variance, kUncheckedM2);
     const Vec3 step = gain * weight;
     return {from.position_m - step * misfit[0],
             from.plane_m2 + step.head<2>() * gain.head<2>().transpose(),
             from.up_m2 + step.z() * gain.z(),
-            from.ionosphere_m - step * misfit[1],
+            from.ionosphere_m - step * misfit.tail<3>(),
             std::max(0.0, from.chi2 - square(misfit[0]) * weight),
             from.freedom - 1};
   }
 
   Subset all_;
   Eigen::Matrix3Xd gains_;
-  Eigen::MatrixX2d misfits_;           // the residuals of the advances, and of the ionosphere's bias
-  Eigen::MatrixXd misfit_covariance_;  // its upper triangle
+  Eigen::Matrix<double, Eigen::Dynamic, 4, Eigen::RowMajor> misfits_;  // the residuals of those four
+  Eigen::MatrixXd misfit_covariance_;                                  // its upper triangle
 };
 
 }  // namespace canopy::integrity

@@ -125,6 +125,8 @@ Setting make_setting(const FusionInput& input, const Reference& reference, const
   if (std::abs(up_m) <= 2 * kTapM) {
     setting.priors.up_m = up_m;
     setting.priors.up_sigma_m = own.height_sigma_m;
+    setting.priors.up_is_learnt = true;
+    setting.priors.up_doubt_m2 = own.height_doubt_m2;
     setting.priors.least_satellites = kLeastToSteer;
   }
   setting.velocity_m_s = own.velocity_m_s + input.carried_m_s;

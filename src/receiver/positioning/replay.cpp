@@ -34,7 +34,8 @@ void visit_record(Archive& archive, Record& record) {
   fields(setting.self, reference.epoch, reference.middle, reference.clock_rate, reference.ecef,
          reference.velocity_m_s, setting.velocity_m_s, setting.travel_m);
   double up_m = priors.up_m.value_or(NAN);
-  fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites);
+  fields(up_m, priors.up_sigma_m, priors.time_limit_s, priors.least_satellites, priors.up_is_learnt,
+         priors.up_doubt_m2);
   if (!std::isnan(up_m)) priors.up_m = up_m;
   const auto geometry = [&](Geometry& g) {
     fields(g.expected_m2, g.expected_up_m2, g.allowance.plane_m2, g.allowance.plane_m, g.allowance.up_m2,
@@ -66,7 +67,8 @@ void visit_record(Archive& archive, Record& record) {
   }
   archive.length(setting.sky);
   for (Satellite& s : setting.sky)
-    fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_m, s.excess_sigma_m);
+    fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_errors_m,
+           s.excess_sigma_m);
   archive.length(record.uses);
   for (auto& [id, a, witness, is_pooled, dissents] : record.uses) {
     fields(id.device, id.epoch, id.part, a.position_m, a.clock_m, a.late_s, a.velocity_m_s, a.clock_rate,

@@ -1,6 +1,7 @@
 #include "relative_nav/heights.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "relative_nav/layout/layout.h"
@@ -26,7 +27,12 @@ constexpr double kReferenceSigmaM = 0.6;  // of a surveyed barometer, and the ai
 constexpr double kLastingSigmaM = 4;
 // Weather moves a barometer by some 3 m an hour, so the mean is of the last minutes.
 constexpr double kMemoryEpochs = 300;
-constexpr double kContradictionSigmas = 4;
+// The standard atmosphere's height is off by 8 m for each hectopascal of weather, and by the geoid.
+constexpr double kPressureSigmaM = 100;
+// The share of barometers that are wrong, as when the weather has turned since they were set. Their errors
+// have no typical size, and are Cauchy's with the scale of a few hours' weather.
+constexpr double kWrongShare = 0.25;
+constexpr double kWrongScaleM = 30;
 
 // A range that is too short for the heights of its ends.
 struct Impossible {
@@ -80,6 +86,38 @@ bool is_level_with_most(double height_m, const BySlot<std::optional<double>>& he
   return balance >= 0;
 }
 
+using Estimate = BarometerBias::Estimate;
+
+Estimate combined(const Estimate& prior, const Estimate& seen) {
+  const double share = prior.variance_m2 / (prior.variance_m2 + seen.variance_m2);
+  return {std::lerp(prior.bias_m, seen.bias_m, share), share * seen.variance_m2};
+}
+
+// The likelier of two estimates, of which the second is the right one with this chance.
+Estimate either(const Estimate& first, const Estimate& second, double chance) {
+  constexpr double kTail = 0.05;
+  constexpr double kTailSigmas = 1.96;
+  constexpr int kHalvings = 20;
+  Estimate likelier = chance < 0.5 ? first : second;
+  const auto beyond = [&](const Estimate& estimate, double radius_m) {
+    const double off_m = estimate.bias_m - likelier.bias_m;
+    const double scale_m = std::sqrt(2 * estimate.variance_m2);
+    return (std::erfc((radius_m - off_m) / scale_m) + std::erfc((radius_m + off_m) / scale_m)) / 2;
+  };
+  const auto reach_m = [&](const Estimate& estimate) {
+    return std::abs(estimate.bias_m - likelier.bias_m) + kTailSigmas * std::sqrt(estimate.variance_m2);
+  };
+  double low_m = 0;
+  double high_m = std::max(reach_m(first), reach_m(second));
+  for (int halving = 0; halving < kHalvings; ++halving) {
+    const double radius_m = std::midpoint(low_m, high_m);
+    const bool is_short = std::lerp(beyond(first, radius_m), beyond(second, radius_m), chance) > kTail;
+    (is_short ? low_m : high_m) = radius_m;
+  }
+  likelier.doubt_m2 = std::max(square(high_m / kTailSigmas) - likelier.variance_m2, 0.0);
+  return likelier;
+}
+
 }  // namespace
 
 BySlot<int> height_groups(const BySlot<std::optional<double>>& heights_m) {
@@ -99,8 +137,8 @@ void RelativeHeights::solve(const Survey& survey, const SlotSet& renewed, const 
   const BySlot<std::optional<double>> before_m = heights_m_;
   for (int slot = 0; slot < kSlots; ++slot) {
     if (renewed[slot]) corrections_m_[slot] = 0;
-    if (renewed[slot]) readings_m_[slot].reset();
     heights_m_[slot] = survey.node(slot).height_m;
+    if (renewed[slot] || !heights_m_[slot]) readings_m_[slot].reset();
     if (!heights_m_[slot]) continue;
     const double reading_m = *heights_m_[slot];
     const double step_m = reading_m - std::exchange(readings_m_[slot], reading_m).value_or(reading_m);
@@ -165,11 +203,13 @@ void RelativeHeights::level_one_gap(const Survey& survey) {
   }
 }
 
-void BarometerBias::advance(std::optional<double> barometer_m, std::optional<double> reference_error_m) {
+void BarometerBias::advance(std::optional<double> barometer_m, std::optional<double> reference_error_m,
+                            bool is_pressure_height) {
   const bool stepped = barometer_m && barometer_m_ && std::abs(*barometer_m - *barometer_m_) > kMostClimbM;
   weight_ *= stepped ? 0 : 1 - 1 / kMemoryEpochs;
   barometer_m_ = barometer_m;
   reference_error_m_ = reference_error_m;
+  is_pressure_height_ = is_pressure_height;
 }
 
 void BarometerBias::observe(double height_m, double sigma_m, double lasting_sigma_m) {
@@ -180,15 +220,21 @@ void BarometerBias::observe(double height_m, double sigma_m, double lasting_sigm
   lasting_m2_ += weight / weight_ * (square(std::max(lasting_sigma_m, kLastingSigmaM)) - lasting_m2_);
 }
 
+// The barometer is either sound or wrong, and its difference from the satellites gives the chance of each.
 BarometerBias::Estimate BarometerBias::estimate() const {
+  const double unreferenced_m = is_pressure_height_ ? kPressureSigmaM : kVenueSigmaM;
   const Estimate prior{reference_error_m_.value_or(0),
-                       square(reference_error_m_ ? kReferenceSigmaM : kVenueSigmaM)};
+                       square(reference_error_m_ ? kReferenceSigmaM : unreferenced_m)};
   if (weight_ == 0) return prior;
   const Estimate seen{mean_m_, 1 / weight_ + lasting_m2_};
-  const double both_m2 = prior.variance_m2 + seen.variance_m2;
-  if (square(seen.bias_m - prior.bias_m) > square(kContradictionSigmas) * both_m2) return seen;
-  const double share = prior.variance_m2 / both_m2;
-  return {prior.bias_m + share * (seen.bias_m - prior.bias_m), share * seen.variance_m2};
+  const double apart_m2 = square(seen.bias_m - prior.bias_m);
+  const double sound_m2 = prior.variance_m2 + seen.variance_m2;
+  const double wrong_m2 = square(kWrongScaleM) + sound_m2;
+  const double sound = (1 - kWrongShare) * std::exp(-apart_m2 / sound_m2 / 2) / std::sqrt(2 * kPi * sound_m2);
+  const double wrong = kWrongShare * std::sqrt(wrong_m2) / (kPi * (wrong_m2 + apart_m2));
+  // Near this difference, Cauchy's distribution is like a Gaussian of this variance.
+  const Estimate if_wrong = combined({prior.bias_m, (wrong_m2 + apart_m2) / 2}, seen);
+  return either(combined(prior, seen), if_wrong, wrong / (sound + wrong));
 }
 
 }  // namespace canopy::relative_nav

@@ -35,19 +35,23 @@ class RelativeHeights {
 class BarometerBias {
  public:
   // Once an epoch. `reference_error_m` is the venue's own measure of the bias.
-  void advance(std::optional<double> barometer_m, std::optional<double> reference_error_m);
+  void advance(std::optional<double> barometer_m, std::optional<double> reference_error_m,
+               bool is_pressure_height = false);
   // This epoch's height by the satellites alone.
   void observe(double height_m, double sigma_m, double lasting_sigma_m = 0);
 
   struct Estimate {
     double bias_m;
     double variance_m2;
+    // Added to that variance, it gives the 95% radius where the barometer may be either sound or wrong.
+    double doubt_m2 = 0;
   };
   Estimate estimate() const;
 
  private:
   std::optional<double> barometer_m_;
   std::optional<double> reference_error_m_;
+  bool is_pressure_height_ = false;
   // Of the barometer less the satellites' heights.
   double mean_m_ = 0;
   double weight_ = 0;

@@ -44,7 +44,7 @@ struct Neighbourhood::State {
   std::shared_ptr<const hal::Site> site;
   double link_range_m = kUnknownReachM;
   bool has_peers = false;
-  bool height_is_relative = false;
+  hal::BarometerSample last_barometer;
 
   // As of the last solve, since slots can change hands after it.
   BySlot<DeviceId> ids{};
@@ -117,7 +117,7 @@ void Neighbourhood::add_readings(const hal::Readings& readings, LocalNs now) {
     state_->link_range_m = std::min(readings.assistance->link_range_m, kUnknownReachM);
   if (readings.site) state_->site = readings.site;
   if (readings.neighbours) state_->has_peers = !readings.neighbours->empty();
-  if (!readings.barometer.empty()) state_->height_is_relative = readings.barometer.back().relative_only;
+  if (!readings.barometer.empty()) state_->last_barometer = readings.barometer.back();
 }
 
 DeviceId Neighbourhood::next_ranging_target(std::span<const DeviceId> peers, LocalNs /*now*/) {
@@ -142,7 +142,8 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.clocks.solve(state.survey, renewed.clocks, instant);
   state.stamp_check.run(state.survey, state.clocks, renewed.devices, sky);
   state.heights.solve(state.survey, renewed.devices, state.tracker.misplaced());
-  state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m());
+  state.barometer_bias.advance(state.heights.heights_m()[kSelf], state.survey.reference_error_m(),
+                               state.last_barometer.is_pressure_height);
   const SkyPlaces latest_sky = by_slot(sky, state.survey, state.heights.heights_m(), instant);
   const SkyPlaces mean_sky =
       state.sky_means.update(latest_sky, state.survey, state.tracker.layout(), renewed.devices, instant);
@@ -164,9 +165,11 @@ void Neighbourhood::solve(LocalNs instant, LocalNs fix_instant, std::span<const 
   state.motion.travel_m.head<2>() =
       self.walked_m(fix_instant) - self.walked_m(instant) + drift_m_s * state.travel_s;
   const BarometerBias::Estimate bias = state.barometer_bias.estimate();
-  state.motion.height_m = state.height_is_relative ? std::nullopt : state.heights.heights_m()[kSelf];
+  state.motion.height_m =
+      state.last_barometer.relative_only ? std::nullopt : state.heights.heights_m()[kSelf];
   if (state.motion.height_m) *state.motion.height_m -= bias.bias_m;
   state.motion.height_sigma_m = std::sqrt(bias.variance_m2 + square(kBarometerSigmaM));
+  state.motion.height_doubt_m2 = bias.doubt_m2;
 }
 
 void Neighbourhood::observe_height(double height_m, double sigma_m, double lasting_sigma_m) {

@@ -41,6 +41,7 @@ struct OwnMotion {
   // By its barometer, less the bias that has been learned. The sigma holds unless the barometer is wrong.
   std::optional<double> height_m;
   double height_sigma_m = 0;
+  double height_doubt_m2 = 0;  // what the chance of that adds to the expected variance
 };
 
 // What each satellite adds to the error of a sky position, on each axis. A satellite keeps its bin from grid

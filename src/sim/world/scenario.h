@@ -60,6 +60,13 @@ struct RangingSettings {
   double foreign_timestamps = 0;  // the share whose timestamps are not on the oscillator of their samples
 };
 
+// Added to the vertical delay of the broadcast model.
+struct IonosphereSettings {
+  double extra_m = 0;
+  double east_m_deg = 0;  // for each degree between the venue and the point where a signal crosses it
+  double north_m_deg = 0;
+};
+
 struct AssistSettings {
   double position_m = 300;
   double time_ms = 20;
@@ -173,6 +180,7 @@ struct Scenario {
   ClockSettings clock;
   RangingSettings ranging;
   AssistSettings assist;
+  IonosphereSettings ionosphere;
   std::vector<Venue> venues;
   std::vector<Event> events;
 };

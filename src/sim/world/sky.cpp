@@ -53,8 +53,12 @@ struct Surveyor {
     const Key key = Key(scenario.seed).with("sky");
     const gnss::Sight sight = gnss::sight(record, site.centre_ecef, time);
     const Vec3 direction = site.enu_from_ecef * sight.direction;
-    const double ionosphere_m = key.uniform(kIonosphereFactor) *
-                                gnss::ionosphere_delay_m(flown.ionosphere, site.centre, direction, time);
+    const auto [offset_deg, obliquity] = gnss::pierce_point(direction);
+    const IonosphereSettings& more = scenario.ionosphere;
+    const double ionosphere_m = std::max(
+        0.0, key.uniform(kIonosphereFactor) *
+                     gnss::ionosphere_delay_m(flown.ionosphere, site.centre, direction, time) +
+                 obliquity * (more.extra_m + offset_deg.dot(Vec2(more.east_m_deg, more.north_m_deg))));
     const double pseudorange_m = sight.pseudorange_m + ionosphere_m +
                                  (1 + kTroposphereSigma * key.with("troposphere").normal()) *
                                      gnss::troposphere_delay_m(site.centre, direction) +

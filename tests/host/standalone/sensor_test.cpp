@@ -22,6 +22,7 @@ TEST(SensorLine, TakesADistanceAndAReferencePressure) {
   const SensorLine pressure = parse_sensor_line(
       R"({"at_ns":5,"kind":"barometer","pressure_pa":100000,"reference_pressure_pa":100120,"reference_height_m":20})");
   const auto sample = std::get<hal::BarometerSample>(parse_sensor_line(sensor_json(pressure)).reading);
+  EXPECT_TRUE(std::get<hal::BarometerSample>(pressure.reading).is_pressure_height);
   EXPECT_NEAR(sample.height_m - sample.reference_error_m.value_or(0), 30.1, 0.1);
   EXPECT_THROW(parse_sensor_line(R"({"at_ns":5,"kind":"barometer","height_m":1,"reference_height_m":20})"),
                InputError);
@@ -80,6 +81,39 @@ TEST_F(Sensors, FilePlaysInTimeAsAnEditorSavedIt) {
   EXPECT_THAT(first.barometer, IsEmpty());
   EXPECT_EQ(at(feed, 9).barometer.at(0).height_m, 20);
   EXPECT_THAT(warnings_, ElementsAre(HasSubstr("sensors:4:")));
+}
+
+std::string height_line(int second, double height_m) {
+  return sensor_json({second * kNsPerSecond, hal::BarometerSample{0, height_m}});
+}
+
+TEST_F(Sensors, ALiveRunTakesNoReadingFromTheFileThatADriverWroteBeforeIt) {
+  scratch_.write("sensors", R"({"at_ns":0,"kind":"neighbours","peers":["7=192.0.2.7:4710"]})"
+                            "\n" +
+                                height_line(1, 10) + height_line(5, 10));
+  const auto written = std::filesystem::last_write_time(settings_.sensors);
+  for (const int took_s : {5, 3600}) {
+    std::filesystem::last_write_time(settings_.sensors, written + std::chrono::seconds(took_s));
+    SensorFeed feed(settings_, warn_, feeder_);
+    const hal::Readings first = at(feed, 5);
+    EXPECT_THAT(first.barometer, IsEmpty());
+    EXPECT_THAT(first.neighbours, ::testing::Optional(ElementsAre(7)));
+  }
+  EXPECT_THAT(warnings_, ElementsAre(HasSubstr("before this run"), HasSubstr("before this run")));
+
+  SensorFeed feed(settings_, warn_, feeder_);
+  std::ofstream(settings_.sensors, std::ios::app) << height_line(6, 20);
+  EXPECT_EQ(at(feed, 6).barometer.at(0).height_m, 20);
+  std::ofstream(settings_.sensors) << height_line(7, 30);
+  EXPECT_EQ(at(feed, 7).barometer.at(0).height_m, 30);
+}
+
+TEST_F(Sensors, ALiveRunPlaysNoEarlierRunOfAFileThatWasWrittenAhead) {
+  scratch_.write("sensors",
+                 height_line(1, 10) + height_line(60, 10) + height_line(1, 20) + height_line(60, 20));
+  SensorFeed feed(settings_, warn_, feeder_);
+  for (const hal::BarometerSample& sample : at(feed, 1).barometer) EXPECT_EQ(sample.height_m, 20);
+  EXPECT_THAT(warnings_, ::testing::Contains(HasSubstr("before this run")));
 }
 
 TEST_F(Sensors, DriverOnPipesMayComeAndGo) {

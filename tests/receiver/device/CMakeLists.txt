@@ -1,1 +1,1 @@
-canopy_test(device canopy_capture canopy_device canopy_sweep)
+canopy_test(device canopy_capture canopy_device canopy_simulation canopy_sweep)

@@ -22,7 +22,7 @@ std::vector<Pseudorange> some_ranges(int count, int systems, double excess_m, do
     ranges.push_back({gnss::kSystems[i % systems],
                       direction,
                       600 * std::sin(1.7 * i),
-                      0,
+                      Vec3::Zero(),
                       -excess_m * std::exponential_distribution<>()(random),
                       {1, 1},
                       shared_variance(limit_m, 0, direction.z())});

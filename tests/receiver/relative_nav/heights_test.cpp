@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "outcomes.h"
 
 namespace canopy::relative_nav {
@@ -26,6 +28,53 @@ TEST(BarometerBias, IsLearnedNoBetterThanTheSatellitesLastingError) {
 TEST(BarometerBias, FollowsAReferenceUnlessTheSatellitesContradictIt) {
   EXPECT_NEAR(learned(12, 12).estimate().bias_m, 12, 0.2);
   EXPECT_NEAR(learned(212, 12).estimate().bias_m, 210, 0.5);
+}
+
+// The share of sessions whose bias is within the stated 95%, where the satellites' lasting error is
+// `sigma_m`.
+double share_held(double bias_m, std::optional<double> reference_error_m, double sigma_m, bool is_pressure) {
+  constexpr int kSessions = 1000;
+  std::mt19937_64 random(std::llround(bias_m));
+  double held = 0;
+  for (int session = 0; session < kSessions; ++session) {
+    const double lasting_m = std::normal_distribution<>(0, sigma_m)(random);
+    BarometerBias bias;
+    for (int second = 0; second < 30; ++second) {
+      bias.advance(bias_m, reference_error_m, is_pressure);
+      bias.observe(lasting_m, sigma_m, sigma_m);
+    }
+    const BarometerBias::Estimate estimate = bias.estimate();
+    held += std::abs(estimate.bias_m - bias_m) <= 1.96 * std::sqrt(estimate.variance_m2 + estimate.doubt_m2)
+                ? 1
+                : 0;
+  }
+  return held / kSessions;
+}
+
+TEST(BarometerBias, AllowsForABarometerThatIsWrongByAFewDeviations) {
+  EXPECT_GT(share_held(35, {}, 7, false), 0.8);
+  EXPECT_GT(share_held(15, 0, 4, false), 0.8);
+}
+
+TEST(BarometerBias, APressureSaysLittleOfTheHeight) {
+  for (const double bias_m : {0, 20, 50, 200}) EXPECT_GT(share_held(bias_m, {}, 7, true), 0.93) << bias_m;
+}
+
+TEST(HeightBound, ExpectsTheHeightThatRangesAllowWhereABarometerIsMissing) {
+  const auto expected_up_m = [](std::optional<double> peer_height_m) {
+    Neighbourhood neighbourhood(1);
+    for (LocalNs now = kNsPerSecond; now < 5 * kNsPerSecond; now += kNsPerSecond) {
+      hal::Readings readings;
+      readings.barometer.push_back({now, 20});
+      readings.ranging.push_back({.peer = 2, .sent = now, .distance_m = 55});
+      neighbourhood.add_report(2, pack({now, Vec2::Zero(), peer_height_m, {}}), now);
+      neighbourhood.add_readings(readings, now);
+      neighbourhood.solve(now, now, {});
+    }
+    return std::sqrt(neighbourhood.geometry_error(std::array{Share{2, 1}}, {}).expected_up_m2);
+  };
+  EXPECT_LT(expected_up_m(20), 3);
+  EXPECT_GT(1.96 * expected_up_m({}), 55);
 }
 
 TEST(BarometerBias, StartsAgainWhenTheBarometerSteps) {

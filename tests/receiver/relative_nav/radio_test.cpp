@@ -72,15 +72,27 @@ TEST(Report, CarriesADistanceWithoutAClockOffset) {
   EXPECT_FALSE(to_ranging({.peer = 7, .sent = kNow, .distance_m = std::nan("")}));
 }
 
-TEST(StampClock, DatesExchangesAcrossAWrap) {
+// Ten minutes of a count that wraps. Nobody is in reach for 40 s, and later the results fall 5 s behind.
+TEST(StampClock, DatesExchangesAcrossWrapsASilenceAndABacklog) {
   constexpr LocalNs kWrapNs = 17 * kNsPerSecond;
   StampClock clock;
-  for (int i = 0; i < 300; ++i) {
+  int undated = 0;
+  for (int i = 0; i < 4800; i += i == 1000 ? 320 : 1) {
     const LocalNs at = 1000 * kNsPerSecond + i * 125 * kNsPerMs;
-    const LocalNs now = at + (i % 3) * 100 * kNsPerMs;
-    clock.observe(at % kWrapNs, now);
+    clock.observe(at % kWrapNs, at + (i % 3) * 100 * kNsPerMs + (i > 4400 ? 5 * kNsPerSecond : 0));
     EXPECT_TRUE(clock.is_foreign());
-    EXPECT_LE(std::abs(clock.to_local(at % kWrapNs, now) - at), 200 * kNsPerMs) << i;
+    undated += clock.to_local() ? 0 : 1;
+    EXPECT_LE(std::abs(clock.to_local().value_or(at) - at), (i > 4400 ? 400 : 200) * kNsPerMs) << i;
+  }
+  EXPECT_LE(undated, 600 / 17);
+}
+
+TEST(StampClock, ACountThatBeganWithTheOscillatorIsForeignOnceItWraps) {
+  constexpr LocalNs kWrapNs = 17 * kNsPerSecond;
+  StampClock clock;
+  for (LocalNs at = 0; at < 60 * kNsPerSecond; at += 125 * kNsPerMs) {
+    clock.observe(at % kWrapNs, at);
+    EXPECT_EQ(clock.is_foreign(), at >= kWrapNs + 15 * 125 * kNsPerMs) << at;
   }
 }
 

@@ -75,6 +75,48 @@ TEST(Survey, ADeviceBehindLateSamplesKeepsItsPeersTrueClocks) {
   }
 }
 
+// Each exchange's range, in units of 10 m, is the second in which it took place. Returns the largest
+// difference between that and the date that the survey gave it.
+double worst_date_s(LocalNs stamp_offset_ns, int late_from_s, int late_s) {
+  Survey survey(1);
+  survey.add_readings({}, kStart);
+  double worst_s = 0;
+  for (int turn = 0; turn < 30 * hal::kRangingsPerSecond; ++turn) {
+    const LocalNs at = kStart + turn * kTurn;
+    const LocalNs now = at + (seconds(at - kStart) >= late_from_s ? late_s * kNsPerSecond : 0);
+    const LocalNs sent = at + stamp_offset_ns;
+    const LocalNs flight_ns = std::llround(2e9 * 10 * seconds(at - kStart) / kLightSpeed);
+    hal::Readings readings;
+    readings.ranging.push_back({2, sent, at, at, sent + flight_ns});
+    survey.add_readings(readings, now);
+    for (const Ranging& ranging : survey.take_report(now).rangings)
+      worst_s = std::max(worst_s, std::abs(seconds(ranging.at - kStart) - ranging.range_m / 10));
+  }
+  return worst_s;
+}
+
+TEST(Survey, ALateRangeIsNeverDatedAsFresh) {
+  for (const int late_s : {2, 5, 10, 100}) {
+    EXPECT_LT(worst_date_s(0, 10, late_s), 0.05) << late_s;
+    EXPECT_LT(worst_date_s(0, 0, late_s), 0.05) << late_s << " from the start";
+    EXPECT_LT(worst_date_s(500 * kNsPerSecond, 10, late_s), 0.05) << late_s << " on a clock that is ahead";
+    EXPECT_LT(worst_date_s(-500 * kNsPerSecond, 10, late_s), 0.05) << late_s << " on one that is behind";
+  }
+}
+
+TEST(Survey, ABarometerThatStopsLeavesNoHeight) {
+  Survey survey(1);
+  hal::Readings readings;
+  readings.barometer.push_back({kStart, 20, 3});
+  survey.add_readings(readings, kStart);
+  survey.add_readings({}, kStart + 2 * kNsPerSecond);
+  EXPECT_EQ(survey.take_report(kStart + 2 * kNsPerSecond).height_m, 20);
+  EXPECT_EQ(survey.reference_error_m(), 3);
+  survey.add_readings({}, kStart + 4 * kNsPerSecond);
+  EXPECT_FALSE(survey.take_report(kStart + 4 * kNsPerSecond).height_m);
+  EXPECT_FALSE(survey.reference_error_m());
+}
+
 TEST(Proximity, KnowsANeighbourThatIsNoPeerForHalfAMinute) {
   Survey survey(1);
   const LayoutTracker tracker;

@@ -57,6 +57,7 @@ HeightBound::HeightBound(const Estimates& estimates) : link_range_m_(estimates.l
     }
     sigmas_m_[slot] = std::sqrt(height.variance_m2);
     levels_m_[slot] = offsets_m_[slot] + kSigmas * sigmas_m_[slot];
+    if (!heights_m[slot] || !heights_m[kSelf]) unmeasured_m_[slot] = offsets_m_[slot] + sigmas_m_[slot];
   }
 }
 
@@ -71,7 +72,10 @@ double HeightBound::expected_m2(const Weights& weights) const {
   const double odds_of_one_venue =
       std::exp(-kBiasShare * shown_m2 / kFloorsM2 / 2) / std::sqrt(1 - kBiasShare);
   const double across_venues_m2 = square(kBiasShare) * shown_m2 + kBiasShare * kFloorsM2;
-  return square(peers) * (square(kBarometerSigmaM) + across_venues_m2 / (1 + odds_of_one_venue));
+  // A difference that nothing has measured is spread evenly within its limit, and the same for all.
+  const double unmeasured_m2 = square(weights.mean(unmeasured_m_, 0)) / 3;
+  return square(peers) * (square(kBarometerSigmaM) + across_venues_m2 / (1 + odds_of_one_venue)) +
+         unmeasured_m2;
 }
 
 // All peers may be on the other level together, so their deviations add up without averaging.

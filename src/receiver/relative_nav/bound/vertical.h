@@ -12,11 +12,13 @@ class HeightBound {
 
   Term bound(const Weights& weights, const Faults& faults) const;
   // The mean square of the error where no barometer is wrong, but each venue's have a bias of their own.
+  // Where a barometer is missing, only the ranges limit the error.
   double expected_m2(const Weights& weights) const;
 
  private:
   // Of each peer's height.
   BySlot<double> above_m_{};
+  BySlot<double> unmeasured_m_{};  // what ranges allow for it, where either device has no barometer
   BySlot<double> offsets_m_{};
   BySlot<double> sigmas_m_{};
   BySlot<double> levels_m_{};

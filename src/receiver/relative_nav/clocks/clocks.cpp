@@ -40,6 +40,10 @@ constexpr int kMostRefits = 2;
 constexpr double kMostCoastS = 4;
 constexpr double kMostKnownM = 100;
 
+constexpr double kLongestTurnaroundS = 1e-3;
+// An asker may correct by an oscillator's old rate for this long after a jump.
+constexpr LocalNs kRelearnNs = 4 * kNsPerSecond;
+
 }  // namespace
 
 void Clocks::solve(Survey& survey, const SlotSet& renewed, LocalNs instant) {
@@ -72,6 +76,19 @@ void Clocks::solve(Survey& survey, const SlotSet& renewed, LocalNs instant) {
     clock.phase_m -= whole_m;
     if (std::optional<ClockFilter>& filter = filters_[slot]) filter->shift({-whole_m, 0, 0});
   }
+}
+
+double Clocks::turnaround_error_m(const Edge& edge) const {
+  if (!edge.offset_ns) return 0;
+  const Clock& from = clocks_[edge.from];
+  const Clock& to = clocks_[edge.to];
+  const double most_m_s = 2 * kPriorRateMS;
+  const bool is_steady =
+      from.known && to.known && edge.at - kRelearnNs > std::max(from.steady_since, to.steady_since);
+  // A peer that has just met the other corrects nothing.
+  const double rate_m_s =
+      std::abs(to.rate_m_s - from.rate_m_s) + kJumpSigmas * std::sqrt(from.rate_m2_s2 + to.rate_m2_s2);
+  return (is_steady ? std::min(rate_m_s, most_m_s) : most_m_s) * kLongestTurnaroundS / 2;
 }
 
 void Clocks::predict(double dt_s) {

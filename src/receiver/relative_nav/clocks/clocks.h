@@ -37,6 +37,9 @@ class Clocks {
   void solve(Survey& survey, const SlotSet& renewed, LocalNs instant);
 
   const Clock& of(int slot) const { return clocks_[slot]; }
+  // By how much an exchange with timestamps may have come out too short. The peer times its turnaround on its
+  // own oscillator, and the asker corrects that only once it has measured the rate.
+  double turnaround_error_m(const Edge& edge) const;
   // Clock offsets show the noise without the excess of blocked paths.
   const RangingNoise& noise() const { return noise_; }
 

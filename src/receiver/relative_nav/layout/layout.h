@@ -80,6 +80,7 @@ struct Range {
   Vec2 step_m;        // what walking adds to the pair's offset between the instant and the ranging
   double rise_m = 0;  // of `to` above `from`
   Vec2 from_step_m = Vec2::Zero();  // what walking adds to the place of `from` alone
+  double short_by_m = 0;            // at most, besides its noise
 
   // As if the heights were right.
   double flat_m() const { return std::sqrt(std::max(square(range_m) - height_m2, 0.25)); }

@@ -90,7 +90,8 @@ BySlot<double> reaches_m(const RangeGraph& graph, const Layout& layout, const By
   lengths_m.reserve(graph.ranges().size());
   for (const Range& range : graph.ranges()) {
     const Vec2 drift_m_s = layout.places[range.to].drift_m_s - layout.places[range.from].drift_m_s;
-    lengths_m.push_back(std::max(0.0, range.range_m) + kSigmas * std::sqrt(range.noise_m2) +
+    lengths_m.push_back(std::max(0.0, range.range_m + range.short_by_m) +
+                        kSigmas * std::sqrt(range.noise_m2) +
                         (kPartingMS + drift_m_s.norm() + std::max(ride_m_s[range.from], ride_m_s[range.to])) *
                             std::abs(range.dt_s));
   }

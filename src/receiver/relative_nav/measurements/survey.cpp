@@ -64,7 +64,9 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
     self.track.add(sample.at, {sample.east_m_s, sample.north_m_s}, kMotionSpanS);
   }
   for (const hal::BarometerSample& sample : readings.barometer) {
-    if (std::isfinite(sample.height_m)) self.height_m = sample.height_m;
+    if (!std::isfinite(sample.height_m)) continue;
+    self.height_m = sample.height_m;
+    height_at_ = sample.at;
     reference_error_m_ =
         std::isfinite(sample.reference_error_m.value_or(0)) ? sample.reference_error_m : std::nullopt;
   }
@@ -72,7 +74,12 @@ void Survey::add_readings(const hal::Readings& readings, LocalNs now) {
     const double delay_s = readings.assistance->sample_delay_s.value_or(hal::kMostSampleDelayS);
     sample_delay_ns_ = std::llround(std::min(delay_s, hal::kMostSampleDelayS) * 1e9);
   }
+  if (std::abs(now - height_at_) > hal::BarometerSample::kLifeNs) {
+    self.height_m.reset();
+    reference_error_m_.reset();
+  }
   known_foreign_ = readings.foreign_timestamps;
+  stamp_clock_.listen(now);
   for (const hal::RangingResult& result : readings.ranging) add_own_ranging(result, now);
 }
 
@@ -85,8 +92,9 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   if (ranging->offset_ns) {
     stamp_clock_.observe(ranging->at, now);
     self.foreign_timestamps = known_foreign_ || stamp_clock_.is_foreign();
-    if (self.foreign_timestamps)
-      *ranging = {ranging->peer, stamp_clock_.to_local(ranging->at, now), {}, ranging->range_m};
+    const std::optional<LocalNs> at = stamp_clock_.to_local();
+    if (self.foreign_timestamps ? !at : !stamp_clock_.is_own()) return;
+    if (self.foreign_timestamps) *ranging = {ranging->peer, at.value_or(now), {}, ranging->range_m};
   }
   const std::optional<int> slot = slot_of(result.peer);
   if (slot && ranging->offset_ns && !self.refuted_timestamps && !nodes_[*slot].refuted_timestamps) {

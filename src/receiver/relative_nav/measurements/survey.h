@@ -124,6 +124,7 @@ class Survey {
   StampClock stamp_clock_;
   LocalNs sample_delay_ns_ = 0;  // by which `now` may lag the oscillator
   bool known_foreign_ = false;   // as the last readings said of this device's timestamps
+  LocalNs height_at_ = 0;
   std::optional<double> reference_error_m_;
   std::vector<Waiting> waiting_;
   std::vector<Edge> edges_;

@@ -191,6 +191,11 @@ void visit_settings(Table& table, Scenario& scenario) {
     ranging.flag("timestamps", scenario.ranging.timestamps);
     visit_optional(ranging, "range_m", scenario.ranging.range_m, kRangeM);
   });
+  table.table("ionosphere", [&](Table& ionosphere) {
+    ionosphere.real("extra_m", scenario.ionosphere.extra_m, {-50, 50}, kOptional);
+    ionosphere.real("east_m_deg", scenario.ionosphere.east_m_deg, {-5, 5}, kOptional);
+    ionosphere.real("north_m_deg", scenario.ionosphere.north_m_deg, {-5, 5}, kOptional);
+  });
   table.table("assist", [&](Table& assist) {
     assist.real("position_m", scenario.assist.position_m, {0, 1e6}, kOptional);
     assist.real("time_ms", scenario.assist.time_ms, {0, 6e5}, kOptional);

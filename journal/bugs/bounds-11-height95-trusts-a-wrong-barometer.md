@@ -1,0 +1,18 @@
+# `height95_m` trusted a barometer that was 35 m off
+
+**Found by:** the tester `bounds`, a model.
+
+**How it showed:** With barometers 35 m too high, a third of the heights were within `height95_m`.
+
+**Cause:** The prior of the bias was kept whole up to four deviations from the satellites' height, and dropped whole beyond. A disagreement of two to
+four deviations widened nothing.
+
+**Fix:** The bias is a mixture of a sound barometer and a wrong one, weighed by that disagreement. The likelier gives the bias and the weight, and the mixture's 95% radius gives the stated error.
+
+**Test:** `BarometerBias.AllowsForABarometerThatIsWrongByAFewDeviations` and `LikelyError.AllowsForABarometerThatIsWrong`.
+
+**Cost:** The case now holds for 92% of its fixes, with a median `height95_m` of 20 m. With a sound barometer and a reference it rose from 2.4 to about
+3 m, and the error stayed at 0.8 m. Beside a reference, an offset of 20 m still holds for only 38% under a sky whose own height errs the same way.
+
+**What failed:** With 4% of barometers wrong, on a scale of 40 m, and the mixture's mean as the bias, 80% held at 35 m, but only 31% at 15 m beside a
+reference. A larger share would have moved sound heights too, so the doubt was parted from the weight. No rule can hold 95% for each offset apart and still gain from a sound barometer, since an offset of two deviations looks sound.

@@ -1,0 +1,80 @@
+// Whole devices in the simulated world, whose stated likely errors are held against the truth.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "simulation/simulate.h"
+
+namespace canopy::device {
+namespace {
+
+struct Track {
+  std::map<Epoch, hal::Fix> fixes;
+  std::map<Epoch, gnss::Geodetic> truth;
+};
+
+class TrackKeeper final : public simulation::Keeper, private run::Records {
+ public:
+  explicit TrackKeeper(Track& track) : track_(track) {}
+  run::Records& records() override { return *this; }
+
+ private:
+  void add_output(const hal::Output& output, double /*latency_ms*/) override {
+    if (output.status == hal::Status::kFix) track_.fixes[output.epoch] = output.fix;
+  }
+  void add_truth(const records::TruthLine& line) override {
+    track_.truth[line.epoch] = {line.place.lat_deg, line.place.lon_deg, line.place.height_m};
+  }
+  void add_audit(const records::AuditRecord& /*record*/) override {}
+
+  Track& track_;
+};
+
+// The shares of the fixes that are within `radius95_m` and `height95_m`.
+struct Held {
+  double radius = 0;
+  double height = 0;
+};
+
+// Twelve lone devices, each in a venue of its own.
+Held run(const std::string& keys, const std::string& venue) {
+  const world::World world(world::parse_scenario(fmt::format(
+      "duration_s = 30\n{}\n[[venue]]\ndevices = 1\ncopies = 12\nchurn_per_min = 0\n{}", keys, venue)));
+  std::map<DeviceId, Track> tracks;
+  simulation::simulate(world, {.signal = run::Signal::kCorrelator},
+                       [&](DeviceId id) { return std::make_unique<TrackKeeper>(tracks[id]); });
+  Held held;
+  double fixes = 0;
+  for (const auto& [id, track] : tracks) {
+    for (const auto& [epoch, truth] : track.truth) {
+      const auto found = track.fixes.find(epoch);
+      if (found == track.fixes.end()) continue;
+      const hal::Fix& fix = found->second;
+      const Vec3 error_m = gnss::enu_from_ecef(truth) * (gnss::to_ecef(fix.position) - gnss::to_ecef(truth));
+      held.radius += error_m.head<2>().norm() <= fix.radius95_m ? 1 : 0;
+      held.height += std::abs(error_m.z()) <= fix.height95_m ? 1 : 0;
+      ++fixes;
+    }
+  }
+  EXPECT_GT(fixes, 200);
+  return {held.radius / fixes, held.height / fixes};
+}
+
+TEST(LikelyError, AllowsForTheSlopeOfATropicalIonosphere) {
+  const Held held = run(R"(start = 2024-12-14T07:00:00Z
+      origin = {lat_deg = 31.2, lon_deg = 121.5}
+      ionosphere = {extra_m = 2, north_m_deg = -0.6})",
+                        "cn0_dbhz = [33, 38]");
+  EXPECT_GT(held.radius, 0.9);
+  EXPECT_GT(held.height, 0.9);
+}
+
+TEST(LikelyError, AllowsForABarometerThatIsWrong) {
+  const Held held = run(R"(systems = ['G']
+      start = 2024-03-01T15:00:00Z
+      event = [{kind = 'bad_barometer', at_s = 0, for_s = 30, offset_m = 35}])",
+                        "cn0_dbhz = [25, 30]");
+  EXPECT_GT(held.height, 0.8);
+}
+
+}  // namespace
+}  // namespace canopy::device
