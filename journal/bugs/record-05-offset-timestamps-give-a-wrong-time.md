@@ -18,5 +18,7 @@ no output if its assistance is wrong too, or vaguer than 0.5 s: nothing then bou
 
 **What failed.** The first rule held the assistance against the clock. With an offset of a whole second, each find of the own search moved the clock to where the assistance allows
 it, so the wrong time was never given up. It is now held against the time. That trace also showed a lead of a second, with which one epoch was fused dozens of times in a row.
+With an offset of 40.61 ms the device seemed deaf, had to answer before its clock ended the window, and so withheld every line. A line may now leave once the window *can* have ended, as behind late
+samples, and a device that seems deaf searches the other clocks.
 
 **Set aside.** When a result or a report arrives bounds the offset only from below, which is the harmless side. To demand the own signal would take every fix from a deaf device.

@@ -96,8 +96,11 @@ std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
   if (!range || !tracker_.sample_range() || tracker_.is_clock_suspect()) return std::nullopt;
   const LocalNs due = deadline(epoch);
-  // Behind late samples, the window has ended sooner than the clock says.
-  const LocalNs ended = tracker_.clock(epoch).local_at(1 - range->least_s - sample_delay_s().value_or(0));
+  // Behind late samples, or timestamps that may be ahead, the window can have ended sooner than the clock
+  // says.
+  const double sooner_s =
+      sample_delay_s().value_or(0) + tracker_.sample_range().value_or(*range).most_s - range->most_s;
+  const LocalNs ended = tracker_.clock(epoch).local_at(1 - range->least_s - sooner_s);
   if (now < ended || (now > due && !tracker_.knows_time())) return std::nullopt;
   return due;
 }

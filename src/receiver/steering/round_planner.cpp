@@ -121,6 +121,13 @@ RoundPlan RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHi
   return plan;
 }
 
+RoundPlan RoundPlanner::other_clocks(Epoch epoch, const Tracker& tracker) {
+  constexpr int kEdgeStepMs = 7;
+  return {rounded(tracker.clock(epoch)),
+          {{Guess{}, Guess{0, kEdgeStepMs}, Guess{0, -kEdgeStepMs}}},
+          draw_limits(tracker.assistance())};
+}
+
 RoundPlan RoundPlanner::second_look(Epoch epoch, const Tracker& tracker) {
   return {rounded(tracker.clock(epoch)), {{Guess{}}}, draw_limits(tracker.assistance())};
 }

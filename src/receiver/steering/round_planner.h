@@ -27,6 +27,9 @@ class RoundPlanner {
   RoundPlan next(Epoch epoch, const Tracker& tracker, const SearchHints& hints, bool has_long_search);
   // Scans the tracker's reference again, to see how far its code has run.
   RoundPlan second_look(Epoch epoch, const Tracker& tracker);
+  // A deep round at the tracker's place and frequency, for a clock that may be wrong by any fraction of a
+  // bit.
+  RoundPlan other_clocks(Epoch epoch, const Tracker& tracker);
   // For a round of the search without GPS, which plans the rest itself.
   SearchLimits next_limits(const hal::Assistance& assistance);
 

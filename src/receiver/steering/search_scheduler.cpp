@@ -56,6 +56,11 @@ bool is_turn_of(const Reference& peers, const Reference& assisted, int rounds) {
   return apart_m <= kApartM || (apart_m <= kMostAssistanceErrorM && rounds / kRoundsInTurn % kTurns == 2);
 }
 
+// A device whose timestamps lie off its samples seems deaf at the clock that they give.
+constexpr bool is_time_to_check(int unchecked_epochs) {
+  return unchecked_epochs > 0 && (unchecked_epochs <= 8 || unchecked_epochs % 16 == 0);
+}
+
 constexpr int patience_epochs(Aid aid) {
   return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
 }
@@ -83,6 +88,12 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
                warm_ != Warm::kVelocity;
   if (is_summed_) warm_ = Warm::kCarrier;
   doubts_lock_ = resting_ && is_time_to_doubt(unproven_epochs_);
+  checks_clock_ = resting_ && has_gps && context.to_s > 0 && is_time_to_check(unchecked_epochs_);
+  if (checks_clock_) {
+    const auto [centre, guesses, limits] = planner_.other_clocks(context.epoch, tracker);
+    round_.emplace(centre, sky_at(navigation, centre), guesses, limits, 0, context.to_s);
+    return;
+  }
   if ((resting_ && !doubts_lock_) || is_busy || context.to_s == 0 || lost_epochs_ < patience_epochs(aid))
     return;
   if (!is_second_look_ && random_() % rest_period(lost_epochs_) != 0) return;
@@ -313,7 +324,10 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   const bool is_found_elsewhere = result_ && result_->found &&
                                   result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
                                   distance_m(*result_->found, steered) > kElsewhereM;
-  if (doubts_lock_ && is_found_elsewhere && !tracker.proven()) {
+  unchecked_epochs_ = tracker.is_clock_unchecked() && !carrier_.is_tuned() ? unchecked_epochs_ + 1 : 0;
+  if (checks_clock_ && unchecked_epochs_ > 0 && is_found_elsewhere) {
+    tracker.leave_peers_clock(*result_->found);
+  } else if (doubts_lock_ && is_found_elsewhere && !tracker.proven()) {
     planner_.restart();
     tracker.try_found(with_tuner_offset(*result_->found, tracker));
   } else if (resting_) {

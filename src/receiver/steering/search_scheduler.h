@@ -81,7 +81,8 @@ class SearchScheduler {
   CarrierMonitor carrier_;
   int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
-  int unproven_epochs_ = 0;  // solved without a fix so far
+  int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
+  int unproven_epochs_ = 0;   // solved without a fix so far
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
@@ -100,6 +101,7 @@ class SearchScheduler {
   Aid aid_ = Aid::kNone;
   bool is_summed_ = false;  // the search for the carrier is one of those that are added up
   bool is_second_look_ = false;
+  bool checks_clock_ = false;     // it runs to look for the own signal at another clock than the peers'
   bool doubts_lock_ = false;      // the search runs although the last solution had the usual satellites
   bool searches_pilots_ = false;  // without_gps_ has opened it
   bool searches_long_ = false;    // long_search_ has opened it

@@ -163,6 +163,12 @@ void Tracker::try_found(const Reference& reference) {
   ride_.restart(reference.velocity_m_s - assisted_.reference().velocity_m_s);
 }
 
+void Tracker::leave_peers_clock(const Reference& found) {
+  stamp_offset_.ban();
+  start_again();
+  try_found(found);
+}
+
 void Tracker::follow(const PeerAid& aid) {
   // Each device has an oscillator and a tuner of its own.
   Reference reference = aid.reference;

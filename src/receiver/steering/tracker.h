@@ -62,6 +62,8 @@ class Tracker {
   LocalNs time_shown_at() const;
   // Whether the ranging's timestamps are to be used only as distances.
   bool refutes_timestamps() const { return timestamps_.is_refuted() || stamp_offset_.is_refuted(); }
+  // As in StampOffset.
+  bool is_clock_unchecked() const { return stamp_offset_.is_unchecked(time_); }
   // Whether the clock came from peers, at a rate that the oscillator cannot have.
   bool is_clock_suspect() const;
   const TimestampCheck& timestamps() const { return timestamps_; }
@@ -69,6 +71,8 @@ class Tracker {
   // Starts a trial of what this device's own search found, or of what peers suggest.
   void try_found(const Reference& reference);
   void follow(const PeerAid& aid);
+  // The own signal has been found at another clock than the timestamps give.
+  void leave_peers_clock(const Reference& found);
   // Until a solution says which satellites hold it, a reference is taken to have been fitted to all of these.
   void assume_fitted_to(const Sky& sky);
   // Takes in this device's own evidence of the whole milliseconds, and gives its vote.

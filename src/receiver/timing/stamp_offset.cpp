@@ -66,9 +66,13 @@ bool StampOffset::close(const TimeSolver& time, const Assisted& assisted, bool f
   // A clock that shows no signal is dropped and taken up again by turns, so only a time ends the count.
   doubted_epochs_ = place(time, assisted) ? 0 : doubted_epochs_ + (is_doubted ? 1 : 0);
   if (doubted_epochs_ < kMostDoubtedEpochs) return false;
+  ban();
+  return true;
+}
+
+void StampOffset::ban() {
   doubted_epochs_ = 0;
   banned_epochs_ = kBanEpochs;
-  return true;
 }
 
 }  // namespace canopy::device

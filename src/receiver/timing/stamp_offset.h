@@ -33,6 +33,12 @@ class StampOffset {
   // Ends an epoch. `follows_peers` if the clock was taken from them. True if the assistance has ruled that
   // clock out for so long that the device should give it up, and search by itself.
   [[nodiscard]] bool close(const TimeSolver& time, const Assisted& assisted, bool follows_peers);
+  // Whether the time is the peers', and neither requests nor the own signal have borne their clock out.
+  bool is_unchecked(const TimeSolver& time) const {
+    return time.rests_on_peers() && !time.own().range() && requests_.may_be_offset();
+  }
+  // Sets the timestamps aside until the own signal gives the time, or has long failed to.
+  void ban();
   // The own signal has shown an offset.
   void refute() { is_shown_ = true; }
   // The count of the samples has been mended, which may have ended the offset.

@@ -54,7 +54,8 @@ class DeafDevice : public testing::Test {
   Epoch epoch() const { return kFirst + second_; }
   // From the true end of the open epoch's window. Nothing if the device gives no line.
   std::optional<double> due_s() const {
-    const std::optional<LocalNs> due = guard_.due(epoch(), tracker_.clock(epoch()).local_at(1.02));
+    const std::optional<LocalNs> due =
+        guard_.due(epoch(), tracker_.clock(epoch()).local_at(std::min(1.21 - guard_.lead_s(), 1.18)));
     return due ? std::optional(static_cast<double>(*due - local_at(second_ + 1)) * 1e-9) : std::nullopt;
   }
 
@@ -87,6 +88,13 @@ TEST_F(DeafDevice, NamesNoGridBeforeItsEpochMustHaveBegun) {
   ASSERT_TRUE(guard_.can_log(clock));
   EXPECT_FALSE(guard_.has_begun(clock, local_at(second_ - 0.001)));
   EXPECT_TRUE(guard_.has_begun(clock, clock.local_at(0.86)));
+}
+
+TEST_F(DeafDevice, AnswersThoughItMustDoSoBeforeItsClockEndsTheWindow) {
+  assistance_error_s_ = 0.1;
+  join(0);
+  run(kWaited);
+  EXPECT_NEAR(due_s().value_or(1), -0.051, 0.001);
 }
 
 TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
