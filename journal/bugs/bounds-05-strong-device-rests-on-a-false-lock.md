@@ -7,7 +7,7 @@
 **Cause.** The first round ran before the first reading of the barometer, at the assistance's height. The search is flat, so it lined up some satellites at a false place.
 Any solution with five ranges then ended the search for good, though it gave no fix.
 
-**Fix.** A round is discarded if the barometer has since moved the height by over 600 m. A lock that has never given a fix is searched again now and then.
+**Fix.** A round is discarded if the barometer has since moved the height by over 600 m. A lock that lacks satellites and has never given a fix is searched again now and then.
 
 **Test.** `StartUnderAnOpenSky.NoDeviceRestsOnAFalseLockAtTheDefaultLimit`.
 

@@ -320,7 +320,7 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   resting_ = used >= kLeastSatellites && !lost_satellites_ && !is_misled;
   second_looks_ = 0;
   lost_epochs_ = resting_ ? 0 : std::min(lost_epochs_ + 1, 1000);
-  unproven_epochs_ = tracker.proven() ? 0 : unproven_epochs_ + 1;
+  unproven_epochs_ = tracker.proven() || used >= gps_satellites_ ? 0 : unproven_epochs_ + 1;
   const bool is_found_elsewhere = result_ && result_->found &&
                                   result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
                                   distance_m(*result_->found, steered) > kElsewhereM;

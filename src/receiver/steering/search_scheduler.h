@@ -82,7 +82,7 @@ class SearchScheduler {
   int unseen_epochs_ = 0;  // solved without the own signal or the time
   int lost_epochs_ = 0;
   int unchecked_epochs_ = 0;  // solved at a clock from peers that the own signal has not shown
-  int unproven_epochs_ = 0;   // solved without a fix so far
+  int unproven_epochs_ = 0;   // solved with satellites missing, and without a fix so far
   unsigned aids_tried_ = 0;
   int second_looks_ = 0;  // still due to a strong find that has yet to give a solution
   bool may_be_sidelobe_ = false;
