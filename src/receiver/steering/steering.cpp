@@ -118,10 +118,13 @@ Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {
 }
 
 Fusion Steering::fuse(const FusionInput& input, const Inbox& inbox) {
-  const std::optional<PeerAid> aid =
+  std::optional<PeerAid> aid =
       tracker_.refutes_timestamps()
           ? std::nullopt
           : find_aid(input, inbox.all_grids(), context_.epoch, tracker_.distrusted());
+  if (aid && tracker_.time().ignores_peer(
+                 aid->reference.since_middle_s(tracker_.clock(aid->reference.epoch).middle)))
+    aid.reset();
   aid_ = aid && aid->lock_state == LockState::kConfirmed ? Aid::kGiven : expected_aid(input, inbox);
   const bool differs = aid && (!tracker_.reference() ||
                                distance_m(tracker_.clock(context_.epoch), aid->reference) > kFollowBeyondM);

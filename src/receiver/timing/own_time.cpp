@@ -52,16 +52,22 @@ void OwnTime::shift(double seconds) {
 }
 
 bool contradicts(PeerVotes peers, const OwnTime::Finding& own) {
+  // Radios that count from elsewhere each have an offset of their own, so the peers need not agree.
+  std::ptrdiff_t lead = 0;
+  for (const PeerTime& peer : peers.votes) {
+    if (peer.vote.status != TimeStatus::kConfirmed) continue;
+    const double apart_s = std::abs(static_cast<double>(peer.ahead_ms - own.error_ms)) * 1e-3;
+    lead += apart_s > own.within_s + kConfirmedDoubtS ? 1 : -1;
+  }
+  if (lead > 0) return true;
   const std::optional<std::int64_t> ahead_ms = confirmed_peers_ahead_ms(peers);
   if (!ahead_ms || *ahead_ms == own.error_ms) return false;
   // Peers whose pilots show have the time exactly.
   constexpr double kShownSigmas = 5;
   std::vector<PeerTime> there(peers.votes.begin(), peers.votes.end());
   for (PeerTime& peer : there) peer.ahead_ms -= *ahead_ms;
-  const bool are_exact =
-      pool_pilot_sigmas({}, {there, peers.neighbours}, gnss::System::kBeidou) > kShownSigmas;
-  return std::abs(static_cast<double>(*ahead_ms - own.error_ms)) * 1e-3 >
-         own.within_s + (are_exact ? 0 : kSubframeDoubtS + kPeersPilotDoubtS);
+  return std::abs(static_cast<double>(*ahead_ms - own.error_ms)) * 1e-3 > own.within_s &&
+         pool_pilot_sigmas({}, {there, peers.neighbours}, gnss::System::kBeidou) > kShownSigmas;
 }
 
 }  // namespace canopy::device

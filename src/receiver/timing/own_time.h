@@ -12,6 +12,8 @@ inline constexpr double kPilotDoubtS = 1e-5;  // far more than the code leaves
 inline constexpr double kPeersPilotDoubtS = 1e-3;
 // A subframe places the time within a bit, and the pooled bit edge then does better.
 inline constexpr double kSubframeDoubtS = 0.012;
+// Of a time that a vote calls confirmed.
+inline constexpr double kConfirmedDoubtS = kSubframeDoubtS + kPeersPilotDoubtS;
 
 // The time error at which the tally of subframes is certain, if it is.
 std::optional<int> certain_error_ms(const TimeScores& subframe_tally);

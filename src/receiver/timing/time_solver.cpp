@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "timing/timestamp_check.h"
+
 namespace canopy::device {
 namespace {
 
@@ -17,6 +19,9 @@ constexpr std::int64_t kMostMovedSubframes = 5;
 constexpr int kSteadyEpochs = 8;
 // Devices pool only if their windows are within 45 ms, so a cluster without the time keeps to one guess.
 constexpr std::int64_t kMostApartMs = 9;
+
+// About 20 dB-Hz, at which one subframe or two are enough.
+constexpr double kAloneSigmas = 30;
 
 // A peer has seen its own assistance, and ranging has shown any step, this long after a doubt began.
 constexpr Epoch kPeerDelayEpochs = 2;
@@ -120,6 +125,7 @@ void TimeSolver::forget_evidence() {
   pilots_.forget_search();
   own_.proposal_is_certain = false;
   motion_.reset();
+  reads_alone_ = false;
 }
 
 void TimeSolver::shift(double seconds) {
@@ -167,13 +173,14 @@ TimeVote TimeSolver::observe(std::span<const BlockSeries> tracks, const Grid& gr
   if (range() && !is_known()) vote.status = TimeStatus::kDoubted;
   // Peers take a confirmed time to be as good as a subframe makes it. A clock that has been moved since may
   // still be near enough for this device's own fixes.
-  const bool is_sharp = !belief_.has_open_step() &&
-                        range().value_or(TimeRange{}).limit_s() <= kSubframeDoubtS + kPeersPilotDoubtS;
+  const bool is_sharp =
+      !belief_.has_open_step() && range().value_or(TimeRange{}).limit_s() <= kConfirmedDoubtS;
   if (is_known() && by_signal_) vote.status = is_sharp ? TimeStatus::kConfirmed : TimeStatus::kDoubted;
   for (const gnss::System system : gnss::kSystems) {
     if (gnss::signal_of(system).has_pilot())
       vote.pilot_sigmas[gnss::index_of(system)] = pilot_sigmas(tracks, system);
   }
+  reads_alone_ = prompt_sigmas(grid) > kAloneSigmas;
   if (is_settled() && !checks_stamps()) return vote;
   const TimeVote settled = vote;
 
@@ -211,6 +218,11 @@ std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
   }
   // Offsets that came through others can also be a whole wrap of their 32 bits off.
   if (!is_known() && std::ranges::none_of(peers.votes, &PeerTime::is_fresh)) peers.votes = {};
+  const PeerVotes all = peers;
+  std::vector<PeerTime> heeded;
+  std::ranges::remove_copy_if(all.votes, std::back_inserter(heeded),
+                              [&](const PeerTime& peer) { return ignores_peer(seconds(peer.ahead_ms)); });
+  peers.votes = heeded;
   refutes_stamps_ = false;
   if (!peers.votes.empty()) unheard_epochs_ = 0;
   if (std::exchange(decided_at_, epoch) == epoch)
@@ -218,7 +230,7 @@ std::int64_t TimeSolver::decide(PeerVotes peers, Epoch epoch) {
   if (peers.votes.empty()) unheard_epochs_ = std::min(unheard_epochs_ + 1, kPeersLastEpochs);
   if (own_.epoch != epoch) own_ = {};
   const auto own = own_time_.observe(own_.vote, own_.proposal_is_certain, own_.words, epoch);
-  if (own && questions_stamps_ && contradicts(peers, *own)) {
+  if (own && questions_stamps_ && contradicts(all, *own)) {
     refute_stamps(*own, epoch);
     peers.votes = {};
   }

@@ -36,6 +36,11 @@ class TimeSolver {
   // Whether peers' evidence entered that, so that it holds for the ranging's timestamps.
   bool rests_on_peers() const { return rests_on_peers_; }
   const OwnTime& own() const { return own_time_; }
+  // Whether to pass over a peer whose timestamps put the time this far ahead. They may be offset, and the own
+  // signal is strong enough to give the time by itself.
+  bool ignores_peer(double ahead_s) const {
+    return questions_stamps_ && reads_alone_ && std::abs(ahead_s) > kConfirmedDoubtS;
+  }
   // Whether the last decision found the own signal at another time than the timestamps give.
   bool refutes_stamps() const { return refutes_stamps_; }
   // Whether pilots show at this time.
@@ -140,6 +145,7 @@ class TimeSolver {
   bool rests_on_peers_ = false;
   bool questions_stamps_ = false;
   bool refutes_stamps_ = false;
+  bool reads_alone_ = false;
   Epoch decided_at_ = 0;
 };
 

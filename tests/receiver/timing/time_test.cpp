@@ -326,6 +326,25 @@ TEST(TimeSolver, TheOwnSignalRefutesATimeThatOffsetTimestampsGave) {
   }
 }
 
+TEST(TimeSolver, PeersWithDifferentOffsetsNeitherDoubtAStrongSignalsTimeNorKeepTheirTimestamps) {
+  TimeSolver solver = established();
+  solver.question_stamps(true);
+  Grid grid;
+  grid.slices.emplace_back().looks = 43;
+  grid.slices.back().taps[hal::kPromptTap] = 20;
+  const TimeVote confirmed{TimeStatus::kConfirmed};
+  grid.reference.epoch = 602;
+  solver.observe({}, grid, {});
+  EXPECT_EQ(solver.decide({crowd(confirmed, 300, 1)}, 602), 0);
+  EXPECT_TRUE(solver.is_known());
+  grid.reference.epoch = 603;
+  solver.observe(word_tracks(603, 0), grid, {});
+  const std::vector<PeerTime> peers{{confirmed, 300}, {confirmed, -40}};
+  EXPECT_EQ(solver.decide({peers}, 603), 0);
+  EXPECT_TRUE(solver.is_known());
+  EXPECT_TRUE(solver.refutes_stamps());
+}
+
 TEST(PilotLock, AStrongPinEndsAtOnceIfThePilotsDoNotShowThere) {
   PilotEvidence search;
   search.add(System::kBeidou, 0, 40, 1);
