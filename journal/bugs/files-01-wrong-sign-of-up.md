@@ -9,7 +9,7 @@ with exit code 0.
 
 **Fix:** Each recording is first played alone and without its height, until it has 20 fixes. Their median height is held against
 the survey. A receiver that is 3.5 deviations off loses its place, and heights that fit only upside down lose the whole survey. A
-slip under about 50 m at 17 to 22 dB-Hz still passes, and adds to the error.
+slip under about 50 m at 17 to 22 dB-Hz still passes (see `edges-01`), and adds to the error.
 
 **Test:** `Pooling.AWrongHeightIsNamed`, and `HeightCheck.*`.
 

@@ -12,9 +12,11 @@ namespace {
 
 // A sound survey of 256 receivers passes this in all but one trial of a thousand.
 constexpr double kSigmas = 5;
-// A solo height is so rough that a slip of that many deviations would break a pool's vertical bound. A sound
-// receiver's place is left out once in 2,000 times.
+// A solo height is so rough that more would name few slips. A sound receiver's place is left out once in
+// 2,000 times.
 constexpr double kHeightSigmas = 3.5;
+// A height that passes is known to no better than this, at the risk of a fix.
+constexpr double kBoundSigmas = 5.33;
 constexpr double kFeetPerMetre = 3.28084;
 // A scale nearer to 1 than this is no mistake of units.
 constexpr double kLeastWrongScale = 1.25;
@@ -160,9 +162,11 @@ std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights&
   // A receiver's deviation rests on its own few residuals, and may be small by chance. All share one venue.
   double venue_m2 = 0;
   for (const auto& [id, height] : seen) venue_m2 += square(height.sigma_m) / static_cast<double>(seen.size());
+  const auto sigma_m = [&](DeviceId id) {
+    return factor * std::max(seen.at(id).sigma_m, std::sqrt(venue_m2));
+  };
   const auto sigmas = [&](DeviceId id, double misfit_m) {
-    return std::max(0.0, std::abs(misfit_m) - trial.site.limit_m) /
-           (factor * std::max(seen.at(id).sigma_m, std::sqrt(venue_m2)));
+    return std::max(0.0, std::abs(misfit_m) - trial.site.limit_m) / sigma_m(id);
   };
   const auto chi2 = [&](double sign) {
     double sum = 0;
@@ -178,8 +182,14 @@ std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights&
         "the survey's heights fit the receivers' signals only upside down: give each as up, not down. The "
         "survey was left out"};
   }
+  for (const Receiver& receiver : trial.receivers) {
+    if (trial.site.offsets_m.contains(receiver.id))
+      trial.site.height_doubts_m[receiver.id] = receiver.settings.position_limit_m;
+  }
   std::vector<std::string> slips;
   for (const auto& [id, misfit_m] : misfits) {
+    if (misfits.size() > 1 && trial.site.offsets_m.contains(id))
+      trial.site.height_doubts_m[id] = std::abs(misfit_m) + kBoundSigmas * sigma_m(id);
     if (sigmas(id, misfit_m) <= kHeightSigmas) continue;
     slips.push_back(
         fmt::format("receiver {}'s signal comes from {:.0f} m {} its surveyed height: check the sign, and "

@@ -11,7 +11,8 @@ namespace canopy::pool {
 // Takes out of `trial` each offset and distance that the places `seen` contradict, and the truth that came
 // from such an offset. Returns a sentence for each slip.
 std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen);
-// The same for each surveyed height that the heights `seen` contradict.
+// The same for each surveyed height that the heights `seen` contradict. Each offset that stays gets the doubt
+// that they leave of its height.
 std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights& seen);
 
 }  // namespace canopy::pool

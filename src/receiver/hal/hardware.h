@@ -78,6 +78,8 @@ struct Site {
   std::map<DeviceId, Vec3> offsets_m;  // east, north and up from any one origin
   double limit_m = 1;                  // on the error of each offset: a tape's, or a floor plan's
   double heading_limit_deg = 3;        // on the error of the survey's north: a map's, or a careful compass's
+  // For a survey that also gives the ranges: how far a slip may have put each height off, unseen by them.
+  std::map<DeviceId, double> height_doubts_m{};
 };
 
 // Everything new since the last poll.

@@ -98,6 +98,13 @@ TEST_F(HeightCheck, LeavesSoundHeightsAlone) {
   EXPECT_THAT(slips_of([](DeviceId, double up_m) { return up_m; }), IsEmpty());
 }
 
+TEST_F(HeightCheck, ASlipThatPassesIsWithinTheDoubtThatItLeaves) {
+  EXPECT_THAT(slips_of([](DeviceId id, double up_m) { return id == 2 ? up_m + 25 : up_m; }), IsEmpty());
+  EXPECT_GT(trial.site.height_doubts_m.at(2), 25);
+  remove_wrong_heights(trial, {});
+  EXPECT_EQ(trial.site.height_doubts_m.at(2), trial.receivers[1].settings.position_limit_m);
+}
+
 TEST_F(HeightCheck, NamesAWrongSign) {
   EXPECT_THAT(slips_of([](DeviceId id, double up_m) { return id == 2 ? -up_m : up_m; }),
               ElementsAre(::testing::ContainsRegex("receiver 2's .* below")));

@@ -38,6 +38,14 @@ TEST_F(SurveyedSite, MisplacedPeerCountsInFullOnceTheOthersMayBeLeftOut) {
   EXPECT_GT(narrowed({.peers = 1, .own_signal = true}).ambiguity_m, 30);
 }
 
+TEST_F(SurveyedSite, AHeightThatIsInDoubtWidensOnlyAPoolsBound) {
+  const double sure_m = narrowed().vertical_bias_m;
+  site_.height_doubts_m[1] = 70;
+  EXPECT_EQ(narrowed().vertical_bias_m, sure_m + 70);
+  shares_ = {{1, 1}};
+  EXPECT_EQ(narrowed().vertical_bias_m, 0);
+}
+
 TEST_F(SurveyedSite, MirroredSurveyOrAnUnsurveyedPeerChangesNothing) {
   std::swap(site_.offsets_m[2], site_.offsets_m[3]);
   EXPECT_EQ(narrowed().ambiguity_m, 60);

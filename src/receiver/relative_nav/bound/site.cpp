@@ -38,11 +38,9 @@ double removable_weight(std::span<const Share> shares, DeviceId self, const Faul
   return std::accumulate(peers.begin(), peers.end(), own);
 }
 
-}  // namespace
-
-GeometryError narrow_by_site(GeometryError error, const hal::Site& site, DeviceId self,
-                             std::span<const Share> shares, const Faults& faults,
-                             const RelativeLookup& relative) {
+GeometryError narrow_by_offsets(GeometryError error, const hal::Site& site, DeviceId self,
+                                std::span<const Share> shares, const Faults& faults,
+                                const RelativeLookup& relative) {
   const auto own = site.offsets_m.find(self);
   if (own == site.offsets_m.end()) return error;
   WorstMean horizontal;
@@ -72,6 +70,19 @@ GeometryError narrow_by_site(GeometryError error, const hal::Site& site, DeviceI
     error.vertical_sigma_m = 0;
     error.vertical_bias_m = vertical_m;
   }
+  return error;
+}
+
+}  // namespace
+
+GeometryError narrow_by_site(GeometryError error, const hal::Site& site, DeviceId self,
+                             std::span<const Share> shares, const Faults& faults,
+                             const RelativeLookup& relative) {
+  error = narrow_by_offsets(error, site, self, shares, faults, relative);
+  const auto doubt = site.height_doubts_m.find(self);
+  if (doubt != site.height_doubts_m.end() &&
+      std::ranges::any_of(shares, [&](const Share& share) { return share.device != self; }))
+    error.vertical_bias_m += doubt->second;
   return error;
 }
 
