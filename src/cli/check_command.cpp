@@ -5,6 +5,7 @@
 #include "check/folder.h"
 #include "check/verdict.h"
 #include "cli/commands.h"
+#include "os/file.h"
 
 namespace canopy::cli {
 namespace {
@@ -37,6 +38,12 @@ bool run_check(const CheckOptions& options) {
 
   check::Verdict verdict = check::conclude(machines, faults);
   if (!options.summary.empty()) {
+    try {
+      if (os::has_content(options.summary)) check::read_summary(options.summary);
+    } catch (const InputError&) {
+      throw InputError(options.summary.string() +
+                       " is not an earlier summary, and would be lost. Choose another name");
+    }
     check::write_summary(machines.front(), options.summary);
     verdict.missing_machines.clear();  // they are called when the summaries are merged
   }

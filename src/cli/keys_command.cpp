@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <ctime>
+#include <thread>
 
 #include "cli/commands.h"
 #include "daemon/keys/key_folder.h"
@@ -42,6 +43,12 @@ void show(const link::Membership& membership) {
   }
 }
 
+// A generation is numbered by the second of its command, so no later command may share that second.
+void outlast_number(const KeyFolder& folder) {
+  while (now_second() == folder.membership().generations.back().number)
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+}
+
 void certify(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kOrCreate, now_second());
@@ -61,6 +68,7 @@ void revoke(const Arguments& arguments) {
   const std::vector<DeviceId> ids = daemon::parse_ids(arguments.ids);
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   folder.revoke(ids);
+  outlast_number(folder);
   show(folder.membership());
   if (folder.has_pending_roll()) {
     fmt::print(
@@ -79,6 +87,7 @@ void roll(const Arguments& arguments) {
   KeyFolder folder(arguments.path, KeyFolder::Open::kExisting, now_second());
   const bool was_pending = folder.has_pending_operator_key();
   folder.roll(from, arguments.operator_key);
+  outlast_number(folder);
   show(folder.membership());
   if (was_pending && arguments.operator_key) {
     fmt::print(

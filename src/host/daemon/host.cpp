@@ -66,8 +66,8 @@ class Host {
   store::FolderDisk disk_;               // its lock comes before anything that another daemon could notice
   std::unique_ptr<NmeaPort> nmea_port_;  // before any thread
   NoteWriter notes_;
+  store::ThreadedLog log_;  // refuses another device's folder before the keys write their record there
   KeyWatcher keys_;
-  store::ThreadedLog log_;
   std::unique_ptr<standalone::FrontEnd> standalone_;
   frontend::Receiver front_end_;
   InputMonitor inputs_;
@@ -92,8 +92,8 @@ Host::Host(const Options& options)
     : options_(options),
       disk_(options.data, store::FolderDisk::Access::kWrite),
       nmea_port_(options.nmea.empty() ? nullptr : std::make_unique<NmeaPort>(options.nmea, options.readers)),
-      keys_(options.id, options.key, options.members, options.data, note, options.key_record),
       log_(disk_, options.id, [this] { log_settled_.ring(); }),
+      keys_(options.id, options.key, options.members, options.data, note, options.key_record),
       standalone_(options.standalone ? std::make_unique<standalone::FrontEnd>(*options.standalone, note)
                                      : nullptr),
       front_end_(standalone_ ? standalone_->path() : options.frontend),

@@ -7,6 +7,8 @@
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
 #include "standalone/assistant.h"
+#include "store/folder_disk.h"
+#include "store/log_writer.h"
 #include "support.h"
 #include "support/bad_sector.h"
 #include "support/refusal.h"
@@ -139,6 +141,14 @@ TEST_F(Keys, ADeviceSaysThatItsNewKeyFileIsDue) {
   EXPECT_FALSE(watcher(2).is_list_old());
 }
 
+TEST_F(Keys, ARollStartsAtTheTimeThatIsTyped) {
+  keys("certify", {"1"});
+  EXPECT_THAT(keys("roll", {"--at", "2100-03-01T03:00:00Z"}).out, HasSubstr("from 2100-03-01T03:00:00"));
+  // 43,884 days after GPS time began, with 18 leap seconds.
+  EXPECT_EQ(read_member_list(members_).membership().generations.back().from_second,
+            43'884U * 86400 + 3 * 3600 + 18);
+}
+
 TEST_F(Keys, TheCommandsWriteThroughLinks) {
   keys("certify", {"1-2"});
   for (const char* name : {"members", "operator.key"}) {
@@ -218,6 +228,82 @@ TEST_F(Keys, ARunningDaemonWritesItsRecordOverARestoredCopy) {
   EXPECT_EQ(testing::read_text(second), latest);
 }
 
+TEST_F(Keys, ARollFromARestoredListBringsNoEndedKeysBackAndRepeatsNone) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  for (const bool operator_key : {false, true}) {
+    for (const fs::path& folder : {folder_, data_of(1)}) fs::remove_all(folder);
+    keys("certify", {"1-3"});
+    const std::string backup = testing::read_text(members_);
+    KeyFolder(folder_, KeyFolder::Open::kExisting, kNow).roll(kNow + 10, operator_key);
+    link::Keyring before;
+    {
+      KeyWatcher device = watcher(1);
+      before = device.keyring();
+      dir_.write(members_, backup);
+      KeyFolder restored(folder_, KeyFolder::Open::kExisting, kNow + 3600);
+      restored.certify(std::array{DeviceId{4}});
+      restored.roll(kNow + 90'000, operator_key);
+      EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
+      ASSERT_EQ(device.keyring().size(), 2);
+      EXPECT_EQ(device.keyring()[0].group_key, before.at(1).group_key) << operator_key;
+    }
+    const link::Keyring restarted = watcher(1).keyring();
+    ASSERT_EQ(restarted.size(), 1) << operator_key;
+    for (const link::Credentials& earlier : before) EXPECT_NE(restarted[0].group_key, earlier.group_key);
+  }
+}
+
+TEST_F(Keys, ASharedKeyObeysAListThatItHasSigned) {
+  fs::create_directory(folder_);
+  for (const fs::path& file : {folder_ / "operator.key", dir_ / "shared.key"})
+    write_key_file(file, link::NetworkKey{7});
+  keys("certify", {"1-3"});
+  keys("roll", {"--operator-key"});
+  keys("revoke", {"2"});
+  const KeyWatcher device(1, dir_ / "shared.key", members_, data_of(1),
+                          [this](const std::string& text) { noted_ = text; });
+  EXPECT_THAT(noted_, HasSubstr("is a shared key"));
+  EXPECT_TRUE(device.is_list_old());
+  EXPECT_FALSE(device.keyring().at(0).public_key_of(2));
+  EXPECT_TRUE(device.keyring().at(0).public_key_of(3));
+  EXPECT_EQ(device.keyring().at(0).until_second,
+            read_member_list(members_).membership().generations.back().from_second);
+}
+
+TEST_F(Keys, AFlippedBitInOneCopyOfTheRecordBansNoOne) {
+  keys("certify", {"1-3"});
+  keys("revoke", {"3"});
+  watcher(1);
+  for (const fs::path& copy : {data_of(1) / "members.revision", fs::path(key_of(1).string() + ".revision")}) {
+    const std::string sound = testing::read_text(copy);
+    dir_.write(copy, std::string(sound).replace(sound.find("[3]"), 3, "[2]"));
+    EXPECT_TRUE(watcher(1).keyring().at(0).public_key_of(2));
+    EXPECT_EQ(testing::read_text(copy), sound);
+  }
+}
+
+TEST_F(Keys, ASecondCopyThatCannotBeWrittenIsReported) {
+  keys("certify", {"1"});
+  ASSERT_EQ(::mkfifo((dir_ / "pipe").c_str(), 0600), 0);
+  KeyWatcher device(
+      1, key_of(1), members_, data_of(1), [this](const std::string& text) { noted_ = text; }, dir_ / "pipe");
+  EXPECT_THAT(next_note(device), HasSubstr("has one copy only"));
+  EXPECT_TRUE(fs::is_fifo(dir_ / "pipe"));
+}
+
+TEST_F(Keys, AStartThatIsRefusedForAnothersFolderWritesNothingThere) {
+  generate(1, 0.1);
+  keys("certify", {"1"});
+  {
+    store::FolderDisk disk(data_of(1), store::FolderDisk::Access::kWrite);
+    store::LogWriter writer(disk, 9);
+    ASSERT_TRUE(writer.write({}, Bytes{1}) && writer.sync());
+  }
+  EXPECT_THAT(testing::run_program(playing(1) + Words{"--key", key_of(1), "--members", members_}).err,
+              HasSubstr("log of device 9"));
+  EXPECT_FALSE(fs::exists(data_of(1) / "members.revision"));
+}
+
 TEST_F(Keys, TheFoldersOfVersion02KeepTheirRevision) {
   fs::create_directory(folder_);
   write_key_file(folder_ / "operator.key", link::NetworkKey{7});
@@ -277,7 +363,8 @@ TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
   EXPECT_THAT(next_note(device), HasSubstr("revision 2"));
   ASSERT_EQ(device.keyring().size(), 2);
   EXPECT_EQ(device.keyring()[0].group_key, link::group_key(shared, 0));
-  EXPECT_NE(device.keyring()[1].group_key, link::group_key(shared, 1));
+  EXPECT_NE(device.keyring()[1].group_key,
+            link::group_key(shared, read_member_list(members_).membership().generations.back().number));
 
   const std::string true_list = testing::read_text(members_);
   for (const char* id : {"8", "9"}) testing::run_canopy({"keys", "certify", dir_ / "stolen", id});
@@ -286,9 +373,10 @@ TEST_F(Keys, TheUpgradeFromASharedKeyEndsWithKeysThatItCannotGive) {
   dir_.write(members_, true_list);
 
   // A roll that has not started is replaced, and the keys in force stay.
+  const std::uint32_t first_roll = read_member_list(members_).membership().generations.back().number;
   ASSERT_EQ(keys("roll").status, 0);
-  EXPECT_THAT(keys("show").out,
-              ::testing::AllOf(HasSubstr("generation 0\n"), HasSubstr("generation 2 from")));
+  EXPECT_THAT(keys("show").out, ::testing::AllOf(HasSubstr("generation 0\n"), HasSubstr(" from ")));
+  EXPECT_GT(read_member_list(members_).membership().generations.back().number, first_roll);
   const std::uint32_t much_later = device.keyring()[1].from_second + 3 * 86400;
   KeyFolder(folder_, KeyFolder::Open::kExisting, much_later).revoke(std::array{DeviceId{2}});
   EXPECT_FALSE(read_member_list(members_).is_issued_by(link::issuer_of(shared).public_key()));

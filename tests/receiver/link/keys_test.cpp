@@ -144,6 +144,13 @@ TEST_P(LinkKeys, AClockFromBeforeTheRollKeepsNoOneOutWhoHasTheKeys) {
   cluster.add(kDevices).front()->clock_error_s = -900;
   cluster.run(10);
   EXPECT_GT(cluster.node(1).link->counters().accepted, 3 * (kDevices - 1));
+  // Its peers' grids give it the time, and it then pools both ways.
+  cluster.node(1).clock_error_s = 0;
+  cluster.run(12);
+  for (std::int64_t second = 17; second < 20; ++second) {
+    EXPECT_EQ(cluster.node(1).grids[second].size(), kDevices - 1) << second;
+    for (DeviceId id = 2; id <= kDevices; ++id) EXPECT_TRUE(cluster.node(id).grids[second].contains(1)) << id;
+  }
 }
 
 TEST_P(LinkKeys, AReplacedOperatorsKeyEndsEvenForDevicesWithoutTheirNewKeyFile) {

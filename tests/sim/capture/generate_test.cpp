@@ -208,6 +208,7 @@ TEST(Results, NoCommandWritesOverAFileOfAnotherKind) {
       testing::run_canopy({"run", scenario, "--virtual", "--signal", "correlator", "--out", run}).status, 0);
   const std::pair<std::vector<std::string>, std::string> commands[] = {
       {{"report", run, "--out", run + "/run.json"}, run + "/run.json"},
+      {{"check", run, "--summary", scenario}, scenario},
       {{"sweep", "--near", scenario, "--count", "1", "--out", scenario}, scenario},
       {{"plan", scenario, "--out", scratch.path()}, scratch.write("plan.json", "{}")}};
   for (const auto& [words, file] : commands) {

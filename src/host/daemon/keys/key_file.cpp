@@ -37,6 +37,7 @@ void create_file(const fs::path& file, std::string_view content, mode_t mode, Sy
 void replace_file(const fs::path& name, std::string_view content, mode_t mode, Sync sync) {
   std::error_code error;
   const fs::path file = fs::is_symlink(name, error) ? fs::weakly_canonical(name, error) : name;
+  if (fs::is_other(file, error)) throw InputError(name.string() + " is not a regular file");
   const fs::path fresh = file.string() + ".canopy-draft";
   ::unlink(fresh.c_str());
   create_file(fresh, content, mode, sync);

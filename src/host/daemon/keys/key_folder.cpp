@@ -88,6 +88,11 @@ void KeyFolder::write_device_files(std::span<const DeviceId> ids) const {
   if (::syncfs(lock_.get()) != 0) os::fail("cannot write " + devices().string());
 }
 
+// Keys follow from the number. A count would give a restored list the keys of a roll that it has forgotten.
+std::uint32_t KeyFolder::next_number() const {
+  return std::max(membership_.generations.back().number + 1, now_second_);
+}
+
 bool KeyFolder::has_pending_roll() const {
   return membership_.generations.size() > 1 && membership_.generations.back().from_second > now_second_;
 }
@@ -126,7 +131,8 @@ void KeyFolder::revoke(std::span<const DeviceId> ids) {
   }
   std::vector<DeviceId> revoked = united(membership_.revoked, ids);
   // The lists so far have given these devices the keys of the generation that is to come.
-  if (has_pending_roll() && revoked != membership_.revoked) ++membership_.generations.back().number;
+  if (has_pending_roll() && revoked != membership_.revoked)
+    membership_.generations.back().number = next_number();
   membership_.revoked = std::move(revoked);
   std::erase_if(membership_.members, [&](DeviceId id) { return std::ranges::binary_search(ids, id); });
   save();
@@ -143,7 +149,7 @@ void KeyFolder::roll(std::uint32_t from_second, bool new_operator_key) {
                                  gnss::utc_text({now_second_, 0})));
   }
   if (from_second <= current.from_second) throw InputError("the new keys must start after those in use did");
-  ++next.number;
+  next.number = next_number();
   next.from_second = std::max(from_second, now_second_);
   // Devices that have seen the pending key's signature take no list without it. No key is ever dropped from
   // the file, since the list may be an old copy.

@@ -35,6 +35,7 @@ class KeyFolder {
   std::filesystem::path device_file(DeviceId id) const { return devices() / (std::to_string(id) + ".key"); }
   std::vector<link::NetworkKey> keys_in_use() const;
   void write_device_files(std::span<const DeviceId> ids) const;
+  std::uint32_t next_number() const;
   void save();
 
   std::filesystem::path folder_;

@@ -35,6 +35,21 @@ bool lacks_next_generation(const link::Keyring& keyring) {
   return !keyring.empty() && keyring.back().until_second != std::numeric_limits<std::uint32_t>::max();
 }
 
+// The offered keys without their first generation, and in its place what was in use when the roll was
+// ordered.
+link::Keyring without_first(link::Keyring offered, const link::Generation& next, const link::Keyring& held) {
+  std::erase_if(offered, [&](const link::Credentials& keys) { return keys.from_second != next.from_second; });
+  for (link::Credentials keys : held) {
+    if (keys.from_second > next.number || keys.until_second <= next.number ||
+        keys.from_second == next.from_second)
+      continue;
+    keys.until_second = std::min(keys.until_second, next.from_second);
+    offered.insert(offered.begin(), std::move(keys));
+    break;
+  }
+  return offered;
+}
+
 std::vector<link::PublicKey> issuers_of(const KeyFile& content) {
   if (const auto* shared = std::get_if<link::NetworkKey>(&content))
     return {link::issuer_of(*shared).public_key()};
@@ -70,7 +85,8 @@ KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::
                           record_files_[0].string(), record_files_[1].string());
     }
     note_(text);
-  } else if (found.loaded && (revision_ == 0 || keyring_.empty() || needs_key_file_)) {
+  } else if (found.loaded &&
+             (found.loaded->is_shared || revision_ == 0 || keyring_.empty() || needs_key_file_)) {
     note_(found.loaded->description);
   }
 }
@@ -89,13 +105,18 @@ void KeyWatcher::read_record(const Offer& offer) {
   for (std::size_t k = 0; k < record_files_.size(); ++k) {
     if (!os::has_content(record_files_[k])) continue;
     try {
-      written_[k] = ListRecord::from_text(os::read_file(record_files_[k], kMaxRecordBytes), offer.issuers);
-      record_.merge(written_[k]);
+      written_.copies[k] =
+          ListRecord::from_text(os::read_file(record_files_[k], kMaxRecordBytes), offer.issuers);
+      record_.merge(written_.copies[k]);
     } catch (const InputError& error) {
       damage[k] = fmt::format("{}: {}", record_files_[k].string(), error.what());
     }
   }
-  is_second_record_ours_ = damage[1].empty();
+  try {
+    os::require_replaceable(record_files_[1], "\"standing\":", "a record");
+  } catch (const InputError&) {
+    is_second_record_ours_ = false;
+  }
   for (const std::string& text : damage) {
     if (text.empty()) continue;
     if (record_ == ListRecord{}) {
@@ -121,15 +142,20 @@ KeyFile KeyWatcher::read_own_key() const {
 
 KeyWatcher::Loaded KeyWatcher::load() const {
   const KeyFile content = read_own_key();
-  if (const auto* shared = std::get_if<link::NetworkKey>(&content)) {
-    return {link::shared_keyring(*shared, id_),
-            {issuers_of(content), {}, ""},
-            key_.string() +
-                " is a shared key: any device that has it can pose as any other. `canopy keys certify` "
-                "gives each its own"};
-  }
-  const auto& keys = std::get<std::vector<link::DeviceKey>>(content);
-  if (stamp_of(members_).front() < 0) {
+  const auto* shared = std::get_if<link::NetworkKey>(&content);
+  const bool has_list = stamp_of(members_).front() >= 0;
+  const std::string warning = key_.string() +
+                              " is a shared key: any device that has it can pose as any other. `canopy keys "
+                              "certify` gives each its own";
+  // A shared key obeys a list that it has signed, or it would outlast its revocations and its roll.
+  if (shared != nullptr &&
+      (!has_list || !read_member_list(members_).is_issued_by(issuers_of(content).front())))
+    return {link::shared_keyring(*shared, id_), {issuers_of(content), {}, ""}, warning, true};
+  const std::vector<link::DeviceKey> keys =
+      shared != nullptr
+          ? std::vector{link::DeviceKey{id_, issuers_of(content).front(), link::device_secret(*shared, id_)}}
+          : std::get<std::vector<link::DeviceKey>>(content);
+  if (!has_list) {
     throw InputError(
         fmt::format("a device's key needs the operator's member list. Copy it to {}, or name it with "
                     "--members",
@@ -144,7 +170,8 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   Loaded loaded{list.keyring(keys),
                 {issuers_of(content), membership, to_hex(list.digest())},
                 fmt::format("using revision {} of the member list, with {} members", membership.revision,
-                            membership.members.size())};
+                            membership.members.size()),
+                shared != nullptr};
   if (loaded.keyring.empty()) {
     const bool revoked = std::ranges::binary_search(membership.revoked, id_);
     loaded.description = fmt::format("device {} is {} in {}, so it has no peers", id_,
@@ -152,6 +179,7 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   } else if (lacks_next_generation(loaded.keyring)) {
     loaded.description += ". The operator's key is being replaced, and this device needs its new key file";
   }
+  if (shared != nullptr) loaded.description += ". " + warning;
   return loaded;
 }
 
@@ -166,9 +194,11 @@ std::string KeyWatcher::take(const Look& found) {
   const std::string refusal = record_.consider(loaded.offer);
   is_refused_ = !refusal.empty();
   if (!is_refused_) {
-    listed_ = loaded.keyring;
+    listed_ = record_.revives_keys(loaded.offer)
+                  ? without_first(loaded.keyring, loaded.offer.membership.generations.back(), listed_)
+                  : loaded.keyring;
     revision_ = loaded.offer.membership.revision;
-    needs_key_file_ = lacks_next_generation(listed_);
+    needs_key_file_ = lacks_next_generation(loaded.keyring);
   }
   keyring_ = record_.without_revoked(listed_, id_);
   is_record_due_ = true;
@@ -181,14 +211,14 @@ KeyWatcher::Written KeyWatcher::write_record(const ListRecord& record, Written w
   if (record == ListRecord{}) return written;
   const std::string text = record.to_text();
   for (std::size_t k = 0; k < (is_second_record_ours_ ? 2 : 1); ++k) {
-    if (written[k] == record && holds(record_files_[k], text)) continue;
+    if (written.copies[k] == record && holds(record_files_[k], text)) continue;
     try {
       std::error_code shown_by_the_write;
       std::filesystem::create_directories(record_files_[1].parent_path(), shown_by_the_write);
       write_private_file(record_files_[k], text);
-      written[k] = record;
-    } catch (const InputError&) {
-      continue;  // the status says so if the data folder fails, and the key's folder may be read-only
+      written.copies[k] = record;
+    } catch (const InputError& error) {
+      if (k == 1) written.second_error = error.what();  // the status says so if the data folder fails
     }
   }
   return written;
@@ -198,7 +228,11 @@ KeyWatcher::Written KeyWatcher::write_record(const ListRecord& record, Written w
 void KeyWatcher::keep_record() {
   if (recording_.valid()) {
     if (recording_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+    const bool had_failed = !written_.second_error.empty();
     written_ = recording_.get();
+    if (!had_failed && !written_.second_error.empty())
+      note_(written_.second_error +
+            ". The record of revocations has one copy only: give --key-record a writable file");
   }
   is_record_due_ = false;
   if (record_ == ListRecord{}) return;

@@ -41,6 +41,7 @@ class KeyWatcher {
     link::Keyring keyring;
     Offer offer;
     std::string description;
+    bool is_shared = false;
   };
   // Of each file: its inode, size and time of change.
   using Stamps = std::array<std::array<std::int64_t, 3>, 2>;
@@ -50,7 +51,10 @@ class KeyWatcher {
     std::string error;
   };
   // For each file of the record, what it is known to hold.
-  using Written = std::array<ListRecord, 2>;
+  struct Written {
+    std::array<ListRecord, 2> copies;
+    std::string second_error;
+  };
 
   Stamps stamps() const;
   KeyFile read_own_key() const;

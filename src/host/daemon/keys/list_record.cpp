@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "daemon/keys/key_file.h"
+#include "store/reader.h"
 
 namespace canopy::daemon {
 namespace {
@@ -21,6 +22,16 @@ PublicKey parse_key(const std::string& text) {
   const auto keys = from_hex(text);
   if (!keys || keys->size() != 1) throw InputError(kDamaged);
   return keys->front();
+}
+
+// A roll is numbered by the GPS second of its command. Version 0.2 counted from 1.
+bool is_dated(const link::Generation& roll) {
+  constexpr std::uint32_t kYear2011 = 1'000'000'000;
+  return roll.number >= kYear2011 && roll.number <= roll.from_second;
+}
+
+std::string checksum_of(const std::string& text) {
+  return store::payload_hash(Bytes(text.begin(), text.end()));
 }
 
 std::vector<PublicKey> signers_of(const link::Membership& membership) {
@@ -76,17 +87,39 @@ void ListRecord::learn(const PublicKey& key, const Issuer& news) {
   Issuer& issuer = issuers_[key];
   issuer.standing = std::max(issuer.standing, news.standing);
   issuer.generation = std::max(issuer.generation, news.generation);
+  issuer.oldest_unended = std::max(issuer.oldest_unended, news.oldest_unended);
   if (news.digest.empty() ? news.revision <= issuer.revision : news.revision < issuer.revision) return;
   issuer.revision = news.revision;
   issuer.digest = news.digest;
+  issuer.last_start = news.last_start;
+}
+
+// An operator who goes on from a restored list keeps its generation in use until the next roll, although
+// another has replaced it since.
+std::uint32_t ListRecord::oldest_unended(const PublicKey& signer, const link::Membership& list) const {
+  const link::Generation& first = list.generations.front();
+  const link::Generation& next = list.generations.back();
+  const Issuer issuer = known(signer);
+  const bool overlooks_roll =
+      first.number < issuer.generation && issuer.generation < next.number && issuer.last_start < next.number;
+  const bool overlooks_key =
+      known(first.issuer).standing == Standing::kReplaced && issuer.standing == Standing::kNamed;
+  const bool has_ended = first.number < next.number && is_dated(next) && (overlooks_roll || overlooks_key);
+  return first.number + (has_ended ? 1 : 0);
+}
+
+bool ListRecord::revives_keys(const Offer& offer) const {
+  const std::vector<link::Generation>& generations = offer.membership.generations;
+  return generations.size() > 1 && generations.front().number < known(signer_of(offer)).oldest_unended;
 }
 
 void ListRecord::take(const PublicKey& signer, const Offer& offer) {
   const link::Membership& list = offer.membership;
   const std::vector<PublicKey> signers = signers_of(list);
+  const std::uint32_t oldest = oldest_unended(signer, list);
   for (const PublicKey& key : signers) {
     learn(key, {key == signer ? Standing::kTrusted : Standing::kNamed, list.revision,
-                list.generations.back().number, offer.digest});
+                list.generations.back().number, offer.digest, list.generations.back().from_second, oldest});
   }
   for (const std::vector<PublicKey>* oldest_first : {&signers, &offer.issuers}) {
     const auto end = std::ranges::find(*oldest_first, signer);
@@ -134,12 +167,13 @@ void ListRecord::merge(const ListRecord& other) {
 std::string ListRecord::to_text() const {
   json record{{"operators", json::object()}, {"revoked", revoked_}};
   for (const auto& [key, issuer] : issuers_) {
-    record["operators"][to_hex(key)] = {{"standing", issuer.standing},
-                                        {"revision", issuer.revision},
-                                        {"generation", issuer.generation},
-                                        {"digest", issuer.digest}};
+    record["operators"][to_hex(key)] = {
+        {"standing", issuer.standing},     {"revision", issuer.revision},
+        {"generation", issuer.generation}, {"digest", issuer.digest},
+        {"last_start", issuer.last_start}, {"oldest_unended", issuer.oldest_unended}};
   }
-  return record.dump() + "\n";
+  const std::string line = record.dump();
+  return line + "\n" + checksum_of(line) + "\n";
 }
 
 ListRecord ListRecord::from_text(const std::string& text, std::span<const PublicKey> issuers) {
@@ -154,11 +188,14 @@ ListRecord ListRecord::from_text(const std::string& text, std::span<const Public
     if (by_newest || key != issuers.front()) record.issuers_[by_newest ? key : issuers.front()] = issuer;
     return record;
   }
+  const std::string line = text.substr(0, text.find('\n'));
+  if (text != line + "\n" + checksum_of(line) + "\n") throw InputError(kDamaged);
   try {
-    const json object = json::parse(text);
+    const json object = json::parse(line);
     for (const auto& [key, issuer] : object.at("operators").items()) {
-      record.issuers_[parse_key(key)] = {issuer.at("standing"), issuer.at("revision"),
-                                         issuer.at("generation"), issuer.at("digest")};
+      record.issuers_[parse_key(key)] = {issuer.at("standing"),   issuer.at("revision"),
+                                         issuer.at("generation"), issuer.at("digest"),
+                                         issuer.at("last_start"), issuer.at("oldest_unended")};
     }
     object.at("revoked").get_to(record.revoked_);
   } catch (const json::exception&) {

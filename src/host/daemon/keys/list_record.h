@@ -26,6 +26,8 @@ class ListRecord {
   link::Keyring without_revoked(link::Keyring keyring, DeviceId self) const;
   // The highest that has been taken from the operator's key that decides about this offer.
   std::uint32_t revision(const Offer& offer) const;
+  // For an offer that has been taken: whether it keeps in use a generation that is known to have ended.
+  bool revives_keys(const Offer& offer) const;
   // Adds all that another copy knows.
   void merge(const ListRecord& other);
 
@@ -49,6 +51,8 @@ class ListRecord {
     std::uint32_t revision = 0;
     std::uint32_t generation = 0;
     std::string digest;
+    std::uint32_t last_start = 0;      // of that list's last generation
+    std::uint32_t oldest_unended = 0;  // generations below this number are never used again
     friend bool operator==(const Issuer&, const Issuer&) = default;
   };
 
@@ -56,6 +60,7 @@ class ListRecord {
   link::PublicKey signer_of(const Offer& offer) const;
   bool is_replaced(const link::PublicKey& signer, const Offer& offer) const;
   std::string objection(const Issuer& signer, const Offer& offer) const;
+  std::uint32_t oldest_unended(const link::PublicKey& signer, const link::Membership& list) const;
   void take(const link::PublicKey& signer, const Offer& offer);
   void learn(const link::PublicKey& key, const Issuer& news);
 
