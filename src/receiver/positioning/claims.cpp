@@ -80,8 +80,10 @@ void state_lever(const FusionInput& input, const Setting& setting, const Sums& s
 
 // From the middle of the signal to the fix, this device goes as its sensors and its reference say, give or
 // take the reach of a ride. The own window gives that reach for the way from its own place, and the pool's
-// power and the ranges join it for the way from the pool's.
-void state_rides(const FusionInput& input, const Setting& setting, const Sums& sums, hal::Claims& claims) {
+// power and the ranges join it for the way from the pool's. Under a moved signal the bound rests on the pool
+// only if the peers alone place the device.
+void state_rides(const FusionInput& input, const Setting& setting, const Sums& sums, const Verdict& verdict,
+                 hal::Claims& claims) {
   const auto state = [&](const char* kind, const Vec3& way_m, double reach_m,
                          const Premise& premise) -> auto& {
     const Vec3 ecef_m = setting.reference.moved(way_m).ecef - setting.reference.ecef;
@@ -100,7 +102,8 @@ void state_rides(const FusionInput& input, const Setting& setting, const Sums& s
   const Geometry& geometry = setting.geometry();
   const double reach_m = ride_reach_m(setting.own_ride, pool_ride_m(*sums.pool, setting), geometry);
   state("pool_ride", way_m, reach_m + integrity::horizontal_level_m(geometry.allowance),
-        {.own_signal = setting.doubt.is_open ? Premise::OwnSignal::kAny : Premise::OwnSignal::kSound,
+        {.own_signal = verdict.bound.parts.by_peers.is_bounded() ? Premise::OwnSignal::kAny
+                                                                 : Premise::OwnSignal::kSound,
          .ride = Premise::Ride::kSome,
          .wrong_peers = 0}) = places;
 }
@@ -133,7 +136,7 @@ hal::Claims claims_of(const FusionInput& input, const Setting& setting, const Su
   claims.limit("time", Quantity::kTimeErrorS, time_level_s, {.no_clock_step = true});
   state_hypotheses(setting, verdict, claims);
   state_venue(setting, claims);
-  state_rides(input, setting, sums, claims);
+  state_rides(input, setting, sums, verdict, claims);
   if (sums.pool) {
     state_wrong_peers(input, setting, claims);
     state_lever(input, setting, sums, claims);
