@@ -9,6 +9,7 @@
 #include "os/file.h"
 #include "pool/keys.h"
 #include "pool/survey.h"
+#include "toml_text/parse.h"
 
 namespace canopy::pool {
 namespace {
@@ -164,12 +165,7 @@ Trial read_keys(Keys& keys, const recording::Warn& warn) {
 }  // namespace
 
 Trial read_trial(const fs::path& file, const recording::Warn& warn) {
-  toml::table table;
-  try {
-    table = toml::parse(os::read_file(file, kMaxFileBytes));
-  } catch (const toml::parse_error& error) {
-    throw InputError(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
-  }
+  const toml::table table = toml_text::parse(os::read_file(file, kMaxFileBytes), file.string());
   Keys keys(table, file);
   Trial trial = read_keys(keys, warn);
   trial.name = file.stem();

@@ -1,12 +1,12 @@
 #include "daemon/config_file.h"
 
 #include <fmt/core.h>
-#include <toml++/toml.h>
 
 #include <CLI/CLI.hpp>
 
 #include "os/file.h"
 #include "os/socket.h"
+#include "toml_text/parse.h"
 
 namespace canopy::daemon {
 namespace {
@@ -39,19 +39,14 @@ class TomlConfig final : public CLI::ConfigBase {
   std::vector<CLI::ConfigItem> from_config(std::istream& /*unbounded*/) const override {
     const std::filesystem::path file = app_.get_config_ptr()->as<std::string>();
     std::vector<CLI::ConfigItem> entries;
-    try {
-      const toml::table table = toml::parse(os::read_file(file, kMaxConfigBytes));
-      for (const auto& [key, value] : table) {
-        CLI::ConfigItem entry = item(file, std::string(key.str()), value);
-        if (std::ranges::count(entries, entry.name, &CLI::ConfigItem::name) > 0)
-          refuse(file, value, fmt::format("`{}` is given twice, with _ and with -", key.str()));
-        entries.push_back(std::move(entry));
-      }
-      std::erase_if(entries, [](const CLI::ConfigItem& entry) { return entry.inputs.empty(); });
-    } catch (const toml::parse_error& error) {
-      throw InputError(
-          fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
+    const toml::table table = toml_text::parse(os::read_file(file, kMaxConfigBytes), file.string());
+    for (const auto& [key, value] : table) {
+      CLI::ConfigItem entry = item(file, std::string(key.str()), value);
+      if (std::ranges::count(entries, entry.name, &CLI::ConfigItem::name) > 0)
+        refuse(file, value, fmt::format("`{}` is given twice, with _ and with -", key.str()));
+      entries.push_back(std::move(entry));
     }
+    std::erase_if(entries, [](const CLI::ConfigItem& entry) { return entry.inputs.empty(); });
     return entries;
   }
 

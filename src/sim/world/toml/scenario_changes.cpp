@@ -4,18 +4,32 @@
 
 #include <sstream>
 
+#include "toml_text/parse.h"
+
 namespace canopy::world {
 namespace {
 
 toml::array parse_values(std::string_view key, std::string_view values) {
-  try {
-    const toml::table table = toml::parse(fmt::format("values = [{}]", values));
-    return *table["values"].as_array();
-  } catch (const toml::parse_error& error) {
-    throw InputError(
-        fmt::format("the values of {} must be written as in a scenario file, with text in quotes: {}", key,
-                    error.description()));
+  const toml::table table = toml_text::parse(fmt::format("values = [{}]", values), [&](std::size_t) {
+    return fmt::format("the values of {} must be written as in a scenario file, with text in quotes", key);
+  });
+  return *table["values"].as_array();
+}
+
+// A real number has the fewest digits that give it back exactly.
+std::string spelling(const toml::node& node) {
+  if (const auto* real = node.as_floating_point()) {
+    const std::string digits = fmt::format("{}", real->get());
+    return digits.find_first_not_of("-0123456789") == std::string::npos ? digits + ".0" : digits;
   }
+  if (const toml::array* array = node.as_array()) {
+    std::vector<std::string> elements;
+    for (const toml::node& element : *array) elements.push_back(spelling(element));
+    return fmt::format("[ {} ]", fmt::join(elements, ", "));
+  }
+  std::ostringstream text;
+  text << toml::toml_formatter(node, toml::format_flags::none);
+  return text.str();
 }
 
 // The venues or events that `label` names, or all of them if it is empty.
@@ -51,11 +65,8 @@ std::vector<Change> parse_changes(std::string_view text) {
   const std::string key(text.substr(0, equals));
   std::vector<Change> changes;
   if (equals != std::string_view::npos) {
-    for (const toml::node& node : parse_values(key, text.substr(equals + 1))) {
-      std::ostringstream value;
-      value << toml::toml_formatter(node, toml::format_flags::relaxed_float_precision);
-      changes.push_back({key, value.str()});
-    }
+    for (const toml::node& node : parse_values(key, text.substr(equals + 1)))
+      changes.push_back({key, spelling(node)});
   }
   if (key.empty() || changes.empty())
     throw InputError(

@@ -1,12 +1,13 @@
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <cstring>
 #include <fstream>
 #include <set>
 
+#include "toml_text/parse.h"
 #include "world/toml/scenario_changes.h"
 #include "world/toml/scenario_keys.h"
 
@@ -106,6 +107,12 @@ class TableReader final : public Table {
   void seed(std::string_view key, std::uint64_t& value) override {
     const toml::node* node = find(key);
     if (node == nullptr) return;
+    // TOML's integers end at 2^63 - 1, so a larger seed is written in quotes.
+    if (const auto* digits = node->as_string()) {
+      const char* end = digits->get().data() + digits->get().size();
+      const auto [stop, error] = std::from_chars(digits->get().data(), end, value);
+      if (error == std::errc() && stop == end && value > std::numeric_limits<std::int64_t>::max()) return;
+    }
     if (!node->is_integer() || node->as_integer()->get() < 0) fail(key, "must be a whole number, 0 or more");
     value = static_cast<std::uint64_t>(node->as_integer()->get());
   }
@@ -258,14 +265,6 @@ void read_events(std::vector<TableReader>& readers, Scenario& scenario, Census& 
   }
 }
 
-toml::table parse_toml(std::string_view text, const std::string& file) {
-  try {
-    return toml::parse(text, file);
-  } catch (const toml::parse_error& error) {
-    throw InputError(fmt::format("{}, line {}: {}", file, error.source().begin.line, error.description()));
-  }
-}
-
 }  // namespace
 
 Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path,
@@ -274,7 +273,8 @@ Scenario parse_scenario(std::string_view toml, const std::filesystem::path& path
   if (toml.size() > kMaxScenarioBytes) {
     throw InputError(fmt::format("{}: a scenario may have at most {} bytes", file, kMaxScenarioBytes));
   }
-  toml::table root = parse_toml(toml, file);
+  toml::table root =
+      toml_text::parse(toml, [&](std::size_t line) { return fmt::format("{}, line {}", file, line); });
   for (const Change& change : changes) apply_change(change, root);
   TableReader reader(root, file, "");
   Scenario scenario;

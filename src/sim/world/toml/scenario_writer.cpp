@@ -73,11 +73,24 @@ Json describe(Scenario scenario) {
   return root;
 }
 
-// JSON spells numbers, ASCII strings and their lists just as TOML does. Only the date loses its quotes.
+// JSON spells numbers, strings and their lists as TOML does, but for the largest integers and one character.
+std::string spelling(const std::string& key, const Json& value) {
+  if (key == "start") return value;
+  if (value.is_number_unsigned() && value.get<std::uint64_t>() > std::numeric_limits<std::int64_t>::max())
+    return '"' + value.dump() + '"';
+  try {
+    std::string text;
+    for (const char letter : value.dump()) text += letter == '\x7f' ? "\\u007f" : std::string(1, letter);
+    return text;
+  } catch (const Json::type_error&) {
+    throw InputError(fmt::format("'{}' is not UTF-8, so the scenario cannot be recorded", key));
+  }
+}
+
 void write_values(const Json& table, std::string& out) {
   for (const auto& [key, value] : table.items()) {
     if (value.is_object() || (value.is_array() && (value.empty() || value.front().is_object()))) continue;
-    out += fmt::format("{} = {}\n", key, key == "start" ? value.get<std::string>() : value.dump());
+    out += fmt::format("{} = {}\n", key, spelling(key, value));
   }
 }
 

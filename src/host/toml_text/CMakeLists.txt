@@ -1,0 +1,1 @@
+canopy_library(toml_text canopy_base PkgConfig::toml)

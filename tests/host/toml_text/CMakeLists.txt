@@ -1,0 +1,1 @@
+canopy_test(toml_text canopy_toml_text)
