@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "hal/reason.h"
+#include "world/population.h"
 
 namespace canopy::plan {
 namespace {
@@ -65,6 +67,17 @@ const std::vector<Advice>& all_advice() {
   return advice;
 }
 
+// Devices range only to those that their links reach, and those of a lone venue stand no further apart than
+// it is wide.
+bool ranging_falls_short(const world::Scenario& scenario) {
+  double needed_m = scenario.link.range_m;
+  if (scenario.venues.size() == 1 && scenario.venues.front().copies == 1) {
+    const world::Venue& venue = scenario.venues.front();
+    needed_m = std::min(needed_m, std::hypot(2 * venue.radius_m, (venue.floors - 1) * world::kFloorM));
+  }
+  return scenario.ranging.range_m.value_or(scenario.link.range_m) < needed_m;
+}
+
 // Empty if the scenario has it already.
 std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
   switch (remedy) {
@@ -86,7 +99,7 @@ std::string_view text_of(Remedy remedy, const world::Scenario& scenario) {
     case kLink:
       return "a faster link (link.kbit_s)";
     case kRanging:
-      return "ranging that reaches further (ranging.range_m)";
+      return ranging_falls_short(scenario) ? "ranging that reaches further (ranging.range_m)" : "";
     case kTimestamps:
       return scenario.ranging.timestamps ? "" : "ranging with timestamps (ranging.timestamps)";
     case kDisk:

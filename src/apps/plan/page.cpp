@@ -88,8 +88,8 @@ std::string draw_panel(const Panel& panel, const Table& table, double bottom) {
   if (panel.goal > 0) rule(panel.goal, "goal");
   double y = kTop;
   for (const Case& one : table.cases) {
-    svg += dots(panel, one, table.venue, &Sky::pooled, y + 11) +
-           dots(panel, one, table.venue, &Sky::solo, y + 23);
+    svg += dots(panel, one, table.venue_in(one), &Sky::pooled, y + 11) +
+           dots(panel, one, table.venue_in(one), &Sky::solo, y + 23);
     y += kRowHeight;
   }
   return svg;
@@ -137,7 +137,7 @@ std::string format_page(const Request& request, std::span<const Case> cases) {
     html += fmt::format("<p class=broken>Broken: {}</p>\n", escaped(line));
   for (const Table& table : make_tables(request, cases)) {
     html += fmt::format("<h2>{}</h2>\n<div class=wide>{}{}</div>\n", escaped(table.title),
-                        table.venue.empty() ? "" : draw_plot(table), draw_table(table));
+                        table.venue ? draw_plot(table) : "", draw_table(table));
   }
   const std::vector<std::string> advice = advice_lines(cases);
   if (!advice.empty()) html += "<h2>What to change</h2>\n";

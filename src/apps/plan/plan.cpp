@@ -28,6 +28,8 @@ std::vector<Changes> combinations(const Request& request) {
     const std::string& key = values.front().key;
     if (key == "seed" || key == "start")
       throw InputError(fmt::format("each sky has its own {}; choose skies with --first-sky", key));
+    if (std::ranges::count(all.front(), key, &world::Change::key) > 0)
+      throw InputError(fmt::format("{} is set twice; give all its values in one --set", key));
     if (all.size() * values.size() * request.scenarios.size() * request.skies > kMaxRuns)
       throw InputError(fmt::format("these values and skies make more than {} runs", kMaxRuns));
     std::vector<Changes> longer;

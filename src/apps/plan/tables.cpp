@@ -21,20 +21,23 @@ std::string cell(double value, Figure::Kind kind) {
   return fmt::format("{:.{}f}", value, kind == Figure::kCount ? 0 : 1);
 }
 
-Table make_table(const Request& request, std::span<const Case> cases, const std::string& venue) {
-  const bool whole = venue.empty();
+Table make_table(const Request& request, std::span<const Case> cases, std::optional<std::size_t> venue) {
+  const bool whole = !venue;
   std::vector<Figure> columns{kFigures[0], {"worst_good_fix_rate", "worst sky", Figure::kRate, true}};
   std::ranges::copy_if(std::span(kFigures).subspan(1), std::back_inserter(columns),
                        [&](const Figure& figure) { return figure.of_venue != whole; });
 
-  Table table{
-      cases.front().scenario + (whole ? ", as a whole" : ", venue " + venue), venue, cases, {{"", ""}}};
+  Table table{"", venue, cases, {{"", ""}}};
+  std::set<std::string> names;
+  for (const Case& one : cases) names.insert(table.venue_in(one));
+  table.title =
+      cases.front().scenario + (whole ? ", as a whole" : fmt::format(", venue {}", fmt::join(names, " or ")));
   for (const Figure& column : columns) table.rows[0].emplace_back(column.heading);
   table.rows[0].emplace_back(whole ? "" : "limited by");
   for (const Case& one : cases) {
     for (const auto mode : {&Sky::pooled, &Sky::solo}) {
       if (mode == &Sky::solo && !request.solo) continue;
-      const Figures figures = one.figures(venue, mode);
+      const Figures figures = one.figures(table.venue_in(one), mode);
       std::vector<std::string> row{mode == &Sky::solo ? "" : one.changes,
                                    mode == &Sky::solo ? "solo" : "pooled"};
       for (const Figure& column : columns) row.push_back(cell(figures[column.key], column.kind));
@@ -67,7 +70,8 @@ std::string aligned(const Table& table) {
 
 std::string label(const Request& request) {
   return fmt::format(
-      "Skies {} to {}, {}, {} time{}. Rates are the mean over skies, and other figures the median, in "
+      "Skies {} to {}, {}, {} time{}. Rates are the mean over skies, counts the sum, and other figures the "
+      "median, in "
       "metres, hertz and seconds.",
       request.first_sky, request.first_sky + request.skies - 1, signal_name(request),
       request.real_time ? "real" : "virtual", request.options.coherent ? "" : ", noncoherent");
@@ -77,9 +81,9 @@ std::vector<Table> make_tables(const Request& request, std::span<const Case> cas
   std::vector<Table> tables;
   const std::size_t each = cases.size() / request.scenarios.size();
   for (; !cases.empty(); cases = cases.subspan(each)) {
-    for (const std::string& venue : cases.front().venues)
+    for (std::size_t venue = 0; venue < cases.front().venues.size(); ++venue)
       tables.push_back(make_table(request, cases.first(each), venue));
-    tables.push_back(make_table(request, cases.first(each), ""));
+    tables.push_back(make_table(request, cases.first(each), std::nullopt));
   }
   return tables;
 }

@@ -7,9 +7,12 @@ namespace canopy::plan {
 
 struct Table {
   std::string title;
-  std::string venue;                           // empty for the whole scenario
-  std::span<const Case> cases;                 // of one scenario
+  std::optional<std::size_t>
+      venue;                    // its place in the file, since its name may be varied; none for the whole
+  std::span<const Case> cases;  // of one scenario
   std::vector<std::vector<std::string>> rows;  // the headings first
+
+  std::string venue_in(const Case& one) const { return venue ? one.venues.at(*venue) : ""; }
 };
 
 // Says how the figures were taken.

@@ -35,6 +35,12 @@ TEST(Changes, ReachAnyKey) {
   EXPECT_EQ(changed("systems=['G'],['G','E']").sample_rate_hz, 4096000);
 }
 
+TEST(Changes, KeepEveryDigit) {
+  EXPECT_EQ(changed("origin.lon_deg=8.812345678").origin.lon_deg, 8.812345678);
+  EXPECT_EQ(changed("venue.cn0_dbhz=[1.0,2.123456789]").venues[0].cn0_dbhz.high, 2.123456789);
+  EXPECT_EQ(world::parse_changes("link.loss=0.1").front().value, "0.1");
+}
+
 TEST(Changes, SayWhatIsWrong) {
   for (const auto& [set, says] :
        std::map<std::string, std::string>{{"venue.devices", "not of the form"},
@@ -91,6 +97,8 @@ TEST(Advice, OffersOnlyWhatTheScenarioLacks) {
   EXPECT_THAT(explain(sample, changed("link.multicast=true")), Not(HasSubstr("multicast")));
   EXPECT_THAT(explain("no fix: silent", changed("ranging.timestamps=false")), HasSubstr("timestamps"));
   EXPECT_THAT(explain("no fix: silent", {}), Not(HasSubstr("timestamps")));
+  EXPECT_THAT(explain("no fix: no_geometry", changed("ranging.range_m=30")), HasSubstr("reaches further"));
+  EXPECT_THAT(explain("no fix: no_geometry", changed("link.range_m=30")), Not(HasSubstr("reaches further")));
 }
 
 TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
@@ -118,6 +126,22 @@ TEST(Plan, GivesEachVenueAndValueItsFiguresBesideSolo) {
   EXPECT_THAT(
       format_page(request, cases),
       ::testing::AllOf(HasSubstr("<circle"), HasSubstr("&#60;street&#62;"), Not(HasSubstr("<street>"))));
+}
+
+TEST(Plan, FollowsAVenueWhoseNameIsVaried) {
+  const testing::Scratch scratch;
+  std::ofstream(scratch / "site.toml")
+      << "duration_s = 32\n[[venue]]\ndevices = 1\ncn0_dbhz = 45\nchurn_per_min = 0\n";
+  Request request;
+  request.scenarios = {scratch / "site.toml"};
+  request.sets = {"venue.name='a','b'"};
+  request.skies = request.jobs = 1;
+  request.options.signal = run::Signal::kCorrelator;
+  const std::vector<Case> cases = run_plan(request, [](std::size_t, std::size_t) {});
+  EXPECT_THAT(make_tables(request, cases).front().rows.back(), Not(::testing::Contains("-")));
+  EXPECT_THAT(label(request), HasSubstr("counts the sum"));
+  request.sets.emplace_back("venue.name='c'");
+  EXPECT_THROW(scenario_of(request, 1), InputError);
 }
 
 }  // namespace
