@@ -8,6 +8,7 @@
 #include "realtime/host.h"
 #include "realtime/machine.h"
 #include "realtime/network/rejoin.h"
+#include "realtime/placement.h"
 #include "records/formats.h"
 
 namespace canopy::realtime {
@@ -151,6 +152,10 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   records::RunInfo& info = manifest.info;
   info.hosts = share.hosts;
   info.host_index = share.host_index;
+  const Placement placement(world.population(), std::max<int>(1, std::ssize(share.hosts)));
+  std::erase_if(info.stays, [&](const records::Stay& stay) {
+    return placement.machine_of(stay.device) != share.host_index;
+  });
   const json inputs = input_hashes(world.scenario());
   // Removing a large run takes seconds.
   if (!share.start_unix_s) {

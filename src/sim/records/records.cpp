@@ -22,6 +22,23 @@ bool TruthLine::covers(const std::vector<DeviceId>& senders) const {
   return covered && std::ranges::find_first_of(senders, uncovering_peers) == senders.end();
 }
 
+std::vector<DeviceId> OutputLine::senders() const {
+  std::vector<DeviceId> devices;
+  devices.reserve(grids.size());
+  for (const GridName& grid : grids) devices.push_back(grid.device);
+  return devices;
+}
+
+std::string RunInfo::without_copy_number(const std::string& venue) const {
+  if (std::ranges::find(dotted_venues, venue) != dotted_venues.end() ||
+      std::ranges::find(events, venue, &EventInfo::venue) != events.end())
+    return venue;
+  const std::size_t dot = venue.rfind('.');
+  const bool numbered =
+      dot != std::string::npos && parse_number<unsigned>(std::string_view(venue).substr(dot + 1));
+  return numbered ? venue.substr(0, dot) : venue;
+}
+
 DeviceId parse_device(std::string_view text) {
   const auto id = parse_number<DeviceId>(text);
   if (!id) throw InputError(fmt::format("\"{}\" is not a device's number", text));

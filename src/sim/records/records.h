@@ -55,6 +55,8 @@ struct TruthLine {
   std::vector<DeviceId> uncovering_peers{};
 
   bool covers(const std::vector<DeviceId>& senders) const;
+  // For a fix of the window before or after, whose own list of such peers is not recorded.
+  bool covers_edges() const { return covered && uncovering_peers.empty(); }
 };
 
 // A name that is not of the form <device>/<epoch>/<part> has device 0, and its whole text as the part.
@@ -84,6 +86,9 @@ struct OutputLine {
   std::string bound_v_hypothesis;
   double confidence = 0;
   std::vector<SatelliteLine> satellites;
+
+  // The device of each grid.
+  std::vector<DeviceId> senders() const;
 };
 
 struct LoggedGrid {
@@ -137,6 +142,13 @@ struct Silence {
   std::vector<DeviceId> devices;  // in order
 };
 
+// A device has a truth line for each of the run's seconds [first_s, end_s).
+struct Stay {
+  DeviceId device = 0;
+  std::int64_t first_s = 0;
+  std::int64_t end_s = 0;
+};
+
 // The part of run.json that the checker reads.
 struct RunInfo {
   std::string name;  // of the scenario
@@ -153,6 +165,11 @@ struct RunInfo {
   double kbit_s = 300;
   std::vector<std::string> hosts;  // empty on one machine
   int host_index = 0;
+  // The hash of all that the machines of a run in real time agree on, its start included. Else empty.
+  std::string run_id;
+  std::vector<Stay> stays;  // of this machine's devices; folders of version 0.2 have none
+  // Venues without copies whose names have a dot, so that "gate.2" is not taken for a copy of "gate".
+  std::vector<std::string> dotted_venues;
   std::vector<EventInfo> events;
   std::vector<Downtime> down;
   std::vector<Silence> silences;
@@ -163,6 +180,9 @@ struct RunInfo {
   // What the monotonic clock of this machine read at the start of a run in real time.
   std::optional<std::int64_t> clock_zero_ns;
   CpuUse cpu;
+
+  // The name by which events know a venue: "block" for its copy "block.3".
+  std::string without_copy_number(const std::string& venue) const;
 };
 
 // The first half of the BLAKE2b-128 that `canopy log` prints.

@@ -65,6 +65,12 @@ RunInfo read_run(const json& object) {
   object.at("kbit_s").get_to(run.kbit_s);
   object.at("hosts").get_to(run.hosts);
   run.host_index = within(object, "host_index", 0, std::max(0, static_cast<int>(run.hosts.size()) - 1));
+  run.run_id = object.value("/machine/run"_json_pointer, "");
+  for (const json& stay : object.value("stays", json::array())) {
+    run.stays.push_back({stay.at("device"), within<std::int64_t>(stay, "first_s", 0, kMaxEpoch),
+                         within<std::int64_t>(stay, "end_s", 0, static_cast<std::int64_t>(kMaxDurationS))});
+  }
+  run.dotted_venues = object.value("dotted_venues", std::vector<std::string>());
   for (const json& event : object.at("events")) run.events.push_back(event_from_json(event));
   for (const json& time : object.at("down")) run.down.push_back({epoch(time, "from"), epoch(time, "to")});
   for (const json& silence : object.value("silences", json::array()))
@@ -87,30 +93,37 @@ json run_to_json(const RunInfo& run) {
   json silences = json::array();
   for (const auto& [from_s, to_s, devices] : run.silences)
     silences.push_back({{"from_s", from_s}, {"to_s", to_s}, {"devices", devices}});
-  return {{"name", run.name},
-          {"seed", run.seed},
-          {"options",
-           {{"signal", run.signal},
-            {"virtual", run.virtual_time},
-            {"solo", run.solo},
-            {"audit", run.audit},
-            {"twin_rule", run.twin_rule}}},
-          {"scored", run.scored},
-          {"reason_codes", run.reason_codes},
-          {"start_epoch", run.start_epoch},
-          {"duration_s", run.duration_s},
-          {"kbit_s", run.kbit_s},
-          {"hosts", run.hosts},
-          {"host_index", run.host_index},
-          {"events", events},
-          {"down", down},
-          {"silences", silences},
-          {"complete", run.complete},
-          {"clock_zero_ns", run.clock_zero_ns ? json(*run.clock_zero_ns) : json()},
-          {"cpu",
-           {{"device_seconds", run.cpu.device_seconds},
-            {"canopyd_s", run.cpu.canopyd_s},
-            {"world_s", run.cpu.world_s}}}};
+  json stays = json::array();
+  for (const auto& [device, first_s, end_s] : run.stays)
+    stays.push_back({{"device", device}, {"first_s", first_s}, {"end_s", end_s}});
+  json object = {{"name", run.name},
+                 {"seed", run.seed},
+                 {"options",
+                  {{"signal", run.signal},
+                   {"virtual", run.virtual_time},
+                   {"solo", run.solo},
+                   {"audit", run.audit},
+                   {"twin_rule", run.twin_rule}}},
+                 {"scored", run.scored},
+                 {"reason_codes", run.reason_codes},
+                 {"start_epoch", run.start_epoch},
+                 {"duration_s", run.duration_s},
+                 {"kbit_s", run.kbit_s},
+                 {"hosts", run.hosts},
+                 {"host_index", run.host_index},
+                 {"stays", stays},
+                 {"dotted_venues", run.dotted_venues},
+                 {"events", events},
+                 {"down", down},
+                 {"silences", silences},
+                 {"complete", run.complete},
+                 {"clock_zero_ns", run.clock_zero_ns ? json(*run.clock_zero_ns) : json()},
+                 {"cpu",
+                  {{"device_seconds", run.cpu.device_seconds},
+                   {"canopyd_s", run.cpu.canopyd_s},
+                   {"world_s", run.cpu.world_s}}}};
+  if (!run.run_id.empty()) object["machine"]["run"] = run.run_id;
+  return object;
 }
 
 RunInfo run_from_json(const json& object) {

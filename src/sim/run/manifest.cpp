@@ -1,14 +1,24 @@
 #include "run/manifest.h"
 
+#include <algorithm>
+
 #include "records/formats.h"
 
 namespace canopy::run {
+namespace {
+
+// To judge claims, or to work out the envelope anew if a real machine fails.
+bool checker_needs_world(const world::World& world, const Options& options) {
+  return options.audit || std::ranges::any_of(world.scenario().events, world::corrupts);
+}
+
+}  // namespace
 
 Manifest::Manifest(const world::World& world, const Options& options, std::string name,
                    std::string built_commit)
     : info(run_info(world, options)),
       scenario(world::to_json(world.scenario())),
-      scenario_toml(options.audit ? world::to_toml(world.scenario()) : ""),
+      scenario_toml(checker_needs_world(world, options) ? world::to_toml(world.scenario()) : ""),
       coherent(options.coherent),
       commit(std::move(built_commit)) {
   info.name = std::move(name);

@@ -18,6 +18,14 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
   info.start_epoch = world.first_epoch();
   info.duration_s = scenario.duration_s;
   info.kbit_s = scenario.link.kbit_s;
+  for (DeviceId id = 1; id <= world.device_count(); ++id) {
+    const world::SecondSpan span = world::truth_seconds(world, id);
+    if (span.first < span.end) info.stays.push_back({id, span.first, span.end});
+  }
+  for (const world::Venue& venue : scenario.venues) {
+    if (venue.copies == 1 && venue.name.find('.') != std::string::npos)
+      info.dotted_venues.push_back(venue.name);
+  }
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const world::Event& event = scenario.events[index];
     info.events.push_back({.kind = std::string(world::name_of(event.kind)),

@@ -21,6 +21,11 @@ inline bool moves_signal(const Event& event) {
   return event.kind == EventKind::kLiar || event.kind == EventKind::kRepeater;
 }
 
+// Whether it makes its devices unsound.
+inline bool corrupts(const Event& event) {
+  return moves_signal(event) || event.kind == EventKind::kBadRanging || event.kind == EventKind::kForge;
+}
+
 // Whether it puts its devices' assistance in the wrong place.
 inline bool moves_assistance(const Event& event) { return event.position_m != 0; }
 

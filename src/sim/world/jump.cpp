@@ -24,7 +24,7 @@ class History {
   // Whether it ran at 15 dB-Hz or more for the 10 s before `to_s`.
   bool ran_with_signal(double to_s) const {
     const double from_s = to_s - kBeforeJumpS;
-    if (device_.member().enter_s > from_s || !device_.runs_throughout(from_s, to_s)) return false;
+    if (device_.started_s(to_s) > from_s || !device_.runs_throughout(from_s, to_s)) return false;
     return std::ranges::all_of(instants(world_, from_s, to_s - kInstantS),
                                [&](double at_s) { return device_.median_cn0_dbhz(at_s) >= kBeforeJumpDbhz; });
   }

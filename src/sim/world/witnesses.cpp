@@ -91,12 +91,14 @@ bool any_stand_apart(std::span<const Vec3> places, int count) {
 
 }  // namespace
 
-bool sound(const Device& device, double time_s) {
-  return !device.latest_event(time_s, moves_signal) && !device.latest_event(EventKind::kBadRanging, time_s) &&
-         !device.latest_event(EventKind::kForge, time_s);
-}
+bool sound(const Device& device, double time_s) { return !device.latest_event(time_s, corrupts); }
 
 bool in_reach(const World& world, const Device& device, const Device& other, double time_s) {
+  const auto silences_it = [&](const Mishaps::Silence& silence) {
+    return silence.from_s < time_s && time_s < silence.to_s &&
+           std::ranges::binary_search(silence.devices, other.id());
+  };
+  if (std::ranges::any_of(world.mishaps().silences, silences_it)) return false;
   const ProcessConditions process = other.process_conditions(time_s);
   const LinkSettings link = world.link_settings(device.id(), other.id(), time_s);
   return !process.dead && !process.paused && link.loss < 1 && link.kbit_s > 0 &&

@@ -26,8 +26,9 @@ bool drew(const Member& member, int event) {
 
 }  // namespace
 
-World::World(Scenario scenario)
+World::World(Scenario scenario, Mishaps mishaps)
     : scenario_(std::move(scenario)),
+      mishaps_(std::move(mishaps)),
       first_epoch_(gnss::gps_from_unix(static_cast<double>(scenario_.start_unix_s)).seconds) {
   const gnss::GpsTime from = gps_time(0);
   const gnss::GpsTime to = gps_time(scenario_.duration_s);

@@ -14,16 +14,31 @@
 
 namespace canopy::world {
 
+// What befell one real machine of a run, outside the scenario. Only the envelope takes notice of it.
+struct Mishaps {
+  // Nothing reached the machine from these devices, which are in order.
+  struct Silence {
+    double from_s = 0;
+    double to_s = 0;
+    std::vector<DeviceId> devices;
+  };
+  std::vector<Silence> silences;
+  std::vector<double> restarts_s;  // of all its devices, on the disks that they had
+
+  bool empty() const { return silences.empty() && restarts_s.empty(); }
+};
+
 // Any thread may call any method. Only the roster is built at once; a device or a sky is built when it is
 // first asked for, and lasts as long as the world.
 class World {
  public:
   // Throws InputError if a file of orbits or codes is unreadable, or the orbits do not cover the run.
-  explicit World(Scenario scenario);
+  explicit World(Scenario scenario, Mishaps mishaps = {});
   World(const World&) = delete;
   World& operator=(const World&) = delete;
 
   const Scenario& scenario() const { return scenario_; }
+  const Mishaps& mishaps() const { return mishaps_; }
   // The root of the randomness for one purpose.
   Key key(std::string_view purpose) const { return Key(scenario_.seed).with(purpose); }
 
@@ -84,6 +99,7 @@ class World {
   bool in_range(const Device& a, const Vec3& a_ecef, DeviceId b, double time_s) const;
 
   Scenario scenario_;
+  Mishaps mishaps_;
   Epoch first_epoch_ = 0;
   std::shared_ptr<const gnss::NavigationData> broadcast_;
   gnss::NavigationData flown_;

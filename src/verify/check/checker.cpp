@@ -10,27 +10,16 @@
 #include "check/rules/line_rules.h"
 #include "check/rules/provenance.h"
 #include "check/rules/sequence_rules.h"
-#include "records/text.h"
 #include "world/envelope.h"
 
 namespace canopy::check {
-namespace {
-
-// "block.3" is a copy of "block", unless an event knows it by its whole name.
-std::string without_copy_number(const std::string& venue, const RunInfo& run) {
-  if (std::ranges::find(run.events, venue, &EventInfo::venue) != run.events.end()) return venue;
-  const std::size_t dot = venue.rfind('.');
-  const bool numbered =
-      dot != std::string::npos && parse_number<unsigned>(std::string_view(venue).substr(dot + 1));
-  return numbered ? venue.substr(0, dot) : venue;
-}
-
-}  // namespace
 
 class Checker::State {
  public:
   State(RunInfo run, double warm_up_s, const world::World* world) : warm_up_s_(warm_up_s), world_(world) {
     summary_.run = std::move(run);
+    summary_.warm_up_s = warm_up_s;
+    summary_.logs_lag = summary_.run.logs_lag;
     summary_.good_of_drawn.resize(summary_.run.events.size());
     for (EventInfo& event : summary_.run.events) std::ranges::sort(event.devices);
   }
@@ -39,9 +28,13 @@ class Checker::State {
     provenance_.add_presence(truth.device, truth.epoch);
     DeviceHistory& history = history_of(truth.device);
     const auto claims = waiting_claims_.extract({truth.device, truth.epoch});
-    if (claims && truth.covers(claims.mapped().claims.peers) && is_inside_envelope(truth))
+    if (claims && truth.covers(claims.mapped().claims.peers) && is_inside_envelope(truth)) {
       judge_claims(*world_, truth.device, claims.mapped(), clock_zero_ns(truth.epoch), summary_.run,
                    summary_.tally);
+      // One that has no region at all is counted under `claims_stated`.
+      if (!claims.mapped().claims.regions.empty())
+        require_true_hypothesis(*world_, truth.device, claims.mapped(), summary_.tally);
+    }
     history.add_truth(std::move(truth));
   }
 
@@ -50,6 +43,7 @@ class Checker::State {
     if (world_ == nullptr) return;
     if (!world_->has_device(device)) throw InputError(fmt::format("the scenario has no device {}", device));
     if (!record.claims.regions.empty()) claimed_.emplace(device, epoch);
+    last_claimed_[device] = epoch;
     waiting_claims_.try_emplace({device, epoch}, std::move(record));
   }
 
@@ -79,7 +73,10 @@ class Checker::State {
     for (EventInfo& event : summary_.run.events) {
       std::erase_if(event.devices, [&](DeviceId device) { return !devices_.contains(device); });
     }
-    summary_.run.silences.clear();  // they serve only the claims, and a summary must stay small
+    require_all_truth();
+    // They have served, and a summary must stay small.
+    summary_.run.silences.clear();
+    summary_.run.stays.clear();
     provenance_.finish(summary_);
     return std::move(summary_);
   }
@@ -89,11 +86,26 @@ class Checker::State {
     return devices_.try_emplace(device, device, summary_.run, warm_up_s_, summary_.tally).first->second;
   }
 
+  // Who was present is known from the truth alone, so records that have lost some would hide its breaches.
+  void require_all_truth() {
+    const RunInfo& run = summary_.run;
+    if (!run.complete) return;
+    for (const auto& [device, first_s, end_s] : run.stays) {
+      const Seconds& seconds = history_of(device).seconds();
+      for (Epoch epoch = run.start_epoch + first_s; epoch < run.start_epoch + end_s; ++epoch) {
+        if (!seconds.contains(epoch) && !excused(run, epoch))
+          throw InputError(fmt::format("the truth of device {} lacks epoch {}", device, epoch));
+      }
+    }
+  }
+
   // A machine that loses power can lose the end of any file.
   void check_claims_were_stated(const OutputLine& output) {
     const RunInfo& run = summary_.run;
     if (world_ == nullptr || !run.audit || output.status != hal::Status::kFix) return;
-    if (claimed_.erase({output.device, output.epoch}) == 0 && run.complete && run.down.empty())
+    const bool may_be_lost =
+        excused(run, output.epoch) || (!run.complete && output.epoch > last_claimed_[output.device]);
+    if (claimed_.erase({output.device, output.epoch}) == 0 && !may_be_lost)
       breach_at(summary_.tally, promise::kClaimsStated, output.device, output.epoch,
                 "a fix that claims no region");
   }
@@ -128,7 +140,7 @@ class Checker::State {
   void count_in_venue(const DeviceHistory& history) {
     Rate& good = summary_.venues[history.venue()].good;
     std::set<Epoch>& fixed_epochs = fixed_epochs_[history.venue()];
-    Timeline& timeline = summary_.timelines[without_copy_number(history.venue(), summary_.run)];
+    Timeline& timeline = summary_.timelines[summary_.run.without_copy_number(history.venue())];
     for (const auto& [epoch, second] : history.seconds()) {
       const auto index = static_cast<std::size_t>(epoch - summary_.run.start_epoch);
       timeline.good.resize(std::max(timeline.good.size(), index + 1));
@@ -157,6 +169,7 @@ class Checker::State {
   const world::World* world_;
   std::map<std::pair<DeviceId, Epoch>, claims::Record> waiting_claims_;
   std::set<std::pair<DeviceId, Epoch>> claimed_;  // until the fix has come
+  std::map<DeviceId, Epoch> last_claimed_;
   Summary summary_;
   Provenance provenance_{summary_.run, summary_.tally};
   std::map<DeviceId, DeviceHistory> devices_;
@@ -170,6 +183,7 @@ Checker::~Checker() = default;
 void Checker::add_truth(TruthLine truth) { state_->add_truth(std::move(truth)); }
 void Checker::add_output(OutputLine output) { state_->add_output(std::move(output)); }
 void Checker::add_logged(const LoggedGrid& grid, int copy) { state_->provenance().add_logged(grid, copy); }
+void Checker::add_provisional(DeviceId device) { state_->provenance().add_provisional(device); }
 void Checker::add_audit(const AuditRecord& record) { state_->provenance().add_audit(record); }
 void Checker::add_claims(DeviceId device, claims::Record record) {
   state_->add_claims(device, std::move(record));

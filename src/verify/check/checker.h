@@ -11,8 +11,6 @@
 
 namespace canopy::check {
 
-inline constexpr double kWarmUpS = 30;
-
 using SecondsObserver = std::function<void(DeviceId, const Seconds&)>;
 
 // Records of different devices and kinds may interleave freely, except that a device's audit records come in
@@ -29,6 +27,8 @@ class Checker {
   void add_output(OutputLine output);
   // A grid that became durable. `copy` tells apart the archives of a log, which may repeat each other.
   void add_logged(const LoggedGrid& grid, int copy = 0);
+  // The device's log holds provisional grids, which bear no epoch.
+  void add_provisional(DeviceId device);
   void add_audit(const AuditRecord& record);
   // Before the truth and the output of the same epoch.
   void add_claims(DeviceId device, claims::Record record);

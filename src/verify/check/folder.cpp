@@ -13,7 +13,7 @@
 #include "records/formats.h"
 #include "records/text.h"
 #include "store/alignments.h"
-#include "store/reader.h"
+#include "world/envelope.h"
 
 namespace canopy::check {
 namespace {
@@ -67,12 +67,36 @@ bool is_being_written(const fs::path& folder) {
   return probe && ::flock(probe.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
-DeviceRecords read_device(const RunFolder& folder, DeviceId device) {
+world::Mishaps mishaps_of(const RunInfo& run) {
+  world::Mishaps mishaps;
+  for (const auto& [from_s, to_s, devices] : run.silences)
+    mishaps.silences.push_back({from_s, to_s, devices});
+  // It came back within the last second of that span. The earliest instant leaves the most covered.
+  for (const Downtime& down : run.down)
+    mishaps.restarts_s.push_back(static_cast<double>(down.to - 1 - run.start_epoch));
+  return mishaps;
+}
+
+// The truth was written by a world that knew only the scenario.
+void narrow_envelope(const world::World& world, const RunInfo& run, TruthLine& truth) {
+  const std::int64_t second = truth.epoch - run.start_epoch;
+  if (!truth.covered || !world.has_device(truth.device) || second < 0 ||
+      static_cast<double>(second) >= run.duration_s)
+    return;
+  truth.covered = (run.twin_rule ? world::covered_by_twin_rule : world::covered)(world, truth.device, second);
+}
+
+DeviceRecords read_device(const RunFolder& folder, const world::World* world, DeviceId device) {
   DeviceRecords records{
       folder.audit(device), folder.truth(device), folder.outputs(device), {}, folder.claims(device), device};
+  if (world != nullptr && !world->mishaps().empty()) {
+    for (TruthLine& truth : records.truth) narrow_envelope(*world, folder.run(), truth);
+  }
   int copy = 0;
-  for (const std::vector<hal::GridRecord>& log : folder.logs(device)) {
-    for (const hal::GridRecord& record : log) records.logged.emplace_back(logged_grid(device, record), copy);
+  for (const store::LogContent& log : folder.logs(device)) {
+    for (const hal::GridRecord& record : log.grids)
+      records.logged.emplace_back(logged_grid(device, record), copy);
+    if (!log.provisional.empty()) records.has_provisional = true;
     ++copy;
   }
   return records;
@@ -86,8 +110,10 @@ RunFolder::RunFolder(fs::path path) : path_(std::move(path)) {
 }
 
 std::unique_ptr<const world::World> RunFolder::build_world() const {
-  if (scenario_toml_.empty()) return nullptr;
-  return std::make_unique<world::World>(world::parse_scenario(scenario_toml_, path_ / "run.json"));
+  world::Mishaps mishaps = mishaps_of(run_);
+  if (scenario_toml_.empty() || (!run_.audit && mishaps.empty())) return nullptr;
+  return std::make_unique<world::World>(world::parse_scenario(scenario_toml_, path_ / "run.json"),
+                                        std::move(mishaps));
 }
 
 std::vector<DeviceId> RunFolder::devices() const {
@@ -126,14 +152,14 @@ std::vector<claims::Record> RunFolder::claims(DeviceId device) const {
   return read_lines(claims::path_beside(store::alignment_path(path_, device)), false, claims::parse);
 }
 
-std::vector<std::vector<hal::GridRecord>> RunFolder::logs(DeviceId device) const {
-  std::vector<std::vector<hal::GridRecord>> copies;
+std::vector<store::LogContent> RunFolder::logs(DeviceId device) const {
+  std::vector<store::LogContent> copies;
   for (const fs::path& folder : store::log_folders(path_, device)) {
     store::LogContent log = store::read_log(folder);
     if (log.device != 0 && log.device != device) {
       throw InputError(fmt::format("{} holds the log of device {}", folder.string(), log.device));
     }
-    copies.push_back(std::move(log.grids));
+    copies.push_back(std::move(log));
   }
   return copies;
 }
@@ -144,10 +170,11 @@ Summary check_folder(const RunFolder& folder, double warm_up_s,
   const std::unique_ptr<const world::World> world = folder.build_world();
   Checker checker(folder.run(), warm_up_s, world.get());
   read_ahead(
-      folder.devices(), [&](DeviceId device) { return read_device(folder, device); },
+      folder.devices(), [&](DeviceId device) { return read_device(folder, world.get(), device); },
       [&](DeviceRecords records) {
         if (observe) observe(records);
         for (const auto& [grid, copy] : records.logged) checker.add_logged(grid, copy);
+        if (records.has_provisional) checker.add_provisional(records.device);
         for (const AuditRecord& record : records.audit) checker.add_audit(record);
         for (claims::Record& record : records.claims) checker.add_claims(records.device, std::move(record));
         for (TruthLine& truth : records.truth) checker.add_truth(std::move(truth));

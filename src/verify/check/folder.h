@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "check/checker.h"
+#include "store/reader.h"
 
 namespace canopy::check {
 
@@ -14,7 +15,8 @@ class RunFolder {
 
   const std::filesystem::path& path() const { return path_; }
   const RunInfo& run() const { return run_; }
-  // The world that claims are judged against. Null unless the run was audited.
+  // The world, with what befell this machine. Null unless there are claims to judge, or such mishaps may have
+  // changed the envelope.
   std::unique_ptr<const world::World> build_world() const;
   // Every device that has a file or folder here, in increasing order.
   std::vector<DeviceId> devices() const;
@@ -24,7 +26,7 @@ class RunFolder {
   std::vector<AuditRecord> audit(DeviceId device) const;
   std::vector<claims::Record> claims(DeviceId device) const;
   // The grids in the device's own folder and in each of its archives.
-  std::vector<std::vector<hal::GridRecord>> logs(DeviceId device) const;
+  std::vector<store::LogContent> logs(DeviceId device) const;
 
  private:
   std::filesystem::path path_;
@@ -39,6 +41,7 @@ struct DeviceRecords {
   std::vector<std::pair<LoggedGrid, int>> logged;  // with the number of the log's copy
   std::vector<claims::Record> claims{};
   DeviceId device = 0;
+  bool has_provisional = false;
 };
 
 // `observe` is shown each device's records in turn.

@@ -37,6 +37,7 @@ inline constexpr double kGoodErrorM = 15;
 inline constexpr double kGoodBoundM = 75;
 inline constexpr double kAvailableBoundM = 250;
 inline constexpr double kHeightPercentile = 80;
+inline constexpr double kWarmUpS = 30;
 inline constexpr double kEligibleAgeS = 10;
 inline constexpr int kLineMarginS = 3;
 inline constexpr int kRateWindowS = 5;

@@ -96,6 +96,8 @@ std::string read_gzipped(const std::filesystem::path& file) {
 std::string gzipped(const Summary& summary) {
   json object = summary;
   object["canopy_summary"] = kFormatVersion;
+  object["warm_up_s"] = summary.warm_up_s;
+  object["logs_lag"] = summary.logs_lag;
   std::string text = object.dump(-1, ' ', false, json::error_handler_t::replace);
   constexpr int kGzipWindow = MAX_WBITS + 16;
   z_stream stream{};
@@ -149,7 +151,11 @@ Summary read_summary(const std::filesystem::path& file) {
     const json object = json::parse(read_gzipped(file), nullptr, false);
     if (!object.contains("canopy_summary")) throw InputError("it is neither a summary nor a run's folder");
     if (object["canopy_summary"] != kFormatVersion) throw InputError("it is of a later format");
-    return object.get<Summary>();
+    auto summary = object.get<Summary>();
+    // Version 0.2 wrote neither.
+    summary.warm_up_s = object.value("warm_up_s", kWarmUpS);
+    summary.logs_lag = object.value("logs_lag", false);
+    return summary;
   } catch (const std::exception& error) {
     throw InputError(fmt::format("cannot read the summary {}: {}", file.string(), error.what()));
   }

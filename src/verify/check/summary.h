@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "check/promises.h"
 #include "check/rules/epoch_set.h"
 #include "check/tally.h"
 
@@ -41,6 +42,8 @@ struct SenderLog {
 
 struct Summary {
   RunInfo run;
+  double warm_up_s = kWarmUpS;
+  bool logs_lag = false;  // as in `run`, whose stored form lacks it
   Tally tally;
   std::map<std::string, Timeline> timelines;
   std::map<std::string, VenueTally> venues;

@@ -24,8 +24,9 @@ std::string machine_name(const RunInfo& run, std::size_t index) {
 void require_same_run(const Summary& first, const Summary& other) {
   const auto identity = [](const Summary& summary) {
     const RunInfo& run = summary.run;
-    return std::tuple(run.name, run.seed, run.signal, run.virtual_time, run.solo, run.audit, run.start_epoch,
-                      run.duration_s, run.hosts.size(), run.events.size(), summary.good_of_drawn.size());
+    return std::tuple(run.name, run.seed, run.signal, run.virtual_time, run.solo, run.audit, run.twin_rule,
+                      run.start_epoch, run.duration_s, run.hosts.size(), run.events.size(),
+                      summary.good_of_drawn.size());
   };
   if (identity(first) != identity(other) || other.good_of_drawn.size() != other.run.events.size()) {
     throw InputError(
@@ -34,10 +35,22 @@ void require_same_run(const Summary& first, const Summary& other) {
                     first.run.name, first.run.seed, std::max<std::size_t>(first.run.hosts.size(), 1),
                     other.run.name, other.run.seed, std::max<std::size_t>(other.run.hosts.size(), 1)));
   }
+  if (first.run.run_id != other.run.run_id) {
+    throw InputError(fmt::format(
+        "machines {} and {} are not of one run: they differ in their --start-at, scenario, options or hosts",
+        first.run.host_index, other.run.host_index));
+  }
+  if (first.warm_up_s != other.warm_up_s) {
+    throw InputError(fmt::format("machines {} and {} were checked with different --from: {} and {}",
+                                 first.run.host_index, other.run.host_index, first.warm_up_s,
+                                 other.warm_up_s));
+  }
 }
 
 void take_roll(std::span<const Summary> machines, Verdict& verdict) {
   std::vector<bool> present(std::max<std::size_t>(verdict.run.hosts.size(), 1));
+  const bool has_ended =
+      std::ranges::any_of(machines, [](const Summary& machine) { return machine.run.complete; });
   for (const Summary& machine : machines) {
     require_same_run(machines.front(), machine);
     const std::string name = machine_name(machine.run, machine.run.host_index);
@@ -47,6 +60,8 @@ void take_roll(std::span<const Summary> machines, Verdict& verdict) {
     }
     present[machine.run.host_index] = true;
     if (!machine.run.complete) verdict.unfinished_machines.push_back(name);
+    // It has died, and has not come back by the end of the run.
+    if (has_ended && !machine.run.complete && !machine.logs_lag) verdict.missing_machines.push_back(name);
     if (!machine.run.down.empty()) verdict.rejoined_machines.push_back(name);
   }
   for (std::size_t index = 0; index < present.size(); ++index) {
@@ -182,7 +197,7 @@ Verdict conclude(std::span<const Summary> machines, std::span<const EventInfo> f
   verdict.run = machines.front().run;
   take_roll(machines, verdict);
   const Timelines timelines = add_machines(machines, verdict);
-  verify_across_machines(machines, verdict.missing_machines.empty(), verdict.tally);
+  verify_across_machines(machines, verdict.tally);
   judge_confidence(verdict.tally);
 
   for (const EventInfo& event : power_losses(machines)) verdict.events.push_back({event, {}, {}, {}, 0});

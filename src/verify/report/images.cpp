@@ -80,8 +80,8 @@ Payloads read_payloads(std::span<const check::RunFolder> machines, const Request
   const auto read_logs = [&](DeviceId sender) {
     Payloads payloads;
     for (const check::RunFolder& machine : machines) {
-      for (std::vector<hal::GridRecord>& log : machine.logs(sender)) {
-        for (hal::GridRecord& grid : log) {
+      for (store::LogContent& log : machine.logs(sender)) {
+        for (hal::GridRecord& grid : log.grids) {
           if (wanted.at(sender).contains(grid.epoch))
             payloads[{sender, grid.epoch, grid.part}] = std::move(grid.payload);
         }

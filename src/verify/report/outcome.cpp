@@ -1,6 +1,7 @@
 #include "report/outcome.h"
 
 #include <algorithm>
+#include <set>
 
 namespace canopy::report {
 namespace {
@@ -32,7 +33,15 @@ double Outcome::error_over_bound() const {
 
 std::vector<Outcome> outcomes_of(const check::DeviceRecords& records) {
   std::map<Epoch, const check::OutputLine*> lines;
-  for (const check::OutputLine& line : records.outputs) lines.emplace(line.epoch, &line);
+  // Under a wrong time, a device may answer an epoch that was called `missed` before its first fix.
+  bool has_fixed = false;
+  std::set<Epoch> missed_early;
+  for (const check::OutputLine& line : records.outputs) {
+    has_fixed = has_fixed || line.status == hal::Status::kFix;
+    if (missed_early.erase(line.epoch) > 0) lines.erase(line.epoch);
+    const bool is_first = lines.emplace(line.epoch, &line).second;
+    if (is_first && !has_fixed && line.status == hal::Status::kMissed) missed_early.insert(line.epoch);
+  }
   const auto outcome_at = [&](Epoch epoch, const check::Place& place, bool covered) {
     const auto found = lines.find(epoch);
     if (found == lines.end()) return Outcome{epoch, place, covered, nullptr, {}};
@@ -44,9 +53,10 @@ std::vector<Outcome> outcomes_of(const check::DeviceRecords& records) {
     if (const Outcome edge = outcome_at(epoch, *place, covered); edge.error) outcomes.push_back(edge);
   };
   for (const check::TruthLine& truth : records.truth) {
-    add_edge(truth.epoch - 1, truth.before, truth.covered);
-    outcomes.push_back(outcome_at(truth.epoch, truth.place, truth.covered));
-    add_edge(truth.epoch + 1, truth.after, truth.covered);
+    add_edge(truth.epoch - 1, truth.before, truth.covers_edges());
+    Outcome& outcome = outcomes.emplace_back(outcome_at(truth.epoch, truth.place, truth.covered));
+    if (outcome.line != nullptr) outcome.covered = truth.covers(outcome.line->senders());
+    add_edge(truth.epoch + 1, truth.after, truth.covers_edges());
   }
   return outcomes;
 }

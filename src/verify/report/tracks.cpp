@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "check/promises.h"
 #include "client/json.h"
 
 namespace canopy::report {
@@ -26,6 +27,13 @@ std::string peer_mask(const check::OutputLine& fix, Numbering<DeviceId>& peers) 
   return mask;
 }
 
+// The page's own lengths are rounded, so it cannot tell these for itself.
+int limits_passed(const Outcome& fix) {
+  return (fix.breaks_horizontal() ? 1 : 0) + (fix.breaks_vertical() ? 2 : 0) +
+         (fix.line->bound_h_m > check::kGoodBoundM ? 4 : 0) +
+         (fix.error.value().horizontal_m > check::kGoodErrorM ? 8 : 0);
+}
+
 }  // namespace
 
 json Tracks::point(const Outcome& outcome, const Vec3& moved_m, Numbering<DeviceId>& peers) {
@@ -44,8 +52,7 @@ json Tracks::point(const Outcome& outcome, const Vec3& moved_m, Numbering<Device
                   {tenths(off_m.x()), tenths(off_m.y()), tenths(fix.height_m - outcome.truth.height_m),
                    tenths(line->bound_h_m), tenths(line->bound_v_m),
                    hypotheses_.number(line->bound_h_hypothesis), hypotheses_.number(line->bound_v_hypothesis),
-                   (outcome.breaks_horizontal() ? 1 : 0) + (outcome.breaks_vertical() ? 2 : 0),
-                   tenths(line->confidence * 10), peer_mask(*line, peers)});
+                   limits_passed(outcome), tenths(line->confidence * 10), peer_mask(*line, peers)});
   }
   return values;
 }

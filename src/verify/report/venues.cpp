@@ -119,6 +119,7 @@ json Venues::to_json() const {
   for (const auto& [name, venue] : by_name_) {
     venues.push_back(venue.to_json());
     venues.back()["name"] = name;
+    venues.back()["copy_of"] = run_.without_copy_number(name);
   }
   return venues;
 }

@@ -24,11 +24,12 @@ constexpr DeviceId kInRoom = 13;
 constexpr int kBefore = 50;
 constexpr int kDuring = 65;
 
-world::World world_with(const std::string& room_event) {
+world::World world_with(const std::string& room_event, world::Mishaps mishaps = {}) {
   const std::string venue = "[[venue]]\nchurn_per_min = 0\nradius_m = 20\n";
-  return world::World(world::parse_scenario(venue + "name = 'hall'\ndevices = 12\n" + venue +
-                                            "name = 'room'\ndevices = 2\n[[event]]\nvenue = 'room'\n" +
-                                            room_event));
+  return world::World(
+      world::parse_scenario(venue + "name = 'hall'\ndevices = 12\n" + venue +
+                            "name = 'room'\ndevices = 2\n[[event]]\nvenue = 'room'\n" + room_event),
+      std::move(mishaps));
 }
 
 const std::string kLiar = "kind = 'liar'\noffset_m = 100";
@@ -306,14 +307,12 @@ TEST(Claims, ATornLineIsCutOffBeforeTheNext) {
 }
 
 TEST(Claims, DevicesOfASilentMachineAreNoWitnessesUntilItHasBeenBackForFourSeconds) {
-  const world::World world = world_with(kLiar);
-  records::RunInfo run;
-  run.silences = {{20, 30, {2, 3, 4, 5}}};
+  const world::World world = world_with(kLiar, {.silences = {{20, 30, {2, 3, 4, 5}}}, .restarts_s = {}});
   const auto is_false = [&](int second, double most) {
     claims::Record record{world.first_epoch() + second, 0, {}};
     record.claims.limit("witnesses", Quantity::kWitnesses, most);
     Tally tally;
-    judge_claims(world, kInHall, record, std::nullopt, run, tally);
+    judge_claims(world, kInHall, record, std::nullopt, {}, tally);
     return tally.false_claims() > 0;
   };
   for (const int second : {18, 34}) EXPECT_TRUE(is_false(second, 12.5)) << second;
@@ -321,6 +320,63 @@ TEST(Claims, DevicesOfASilentMachineAreNoWitnessesUntilItHasBeenBackForFourSecon
     EXPECT_FALSE(is_false(second, 9)) << second;
     EXPECT_TRUE(is_false(second, 8.5)) << second;
   }
+}
+
+TEST(Claims, AClockStepFarAwayExcusesNoWrongTime) {
+  const world::World world(world::parse_scenario(
+      "[[venue]]\nname = 'hall'\ndevices = 14\nchurn_per_min = 0\n[[venue]]\nname = 'far'\neast_m = 5000\n"
+      "[[event]]\nvenue = 'far'\nkind = 'clock_jump'\njump_us = 1000"));
+  EXPECT_TRUE(holds(world, kInHall, 99, {.no_clock_step = true}));
+}
+
+// The promises that a covered fix of a device in the room breaks. It claims what `state` adds.
+std::vector<std::string> broken_by(const world::World& world, RunInfo run, int second,
+                                   const std::function<void(hal::Claims&)>& state) {
+  run.audit = true;
+  run.start_epoch = world.first_epoch();
+  run.duration_s = world.scenario().duration_s;
+  Checker checker(run, kWarmUpS, &world);
+  claims::Record record{world.first_epoch() + second, 0, {}};
+  state(record.claims);
+  checker.add_claims(kInRoom, record);
+  TruthLine truth;
+  OutputLine fix;
+  truth.device = fix.device = kInRoom;
+  truth.epoch = fix.epoch = record.epoch;
+  fix.status = hal::Status::kFix;
+  checker.add_truth(truth);
+  checker.add_output(fix);
+  std::vector<std::string> names;
+  for (const auto& [name, breaches] : checker.finish().tally.broken) {
+    if (name.starts_with("claim")) names.push_back(name);
+  }
+  return names;
+}
+
+TEST(Claims, ATrueHypothesisMustRemain) {
+  const world::World world = world_with(kLiar + "\nat_s = 60.5");
+  const auto assuming = [&](int second, Premise::OwnSignal own_signal, double off_m) {
+    return broken_by(world, {}, second, [&](hal::Claims& claims) {
+      claims.region("made", moved(world.device(kInRoom).ecef(second + 1), {off_m, 0, 0}), 5, 5,
+                    {.own_signal = own_signal});
+      claims.region("of_signal", world.device(kInRoom).ecef(second + 1), 500).places[0].of_signal = true;
+    });
+  };
+  EXPECT_THAT(assuming(kDuring, Premise::OwnSignal::kMoved, 0), ElementsAre());
+  EXPECT_THAT(assuming(kDuring, Premise::OwnSignal::kSound, 0), ElementsAre("claim true_hypothesis"));
+  EXPECT_THAT(assuming(60, Premise::OwnSignal::kSound, 0), ElementsAre());
+  EXPECT_THAT(assuming(60, Premise::OwnSignal::kSound, 50), ElementsAre("claim true_hypothesis"));
+}
+
+TEST(Claims, MayBeLostOnlyWhileTheMachineIsDown) {
+  const world::World world = world_with(kLiar);
+  RunInfo run;
+  run.down = {{world.first_epoch() + 20, world.first_epoch() + 30}};
+  const auto none = [](hal::Claims&) {};
+  EXPECT_THAT(broken_by(world, run, 25, none), ElementsAre());
+  EXPECT_THAT(broken_by(world, run, kBefore, none), ElementsAre("claims_stated"));
+  run.complete = false;
+  EXPECT_THAT(broken_by(world, run, kBefore, none), ElementsAre("claims_stated"));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "os/descriptor.h"
+#include "support/expected_failure.h"
 #include "support/made_run.h"
 #include "support/program.h"
 
@@ -109,6 +110,107 @@ TEST_F(Command, AFolderThatLostItsFilesDoesNotPass) {
   EXPECT_EQ(check().status, 1);
   std::filesystem::remove_all(scratch / "truth");
   expect_refusal("no truth lines");
+}
+
+// Two devices for 12 s, in virtual time.
+Outcome run_pair(const testing::Scratch& scratch, const std::string& venue,
+                 std::vector<std::string> options) {
+  scratch.write("s.toml",
+                "duration_s = 12\nsystems = ['G']\n[[venue]]\ndevices = 2\nchurn_per_min = 0\n" + venue);
+  options.insert(options.begin(), {"run", scratch / "s.toml", "--virtual", "--signal", "correlator", "--out",
+                                   scratch / "run"});
+  return run_canopy(options);
+}
+
+TEST_F(Command, ARunThatLostTheRecordsOfOneDeviceOrTheirEndDoesNotPass) {
+  ASSERT_EQ(run_pair(scratch, "", {}).status, 0);
+  std::string first;
+  std::getline(std::ifstream(scratch / "run/truth/2.jsonl"), first);
+  for (const std::string& truth : {first + "\n", std::string()}) {
+    scratch.write("run/truth/2.jsonl", truth);
+    scratch.write("run/outputs/2.jsonl", "");
+    const Outcome outcome = run_canopy({"check", scratch / "run"});
+    EXPECT_EQ(outcome.status, 2);
+    EXPECT_THAT(outcome.err, HasSubstr("the truth of device 2 lacks epoch"));
+  }
+}
+
+TEST_F(Command, JudgesAnAuditWithAnySeedAndAnyName) {
+  const Outcome outcome =
+      run_pair(scratch, R"(name = "a\u007f")", {"--audit", "--seed", "18446744073709551615"});
+  EXPECT_EQ(outcome.status, 0) << outcome.err;
+}
+
+TEST_F(Command, TakesNoVenueForACopyByItsNameAlone) {
+  ASSERT_EQ(run_pair(scratch, "name = 'gate'\n[[venue]]\nname = 'gate.2'\ndevices = 1\n", {}).status, 0);
+  const auto figures =
+      nlohmann::json::parse(run_canopy({"check", "--json", "--from", "0", scratch / "run"}).out);
+  EXPECT_EQ(figures["good_by_venue"].size(), 2);
+}
+
+TEST_F(Command, ProvisionalGridsAgeOutOnlyWhatIsOlderThanTenMinutes) {
+  const auto status = [](int seconds) {
+    MadeRun made(seconds);
+    made.info.audit = false;
+    testing::MadeDevice& device = made.add_venue("hall", 1, 1).devices[1];
+    for (int second = 20; second < seconds; ++second) device.withhold(second);
+    device.audit.clear();
+    device.log.resize(1);
+    device.log[0].part = hal::kProvisionalPart;
+    const testing::Scratch folder;
+    made.write(folder.path());
+    return run_canopy({"check", folder.path()}).status;
+  };
+  EXPECT_EQ(status(621), 0);
+  EXPECT_EQ(status(620), 1);
+}
+
+// Device 1 has twelve neighbours, which go deaf at 14 s. It is under this liar, and its fix at 35 s is wrong.
+int violations_under(const std::string& liar, const std::function<void(RunInfo&)>& befall) {
+  MadeRun made(40);
+  made.info.audit = false;
+  made.add_venue("hall", 1, 1).devices[1].set_error(35, 150);
+  befall(made.info);
+  const testing::Scratch folder;
+  made.write(folder.path());
+  nlohmann::json manifest = run_to_json(made.info);
+  manifest["scenario_toml"] =
+      "duration_s = 40\n[[venue]]\nname = 'hall'\ndevices = 1\nradius_m = 20\nchurn_per_min = 0\n"
+      "[[venue]]\nname = 'others'\ndevices = 12\nradius_m = 20\nchurn_per_min = 0\n"
+      "[[event]]\nvenue = 'others'\nkind = 'fade'\ndb = 40\nat_s = 14\nfor_s = 40\n"
+      "[[event]]\nvenue = 'hall'\nkind = 'liar'\nfor_s = 40\n" +
+      liar;
+  folder.write("run.json", manifest.dump());
+  return nlohmann::json::parse(run_canopy({"check", "--json", folder.path()}).out)["violations"];
+}
+
+TEST_F(Command, TheEnvelopeKnowsOfARealMachinesFaults) {
+  const auto violations = [](const auto& befall) {
+    return violations_under("offset_m = 150\nat_s = 0", befall);
+  };
+  const auto down_until = [](Epoch to_s) {
+    return [=](RunInfo& info) { info.down = {{testing::kStart + 2, testing::kStart + to_s}}; };
+  };
+  EXPECT_EQ(violations(down_until(5)), 1);
+  EXPECT_EQ(violations(down_until(25)), 0);
+  EXPECT_EQ(violations([](RunInfo& info) { info.silences = {{30, 40, {2, 3}}}; }), 1);
+  EXPECT_EQ(violations([](RunInfo& info) { info.silences = {{30, 40, {2, 3, 4}}}; }), 0);
+}
+
+TEST_F(Command, AJumpWhileTheMachineWasDownIsNotTakenForSeen) {
+  const std::string jump = "offset_m = 500\nat_s = 20";
+  EXPECT_EQ(violations_under(jump,
+                             [](RunInfo& info) {
+                               info.down = {{testing::kStart + 2, testing::kStart + 5}};
+                             }),
+            1);
+  testing::expect_failure([&] {
+    EXPECT_EQ(violations_under(jump,
+                               [](RunInfo& info) {
+                                 info.down = {{testing::kStart + 2, testing::kStart + 30}};
+                               }),
+              0);
+  });
 }
 
 }  // namespace

@@ -117,6 +117,42 @@ TEST_F(Machines, OfOtherRunsOrGivenTwiceAreRefused) {
   EXPECT_THROW(conclude(all), InputError);
 }
 
+TEST_F(Machines, OfAnEarlierRunOfTheSameScenarioOrAnotherWarmUpAreRefused) {
+  run.info.run_id = "today";
+  std::vector<Summary> all = summaries();
+  EXPECT_TRUE(conclude(all).passed());
+  all[2].warm_up_s = 0;
+  write_summary(all[2], file);
+  all[2] = read_summary(file);
+  EXPECT_THROW(conclude(all), InputError);
+  run.info.run_id = "yesterday";
+  all[2] = summaries()[2];
+  EXPECT_THROW(conclude(all), InputError);
+}
+
+TEST_F(Machines, OneThatDiedForGoodFailsTheCheckEvenIfItsRecordsAreThere) {
+  std::vector<Summary> all = summaries();
+  MadeRun dead = run.share(1, 3);
+  dead.info.complete = false;
+  all[1] = through_file(dead);
+  EXPECT_THAT(conclude(all).missing_machines, ElementsAre("1 (node1)"));
+  dead.info.logs_lag = true;
+  all[1] = through_file(dead);
+  EXPECT_TRUE(conclude(all).passed());
+}
+
+TEST_F(Machines, ADeviceMayHaveEnteredSinceTheSummaryOfOneThatStillRuns) {
+  std::vector<Summary> all = summaries();
+  MadeRun early = run.share(1, 3);
+  early.devices.erase(4);
+  all[1] = through_file(early);
+  EXPECT_THAT(conclude(all).tally.broken, ElementsAre(Key(promise::kLogged)));
+  early.info.complete = false;
+  early.info.logs_lag = true;
+  all[1] = through_file(early);
+  EXPECT_TRUE(conclude(all).passed());
+}
+
 TEST_F(Machines, AMetroMachinesSummaryHoldsAllItsEvidence) {
   const Summary summary = through_file(metro_machine(150, 0.03));
   std::cout << std::filesystem::file_size(file) << " bytes\n";

@@ -261,6 +261,14 @@ TEST_F(Promises, OverTheLinkBudgetForFiveSeconds) {
   EXPECT_THAT(check(), ElementsAre(promise::kLinkBudget));
 }
 
+TEST_F(Promises, OverABudgetThatAnEventRaisedOnlyForOthers) {
+  device().truth[kAt].link_bytes = 200'000;
+  run.info.events = {{"link", 30, 20, "", {1}, 1000}};
+  EXPECT_THAT(check(), IsEmpty());
+  run.info.events[0].devices = {2};
+  EXPECT_THAT(check(), ElementsAre(promise::kLinkBudget));
+}
+
 TEST_F(Promises, AFixThatNamesNoGrid) {
   fix().grids.clear();
   fix().peers = 0;

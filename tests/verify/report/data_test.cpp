@@ -48,7 +48,7 @@ TEST(ReportData, HoldsEachSecondsTruthFixBoundsAndPeers) {
   EXPECT_EQ(points[4], json({4, 0, 0, 200, Grade::kGood, 0, 30, 20, 350, 600, 1, 0, 0, 95, "f1"}));
   EXPECT_EQ(map["hypotheses"][1], "peers");
   EXPECT_EQ(points[5][kGrade], Grade::kPoor);
-  EXPECT_EQ(points[6], json({6, 0, 0, 200, Grade::kViolation, 0, -400, 20, 350, 600, 0, 0, 1, 95, "f1"}));
+  EXPECT_EQ(points[6], json({6, 0, 0, 200, Grade::kViolation, 0, -400, 20, 350, 600, 0, 0, 1 + 8, 95, "f1"}));
   EXPECT_EQ(map["reasons"][points[7][kReason].get<int>()],
             json({"no_fix", hal::reasons().front().code, "too weak"}));
   EXPECT_EQ(points[8].back(), "d1");
@@ -67,6 +67,22 @@ TEST(ReportData, OpensOnAViolationBeforeAWorseFixOutsideTheEnvelope) {
   EXPECT_EQ(devices[1]["points"][3][kBrokenAxes], 2);
   EXPECT_EQ(devices[2]["points"][4][kGrade], Grade::kWrongOutsideEnvelope);
   EXPECT_EQ(data["venues"][0]["series"]["wrong"], json({0, 0, 0, 1, 1, 0, 0, 0, 0, 0}));
+}
+
+TEST(ReportData, MarksAsManyViolationsAsTheCheckerCounts) {
+  MadeRun run(10);
+  testing::MadeDevice& device = run.add_venue("hall", 1, 3).devices[1];
+  for (const int second : {3, 4, 5, 9}) device.set_error(second, 70);
+  device.truth[4].uncovering_peers = {2};
+  device.truth[5].uncovering_peers = {7};
+  device.truth[8].uncovering_peers = {7};
+  device.truth[8].after = device.truth[9].place;
+  device.truth.pop_back();
+  const json data = page_data(run);
+  const auto is_violation = [](const json& point) { return point[kGrade] == Grade::kViolation; };
+  const json& points = data["map"]["devices"][0]["points"];
+  EXPECT_EQ(std::count_if(points.begin(), points.end(), is_violation), 2);
+  EXPECT_EQ(data["figures"]["violations"], 2);
 }
 
 TEST(ReportData, HoldsAWrongFixOfTheWindowInWhichADeviceLeaves) {

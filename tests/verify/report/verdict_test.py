@@ -23,7 +23,7 @@ class OtherRuns(PageTest):
         """Devices that stand in a row. No log holds their grids, which the checker notes as breaches."""
         folder = self.simulate(name, "duration_s = 3\n[[venue]]\nname = 'row'\ndevices = 1\n")
         run = json.loads((folder / "run.json").read_text())
-        (folder / "run.json").write_text(json.dumps(run | {"duration_s": seconds}))
+        (folder / "run.json").write_text(json.dumps(run | {"duration_s": seconds, "stays": []}))
         for device in range(1, devices + 1):
             place = {"lat_deg": 47 + device * 1e-5, "lon_deg": 8 + device**2 % 97 * 1e-5, "height_m": 20}
             truth = place | {"venue": "row", "running": True, "covered": True, "signal": True,
@@ -107,6 +107,31 @@ class OtherRuns(PageTest):
             self.touch([[(place["left"] + right, place["top"] + 60)]])
             self.wait(lambda: self.selected()[1] > before)
             self.assertEqual(self.selected()[0], 1)
+
+    def test_a_tap_on_a_venues_plot_keeps_the_device(self) -> None:
+        outage = {"status": "no_fix", "reason": "too little signal", "reason_code": "weak_signal"}
+        folder = self.make_up("venue_taps", 2, 400, lambda device, _: outage if device == 2 else {})
+        self.open(self.report(folder), "#device=1&second=0", PHONE)
+        place = self.centre("#rates")
+        self.touch([[(place["left"] + 180, place["top"] + 60)]])
+        self.wait(lambda: self.selected()[1] > 0)
+        self.assertEqual(self.selected()[0], 1)
+
+    def test_the_focus_does_not_hide_under_the_bar(self) -> None:
+        self.open(self.report(self.make_up("focus", 2, 10, lambda *_: {})))
+        self.assertGreaterEqual(self.script("""
+            const button = byId("zoom-in");
+            scrollBy(0, button.getBoundingClientRect().top - 5);
+            button.focus();
+            const bar = byId("selection").getBoundingClientRect();
+            return button.getBoundingClientRect().top - bar.bottom;"""), -1)
+
+    def test_a_cause_leads_to_a_fix_that_has_it(self) -> None:
+        poor = {(2, 3): {"lat_deg": 47.0002}, (1, 5): {"bound_h_m": 75.02}, (1, 7): {"latency_ms": 400}}
+        self.open(self.report(self.make_up("rounded", 2, 10, lambda *line: poor.get(line, {}))))
+        links = self.script("return [...document.querySelectorAll('#poor a')].map((a) => [a.text, a.hash])")
+        self.assertEqual(dict(links), {"error over 15 m": "#venue=row&device=2&second=3",
+                                       "bound over 75 m: unknown": "#venue=row&device=1&second=5"})
 
     def test_jumps_land_on_the_map_after_a_swipe_or_a_zoom(self) -> None:
         wrong = {(3, 4): {"lat_deg": 47.004}, (2, 7): {"lat_deg": 46.99}}

@@ -10,9 +10,11 @@ namespace {
 constexpr const char* kDeafPeers = "cn0_dbhz = 0\n";
 constexpr const char* kWitnesses = "cn0_dbhz = 20\n";
 
-// Four devices have a fix in every second alone. `spoil` changes a second of the pooled run.
-template <typename Spoil>
-bool is_worse(const std::string& rest, const Spoil& spoil) {
+using Spoil = std::function<void(int, check::Second&)>;
+
+// Four devices have a fix in every second alone, unless `spoil_solo` takes it. `spoil` changes a second of
+// the pooled run.
+bool is_worse(const std::string& rest, const Spoil& spoil, const Spoil& spoil_solo = {}) {
   const world::World world(world::parse_scenario("[[venue]]\ndevices = 4\nchurn_per_min = 0\n" + rest));
   SecondsByDevice solo;
   SecondsByDevice pooled;
@@ -21,8 +23,9 @@ bool is_worse(const std::string& rest, const Spoil& spoil) {
       check::Second& second = solo[id][world.first_epoch() + time_s];
       second.running = second.covered = second.fix = true;
       second.error_h_m = 5;
-      second.bound_h_m = 40;
+      second.bound_h_m = second.bound_v_m = 40;
       spoil(time_s, pooled[id][world.first_epoch() + time_s] = second);
+      if (spoil_solo) spoil_solo(time_s, second);
     }
   }
   check::Tally tally;
@@ -88,6 +91,66 @@ TEST(NeverWorse, MayAddATenthOfItsAssistanceAfterLosingTenWitnesses) {
 TEST(NeverWorse, OwesNothingOnceALiarHasDrawnIt) {
   EXPECT_FALSE(
       is_worse(std::string(kDeafPeers) + "[[event]]\nkind = 'liar'\noffset_m = 50", refuses(60, 120)));
+}
+
+TEST(NeverWorse, LosesNoSingleFixToItsPeers) {
+  const auto refuses_once = [](const std::string& reason) {
+    return [=](int time_s, check::Second& second) {
+      second.fix = time_s != 70;
+      second.reason = reason;
+    };
+  };
+  EXPECT_TRUE(is_worse(kDeafPeers, refuses_once("own_signal_suspect")));
+  EXPECT_FALSE(is_worse(kDeafPeers, refuses_once("weak_signal")));
+}
+
+TEST(NeverWorse, AddsUpSmallLossesOverAVenue) { EXPECT_TRUE(is_worse(kDeafPeers, refuses(60, 65))); }
+
+TEST(NeverWorse, FixesGainedAtOneTimeMakeUpForNoneLostAtAnother) {
+  EXPECT_TRUE(is_worse(kWitnesses, refuses(90, 110), refuses(30, 60)));
+}
+
+TEST(NeverWorse, AMarginalDeviceMayLoseOtherFixesThanAlone) {
+  const auto every_fifth = [](int from_s) {
+    return [=](int time_s, check::Second& second) { second.fix = time_s % 5 != from_s; };
+  };
+  EXPECT_FALSE(is_worse(kDeafPeers, every_fifth(1), every_fifth(3)));
+}
+
+TEST(NeverWorse, OwesBothItsBoundsInEverySecond) {
+  const auto widens = [](double check::Second::*bound, int for_s, double to_m) {
+    return is_worse(kDeafPeers, [=](int time_s, check::Second& second) {
+      if (time_s >= 60 && time_s < 60 + for_s) second.*bound = to_m;
+    });
+  };
+  for (const auto bound : {&check::Second::bound_h_m, &check::Second::bound_v_m}) {
+    EXPECT_TRUE(widens(bound, 1, 130));
+    EXPECT_TRUE(widens(bound, 15, 60));
+    EXPECT_FALSE(widens(bound, 1, 60));
+  }
+}
+
+TEST(NeverWorse, ABoundMayLeapAsSoloBoundsDo) {
+  const auto leaps = [](int at_s, double to_m) {
+    return [=](int time_s, check::Second& second) { second.bound_h_m = time_s == at_s ? to_m : 40; };
+  };
+  EXPECT_FALSE(is_worse(kDeafPeers, leaps(60, 300), leaps(100, 200)));
+  EXPECT_TRUE(is_worse(kDeafPeers, leaps(60, 700), leaps(100, 200)));
+}
+
+TEST(NeverWorse, OwesTheSoloErrorInAShortRunToo) {
+  EXPECT_TRUE(is_worse(kWitnesses, [](int time_s, check::Second& second) {
+    if (time_s / 10 == 7) second.error_h_m = 16;
+  }));
+}
+
+TEST(NeverWorse, AMildFaultAtItsWitnessesExcusesNoRefusal) {
+  EXPECT_TRUE(is_worse(std::string(kWitnesses) + "[[event]]\nkind = 'disk'\nsync_ms = 50\nfor_s = 30",
+                       refuses(60, 93)));
+  EXPECT_TRUE(
+      is_worse("radius_m = 20\n[[venue]]\nname = 'others'\ndevices = 40\nchurn_per_min = 0\n[[event]]\n"
+               "venue = 'others'\nfor_s = 30\nkind = 'reflection'\nexcess_m = 1",
+               refuses(60, 93)));
 }
 
 }  // namespace

@@ -65,10 +65,12 @@ std::vector<std::string> broken(const check::Tally& tally) {
   return names;
 }
 
-// Regions shrink to a centimetre, limits fall below any true value, and the deadline slips by a second.
+// Regions shrink to a centimetre or all lose their edges, limits fall below any true value, and the deadline
+// slips by a second.
 void plant(const std::string& kind, claims::Record& record) {
   for (hal::Region& region : record.claims.regions) {
     if (region.kind == kind) region.horizontal_m = 0.01;
+    if (kind == "true_hypothesis") region.horizontal_m = hal::kNoLimit;
   }
   for (hal::Limit& limit : record.claims.limits) {
     if (limit.kind == kind) limit.most = -1000;

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "check/verdict.h"
+#include "support/expected_failure.h"
 #include "sweep/alone.h"
 #include "sweep/checked_run.h"
 #include "world/envelope.h"
@@ -121,7 +122,7 @@ world::Scenario with_other_systems(const fs::path& file) {
 constexpr std::array kRuns{"as_written", "other_systems", "other_seed"};
 constexpr int kOtherSystems = 1;
 
-using Regression = testing::TestWithParam<std::tuple<fs::path, int>>;
+using Regression = ::testing::TestWithParam<std::tuple<fs::path, int>>;
 
 TEST_P(Regression, FixesAndBreaksNoPromise) {
   const auto& [file, run] = GetParam();
@@ -144,13 +145,13 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
-                         testing::Combine(testing::ValuesIn(regression_files()),
-                                          testing::Range(0, static_cast<int>(kRuns.size()))),
+                         ::testing::Combine(::testing::ValuesIn(regression_files()),
+                                            ::testing::Range(0, static_cast<int>(kRuns.size()))),
                          [](const auto& run) {
                            return name_of(std::get<0>(run.param)) + "_" + kRuns.at(std::get<1>(run.param));
                          });
 
-using OwnSeedRegression = testing::TestWithParam<fs::path>;
+using OwnSeedRegression = ::testing::TestWithParam<fs::path>;
 
 // The file may lie outside the envelope of the other systems, so this run alone need have no covered fix.
 TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
@@ -160,22 +161,23 @@ TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
   EXPECT_GT(verdict.tally.device_seconds, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Sweep, OwnSeedRegression, testing::ValuesIn(regression_files()),
+INSTANTIATE_TEST_SUITE_P(Sweep, OwnSeedRegression, ::testing::ValuesIn(regression_files()),
                          [](const auto& run) { return name_of(run.param); });
 
-using Open = testing::TestWithParam<fs::path>;
+using Open = ::testing::TestWithParam<fs::path>;
 GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Open);
 
-TEST_P(Open, GrowsNoWorse) {
+TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
   const fs::path& file = GetParam();
   const check::Tally tally = run_file(file, world::load_scenario(file));
   const std::optional<std::string> most_breaches = recorded(file, "most breaches");
   ASSERT_TRUE(most_breaches) << "the file must record its ceiling, as \"# most breaches: N\"";
   EXPECT_LE(tally.breaches(), std::stoull(*most_breaches));
   EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
+  testing::expect_failure([&] { EXPECT_EQ(tally.breaches(), 0); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Sweep, Open, testing::ValuesIn(open_files()),
+INSTANTIATE_TEST_SUITE_P(Sweep, Open, ::testing::ValuesIn(open_files()),
                          [](const auto& run) { return name_of(run.param); });
 
 }  // namespace

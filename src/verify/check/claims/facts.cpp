@@ -41,12 +41,10 @@ int fewest_reflected(const gnss::SatelliteSet& kept, std::span<const Group> grou
 
 }  // namespace
 
-Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims,
-             std::span<const records::Silence> silences)
+Facts::Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims)
     : world_(world),
       device_(world.device(device)),
       claims_(claims),
-      silences_(silences),
       from_s_(static_cast<double>(epoch - world.first_epoch())),
       instants_s_(world::instants(world, from_s_, from_s_ + 1 - kInstantS)),
       enu_from_ecef_(gnss::enu_from_ecef(gnss::to_geodetic(device_.ecef(from_s_ + 1)))) {}
@@ -101,13 +99,21 @@ bool Facts::has_ride(const hal::Claim& claim) const {
          (rides(0) || std::ranges::any_of(peers_of(claim), rides));
 }
 
-// A device can take its time from peers, so a step of any oscillator in the scenario counts.
+// A device can take its time from peers, so a step counts in any venue that its links can reach.
 bool Facts::has_clock_step() const {
-  return std::ranges::any_of(world_.scenario().events, [&](const world::Event& event) {
+  const auto is_near = [&](DeviceId id) {
+    const int site = world_.member(id).site;
+    return site == device_.member().site || std::ranges::count(device_.site().nearby, site) > 0;
+  };
+  const std::vector<world::Event>& events = world_.scenario().events;
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    const world::Event& event = events[index];
     const bool steps =
         event.kind == EventKind::kClockJump || (event.kind == EventKind::kSampleGap && event.silent);
-    return steps && event.at_s < from_s_ + 1;
-  });
+    if (steps && event.at_s < from_s_ + 1 && std::ranges::any_of(world_.population().drawn[index], is_near))
+      return true;
+  }
+  return false;
 }
 
 bool Facts::premise_holds(const hal::Claim& claim) const {
@@ -191,16 +197,6 @@ int Facts::reflected_satellites(const hal::Claim& claim, double time_s) const {
   return fewest_reflected(own, std::vector<Group>(groups.begin(), groups.end()), spare);
 }
 
-// The world knows nothing of a real machine that has failed or been cut off, whose devices are out of reach.
-double Facts::witnesses(double time_s) const {
-  return world::count_witnesses(world_, device_, time_s, [&](const world::Device& other) {
-    return std::ranges::none_of(silences_, [&](const records::Silence& silence) {
-      return silence.from_s < time_s && silence.to_s > time_s - world::kWitnessForS &&
-             std::ranges::binary_search(silence.devices, other.id());
-    });
-  });
-}
-
 double Facts::value_at(const hal::Limit& limit, double time_s) const {
   const auto count = [](std::span<const DeviceId> ids, const auto& counts) {
     return static_cast<double>(std::ranges::count_if(ids, counts));
@@ -218,7 +214,7 @@ double Facts::value_at(const hal::Limit& limit, double time_s) const {
     case Quantity::kNeighbours:
       return static_cast<double>(world_.neighbours(device_.id(), time_s).size());
     case Quantity::kWitnesses:
-      return witnesses(time_s);
+      return world::count_witnesses(world_, device_, time_s);
     case Quantity::kReflectedSatellites:
       return reflected_satellites(limit, time_s);
     case Quantity::kTimeErrorS:  // a step at the very end of the window belongs to the next one

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "hal/claims.h"
-#include "records/records.h"
 #include "world/world.h"
 
 namespace canopy::check {
@@ -10,11 +9,13 @@ namespace canopy::check {
 class Facts {
  public:
   // Throws InputError if the claims name a device that the world lacks.
-  Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims,
-        std::span<const records::Silence> silences);
+  Facts(const world::World& world, DeviceId device, Epoch epoch, const hal::Claims& claims);
 
   // False too if the premise is true for only a part of the window.
   bool premise_holds(const hal::Claim& claim) const;
+
+  // False if a liar or a repeater begins or ends within the window.
+  bool has_one_source() const { return has_one_source(device_); }
 
   // The true sum of a region's places less its centre: east, north and up. Nothing if the region is of a
   // signal that changed its source within the window, and so has no one place, or if it is of offsets and no
@@ -36,12 +37,10 @@ class Facts {
   bool has_one_source(const world::Device& device) const;
   bool has_ride(const hal::Claim& claim) const;
   bool has_clock_step() const;
-  double witnesses(double time_s) const;
 
   const world::World& world_;
   const world::Device& device_;
   const hal::Claims& claims_;
-  std::span<const records::Silence> silences_;
   double from_s_;                   // the start of the window
   std::vector<double> instants_s_;  // that stand for the window: its two ends, and the edges of events in it
   Mat3 enu_from_ecef_;

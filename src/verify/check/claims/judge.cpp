@@ -15,11 +15,24 @@ constexpr std::size_t kMaxKindBytes = 40;
 // Ratios are stored in JSON, which has no infinity.
 constexpr double kMostRatio = 1e6;
 
+double over_region(const Vec3& error_m, const hal::Region& region) {
+  // A millimetre is the rounding of the file.
+  constexpr double kRoundingM = 1e-3;
+  return std::max(error_m.head<2>().norm() / (region.horizontal_m + kRoundingM),
+                  std::abs(error_m.z()) / (region.vertical_m + kRoundingM));
+}
+
+// Whether the region says where the device itself is, as a hypothesis that a bound covers must.
+bool places_device(const hal::Region& region) {
+  if (region.of_offsets || region.places.size() != 1 || region.horizontal_m == hal::kNoLimit) return false;
+  const hal::Place& place = region.places.front();
+  return place.device == 0 && place.weight == 1 && !place.of_signal && place.at_s >= 0 && place.at_s <= 1;
+}
+
 class Judge {
  public:
-  Judge(const world::World& world, DeviceId device, const claims::Record& record, const records::RunInfo& run,
-        Tally& tally)
-      : facts_(world, device, record.epoch, record.claims, run.silences),
+  Judge(const world::World& world, DeviceId device, const claims::Record& record, Tally& tally)
+      : facts_(world, device, record.epoch, record.claims),
         device_(device),
         epoch_(record.epoch),
         second_(record.epoch - world.first_epoch()),
@@ -32,10 +45,7 @@ class Judge {
     if (!error_m) return;
     const double horizontal_m = error_m->head<2>().norm();
     const double vertical_m = std::abs(error_m->z());
-    // A millimetre is the rounding of the file.
-    constexpr double kRoundingM = 1e-3;
-    const double ratio = std::max(horizontal_m / (region.horizontal_m + kRoundingM),
-                                  vertical_m / (region.vertical_m + kRoundingM));
+    const double ratio = over_region(*error_m, region);
     ClaimTally& kind = count(region.kind, ratio);
     kind.is_region = true;
     if (ratio <= 1) return;
@@ -67,6 +77,21 @@ class Judge {
     }
     refute(limit.kind, is_under ? fmt::format("was {:.4g}; claimed at least {:.4g}", value.high, limit.least)
                                 : fmt::format("was {:.4g}; claimed at most {:.4g}", value.low, limit.most));
+  }
+
+  // A region with a true premise is held to the truth by itself. In a window that mixes two signals no
+  // premise is true, and so one of the regions must hold the truth all the same.
+  void require_true_hypothesis(std::span<const hal::Region> regions) {
+    const auto is_true = [&](const hal::Region& region) {
+      if (!places_device(region)) return false;
+      if (facts_.has_one_source()) return facts_.premise_holds(region);
+      const std::optional<Vec3> error_m = facts_.error_m(region);
+      return error_m && over_region(*error_m, region) <= 1;
+    };
+    const std::string kind = "true_hypothesis";
+    const bool remains = std::ranges::any_of(regions, is_true);
+    count(kind, remains ? 0 : 2);
+    if (!remains) refute(kind, "no region of its own place rests on a true hypothesis");
   }
 
   void judge_deadline(std::int64_t since_start_ns) {
@@ -108,12 +133,17 @@ class Judge {
 
 void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
                   std::optional<std::int64_t> clock_zero_ns, const records::RunInfo& run, Tally& tally) {
-  Judge judge(world, device, record, run, tally);
+  Judge judge(world, device, record, tally);
   for (const hal::Region& region : record.claims.regions) judge.judge(region);
   for (const hal::Limit& limit : record.claims.limits) {
     if (!run.solo || limit.quantity != hal::Quantity::kWitnesses) judge.judge(limit);
   }
   if (clock_zero_ns) judge.judge_deadline(record.deadline_ns - *clock_zero_ns);
+}
+
+void require_true_hypothesis(const world::World& world, DeviceId device, const claims::Record& record,
+                             Tally& tally) {
+  Judge(world, device, record, tally).require_true_hypothesis(record.claims.regions);
 }
 
 }  // namespace canopy::check

@@ -13,4 +13,8 @@ namespace canopy::check {
 void judge_claims(const world::World& world, DeviceId device, const claims::Record& record,
                   std::optional<std::int64_t> clock_zero_ns, const records::RunInfo& run, Tally& tally);
 
+// Each claim is judged only under a true premise, so a fix could otherwise pass by making none that applies.
+void require_true_hypothesis(const world::World& world, DeviceId device, const claims::Record& record,
+                             Tally& tally);
+
 }  // namespace canopy::check

@@ -71,9 +71,8 @@ void DeviceHistory::add_truth(TruthLine truth) {
   if (!first_truth_) first_truth_ = truth.epoch;
   last_truth_ = truth.epoch;
   venue_ = truth.venue;
-  const bool covers_edges = truth.covered && truth.uncovering_peers.empty();
-  if (truth.before) edges_[truth.epoch - 1] = {*truth.before, covers_edges};
-  if (truth.after) edges_[truth.epoch + 1] = {*truth.after, covers_edges};
+  if (truth.before) edges_[truth.epoch - 1] = {*truth.before, truth.covers_edges()};
+  if (truth.after) edges_[truth.epoch + 1] = {*truth.after, truth.covers_edges()};
 
   Second& second = seconds_[truth.epoch];
   second.has_truth = true;
@@ -126,9 +125,7 @@ void DeviceHistory::compare(const TruthLine& truth, const OutputLine& output) {
     return;
   }
 
-  std::vector<DeviceId> senders;
-  senders.reserve(output.grids.size());
-  for (const GridName& grid : output.grids) senders.push_back(grid.device);
+  std::vector<DeviceId> senders = output.senders();
   check_bounds(truth.covers(senders), output, *error, tally_);
   if (!truth.signal) {
     ++tally_.tunnel_fixes;

@@ -177,9 +177,11 @@ void Provenance::add_output(const OutputLine& output) {
   delivered.erase(delivered.begin(), delivered.lower_bound(output.epoch));
 }
 
-// The log's ten minutes end with its newest grid, unless that bears an epoch still to come.
+// The log's ten minutes end with its newest grid, unless that bears an epoch still to come. A
+// provisional grid bears none, and may be as new as the device's last second.
 Epoch Provenance::kept_from(const Sender& sender) const {
   if (run_.logs_lag) return std::numeric_limits<Epoch>::max();
+  if (sender.has_provisional) return sender.last_present - kLogKeepsS;
   return sender.logged.empty() ? 0
                                : std::min(sender.logged.rbegin()->first, sender.last_present) - kLogKeepsS;
 }
@@ -234,7 +236,7 @@ void Provenance::finish(Summary& summary) {
   }
 }
 
-void verify_across_machines(std::span<const Summary> machines, bool all_present, Tally& tally) {
+void verify_across_machines(std::span<const Summary> machines, Tally& tally) {
   std::unordered_map<DeviceId, const SenderLog*> logs;
   for (const Summary& machine : machines) {
     for (const auto& [device, log] : machine.logged) {
@@ -242,7 +244,9 @@ void verify_across_machines(std::span<const Summary> machines, bool all_present,
         throw InputError(fmt::format("device {} is on two machines", device));
     }
   }
-  const SenderLog unknown{{}, all_present ? 0 : std::numeric_limits<Epoch>::max()};
+  const bool all_known = machines.size() >= machines.front().run.hosts.size() &&
+                         std::ranges::none_of(machines, &Summary::logs_lag);
+  const SenderLog unknown{{}, all_known ? 0 : std::numeric_limits<Epoch>::max()};
   for (const Summary& machine : machines) {
     const std::string name = fmt::format("machine {}", machine.run.host_index);
     for (const auto& [sender, parts] : machine.used) {

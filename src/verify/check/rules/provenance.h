@@ -14,6 +14,7 @@ class Provenance {
   // Marks the device as this machine's, and alive in that epoch.
   void add_presence(DeviceId device, Epoch epoch);
   void add_logged(const LoggedGrid& grid, int copy);
+  void add_provisional(DeviceId device) { senders_[device].has_provisional = true; }
   void add_audit(const AuditRecord& record);
   void add_output(const OutputLine& output);
   // Verifies the grids of this machine's devices, and leaves the evidence for the rest in the summary.
@@ -30,6 +31,7 @@ class Provenance {
   };
   struct Sender {
     bool local = false;
+    bool has_provisional = false;
     Epoch last_present = 0;
     std::multimap<Epoch, Copy> logged;
     std::map<GridName, AuditRecord> synced;
@@ -54,8 +56,8 @@ class Provenance {
   std::unordered_map<DeviceId, Receiver> receivers_;
 };
 
-// Holds what each machine used from others against their logs. If machines are missing, a sender that none
-// of the rest knows is counted as unverifiable and not as a breach.
-void verify_across_machines(std::span<const Summary> machines, bool all_present, Tally& tally);
+// Holds what each machine used from others against their logs. If a machine is missing or still running,
+// a sender that none of them knows is counted as unverifiable and not as a breach.
+void verify_across_machines(std::span<const Summary> machines, Tally& tally);
 
 }  // namespace canopy::check

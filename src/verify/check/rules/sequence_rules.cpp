@@ -41,12 +41,12 @@ void count_rates(DeviceId device, const Seconds& seconds, Tally& tally) {
   }
 }
 
-// A link event may raise the budget, and the device then has a window to come down again.
-double budget_kbit_s(const RunInfo& run, Epoch window_end) {
+// A link event may raise the budget of the devices that it drew, which then have a window to come down again.
+double budget_kbit_s(const RunInfo& run, DeviceId device, Epoch window_end) {
   const auto end_s = static_cast<double>(window_end - run.start_epoch);
   double budget = run.kbit_s;
   for (const EventInfo& event : run.events) {
-    if (end_s > event.at_s && end_s - 2 * kRateWindowS < event.at_s + event.for_s) {
+    if (end_s > event.at_s && end_s - 2 * kRateWindowS < event.at_s + event.for_s && drew(event, device)) {
       budget = std::max(budget, event.kbit_s);
     }
   }
@@ -61,7 +61,7 @@ void check_link_load(DeviceId device, const Seconds& seconds, const RunInfo& run
     for (auto it = first; it != seconds.end() && it->first < end; ++it) bytes += it->second.link_bytes;
     const Worst load{bytes * 8 / 1000 / kRateWindowS, device, first->first};
     tally.link_kbit_s.merge(load);
-    if (load.value > run.kbit_s && load.value > budget_kbit_s(run, end)) excess.merge(load);
+    if (load.value > run.kbit_s && load.value > budget_kbit_s(run, device, end)) excess.merge(load);
   }
   if (excess.value > 0) {
     breach_at(tally, promise::kLinkBudget, device, excess.epoch,

@@ -72,6 +72,7 @@ const CHANGING_PANELS = ["detail", "images-panel"];
 function holdHeights() {
   for (const panel of CHANGING_PANELS.map(byId))
     panel.style.minHeight = `${panel.getBoundingClientRect().height}px`;
+  document.body.style.setProperty("--bar-height", `${byId("selection").offsetHeight}px`);
 }
 
 // Makes room for the tallest images from the start, though the selected second may have none.
@@ -98,17 +99,17 @@ function followAddress() {
 }
 
 // Where a pixel is several seconds, a click near the start of an outage or a wrong fix lands on it.
-// On the selected device's own plot, that is only ever one of its own.
-function seek(second, secondsPerPixel, keepsDevice) {
+// On the selected device's own plot, that is only ever one of its own. The device stays as it is.
+function seek(second, secondsPerPixel, isOwnPlot) {
   const away = (found) => Math.abs(found.second - second);
   const isNear = (point) =>
     point[4] !== GOOD && point[4] !== POOR && Math.abs(point[0] - second) <= 3 * secondsPerPixel;
-  const devices = keepsDevice ? [selection.device].filter(Boolean) : devicesOf(selection.venue);
+  const devices = isOwnPlot ? [selection.device].filter(Boolean) : devicesOf(selection.venue);
   const near = secondsPerPixel > 0.5 ? findAll(devices, isNear) : [];
   const own = near.filter(({ device }) => device === selection.device);
   const [found] = (own.length ? own : near).sort((a, b) => away(a) - away(b));
   const regular = Math.floor(Math.min(Math.max(second, 0), lastSecond) / map.stride_s) * map.stride_s;
-  select(found ?? { second: regular });
+  select({ second: found?.second ?? regular });
 }
 
 function chooseDevice(device) {
@@ -171,8 +172,16 @@ function fillControls() {
 // A link to the address that the page already has raises no event, though the selection may have moved on.
 document.addEventListener("click", (event) => {
   const link = event.target.closest("a");
+  // The address of an earlier selection must not overwrite the link's before the page has followed it.
+  if (link) clearTimeout(addressTimer);
   if (link?.hash === location.hash) followAddress();
   if (link?.closest("#jumps")) byId("map").scrollIntoView({ block: "nearest" });
+});
+
+// The browser takes what lies under the bar for visible, and would leave the keyboard's focus there.
+document.querySelector("main").addEventListener("focusin", ({ target }) => {
+  const isHidden = target.getBoundingClientRect().top < byId("selection").getBoundingClientRect().bottom;
+  if (isHidden && target.matches(":focus-visible")) target.scrollIntoView({ block: "nearest" });
 });
 
 document.body.classList.toggle("images-only", new URLSearchParams(location.hash.slice(1)).has("images-only"));

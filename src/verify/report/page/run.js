@@ -3,7 +3,7 @@
 // A device is {id, venue, home, peers, points, wrong, worst, rate}. Its points are in order of time, and each is
 //   [second, east, north, height, grade, ...]  followed by
 //   [reason]                                   without a fix, or
-//   [error east, north, up, bound h, v, hypothesis h, v, broken axes, confidence, mask]  with one.
+//   [error east, north, up, bound h, v, hypothesis h, v, limits passed, confidence, mask]  with one.
 // Lengths are decimetres, and east and north count from `home`. The mask picks from `peers`.
 
 const run = JSON.parse(byId("run").textContent);
@@ -31,7 +31,7 @@ function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
   const truth = [(device.home[0] + east) / 10, (device.home[1] + north) / 10, height / 10];
   if (grade === NO_FIX) return { device, second, truth, grade, reason: map.reasons[rest[0]] };
   const [offEast, offNorth, offUp, boundH, boundV] = rest.slice(0, 5).map((length) => length / 10);
-  const [hypothesisH, hypothesisV, broken, confidence, mask] = rest.slice(5);
+  const [hypothesisH, hypothesisV, passed, confidence, mask] = rest.slice(5);
   return {
     ...{ device, second, truth, grade, confidence, mask },
     fix: [truth[0] + offEast, truth[1] + offNorth, truth[2] + offUp],
@@ -39,13 +39,15 @@ function stateOfPoint(device, [second, east, north, height, grade, ...rest]) {
       error: Math.hypot(offEast, offNorth),
       bound: boundH,
       hypothesis: map.hypotheses[hypothesisH],
-      broken: broken & 1,
+      broken: passed & 1,
+      isWide: passed & 4,
+      isFarOff: passed & 8,
     },
     vertical: {
       error: Math.abs(offUp),
       bound: boundV,
       hypothesis: map.hypotheses[hypothesisV],
-      broken: broken & 2,
+      broken: passed & 2,
     },
   };
 }

@@ -55,9 +55,9 @@ function causesOf(device, point) {
     const [status, code, sentence] = state.reason;
     return [`reason ${code || sentence || status}`];
   }
-  const { bound, hypothesis } = state.horizontal;
-  const poor = bound > limits.good_bound_m ? hypothesis || "unknown" : "";
-  return [`hypothesis ${hypothesis}`, ...(state.grade === GOOD ? [] : [`poor ${poor}`])];
+  const { isWide, isFarOff, hypothesis } = state.horizontal;
+  const poor = isWide ? hypothesis || "unknown" : "";
+  return [`hypothesis ${hypothesis}`, ...(isWide || isFarOff ? [`poor ${poor}`] : [])];
 }
 
 // Each name leads to its last case, since the first is mostly one of the warm-up.

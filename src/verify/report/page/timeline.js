@@ -4,8 +4,8 @@ const EVENT_LANE_PIXELS = 18;
 const LETTER_PIXELS = 6.5;
 
 // An event names a venue with all its copies, such as "block" for "block.3".
-function concerns(event, { name }) {
-  return !name || !event.venue || event.venue === name || event.venue === name.replace(/\.\d+$/, "");
+function concerns(event, { name, copy_of }) {
+  return !name || !event.venue || event.venue === name || event.venue === copy_of;
 }
 
 class Timeline {
