@@ -15,6 +15,7 @@ A scenario can give the world a level and slopes. All 97 fixes are now within `r
 
 **Cost:** Over 24 skies, three devices at 25 to 30 dB-Hz state a median `radius95_m` of 8.7 m for 6.2 m, and a bound of 43 m for 40 m. Their
 radius holds 99% in the default world, which has no slope. Under the steep tropical sky of the regression the bound is 63 m, where a flat sky gave 29 m before.
+`station` keeps 99.94% good fixes, and a minute of `deep` under four skies went from 99.6 to 99.3%.
 
 **What failed:** A bias at the slope's worst limit was not taken, since it adds to every bound in full where a Gaussian adds in quadrature.
 Adding the whole fit's response to each subset is cheaper, but too small for a subset that has lost its only satellite on one side. The

@@ -66,6 +66,16 @@ std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> si
   std::optional<std::vector<DeviceId>> unvouched = find_off_layout(compared);
   // Those on the layout speak for the faint signals that have no place only if they outnumber them.
   if (!unvouched || compared.size() - unvouched->size() <= unplaced) return std::nullopt;
+  // A vague place can be on the layout and at the antenna alike, and then clears nobody.
+  const Group off_layout = those_of(compared, [&](const StrongDevice& device) {
+    return std::ranges::find(*unvouched, device.ranged.device) != unvouched->end();
+  });
+  for (const StrongDevice& device : compared) {
+    const auto is_alike = [&](const StrongDevice& off) { return agree(*device.signal, *off.signal); };
+    if (device.signal->sigma_m >= kEnvelope.repeater_baseline_m / 2 &&
+        !contains(off_layout, device.ranged.device) && std::ranges::any_of(off_layout, is_alike))
+      unvouched->push_back(device.ranged.device);
+  }
   unvouched->insert(unvouched->end(), uncompared.begin(), uncompared.end());
   const auto has_lately_risen = [&](const StrongDevice& device) {
     return signals.has_risen(device.ranged.device, kSignalMemoryEpochs);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulate.h"
+#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -74,6 +75,13 @@ TEST(LikelyError, AllowsForABarometerThatIsWrong) {
       event = [{kind = 'bad_barometer', at_s = 0, for_s = 30, offset_m = 35}])",
                         "cn0_dbhz = [25, 30]");
   EXPECT_GT(held.height, 0.8);
+}
+
+// This sky's own height errs the same way, so the barometer looks sound.
+TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
+  const Held held = run("event = [{kind = 'bad_barometer', at_s = 0, for_s = 30, offset_m = 20}]",
+                        "cn0_dbhz = [30, 35]\nreference_pressure = true");
+  testing::expect_failure([&] { EXPECT_GT(held.height, 0.9); });
 }
 
 }  // namespace

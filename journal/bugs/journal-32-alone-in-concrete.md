@@ -1,0 +1,17 @@
+# The highest confidences of a lone device in concrete (open)
+
+**Found by:** the journal's own entry on [calibration](../position/calibration.md).
+
+**How it showed:** Eight lone devices at 22 to 35 dB-Hz in the envelope's echoes, over 24 skies, hold `radius95_m` in 96% of 8,400 fixes, and every
+band of confidence under 0.9 is right or cautious, to 2 points. The 2% of fixes that said 93% were within 15 m in 88%.
+
+**Cause:** Those are devices whose lasting residuals happen to be small. They have the inputs of a device in a typical venue.
+
+**Fix:** None of its own. The allowance for the ionosphere's slope leaves 1% of the fixes in that band, which say 93% and are 89%. That is 79 fixes,
+too few to tell from 93%.
+
+**Test:** None shows it. It takes tens of skies.
+
+**Cost:** None.
+
+**What failed:** Nothing new was tried. A harsher prior would make the typical venue's fixes, which say 93% and are 97%, more cautious still.
