@@ -17,4 +17,5 @@ planted claims.
 **Cost:** None to the device. Three things are as they were: a limit need hold at one instant of its window, a limit with a stated risk is judged only
 over a sweep, and the device claims the weighted mean of its peers' places and no single one.
 
-**What failed:** Nothing was tried and dropped.
+**What failed:** At first only a change of the device's own signal made a window mixed. `ride_hides_a_repeaters_start` then failed ten fixes: a repeater
+took their peers at 0.92 s of the window, after those peers' grids had ended, and so falsified every premise on wrong peers.

@@ -379,5 +379,21 @@ TEST(Claims, MayBeLostOnlyWhileTheMachineIsDown) {
   EXPECT_THAT(broken_by(world, run, kBefore, none), ElementsAre("claims_stated"));
 }
 
+TEST(Claims, PeersThatTurnWrongWithinTheWindowLeaveOnlyARegionThatHolds) {
+  const world::World world = world_with(kLiar + "\nat_s = 60.9");
+  const auto false_claims = [&](int second, double off_m) {
+    claims::Record record{world.first_epoch() + second, 0, {}};
+    record.claims.peers = {13, 14};
+    record.claims.region("made", moved(world.device(kInHall).ecef(second + 1), {off_m, 0, 0}), 5, 5,
+                         {.wrong_peers = 0});
+    Tally tally;
+    require_true_hypothesis(world, kInHall, record, tally);
+    return tally.false_claims();
+  };
+  EXPECT_EQ(false_claims(60, 0), 0);
+  EXPECT_EQ(false_claims(60, 50), 1);
+  EXPECT_EQ(false_claims(61, 0), 1);
+}
+
 }  // namespace
 }  // namespace canopy::check

@@ -77,6 +77,14 @@ bool Facts::has_one_source(const world::Device& device) const {
       instants_s_, [&](double time_s) { return device.latest_event(time_s, world::moves_signal) == first; });
 }
 
+bool Facts::is_mixed() const {
+  const auto turns = [&](DeviceId peer) {
+    return std::ranges::any_of(
+        instants_s_, [&](double time_s) { return is_wrong(peer, time_s) != is_wrong(peer, from_s_); });
+  };
+  return !has_one_source(device_) || std::ranges::any_of(claims_.peers, turns);
+}
+
 bool Facts::has_ride(const hal::Claim& claim) const {
   const double to_s = from_s_ + 1 - kInstantS;
   const auto rides = [&](DeviceId id) {

@@ -14,8 +14,8 @@ class Facts {
   // False too if the premise is true for only a part of the window.
   bool premise_holds(const hal::Claim& claim) const;
 
-  // False if a liar or a repeater begins or ends within the window.
-  bool has_one_source() const { return has_one_source(device_); }
+  // Whether the device's signal changes its source within the window, or a peer turns wrong or right.
+  bool is_mixed() const;
 
   // The true sum of a region's places less its centre: east, north and up. Nothing if the region is of a
   // signal that changed its source within the window, and so has no one place, or if it is of offsets and no

@@ -84,7 +84,8 @@ class Judge {
   void require_true_hypothesis(std::span<const hal::Region> regions) {
     const auto is_true = [&](const hal::Region& region) {
       if (!places_device(region)) return false;
-      if (facts_.has_one_source()) return facts_.premise_holds(region);
+      if (facts_.premise_holds(region)) return true;
+      if (!facts_.is_mixed()) return false;
       const std::optional<Vec3> error_m = facts_.error_m(region);
       return error_m && over_region(*error_m, region) <= 1;
     };
