@@ -136,7 +136,10 @@ TEST_F(DeafDevice, GivesThemUpThoughItsOwnSearchKeepsMovingTheClockAndDoesNotHur
 TEST_F(DeafDevice, DoubtsTheTimeAfterABreakInTheCountOfItsSamples) {
   asks_ = true;
   join(0);
-  for (const hal::Readings& readings : {hal::Readings{.skipped_s = 0.088}, hal::Readings{.slept_s = 600}}) {
+  std::array<hal::Readings, 2> breaks;
+  breaks[0].skipped_s = 0.088;
+  breaks[1].slept_s = 600;
+  for (const hal::Readings& readings : breaks) {
     run(4);
     ASSERT_TRUE(tracker_.knows_time());
     tracker_.add_readings(readings, local_at(second_ + 0.5));

@@ -44,7 +44,8 @@ std::vector<PeerTime> voters(const std::optional<CountEvidence>& count = std::nu
 std::vector<integrity::Pseudorange> ranges_with(int satellites, double time_s, double excess_m) {
   std::vector<integrity::Pseudorange> ranges;
   for (const Satellite& each : some_sky(satellites))
-    ranges.push_back({each.id.system, each.direction, each.rate_m_s, 0, -each.rate_m_s * time_s, 25});
+    ranges.push_back(
+        {each.id.system, each.direction, each.rate_m_s, Vec3::Zero(), -each.rate_m_s * time_s, {25, 0}, {}});
   ranges.front().advance_m -= excess_m;
   return ranges;
 }
