@@ -94,7 +94,7 @@ class Device::Core {
     const Reference clock =
         tracker.knows_time() ? tracker.clock(clock_.epoch) : tracker.assisted(clock_.epoch);
     return {now(), clock.middle_time() + clock.since_middle_s(now()), tracker.assistance().time_limit_s,
-            tracker.knows_time()};
+            tracker.knows_time(), tracker.assistance().sample_delay_s != 0.0};
   }
 
   void take_readings() {

@@ -183,10 +183,15 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
   if (!had_ten_) {
     const PastWitnesses::Verdict past = past_.add(sample, witnesses.is_crowd, is_budget_wide);
-    had_ten_ = past == PastWitnesses::Verdict::kPossible;
+    // Neighbours that have been forgotten can no longer exclude themselves.
+    had_ten_ = past == PastWitnesses::Verdict::kPossible ||
+               (past == PastWitnesses::Verdict::kUndecided && sample.is_discovered && was_crowd_ &&
+                !witnesses.is_crowd);
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   witnesses.may_have_had_ten = had_ten_;
+  witnesses.is_discovered = sample.is_discovered;
+  was_crowd_ = was_crowd_ || witnesses.neighbours >= kEnvelope.sound_neighbours;
   return witnesses;
 }
 

@@ -24,7 +24,9 @@ struct Witnesses {
   double late = 0;         // heard, on a link that is too slow for a witness
   double maybe_late = 0;   // with signal, on a link that may be too slow
   bool is_first_inquiry = false;
-  bool is_link_wide = true;       // enough for witnesses
+  bool is_discovered =
+      false;                 // the list is made from beacons, so it forgets a crowd whose datagrams are lost
+  bool is_link_wide = true;  // enough for witnesses
   bool may_have_had_ten = false;  // at some time since the process started; it never falls
 
   double heard() const { return known + deaf + late + maybe_late; }
@@ -71,6 +73,7 @@ class Census {
   LossMeter loss_;
   PastWitnesses past_;
   bool had_ten_ = false;
+  bool was_crowd_ = false;  // ten have been listed
   int epochs_ = 0;
   double last_kbit_s_ = 0;
   std::array<std::size_t, 4> recent_neighbours_{};  // their number in the last epochs

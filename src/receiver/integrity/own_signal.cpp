@@ -224,10 +224,12 @@ bool OwnSignal::is_astray() const {
 }
 
 // The list of neighbours is up to 2 s old, so a device that has left a crowd may already be back in it. If
-// only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead.
+// only witnesses have set the latch, and left no place, it relies on the crowd's first greeting instead. A
+// list that is made from beacons cannot show that it has left at all.
 bool OwnSignal::may_be_in_crowd(bool has_witnessed_place) const {
-  return input_.witnesses.is_crowd || (most_neighbours_ >= kEnvelope.sound_neighbours &&
-                                       (may_have_jumped() || has_stepped_ || has_witnessed_place));
+  return input_.witnesses.is_crowd ||
+         (most_neighbours_ >= kEnvelope.sound_neighbours &&
+          (may_have_jumped() || has_stepped_ || has_witnessed_place || input_.witnesses.is_discovered));
 }
 
 // The rows of the table in docs/integrity.md. Each can only open the hypothesis.

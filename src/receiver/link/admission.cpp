@@ -2,6 +2,8 @@
 
 #include <string_view>
 
+#include "hal/hardware.h"
+
 namespace canopy::link {
 namespace {
 
@@ -52,7 +54,8 @@ double exact_age_s(const Header& header, const LinkTime& now) {
 double least_transit_s(const Header& header, double waited_s, const LinkTime& now) {
   const double clocks_s =
       kKnownTimeS + kHiddenStepShare * doubt_s(now) + (is_dated(header, now) ? 0 : 2 * kRightStampS);
-  return exact_age_s(header, now) - kFractionStepS - waited_s - clocks_s;
+  return exact_age_s(header, now) - kFractionStepS - waited_s - clocks_s -
+         (header.may_lag ? hal::kMostSampleDelayS : 0);
 }
 
 double trusted_doubt_s(const LinkTime& now) { return std::min(doubt_s(now), kMostDoubtS); }

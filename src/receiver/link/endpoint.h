@@ -59,6 +59,7 @@ struct Endpoint {
     Header header{self, session, counter, stamp(now), terms, cast, now.gps.fraction};
     header.is_signal_time = now.is_from_signal;
     header.were_stamps_right = stamps.were_right();
+    header.may_lag = now.may_lag;
     return header;
   }
 

@@ -30,6 +30,7 @@ struct LinkTime {
   gnss::GpsTime gps;  // links hold however wrong it is, except around a roll of the keys
   double limit_s = 0;
   bool is_from_signal = false;  // otherwise it is the assistance's, which may be wrong by more than its limit
+  bool may_lag = false;         // it is that of the newest sample, which a radio may deliver late
 };
 
 using DistanceOf = std::function<std::optional<double>(DeviceId)>;

@@ -20,6 +20,10 @@ constexpr unsigned kRateBits = 8;
 constexpr unsigned kPartnersBits = 8;
 constexpr unsigned kCitedCountBits = 7;
 
+// What a datagram's stamp is worth.
+enum Stamp : std::uint8_t { kAssisted, kFromSignal, kLagging, kAlwaysRight };
+constexpr unsigned kStampBits = 2;
+
 // A message's first byte starts with one of these, or with the number of its grid's part after them.
 constexpr unsigned kPartBits = 4;
 constexpr unsigned kNoGrid = 0;
@@ -189,8 +193,8 @@ void put_secret_part(Bytes& datagram, const Header& header, ByteView body) {
   put_rate(out, header.terms.demand);
   put_ranging(out, header.terms.ranging);
   out.put(saturate<std::uint8_t>(std::floor(header.fraction / kFractionStepS)), kFractionBits);
-  out.put_flag(header.is_signal_time);
-  out.put_flag(header.were_stamps_right);
+  const Stamp from_signal = header.may_lag ? kLagging : header.were_stamps_right ? kAlwaysRight : kFromSignal;
+  out.put(header.is_signal_time ? from_signal : kAssisted, kStampBits);
   if (header.cast == Cast::kUnicast) {
     put_unicast_terms(out, header);
   } else {
@@ -230,8 +234,10 @@ std::optional<Opened> decode(const Header& clear, ByteView secret) {
   header.terms.demand = get_rate(in);
   header.terms.ranging = kRangingShares[in.get(kRangingBits)];
   header.fraction = static_cast<double>(in.get(kFractionBits)) * kFractionStepS;
-  header.is_signal_time = in.get_flag();
-  header.were_stamps_right = in.get_flag();
+  const std::uint64_t stamp = in.get(kStampBits);
+  header.is_signal_time = stamp != kAssisted;
+  header.may_lag = stamp == kLagging;
+  header.were_stamps_right = stamp == kAlwaysRight;
   if (header.cast == Cast::kUnicast) {
     get_unicast_terms(in, header);
   } else {

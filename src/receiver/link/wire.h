@@ -61,6 +61,9 @@ struct Header {
   // to be right within kRightStampS.
   bool is_signal_time = false;
   bool were_stamps_right = false;
+  // The stamp is from the signal, and may be as old as hal::kMostSampleDelayS. Earlier ones then prove
+  // nothing.
+  bool may_lag = false;
   // In a multicast: the digests of multicasts that the sender has just heard, and whether it needs its own to
   // be cited. link/citations.h explains both.
   std::vector<std::uint32_t> cited{};

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "integrity/protection_level.h"
+#include "support/expected_failure.h"
 
 namespace canopy::integrity {
 namespace {
@@ -165,6 +166,20 @@ TEST(Census, NeighboursThatGoBeforeTheyShowASignalKeepTheQuestionOpenAndThenSett
   EXPECT_TRUE(witnesses.may_have_had_ten);
 }
 
+TEST(Census, UndecidedNeighboursThatAListOfBeaconsForgetsMayHaveBeenWitnesses) {
+  std::vector<DeviceId> ids(10);
+  std::iota(ids.begin(), ids.end(), 1);
+  Census census;
+  for (std::uint32_t second = 1; second <= 11; ++second) {
+    if (second == 11) ids.clear();
+    census.list(ids);
+    link::Sample sample{.places = 60, .drawn = ids, .is_discovered = true, .age_s = second + 0.2};
+    for (const DeviceId id : ids)
+      sample.voices.push_back({.from = id, .counter = second, .read_s = second - 0.1});
+    EXPECT_EQ(census.count(300, sample, kKnowsTime).may_have_had_ten, second == 11);
+  }
+}
+
 TEST(Census, AListThatIsMadeFromBeaconsMayLackSomeOfTen) {
   for (const auto& [count, is_crowd] : {std::pair<DeviceId, bool>(5, false), {6, true}}) {
     Census census;
@@ -192,6 +207,19 @@ TEST(Census, AListThatShrinksForAMomentKeepsItsFifth) {
   EXPECT_EQ(run_census(census, 5, 15, 14, 14).wrong_peers.most(), 3);
   EXPECT_EQ(run_census(census, 2, 14, 14, 14).wrong_peers.most(), 3);
   EXPECT_EQ(run_census(census, 4, 14, 14, 14).wrong_peers.most(), 2);
+}
+
+TEST(Census, AListOfBeaconsKeepsItsFifthThroughAPartition) {
+  Census census;
+  run_census(census, 20, 15, 15, 15);
+  const std::vector<DeviceId> near{1, 2, 3};
+  census.list(near);
+  Witnesses witnesses;
+  for (int epoch = 0; epoch < 15; ++epoch) {
+    for (const DeviceId id : near) census.hear({id, {}});
+    witnesses = census.count(300, {.places = 60, .drawn = near, .is_discovered = true}, kKnowsTime);
+  }
+  testing::expect_failure([&] { EXPECT_EQ(witnesses.wrong_peers.most(), 3); });
 }
 
 TEST(Census, ALinkThatWidensMayBringWitnesses) {

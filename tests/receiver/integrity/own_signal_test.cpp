@@ -216,6 +216,18 @@ TEST_F(OwnSignalTest, WitnessesThatTheCensusCouldNotExcludeLatchIt) {
   EXPECT_TRUE(run(5, at(0, 80)).is_open);
 }
 
+TEST_F(OwnSignalTest, AListOfBeaconsThatForgetsItsWitnessesDoesNotCloseIt) {
+  for (const bool is_discovered : {false, true}) {
+    restart({}, 0);
+    witnesses_ = crowd(10, 0);
+    witnesses_.may_have_had_ten = true;
+    run(5, at(0, 80));
+    witnesses_ = crowd(2, 0);
+    witnesses_.is_discovered = is_discovered;
+    EXPECT_EQ(run(30, at(0, 80)).is_open, is_discovered);
+  }
+}
+
 TEST_F(OwnSignalTest, AContradictionOutlastsItsWitnesses) {
   witnesses_ = crowd(30, 20);
   EXPECT_TRUE(epoch(at(150, 100), at(0, 40)).is_displaced);

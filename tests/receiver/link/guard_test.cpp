@@ -137,6 +137,17 @@ TEST_F(LinkGuard, NeighboursThatRefuseALinkWithRoomMayStillBeWitnesses) {
   EXPECT_EQ(link->sample(now().local).left_out, 12);
 }
 
+TEST_F(LinkGuard, AStampThatLagsByASlowRadioProvesNoLinkLate) {
+  befriend({kPeer});
+  for (const bool may_lag : {false, true}) {
+    Header header = header_of();
+    header.may_lag = may_lag;
+    wait(1);
+    deliver({greeting(header)});
+    EXPECT_EQ(link->sample(now().local).voices.back().least_transit_s > 0.7, !may_lag);
+  }
+}
+
 TEST_F(LinkGuard, AMessageWithoutAGrantIsRefused) {
   befriend({kPeer});
   link->set_neighbours({});

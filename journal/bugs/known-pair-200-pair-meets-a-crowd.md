@@ -1,0 +1,11 @@
+# A pair under a liar gives one wrong fix as it meets a crowd (open)
+
+Found by the tester `known`, a model.
+
+Two devices have been under a liar of 200 m from their start, and a crowd comes into reach at 8 s. Their next fix leaves before any datagram of the crowd has come, and is five times over its bound. It lies outside
+the envelope, since nobody has been a witness for 4 s. The twin rule counts it, because a sound pair with the same inputs owes no fix in its first 20 s.
+
+We tried making every group of under ten allow for a crowd in those 20 s. All of 6 seeds then passed. But the first fix of `five-riders` and `eight-riders` went from under 2 s to 17 to 20 s, and they lost 2 to 3 points of good fixes.
+The same wrong fix would still come at 21 s, or in a group of twelve that meets sixty. We did not keep it.
+
+`open/pair_under_a_liar_meets_a_crowd.toml` shows it.
