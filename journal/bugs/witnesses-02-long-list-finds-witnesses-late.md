@@ -1,8 +1,11 @@
-# A long list of silent neighbours finds witnesses late (open)
+# A long list of silent neighbours found witnesses late
 
 Found by the tester `witnesses`, a model.
 
-By unicast at 30 kbit/s and 60% loss, ten witnesses come into reach of a device under a liar that also lists 49 dead neighbours. Silent neighbours are greeted in turn, so it hears none for up to 11 s, and breaks its bound five times over.
+By unicast at 30 kbit/s and 60% loss, ten witnesses came into reach of a device under a liar that also listed 49 dead neighbours. It heard none for up to 11 s, and broke its bound five times over.
 
-No fix has been tried. Counting every listed neighbour that has not been greeted within 4 s would close it, and would give 10 km to a sound device whose long list is mostly switched off.
-`open/witnesses_among_a_long_silent_list.toml` shows it.
+Silent neighbours are greeted in turn, and there a turn came every 23 s. The census still took silence for evidence. It now counts all unheard neighbours where the turns are over 12 s apart, which is a list of over 30 at
+30 kbit/s. The tester's scenario then passed on 8 of 8 seeds, and is `regressions/liars/witnesses_among_a_long_silent_list.toml`. A sound device with such a list and link has 10 km even if nobody is there.
+
+This does not end the kind. With turns just under 12 s apart, ten witnesses on the worst link go unheard for their first 4 s about one time in five, by calculation. Asking for a turn within every 4 s would give 10 km to any device that
+starts cut off in a station of 33, at the default budget. We did not try that.

@@ -15,6 +15,8 @@ constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr int kLeastFreedPlaces = 4;
 // About this many neighbours miss a peer that has gone silent.
 constexpr std::size_t kMostProbers = 63;
+// If ten witnesses each greet once in this time, the worst link delivers about one greeting in their 4 s.
+constexpr double kSeldomS = 12;
 
 // A process knows nothing of the bytes that the ones before it used, so it earns its first greetings by
 // running: one for each of its peers in this time. However often it restarts, they then cost less than its
@@ -185,6 +187,10 @@ void Greeter::reply(const LinkTime& now) {
 double Greeter::spread_s(std::size_t most) const {
   const auto neighbours = static_cast<double>(std::min(end_.roster.listed().size(), most));
   return neighbours / std::max(2 * end_.budget.probes_per_second(), 0.1);
+}
+
+bool Greeter::greets_seldom() const {
+  return !unicast_.is_multicasting() && spread_s(kMostProbers) > kSeldomS;
 }
 
 // Greets neighbours that have not asked. They cannot allow for it, so it is rationed.

@@ -24,6 +24,8 @@ class Greeter {
 
   // Whether the device's first greetings take the place of this second's message.
   bool replaces_message(LocalNs now) const;
+  // Whether silent neighbours are greeted so seldom that ten could come into reach and not be heard.
+  bool greets_seldom() const;
 
  private:
   bool start(const LinkTime& now);

@@ -111,7 +111,7 @@ void PeerLink::State::plan(const LinkTime& now) {
 }
 
 // Neighbours go unheard if either end lacks room. A link that hears almost no one greets its silent
-// neighbours anyway, and would hear those that are in reach.
+// neighbours anyway, and would hear those that are in reach, unless their turns are too far apart.
 std::size_t PeerLink::State::count_left_out(LocalNs now) const {
   const std::span<Contact* const> listed = end.roster.listed();
   std::size_t heard = 0;
@@ -125,7 +125,7 @@ std::size_t PeerLink::State::count_left_out(LocalNs now) const {
   }
   const bool is_full =
       (listed.size() > places() || any_has_refused) && 4 * (in_reach + 1) > std::min(places(), listed.size());
-  return is_full ? listed.size() - heard : 0;
+  return is_full || greeter.greets_seldom() ? listed.size() - heard : 0;
 }
 
 // The envelope covers a small group under a repeater from the moment that a crowd is in reach. The first of
