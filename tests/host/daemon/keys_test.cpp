@@ -11,6 +11,7 @@
 #include "store/log_writer.h"
 #include "support.h"
 #include "support/bad_sector.h"
+#include "support/expected_failure.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
@@ -34,6 +35,18 @@ class Keys : public Daemons {
     return {static_cast<DeviceId>(id), key_of(id), members_, data_of(id),
             [this](const std::string& text) { noted_ = text; }};
   }
+  // Device 1 of a network that is being upgraded, still without a key file of its own.
+  KeyWatcher straggler() {
+    return {1, dir_ / "shared.key", members_, data_of(1), [this](const std::string& text) { noted_ = text; }};
+  }
+  void start_upgrade(std::uint32_t now_second) {
+    fs::create_directory(folder_);
+    for (const fs::path& file : {folder_ / "operator.key", dir_ / "shared.key"})
+      write_key_file(file, link::NetworkKey{7});
+    keys("certify", {"1-3"});
+    at(now_second).roll(now_second + 10, true);
+  }
+  KeyFolder at(std::uint32_t second) const { return {folder_, KeyFolder::Open::kExisting, second}; }
   // What it notes of the files as they are now.
   std::string next_note(KeyWatcher& watcher) {
     noted_.clear();
@@ -268,6 +281,58 @@ TEST_F(Keys, ASharedKeyObeysAListThatItHasSigned) {
   EXPECT_TRUE(device.keyring().at(0).public_key_of(3));
   EXPECT_EQ(device.keyring().at(0).until_second,
             read_member_list(members_).membership().generations.back().from_second);
+}
+
+TEST_F(Keys, ASharedKeyThatHasTakenAListNeverGoesBackToHavingNone) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  start_upgrade(kNow);
+  const std::string first_list = testing::read_text(members_);
+  at(kNow + 3600).roll(kNow + 90'000, false);
+  const std::string next_list = testing::read_text(members_);
+  for (const bool is_deleted : {false, true}) {
+    SCOPED_TRACE(is_deleted);
+    dir_.write(members_, first_list);
+    {
+      KeyWatcher device = straggler();
+      dir_.write(members_, next_list);
+      if (is_deleted) fs::remove(members_);
+      EXPECT_THAT(next_note(device), HasSubstr("The keys in use stay"));
+      EXPECT_TRUE(device.is_list_old());
+      EXPECT_EQ(device.keyring().at(0).until_second, kNow + 10);
+    }
+    const KeyWatcher restarted = straggler();
+    EXPECT_TRUE(restarted.is_list_old());
+    EXPECT_TRUE(restarted.keyring().empty());
+  }
+  dir_.write(members_, next_list);
+  KeyWatcher device = straggler();
+  dir_.write("shared.key", testing::read_text(key_of(1)));
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
+  EXPECT_FALSE(device.is_list_old());
+}
+
+TEST_F(Keys, ASharedKeyIsNotUsedBesideAListThatItHasNotSigned) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  start_upgrade(kNow);
+  at(kNow + 3600).roll(kNow + 90'000, false);
+  const KeyWatcher device = straggler();
+  EXPECT_THAT(noted_, HasSubstr("needs its own key file"));
+  EXPECT_TRUE(device.is_list_old());
+  EXPECT_TRUE(device.keyring().empty());
+}
+
+TEST_F(Keys, ADeviceThatMissedARollsPostponementUsesTheKeysOfTheRest) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  keys("certify", {"1-3"});
+  at(kNow).roll(kNow + 10, false);
+  KeyWatcher device = watcher(1);
+  at(kNow + 5).roll(kNow + 90'000, false);
+  at(kNow + 3600).revoke(std::array{DeviceId{3}});
+  ASSERT_THAT(next_note(device), HasSubstr("using revision 4"));
+  const link::Keyring others = watcher(2).keyring();
+  ASSERT_EQ(device.keyring().size(), 2);
+  EXPECT_EQ(device.keyring()[1].group_key, others.at(1).group_key);
+  testing::expect_failure([&] { EXPECT_EQ(device.keyring()[0].group_key, others.at(0).group_key); });
 }
 
 TEST_F(Keys, AFlippedBitInOneCopyOfTheRecordBansNoOne) {

@@ -147,9 +147,8 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   const std::string warning = key_.string() +
                               " is a shared key: any device that has it can pose as any other. `canopy keys "
                               "certify` gives each its own";
-  // A shared key obeys a list that it has signed, or it would outlast its revocations and its roll.
-  if (shared != nullptr &&
-      (!has_list || !read_member_list(members_).is_issued_by(issuers_of(content).front())))
+  // A shared key obeys a list like any other key, or it would outlast its revocations and its roll.
+  if (shared != nullptr && !has_list)
     return {link::shared_keyring(*shared, id_), {issuers_of(content), {}, ""}, warning, true};
   const std::vector<link::DeviceKey> keys =
       shared != nullptr
@@ -163,6 +162,11 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   }
   const link::MemberList list = read_member_list(members_);
   if (std::ranges::none_of(keys, [&](const link::DeviceKey& key) { return list.is_issued_by(key.issuer); })) {
+    if (shared != nullptr) {
+      throw InputError(
+          fmt::format("{} is not signed with the shared key {}, so this device needs its own key file",
+                      members_.string(), key_.string()));
+    }
     throw InputError(
         fmt::format("{} is not from the operator that certified {}", members_.string(), key_.string()));
   }

@@ -139,7 +139,10 @@ std::string ListRecord::consider(const Offer& offer) {
                          : "is signed only with an operator's key that has been replaced, or with one that "
                            "this device's key file does not name yet";
   }
-  if (is_shared_key) return {};
+  if (is_shared_key) {
+    // Only the list says when the key ends.
+    return known(signer).revision == 0 ? "" : "is a shared key whose member list is missing";
+  }
   std::string refusal = objection(known(signer), offer);
   revoked_ = united(revoked_, offer.membership.revoked);
   if (refusal.empty()) take(signer, offer);
