@@ -12,9 +12,9 @@
 namespace canopy::standalone {
 namespace {
 
-// A file that took longer to write is a driver's, and can be of any size, so only its end is read.
+// A file that took longer to write is a driver's, and can be of any size, so it is read from its end.
 constexpr double kMostWritingS = 10;
-constexpr std::int64_t kEndBytes = 1 << 20;
+constexpr std::int64_t kPieceBytes = 1 << 20;
 // Lines of one run are in order to within this.
 constexpr LocalNs kRestartNs = 2 * kNsPerSecond;
 
@@ -33,6 +33,25 @@ std::optional<SensorLine> readable(std::string_view text) {
   }
 }
 
+bool is_list(const std::optional<SensorLine>& line) {
+  return line && std::holds_alternative<std::vector<frontend::Neighbour>>(line->reading);
+}
+
+// A line belongs to the piece in which it begins.
+std::optional<SensorLine> last_list(std::ifstream& in, std::int64_t size) {
+  std::optional<SensorLine> last;
+  for (std::int64_t end = size; end > 0 && !last; end -= kPieceBytes) {
+    std::int64_t offset = std::max<std::int64_t>(end - kPieceBytes, 0);
+    in.clear();
+    in.seekg(offset);
+    for (std::string text; offset < end && std::getline(in, text); offset += std::ssize(text) + 1) {
+      if (text.find("neighbours") == std::string::npos) continue;
+      if (std::optional<SensorLine> line = readable(text); is_list(line)) last = std::move(line);
+    }
+  }
+  return last;
+}
+
 }  // namespace
 
 EarlierLines find_earlier_lines(const std::filesystem::path& file) {
@@ -40,21 +59,19 @@ EarlierLines find_earlier_lines(const std::filesystem::path& file) {
   if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) != 0)
     os::fail("cannot open " + file.string());
   const auto size = static_cast<std::int64_t>(status.stx_size);
-  const bool is_long = writing_s(status) > kMostWritingS;
+  std::ifstream in(file);
+  if (writing_s(status) > kMostWritingS) return {size, last_list(in, size)};
   EarlierLines all{size, {}};
   EarlierLines before_restart;
   LocalNs last_at = 0;
-  std::int64_t offset = is_long ? std::max<std::int64_t>(size - kEndBytes, 0) : 0;
-  std::ifstream in(file);
-  in.seekg(offset);
+  std::int64_t offset = 0;
   for (std::string text; offset < size && std::getline(in, text); offset += std::ssize(text) + 1) {
     std::optional<SensorLine> line = readable(text);
     if (!line) continue;
     if (line->at < std::exchange(last_at, line->at) - kRestartNs) before_restart = {offset, all.neighbours};
-    if (std::holds_alternative<std::vector<frontend::Neighbour>>(line->reading))
-      all.neighbours = std::move(line);
+    if (is_list(line)) all.neighbours = std::move(line);
   }
-  return is_long || 2 * writing_s(status) >= 1e-9 * static_cast<double>(last_at) ? all : before_restart;
+  return 2 * writing_s(status) >= 1e-9 * static_cast<double>(last_at) ? all : before_restart;
 }
 
 }  // namespace canopy::standalone

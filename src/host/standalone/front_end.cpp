@@ -28,7 +28,6 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
       assistant_(settings_, warn_, feeder_, first_),
       first_epoch_(assistant_.time_at(first_).seconds),
       sensors_(settings_, warn_, feeder_) {
-  feeder_.set_neighbours(settings_.peers);
   const std::int64_t origin_ns = os::monotonic_ns() - played_ns(settings_);
   if (!settings_.live()) oscillator_.set_origin(origin_ns);
   sample_worker_ = std::make_unique<Worker>([this, origin_ns](const std::stop_token& stop) {

@@ -5,6 +5,7 @@
 #include "capture/rinex_writer.h"
 #include "frontend/receiver.h"
 #include "gnss/rinex.h"
+#include "standalone/front_end.h"
 #include "support/refusal.h"
 #include "support/scratch.h"
 #include "world/world.h"
@@ -18,6 +19,24 @@ using testing::refusal;
 std::string navigation_at(const std::string& utc) {
   const world::World world(world::parse_scenario("start = " + utc + "\n[[venue]]\nname = 'hall'\n"));
   return capture::to_rinex(*world.broadcast_navigation());
+}
+
+TEST(LiveStart, ADriversEarlierNeighboursReplaceTheGivenPeers) {
+  const testing::Scratch dir;
+  Settings settings;
+  settings.samples.data = dir.write("samples", std::string(200'000, '\1'));
+  settings.samples.format.rate_hz = 2'048'000;
+  settings.navigation = dir.write(
+      "nav.rnx", navigation_at(gnss::utc_text(gnss::gps_from_unix(std::floor(wall_clock_unix_s())))));
+  settings.peers = {parse_neighbour("6=127.0.0.1:7006")};
+  const auto neighbours = [&](const std::string& lines) {
+    settings.sensors = dir.write("sensors", lines);
+    const FrontEnd front_end(settings, [](const std::string&) {});
+    return frontend::Receiver(front_end.path(), [] { return LocalNs{0}; }).poll().neighbours;
+  };
+  EXPECT_EQ(neighbours(""), std::vector<DeviceId>{6});
+  EXPECT_EQ(neighbours(sensor_json({0, std::vector{parse_neighbour("7=127.0.0.1:7007")}})),
+            std::vector<DeviceId>{7});
 }
 
 TEST(Assistant, TimeAllowsForALeapSecondThatOnlyTheFileKnows) {

@@ -108,6 +108,17 @@ TEST_F(Sensors, ALiveRunTakesNoReadingFromTheFileThatADriverWroteBeforeIt) {
   EXPECT_EQ(at(feed, 7).barometer.at(0).height_m, 30);
 }
 
+TEST_F(Sensors, ALiveRunFindsTheLastNeighboursFarBackInADriversFile) {
+  const auto list = [](const char* peer) { return sensor_json({0, std::vector{parse_neighbour(peer)}}); };
+  std::string heights;
+  while (heights.size() < 1'500'000) heights += height_line(1, 10);
+  scratch_.write("sensors", list("6=127.0.0.1:7006") + heights + list("7=127.0.0.1:7007") + heights);
+  std::filesystem::last_write_time(
+      settings_.sensors, std::filesystem::last_write_time(settings_.sensors) + std::chrono::hours(1));
+  SensorFeed feed(settings_, warn_, feeder_);
+  EXPECT_THAT(at(feed, 1).neighbours, ::testing::Optional(ElementsAre(7)));
+}
+
 TEST_F(Sensors, ALiveRunPlaysNoEarlierRunOfAFileThatWasWrittenAhead) {
   scratch_.write("sensors",
                  height_line(1, 10) + height_line(60, 10) + height_line(1, 20) + height_line(60, 20));
