@@ -1,12 +1,14 @@
 // Ranging radios that give no clock, the wrong clock, or reach less far than the link.
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <numeric>
 
 #include "outcomes.h"
 #include "relative_nav/measurements/report.h"
 #include "relative_nav/measurements/schedule.h"
 #include "relative_nav/measurements/stamp_clock.h"
+#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
@@ -94,6 +96,60 @@ TEST(StampClock, ACountThatBeganWithTheOscillatorIsForeignOnceItWraps) {
     clock.observe(at % kWrapNs, at);
     EXPECT_EQ(clock.is_foreign(), at >= kWrapNs + 15 * 125 * kNsPerMs) << at;
   }
+}
+
+constexpr LocalNs kTurnNs = 125 * kNsPerMs;
+constexpr LocalNs kCountWrapNs = 17'207'401'025;
+
+// The worst error of a date in a minute of a count that starts at `lead_ns`. As in the survey, a stamp that
+// is taken for the oscillator's is its own date.
+LocalNs worst_date_ns(LocalNs lead_ns, LocalNs wrap_ns, const std::function<LocalNs(LocalNs)>& late_ns) {
+  StampClock clock;
+  LocalNs worst_ns = 0;
+  for (LocalNs at = 0; at < 60 * kNsPerSecond; at += kTurnNs) {
+    const LocalNs stamp = (at + lead_ns) % wrap_ns;
+    clock.observe(stamp, at + late_ns(at));
+    const LocalNs date = clock.is_foreign() ? clock.to_local().value_or(at) : stamp;
+    worst_ns = std::max(worst_ns, std::abs(date - at));
+  }
+  return worst_ns;
+}
+
+LocalNs backlog_ns(LocalNs at) { return at > 10 * kNsPerSecond ? 10 * kNsPerSecond : 0; }
+
+TEST(StampClock, ABacklogDoesNotMakeAClockThatLeadsTheOscillators) {
+  for (const LocalNs lead_s : {1, 5, 10, 100})
+    EXPECT_LT(worst_date_ns(lead_s * kNsPerSecond, 1000 * kNsPerSecond, backlog_ns), kTurnNs) << lead_s;
+}
+
+TEST(StampClock, ABacklogThatBeginsJustBeforeAWrapOutlastsIt) {
+  for (const LocalNs wrap_at_ms : {10'400, 11'000, 11'900, 15'000})
+    EXPECT_LT(worst_date_ns(kCountWrapNs - wrap_at_ms * kNsPerMs, kCountWrapNs, backlog_ns), kTurnNs)
+        << wrap_at_ms;
+}
+
+TEST(StampClock, OneLateResultBeforeAWrapIsNoBacklog) {
+  const auto late_ns = [](LocalNs at) { return at == 11 * kNsPerSecond - kTurnNs ? 2 * kNsPerSecond : 0; };
+  EXPECT_LT(worst_date_ns(kCountWrapNs - 11 * kNsPerSecond, kCountWrapNs, late_ns), kTurnNs);
+}
+
+TEST(StampClock, AClockThatLedIsTheOscillatorsOnceItIsSetBack) {
+  for (const LocalNs lead_s : {1, 10, 1000}) {
+    StampClock clock;
+    for (LocalNs at = 0; at < 20 * kNsPerSecond; at += kTurnNs) {
+      const bool is_set = at >= 10 * kNsPerSecond;
+      clock.observe(at + (is_set ? 0 : lead_s * kNsPerSecond), at);
+      EXPECT_EQ(clock.is_own(), is_set) << lead_s << ' ' << at;
+    }
+  }
+}
+
+TEST(StampClock, ABacklogThatGrowsOrBeginsAtAWrapOutlastsIt) {
+  const LocalNs growing_ns = worst_date_ns(kCountWrapNs - 11 * kNsPerSecond, kCountWrapNs, [](LocalNs at) {
+    return std::max<LocalNs>(at - 5 * kNsPerSecond, 0) / 4;
+  });
+  const LocalNs sudden_ns = worst_date_ns(kCountWrapNs - 10 * kNsPerSecond, kCountWrapNs, backlog_ns);
+  testing::expect_failure([&] { EXPECT_LT(std::max(growing_ns, sudden_ns), kNsPerSecond); });
 }
 
 TEST(RangingSchedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {

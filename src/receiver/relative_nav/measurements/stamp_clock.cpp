@@ -15,6 +15,17 @@ constexpr LocalNs kInheritedNs = 60 * kNsPerSecond;
 // Two cheap crystals part by one part in this many.
 constexpr LocalNs kDriftParts = 5000;
 
+// The age that the last results show to be lasting. The quickest tells it best, unless it came before a
+// backlog began. One late result is no backlog.
+LocalNs lasting_age_ns(const std::deque<LocalNs>& ages_ns) {
+  const LocalNs latest_ns = std::min(ages_ns.back(), ages_ns[std::max<std::size_t>(ages_ns.size(), 2) - 2]);
+  LocalNs least_ns = latest_ns;
+  for (const LocalNs age_ns : ages_ns) {
+    if (age_ns > latest_ns - kWrapErrorNs) least_ns = std::min(least_ns, age_ns);
+  }
+  return least_ns;
+}
+
 }  // namespace
 
 void StampClock::listen(LocalNs now) { listening_since_ = std::min(listening_since_.value_or(now), now); }
@@ -36,6 +47,10 @@ void StampClock::judge(LocalNs stamp, LocalNs now) {
   }
   impossible_ = 0;
   newest_ = std::clamp(newest_.value_or(stamp), stamp, std::max(stamp, now));
+  // A backlog makes the stamps of a clock that leads look fresh. If the clock is set right, they step back.
+  const LocalNs lead_ns = -offset_ns_.value_or(0);
+  const bool has_led = is_foreign_ && ages_ns_.size() == kResults && lead_ns >= kEarliestNs;
+  if (has_led && stamp > last_stamp_ - lead_ns / 2) return;
   is_foreign_ &= !is_fresh;
   has_been_fresh_ |= is_fresh;
 }
@@ -46,7 +61,7 @@ void StampClock::date(LocalNs stamp, LocalNs now) {
   if (offset_ns_ && stamp < last_stamp_ - kOvertakenNs) {
     // One such stamp may be a straggler's. After two the count has wrapped, and a backlog outlasts that.
     if (at_) return at_.reset();
-    const LocalNs age_ns = std::ranges::min(ages_ns_);
+    const LocalNs age_ns = lasting_age_ns(ages_ns_);
     wrap_ns_ = std::max(lag_ns - age_ns - offset_ns, kOvertakenNs);
     offset_ns = lag_ns - age_ns;
   }
