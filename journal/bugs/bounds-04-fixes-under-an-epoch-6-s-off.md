@@ -21,4 +21,5 @@ Galileo alone must rule out its periods of 100 ms in the same way. Of 12 strong 
 
 **Set aside.** Asking for six or seven satellites would only make the coincidence rarer: the tester had already found a case with six.
 Asking the motion alone for BeiDou's period delayed the time of a faint cluster by 6 to 12 s, since it has the pilots long before a solution. A count
-of the satellites that show at all now serves there.
+of the satellites that show at all now serves there. Faint devices with offset tuners show too few even for that, and the regression `witnesses_with_offset_tuners` fell to 18 fixes.
+One confirmed peer, which has ruled out the other periods itself, is therefore enough where the assistance agrees.

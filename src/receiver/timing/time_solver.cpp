@@ -285,6 +285,13 @@ std::optional<std::int64_t> TimeSolver::check_pilots(PeerVotes peers, Epoch epoc
 // BeiDou's code repeats after 18 s, which is just how far GPS time is from UTC.
 void TimeSolver::accept_pilots(const Evidence& evidence, PeerVotes peers) {
   const auto peers_agree = [&] {
+    // A confirmed peer has ruled out the other periods itself. If it is the only one and lies, the assistance
+    // would have to be wrong by the same period, and the sound devices' pilots show there by chance.
+    const auto confirms = [](const PeerTime& peer) {
+      return peer.vote.status == TimeStatus::kConfirmed && peer.ahead_ms == 0;
+    };
+    if (assisted_.limit_s() < seconds(kBeidouPeriodMs) / 2 && std::ranges::any_of(peers.votes, confirms))
+      return true;
     return TimeScores::reaches(confirmed_peers_ahead_ms(peers).value_or(kSubframeMs));
   };
   if (is_alone_within(kBeidouPeriodMs, 0) || sky_.rules_out_other_periods() || peers_agree()) {

@@ -115,6 +115,19 @@ TEST(TimeSolver, PilotsDoNotSayWhichOfTheirPeriodsItIs) {
   EXPECT_TRUE(solver.is_known());
 }
 
+TEST(TimeSolver, OneConfirmedPeerNamesThePilotsPeriodUnlessTheAssistanceNamesAnother) {
+  TimeVote pilots;
+  pilots.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
+  std::vector<PeerTime> peers(20, {pilots, 0});
+  peers.front().vote.status = TimeStatus::kConfirmed;
+  for (const double assisted_s : {0, 18}) {
+    TimeSolver solver;
+    solver.assist({assisted_s - 0.2, assisted_s + 0.2}, 0);
+    EXPECT_EQ(solver.decide({peers}, kStart + 2), 0);
+    EXPECT_EQ(solver.is_known(), assisted_s == 0);
+  }
+}
+
 TEST(SkyTally, NeedsMoreSatellitesThanAFalsePlaceFitsHoweverStrongTheyAre) {
   const auto after_ten_epochs = [](int showing, float level) {
     Grid grid;
