@@ -7,6 +7,7 @@
 
 #include "client/output_file.h"
 #include "gnss/time.h"
+#include "support/expected_failure.h"
 #include "support/program.h"
 
 namespace canopy::pool {
@@ -139,6 +140,16 @@ TEST_F(Pooling, AnAnnouncedLeapSecondIsSecondSixty) {
                                          announcement));
   pool("", [](int) { return "frequency_limit_ppm = 3\n"; });
   EXPECT_THAT(testing::read_text(run_ / "outputs/1.jsonl"), HasSubstr("T23:59:60Z"));
+}
+
+// The device's core cannot tell, so `canopyd` does the same at any strength.
+TEST_F(Pooling, OpenAnIfThatIsWrongIsNamedIndoorsToo) {
+  const auto scenario =
+      dir_.write("a.toml", "systems = ['G']\nduration_s = 3\nvenue = [{cn0_dbhz = [28, 32]}]");
+  ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "1", "--rate", "4.096e6"}).status, 0);
+  receivers_ = 1;
+  const testing::Outcome outcome = pool("if = 1023000\n", [](int) { return "frequency_limit_ppm = 3\n"; });
+  testing::expect_failure([&] { EXPECT_THAT(outcome.err, HasSubstr("two peaks")); });
 }
 
 TEST_F(Pooling, ATrueTrackThatScoresNothingFails) {

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "support/expected_failure.h"
+
 namespace canopy::pool {
 namespace {
 
@@ -115,6 +117,12 @@ TEST_F(HeightCheck, NamesAWrongSign) {
 TEST_F(HeightCheck, KnowsASurveyThatCountsDown) {
   EXPECT_THAT(slips_of([](DeviceId, double up_m) { return -up_m; }), ElementsAre(HasSubstr("upside down")));
   EXPECT_TRUE(trial.distances.empty());
+}
+
+TEST_F(SurveyCheck, OpenASmallSlipInThePlaneIsNamedOrAllowedFor) {
+  offsets_m[2].x() += 12;
+  const bool is_named = !slips().empty();
+  testing::expect_failure([&] { EXPECT_TRUE(is_named || trial.site.limit_m >= 12); });
 }
 
 TEST_F(SurveyCheck, KnowsFeet) {
