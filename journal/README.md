@@ -3,6 +3,11 @@
 Each entry is one design decision: the problem, what was tried with its numbers, and why one option won. An entry
 tells what was known when it was written. The [manual](../README.md) describes the product as it is.
 
+## Bugs
+
+[bugs/](bugs/) has a file for each bug: who found it, how it showed, its cause, its fix and its test. A file's name starts with the tester that found it.
+[Verdicts on suspected bugs](suspected-bugs.md) says which suspicions have been tried.
+
 ## Correlating, acquiring and finding the time
 
 - [Fold first, then correlate](signal/correlator.md)
