@@ -52,6 +52,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 - [One repeater over many: open until excluded](position/repeaters.md)
 - [Why a few liars gave a whole crowd 10 km](position/liars-in-a-crowd.md)
 - [One latch for the own signal](position/own-signal-latch.md)
+- [Rides that nothing shows](position/rides-that-nothing-shows.md)
 - [A bound reads only the signal that its fix names](position/durable-signal-only.md)
 - [What a sample of the neighbours can prove](position/the-draw.md)
 - [What a neighbour must show to be no witness](position/excluding-witnesses.md)

@@ -26,7 +26,7 @@ class NamesEpochsByTheWallClock final : public Keeper, private run::Records {
     line.epoch = gnss::gps_from_unix(now.count() - 0.5).seconds;
     checker_.add_output(std::move(line));
   }
-  void add_truth(const check::TruthLine& /*truth*/) override {}
+  void add_truth(const check::TruthLine& truth) override { checker_.add_truth(truth); }
   void add_audit(const check::AuditRecord& /*record*/) override {}
 
   check::Checker& checker_;
