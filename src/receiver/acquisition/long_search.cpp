@@ -60,23 +60,16 @@ void LongSearch::advance(hal::Correlator& correlator) {
 std::optional<Reference> LongSearch::finish() {
   std::optional<Reference> found;
   double most_sigmas = 0;
-  double least_looks = std::numeric_limits<double>::infinity();
   for (Sum& sum : sums_) {
     sum.blocks += sum.scan ? sum.scan->blocks() : 0;
     sum.scan.reset();
-    least_looks = std::min(least_looks, sum.blocks * static_cast<double>(sky_.size()));
     if (sum.blocks == 0) continue;
     const Detection detection = CollectiveDetector(sky_, sum.profiles, sum.blocks).nearby();
     if (detection.sigmas <= most_sigmas) continue;
     most_sigmas = detection.sigmas;
     if (most_sigmas > kFoundSigmas) found = corrected(sum.reference, {}, detection);
   }
-  const double limit_hz = cn0_limit_hz(most_sigmas, least_looks);
-  const bool is_complete = epochs_ + 1 >= kSumEpochs;
-  // The limit of the last complete sum stands until the next one is lower or complete, or finds a signal.
-  most_cn0_hz_ = is_complete ? limit_hz : std::min(most_cn0_hz_, limit_hz);
-  if (found) most_cn0_hz_ = std::numeric_limits<double>::infinity();
-  if (is_complete) {
+  if (epochs_ + 1 >= kSumEpochs) {
     if (!found) rested_at_ = first_epoch_ + epochs_;
     sums_.clear();
   }

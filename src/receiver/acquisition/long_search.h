@@ -27,9 +27,6 @@ class LongSearch {
   // Where the sums so far show a signal, if they do.
   std::optional<Reference> finish();
 
-  // The most C/N0 that the GPS satellites can have on average, in Hz, given what the sums have shown.
-  double most_cn0_hz() const { return most_cn0_hz_; }
-
  private:
   struct Sum {
     Guess guess;
@@ -47,7 +44,6 @@ class LongSearch {
   Epoch epochs_ = 0;  // since then
   LocalNs stepped_at_ = 0;
   std::optional<Epoch> rested_at_;
-  double most_cn0_hz_ = std::numeric_limits<double>::infinity();
 };
 
 }  // namespace canopy::device

@@ -29,8 +29,6 @@ class Navigator {
   bool is_witness() const {
     return parts_.count() > 0 && Monitor::is_witness(parts_.sum(parts_.count())->grid);
   }
-  // The share of a witness's power that this device may have though its grids do not show it.
-  double signal_limit() const { return steering_.signal_limit(); }
   // Whether the own window has lately left a ride so long a reach that fresh ranges would do better.
   bool needs_ranges() const;
   // Whether the last epoch brought grids with signal from several peers, in time or not.

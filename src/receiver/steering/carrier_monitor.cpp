@@ -58,12 +58,6 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
 
 bool CarrierMonitor::is_eager() const { return !is_tuned_ && eager_searches_ < kEagerSearches; }
 
-double CarrierMonitor::most_cn0_hz() const {
-  if (is_tuned_) return 0;
-  if (summed_.looks == 0) return std::numeric_limits<double>::infinity();
-  return cn0_limit_hz(summed_.sigmas.maxCoeff(), summed_.looks);
-}
-
 std::optional<double> CarrierMonitor::add_search(const CarrierScores& scores) {
   eager_searches_ = std::min(eager_searches_ + 1, kEagerSearches);
   if (summed_.looks == 0 || scores.centre_hz != summed_.centre_hz) {

@@ -20,8 +20,6 @@ class CarrierMonitor {
   bool is_tuned() const { return is_tuned_; }
   // Whether the own signal has never shown, and more searches would find a fainter one.
   bool is_eager() const;
-  // The most C/N0 that an offset of the tuner may be hiding, in Hz.
-  double most_cn0_hz() const;
   // Takes in such a search. Gives the carrier offset that it shows, alone or added to the earlier ones.
   std::optional<double> add_search(const CarrierScores& scores);
 

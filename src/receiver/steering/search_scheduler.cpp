@@ -147,14 +147,6 @@ void SearchScheduler::begin_long_search(const SearchContext& context, const Trac
       {navigation, tracker.assistance(), centre, tracker.stepped_at(), from_s, from_s + context.to_s});
 }
 
-double SearchScheduler::signal_limit(const Tracker& tracker) const {
-  const double tuner_hz = tracker.assistance().tuner_limit_hz;
-  double most_hz = lacks_clocks_ && !tracker.proven() ? long_search_.most_cn0_hz() : 0;
-  if (tuner_hz > 0) most_hz = std::max(most_hz, carrier_.most_cn0_hz());
-  static const double witness_hz = std::pow(10, integrity::kEnvelope.witness_cn0_dbhz / 10);
-  return std::min(most_hz / witness_hz, 1.0);
-}
-
 void SearchScheduler::begin_without_gps(const SearchContext& context, const Tracker& tracker,
                                         const gnss::NavigationData& navigation) {
   searches_pilots_ = true;

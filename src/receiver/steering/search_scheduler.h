@@ -45,9 +45,6 @@ class SearchScheduler {
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish();
   PilotEvidence time_evidence() const { return pilot_search_ ? pilot_search_->finish() : PilotEvidence{}; }
-  // The share of a witness's power that this device may have though its grids do not show it. It is zero if
-  // the device has found the signal, or has the clocks with which to follow its peers and to pool its search.
-  double signal_limit(const Tracker& tracker) const;
 
   // At the end of every epoch.
   void note_peers(const Tracker& tracker, const Inbox& inbox);

@@ -31,7 +31,6 @@ class Steering {
   void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches();
-  double signal_limit() const { return searches_.signal_limit(tracker_); }
   // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show. The
   // time solver takes in the tracks once in an epoch, at the call that `is_last`.
   void annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last);
