@@ -11,12 +11,6 @@ namespace {
 constexpr double kLatticeStepM = 150;
 constexpr float kCompressAbove = 4;
 constexpr double kMostRateMS = 850;
-// The share of a signal's power that its nearest cell holds on average. The steps of the frequency, the bit
-// edge, the code and the place each lose a tenth to a fifth.
-constexpr double kCellShare = 0.5;
-// Noise may have lowered the signal's own cell. The census adds up ten or more limits, which averages that
-// noise, so each allows for only this much.
-constexpr double kMarginSigmas = 1;
 
 int wrapped(long cell) { return static_cast<int>(cell & (kClockCells - 1)); }
 
@@ -52,11 +46,6 @@ float compressed_score(float sigmas) {
 double gaussian_sigmas(double sigmas, double looks) {
   const double root = std::sqrt(looks);
   return 3 * root * (std::cbrt(1 + sigmas / root) - 1 + 1 / (9 * looks));
-}
-
-// Each look adds C/N0 times the length of a bit to the signal's cell, in deviations of one look's noise.
-double cn0_limit_hz(double sigmas, double looks) {
-  return (sigmas + kMarginSigmas) / (kCellShare * gnss::kBitS * std::sqrt(looks));
 }
 
 Vec2 lattice_point(int index) {

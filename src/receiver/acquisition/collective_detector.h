@@ -37,9 +37,6 @@ double clock_of_cell_m(int cell);
 float compressed_score(float sigmas);
 // The Gaussian deviations that noise passes as rarely as a sum of `looks` powers passes these.
 double gaussian_sigmas(double sigmas, double looks);
-// The most C/N0 that the satellites can have on average, if the highest cell of a search that covers their
-// signal has these deviations.
-double cn0_limit_hz(double sigmas, double looks);
 
 class CollectiveDetector {
  public:

@@ -152,6 +152,16 @@ TEST(StampClock, ABacklogThatGrowsOrBeginsAtAWrapOutlastsIt) {
   testing::expect_failure([&] { EXPECT_LT(std::max(growing_ns, sudden_ns), kNsPerSecond); });
 }
 
+// Its results are prompt, but look like a backlog, and the survey drops those.
+TEST(StampClock, ACountThatStartsAfterTheDeviceIsDatedRight) {
+  constexpr LocalNs kStartNs = 8 * kNsPerSecond;
+  constexpr LocalNs kEndNs = 60 * kNsPerSecond;
+  StampClock clock;
+  clock.listen(0);
+  for (LocalNs at = kStartNs; at <= kEndNs; at += kTurnNs) clock.observe(at - kStartNs, at);
+  testing::expect_failure([&] { EXPECT_LT(kEndNs - clock.to_local().value_or(0), kNsPerSecond); });
+}
+
 TEST(RangingSchedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {
   std::vector<DeviceId> peers(60);
   std::iota(peers.begin(), peers.end(), 2);

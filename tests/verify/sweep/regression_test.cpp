@@ -122,15 +122,18 @@ world::Scenario with_other_systems(const fs::path& file) {
 constexpr std::array kRuns{"as_written", "other_systems", "other_seed"};
 constexpr int kOtherSystems = 1;
 
+constexpr const char* kHeldInOpen = "this run still fails, and its copy in open/ is held to a ceiling";
+
+bool is_open(const fs::path& file, const char* run) {
+  return recorded(file, "open").value_or("").find(run) != std::string::npos &&
+         fs::exists(kFolder / "open" / fmt::format("{}_{}.toml", file.stem().string(), run));
+}
+
 using Regression = ::testing::TestWithParam<std::tuple<fs::path, int>>;
 
 TEST_P(Regression, FixesAndBreaksNoPromise) {
   const auto& [file, run] = GetParam();
-  if (recorded(file, "open").value_or("").find(kRuns.at(run)) != std::string::npos) {
-    const fs::path open = kFolder / "open" / fmt::format("{}_{}.toml", file.stem().string(), kRuns.at(run));
-    ASSERT_TRUE(fs::exists(open)) << open;
-    GTEST_SKIP() << "this run still fails, and is held to its ceiling as " << open;
-  }
+  if (is_open(file, kRuns.at(run))) GTEST_SKIP() << kHeldInOpen;
   world::Scenario scenario = world::load_scenario(file);
   if (run == kOtherSystems) {
     scenario = with_other_systems(file);
@@ -155,6 +158,7 @@ using OwnSeedRegression = ::testing::TestWithParam<fs::path>;
 
 // The file may lie outside the envelope of the other systems, so this run alone need have no covered fix.
 TEST_P(OwnSeedRegression, BreaksNoPromiseWithTheOtherSystems) {
+  if (is_open(GetParam(), "own_seed")) GTEST_SKIP() << kHeldInOpen;
   const world::World world(with_other_systems(GetParam()));
   const check::Verdict verdict = check::conclude(simulate_and_check(world, options_for(GetParam())));
   EXPECT_EQ(verdict.tally.breaches(), 0) << check::describe(verdict.tally);
