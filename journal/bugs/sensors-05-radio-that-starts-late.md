@@ -10,6 +10,6 @@ nothing said why.
 **Fix:** None yet. The earlier fix stays, since the bug that it mended broke bounds. Dating each result against the device's own
 request would tell the two apart.
 
-**Test:** `StampClock.ACountThatStartsAfterTheDeviceIsDatedRight`, an expected failure.
+**Test:** `StampClock.ACountThatStartsAfterTheDeviceGivesDistances`, an expected failure.
 
 **What failed:** Nothing has been tried.

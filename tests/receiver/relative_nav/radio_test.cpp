@@ -153,13 +153,13 @@ TEST(StampClock, ABacklogThatGrowsOrBeginsAtAWrapOutlastsIt) {
 }
 
 // Its results are prompt, but look like a backlog, and the survey drops those.
-TEST(StampClock, ACountThatStartsAfterTheDeviceIsDatedRight) {
+TEST(StampClock, ACountThatStartsAfterTheDeviceGivesDistances) {
   constexpr LocalNs kStartNs = 8 * kNsPerSecond;
   constexpr LocalNs kEndNs = 60 * kNsPerSecond;
   StampClock clock;
   clock.listen(0);
   for (LocalNs at = kStartNs; at <= kEndNs; at += kTurnNs) clock.observe(at - kStartNs, at);
-  testing::expect_failure([&] { EXPECT_LT(kEndNs - clock.to_local().value_or(0), kNsPerSecond); });
+  testing::expect_failure([&] { EXPECT_TRUE(clock.is_foreign() || clock.is_own()); });
 }
 
 TEST(RangingSchedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {

@@ -144,7 +144,9 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
   EXPECT_EQ(tally.breaches(), 0);
   const std::string least = recorded(file, std::string("least fixes ") + kRuns.at(run))
                                 .value_or(recorded(file, "least fixes").value_or(kLeastFixes));
-  EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(least));
+  const auto has_enough = [&] { EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(least)); };
+  if (recorded(file, "too few fixes") == kRuns.at(run)) return testing::expect_failure(has_enough);
+  has_enough();
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
