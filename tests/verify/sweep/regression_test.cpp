@@ -145,8 +145,10 @@ TEST_P(Regression, FixesAndBreaksNoPromise) {
   const std::string least = recorded(file, std::string("least fixes ") + kRuns.at(run))
                                 .value_or(recorded(file, "least fixes").value_or(kLeastFixes));
   const auto has_enough = [&] { EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(least)); };
-  if (recorded(file, "too few fixes") == kRuns.at(run)) return testing::expect_failure(has_enough);
-  has_enough();
+  const std::optional<std::string> floor = recorded(file, std::string("too few fixes ") + kRuns.at(run));
+  if (!floor) return has_enough();
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes, std::stoull(*floor));
+  testing::expect_failure(has_enough);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sweep, Regression,
