@@ -22,10 +22,10 @@ LogWriter::LogWriter(Disk& disk, DeviceId device) : disk_(disk), device_(device)
           fmt::format("the data folder holds the log of device {}, not {}", content.device, device));
     }
     Segment segment{number, content.provisional.size()};
-    for (Epoch last = -1; const hal::GridRecord& grid : content.grids) {
+    for (std::optional<Epoch> last; const hal::GridRecord& grid : content.grids) {
       if (std::exchange(last, grid.epoch) == grid.epoch) continue;
       held_at_open_.push_back(grid.epoch);
-      segment.latest = std::max(segment.latest, grid.epoch);
+      segment.latest = std::max(segment.latest, std::optional(grid.epoch));
       ++segment.epochs;
     }
     // What cannot be read now may be read later, so such a segment waits its turn to be removed.
@@ -63,7 +63,7 @@ bool LogWriter::write(std::span<const hal::GridRecord> records, const std::optio
   }
   for (const hal::GridRecord& record : records) {
     if (record.part != hal::kProvisionalPart)
-      segments_.back().latest = std::max(segments_.back().latest, record.epoch);
+      segments_.back().latest = std::max(segments_.back().latest, std::optional(record.epoch));
     if (std::exchange(last_epoch_, record.epoch) != record.epoch) ++unsynced_epochs_;
   }
   has_unsynced_state_ = has_unsynced_state_ || state;
@@ -102,7 +102,7 @@ bool LogWriter::start_segment() {
   // Only the header names the device, so the last page has a copy.
   std::copy_n(content.begin(), kHeaderBytes, content.end() - kHeaderBytes);
   segments_.push_back({next_number_++, 0});
-  last_epoch_ = -1;
+  last_epoch_.reset();
   // Linux caches one large write as one large page, all of which every later grid would make dirty.
   for (std::size_t at = 0; writable_ && at < kSegmentBytes; at += kPageBytes) {
     writable_ = disk_.write(at, std::span(content).subspan(at, kPageBytes));
@@ -136,7 +136,7 @@ void LogWriter::remove_old_segments() {
     }
   };
   keep_recent();
-  std::erase_if(newest_first, [](const Segment& segment) { return segment.latest == kNoEpoch; });
+  std::erase_if(newest_first, [](const Segment& segment) { return !segment.latest; });
   std::ranges::stable_sort(newest_first, std::greater(), &Segment::latest);
   keep_recent();
   const auto is_old = [&](const Segment& segment) { return !kept.contains(segment.number); };

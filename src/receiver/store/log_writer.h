@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <limits>
 #include <optional>
 
 #include "hal/grid_log.h"
@@ -28,14 +27,12 @@ class LogWriter {
   std::size_t damaged_bytes_at_open() const { return damaged_bytes_at_open_; }
 
  private:
-  static constexpr Epoch kNoEpoch = std::numeric_limits<Epoch>::min();
-
   struct Segment {
     std::uint64_t number = 0;
     // Of which it holds any part. An epoch whose parts lie in two segments counts in both, because a segment
     // without an epoch is removed.
     std::size_t epochs = 0;
-    Epoch latest = kNoEpoch;  // of its grids that have an id
+    std::optional<Epoch> latest = {};  // of its grids that have an id
   };
 
   bool create_segment();
@@ -55,7 +52,7 @@ class LogWriter {
   bool writable_ = false;  // whether the last segment is this writer's and has never failed
   std::size_t offset_ = 0;
   std::size_t unsynced_epochs_ = 0;
-  Epoch last_epoch_ = -1;
+  std::optional<Epoch> last_epoch_;
 };
 
 }  // namespace canopy::store

@@ -88,6 +88,18 @@ TEST(Log, ASegmentThatHoldsOnlyLaterPartsOfAnEpochOutlastsARestartOrAFailure) {
   }
 }
 
+TEST(Log, NoEpochNumberIsTakenForNone) {
+  for (const Epoch epoch : {std::numeric_limits<Epoch>::min(), Epoch{-1}, Epoch{0}}) {
+    SimulatedDisk disk;
+    for (const Epoch written : {epoch, Epoch{5}}) {
+      LogWriter writer(disk, kDevice);
+      EXPECT_EQ(writer.held_at_open(epoch), written != epoch) << epoch;
+      ASSERT_TRUE(commit(writer, written));
+    }
+    EXPECT_THAT(epochs_in(read_log(disk)), ElementsAre(epoch, 5));
+  }
+}
+
 TEST(Log, AStateSharesTheNextGridsSyncOrGetsItsOwn) {
   SimulatedDisk disk;
   SimulatedLog log(disk, kDevice);
