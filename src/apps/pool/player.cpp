@@ -1,5 +1,7 @@
 #include "pool/player.h"
 
+#include <fmt/core.h>
+
 #include "client/calendar.h"
 #include "device/schedule.h"
 
@@ -23,6 +25,11 @@ device::Settings settings_of(const Trial& trial, const Receiver& receiver, const
 }
 
 }  // namespace
+
+void refuse_format(const Receiver& receiver, std::string_view why) {
+  throw InputError(
+      fmt::format("receiver {}: {}. Here an option is a key without its dashes", receiver.id, why));
+}
 
 Player::Player(const Trial& trial, const Receiver& receiver, const Options& options,
                std::unique_ptr<simulation::Keeper> keeper, const recording::Warn& warn)
@@ -48,13 +55,21 @@ void Player::advance(gnss::GpsTime until) {
     hardware_.set_now(now);
     samples_.advance(now);
     log_.advance(now);
-    const LocalNs wanted = device_.step();
+    const LocalNs wanted = step();
     log_.advance(now);
     next_step_ = std::max(std::min(wanted, log_.next_event_ns().value_or(wanted)), now) + 1;
   }
   if (samples_.length_ns() == 0)
     throw InputError(receiver_.settings.samples.data.string() + " holds no samples");
   keeper_->tidy();
+}
+
+LocalNs Player::step() {
+  try {
+    return device_.step();
+  } catch (const InputError& error) {
+    refuse_format(receiver_, error.what());
+  }
 }
 
 void Player::count_on_link(std::size_t datagram_bytes) {

@@ -4,12 +4,12 @@
 #include <deque>
 
 #include "device/device.h"
-#include "dsp/sample_correlator.h"
 #include "pool/pool.h"
 #include "pool/recorded_hardware.h"
 #include "pool/recorded_samples.h"
 #include "pool/results.h"
 #include "pool/signal_places.h"
+#include "snapshot/if_check.h"
 #include "store/reader.h"
 #include "store/simulated_log.h"
 
@@ -19,6 +19,9 @@ struct Datagram {
   DeviceId to = 0;
   Bytes bytes;
 };
+
+// Throws InputError. `why` may name options of the command line.
+[[noreturn]] void refuse_format(const Receiver& receiver, std::string_view why);
 
 // Players share one timeline, in GPS time. A recording is placed on it by its stated start, and moved
 // whenever the device's own time shows that to be wrong. That changes only when it meets its peers: the
@@ -59,6 +62,7 @@ class Player final : private hal::Network, private hal::OutputSink {
   void keep_alignment(Epoch epoch, ByteView alignment) override { keeper_->keep_alignment(epoch, alignment); }
 
   gnss::GpsTime time_of(LocalNs local) const { return start_ + static_cast<double>(local) / kNsPerSecond; }
+  LocalNs step();
   void count_on_link(std::size_t datagram_bytes);
 
   const gnss::NavigationData& navigation_;
@@ -68,7 +72,7 @@ class Player final : private hal::Network, private hal::OutputSink {
   LocalNs next_step_ = 0;
   RecordedSamples samples_;
   RecordedHardware hardware_;
-  dsp::SampleCorrelator correlator_;
+  snapshot::IfCheckingCorrelator correlator_;
   store::SimulatedDisk disk_;
   store::SimulatedLog log_;
   std::unique_ptr<simulation::Keeper> keeper_;

@@ -38,8 +38,7 @@ void check_formats(const Trial& trial, const Options& options) {
     };
     // Samples that are lost inside one snapshot can give it two peaks as well.
     if (const bool first = next_has_twins(); first && next_has_twins()) {
-      throw InputError(fmt::format("receiver {}: {}. Here an option is a key without its dashes", receiver.id,
-                                   snapshot::kTwinsHint));
+      refuse_format(receiver, snapshot::kTwinsHint);
     }
   });
 }

@@ -42,7 +42,9 @@ device::Settings settings_of(const Options& options, const link::Keyring& keyrin
 }
 
 std::unique_ptr<hal::Correlator> open_correlator(const Options& options, frontend::Receiver& front_end) {
-  if (options.correlator.empty()) return std::make_unique<StreamCorrelator>(front_end, options.systems.codes);
+  if (options.correlator.empty())
+    return std::make_unique<StreamCorrelator>(front_end, options.systems.codes,
+                                              options.standalone.has_value());
   return std::make_unique<frontend::RemoteCorrelator>(os::Endpoint(options.correlator), front_end);
 }
 

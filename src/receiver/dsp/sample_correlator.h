@@ -9,7 +9,7 @@
 
 namespace canopy::dsp {
 
-class SampleCorrelator final : public hal::Correlator {
+class SampleCorrelator : public hal::Correlator {
  public:
   // The source must outlive the correlator. One at another rate than a hal::Band's is resampled to the
   // nearer.

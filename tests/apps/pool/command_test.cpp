@@ -142,14 +142,20 @@ TEST_F(Pooling, AnAnnouncedLeapSecondIsSecondSixty) {
   EXPECT_THAT(testing::read_text(run_ / "outputs/1.jsonl"), HasSubstr("T23:59:60Z"));
 }
 
-// The device's core cannot tell, so `canopyd` does the same at any strength.
-TEST_F(Pooling, OpenAnIfThatIsWrongIsNamedIndoorsToo) {
-  const auto scenario =
-      dir_.write("a.toml", "systems = ['G']\nduration_s = 3\nvenue = [{cn0_dbhz = [28, 32]}]");
-  ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "1", "--rate", "4.096e6"}).status, 0);
+// No snapshot shows these signals. The last is far enough off to leave only a sidelobe in the band.
+TEST_F(Pooling, AnIfThatIsWrongIsNamedIndoorsToo) {
   receivers_ = 1;
-  const testing::Outcome outcome = pool("if = 1023000\n", [](int) { return "frequency_limit_ppm = 3\n"; });
-  testing::expect_failure([&] { EXPECT_THAT(outcome.err, HasSubstr("two peaks")); });
+  for (const auto& [rate, if_hz, cn0_dbhz] :
+       {std::tuple("4.096e6", 1'023'000, 31), {"2.048e6", -1'023'000, 34}, {"16.368e6", 4'092'000, 50}}) {
+    const auto scenario =
+        dir_.write("a.toml", fmt::format("systems = ['G']\nduration_s = 10\nvenue = [{{devices = 1, "
+                                         "churn_per_min = 0, cn0_dbhz = [{0}, {0}]}}]",
+                                         cn0_dbhz));
+    ASSERT_EQ(run_canopy({"generate", scenario, "--out", dir_ / "1", "--rate", rate}).status, 0);
+    const testing::Outcome outcome = pool(fmt::format("if = {}\n", if_hz), [](int) { return ""; });
+    EXPECT_EQ(outcome.status, 2) << rate;
+    EXPECT_THAT(outcome.err, HasSubstr("check --if")) << rate;
+  }
 }
 
 TEST_F(Pooling, ATrueTrackThatScoresNothingFails) {

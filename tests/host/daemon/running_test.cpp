@@ -104,6 +104,13 @@ TEST_F(Daemons, RecordingEndsCleanlyAndIsNotPlayedTwiceIntoOneLog) {
   EXPECT_THAT(again.err, HasSubstr("already holds this recording's epochs"));
 }
 
+TEST_F(Daemons, OneWithAWrongIfNamesItAndExits) {
+  generate(1, 50, 40);
+  Running daemon(playing(1) + Words{"--solo", "--if", "1023000"});
+  EXPECT_EQ(daemon.ending(), "exit code 2");
+  EXPECT_THAT(daemon.printed(), HasSubstr("check --if"));
+}
+
 TEST_F(Daemons, ExitsWhenADriverThatNeverClosedItsFrontEndHasRestarted) {
   frontend::Feeder crashed(2048, dir_ / "block");
   crashed.set_clock(os::monotonic_ns(), 0);

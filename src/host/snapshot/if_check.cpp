@@ -1,0 +1,183 @@
+#include "snapshot/if_check.h"
+
+#include <Eigen/Core>
+#include <map>
+#include <utility>
+
+#include "snapshot/twins.h"
+
+namespace canopy::snapshot {
+namespace {
+
+// A test costs about as much as one epoch, so it runs only while the replicas meet some signal, and ever more
+// seldom.
+constexpr int kLookBlocks = 100;
+constexpr double kLookSigmas = 2;
+constexpr int kTestBlocks = 600;
+constexpr int kWaitFactor = 3;
+constexpr int kLongestWaitLooks = 20'000;
+
+// The shift raises a misplaced signal 10 times, or about 3 times if a filter has cut half of it away.
+constexpr float kLeastGain = 2;
+constexpr float kLeastSigmas = 6;
+constexpr float kMostNullShare = 0.25F;
+constexpr int kTapsInChip = 4;
+constexpr float kLeastFill = 0.9F;
+constexpr int kLeastBlocks = 10;
+constexpr int kLeastSatellites = 4;
+
+using Powers = Eigen::Array<float, hal::kTaps, 1>;
+
+// The noise of a full block gives 1.
+Powers powers_of(const hal::BlockGrid& grid) {
+  using Cells = Eigen::Array<std::complex<float>, hal::kTaps, hal::kQuarters>;
+  return Eigen::Map<const Cells>(grid.cells[0].data()).rowwise().sum().abs2() / hal::kQuarters;
+}
+
+// A jammer raises all taps alike.
+float peak_of(const Powers& powers) { return powers.maxCoeff() - powers.minCoeff(); }
+
+std::int8_t to_level(float value) {
+  return static_cast<std::int8_t>(std::clamp(std::rint(value), -127.0F, 127.0F));
+}
+
+// A frame holds whole turns of the shift, so every frame is turned alike.
+class ShiftedSamples final : public hal::SampleSource {
+ public:
+  ShiftedSamples(hal::SampleSource& source, int chip_rates) : source_(source) {
+    const int samples = source.samples_per_frame();
+    for (int k = 0; k < samples; ++k)
+      turns_.emplace_back(std::polar(1.0, 2 * kPi * chip_rates * gnss::kChipsPerMs * k / samples));
+    held_.fill(-1);
+  }
+
+  int samples_per_frame() const override { return source_.samples_per_frame(); }
+  std::int64_t end_frame() override { return source_.end_frame(); }
+  std::span<const hal::Sample> frame(std::int64_t index) override {
+    const std::span<const hal::Sample> in = source_.frame(index);
+    if (in.empty()) return {};
+    std::vector<hal::Sample>& out = frames_[index % hal::kViewedFrames];
+    if (std::exchange(held_[index % hal::kViewedFrames], index) == index) return out;
+    out.resize(in.size());
+    for (std::size_t k = 0; k < in.size(); ++k) {
+      const std::complex<float> turned = std::complex<float>(in[k].i, in[k].q) * turns_[k];
+      out[k] = {to_level(turned.real()), to_level(turned.imag())};
+    }
+    return out;
+  }
+
+ private:
+  hal::SampleSource& source_;
+  std::vector<std::complex<float>> turns_;
+  std::array<std::vector<hal::Sample>, hal::kViewedFrames> frames_;
+  std::array<std::int64_t, hal::kViewedFrames> held_{};
+};
+
+// One satellite's powers over the blocks of a test.
+struct Sums {
+  Powers plain = Powers::Zero();
+  std::array<Powers, 2> shifted{Powers::Zero(), Powers::Zero()};
+  int blocks = 0;
+
+  float least_peak(const Powers& powers) const {
+    const auto count = static_cast<float>(blocks);
+    return kLeastSigmas * std::max(powers.minCoeff(), count) / std::sqrt(count);
+  }
+
+  // A sound signal that lies beyond the taps can reach further into them when it is shifted.
+  bool gains_by_shift() const {
+    return std::ranges::any_of(shifted, [&](const Powers& powers) {
+      Eigen::Index tap = 0;
+      powers.maxCoeff(&tap);
+      return tap > 0 && tap < hal::kTaps - 1 &&
+             peak_of(powers) > std::max(kLeastGain * peak_of(plain), least_peak(powers));
+    });
+  }
+
+  // An IF that is further off leaves only a sidelobe in the band, which no shift makes stronger. Its twins
+  // have a null between them, where an echo or a jump by a chip would leave most of the power.
+  bool has_twins() const {
+    const Powers powers = plain - plain.minCoeff();
+    for (int tap = 0; tap + kTapsInChip < hal::kTaps; ++tap) {
+      const float lower = std::min(powers[tap], powers[tap + kTapsInChip]);
+      if (lower > std::max(powers.maxCoeff() / 2, least_peak(plain)) &&
+          powers[tap + kTapsInChip / 2] < kMostNullShare * lower)
+        return true;
+    }
+    return false;
+  }
+};
+
+}  // namespace
+
+class IfCheckingCorrelator::Test {
+ public:
+  explicit Test(hal::SampleSource& source) : shifts_{Shift{source, 1}, Shift{source, -1}} {}
+
+  void add(const hal::Replica& replica, const hal::BlockGrid& plain) {
+    Sums& sums = satellites_[replica.prn];
+    sums.plain += powers_of(plain);
+    for (std::size_t s = 0; s < shifts_.size(); ++s) {
+      hal::BlockGrid grid;
+      shifts_[s].correlator.end_sample();
+      shifts_[s].correlator.correlate({&replica, 1}, {&grid, 1});
+      sums.shifted[s] += powers_of(grid);
+    }
+    ++sums.blocks;
+    ++blocks_;
+  }
+  bool is_done() const { return blocks_ >= kTestBlocks; }
+  bool shows(bool (Sums::*sign)() const) const {
+    return std::ranges::count_if(satellites_, [&](const auto& entry) {
+             return entry.second.blocks >= kLeastBlocks && (entry.second.*sign)();
+           }) >= kLeastSatellites;
+  }
+
+ private:
+  struct Shift {
+    Shift(hal::SampleSource& source, int chip_rates) : samples(source, chip_rates) {}
+
+    ShiftedSamples samples;
+    dsp::SampleCorrelator correlator{samples};
+  };
+
+  std::array<Shift, 2> shifts_;
+  std::map<int, Sums> satellites_;
+  int blocks_ = 0;
+};
+
+IfCheckingCorrelator::IfCheckingCorrelator(hal::SampleSource& source, const gnss::CodeBook& codes)
+    : SampleCorrelator(source, codes), source_(source) {}
+
+IfCheckingCorrelator::~IfCheckingCorrelator() = default;
+
+void IfCheckingCorrelator::correlate(std::span<const hal::Replica> replicas,
+                                     std::span<hal::BlockGrid> grids) {
+  SampleCorrelator::correlate(replicas, grids);
+  for (std::size_t k = 0; k < replicas.size(); ++k) {
+    if (replicas[k].system != gnss::System::kGps || std::ranges::min(grids[k].fill) < kLeastFill) continue;
+    if (!test_) {
+      watch(grids[k]);
+    } else if (!test_->is_done()) {
+      test_->add(replicas[k], grids[k]);
+    }
+  }
+  if (!test_) return;
+  if (test_->shows(&Sums::gains_by_shift))
+    throw InputError("the satellites are far stronger 1.023 MHz from where the format puts L1: check --if");
+  if (test_->shows(&Sums::has_twins)) throw InputError(std::string(kTwinsHint));
+  if (test_->is_done()) test_.reset();
+}
+
+void IfCheckingCorrelator::watch(const hal::BlockGrid& grid) {
+  prompt_power_ += powers_of(grid)[hal::kPromptTap] - 1;
+  if (++blocks_ < kLookBlocks) return;
+  const bool has_signal =
+      std::exchange(prompt_power_, 0) > kLookSigmas * std::sqrt(std::exchange(blocks_, 0));
+  if (!has_signal || looks_to_wait_-- > 0) return;
+  test_ = std::make_unique<Test>(source_);
+  looks_to_wait_ = next_wait_;
+  next_wait_ = std::min(next_wait_ * kWaitFactor, kLongestWaitLooks);
+}
+
+}  // namespace canopy::snapshot
