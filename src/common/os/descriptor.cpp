@@ -48,13 +48,27 @@ std::int64_t boottime_ns() {
   return now.tv_sec * kNsPerSecond + now.tv_nsec;
 }
 
-std::int64_t suspended_ns() {
-  // Readings that the scheduler came between are taken again.
+namespace {
+
+std::int64_t raw_ns() {
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  return now.tv_sec * kNsPerSecond + now.tv_nsec;
+}
+
+// Readings that the scheduler came between are taken again.
+std::int64_t ahead_of_monotonic_ns(std::int64_t (*clock_ns)()) {
   while (true) {
-    const std::int64_t before_ns = boottime_ns();
+    const std::int64_t before_ns = clock_ns();
     const std::int64_t awake_ns = monotonic_ns();
-    if (boottime_ns() - before_ns <= kSuspendedSlackNs) return before_ns - awake_ns;
+    if (clock_ns() - before_ns <= kSuspendedSlackNs) return before_ns - awake_ns;
   }
 }
+
+}  // namespace
+
+std::int64_t suspended_ns() { return ahead_of_monotonic_ns(boottime_ns); }
+
+std::int64_t slewed_ns() { return -ahead_of_monotonic_ns(raw_ns); }
 
 }  // namespace canopy::os

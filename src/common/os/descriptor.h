@@ -56,5 +56,7 @@ std::int64_t boottime_ns();
 // kSuspendedSlackNs too little, so only a greater growth shows a suspend.
 std::int64_t suspended_ns();
 inline constexpr std::int64_t kSuspendedSlackNs = 100'000;
+// How far a time service has moved CLOCK_MONOTONIC, by running it faster or slower than the hardware's clock.
+std::int64_t slewed_ns();
 
 }  // namespace canopy::os

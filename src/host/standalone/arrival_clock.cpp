@@ -19,8 +19,11 @@ constexpr std::int64_t kLeastSlipNs = 3 * kNsPerMs;
 
 }  // namespace
 
-std::int64_t ArrivalClock::arrive(std::int64_t host_ns) {
-  if (next_ == 0) origin_ns_ = host_ns - kNsPerMs;
+std::int64_t ArrivalClock::arrive(std::int64_t host_ns, std::int64_t slewed_ns) {
+  if (next_ == 0) {
+    origin_ns_ = host_ns - kNsPerMs;
+    slews_ns_.fill(slewed_ns);
+  }
   // After a stall, what waited in buffers gets a whole window to catch up before it counts as lost.
   const bool restarts = next_ == 0 || host_ns - last_ns_ > kWindowNs / 4;
   last_ns_ = host_ns;
@@ -34,7 +37,7 @@ std::int64_t ArrivalClock::arrive(std::int64_t host_ns) {
     gained_ns_ -= delay_ns + returned_ns;
   }
   if (host_ns - window_start_ns_ <= kWindowNs / 2) early_delay_ns_ = least_delay_ns_;
-  if (host_ns - window_start_ns_ >= kWindowNs) end_window(host_ns);
+  if (host_ns - window_start_ns_ >= kWindowNs) end_window(host_ns, slewed_ns);
   if (gained_ns_ > kMostBacklogNs || fast_windows_ > kMostFastWindows) {
     throw InputError(
         "samples arrive faster than real time: --rate or --format is wrong, or this is a recording, which "
@@ -44,8 +47,16 @@ std::int64_t ArrivalClock::arrive(std::int64_t host_ns) {
   return next_++;
 }
 
-void ArrivalClock::end_window(std::int64_t host_ns) {
+// The hardware's clock may be the wrong one of the two, so a slew only ever excuses the samples.
+void ArrivalClock::end_window(std::int64_t host_ns, std::int64_t slewed_ns) {
   const bool is_draining = early_delay_ns_ - least_delay_ns_ >= kLeastDrainNs;
+  // A window's least delay is from its start, so it holds the slew of the window before.
+  const std::int64_t excused_ns = std::clamp<std::int64_t>(slewed_ns - slews_ns_[1], 0, least_delay_ns_);
+  origin_ns_ += excused_ns;
+  excused_ns_ += excused_ns;
+  least_delay_ns_ -= excused_ns;
+  gained_ns_ += std::min<std::int64_t>(slewed_ns - slews_ns_[0], 0);
+  slews_ns_ = {slewed_ns, slews_ns_[0]};
   if (!is_draining && least_delay_ns_ >= kLeastLossNs) {
     next_ += least_delay_ns_ / kNsPerMs;
     skipped_ns_ += least_delay_ns_;
@@ -60,7 +71,7 @@ void ArrivalClock::end_window(std::int64_t host_ns) {
 }
 
 void ArrivalClock::count_slip() {
-  origins_ns_.push_back(origin_ns_);
+  origins_ns_.push_back(origin_ns_ - excused_ns_);
   if (std::ssize(origins_ns_) < 2 * kSlipWindows) return;
   const auto middle = origins_ns_.begin() + kSlipWindows;
   const std::int64_t slip_ns =

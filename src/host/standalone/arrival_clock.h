@@ -2,6 +2,7 @@
 // earliest arrivals tell the truth.
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "base/types.h"
@@ -14,7 +15,8 @@ class ArrivalClock {
 
   // The next frame has arrived whole. Returns its index, which jumps over samples that were lost on the way.
   // Throws InputError if frames keep coming faster than real time.
-  std::int64_t arrive(std::int64_t host_ns);
+  // `slewed_ns` is as os::slewed_ns() gives it. What a slew explains is no fault of the samples.
+  std::int64_t arrive(std::int64_t host_ns, std::int64_t slewed_ns = 0);
   // When frame 0 began.
   std::int64_t origin_ns() const { return origin_ns_; }
   // Losses that are too small to tell from jitter at once show as a lasting delay, some windows later. They
@@ -22,7 +24,7 @@ class ArrivalClock {
   std::uint64_t slipped_ms() const { return slipped_ms_; }
 
  private:
-  void end_window(std::int64_t host_ns);
+  void end_window(std::int64_t host_ns, std::int64_t slewed_ns);
   void count_slip();
 
   std::int64_t next_ = 0;
@@ -34,7 +36,9 @@ class ArrivalClock {
   std::int64_t gained_ns_ = 0;
   std::int64_t skipped_ns_ = 0;  // that may yet turn out to have been only late
   int fast_windows_ = 0;
-  std::deque<std::int64_t> origins_ns_;  // at the ends of the last windows
+  std::array<std::int64_t, 2> slews_ns_{};  // at the ends of the last two windows, the later first
+  std::int64_t excused_ns_ = 0;             // by which slews have moved the origin on
+  std::deque<std::int64_t> origins_ns_;     // at the ends of the last windows, less that
   std::uint64_t slipped_ms_ = 0;
 };
 

@@ -57,7 +57,7 @@ void SampleFeed::follow(const std::stop_token& stop) {
   ArrivalClock clock;
   Frame frame(reader.samples_per_frame());
   for (std::int64_t expected = 0; !stop.stop_requested() && reader.read_frame(frame);) {
-    const std::int64_t index = clock.arrive(os::monotonic_ns());
+    const std::int64_t index = clock.arrive(os::monotonic_ns(), os::slewed_ns());
     oscillator.set_origin(clock.origin_ns());
     slipped_ms = clock.slipped_ms();
     if (index != expected) {

@@ -20,7 +20,15 @@ struct Radio {
     for (int buffer = 0; buffer < seconds * 1000 / 64; ++buffer) {
       taken_ns += std::llround(64 * kNsPerMs / speed);
       host_ns = std::max(host_ns, taken_ns + static_cast<std::int64_t>(random() % (30 * kNsPerMs)));
-      for (int frame = 0; frame < 64; ++frame, ++delivered) last_index = clock.arrive(host_ns += 5000);
+      for (int frame = 0; frame < 64; ++frame, ++delivered)
+        last_index = clock.arrive(host_ns += 5000, slewed_ns);
+    }
+  }
+  // The host's clock runs at this rate.
+  void slew(double seconds, double rate) {
+    for (int buffer = 0; buffer < seconds * 1000 / 64; ++buffer) {
+      slewed_ns += std::llround(64 * kNsPerMs * (rate - 1));
+      run(0.064, 1 / rate);
     }
   }
   std::int64_t skipped() const { return last_index + 1 - delivered; }
@@ -32,6 +40,7 @@ struct Radio {
   std::mt19937_64 random{1};
   std::int64_t taken_ns = kStartNs;
   std::int64_t host_ns = 0;
+  std::int64_t slewed_ns = -3 * kNsPerSecond;
   std::int64_t delivered = 0;
   std::int64_t last_index = 0;
 };
@@ -95,6 +104,19 @@ TEST(ArrivalClock, LossTooSmallForAGapIsStillCountedOnce) {
   radio.run(60);
   EXPECT_EQ(radio.skipped(), 0);
   EXPECT_NEAR(static_cast<double>(radio.clock.slipped_ms()), 4, 1);
+}
+
+// The first two are chrony's fastest, and the last is ntpd's.
+TEST(ArrivalClock, ASlewOfTheHostsClockIsNeitherAWrongRateNorALoss) {
+  for (const double rate : {1 - 1.0 / 12, 1 + 1.0 / 12, 1.01, 1.0005}) {
+    Radio radio;
+    radio.run(11);
+    radio.slew(60, rate);
+    radio.run(20);
+    EXPECT_EQ(radio.skipped(), 0) << rate;
+    EXPECT_EQ(radio.clock.slipped_ms(), 0) << rate;
+    EXPECT_NEAR(radio.error_ms(), 0, 6) << rate;
+  }
 }
 
 TEST(ArrivalClock, BacklogAtTheStartIsAllowed) {
