@@ -9,7 +9,8 @@ ReplayGuard::ReplayGuard(const standalone::FrontEnd* front_end, const hal::GridL
     : recording_(front_end != nullptr && !front_end->live() ? front_end : nullptr),
       log_(log),
       data_(std::move(data)),
-      sink_(sink) {
+      sink_(sink),
+      played_(data_, log) {
   // A daemon that restarts within a recording has logged the epochs just before.
   constexpr Epoch kFirstChecked = 3;
   if (recording_ != nullptr)
@@ -18,14 +19,17 @@ ReplayGuard::ReplayGuard(const standalone::FrontEnd* front_end, const hal::GridL
 }
 
 void ReplayGuard::emit(const hal::Output& output, LocalNs due) {
-  if (const standalone::FrontEnd* const recording = std::exchange(recording_, nullptr))
-    refuse_if_held(output.epoch, output.epoch + recording->seconds_left());
+  if (const standalone::FrontEnd* const recording = std::exchange(recording_, nullptr)) {
+    const Epoch end = output.epoch + recording->seconds_left();
+    refuse_if_held(output.epoch, end);
+    played_.begin(output.epoch, end);
+  }
   sink_.emit(output, due);
 }
 
 void ReplayGuard::refuse_if_held(Epoch from, Epoch to) const {
   for (Epoch epoch = from; epoch < to; ++epoch) {
-    if (!log_.held_at_open(epoch)) continue;
+    if (!log_.held_at_open(epoch) && !played_.holds(epoch)) continue;
     throw InputError("the log in " + data_.string() +
                      " already holds this recording's epochs, and no epoch is used twice. Give a new --data");
   }

@@ -1,6 +1,7 @@
-// Refuses a recording whose epochs the log already holds, since they have been answered.
+// Refuses a recording whose epochs have been answered on this data folder.
 #pragma once
 
+#include "daemon/played_spans.h"
 #include "hal/grid_log.h"
 #include "hal/output.h"
 #include "standalone/front_end.h"
@@ -26,6 +27,7 @@ class ReplayGuard final : public hal::OutputSink {
   const hal::GridLog& log_;
   std::filesystem::path data_;
   hal::OutputSink& sink_;
+  PlayedSpans played_;
 };
 
 }  // namespace canopy::daemon

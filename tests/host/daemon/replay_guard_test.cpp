@@ -19,7 +19,7 @@ class PlayingAgain : public Daemons, public hal::OutputSink {
 
   // A silent recording that starts at `first_`, and says that it starts `late_s` later.
   standalone::FrontEnd play(std::uintmax_t seconds, double late_s) {
-    generate(1, 0.1);
+    if (!std::filesystem::exists(file(1, ".rnx"))) generate(1, 0.1);
     standalone::Settings settings;
     settings.samples = recording::describe(file(1, ".sigmf-meta"), {}, warn_);
     std::filesystem::resize_file(settings.samples.data, seconds * 4'096'000);
@@ -38,12 +38,13 @@ class PlayingAgain : public Daemons, public hal::OutputSink {
   standalone::Warn warn_ = [](const std::string&) {};
   store::SimulatedDisk disk_;
   int lines_ = 0;
+  std::filesystem::path data_ = dir_ / "";
 };
 
 TEST_F(PlayingAgain, WithALateTimeIsRefusedBeforeTheFirstLine) {
   const standalone::FrontEnd front_end = play(20, 18);
   const store::SimulatedLog log = log_holding(first_ + 9);
-  ReplayGuard guard(&front_end, log, "log", *this);
+  ReplayGuard guard(&front_end, log, data_, *this);
   EXPECT_THAT(refusal([&] { guard.emit(hal::no_fix(1, first_ + 2, hal::Reason::kFindingTime), 0); }),
               HasSubstr("already holds"));
   EXPECT_EQ(lines_, 0);
@@ -52,15 +53,47 @@ TEST_F(PlayingAgain, WithALateTimeIsRefusedBeforeTheFirstLine) {
 TEST_F(PlayingAgain, IsRefusedIfTheLogHoldsOnlyTheEndOfALongRecording) {
   const standalone::FrontEnd front_end = play(7200, 0);
   const store::SimulatedLog log = log_holding(first_ + 5400);
-  EXPECT_THAT(refusal([&] { const ReplayGuard guard(&front_end, log, "log", *this); }),
+  EXPECT_THAT(refusal([&] { const ReplayGuard guard(&front_end, log, data_, *this); }),
               HasSubstr("already holds"));
 }
 
 TEST_F(PlayingAgain, IsNotTheRecordingThatFollows) {
   const standalone::FrontEnd front_end = play(20, 0);
   const store::SimulatedLog log = log_holding(first_ - 1);
-  ReplayGuard(&front_end, log, "log", *this).emit(hal::no_fix(1, first_ + 2, hal::Reason::kFindingTime), 0);
+  ReplayGuard(&front_end, log, data_, *this).emit(hal::no_fix(1, first_ + 2, hal::Reason::kFindingTime), 0);
   EXPECT_EQ(lines_, 1);
+}
+
+TEST_F(PlayingAgain, IsRefusedAfterTheLogHasForgottenIt) {
+  const auto play_into = [&](const hal::GridLog& log, double from_s) {
+    const standalone::FrontEnd front_end = play(60, from_s);
+    return refusal([&] {
+      ReplayGuard(&front_end, log, data_, *this)
+          .emit(hal::no_fix(1, first_ + std::llround(from_s) + 2, hal::Reason::kFindingTime), 0);
+    });
+  };
+  store::SimulatedDisk empty;
+  const store::SimulatedLog forgetful(empty, 1);
+  ASSERT_EQ(play_into(forgetful, 0), "(accepted)");
+  // That play stopped after 20 s, and live samples follow it.
+  const ReplayGuard live(nullptr, log_holding(first_ + 20), data_, *this);
+
+  EXPECT_THAT(play_into(forgetful, 0), HasSubstr("already holds"));
+  EXPECT_THAT(play_into(forgetful, 17), HasSubstr("already holds"));
+  EXPECT_EQ(play_into(forgetful, 19), "(accepted)");
+}
+
+TEST_F(PlayingAgain, ADamagedListOfPlaysIsKeptAndItsWholeLinesCount) {
+  const std::string text = fmt::format("{} {} ended\n12 x\n", first_, first_ + 10);
+  dir_.write("played.txt", text);
+  const store::SimulatedLog log = log_holding(0);
+  const standalone::FrontEnd same = play(20, 0);
+  EXPECT_THAT(refusal([&] { const ReplayGuard guard(&same, log, data_, *this); }),
+              HasSubstr("already holds"));
+  const standalone::FrontEnd later = play(20, 30);
+  ReplayGuard(&later, log, data_, *this).emit(hal::no_fix(1, first_ + 32, hal::Reason::kFindingTime), 0);
+  EXPECT_EQ(lines_, 1);
+  EXPECT_EQ(testing::read_text(data_ / "played.txt"), text);
 }
 
 }  // namespace
