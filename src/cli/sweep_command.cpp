@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "cli/commands.h"
+#include "gnss/rinex.h"
 #include "hunt/hunt.h"
 #include "hunt/threats.h"
 #include "os/file.h"
@@ -97,6 +98,7 @@ void run_hunt(Arguments& arguments) {
   sweep::Setup& setup = arguments.plan.setup;
   setup.audit = !arguments.no_audit;
   hunt::threat_of(setup, 0);  // An unknown threat is refused here, not by each worker.
+  if (!setup.navigation.empty()) gnss::read_navigation(setup.navigation);  // and so is a bad file
   run::make_folder(arguments.out);
   const auto file = [&](std::string_view state, const sweep::Totals& totals, std::uint64_t seed) {
     return arguments.out / fmt::format("{}-{}-{}.toml", state, hunt::threat_of(totals.setup, seed), seed);
@@ -164,6 +166,10 @@ void add_shared_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--size", plan.setup.size, "About the mean device-seconds of a scenario")
       ->check(CLI::Range(100, 1'000'000))
       ->capture_default_str();
+  command
+      .add_option("--navigation", plan.setup.navigation,
+                  "A RINEX file, whose orbits up to half of the scenarios take")
+      ->check(CLI::ExistingFile);
   command.add_flag("--no-audit", arguments.no_audit,
                    "Check no claims, and do not follow each grid from its sync to its use");
   command.add_option("-j,--jobs", plan.jobs, "Seeds at once; default: one for each core")
@@ -186,7 +192,7 @@ void add_sweep_command(CLI::App& app) {
       ->delimiter(',')
       ->expected(1, world::kEventKinds);
   command->add_option("--near", setup.near_file, "Run variations of this scenario file")
-      ->excludes("--size", "--focus", "--systems");
+      ->excludes("--size", "--focus", "--systems", "--navigation");
   command->add_flag("--no-solo", arguments->no_solo,
                     "Do not compare each scenario with its run without links");
   command->add_option("--out", arguments->out,

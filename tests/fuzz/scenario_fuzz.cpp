@@ -19,7 +19,7 @@ bool quick_to_build(const Scenario& scenario) {
 }
 
 void ask_about_last_device(const World& world) {
-  const DeviceId id = world.device_count();
+  const DeviceId id = world.device_count() == 0 ? 0 : world.population().members.back().id;
   if (id == 0) return;
   const SecondSpan span = truth_seconds(world, id);
   LinkEnd link(world, id);

@@ -26,7 +26,9 @@ using Outcomes = std::vector<Outcome>;
 
 // One of the scenarios of `canopy sweep`. Noise takes over a sky position as the signal falls.
 Trial random_trial(std::uint64_t seed) {
-  const world::Scenario scenario = sweep::random_scenario(seed);
+  world::Scenario scenario = sweep::random_scenario(seed);
+  scenario.sparse_ids = false;
+  scenario.link.listed = true;
   const world::Interval cn0_dbhz = scenario.venues.front().cn0_dbhz;
   const double below_db = 17.5 - (cn0_dbhz.low + cn0_dbhz.high) / 2;
   return {world::to_toml(scenario), seed, std::hypot(6, 9 * std::pow(10, below_db / 10))};

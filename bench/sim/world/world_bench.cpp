@@ -35,7 +35,7 @@ void build_sky(benchmark::State& state) {
 BENCHMARK(build_sky)->Unit(benchmark::kMillisecond);
 
 void serve_one_second(const World& world, LinkEnd& link, SensorFeed& feed, int second) {
-  const auto peer = [&](int turn) { return 2 + turn % (world.population().sites[0].end_device - 2); };
+  const auto peer = [&](int turn) { return 2 + turn % (world.population().sites[0].end_member - 1); };
   for (int poll = 0; poll < kPollsPerSecond; ++poll) {
     const double time_s = second + static_cast<double>(poll) / kPollsPerSecond;
     benchmark::DoNotOptimize(feed.poll(time_s));

@@ -58,7 +58,10 @@ class NewFile {
 world::Interval span_of(const world::World& world, const RecordingRequest& request) {
   if (!world.has_device(request.device)) {
     throw InputError(
-        fmt::format("there is no device {}: the scenario has 1 to {}", request.device, world.device_count()));
+        world.scenario().sparse_ids
+            ? fmt::format("there is no device {} among the scenario's sparse ids", request.device)
+            : fmt::format("there is no device {}: the scenario has 1 to {}", request.device,
+                          world.device_count()));
   }
   const world::Member& member = world.member(request.device);
   const double enter_s = std::max(0.0, member.enter_s);

@@ -10,18 +10,13 @@
 namespace canopy::realtime {
 namespace {
 
-std::span<const world::Member> members_of(const world::Population& population, int site) {
-  const world::Site& place = population.sites[site];
-  return std::span(population.members).subspan(place.first_device - 1, place.end_device - place.first_device);
-}
-
 double first_devices(const world::Population& population, int site) {
-  const auto count = std::ranges::count(members_of(population, site), 0.0, &world::Member::enter_s);
+  const auto count = std::ranges::count(population.members_at(site), 0.0, &world::Member::enter_s);
   return std::max(1.0, static_cast<double>(count));
 }
 
 void sort_by_entry(const world::Population& population, std::vector<DeviceId>& devices) {
-  std::ranges::stable_sort(devices, {}, [&](DeviceId id) { return population.members[id - 1].enter_s; });
+  std::ranges::stable_sort(devices, {}, [&](DeviceId id) { return population.member(id).enter_s; });
 }
 
 // A device in a large venue costs more, and a venue's copies follow one another. Steps of the golden ratio
@@ -49,7 +44,7 @@ Placement::Placement(const world::Population& population, int machines)
     for (const int site : population.groups[group]) {
       const double size = first_devices(population, site);
       while (team + 1 < teams && (before + size / 2) / total * machines >= first_machine(team + 1)) ++team;
-      for (const world::Member& member : members_of(population, site)) devices[team].push_back(member.id);
+      for (const world::Member& member : population.members_at(site)) devices[team].push_back(member.id);
       before += size;
     }
   }
@@ -65,7 +60,7 @@ void Placement::deal(std::vector<DeviceId> devices, int first_machine, int count
   std::multimap<double, int> departures;
   int last = count - 1;
   for (const DeviceId id : devices) {
-    const world::Member& member = population_.members[id - 1];
+    const world::Member& member = population_.member(id);
     for (; !departures.empty() && departures.begin()->first <= member.enter_s;
          departures.erase(departures.begin())) {
       --load[departures.begin()->second];
@@ -76,7 +71,7 @@ void Placement::deal(std::vector<DeviceId> devices, int first_machine, int count
     } while (load[last] != least);
     ++load[last];
     departures.emplace(member.leave_s, last);
-    machines_[id - 1] = first_machine + last;
+    machines_[population_.index_of(id)] = first_machine + last;
   }
 }
 
@@ -92,12 +87,12 @@ std::vector<DeviceId> Placement::devices_on(int machine) const {
 std::vector<int> Placement::partners_of(int machine) const {
   std::set<int> sites;
   for (const DeviceId id : devices_on(machine)) {
-    const std::vector<int>& nearby = population_.sites[population_.members[id - 1].site].nearby;
+    const std::vector<int>& nearby = population_.sites[population_.member(id).site].nearby;
     sites.insert(nearby.begin(), nearby.end());
   }
   std::set<int> partners;
   for (const int site : sites) {
-    for (const world::Member& member : members_of(population_, site)) partners.insert(machine_of(member.id));
+    for (const world::Member& member : population_.members_at(site)) partners.insert(machine_of(member.id));
   }
   partners.erase(machine);
   return {partners.begin(), partners.end()};

@@ -13,7 +13,7 @@ class Placement {
 
   Placement(const world::Population& population, int machines);
 
-  int machine_of(DeviceId id) const { return machines_.at(id - 1); }
+  int machine_of(DeviceId id) const { return machines_.at(population_.index_of(id)); }
   // In the order in which they enter.
   std::vector<DeviceId> devices_on(int machine) const;
   // The other machines that have a possible neighbour of one of this machine's devices, in order.

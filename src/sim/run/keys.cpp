@@ -27,8 +27,8 @@ Bytes member_list_for(const world::World& world, std::span<const DeviceId> devic
   link::Membership membership;
   membership.generations = {{.issuer = link::issuer_of(key).public_key()}};
   for (const int site : near) {
-    for (DeviceId id = sites[site].first_device; id < sites[site].end_device; ++id)
-      membership.members.push_back(id);
+    for (const world::Member& member : world.population().members_at(site))
+      membership.members.push_back(member.id);
   }
   std::ranges::sort(membership.members);
   return link::sign_member_list(membership, {&key, 1});

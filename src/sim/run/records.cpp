@@ -18,9 +18,9 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
   info.start_epoch = world.first_epoch();
   info.duration_s = scenario.duration_s;
   info.kbit_s = scenario.link.kbit_s;
-  for (DeviceId id = 1; id <= world.device_count(); ++id) {
-    const world::SecondSpan span = world::truth_seconds(world, id);
-    if (span.first < span.end) info.stays.push_back({id, span.first, span.end});
+  for (const world::Member& member : world.population().members) {
+    const world::SecondSpan span = world::truth_seconds(world, member.id);
+    if (span.first < span.end) info.stays.push_back({member.id, span.first, span.end});
   }
   for (const world::Venue& venue : scenario.venues) {
     if (venue.copies == 1 && venue.name.find('.') != std::string::npos)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <numeric>
 
 #include "simulation/handset.h"
 #include "simulation/memory.h"
@@ -17,7 +16,7 @@ constexpr double kLongestRoundS = 0.1;
 
 std::vector<DeviceId> all_devices(const world::World& world) {
   std::vector<DeviceId> ids(world.device_count());
-  std::iota(ids.rbegin(), ids.rend(), 1);
+  std::ranges::transform(world.population().members, ids.rbegin(), &world::Member::id);
   return ids;
 }
 
@@ -32,7 +31,7 @@ class Simulation {
         round_s_(std::clamp(run::least_delay_s(world.scenario()), kShortestRoundS, kLongestRoundS)),
         waiting_(all_devices(world)),
         members_(run::member_list_for(world, waiting_)),
-        handsets_(world.device_count() + 1),
+        handsets_(world.device_count()),
         workers_(threads) {
     std::ranges::stable_sort(waiting_, std::greater(), [&](DeviceId id) { return world.member(id).enter_s; });
   }
@@ -55,7 +54,7 @@ class Simulation {
 
     std::erase_if(present_, [&](const Handset* handset) {
       if (handset->next_s() != kNever) return false;
-      handsets_[handset->id()].reset();
+      handset_of(handset->id()).reset();
       return true;
     });
     return true;
@@ -66,11 +65,13 @@ class Simulation {
   }
 
  private:
+  std::unique_ptr<Handset>& handset_of(DeviceId id) { return handsets_[world_.population().index_of(id)]; }
+
   void admit_newcomers() {
     for (; !waiting_.empty() && world_.member(waiting_.back()).enter_s < now_s_; waiting_.pop_back()) {
       const DeviceId id = waiting_.back();
-      handsets_[id] = std::make_unique<Handset>(world_, id, options_, members_, make_keeper_(id));
-      present_.push_back(handsets_[id].get());
+      handset_of(id) = std::make_unique<Handset>(world_, id, options_, members_, make_keeper_(id));
+      present_.push_back(handset_of(id).get());
     }
   }
 
@@ -79,9 +80,9 @@ class Simulation {
       const DeviceId to = transmission.to;
       if (transmission.multicast) {
         spread(transmission);
-      } else if (to < handsets_.size() && handsets_[to]) {
-        if (auto refusal = handsets_[to]->accept(std::move(transmission)))
-          handsets_[refusal->to]->accept(*refusal);
+      } else if (world_.has_device(to) && handset_of(to)) {
+        if (auto refusal = handset_of(to)->accept(std::move(transmission)))
+          handset_of(refusal->to)->accept(*refusal);
       }
     }
     outbox.clear();
@@ -90,8 +91,8 @@ class Simulation {
   void spread(const run::Transmission& transmission) {
     const std::vector<world::Site>& sites = world_.population().sites;
     for (const int site : sites[world_.member(transmission.from).site].nearby) {
-      for (DeviceId id = sites[site].first_device; id < sites[site].end_device; ++id) {
-        if (handsets_[id]) handsets_[id]->overhear(transmission);
+      for (const world::Member& member : world_.population().members_at(site)) {
+        if (const auto& handset = handset_of(member.id)) handset->overhear(transmission);
       }
     }
   }
@@ -103,7 +104,7 @@ class Simulation {
   double now_s_ = 0;
   std::vector<DeviceId> waiting_;  // the next to enter is last
   const link::MemberList members_;
-  std::vector<std::unique_ptr<Handset>> handsets_;  // by id
+  std::vector<std::unique_ptr<Handset>> handsets_;  // as the members
   std::vector<Handset*> present_;
   std::vector<Handset*> busy_;
   Workers workers_;

@@ -83,13 +83,13 @@ void draw_event(const Scenario& scenario, std::uint16_t index, std::span<Member>
 }
 
 void add_members(const Scenario& scenario, Site& site, std::vector<Member>& all) {
-  site.first_device = static_cast<DeviceId>(all.size() + 1);
+  site.first_member = all.size();
   add_residents(scenario, site, all);
   add_crowds(scenario, site, all);
-  site.end_device = static_cast<DeviceId>(all.size() + 1);
-  const std::span<Member> members = std::span(all).subspan(site.first_device - 1);
+  site.end_member = all.size();
+  const std::span<Member> members = std::span(all).subspan(site.first_member);
   std::ranges::stable_sort(members, {}, &Member::enter_s);
-  DeviceId id = site.first_device;
+  auto id = static_cast<DeviceId>(site.first_member + 1);
   for (Member& member : members) {
     member.id = id++;
     if (member.leave_s >= scenario.duration_s) member.leave_s = kForever;
@@ -105,6 +105,16 @@ void add_members(const Scenario& scenario, Site& site, std::vector<Member>& all)
     std::ranges::sort(member.events, {},
                       [&](int index) { return std::pair(scenario.events[index].at_s, index); });
   }
+}
+
+// Each id is drawn from its own stretch of all ids, so they keep their order.
+void spread_ids(const Scenario& scenario, Population& population) {
+  const Key key = Key(scenario.seed).with("ids");
+  const auto step =
+      static_cast<DeviceId>(std::numeric_limits<DeviceId>::max() / (population.members.size() + 1));
+  population.id_step = step;
+  for (Member& member : population.members)
+    member.id = member.id * step - static_cast<DeviceId>(key.with(member.id).bits() % step);
 }
 
 // How far from its site's centre a device of this venue can ever be, plus half the longest link.
@@ -181,6 +191,7 @@ Population populate(const Scenario& scenario) {
       population.sites.push_back(std::move(site));
     }
   }
+  if (scenario.sparse_ids) spread_ids(scenario, population);
   find_nearby(scenario, population.sites);
   population.groups = find_groups(population.sites);
   population.drawn.resize(scenario.events.size());

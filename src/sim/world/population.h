@@ -15,8 +15,8 @@ struct Site {
   gnss::Geodetic centre;
   Vec3 centre_ecef = Vec3::Zero();
   Mat3 enu_from_ecef = Mat3::Identity();
-  DeviceId first_device = 0;  // its devices, over the whole run, are [first_device, end_device)
-  DeviceId end_device = 0;
+  std::size_t first_member = 0;  // its devices, over the whole run, are these of Population::members
+  std::size_t end_member = 0;
   std::vector<int> nearby;  // the sites whose devices can ever be in link range of its own, itself included
   int group = 0;            // in Population::groups
 
@@ -36,11 +36,19 @@ struct Member {
 
 struct Population {
   std::vector<Site> sites;
-  std::vector<Member> members;  // member k has id k + 1
+  std::vector<Member> members;  // by rising id
+  DeviceId id_step = 1;         // member k has an id over k times this, and at most k + 1 times
   // Sets of sites such that no device ever hears a device of another set.
   std::vector<std::vector<int>> groups;
   // For each event, the devices that it drew, in order. For a crowd, those that it brings.
   std::vector<std::vector<DeviceId>> drawn;
+
+  std::size_t index_of(DeviceId id) const { return (id - 1) / id_step; }
+  bool has(DeviceId id) const { return index_of(id) < members.size() && members[index_of(id)].id == id; }
+  const Member& member(DeviceId id) const { return members.at(index_of(id)); }
+  std::span<const Member> members_at(int site) const {
+    return std::span(members).first(sites[site].end_member).subspan(sites[site].first_member);
+  }
 };
 
 Population populate(const Scenario& scenario);

@@ -31,6 +31,7 @@ struct LinkSettings {
   double duplicate = 0.005;
   bool multicast = false;            // one datagram can reach every member of a group that is in range
   std::optional<double> air_mbit_s;  // if set, neighbours share one channel of this rate
+  bool listed = true;  // if not, no hardware lists the neighbours, and devices find them by multicast
 };
 
 // The keys that a `link` event sets.
@@ -176,6 +177,7 @@ struct Scenario {
   std::filesystem::path navigation;     // empty for the built-in constellation
   double elevation_mask_deg = 7;
   int sample_rate_hz = 4096000;  // a multiple of 1000
+  bool sparse_ids = false;       // drawn from all 32 bits
   LinkSettings link;
   ClockSettings clock;
   RangingSettings ranging;

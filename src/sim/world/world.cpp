@@ -61,7 +61,9 @@ World::World(Scenario scenario, Mishaps mishaps)
 }
 
 const Device& World::device(DeviceId id) const {
-  return devices_.at(id - 1).get([&] { return std::make_unique<const Device>(*this, member(id)); });
+  return devices_.at(population_.index_of(id)).get([&] {
+    return std::make_unique<const Device>(*this, member(id));
+  });
 }
 
 const Sky& World::sky(int site) const {
@@ -70,8 +72,9 @@ const Sky& World::sky(int site) const {
 }
 
 const WitnessRecord& World::witness_record(DeviceId id) const {
-  return witness_records_.at(id - 1).get(
-      [&] { return std::make_unique<const WitnessRecord>(*this, device(id)); });
+  return witness_records_.at(population_.index_of(id)).get([&] {
+    return std::make_unique<const WitnessRecord>(*this, device(id));
+  });
 }
 
 // Every site ranks the satellites alike, so neighbouring sites pick the same ones if they see them.
@@ -118,10 +121,9 @@ std::vector<DeviceId> World::neighbours(DeviceId id, double time_s) const {
   const Vec3 here = self.ecef(time_s);
   std::vector<DeviceId> found;
   for (const int index : self.site().nearby) {
-    const Site& site = population_.sites[index];
-    for (DeviceId other = site.first_device; other < site.end_device; ++other) {
-      if (other != id && member(other).present(time_s) && in_range(self, here, other, time_s))
-        found.push_back(other);
+    for (const Member& other : population_.members_at(index)) {
+      if (other.id != id && other.present(time_s) && in_range(self, here, other.id, time_s))
+        found.push_back(other.id);
     }
   }
   return found;

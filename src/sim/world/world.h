@@ -53,10 +53,10 @@ class World {
   const std::shared_ptr<const gnss::NavigationData>& broadcast_navigation() const { return broadcast_; }
 
   const Population& population() const { return population_; }
-  // Ids run from 1 to this.
+  // Ids run from 1 to this, unless the scenario has sparse ones.
   DeviceId device_count() const { return static_cast<DeviceId>(population_.members.size()); }
-  bool has_device(DeviceId id) const { return id >= 1 && id <= device_count(); }
-  const Member& member(DeviceId id) const { return population_.members.at(id - 1); }
+  bool has_device(DeviceId id) const { return population_.has(id); }
+  const Member& member(DeviceId id) const { return population_.member(id); }
   const Device& device(DeviceId id) const;
   const Sky& sky(int site) const;
   const WitnessRecord& witness_record(DeviceId id) const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "hunt/threats.h"
+#include "sweep/daemon_inputs.h"
 
 namespace canopy::hunt {
 namespace {
@@ -75,11 +76,15 @@ sweep::Totals climb(const sweep::Setup& setup, std::uint64_t seed, const Judge& 
     Genome genome = step == 0                    ? best
                     : std::exchange(rose, false) ? best.pushed_on()
                                                  : best.mutated(key.with(step));
-    const world::World world(aimed_scenario(threat, threats_of(setup), genome, systems, setup.size));
+    world::Scenario scenario = aimed_scenario(threat, threats_of(setup), genome, systems, setup.size);
+    if (!setup.navigation.empty()) sweep::use_navigation(setup.navigation, seed, scenario);
+    const world::World world(std::move(scenario));
     // A mutation that changes nothing would count the same fixes twice.
     if (!tried.insert(to_toml(world.scenario())).second) continue;
     const check::Tally tally = judge_unless_barren(world, threat == kAlone, setup.size, judge);
-    totals.add(seed, world, tally, {"threat " + threat, sweep::systems_kind(systems)});
+    std::vector<std::string> kinds{"threat " + threat, sweep::systems_kind(systems)};
+    if (!world.scenario().assist.follows) kinds.emplace_back(sweep::kDaemonKind);
+    totals.add(seed, world, tally, kinds);
     if (score(tally) <= best_score) {
       ++failed;
       continue;

@@ -6,7 +6,7 @@
 
 #include "hunt/faults.h"
 #include "hunt/setting.h"
-#include "sweep/random_scenario.h"
+#include "sweep/daemon_inputs.h"
 
 namespace canopy::hunt {
 namespace {
@@ -105,8 +105,6 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     const double hall_dbhz = genome.integer("weak hall level", -15, 20);
     if (genome.chance("has weak hall", 0.6)) scenario.venues.front().cn0_dbhz = {hall_dbhz, hall_dbhz + 5};
   }
-  scenario.assist.follows = genome.chance("assistance follows", 0.5);
-  if (genome.chance("has the daemon's limits", 0.2)) sweep::use_daemon_limits(scenario);
 
   const world::Interval span_s = draw_span(genome, scenario.duration_s);
   for (const world::Interval spell_s : draw_spells(genome, span_s))
@@ -120,6 +118,11 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
   }
   const int covers = genome.pick("covers", {5, 3, 2});
   for (int k = 0; k < covers; ++k) faults.cover(fmt::format("cover {}", k));
+  if (genome.chance("has a daemon's inputs", 0.5)) {
+    sweep::Dice dice(world::Key(genome.integer("daemon's inputs", 0, 999'999)));
+    sweep::draw_daemon_inputs(dice, scenario);
+    sweep::draw_outage(dice, scenario);
+  }
   return scenario;
 }
 

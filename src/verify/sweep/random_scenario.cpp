@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "gnss/time.h"
-#include "hal/hardware.h"
+#include "sweep/daemon_inputs.h"
 #include "sweep/random_events.h"
 #include "world/envelope.h"
 
@@ -173,17 +173,13 @@ std::vector<std::string> kinds_of(const Scenario& scenario) {
   if (scenario.link.range_m < 100) kinds.emplace_back("with links under 100 m");
   if (!scenario.ranging.timestamps) kinds.emplace_back("with distances alone");
   if (scenario.link.multicast) kinds.emplace_back("with multicast");
+  if (!scenario.assist.follows) kinds.emplace_back(kDaemonKind);
   const world::EnvelopeLimits limits = world::envelope_limits(scenario.systems);
   if (venue.rician_k_db == limits.least_rician_k_db && venue.echo_delay_m == limits.echo_delay_m &&
       venue.shared_excess_m == limits.shared_excess_m) {
     kinds.emplace_back("with the worst echoes");
   }
   return kinds;
-}
-
-void use_daemon_limits(Scenario& scenario) {
-  scenario.assist = {3000, 200, 2, scenario.assist.follows};
-  scenario.clock.carrier_offset_hz = {-hal::kMostCarrierOffsetHz, hal::kMostCarrierOffsetHz};
 }
 
 Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::EventKind> focus,
@@ -208,8 +204,9 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   draw_hardware(dice, limits, scenario);
   if (dice.chance(0.12)) go_to_corner(limits, scenario);
   scenario.events = focus.empty() ? random_events(dice, scenario) : focused_events(dice, scenario, focus);
-  scenario.assist.follows = dice.chance(0.5);
-  if (dice.chance(0.2)) use_daemon_limits(scenario);
+  if (dice.chance(0.5)) return scenario;
+  draw_daemon_inputs(dice, scenario);
+  if (focus.empty()) draw_outage(dice, scenario);
   return scenario;
 }
 

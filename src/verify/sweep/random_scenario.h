@@ -15,9 +15,6 @@ world::Scenario random_scenario(std::uint64_t seed, int size = kDefaultSize,
                                 std::span<const world::EventKind> focus = {},
                                 gnss::SystemSet systems = {gnss::System::kGps});
 
-// The limits that canopyd has by default, with errors that fill them.
-void use_daemon_limits(world::Scenario& scenario);
-
 // The rows of a sweep's table that a random scenario counts in, such as "shape tower".
 std::vector<std::string> kinds_of(const world::Scenario& scenario);
 std::string systems_kind(gnss::SystemSet systems);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sweep/daemon_inputs.h"
 #include "sweep/variation.h"
 
 namespace canopy::sweep {
@@ -43,7 +44,9 @@ world::Scenario scenario_of(const Setup& setup, std::uint64_t seed) {
     return variation_of(world::parse_scenario(setup.near_toml, setup.near_file), seed);
   std::vector<world::EventKind> focus(setup.focus.size());
   std::ranges::transform(setup.focus, focus.begin(), kind_named);
-  return random_scenario(seed, setup.size, focus, systems_of(setup.systems, seed));
+  world::Scenario scenario = random_scenario(seed, setup.size, focus, systems_of(setup.systems, seed));
+  if (!setup.navigation.empty()) use_navigation(setup.navigation, seed, scenario);
+  return scenario;
 }
 
 std::string scenario_options(const Setup& setup) {
@@ -54,6 +57,7 @@ std::string scenario_options(const Setup& setup) {
   if (!setup.focus.empty())
     options += fmt::format(" --{} {}", setup.steps > 0 ? "threats" : "focus", fmt::join(setup.focus, ","));
   if (!setup.near_file.empty()) options += " --near " + shell_word(setup.near_file);
+  if (!setup.navigation.empty()) options += " --navigation " + shell_word(setup.navigation);
   return options;
 }
 

@@ -16,6 +16,7 @@ struct Setup {
   std::string systems = "both";      // "one", "three", or "both" for either by the seed
   bool solo = true;                  // a sweep also runs each scenario with --solo, and compares
   int steps = 0;                     // if not 0, this is a hunt, and each seed runs up to so many scenarios
+  std::string navigation{};          // a file of orbits, for the scenarios that have a daemon's inputs
   friend bool operator==(const Setup&, const Setup&) = default;
 };
 

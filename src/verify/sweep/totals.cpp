@@ -16,7 +16,7 @@ namespace canopy::sweep {
 using nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, signal, size, audit, focus, near_file, near_toml,
-                                                systems, solo, steps)
+                                                systems, solo, steps, navigation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Failure, seed, what, toml, kind)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RareMisses, missed, allowed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CloseCall, seed, error_over_bound, circumstances, toml)

@@ -49,7 +49,7 @@ TEST(Placement, NeighboursAreOnDifferentMachines) {
   const Placement placement(population, 100);
   for (const world::Site& site : population.sites) {
     std::multiset<int> machines;
-    for (DeviceId id = site.first_device; id < site.end_device; ++id) {
+    for (auto id = static_cast<DeviceId>(site.first_member + 1); id <= site.end_member; ++id) {
       if (population.members[id - 1].present(0)) machines.insert(placement.machine_of(id));
     }
     for (const int machine : machines) EXPECT_LE(machines.count(machine), 3) << site.name;

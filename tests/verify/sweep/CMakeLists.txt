@@ -1,4 +1,4 @@
-canopy_test(sweep canopy_sweep)
+canopy_test(sweep canopy_sweep canopy_capture)
 
 find_program(CANOPY_PYTHON python3 HINTS /usr/bin)
 add_test(NAME sweep.edge_scenarios

@@ -5,15 +5,18 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "capture/rinex_writer.h"
+#include "support/scratch.h"
 #include "sweep/circumstances.h"
 #include "sweep/workers.h"
+#include "world/constellation.h"
 #include "world/envelope.h"
 #include "world/truth.h"
 
 namespace canopy::sweep {
 namespace {
 
-using testing::HasSubstr;
+using ::testing::HasSubstr;
 
 TEST(RandomScenario, ItsPrintedFormIsTheSameScenario) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
@@ -42,7 +45,8 @@ TEST(RandomScenario, HasItsSizeAndStaysMostlyInsideTheEnvelope) {
   check::Rate inside;
   for (std::uint64_t seed = 0; seed < kScenarios; ++seed) {
     const world::World world(random_scenario(seed));
-    for (DeviceId id = 1; id <= world.device_count(); ++id) {
+    for (const world::Member& member : world.population().members) {
+      const DeviceId id = member.id;
       const world::SecondSpan span = world::truth_seconds(world, id);
       device_seconds += static_cast<double>(span.end - span.first);
       for (auto second = span.first; second < span.end; second += 17) inside.add(covered(world, id, second));
@@ -51,6 +55,55 @@ TEST(RandomScenario, HasItsSizeAndStaysMostlyInsideTheEnvelope) {
   EXPECT_NEAR(device_seconds / kScenarios, kDefaultSize, 0.15 * kDefaultSize);
   EXPECT_GT(inside.value(), 0.9);
   EXPECT_LT(inside.value(), 1);
+}
+
+TEST(RandomScenario, HalfHaveWhatAUsersDaemonGets) {
+  constexpr int kScenarios = 400;
+  std::map<std::string, int> seen;
+  for (std::uint64_t seed = 0; seed < kScenarios; ++seed) {
+    const world::Scenario scenario = random_scenario(seed);
+    if (scenario.assist.follows) continue;
+    EXPECT_TRUE(scenario.sparse_ids);
+    EXPECT_GT(std::hypot(scenario.ionosphere.east_m_deg, scenario.ionosphere.north_m_deg), 0);
+    ++seen["all"];
+    seen["limits"] += scenario.assist.frequency_ppm == 2 ? 1 : 0;
+    seen["discovery"] += scenario.link.listed ? 0 : 1;
+    for (const world::Event& event : scenario.events) {
+      if (event.kind == world::EventKind::kKill) seen["long kill"] += event.for_s >= 60 ? 1 : 0;
+      if (event.kind == world::EventKind::kPause) seen["long pause"] += event.for_s >= 60 ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(seen["all"], kScenarios / 2.0, kScenarios / 10.0);
+  for (const auto& [what, count] : seen) EXPECT_GT(count, 5) << what;
+}
+
+TEST(RandomScenario, TakesTheOrbitsOfAFile) {
+  const canopy::testing::Scratch folder;
+  const gnss::GpsTime noon = gnss::gps_from_unix(1709294400);
+  const std::string text = capture::to_rinex(world::built_in_constellation(noon, noon + 7200));
+  const sweep::Setup setup{.systems = "one", .navigation = folder.write("day.rnx", text)};
+  int with_file = 0;
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    const world::World world(scenario_of(setup, seed));
+    EXPECT_EQ(world.scenario().navigation.empty(), world.scenario().assist.follows);
+    with_file += world.scenario().navigation.empty() ? 0 : 1;
+  }
+  EXPECT_GT(with_file, 0);
+  EXPECT_THAT(repeat_command(setup, 3), HasSubstr("--navigation"));
+}
+
+TEST(Sweep, DevicesWithSparseIdsAndNoListFindEachOtherAndPool) {
+  const world::World world(world::parse_scenario(R"(
+    duration_s = 40
+    systems = ["G"]
+    sparse_ids = true
+    link = { multicast = true, listed = false }
+    venue = [{ devices = 4, cn0_dbhz = 30, radius_m = 30, churn_per_min = 0 }])"));
+  EXPECT_GT(world.population().members.front().id, 65536);
+  EXPECT_FALSE(world.has_device(1));
+  const check::Tally tally = judge(world, {}, false);
+  EXPECT_EQ(tally.breaches(), 0);
+  EXPECT_GT(tally.pooled.value(), 0.9);
 }
 
 TEST(Focus, EveryStormHasTheNamedFaultsAndTheScenarioLoads) {
@@ -65,7 +118,7 @@ TEST(Focus, EveryStormHasTheNamedFaultsAndTheScenarioLoads) {
   }
   EXPECT_THAT(repeat_command(setup, 3), HasSubstr("--focus liar,fade"));
   EXPECT_THAT([] { scenario_of({.focus = {"lair"}}, 1); },
-              testing::ThrowsMessage<InputError>(HasSubstr("\"lair\" is not a kind of fault")));
+              ::testing::ThrowsMessage<InputError>(HasSubstr("\"lair\" is not a kind of fault")));
 }
 
 TEST(Near, VariationsDifferLoadAndKeepTheEnvelopesSettings) {
@@ -96,7 +149,7 @@ TEST(Circumstances, NameTheFaultsOfTheDeviceAndOfItsNeighbours) {
   const DeviceId sound = world.population().drawn[2][0] == 1 ? 2 : 1;
   EXPECT_THAT(
       circumstances(world, sound, world.first_epoch() + 60),
-      testing::EndsWith("at 60 s in hall, 3 neighbours; isolate (own, ended); liar (1 others, starts)"));
+      ::testing::EndsWith("at 60 s in hall, 3 neighbours; isolate (own, ended); liar (1 others, starts)"));
 }
 
 Totals example(std::uint64_t seed, double ratio) {

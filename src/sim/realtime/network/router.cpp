@@ -13,9 +13,8 @@ Router::Router(const world::World& world, const Placement& placement, int machin
   }
   for (auto& [site, audience] : audiences_) {
     for (const int near : sites[site].nearby) {
-      for (DeviceId id = sites[near].first_device; id < sites[near].end_device; ++id) {
-        audience.machines.insert(placement.machine_of(id));
-      }
+      for (const world::Member& member : world.population().members_at(near))
+        audience.machines.insert(placement.machine_of(member.id));
     }
     audience.machines.erase(machine);
   }

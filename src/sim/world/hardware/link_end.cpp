@@ -21,7 +21,9 @@ LinkEnd::LinkEnd(const World& world, DeviceId id)
 
 hal::LinkOffer LinkEnd::offer(double time_s) const {
   const LinkSettings link = world_.link_settings(member_.id, member_.id, time_s);
-  return {.multicast = link.multicast, .air_mbit_s = link.air_mbit_s.value_or(0)};
+  return {.multicast = link.multicast,
+          .needs_discovery = !link.listed,
+          .air_mbit_s = link.air_mbit_s.value_or(0)};
 }
 
 Transit LinkEnd::send(DeviceId to, std::size_t payload_bytes, double time_s) {

@@ -42,7 +42,8 @@ hal::Readings SensorFeed::poll(double time_s) {
     readings.assistance = read_assistance(world_, device_, time_s);
     const Key age = world_.key("beacon").with(device_.id()).with(std::llround(time_s));
     const double heard_s = std::max(0.0, time_s - age.uniform({0, kMaxBeaconAgeS}));
-    readings.neighbours = solo_ ? std::vector<DeviceId>{} : world_.neighbours(device_.id(), heard_s);
+    const bool has_list = !solo_ && world_.scenario().link.listed;
+    readings.neighbours = has_list ? world_.neighbours(device_.id(), heard_s) : std::vector<DeviceId>{};
   }
   if (!navigation_sent_) readings.navigation = world_.broadcast_navigation();
   navigation_sent_ = true;

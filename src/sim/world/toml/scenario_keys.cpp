@@ -50,6 +50,7 @@ void visit_link(Table& table, LinkSettings& link) {
   table.real("loss", link.loss, kShare, kOptional);
   table.real("duplicate", link.duplicate, kShare, kOptional);
   table.flag("multicast", link.multicast);
+  table.flag("listed", link.listed);
   visit_optional(table, "air_mbit_s", link.air_mbit_s, kAirMbitS);
 }
 
@@ -171,6 +172,7 @@ void visit_settings(Table& table, Scenario& scenario) {
   table.real("elevation_mask_deg", scenario.elevation_mask_deg, {0, 90}, kOptional);
   if (!table.wants("sample_rate_hz", true)) scenario.sample_rate_hz = usual_sample_rate_hz(scenario);
   table.whole("sample_rate_hz", scenario.sample_rate_hz, {2e6, 25e6}, kOptional);
+  table.flag("sparse_ids", scenario.sparse_ids);
   table.table("origin", [&](Table& origin) {
     origin.real("lat_deg", scenario.origin.lat_deg, {-90, 90}, kOptional);
     origin.real("lon_deg", scenario.origin.lon_deg, {-180, 360}, kOptional);
