@@ -129,6 +129,7 @@ void Host::run() {
     network_.flush();
     publisher_.flush();
     publisher_.set_navigation(inputs_.navigation());
+    if (keys_.obey(device_.take_notices())) device_.set_keyring(keys_.keyring());
     if (keys_.poll(os::monotonic_ns())) device_.set_keyring(keys_.keyring());
     inputs_.count_frames();
     review();

@@ -85,6 +85,7 @@ class Device::Core {
   }
 
   void set_keyring(const link::Keyring& keyring) { link_.set_keyring(keyring); }
+  std::vector<link::Notice> take_notices() { return link_.take_notices(); }
 
  private:
   LocalNs now() const { return ports_.hardware.now(); }
@@ -250,5 +251,6 @@ Device::~Device() = default;
 LocalNs Device::step() { return core_->step(); }
 Health Device::health() const { return core_->health(); }
 void Device::set_keyring(const link::Keyring& keyring) { core_->set_keyring(keyring); }
+std::vector<link::Notice> Device::take_notices() { return core_->take_notices(); }
 
 }  // namespace canopy::device

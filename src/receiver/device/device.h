@@ -72,6 +72,8 @@ class Device {
   Health health() const;
   // After a revocation or a roll of the keys.
   void set_keyring(const link::Keyring& keyring);
+  // The operator's notices that neighbours have passed on since the last call. The keyring should obey them.
+  std::vector<link::Notice> take_notices();
 
  private:
   class Core;

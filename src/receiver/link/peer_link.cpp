@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "link/admission.h"
+#include "link/identity/herald.h"
 #include "link/nearness.h"
 
 namespace canopy::link {
@@ -43,6 +44,7 @@ struct PeerLink::State {
   Nearness nearness;
   Greeter greeter{end, unicast};
   Admission admission{end, unicast, greeter, multicast, discovery};
+  Herald herald;
 
   std::vector<DeviceId> listed_by_hardware;
   std::vector<DeviceId> neighbours;
@@ -56,7 +58,7 @@ struct PeerLink::State {
   std::size_t grid_bytes = kUsualGridBytes;  // of the last that was published
 
   State(DeviceId id, const Keyring& keyring, std::uint64_t nonce_seed, hal::Network& port)
-      : end(id, keyring, nonce_seed, port), discovery(nonce_seed) {}
+      : end(id, keyring, nonce_seed, port), discovery(nonce_seed), herald(end, keyring) {}
 
   std::size_t places() const {
     return end.counters.multicast ? multicast.places() + end.roster.chosen().size() : unicast.places();
@@ -90,7 +92,8 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int capacity = end.budget.capacity() - (end.discovers() ? Discovery::load(end.budget.capacity()) : 0);
+  const int capacity =
+      end.budget.capacity() - herald.load() - (end.discovers() ? Discovery::load(end.budget.capacity()) : 0);
   const bool multicasting = multicast.works(now.local);
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
   if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();
@@ -176,8 +179,11 @@ PeerLink::~PeerLink() = default;
 
 void PeerLink::set_keyring(const Keyring& keyring) {
   state_->end.sealer.set_keyring(keyring);
+  state_->herald.set_keyring(keyring);
   state_->end.counters.certified = !keyring.empty();
 }
+
+std::vector<Notice> PeerLink::take_notices() { return state_->herald.take_notices(); }
 
 void PeerLink::set_neighbours(std::span<const DeviceId> neighbours) {
   state_->listed_by_hardware.assign(neighbours.begin(), neighbours.end());
@@ -214,6 +220,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
       state.drained_at = now.local;
       break;
     }
+    if (state.herald.hear(datagram, now)) continue;
     if (std::optional<Received> received = state.admission.accept(datagram, waited_s, now))
       messages.push_back(std::move(*received));
   }
@@ -229,6 +236,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   state.multicast.introduce(now);
   state.warn_of_crowd(now);
   state.greeter.greet(now);
+  state.herald.tell(now);
   if (end.counters.sent != sent_before) end.network.flush();
   return messages;
 }

@@ -6,7 +6,7 @@
 
 #include "gnss/time.h"
 #include "hal/network.h"
-#include "link/identity/keys.h"
+#include "link/identity/notice.h"
 #include "link/sample.h"
 #include "link/shared_channel.h"
 
@@ -43,6 +43,8 @@ class PeerLink {
 
   // After a revocation or a roll. Links with those that remain members go on.
   void set_keyring(const Keyring& keyring);
+  // The operator's notices that neighbours have passed on since the last call. The keyring should obey them.
+  std::vector<Notice> take_notices();
   void set_neighbours(std::span<const DeviceId> neighbours);
   // If either has changed since the last call: those of set_neighbours(), and those found by their beacons.
   std::optional<std::vector<DeviceId>> take_neighbours();

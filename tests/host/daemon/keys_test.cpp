@@ -6,12 +6,12 @@
 
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
+#include "link/identity/sealer.h"
 #include "standalone/assistant.h"
 #include "store/folder_disk.h"
 #include "store/log_writer.h"
 #include "support.h"
 #include "support/bad_sector.h"
-#include "support/expected_failure.h"
 #include "support/refusal.h"
 
 namespace canopy::daemon {
@@ -47,6 +47,15 @@ class Keys : public Daemons {
     at(now_second).roll(now_second + 10, true);
   }
   KeyFolder at(std::uint32_t second) const { return {folder_, KeyFolder::Open::kExisting, second}; }
+  // All that a neighbour can pass on to it.
+  static std::vector<link::Notice> notices_for(const KeyWatcher& device, const link::Keyring& neighbour) {
+    link::Sealer sealer(1, device.keyring());
+    std::vector<link::Notice> notices;
+    for (const Bytes& datagram : neighbour.at(0).notices->all()) {
+      if (std::optional<link::Notice> notice = sealer.open_notice(datagram)) notices.push_back(*notice);
+    }
+    return notices;
+  }
   // What it notes of the files as they are now.
   std::string next_note(KeyWatcher& watcher) {
     noted_.clear();
@@ -332,7 +341,87 @@ TEST_F(Keys, ADeviceThatMissedARollsPostponementUsesTheKeysOfTheRest) {
   const link::Keyring others = watcher(2).keyring();
   ASSERT_EQ(device.keyring().size(), 2);
   EXPECT_EQ(device.keyring()[1].group_key, others.at(1).group_key);
-  testing::expect_failure([&] { EXPECT_EQ(device.keyring()[0].group_key, others.at(0).group_key); });
+  EXPECT_EQ(device.keyring()[0].group_key, others.at(0).group_key);
+}
+
+TEST_F(Keys, ADeviceThatHasLostItsRecordObeysItsNeighboursNoticesForGood) {
+  keys("certify", {"1-3"});
+  const std::string old_list = testing::read_text(members_);
+  keys("revoke", {"3"});
+  const std::string new_list = testing::read_text(members_);
+  const link::Keyring neighbour = watcher(2).keyring();
+  dir_.write(members_, old_list);
+  {
+    KeyWatcher device = watcher(1);
+    ASSERT_TRUE(device.keyring().at(0).public_key_of(3));
+    EXPECT_TRUE(device.obey(notices_for(device, neighbour)));
+    EXPECT_FALSE(device.keyring().at(0).public_key_of(3));
+    EXPECT_FALSE(device.obey(notices_for(device, neighbour)));
+  }
+  KeyWatcher restarted = watcher(1);
+  EXPECT_THAT(noted_, HasSubstr("needs the latest member list"));
+  EXPECT_TRUE(restarted.is_list_old());
+  EXPECT_TRUE(restarted.keyring().at(0).public_key_of(2));
+  EXPECT_FALSE(restarted.keyring().at(0).public_key_of(3));
+  dir_.write(members_, new_list);
+  EXPECT_THAT(next_note(restarted), HasSubstr("using revision 2"));
+  EXPECT_FALSE(restarted.is_list_old());
+}
+
+TEST_F(Keys, ASharedKeyThatNeverHadTheUpgradesListEndsByALaterListOrANeighboursNotice) {
+  constexpr std::uint32_t kNow = 1'400'000'000;
+  start_upgrade(kNow);
+  at(kNow + 3600).roll(kNow + 90'000, false);
+  const std::string later_list = testing::read_text(members_);
+  const link::Keyring neighbour = watcher(2).keyring();
+  for (const bool gets_list : {false, true}) {
+    SCOPED_TRACE(gets_list);
+    for (const fs::path& file : {members_, data_of(1), dir_ / "shared.key.revision"}) fs::remove_all(file);
+    {
+      KeyWatcher device = straggler();
+      ASSERT_EQ(device.keyring().at(0).until_second, link::kNever);
+      if (gets_list) {
+        dir_.write(members_, later_list);
+        EXPECT_THAT(next_note(device), HasSubstr("needs its own key file"));
+      } else {
+        device.obey(notices_for(device, neighbour));
+      }
+      // The revoked holders of the shared key can sign notices too.
+      device.obey(std::array{link::Notice{device.keyring().at(0).issuer, 99, kNow + 9'000'000}});
+      EXPECT_EQ(device.keyring().at(0).until_second, kNow + 10);
+    }
+    fs::remove(members_);
+    const KeyWatcher restarted = straggler();
+    EXPECT_TRUE(restarted.is_list_old());
+    EXPECT_EQ(restarted.keyring().at(0).until_second, kNow + 10);
+  }
+}
+
+TEST_F(Keys, ANewOperatorsKeyUndoesTheNoticesOfAThiefOfTheOld) {
+  keys("certify", {"1-3"});
+  KeyWatcher device = watcher(1);
+  device.obey(std::array{link::Notice{device.keyring().at(0).issuer, 99, 0, {1, 2}}});
+  keys("roll", {"--operator-key"});
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 2"));
+  EXPECT_TRUE(device.keyring().at(1).public_key_of(2));
+  EXPECT_EQ(device.keyring().at(1).until_second, link::kNever);
+  EXPECT_FALSE(device.is_list_old());
+}
+
+TEST_F(Keys, ARunningDaemonWithAnOldListLearnsOfARevocationFromItsPeer) {
+  generate(2, 40);
+  keys("certify", {"1-3"});
+  fs::copy_file(members_, file(1, ".members"));
+  keys("revoke", {"3"});
+  fs::copy_file(members_, file(2, ".members"));
+  std::deque<Running> daemons;
+  for (int id = 1; id <= 2; ++id) {
+    fs::copy_file(key_of(id), file(id, ".key"));
+    daemons.emplace_back(playing(id) + Words{"--key", file(id, ".key"), "--members", file(id, ".members"),
+                                             "--peers",
+                                             fmt::format("{}={}", 3 - id, own_address(4703 - id))});
+  }
+  EXPECT_TRUE(daemons[0].prints("needs the latest member list"));
 }
 
 TEST_F(Keys, AFlippedBitInOneCopyOfTheRecordBansNoOne) {

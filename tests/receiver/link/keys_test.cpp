@@ -177,5 +177,94 @@ TEST_P(LinkKeys, DevicesMoveFromASharedKeyToTheirOwnOneByOne) {
 
 INSTANTIATE_TEST_SUITE_P(UnicastAndMulticast, LinkKeys, ::testing::Bool());
 
+// Device 1 has an old list, and device 2 is revoked in that of the rest.
+class LinkNotices : public ::testing::TestWithParam<std::tuple<bool, bool>> {
+ protected:
+  static constexpr DeviceId kDevices = 40;
+
+  LinkNotices() {
+    std::tie(cluster.offer.multicast, cluster.offer.needs_discovery) = GetParam();
+    latest.revision = 2;
+    latest.members.erase(latest.members.begin() + 1);
+    latest.revoked = {2};
+  }
+  void start() {
+    cluster.keyring_of = [list = MemberList(sign(latest))](DeviceId id) {
+      return id <= 2 ? certified(id)
+                     : list.keyring(std::array{device_key(id), device_key(id, NetworkKey{4})});
+    };
+    cluster.add(kDevices);
+  }
+  bool is_told_within(int seconds, const std::function<bool(const Notice&)>& is_wanted) {
+    for (int second = 0; second < seconds; ++second) {
+      cluster.run(1);
+      if (std::ranges::any_of(cluster.node(1).link->take_notices(), is_wanted)) return true;
+    }
+    return false;
+  }
+  static bool revokes_second(const Notice& notice) { return std::ranges::binary_search(notice.revoked, 2); }
+
+  MockCluster cluster{1};
+  Membership latest = membership_of(kDevices);
+};
+
+TEST_P(LinkNotices, ADeviceThatRestartsOnAnOldListIsToldOfTheRevokedNeighbourAmongThousands) {
+  for (DeviceId id = 1000; id < 4000; ++id) latest.revoked.push_back(id);
+  start();
+  cluster.run(30);
+  cluster.start(cluster.node(1));
+  EXPECT_TRUE(is_told_within(3, revokes_second));
+}
+
+TEST_P(LinkNotices, ADeviceWhoseOperatorsKeyHasEndedIsToldSo) {
+  latest.generations = {{1, kStartSecond - 90'000, issuer_of(NetworkKey{4}).public_key()}};
+  start();
+  EXPECT_TRUE(is_told_within(20, [](const Notice& notice) {
+    return notice.issuer == issuer_of(kKey).public_key() && notice.until_second == kStartSecond - 90'000;
+  }));
+}
+
+TEST_P(LinkNotices, AnEndThatMayStillBePostponedIsNotPassedOn) {
+  latest.generations.push_back({1, kStartSecond + 100, issuer_of(NetworkKey{4}).public_key()});
+  start();
+  EXPECT_TRUE(is_told_within(20, revokes_second));
+  EXPECT_FALSE(is_told_within(10, [](const Notice& notice) { return notice.until_second != kNever; }));
+}
+
+TEST_P(LinkNotices, StayWithinATightBudget) {
+  cluster.kbit_s = 60;
+  for (DeviceId id = 1000; id < 1100; ++id) latest.revoked.push_back(id);
+  start();
+  EXPECT_TRUE(is_told_within(30, revokes_second));
+  cluster.run(30);
+  EXPECT_LE(cluster.peak_load(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachLink, LinkNotices,
+                         ::testing::Values(std::tuple(false, false), std::tuple(true, false),
+                                           std::tuple(true, true)));
+
+TEST(Notice, OnlyTheOperatorsOwnUnchangedWordCounts) {
+  MockCluster cluster(1);
+  MockCluster::Node& node = *cluster.add(1).front();
+  const auto is_taken = [&](const Bytes& datagram) {
+    node.arriving.emplace(0, datagram);
+    cluster.run(0.1);
+    return !node.link->take_notices().empty();
+  };
+  const std::array<DeviceId, 2> ids = {5, 6};
+  const Bytes notice = sign_notice(issuer_of(kKey), 2, kNever, ids);
+  EXPECT_TRUE(is_taken(notice));
+  EXPECT_FALSE(is_taken(sign_notice(issuer_of(NetworkKey{4}), 2, kNever, ids)));
+  EXPECT_FALSE(is_taken(sign_notice(identity_of(device_secret(kKey, 2), 0), 2, kNever, ids)));
+  for (std::size_t k = 0; k < notice.size(); ++k) {
+    Bytes changed = notice;
+    changed[k] ^= 1U << k % 8;
+    EXPECT_FALSE(is_taken(changed)) << k;
+    changed.resize(k + 1);
+    EXPECT_FALSE(is_taken(changed)) << k;
+  }
+}
+
 }  // namespace
 }  // namespace canopy::link::testing

@@ -93,6 +93,11 @@ std::uint32_t KeyFolder::next_number() const {
   return std::max(membership_.generations.back().number + 1, now_second_);
 }
 
+// A device that has seen the roll must be able to tell this from a restored list, which overlooks one.
+void KeyFolder::abandon_pending_roll() {
+  if (has_pending_roll()) membership_.abandoned.push_back(membership_.generations.back().number);
+}
+
 bool KeyFolder::has_pending_roll() const {
   return membership_.generations.size() > 1 && membership_.generations.back().from_second > now_second_;
 }
@@ -104,6 +109,8 @@ bool KeyFolder::has_pending_operator_key() const {
 
 void KeyFolder::save() {
   ++membership_.revision;
+  std::erase_if(membership_.abandoned,
+                [&](std::uint32_t number) { return number < membership_.generations.front().number; });
   write_member_list(member_list(), link::sign_member_list(membership_, keys_));
   if (std::exchange(is_key_new_, false)) write_operator_keys(operator_file(), keys_);
 }
@@ -131,8 +138,10 @@ void KeyFolder::revoke(std::span<const DeviceId> ids) {
   }
   std::vector<DeviceId> revoked = united(membership_.revoked, ids);
   // The lists so far have given these devices the keys of the generation that is to come.
-  if (has_pending_roll() && revoked != membership_.revoked)
+  if (has_pending_roll() && revoked != membership_.revoked) {
+    abandon_pending_roll();
     membership_.generations.back().number = next_number();
+  }
   membership_.revoked = std::move(revoked);
   std::erase_if(membership_.members, [&](DeviceId id) { return std::ranges::binary_search(ids, id); });
   save();
@@ -158,6 +167,7 @@ void KeyFolder::roll(std::uint32_t from_second, bool new_operator_key) {
     write_operator_keys(operator_file(), keys_);
     next.issuer = link::issuer_of(keys_.back()).public_key();
   }
+  abandon_pending_roll();
   generations = {current, next};
   if (new_operator_key) write_device_files(membership_.members);
   save();

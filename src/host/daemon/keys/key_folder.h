@@ -36,6 +36,7 @@ class KeyFolder {
   std::vector<link::NetworkKey> keys_in_use() const;
   void write_device_files(std::span<const DeviceId> ids) const;
   std::uint32_t next_number() const;
+  void abandon_pending_roll();
   void save();
 
   std::filesystem::path folder_;

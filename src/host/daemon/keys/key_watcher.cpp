@@ -14,6 +14,9 @@ namespace {
 constexpr std::int64_t kCheckPeriodNs = 2 * kNsPerSecond;
 constexpr const char* kRecordName = "members.revision";
 constexpr std::size_t kMaxRecordBytes = 64 << 20;
+constexpr const char* kOutdated =
+    "a neighbour has passed on the operator's notice of a revocation or a new key, which this device now "
+    "obeys. It needs the latest member list, and its key file if that has changed";
 
 std::array<std::int64_t, 3> stamp_of(const std::filesystem::path& file) {
   struct stat status {};
@@ -32,7 +35,7 @@ bool holds(const std::filesystem::path& file, const std::string& text) {
 }
 
 bool lacks_next_generation(const link::Keyring& keyring) {
-  return !keyring.empty() && keyring.back().until_second != std::numeric_limits<std::uint32_t>::max();
+  return !keyring.empty() && keyring.back().until_second != link::kNever;
 }
 
 // The offered keys without their first generation, and in its place what was in use when the roll was
@@ -89,6 +92,7 @@ KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::
              (found.loaded->is_shared || revision_ == 0 || keyring_.empty() || needs_key_file_)) {
     note_(found.loaded->description);
   }
+  if (is_outdated_ && !is_refused_) note_(kOutdated);
 }
 
 KeyWatcher::~KeyWatcher() {
@@ -140,7 +144,7 @@ KeyFile KeyWatcher::read_own_key() const {
   return content;
 }
 
-KeyWatcher::Loaded KeyWatcher::load() const {
+KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends) const {
   const KeyFile content = read_own_key();
   const auto* shared = std::get_if<link::NetworkKey>(&content);
   const bool has_list = stamp_of(members_).front() >= 0;
@@ -162,6 +166,9 @@ KeyWatcher::Loaded KeyWatcher::load() const {
   }
   const link::MemberList list = read_member_list(members_);
   if (std::ranges::none_of(keys, [&](const link::DeviceKey& key) { return list.is_issued_by(key.issuer); })) {
+    for (const link::DeviceKey& key : keys) {
+      if (std::optional<link::Notice> end = list.end_of(key.issuer)) ends.push_back(std::move(*end));
+    }
     if (shared != nullptr) {
       throw InputError(
           fmt::format("{} is not signed with the shared key {}, so this device needs its own key file",
@@ -193,6 +200,9 @@ std::string KeyWatcher::take(const Look& found) {
   if (!found.loaded && found.error.empty()) return {};
   is_refused_ = true;
   if (!record_damage_.empty()) return record_damage_;
+  bool has_learnt = false;
+  for (const link::Notice& end : found.ends) has_learnt |= record_.obey(end);
+  if (has_learnt) follow_record();
   if (!found.loaded) return found.error;
   const Loaded& loaded = *found.loaded;
   const std::string refusal = record_.consider(loaded.offer);
@@ -204,11 +214,26 @@ std::string KeyWatcher::take(const Look& found) {
     revision_ = loaded.offer.membership.revision;
     needs_key_file_ = lacks_next_generation(loaded.keyring);
   }
-  keyring_ = record_.without_revoked(listed_, id_);
-  is_record_due_ = true;
-  keep_record();
+  follow_record();
   if (!is_refused_) return {};
   return fmt::format("{} {}", (loaded.offer.digest.empty() ? key_ : members_).string(), refusal);
+}
+
+void KeyWatcher::follow_record() {
+  keyring_ = record_.without_revoked(listed_, id_);
+  is_outdated_ = record_.is_outdated(listed_);
+  is_record_due_ = true;
+  keep_record();
+}
+
+bool KeyWatcher::obey(std::span<const link::Notice> notices) {
+  bool has_learnt = false;
+  for (const link::Notice& notice : notices) has_learnt |= record_.obey(notice);
+  if (!has_learnt) return false;
+  const bool was_outdated = is_outdated_;
+  follow_record();
+  if (is_outdated_ && !was_outdated) note_(kOutdated);
+  return true;
 }
 
 KeyWatcher::Written KeyWatcher::write_record(const ListRecord& record, Written written) const {
@@ -246,7 +271,7 @@ void KeyWatcher::keep_record() {
 KeyWatcher::Look KeyWatcher::look(const std::optional<Stamps>& seen) const {
   Look found{stamps(), std::nullopt, ""};
   try {
-    if (found.stamps != seen) found.loaded = load();
+    if (found.stamps != seen) found.loaded = load(found.ends);
   } catch (const InputError& error) {
     found.error = error.what();
   }
@@ -262,7 +287,7 @@ bool KeyWatcher::poll(std::int64_t now_ns) {
     const bool is_repeated = std::exchange(reported_error_, found.error) == found.error && !found.loaded;
     if (!refusal.empty() && !is_repeated) note_(refusal + ". The keys in use stay");
     if (refusal.empty() && found.loaded) note_(found.loaded->description);
-    return found.loaded.has_value();
+    return found.loaded || !found.ends.empty();
   }
   if (key_.empty() || (checked_ns_ && now_ns - *checked_ns_ < kCheckPeriodNs)) return false;
   if (std::exchange(is_reload_due_, false)) {

@@ -25,8 +25,11 @@ class KeyWatcher {
   const link::Keyring& keyring() const { return keyring_; }
   // Of the newest member list that has been used. Zero under a shared key.
   std::uint32_t revision() const { return revision_; }
-  // Whether the operator has to act: the files cannot be read or are refused, or a new key file is due.
-  bool is_list_old() const { return is_refused_ || needs_key_file_; }
+  // Whether the operator has to act: the files cannot be read or are refused, neighbours have shown them to
+  // be old, or a new key file is due.
+  bool is_list_old() const { return is_refused_ || needs_key_file_ || is_outdated_; }
+  // Takes the notices that neighbours have passed on. True if keyring() may have changed.
+  bool obey(std::span<const link::Notice> notices);
   // Call at every step. True if keyring() may have changed. A disk may stall, so another thread looks at the
   // files. Files that cannot be used are reported, and the keys in use stay.
   bool poll(std::int64_t now_ns);
@@ -49,6 +52,7 @@ class KeyWatcher {
     Stamps stamps;
     std::optional<Loaded> loaded;  // if the files have changed, and can be read
     std::string error;
+    std::vector<link::Notice> ends{};  // of the device's keys, from a list that none of them has signed
   };
   // For each file of the record, what it is known to hold.
   struct Written {
@@ -58,11 +62,12 @@ class KeyWatcher {
 
   Stamps stamps() const;
   KeyFile read_own_key() const;
-  Loaded load() const;
+  Loaded load(std::vector<link::Notice>& ends) const;
   Look look(const std::optional<Stamps>& seen) const;
   void read_record(const Offer& offer);
   // Why the files are refused, or nothing.
   std::string take(const Look& found);
+  void follow_record();
   Written write_record(const ListRecord& record, Written written) const;
   void keep_record();
 
@@ -80,6 +85,7 @@ class KeyWatcher {
   std::uint32_t revision_ = 0;
   bool is_refused_ = false;
   bool needs_key_file_ = false;
+  bool is_outdated_ = false;
   std::string record_damage_;  // empty if a copy could be read, or there was none
   ListRecord record_;
   Written written_;

@@ -88,6 +88,12 @@ void ListRecord::learn(const PublicKey& key, const Issuer& news) {
   issuer.standing = std::max(issuer.standing, news.standing);
   issuer.generation = std::max(issuer.generation, news.generation);
   issuer.oldest_unended = std::max(issuer.oldest_unended, news.oldest_unended);
+  issuer.told_revoked = united(issuer.told_revoked, news.told_revoked);
+  // The earliest end stands, whatever a thief of the key says later.
+  if (news.told_end_revision > issuer.revision && news.told_end < issuer.end()) {
+    issuer.told_end = news.told_end;
+    issuer.told_end_revision = news.told_end_revision;
+  }
   if (news.digest.empty() ? news.revision <= issuer.revision : news.revision < issuer.revision) return;
   issuer.revision = news.revision;
   issuer.digest = news.digest;
@@ -100,8 +106,9 @@ std::uint32_t ListRecord::oldest_unended(const PublicKey& signer, const link::Me
   const link::Generation& first = list.generations.front();
   const link::Generation& next = list.generations.back();
   const Issuer issuer = known(signer);
-  const bool overlooks_roll =
-      first.number < issuer.generation && issuer.generation < next.number && issuer.last_start < next.number;
+  const bool overlooks_roll = first.number < issuer.generation && issuer.generation < next.number &&
+                              issuer.last_start < next.number &&
+                              !std::ranges::binary_search(list.abandoned, issuer.generation);
   const bool overlooks_key =
       known(first.issuer).standing == Standing::kReplaced && issuer.standing == Standing::kNamed;
   const bool has_ended = first.number < next.number && is_dated(next) && (overlooks_roll || overlooks_key);
@@ -149,10 +156,33 @@ std::string ListRecord::consider(const Offer& offer) {
   return refusal;
 }
 
+bool ListRecord::obey(const link::Notice& notice) {
+  const Issuer issuer = known(notice.issuer);
+  Issuer news{Standing::kNamed, 0, 0, ""};
+  std::ranges::copy_if(notice.revoked, std::back_inserter(news.told_revoked), [&](DeviceId id) {
+    return !std::ranges::binary_search(revoked_, id) && !std::ranges::binary_search(issuer.told_revoked, id);
+  });
+  if (issuer.told_revoked.size() >= link::kMaxMembers) news.told_revoked.clear();
+  news.told_end = notice.until_second;
+  news.told_end_revision = notice.revision;
+  if (news.told_revoked.empty() && (notice.revision <= issuer.revision || news.told_end >= issuer.end()))
+    return false;
+  learn(notice.issuer, news);
+  return true;
+}
+
+bool ListRecord::is_outdated(const link::Keyring& keyring) const {
+  if (keyring.empty()) return false;
+  const Issuer issuer = known(keyring.back().issuer);
+  return issuer.end() < keyring.back().until_second || !std::ranges::includes(revoked_, issuer.told_revoked);
+}
+
 link::Keyring ListRecord::without_revoked(link::Keyring keyring, DeviceId self) const {
   if (std::ranges::binary_search(revoked_, self)) return {};
-  const auto revoked = std::make_shared<const std::vector<DeviceId>>(revoked_);
   for (link::Credentials& credentials : keyring) {
+    const Issuer issuer = known(credentials.issuer);
+    const auto revoked = std::make_shared<const std::vector<DeviceId>>(united(revoked_, issuer.told_revoked));
+    credentials.until_second = std::min(credentials.until_second, issuer.end());
     credentials.public_key_of = [revoked, listed = std::move(credentials.public_key_of)](DeviceId id) {
       return std::ranges::binary_search(*revoked, id) ? std::nullopt : listed(id);
     };
@@ -170,10 +200,15 @@ void ListRecord::merge(const ListRecord& other) {
 std::string ListRecord::to_text() const {
   json record{{"operators", json::object()}, {"revoked", revoked_}};
   for (const auto& [key, issuer] : issuers_) {
-    record["operators"][to_hex(key)] = {
-        {"standing", issuer.standing},     {"revision", issuer.revision},
-        {"generation", issuer.generation}, {"digest", issuer.digest},
-        {"last_start", issuer.last_start}, {"oldest_unended", issuer.oldest_unended}};
+    record["operators"][to_hex(key)] = {{"standing", issuer.standing},
+                                        {"revision", issuer.revision},
+                                        {"generation", issuer.generation},
+                                        {"digest", issuer.digest},
+                                        {"last_start", issuer.last_start},
+                                        {"oldest_unended", issuer.oldest_unended},
+                                        {"told_revoked", issuer.told_revoked},
+                                        {"told_end", issuer.told_end},
+                                        {"told_end_revision", issuer.told_end_revision}};
   }
   const std::string line = record.dump();
   return line + "\n" + checksum_of(line) + "\n";
@@ -196,9 +231,15 @@ ListRecord ListRecord::from_text(const std::string& text, std::span<const Public
   try {
     const json object = json::parse(line);
     for (const auto& [key, issuer] : object.at("operators").items()) {
-      record.issuers_[parse_key(key)] = {issuer.at("standing"),   issuer.at("revision"),
-                                         issuer.at("generation"), issuer.at("digest"),
-                                         issuer.at("last_start"), issuer.at("oldest_unended")};
+      record.issuers_[parse_key(key)] = {issuer.at("standing"),
+                                         issuer.at("revision"),
+                                         issuer.at("generation"),
+                                         issuer.at("digest"),
+                                         issuer.at("last_start"),
+                                         issuer.at("oldest_unended"),
+                                         issuer.value("told_revoked", std::vector<DeviceId>()),
+                                         issuer.value("told_end", link::kNever),
+                                         issuer.value("told_end_revision", 0U)};
     }
     object.at("revoked").get_to(record.revoked_);
   } catch (const json::exception&) {

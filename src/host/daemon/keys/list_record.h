@@ -22,7 +22,14 @@ class ListRecord {
   // Learns what the offer proves, even if it is refused. Returns why it is refused, to follow the file's
   // name, or nothing if it is taken.
   std::string consider(const Offer& offer);
-  // The keyring without any device that is known to be revoked. Empty if `self` is.
+  // Learns a notice that has come from a neighbour, or in a list that its issuer has not signed. True if it
+  // is news. It counts only against its issuer's own generations, so that a new operator's key undoes what a
+  // thief of the old one has said.
+  bool obey(const link::Notice& notice);
+  // Whether notices tell of a revocation or an end that this keyring, as a list gives it, lacks.
+  bool is_outdated(const link::Keyring& keyring) const;
+  // The keyring without any device that is known to be revoked, and ending when its issuers are known to.
+  // Empty if a list has revoked `self`.
   link::Keyring without_revoked(link::Keyring keyring, DeviceId self) const;
   // The highest that has been taken from the operator's key that decides about this offer.
   std::uint32_t revision(const Offer& offer) const;
@@ -53,6 +60,12 @@ class ListRecord {
     std::string digest;
     std::uint32_t last_start = 0;      // of that list's last generation
     std::uint32_t oldest_unended = 0;  // generations below this number are never used again
+    // From its notices.
+    std::vector<DeviceId> told_revoked{};  // in increasing order
+    std::uint32_t told_end = link::kNever;
+    std::uint32_t told_end_revision = 0;  // a list of this revision or a later one knows better
+
+    std::uint32_t end() const { return told_end_revision > revision ? told_end : link::kNever; }
     friend bool operator==(const Issuer&, const Issuer&) = default;
   };
 

@@ -69,7 +69,8 @@ Keyring shared_keyring(const NetworkKey& key, DeviceId self) {
   const auto identity = [key](DeviceId id) { return identity_of(device_secret(key, id), 0); };
   return {{.identity = identity(self),
            .group_key = group_key(key, 0),
-           .public_key_of = [identity](DeviceId id) { return std::optional(identity(id).public_key()); }}};
+           .public_key_of = [identity](DeviceId id) { return std::optional(identity(id).public_key()); },
+           .issuer = issuer_of(key).public_key()}};
 }
 
 }  // namespace canopy::link

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <limits>
+#include <memory>
 
 #include "link/message.h"
 
@@ -11,6 +12,8 @@ namespace canopy::link {
 using Secret = std::array<std::uint8_t, 32>;
 using PublicKey = std::array<std::uint8_t, 32>;  // Ed25519
 using Signature = std::array<std::uint8_t, 64>;
+
+inline constexpr std::uint32_t kNever = std::numeric_limits<std::uint32_t>::max();  // as a GPS second
 
 // Lets libsodium choose its vector code. Throws std::runtime_error if it cannot start.
 void start_sodium();
@@ -49,6 +52,8 @@ Signer identity_of(const Secret& device_secret, std::uint32_t generation);
 // Hides the group key in the device's entry of the member list.
 Secret wrapping_key(const Secret& device_secret, std::uint32_t generation);
 
+class Notices;
+
 // What one device holds of one generation.
 struct Credentials {
   std::uint32_t from_second = 0;  // of GPS time
@@ -57,7 +62,10 @@ struct Credentials {
   // Nothing for a device that is no member.
   std::function<std::optional<PublicKey>(DeviceId)> public_key_of;
   // When the next generation starts, whether or not this device has its keys.
-  std::uint32_t until_second = std::numeric_limits<std::uint32_t>::max();
+  std::uint32_t until_second = kNever;
+  PublicKey issuer{};
+  // All that its member list has, or null.
+  std::shared_ptr<const Notices> notices{};
 };
 
 // Oldest first. A device with none is no member, and can exchange nothing.

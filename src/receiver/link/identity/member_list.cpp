@@ -65,6 +65,39 @@ void put_entries(ByteWriter& out, std::span<const DeviceId> members, const Netwo
   }
 }
 
+// Each operator's key in use tells of the revocations, and each that is replaced of its end.
+std::vector<Bytes> sign_notices(const Membership& membership, std::span<const NetworkKey> keys) {
+  std::vector<Bytes> notices;
+  const auto sign = [&](const NetworkKey& key, std::uint32_t until_second, std::span<const DeviceId> ids) {
+    if (ids.empty() && until_second == kNever) return;
+    const Signer issuer = issuer_of(key);
+    do {
+      const std::size_t count = std::min(ids.size(), kMostIdsInANotice);
+      notices.push_back(sign_notice(issuer, membership.revision, until_second, ids.first(count)));
+      ids = ids.subspan(count);
+    } while (!ids.empty());
+  };
+  const Generation& first = membership.generations.front();
+  const Generation& last = membership.generations.back();
+  sign(key_of(last, keys), kNever, membership.revoked);
+  if (first.issuer != last.issuer) sign(key_of(first, keys), last.from_second, membership.revoked);
+  const NetworkKey& oldest_in_use = key_of(first, keys);
+  for (const NetworkKey& key : keys) {
+    if (key == oldest_in_use || key == key_of(last, keys)) break;
+    sign(key, first.from_second, {});
+  }
+  return notices;
+}
+
+std::shared_ptr<const Notices> get_notices(ByteReader& in) {
+  std::vector<Bytes> notices;
+  for (auto count = in.get<std::uint32_t>(); count > 0; --count) {
+    notices.push_back(get_array<std::uint8_t>(in, in.get<std::uint16_t>()));
+    require(is_notice(notices.back()));
+  }
+  return notices.empty() ? nullptr : std::make_shared<const Notices>(std::move(notices));
+}
+
 }  // namespace
 
 const NetworkKey& key_of(const Generation& generation, std::span<const NetworkKey> keys) {
@@ -88,6 +121,15 @@ Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey>
   put_ids(out, membership.members);
   for (const Generation& generation : membership.generations) {
     put_entries(out, membership.members, key_of(generation, keys), generation.number);
+  }
+  if (const std::vector<Bytes> notices = sign_notices(membership, keys);
+      !notices.empty() || !membership.abandoned.empty()) {
+    put_ids(out, membership.abandoned);
+    out.put(static_cast<std::uint32_t>(notices.size()));
+    for (const Bytes& notice : notices) {
+      out.put(static_cast<std::uint16_t>(notice.size()));
+      out.put_bytes(notice);
+    }
   }
   const auto hash = digest(bytes);
   for (const Generation& generation : membership.generations) {
@@ -114,6 +156,10 @@ MemberList::MemberList(ByteView bytes) {
         {std::make_shared<const std::vector<PublicKey>>(get_array<PublicKey>(in, ids_->size())),
          get_array<WrappedKey>(in, ids_->size())});
   }
+  if (in.remaining() > generations * sizeof(Signature)) {
+    membership_.abandoned = get_ids(in);
+    notices_ = get_notices(in);
+  }
   require(in.remaining() == generations * sizeof(Signature));
   const auto hash = link::digest(bytes.first(bytes.size() - in.remaining()));
   std::copy_n(hash.begin(), digest_.size(), digest_.begin());
@@ -126,6 +172,13 @@ MemberList::MemberList(ByteView bytes) {
 
 bool MemberList::is_issued_by(const PublicKey& issuer) const {
   return std::ranges::count(membership_.generations, issuer, &Generation::issuer) > 0;
+}
+
+std::optional<Notice> MemberList::end_of(const PublicKey& issuer) const {
+  if (!notices_ || is_issued_by(issuer)) return std::nullopt;
+  const auto found = std::ranges::find_if(notices_->all(),
+                                          [&](const Bytes& notice) { return names_issuer(notice, issuer); });
+  return found == notices_->all().end() ? std::nullopt : open_notice(*found, issuer);
 }
 
 Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
@@ -142,6 +195,8 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
           const std::optional<std::size_t> index = index_of(*ids, id);
           return index ? std::optional((*public_keys)[*index]) : std::nullopt;
         }};
+    credentials.issuer = generation.issuer;
+    credentials.notices = notices_;
     if (k + 1 < entries_.size()) credentials.until_second = membership_.generations[k + 1].from_second;
     const WrappedKey& wrapped = entries_[k].group_keys[*own];
     if (crypto_secretbox_open_easy(credentials.group_key.data(), wrapped.data(), wrapped.size(),

@@ -3,13 +3,14 @@
 
 #include <memory>
 
-#include "link/identity/keys.h"
+#include "link/identity/notice.h"
 
 namespace canopy::link {
 
 inline constexpr std::size_t kMaxMembers = 1'000'000;  // the revoked included
 inline constexpr std::size_t kMaxGenerations = 2;      // the one in force, and the next
-inline constexpr std::size_t kMaxMemberListBytes = 1024 + kMaxMembers * (4 + 80 * kMaxGenerations);
+// A revoked id takes less room than a member, its notices included.
+inline constexpr std::size_t kMaxMemberListBytes = (1 << 20) + kMaxMembers * (4 + 80 * kMaxGenerations);
 
 struct Generation {
   std::uint32_t number = 0;
@@ -23,11 +24,13 @@ struct Membership {
   std::vector<Generation> generations;  // oldest first
   std::vector<DeviceId> members;        // in increasing order
   std::vector<DeviceId> revoked;        // likewise
+  // The numbers of rolls since the first generation that were replaced before they started.
+  std::vector<std::uint32_t> abandoned{};
 };
 
 // The one of `keys` that issues the generation. Throws InputError.
 const NetworkKey& key_of(const Generation& generation, std::span<const NetworkKey> keys);
-// `keys` must include the issuer of every generation. Throws InputError.
+// `keys` are oldest first, and must include the issuer of every generation. Throws InputError.
 Bytes sign_member_list(const Membership& membership, std::span<const NetworkKey> keys);
 
 class MemberList {
@@ -39,6 +42,8 @@ class MemberList {
   // A hash of all that is signed.
   const Secret& digest() const { return digest_; }
   bool is_issued_by(const PublicKey& issuer) const;
+  // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.
+  std::optional<Notice> end_of(const PublicKey& issuer) const;
   // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member. It
   // does not refer to this object. Throws InputError if a key does not match its entry.
   Keyring keyring(std::span<const DeviceKey> keys) const;
@@ -52,6 +57,7 @@ class MemberList {
 
   Membership membership_;
   Secret digest_{};
+  std::shared_ptr<const Notices> notices_;  // null if there are none
   std::shared_ptr<const std::vector<DeviceId>> ids_;
   std::vector<Entries> entries_;  // for each generation, in the order of the members
 };

@@ -198,6 +198,15 @@ std::optional<Opened> Sealer::open(const Sealed& sealed) {
   return opened;
 }
 
+std::optional<Notice> Sealer::open_notice(ByteView notice) {
+  for (const Keys& keys : generations_) {
+    if (!names_issuer(notice, keys.credentials.issuer)) continue;
+    ++public_key_operations_;
+    return link::open_notice(notice, keys.credentials.issuer);
+  }
+  return std::nullopt;
+}
+
 std::optional<Opened> Sealer::read(DeviceId peer, ByteView datagram) {
   const std::optional<Sealed> sealed = split(datagram);
   Keys* keys = sealed ? keys_at(sealed->header.second) : nullptr;

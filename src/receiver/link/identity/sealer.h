@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
-#include "link/identity/keys.h"
+#include "link/identity/notice.h"
 #include "link/wire.h"
 
 namespace canopy::link {
@@ -24,6 +24,8 @@ class Sealer {
   Bytes seal(DeviceId to, const Header& header, ByteView body);
   // Nothing unless another member made the datagram, for this device or for a group.
   std::optional<Opened> open(const Sealed& sealed);
+  // Nothing unless the issuer of one of this device's generations has signed it.
+  std::optional<Notice> open_notice(ByteView notice);
   // Whether the keys that opened the last datagram were replaced well before its stamp, or before now.
   bool is_retired(std::uint32_t second, std::uint32_t now_second) const;
   // For auditors: the content of a datagram that this device sent to `peer`, or got from it. It checks no
