@@ -15,6 +15,15 @@ if(CANOPY_INSTRUMENT STREQUAL "fuzz")
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
 
+# canopy_kernels(FILES...) names a module's SIMD code. To see a vector used after its scope, ASan keeps each one in
+# memory, which makes a daemon three times slower and too slow for its deadlines. Every other check stays on.
+function(canopy_kernels)
+  if(CANOPY_INSTRUMENT)
+    file(GLOB files ${ARGN})
+    set_source_files_properties(${files} PROPERTIES COMPILE_OPTIONS "-O2;-fno-sanitize-address-use-after-scope")
+  endif()
+endfunction()
+
 set(CANOPY_FUZZ_S 15 CACHE STRING "Seconds that the test of each fuzzer runs for")
 add_custom_target(fuzzers)
 

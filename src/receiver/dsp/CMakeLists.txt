@@ -5,3 +5,4 @@ target_compile_definitions(canopy_dsp PUBLIC HWY_BROKEN_EMU128=0)
 target_compile_definitions(canopy_dsp PUBLIC HWY_WANT_AVX3_DL)
 # The kernels keep vectors in arrays, which SVE's cannot be. ARM uses NEON.
 target_compile_definitions(canopy_dsp PUBLIC "HWY_DISABLED_TARGETS=(HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128)")
+canopy_kernels(kernels/*.cpp)

@@ -1,6 +1,8 @@
 // The choices that apply to a run in real time and in virtual time alike.
 #pragma once
 
+#include <cstdint>
+
 namespace canopy::run {
 
 enum class Signal { kSamples, kCorrelator };
@@ -22,6 +24,10 @@ struct Options {
   // is off because it judges more than is promised. Turn it on for regression scenarios. See
   // journal/position/own-signal-latch.md.
   bool twin_rule = false;
+  // For tests in virtual time: a device's samples reach it only in whole buffers of this length, and it is
+  // told that they may lag the antenna by this much.
+  std::int64_t buffer_ns = 1;
+  double sample_delay_s = 0;
 };
 
 // The last window's output is due 250 ms after the scenario ends.

@@ -64,7 +64,11 @@ void Handset::read_oscillator() {
   clock_.follow(reading_, reading_.monotonic_ns);
 }
 
-hal::Readings Handset::poll() { return radio_.sensors().poll(now_s_); }
+hal::Readings Handset::poll() {
+  hal::Readings readings = radio_.sensors().poll(now_s_);
+  if (readings.assistance) readings.assistance->sample_delay_s = options_.sample_delay_s;
+  return readings;
+}
 
 void Handset::advance(double until_s) {
   while (next_s_ < until_s) {
@@ -173,7 +177,8 @@ void Handset::set_disk() {
 
 void Handset::step(Process& process) {
   read_oscillator();
-  process.signal->set_now(truth_.oscillator().local_ns(now_s_));
+  const LocalNs local_ns = truth_.oscillator().local_ns(now_s_);
+  process.signal->set_now(local_ns - local_ns % options_.buffer_ns);
   const WallClock wall_clock(wall_clock_at_zero_ns_ + to_ns(now_s_));
   advance_log(process);
   const LocalNs wanted = process.core.step();

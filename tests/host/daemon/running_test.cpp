@@ -161,9 +161,8 @@ bool shows_sky(const nlohmann::json& shown, const hal::Fix& fix) {
 }
 
 TEST_F(Daemons, StartsWithoutGpsFromTheDefaultLimits) {
-#ifdef __SANITIZE_ADDRESS__
-  GTEST_SKIP() << "under the sanitizers, so wide a search falls behind samples that play in real time";
-#endif
+  if (testing::kInstrumented)
+    GTEST_SKIP() << "under the sanitizers, so wide a search falls behind samples that play in real time";
   generate(1, 30, 44);
   const Running daemon(playing(1) + Words{"--solo", "--systems", "E,C", "--galileo-codes",
                                           file(1, ".galileo.txt"), "--position", "47.61,-122.36,20",

@@ -11,6 +11,7 @@
 #include "client/client.h"
 #include "os/socket.h"
 #include "realtime/child.h"
+#include "support/instrumented.h"
 #include "support/program.h"
 
 namespace canopy::daemon {

@@ -129,6 +129,18 @@ TEST(Pause, OverTheEndOfAWindowIsNotBlamedOnTheLog) {
   EXPECT_THAT(paused, testing::ElementsAre(testing::HasSubstr("late"), testing::HasSubstr("clock_jump")));
 }
 
+// As `rtl_sdr` gives them. The delay is what the daemon allows for at its default time limit. Buffers and
+// seconds beat with a period of 8 s.
+TEST(Buffers, Of64MsCostNoFix) {
+  const world::World world(world::parse_scenario(R"(duration_s = 46
+    venue = [{devices = 2, cn0_dbhz = [35, 35], churn_per_min = 0}])"));
+  const check::Verdict verdict = check::conclude(sweep::simulate_and_check(
+      world,
+      {.signal = run::Signal::kCorrelator, .solo = true, .buffer_ns = 64 * kNsPerMs, .sample_delay_s = 0.2}));
+  EXPECT_TRUE(verdict.passed()) << check::describe(verdict);
+  EXPECT_EQ(verdict.tally.available.value(), 1);
+}
+
 TEST(CheapClocks, DoNotStall) {
   const auto verdict = run(kGps, 45, R"(clock = {offset_ppm = [-50, 50], ramp_ppb_s = [-8, 8]}
     assist = {time_ms = 100}
