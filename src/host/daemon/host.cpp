@@ -167,6 +167,7 @@ void Host::reload() {
 void Host::review() {
   if (os::monotonic_ns() - reviewed_ns_ < kReviewPeriodNs) return;
   reviewed_ns_ = os::monotonic_ns();
+  if (nmea_port_) nmea_port_->stand_in(reviewed_ns_);
   // Its lock and its status socket went with it.
   if (disk_.is_gone())
     throw InputError("the data folder " + options_.data.string() +
@@ -203,6 +204,9 @@ Status Host::status() {
 
 }  // namespace
 
-void run_device(const Options& options) { std::make_unique<Host>(options)->run(); }
+void run_device(const Options& options) {
+  if (options.retract) return retract_nmea(options.nmea);
+  std::make_unique<Host>(options)->run();
+}
 
 }  // namespace canopy::daemon

@@ -61,6 +61,9 @@ void add_device_options(CLI::App& app, Options& o) {
       ->capture_default_str();
   app.add_option("--nmea", o.nmea, "Outputs as NMEA 0183. udp://ADDRESS:PORT sends them there, as gpsd needs")
       ->type_name(kEndpointType);
+  app.add_flag("--retract", o.retract,
+               "Only tell --nmea's reader that there is no fix, after a daemon was killed")
+      ->configurable(false);
   app.add_option_function<std::string>(
          "--readers", [&o](const std::string& group) { o.readers = Admission(group); },
          "Who may read those two, besides root and the daemon's user")
@@ -185,6 +188,7 @@ std::optional<Options> parse_options(int argc, const char* const* argv) {
   } catch (const CLI::ParseError& error) {
     throw InputError(error.what());
   }
+  if (options.retract) return options;
   if (!options.solo && options.key.empty()) {
     throw InputError("--key is required, unless --solo. `canopy keys certify` or `canopy keygen` makes one");
   }

@@ -34,6 +34,7 @@ struct Options {
   bool solo = false;
   bool coherent = true;
   bool quiet = false;
+  bool retract = false;  // runs no device, and only `nmea` counts
 };
 
 // Nothing if it printed the help or the version. Throws InputError.

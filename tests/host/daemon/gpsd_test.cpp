@@ -1,4 +1,6 @@
 // gpsd on what the NMEA port sends. $GPSD may name another release than the system's.
+#include <regex>
+
 #include "daemon/ports/broadcaster.h"
 #include "formats/nmea.h"
 #include "gnss/time.h"
@@ -10,24 +12,60 @@ namespace {
 
 using testing::kSomeEpoch;
 
-TEST(Gpsd, ReportsNoErrorUnderItsBoundAcrossRestartsAndWideBounds) {
-  const char* other = std::getenv("GPSD");
-  const std::string port = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
-  const Running gpsd({other != nullptr ? other : "/usr/sbin/gpsd", "-N", "-n", "-b", "-S", port,
-                      "udp://" + own_address(10110)});
-  ASSERT_TRUE(eventually([&] {
-    return testing::run_program({"gpspipe", "-w", "-n", "1", "127.0.0.1:" + port}).status == 0;
-  }));
-  const Running gpspipe({"/usr/bin/gpspipe", "-w", "-r", "127.0.0.1:" + port});
-  ASSERT_TRUE(gpspipe.prints("WATCH"));
-
-  Broadcaster nmea(os::parse_udp_address(own_address(10110)));
-  const auto send = [&](const hal::Output& output) {
+class Gpsd : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] {
+      return testing::run_program({"gpspipe", "-w", "-n", "1", "127.0.0.1:" + port_}).status == 0;
+    }));
+    gpspipe_ = std::make_unique<Running>(Words{"/usr/bin/gpspipe", "-w", "-r", "127.0.0.1:" + port_});
+    ASSERT_TRUE(gpspipe_->prints("WATCH"));
+  }
+  bool send(const hal::Output& output) {
     std::string text;
     formats::append_nmea(text, output);
-    nmea.send(text);
-    return gpspipe.prints(text.substr(text.rfind('$'), std::string_view("$GPGBS,080000").size()));
-  };
+    nmea_.send(text);
+    return gpspipe_->prints(text.substr(text.rfind('$'), std::string_view("$GPGBS,080000").size()));
+  }
+  // What it tells a client that asks for the present fix.
+  std::string poll() const {
+    const os::Descriptor client = os::connect_stream(os::Endpoint(port_));
+    constexpr std::string_view kRequest = "?WATCH={\"enable\":true};?POLL;\n";
+    eventually([&] { return ::send(client.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL) > 0; });
+    std::string answer;
+    eventually([&] { return (answer += drain(client)).find("\"sky\"") != std::string::npos; });
+    return answer;
+  }
+
+  const char* other_ = std::getenv("GPSD");
+  const std::string port_ = std::to_string(os::bound_address(os::listen_stream(os::Endpoint("0"))).port);
+  const Running gpsd_{{other_ != nullptr ? other_ : "/usr/sbin/gpsd", "-N", "-n", "-b", "-S", port_,
+                       "udp://" + own_address(10110)}};
+  std::unique_ptr<Running> gpspipe_;
+  Broadcaster nmea_{os::parse_udp_address(own_address(10110))};
+};
+
+// The config file names a navigation file that is gone, so no restart could speak.
+TEST_F(Gpsd, ForgetsTheFixOfAKilledServiceByTheUnitsLastCommand) {
+  for (Epoch k = 0; k < 3; ++k) ASSERT_TRUE(send(testing::some_fix(kSomeEpoch + k)));
+  ASSERT_THAT(poll(), ::testing::HasSubstr("\"lat\":47."));
+
+  const testing::Scratch dir;
+  const std::string config =
+      dir.write("canopyd.toml",
+                fmt::format("id = 1\nnavigation = 'gone.rnx'\nnmea = 'udp://{}'\n", own_address(10110)));
+  const std::string unit = testing::read_text(CANOPY_SOURCE_DIR "/packaging/canopyd.service");
+  std::smatch line;
+  ASSERT_TRUE(std::regex_search(unit, line, std::regex("\nExecStopPost=-/usr/bin/canopyd (.*)")));
+  Words command{CANOPY_BIN_DIR "/canopyd"};
+  std::istringstream words(line[1]);
+  for (std::string word; words >> word;) command.push_back(word.ends_with(".toml") ? config : word);
+  ASSERT_EQ(testing::run_program(command).status, 0);
+  EXPECT_TRUE(eventually([&] { return poll().find("\"mode\":1") != std::string::npos; }));
+  EXPECT_THAT(poll(), ::testing::Not(::testing::HasSubstr("\"lat\":47.")));
+}
+
+TEST_F(Gpsd, ReportsNoErrorUnderItsBoundAcrossRestartsAndWideBounds) {
   const std::array<double, 8> bounds_m{40, 1100, 40, 1800, 11'179, 900, 40, 800};
   Epoch undated = 0;
   for (std::size_t k = 0; k < bounds_m.size(); ++k) {
@@ -40,7 +78,7 @@ TEST(Gpsd, ReportsNoErrorUnderItsBoundAcrossRestartsAndWideBounds) {
   ASSERT_TRUE(send(testing::no_fix(kSomeEpoch + 8)));
 
   int positions = 0;
-  std::istringstream lines(gpspipe.printed());
+  std::istringstream lines(gpspipe_->printed());
   for (std::string line; std::getline(lines, line);) {
     const auto report = nlohmann::json::parse(line, nullptr, false);
     if (!report.is_object() || report["class"] != "TPV" || !report.contains("lat")) continue;

@@ -1,5 +1,6 @@
 // No reader or sender, however it behaves, makes the device's thread wait.
 #include <net/if.h>
+#include <netinet/tcp.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 
@@ -12,6 +13,7 @@
 #include "os/deadline_message.h"
 #include "store/alignments.h"
 #include "support.h"
+#include "support/expected_failure.h"
 #include "support/outputs.h"
 
 namespace canopy::daemon {
@@ -137,6 +139,31 @@ TEST(Datagrams, StartWithNoRouteAndOutlastAChangeOfAddress) {
     }
   }).join();
   if (!isolated) GTEST_SKIP() << "this user may not make a network namespace";
+}
+
+// Its kernel acknowledges what it has not read, and offers the same window as for a reader that keeps up.
+TEST_F(Ports, OpenReaderOnAnotherMachineThatStallsIsDroppedWithTwoEpochsAtMost) {
+  std::int64_t now_ns = 0;
+  std::optional<Broadcaster> port;
+  os::Descriptor stalled;
+  // The connection lies in a network namespace that the sending thread cannot see into.
+  std::thread([&] {
+    if (::unshare(CLONE_NEWNET) != 0) return;
+    set_second_address("192.0.2.10");
+    const os::Endpoint endpoint("192.0.2.10:10110");
+    port.emplace(endpoint, Door{}, [&] { return now_ns; });
+    stalled = os::connect_stream(endpoint);
+    EXPECT_TRUE(eventually([&] { return port->accept(), port->counts().connected == 1; }));
+  }).join();
+  if (!port) GTEST_SKIP() << "this user may not make a network namespace";
+  for (const char* epoch : {"1", "2", "3", "4"}) {
+    now_ns += kNsPerSecond;
+    port->send(epoch);
+    const int now = 1;
+    ::setsockopt(stalled.get(), IPPROTO_TCP, TCP_QUICKACK, &now, sizeof now);
+    std::this_thread::sleep_for(std::chrono::milliseconds(250));  // past any delayed acknowledgement
+  }
+  testing::expect_failure([&] { EXPECT_EQ(drain(stalled), "12"); });
 }
 
 TEST_F(Ports, MessageWhoseSenderPausesPastItsDeadlineIsNotSent) {

@@ -134,5 +134,31 @@ TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatWasKilled) {
   EXPECT_THAT(drain(datagrams_), HasSubstr(",V,"));
 }
 
+TEST_F(Publishing, DaemonTakesBackTheFixOfAnNmeaPortThatIsFrozen) {
+  NmeaPort nmea(udp_);
+  start(&nmea);
+  emit(some_fix(kSomeEpoch));
+  ASSERT_THAT(await_datagram(",A,4736"), HasSubstr(",A,4736"));
+  ::kill(nmea.process(), SIGSTOP);
+  siginfo_t stopped{};
+  ASSERT_EQ(::waitid(P_PID, nmea.process(), &stopped, WSTOPPED), 0);
+  drain(datagrams_);
+  nmea.stand_in(0);
+  EXPECT_EQ(drain(datagrams_), "");
+  nmea.stand_in(os::monotonic_ns() + 2 * kNsPerSecond);
+  EXPECT_THAT(await_datagram(",V,"), HasSubstr(",V,"));
+}
+
+TEST_F(Publishing, NmeaPortFeedsTheServicesWatchdog) {
+  const os::Endpoint manager(dir_ / "notify");
+  const os::Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+  ASSERT_EQ(::bind(socket.get(), manager.address(), manager.size()), 0);
+  ::setenv("NOTIFY_SOCKET", manager.text().c_str(), 1);
+  const NmeaPort nmea(udp_);
+  ::unsetenv("NOTIFY_SOCKET");
+  for (int feeds = 0; feeds < 2; ++feeds)
+    EXPECT_TRUE(eventually([&] { return drain(socket).starts_with("WATCHDOG_USEC=5000000\nWATCHDOG=1\n"); }));
+}
+
 }  // namespace
 }  // namespace canopy::daemon

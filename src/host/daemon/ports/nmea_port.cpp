@@ -9,12 +9,16 @@
 #include "client/json.h"
 #include "client/sequencer.h"
 #include "daemon/ports/poller.h"
+#include "daemon/ports/watchdog.h"
 #include "formats/nmea.h"
 
 namespace canopy::daemon {
 namespace {
 
 constexpr std::size_t kMaxMessageBytes = 64 << 10;
+constexpr std::string_view kUdp = "udp://";
+// The port's process turns at least once a second.
+constexpr std::int64_t kFrozenNs = 1500 * kNsPerMs;
 
 // Above all the lock on the data folder, which must end with the daemon.
 void close_all_but(int first, int second) {
@@ -25,7 +29,6 @@ void close_all_but(int first, int second) {
 }
 
 Broadcaster open_port(const std::string& address, const Admission& admission) {
-  constexpr std::string_view kUdp = "udp://";
   if (address.starts_with(kUdp)) return Broadcaster(os::parse_udp_address(address.substr(kUdp.size())));
   Door door{admission};
   formats::append_nmea_error(door.refusal, "REFUSED - THIS USER IS NOT IN THE READERS GROUP OF CANOPYD");
@@ -60,7 +63,8 @@ class Relay {
       port_.send(undated_sentences(undated_count_++));
       undated_due_ns_ = os::boottime_ns() + kNsPerSecond;
     }
-    poller_.wait_until(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns());
+    poller_.wait_until(std::min(sequencer_.next_deadline_ns().value_or(undated_due_ns_) - os::suspended_ns(),
+                                os::monotonic_ns() + kNsPerSecond));
     sequencer_.advance(os::boottime_ns());
     const std::optional<std::int64_t> next_ns = sequencer_.next_deadline_ns();
     if (ended_ && next_ns) sequencer_.advance(*next_ns);
@@ -116,6 +120,7 @@ NmeaPort::NmeaPort(const std::string& address, const Admission& admission)
   }
   channel_ = os::Descriptor(ends[0]);
   const os::Descriptor far_end(ends[1]);
+  shared().turned_ns = os::monotonic_ns();
   process_ = ::fork();
   if (process_ < 0) os::fail("cannot start the NMEA port's process");
   if (process_ == 0) serve(port, far_end);
@@ -136,7 +141,10 @@ void NmeaPort::serve(Broadcaster& port, const os::Descriptor& daemon) {
   ::prctl(PR_SET_NAME, "canopy-nmea");
   close_all_but(port.fd(), daemon.get());
   try {
+    const Watchdog watchdog;
     for (Relay relay(port, daemon); relay.turn();) {
+      watchdog.feed();
+      shared().turned_ns = os::monotonic_ns();
       shared().connected = port.counts().connected;
       shared().dropped = port.counts().dropped;
       shared().send_errors = port.counts().send_errors;
@@ -152,6 +160,15 @@ void NmeaPort::forward(std::string_view json_line) {
   if (errno == EPIPE || errno == ECONNRESET) throw std::runtime_error("the NMEA port's process has ended");
 }
 
+void NmeaPort::stand_in(std::int64_t monotonic_ns) {
+  if (datagrams_ && monotonic_ns - shared().turned_ns > kFrozenNs)
+    datagrams_->send(undated_sentences(stood_in_++));
+}
+
 ClientCounts NmeaPort::counts() const { return {shared().connected, shared().dropped, shared().send_errors}; }
+
+void retract_nmea(const std::string& address) {
+  if (address.starts_with(kUdp)) open_port(address, {}).send(undated_sentences(0));
+}
 
 }  // namespace canopy::daemon

@@ -23,6 +23,9 @@ class NmeaPort {
   // One line as the JSON port sends it, with its deadline. Never waits. Throws if the port's process has
   // ended.
   void forward(std::string_view json_line);
+  // Call every few seconds. While the port's process is frozen, this tells a reader of datagrams that there
+  // is no fix.
+  void stand_in(std::int64_t monotonic_ns);
   ClientCounts counts() const;
   pid_t process() const { return process_; }
 
@@ -31,15 +34,21 @@ class NmeaPort {
     std::atomic<std::uint64_t> connected;
     std::atomic<std::uint64_t> dropped;
     std::atomic<std::uint64_t> send_errors;
+    std::atomic<std::int64_t> turned_ns;  // os::monotonic_ns
   };
 
   [[noreturn]] void serve(Broadcaster& port, const os::Descriptor& daemon);
   Shared& shared() const { return *static_cast<Shared*>(shared_.data()); }
 
   os::SharedMapping shared_;
-  std::optional<Broadcaster> datagrams_;  // to speak for a port's process that is killed
+  std::optional<Broadcaster> datagrams_;  // to speak for a port's process that is killed or frozen
   os::Descriptor channel_;
   pid_t process_ = 0;
+  std::int64_t stood_in_ = 0;
 };
+
+// Tells the reader of `address` that there is no fix, for a daemon and a port that were killed together. A
+// reader of a stream has seen its end. Throws InputError.
+void retract_nmea(const std::string& address);
 
 }  // namespace canopy::daemon

@@ -1,0 +1,21 @@
+# gpsd kept the last fix while the whole service was dead or frozen
+
+**Found by:** a model that read the journal, and the tester `clients`, a model.
+
+**How it showed:** With the daemon and its NMEA process both killed or both stopped, gpsd answered with the old position in mode 3
+until one of them ran again. So it did while only the NMEA process was frozen.
+
+**Cause:** gpsd never ages the fix of a source of datagrams, and only those two processes could speak.
+
+**Fix:** The supervisor outlives both, so it speaks. The unit runs `canopyd --retract` after every stop, which needs no file but the
+config. The NMEA process feeds systemd's watchdog, so a freeze becomes a stop after 5 s. A running daemon speaks for a frozen port.
+
+**Test:** `Gpsd.ForgetsTheFixOfAKilledServiceByTheUnitsLastCommand` runs the unit's own line against a real gpsd, 3.22 or 3.27.
+Also `Publishing.DaemonTakesBackTheFixOfAnNmeaPortThatIsFrozen` and `Publishing.NmeaPortFeedsTheServicesWatchdog`.
+The unit passes `systemd-analyze verify`, but was not run under a live systemd.
+
+**Cost:** A frozen service's fix stands for up to 5 s. Without a supervisor, it still stands until a daemon runs again.
+
+**What failed:** Nothing in the kernel sends a datagram for a dead process: a corked one is dropped on close, and a timed one needs a
+queueing discipline that loopback lacks. This was thought through, not tried. `WatchdogSec` in the unit would need the daemon to feed
+it, and a slow disk at the start would then keep the service from ever starting.

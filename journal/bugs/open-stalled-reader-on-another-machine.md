@@ -1,0 +1,21 @@
+# A stalled TCP reader on another machine finds old lines (open)
+
+**Found by:** the tester `clients`, a model.
+
+**How it showed:** With `--listen` or `--nmea` on an address off loopback, a reader in another network namespace that stalls later reads
+every line since, where one on the same machine finds two at most.
+
+**Cause:** The reader's kernel acknowledges lines that its program has not read. The daemon can see the queue only of a local socket.
+
+**Fix:** None is possible in the daemon while the reader says nothing, and readers of NMEA say nothing. The default is loopback, and each line has its UTC.
+
+**Test:** `Ports.OpenReaderOnAnotherMachineThatStallsIsDroppedWithTwoEpochsAtMost`, an expected failure.
+
+**What failed:**
+
+- *The offered window.* On a new connection with lines of 900 bytes, Linux offered the same 67,584 bytes through 30 lines, whether or not they were
+  read. The two readers are then the same to the sender. On an old connection, or with lines of 4,000 bytes, the window fell after 1 to 4 lines. But a
+  sound reader's may fall by a segment too, so a rule would drop some of those and still let many lines through. It was not built.
+- *A reset once the stall is seen.* Linux still hands the program what it had queued.
+- *Urgent data.* An urgent byte in each line would spoil that line once the next has come. Any proxy or firewall that clears the flag would
+  spoil fresh lines too. It was not tried.
