@@ -149,17 +149,132 @@ TEST(StampClock, ABacklogThatGrowsOrBeginsAtAWrapOutlastsIt) {
     return std::max<LocalNs>(at - 5 * kNsPerSecond, 0) / 4;
   });
   const LocalNs sudden_ns = worst_date_ns(kCountWrapNs - 10 * kNsPerSecond, kCountWrapNs, backlog_ns);
-  testing::expect_failure([&] { EXPECT_LT(std::max(growing_ns, sudden_ns), kNsPerSecond); });
+  EXPECT_LT(std::max(growing_ns, sudden_ns), 4 * kTurnNs);
 }
 
-// Its results are prompt, but look like a backlog, and the survey drops those.
-TEST(StampClock, ACountThatStartsAfterTheDeviceGivesDistances) {
-  constexpr LocalNs kStartNs = 8 * kNsPerSecond;
-  constexpr LocalNs kEndNs = 60 * kNsPerSecond;
+struct Radio {
+  LocalNs lead_ns = 0;
+  LocalNs wrap_ns = 100'000 * kNsPerSecond;
+  // Of the result of an exchange at this time. Nothing if there is no exchange.
+  std::function<std::optional<LocalNs>(LocalNs)> late_ns = [](LocalNs) { return 0; };
+  bool follows_requests = true;
+  DeviceId peers = 1;
+};
+
+struct Dates {
+  LocalNs worst_ns = 0;
+  int last_dated = 0;  // of the exchanges of the last 20 s
+};
+
+// The dates that the survey would give in `span_s` of a device that asks for each peer in turn.
+Dates date_results(const Radio& radio, int span_s = 120) {
+  const LocalNs end = span_s * kNsPerSecond;
   StampClock clock;
   clock.listen(0);
-  for (LocalNs at = kStartNs; at <= kEndNs; at += kTurnNs) clock.observe(at - kStartNs, at);
-  testing::expect_failure([&] { EXPECT_TRUE(clock.is_foreign() || clock.is_own()); });
+  std::multimap<LocalNs, std::pair<DeviceId, LocalNs>> under_way;
+  Dates dates;
+  DeviceId turn = 0;
+  for (LocalNs now = 0; now < end || !under_way.empty(); now += kTurnNs) {
+    const bool asks = !clock.skips_turn();
+    if (asks) clock.note_request(2 + ++turn % radio.peers, now);
+    const std::optional<LocalNs> late_ns = radio.late_ns(now);
+    if (late_ns && now < end && (asks || !radio.follows_requests))
+      under_way.insert({now + *late_ns, {2 + turn % radio.peers, now}});
+    for (; !under_way.empty() && under_way.begin()->first <= now; under_way.erase(under_way.begin())) {
+      const auto [peer, at] = under_way.begin()->second;
+      const LocalNs stamp = (at + radio.lead_ns) % radio.wrap_ns;
+      clock.observe(stamp, under_way.begin()->first, peer);
+      if (clock.is_foreign() ? !clock.to_local() : !clock.is_own()) continue;
+      const LocalNs date = clock.is_foreign() ? clock.to_local().value_or(0) : stamp;
+      dates.worst_ns = std::max(dates.worst_ns, std::abs(date - at));
+      dates.last_dated += at >= end - 20 * kNsPerSecond ? 1 : 0;
+    }
+  }
+  return dates;
+}
+
+void expect_right_dates(const Radio& radio, int span_s = 120, LocalNs most_ns = kTurnNs) {
+  const Dates dates = date_results(radio, span_s);
+  EXPECT_LE(dates.worst_ns, most_ns);
+  // Each wrap costs one.
+  EXPECT_GE(dates.last_dated, 20 * kNsPerSecond / kTurnNs - 20 * kNsPerSecond / radio.wrap_ns - 1);
+}
+
+Radio starting_after_8_s() {
+  return {.lead_ns = -8 * kNsPerSecond, .late_ns = [](LocalNs at) {
+            return at < 8 * kNsPerSecond ? std::nullopt : std::optional<LocalNs>(0);
+          }};
+}
+
+TEST(StampClock, ACountThatStartsAfterTheDeviceGivesDistances) {
+  Radio radio = starting_after_8_s();
+  for (const DeviceId peers : {1, 2, 9}) {
+    radio.peers = peers;
+    expect_right_dates(radio, 40);
+  }
+}
+
+TEST(StampClock, ResultsThatAreLateFromTheFirstAreDatedByTheirRequests) {
+  for (const LocalNs lead_s : {0, 100}) {
+    for (const LocalNs late_s : {3, 10}) {
+      SCOPED_TRACE(lead_s + late_s);
+      Radio radio{.lead_ns = lead_s * kNsPerSecond,
+                  .late_ns = [&](LocalNs) { return late_s * kNsPerSecond; }};
+      expect_right_dates(radio);
+      radio.peers = 5;
+      expect_right_dates(radio);
+    }
+  }
+}
+
+TEST(StampClock, RequestsDateACountOf32BitsThatIsLateFromTheFirst) {
+  expect_right_dates({.lead_ns = kNsPerSecond, .wrap_ns = LocalNs{1} << 32, .late_ns = [](LocalNs) {
+                        return 10 * kNsPerSecond;
+                      }});
+}
+
+TEST(StampClock, RequestsTellABacklogOfOverAPeriodFromASilence) {
+  Radio radio{.lead_ns = 3 * kNsPerSecond, .wrap_ns = kCountWrapNs};
+  radio.late_ns = [](LocalNs at) { return at < 40 * kNsPerSecond ? 0 : 20 * kNsPerSecond; };
+  expect_right_dates(radio);
+  radio.late_ns = [](LocalNs at) {
+    return at > 40 * kNsPerSecond && at < 60 * kNsPerSecond ? std::nullopt : std::optional<LocalNs>(0);
+  };
+  expect_right_dates(radio);
+}
+
+TEST(StampClock, ASilenceOverTheFirstWrapEndsWithTheNext) {
+  expect_right_dates({.lead_ns = 7 * kNsPerSecond,
+                      .wrap_ns = kCountWrapNs,
+                      .late_ns =
+                          [](LocalNs at) {
+                            const bool is_silent = at > 5 * kNsPerSecond && at < 47 * kNsPerSecond;
+                            return is_silent ? std::nullopt : std::optional<LocalNs>(0);
+                          },
+                      .follows_requests = false});
+}
+
+TEST(StampClock, ABacklogOutlastsTenMinutesOfWrapsAndJitter) {
+  const auto late_ns = [](LocalNs at) {
+    return at / kTurnNs * 37 % 100 * kNsPerMs + (at > 40 * kNsPerSecond ? 10 * kNsPerSecond : 0);
+  };
+  expect_right_dates({7 * kNsPerSecond, kCountWrapNs, late_ns, false}, 600, 4 * kTurnNs);
+}
+
+// Without requests, the oscillator's count behind a backlog gives the same results at the same times.
+TEST(StampClock, OpenACountThatStartsLateAndRangesUnaskedGivesDistances) {
+  Radio radio = starting_after_8_s();
+  radio.follows_requests = false;
+  testing::expect_failure([&] { expect_right_dates(radio); });
+}
+
+// So does a prompt radio whose count is 10 s less ahead.
+TEST(StampClock, OpenUnaskedResultsThatAreLateFromTheFirstAreDatedRight) {
+  testing::expect_failure([&] {
+    expect_right_dates({.lead_ns = 100 * kNsPerSecond,
+                        .late_ns = [](LocalNs) { return 10 * kNsPerSecond; },
+                        .follows_requests = false});
+  });
 }
 
 TEST(RangingSchedule, GivesMostTurnsToThoseWhoAnswerAndStillTriesTheRest) {

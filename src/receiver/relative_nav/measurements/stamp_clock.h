@@ -1,13 +1,13 @@
 // Tells whether the ranging radio stamps on this device's oscillator, and when its exchanges took place.
 //
 // A result that is late looks like one from a clock that runs behind. It is therefore taken as late unless
-// its stamp cannot be a true one.
+// its stamp cannot be a true one, or the device's requests show otherwise.
 #pragma once
 
-#include <deque>
 #include <optional>
 
-#include "base/types.h"
+#include "relative_nav/measurements/count_offset.h"
+#include "relative_nav/measurements/request_match.h"
 
 namespace canopy::relative_nav {
 
@@ -15,8 +15,11 @@ class StampClock {
  public:
   // Results can arrive from `now` on.
   void listen(LocalNs now);
-  // An exchange stamped `stamp` has arrived at `now`.
-  void observe(LocalNs stamp, LocalNs now);
+  // Whether to leave out the turn to range, so that the results can be matched to the requests.
+  bool skips_turn();
+  void note_request(DeviceId peer, LocalNs at) { match_.note_request(peer, at); }
+  // An exchange with `peer` that is stamped `stamp` has arrived at `now`.
+  void observe(LocalNs stamp, LocalNs now, DeviceId peer = 0);
 
   // Whether the stamps have been impossible for this device's oscillator, and none has been fresh since.
   bool is_foreign() const { return is_foreign_; }
@@ -25,13 +28,13 @@ class StampClock {
   // of a clock that is behind.
   bool is_own() const { return has_been_fresh_ && impossible_ == 0 && !is_foreign_; }
 
-  // When the exchange last observed took place, if the quickest of all results took no time. Nothing if it
-  // may be either the first after a wrap of the count or a straggler.
+  // When the exchange last observed took place: by its request, or else if the quickest of all results took
+  // no time. Nothing while that is in doubt.
   std::optional<LocalNs> to_local() const { return at_; }
 
  private:
   void judge(LocalNs stamp, LocalNs now);
-  void date(LocalNs stamp, LocalNs now);
+  void date(LocalNs stamp, LocalNs now, DeviceId peer);
 
   std::optional<LocalNs> listening_since_;
   std::optional<LocalNs> newest_;  // of the stamps that can be the oscillator's
@@ -39,11 +42,11 @@ class StampClock {
   bool is_foreign_ = false;
   bool has_been_fresh_ = false;
 
-  std::optional<LocalNs> offset_ns_;  // of the oscillator from the radio's count
-  std::optional<LocalNs> wrap_ns_;
-  LocalNs last_stamp_ = 0;
-  LocalNs last_now_ = 0;
-  std::deque<LocalNs> ages_ns_;  // of the last results, when they arrived
+  CountOffset count_;
+  RequestMatch match_;
+  bool has_stamps_ = false;
+  bool is_matched_ = false;   // since the count's last break
+  bool needs_match_ = false;  // the results may all be late
   std::optional<LocalNs> at_;
 };
 

@@ -90,7 +90,7 @@ void Survey::add_own_ranging(const hal::RangingResult& result, LocalNs now) {
   std::optional<Ranging> ranging = to_ranging(result);
   if (!ranging || result.peer == self.id) return;
   if (ranging->offset_ns) {
-    stamp_clock_.observe(ranging->at, now);
+    stamp_clock_.observe(ranging->at, now, result.peer);
     self.foreign_timestamps = known_foreign_ || stamp_clock_.is_foreign();
     const std::optional<LocalNs> at = stamp_clock_.to_local();
     if (self.foreign_timestamps ? !at : !stamp_clock_.is_own()) return;

@@ -61,6 +61,9 @@ class Survey {
   explicit Survey(DeviceId self);
 
   void add_readings(const hal::Readings& readings, LocalNs now);
+  // Whether to leave out this turn to range, which helps to date the results of a radio with its own clock.
+  bool skips_ranging_turn() { return stamp_clock_.skips_turn(); }
+  void note_ranging_request(DeviceId peer, LocalNs now) { stamp_clock_.note_request(peer, now); }
   void add_report(DeviceId from, const Report& report, LocalNs now);
   // This device's measurements of the last second, and any older ones that no report has carried yet.
   Report take_report(LocalNs now);

@@ -1,0 +1,96 @@
+#include "relative_nav/measurements/count_offset.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace canopy::relative_nav {
+namespace {
+
+constexpr std::size_t kResults = 16;                // two seconds' worth
+constexpr LocalNs kOvertakenNs = 3 * kNsPerSecond;  // results come in order, to within this
+constexpr LocalNs kJitterNs = kNsPerSecond;         // of one result's delay
+constexpr LocalNs kPromptNs = 100 * kNsPerMs;       // for the quickest of the last results
+// A period that is too short would make the dates ever earlier, and no result could correct that. It is
+// therefore lengthened by one part in this many.
+constexpr LocalNs kSlackParts = 2000;
+// Two cheap crystals part by one part in this many.
+constexpr LocalNs kDriftParts = 5000;
+
+}  // namespace
+
+LocalNs CountOffset::lead_ns() const { return results_.size() == kResults ? -offset_ns_.value_or(0) : 0; }
+
+void CountOffset::set(LocalNs offset_ns) {
+  for (Result& result : results_) result.age_ns += offset_ns_.value_or(offset_ns) - offset_ns;
+  offset_ns_ = offset_ns;
+  is_lost_ = false;
+  silence_ns_ = 0;
+  lap_start_ns_.reset();
+}
+
+LocalNs CountOffset::wrapped(LocalNs offset_ns, LocalNs lag_ns) {
+  // One late result is no backlog.
+  const LocalNs latest_ns =
+      std::min(results_.back().age_ns, results_[std::max<std::size_t>(results_.size(), 2) - 2].age_ns);
+  const bool is_prompt =
+      latest_ns < kJitterNs && std::ranges::min(results_, {}, &Result::age_ns).age_ns < kPromptNs;
+  const LocalNs step_ns = lag_ns - offset_ns - (is_prompt ? 0 : latest_ns);
+  const LocalNs gap_ns = std::min(std::ranges::max(results_, {}, &Result::gap_ns).gap_ns, kJitterNs);
+  lap_start_ns_.reset();
+  if (step_ns < top_ - kJitterNs) {
+    // There was no time for a whole period, so the count has been reset.
+    top_ = 0;
+    period_ns_.reset();
+    is_period_prompt_ = false;
+    return offset_ns + step_ns;
+  }
+  if (step_ns > top_ + 2 * std::max(gap_ns, kPromptNs)) {
+    is_lost_ = !period_ns_;
+    return offset_ns + period_ns_.value_or(0);
+  }
+  is_lost_ = false;
+  if (!is_prompt && is_period_prompt_)
+    return offset_ns + period_ns_.value_or(0) + period_ns_.value_or(0) / kSlackParts;
+  const LocalNs period_ns = std::max({step_ns, top_, kOvertakenNs});
+  period_ns_ = period_ns;
+  is_period_prompt_ = is_prompt;
+  lap_start_ns_ = offset_ns;
+  return offset_ns + period_ns;
+}
+
+CountOffset::Step CountOffset::observe(LocalNs stamp, LocalNs now) {
+  const LocalNs lag_ns = now - stamp;
+  LocalNs offset_ns = offset_ns_ ? *offset_ns_ + std::abs(now - last_now_) / kDriftParts : lag_ns;
+  Step step = Step::kOn;
+  if (offset_ns_ && stamp < last_stamp_ - kOvertakenNs) {
+    if (!std::exchange(has_straggler_, true)) return Step::kStraggler;
+    offset_ns = wrapped(offset_ns, lag_ns);
+    step = is_lost_ ? Step::kBreak : Step::kWrap;
+  }
+  has_straggler_ = false;
+
+  const LocalNs pause_ns = results_.empty() ? 0 : lag_ns - offset_ns - results_.back().age_ns;
+  if (pause_ns > kOvertakenNs) silence_ns_ += pause_ns;
+  if (period_ns_) {
+    const LocalNs unseen_ns = std::min(std::exchange(silence_ns_, 0), lag_ns - offset_ns);
+    if (const LocalNs wraps = (unseen_ns + kJitterNs) / *period_ns_; wraps > 0) {
+      offset_ns += wraps * *period_ns_;
+      if (lag_ns - offset_ns < kJitterNs) offset_ns = lag_ns;
+      results_.clear();
+      lap_start_ns_.reset();
+      step = Step::kBreak;
+    }
+    if (lap_start_ns_)
+      period_ns_ = std::max({std::min(*period_ns_, lag_ns - *lap_start_ns_), top_, kOvertakenNs});
+  }
+
+  offset_ns_ = offset_ns = std::min(offset_ns, lag_ns);
+  if (results_.size() == kResults) results_.pop_front();
+  results_.push_back({lag_ns - offset_ns, results_.empty() ? 0 : stamp - last_stamp_});
+  top_ = std::max(top_, stamp);
+  last_stamp_ = stamp;
+  last_now_ = now;
+  return step;
+}
+
+}  // namespace canopy::relative_nav

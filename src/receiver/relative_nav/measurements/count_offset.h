@@ -1,0 +1,53 @@
+// Follows the offset of the oscillator from a radio's count, which may wrap, by the arrivals of its results.
+// The quickest result is taken to have come at once. A backlog must outlast a wrap, so the count's period
+// comes from its own stamps, and from wraps at which the results were prompt.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/types.h"
+
+namespace canopy::relative_nav {
+
+class CountOffset {
+ public:
+  enum class Step : std::uint8_t {
+    kOn,         // the count has run on
+    kStraggler,  // one stamp far back, which may as well be the first after a wrap
+    kWrap,
+    kBreak,  // a silence, or a backlog that began at once, may have hidden a wrap
+  };
+  Step observe(LocalNs stamp, LocalNs now);
+  // Better evidence gives the offset at the last stamp.
+  void set(LocalNs offset_ns);
+
+  // Nothing after a wrap of unknown period that fell in a break, until the next wrap has shown the period.
+  std::optional<LocalNs> offset_ns() const { return is_lost_ ? std::nullopt : offset_ns_; }
+  // By which the count has lately been ahead of the oscillator. It is 0 until two seconds of results.
+  LocalNs lead_ns() const;
+  LocalNs last_stamp() const { return last_stamp_; }
+
+ private:
+  struct Result {
+    LocalNs age_ns;  // when it arrived
+    LocalNs gap_ns;  // from the stamp before
+  };
+
+  // The offset after a wrap, given the one before and the lag of the stamp that shows the wrap.
+  LocalNs wrapped(LocalNs offset_ns, LocalNs lag_ns);
+
+  std::optional<LocalNs> offset_ns_;
+  bool is_lost_ = false;
+  bool has_straggler_ = false;
+  LocalNs last_stamp_ = 0;
+  LocalNs last_now_ = 0;
+  std::deque<Result> results_;
+  LocalNs top_ = 0;  // the highest stamp, which the period exceeds
+  std::optional<LocalNs> period_ns_;
+  bool is_period_prompt_ = false;
+  std::optional<LocalNs> lap_start_ns_;  // the offset before the last wrap, if that measures the period
+  LocalNs silence_ns_ = 0;               // in which wraps may have passed that are not yet counted
+};
+
+}  // namespace canopy::relative_nav
