@@ -32,7 +32,7 @@ struct Advice {
 
 const std::vector<Advice>& all_advice() {
   static const std::vector<Advice> advice = {
-      {{"satellites", "system", "time_step", "time_step_and_satellite", "satellites_disagree",
+      {{"satellites", "system", "time_step", "time_step_and_satellite", "ionosphere", "satellites_disagree",
         "bound_too_wide"},
        "too few satellites are clear enough to show whether one of them is a reflection",
        {kSystems, kDevices, kSky}},

@@ -31,6 +31,10 @@ constexpr double kTemperateDeg = 40;
 constexpr double kLevelShare = 0.3;
 constexpr double kUnmodelledShare = 0.8;
 constexpr double kUsualPeriodS = 120'000;
+// The bounds reach over four of these deviations: 30 m, which is the whole delay of the densest ionosphere,
+// and a slope that takes it away within ten degrees.
+constexpr double kStormLevelM = 7;
+constexpr double kStormSlopeMDeg = 0.7;
 
 }  // namespace
 
@@ -77,6 +81,11 @@ Vec3 ionosphere_errors_m(const Klobuchar& model, const Geodetic& place, const Ve
   const auto [offset_deg, obliquity] = pierce_point(direction_enu);
   return obliquity * Vec3(level_m, delay_m * here(&Climate::east_per_deg) * offset_deg.x(),
                           delay_m * here(&Climate::north_per_deg) * offset_deg.y());
+}
+
+Vec3 storm_errors_m(const Vec3& direction_enu) {
+  const auto [offset_deg, obliquity] = pierce_point(direction_enu);
+  return obliquity * Vec3(kStormLevelM, kStormSlopeMDeg * offset_deg.x(), kStormSlopeMDeg * offset_deg.y());
 }
 
 // Saastamoinen's zenith delay in a standard atmosphere at 70% humidity, with the mapping function of RTCA

@@ -20,6 +20,8 @@ PiercePoint pierce_point(const Vec3& direction_enu);
 // adds in this direction. A model whose terms are all zero is taken to be absent.
 Vec3 ionosphere_errors_m(const Klobuchar& model, const Geodetic& place, const Vec3& direction_enu,
                          GpsTime time);
+// The same for a storm, anywhere and at any hour.
+Vec3 storm_errors_m(const Vec3& direction_enu);
 
 double troposphere_delay_m(const Geodetic& place, const Vec3& direction_enu);
 

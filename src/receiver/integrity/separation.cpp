@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gnss/atmosphere.h"
 #include "gnss/signal.h"
 #include "integrity/subsets.h"
 
@@ -102,14 +103,36 @@ class Regions {
 };
 
 // A rare threat is as likely as its prior times Akaike's weight against the fit that does without it.
-void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const SeparationInput& question,
-                const Venue& venue, Separation& separation, double spare_risk = 0) {
+double chance_of(Threat threat, const Subset& subset, const Subset& rival, const Venue& venue) {
   const double scale = std::max(venue.expected_share, subset.chi2 / std::max(subset.freedom, 1));
   const double evidence = (rival.chi2 - subset.chi2) / scale / 2 - (rival.freedom - subset.freedom);
-  const double chance = std::min(row_of(threat).prior * (evidence > 0 ? std::exp(evidence) : 1), 1.0);
-  const double risk = (row_of(threat).risk + spare_risk) * question.risk_factor / chance;
+  return std::min(row_of(threat).prior * (evidence > 0 ? std::exp(evidence) : 1), 1.0);
+}
+
+void cover_rare(const Subset& subset, const Subset& rival, Threat threat, const SeparationInput& question,
+                const Venue& venue, Separation& separation, double spare_risk = 0) {
+  const double risk =
+      (row_of(threat).risk + spare_risk) * question.risk_factor / chance_of(threat, subset, rival, venue);
   if (risk >= 1) return;
   Regions(question, venue, subset.freedom, risk, threat).cover(subset, separation);
+}
+
+// A storm delays the low satellites far more than any move of the receiver could, so a fit can estimate it.
+// One that the ranges have shown may last, beside any wrong satellites. `rival` is the fit to all ranges.
+void cover_storm(std::span<const Pseudorange> ranges, const Subset& rival, const SeparationInput& question,
+                 const Venue& venue, Separation& separation) {
+  std::vector<Pseudorange> stormy(ranges.begin(), ranges.end());
+  for (Pseudorange& range : stormy) range.ionosphere_errors_m = gnss::storm_errors_m(range.direction);
+  const NormalEquations equations(stormy, question.time_limit_s);
+  const NormalEquations::Solved solved = equations.solve();
+  const Subset all = solved.with_free_ionosphere();
+  cover_rare(all, rival, Threat::kIonosphere, question, venue, separation);
+  if (chance_of(Threat::kIonosphere, all, rival, venue) < 1) return;
+  Downdates fit(stormy, equations);
+  fit.free_ionosphere(solved);
+  Regions(question, venue, all.freedom - question.wrong_satellites,
+          std::min(kLastingRisk * question.risk_factor, 1.0), Threat::kIonosphere)
+      .cover_each(fit, question.wrong_satellites, separation);
 }
 
 // The allowance is an error of the step from the grids to the device, which moves no peak within its image.
@@ -173,6 +196,7 @@ void Separator::add(std::span<const Pseudorange> ranges) {
     if (equations.count(system) == 0 || std::ssize(ranges) - equations.count(system) <= kTime + 1) continue;
     cover_rare(equations.solve(system).subset, fit.all(), Threat::kSystem, question, venue, separation);
   }
+  cover_storm(ranges, fit.all(), question, venue, separation);
 }
 
 Separation Separator::result() const {

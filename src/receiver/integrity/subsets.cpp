@@ -19,7 +19,7 @@ NormalEquations::NormalEquations(std::span<const Pseudorange> ranges, double tim
     const State weighted = weight * row;
     sums.normal.noalias() += weighted * row.transpose();
     sums.right.noalias() += weighted * measured(range);
-    sums.squares += weight * square(range.advance_m);
+    sums.squares.noalias() += weight * measured(range).transpose() * measured(range);
     ++sums.count;
   }
 }
@@ -35,15 +35,35 @@ NormalEquations::Solved NormalEquations::solve(std::optional<gnss::System> witho
   }
   const StateMatrix covariance = inverse(total.normal);
   const Eigen::Matrix<double, kStates, 4> states = covariance * total.right;
-  const double chi2 = std::max(total.squares - states.col(0).dot(total.right.col(0)), 0.0);
+  const Eigen::Matrix4d products = total.squares - states.transpose() * total.right;
   return {covariance,
           states,
           {states.col(0).head<3>(), covariance.topLeftCorner<2, 2>(), covariance(kUp, kUp),
-           states.topRightCorner<3, 3>(), chi2, total.count - kTime}};
+           states.topRightCorner<3, 3>(), std::max(products(0, 0), 0.0), total.count - kTime},
+          products};
+}
+
+Mat3 NormalEquations::Solved::ionosphere_covariance() const {
+  return (products.bottomRightCorner<3, 3>() + Mat3::Identity()).llt().solve(Mat3::Identity());
+}
+
+// The part of the errors that the estimate leaves is stated as a shift, which small residuals cannot
+// scale down. The covariance grows by what the ranges' own errors do to the estimate.
+Subset NormalEquations::Solved::with_free_ionosphere() const {
+  const Mat3 left = ionosphere_covariance();
+  const Vec3 evidence = products.bottomLeftCorner<3, 1>();
+  const Mat3 shifts_m = subset.ionosphere_m * left;
+  const Mat3 more_m2 = shifts_m * (subset.ionosphere_m - shifts_m).transpose();
+  return {subset.position_m - shifts_m * evidence,
+          subset.plane_m2 + more_m2.topLeftCorner<2, 2>(),
+          subset.up_m2 + more_m2(kUp, kUp),
+          shifts_m,
+          std::max(subset.chi2 - evidence.dot(left * evidence), 0.0),
+          subset.freedom - 3};
 }
 
 Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations) {
-  const auto [covariance, states, all] = equations.solve();
+  const auto [covariance, states, all, products] = equations.solve();
   const auto count = std::ssize(ranges) + 1;
   all_ = all;
   gains_.resize(3, count);
@@ -60,6 +80,19 @@ Downdates::Downdates(std::span<const Pseudorange> ranges, const NormalEquations&
     for (Eigen::Index j = 0; j <= i; ++j) misfit_covariance_(j, i) = -rows.col(j).dot(gain);
     misfit_covariance_(i, i) += range != nullptr ? range->fit_m2() : equations.time_ms2();
   }
+}
+
+void Downdates::free_ionosphere(const NormalEquations::Solved& solved) {
+  const Eigen::MatrixX3d errors_m = misfits_.rightCols<3>();
+  const Eigen::MatrixX3d left_m = errors_m * solved.ionosphere_covariance();
+  gains_ -= all_.ionosphere_m * left_m.transpose();
+  misfits_ -= left_m * solved.products.bottomRows<3>();
+  misfit_covariance_.triangularView<Eigen::Upper>() -= left_m * errors_m.transpose();
+  all_ = solved.with_free_ionosphere();
+  // A downdate holds for the two parts' sum.
+  const Mat3 left_m2 = all_.ionosphere_m * all_.ionosphere_m.transpose();
+  all_.plane_m2 += left_m2.topLeftCorner<2, 2>();
+  all_.up_m2 += left_m2(kUp, kUp);
 }
 
 Subset Downdates::best_without(int wrong) const {

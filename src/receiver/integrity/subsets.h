@@ -26,6 +26,11 @@ class NormalEquations {
     StateMatrix covariance;
     Eigen::Matrix<double, kStates, 4> states;  // from the advances, and from the ionosphere's errors
     Subset subset;
+    Eigen::Matrix4d products;  // the weighted products of the residuals of those four
+    // What the residuals say of the ionosphere's errors, in their deviations: the covariance that is left.
+    Mat3 ionosphere_covariance() const;
+    // The fit that estimates those errors too.
+    Subset with_free_ionosphere() const;
   };
   Solved solve(std::optional<gnss::System> without = std::nullopt) const;
   int count(gnss::System system) const { return systems_[gnss::index_of(system)].count; }
@@ -35,7 +40,7 @@ class NormalEquations {
   struct Sums {
     StateMatrix normal = StateMatrix::Zero();
     Eigen::Matrix<double, kStates, 4> right = Eigen::Matrix<double, kStates, 4>::Zero();
-    double squares = 0;
+    Eigen::Matrix4d squares = Eigen::Matrix4d::Zero();
     int count = 0;
   };
   std::array<Sums, gnss::kSystems.size()> systems_;
@@ -47,6 +52,9 @@ class NormalEquations {
 class Downdates {
  public:
   Downdates(std::span<const Pseudorange> ranges, const NormalEquations& equations);
+
+  // From now on each fit estimates the ionosphere's errors too. `solved` is the equations' solution.
+  void free_ionosphere(const NormalEquations::Solved& solved);
 
   const Subset& all() const { return all_; }
   Eigen::Index time() const { return gains_.cols() - 1; }

@@ -70,6 +70,7 @@ enum class Threat : std::uint8_t {
   kTimeStep,
   kTimeStepAndSatellite,
   kRide,
+  kIonosphere,
 };
 
 // A threat with a prior of 1 may last for any time, beside all others of its kind. Exactly one combination
@@ -90,7 +91,7 @@ inline constexpr double kSampleRisk = 4e-9;
 inline constexpr double kTrueLockOdds = 1e6;
 
 // In the order of Threat. The barometer has no row, because no bound rests on it.
-inline constexpr std::array<ThreatRow, 9> kThreats = {{
+inline constexpr std::array<ThreatRow, 10> kThreats = {{
     // Reflections, side peaks, false peaks or wrong orbits, on VenueLimits::wrong_satellites.
     {"satellites", 1, kLastingRisk},
     // The worst fifth of the neighbours, beside those satellites.
@@ -102,16 +103,25 @@ inline constexpr std::array<ThreatRow, 9> kThreats = {{
     // The link hears a sample of a crowd, and has drawn more wrong peers than the first rung of WrongPeers.
     {"unlucky_sample", 1, kLastingRisk},
     // Every satellite of one system is wrong. The prior is of the order that ARAIM takes for a constellation.
-    {"system", 1e-5, kRareRisk},
+    {"system", 1e-5, 0.75 * kRareRisk},
     // The oscillator has stepped by whole milliseconds, which keeps the signal and moves every satellite.
-    {"time_step", 1e-4, kRareRisk},
+    {"time_step", 1e-4, 0.75 * kRareRisk},
     // Both at once. The prior is under the risk, so this counts only when the ranges speak for it.
     {"time_step_and_satellite", 2e-9, kRareRisk},
     // A vehicle starts or stops at the envelope's limit, within the hundredth of a second in which that is
     // the hardest to see. The prior is for a device to which that happens every three hours.
     {"ride", 1e-6, kRareRisk},
+    // A storm gives the ionosphere a level and slopes that are far from its model's. The prior is for an hour
+    // in a solar cycle.
+    {"ionosphere", 1e-5, 0.5 * kRareRisk},
 }};
-static_assert(2 * (kLastingRisk + 4 * kRareRisk) + kSampleRisk <= 1.0001e-7, "the risk of a fix is 1e-7");
+static_assert(
+    [] {
+      double risk = kLastingRisk;
+      for (const ThreatRow& row : kThreats) risk += row.prior < 1 ? row.risk : 0;
+      return 2 * risk + kSampleRisk <= 1.0001e-7;
+    }(),
+    "the risk of a fix is 1e-7");
 
 constexpr const ThreatRow& row_of(Threat threat) { return kThreats[static_cast<std::size_t>(threat)]; }
 

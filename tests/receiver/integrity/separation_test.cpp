@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "gnss/atmosphere.h"
+#include "integrity/subsets.h"
 #include "integrity/venue_noise.h"
 
 namespace canopy::integrity {
@@ -116,10 +118,45 @@ TEST(Separation, AWholeSystemThatPointsElsewhereIsCovered) {
   }
 }
 
+// Both are scaled up until a storm's allowance, which no venue narrows, is small beside them.
 TEST(Separation, AMildVenueHasTheNarrowerBound) {
-  const double mild_m = separate_at_fit(some_ranges(28, 3, 2, 10), 2).levels.horizontal.metres;
-  const double harsh_m = separate_at_fit(some_ranges(28, 3, 10, 10), 2).levels.horizontal.metres;
+  const double mild_m = separate_at_fit(some_ranges(28, 3, 4, 20), 2).levels.horizontal.metres;
+  const double harsh_m = separate_at_fit(some_ranges(28, 3, 20, 20), 2).levels.horizontal.metres;
   EXPECT_LT(mild_m, 0.6 * harsh_m);
+}
+
+TEST(Separation, AStormIsCoveredAloneAndBesideTwoReflections) {
+  for (const double reflection_m : {0, 20, 60}) {
+    for (const Vec3& deviations : {Vec3(4, 0, 0), Vec3(0, 2, 0), Vec3(2, -3, 2), Vec3(0, 0, -7)}) {
+      std::vector<Pseudorange> ranges = some_ranges(28, 3, 1, 10);
+      for (Pseudorange& range : ranges)
+        range.advance_m -= gnss::storm_errors_m(range.direction).dot(deviations);
+      ranges[2].advance_m -= reflection_m;
+      ranges[7].advance_m -= reflection_m;
+      const ProtectionLevels levels = separate_at_fit(ranges, 2).levels;
+      EXPECT_LT(fitted_m(ranges).head<2>().norm(), levels.horizontal.metres) << deviations.transpose();
+      EXPECT_LT(std::abs(fitted_m(ranges).z()), levels.vertical.metres) << deviations.transpose();
+    }
+  }
+}
+
+TEST(Separation, DowndatesInAStormGiveTheStormsFitWithoutThoseRanges) {
+  std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
+  for (Pseudorange& range : ranges) {
+    range.ionosphere_errors_m = gnss::storm_errors_m(range.direction);
+    range.advance_m -= range.ionosphere_errors_m.sum();
+  }
+  const NormalEquations equations(ranges, 0);
+  Downdates fit(ranges, equations);
+  fit.free_ionosphere(equations.solve());
+  const Subset got = fit.without(fit.without(9), 9, 1);
+  ranges.erase(ranges.begin() + 9);
+  ranges.erase(ranges.begin() + 1);
+  const Subset expected = NormalEquations(ranges, 0).solve().with_free_ionosphere();
+  EXPECT_LT((got.position_m - expected.position_m).norm(), 1e-6);
+  EXPECT_LT((got.ionosphere_m - expected.ionosphere_m).norm(), 1e-6);
+  EXPECT_NEAR(got.chi2, expected.chi2, 1e-6);
+  EXPECT_NEAR(got.up_m2, expected.up_m2 + expected.ionosphere_m.row(kUp).squaredNorm(), 1e-6);
 }
 
 TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
