@@ -8,15 +8,16 @@
 **Cause:** The temperate slope has a deviation of 2% of the modelled delay, and a Gaussian has no tail for storms.
 
 **Fix:** A storm is a rare hypothesis of its own, `ionosphere`. Its solution estimates the level and the slopes, since low satellites show them. Its risk comes from
-those of `system` and `time_step`. The scenario now reaches 0.53 of its bound.
+those of `system` and `time_step`. The scenario has no false claim on six seeds.
 
 **Test:** `regressions/signal/storm_outside_the_tropics.toml`, and the two tests of `Separation` that name a storm.
 
-**Still open:** Of 40 random storms with slopes of 1 to 5 m a degree, half with reflections, three at 5 m a degree have one fix each with a false claim. Two of those
-break a bound, by up to 3%, as they did before. `open/storm_past_its_hypothesis.toml` is one. Covering that slope unseen costs every fix of every day.
+**Still open:** Of 40 random storms with slopes of 1 to 5 m a degree, half with reflections, two at 5 m a degree have one fix each with a false claim. One of those
+breaks a bound, by 1%, as it did before: `open/storm_past_its_hypothesis.toml`. Covering that slope unseen costs every fix of every day.
 
-**Cost:** Twelve runs of 45 s under three skies, with 2 or 16 devices and one or three systems, kept their good-fix rates. The median horizontal bound grew by 1 to 3.4 m in five of
-them and not in the rest. The vertical one grew by 5 to 11 m in five. Each set of ranges takes one more fit, whose CPU was not measured.
+**Cost:** Twelve runs of 45 s under three skies, with 2 or 16 devices and one or three systems, kept their good-fix rates. The median horizontal bound grew by 1 to 5.6 m in six of
+them and not in the rest. The vertical one grew by up to a quarter. Each set of ranges takes one more fit, whose CPU was not measured.
 
 **What failed:** Deviations of 15 m and 1.5 m a degree, with their share counted twice, nearly doubled the vertical bounds and took one GPS venue from 74% good
 fixes to none.
+Deviations of 7 m and 0.7 m a degree cost half as much, but left false claims at one device of the scenario.

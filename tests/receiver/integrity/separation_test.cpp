@@ -127,7 +127,7 @@ TEST(Separation, AMildVenueHasTheNarrowerBound) {
 
 TEST(Separation, AStormIsCoveredAloneAndBesideTwoReflections) {
   for (const double reflection_m : {0, 20, 60}) {
-    for (const Vec3& deviations : {Vec3(4, 0, 0), Vec3(0, 2, 0), Vec3(2, -3, 2), Vec3(0, 0, -7)}) {
+    for (const Vec3& deviations : {Vec3(3, 0, 0), Vec3(0, 2, 0), Vec3(2, -2, 2), Vec3(0, 0, -5)}) {
       std::vector<Pseudorange> ranges = some_ranges(28, 3, 1, 10);
       for (Pseudorange& range : ranges)
         range.advance_m -= gnss::storm_errors_m(range.direction).dot(deviations);

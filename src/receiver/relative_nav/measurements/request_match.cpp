@@ -13,7 +13,7 @@ constexpr LocalNs kSameNs = 50 * kNsPerMs;
 constexpr int kProvingLots = 32;
 constexpr int kIgnoredFailures = 3;
 // After these the lots would only cost turns.
-constexpr int kMostFailures = 64;
+constexpr int kMostFailures = 256;
 
 }  // namespace
 
@@ -25,7 +25,6 @@ bool RequestMatch::skips_turn(bool is_sought) {
 void RequestMatch::note_request(DeviceId peer, LocalNs at) {
   if (requests_.size() == kRequests) requests_.pop_front();
   requests_.push_back({peer, at, draws_lots_});
-  first_request_ = first_request_.value_or(at);
 }
 
 void RequestMatch::note_wrap() {
@@ -40,7 +39,11 @@ void RequestMatch::note_wrap() {
 
 void RequestMatch::restart() {
   candidates_.clear();
-  carried_lots_ = 0;
+  carried_lots_ = run_ = 0;
+}
+
+std::optional<LocalNs> RequestMatch::least_offset_ns() const {
+  return candidates_.empty() ? std::nullopt : std::optional(candidates_.front().offset_ns);
 }
 
 bool RequestMatch::is_ignored() const { return failures_ >= kIgnoredFailures; }
@@ -67,9 +70,9 @@ std::optional<LocalNs> RequestMatch::observe(DeviceId peer, LocalNs stamp) {
     restart();
     return std::nullopt;
   }
+  ++run_;
   const Candidate best = std::ranges::max(candidates_, {}, &Candidate::lots);
   if (best.lots < kProvingLots) return std::nullopt;
-  is_followed_ = true;
   failures_ = 0;
   restart();
   return best.offset_ns;

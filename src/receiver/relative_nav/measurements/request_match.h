@@ -26,10 +26,13 @@ class RequestMatch {
   // The results' delay may have changed too.
   void restart();
 
-  // Whether the radio has been shown to answer the requests, or to range unasked.
-  bool is_followed() const { return is_followed_; }
+  // The least offset that the results allow, if they answer the requests.
+  std::optional<LocalNs> least_offset_ns() const;
+  // The results in a row that some offset has matched.
+  int run() const { return run_; }
+  bool has_failed() const { return failures_ > 0; }
+  // Whether the radio seems to range unasked.
   bool is_ignored() const;
-  std::optional<LocalNs> first_request() const { return first_request_; }
 
  private:
   struct Request {
@@ -43,12 +46,11 @@ class RequestMatch {
   };
 
   std::deque<Request> requests_;
-  std::optional<LocalNs> first_request_;
   std::vector<Candidate> candidates_;
   std::mt19937 lots_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): it need only be free of periods
   int carried_lots_ = 0;  // over a wrap
   bool draws_lots_ = false;
-  bool is_followed_ = false;
+  int run_ = 0;
   int failures_ = 0;  // searches since the last success that have ended without an offset
 };
 

@@ -1,7 +1,6 @@
 #include "relative_nav/measurements/stamp_clock.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace canopy::relative_nav {
 namespace {
@@ -12,8 +11,8 @@ constexpr LocalNs kLatestNs = 6 * kNsPerSecond;     // of a fresh result
 constexpr LocalNs kOvertakenNs = 3 * kNsPerSecond;  // results come in order, to within this
 // A driver outlives the daemon, so its backlog can be older than the start.
 constexpr LocalNs kInheritedNs = 60 * kNsPerSecond;
-// A radio that first answers this long after the first request may have been late from the start.
-constexpr LocalNs kFirstAnswerNs = kNsPerSecond;
+// Results that an earlier process asked for do not answer so many of this one's requests in a row.
+constexpr int kOwnAnswers = 4;
 // Requests are dated by samples that may come half a second late.
 constexpr LocalNs kSameClockNs = kNsPerSecond;
 
@@ -21,7 +20,10 @@ constexpr LocalNs kSameClockNs = kNsPerSecond;
 
 void StampClock::listen(LocalNs now) { listening_since_ = std::min(listening_since_.value_or(now), now); }
 
-bool StampClock::skips_turn() { return match_.skips_turn(has_stamps_ && !is_own() && !is_matched_); }
+bool StampClock::skips_turn() {
+  const bool is_in_doubt = !is_foreign_ || may_be_late_ || match_.has_failed();
+  return match_.skips_turn(has_stamps_ && !is_own() && !is_matched_ && is_in_doubt);
+}
 
 void StampClock::observe(LocalNs stamp, LocalNs now, DeviceId peer) {
   listen(now);
@@ -49,27 +51,34 @@ void StampClock::judge(LocalNs stamp, LocalNs now) {
 
 void StampClock::date(LocalNs stamp, LocalNs now, DeviceId peer) {
   using Step = CountOffset::Step;
-  if (!std::exchange(has_stamps_, true))
-    needs_match_ = !is_own() && now - match_.first_request().value_or(now) > kFirstAnswerNs;
+  has_stamps_ = true;
   const Step step = count_.observe(stamp, now);
   if (step == Step::kStraggler) return at_.reset();
   if (step == Step::kWrap) match_.note_wrap();
   if (step == Step::kBreak) {
     match_.restart();
     is_matched_ = false;
-    needs_match_ |= match_.is_followed() && !is_own();
   }
-  if (!is_own() && !is_matched_) {
-    if (const std::optional<LocalNs> offset_ns = match_.observe(peer, stamp)) {
-      count_.set(std::min(*offset_ns, now - stamp));
-      is_matched_ = true;
-      is_foreign_ |= std::abs(*offset_ns) > kSameClockNs;
-      has_been_fresh_ |= !is_foreign_;
-    }
-  }
-  needs_match_ &= !is_matched_ && !match_.is_ignored() && !is_own();
+  if (!is_own() && !is_matched_) match(stamp, now, peer);
+  may_be_late_ &= !is_matched_ && !match_.is_ignored() && !is_own();
   const std::optional<LocalNs> offset_ns = count_.offset_ns();
-  at_ = offset_ns && !needs_match_ ? std::optional(stamp + *offset_ns) : std::nullopt;
+  at_ = offset_ns && !may_be_late_ ? std::optional(stamp + *offset_ns) : std::nullopt;
+}
+
+void StampClock::match(LocalNs stamp, LocalNs now, DeviceId peer) {
+  if (const std::optional<LocalNs> proven_ns = match_.observe(peer, stamp)) {
+    count_.set(std::min(*proven_ns, now - stamp));
+    is_matched_ = true;
+    is_foreign_ |= std::abs(*proven_ns) > kSameClockNs;
+    has_been_fresh_ |= !is_foreign_;
+    return;
+  }
+  const std::optional<LocalNs> least_ns = match_.least_offset_ns();
+  if (!least_ns) return;
+  // Most radios need no proof: no request is early enough for their results to be late.
+  const std::optional<LocalNs> offset_ns = count_.offset_ns();
+  may_be_late_ = !offset_ns || *offset_ns - *least_ns > kSameClockNs;
+  is_matched_ = is_foreign_ && !may_be_late_ && match_.run() >= kOwnAnswers;
 }
 
 }  // namespace canopy::relative_nav

@@ -35,6 +35,7 @@ class StampClock {
  private:
   void judge(LocalNs stamp, LocalNs now);
   void date(LocalNs stamp, LocalNs now, DeviceId peer);
+  void match(LocalNs stamp, LocalNs now, DeviceId peer);
 
   std::optional<LocalNs> listening_since_;
   std::optional<LocalNs> newest_;  // of the stamps that can be the oscillator's
@@ -46,7 +47,7 @@ class StampClock {
   RequestMatch match_;
   bool has_stamps_ = false;
   bool is_matched_ = false;   // since the count's last break
-  bool needs_match_ = false;  // the results may all be late
+  bool may_be_late_ = false;  // the results may all answer earlier requests than their arrival suggests
   std::optional<LocalNs> at_;
 };
 
