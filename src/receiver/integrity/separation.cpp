@@ -196,7 +196,7 @@ void Separator::add(std::span<const Pseudorange> ranges) {
     if (equations.count(system) == 0 || std::ssize(ranges) - equations.count(system) <= kTime + 1) continue;
     cover_rare(equations.solve(system).subset, fit.all(), Threat::kSystem, question, venue, separation);
   }
-  cover_storm(ranges, fit.all(), question, venue, separation);
+  if (question.has_ionosphere) cover_storm(ranges, fit.all(), question, venue, separation);
 }
 
 Separation Separator::result() const {

@@ -48,6 +48,13 @@ Separation separate_at_fit(std::span<const Pseudorange> ranges, int wrong, const
   return separate(ranges, {fitted_m(ranges), 0, wrong, {}, earlier});
 }
 
+// Without the storm, whose region a mild venue hardly narrows.
+double venue_level_m(std::span<const Pseudorange> ranges, const Earlier& earlier = {}) {
+  SeparationInput question{fitted_m(ranges), 0, 2, {}, earlier};
+  question.has_ionosphere = false;
+  return separate(ranges, question).levels.horizontal.metres;
+}
+
 TEST(Separation, DowndatesGiveTheFitWithoutTheTwoWrongSatellites) {
   std::vector<Pseudorange> ranges = some_ranges(26, 3, 3, 10);
   ranges[3].advance_m -= 150;
@@ -118,10 +125,9 @@ TEST(Separation, AWholeSystemThatPointsElsewhereIsCovered) {
   }
 }
 
-// Both are scaled up until a storm's allowance, which no venue narrows, is small beside them.
 TEST(Separation, AMildVenueHasTheNarrowerBound) {
-  const double mild_m = separate_at_fit(some_ranges(28, 3, 4, 20), 2).levels.horizontal.metres;
-  const double harsh_m = separate_at_fit(some_ranges(28, 3, 20, 20), 2).levels.horizontal.metres;
+  const double mild_m = venue_level_m(some_ranges(28, 3, 2, 10));
+  const double harsh_m = venue_level_m(some_ranges(28, 3, 10, 10));
   EXPECT_LT(mild_m, 0.6 * harsh_m);
 }
 
@@ -165,8 +171,7 @@ TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
   for (int epoch = 0; epoch < 60; ++epoch) harshness.learn(ranges, 0);
   const Earlier earlier = harshness.earlier(ranges);
   EXPECT_NEAR(earlier.misfit.freedom, misfit_of(ranges, 0).freedom, 1.5);
-  EXPECT_LT(separate_at_fit(ranges, 2, earlier).levels.horizontal.metres,
-            0.9 * separate_at_fit(ranges, 2).levels.horizontal.metres);
+  EXPECT_LT(venue_level_m(ranges, earlier), 0.9 * venue_level_m(ranges));
 }
 
 TEST(VenueNoise, NoiseThatEarlierEpochsHaveAveragedNeedsLessRoomThanLastingErrors) {
@@ -183,7 +188,7 @@ TEST(VenueNoise, NoiseThatEarlierEpochsHaveAveragedNeedsLessRoomThanLastingError
       }
       harshness.learn(ranges, 0);
     }
-    return separate_at_fit(ranges, 2, harshness.earlier(ranges)).levels.horizontal.metres;
+    return venue_level_m(ranges, harshness.earlier(ranges));
   };
   EXPECT_LT(level_m(true), 0.92 * level_m(false));
 }

@@ -66,7 +66,8 @@ std::optional<LocalNs> RequestMatch::observe(DeviceId peer, LocalNs stamp) {
   }
   candidates_ = std::move(kept);
   if (candidates_.empty()) {
-    failures_ += requests_.empty() ? 0 : 1;
+    // A long run that ends has lived on requests without lots, and the next would too.
+    failures_ += requests_.empty() ? 0 : run_ > kProvingLots ? kIgnoredFailures : 1;
     restart();
     return std::nullopt;
   }
