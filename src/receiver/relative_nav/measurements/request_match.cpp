@@ -12,6 +12,8 @@ constexpr LocalNs kSameNs = 50 * kNsPerMs;
 // Each halves the chance that results which nobody asked for match by accident.
 constexpr int kProvingLots = 32;
 constexpr int kIgnoredFailures = 3;
+// Requests without lots can seem to be answered for long. These are the results of a backlog of 30 s.
+constexpr int kMostUnproven = 240 + kProvingLots;
 // After these the lots would only cost turns.
 constexpr int kMostFailures = 256;
 
@@ -46,7 +48,7 @@ std::optional<LocalNs> RequestMatch::least_offset_ns() const {
   return candidates_.empty() ? std::nullopt : std::optional(candidates_.front().offset_ns);
 }
 
-bool RequestMatch::is_ignored() const { return failures_ >= kIgnoredFailures; }
+bool RequestMatch::is_ignored() const { return failures_ >= kIgnoredFailures || unproven_ > kMostUnproven; }
 
 std::optional<LocalNs> RequestMatch::observe(DeviceId peer, LocalNs stamp) {
   if (failures_ >= kMostFailures) return std::nullopt;
@@ -66,15 +68,15 @@ std::optional<LocalNs> RequestMatch::observe(DeviceId peer, LocalNs stamp) {
   }
   candidates_ = std::move(kept);
   if (candidates_.empty()) {
-    // A long run that ends has lived on requests without lots, and the next would too.
-    failures_ += requests_.empty() ? 0 : run_ > kProvingLots ? kIgnoredFailures : 1;
+    failures_ += requests_.empty() ? 0 : 1;
     restart();
     return std::nullopt;
   }
   ++run_;
+  unproven_ += draws_lots_ && !is_ignored() ? 1 : 0;
   const Candidate best = std::ranges::max(candidates_, {}, &Candidate::lots);
   if (best.lots < kProvingLots) return std::nullopt;
-  failures_ = 0;
+  failures_ = unproven_ = 0;
   restart();
   return best.offset_ns;
 }

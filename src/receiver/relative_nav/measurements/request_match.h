@@ -51,6 +51,7 @@ class RequestMatch {
   int carried_lots_ = 0;  // over a wrap
   bool draws_lots_ = false;
   int run_ = 0;
+  int unproven_ = 0;  // results that have matched while lots were drawn, since the last success
   int failures_ = 0;  // searches since the last success that have ended without an offset
 };
 
