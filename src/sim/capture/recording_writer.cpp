@@ -11,7 +11,7 @@
 #include "os/descriptor.h"
 #include "os/file.h"
 #include "records/formats.h"
-#include "run/records.h"
+#include "truth/line.h"
 #include "world/hardware/sensors.h"
 
 namespace canopy::capture {
@@ -200,7 +200,7 @@ double write_recording(const world::World& world, const RecordingRequest& reques
   meta.write(metadata(world, request.device, first_frame, span_s));
   navigation.write(rinex);
   for (const std::int64_t second : truth_seconds(span_s)) {
-    truth.write(records::format_truth(run::truth_line(world, {}, request.device, second, 0)));
+    truth.write(records::format_truth(truth::line_at(world, false, request.device, second, 0)));
   }
   std::optional<NewFile> codes;
   if (table != nullptr) codes.emplace(request.stem, ".galileo.txt").write(table_text);

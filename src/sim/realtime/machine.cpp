@@ -68,12 +68,13 @@ class Machine::State {
     if (settings.hosts.size() < 2) return;
     mesh_.emplace(
         MeshSettings{settings.hosts, settings.host_index, placement_.partners_of(settings.host_index),
-                     settings.run, run::least_delay_s(world.scenario())},
+                     settings.run, run::least_delay_s(world.scenario()), settings.from_s},
         clock_, progress, [this](run::Transmission item) { router_.deliver(std::move(item)); });
     router_.set_mesh(*mesh_);
   }
 
-  Outcome run() {
+  Outcome run(const KeepSilences& keep_silences) {
+    keep_silences_ = keep_silences;
     prepare_folder();
     Outcome outcome;
     double cpu_before_s = 0;
@@ -88,19 +89,11 @@ class Machine::State {
                          std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.supervisor.done(); });
     }
     crew.finish();
-    for (Lane& lane : lanes_) {
-      lane.finish(outcome.daemons);
-      std::ranges::copy(lane.relay.stalls(), std::back_inserter(outcome.silences));
-    }
+    for (Lane& lane : lanes_) lane.finish(outcome.daemons);
     write_records();
     outcome.world_cpu_s = own_cpu_s() - cpu_before_s;
     outcome.signal = signal_->counts();
-    if (!mesh_) return outcome;
-    outcome.network = mesh_->counts();
-    for (const auto& [machine, from_s, to_s] : mesh_->silences()) {
-      outcome.silences.push_back({from_s, to_s, placement_.devices_on(machine)});
-      std::ranges::sort(outcome.silences.back().devices);
-    }
+    if (mesh_) outcome.network = mesh_->counts();
     return outcome;
   }
 
@@ -182,7 +175,23 @@ class Machine::State {
     save_checkpoint(stage_.folder, stage_.world.first_epoch() + second);
   }
 
+  void write_silences() {
+    for (Lane& lane : lanes_) std::ranges::move(lane.relay.take_stalls(), std::back_inserter(stalls_));
+    std::vector<records::Silence> silences = stalls_;
+    const double end_s = stage_.world.scenario().duration_s + run::kOverrunS;
+    for (const auto& [machine, from_s, to_s] :
+         mesh_ ? mesh_->silences(end_s) : std::vector<MachineSilence>()) {
+      if (from_s >= to_s) continue;
+      silences.push_back({from_s, to_s, placement_.devices_on(machine)});
+      std::ranges::sort(silences.back().devices);
+    }
+    if (silences == kept_silences_) return;
+    keep_silences_(silences);
+    kept_silences_ = std::move(silences);
+  }
+
   void write_records() {
+    write_silences();
     for (std::shared_ptr<run::FileRecords>& records : new_records_.take())
       records_.push_back(std::move(records));
     std::erase_if(records_, [](const std::shared_ptr<run::FileRecords>& records) {
@@ -218,6 +227,9 @@ class Machine::State {
   Mailbox<std::shared_ptr<run::FileRecords>> new_records_;
   std::vector<std::shared_ptr<run::FileRecords>> records_;
   std::deque<Lane> lanes_;
+  KeepSilences keep_silences_;
+  std::vector<records::Silence> stalls_;
+  std::vector<records::Silence> kept_silences_;
   double write_s_ = 0;
   double checkpoint_s_ = 0;
   SignalCounts told_;
@@ -235,6 +247,6 @@ Machine::Machine(const world::World& world, const run::Options& options, const M
 
 Machine::~Machine() = default;
 
-Outcome Machine::run() { return state_->run(); }
+Outcome Machine::run(const KeepSilences& keep_silences) { return state_->run(keep_silences); }
 
 }  // namespace canopy::realtime

@@ -24,8 +24,11 @@ struct Outcome {
   double world_cpu_s = 0;
   SignalCounts signal;
   MeshCounts network;
-  std::vector<records::Silence> silences;
 };
+
+// Is given all the silences so far whenever they change, before the records of their time are written. One
+// that has not ended lasts to the run's end.
+using KeepSilences = std::function<void(const std::vector<records::Silence>&)>;
 
 class Machine {
  public:
@@ -41,7 +44,7 @@ class Machine {
   ~Machine();
 
   // Writes all of the folder but run.json. No process is left when it returns or throws.
-  Outcome run();
+  Outcome run(const KeepSilences& keep_silences);
 
  private:
   class State;

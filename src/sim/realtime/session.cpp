@@ -88,7 +88,6 @@ json machine_json(const MachineSettings& settings) {
 
 void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
   manifest.info.complete = outcome.complete;
-  manifest.info.silences = outcome.silences;
   manifest.info.cpu = {outcome.daemons.device_seconds, outcome.daemons.cpu_s, outcome.world_cpu_s};
   manifest.machine.update({{"crashes", outcome.daemons.crashes},
                            {"signal_ms_made", outcome.signal.made},
@@ -186,6 +185,8 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   Machine machine(world, options, settings, folder, progress);
   if (earlier) {
     info.down = earlier->down;
+    info.silences = earlier->silences;
+    for (records::Silence& silence : info.silences) silence.to_s = std::min(silence.to_s, settings.from_s);
     repair_records(folder);
   } else {
     folder.clear();
@@ -197,7 +198,12 @@ int run_share(const world::World& world, const run::Options& options, const Shar
     progress.say(fmt::format("the run starts in {:.0f} s", start_unix_s - unix_now_s()));
   }
   folder.write_run(manifest.to_json());
-  const Outcome outcome = machine.run();
+  const Outcome outcome =
+      machine.run([&, before = info.silences](const std::vector<records::Silence>& silences) {
+        info.silences = before;
+        info.silences.insert(info.silences.end(), silences.begin(), silences.end());
+        folder.write_run(manifest.to_json());
+      });
   add_outcome(outcome, manifest);
   if (!share.hosts.empty()) folder.sync();
   folder.write_run(manifest.to_json());

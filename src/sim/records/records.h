@@ -140,6 +140,8 @@ struct Silence {
   double from_s = 0;
   double to_s = 0;
   std::vector<DeviceId> devices;  // in order
+
+  bool operator==(const Silence&) const = default;
 };
 
 // A device has a truth line for each of the run's seconds [first_s, end_s).

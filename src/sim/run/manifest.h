@@ -13,7 +13,7 @@ struct Manifest {
 
   records::RunInfo info;
   nlohmann::json scenario;
-  std::string scenario_toml;  // in an audit, from which the checker builds the world again
+  std::string scenario_toml;  // from which the checker builds the world again
   bool coherent;
   std::string commit;
   nlohmann::json machine;  // in real time: how this machine fared

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "world/envelope.h"
 #include "world/truth.h"
 
 namespace canopy::run {
@@ -37,40 +36,6 @@ records::RunInfo run_info(const world::World& world, const Options& options) {
                            .time_s = event.time_s});
   }
   return info;
-}
-
-records::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
-                              std::int64_t second, std::int64_t link_bytes) {
-  world::Truth truth = world::truth_at(world, id, second, link_bytes);
-  records::TruthLine line{
-      .device = id,
-      .epoch = truth.epoch,
-      .venue = std::move(truth.venue),
-      .age_s = truth.age_s,
-      .running = truth.running,
-      .covered = options.twin_rule ? world::covered_by_twin_rule(world, id, second) : truth.covered,
-      .signal = truth.signal,
-      .place = {truth.position.lat_deg, truth.position.lon_deg, truth.position.height_m},
-      .satellites = {},
-      .link_bytes = static_cast<double>(link_bytes),
-      .cluster = truth.cluster,
-      .peer_power = truth.peer_power};
-  if (line.covered) line.uncovering_peers = world::uncovering_peers(world, id, second);
-  const auto place_at = [&](std::int64_t time_s) {
-    const gnss::Geodetic place = gnss::to_geodetic(world.device(id).ecef(static_cast<double>(time_s)));
-    return records::Place{place.lat_deg, place.lon_deg, place.height_m};
-  };
-  const world::SecondSpan span = world::truth_seconds(world, id);
-  if (second == span.first) line.before = place_at(second);
-  if (second + 1 == span.end) line.after = place_at(second + 2);
-  for (const world::TrueSatellite& satellite : truth.satellites) {
-    line.satellites.push_back({.prn = satellite.id.prn,
-                               .code_phase_chips = satellite.code_phase_chips,
-                               .doppler_hz = satellite.doppler_hz,
-                               .cn0_dbhz = satellite.cn0_dbhz,
-                               .system = satellite.id.system});
-  }
-  return line;
 }
 
 double latency_ms(const world::World& world, Epoch epoch, double arrival_s) {

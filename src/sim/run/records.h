@@ -19,9 +19,6 @@ class Records {
 
 records::RunInfo run_info(const world::World& world, const Options& options);
 
-records::TruthLine truth_line(const world::World& world, const Options& options, DeviceId id,
-                              std::int64_t second, std::int64_t link_bytes);
-
 // Arrival minus the true end of the epoch's window.
 double latency_ms(const world::World& world, Epoch epoch, double arrival_s);
 

@@ -6,6 +6,7 @@
 
 #include "run/clocks.h"
 #include "simulation/wall_clock.h"
+#include "truth/line.h"
 
 namespace canopy::simulation {
 namespace {
@@ -199,7 +200,8 @@ void Handset::advance_log(Process& process) {
 void Handset::write_truth(double until_s) {
   std::int64_t& second = truth_due_.first;
   for (; second < truth_due_.end && static_cast<double>(second) <= until_s; ++second) {
-    keeper_->records().add_truth(run::truth_line(world_, options_, id_, second, radio_.link_bytes(second)));
+    keeper_->records().add_truth(
+        truth::line_at(world_, options_.twin_rule, id_, second, radio_.link_bytes(second)));
   }
 }
 

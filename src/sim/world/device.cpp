@@ -184,8 +184,8 @@ double Device::started_s(double time_s) const {
     if (event.kind == EventKind::kKill && event.end_s() <= time_s)
       started_s = std::max(started_s, event.end_s());
   }
-  for (const double restart_s : world_.mishaps().restarts_s) {
-    if (restart_s <= time_s) started_s = std::max(started_s, restart_s);
+  for (const Mishaps::Outage& outage : world_.mishaps().outages) {
+    if (outage.restart_s <= time_s) started_s = std::max(started_s, outage.restart_s);
   }
   return started_s;
 }

@@ -71,8 +71,26 @@ bool can_know_of_jump(const World& world, const Device& device, int event, doubl
   const double move_m =
       (device.antenna(move_s).position - device.antenna(move_s - kInstantS).position).norm();
   if (move_m < kSeenJumpM - kRoundingM) return false;
-  if (!device.process_conditions(move_s).dead && !history.ran_with_signal(move_s)) return false;
+  const std::vector<Mishaps::Outage>& outages = world.mishaps().outages;
+  const bool was_dead =
+      device.process_conditions(move_s).dead ||
+      std::ranges::any_of(outages, [&](const Mishaps::Outage& outage) {
+        return outage.from_s <= move_s && move_s < outage.restart_s && outage.restart_s <= time_s;
+      });
+  if (!was_dead && !history.ran_with_signal(move_s)) return false;
 
+  const auto survives_on_copy = [&](double date_s, double restart_s) {
+    if (history.could_save(move_s, date_s)) return true;
+    // The copy does not show the jump. It shows the place before, from which no vehicle could have come.
+    return history.copy_holds_running(std::min(date_s, move_s)) &&
+           move_m > kSeenJumpM + kMaxCarryMS * (restart_s + kSettlingS - date_s);
+  };
+  const auto survives = [&](const Mishaps::Outage& outage) {
+    // Its fixes up to the last instant come from the process that saw the jump.
+    return outage.restart_s <= move_s || time_s < outage.restart_s ||
+           survives_on_copy(outage.from_s, outage.restart_s);
+  };
+  if (!std::ranges::all_of(outages, survives)) return false;
   return std::ranges::all_of(device.member().events, [&](int index) {
     const Event& kill = world.scenario().events[index];
     if (kill.kind != EventKind::kKill || kill.at_s > time_s) return true;
@@ -82,11 +100,7 @@ bool can_know_of_jump(const World& world, const Device& device, int event, doubl
     const bool is_old = kill.disk == DiskDamage::kOld;
     // A kill that finds the process dead, and keeps its disk, changes nothing but the time of the restart.
     if (!is_old && device.process_conditions(kill.at_s - kInstantS).dead) return true;
-    const double date_s = kill.at_s - (is_old ? kOldCopyAgeS : 0);
-    if (history.could_save(move_s, date_s)) return true;
-    // The copy does not show the jump. It shows the place before, from which no vehicle could have come.
-    return history.copy_holds_running(std::min(date_s, move_s)) &&
-           move_m > kSeenJumpM + kMaxCarryMS * (restart_s + kSettlingS - date_s);
+    return survives_on_copy(kill.at_s - (is_old ? kOldCopyAgeS : 0), restart_s);
   });
 }
 

@@ -23,9 +23,14 @@ struct Mishaps {
     std::vector<DeviceId> devices;
   };
   std::vector<Silence> silences;
-  std::vector<double> restarts_s;  // of all its devices, on the disks that they had
+  // All its devices may have been dead from one time, and started at the other on the disks that they had.
+  struct Outage {
+    double from_s = 0;
+    double restart_s = 0;
+  };
+  std::vector<Outage> outages;
 
-  bool empty() const { return silences.empty() && restarts_s.empty(); }
+  bool empty() const { return silences.empty() && outages.empty(); }
 };
 
 // Any thread may call any method. Only the roster is built at once; a device or a sky is built when it is

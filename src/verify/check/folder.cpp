@@ -9,11 +9,14 @@
 #include <set>
 
 #include "check/read_ahead.h"
+#include "check/rules/device_history.h"
 #include "os/descriptor.h"
 #include "records/formats.h"
 #include "records/text.h"
 #include "store/alignments.h"
+#include "truth/line.h"
 #include "world/envelope.h"
+#include "world/truth.h"
 
 namespace canopy::check {
 namespace {
@@ -72,8 +75,10 @@ world::Mishaps mishaps_of(const RunInfo& run) {
   for (const auto& [from_s, to_s, devices] : run.silences)
     mishaps.silences.push_back({from_s, to_s, devices});
   // It came back within the last second of that span. The earliest instant leaves the most covered.
-  for (const Downtime& down : run.down)
-    mishaps.restarts_s.push_back(static_cast<double>(down.to - 1 - run.start_epoch));
+  for (const Downtime& down : run.down) {
+    mishaps.outages.push_back({static_cast<double>(down.from - run.start_epoch),
+                               static_cast<double>(down.to - 1 - run.start_epoch)});
+  }
   return mishaps;
 }
 
@@ -86,12 +91,40 @@ void narrow_envelope(const world::World& world, const RunInfo& run, TruthLine& t
   truth.covered = (run.twin_rule ? world::covered_by_twin_rule : world::covered)(world, truth.device, second);
 }
 
+// A machine that dies can keep a fix and lose its truth. The world gives that again, for a second that counts
+// in no rate.
+void restore_truth(const world::World& world, const RunInfo& run, DeviceRecords& records) {
+  if (!world.has_device(records.device)) return;
+  Epoch last_fix = 0;
+  for (const OutputLine& output : records.outputs) {
+    if (output.status == hal::Status::kFix) last_fix = std::max(last_fix, output.epoch);
+  }
+  std::set<Epoch> held;
+  for (const TruthLine& truth : records.truth) held.insert(truth.epoch);
+  const Epoch lost_from = run.complete ? kMaxEpoch : held.empty() ? 0 : *held.rbegin();
+  const world::SecondSpan span = world::truth_seconds(world, records.device);
+  for (std::int64_t second = span.first; second < span.end && run.start_epoch + second <= last_fix;
+       ++second) {
+    const Epoch epoch = run.start_epoch + second;
+    if (held.contains(epoch) || (epoch < lost_from && !excused(run, epoch))) continue;
+    TruthLine truth = truth::line_at(world, run.twin_rule, records.device, second, 0);
+    truth.running = false;
+    records.truth.insert(
+        std::ranges::find_if(records.truth, [&](const TruthLine& later) { return later.epoch > epoch; }),
+        std::move(truth));
+  }
+}
+
+// Its machine went down, for a while or for good.
+bool may_lack_truth(const RunInfo& run) { return !run.down.empty() || (!run.complete && !run.logs_lag); }
+
 DeviceRecords read_device(const RunFolder& folder, const world::World* world, DeviceId device) {
   DeviceRecords records{
       folder.audit(device), folder.truth(device), folder.outputs(device), {}, folder.claims(device), device};
   if (world != nullptr && !world->mishaps().empty()) {
     for (TruthLine& truth : records.truth) narrow_envelope(*world, folder.run(), truth);
   }
+  if (world != nullptr && may_lack_truth(folder.run())) restore_truth(*world, folder.run(), records);
   int copy = 0;
   for (const store::LogContent& log : folder.logs(device)) {
     for (const hal::GridRecord& record : log.grids)
@@ -111,7 +144,7 @@ RunFolder::RunFolder(fs::path path) : path_(std::move(path)) {
 
 std::unique_ptr<const world::World> RunFolder::build_world() const {
   world::Mishaps mishaps = mishaps_of(run_);
-  if (scenario_toml_.empty() || (!run_.audit && mishaps.empty())) return nullptr;
+  if (scenario_toml_.empty() || (!run_.audit && mishaps.empty() && !may_lack_truth(run_))) return nullptr;
   return std::make_unique<world::World>(world::parse_scenario(scenario_toml_, path_ / "run.json"),
                                         std::move(mishaps));
 }

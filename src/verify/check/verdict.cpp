@@ -47,6 +47,14 @@ void require_same_run(const Summary& first, const Summary& other) {
   }
 }
 
+// A summary shows only that its machine lived when it was made. Records are written a few seconds late.
+bool is_about_to_finish(const Summary& machine) {
+  constexpr double kRecordsLagS = 5;
+  return machine.logs_lag && std::ranges::any_of(machine.timelines, [&](const auto& venue) {
+           return static_cast<double>(venue.second.good.size()) >= machine.run.duration_s - kRecordsLagS;
+         });
+}
+
 void take_roll(std::span<const Summary> machines, Verdict& verdict) {
   std::vector<bool> present(std::max<std::size_t>(verdict.run.hosts.size(), 1));
   const bool has_ended =
@@ -61,7 +69,8 @@ void take_roll(std::span<const Summary> machines, Verdict& verdict) {
     present[machine.run.host_index] = true;
     if (!machine.run.complete) verdict.unfinished_machines.push_back(name);
     // It has died, and has not come back by the end of the run.
-    if (has_ended && !machine.run.complete && !machine.logs_lag) verdict.missing_machines.push_back(name);
+    if (has_ended && !machine.run.complete && !is_about_to_finish(machine))
+      verdict.missing_machines.push_back(name);
     if (!machine.run.down.empty()) verdict.rejoined_machines.push_back(name);
   }
   for (std::size_t index = 0; index < present.size(); ++index) {

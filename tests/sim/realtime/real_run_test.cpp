@@ -180,6 +180,44 @@ TEST_F(RealRun, AMachineRecordsTheSilenceOfAPartnerThatIsGone) {
   EXPECT_EQ(silences.back()["devices"][0], 2);
 }
 
+TEST_F(RealRun, SilencesAreWrittenAsTheyComeAndARejoinKeepsThemAndAddsNoneToThePast) {
+  const auto shares = two_shares(scenario("duration_s = 600"));
+  auto first = launch(shares[0]);
+  auto second = launch(shares[1]);
+  const auto has_run = [&](const char* truth, int seconds) {
+    return eventually([&] { return std::ranges::count(read_text(scratch / truth), '\n') >= seconds; });
+  };
+  const auto is_silent_from = [&](double from_s) {
+    return eventually([&] {
+      const json silences = manifest("0")["silences"];
+      return std::ranges::any_of(
+          silences, [&](const json& one) { return one["from_s"] >= from_s && one["to_s"] >= 600; });
+    });
+  };
+  ASSERT_TRUE(has_run("0/truth/1.jsonl", 3) && has_run("1/truth/2.jsonl", 3));
+  second->kill();
+  ASSERT_TRUE(is_silent_from(3));
+  first->kill();
+  ASSERT_TRUE(eventually([&] { return daemons().empty(); }));
+  const json before = manifest("0");
+
+  first = launch(shares[0]);
+  ASSERT_TRUE(eventually([&] { return manifest("0")["down"] != before["down"]; })) << log();
+  const double back_s =
+      manifest("0")["down"].back()["to"].get<double>() - before["start_epoch"].get<double>() - 1;
+  ASSERT_TRUE(is_silent_from(back_s));
+  const json after = manifest("0")["silences"];
+  ASSERT_GT(after.size(), before["silences"].size());
+  for (std::size_t k = 0; k < after.size(); ++k) {
+    if (k < before["silences"].size()) {
+      EXPECT_EQ(after[k]["from_s"], before["silences"][k]["from_s"]);
+      EXPECT_LE(after[k]["to_s"], back_s + 1);
+    } else {
+      EXPECT_GE(after[k]["from_s"], back_s);
+    }
+  }
+}
+
 TEST_F(RealRun, MachinesCarryMulticastsOverUnicast) {
   const auto shares = two_shares(scenario("duration_s = 16\n[link]\nmulticast = true\nair_mbit_s = 6\n"));
   const auto first = launch(shares[0]);

@@ -307,7 +307,7 @@ TEST(Claims, ATornLineIsCutOffBeforeTheNext) {
 }
 
 TEST(Claims, DevicesOfASilentMachineAreNoWitnessesUntilItHasBeenBackForFourSeconds) {
-  const world::World world = world_with(kLiar, {.silences = {{20, 30, {2, 3, 4, 5}}}, .restarts_s = {}});
+  const world::World world = world_with(kLiar, {.silences = {{20, 30, {2, 3, 4, 5}}}, .outages = {}});
   const auto is_false = [&](int second, double most) {
     claims::Record record{world.first_epoch() + second, 0, {}};
     record.claims.limit("witnesses", Quantity::kWitnesses, most);

@@ -4,8 +4,9 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 
+#include <regex>
+
 #include "os/descriptor.h"
-#include "support/expected_failure.h"
 #include "support/made_run.h"
 #include "support/program.h"
 
@@ -198,19 +199,39 @@ TEST_F(Command, TheEnvelopeKnowsOfARealMachinesFaults) {
 }
 
 TEST_F(Command, AJumpWhileTheMachineWasDownIsNotTakenForSeen) {
-  const std::string jump = "offset_m = 500\nat_s = 20";
-  EXPECT_EQ(violations_under(jump,
-                             [](RunInfo& info) {
-                               info.down = {{testing::kStart + 2, testing::kStart + 5}};
-                             }),
-            1);
-  testing::expect_failure([&] {
-    EXPECT_EQ(violations_under(jump,
-                               [](RunInfo& info) {
-                                 info.down = {{testing::kStart + 2, testing::kStart + 30}};
-                               }),
-              0);
-  });
+  const auto violations = [](int offset_m, Epoch from_s, Epoch to_s) {
+    return violations_under(fmt::format("offset_m = {}\nat_s = 20", offset_m), [=](RunInfo& info) {
+      info.down = {{testing::kStart + from_s, testing::kStart + to_s}};
+    });
+  };
+  EXPECT_EQ(violations(500, 2, 5), 1);
+  EXPECT_EQ(violations(500, 2, 30), 0);
+  EXPECT_EQ(violations(500, 24, 30), 1);  // it had 3 s to save what it saw
+  EXPECT_EQ(violations(500, 22, 30), 0);
+  EXPECT_EQ(violations(500, 22, 39), 1);   // the fix came before the restart
+  EXPECT_EQ(violations(2500, 18, 30), 1);  // no vehicle goes that far
+}
+
+TEST_F(Command, AFixThatOutlivesItsTruthIsStillHeldToItsBounds) {
+  ASSERT_EQ(run_pair(scratch, "cn0_dbhz = [40, 40]", {}).status, 0);
+  nlohmann::json manifest = nlohmann::json::parse(testing::read_text(scratch / "run/run.json"));
+  std::string first;
+  std::getline(std::ifstream(scratch / "run/truth/2.jsonl"), first);
+  scratch.write("run/truth/2.jsonl", first + "\n");
+  const Epoch start = nlohmann::json::parse(first)["epoch"];
+  const std::string sound = testing::read_text(scratch / "run/outputs/2.jsonl");
+  const std::string moved = std::regex_replace(sound, std::regex(R"("lat_deg":47)"), R"("lat_deg":48)");
+  for (const bool rejoined : {false, true}) {
+    manifest["complete"] = rejoined;
+    manifest["options"]["virtual"] = false;
+    if (rejoined) manifest["down"] = {{{"from", start + 1}, {"to", start + 12}}};
+    scratch.write("run/run.json", manifest.dump());
+    scratch.write("run/outputs/2.jsonl", sound);
+    EXPECT_EQ(run_canopy({"check", scratch / "run"}).status, 0) << rejoined;
+    scratch.write("run/outputs/2.jsonl", moved);
+    EXPECT_GT(nlohmann::json::parse(run_canopy({"check", "--json", scratch / "run"}).out)["violations"], 0)
+        << rejoined;
+  }
 }
 
 }  // namespace

@@ -139,6 +139,10 @@ TEST_F(Machines, OneThatDiedForGoodFailsTheCheckEvenIfItsRecordsAreThere) {
   dead.info.logs_lag = true;
   all[1] = through_file(dead);
   EXPECT_TRUE(conclude(all).passed());
+  // Its last summary was made while it ran, long before the others finished.
+  for (auto& [id, device] : dead.devices) device.truth.resize(8);
+  all[1] = through_file(dead);
+  EXPECT_THAT(conclude(all).missing_machines, ElementsAre("1 (node1)"));
 }
 
 TEST_F(Machines, ADeviceMayHaveEnteredSinceTheSummaryOfOneThatStillRuns) {

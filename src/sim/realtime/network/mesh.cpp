@@ -61,6 +61,7 @@ Mesh::Mesh(const MeshSettings& settings, const Clock& clock, run::Progress& prog
       run_(settings.run),
       self_(settings.self),
       linger_s_(std::min(kLongestLingerS, settings.least_delay_s / 3)),
+      from_s_(settings.from_s),
       report_s_(std::max(0.0, clock.now_s() + 2 * kSilenceS)) {
   bool all_here = true;
   for (const int machine : settings.partners) {
@@ -80,14 +81,17 @@ bool Mesh::hears(int machine, double now_s) const {
   return partner != partners_.end() && now_s - partner->second.heard_s < kSilenceS;
 }
 
-void Mesh::note_silence(int machine, double now_s, std::vector<MachineSilence>& silences) const {
-  if (now_s > 0 && !hears(machine, now_s))
-    silences.push_back({machine, std::max(partners_.at(machine).heard_s.load(), 0.0), now_s});
+std::optional<double> Mesh::silent_since_s(int machine, double now_s) const {
+  if (now_s <= from_s_ || hears(machine, now_s)) return {};
+  return std::max(partners_.at(machine).heard_s.load(), from_s_);
 }
 
-std::vector<MachineSilence> Mesh::silences() const {
+std::vector<MachineSilence> Mesh::silences(double end_s) const {
+  const std::lock_guard lock(silences_mutex_);
   std::vector<MachineSilence> all = ended_silences_;
-  for (const auto& [machine, partner] : partners_) note_silence(machine, last_turn_s_, all);
+  for (const auto& [machine, partner] : partners_) {
+    if (const auto since_s = silent_since_s(machine, last_turn_s_)) all.push_back({machine, *since_s, end_s});
+  }
   return all;
 }
 
@@ -151,8 +155,12 @@ void Mesh::accept(Packet packet, double now_s) {
     warn(
         fmt::format(" has a clock {:.2f} s ahead of this machine's: grids from here reach it late", ahead_s));
   }
-  note_silence(found->first, now_s, ended_silences_);
-  partner.heard_s = now_s;
+  {
+    const std::lock_guard lock(silences_mutex_);
+    if (const auto since_s = silent_since_s(found->first, now_s))
+      ended_silences_.push_back({found->first, *since_s, now_s});
+    partner.heard_s = now_s;
+  }
   for (run::Transmission& transmission : packet.transmissions) {
     if (transmission.transit.copies > 0) {
       ++counts_.datagrams_received;

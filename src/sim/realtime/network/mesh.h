@@ -19,6 +19,7 @@ struct MeshSettings {
   std::vector<int> partners;
   std::uint64_t run = 0;
   double least_delay_s = 0;  // of the scenario's links
+  double from_s = 0;         // when this machine begins to serve
 };
 
 struct MeshCounts {
@@ -42,14 +43,14 @@ class Mesh {
   // Throws InputError if a name does not resolve, or the port is taken.
   Mesh(const MeshSettings& settings, const Clock& clock, run::Progress& progress, Deliver deliver);
 
-  // These two are for any thread.
+  // These three are for any thread.
   void post(int machine, run::Transmission transmission) { outbox_.post({machine, std::move(transmission)}); }
   bool hears(int machine, double now_s) const;
+  // Those since `from_s`. One that has not ended is given as lasting until `end_s`.
+  std::vector<MachineSilence> silences(double end_s) const;
 
   bool turn();
   const MeshCounts& counts() const { return counts_; }
-  // Those since the run began. Call it when the turns have ended.
-  std::vector<MachineSilence> silences() const;
 
  private:
   struct Partner {
@@ -65,7 +66,7 @@ class Mesh {
   void accept(Packet packet, double now_s);
   void pack(Partner& partner, const run::Transmission& transmission, double now_s);
   void close(Partner& partner, double now_s);
-  void note_silence(int machine, double now_s, std::vector<MachineSilence>& silences) const;
+  std::optional<double> silent_since_s(int machine, double now_s) const;
   void report_silence(double now_s);
 
   const Clock& clock_;
@@ -74,16 +75,18 @@ class Mesh {
   const std::uint64_t run_;
   const std::uint32_t self_;
   const double linger_s_;
+  const double from_s_;
   std::map<int, Partner> partners_;
   os::Descriptor socket_;
   Mailbox<std::pair<int, run::Transmission>> outbox_;
   Receiver receiver_;
   std::vector<Outgoing> ready_;
   MeshCounts counts_;
+  mutable std::mutex silences_mutex_;  // held to end one
   std::vector<MachineSilence> ended_silences_;
   std::size_t silent_ = 0;
   double report_s_;
-  double last_turn_s_ = 0;
+  std::atomic<double> last_turn_s_ = 0;
 };
 
 }  // namespace canopy::realtime

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "run/keys.h"
+#include "truth/line.h"
 
 namespace canopy::realtime {
 namespace {
@@ -68,9 +69,10 @@ bool Relay::turn() {
   send_all(sender_, arrived_);
   if (const double last_s = std::max<double>(reached_s_, stage_.from_s);
       now_s - last_s > records::Silence::kLeastS) {
-    stalls_.push_back({last_s, now_s, {}});
-    for (const auto& [id, station] : stations_) stalls_.back().devices.push_back(id);
-    std::ranges::sort(stalls_.back().devices);
+    records::Silence stall{last_s, now_s, {}};
+    for (const auto& [id, station] : stations_) stall.devices.push_back(id);
+    std::ranges::sort(stall.devices);
+    stalls_.post(std::move(stall));
   }
 
   for (auto entry = stations_.begin(); entry != stations_.end();) {
@@ -178,8 +180,8 @@ void Relay::write_truth(Station& station, double until_s) {
   std::int64_t& second = station.truth_due.first;
   for (; second < station.truth_due.end && static_cast<double>(second) <= until_s; ++second) {
     audit_syncs(station);
-    station.rig->records->add_truth(run::truth_line(stage_.world, stage_.options, station.rig->id, second,
-                                                    station.radio.link_bytes(second)));
+    station.rig->records->add_truth(truth::line_at(stage_.world, stage_.options.twin_rule, station.rig->id,
+                                                   second, station.radio.link_bytes(second)));
   }
 }
 

@@ -21,8 +21,8 @@ class Relay {
   bool turn();
   // Writes the truth that is still owed, after the last turn.
   void finish();
-  // The spans in which this relay stood still. Call it after the last turn.
-  const std::vector<records::Silence>& stalls() const { return stalls_; }
+  // The spans in which this relay stood still, since the last call. For any thread.
+  std::vector<records::Silence> take_stalls() { return stalls_.take(); }
 
  private:
   struct Station {
@@ -62,7 +62,7 @@ class Relay {
   WallStamps stamps_;
   std::vector<Outgoing> arrived_;
   std::atomic<double> reached_s_ = 0;
-  std::vector<records::Silence> stalls_;
+  Mailbox<records::Silence> stalls_;
 };
 
 }  // namespace canopy::realtime

@@ -1,0 +1,1 @@
+canopy_library(truth canopy_gnss canopy_records canopy_world)
