@@ -40,9 +40,8 @@ void pool_trial(const Request& request) {
   std::fflush(stdout);
   if (!outcome.unchecked.empty()) {
     warn(
-        fmt::format("the survey could not be checked for receivers {}, whose own signal is too weak. A "
-                    "slip in it gives "
-                    "them wrong fixes",
+        fmt::format("the place, height or start could not be checked for receivers {}, whose own signal is "
+                    "too weak. Their bounds allow for any slip within `position_limit_m`",
                     fmt::join(outcome.unchecked, ", ")));
   }
   for (const std::string& fault : outcome.faults) warn(fault);

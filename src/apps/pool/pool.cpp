@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "pool/discarder.h"
 #include "pool/player.h"
 #include "pool/solo_check.h"
 #include "pool/survey_check.h"
@@ -148,6 +149,38 @@ std::optional<std::string> check_track(const Receiver& receiver, EpochSpan epoch
       receiver.id, track.begin()->first, track.rbegin()->first, epochs.first, epochs.end - 1);
 }
 
+Logs logs_of(const Players& players) {
+  Logs logs;
+  for (const auto& [id, player] : players) logs[id] = player->logged_grids();
+  return logs;
+}
+
+void play_to_the_end(Timeline& timeline, run::Progress& progress) {
+  for (const gnss::GpsTime start = timeline.now(); !timeline.finished() && !run::stop_requested();) {
+    timeline.run_round();
+    progress.show(timeline.now() - start, timeline.playing());
+  }
+}
+
+// Pools the trial and keeps no fix, since no bound may rest on the survey yet. A weak receiver finds its own
+// signal only with its peers' help.
+SignalPlaces find_places(const Trial& trial, const Options& options) {
+  run::Progress progress(stated_duration_s(trial), true);
+  if (!options.quiet) progress.say("pooling once, to check the trial's file against the signals");
+  Players players;
+  for (const Receiver& receiver : trial.receivers) {
+    players[receiver.id] = std::make_unique<Player>(trial, receiver, options, std::make_unique<Discarder>(),
+                                                    [](const std::string&) {});
+  }
+  Timeline timeline(players, first_start(trial), options.threads);
+  play_to_the_end(timeline, progress);
+  return signal_places(trial, logs_of(players));
+}
+
+bool needs_check(const Trial& trial) {
+  return !trial.distances.empty() || !std::ranges::all_of(trial.receivers, &Receiver::is_start_checked);
+}
+
 struct Pass {
   bool complete = false;
   bool has_fix = false;
@@ -168,18 +201,14 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
   folder.clear();
   write_run(folder, info, trial, options);
 
-  const gnss::GpsTime start = first_start(trial);
-  Timeline timeline(players, start, options.threads);
-  while (!timeline.finished() && !run::stop_requested()) {
-    timeline.run_round();
-    progress.show(timeline.now() - start, timeline.playing());
-  }
+  Timeline timeline(players, first_start(trial), options.threads);
+  play_to_the_end(timeline, progress);
   info.complete = timeline.finished();
   if (info.complete && players.size() > 1 && timeline.most_playing() < 2) {
     progress.say("no two recordings overlap in time, so nothing was pooled: check their start times");
   }
 
-  Pass pass{.complete = info.complete, .logs = {}};
+  Pass pass{.complete = info.complete, .logs = logs_of(players)};
   EpochSpan all = players.begin()->second->epochs();
   for (const Receiver& receiver : trial.receivers) {
     Player& player = *players.at(receiver.id);
@@ -187,7 +216,6 @@ Pass play(const Trial& trial, const Options& options, run::Folder& folder) {
     if (const auto fault = info.complete ? check_track(receiver, player.epochs(), progress) : std::nullopt)
       pass.faults.push_back(*fault);
     pass.has_fix = pass.has_fix || !player.why_no_fix();
-    pass.logs[receiver.id] = player.logged_grids();
     player.close(static_cast<int>(players.size()));
     all = {std::min(all.first, player.epochs().first), std::max(all.end, player.epochs().end)};
   }
@@ -205,24 +233,33 @@ Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder
   const bool pools = !options.solo && trial.receivers.size() > 1;
   const SignalHeights heights = pools ? check_alone(trial, options) : SignalHeights{};
   outcome.faults = remove_wrong_heights(trial, heights);
-  for (;;) {
-    const Pass pass = play(trial, options, folder);
-    outcome.complete = pass.complete;
-    if (!pass.complete) return outcome;
-    const SignalPlaces places = signal_places(trial, pass.logs);
+  const auto has_slips = [&](const SignalPlaces& places) {
     const std::vector<std::string> slips = remove_slips(trial, places);
     outcome.faults.insert(outcome.faults.end(), slips.begin(), slips.end());
-    if (!slips.empty()) continue;
-    for (const Receiver& receiver : trial.receivers) {
-      const bool is_checked =
-          places.contains(receiver.id) && (!pools || !receiver.up_m || heights.contains(receiver.id));
-      if (trial.distances.includes(receiver.id) && !is_checked) outcome.unchecked.push_back(receiver.id);
-    }
-    outcome.faults.insert(outcome.faults.end(), pass.faults.begin(), pass.faults.end());
-    if (!pass.has_fix)
-      outcome.faults.emplace_back("no receiver had a fix. The messages above say why for each");
-    return outcome;
+    return !slips.empty();
+  };
+  // A slip may have kept others from their signals, so the places are found again without it.
+  while (pools && needs_check(trial) && !run::stop_requested()) {
+    const SignalPlaces places = find_places(trial, options);
+    if (run::stop_requested() || has_slips(places)) continue;
+    note_checks(trial, places);
+    break;
   }
+  Pass pass = play(trial, options, folder);
+  // Alone, the survey moves no fix, but may still score them.
+  while (!pools && pass.complete && has_slips(signal_places(trial, pass.logs)))
+    pass = play(trial, options, folder);
+  outcome.complete = pass.complete;
+  if (!pass.complete) return outcome;
+  for (const Receiver& receiver : trial.receivers) {
+    if (trial.site.unchecked_m.contains(receiver.id) ||
+        (pools && receiver.up_m && !heights.contains(receiver.id)))
+      outcome.unchecked.push_back(receiver.id);
+  }
+  outcome.faults.insert(outcome.faults.end(), pass.faults.begin(), pass.faults.end());
+  if (!pass.has_fix)
+    outcome.faults.emplace_back("no receiver had a fix. The messages above say why for each");
+  return outcome;
 }
 
 }  // namespace canopy::pool

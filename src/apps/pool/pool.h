@@ -21,10 +21,10 @@ struct Outcome {
   bool complete = false;  // the user did not stop it
   // What the user must put right: slips in the survey, and why there was no fix at all.
   std::vector<std::string> faults;
-  std::vector<DeviceId> unchecked;  // surveyed receivers whose own signal was too weak to place them
+  std::vector<DeviceId> unchecked;  // whose own signal was too weak to check their place, height or start
 };
 
-// Writes a run's folder. If the signal contradicts the survey, the trial is pooled again without that part.
+// Writes a run's folder, from a pass without the parts of the survey that the signal contradicts.
 // Throws InputError.
 Outcome pool_recordings(Trial trial, const Options& options, run::Folder& folder);
 

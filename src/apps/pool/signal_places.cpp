@@ -21,6 +21,20 @@ double median_of(std::span<const Seen> sightings, Value value) {
   return median(values);
 }
 
+std::optional<double> overbound_of_median(std::span<const relative_nav::SkyPosition> sightings) {
+  std::vector<double> lasting_m2;
+  std::vector<double> whole_m2;
+  for (const relative_nav::SkyPosition& seen : sightings) {
+    if (!seen.error) continue;
+    lasting_m2.push_back(square(seen.error->lasting_m));
+    whole_m2.push_back(square(seen.error->overbound_m));
+  }
+  if (whole_m2.size() < kLeastSightings) return std::nullopt;
+  const double passing_m2 = std::max(median(whole_m2) - median(lasting_m2), 0.0);
+  return std::sqrt(median(lasting_m2) +
+                   kMedianInefficiency * passing_m2 / static_cast<double>(whole_m2.size()));
+}
+
 // The part of the stated variance that does not show as scatter between epochs is the same in all of them.
 SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
   const Vec2 middle_m(median_of(sightings, [](const auto& seen) { return seen.position_m.x(); }),
@@ -29,8 +43,10 @@ SignalPlace average(std::span<const relative_nav::SkyPosition> sightings) {
       median_of(sightings, [&](const auto& seen) { return (seen.position_m - middle_m).squaredNorm(); }) /
       kMedianSquaredDistance;
   const double stated_m2 = median_of(sightings, [](const auto& seen) { return square(seen.sigma_m); });
-  return {middle_m, std::sqrt(std::max(stated_m2 - scatter_m2, square(kLeastLastingM)) +
-                              kMedianInefficiency * scatter_m2 / static_cast<double>(sightings.size()))};
+  return {middle_m,
+          std::sqrt(std::max(stated_m2 - scatter_m2, square(kLeastLastingM)) +
+                    kMedianInefficiency * scatter_m2 / static_cast<double>(sightings.size())),
+          overbound_of_median(sightings)};
 }
 
 }  // namespace

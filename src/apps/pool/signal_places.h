@@ -14,6 +14,8 @@ inline constexpr double kLeastLastingM = 3;
 struct SignalPlace {
   Vec2 position_m = Vec2::Zero();
   double sigma_m = 0;  // on each axis
+  // One that covers the tails, whichever satellites are reflections. None if too few satellites vouch for it.
+  std::optional<double> overbound_m{};
 };
 using SignalPlaces = std::map<DeviceId, SignalPlace>;
 // Above the ellipsoid.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "pool/discarder.h"
 #include "pool/player.h"
 #include "simulation/workers.h"
 #include "snapshot/twins.h"
@@ -11,13 +12,6 @@ namespace {
 
 // More would hardly improve a height, since a standing antenna's echoes last.
 constexpr std::size_t kEnoughFixes = 20;
-
-class Discarder final : public simulation::Keeper, private run::Records {
-  run::Records& records() override { return *this; }
-  void add_output(const hal::Output& /*output*/, double /*latency_ms*/) override {}
-  void add_truth(const records::TruthLine& /*truth*/) override {}
-  void add_audit(const records::AuditRecord& /*record*/) override {}
-};
 
 }  // namespace
 
@@ -77,6 +71,7 @@ SignalHeights check_alone(Trial& trial, Options options) {
   for (std::size_t k = 0; k < players.size() && !run::stop_requested(); ++k) {
     Receiver& receiver = trial.receivers[k];
     const std::optional<gnss::GpsTime> start = starts[k];
+    receiver.is_start_checked = start.has_value();
     if (!start) {
       progress.say(
           fmt::format("receiver {} cannot find the time alone, so it relies on its start time", receiver.id));

@@ -130,6 +130,7 @@ std::map<DeviceId, double> wrong_offsets_m(const hal::Site& site, const SignalPl
 void forget_place(Trial& trial, DeviceId id) {
   trial.distances.remove(id);
   trial.site.offsets_m.erase(id);
+  trial.site.height_doubts_m.erase(id);
   Receiver& receiver = *std::ranges::find(trial.receivers, id, &Receiver::id);
   receiver.offset_m.reset();
   receiver.up_m.reset();
@@ -183,13 +184,11 @@ std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights&
         "survey was left out"};
   }
   for (const Receiver& receiver : trial.receivers) {
-    if (trial.site.offsets_m.contains(receiver.id))
-      trial.site.height_doubts_m[receiver.id] = receiver.settings.position_limit_m;
+    if (receiver.up_m) trial.site.height_doubts_m[receiver.id] = receiver.settings.position_limit_m;
   }
   std::vector<std::string> slips;
   for (const auto& [id, misfit_m] : misfits) {
-    if (misfits.size() > 1 && trial.site.offsets_m.contains(id))
-      trial.site.height_doubts_m[id] = std::abs(misfit_m) + kBoundSigmas * sigma_m(id);
+    if (misfits.size() > 1) trial.site.height_doubts_m[id] = std::abs(misfit_m) + kBoundSigmas * sigma_m(id);
     if (sigmas(id, misfit_m) <= kHeightSigmas) continue;
     slips.push_back(
         fmt::format("receiver {}'s signal comes from {:.0f} m {} its surveyed height: check the sign, and "
@@ -199,6 +198,18 @@ std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights&
     forget_place(trial, id);
   }
   return slips;
+}
+
+void note_checks(Trial& trial, const SignalPlaces& seen) {
+  for (const Receiver& receiver : trial.receivers) {
+    const bool is_surveyed = trial.distances.includes(receiver.id);
+    const auto place = seen.find(receiver.id);
+    const std::optional<double> overbound_m = place == seen.end() ? std::nullopt : place->second.overbound_m;
+    if (overbound_m && is_surveyed) trial.site.seen[receiver.id] = {place->second.position_m, *overbound_m};
+    // Its peers' guess and its true place both lie within the limit of the rough position.
+    if (!overbound_m && (is_surveyed || !receiver.is_start_checked))
+      trial.site.unchecked_m[receiver.id] = 2 * receiver.settings.position_limit_m;
+  }
 }
 
 std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen) {

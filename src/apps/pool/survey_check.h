@@ -11,8 +11,11 @@ namespace canopy::pool {
 // Takes out of `trial` each offset and distance that the places `seen` contradict, and the truth that came
 // from such an offset. Returns a sentence for each slip.
 std::vector<std::string> remove_slips(Trial& trial, const SignalPlaces& seen);
-// The same for each surveyed height that the heights `seen` contradict. Each offset that stays gets the doubt
-// that they leave of its height.
+// The same for each surveyed height that the heights `seen` contradict. Each that stays gets the doubt
+// that they leave.
 std::vector<std::string> remove_wrong_heights(Trial& trial, const SignalHeights& seen);
+// Tells the devices how far the places `seen` bear out what is left of the survey. A receiver has a place
+// only where its start time is right, so the same goes for those that could not find the time alone.
+void note_checks(Trial& trial, const SignalPlaces& seen);
 
 }  // namespace canopy::pool

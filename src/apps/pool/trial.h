@@ -17,6 +17,7 @@ struct Receiver {
   standalone::Settings settings;  // as for a canopyd that plays the recording; it has a start time
   std::optional<Vec3> offset_m;   // surveyed: east, north and up from the trial's origin
   std::optional<double> up_m;     // of the offset, or known by itself
+  bool is_start_checked = false;  // its signal has shown the time without peers
   // For scoring. No device sees these.
   std::optional<gnss::Geodetic> true_place;
   std::map<Epoch, gnss::Geodetic> true_track;

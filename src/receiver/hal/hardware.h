@@ -80,6 +80,15 @@ struct Site {
   double heading_limit_deg = 3;        // on the error of the survey's north: a map's, or a careful compass's
   // For a survey that also gives the ranges: how far a slip may have put each height off, unseen by them.
   std::map<DeviceId, double> height_doubts_m{};
+  // The same in the plane, where an antenna's own signal has checked the survey: its mean place by that
+  // signal, from any one origin, and a deviation on each axis that covers the tails of its error.
+  struct Seen {
+    Vec2 position_m = Vec2::Zero();
+    double overbound_m = 0;
+  };
+  std::map<DeviceId, Seen> seen{};
+  // Where nothing has checked an antenna's place or time: how far from its peers' guess it may be.
+  std::map<DeviceId, double> unchecked_m{};
 };
 
 // Everything new since the last poll.

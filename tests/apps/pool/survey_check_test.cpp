@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "support/expected_failure.h"
+#include "relative_nav/bound/site.h"
 
 namespace canopy::pool {
 namespace {
@@ -23,7 +23,7 @@ class SurveyCheck : public ::testing::Test {
       const double turn = 2.4 * id;
       const Vec2 place_m = 10.0 * id * Vec2(std::cos(turn), std::sin(turn));
       offsets_m[id] = {place_m.x(), place_m.y(), 0};
-      places[id] = {place_m + Vec2(500 + noise_m(random), noise_m(random)), 7};
+      places[id] = {place_m + Vec2(500 + noise_m(random), noise_m(random)), 7, 3};
     }
   }
 
@@ -41,6 +41,17 @@ class SurveyCheck : public ::testing::Test {
   std::vector<std::string> slips(bool has_offsets = true) {
     survey(has_offsets);
     return remove_slips(trial, places);
+  }
+  // Of a device that weighs all alike, and whose layout is the survey.
+  relative_nav::GeometryError bound_of(DeviceId self) const {
+    std::vector<relative_nav::Share> shares;
+    shares.reserve(offsets_m.size());
+    for (const auto& [id, offset_m] : offsets_m) shares.push_back({id, 1.0 / 12});
+    return relative_nav::narrow_by_site({}, trial.site, self, shares, {}, [&](DeviceId peer) {
+      relative_nav::Relative relative;
+      relative.offset_m = offsets_m.at(peer) - offsets_m.at(self);
+      return relative;
+    });
   }
 
   unsigned seed = 1;
@@ -119,10 +130,29 @@ TEST_F(HeightCheck, KnowsASurveyThatCountsDown) {
   EXPECT_TRUE(trial.distances.empty());
 }
 
-TEST_F(SurveyCheck, OpenASmallSlipInThePlaneIsNamedOrAllowedFor) {
+TEST_F(SurveyCheck, ASlipThatIsTooSmallToNameIsWithinTheBound) {
   offsets_m[2].x() += 12;
-  const bool is_named = !slips().empty();
-  testing::expect_failure([&] { EXPECT_TRUE(is_named || trial.site.limit_m >= 12); });
+  for (const bool has_offsets : {false, true}) {
+    trial = {};
+    ASSERT_THAT(slips(has_offsets), IsEmpty());
+    note_checks(trial, places);
+    const relative_nav::GeometryError error = bound_of(2);
+    EXPECT_GT(error.ambiguity_m + std::sqrt(error.overbound_m2(0, 0)), 12) << has_offsets;
+    EXPECT_LT(bound_of(3).ambiguity_m, 10);
+  }
+}
+
+TEST_F(SurveyCheck, APlaceOrStartThatNoSignalHasCheckedMayBeAnywhereWithinTheRoughLimit) {
+  places.erase(2);
+  places.erase(3);
+  places.erase(4);
+  survey(true);
+  for (const DeviceId id : {3, 4}) trial.distances.remove(id);
+  trial.receivers[3].is_start_checked = true;
+  note_checks(trial, places);
+  const double limit_m = trial.receivers[1].settings.position_limit_m;
+  for (const DeviceId id : {2, 3}) EXPECT_GE(bound_of(id).ambiguity_m, limit_m) << id;
+  for (const DeviceId id : {1, 4}) EXPECT_LT(bound_of(id).ambiguity_m, 60) << id;
 }
 
 TEST_F(SurveyCheck, KnowsFeet) {

@@ -9,6 +9,8 @@ namespace {
 // Only for choosing between two bounds that both hold. A Gaussian term joins the signal's noise in
 // quadrature, so one of that noise's size widens a bound of 5.3 sigmas by this many of its own.
 constexpr double kSigmas = 2.2;
+// A grid that is aimed further off than this holds no signal, so a misplaced peer pulls no harder.
+constexpr double kMostPullM = 250;
 
 // The weighted mean of errors, whichever devices of at most `removable` weight are left out.
 class WorstMean {
@@ -73,17 +75,49 @@ GeometryError narrow_by_offsets(GeometryError error, const hal::Site& site, Devi
   return error;
 }
 
+// The layout's error is at most its distance from the signals' places, plus their own errors.
+GeometryError allow_for_slips(GeometryError error, const hal::Site& site, DeviceId self,
+                              std::span<const Share> shares, const Faults& faults,
+                              const RelativeLookup& relative) {
+  if (const auto unchecked = site.unchecked_m.find(self); unchecked != site.unchecked_m.end()) {
+    error.ambiguity_m += unchecked->second;
+    return error;
+  }
+  const auto own = site.seen.find(self);
+  WorstMean apart;
+  double peers_m2 = 0;
+  double worst_peer_m2 = 0;
+  for (const Share& share : shares) {
+    if (share.device == self) continue;
+    const auto seen = site.seen.find(share.device);
+    const std::optional<Relative> ranged = relative(share.device);
+    if (site.unchecked_m.contains(share.device)) {
+      apart.add(share.weight, std::min(site.unchecked_m.at(share.device), kMostPullM));
+    } else if (own != site.seen.end() && seen != site.seen.end() && ranged) {
+      apart.add(share.weight,
+                (ranged->offset_m.head<2>() - seen->second.position_m + own->second.position_m).norm());
+      peers_m2 += square(share.weight * seen->second.overbound_m);
+      worst_peer_m2 = std::max(worst_peer_m2, square(seen->second.overbound_m));
+    }
+  }
+  const double removable = removable_weight(shares, self, faults);
+  error.ambiguity_m = std::max(error.ambiguity_m, apart.without(removable));
+  if (own == site.seen.end()) return error;
+  peers_m2 = removable < 1 ? std::min(worst_peer_m2, peers_m2 / square(1 - removable)) : worst_peer_m2;
+  error.overbound_m2 += (square(own->second.overbound_m) + peers_m2) * Mat2::Identity();
+  return error;
+}
+
 }  // namespace
 
 GeometryError narrow_by_site(GeometryError error, const hal::Site& site, DeviceId self,
                              std::span<const Share> shares, const Faults& faults,
                              const RelativeLookup& relative) {
   error = narrow_by_offsets(error, site, self, shares, faults, relative);
-  const auto doubt = site.height_doubts_m.find(self);
-  if (doubt != site.height_doubts_m.end() &&
-      std::ranges::any_of(shares, [&](const Share& share) { return share.device != self; }))
+  if (std::ranges::all_of(shares, [&](const Share& share) { return share.device == self; })) return error;
+  if (const auto doubt = site.height_doubts_m.find(self); doubt != site.height_doubts_m.end())
     error.vertical_bias_m += doubt->second;
-  return error;
+  return allow_for_slips(error, site, self, shares, faults, relative);
 }
 
 }  // namespace canopy::relative_nav
