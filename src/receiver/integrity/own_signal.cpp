@@ -65,7 +65,7 @@ void OwnSignal::update(const Input& input) {
   before_shared_move_.advance(stride);
   running_s_ += stride.elapsed_s;
   if (!std::exchange(has_started_, true)) read_state();
-  if (input.witnesses.is_crowd) in_crowd_s_ = running_s_;
+  if (hears_crowd()) in_crowd_s_ = running_s_;
 
   most_neighbours_ = std::max(most_neighbours_, input.witnesses.neighbours);
   if (has_crowd_grown()) witnessed_.clear();
@@ -96,6 +96,7 @@ bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
 void OwnSignal::note_break() {
   if (running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty()) raise(Latch::kMoved);
   witnessed_.lose_watch();
+  since_step_ = {};
 }
 
 void OwnSignal::observe(const OwnSighting& sighting) {
@@ -105,7 +106,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
   if (sighting.is_strong && !std::exchange(was_strong_, true) && latch_ != Latch::kClear) has_stepped_ = true;
   // Outside a crowd nothing else would end a doubt. A signal that was lost for long may be another one now.
   const double lost_s = running_s_ - std::exchange(sighted_s_, running_s_);
-  if (!input_.witnesses.is_crowd && fastest_ride_m(lost_s - 1) > kEnvelope.jump_m) {
+  if (!hears_crowd() && fastest_ride_m(lost_s - 1) > kEnvelope.jump_m) {
     strikes_ = 0;
     is_contradicted_ = false;
   }
@@ -121,7 +122,9 @@ void OwnSignal::observe(const OwnSighting& sighting) {
     strikes_ = 0;
     has_leapt_ = false;
   }
-  if (strikes_ == 0) witnessed_.follow_signal(sighting.place, input_.witnesses.can_object());
+  if (strikes_ > 0) return;
+  since_step_.observe(sighting.place);
+  witnessed_.follow_signal(sighting.place, input_.witnesses.can_object());
 }
 
 void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
@@ -138,10 +141,14 @@ void OwnSignal::note_step(const OwnSighting& sighting, SignalTrack::Step step) {
     if (has_leapt_) displaced_s_ = running_s_;
   }
   if (strikes_ < kInARow &&
-      horizontal_m(home.ecef, sighting.place.ecef) <= home.level_m + sighting.place.level_m)
+      horizontal_m(home.ecef, sighting.place.ecef) <= home.level_m + sighting.place.level_m) {
+    // Whether or not the step is noise, this second has hidden no ride.
+    if (sighting.shows_most) track_.glimpse(sighting.velocity_m_s);
     return;
+  }
   if (is_large || track_.may_hide_jump(sighting.place)) note_break();
   witnessed_.forget_signal();
+  since_step_ = {};
   has_stepped_ = true;
   // A vehicle may have made the step while the signal was lost, so the old place is no better than the new.
   if (!has_leapt_) {
@@ -210,7 +217,7 @@ void OwnSignal::compare(const Place& by_peers) {
   // not last.
   place.lasting_m = own ? std::hypot(by_peers.lasting_m, track_.sharpest().level_m) : by_peers.level_m;
   if (!own) witnessed_.lose_watch();
-  witnessed_.add(place, own ? std::optional(own->place) : std::nullopt, may_have_jumped());
+  witnessed_.add(place, own ? std::optional(own->place) : std::nullopt, may_be_repeated());
 }
 
 // A signal outside the assistance's limit shows a fault of either. If the assistance is right, a crowd that
@@ -275,7 +282,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   if (!has_both || is_unwatched) witnessed.lose_watch();
   if (step != Step::kStayed) witnessed.forget_signal();
   using Carrier = WitnessedPlace::Carrier;
-  const std::optional<WitnessedPlace::Carried> carried = witnessed.where(own, may_have_jumped());
+  const std::optional<WitnessedPlace::Carried> carried = witnessed.where(own, may_be_repeated());
   const Carrier carrier = carried ? carried->by : Carrier::kNone;
   if (carried) hypothesis.device = carried->place;
   hypothesis.device_m_s = input_.sensed_m_s;

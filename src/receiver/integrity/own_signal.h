@@ -71,6 +71,10 @@ class OwnSignal {
   void note_step(const OwnSighting& sighting, SignalTrack::Step step);
   void note_break();
   bool may_have_jumped() const { return latch_ == Latch::kMoved; }
+  // Clause (b) may cover it under a repeater.
+  bool may_be_repeated() const { return may_have_jumped() && !since_step_.has_travelled(); }
+  // A list alone may name a crowd that is switched off.
+  bool hears_crowd() const { return input_.witnesses.is_crowd && input_.witnesses.heard() > 0; }
   bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
   bool may_have_moved_unseen(const OwnSighting& first) const;
@@ -89,6 +93,7 @@ class OwnSignal {
   Latch latch_ = Latch::kClear;
   AssistedTrack assisted_;
   SignalTrack track_;
+  Stillness since_step_;  // or since a loss that may hide one
   WitnessedPlace witnessed_;
   WitnessedPlace before_shared_move_;  // of the own signal and the peers, while the signal stays away
   Input input_;                        // of the open epoch
@@ -98,7 +103,7 @@ class OwnSignal {
   std::optional<double> signal_ahead_s_;  // of `running_s_`, when the signal last told the time
   // When each last happened, by `running_s_`.
   double placed_s_ = -kUnbounded;     // a quorum placed the device
-  double in_crowd_s_ = -kUnbounded;   // it was in a crowd
+  double in_crowd_s_ = -kUnbounded;   // it heard a crowd
   double sighted_s_ = -kUnbounded;    // its signal had a place, on the track or off it
   double displaced_s_ = -kUnbounded;  // its signal leapt, or peers contradicted it
   std::size_t most_neighbours_ = 0;

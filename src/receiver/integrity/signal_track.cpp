@@ -48,13 +48,16 @@ Place SignalTrack::sharpest() const {
   return {entry.ecef + reckoned_m_, entry.level_m, entry.vertical_m};
 }
 
+void SignalTrack::glimpse(const Vec2& velocity_m_s) {
+  excused_s_ += 1 - kGlimpsedMS / kEnvelope.ride_m_s;
+  velocity_m_s_ = velocity_m_s;
+  quiet_s_ = 0;
+}
+
 void SignalTrack::advance(const Stride& stride) {
   if (empty()) return;
   unseen_s_ += stride.elapsed_s;
-  if (stride.glimpsed_m) {
-    excused_s_ += 1 - kGlimpsedMS / kEnvelope.ride_m_s;
-    velocity_m_s_ = to_enu(entries_.back().ecef, *stride.glimpsed_m).head<2>();
-  }
+  if (stride.glimpsed_m) glimpse(to_enu(entries_.back().ecef, *stride.glimpsed_m).head<2>());
   quiet_s_ = stride.glimpsed_m ? stride.elapsed_s - 1 : quiet_s_ + stride.elapsed_s;
   reckoned_m_ += quiet_s_ < kSteadyS ? from_east_north(entries_.back().ecef, velocity_m_s_ * stride.elapsed_s)
                                      : stride.walked_m;

@@ -46,6 +46,8 @@ class SignalTrack {
   bool may_hide_jump(const Place& place) const;
   // Whether a vehicle could have made the step to it.
   bool could_ride(const OwnSighting& sighting) const;
+  // This epoch's window shows most satellites at this velocity, but adds no place to the track.
+  void glimpse(const Vec2& velocity_m_s);
   // Takes a sighting that has stayed.
   void follow(const OwnSighting& sighting);
   void restart(const OwnSighting& sighting);

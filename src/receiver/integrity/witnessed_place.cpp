@@ -10,6 +10,10 @@ constexpr double kReckoningShare = 0.3;
 // A place is for the middle of a window, and must still hold at its end.
 constexpr double kHalfWindowS = 0.5;
 
+Place grown(const Place& place, double metres) {
+  return {place.ecef, place.level_m + metres, place.vertical_m + metres};
+}
+
 // The smallest region that holds both.
 Place enclosing(const Place& a, const Place& b) {
   const Vec3 apart_m = to_enu(a.ecef, b.ecef - a.ecef);
@@ -32,6 +36,8 @@ void WitnessedPlace::advance(const Stride& stride) {
   Memory& memory = *memory_;
   memory.age_s += stride.elapsed_s;
   memory.walked.ecef += stride.walked_m;
+  memory.walked =
+      grown(memory.walked, fastest_ride_m(stride.elapsed_s) + kReckoningShare * stride.reckoned_m.norm());
   memory.reckoned_m += stride.reckoned_m.norm();
   memory.mean.by_reckoning += stride.reckoned_m;
   memory.mean.by_assistance += stride.assisted_m.value_or(Vec3::Zero());
@@ -39,12 +45,12 @@ void WitnessedPlace::advance(const Stride& stride) {
   if (horizontal_m(memory.mean.by_assistance, memory.mean.by_reckoning) > wander_m_) memory.has_parted = true;
 }
 
-void WitnessedPlace::add(const Place& place, const std::optional<Place>& signal, bool may_have_jumped) {
+void WitnessedPlace::add(const Place& place, const std::optional<Place>& signal, bool may_be_repeated) {
   const double lasting_m = std::min(place.lasting_m, place.level_m);
   Mean mean{place.ecef, place.ecef, std::sqrt(square(place.level_m) - square(lasting_m)), lasting_m,
             place.vertical_m};
   // A mean that the new place speaks against may be of epochs in which too many peers were wrong.
-  const std::optional<Place> held = memory_ ? by_assistance(signal, may_have_jumped) : std::nullopt;
+  const std::optional<Place> held = memory_ ? by_assistance(signal, may_be_repeated) : std::nullopt;
   if (held && !disagree(*held, place)) {
     Mean old = memory_->mean;
     if (memory_->has_parted) {
@@ -62,19 +68,27 @@ void WitnessedPlace::add(const Place& place, const std::optional<Place>& signal,
             std::sqrt(square(1 - gain) * old_m2 + square(gain * mean.noise_m)),
             std::lerp(old.lasting_m, lasting_m, gain), std::lerp(old.vertical_m, place.vertical_m, gain)};
   }
-  memory_ = {.mean = mean, .walked = place, .signal = signal, .still = signal};
+  memory_ = {.mean = mean, .walked = place, .signal = signal};
+  if (signal) memory_->stillness.observe(*signal);
   if (const Place averaged = between_ways(); averaged.level_m < place.level_m) memory_->walked = averaged;
   memory_->device = memory_->walked;
 }
 
 void WitnessedPlace::follow_signal(const Place& signal, bool may_be_moved_now) {
   if (!memory_) return;
-  std::optional<Place>& still = memory_->still;
-  if (may_be_moved_now || !still) {
-    still = signal;
-    memory_->has_travelled = false;
+  Memory& memory = *memory_;
+  if (may_be_moved_now || !memory.signal) memory.stillness = {};
+  memory.stillness.observe(signal);
+  // After a step or a loss the signal has a new offset, which lasts in its turn.
+  const Place anywhere = after_any_ride();
+  if (!memory.signal || std::hypot(anywhere.level_m, signal.level_m) <
+                            std::hypot(memory.device.level_m, memory.signal->level_m)) {
+    memory.signal = signal;
+    memory.device = anywhere;
   }
-  if (horizontal_m(still->ecef, signal.ecef) > still->level_m + signal.level_m) memory_->has_travelled = true;
+  const std::optional<Place> carried = by_signal(signal);
+  if (carried && memory.stillness.has_travelled() && carried->level_m < memory.walked.level_m)
+    memory.walked = *carried;
 }
 
 void WitnessedPlace::forget_signal() {
@@ -87,11 +101,7 @@ void WitnessedPlace::lose_watch() {
   if (memory_ && memory_->age_s > 1 + kHalfWindowS) memory_->is_watched = false;
 }
 
-Place WitnessedPlace::after_any_ride() const {
-  const Place& walked = memory_->walked;
-  const double ride_m = fastest_ride_m(memory_->age_s + kHalfWindowS) + kReckoningShare * memory_->reckoned_m;
-  return {walked.ecef, walked.level_m + ride_m, walked.vertical_m + ride_m};
-}
+Place WitnessedPlace::after_any_ride() const { return grown(memory_->walked, fastest_ride_m(kHalfWindowS)); }
 
 // If the assistance is right, the device has gone with it. If no ride went unnoticed, it has gone as
 // reckoned.
@@ -109,19 +119,19 @@ Place WitnessedPlace::between_ways() const {
 // A ride and a fault of the assistance may have come together. Clause (a) covers that only under a liar,
 // whose signal then shows the way. Clause (b) covers it under a repeater too, where nothing shows it.
 std::optional<Place> WitnessedPlace::by_assistance(const std::optional<Place>& signal,
-                                                   bool may_have_jumped) const {
+                                                   bool may_be_repeated) const {
   const Memory& memory = *memory_;
-  if (!memory.is_followed || !memory.is_watched) return std::nullopt;
+  if (!memory.is_followed || !memory.is_watched || may_be_repeated) return std::nullopt;
   const Place between = between_ways();
   const std::optional<Place> under_liar = by_signal(signal);
   const bool has_signal_parted =
       under_liar && horizontal_m(under_liar->ecef, between.ecef) > kNoiseShare * under_liar->level_m;
   if (!memory.has_parted && !has_signal_parted) return between;
-  if (!under_liar || (memory.has_parted && may_have_jumped)) return std::nullopt;
+  if (!under_liar) return std::nullopt;
   return enclosing(between, *under_liar);
 }
 
-// Holds the device if its signal is off by as much as when witnesses last saw it.
+// Holds the device if its signal is off by as much as when the device was last placed.
 std::optional<Place> WitnessedPlace::by_signal(const std::optional<Place>& signal) const {
   if (!signal || !memory_->signal) return std::nullopt;
   const Place& then = *memory_->signal;
@@ -132,12 +142,12 @@ std::optional<Place> WitnessedPlace::by_signal(const std::optional<Place>& signa
 }
 
 std::optional<WitnessedPlace::Carried> WitnessedPlace::where(const std::optional<Place>& signal,
-                                                             bool may_have_jumped) const {
+                                                             bool may_be_repeated) const {
   if (!memory_) return std::nullopt;
-  if (const auto place = by_signal(signal); place && memory_->has_travelled)
+  if (const auto place = by_signal(signal); place && memory_->stillness.has_travelled())
     return {{*place, Carrier::kSignal}};
   const Place anywhere = after_any_ride();
-  const std::optional<Place> assisted = by_assistance(signal, may_have_jumped);
+  const std::optional<Place> assisted = by_assistance(signal, may_be_repeated);
   if (assisted && assisted->level_m < anywhere.level_m) return {{*assisted, Carrier::kAssistance}};
   return {{anywhere, Carrier::kNone}};
 }

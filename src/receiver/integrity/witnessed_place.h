@@ -2,6 +2,7 @@
 // ride, unless the assistance or the own signal is known to have shown every ride since.
 #pragma once
 
+#include "integrity/stillness.h"
 #include "integrity/stride.h"
 
 namespace canopy::integrity {
@@ -12,7 +13,7 @@ class WitnessedPlace {
   void advance(const Stride& stride);
   // `place` holds the device in this epoch whichever peers are wrong. `signal` is where the own signal puts
   // it.
-  void add(const Place& place, const std::optional<Place>& signal, bool may_have_jumped);
+  void add(const Place& place, const std::optional<Place>& signal, bool may_be_repeated);
   void clear() { memory_.reset(); }
 
   // Takes the own signal's place, if that lies on its track. `may_be_moved_now` if the envelope would cover a
@@ -29,9 +30,9 @@ class WitnessedPlace {
     Carrier by = Carrier::kNone;
   };
   // Holds the device whatever has become of its signal. `signal` is that signal's place, if it lies on its
-  // track. `may_have_jumped` if clause (b) may cover the device, as it does under any ride and any
-  // assistance.
-  std::optional<Carried> where(const std::optional<Place>& signal, bool may_have_jumped) const;
+  // track. `may_be_repeated` if clause (b) may cover the device under a repeater, as it does through any ride
+  // and any assistance.
+  std::optional<Carried> where(const std::optional<Place>& signal, bool may_be_repeated) const;
   // The same if no ride has gone together with a fault of the assistance. That is evidence, and no claim.
   std::optional<Place> likely() const;
 
@@ -47,21 +48,20 @@ class WitnessedPlace {
   // The last mean, and what has happened since.
   struct Memory {
     Mean mean;
-    Place walked;                   // the sharpest place of that epoch, moved by the sensors
-    std::optional<Place> signal{};  // in that epoch, unless it has stepped since
-    Place device{};                 // likewise, and not moved
-    std::optional<Place> still{};   // where the signal stays, if it is a repeater's
+    Place walked;                   // the sharpest region since, moved by the sensors and grown by any ride
+    std::optional<Place> signal{};  // in one epoch since its last step
+    Place device{};                 // in that same epoch
+    Stillness stillness{};
     double age_s = 0;
-    double reckoned_m = 0;       // the length of the way
-    bool is_followed = true;     // by the assistance
-    bool is_watched = true;      // by the signal's Doppler shifts
-    bool has_parted = false;     // the two ways have: by a ride, or by a fault of the assistance
-    bool has_travelled = false;  // the signal has, so it is no repeater's
+    double reckoned_m = 0;    // the length of the way
+    bool is_followed = true;  // by the assistance
+    bool is_watched = true;   // by the signal's Doppler shifts
+    bool has_parted = false;  // the two ways have: by a ride, or by a fault of the assistance
   };
 
   Place after_any_ride() const;
   Place between_ways() const;
-  std::optional<Place> by_assistance(const std::optional<Place>& signal, bool may_have_jumped) const;
+  std::optional<Place> by_assistance(const std::optional<Place>& signal, bool may_be_repeated) const;
   std::optional<Place> by_signal(const std::optional<Place>& signal) const;
 
   std::optional<Memory> memory_;

@@ -14,6 +14,8 @@ constexpr double kFrontEndLossDb = 0.1;
 // With three witnesses or more, a pooled position is worth a bound this many times the own grid's.
 constexpr double kPooledPreference = 1.3;
 constexpr double kLeastWitnesses = 3;
+// A walker's echoes and sensors keep two estimates of its velocity closer than this.
+constexpr double kOutrunMS = 3;
 // Of two places that contradict each other, either may be the true one.
 constexpr double kDisputedConfidence = 0.5;
 
@@ -27,6 +29,14 @@ hal::SatelliteReading read_satellite(const Satellite& satellite, const JointImag
       10 * std::log10(image.power / gnss::kBitS / signal.tracked_share() / image.shape->band_share()) +
       kFrontEndLossDb;
   return reading;
+}
+
+// A satellite in a deep fade reads any frequency. One that was truly so far from the rest would have no peak.
+std::vector<double> credible_hz(std::vector<double> residuals_hz) {
+  constexpr double kMostResidualHz = 20;
+  std::ranges::replace_if(
+      residuals_hz, [](double hz) { return std::abs(hz) > kMostResidualHz; }, 0.0);
+  return residuals_hz;
 }
 
 // Whether most of the weight is in slices that were integrated over several data bits.
@@ -162,6 +172,12 @@ Rivals rivals_of(const Setting& setting, const Sums& sums, const integrity::Evid
   return rivals;
 }
 
+bool has_witnesses(const Sum& pool) {
+  double witnesses = 0;
+  for (const Contribution* grid : pool.grids) witnesses += grid->witness;
+  return witnesses >= kLeastWitnesses;
+}
+
 // The most accurate position is taken, unless the own grid's has a much narrower bound.
 Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidence& evidence,
               const Rivals& rivals) {
@@ -169,23 +185,34 @@ Choice choose(const Setting& setting, const Sums& sums, const integrity::Evidenc
   if (pooled.pool_weight == 0 || !can_fix(sums.own)) return pooled;
   const auto at_own = [&] { return bound_at(setting, sums, 0, evidence); };
   if (pooled.is_disputed && !setting.doubt.is_open) return at_own();
-  double witnesses = 0;
-  for (const Contribution* grid : sums.pool->grids) witnesses += grid->witness;
-  const bool is_preferred = witnesses >= kLeastWitnesses;
-  const double to_beat_m = pooled.bound.levels.horizontal.metres / (is_preferred ? kPooledPreference : 1);
+  const double to_beat_m =
+      pooled.bound.levels.horizontal.metres / (has_witnesses(*sums.pool) ? kPooledPreference : 1);
   if (!(setting.own_place.level_m < to_beat_m)) return pooled;
   const Choice own = at_own();
   return own.bound.levels.horizontal.metres < to_beat_m ? own : pooled;
 }
 
-// A wide bound is no evidence of an error, but two things are. The peers and the remembered places hold the
-// device whatever its signal, so a fix outside one of them is surely that far off. A signal that is displaced
-// may be anywhere within the bound, unless peers place the device without it.
-std::vector<Outcome> with_moved_signal(std::vector<Outcome> outcomes, const Setting& setting,
+// Where the device very likely is, however the layout is turned: within its mean range of the pool's signals.
+Region within_range(const Setting& setting, const Sum& pool, const ErrorModel& pool_error) {
+  constexpr double kSigmas = 3;
+  constexpr double kSoundErrorM = 15;  // a fix that errs by less is as `confidence` says
+  const Vec2& lever_m = setting.peers.lever_m;
+  const double noise_m = kSigmas * std::sqrt(pool_error.signal_m2.topLeftCorner<2, 2>().trace());
+  return {pool.solution.position_m + Vec3(lever_m.x(), lever_m.y(), 0),
+          setting.peers.range_m + noise_m + kSoundErrorM};
+}
+
+// A wide bound is no evidence of an error, but two things are. The peers, their ranges and the remembered
+// places hold the device whatever its signal, so a fix outside one of them is surely that far off. A signal
+// that is displaced may be anywhere within the bound, unless peers place the device without it.
+std::vector<Outcome> with_moved_signal(const Setting& setting, const Sums& sums, const Rivals& rivals,
                                        const Choice& choice) {
+  std::vector<Outcome> outcomes = blend_outcomes(rivals, choice.pool_weight);
   const integrity::Bound& bound = choice.bound;
   std::vector<Region> regions = setting.doubt.regions;
   regions.push_back({bound.by_peers_m, bound.by_peers_level_m, bound.by_peers_vertical_m});
+  if (setting.doubt.is_open && sums.pool && rivals.pool && has_witnesses(*sums.pool))
+    regions.push_back(within_range(setting, *sums.pool, *rivals.pool));
   const auto apart_m = [&](const Region& region) {
     return (region.centre_m - choice.position_m).head<2>().norm();
   };
@@ -195,7 +222,9 @@ std::vector<Outcome> with_moved_signal(std::vector<Outcome> outcomes, const Sett
   if (!is_outside && !(setting.doubt.is_displaced && bound.by_peers_level_m == integrity::kUnbounded))
     return outcomes;
 
-  Outcome moved{is_outside ? 1 : 1 - kDisputedConfidence, outcomes.front().model};
+  // A long ride leaves the assistance's region behind too.
+  const bool is_sure = is_outside && against.level_m < integrity::kEnvelope.assistance_m;
+  Outcome moved{is_sure ? 1 : 1 - kDisputedConfidence, outcomes.front().model};
   const double error_m =
       is_outside ? apart_m(against) : std::min(bound.levels.horizontal.metres, kWidestBoundM);
   moved.model.geometry_m2 += square(error_m) / 2 * Mat2::Identity();
@@ -204,13 +233,12 @@ std::vector<Outcome> with_moved_signal(std::vector<Outcome> outcomes, const Sett
   return outcomes;
 }
 
-hal::Fix describe(const Setting& setting, const Choice& choice, const Rivals& rivals) {
+hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice, const Rivals& rivals) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
   const integrity::ProtectionLevels& levels = choice.bound.levels;
   const Vec3 offset_m = choice.position_m + travel_m(setting, sum);
-  const Accuracy accuracy =
-      expected_accuracy(with_moved_signal(blend_outcomes(rivals, choice.pool_weight), setting, choice));
+  const Accuracy accuracy = expected_accuracy(with_moved_signal(setting, sums, rivals, choice));
 
   hal::Fix fix;
   fix.coherent = is_coherent(sum.grids, sum.joint);
@@ -227,14 +255,19 @@ hal::Fix describe(const Setting& setting, const Choice& choice, const Rivals& ri
   fix.radius95_m = std::min(accuracy.radius95_m, fix.bound_h_m);
   fix.height95_m = accuracy.height95_m;
   for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
-  fix.velocity_enu_m_s.head<2>() =
+  const Vec2 believed_m_s =
       solution.velocity_m_s + (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;
+  // The layout takes seconds to follow a rider, and the sums read its error only up to about 8 m/s.
+  const bool is_outrun = (setting.sighted_m_s - believed_m_s).norm() > kOutrunMS;
+  fix.velocity_enu_m_s.head<2>() = is_outrun ? setting.sighted_m_s : believed_m_s;
+  const std::vector<double> residuals_hz =
+      is_outrun ? std::vector<double>(solution.used.size()) : credible_hz(solution.residuals_hz);
   for (std::size_t i = 0; i < solution.used.size(); ++i) {
     const Satellite& satellite = setting.sky[solution.used[i]];
-    fix.satellites.push_back(read_satellite(
-        satellite, sum.joint.images[solution.used[i]],
-        satellite.direction.dot(offset_m) + solution.residuals_m[i],
-        satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + solution.residuals_hz[i]));
+    fix.satellites.push_back(
+        read_satellite(satellite, sum.joint.images[solution.used[i]],
+                       satellite.direction.dot(offset_m) + solution.residuals_m[i],
+                       satellite.direction.dot(fix.velocity_enu_m_s) / gnss::kWavelengthM + residuals_hz[i]));
   }
   return fix;
 }
@@ -253,7 +286,7 @@ Verdict make_fix(const Setting& setting, const Sums& sums) {
   const Rivals rivals = rivals_of(setting, sums, evidence);
   const Choice choice = choose(setting, sums, evidence, rivals);
   const bool by_own = sums.own && choice.sum == &*sums.own;
-  Verdict verdict{describe(setting, choice, rivals), choice.bound, by_own, choice.is_disputed,
+  Verdict verdict{describe(setting, sums, choice, rivals), choice.bound, by_own, choice.is_disputed,
                   choice.pool_weight};
   for (const Contribution* grid : sums.grids()) {
     std::ranges::copy(parts_up_to(grid->id), std::back_inserter(verdict.fix.grids));

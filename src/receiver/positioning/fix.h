@@ -25,6 +25,12 @@ struct OwnReach {
   double apart_m = 0;                       // between the fix's travel and the way of the window's reference
 };
 
+// Where the pool's grids lie about this device, as means by their shares.
+struct Surroundings {
+  Vec2 lever_m = Vec2::Zero();
+  double range_m = integrity::kUnbounded;  // which no turn or mirror image of the layout changes
+};
+
 using integrity::Region;
 
 // Everything besides the grids and their alignments that a fix depends on.
@@ -38,12 +44,14 @@ struct Setting {
   // Of the pool, for each rung of the wrong peers.
   std::vector<Geometry> geometries = std::vector<Geometry>(1);
   Geometry own_geometry;
+  Surroundings peers;
 
   // From the integrity monitor's memory.
   integrity::WrongPeers wrong_peers;
   integrity::OwnDoubt doubt;
-  Region own_place;            // by the own grid, even if that may not be named
-  std::vector<Region> lately;  // by the last fixes and before a jump, at this one's instant
+  Region own_place;                        // by the own grid, even if that may not be named
+  std::vector<Region> lately;              // by the last fixes and before a jump, at this one's instant
+  Vec2 sighted_m_s = Vec2::Constant(NAN);  // by the own carriers alone, if most of them show
   double usual_power = 1;
   OwnReach own_ride;
   integrity::Earlier earlier;

@@ -45,15 +45,23 @@ std::vector<Contribution> shift_all(const FusionInput& input, const Reference& r
   return contributions;
 }
 
+Surroundings surroundings_of(const FusionInput& input, const Sum& pool) {
+  Surroundings peers{.range_m = 0};
+  for (std::size_t i = 0; i < pool.grids.size(); ++i) {
+    const DeviceId id = pool.grids[i]->id.device;
+    const auto peer = input.neighbourhood.relative(id);
+    if (id == input.self || !peer) continue;
+    peers.lever_m += pool.joint.shares[i] * peer->offset_m.head<2>();
+    peers.range_m +=
+        pool.joint.shares[i] *
+        (peer->layout_m ? peer->layout_m->norm() : peer->offset_m.norm() + 2 * peer->offset_sigma_m);
+  }
+  return peers;
+}
+
 // The layout remembers east and north as they were at earlier references. Near a pole they turn as the
 // reference moves, which swings this device about the middle of its peers.
-double polar_swing_m(const FusionInput& input, const Reference& reference,
-                     std::span<const relative_nav::Share> shares) {
-  Vec2 lever_m = Vec2::Zero();
-  for (const relative_nav::Share& share : shares) {
-    if (const auto peer = input.neighbourhood.relative(share.device))
-      lever_m += share.weight * peer->offset_m.head<2>();
-  }
+double polar_swing_m(const Reference& reference, const Vec2& lever_m) {
   // Every reference lies within the assistance's limit of the truth, and a turn moves a unit vector by 2 at
   // most.
   return lever_m.norm() * std::min(2.0, integrity::kEnvelope.assistance_m / reference.ecef.head<2>().norm());
@@ -89,7 +97,7 @@ std::vector<Geometry> geometries_of(const FusionInput& input, const Setting& set
                       own.is_dated ? std::nullopt : std::optional(own.from_s - kMiddleS),
                       input.last_parted_m});
   }
-  const double swing_m = polar_swing_m(input, setting.reference, shares);
+  const double swing_m = polar_swing_m(setting.reference, setting.peers.lever_m);
   std::vector<Geometry> geometries;
   for (const relative_nav::GeometryError& error : input.neighbourhood.geometry_errors(shares, ladder)) {
     const bool is_known = is_covariance(error.overbound_m2) && is_covariance(error.expected_m2);
@@ -155,7 +163,12 @@ std::vector<const Contribution*> dissenting(Contributions candidates, const Gate
 hal::Reason refusal(const Verdict& verdict, const Sum& sum) {
   const integrity::Bound& bound = verdict.bound;
   if (sum.solution.used.size() < kLeastSatellites) return hal::Reason::kWeakSignal;
-  if (bound.levels.is_bounded() && bound.levels.horizontal.metres <= kWidestBoundM) return hal::Reason::kNone;
+  // A remembered region may lie any distance away, and nothing need ever come to end the doubt.
+  const integrity::ProtectionLevels& judged =
+      bound.parts.remembered.is_bounded() ? bound.if_sound : bound.levels;
+  if (bound.levels.is_bounded() &&
+      std::min(judged.horizontal.metres, bound.levels.horizontal.metres) <= kWidestBoundM)
+    return hal::Reason::kNone;
   if (!bound.is_supported) return hal::Reason::kUnconfirmed;
   const bool is_doubted = bound.levels.horizontal.set_by == integrity::Threat::kOwnSignal;
   return is_doubted ? hal::Reason::kOwnSignalSuspect : hal::Reason::kBoundTooWide;
@@ -193,6 +206,7 @@ Fusion fuse(const FusionInput& input, const Reference& reference, const Sky& sky
   input.monitor.brief(setting, sums);
   if (sums.pool) {
     sums.dissenting = dissenting(candidates, gated, setting);
+    setting.peers = surroundings_of(input, *sums.pool);
     setting.geometries = geometries_of(input, setting, *sums.pool, sums.dissenting);
     fusion.parted_m = ride_reach_m(setting.own_ride, 0, setting.geometries.back());
     fusion.findings = {std::nullopt, powers_of(sums.pool->joint), sums.pool->solution.ranges};

@@ -85,6 +85,8 @@ void Monitor::update(const Observation& observation) {
   input.assistance_follows = assistance_.position_follows;
   if (observation.own && observation.own->knows_time) input.signal_s = static_cast<double>(epoch_);
   if (observation.own) input.sighting = sight(*observation.own);
+  sighted_m_s_.reset();
+  if (own_ && input.sighting && input.sighting->shows_most) sighted_m_s_ = input.sighting->velocity_m_s;
   own_signal_.update(input);
   watch_for_repeater(observation);
   const std::size_t wrong =
@@ -170,6 +172,7 @@ void Monitor::brief(Setting& setting, const Sums& sums) const {
   for (const Fallback& fallback : fallbacks(moved, own))
     setting.doubt.regions.push_back(region_of(fallback.place));
   if (moved.left) setting.lately.push_back(region_of(*moved.left));
+  if (sighted_m_s_ && !moved.is_displaced) setting.sighted_m_s = *sighted_m_s_;
   if (own_) setting.own_place = region_of(*own_);
   for (const integrity::Place& place : recent_.places(setting.reference.epoch))
     setting.lately.push_back(region_of(place));

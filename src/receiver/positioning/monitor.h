@@ -109,6 +109,7 @@ class Monitor {
   Epoch epoch_ = 0;
   integrity::Witnesses witnesses_;
   std::optional<integrity::Place> own_;
+  std::optional<Vec2> sighted_m_s_;
   bool may_be_repeated_ = false;  // the own signal
   bool is_repeated_ = false;      // as far as the evidence goes
   std::vector<DeviceId> strong_peers_;

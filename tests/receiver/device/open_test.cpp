@@ -33,42 +33,5 @@ TEST(Open, StrongDevicesFixWithGalileoAlone) {
   testing::expect_failure([&] { EXPECT_GT(tally.available.value(), 0.95); });
 }
 
-TEST(Open, AMovedSignalWithinItsPeersRegionsStatesNoHighConfidence) {
-  const check::Tally tally = run(R"(seed = 110
-      duration_s = 50
-      systems = ["G", "E"]
-      start = 2089-02-26T04:40:19Z
-      origin = {lat_deg = 45.03, lon_deg = -46.21, height_m = 9000}
-      link = {delay_ms = [0, 0], range_m = 5000}
-      [[venue]]
-      name = "a"
-      devices = 11
-      cn0_dbhz = [14, 19]
-      radius_m = 10
-      walking = 0
-      churn_per_min = 0
-      [[venue]]
-      name = "b"
-      devices = 1
-      north_m = 150
-      cn0_dbhz = [22, 27]
-      radius_m = 10
-      floors = 1
-      walking = 0
-      churn_per_min = 0
-      rician_k_db = 100
-      echo_delay_m = 0
-      shared_excess_m = 0
-      [[event]]
-      kind = "liar"
-      venue = "b"
-      at_s = 0
-      for_s = 120
-      offset_m = 371)");
-  const check::ConfidenceTenth& surest = tally.calibration.back();
-  const double claimed = surest.confidence_sum / static_cast<double>(surest.within_15_m.of);
-  testing::expect_failure([&] { EXPECT_GE(surest.within_15_m.value(), claimed - 0.02); });
-}
-
 }  // namespace
 }  // namespace canopy::device

@@ -156,6 +156,21 @@ TEST(Velocity, IsFoundAfterAStep) {
   }
 }
 
+// The time and the peers are found again in the 3 s that a change may cost.
+TEST(Velocity, ThatWasReachedInATunnelIsKnownAtItsEnd) {
+  const auto verdict =
+      run(kAll, 34, std::string(kRoom) + R"(event = [{kind = "fade", at_s = 17, for_s = 10, db = 99},
+    {kind = "carry", at_s = 20.5, for_s = 20, speed_m_s = 60}])");
+  EXPECT_GT(verdict.tally.available.value(), 0.95);
+}
+
+TEST(Doppler, IsEachDevicesOwnAfterHalfOfACrowdHasRidden) {
+  const auto verdict = run(kAll, 38, R"(seed = 3
+    venue = [{devices = 14, cn0_dbhz = [35, 40], radius_m = 30, churn_per_min = 0}]
+    event = [{kind = "carry", share = 0.55, at_s = 24.95, for_s = 3.8, speed_m_s = 30}])");
+  EXPECT_LT(verdict.tally.doppler_hz.percentile(99), 25);
+}
+
 TEST(Tuner, IsFoundAlone) {
   const auto verdict = run(kGps, 34, R"(clock = {carrier_offset_hz = [1000, 1000]}
     assist = {frequency_ppm = 2}

@@ -161,6 +161,48 @@ TEST_F(OwnSignalTest, TheWitnessedPlaceDoesNotFollowASignalThatSteps) {
   }
 }
 
+TEST_F(OwnSignalTest, AfterAJumpTheAssistanceCarriesThePlaceOnlyIfTheSignalHasTravelled) {
+  for (const int riding_s : {0, 10}) {
+    restart({}, 0);
+    run(20, at(0, 60));
+    run(10, std::nullopt);
+    doppler_m_s_ = 20;
+    for (int s = 0; s < riding_s; ++s) epoch(at(20 * s, 60));
+    doppler_m_s_ = 0;
+    assisted_m_ = 20 * riding_s;
+    witnesses_ = crowd(30, 20);
+    run(10, at(assisted_m_, 60), at(assisted_m_, 40));
+    witnesses_ = crowd(30, 0);
+    EXPECT_EQ(holds(run(10, at(assisted_m_, 60)).device, assisted_m_ + 1000), riding_s == 0);
+  }
+}
+
+TEST_F(OwnSignalTest, ATunnelWidensARidersPlaceOnlyByWhatItCanHide) {
+  follows_ = false;
+  meet_witnesses(0);
+  witnesses_ = crowd(0, 0);
+  doppler_m_s_ = 20;
+  for (int s = 1; s <= 100; ++s) epoch(at(20 * s, 60));
+  run(6, std::nullopt);
+  for (int s = 107; s < 200; ++s) epoch(at(20 * s, 60));
+  const OwnSignal::Hypothesis moved = epoch(at(4000, 60));
+  // A liar that began in the tunnel leaves it anywhere that 7 s at 100 m/s can reach.
+  EXPECT_TRUE(holds(moved.device, 4000 - 140 - 700) && holds(moved.device, 4000 - 140 + 700));
+  EXPECT_LT(moved.device->level_m, 1200);
+}
+
+TEST_F(OwnSignalTest, AListedCrowdThatIsNeverHeardDoesNotSilenceItForGood) {
+  for (const int heard : {0, 30}) {
+    restart({}, 0);
+    witnesses_.deaf = heard;
+    limit_m_ = 3000;
+    run(20, at(0, 50));
+    const OwnSignal::Hypothesis later = run(100, at(500, 50));
+    EXPECT_TRUE(later.is_open);
+    EXPECT_EQ(later.is_refused, heard > 0);
+  }
+}
+
 TEST_F(OwnSignalTest, WrongAssistanceWidensTheWitnessedPlaceByItsStep) {
   meet_witnesses(0);
   assisted_m_ = 2000;
@@ -288,6 +330,14 @@ TEST_F(OwnSignalTest, ARideThatTheDopplerShowsIsNoJump) {
     assisted_m_ = 50 * s;
     EXPECT_FALSE(epoch(at(assisted_m_, 60)).is_open) << s;
   }
+}
+
+TEST_F(OwnSignalTest, AnAbruptStartThatCostsOneWindowHidesNoJump) {
+  run(21, at(0, 50));
+  epoch(std::nullopt);
+  doppler_m_s_ = 30;
+  for (int s = 2; s < 10; ++s) epoch(at(30 * s, 50));
+  EXPECT_EQ(signal_.latch(), Latch::kClear);
 }
 
 TEST_F(OwnSignalTest, AJumpBackAlongARideIsNoRide) {

@@ -88,6 +88,18 @@ TEST(Accuracy, ASignalThatIsKnownToBeMovedHasNoLikelyErrorOfItsOwn) {
   EXPECT_GT(displaced.radius95_m, 5000);
 }
 
+TEST(Accuracy, ASatelliteThatReadsNoiseIsGivenTheDopplerOfTheFit) {
+  Cluster cluster(1, some_sky(12));
+  cluster.add(300);
+  const auto doppler_hz = [&, sum = cluster.sums(cluster.all()).pool](double residual_hz) {
+    Sums own{sum, std::nullopt, {}};
+    own.own->solution.residuals_hz.front() = residual_hz;
+    return make_fix(cluster.setting(), own).fix.satellites.front().doppler_hz;
+  };
+  EXPECT_NEAR(doppler_hz(5) - doppler_hz(0), 5, 1e-3);
+  EXPECT_NEAR(doppler_hz(50), doppler_hz(0), 1e-3);
+}
+
 TEST(Accuracy, PilotsThatEchoesCarryFarOutCountAsEvidenceOfThoseEchoes) {
   const auto pilots_factor = [](double far_m) {
     std::vector<integrity::Pseudorange> ranges;
