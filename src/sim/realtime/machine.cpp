@@ -176,8 +176,11 @@ class Machine::State {
   }
 
   void write_silences() {
-    for (Lane& lane : lanes_) std::ranges::move(lane.relay.take_stalls(), std::back_inserter(stalls_));
-    std::vector<records::Silence> silences = stalls_;
+    for (Lane& lane : lanes_) {
+      std::ranges::move(lane.relay.take_stalls(), std::back_inserter(own_silences_));
+      std::ranges::move(lane.supervisor.take_crashes(), std::back_inserter(own_silences_));
+    }
+    std::vector<records::Silence> silences = own_silences_;
     const double end_s = stage_.world.scenario().duration_s + run::kOverrunS;
     for (const auto& [machine, from_s, to_s] :
          mesh_ ? mesh_->silences(end_s) : std::vector<MachineSilence>()) {
@@ -228,7 +231,7 @@ class Machine::State {
   std::vector<std::shared_ptr<run::FileRecords>> records_;
   std::deque<Lane> lanes_;
   KeepSilences keep_silences_;
-  std::vector<records::Silence> stalls_;
+  std::vector<records::Silence> own_silences_;
   std::vector<records::Silence> kept_silences_;
   double write_s_ = 0;
   double checkpoint_s_ = 0;

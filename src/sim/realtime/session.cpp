@@ -89,7 +89,8 @@ json machine_json(const MachineSettings& settings) {
 void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
   manifest.info.complete = outcome.complete;
   manifest.info.cpu = {outcome.daemons.device_seconds, outcome.daemons.cpu_s, outcome.world_cpu_s};
-  manifest.machine.update({{"crashes", outcome.daemons.crashes},
+  manifest.info.crashes += outcome.daemons.crashes;
+  manifest.machine.update({{"crashes", manifest.info.crashes},
                            {"signal_ms_made", outcome.signal.made},
                            {"signal_ms_lost", outcome.signal.lost},
                            {"packets_sent", outcome.network.packets_sent},

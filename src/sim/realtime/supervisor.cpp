@@ -143,6 +143,11 @@ void Supervisor::notice_crashes() {
     const std::optional<Ending> ending = ward.daemon ? ward.daemon->ended() : std::nullopt;
     if (!ending) continue;
     account(ward, *ending);
+    const auto restart = std::ranges::find_if(agenda_, [device = id](const auto& entry) {
+      return entry.second.first == device && entry.first.second == run::Action::Kind::kStart;
+    });
+    const double end_s = stage_.world.scenario().duration_s + run::kOverrunS;
+    crashes_.post({stage_.clock.now_s(), restart == agenda_.end() ? end_s : restart->first.first, {id}});
     if (++use_.crashes > kMaxCrashesTold) continue;
     stage_.progress.say(fmt::format("{:4.0f} s  canopyd of device {} ended by itself, with {}: see {}",
                                     stage_.clock.now_s(), id, ending->how, setup_.messages_file.string()));

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "realtime/child.h"
+#include "realtime/crew.h"
 #include "realtime/rig.h"
 #include "run/plan.h"
 
@@ -43,7 +44,9 @@ class Supervisor {
   // After the last turn.
   DaemonUse finish();
 
-  // These two are for any thread.
+  // These three are for any thread.
+  // Since the last call: each lasts until the plan next starts that device.
+  std::vector<records::Silence> take_crashes() { return crashes_.take(); }
   bool done() const { return done_; }
   int present() const { return present_; }
 
@@ -75,6 +78,7 @@ class Supervisor {
   std::multimap<std::pair<double, run::Action::Kind>, std::pair<DeviceId, run::Action>> agenda_;
   double inspect_s_ = 0;
   DaemonUse use_;
+  Mailbox<records::Silence> crashes_;
   std::atomic<bool> done_ = false;
   std::atomic<int> present_ = 0;
 };

@@ -132,8 +132,8 @@ struct Downtime {
   Epoch to = 0;
 };
 
-// A span of the run in which no datagram came from these devices, because their machine was gone, cut off or
-// frozen.
+// A span of the run in which no datagram came from these devices, because they had crashed, or their machine
+// was gone, cut off or frozen.
 struct Silence {
   static constexpr double kLeastS = 1.2;
 
@@ -175,6 +175,7 @@ struct RunInfo {
   std::vector<EventInfo> events;
   std::vector<Downtime> down;
   std::vector<Silence> silences;
+  int crashes = 0;       // how often a daemon ended that no event ended
   bool complete = true;  // false until the run has ended in order: its files may stop anywhere
   // The logs may lack grids that other records name: the run is still going, or it was in virtual time, which
   // writes them last, and was killed. Not part of run.json.

@@ -66,6 +66,7 @@ RunInfo read_run(const json& object) {
   object.at("hosts").get_to(run.hosts);
   run.host_index = within(object, "host_index", 0, std::max(0, static_cast<int>(run.hosts.size()) - 1));
   run.run_id = object.value("/machine/run"_json_pointer, "");
+  run.crashes = object.value("/machine/crashes"_json_pointer, 0);
   for (const json& stay : object.value("stays", json::array())) {
     run.stays.push_back({stay.at("device"), within<std::int64_t>(stay, "first_s", 0, kMaxEpoch),
                          within<std::int64_t>(stay, "end_s", 0, static_cast<std::int64_t>(kMaxDurationS))});
@@ -123,6 +124,7 @@ json run_to_json(const RunInfo& run) {
                    {"canopyd_s", run.cpu.canopyd_s},
                    {"world_s", run.cpu.world_s}}}};
   if (!run.run_id.empty()) object["machine"]["run"] = run.run_id;
+  if (run.crashes > 0) object["machine"]["crashes"] = run.crashes;
   return object;
 }
 

@@ -216,6 +216,7 @@ std::string describe(const Verdict& verdict) {
                                              decimal(cores["canopyd"]), decimal(cores["world"])));
   out += percentiles(all) + breakdowns(all) + venues(all) + events(all) + "\n";
   out += machines(all["rejoined_machines"], "Machines that lost power and rejoined", kMaxListed);
+  out += machines(all["crashing_machines"], "Machines on which a daemon ended by itself", kMaxListed);
   out += machines(all["unfinished_machines"], "Machines whose records stop early", kMaxListed);
   out += machines(all["missing_machines"], "MISSING machines, whose promises cannot be checked",
                   run.hosts.size());

@@ -183,6 +183,7 @@ json figures(const Verdict& verdict) {
        {"missing_machines", verdict.missing_machines},
        {"unfinished_machines", verdict.unfinished_machines},
        {"rejoined_machines", verdict.rejoined_machines},
+       {"crashing_machines", verdict.crashing_machines},
        {"cluster_start_s", number(verdict.cluster_start_s)},
        {"good_by_venue", rates(verdict.good_by_venue)},
        {"worst_venues", worst_venues(verdict)},

@@ -72,6 +72,7 @@ void take_roll(std::span<const Summary> machines, Verdict& verdict) {
     if (has_ended && !machine.run.complete && !is_about_to_finish(machine))
       verdict.missing_machines.push_back(name);
     if (!machine.run.down.empty()) verdict.rejoined_machines.push_back(name);
+    if (machine.run.crashes > 0) verdict.crashing_machines.push_back(name);
   }
   for (std::size_t index = 0; index < present.size(); ++index) {
     if (!present[index]) verdict.missing_machines.push_back(machine_name(verdict.run, index));

@@ -26,6 +26,7 @@ struct Verdict {
   std::vector<std::string> missing_machines;
   std::vector<std::string> unfinished_machines;
   std::vector<std::string> rejoined_machines;
+  std::vector<std::string> crashing_machines;
 
   bool passed() const { return tally.breaches() == 0 && missing_machines.empty(); }
 };

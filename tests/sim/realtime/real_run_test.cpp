@@ -138,6 +138,12 @@ TEST_F(RealRun, ADaemonThatDiesByItselfFailsTheRun) {
   kill(daemons().front(), SIGKILL);
   EXPECT_EQ(ending_of(*run), "exit code 3");
   EXPECT_THAT(log(), HasSubstr("ended by itself, with signal 9"));
+  // It is no witness from then on.
+  const json silences = manifest("run")["silences"];
+  EXPECT_TRUE(std::ranges::any_of(silences, [](const json& one) {
+    return one["devices"].size() == 1 && one["to_s"] >= 8;
+  })) << silences;
+  EXPECT_THAT(run_canopy({"check", scratch / "run"}).out, HasSubstr("a daemon ended by itself"));
 }
 
 TEST_F(RealRun, MachinesExchangeDatagramsAndOneComesBackAfterDying) {
@@ -238,6 +244,26 @@ TEST_F(RealRun, AMachineOfAnotherRunIsNamedAndIgnored) {
   EXPECT_EQ(ending_of(*first), "exit code 0");
   EXPECT_THAT(log(), HasSubstr("is ignored"));
   EXPECT_EQ(manifest("0")["machine"]["datagrams_received"], 0);
+}
+
+// The script is the manual's own, with two local shells for the nodes and without its minute of waiting.
+TEST_F(RealRun, TheSlurmRecipeDoesNotPassAnEarlierRunForOneThatWasRefused) {
+  const std::string manual = read_text(CANOPY_SOURCE_DIR "/docs/many-machines.md");
+  const std::size_t from = manual.find("#SBATCH");
+  scratch.write("recipe", manual.substr(from, manual.find("```", from) - from));
+  scratch.write("job", R"(cd "$1"; mkdir -p bundle node0 node1; ln -sfn "$2" bundle/bin; hosts=$3
+    scontrol() { tr , '\n' <<<"$hosts"; }
+    date() { echo $(($(command date +%s) - 56)); }
+    srun() { for n in 0 1; do SLURM_NODEID=$n "$1" "$2" "${3//\/var\/tmp/node$n}" & done; wait; }
+    source recipe)");
+  const auto job = [&](const std::string& keys) {
+    scratch.write("metro.toml", std::string(kVenue) + keys);
+    return testing::run_program(
+        {"bash", scratch / "job", scratch.path(), CANOPY_BIN_DIR, two_shares("")[0][6]});
+  };
+  const Outcome sound = job("duration_s = 8");
+  ASSERT_EQ(sound.status, 0) << sound.out << sound.err;
+  EXPECT_NE(job("duration = 8").status, 0);
 }
 
 TEST_F(RealRun, RefusesAShareThatMakesNoSense) {

@@ -145,6 +145,14 @@ TEST_F(Machines, OneThatDiedForGoodFailsTheCheckEvenIfItsRecordsAreThere) {
   EXPECT_THAT(conclude(all).missing_machines, ElementsAre("1 (node1)"));
 }
 
+TEST_F(Machines, OneOnWhichADaemonCrashedIsNamed) {
+  std::vector<Summary> all = summaries();
+  MadeRun crashing = run.share(1, 3);
+  crashing.info.crashes = 2;
+  all[1] = through_file(crashing);
+  EXPECT_THAT(conclude(all).crashing_machines, ElementsAre("1 (node1)"));
+}
+
 TEST_F(Machines, ADeviceMayHaveEnteredSinceTheSummaryOfOneThatStillRuns) {
   std::vector<Summary> all = summaries();
   MadeRun early = run.share(1, 3);
