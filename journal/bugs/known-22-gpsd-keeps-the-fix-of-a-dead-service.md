@@ -1,6 +1,6 @@
 # gpsd kept the last fix while the whole service was dead or frozen
 
-**Found by:** a model that read the journal, and the tester `clients`, a model.
+**Found by:** a model that read the journal, and the testers `clients` and `porter`, both models.
 
 **How it showed:** With the daemon and its NMEA process both killed or both stopped, gpsd answered with the old position in mode 3
 until one of them ran again. So it did while only the NMEA process was frozen.

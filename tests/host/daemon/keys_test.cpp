@@ -1,8 +1,11 @@
 // The operator's commands, and daemons that follow its files.
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <csignal>
 #include <deque>
+#include <fstream>
 
 #include "daemon/keys/key_folder.h"
 #include "daemon/keys/key_watcher.h"
@@ -443,6 +446,76 @@ TEST_F(Keys, ASecondCopyThatCannotBeWrittenIsReported) {
       1, key_of(1), members_, data_of(1), [this](const std::string& text) { noted_ = text; }, dir_ / "pipe");
   EXPECT_THAT(next_note(device), HasSubstr("has one copy only"));
   EXPECT_TRUE(fs::is_fifo(dir_ / "pipe"));
+}
+
+TEST_F(Keys, ASecondCopyThatWasDamagedIsWrittenAnewButAnotherFileIsNot) {
+  keys("certify", {"1-3"});
+  watcher(1);
+  const std::string record = testing::read_text(data_of(1) / "members.revision");
+  const std::tuple<const char*, std::string, bool> cases[] = {{"1.key.revision", "garbled", true},
+                                                              {"record", std::string(300, '\0'), true},
+                                                              {"notes.txt", "my notes", false}};
+  for (const auto& [name, content, is_mended] : cases) {
+    const fs::path second = dir_.write(name, content);
+    {
+      KeyWatcher device(
+          1, key_of(1), members_, data_of(1), [this](const std::string& text) { noted_ = text; }, second);
+      if (!is_mended) {
+        EXPECT_THAT(next_note(device), HasSubstr("has one copy only"));
+      }
+    }
+    EXPECT_EQ(testing::read_text(second), is_mended ? record : content) << name;
+  }
+}
+
+TEST_F(Keys, RevocationsThatAreReadOnAFullDiskAreFinal) {
+  keys("certify", {"1-4"});
+  const fs::path var = data_of(1);
+  bool is_mounted = false;
+  // Only this thread, and those that it starts, enter the new mount namespace.
+  std::thread([&] {
+    is_mounted = ::unshare(CLONE_NEWNS) == 0 &&
+                 ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                 ::mount("tmpfs", var.c_str(), "tmpfs", 0, "size=256k") == 0;
+    if (!is_mounted) return;
+    const auto start = [&] {
+      return KeyWatcher(
+          1, key_of(1), members_, var, [](const std::string&) {}, var / "second");
+    };
+    start();
+    for (const DeviceId id : {3, 4}) {
+      const std::string old_list = testing::read_text(members_);
+      std::ofstream(var / "filler", std::ios::app) << std::string(256 << 10, 'x');
+      ASSERT_EQ(fs::space(var).available, 0);
+      at(0).revoke(std::array{id});
+      const std::string new_list = testing::read_text(members_);
+      start();
+      dir_.write(members_, old_list);
+      EXPECT_TRUE(start().keyring().empty()) << id;
+      dir_.write(members_, new_list);
+    }
+  }).join();
+  if (!is_mounted) GTEST_SKIP() << "this user may not make a mount namespace";
+}
+
+TEST_F(Keys, AListThatHasForgottenAMemberIsRefusedUntilThatIsCertifiedAgain) {
+  keys("certify", {"1", "3"});
+  const std::string backup = testing::read_text(members_);
+  keys("certify", {"2"});
+  KeyWatcher device = watcher(1);
+  fs::create_directory(dir_ / "restored");
+  dir_.write("restored/members", backup);
+  fs::copy(folder_ / "operator.key", dir_ / "restored");
+  const auto hand_over = [&](const char* command, const char* id) {
+    testing::run_canopy({"keys", command, dir_ / "restored", id});
+    dir_.write(members_, testing::read_text(dir_ / "restored/members"));
+    return next_note(device);
+  };
+  EXPECT_THAT(hand_over("revoke", "3"), HasSubstr("has forgotten devices"));
+  EXPECT_THAT(hand_over("certify", "4"), HasSubstr("has forgotten devices"));
+  EXPECT_TRUE(device.keyring().at(0).public_key_of(2));
+  EXPECT_FALSE(device.keyring().at(0).public_key_of(3));
+  EXPECT_THAT(hand_over("certify", "2"), HasSubstr("using revision 4"));
 }
 
 TEST_F(Keys, AStartThatIsRefusedForAnothersFolderWritesNothingThere) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <sstream>
 
 #include "os/descriptor.h"
@@ -32,11 +33,18 @@ void create_file(const fs::path& file, std::string_view content, mode_t mode, Sy
   }
 }
 
+// The operator's key may lie on a disk of its own.
+fs::path behind_link(const fs::path& name) {
+  std::error_code error;
+  return fs::is_symlink(name, error) ? fs::weakly_canonical(name, error) : name;
+}
+
+fs::path spare_of(const fs::path& file) { return behind_link(file).string() + ".spare"; }
+
 // A daemon may read the file at any moment, and a secret must have its mode from its first byte.
-// A link is followed, since the operator's key may lie on a disk of its own.
 void replace_file(const fs::path& name, std::string_view content, mode_t mode, Sync sync) {
   std::error_code error;
-  const fs::path file = fs::is_symlink(name, error) ? fs::weakly_canonical(name, error) : name;
+  const fs::path file = behind_link(name);
   if (fs::is_other(file, error)) throw InputError(name.string() + " is not a regular file");
   const fs::path fresh = file.string() + ".canopy-draft";
   ::unlink(fresh.c_str());
@@ -67,6 +75,33 @@ std::vector<link::DeviceKey> parse_device_keys(const std::string& text, const fs
 }
 
 }  // namespace
+
+// The file and its spare change places, so the next version finds blocks too.
+void write_despite_full_disk(const fs::path& file, std::string_view text) {
+  try {
+    write_private_file(file, text);
+  } catch (const InputError&) {
+    const fs::path target = behind_link(file);
+    const fs::path spare = spare_of(file);
+    const os::Descriptor out(::open(spare.c_str(), O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+    std::error_code error;
+    if (!out || fs::is_other(target, error) ||
+        ::write(out.get(), text.data(), text.size()) != std::ssize(text) ||
+        ::ftruncate(out.get(), std::ssize(text)) != 0 || ::fsync(out.get()) != 0)
+      throw;
+    const bool is_exchanged =
+        ::renameat2(AT_FDCWD, spare.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE) == 0;
+    if (is_exchanged ? !os::sync_name(target) : !os::rename_durably(spare, target)) throw;
+  }
+}
+
+void set_room_aside(const fs::path& file, std::size_t bytes) {
+  constexpr std::size_t kGrowthBytes = 16 << 10;  // about 2,000 revocations
+  const os::Descriptor out(
+      ::open(spare_of(file).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK, kOwnerAlone));
+  const auto wanted = static_cast<off_t>(bytes + kGrowthBytes);
+  if (out && ::lseek(out.get(), 0, SEEK_END) < wanted) ::posix_fallocate(out.get(), 0, wanted);
+}
 
 std::string to_hex(const link::Secret& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 

@@ -30,6 +30,12 @@ link::MemberList read_member_list(const std::filesystem::path& file);
 // For its owner alone, and synced to the disk.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
 
+// The same, even on a full disk, if set_room_aside() was called for the file while there was room.
+void write_despite_full_disk(const std::filesystem::path& file, std::string_view text);
+// As far as it can, for a file that may grow somewhat past `bytes`. The room is a file with the ending
+// .spare.
+void set_room_aside(const std::filesystem::path& file, std::size_t bytes);
+
 std::string to_hex(const link::Secret& bytes);
 // Nothing unless the text is a whole number of keys, and at least one.
 std::optional<std::vector<link::Secret>> from_hex(std::string_view text);

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::int64_t kCheckPeriodNs = 2 * kNsPerSecond;
 constexpr const char* kRecordName = "members.revision";
+constexpr const char* kRecordEnding = ".revision";
 constexpr std::size_t kMaxRecordBytes = 64 << 20;
 constexpr const char* kOutdated =
     "a neighbour has passed on the operator's notice of a revocation or a new key, which this device now "
@@ -32,6 +33,13 @@ bool holds(const std::filesystem::path& file, const std::string& text) {
   } catch (const InputError&) {
     return false;
   }
+}
+
+// The second copy may have been named by a slip. Zeros are what a crash leaves of a file, and nobody's data.
+void require_no_other_use(const std::filesystem::path& file) {
+  if (os::has_content(file) &&
+      os::read_file(file, kMaxRecordBytes).find_first_not_of('\0') != std::string::npos)
+    os::require_replaceable(file, "\"standing\":", "a record");
 }
 
 bool lacks_next_generation(const link::Keyring& keyring) {
@@ -71,7 +79,7 @@ KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::
       key_(std::move(key)),
       members_(members.empty() ? key_.parent_path() / kMemberListName : std::move(members)),
       record_files_{data / kRecordName, second_record.empty()
-                                            ? std::filesystem::path(key_.string() + ".revision")
+                                            ? std::filesystem::path(key_.string() + kRecordEnding)
                                             : second_record},
       note_(std::move(note)) {
   if (key_.empty()) return;
@@ -103,7 +111,7 @@ KeyWatcher::~KeyWatcher() {
   }
 }
 
-// One sound copy is enough. The second may have been named by a slip, so it is never written over unread.
+// One sound copy is enough.
 void KeyWatcher::read_record(const Offer& offer) {
   std::array<std::string, 2> damage;
   for (std::size_t k = 0; k < record_files_.size(); ++k) {
@@ -115,11 +123,6 @@ void KeyWatcher::read_record(const Offer& offer) {
     } catch (const InputError& error) {
       damage[k] = fmt::format("{}: {}", record_files_[k].string(), error.what());
     }
-  }
-  try {
-    os::require_replaceable(record_files_[1], "\"standing\":", "a record");
-  } catch (const InputError&) {
-    is_second_record_ours_ = false;
   }
   for (const std::string& text : damage) {
     if (text.empty()) continue;
@@ -239,29 +242,41 @@ bool KeyWatcher::obey(std::span<const link::Notice> notices) {
 KeyWatcher::Written KeyWatcher::write_record(const ListRecord& record, Written written) const {
   if (record == ListRecord{}) return written;
   const std::string text = record.to_text();
-  for (std::size_t k = 0; k < (is_second_record_ours_ ? 2 : 1); ++k) {
-    if (written.copies[k] == record && holds(record_files_[k], text)) continue;
+  for (std::size_t k = 0; k < record_files_.size(); ++k) {
+    const std::filesystem::path& file = record_files_[k];
     try {
-      std::error_code shown_by_the_write;
-      std::filesystem::create_directories(record_files_[1].parent_path(), shown_by_the_write);
-      write_private_file(record_files_[k], text);
-      written.copies[k] = record;
+      if (written.copies[k] != record || !holds(file, text)) {
+        if (written.copies[k] == ListRecord{} && file.extension() != kRecordEnding)
+          require_no_other_use(file);
+        std::error_code shown_by_the_write;
+        if (k == 1) std::filesystem::create_directories(file.parent_path(), shown_by_the_write);
+        write_despite_full_disk(file, text);
+        written.copies[k] = record;
+      }
+      set_room_aside(file, text.size());
+      written.errors[k].clear();
     } catch (const InputError& error) {
-      if (k == 1) written.second_error = error.what();  // the status says so if the data folder fails
+      written.errors[k] = error.what();
     }
   }
   return written;
+}
+
+std::string KeyWatcher::Written::warning() const {
+  if (errors[1].empty()) return {};  // the status says so if the data folder fails
+  return errors[1] + (errors[0].empty()
+                          ? ". The record of revocations has one copy only: give --key-record a writable file"
+                          : ". Neither copy of the record of revocations can be written, so keep the latest "
+                            "member list in place until one can");
 }
 
 // Another thread waits for the disk. A file that is gone or could not be written is tried at the next check.
 void KeyWatcher::keep_record() {
   if (recording_.valid()) {
     if (recording_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
-    const bool had_failed = !written_.second_error.empty();
+    const std::string warned = written_.warning();
     written_ = recording_.get();
-    if (!had_failed && !written_.second_error.empty())
-      note_(written_.second_error +
-            ". The record of revocations has one copy only: give --key-record a writable file");
+    if (const std::string warning = written_.warning(); !warning.empty() && warning != warned) note_(warning);
   }
   is_record_due_ = false;
   if (record_ == ListRecord{}) return;

@@ -57,7 +57,9 @@ class KeyWatcher {
   // For each file of the record, what it is known to hold.
   struct Written {
     std::array<ListRecord, 2> copies;
-    std::string second_error;
+    std::array<std::string, 2> errors;  // of its last write
+
+    std::string warning() const;
   };
 
   Stamps stamps() const;
@@ -90,7 +92,6 @@ class KeyWatcher {
   ListRecord record_;
   Written written_;
   bool is_record_due_ = false;  // it has changed while an earlier write was under way
-  bool is_second_record_ours_ = true;
   // Last, since their threads read the members above.
   std::future<Written> recording_;
   std::future<Look> looking_;

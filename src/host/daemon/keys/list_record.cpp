@@ -34,6 +34,12 @@ std::string checksum_of(const std::string& text) {
   return store::payload_hash(Bytes(text.begin(), text.end()));
 }
 
+std::pair<std::size_t, std::string> certified_by(const link::Membership& list) {
+  const std::vector<DeviceId> ids = united(list.members, list.revoked);
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(ids.data());
+  return {ids.size(), store::payload_hash(Bytes(bytes, bytes + ids.size() * sizeof(DeviceId)))};
+}
+
 std::vector<PublicKey> signers_of(const link::Membership& membership) {
   std::vector<PublicKey> keys;
   keys.reserve(membership.generations.size());
@@ -80,6 +86,11 @@ std::string ListRecord::objection(const Issuer& signer, const Offer& offer) cons
   }
   if (list.generations.back().number < signer.generation)
     return fmt::format("has forgotten the roll to generation {}", signer.generation);
+  // No command takes an id out of a list.
+  if (const auto certified = certified_by(list); !signer.certified.second.empty() &&
+                                                 certified.first <= signer.certified.first &&
+                                                 certified != signer.certified)
+    return "has forgotten devices that were certified, which the operator must certify again";
   return {};
 }
 
@@ -98,6 +109,7 @@ void ListRecord::learn(const PublicKey& key, const Issuer& news) {
   issuer.revision = news.revision;
   issuer.digest = news.digest;
   issuer.last_start = news.last_start;
+  issuer.certified = news.certified;
 }
 
 // An operator who goes on from a restored list keeps its generation in use until the next roll, although
@@ -125,8 +137,14 @@ void ListRecord::take(const PublicKey& signer, const Offer& offer) {
   const std::vector<PublicKey> signers = signers_of(list);
   const std::uint32_t oldest = oldest_unended(signer, list);
   for (const PublicKey& key : signers) {
-    learn(key, {key == signer ? Standing::kTrusted : Standing::kNamed, list.revision,
-                list.generations.back().number, offer.digest, list.generations.back().from_second, oldest});
+    Issuer news{key == signer ? Standing::kTrusted : Standing::kNamed,
+                list.revision,
+                list.generations.back().number,
+                offer.digest,
+                list.generations.back().from_second,
+                oldest};
+    news.certified = certified_by(list);
+    learn(key, news);
   }
   for (const std::vector<PublicKey>* oldest_first : {&signers, &offer.issuers}) {
     const auto end = std::ranges::find(*oldest_first, signer);
@@ -208,7 +226,8 @@ std::string ListRecord::to_text() const {
                                         {"oldest_unended", issuer.oldest_unended},
                                         {"told_revoked", issuer.told_revoked},
                                         {"told_end", issuer.told_end},
-                                        {"told_end_revision", issuer.told_end_revision}};
+                                        {"told_end_revision", issuer.told_end_revision},
+                                        {"certified", issuer.certified}};
   }
   const std::string line = record.dump();
   return line + "\n" + checksum_of(line) + "\n";
@@ -239,7 +258,8 @@ ListRecord ListRecord::from_text(const std::string& text, std::span<const Public
                                          issuer.at("oldest_unended"),
                                          issuer.value("told_revoked", std::vector<DeviceId>()),
                                          issuer.value("told_end", link::kNever),
-                                         issuer.value("told_end_revision", 0U)};
+                                         issuer.value("told_end_revision", 0U),
+                                         issuer.value("certified", Issuer{}.certified)};
     }
     object.at("revoked").get_to(record.revoked_);
   } catch (const json::exception&) {
