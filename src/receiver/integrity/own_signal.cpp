@@ -84,17 +84,13 @@ bool OwnSignal::has_crowd_grown() const {
          now.known > kMostHeardGrowth * placed_among_.known;
 }
 
-// Clause (b) needs ten seconds of running, in which a weak signal is not always found. A strong one would
-// have been, so it has changed since. A weak one can only be compared with the assistance.
-bool OwnSignal::may_have_moved_unseen(const OwnSighting& first) const {
-  return running_s_ >= kEnvelope.before_jump_s - 1 &&
-         (first.is_strong || horizontal_m(assisted_.latest().ecef, first.place.ecef) > kHalfJumpM);
-}
+// Clause (b) covers a jump after ten seconds of running, whether or not the signal had been found.
+bool OwnSignal::is_old_enough_to_jump() const { return running_s_ >= kEnvelope.before_jump_s - 1; }
 
 // The track does not exclude a jump before this sighting. Clause (b) covers none in a new device's first
 // seconds, when a find that is still being pulled in can give a place that is far off.
 void OwnSignal::note_break() {
-  if (running_s_ >= kEnvelope.before_jump_s - 1 || !restored_.empty()) raise(Latch::kMoved);
+  if (is_old_enough_to_jump() || !restored_.empty()) raise(Latch::kMoved);
   witnessed_.lose_watch();
   since_step_ = {};
 }
@@ -111,7 +107,7 @@ void OwnSignal::observe(const OwnSighting& sighting) {
     is_contradicted_ = false;
   }
   if (track_.empty()) {
-    if (may_have_moved_unseen(sighting)) raise(Latch::kMoved);
+    if (is_old_enough_to_jump()) raise(Latch::kMoved);
     witnessed_.lose_watch();
     track_.restart(sighting);
   } else if (const auto step = track_.compare(sighting.place); step != SignalTrack::Step::kStayed) {
@@ -273,7 +269,7 @@ OwnSignal::Hypothesis OwnSignal::hypothesis(const std::optional<Place>& own) con
   const Step step = has_both ? track_.compare(*own) : Step::kStayed;
   const bool is_unwatched = has_both && track_.may_hide_jump(*own);
   const bool may_jump_now =
-      !own || step == Step::kLarge || is_unwatched || (track_.empty() && may_have_moved_unseen({*own}));
+      !own || step == Step::kLarge || is_unwatched || (track_.empty() && is_old_enough_to_jump());
 
   Hypothesis hypothesis;
   hypothesis.left = before_shared_move();

@@ -77,7 +77,7 @@ class OwnSignal {
   bool hears_crowd() const { return input_.witnesses.is_crowd && input_.witnesses.heard() > 0; }
   bool is_lately(double at_s) const { return running_s_ - at_s < kEnvelope.first_inquiry_s; }
   void raise(Latch latch) { latch_ = std::max(latch_, latch); }
-  bool may_have_moved_unseen(const OwnSighting& first) const;
+  bool is_old_enough_to_jump() const;
   bool has_crowd_grown() const;
   bool is_in_pocket() const { return 2 * input_.witnesses.neighbours <= most_neighbours_; }
   bool has_quorum() const;

@@ -551,13 +551,14 @@ TEST_F(OwnSignalTest, AVagueFirstPlaceDoesNotMakeALeapOfTheSharpOnesAfterIt) {
   }
 }
 
-TEST_F(OwnSignalTest, ALateSignalMayHaveMovedIfItIsStrongOrAwayFromTheAssistance) {
-  for (const auto& [is_strong, east_m, is_open] :
-       {std::tuple(true, 0, true), {false, 250, true}, {false, 100, false}}) {
-    restart({}, 0);
-    is_strong_ = is_strong;
-    run(15, std::nullopt);
-    EXPECT_EQ(run(5, at(east_m, 80)).is_open, is_open) << east_m;
+TEST_F(OwnSignalTest, ASignalThatIsFirstFoundAfterTenSecondsMayHaveJumpedWhereverItLies) {
+  for (const auto& [is_strong, east_m] : {std::pair(true, 0), {false, 250}, {false, 100}}) {
+    for (const int unfound_s : {7, 15}) {
+      restart({}, 0);
+      is_strong_ = is_strong;
+      run(unfound_s, std::nullopt);
+      EXPECT_EQ(run(5, at(east_m, 80)).is_open, unfound_s > 10) << east_m;
+    }
   }
 }
 
