@@ -18,7 +18,8 @@ constexpr auto kTexts = std::to_array<ProblemText>({
      "this device's identity is revoked, or is not in the network's member list"},
     {kWrongKey, "wrong_key", "no datagram is authentic: the neighbours may have another key"},
     {kSendsFailing, "sends_failing",
-     "datagrams cannot be sent: the network interface is down or gone, or a neighbour has no address"},
+     "datagrams cannot be sent: the network interface is down or gone, it has lost the address of --udp, or "
+     "a neighbour has no address"},
     {kPeersSilent, "peers_silent", "no neighbour has answered"},
     {kNoRanging, "no_ranging", "no ranging results arrive, so no peer's signal can be pooled"},
     {kRangingDisagrees, "ranging_disagrees", "this device's ranges fit no place among its peers"},
@@ -61,7 +62,9 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   const bool refused =
       link.unauthentic + link.uncertified > before.health.link.unauthentic + before.health.link.uncertified;
   const bool has_had_neighbours = !now.solo && before.health.neighbours > 0 && now.health.neighbours > 0;
-  const bool cannot_send = full && !heard && now.send_errors > before.send_errors;
+  const std::uint64_t unsent = now.send_errors - before.send_errors;
+  const std::uint64_t sent = link.sent - before.health.link.sent;
+  const bool cannot_send = full && unsent > (heard ? sent / 2 : 0);
   const std::uint64_t rangings = now.inputs.rangings - before.inputs.rangings;
 
   std::vector<Problem> found;

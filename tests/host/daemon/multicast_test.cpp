@@ -137,6 +137,26 @@ TEST_P(LocalLink, MulticastsGoOnOnceTheInterfaceIsBack) {
   }
 }
 
+TEST_P(LocalLink, ADeviceWhoseAddressHasGoneIsStillHeardAndAnswered) {
+  if (!is_inside()) return;
+  UdpNetwork finder(os::parse_udp_address(any_address()), {}, {interface(2)});
+  UdpNetwork moved(os::parse_udp_address(ipv6() ? "[fe80::1%air0]:0" : "192.0.2.1:0"), {}, {interface(1)});
+  const char* move = ipv6() ? "ip address del fe80::1/64 dev air0 && ip address add fe80::3/64 dev air0 nodad"
+                            : "ip address del 192.0.2.1/24 dev air0 && ip address add 192.0.2.3/24 dev air0";
+  ASSERT_EQ(testing::run_program({"sh", "-c", move}).status, 0);
+  EXPECT_TRUE(eventually([&] {
+    moved.send_to_group(hal::kDiscoveryGroup, Bytes(1, 1));
+    for (ByteView view; !(view = finder.receive()).empty();) {
+      if (view.size() == 1) finder.note_sender(7);
+    }
+    finder.send(7, Bytes(3, 3));
+    finder.flush();
+    bool is_answered = false;
+    for (ByteView view; !(view = moved.receive()).empty();) is_answered = is_answered || view.size() == 3;
+    return is_answered;
+  }));
+}
+
 TEST_P(LocalLink, UnicastsGoOnOnceTheInterfaceIsBack) {
   if (!is_inside()) return;
   UdpNetwork receiver(os::parse_udp_address(ipv6() ? "[fe80::2%air1]:4710" : "192.0.2.1:4710"), {});

@@ -29,6 +29,7 @@ class Diagnosing : public ::testing::Test {
     return diagnosis_.problems(status_);
   }
   static void sound(Status& status) {
+    status.health.link.sent += 5;
     status.health.link.accepted += 5;
     status.inputs.rangings += 8;
   }
@@ -64,6 +65,12 @@ TEST_F(Diagnosing, SendsThatFailAreNotBlamedOnTheNeighbours) {
   EXPECT_THAT(after(100, [](Status& s) { sound(s), ++s.send_errors; }), IsEmpty());
   EXPECT_THAT(after(12, [](Status& s) { ++s.send_errors, ++s.inputs.rangings; }),
               ElementsAre(Problem::kSendsFailing));
+}
+
+TEST_F(Diagnosing, ADeviceThatHearsItsPeersAndCannotSendSaysSo) {
+  EXPECT_THAT(after(12, [](Status& s) { sound(s), s.send_errors += 5; }),
+              ElementsAre(Problem::kSendsFailing));
+  EXPECT_THAT(after(12, sound), IsEmpty());
 }
 
 TEST_F(Diagnosing, LostSamplesOldEphemeridesAndAWrongTime) {

@@ -13,6 +13,16 @@ constexpr std::chrono::seconds kLongestSilence{5};
 // Twice the devices that the link remembers. The addresses of those that are still there come again.
 constexpr std::size_t kMostSenders = 8192;
 
+bool can_bind(os::UdpAddress address) {
+  address.port = 0;
+  try {
+    os::bind_udp(address);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 UdpNetwork::Incoming::Incoming() {
@@ -32,7 +42,7 @@ UdpNetwork::UdpNetwork(const os::UdpAddress& local, Radio radio, const Multicast
       radio_(std::move(radio)) {
   if (multicast.interface.empty()) return;
   multicast_.emplace(multicast, ipv6_);
-  is_on_link_ = is_on_link(local_, multicast.interface);
+  is_on_link_ = was_on_link_ = is_on_link(local_, multicast.interface);
 }
 
 // An interface can go and come back under its name at any time.
@@ -49,6 +59,7 @@ void UdpNetwork::mend() {
       ++send_errors_;  // the new interface lacks the address as yet
     }
   }
+  is_on_link_ = was_on_link_ && can_bind(local_);
   const bool is_silent = now - multicast_at_ > kLongestSilence;
   if (is_silent) multicast_at_ = now;
   if (multicast_ && !multicast_->mend(is_silent)) ++send_errors_;

@@ -67,7 +67,8 @@ class UdpNetwork final : public hal::Network {
   os::UdpAddress local_;
   Radio radio_;
   std::optional<MulticastSocket> multicast_;
-  bool is_on_link_ = false;  // socket_ is reached on the link of the multicasts
+  bool was_on_link_ = false;  // socket_ was reached on the link of the multicasts
+  bool is_on_link_ = false;   // and the host still has its address
   std::unordered_map<DeviceId, os::UdpAddress> senders_;
   Clock::time_point mended_at_ = Clock::now();
   Clock::time_point multicast_at_ = Clock::now();  // when one last came
