@@ -9,3 +9,10 @@ We tried making every group of under ten allow for a crowd in those 20 s. All of
 The same wrong fix would still come at 21 s, or in a group of twelve that meets sixty. We did not keep it.
 
 `open/pair_under_a_liar_meets_a_crowd.toml` shows it.
+
+## No fix closes the kind
+
+When the crowd comes, no list in it need show the pair for 2 s, so none of its datagrams has left before the wrong fix does. `regressions/twins/pair_meets_a_crowd_later.toml` moves the meeting to 28 s, and breaks its
+bound under the twin rule. Its twin has a sound pair with the same inputs, which is owed its solo bound. The same holds for any group, of any size, that a larger crowd brings into the envelope.
+
+That twin does not excuse the meeting at 8 s, so that scenario stays open. Only doubt would mend it: a bound of 10 km, and so no position in NMEA, for every small group in its first 20 s.
