@@ -1,8 +1,27 @@
-# A partition shrinks the fifth of a list of beacons (open)
+# A partition shrank the fifth of a list of beacons
 
 Found by the tester `witnesses`, a model.
 
-With `--multicast` and no list, a partition leaves a device with three of its fifteen neighbours, who are all under a liar. It forgets the other twelve, and a fifth of three is none.
+## How it showed
 
-No fix has been tried. Taking the fifth of the longest list so far would close it, and would cost a small group its pooled bounds for good once it has passed through a crowd.
-`Census.AListOfBeaconsKeepsItsFifthThroughAPartition` shows it, and is expected to fail.
+With `--multicast` and no list, a partition left a device with three of its fifteen neighbours, who were all under a liar. Its covered fixes were up to 1.8 times outside their bounds.
+
+## Cause
+
+The census took a fifth of its list. The envelope's fifth counts neighbours that are cut off, and a list of beacons forgets them.
+
+## Fix
+
+`FormerCrowds` remembers the largest crowd in which each neighbour was listed. A fifth of that crowd may be wrong among its members that remain, beside a fifth of the present list.
+
+We rejected taking the fifth of the longest list so far. One crowd of 600 would then end a device's pooling in every later station of under 120, until it restarted.
+
+## Tests
+
+`Census.AListOfBeaconsKeepsItsFifthThroughAPartition` and `Census.TheFifthOfAFormerCrowdCountsOnlyAmongItsMembers`.
+
+## Cost and what remains
+
+With `--multicast`, a small group that leaves a large crowd together narrows no bounds of its members. That cost was not measured.
+
+A partition that is older than the device's acquaintance with its peers leaves no sign at all. Three liars then look like a group of three, and only the hardware's list could tell them apart.

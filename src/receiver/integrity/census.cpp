@@ -73,15 +73,17 @@ double Census::witness(DeviceId peer) const {
 // Only the order on the ring is by lot. A partition, a slow link or the wrong neighbours themselves can
 // decide who is heard. So the silent among the drawn count as drawn, and all who are heard beyond them may be
 // wrong.
-WrongPeers Census::count_wrong(std::size_t neighbours, std::span<const DeviceId> drawn) const {
+WrongPeers Census::count_wrong(std::size_t neighbours, const link::Sample& sample) const {
+  const std::span<const DeviceId> drawn = sample.drawn;
   std::size_t heard = 0;
   std::size_t beyond = 0;
   for (const auto& [id, neighbour] : neighbours_) {
     heard += neighbour.record.is_heard() ? 1 : 0;
     beyond += neighbour.record.is_heard() && !std::ranges::binary_search(drawn, id) ? 1 : 0;
   }
-  const std::size_t fifth = fifth_of(neighbours);
-  return most_wrong_peers(neighbours, drawn.size()).plus(beyond, std::min(heard, fifth));
+  // Beacons list only a part of the neighbours, which may hold the wrong fifth of them all.
+  const std::size_t wrong = std::max(fifth_of(neighbours + sample.yet_to_find), former_crowds_.most_wrong());
+  return most_wrong_peers(neighbours, drawn.size(), wrong).plus(beyond, std::min(heard, wrong));
 }
 
 // On a late link a message comes in time by chance. So the more neighbours seem late, the more timely
@@ -115,13 +117,15 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   // The list is up to two seconds old, so it can lack one who has just walked out of reach and back.
   std::shift_right(recent_neighbours_.begin(), recent_neighbours_.end(), 1);
   recent_neighbours_.front() = witnesses.neighbours;
-  witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample.drawn);
+  former_crowds_.note(sample.is_discovered ? neighbours() : std::vector<DeviceId>());
+  witnesses.wrong_peers = count_wrong(std::ranges::max(recent_neighbours_), sample);
   witnesses.is_first_inquiry = epochs_ < kFirstInquiryEpochs;
   witnesses.undecided = loss_.end_epoch(sample.places < witnesses.neighbours) ? count_unlucky() : 0;
   std::size_t heard = 0;
   std::size_t voices = 0;  // that are new
   std::size_t unheard = 0;
   std::size_t newly_listed = 0;
+  std::size_t proven_late = 0;
   const int least_timely = least_timely_messages();
   for (auto& [id, neighbour] : neighbours_) {
     if (!knows_time) neighbour.record.doubt_clock();
@@ -133,6 +137,7 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
       ++unheard;
       newly_listed += neighbour.known_epochs < kEnvelope.later_inquiry_s ? 1 : 0;
     }
+    proven_late += neighbour.record.is_proven_late() ? 1 : 0;
     neighbour.was_heard = neighbour.record.is_heard();
     neighbour.record.end_epoch();
     ++neighbour.known_epochs;
@@ -160,6 +165,10 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
                kNeededWitnesses);
   // A sample can miss all ten witnesses. `needed` is for the sample, so the others are counted on its scale.
   witnesses.undecided += witnesses.needed / kNeededWitnesses * real(sample.left_out);
+  // The hardware's list has every witness, so the count needs no room for more than it leaves.
+  if (!sample.is_discovered && proven_late > 0 &&
+      witnesses.neighbours < proven_late + kEnvelope.sound_neighbours)
+    witnesses.undecided = 0;
   // A budget that has just fallen may have held for the whole of this epoch's window.
   const double kbit_s = std::max(link_kbit_s, std::exchange(last_kbit_s_, link_kbit_s));
   // Witnesses whose link falls before they have had time to speak remain witnesses on a thinner one.
@@ -182,11 +191,15 @@ Witnesses Census::count(double link_kbit_s, const link::Sample& sample, bool kno
   };
   had_ten_ = had_ten_ || (witnesses.are_heard() && std::ranges::none_of(sample.voices, seems_late));
   if (!had_ten_) {
-    const PastWitnesses::Verdict past = past_.add(sample, witnesses.is_crowd, is_budget_wide);
+    const PastWitnesses::Verdict past =
+        past_.add(sample, witnesses.is_crowd, is_budget_wide,
+                  sample.is_discovered ? std::nullopt : std::optional(neighbours()));
     // Neighbours that have been forgotten can no longer exclude themselves.
     had_ten_ = past == PastWitnesses::Verdict::kPossible ||
                (past == PastWitnesses::Verdict::kUndecided && sample.is_discovered && was_crowd_ &&
                 !witnesses.is_crowd);
+    witnesses.relies_on_silence = past == PastWitnesses::Verdict::kExcluded && is_budget_wide &&
+                                  witnesses.is_crowd && epochs_ >= kEnvelope.witness_s;
     if (past == PastWitnesses::Verdict::kUndecided) witnesses.undecided += real(kEnvelope.sound_neighbours);
   }
   witnesses.may_have_had_ten = had_ten_;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/types.h"
+#include "integrity/former_crowds.h"
 #include "integrity/loss_meter.h"
 #include "integrity/neighbour_record.h"
 #include "integrity/past_witnesses.h"
@@ -27,7 +28,8 @@ struct Witnesses {
   bool is_discovered =
       false;                 // the list is made from beacons, so it forgets a crowd whose datagrams are lost
   bool is_link_wide = true;  // enough for witnesses
-  bool may_have_had_ten = false;  // at some time since the process started; it never falls
+  bool relies_on_silence = false;  // in a crowd, only what the link has heard excludes ten witnesses
+  bool may_have_had_ten = false;   // at some time since the process started; it never falls
 
   double heard() const { return known + deaf + late + maybe_late; }
   // How many of them could be wrong, and still leave enough to tell against this device's signal.
@@ -65,11 +67,12 @@ class Census {
     NeighbourRecord record;
   };
 
-  WrongPeers count_wrong(std::size_t neighbours, std::span<const DeviceId> drawn) const;
+  WrongPeers count_wrong(std::size_t neighbours, const link::Sample& sample) const;
   int least_timely_messages() const;
   double count_unlucky() const;
 
   std::map<DeviceId, Neighbour> neighbours_;
+  FormerCrowds former_crowds_;
   LossMeter loss_;
   PastWitnesses past_;
   bool had_ten_ = false;

@@ -61,20 +61,21 @@ int NeighbourRecord::count(int Arrivals::*kind) const {
 bool NeighbourRecord::seems_late() const { return count(&Arrivals::late) > 0; }
 int NeighbourRecord::timely_messages() const { return count(&Arrivals::timely); }
 
-// A witness's link has been quick for the last 4 s, so one late message that was sent within them excludes
-// its sender. So do late messages that outnumber the timely ones, since a link that has recovered delivers
-// new messages faster than the old ones that are still on their way.
+bool NeighbourRecord::is_proven_late() const {
+  for (double age_s = 0; const Arrivals& arrivals : arrivals_) {
+    const double sent_s = age_s++ + arrivals.least_transit_s + kTransitSlackS;
+    if (arrivals.is_dated && arrivals.late > 0 && sent_s <= kEnvelope.witness_s) return true;
+  }
+  return false;
+}
+
+// Older late messages exclude their sender if they outnumber the timely ones, since a link that has recovered
+// delivers new messages faster than the old ones that are still on their way.
 NeighbourRecord::Link NeighbourRecord::link() const {
   if (!seems_late()) return Link::kTimely;
-  int proven = 0;
-  for (std::size_t age = 0; age < arrivals_.size(); ++age) {
-    const Arrivals& arrivals = arrivals_[age];
-    if (!arrivals.is_dated || arrivals.late == 0) continue;
-    if (static_cast<double>(age) + arrivals.least_transit_s + kTransitSlackS <= kEnvelope.witness_s)
-      return Link::kLate;
-    proven += arrivals.late;
-  }
-  return proven > count(&Arrivals::timely) ? Link::kLate : Link::kDoubtful;
+  int dated = 0;
+  for (const Arrivals& arrivals : arrivals_) dated += arrivals.is_dated ? arrivals.late : 0;
+  return is_proven_late() || dated > count(&Arrivals::timely) ? Link::kLate : Link::kDoubtful;
 }
 
 }  // namespace canopy::integrity

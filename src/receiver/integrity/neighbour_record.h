@@ -36,6 +36,8 @@ class NeighbourRecord {
     kLate,      // its messages take longer than a witness's may
   };
   Link link() const;
+  // Whether one of its messages of the last 4 s was late, which no witness's is.
+  bool is_proven_late() const;
   // Whether the last message that came from it was proven late.
   bool was_late() const { return was_late_; }
   // Whether any of its latest messages seemed late.

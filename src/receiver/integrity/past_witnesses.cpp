@@ -1,6 +1,7 @@
 #include "integrity/past_witnesses.h"
 
 #include <algorithm>
+#include <set>
 
 #include "integrity/threats.h"
 
@@ -96,6 +97,24 @@ void PastWitnesses::hear(const Voice& voice) {
   std::erase_if(voices, [](const Voice& each) { return is_late(each) && !each.is_fresh; });
 }
 
+// Whether the lists of a window hold fewer than ten, once those that were late in it are taken out.
+bool PastWitnesses::leaves_too_few(double from_s) const {
+  const double to_s = from_s + kWindowS;
+  std::set<DeviceId> candidates;
+  for (const Span& epoch : epochs_) {
+    if (epoch.to_s < from_s || epoch.from_s > to_s + kOldestListS) continue;
+    if (!epoch.listed) return false;
+    candidates.insert(epoch.listed->begin(), epoch.listed->end());
+  }
+  const auto is_late_within = [&](const Voice& voice) {
+    return is_late(voice) && sent_s(voice) >= from_s && sent_s(voice) <= to_s;
+  };
+  std::size_t late = 0;
+  for (const auto& [id, voices] : voices_)
+    late += std::ranges::any_of(voices, is_late_within) ? candidates.erase(id) : 0;
+  return late > 0 && candidates.size() < kEnvelope.sound_neighbours;
+}
+
 bool PastWitnesses::may_have_held_ten(double from_s) const {
   const double to_s = from_s + kWindowS;
   bool is_crowd = false;
@@ -112,7 +131,7 @@ bool PastWitnesses::may_have_held_ten(double from_s) const {
   if (!is_crowd || !was_ever_wide) return false;
   auto count = static_cast<double>(left_out.value_or(0));
   for (const auto& [id, voices] : voices_) count += weight(voices, from_s);
-  return count >= kNeededWitnesses;
+  return count >= kNeededWitnesses && !leaves_too_few(from_s);
 }
 
 void PastWitnesses::forget_before(double time_s) {
@@ -122,12 +141,13 @@ void PastWitnesses::forget_before(double time_s) {
   std::erase_if(voices_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-PastWitnesses::Verdict PastWitnesses::add(const link::Sample& sample, bool is_crowd, bool is_link_wide) {
+PastWitnesses::Verdict PastWitnesses::add(const link::Sample& sample, bool is_crowd, bool is_link_wide,
+                                          std::optional<std::vector<DeviceId>> listed) {
   if (is_possible_) return Verdict::kPossible;
   for (const Voice& voice : sample.voices) hear(voice);
   const double now_s = sample.age_s;
-  epochs_.push_back(
-      {epochs_.empty() ? 0 : epochs_.back().to_s, now_s, is_crowd, is_link_wide, sample.left_out});
+  epochs_.push_back({epochs_.empty() ? 0 : epochs_.back().to_s, now_s, is_crowd, is_link_wide,
+                     sample.left_out, std::move(listed)});
   // A step of the oscillator can make any interval.
   if (!may_have_held_ten(excluded_s_))
     excluded_s_ = std::min(std::max(excluded_s_, now_s - kLongestPauseS), std::max(now_s, 0.0));

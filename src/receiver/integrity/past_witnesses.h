@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "link/sample.h"
 
@@ -22,7 +23,9 @@ class PastWitnesses {
     kPossible,   // for good
   };
   // Ends an epoch, in which the device may have been in a crowd, and its own budget was that of a witness.
-  Verdict add(const link::Sample& sample, bool is_crowd, bool is_link_wide);
+  // `listed` is the hardware's list, which has all who have been in reach for 3 s.
+  Verdict add(const link::Sample& sample, bool is_crowd, bool is_link_wide,
+              std::optional<std::vector<DeviceId>> listed = {});
 
  private:
   struct Span {
@@ -31,9 +34,11 @@ class PastWitnesses {
     bool is_crowd = false;
     bool is_link_wide = false;
     std::size_t left_out = 0;
+    std::optional<std::vector<DeviceId>> listed{};
   };
 
   void hear(const link::Voice& voice);
+  bool leaves_too_few(double from_s) const;
   bool may_have_held_ten(double from_s) const;
   void forget_before(double time_s);
 

@@ -16,9 +16,7 @@ struct Quantile {
 
 // The least count that is passed with at most this risk: the upper tail of the hypergeometric distribution,
 // summed from its end.
-Quantile quantile(std::size_t neighbours, std::size_t drawn, double risk) {
-  neighbours = std::max(neighbours, drawn);
-  const std::size_t wrong = fifth_of(neighbours);
+Quantile quantile(std::size_t neighbours, std::size_t drawn, std::size_t wrong, double risk) {
   const auto real = [](std::size_t count) { return static_cast<double>(count); };
   std::size_t count = std::min(wrong, drawn);
   double chance = 1;  // of exactly `count`
@@ -56,11 +54,13 @@ WrongPeers WrongPeers::plus(std::size_t extra, std::size_t limit) const {
   return sum;
 }
 
-WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn) {
+WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong) {
+  neighbours = std::max(neighbours, drawn);
+  const std::size_t among_all = std::clamp(may_be_wrong, fifth_of(neighbours), neighbours);
   WrongPeers wrong{std::vector<WrongPeers::Rung>()};
   double chance = 1;
   for (const double tail : kRungTails) {
-    const Quantile rung = quantile(neighbours, drawn, tail);
+    const Quantile rung = quantile(neighbours, drawn, among_all, tail);
     append(wrong.rungs, {rung.count, chance, 1.0 / kRungTails.size()});
     chance = rung.tail;
   }

@@ -146,7 +146,8 @@ struct WrongPeers {
   WrongPeers plus(std::size_t extra, std::size_t limit) const;
 };
 
-// Among `drawn` peers that the link drew by lot from `neighbours`.
-WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn);
+// Among `drawn` peers that the link drew by lot from `neighbours`. A fifth of those are wrong, or
+// `may_be_wrong` if that is more.
+WrongPeers most_wrong_peers(std::size_t neighbours, std::size_t drawn, std::size_t may_be_wrong = 0);
 
 }  // namespace canopy::integrity

@@ -195,7 +195,8 @@ std::optional<Received> Admission::accept(ByteView datagram, double waited_s, co
     is_new = multicast_.prove_new(*contact, header, is_recent(header, now), now);
     if (is_new) {
       contact->challenge_at.reset();
-    } else if (opened->message && now.local - *contact->group.unproven_since > kCitationPatienceNs) {
+    } else if (opened->message && now.local - *contact->group.unproven_since > kCitationPatienceNs &&
+               !discovery_.knows_few(now.local)) {
       greeter_.challenge(*contact, header, now.local);
     }
     if (header.terms.ranging == 0) discovery_.hear_newcomer();

@@ -18,6 +18,8 @@ constexpr double kLargestCrowd = 600;
 // In so many periods of the smallest crowd, the half of it that is still unknown sends ten beacons.
 constexpr int kFindingPeriods = 2;
 constexpr LocalNs kTransitNs = 700 * kNsPerMs;
+// Of the beacons, on a witness's lossiest link.
+constexpr double kLeastHeardShare = 0.4;
 // A link that takes longer is too thin for witnesses.
 constexpr LocalNs kLongestFindingNs = 10 * kNsPerSecond;
 
@@ -29,7 +31,22 @@ void Discovery::hear(DeviceId id, LocalNs now) {
   if (heard_at_.size() >= Roster::kMaxListed && !heard_at_.contains(id)) return;
   if (!heard_at_.insert_or_assign(id, now).second) return;
   changed_ = true;
+  found_at_.push_back(now);
   hear_news(now);
+}
+
+// A crowd of any size sends beacons at one rate, and the unknown send their share of them. The last of
+// them may wait a period and a half.
+std::size_t Discovery::yet_to_find(LocalNs now) const {
+  if (found_at_.empty())
+    return 2 * (now - news_at_.value_or(now)) < 3 * period_ && heard_at_.size() >= kCrowd ? 1 : 0;
+  const auto listed = static_cast<double>(heard_at_.size());
+  const auto news = static_cast<double>(found_at_.size());
+  const double least_heard = kLeastHeardShare * beacons_per_s_ * static_cast<double>(finding_ns_) * 1e-9;
+  const double from_known = std::min(least_heard, listed) - news;
+  constexpr double kAnyNumber = Roster::kMaxListed * kNeighboursPerWrong;
+  return static_cast<std::size_t>(from_known > 0 ? std::min(listed * news / from_known, kAnyNumber)
+                                                 : kAnyNumber);
 }
 
 bool Discovery::is_news(DeviceId id, LocalNs now) const {
@@ -44,6 +61,8 @@ bool Discovery::tick(LocalNs now, int beacon_bytes, int capacity) {
   };
   period_ = period_among(heard_at_.size());
   finding_ns_ = std::min(kFindingPeriods * period_among(kCrowd) + kTransitNs, kLongestFindingNs);
+  beacons_per_s_ = static_cast<double>(load(capacity)) / beacon_bytes;
+  while (!found_at_.empty() && now - found_at_.front() > finding_ns_) found_at_.pop_front();
   if (!news_at_) hear_news(now);
   if (now - tidied_at_ >= kNsPerSecond) {
     tidied_at_ = now;

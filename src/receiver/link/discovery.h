@@ -3,6 +3,7 @@
 // section 6.3).
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <random>
@@ -25,6 +26,10 @@ class Discovery {
   void hear_news(LocalNs now) { news_at_ = now; }
   // Whether the beacons of a crowd may still be coming in. They are rationed, so a crowd is found one by one.
   bool is_finding(LocalNs now) const { return !news_at_ || now - *news_at_ < finding_ns_; }
+  // How many senders may still be unknown, by the share of the latest beacons that were news.
+  std::size_t yet_to_find(LocalNs now) const;
+  // Whether those may be most. All of a crowd may then know the same few, and its greetings would flood them.
+  bool knows_few(LocalNs now) const { return yet_to_find(now) > heard_at_.size(); }
   // A device's first beacon.
   void hear_newcomer() { ++newcomers_; }
   bool has_spoken() const { return has_spoken_; }
@@ -47,6 +52,8 @@ class Discovery {
   LocalNs period_ = kNsPerSecond;
   std::optional<LocalNs> news_at_;
   LocalNs finding_ns_ = 0;
+  std::deque<LocalNs> found_at_;  // of each new sender within that time
+  double beacons_per_s_ = 0;      // that a crowd sends
   LocalNs tidied_at_ = kLongAgo;
 };
 

@@ -15,8 +15,6 @@ constexpr LocalNs kHealPeriodNs = 5 * kNsPerSecond;
 constexpr int kLeastFreedPlaces = 4;
 // About this many neighbours miss a peer that has gone silent.
 constexpr std::size_t kMostProbers = 63;
-// If ten witnesses each greet once in this time, the worst link delivers about one greeting in their 4 s.
-constexpr double kSeldomS = 12;
 
 // A process knows nothing of the bytes that the ones before it used, so it earns its first greetings by
 // running: one for each of its peers in this time. However often it restarts, they then cost less than its
@@ -123,12 +121,12 @@ bool Greeter::send(Contact& contact, bool wanted, const LinkTime& now) {
   return unicast_.send_greeting(contact, wanted, now);
 }
 
-void Greeter::greet(const LinkTime& now) {
+void Greeter::greet(const LinkTime& now, bool may_probe) {
   if (!start(now)) return;
   unicast_.begin_sends(now);
   answer(now);
   reply(now);
-  if (!unicast_.is_multicasting()) probe(now);
+  if (may_probe && !unicast_.is_multicasting()) probe(now);
 }
 
 void Greeter::greet_peers(const LinkTime& now) {
@@ -189,8 +187,19 @@ double Greeter::spread_s(std::size_t most) const {
   return neighbours / std::max(2 * end_.budget.probes_per_second(), 0.1);
 }
 
-bool Greeter::greets_seldom() const {
-  return !unicast_.is_multicasting() && spread_s(kMostProbers) > kSeldomS;
+// Where every neighbour has a place, the places of the silent pay for a greeting a second.
+bool Greeter::is_seeking() const { return seeks_ && end_.roster.listed().size() <= unicast_.places(); }
+
+// While a long list leaves a device nearly alone, it greets as many untried neighbours in every window of the
+// budget as it did at its start.
+double Greeter::hurried_probes_per_second() const {
+  const std::span<Contact* const> listed = end_.roster.listed();
+  if (is_seeking()) return static_cast<double>(listed.size());
+  const auto is_untried = [](const Contact* contact) { return contact->sent_at == kLongAgo; };
+  const std::size_t places = unicast_.places();
+  const bool is_sparse = listed.size() > places && 4 * end_.roster.chosen().size() < places;
+  return is_sparse && std::ranges::any_of(listed, is_untried) ? static_cast<double>(places) / kWindowSeconds
+                                                              : 0;
 }
 
 // Greets neighbours that have not asked. They cannot allow for it, so it is rationed.
@@ -205,14 +214,17 @@ void Greeter::probe(const LinkTime& now) {
   const int freed = roster.free_places() - std::exchange(free_places_, roster.free_places());
   if (freed >= kLeastFreedPlaces)
     probes_.set(std::max(probes_.available(), (unicast_.is_short_of_bytes() ? 1 : 2) * freed));
-  const double rate = end_.budget.probes_per_second();
+  const bool was_seeking = std::exchange(was_seeking_, is_seeking());
+  if (was_seeking_ && !was_seeking) probe_afresh(now.local);
+  const double rate = std::max(end_.budget.probes_per_second(), hurried_probes_per_second());
   probes_.refill(now.local, rate, std::max(rate, 1.0));
   if (probes_.available() == 0) return;
   for (Contact* contact : roster.probe_targets(now.local, probes_.available())) {
     if (!unicast_.channel().is_idle(now.local) || !send(*contact, true, now)) break;
     probes_.take();
     contact->next_probe =
-        now.local + to_ns(contact->unanswered == 0 ? 1 : std::max(spread_s(kMostProbers), 1.0));
+        now.local +
+        to_ns(contact->unanswered == 0 || is_seeking() ? 1 : std::max(spread_s(kMostProbers), 1.0));
     contact->unanswered = std::min(contact->unanswered + 1, 2);
   }
 }

@@ -15,8 +15,8 @@ class Greeter {
   void hear_undated(Contact& contact, const Header& header, LocalNs now);
   // Challenges the sender of a datagram that is not known to be new.
   void challenge(Contact& contact, const Header& header, LocalNs now);
-  // Sends what is due. Call at every step.
-  void greet(const LinkTime& now);
+  // Sends what is due, but greets no one unasked unless it `may_probe`. Call at every step.
+  void greet(const LinkTime& now, bool may_probe);
   // Tells every peer of a change at once.
   void greet_peers(const LinkTime& now);
   // Greets as many neighbours as a new process does, for a link that has lost its multicast.
@@ -24,8 +24,8 @@ class Greeter {
 
   // Whether the device's first greetings take the place of this second's message.
   bool replaces_message(LocalNs now) const;
-  // Whether silent neighbours are greeted so seldom that ten could come into reach and not be heard.
-  bool greets_seldom() const;
+  // As in PeerLink.
+  void seek_witnesses(bool seeks) { seeks_ = seeks; }
 
  private:
   bool start(const LinkTime& now);
@@ -37,6 +37,8 @@ class Greeter {
   void owe_reply(const Contact& contact);
   void reply(const LinkTime& now);
   void answer(const LinkTime& now);
+  bool is_seeking() const;
+  double hurried_probes_per_second() const;
   void probe(const LinkTime& now);
   void probe_afresh(LocalNs now);
   double spread_s(std::size_t most) const;
@@ -47,7 +49,9 @@ class Greeter {
   std::optional<LocalNs> probed_at_;   // when it began its first round of probes
   TokenBucket first_greetings_;
   TokenBucket probes_;
-  int free_places_ = 0;  // at the last step
+  bool seeks_ = false;
+  bool was_seeking_ = false;  // at the last step
+  int free_places_ = 0;       // at the last step
   LocalNs healed_at_ = kLongAgo;
   std::vector<DeviceId> owed_replies_;  // an echo or a challenge, whether or not they become peers
 };

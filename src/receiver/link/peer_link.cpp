@@ -113,8 +113,8 @@ void PeerLink::State::plan(const LinkTime& now) {
   }
 }
 
-// Neighbours go unheard if either end lacks room. A link that hears almost no one greets its silent
-// neighbours anyway, and would hear those that are in reach, unless their turns are too far apart.
+// Neighbours go unheard if either end lacks room. A link with fewer places than neighbours tries the silent
+// ones in turn, and ten witnesses can come and go between their turns.
 std::size_t PeerLink::State::count_left_out(LocalNs now) const {
   const std::span<Contact* const> listed = end.roster.listed();
   std::size_t heard = 0;
@@ -126,9 +126,8 @@ std::size_t PeerLink::State::count_left_out(LocalNs now) const {
     in_reach += now - contact->heard_at < kLeaseNs || has_refused ? 1 : 0;
     heard += now - contact->message_at < kLeaseNs ? 1 : 0;
   }
-  const bool is_full =
-      (listed.size() > places() || any_has_refused) && 4 * (in_reach + 1) > std::min(places(), listed.size());
-  return is_full || greeter.greets_seldom() ? listed.size() - heard : 0;
+  const bool lacks_room = listed.size() > places() || (any_has_refused && 4 * (in_reach + 1) > listed.size());
+  return lacks_room ? listed.size() - heard : 0;
 }
 
 // The envelope covers a small group under a repeater from the moment that a crowd is in reach. The first of
@@ -235,7 +234,7 @@ std::vector<Received> PeerLink::poll(const LinkTime& now) {
   state.plan(now);
   state.multicast.introduce(now);
   state.warn_of_crowd(now);
-  state.greeter.greet(now);
+  state.greeter.greet(now, !end.discovers() || !state.discovery.knows_few(now.local));
   state.herald.tell(now);
   if (end.counters.sent != sent_before) end.network.flush();
   return messages;
@@ -283,6 +282,8 @@ void PeerLink::note_signal(bool shows_signal) {
   state_->end.has_signal = state_->signal_epochs.count() >= kLeastEpochsWithSignal;
 }
 
+void PeerLink::seek_witnesses(bool seeks) { state_->greeter.seek_witnesses(seeks); }
+
 void PeerLink::note_distances(const DistanceOf& distance_m, double ranging_reach_m) {
   State& state = *state_;
   Roster& roster = state.end.roster;
@@ -301,6 +302,7 @@ Sample PeerLink::sample(LocalNs now) {
                 .list_is_late = strangers > 1 || state.admission.is_warned(now) || is_finding,
                 .has_stranger = strangers > 0,
                 .is_discovered = state.end.discovers(),
+                .yet_to_find = state.end.discovers() ? state.discovery.yet_to_find(now) : 0,
                 .age_s = state.end.age_s(now),
                 .voices = state.admission.take_voices()};
   const double drawn = kDrawnPerPlace * static_cast<double>(sample.places) + kIncumbentBonus / 2.0;

@@ -29,8 +29,7 @@ struct Sample {
   // The neighbours that come first on the ring, sorted by id. Their number follows from `places`, so nothing
   // that a neighbour does can change who is among them. Whether one of them is heard is not by lot.
   std::vector<DeviceId> drawn;
-  // The neighbours that are no peers because one end lacks room, or that are seldom greeted. Their silence
-  // says nothing.
+  // The neighbours that are no peers because one end lacks room. Their silence says nothing.
   std::size_t left_out = 0;
   // Several devices that are not in the list of neighbours have just been heard, here or by a peer, or
   // beacons are still bringing news to a small group. A crowd of any size may be in reach.
@@ -39,6 +38,8 @@ struct Sample {
   bool has_stranger = false;
   // The list is made from beacons, so it lacks the neighbours whose beacons have all been lost.
   bool is_discovered = false;
+  // How many more those beacons may bring, by the rate at which they are still bringing news.
+  std::size_t yet_to_find = 0;
   double age_s = 0;             // of this process
   std::vector<Voice> voices{};  // since the last sample
 };

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "integrity/protection_level.h"
-#include "support/expected_failure.h"
 
 namespace canopy::integrity {
 namespace {
@@ -77,6 +76,15 @@ TEST(Census, TheFirstVoicesAfterASilenceStandForAll) {
   EXPECT_TRUE(run_census(census, 1, 20, 2, 2).can_object());
 }
 
+TEST(Census, OnlyADeviceWhoseCrowdHasBeenSilentReliesOnThat) {
+  Census silent;
+  EXPECT_TRUE(run_census(silent, 5, 20, 0, 0).relies_on_silence);
+  Census small;
+  EXPECT_FALSE(run_census(small, 5, 9, 0, 0).relies_on_silence);
+  Census heard;
+  EXPECT_FALSE(run_census(heard, 5, 20, 20, 20).relies_on_silence);
+}
+
 TEST(Census, AGreetingEndsASilenceButEndlessGreetingsDoNotKeepTheInquiryOpen) {
   Census census;
   run_census(census, 30, 20, 0, 0);
@@ -101,6 +109,28 @@ TEST(Census, NeighboursOnLateLinksAreNoWitnesses) {
   EXPECT_FALSE(run_census(census, 1, {.cn0_hz = 30, .transit_s = 0.8}).can_object());
   EXPECT_FALSE(run_census(census, 30, {.cn0_hz = 30, .transit_s = 5}).can_object());
   EXPECT_TRUE(run_census(census, kEnvelope.later_inquiry_s, {.cn0_hz = 30}).are_heard());
+}
+
+TEST(Census, TheLateLeaveRoomForTenWitnessesOnlyIfTheListHasTenMore) {
+  for (const DeviceId timely : {9, 10}) {
+    std::vector<DeviceId> ids(timely + 8);
+    std::iota(ids.begin(), ids.end(), 1);
+    Census census;
+    census.list(ids);
+    Witnesses witnesses;
+    for (std::uint32_t second = 1; second < 80; ++second) {
+      link::Sample sample{.places = 60, .drawn = ids, .age_s = second + 0.2};
+      for (const DeviceId id : ids) {
+        const double transit_s = id <= timely ? 0.1 : 1.0;
+        census.hear({id, {}, transit_s});
+        census.measure(id, 0, 2, true);
+        sample.voices.push_back({id, 1, second, second - 0.1, transit_s, transit_s, true});
+      }
+      witnesses = census.count(300, sample, kKnowsTime);
+    }
+    EXPECT_EQ(witnesses.can_object(), timely == 10);
+    EXPECT_EQ(witnesses.may_have_had_ten, timely == 10);
+  }
 }
 
 TEST(Census, AClockThatMayBeWrongProvesNoLinkLate) {
@@ -209,17 +239,54 @@ TEST(Census, AListThatShrinksForAMomentKeepsItsFifth) {
   EXPECT_EQ(run_census(census, 4, 14, 14, 14).wrong_peers.most(), 2);
 }
 
-TEST(Census, AListOfBeaconsKeepsItsFifthThroughAPartition) {
-  Census census;
-  run_census(census, 20, 15, 15, 15);
-  const std::vector<DeviceId> near{1, 2, 3};
-  census.list(near);
+// The most wrong peers after 15 epochs in which beacons list `count` neighbours from `first` on.
+std::size_t wrong_by_beacons(Census& census, DeviceId first, DeviceId count, std::size_t yet_to_find = 0) {
+  std::vector<DeviceId> ids(count);
+  std::iota(ids.begin(), ids.end(), first);
+  census.list(ids);
+  const link::Sample sample{.places = 120, .drawn = ids, .is_discovered = true, .yet_to_find = yet_to_find};
   Witnesses witnesses;
   for (int epoch = 0; epoch < 15; ++epoch) {
-    for (const DeviceId id : near) census.hear({id, {}});
-    witnesses = census.count(300, {.places = 60, .drawn = near, .is_discovered = true}, kKnowsTime);
+    for (const DeviceId id : ids) census.hear({id, {}});
+    witnesses = census.count(300, sample, kKnowsTime);
   }
-  testing::expect_failure([&] { EXPECT_EQ(witnesses.wrong_peers.most(), 3); });
+  return witnesses.wrong_peers.most();
+}
+
+TEST(Census, AListOfBeaconsKeepsItsFifthThroughAPartition) {
+  Census census;
+  EXPECT_EQ(wrong_by_beacons(census, 1, 15), 3);
+  EXPECT_EQ(wrong_by_beacons(census, 1, 3), 3);
+  EXPECT_EQ(wrong_by_beacons(census, 1, 0), 0);
+  EXPECT_EQ(wrong_by_beacons(census, 10, 6), 3);
+}
+
+TEST(Census, TheFifthOfAFormerCrowdCountsOnlyAmongItsMembers) {
+  Census census;
+  EXPECT_EQ(wrong_by_beacons(census, 1, 100), 20);
+  EXPECT_EQ(wrong_by_beacons(census, 1, 0), 0);
+  EXPECT_EQ(wrong_by_beacons(census, 99, 30), 2 + 6);
+  EXPECT_EQ(wrong_by_beacons(census, 101, 30), 6);
+}
+
+TEST(Census, TheMembersOfACrowdThatWasLeftLongAgoAreForgotten) {
+  FormerCrowds crowds;
+  std::vector<DeviceId> ids(100);
+  for (DeviceId first = 1; first < 20'000; first += 100) {
+    std::iota(ids.begin(), ids.end(), first);
+    crowds.note(ids);
+  }
+  crowds.note(std::array<DeviceId, 3>{1, 2, 3});
+  EXPECT_EQ(crowds.most_wrong(), 0);
+  crowds.note(std::array<DeviceId, 3>{17'001, 17'002, 17'003});
+  EXPECT_EQ(crowds.most_wrong(), 3);
+}
+
+TEST(Census, TheFirstThatBeaconsBringMayHoldTheWrongFifthOfAll) {
+  Census census;
+  EXPECT_EQ(wrong_by_beacons(census, 1, 20, 40), 12);
+  EXPECT_EQ(wrong_by_beacons(census, 1, 20, 10'000), 20);
+  EXPECT_EQ(wrong_by_beacons(census, 1, 20), 4);
 }
 
 TEST(Census, ALinkThatWidensMayBringWitnesses) {

@@ -86,6 +86,50 @@ TEST_F(LinkSample, NeighboursThatAFullLinkDoesNotHearAreLeftOut) {
   }
 }
 
+TEST_F(LinkSample, ADeviceThatReliesOnSilenceHearsTenWitnessesAmongTheDeadWithinTheirFourSeconds) {
+  cluster.loss = 0.6;
+  const std::vector<Node*> nodes = cluster.add(55);
+  const std::span<Node* const> alive = std::span(nodes).first(11);
+  for (Node* node : std::span(nodes).subspan(11)) node->link.reset();
+  for (Node* node : alive) {
+    node->side = static_cast<int>(node->id);
+    node->link->seek_witnesses(true);
+  }
+  cluster.run(20);
+  for (Node* node : alive) node->side = 0;
+  cluster.run(2);
+  for (Node* node : alive) {
+    std::set<DeviceId> heard;
+    for (const Voice& voice : sample_of(*node).voices) heard.insert(voice.from);
+    EXPECT_GE(heard.size(), 2) << "within half of their time";
+  }
+}
+
+TEST_F(LinkSample, ACrowdThatIsCutOffAndSeeksWitnessesKeepsItsBudget) {
+  for (Node* node : cluster.add(55)) {
+    node->side = static_cast<int>(node->id);
+    node->link->seek_witnesses(true);
+  }
+  cluster.run(12);
+  EXPECT_EQ(sample_of(cluster.node(1)).left_out, 0);
+}
+
+TEST_F(LinkSample, SilenceSaysNothingIfTheLinkHasFewerPlacesThanNeighbours) {
+  cluster.kbit_s = 130;
+  const std::vector<Node*> nodes = cluster.add(60);
+  for (Node* node : std::span(nodes).subspan(1)) node->link.reset();
+  cluster.run(10);
+  EXPECT_EQ(sample_of(*nodes[0]).left_out, 59);
+}
+
+TEST_F(LinkSample, TenOfAListOf500FindEachOtherWithin40Seconds) {
+  const std::vector<Node*> nodes = cluster.add(500);
+  for (Node* node : std::span(nodes).subspan(10)) node->link.reset();
+  cluster.loss = 0;
+  cluster.run(40.2);
+  EXPECT_EQ(fewest(), 9);
+}
+
 TEST_F(LinkSample, ASmallGroupKnowsThatItsListIsLateUntilBeaconsHaveBroughtAllOfACrowd) {
   cluster.offer = {.multicast = true, .needs_discovery = true};
   cluster.kbit_s = 30;
@@ -100,6 +144,21 @@ TEST_F(LinkSample, ASmallGroupKnowsThatItsListIsLateUntilBeaconsHaveBroughtAllOf
     EXPECT_TRUE(sample_of(lone).list_is_late || known == 10) << second;
   }
   EXPECT_EQ(known, 10);
+}
+
+TEST_F(LinkSample, ANewcomerAllowsForTheCrowdThatBeaconsHaveYetToBring) {
+  cluster.offer = {.multicast = true, .needs_discovery = true};
+  cluster.kbit_s = 100;
+  cluster.add(40);
+  cluster.run(6);
+  Node& newcomer = *cluster.add(1).front();
+  std::size_t known = 0;
+  for (int second = 0; second < 22; ++second) {
+    cluster.run(1);
+    if (const auto neighbours = newcomer.link->take_neighbours()) known = neighbours->size();
+    EXPECT_GE(known + sample_of(newcomer).yet_to_find, 40) << second << " s, " << known;
+  }
+  EXPECT_EQ(sample_of(newcomer).yet_to_find, 0);
 }
 
 TEST_F(LinkSample, AClockThatIsWrongByAnyAmountKeepsNoOneOutOfAListOfBeacons) {
