@@ -5,10 +5,14 @@
 **How it showed:** `repeater_over_part_of_a_lossy_crowd` with GPS alone has one lever that is off by 159 m where it claims 142 m.
 No bound breaks. Of 40 seeds only the file's own fails, and none does at 1bf3a5d.
 
-**Cause:** Not traced. It may be the false lever of `lever_beside_liars`, or new.
+**Cause:** The term by reach added the longest lever to the largest mean reach. It sought that lever in the layout's frame, but a fix takes the offsets
+through the mean rotation, which shrinks them across the mirror's axis while the hand is in doubt. The peer that was furthest in the frame had an offset of 28 m,
+and the only sound one 68 m.
 
-**Fix:** None yet. That run of the regression is marked as open.
+**Fix:** The term is sought direction by direction on the ground, for the offsets and the reaches together. The sky's own lever shares that search.
 
-**Test:** `open/repeater_over_part_of_a_lossy_crowd_own_seed.toml`.
+**Test:** `OwnSeedRegression` of `repeater_over_part_of_a_lossy_crowd`, which is no longer open.
 
-**What failed:** Nothing has been tried.
+**Cost:** Up to 2% of the lever, for the gaps between 16 directions. The search runs only where the term can be the smallest. Its CPU was not measured.
+
+**What failed:** Nothing.

@@ -1,4 +1,4 @@
-# A vague place vouched for a device under a repeater (partly open)
+# A vague place vouched for a device under a repeater
 
 **Found by:** the hunt, as `open/weak_repeater_over_two_fifths` and `open/repeater_excluded_too_soon`.
 
@@ -9,12 +9,13 @@ ionosphere's allowance had changed the run. No bound broke.
 deviations of 45 to 75 m, so they were near the layout and the antenna alike. And an exclusion carries over into a repeater's first epoch if
 the power rises by under 4 dB and few places leap, even where that epoch's signals decide nothing.
 
-**Fix:** A vague place is not vouched for while it agrees with one that is off the layout. That leaves 2 false claims of the 31. The second cause is open.
+**Fix:** A vague place is not vouched for while it agrees with one that is off the layout. That leaves 2 false claims of the 31. For the second cause, places that do not refute a repeater now open the hypothesis, whatever
+the last epoch showed. That window may be mixed, so no place clears its device in it.
 
-**Test:** `open/weak_repeater_over_two_fifths` exceeds its ceiling without the fix. Both scenarios show the second cause.
+**Test:** Both scenarios, now in `regressions/shared_repeaters`, and `RepeaterWatch.AnEarlierExclusionDoesNotSpeak...`.
 
 **Cost:** A sound device with a vague place near a liar's counts as a suspect while the hypothesis is open. That was not measured.
 
 **What failed:** Reopening the hypothesis whenever a fifth of the strong places disagree with their last ones took the first scenario from 31 false
-claims to 29, but the second from 16 to 18. Its antenna is 17 m from the middle, so most places move by less than their noise. What is left to try is
-to keep the hypothesis open in every epoch that does not refute it, and to measure what that costs.
+claims to 29, but the second from 16 to 18. Its antenna is 17 m from the middle, so most places move by less than their noise. Opening on every undecided epoch
+would also open it for the first two epochs of every process, in which nobody has a place, and for a huddle that has fallen silent.

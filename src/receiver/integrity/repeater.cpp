@@ -11,7 +11,7 @@ namespace {
 // hypothesis therefore closes only on a proof, or on likely refutations in this many epochs in a row.
 constexpr int kRefutationsInARow = 3;
 
-// The state table, by the evidence and by whether the hypothesis was open or has met a change.
+// The state table, by the evidence and by whether undecided evidence leaves the hypothesis open.
 Repeater next_state(RepeaterEvidence evidence, bool is_open) {
   switch (evidence) {
     case RepeaterEvidence::kRefuted:
@@ -118,7 +118,15 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
                       [&](const StrongDevice& device) { return contains(under_, device.ranged.device); });
     if (is_still_shared(under_)) return;
   }
-  state_ = next_state(findings.evidence, is_open);
+  // A repeater may begin in any epoch, and need show no change. So an earlier exclusion does not speak for
+  // peers' places that no longer refute one. Signals that have lost their places have shown a change.
+  const bool has_places = std::ranges::count_if(strong.all, [](const StrongDevice& device) {
+                            return device.signal && device.age == 0;
+                          }) > 1;
+  // Its first window may mix two signals, whose places lie anywhere between, and so clear nobody.
+  const bool is_refuted = findings.evidence == RepeaterEvidence::kRefuted;
+  findings.may_be_anybody |= std::exchange(was_refuted_, is_refuted) && state_ == Repeater::kExcluded;
+  state_ = next_state(findings.evidence, is_open || has_places);
   unvouched_ =
       is_open || state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;
   // A few wrong signals that land among sound ones make that group look like one antenna's. The crowd's word

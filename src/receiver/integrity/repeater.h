@@ -43,7 +43,8 @@ class RepeaterWatch {
   int doubt_epochs_ = 0;     // for which over a fifth of the signals still count as in doubt
   int refutations_ = 0;      // epochs in a row whose signals spoke against a repeater
   bool was_vouched_for_ =
-      false;  // the crowd, since the last change and the last group that leant to a repeater
+      false;                  // the crowd, since the last change and the last group that leant to a repeater
+  bool was_refuted_ = false;  // by the last epoch's signals
   bool is_link_wide_ = true;
   bool may_be_anybody_ = false;  // the antenna's place is not known, so no place clears its device
   Group under_;                  // the placed candidates that may be under the antenna

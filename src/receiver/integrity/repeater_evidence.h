@@ -33,8 +33,8 @@ Candidates candidates_of(const StrongSignals& signals, std::span<const RangedPla
 // What the signals of a group say of one antenna, from the least to the most.
 enum class RepeaterEvidence : std::uint8_t {
   kRefuted,    // too few can stand apart, or the signals follow the ranges
-  kUndecided,  // it keeps an open hypothesis open
-  kLeaning,    // it opens a closed one
+  kUndecided,  // it excludes nothing
+  kLeaning,    // the signals speak for one antenna
   kShown,
 };
 

@@ -91,6 +91,16 @@ TEST(RepeaterWatch, ARiseIsMixedOnceOverAFifthOfThePlacesMoveBeyondTheirFits) {
   }
 }
 
+// No power rises, and no place moves by the 88 m that make a change.
+TEST(RepeaterWatch, AnEarlierExclusionDoesNotSpeakForPlacesThatHaveMovedHalfway) {
+  RepeaterWatch watch(1);
+  ASSERT_EQ(show(watch, {}, 5), Repeater::kExcluded);
+  const Ring mixed{.signal_m = 40};
+  EXPECT_EQ(show(watch, mixed), Repeater::kPossible);
+  for (const Sighting& sighting : mixed.sightings()) EXPECT_TRUE(watch.may_be_under(sighting));
+  EXPECT_EQ(show(watch, {}, 3), Repeater::kExcluded);
+}
+
 TEST(RepeaterWatch, TooFewApartExcludeNothingWhileTheirSignalsAreAsOne) {
   RepeaterWatch watch(1);
   EXPECT_EQ(show(watch, {.ranged_m = 35, .signal_m = 0}, 10), Repeater::kPossible);

@@ -15,8 +15,10 @@ constexpr std::size_t kCuts = 6;  // along the layout, each in the widest gap of
 // More ranges could only add to what these hold against a fold.
 constexpr std::size_t kMostCrossing = 150;
 
-// Mirrors the devices past `cut_m` in the line through the middles of the two ends of the ranges that cross
-// it.
+// More seldom lie near one line, and their pairs then rule a fold out.
+constexpr std::size_t kMostHinges = 4;
+
+// Mirrors some devices in a line.
 struct Fold {
   SlotSet folded;
   Vec2 origin_m = Vec2::Zero();
@@ -34,25 +36,24 @@ std::pair<Vec2, Vec2> ends_m(const Range& range, const Layout& layout) {
   return {from_m, from_m + layout.offset_m(range)};
 }
 
-// Nothing if the ranges across the cut rule it out.
-std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec2& along, double cut_m) {
-  const Layout& layout = problem.layout();
-  Fold fold;
-  for (int slot = 0; slot < kSlots; ++slot)
-    fold.folded[slot] = along.dot(layout.places[slot].position_m) > cut_m;
+// The first of those that join the two sides.
+std::vector<const Range*> crossing_ranges(const Problem& problem, const SlotSet& side) {
   std::vector<const Range*> crossing;
-  Vec2 way_m = 1e-6 * along;
   for (const Range& range : problem.graph().ranges()) {
-    if (!layout.holds(range) || fold.folded[range.from] == fold.folded[range.to]) continue;
     if (crossing.size() == kMostCrossing) break;
-    crossing.push_back(&range);
-    const auto [from_m, to_m] = ends_m(range, layout);
-    fold.origin_m += (from_m + to_m) / 2;
-    way_m += fold.folded[range.to] ? Vec2(to_m - from_m) : Vec2(from_m - to_m);
+    if (problem.layout().holds(range) && side[range.from] != side[range.to]) crossing.push_back(&range);
   }
-  fold.origin_m /= std::max(1.0, static_cast<double>(crossing.size()));
-  fold.mirror = 2 * way_m.normalized() * way_m.normalized().transpose() - Mat2::Identity();
-  // Both sides could bend to suit the fold, so only what each pair can hold against it alone is counted.
+  return crossing;
+}
+
+Mat2 mirror_in(const Vec2& line) {
+  return 2 * line.normalized() * line.normalized().transpose() - Mat2::Identity();
+}
+
+// What the ranges hold against a fold. Nothing if they rule it out. Both sides could bend to suit the fold,
+// so only what each pair can hold against it alone is counted.
+std::optional<std::pair<Fold, double>> with_loss(const Layout& layout, const Fold& fold,
+                                                 std::span<const Range* const> crossing) {
   double loss = 0;
   for (const Range* range : crossing) {
     const auto [from_m, to_m] = ends_m(*range, layout);
@@ -63,6 +64,85 @@ std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec
     if (loss > kDecisiveLoss) return std::nullopt;
   }
   return std::pair(fold, loss);
+}
+
+// Mirrors the devices past `cut_m` in the line through the middles of the two ends of the ranges that cross
+// it.
+std::optional<std::pair<Fold, double>> fold_at(const Problem& problem, const Vec2& along, double cut_m) {
+  const Layout& layout = problem.layout();
+  Fold fold;
+  for (int slot = 0; slot < kSlots; ++slot)
+    fold.folded[slot] = along.dot(layout.places[slot].position_m) > cut_m;
+  const std::vector<const Range*> crossing = crossing_ranges(problem, fold.folded);
+  Vec2 way_m = 1e-6 * along;
+  for (const Range* range : crossing) {
+    const auto [from_m, to_m] = ends_m(*range, layout);
+    fold.origin_m += (from_m + to_m) / 2;
+    way_m += fold.folded[range->to] ? Vec2(to_m - from_m) : Vec2(from_m - to_m);
+  }
+  fold.origin_m /= std::max(1.0, static_cast<double>(crossing.size()));
+  fold.mirror = mirror_in(way_m);
+  return with_loss(layout, fold, crossing);
+}
+
+// Mirrors a group in the line that lies nearest to the few devices outside it that it ranges with.
+std::optional<std::pair<Fold, double>> fold_over_hinge(const Problem& problem, const SlotSet& group) {
+  const Layout& layout = problem.layout();
+  Fold fold{group};
+  const std::vector<const Range*> crossing = crossing_ranges(problem, group);
+  Mat2 squares_m2 = Mat2::Zero();
+  double pairs = 0;
+  for (const Range* range : crossing) {
+    const auto [from_m, to_m] = ends_m(*range, layout);
+    const Vec2& hinge_m = group[range->from] ? to_m : from_m;
+    const double weight = 1.0 / range->repeats;
+    fold.origin_m += weight * hinge_m;
+    squares_m2 += weight * hinge_m * hinge_m.transpose();
+    pairs += weight;
+  }
+  if (crossing.empty()) return std::nullopt;
+  fold.origin_m /= pairs;
+  Eigen::SelfAdjointEigenSolver<Mat2> axes;
+  axes.computeDirect(squares_m2 / pairs - fold.origin_m * fold.origin_m.transpose());
+  fold.mirror = mirror_in(axes.eigenvectors().col(1));
+  return with_loss(layout, fold, crossing);
+}
+
+// The groups that hang on a few devices. They are found by growing this device's group, each time by the
+// device that has the largest share of its partners there, and looking at both sides. A group that has been
+// folded onto the rest lies among them, so no cut through the places could find it.
+std::vector<SlotSet> hinged_groups(const Problem& problem) {
+  BySlot<SlotSet> partners;
+  SlotSet rest;
+  for (const Range& range : problem.graph().ranges()) {
+    if (!problem.layout().holds(range)) continue;
+    partners[range.from].set(range.to);
+    partners[range.to].set(range.from);
+    rest.set(range.from).set(range.to);
+  }
+  std::vector<SlotSet> groups;
+  SlotSet own;
+  for (int next = kSelf; rest.count() > 2;) {
+    own.set(next);
+    rest.reset(next);
+    std::size_t own_hinges = 0;
+    std::size_t other_hinges = 0;
+    double most = -1;
+    for (int slot = 0; slot < kSlots; ++slot) {
+      if (own[slot]) own_hinges += (partners[slot] & rest).any() ? 1 : 0;
+      if (!rest[slot]) continue;
+      const auto inside = static_cast<double>((partners[slot] & own).count());
+      other_hinges += inside > 0 ? 1 : 0;
+      const double share = inside / static_cast<double>(partners[slot].count());
+      if (share > most) next = slot;
+      most = std::max(most, share);
+    }
+    // With nobody beyond the hinge, the fold is the whole layout's mirror image.
+    if (own.count() > 1 && other_hinges <= kMostHinges && rest.count() > other_hinges + 1)
+      groups.push_back(own);
+    if (own_hinges <= kMostHinges && own.count() > own_hinges + 1) groups.push_back(rest);
+  }
+  return groups;
 }
 
 // What each device's sky position and steps hold against a fold, if the side that it leaves lies right on the
@@ -146,6 +226,13 @@ Ambiguity folds(const Problem& problem) {
   }
   std::ranges::sort(along_m);
   Ambiguity result;
+  const auto include_both_sides = [&](std::optional<std::pair<Fold, double>> found) {
+    if (!found) return;
+    auto& [fold, loss] = *found;
+    include_fold(problem, fold, loss, result);
+    fold.folded.flip();
+    include_fold(problem, fold, loss, result);
+  };
   const std::size_t gaps = along_m.size() - 1;
   for (std::size_t part = 0; part < kCuts; ++part) {
     std::size_t end = part * gaps / kCuts + 1;
@@ -154,13 +241,9 @@ Ambiguity folds(const Problem& problem) {
     }
     // To fold one device is to flip it, which its own minima cover.
     if (end < 2 || end + 2 > along_m.size()) continue;
-    auto found = fold_at(problem, along, (along_m[end - 1] + along_m[end]) / 2);
-    if (!found) continue;
-    auto& [fold, loss] = *found;
-    include_fold(problem, fold, loss, result);
-    fold.folded.flip();
-    include_fold(problem, fold, loss, result);
+    include_both_sides(fold_at(problem, along, (along_m[end - 1] + along_m[end]) / 2));
   }
+  for (const SlotSet& group : hinged_groups(problem)) include_both_sides(fold_over_hinge(problem, group));
   return result;
 }
 

@@ -1,4 +1,4 @@
-// The layouts in which one end lies mirrored about the few ranges that tie it to the other.
+// The layouts in which one part lies mirrored about the few ranges that tie it to the other.
 #pragma once
 
 #include "relative_nav/bound/term.h"

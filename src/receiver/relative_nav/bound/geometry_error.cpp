@@ -12,6 +12,7 @@ namespace {
 
 // The noise of a motion sensor at rest, from the instant to the fix.
 constexpr double kStandingErrorM = 0.1;
+constexpr int kDirections = 16;
 
 // The most that each peer's offset can be wrong by, whatever the layout says.
 struct Reaches {
@@ -32,6 +33,22 @@ Reaches reaches_of(const Weights& weights, const Faults& faults, const Estimates
         reach_of(layout, slot, paths_m[slot], estimates.link_range_m);
   }
   return reaches;
+}
+
+// As a fix has them. While the rotation or the hand is in doubt they are shrunk, and more so across the
+// mirror's axis, so the peers that are furthest in the layout need not have the longest.
+BySlot<Vec2> offsets_of(const Problem& problem) {
+  const auto place_m = [&](int slot) {
+    return Vec2(problem.layout().places[slot].position_m +
+                problem.lever.after_s * problem.tracker.plain_drift_m_s(slot));
+  };
+  BySlot<Vec2> offsets_m;
+  for (int slot = 0; slot < kSlots; ++slot) {
+    offsets_m[slot] = problem.layout().places[slot].placed
+                          ? Vec2(problem.rotation.mean * (place_m(slot) - place_m(kSelf)))
+                          : Vec2::Zero();
+  }
+  return offsets_m;
 }
 
 Mat2 expected_m2(const Problem& problem, const Adjustment& adjustment) {
@@ -63,6 +80,7 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
   const UnseenRide ride = has_lever ? unseen_ride(whole, link_range_m) : UnseenRide{};
   const Mat2 lever_m2 = has_lever ? expected_m2(whole, *tracker.adjustment()) : Mat2::Zero();
   const Reaches reaches = reaches_of(weights, ladder.back(), estimates);
+  const BySlot<Vec2> offsets_m = offsets_of(whole);
   const HeightBound height(estimates);
   const double travel_m2 = square(kStepError * weights.walked_m) + square(kStandingErrorM);
 
@@ -73,16 +91,16 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
       return with_largest_mean(weights, faults, values_m, stranger_m).mean(values_m, stranger_m);
     };
     const Problem longest = problem_of(with_longest_lever(weights, faults, layout), faults);
-    const double lever_m = std::max(longest.estimate_m().norm(), whole.estimate_m().norm());
-    Bound bound{{lever_m + largest_mean_m(reaches.placed_m, 0), 0}, GeometryCause::kReach};
-    if (by_layout && longest.lever.coefficients[kSelf] > 0) {
-      const Bound fitted = by_layout->bound(longest);
-      if (fitted.term.cost_m() < bound.term.cost_m()) bound = fitted;
-    }
+    Bound bound{{std::numeric_limits<double>::infinity(), 0}, GeometryCause::kReach};
+    if (by_layout && longest.lever.coefficients[kSelf] > 0) bound = by_layout->bound(longest);
     if (const std::optional<Term> by_sky =
             has_lever ? error_by_sky(longest, weights, reaches.placed_m) : std::nullopt;
-        by_sky && by_sky->cost_m() < bound.term.cost_m())
+        by_sky && !(by_sky->cost_m() >= bound.term.cost_m()))
       bound.term = *by_sky;
+    if (!(bound.term.cost_m() < largest_mean_m(reaches.placed_m, 0))) {
+      const double reach_m = longest_mean_m(weights, faults, offsets_m, reaches.placed_m, kDirections);
+      if (!(bound.term.cost_m() < reach_m)) bound = {{reach_m, 0}, GeometryCause::kReach};
+    }
     const double unplaced_m = largest_mean_m(reaches.unplaced_m, link_range_m);
     const double most_m2 = square(bound.term.level_m());
     const Term vertical = height.bound(weights, faults);

@@ -46,15 +46,7 @@ std::optional<Term> error_by_sky(const Problem& problem, const Weights& weights,
     }
   }
 
-  // The wrong peers are those whose absence leaves the largest mean, direction by direction.
-  Term term;
-  for (int step = 0; step < kDirections; ++step) {
-    const Vec2 way(std::cos(2 * kPi * step / kDirections), std::sin(2 * kPi * step / kDirections));
-    BySlot<double> along_m{};
-    for (int slot = 1; slot < kSlots; ++slot) along_m[slot] = way.dot(apart_m[slot]) + unseen_m[slot];
-    const double mean_m = with_largest_mean(weights, problem.faults, along_m, 0).mean(along_m, 0);
-    term.offset_m = std::max(term.offset_m, mean_m / std::cos(kPi / kDirections));
-  }
+  Term term{longest_mean_m(weights, problem.faults, apart_m, unseen_m, kDirections), 0};
   term.offset_m += weights.travel_s * problem.tracker.plain_drift_m_s(kSelf).norm();
 
   const Weights noisiest = with_largest_mean(weights, problem.faults, weighted_m2, 0);

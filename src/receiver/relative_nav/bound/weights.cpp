@@ -100,4 +100,19 @@ Weights with_largest_mean(const Weights& weights, const Faults& faults, const By
   }
 }
 
+double longest_mean_m(const Weights& weights, const Faults& faults, const BySlot<Vec2>& vectors_m,
+                      const BySlot<double>& radii_m, int directions) {
+  // Only the vectors lose by a direction that is not quite theirs.
+  const double most_loss = std::cos(kPi / directions);
+  double longest_m = 0;
+  for (int step = 0; step < directions; ++step) {
+    const Vec2 way(std::cos(2 * kPi * step / directions), std::sin(2 * kPi * step / directions));
+    BySlot<double> along_m{};
+    for (int slot = 1; slot < kSlots; ++slot)
+      along_m[slot] = way.dot(vectors_m[slot]) / most_loss + radii_m[slot];
+    longest_m = std::max(longest_m, with_largest_mean(weights, faults, along_m, 0).mean(along_m, 0));
+  }
+  return longest_m;
+}
+
 }  // namespace canopy::relative_nav

@@ -31,4 +31,9 @@ Weights with_lever_along(const Weights& weights, const Faults& faults, const Lay
 Weights with_largest_mean(const Weights& weights, const Faults& faults, const BySlot<double>& values,
                           double stranger_value);
 
+// The longest that the mean of the peers' vectors can be, whichever of them are wrong, if each may also lie
+// anywhere within its radius. It is sought in so many directions, and grows by what they can miss.
+double longest_mean_m(const Weights& weights, const Faults& faults, const BySlot<Vec2>& vectors_m,
+                      const BySlot<double>& radii_m, int directions);
+
 }  // namespace canopy::relative_nav
