@@ -1,6 +1,7 @@
 #include "fusion/joint.h"
 
 #include "base/statistics.h"
+#include "fusion/dark.h"
 #include "fusion/peak_variance.h"
 #include "fusion/scatter.h"
 
@@ -77,7 +78,8 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
 }
 
 // A faint peak may be the noise of a satellite that is not there, and the bound covers only one such. Faint
-// peaks count only if together they are more than noise, and if they are not dwarfed by three others.
+// peaks count only if together they are more than noise, and if they are not dwarfed by three others. Real
+// ones would vouch for the noise of a hidden satellite, so a dark one needs a sure peak.
 void drop_faint(std::vector<JointImage>& images) {
   constexpr double kFaintShare = 0.2;
   constexpr double kLeastSigmas = 4;
@@ -91,8 +93,10 @@ void drop_faint(std::vector<JointImage>& images) {
   double least = sigmas_over_noise(faint) < kLeastSigmas ? kSureDeflection : 0;
   if (clear.size() >= kClearPeaks)
     least = std::max(least, kFaintShare * ranked(clear, clear.size() - kClearPeaks));
-  for (JointImage& image : images)
-    image.readable = image.readable && image.deflection >= std::min(least, kSureDeflection);
+  const Darkness dark = dark_in(images);
+  for (std::size_t s = 0; s < images.size(); ++s)
+    images[s].readable &=
+        images[s].deflection >= (dark[s] ? kSureDeflection : std::min(least, kSureDeflection));
 }
 
 // A slice pulls the peak by the power that it holds, so one that has lost its signal has no share in the fix,
