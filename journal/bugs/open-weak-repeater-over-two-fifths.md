@@ -14,7 +14,8 @@ the last epoch showed. That window may be mixed, so no place clears its device i
 
 **Test:** Both scenarios, now in `regressions/shared_repeaters`, and `RepeaterWatch.AnEarlierExclusionDoesNotSpeak...`.
 
-**Cost:** A sound device with a vague place near a liar's counts as a suspect while the hypothesis is open. That was not measured.
+**Cost:** A sound device with a vague place near a liar's counts as a suspect while the hypothesis is open. That was not measured. The second fix and the two of the lever
+left the good-fix rates and median bounds of 17 sound venues of 6 to 30 devices, at 15 to 43 dB-Hz, as they were.
 
 **What failed:** Reopening the hypothesis whenever a fifth of the strong places disagree with their last ones took the first scenario from 31 false
 claims to 29, but the second from 16 to 18. Its antenna is 17 m from the middle, so most places move by less than their noise. Opening on every undecided epoch

@@ -136,6 +136,14 @@ Accuracy expected_accuracy(const ErrorModel& model) {
   return expected_accuracy(std::array{Outcome{1, model}});
 }
 
+// The truth lies about the signal's own height. Away from that, nearly all of the tail is on one side.
+double height95_by_signal_m(const Solution& solution, double geometry_m2) {
+  constexpr double kOneSided95Sigmas = 1.645;
+  const double sigma_m = std::sqrt(square(solution.signal_up_sigma_m) + geometry_m2);
+  const double apart_m = std::abs(solution.position_m.z() - solution.signal_up_m);
+  return std::max(kLine95Sigmas * sigma_m, apart_m + kOneSided95Sigmas * sigma_m);
+}
+
 Bounds bound_error(const Solution& solution) {
   const integrity::ProtectionLevels levels =
       integrity::separate(solution.ranges,

@@ -125,7 +125,7 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
                           }) > 1;
   // Its first window may mix two signals, whose places lie anywhere between, and so clear nobody.
   const bool is_refuted = findings.evidence == RepeaterEvidence::kRefuted;
-  findings.may_be_anybody |= std::exchange(was_refuted_, is_refuted) && state_ == Repeater::kExcluded;
+  findings.may_be_anybody |= std::exchange(was_refuted_, is_refuted) && !is_refuted;
   state_ = next_state(findings.evidence, is_open || has_places);
   unvouched_ =
       is_open || state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;

@@ -271,7 +271,9 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
       std::min({accuracy.confidence, setting.most_confidence, choice.is_disputed ? kDisputedConfidence : 1});
   fix.sigma_enu_m = accuracy.sigma_m;
   fix.radius95_m = std::min(accuracy.radius95_m, fix.bound_h_m);
-  fix.height95_m = accuracy.height95_m;
+  const double geometry_up_m2 = sums.pool && &sum == &*sums.pool ? setting.geometry().expected_up_m2 : 0;
+  fix.height95_m =
+      std::min(std::max(accuracy.height95_m, height95_by_signal_m(solution, geometry_up_m2)), fix.bound_v_m);
   for (const gnss::SatelliteId id : solution.excluded) fix.exclude(id);
   const Vec2 believed_m_s =
       solution.velocity_m_s + (setting.velocity_m_s + setting.travel_m.head<2>() / kMiddleToFixS) / 2;

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulate.h"
-#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -81,7 +80,7 @@ TEST(LikelyError, AllowsForABarometerThatIsWrong) {
 TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
   const Held held = run("event = [{kind = 'bad_barometer', at_s = 0, for_s = 30, offset_m = 20}]",
                         "cn0_dbhz = [30, 35]\nreference_pressure = true");
-  testing::expect_failure([&] { EXPECT_GT(held.height, 0.9); });
+  EXPECT_GT(held.height, 0.9);
 }
 
 }  // namespace

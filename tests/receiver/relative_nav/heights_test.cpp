@@ -77,6 +77,26 @@ TEST(HeightBound, ExpectsTheHeightThatRangesAllowWhereABarometerIsMissing) {
   EXPECT_GT(1.96 * expected_up_m({}), 55);
 }
 
+TEST(HeightBound, WithoutBarometersTheExpectedErrorAllowsForAHeightThatPassesForDistance) {
+  int held = 0;
+  int upstairs = 0;
+  for (const std::uint64_t seed : {1, 2, 3, 4}) {
+    Trial trial{R"(duration_s = 30
+        venue = [{name = 'hall', devices = 8, radius_m = 60, floors = 1, churn_per_min = 0},
+                 {name = 'up', devices = 2, radius_m = 20, floors = 1, height_m = 55, churn_per_min = 0}])",
+                seed};
+    trial.observers = 10;
+    trial.barometers = false;
+    for (const Outcome& outcome : run_trial(trial)) {
+      if (outcome.second < 10 || std::abs(outcome.error_m.z()) < 30) continue;
+      ++upstairs;
+      held += outcome.horizontal_m() < 1.96 * outcome.expected_m ? 1 : 0;
+    }
+  }
+  EXPECT_GT(upstairs, 100);
+  EXPECT_GT(held, 0.9 * upstairs);
+}
+
 TEST(BarometerBias, StartsAgainWhenTheBarometerSteps) {
   BarometerBias bias = learned(12, {});
   bias.advance(242, {});

@@ -102,7 +102,8 @@ class Run {
       phone.started_s = time_s;
       phone.feed.restart(time_s);
     }
-    const hal::Readings readings = phone.feed.poll(time_s);
+    hal::Readings readings = phone.feed.poll(time_s);
+    if (!trial_.barometers) readings.barometer.clear();
     if (readings.neighbours) choose_peers(phone, *readings.neighbours);
     phone.process->add_readings(readings, phone.device.oscillator().local_ns(time_s));
     return true;

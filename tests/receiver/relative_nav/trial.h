@@ -18,6 +18,7 @@ struct Trial {
   bool sky_velocities = false;  // whether the sky positions state the devices' true velocities
   // The reach that each device's own window gives a ride within it, while it leaves an older ride open.
   std::optional<double> undated_ride_m{};
+  bool barometers = true;
 };
 
 // One peer as one device saw it in one epoch.

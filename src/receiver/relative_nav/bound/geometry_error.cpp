@@ -103,10 +103,16 @@ std::vector<GeometryError> bound_geometry(const Weights& weights, std::span<cons
     }
     const double unplaced_m = largest_mean_m(reaches.unplaced_m, link_range_m);
     const double most_m2 = square(bound.term.level_m());
+    // A flat layout takes a height that nothing has measured for distance. The shortfall is spread evenly
+    // within what the bound allows, along the lever.
+    const Vec2 lever_m = has_lever ? whole.estimate_m() : Vec2::Zero();
+    const Vec2 shortfall_m = height.unmeasured_share(weights) *
+                             std::min(bound.term.offset_m, lever_m.norm()) * lever_m.normalized();
     const Term vertical = height.bound(weights, faults);
     errors[rung] = {
         .expected_m2 =
             (lever_m2.trace() < most_m2 ? lever_m2 : Mat2(most_m2 / 2 * Mat2::Identity())) +
+            shortfall_m * shortfall_m.transpose() / 3 +
             (travel_m2 + square(weights.mean(reaches.unplaced_m, link_range_m)) / 4) * Mat2::Identity(),
         .overbound_m2 = (bound.term.variance_m2 + travel_m2) * Mat2::Identity(),
         .ambiguity_m = bound.term.offset_m + unplaced_m,

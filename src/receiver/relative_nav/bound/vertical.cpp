@@ -78,6 +78,12 @@ double HeightBound::expected_m2(const Weights& weights) const {
          unmeasured_m2;
 }
 
+double HeightBound::unmeasured_share(const Weights& weights) const {
+  double share = 0;
+  for (int slot = 1; slot < kSlots; ++slot) share += unmeasured_m_[slot] > 0 ? weights.peers[slot] : 0;
+  return share / std::max(1 - weights.own(), 1e-9);
+}
+
 // All peers may be on the other level together, so their deviations add up without averaging.
 Term HeightBound::bound(const Weights& weights, const Faults& faults) const {
   const Weights sound = with_largest_mean(weights, faults, levels_m_, link_range_m_);

@@ -14,6 +14,8 @@ class HeightBound {
   // The mean square of the error where no barometer is wrong, but each venue's have a bias of their own.
   // Where a barometer is missing, only the ranges limit the error.
   double expected_m2(const Weights& weights) const;
+  // The share of the weight that is in peers whose difference in height no barometers give.
+  double unmeasured_share(const Weights& weights) const;
 
  private:
   // Of each peer's height.
