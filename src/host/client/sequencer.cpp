@@ -28,9 +28,14 @@ void Sequencer::receive(const hal::Output& output, std::int64_t due_ns, const Cl
   unlisted_leap_seconds_ = output.unlisted_leap_seconds;
   samples_late_at_ns_ =
       output.reason_code == hal::Reason::kSamplesLate ? std::optional(now_ns()) : std::nullopt;
-  // Even an output that comes too late to be used says when the next is due.
-  anchor_epoch_ = output.epoch;
-  anchor_due_ns_ = due_ns;
+  // Even an output that comes too late to be used says when the next is due. But a device that cannot bound
+  // the delay of its samples states a deadline that may be early by any time, and lines that were written by
+  // that would take the place of its later fixes.
+  if (!samples_late_at_ns_ || !is_anchor_bounded_) {
+    is_anchor_bounded_ = !samples_late_at_ns_;
+    anchor_epoch_ = output.epoch;
+    anchor_due_ns_ = samples_late_at_ns_ ? std::max(due_ns, *samples_late_at_ns_ - kNsPerSecond) : due_ns;
+  }
   if (std::exchange(guessing_, false) || !next_) next_ = std::min(next_.value_or(output.epoch), output.epoch);
   if (output.epoch < *next_) return;
 

@@ -48,6 +48,7 @@ class Sequencer {
   bool guessing_ = false;  // next_ is from expect(), and no line has been written
   Epoch anchor_epoch_ = 0;
   std::int64_t anchor_due_ns_ = 0;
+  bool is_anchor_bounded_ = false;  // it is from a device that knew the delay of its samples
 };
 
 }  // namespace canopy::client

@@ -36,7 +36,9 @@ hal::Assistance assistance_at(const Settings& s, const gnss::NavigationData& nav
           s.link_kbit_s,
           s.live() ? s.sample_delay_s : 0,
           s.link_range_m,
-          s.tuner_limit_hz};
+          s.tuner_limit_hz,
+          false,
+          s.live()};
 }
 
 double wall_clock_unix_s() {

@@ -180,7 +180,7 @@ class Device::Core {
   void finish_epoch() {
     const LocalNs deadline = guard_.deadline(clock_.epoch);
     if (now() > clock_.local_at(kDeadlineS + kGiveUpS)) {
-      if (outputs_.has_sent() && navigator_.tracker().knows_time())
+      if (outputs_.has_sent() && navigator_.tracker().knows_time() && guard_.can_place_deadline())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
       deliver(navigator_.answer(inbox_, publisher_.named_parts(), publisher_.why_unlogged(),

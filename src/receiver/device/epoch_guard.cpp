@@ -81,7 +81,8 @@ bool EpochGuard::has_begun(const Reference& clock, LocalNs now) const {
 Epoch EpochGuard::oldest_unused(LocalNs now) {
   const double limit_s =
       std::max(tracker_.time_range().limit_s(), tracker_.sample_range().value_or(TimeRange{}).limit_s());
-  const double slack_s = limit_s + kMostNamingDoubtS + kLeapS - kShortestWindowS;
+  const double slack_s = limit_s + tracker_.assistance().sample_delay_s.value_or(0) + kMostNamingDoubtS +
+                         kLeapS - kShortestWindowS;
   if (!oldest_unused_)
     oldest_unused_ = tracker_.epoch_at(std::min(started_, now) + std::llround(slack_s * 1e9)) + 1;
   return *oldest_unused_;
@@ -92,9 +93,14 @@ hal::Reason EpochGuard::objection(Epoch epoch) const {
   return started_ > tracker_.clock(epoch).local_at(0) ? hal::Reason::kStarting : hal::Reason::kNone;
 }
 
+bool EpochGuard::can_place_deadline() const {
+  const std::optional<TimeRange> range = tracker_.sample_range();
+  return range && range->most_s < kDeadlineS;
+}
+
 std::optional<LocalNs> EpochGuard::due(Epoch epoch, LocalNs now) const {
   const std::optional<TimeRange>& range = tracker_.time().range();
-  if (!range || !tracker_.sample_range() || tracker_.is_clock_suspect()) return std::nullopt;
+  if (!range || !can_place_deadline() || tracker_.is_clock_suspect()) return std::nullopt;
   const LocalNs due = deadline(epoch);
   // Behind late samples, or timestamps that may be ahead, the window can have ended sooner than the clock
   // says.

@@ -30,8 +30,10 @@ class EpochGuard {
   double lead_s() const;
   // The latest time for an epoch's output.
   LocalNs deadline(Epoch epoch) const;
-  // The same, or nothing if the device cannot tell whether the window has ended or the deadline passed. It
-  // then leaves the epoch to its client.
+  // Whether that is not before the epoch's own start. A client would give up epochs that are yet to come.
+  bool can_place_deadline() const;
+  // The deadline, or nothing if the device cannot tell whether the window has ended or the deadline passed.
+  // It then leaves the epoch to its client.
   std::optional<LocalNs> due(Epoch epoch, LocalNs now) const;
   // Whether the samples may lag the antenna by too much for any output to be timely.
   bool samples_may_be_late() const;

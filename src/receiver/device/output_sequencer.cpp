@@ -12,15 +12,15 @@ constexpr Epoch kMostMissed = 64;
 
 bool OutputSequencer::emit(hal::Output output, LocalNs now, LocalNs due) {
   if (last_ && output.epoch <= *last_) return false;
+  const bool samples_late = guard_.samples_may_be_late();
+  const hal::Reason why_late = samples_late ? hal::Reason::kSamplesLate : hal::Reason::kLate;
   for (Epoch epoch = std::max(last_.value_or(output.epoch) + 1, output.epoch - kMostMissed);
        epoch < output.epoch; ++epoch) {
-    send(hal::missed(self_, epoch, hal::Reason::kLate), due - (output.epoch - epoch) * kNsPerSecond);
+    send(hal::missed(self_, epoch, why_late), due - (output.epoch - epoch) * kNsPerSecond);
   }
   output.device = self_;
-  const bool samples_late = guard_.samples_may_be_late();
   const bool late = samples_late || now > due;
-  if (late)
-    output = hal::missed(self_, output.epoch, samples_late ? hal::Reason::kSamplesLate : hal::Reason::kLate);
+  if (late) output = hal::missed(self_, output.epoch, why_late);
   send(std::move(output), due);
   return !late;
 }

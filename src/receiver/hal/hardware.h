@@ -36,6 +36,9 @@ struct Assistance {
   // Whether `position` goes with the device in each second, in a tunnel too, to within a tenth of its limit.
   // A fixed place does not, and nor does that of a cell or an access point.
   bool position_follows = false;
+  // Whether the present time is within the limit too, and not only the time of the newest sample. So it is if
+  // `time` is the host's clock. A stated delay then need not be allowed for on top of the limit.
+  bool time_covers_present = false;
 };
 
 // A two-way exchange that this device asked for. Only the asker gets the result.

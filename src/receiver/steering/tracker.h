@@ -106,7 +106,7 @@ class Tracker {
     return reference_ ? *reference_ : held_ ? *held_ : assisted_.reference();
   }
   StampOffset::Assisted assisted_for_stamps() const {
-    return {assisted_range(), assistance().sample_delay_s};
+    return {assisted_range(), assistance().sample_delay_s, assistance().time_covers_present};
   }
   void follow_oscillator(const Renewal& renewal);
   void brief_time_solver();

@@ -54,7 +54,10 @@ std::optional<StampOffset::Placement> StampOffset::place(const TimeSolver& time,
   // The assistance and the timestamps would both have to be wrong, and by as much.
   const bool waits = assisted.range.most_s - assisted.range.least_s > kVagueS && waited_epochs_ < kWaitEpochs;
   if (!allows_time(assisted, time) || waits) return std::nullopt;
-  return Placement{hull(time.range().value_or(TimeRange{}), assisted.range)};
+  // A stated delay comes off the deadline anyway.
+  const double counted_s = assisted.covers_present ? assisted.sample_delay_s.value_or(0) : 0;
+  return Placement{
+      hull(time.range().value_or(TimeRange{}), {assisted.range.least_s, assisted.range.most_s - counted_s})};
 }
 
 bool StampOffset::close(const TimeSolver& time, const Assisted& assisted, bool follows_peers) {

@@ -22,6 +22,7 @@ class StampOffset {
   struct Assisted {
     TimeRange range;
     std::optional<double> sample_delay_s;
+    bool covers_present = false;
   };
 
   RequestBracket& requests() { return requests_; }

@@ -102,6 +102,25 @@ TEST_F(Order, LateSamplesStayTheReasonWhileTheDeviceSaysSo) {
   EXPECT_EQ(last_.reason_code, hal::Reason::kSilent);
 }
 
+// As when the host's wall clock is an hour ahead for a while.
+TEST_F(Order, ADeadlineThatNothingBoundsCostsNoLaterFix) {
+  const auto unbounded = [&](Epoch epoch) {
+    const std::int64_t now_ns = due_ns(epoch) - 50 * kNsPerMs;
+    sequencer_.receive(hal::missed(7, epoch, hal::Reason::kSamplesLate), due_ns(epoch - 3600),
+                       [&] { return now_ns; });
+    sequencer_.advance(now_ns + 900 * kNsPerMs);
+  };
+  unbounded(1);
+  unbounded(2);
+  arrive(some_fix(3));
+  arrive(some_fix(4));
+  unbounded(5);
+  unbounded(6);
+  arrive(some_fix(7));
+  EXPECT_THAT(lines_,
+              ElementsAre("1 missed", "2 missed", "3 missed", "4 fix", "5 missed", "6 missed", "7 fix"));
+}
+
 TEST(Sequencer, FixThatGoesStaleWhileAGapIsFilledIsMissed) {
   std::int64_t now_ns = due_ns(1800) - 68 * kNsPerMs;
   hal::Output last;

@@ -31,7 +31,12 @@ class DeafDevice : public testing::Test {
                      300,
                      0,
                      0.1,
-                     300});
+                     300,
+                     delay_s_,
+                     0,
+                     hal::kMostCarrierOffsetHz,
+                     false,
+                     is_host_time_});
   }
   void run(int seconds) {
     TimeVote vote{TimeStatus::kConfirmed};
@@ -65,6 +70,8 @@ class DeafDevice : public testing::Test {
   LocalNs stamps_ahead_ns_ = 0;
   double limit_s_ = 0.2;
   double assistance_error_s_ = 0;
+  double delay_s_ = 0;
+  bool is_host_time_ = false;
   bool asks_ = false;  // for the results that it gets
 };
 
@@ -95,6 +102,29 @@ TEST_F(DeafDevice, AnswersThoughItMustDoSoBeforeItsClockEndsTheWindow) {
   join(0);
   run(kWaited);
   EXPECT_NEAR(due_s().value_or(1), -0.051, 0.001);
+}
+
+// As the daemon states it: the samples are 250 ms late of 260, and the host's clock is 80 ms ahead of 200.
+TEST_F(DeafDevice, AllowsOnlyOnceForADelayThatTheHostsTimeIncludes) {
+  delay_s_ = 0.26;
+  assistance_error_s_ = 0.25 + 0.08 - delay_s_ / 2;
+  limit_s_ = 0.2 + delay_s_ / 2;
+  is_host_time_ = true;
+  join(0);
+  run(kWaited);
+  EXPECT_NEAR(guard_.lead_s(), 0.531, 0.002);
+  EXPECT_NEAR(due_s().value_or(1) + 0.25, -0.031, 0.002);
+  is_host_time_ = false;
+  run(1);
+  EXPECT_NEAR(due_s().value_or(1) + 0.25, -0.291, 0.002);
+}
+
+TEST_F(DeafDevice, LeavesTheEpochToItsClientIfItsDeadlineCouldBeSecondsEarly) {
+  limit_s_ = 20;
+  join(0);
+  run(kWaited);
+  ASSERT_TRUE(tracker_.sample_range());
+  EXPECT_FALSE(due_s());
 }
 
 TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
