@@ -22,3 +22,6 @@ clock, which is stricter and runs in both builds. `./test` ends with the names o
 **What failed:** Running 12 such tests at once in place of 32 did not help enough. `-O2` for the whole instrumented build compiled
 several times more slowly. Without UBSan's pointer checks, or without any check in the kernels, the daemon took 1.6 s and 0.9 s,
 which was not worth the checks.
+
+**Also:** under load `RealRun.CtrlCStopsEveryProcess…` counted the daemons as soon as the first device had a truth file, and once found three of
+four, since the last was still starting. It now waits for four.

@@ -6,9 +6,8 @@
 
 **Cause.** The guard asked only the log, which keeps 1,800 epochs.
 
-**Fix.** At its first line, a play adds its span to `played.txt` in the data folder. The next start, of any kind, cuts that span at the last epoch that the log holds of it,
-so a daemon that was stopped can still go on from there. The guard asks both.
+**Fix.** A play keeps its span in `played.txt` in the data folder, and the guard asks both. The first form of this had faults of its own (`second-02`).
 
-**Tests.** `PlayingAgain.IsRefusedAfterTheLogHasForgottenIt` and `PlayingAgain.ADamagedListOfPlaysIsKeptAndItsWholeLinesCount`.
+**Tests.** `PlayingAgain.IsRefusedAfterTheLogHasForgottenOrLostIt` and `PlayingAgain.ADamagedListOfPlaysIsKeptAndItsWholeLinesCount`.
 
 **Cost.** One more file, of about 30 bytes for each play. Live samples get no span, since their epochs cannot come again unless they were also recorded.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "daemon/note.h"
 #include "os/file.h"
@@ -13,49 +14,42 @@ namespace canopy::daemon {
 namespace {
 
 constexpr std::size_t kMostBytes = 16 << 20;
-constexpr Epoch kLongestPlayS = 366L * 86'400;
 
 }  // namespace
 
-PlayedSpans::PlayedSpans(const std::filesystem::path& data, const hal::GridLog& log)
-    : file_(data / "played.txt") {
+PlayedSpans::PlayedSpans(const std::filesystem::path& data) : file_(data / "played.txt") {
   try {
     if (os::has_content(file_)) read();
   } catch (const InputError& error) {
     is_whole_ = false;
     note(fmt::format("{}. Until it is mended or deleted, a recording may be answered twice", error.what()));
   }
-  if (spans_.empty() || !spans_.back().is_open) return;
-  // The log held none of these epochs before that play.
-  Span& last = spans_.back();
-  while (last.end > last.first && !log.held_at_open(last.end - 1)) --last.end;
-  last.is_open = false;
-  write(spans_);
+}
+
+PlayedSpans::~PlayedSpans() {
+  if (writing_.valid()) writing_.wait();
+  if (own_) write(*own_);
 }
 
 void PlayedSpans::read() {
   std::istringstream text(os::read_file(file_, kMostBytes));
   while (text >> std::ws && !text.eof()) {
     Span span;
-    std::string state;
-    if (!(text >> span.first >> span.end >> state) || span.first < 0 || span.end < span.first ||
-        span.end - span.first > kLongestPlayS)
+    if (!(text >> span.first >> span.end) || span.first < 0 || span.end < span.first)
       throw InputError(fmt::format("line {} of {} is damaged", spans_.size() + 1, file_.string()));
-    span.is_open = state == "open";
     spans_.push_back(span);
   }
 }
 
-void PlayedSpans::write(std::span<const Span> spans) const {
+void PlayedSpans::write(const Span& own) {
   if (!is_whole_) return;
   std::string text;
-  for (const auto& [first, end, is_open] : spans)
-    text += fmt::format("{} {} {}\n", first, end, is_open ? "open" : "ended");
+  for (const auto& [first, end] : spans_) text += fmt::format("{} {}\n", first, end);
   try {
-    os::replace_file(file_, text);
+    os::replace_file(file_, text + fmt::format("{} {}\n", own.first, own.end));
     ::chmod(file_.c_str(), S_IRUSR | S_IWUSR);
-  } catch (const InputError& error) {
-    note(error.what());
+  } catch (const std::exception& error) {
+    if (!std::exchange(has_failed_, true)) note(error.what());
   }
 }
 
@@ -64,10 +58,10 @@ bool PlayedSpans::holds(Epoch epoch) const {
                              [&](const Span& span) { return epoch >= span.first && epoch < span.end; });
 }
 
-void PlayedSpans::begin(Epoch first, Epoch end) {
-  std::vector<Span> spans = spans_;
-  spans.push_back({first, std::clamp(end, first, first + kLongestPlayS), true});
-  writing_ = std::async(std::launch::async, [this, spans = std::move(spans)] { write(spans); });
+void PlayedSpans::add(Epoch epoch) {
+  own_ = Span{own_ ? own_->first : epoch, epoch + 1};
+  if (writing_.valid() && writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+  writing_ = std::async(std::launch::async, [this, own = *own_] { write(own); });
 }
 
 }  // namespace canopy::daemon

@@ -4,37 +4,38 @@
 
 #include <filesystem>
 #include <future>
+#include <optional>
 #include <vector>
 
-#include "hal/grid_log.h"
+#include "hal/output.h"
 
 namespace canopy::daemon {
 
 // A file that cannot be read or written is reported, and stops nothing: a device goes on without its disk.
 class PlayedSpans {
  public:
-  // The last play may have stopped anywhere. `log` shows where, so this must come before it forgets anything.
-  PlayedSpans(const std::filesystem::path& data, const hal::GridLog& log);
+  explicit PlayedSpans(const std::filesystem::path& data);
+  ~PlayedSpans();
 
   // By an earlier run.
   bool holds(Epoch epoch) const;
-  // A recording answers its first epoch, and will end before `end`. Call once. Another thread waits for the
-  // disk.
-  void begin(Epoch first, Epoch end);
+  // This play has answered the epoch. Another thread waits for the disk.
+  void add(Epoch epoch);
 
  private:
   struct Span {
     Epoch first = 0;
     Epoch end = 0;
-    bool is_open = false;  // `end` is that of the recording, and not of the play
   };
 
   void read();
-  void write(std::span<const Span> spans) const;
+  void write(const Span& own);
 
   std::filesystem::path file_;
-  std::vector<Span> spans_;
+  std::vector<Span> spans_;  // of earlier runs
+  std::optional<Span> own_;
   bool is_whole_ = true;  // otherwise the file is left as it is
+  bool has_failed_ = false;
   std::future<void> writing_;
 };
 

@@ -10,21 +10,23 @@ ReplayGuard::ReplayGuard(const standalone::FrontEnd* front_end, const hal::GridL
       log_(log),
       data_(std::move(data)),
       sink_(sink),
-      played_(data_, log) {
+      played_(data_) {
   // A daemon that restarts within a recording has logged the epochs just before.
   constexpr Epoch kFirstChecked = 3;
   if (recording_ != nullptr)
     refuse_if_held(recording_->first_epoch() + kFirstChecked,
-                   recording_->first_epoch() + recording_->seconds_left());
+                   recording_->first_epoch() + recording_->seconds_left().value_or(kFirstChecked + 1));
 }
 
 void ReplayGuard::emit(const hal::Output& output, LocalNs due) {
-  if (const standalone::FrontEnd* const recording = std::exchange(recording_, nullptr)) {
-    const Epoch end = output.epoch + recording->seconds_left();
-    refuse_if_held(output.epoch, end);
-    played_.begin(output.epoch, end);
-  }
+  if (recording_ == nullptr) return sink_.emit(output, due);
+  refuse_if_held(
+      output.epoch,
+      output.epoch + 1 + (std::exchange(has_begun_, true) ? 0 : recording_->seconds_left().value_or(0)));
   sink_.emit(output, due);
+  played_.add(output.epoch);
+  // A pipe's end is not known, so it stops before the grid of such an epoch is logged.
+  if (!recording_->seconds_left()) refuse_if_held(output.epoch + 1, output.epoch + 2);
 }
 
 void ReplayGuard::refuse_if_held(Epoch from, Epoch to) const {

@@ -23,7 +23,8 @@ class ReplayGuard final : public hal::OutputSink {
  private:
   void refuse_if_held(Epoch from, Epoch to) const;
 
-  const standalone::FrontEnd* recording_;  // null once it has been checked
+  const standalone::FrontEnd* recording_;  // null for live samples
+  bool has_begun_ = false;
   const hal::GridLog& log_;
   std::filesystem::path data_;
   hal::OutputSink& sink_;

@@ -40,11 +40,11 @@ FrontEnd::FrontEnd(Settings settings, Warn warn)
       std::make_unique<Worker>([this](const std::stop_token& stop) { sensors_.run(oscillator_, stop); });
 }
 
-Epoch FrontEnd::seconds_left() const {
+std::optional<Epoch> FrontEnd::seconds_left() const {
   const recording::Description& samples = settings_.samples;
   std::error_code is_no_file;
   const std::uint64_t size = std::filesystem::file_size(samples.data, is_no_file);
-  if (is_no_file) return kSecondsPerDay;
+  if (is_no_file) return std::nullopt;
   const auto bytes =
       static_cast<double>(std::min(size - std::min(size, samples.first_byte), samples.most_bytes));
   const double length_s = 8 * bytes / samples.format.type.bits_per_sample() / samples.format.rate_hz;

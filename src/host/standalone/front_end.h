@@ -18,8 +18,8 @@ class FrontEnd {
   // Roughly the epoch of the first samples that the device gets.
   Epoch first_epoch() const { return first_epoch_; }
   bool live() const { return settings_.live(); }
-  // The whole seconds of a recording that are still to be played. A day, if it comes through a pipe.
-  Epoch seconds_left() const;
+  // The whole seconds of a recording that are still to be played. Nothing if it comes through a pipe.
+  std::optional<Epoch> seconds_left() const;
   // Whether a recording has been played to its end. Throws InputError if the input has failed.
   bool finished() const;
   // Reads the navigation file again within a second.

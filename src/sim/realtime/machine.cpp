@@ -113,8 +113,7 @@ class Machine::State {
 
     void finish(DaemonUse& total) {
       const DaemonUse use = supervisor.finish();
-      total = {total.device_seconds + use.device_seconds, total.cpu_s + use.cpu_s,
-               total.crashes + use.crashes};
+      total = {total.device_seconds + use.device_seconds, total.cpu_s + use.cpu_s};
       relay.finish();
       recorder.finish();
     }
@@ -178,7 +177,10 @@ class Machine::State {
   void write_silences() {
     for (Lane& lane : lanes_) {
       std::ranges::move(lane.relay.take_stalls(), std::back_inserter(own_silences_));
-      std::ranges::move(lane.supervisor.take_crashes(), std::back_inserter(own_silences_));
+      for (records::Silence& crash : lane.supervisor.take_crashes()) {
+        own_silences_.push_back(std::move(crash));
+        ++crashes_;
+      }
     }
     std::vector<records::Silence> silences = own_silences_;
     const double end_s = stage_.world.scenario().duration_s + run::kOverrunS;
@@ -189,7 +191,7 @@ class Machine::State {
       std::ranges::sort(silences.back().devices);
     }
     if (silences == kept_silences_) return;
-    keep_silences_(silences);
+    keep_silences_(silences, crashes_);
     kept_silences_ = std::move(silences);
   }
 
@@ -233,6 +235,7 @@ class Machine::State {
   KeepSilences keep_silences_;
   std::vector<records::Silence> own_silences_;
   std::vector<records::Silence> kept_silences_;
+  int crashes_ = 0;
   double write_s_ = 0;
   double checkpoint_s_ = 0;
   SignalCounts told_;

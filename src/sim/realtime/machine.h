@@ -26,9 +26,9 @@ struct Outcome {
   MeshCounts network;
 };
 
-// Is given all the silences so far whenever they change, before the records of their time are written. One
-// that has not ended lasts to the run's end.
-using KeepSilences = std::function<void(const std::vector<records::Silence>&)>;
+// Is given all the silences and the number of crashes so far whenever they change, before the records of
+// their time are written. One that has not ended lasts to the run's end.
+using KeepSilences = std::function<void(const std::vector<records::Silence>&, int)>;
 
 class Machine {
  public:

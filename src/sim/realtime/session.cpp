@@ -89,9 +89,7 @@ json machine_json(const MachineSettings& settings) {
 void add_outcome(const Outcome& outcome, run::Manifest& manifest) {
   manifest.info.complete = outcome.complete;
   manifest.info.cpu = {outcome.daemons.device_seconds, outcome.daemons.cpu_s, outcome.world_cpu_s};
-  manifest.info.crashes += outcome.daemons.crashes;
-  manifest.machine.update({{"crashes", manifest.info.crashes},
-                           {"signal_ms_made", outcome.signal.made},
+  manifest.machine.update({{"signal_ms_made", outcome.signal.made},
                            {"signal_ms_lost", outcome.signal.lost},
                            {"packets_sent", outcome.network.packets_sent},
                            {"bytes_sent", outcome.network.bytes_sent},
@@ -186,6 +184,7 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   Machine machine(world, options, settings, folder, progress);
   if (earlier) {
     info.down = earlier->down;
+    info.crashes = earlier->crashes;
     info.silences = earlier->silences;
     for (records::Silence& silence : info.silences) silence.to_s = std::min(silence.to_s, settings.from_s);
     repair_records(folder);
@@ -198,17 +197,19 @@ int run_share(const world::World& world, const run::Options& options, const Shar
   } else if (start_unix_s > ready_unix_s + 1) {
     progress.say(fmt::format("the run starts in {:.0f} s", start_unix_s - unix_now_s()));
   }
+  manifest.machine["crashes"] = info.crashes;
   folder.write_run(manifest.to_json());
   const Outcome outcome =
-      machine.run([&, before = info.silences](const std::vector<records::Silence>& silences) {
-        info.silences = before;
+      machine.run([&, before = info](const std::vector<records::Silence>& silences, int crashes) {
+        info.silences = before.silences;
         info.silences.insert(info.silences.end(), silences.begin(), silences.end());
+        manifest.machine["crashes"] = info.crashes = before.crashes + crashes;
         folder.write_run(manifest.to_json());
       });
   add_outcome(outcome, manifest);
   if (!share.hosts.empty()) folder.sync();
   folder.write_run(manifest.to_json());
-  return outcome.daemons.crashes;
+  return info.crashes;
 }
 
 }  // namespace canopy::realtime

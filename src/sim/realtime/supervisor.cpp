@@ -148,7 +148,7 @@ void Supervisor::notice_crashes() {
     });
     const double end_s = stage_.world.scenario().duration_s + run::kOverrunS;
     crashes_.post({stage_.clock.now_s(), restart == agenda_.end() ? end_s : restart->first.first, {id}});
-    if (++use_.crashes > kMaxCrashesTold) continue;
+    if (++crashes_told_ > kMaxCrashesTold) continue;
     stage_.progress.say(fmt::format("{:4.0f} s  canopyd of device {} ended by itself, with {}: see {}",
                                     stage_.clock.now_s(), id, ending->how, setup_.messages_file.string()));
   }

@@ -26,7 +26,6 @@ struct DaemonSetup {
 struct DaemonUse {
   double device_seconds = 0;
   double cpu_s = 0;
-  int crashes = 0;  // endings that no event caused
 };
 
 class Supervisor {
@@ -45,7 +44,7 @@ class Supervisor {
   DaemonUse finish();
 
   // These three are for any thread.
-  // Since the last call: each lasts until the plan next starts that device.
+  // The endings that no event caused, since the last call. Each lasts until the plan next starts that device.
   std::vector<records::Silence> take_crashes() { return crashes_.take(); }
   bool done() const { return done_; }
   int present() const { return present_; }
@@ -78,6 +77,7 @@ class Supervisor {
   std::multimap<std::pair<double, run::Action::Kind>, std::pair<DeviceId, run::Action>> agenda_;
   double inspect_s_ = 0;
   DaemonUse use_;
+  int crashes_told_ = 0;
   Mailbox<records::Silence> crashes_;
   std::atomic<bool> done_ = false;
   std::atomic<int> present_ = 0;

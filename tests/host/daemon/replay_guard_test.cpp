@@ -23,6 +23,7 @@ class PlayingAgain : public Daemons, public hal::OutputSink {
     standalone::Settings settings;
     settings.samples = recording::describe(file(1, ".sigmf-meta"), {}, warn_);
     std::filesystem::resize_file(settings.samples.data, seconds * 4'096'000);
+    if (is_piped_) settings.samples.data = "/dev/zero";
     settings.samples.start = gnss::GpsTime{first_, 0} + late_s;
     settings.navigation = file(1, ".rnx");
     return {settings, warn_};
@@ -37,6 +38,7 @@ class PlayingAgain : public Daemons, public hal::OutputSink {
   Epoch first_ = gnss::parse_utc("2024-03-01T08:00:00Z").seconds;
   standalone::Warn warn_ = [](const std::string&) {};
   store::SimulatedDisk disk_;
+  bool is_piped_ = false;
   int lines_ = 0;
   std::filesystem::path data_ = dir_ / "";
 };
@@ -64,27 +66,49 @@ TEST_F(PlayingAgain, IsNotTheRecordingThatFollows) {
   EXPECT_EQ(lines_, 1);
 }
 
-TEST_F(PlayingAgain, IsRefusedAfterTheLogHasForgottenIt) {
-  const auto play_into = [&](const hal::GridLog& log, double from_s) {
-    const standalone::FrontEnd front_end = play(60, from_s);
+TEST_F(PlayingAgain, IsRefusedAfterTheLogHasForgottenOrLostIt) {
+  const store::SimulatedLog forgetful(disk_, 1);
+  // The play stops after its epoch at 20 s.
+  const auto play_from = [&](Epoch from_s) {
+    const standalone::FrontEnd front_end = play(60, static_cast<double>(from_s));
     return refusal([&] {
-      ReplayGuard(&front_end, log, data_, *this)
-          .emit(hal::no_fix(1, first_ + std::llround(from_s) + 2, hal::Reason::kFindingTime), 0);
+      ReplayGuard guard(&front_end, forgetful, data_, *this);
+      for (Epoch second = from_s + 2; second <= from_s + 20; ++second)
+        guard.emit(hal::no_fix(1, first_ + second, hal::Reason::kFindingTime), 0);
     });
   };
-  store::SimulatedDisk empty;
-  const store::SimulatedLog forgetful(empty, 1);
-  ASSERT_EQ(play_into(forgetful, 0), "(accepted)");
-  // That play stopped after 20 s, and live samples follow it.
-  const ReplayGuard live(nullptr, log_holding(first_ + 20), data_, *this);
+  ASSERT_EQ(play_from(0), "(accepted)");
+  { const ReplayGuard live(nullptr, forgetful, data_, *this); }
 
-  EXPECT_THAT(play_into(forgetful, 0), HasSubstr("already holds"));
-  EXPECT_THAT(play_into(forgetful, 17), HasSubstr("already holds"));
-  EXPECT_EQ(play_into(forgetful, 19), "(accepted)");
+  EXPECT_THAT(play_from(0), HasSubstr("already holds"));
+  EXPECT_THAT(play_from(17), HasSubstr("already holds"));
+  EXPECT_THAT(play_from(18), HasSubstr("already holds"));
+  EXPECT_EQ(play_from(19), "(accepted)");
+}
+
+TEST_F(PlayingAgain, IsRememberedWhileItPlays) {
+  const store::SimulatedLog forgetful(disk_, 1);
+  const standalone::FrontEnd front_end = play(60, 0);
+  ReplayGuard guard(&front_end, forgetful, data_, *this);
+  guard.emit(hal::no_fix(1, first_ + 2, hal::Reason::kFindingTime), 0);
+  EXPECT_TRUE(eventually([&] { return PlayedSpans(data_).holds(first_ + 2); }));
+}
+
+TEST_F(PlayingAgain, FromAPipeGoesOnUntilItComesToAnEpochThatWasPlayed) {
+  is_piped_ = true;
+  const standalone::FrontEnd front_end = play(1, 0);
+  const store::SimulatedLog log = log_holding(first_ + 30);
+  ReplayGuard guard(&front_end, log, data_, *this);
+  EXPECT_THAT(refusal([&] {
+                for (Epoch second = 2; second < 40; ++second)
+                  guard.emit(hal::no_fix(1, first_ + second, hal::Reason::kFindingTime), 0);
+              }),
+              HasSubstr("already holds"));
+  EXPECT_EQ(lines_, 28);
 }
 
 TEST_F(PlayingAgain, ADamagedListOfPlaysIsKeptAndItsWholeLinesCount) {
-  const std::string text = fmt::format("{} {} ended\n12 x\n", first_, first_ + 10);
+  const std::string text = fmt::format("{} {}\n12 x\n", first_, first_ + 10);
   dir_.write("played.txt", text);
   const store::SimulatedLog log = log_holding(0);
   const standalone::FrontEnd same = play(20, 0);

@@ -116,7 +116,7 @@ TEST_F(RealRun, ServesCorrelationsInPlaceOfSamples) {
 TEST_F(RealRun, CtrlCStopsEveryProcessAndLeavesAFolderThatChecks) {
   const auto run = launch({"run", scenario("duration_s = 600"), "--out", scratch / "run"});
   ASSERT_TRUE(eventually([&] { return fs::exists(scratch / "run/truth/1.jsonl"); })) << log();
-  EXPECT_EQ(daemons().size(), 4);
+  EXPECT_TRUE(eventually([&] { return daemons().size() == 4; }));
   run->signal(SIGINT);
   EXPECT_EQ(ending_of(*run), "exit code 130");
   EXPECT_THAT(daemons(), ::testing::IsEmpty());
@@ -203,6 +203,9 @@ TEST_F(RealRun, SilencesAreWrittenAsTheyComeAndARejoinKeepsThemAndAddsNoneToTheP
   ASSERT_TRUE(has_run("0/truth/1.jsonl", 3) && has_run("1/truth/2.jsonl", 3));
   second->kill();
   ASSERT_TRUE(is_silent_from(3));
+  ASSERT_TRUE(eventually([&] { return daemons().size() == 2; }));
+  kill(daemons().front(), SIGKILL);
+  ASSERT_TRUE(eventually([&] { return manifest("0")["machine"]["crashes"] == 1; }));
   first->kill();
   ASSERT_TRUE(eventually([&] { return daemons().empty(); }));
   const json before = manifest("0");
@@ -212,6 +215,7 @@ TEST_F(RealRun, SilencesAreWrittenAsTheyComeAndARejoinKeepsThemAndAddsNoneToTheP
   const double back_s =
       manifest("0")["down"].back()["to"].get<double>() - before["start_epoch"].get<double>() - 1;
   ASSERT_TRUE(is_silent_from(back_s));
+  EXPECT_EQ(manifest("0")["machine"]["crashes"], 1);
   const json after = manifest("0")["silences"];
   ASSERT_GT(after.size(), before["silences"].size());
   for (std::size_t k = 0; k < after.size(); ++k) {
