@@ -92,8 +92,10 @@ void PeerLink::State::replan() {
 // Multicast takes what unicast leaves. Neighbours without multicast may claim half of the budget and the
 // places.
 void PeerLink::State::plan(const LinkTime& now) {
-  const int capacity =
+  const int whole =
       end.budget.capacity() - herald.load() - (end.discovers() ? Discovery::load(end.budget.capacity()) : 0);
+  // Behind a slow radio, messages may leave at the edge of a second, and six then fall within five seconds.
+  const int capacity = now.may_lag ? whole * kWindowSeconds / (kWindowSeconds + 1) : whole;
   const bool multicasting = multicast.works(now.local);
   const int kept = end.offer.multicast ? std::min(multicast.useful_load(), capacity / 2) : 0;
   if (unicast.is_multicasting() && !end.offer.multicast) greeter.start_again();

@@ -27,6 +27,20 @@ TEST_F(LinkBudget, TwoDevicesFindEachOther) {
   EXPECT_EQ(fewest(), 1);
 }
 
+TEST_F(LinkBudget, MessagesThatMoveEarlierBehindSlowRadiosKeepTheBudget) {
+  cluster.kbit_s = 60;
+  cluster.lag_ticks = 2;
+  for (const bool multicast : {false, true}) {
+    cluster.offer = {.multicast = multicast};
+    cluster.add(30, multicast ? 5000 : 0);
+  }
+  cluster.run(12.5);
+  held_from_second = 6;
+  cluster.publish_tick = 6;
+  cluster.run(8.7);
+  EXPECT_GE(median(), 8);
+}
+
 TEST_F(LinkBudget, RestartedDevicesHearEveryoneWithinASecond) {
   cluster.loss = 0;
   const std::vector<Node*> nodes = cluster.add(60);

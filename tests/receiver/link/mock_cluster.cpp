@@ -8,7 +8,6 @@ namespace {
 
 constexpr double kRangeM = 300;
 constexpr int kListPeriodTicks = 20;
-constexpr int kPublishTick = 8;
 constexpr int kSecondPartTick = 4;
 
 }  // namespace
@@ -101,8 +100,8 @@ void MockCluster::range(Node& asker) {
 
 LinkTime MockCluster::time_of(const Node& node) const {
   return {(tick_ + node.id) * 100 * kNsPerMs,
-          gnss::GpsTime{kStartSecond, 0.07} + (0.1 * tick_ + node.clock_error_s), time_limit_s,
-          has_signal_time};
+          gnss::GpsTime{kStartSecond, 0.07} + (0.1 * (tick_ - lag_ticks) + node.clock_error_s), time_limit_s,
+          has_signal_time, lag_ticks > 0};
 }
 
 void MockCluster::step(Node& node) {
@@ -127,16 +126,17 @@ void MockCluster::step(Node& node) {
     if (!node.grids[grid->epoch - kStartSecond].insert(received.from).second) ++node.repeated_grids;
   }
   range(node);
-  const Epoch epoch = kStartSecond + second();
+  const std::int64_t own_tick = tick_ - lag_ticks;
+  const Epoch epoch = kStartSecond + own_tick / kTicksPerSecond;
   if (!node.publishing) return;
-  if (tick_ % kTicksPerSecond == kPublishTick) {
+  if (own_tick % kTicksPerSecond == publish_tick) {
     node.link->note_signal(node.has_signal);
     if (knows_distances)
       node.link->note_distances([&](DeviceId id) { return (this->node(id).place - node.place).norm(); },
                                 ranging_reach_m);
     const std::size_t report_bytes = 95 - report_spread + random_() % (2 * report_spread + 1);
     node.link->publish({SharedGrid{epoch, 'a', Bytes(grid_bytes)}, Bytes(report_bytes), {}}, now);
-  } else if (tick_ % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
+  } else if (own_tick % kTicksPerSecond == kSecondPartTick && second_part_bytes > 0) {
     node.link->publish({SharedGrid{epoch, 'b', Bytes(second_part_bytes)}, {}, {}}, now);
   }
 }

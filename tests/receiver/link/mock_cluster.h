@@ -89,6 +89,8 @@ class MockCluster {
   int grid_bytes = 125;
   int report_spread = 0;  // reports are 95 bytes, give or take this
   int second_part_bytes = 0;
+  int publish_tick = 8;  // in tenths of a device's own second
+  int lag_ticks = 0;     // of all radios' samples
 
  private:
   static constexpr int kTicksPerSecond = 10;
