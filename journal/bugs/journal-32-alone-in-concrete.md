@@ -8,9 +8,10 @@ band of confidence under 0.9 is right or cautious, to 2 points. The 2% of fixes 
 **Cause:** Those are devices whose lasting residuals happen to be small. They have the inputs of a device in a typical venue.
 
 **Fix:** None of its own. The allowance for the ionosphere's slope leaves 1% of the fixes in that band, which say 93% and are 89%. That is 79 fixes,
-too few to tell from 93%.
+too few to tell from 93%. A larger run has 60 skies and 14,600 fixes at the envelope's very corner: echoes 20 dB over the direct path. It holds `radius95_m`
+in 96%, but the bands that say 55, 65, 74 and 84% are 50, 62, 68 and 75%.
 
-**Test:** None shows it. It takes tens of skies.
+**Test:** `LikelyError.OpenConfidenceHoldsAloneInTheWorstConcrete`, an expected failure, under the worst of six skies.
 
 **Cost:** None.
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulate.h"
+#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -33,17 +34,20 @@ class TrackKeeper final : public simulation::Keeper, private run::Records {
 struct Held {
   double radius = 0;
   double height = 0;
+  double overclaim = 0;  // of the fixes with a confidence from 0.6: its mean, less their share within 15 m
 };
 
-// Twelve lone devices, each in a venue of its own.
-Held run(const std::string& keys, const std::string& venue) {
-  const world::World world(world::parse_scenario(fmt::format(
-      "duration_s = 30\n{}\n[[venue]]\ndevices = 1\ncopies = 12\nchurn_per_min = 0\n{}", keys, venue)));
+// Lone devices, each in a venue of its own.
+Held run(const std::string& keys, const std::string& venue, int devices = 12) {
+  const world::World world(world::parse_scenario(
+      fmt::format("duration_s = 30\n{}\n[[venue]]\ndevices = 1\ncopies = {}\nchurn_per_min = 0\n{}", keys,
+                  devices, venue)));
   std::map<DeviceId, Track> tracks;
   simulation::simulate(world, {.signal = run::Signal::kCorrelator},
                        [&](DeviceId id) { return std::make_unique<TrackKeeper>(tracks[id]); });
   Held held;
   double fixes = 0;
+  double confident = 0;
   for (const auto& [id, track] : tracks) {
     for (const auto& [epoch, truth] : track.truth) {
       const auto found = track.fixes.find(epoch);
@@ -53,10 +57,13 @@ Held run(const std::string& keys, const std::string& venue) {
       held.radius += error_m.head<2>().norm() <= fix.radius95_m ? 1 : 0;
       held.height += std::abs(error_m.z()) <= fix.height95_m ? 1 : 0;
       ++fixes;
+      if (fix.confidence < 0.6) continue;
+      held.overclaim += fix.confidence - (error_m.head<2>().norm() <= 15 ? 1 : 0);
+      ++confident;
     }
   }
   EXPECT_GT(fixes, 200);
-  return {held.radius / fixes, held.height / fixes};
+  return {held.radius / fixes, held.height / fixes, held.overclaim / std::max(confident, 1.0)};
 }
 
 TEST(LikelyError, AllowsForTheSlopeOfATropicalIonosphere) {
@@ -81,6 +88,14 @@ TEST(LikelyError, AllowsForABarometerThatIsWrongByLittleMoreThanTheSatellites) {
   const Held held = run("event = [{kind = 'bad_barometer', at_s = 0, for_s = 30, offset_m = 20}]",
                         "cn0_dbhz = [30, 35]\nreference_pressure = true");
   EXPECT_GT(held.height, 0.9);
+}
+
+// Those whose lasting residuals happen to be small have the inputs of a device in a typical venue.
+TEST(LikelyError, OpenConfidenceHoldsAloneInTheWorstConcrete) {
+  const Held held =
+      run("start = 2024-03-01T04:00:00Z",
+          "cn0_dbhz = [30, 35]\nrician_k_db = -20\necho_delay_m = 50\nshared_excess_m = 10", 24);
+  testing::expect_failure([&] { EXPECT_LT(held.overclaim, 0.05); });
 }
 
 }  // namespace
