@@ -159,6 +159,7 @@ struct Radio {
   std::function<std::optional<LocalNs>(LocalNs)> late_ns = [](LocalNs) { return 0; };
   bool follows_requests = true;
   DeviceId peers = 1;
+  std::optional<LocalNs> restart_at{};  // from which it counts from zero again
 };
 
 struct Dates {
@@ -182,7 +183,9 @@ Dates date_results(const Radio& radio, int span_s = 120) {
       under_way.insert({now + *late_ns, {2 + turn % radio.peers, now}});
     for (; !under_way.empty() && under_way.begin()->first <= now; under_way.erase(under_way.begin())) {
       const auto [peer, at] = under_way.begin()->second;
-      const LocalNs stamp = (at + radio.lead_ns) % radio.wrap_ns;
+      const LocalNs lead_ns =
+          radio.restart_at && at >= *radio.restart_at ? -*radio.restart_at : radio.lead_ns;
+      const LocalNs stamp = (at + lead_ns) % radio.wrap_ns;
       clock.observe(stamp, under_way.begin()->first, peer);
       if (clock.is_foreign() ? !clock.to_local() : !clock.is_own()) continue;
       const LocalNs date = clock.is_foreign() ? clock.to_local().value_or(0) : stamp;
@@ -252,6 +255,28 @@ TEST(StampClock, ASilenceOverTheFirstWrapEndsWithTheNext) {
                             return is_silent ? std::nullopt : std::optional<LocalNs>(0);
                           },
                       .follows_requests = false});
+}
+
+TEST(StampClock, ARadioThatRestartsIsDatedRightAgain) {
+  const Radio wrapping{.lead_ns = kCountWrapNs - 5 * kNsPerSecond, .wrap_ns = kCountWrapNs};
+  for (Radio radio : {wrapping, Radio{.lead_ns = 100 * kNsPerSecond}, Radio{.lead_ns = kNsPerSecond}}) {
+    for (const int off_s : {7, 19, 24}) {
+      for (const int pause_s : {1, 3, 8, 12, 40}) {
+        for (const bool follows_requests : {false, true}) {
+          SCOPED_TRACE(::testing::Message()
+                       << radio.lead_ns << ' ' << off_s << ' ' << pause_s << ' ' << follows_requests);
+          const LocalNs on_at = (off_s + pause_s) * kNsPerSecond;
+          radio.restart_at = on_at;
+          radio.follows_requests = follows_requests;
+          radio.peers = 5;
+          radio.late_ns = [&](LocalNs at) {
+            return at >= off_s * kNsPerSecond && at < on_at ? std::nullopt : std::optional<LocalNs>(0);
+          };
+          expect_right_dates(radio, off_s + pause_s + 55);
+        }
+      }
+    }
+  }
 }
 
 TEST(StampClock, ABacklogOutlastsTenMinutesOfWrapsAndJitter) {

@@ -13,6 +13,11 @@ constexpr LocalNs kPromptNs = 100 * kNsPerMs;       // for the quickest of the l
 // A period that is too short would make the dates ever earlier, and no result could correct that. It is
 // therefore lengthened by one part in this many.
 constexpr LocalNs kSlackParts = 2000;
+// A radio that restarts ranges again within this of its count's zero.
+constexpr LocalNs kRestartedNs = 3 * kNsPerSecond;
+// Of a wait for the next wrap. A count that has run for longer is far likelier to have restarted than to
+// wrap just as a backlog begins.
+constexpr LocalNs kLongestWaitNs = 30 * kNsPerSecond;
 // Two cheap crystals part by one part in this many.
 constexpr LocalNs kDriftParts = 5000;
 
@@ -23,12 +28,12 @@ LocalNs CountOffset::lead_ns() const { return results_.size() == kResults ? -off
 void CountOffset::set(LocalNs offset_ns) {
   for (Result& result : results_) result.age_ns += offset_ns_.value_or(offset_ns) - offset_ns;
   offset_ns_ = offset_ns;
-  is_lost_ = false;
+  lost_.reset();
   silence_ns_ = 0;
   lap_start_ns_.reset();
 }
 
-LocalNs CountOffset::wrapped(LocalNs offset_ns, LocalNs lag_ns) {
+LocalNs CountOffset::wrapped(LocalNs offset_ns, LocalNs stamp, LocalNs lag_ns) {
   // One late result is no backlog.
   const LocalNs latest_ns =
       std::min(results_.back().age_ns, results_[std::max<std::size_t>(results_.size(), 2) - 2].age_ns);
@@ -37,6 +42,7 @@ LocalNs CountOffset::wrapped(LocalNs offset_ns, LocalNs lag_ns) {
   const LocalNs step_ns = lag_ns - offset_ns - (is_prompt ? 0 : latest_ns);
   const LocalNs gap_ns = std::min(std::ranges::max(results_, {}, &Result::gap_ns).gap_ns, kJitterNs);
   lap_start_ns_.reset();
+  lost_.reset();
   if (step_ns < top_ - kJitterNs) {
     // There was no time for a whole period, so the count has been reset.
     top_ = 0;
@@ -44,11 +50,16 @@ LocalNs CountOffset::wrapped(LocalNs offset_ns, LocalNs lag_ns) {
     is_period_prompt_ = false;
     return offset_ns + step_ns;
   }
-  if (step_ns > top_ + 2 * std::max(gap_ns, kPromptNs)) {
-    is_lost_ = !period_ns_;
-    return offset_ns + period_ns_.value_or(0);
+  if (const LocalNs unseen_ns = 2 * std::max(gap_ns, kPromptNs); step_ns > top_ + unseen_ns) {
+    if (!period_ns_) {
+      if (top_ > kLongestWaitNs) return offset_ns + step_ns;
+      lost_ = {top_ + unseen_ns + kJitterNs, offset_ns + step_ns};
+      return offset_ns;
+    }
+    // A backlog delays the results and loses none, so its stamps run on to the end of the period.
+    const bool has_restarted = stamp<kRestartedNs&& * period_ns_ - last_stamp_> unseen_ns;
+    return offset_ns + (has_restarted ? step_ns : *period_ns_);
   }
-  is_lost_ = false;
   if (!is_prompt && is_period_prompt_)
     return offset_ns + period_ns_.value_or(0) + period_ns_.value_or(0) / kSlackParts;
   const LocalNs period_ns = std::max({step_ns, top_, kOvertakenNs});
@@ -62,15 +73,25 @@ CountOffset::Step CountOffset::observe(LocalNs stamp, LocalNs now) {
   const LocalNs lag_ns = now - stamp;
   LocalNs offset_ns = offset_ns_ ? *offset_ns_ + std::abs(now - last_now_) / kDriftParts : lag_ns;
   Step step = Step::kOn;
-  if (offset_ns_ && stamp < last_stamp_ - kOvertakenNs) {
+  const bool has_paused = now - last_now_ > kJitterNs;
+  const LocalNs overtaken_ns = has_paused && stamp < kRestartedNs ? 0 : kOvertakenNs;
+  if (offset_ns_ && stamp < last_stamp_ - overtaken_ns) {
     if (!std::exchange(has_straggler_, true)) return Step::kStraggler;
-    offset_ns = wrapped(offset_ns, lag_ns);
-    step = is_lost_ ? Step::kBreak : Step::kWrap;
+    offset_ns = wrapped(offset_ns, stamp, lag_ns);
+    step = now - last_now_ > kOvertakenNs || lost_ ? Step::kBreak : Step::kWrap;
+  } else if (lost_ && stamp > lost_->until_stamp) {
+    offset_ns = lost_->offset_ns;
+    lost_.reset();
+    silence_ns_ = 0;
+    results_.clear();
   }
   has_straggler_ = false;
 
   const LocalNs pause_ns = results_.empty() ? 0 : lag_ns - offset_ns - results_.back().age_ns;
-  if (pause_ns > kOvertakenNs) silence_ns_ += pause_ns;
+  if (pause_ns > kOvertakenNs) {
+    silence_ns_ += pause_ns;
+    step = Step::kBreak;
+  }
   if (period_ns_) {
     const LocalNs unseen_ns = std::min(std::exchange(silence_ns_, 0), lag_ns - offset_ns);
     if (const LocalNs wraps = (unseen_ns + kJitterNs) / *period_ns_; wraps > 0) {

@@ -16,14 +16,14 @@ class CountOffset {
     kOn,         // the count has run on
     kStraggler,  // one stamp far back, which may as well be the first after a wrap
     kWrap,
-    kBreak,  // a silence, or a backlog that began at once, may have hidden a wrap
+    kBreak,  // a silence, or a backlog that began at once, may have hidden a wrap or a restart
   };
   Step observe(LocalNs stamp, LocalNs now);
   // Better evidence gives the offset at the last stamp.
   void set(LocalNs offset_ns);
 
-  // Nothing after a wrap of unknown period that fell in a break, until the next wrap has shown the period.
-  std::optional<LocalNs> offset_ns() const { return is_lost_ ? std::nullopt : offset_ns_; }
+  // Nothing after a wrap of unknown period that fell in a break, until the count has come as far again.
+  std::optional<LocalNs> offset_ns() const { return lost_ ? std::nullopt : offset_ns_; }
   // By which the count has lately been ahead of the oscillator. It is 0 until two seconds of results.
   LocalNs lead_ns() const;
   LocalNs last_stamp() const { return last_stamp_; }
@@ -34,11 +34,17 @@ class CountOffset {
     LocalNs gap_ns;  // from the stamp before
   };
 
-  // The offset after a wrap, given the one before and the lag of the stamp that shows the wrap.
-  LocalNs wrapped(LocalNs offset_ns, LocalNs lag_ns);
+  // A count that runs past `until_stamp` did not wrap as a backlog began, and has this offset.
+  struct Lost {
+    LocalNs until_stamp;
+    LocalNs offset_ns;
+  };
+
+  // The offset after a wrap, given the one before, and the stamp that shows the wrap with its lag.
+  LocalNs wrapped(LocalNs offset_ns, LocalNs stamp, LocalNs lag_ns);
 
   std::optional<LocalNs> offset_ns_;
-  bool is_lost_ = false;
+  std::optional<Lost> lost_;
   bool has_straggler_ = false;
   LocalNs last_stamp_ = 0;
   LocalNs last_now_ = 0;

@@ -45,7 +45,8 @@ void StampClock::judge(LocalNs stamp, LocalNs now) {
   // A backlog makes the stamps of a clock that leads look fresh. If the clock is set right, they step back.
   const LocalNs lead_ns = count_.lead_ns();
   if (is_foreign_ && lead_ns >= kEarliestNs && stamp > count_.last_stamp() - lead_ns / 2) return;
-  is_foreign_ &= !is_fresh;
+  // A wrap or a restart can leave a count a few seconds behind, which is not being set right.
+  is_foreign_ &= is_ahead || now - stamp >= kSameClockNs;
   has_been_fresh_ |= is_fresh;
 }
 

@@ -21,7 +21,7 @@ class StampClock {
   // An exchange with `peer` that is stamped `stamp` has arrived at `now`.
   void observe(LocalNs stamp, LocalNs now, DeviceId peer = 0);
 
-  // Whether the stamps have been impossible for this device's oscillator, and none has been fresh since.
+  // Whether the stamps have been impossible for this device's oscillator, and none has been prompt since.
   bool is_foreign() const { return is_foreign_; }
 
   // Whether the last stamp can be the oscillator's. Until some stamp has been fresh, late ones may as well be
