@@ -17,3 +17,6 @@ Twelve new scenarios had three venues with different blocked skies and no timest
 and newcomers, and reached 0.21. The old violations under real overload were not tried again.
 
 **Cause, fix, test and cost:** None. So few fixes cannot show a risk of 1e-7.
+
+A hunt of 90 scenarios on new seeds, aimed at repeaters, liars, forgers, barometers, overlaps and short ranging, had no violation and no false claim in 67,880 fixes.
+Its top band of confidence said 95% and was 91%, which was not traced.
