@@ -101,6 +101,10 @@ RoundPlan RoundPlanner::next(Epoch epoch, const Tracker& tracker, const SearchHi
   if (tracker.proven() && (random_() % 2 == 0 || assistance.position_limit_m > kNearM)) {
     const double clock_rate = centre.clock_rate;
     centre = tracker.clock(epoch);
+    if (const double slept_s = tracker.slept_s(); slept_s > 0) {
+      centre.epoch += std::llround(slept_s);
+      centre.advance_clock(slept_s - std::round(slept_s));
+    }
     // The oscillator's frequency may have stepped too.
     if (limit_hz <= kHeldRateHz || (quick && rounds_ % 2 == 0)) centre.clock_rate = clock_rate;
     if (centre.clock_rate != clock_rate) limit_hz = kHeldRateHz;

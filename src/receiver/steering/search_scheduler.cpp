@@ -106,7 +106,8 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
 }
 
 SearchScheduler::Warm SearchScheduler::choose_warm_search(const Tracker& tracker) {
-  if (!tracker.reference()) return Warm::kNone;
+  // A suspend has lost the code phases that these searches need.
+  if (!tracker.reference() || tracker.slept_s() > 0) return Warm::kNone;
   if (epochs_to_prove_ > 0 && --epochs_to_prove_ == 0 && !tracker.proven() && !tracker.is_following())
     return Warm::kCarrier;
   // Peers who still have fixes have not changed their velocity, so it is this device's clock that is lost.

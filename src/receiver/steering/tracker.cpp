@@ -73,6 +73,7 @@ void Tracker::add_readings(const hal::Readings& readings, LocalNs now) {
   for (const hal::RangingResult& result : readings.ranging)
     stamp_offset_.requests().note_result(result, assistance().sample_delay_s.value_or(0));
   time_.question_stamps(stamp_offset_.requests().may_be_offset() && !refutes_timestamps());
+  slept_s_ += readings.slept_s;
   // The clock may have made up for the lost samples already, and is then ahead by as much.
   for (const double step_s : {-readings.skipped_s, readings.slept_s}) {
     if (step_s == 0 || (!reference_ && !held_)) continue;
@@ -138,6 +139,7 @@ void Tracker::set_reference(const std::optional<Reference>& reference) {
   time_coupling_m_s_.setZero();
   proven_ = false;
   quiet_epochs_ = 0;
+  slept_s_ = 0;
 }
 
 void Tracker::replace(Reference reference) {
@@ -305,6 +307,7 @@ void Tracker::roll(Epoch epoch, const Vec2& velocity_m_s) {
   if (epoch >= forgive_at_ || epoch < forgive_at_ - kDistrustEpochs) distrusted_.clear();
   if (stamp_offset_.close(time_, assisted_for_stamps(), reference_ && has_peers_clock_)) start_again();
   assisted_.walk(velocity_m_s);
+  if (knows_time()) slept_s_ = 0;
   // In epochs that no solution steered, the clock has drifted by the error of its rate.
   const Epoch passed = std::max<Epoch>(epoch - std::exchange(rolled_to_, epoch).value_or(epoch), 1);
   const Epoch unsteered = passed - (is_steered() && quiet_epochs_ == 0 ? 1 : 0);

@@ -45,6 +45,9 @@ class Tracker {
 
   // The best guess of the time: the reference, or the last that had the time, or else the assistance.
   Reference clock(Epoch epoch) const { return present_clock().for_epoch(epoch); }
+  // The host has been suspended for so long since the time was last known, and the reference has not counted
+  // that.
+  double slept_s() const { return slept_s_; }
   // The epoch that the clock is in at a local time.
   Epoch epoch_at(LocalNs local) const;
   const TimeSolver& time() const { return time_; }
@@ -129,6 +132,7 @@ class Tracker {
   ClockModel clock_model_;
   TimeSolver time_;
   LocalNs time_shown_at_ = 0;
+  double slept_s_ = 0;
   TimestampCheck timestamps_;
   StampOffset stamp_offset_;
   bool has_peers_clock_ = false;  // the reference began as theirs

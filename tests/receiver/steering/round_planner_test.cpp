@@ -1,0 +1,30 @@
+#include "steering/round_planner.h"
+
+#include <gtest/gtest.h>
+
+#include "support/cluster.h"
+
+namespace canopy::device {
+namespace {
+
+// The reference's own time would show nothing until the device gave it up, 20 s later.
+TEST(RoundPlanner, AfterASuspendSearchesAtTheTimeOfTheWake) {
+  constexpr double kSleptS = 600.3;
+  Tracker tracker;
+  tracker.assist({100 * kNsPerSecond, {kEpoch, 0.4}, 0.2, {47.6, -122.3, 20}, 3000, 0, 2, 300});
+  tracker.try_found(tracker.clock(kEpoch));
+  tracker.steer({}, some_sky(), true, true);
+  ASSERT_TRUE(tracker.proven());
+  const Reference before = tracker.clock(kEpoch + 1);
+
+  hal::Readings wake;
+  wake.slept_s = kSleptS;
+  tracker.add_readings(wake, 100 * kNsPerSecond);
+  tracker.roll(kEpoch + 1, Vec2::Zero());
+  const Reference centre = RoundPlanner(1, 1).next(kEpoch + 1, tracker, {}, false).centre;
+  EXPECT_NEAR(static_cast<double>(centre.epoch - before.epoch) + centre.since_middle_s(before.middle),
+              kSleptS, 1e-3);
+}
+
+}  // namespace
+}  // namespace canopy::device
