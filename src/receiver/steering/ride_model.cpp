@@ -17,6 +17,14 @@ constexpr double kLeastRideMS = 6;
 // The assistance's wander and the errors of the motion sensors stay below this.
 constexpr double kAssistedErrorMS = 3;
 
+// The assistance's error may drift steadily, by this share of its limit in a second.
+constexpr double kWanderSharePerS = 0.02;
+
+// That the assistance can tell from its own wander.
+double least_ride_m_s(const AssistedClock& assisted) {
+  return std::max(kLeastRideMS, kWanderSharePerS * assisted.assistance().position_limit_m);
+}
+
 // The reference's place less the assistance's, both at the reference's instant.
 Vec2 offset_m(const Reference& reference, const AssistedClock& assisted, const Vec2& ride_m_s) {
   const Vec2 velocity_m_s = assisted.reference().velocity_m_s + ride_m_s;
@@ -43,7 +51,7 @@ void RideModel::roll(const AssistedClock& assisted, bool is_proven) {
   velocity_m_s_ += acceleration_m_s2_;
   // A few satellites can line up at a wrong velocity, so the assistance's ride prevails until there is a fix.
   const Vec2 ride_m_s = steady_ride_m_s(assisted);
-  if (!is_proven && !ride_m_s.isZero() && (ride_m_s - velocity_m_s_).norm() > kLeastRideMS)
+  if (!is_proven && !ride_m_s.isZero() && (ride_m_s - velocity_m_s_).norm() > least_ride_m_s(assisted))
     velocity_m_s_ = ride_m_s;
 }
 
