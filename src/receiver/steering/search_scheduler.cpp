@@ -25,6 +25,9 @@ constexpr double kSidelobeSigmas = 11;
 constexpr double kSureSigmas = 6;
 constexpr int kUnprovenEpochs = 2;
 constexpr int kSecondLooks = 3;
+// A tuner that is 1 kHz off takes the code out of its slices within two epochs, and only a second look at a
+// find shows that so soon.
+constexpr int kLooksForTuner = 2;
 
 // Velocity is searched for in half of the first epochs after a loss, and then less often.
 constexpr int kEagerEpochs = 4;
@@ -77,6 +80,7 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   pilot_search_.reset();
   searches_pilots_ = false;
   is_second_look_ = second_looks_ > 0 && tracker.reference();
+  looks_at_own_find_ = is_second_look_ && tracker.assistance().tuner_limit_hz > 0 && !tracker.is_following();
   const bool has_gps = context.systems.contains(gnss::System::kGps);
   searches_long_ = has_gps && lacks_clocks_ && !resting_ && context.neighbours > 0 && context.to_s > 0 &&
                    lost_epochs_ >= kEpochsBeforeLongSearch;
@@ -252,6 +256,8 @@ std::optional<Reference> SearchScheduler::conclude(const Tracker& tracker, Epoch
       // The first round knows of no ride, so the next one does better than a second look at its find.
       const bool is_first = planner_.rounds() == 1;
       second_looks_ = !is_deep && !is_first && result_->sigmas > kStrongSigmas ? kSecondLooks : 0;
+      if (!is_deep && tracker.assistance().tuner_limit_hz > 0)
+        second_looks_ = std::max(second_looks_, kLooksForTuner);
       may_be_sidelobe_ = is_deep && result_->sigmas > kSidelobeSigmas;
       if (!is_first && result_->sigmas > kSureSigmas && epochs_to_prove_ == 0)
         epochs_to_prove_ = kUnprovenEpochs;
@@ -282,10 +288,27 @@ void SearchScheduler::note_unconfirmed(const Grid& own, std::span<const NamedGri
   is_unconfirmed_ = true;
 }
 
+// A code that runs from its carrier can still give a solution or two.
+bool SearchScheduler::follow_run(Tracker& tracker, const Reference& steered) const {
+  if (!looks_at_own_find_ || !result_ || !result_->found ||
+      distance_m(*result_->found, steered) > kElsewhereM)
+    return false;
+  const double hz = run_hz(*result_->found, result_->shortlist.centre);
+  if (hz == 0) return false;
+  Reference split = tracker.proven() ? steered : *result_->found;
+  split.clock_rate = steered.clock_rate;
+  separate_carrier(hz, split);
+  if (!tracker.proven()) tracker.try_found(split);
+  tracker.retune(split.clock_rate);
+  tracker.set_carrier_offset(split.carrier_offset_hz);
+  return true;
+}
+
 void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, const Grid* own,
                                 std::span<const NamedGrid* const> grids) {
   if (!tracker.reference()) return;
   const Reference steered = *tracker.reference();
+  if (follow_run(tracker, steered)) return;
   const auto found_hz = carrier_find_hz_;
   const double tracked_hz = carrier_.observe(own, steered, grids);
   if (found_hz && std::abs(*found_hz - steered.carrier_offset_hz) > kGuessStepHz) {

@@ -68,6 +68,8 @@ class SearchScheduler {
   void begin_without_gps(const SearchContext& context, const Tracker& tracker,
                          const gnss::NavigationData& navigation);
   Reference with_tuner_offset(const Reference& found, const Tracker& tracker) const;
+  // True if a second look has shown a tuner's offset, which the reference now has.
+  bool follow_run(Tracker& tracker, const Reference& steered) const;
 
   RoundPlanner planner_;
   std::mt19937_64 random_;
@@ -98,10 +100,11 @@ class SearchScheduler {
   Aid aid_ = Aid::kNone;
   bool is_summed_ = false;  // the search for the carrier is one of those that are added up
   bool is_second_look_ = false;
-  bool checks_clock_ = false;     // it runs to look for the own signal at another clock than the peers'
-  bool doubts_lock_ = false;      // the search runs although the last solution had the usual satellites
-  bool searches_pilots_ = false;  // without_gps_ has opened it
-  bool searches_long_ = false;    // long_search_ has opened it
+  bool looks_at_own_find_ = false;  // behind a tuner that may be off
+  bool checks_clock_ = false;       // it runs to look for the own signal at another clock than the peers'
+  bool doubts_lock_ = false;        // the search runs although the last solution had the usual satellites
+  bool searches_pilots_ = false;    // without_gps_ has opened it
+  bool searches_long_ = false;      // long_search_ has opened it
   std::optional<SearchRound> round_;
   double assisted_height_m_ = 0;  // when that began
   std::optional<SearchResult> result_;

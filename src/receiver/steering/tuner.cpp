@@ -21,12 +21,16 @@ Reference split_by_limit(Reference found, const hal::Assistance& assistance) {
   return found;
 }
 
+double run_hz(const Reference& found, const Reference& expected) {
+  const double run_m = split_time(found.since_middle_s(expected.for_epoch(found.epoch).middle)).rest_m;
+  const double hz = -run_m / gnss::kWavelengthM;
+  return std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz ? hz : 0;
+}
+
 Reference split_by_run(Reference found, const Tracker& tracker) {
   const Reference expected = tracker.clock(found.epoch);
   found.clock_rate = expected.clock_rate;  // which may have been retuned since
-  const double run_m = split_time(found.since_middle_s(expected.middle)).rest_m;
-  const double hz = -run_m / gnss::kWavelengthM;
-  if (std::abs(run_m) > kLeastRunM && std::abs(hz) < 2 * kMostCarrierOffsetHz) separate_carrier(hz, found);
+  separate_carrier(run_hz(found, expected), found);
   return found;
 }
 

@@ -83,6 +83,26 @@ TEST(StartUnderAnOpenSky, NoDeviceRestsOnAFalseLockAtTheDefaultLimit) {
             2);
 }
 
+// The place of so vague an assistance drifts by 20 m/s, and was taken for a vehicle's.
+TEST(StartUnderAnOpenSky, TheDriftOfAVagueAssistanceDoesNotOverruleTheSignal) {
+  EXPECT_GE(least_fixes(R"(seed = 9
+    duration_s = 13
+    start = 2024-03-01T11:47:25Z
+    assist = {position_m = 3000}
+    venue = [{devices = 1, copies = 25, spacing_m = 5000, cn0_dbhz = [42, 47], churn_per_min = 0}])"),
+            3);
+}
+
+// Each has its first fix at the first or second subframe, as with an exact tuner.
+TEST(StartWithGpsAlone, ATunerThatIsOffByAKilohertzCostsNoTime) {
+  EXPECT_GE(least_fixes(R"(systems = ["G"]
+    duration_s = 18
+    assist = {position_m = 3000, time_ms = 200, frequency_ppm = 2}
+    clock = {carrier_offset_hz = [1000, 1000]}
+    venue = [{devices = 1, copies = 8, spacing_m = 5000, cn0_dbhz = [33, 38], churn_per_min = 0}])"),
+            3);
+}
+
 TEST(StartBesideARoutedLink, PeersInAnotherTownDoNotDrawTheSearchAway) {
   EXPECT_GE(least_fixes(R"(duration_s = 26
     link = {range_m = 20000}
