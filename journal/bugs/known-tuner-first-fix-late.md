@@ -24,3 +24,8 @@ before the three epochs that the clock's model needs to see the drift.
 | GPS, within 220 Hz, riding at 40 m/s | 8.2 s | 8.2 s | 8.4 s |
 
 **What failed.** Second looks at the finds of deep rounds changed nothing, and a third look gained nothing.
+
+**A smaller offset under harsh echoes.** One rider of `slow_start_in_a_vehicle` had a tuner 180 Hz off, and its clock erred by 35 m in every epoch for 15 s. The drift was held against
+the solution's whole deviation, most of which cancels between epochs, so it never counted and the pilots slid off their peaks. Where the tuner may be off, four drifts that agree
+now count by their own scatter (`ClockModel.ASteadyDriftShowsTheTunerThoughEachSolutionIsVague`). That changed no first fix of 224 devices with exact tuners.
+Taking the deviation over the count, as for errors that telescope, still missed that rider.

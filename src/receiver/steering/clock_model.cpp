@@ -22,6 +22,13 @@ constexpr double kDivergenceSigmas = 4;
 constexpr std::size_t kLeastDivergences = 3;
 constexpr std::size_t kMostDivergences = 20;
 
+double sigma_of_mean_m_s(std::span<const double> divergences_m_s, double mean_m_s) {
+  const auto count = static_cast<double>(divergences_m_s.size());
+  double squares = 0;
+  for (const double m_s : divergences_m_s) squares += square(m_s - mean_m_s);
+  return std::sqrt(std::max(squares / (count - 1), square(kDivergenceSigmaMS)) / count);
+}
+
 }  // namespace
 
 void separate_carrier(double hz, Reference& reference) {
@@ -34,7 +41,7 @@ void ClockModel::restart() {
   divergences_m_s_.clear();
 }
 
-void ClockModel::correct(const ClockError& error, Reference& reference) {
+void ClockModel::correct(const ClockError& error, bool has_tuner, Reference& reference) {
   const bool follows = updates_ > 0 && reference.epoch == last_epoch_ + 1;
   const double rate_gain = std::sqrt(error.gain);
   reference.advance_clock(error.gain * error.bias_m / kLightSpeed);
@@ -49,14 +56,14 @@ void ClockModel::correct(const ClockError& error, Reference& reference) {
     }
     // An oscillator that is faster than assumed makes GPS time fall behind.
     divergences_m_s_.push_back(error.bias_m - left_.bias_m + kLightSpeed * (error.rate + left_.rate) / 2);
-    follow_divergence(std::max(error.sigma_m, left_.sigma_m), reference);
+    follow_divergence(std::max(error.sigma_m, left_.sigma_m), has_tuner, reference);
   }
   ++updates_;
   last_epoch_ = reference.epoch;
   left_ = {(1 - error.gain) * error.bias_m, (1 - rate_gain) * error.rate, error.gain, error.sigma_m};
 }
 
-void ClockModel::follow_divergence(double bias_sigma_m, Reference& reference) {
+void ClockModel::follow_divergence(double bias_sigma_m, bool has_tuner, Reference& reference) {
   const std::size_t count = divergences_m_s_.size();
   if (count < kLeastDivergences) return;
   // The median passes over a step of the oscillator. The mean is sharper, as successive errors cancel in it.
@@ -71,7 +78,12 @@ void ClockModel::follow_divergence(double bias_sigma_m, Reference& reference) {
       std::ranges::count_if(divergences_m_s_, is_alike) >= std::ptrdiff_t{kLeastDivergences};
   const bool is_clear = is_steady && std::abs(middle_m_s) > kDivergenceSigmas * sigma_m_s;
   const bool is_smooth = std::abs(mean_m_s - middle_m_s) < 2 * sigma_m_s;
-  if (is_smooth && (is_clear || (is_full && reference.carrier_offset_hz != 0))) {
+  // Most of a solution's error lasts, and cancels in a divergence. Under harsh echoes its deviation would
+  // hide a tuner's offset for longer than the pilots can bear, so the divergences' own scatter counts too.
+  const bool is_mean_clear =
+      has_tuner && count > kLeastDivergences &&
+      std::abs(mean_m_s) > kDivergenceSigmas * sigma_of_mean_m_s(divergences_m_s_, mean_m_s);
+  if (is_smooth && (is_clear || is_mean_clear || (is_full && reference.carrier_offset_hz != 0))) {
     separate_carrier(-mean_m_s / gnss::kWavelengthM, reference);
   } else if (!is_full) {
     if (!is_clear) return;

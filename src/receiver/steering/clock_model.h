@@ -20,10 +20,11 @@ class ClockModel {
   // The reference has been replaced, so its next error says nothing of the ramp or the carrier.
   void restart();
   bool has_update() const { return updates_ > 0; }
-  void correct(const ClockError& error, Reference& reference);
+  // `has_tuner` if the assistance allows the tuner an offset.
+  void correct(const ClockError& error, bool has_tuner, Reference& reference);
 
  private:
-  void follow_divergence(double bias_sigma_m, Reference& reference);
+  void follow_divergence(double bias_sigma_m, bool has_tuner, Reference& reference);
 
   int updates_ = 0;
   Epoch last_epoch_ = 0;

@@ -228,7 +228,7 @@ void Tracker::steer(const Solution& solution, const Sky& sky, bool confirmed, bo
   reference_ = reference_->moved(gain * (solution.position_m - Vec3(taken_m.x(), taken_m.y(), 0)));
   clock_model_.correct(
       {solution.clock_m - taken_m.z(), solution.clock_rate, gain, std::sqrt(solution.expected_m2.trace())},
-      *reference_);
+      assistance().tuner_limit_hz > 0, *reference_);
   const Epoch shown_in = time_.shown_in();
   retime(time_.observe_motion(coarse_time(solution, proves_lock, !knows_time()), reference_->epoch));
   date_time_evidence(shown_in);
