@@ -48,6 +48,13 @@ inline std::string drain(const os::Descriptor& socket) {
   return text;
 }
 
+inline void expect_within_bounds(const hal::Output& output, const gnss::Geodetic& place) {
+  const Vec3 error_m =
+      gnss::enu_from_ecef(place) * (gnss::to_ecef(output.fix.position) - gnss::to_ecef(place));
+  EXPECT_LE(error_m.head<2>().norm(), output.fix.bound_h_m);
+  EXPECT_LE(std::abs(error_m.z()), output.fix.bound_v_m);
+}
+
 class Running {
  public:
   explicit Running(Words words, Words environment = {})
@@ -59,6 +66,7 @@ class Running {
   bool prints(const std::string& text) const {
     return eventually([&] { return printed().find(text) != std::string::npos; });
   }
+  bool has_ended() { return child_.ended().has_value(); }
   // Such as "exit code 0".
   std::string ending() {
     std::optional<realtime::Ending> ending;
@@ -144,11 +152,7 @@ class Daemons : public ::testing::Test {
     const std::size_t at = lines.find(fmt::format("{{\"epoch\":{},", output.epoch));
     if (at == std::string::npos) return;  // the recording ended inside its window
     const auto truth = nlohmann::json::parse(lines.substr(at, lines.find('\n', at) - at));
-    const gnss::Geodetic place{truth["lat_deg"], truth["lon_deg"], truth["height_m"]};
-    const Vec3 error_m =
-        gnss::enu_from_ecef(place) * (gnss::to_ecef(output.fix.position) - gnss::to_ecef(place));
-    EXPECT_LE(error_m.head<2>().norm(), output.fix.bound_h_m);
-    EXPECT_LE(std::abs(error_m.z()), output.fix.bound_v_m);
+    daemon::expect_within_bounds(output, {truth["lat_deg"], truth["lon_deg"], truth["height_m"]});
   }
 
   testing::Scratch dir_;
