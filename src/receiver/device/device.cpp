@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "device/cpu_share.h"
 #include "device/epoch_guard.h"
 #include "device/navigator.h"
 #include "device/output_sequencer.h"
@@ -51,7 +52,7 @@ class Device::Core {
   }
 
   LocalNs step() {
-    guard_.watch(now());
+    step_began_ = guard_.watch(now());
     take_readings();
     if (!navigator_.assisted()) return guard_.plan(guard_.watch(now()) + kIdleStepNs);
     if (!settings_.solo) listen();
@@ -64,7 +65,9 @@ class Device::Core {
     if (!publisher_.next_step(now()) && now() >= fuse_at_) finish_epoch();
     if (!settings_.solo) range();
     ports_.network.flush();
-    return guard_.plan(next_step(guard_.watch(now())));
+    const LocalNs present = guard_.watch(now());
+    cpu_.note_step(present - step_began_);
+    return guard_.plan(next_step(present));
   }
 
   Health health() const {
@@ -81,6 +84,7 @@ class Device::Core {
     health.neighbours = static_cast<int>(navigator_.neighbours());
     health.grids_gated = navigator_.grids_gated();
     health.link = link_.counters();
+    health.epochs_behind = cpu_.epochs_behind();
     return health;
   }
 
@@ -167,6 +171,7 @@ class Device::Core {
     table_ = schedule_.plan({publisher_.log_lag_s(), link_.round_s(), guard_.lead_s(), is_alone(epoch),
                              is_tracking, navigator_.needs_ranges(), link_.counters().multicast,
                              navigator_.has_witnesses()});
+    table_.may_search = cpu_.allows_search();
     navigator_.begin(epoch, table_, now() > clock_.local_at(kLatestOpenS), ports_.correlator.capabilities());
     ports_.correlator.allow_sleep(navigator_.sleep_plan());
     // Leaves the CPU to other devices on the machine until their deadline has passed.
@@ -204,6 +209,7 @@ class Device::Core {
       answer.output = hal::no_fix(settings_.id, clock_.epoch, reason);
     health_.reason = answer.output.reason;
     health_.reason_code = answer.output.reason_code;
+    if (present > guard_.deadline(clock_.epoch)) cpu_.note_late_output(present - step_began_);
     const std::optional<LocalNs> due = guard_.due(clock_.epoch, present);
     if (!due) return;
     const bool is_fix = answer.output.status == hal::Status::kFix;
@@ -235,6 +241,8 @@ class Device::Core {
   RangingPace pace_;
   std::optional<LocalNs> range_at_;
   Schedule schedule_;
+  CpuShare cpu_{settings_.entropy + 2};
+  LocalNs step_began_ = 0;
 
   // Of the open epoch.
   bool is_open_ = false;  // the first opens when assistance has come

@@ -53,6 +53,7 @@ struct Health {
   std::uint64_t grids_withheld = 0;  // the log was slow or failed
   std::uint64_t grids_late = 0;
   std::uint64_t grids_gated = 0;
+  std::uint64_t epochs_behind = 0;  // for lack of CPU
   relative_nav::RangingState ranging = relative_nav::RangingState::kAlone;
   link::LinkCounters link;
   std::optional<double>

@@ -56,7 +56,7 @@ void Navigator::begin(Epoch epoch, const Timetable& timetable, bool is_too_late,
   Vec2 velocity_m_s = neighbourhood_.own_motion().velocity_m_s;
   velocity_m_s += own_velocity_.next_correction_m_s(velocity_m_s + tracker().carried_m_s());
   steering_.begin({epoch, is_too_late ? 0 : timetable.sent_s.back(), neighbours_,
-                   capabilities.systems & settings_.systems},
+                   capabilities.systems & settings_.systems, timetable.may_search},
                   velocity_m_s);
   const double first_part_s = timetable.sent_s.front();
   sleeps_ = !steering_.is_searching() && duty_cycle_.sleeps(first_part_s);

@@ -33,6 +33,7 @@ struct Timetable {
   std::optional<double> ranging_s;
   double send_by_s = 0;  // a message leaves by then, with or without a grid
   double fuse_s = 0;
+  bool may_search = true;  // there is CPU for it
 };
 
 class Schedule {

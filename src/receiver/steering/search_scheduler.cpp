@@ -79,6 +79,12 @@ void SearchScheduler::begin(const SearchContext& context, const Tracker& tracker
   carrier_find_hz_.reset();
   pilot_search_.reset();
   searches_pilots_ = false;
+  may_search_ = context.may_search;
+  if (!may_search_) {
+    is_second_look_ = looks_at_own_find_ = searches_long_ = is_summed_ = doubts_lock_ = checks_clock_ = false;
+    warm_ = Warm::kNone;
+    return;
+  }
   is_second_look_ = second_looks_ > 0 && tracker.reference();
   looks_at_own_find_ = is_second_look_ && tracker.assistance().tuner_limit_hz > 0 && !tracker.is_following();
   const bool has_gps = context.systems.contains(gnss::System::kGps);
@@ -168,6 +174,7 @@ void SearchScheduler::begin_at_reference(const Tracker& tracker, const Sky& sky,
   const Reference& reference = *tracker.reference();
   gps_satellites_ =
       std::ranges::count(sky, gnss::System::kGps, [](const Satellite& each) { return each.id.system; });
+  if (!may_search_) return;
   const int reach_ms = tracker.time().pilot_search_reach_ms();
   const bool awaits_peers_time =
       aid_ == Aid::kGiven && tracker.is_following() && tracker.quiet_epochs() < kWaitEpochs;

@@ -17,6 +17,7 @@ struct SearchContext {
   double to_s = 0;  // the end of the signal that is taken; zero takes none
   std::size_t neighbours = 0;
   gnss::SystemSet systems;
+  bool may_search = true;
 };
 
 // Whether peers that have fixes show this device where to look.
@@ -96,6 +97,7 @@ class SearchScheduler {
   bool lost_satellites_ = false;
 
   // Of the open epoch.
+  bool may_search_ = true;
   Warm warm_ = Warm::kNone;
   Aid aid_ = Aid::kNone;
   bool is_summed_ = false;  // the search for the carrier is one of those that are added up
