@@ -27,6 +27,9 @@ LocalNs EpochGuard::watch(LocalNs now) {
 void EpochGuard::measure_sample_delay() {
   const double delay_s = tracker_.assisted_range().most_s - tracker_.time_range().least_s;
   if (tracker_.knows_time() && delay_s >= 0) measured_delay_s_ = delay_s;
+  // The delay can grow while the time is in doubt. The deadline then still keeps to the host's time.
+  if (const auto& range = tracker_.time().range(); range && measured_delay_s_)
+    measured_delay_s_ = std::max(*measured_delay_s_, tracker_.assisted_range().most_s - range->most_s);
 }
 
 std::optional<double> EpochGuard::sample_delay_s() const {

@@ -1,6 +1,8 @@
 // A time from peers holds for the ranging's timestamps. The deadline must hold for the samples.
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "device/epoch_guard.h"
 
 namespace canopy::device {
@@ -41,19 +43,21 @@ class DeafDevice : public testing::Test {
   void run(int seconds) {
     TimeVote vote{TimeStatus::kConfirmed};
     vote.pilot_sigmas[gnss::index_of(gnss::System::kBeidou)] = 8;
-    const std::vector<PeerTime> peers(10, {vote, 0});
     for (const int end = second_ + seconds; second_ < end;) {
       ++second_;
       assist();
       hal::Readings readings;
+      readings.skipped_s = skipped_s_;
       for (DeviceId peer = 2; peer < 10; ++peer) {
         const LocalNs at = local_at(second_ - 1 + 0.1 * peer);
         if (asks_) tracker_.note_ranging_request(peer, at);
         readings.ranging.push_back({peer, at + stamps_ahead_ns_});
       }
-      tracker_.add_readings(readings, local_at(second_));
+      tracker_.add_readings(readings, local_at(second_ + (skipped_s_ > 0 ? 0.5 : 0)));
       tracker_.roll(epoch(), Vec2::Zero());
+      const std::vector<PeerTime> peers(10, {vote, std::exchange(peers_ahead_ms_, 0)});
       tracker_.settle_time({peers, peers.size()});
+      guard_.watch(guard_.plan(local_at(second_)));
     }
   }
   Epoch epoch() const { return kFirst + second_; }
@@ -70,9 +74,11 @@ class DeafDevice : public testing::Test {
   LocalNs stamps_ahead_ns_ = 0;
   double limit_s_ = 0.2;
   double assistance_error_s_ = 0;
-  double delay_s_ = 0;
+  std::optional<double> delay_s_ = 0;
   bool is_host_time_ = false;
-  bool asks_ = false;  // for the results that it gets
+  double skipped_s_ = 0;             // in each second
+  std::int64_t peers_ahead_ms_ = 0;  // in the next
+  bool asks_ = false;                // for the results that it gets
 };
 
 TEST_F(DeafDevice, AllowsForTimestampsThatAreAheadAndStillAnswers) {
@@ -107,8 +113,8 @@ TEST_F(DeafDevice, AnswersThoughItMustDoSoBeforeItsClockEndsTheWindow) {
 // As the daemon states it: the samples are 250 ms late of 260, and the host's clock is 80 ms ahead of 200.
 TEST_F(DeafDevice, AllowsOnlyOnceForADelayThatTheHostsTimeIncludes) {
   delay_s_ = 0.26;
-  assistance_error_s_ = 0.25 + 0.08 - delay_s_ / 2;
-  limit_s_ = 0.2 + delay_s_ / 2;
+  assistance_error_s_ = 0.25 + 0.08 - *delay_s_ / 2;
+  limit_s_ = 0.2 + *delay_s_ / 2;
   is_host_time_ = true;
   join(0);
   run(kWaited);
@@ -125,6 +131,24 @@ TEST_F(DeafDevice, LeavesTheEpochToItsClientIfItsDeadlineCouldBeSecondsEarly) {
   run(kWaited);
   ASSERT_TRUE(tracker_.sample_range());
   EXPECT_FALSE(due_s());
+}
+
+// The host's time is right, and the radio's queue grows by 250 ms while it overflows in every second.
+TEST_F(DeafDevice, AllowsForADelayThatGrowsWhileItsTimeIsInDoubt) {
+  delay_s_.reset();
+  asks_ = true;
+  join(0);
+  run(4);
+  ASSERT_TRUE(tracker_.knows_time());
+  skipped_s_ = 0.25;
+  peers_ahead_ms_ = -250;
+  run(1);
+  skipped_s_ = 0.06;
+  for (int second = 0; second < 5; ++second) {
+    run(1);
+    ASSERT_FALSE(tracker_.knows_time());
+    EXPECT_LE(guard_.deadline(epoch()), local_at(second_ + 1.25)) << second;
+  }
 }
 
 TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
