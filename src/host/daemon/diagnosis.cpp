@@ -10,6 +10,7 @@ using enum Problem;
 constexpr auto kTexts = std::to_array<ProblemText>({
     {kNoSamples, "no_samples", "the radio delivers nothing: look at it, its antenna and its pipe"},
     {kLogFailing, "log_failing", "the log cannot be written, so no grid is published"},
+    {kOverloaded, "overloaded", "the device is short of CPU, so it searches less and may miss deadlines"},
     {kSamplesLost, "samples_lost", "samples are being lost: the radio or its pipe overflows"},
     {kMembersOld, "members_old",
      "the member list or the key file is old or damaged: the daemon's messages say which. Install the "
@@ -41,6 +42,8 @@ constexpr double kEphemerisWarningS = 1800;
 constexpr double kTimeReadingErrorS = 0.05;
 // An output usually has this much to spare.
 constexpr double kHarmlessLeadS = 0.07;
+// A pause in the middle of a step looks like one epoch of that.
+constexpr std::uint64_t kOverloadedEpochs = 2;
 // A strong signal is found well within this time.
 constexpr double kLongSearchS = 30;
 
@@ -73,6 +76,7 @@ std::vector<Problem> Diagnosis::problems(const Status& now) const {
   };
   add_if(is_front_end_silent(now), kNoSamples);
   add_if(now.log_failing, kLogFailing);
+  add_if(now.health.epochs_behind >= before.health.epochs_behind + kOverloadedEpochs, kOverloaded);
   add_if(now.inputs.lost_sample_ms > before.inputs.lost_sample_ms, kSamplesLost);
   add_if(now.members_old, kMembersOld);
   add_if(!link.certified && !now.members_old, kNotCertified);

@@ -35,6 +35,7 @@ struct Inputs {
 enum class Problem {
   kNoSamples,
   kLogFailing,
+  kOverloaded,
   kSamplesLost,
   kMembersOld,
   kNotCertified,

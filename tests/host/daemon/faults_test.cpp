@@ -19,6 +19,7 @@
 namespace canopy::daemon {
 namespace {
 
+constexpr const char* kCanopyd = CANOPY_BIN_DIR "/canopyd";
 constexpr int kWorldS = 840;
 constexpr std::int64_t kDeadlineNs = 1250 * kNsPerMs;
 // By then a device that still has no fix is stuck.
@@ -81,7 +82,7 @@ class LiveCluster : public ::testing::Test {
       std::filesystem::remove(file(id, pipe));
       ::mkfifo(file(id, pipe).c_str(), 0600);
     }
-    Words words{CANOPY_BIN_DIR "/canopyd",
+    Words words{kCanopyd,
                 "--id",
                 std::to_string(id),
                 "--data",

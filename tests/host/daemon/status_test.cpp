@@ -61,6 +61,14 @@ TEST_F(Diagnosing, KeyThatBecomesWrongIsNamedButAStrangerIsNot) {
               ElementsAre(Problem::kWrongKey));
 }
 
+TEST_F(Diagnosing, ALackOfCpuIsNamedUntilItEndsButOnePauseIsNot) {
+  after(20, sound);
+  EXPECT_THAT(after(1, [](Status& s) { sound(s), ++s.health.epochs_behind; }), IsEmpty());
+  EXPECT_THAT(after(3, [](Status& s) { sound(s), ++s.health.epochs_behind; }),
+              ElementsAre(Problem::kOverloaded));
+  EXPECT_THAT(after(12, sound), IsEmpty());
+}
+
 TEST_F(Diagnosing, SendsThatFailAreNotBlamedOnTheNeighbours) {
   EXPECT_THAT(after(100, [](Status& s) { sound(s), ++s.send_errors; }), IsEmpty());
   EXPECT_THAT(after(12, [](Status& s) { ++s.send_errors, ++s.inputs.rangings; }),

@@ -105,6 +105,7 @@ std::vector<Health> share(double cores, int seconds) {
     busy += (10 * busy_s - busy) / 10;
   }
   std::vector<Health> healths;
+  healths.reserve(handsets.size());
   for (const SlowHandset& handset : handsets) healths.push_back(handset.health());
   return healths;
 }
