@@ -21,11 +21,10 @@ Sending challenges to a group would have needed no addresses, but all the group'
 
 ## Tests
 
-`LinkSample.AClockThatIsWrongByAnyAmountKeepsNoOneOutOfAListOfBeacons` and `LocalLink.AUnicastGoesBackToWhereAMulticastCameFrom`. All three scripts pass.
+`LinkSample.AClockThatIsWrongByAnyAmountKeepsNoOneOutOfAListOfBeacons` and `LocalLink.AUnicastGoesBackToWhereAMulticastCameFrom`. All three scripts passed.
 
 ## Cost
 
 Replayed beacons from before their senders had the time can widen a small group's bounds, for a minute after each minute of silence. The extra greetings were not measured.
 
-**Still open:** With all later fixes merged, the weak device of `reader/03` has only 6 fixes in the last 30 of 50 s, so that
-script fails again. It passed when this fix was made. The cause of the slow start has not been traced.
+The script `reader/03` fails again for [another cause](reader-03-faint-device-waits-for-its-own-time.md).
