@@ -78,8 +78,10 @@ void OwnSignal::update(const Input& input) {
 // crowd.
 bool OwnSignal::has_crowd_grown() const {
   const Witnesses& now = input_.witnesses;
-  // A small group that hears strangers may have met a crowd of any size.
-  const bool is_list_late = now.is_crowd && now.neighbours < kEnvelope.sound_neighbours;
+  // A small group that hears strangers may have met a crowd of any size. Six that beacons list are a crowd
+  // without that.
+  const bool is_list_late = now.is_crowd && now.neighbours < kEnvelope.sound_neighbours &&
+                            (!now.is_discovered || input_.list_is_late);
   return is_list_late || now.neighbours > placed_among_.neighbours + fifth_of(placed_among_.neighbours) ||
          now.known > kMostHeardGrowth * placed_among_.known;
 }
