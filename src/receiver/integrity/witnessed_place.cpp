@@ -97,9 +97,11 @@ void WitnessedPlace::forget_signal() {
 
 void WitnessedPlace::lose_watch() {
   forget_signal();
-  // Witnesses who placed the device in the last epoch have left no time for a ride.
-  if (memory_ && memory_->age_s > 1 + kHalfWindowS) memory_->is_watched = false;
+  if (memory_ && !is_fresh()) memory_->is_watched = false;
 }
+
+// Witnesses who placed the device in the last epoch have left no time for a ride.
+bool WitnessedPlace::is_fresh() const { return memory_->age_s <= 1 + kHalfWindowS; }
 
 Place WitnessedPlace::after_any_ride() const { return grown(memory_->walked, fastest_ride_m(kHalfWindowS)); }
 
@@ -126,7 +128,13 @@ std::optional<Place> WitnessedPlace::by_assistance(const std::optional<Place>& s
   const std::optional<Place> under_liar = by_signal(signal);
   const bool has_signal_parted =
       under_liar && horizontal_m(under_liar->ecef, between.ecef) > kNoiseShare * under_liar->level_m;
-  if (!memory.has_parted && !has_signal_parted) return between;
+  if (!memory.has_parted && !has_signal_parted) {
+    if (!under_liar || is_fresh()) return between;
+    // A slow ride and small steps of the assistance part nothing, but they take the signal along.
+    const Vec2 apart_m = to_enu(between.ecef, under_liar->ecef - between.ecef).head<2>();
+    return enclosing(between, {between.ecef + from_east_north(between.ecef, apart_m),
+                               kNoiseShare * under_liar->level_m, between.vertical_m});
+  }
   if (!under_liar) return std::nullopt;
   return enclosing(between, *under_liar);
 }

@@ -59,6 +59,7 @@ class WitnessedPlace {
     bool has_parted = false;  // the two ways have: by a ride, or by a fault of the assistance
   };
 
+  bool is_fresh() const;
   Place after_any_ride() const;
   Place between_ways() const;
   std::optional<Place> by_assistance(const std::optional<Place>& signal, bool may_be_repeated) const;

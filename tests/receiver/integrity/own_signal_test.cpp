@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/expected_failure.h"
+
 namespace canopy::integrity {
 namespace {
 
@@ -28,7 +30,7 @@ bool holds(const std::optional<Place>& place, double east_m) {
 }
 
 // A device in a deaf crowd, whose assistance is right.
-class OwnSignalTest : public testing::Test {
+class OwnSignalTest : public ::testing::Test {
  protected:
   OwnSignal::Hypothesis epoch(const std::optional<Place>& own, const std::optional<Place>& by_peers = {}) {
     now_s_ += 1;
@@ -201,6 +203,21 @@ TEST_F(OwnSignalTest, AListedCrowdThatIsNeverHeardDoesNotSilenceItForGood) {
     EXPECT_TRUE(later.is_open);
     EXPECT_EQ(later.is_refused, heard > 0);
   }
+}
+
+TEST_F(OwnSignalTest, TheWitnessedPlaceHoldsASlowRideThatOnlyALiarsSignalShows) {
+  witnesses_ = crowd(30, 20);
+  run(10, at(-170, 160), at(0, 30));
+  witnesses_ = crowd(30, 0);
+  for (int s = 1; s <= 100; ++s) EXPECT_TRUE(holds(epoch(at(s - 170, 160)).device, s)) << s;
+}
+
+TEST_F(OwnSignalTest, OpenTheWitnessedPlaceHoldsASlowRideThatAWrongSatelliteHidesToo) {
+  witnesses_ = crowd(30, 20);
+  run(10, at(-170, 160), at(0, 30));
+  witnesses_ = crowd(30, 0);
+  const OwnSignal::Hypothesis moved = run(150, at(-170, 160));
+  testing::expect_failure([&] { EXPECT_TRUE(holds(moved.device, 150)); });
 }
 
 TEST_F(OwnSignalTest, WrongAssistanceWidensTheWitnessedPlaceByItsStep) {
