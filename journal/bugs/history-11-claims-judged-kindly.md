@@ -19,3 +19,6 @@ over a sweep, and the device claims the weighted mean of its peers' places and n
 
 **What failed:** At first only a change of the device's own signal made a window mixed. `ride_hides_a_repeaters_start` then failed ten fixes: a repeater
 took their peers at 0.92 s of the window, after those peers' grids had ended, and so falsified every premise on wrong peers.
+
+The first mend of that let any region count in a mixed window, even one whose premise was false throughout. A model that reviewed it asked for a premise that is true
+at some instant (`Claims.AFaultThatBeginsWithinTheWindow…`).

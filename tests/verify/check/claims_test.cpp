@@ -395,5 +395,16 @@ TEST(Claims, PeersThatTurnWrongWithinTheWindowLeaveOnlyARegionThatHolds) {
   EXPECT_EQ(false_claims(61, 0), 1);
 }
 
+TEST(Claims, AFaultThatBeginsWithinTheWindowExcusesNoPremiseThatIsFalseThroughout) {
+  const world::World world = world_with(kLiar + "\nat_s = 60.9");
+  claims::Record record{world.first_epoch() + 60, 0, {}};
+  record.claims.peers = {13, 14};
+  record.claims.region("made", world.device(kInHall).ecef(61), 5, 5,
+                       {.own_signal = Premise::OwnSignal::kMoved});
+  Tally tally;
+  require_true_hypothesis(world, kInHall, record, tally);
+  EXPECT_EQ(tally.false_claims(), 1);
+}
+
 }  // namespace
 }  // namespace canopy::check

@@ -77,14 +77,6 @@ bool Facts::has_one_source(const world::Device& device) const {
       instants_s_, [&](double time_s) { return device.latest_event(time_s, world::moves_signal) == first; });
 }
 
-bool Facts::is_mixed() const {
-  const auto turns = [&](DeviceId peer) {
-    return std::ranges::any_of(
-        instants_s_, [&](double time_s) { return is_wrong(peer, time_s) != is_wrong(peer, from_s_); });
-  };
-  return !has_one_source(device_) || std::ranges::any_of(claims_.peers, turns);
-}
-
 bool Facts::has_ride(const hal::Claim& claim) const {
   const double to_s = from_s_ + 1 - kInstantS;
   const auto rides = [&](DeviceId id) {
@@ -125,17 +117,28 @@ bool Facts::has_clock_step() const {
 }
 
 bool Facts::premise_holds(const hal::Claim& claim) const {
+  return (claim.premise.own_signal == Premise::OwnSignal::kAny || has_one_source(device_)) &&
+         premise_holds_through(claim, instants_s_);
+}
+
+bool Facts::premise_ever_holds(const hal::Claim& claim) const {
+  return std::ranges::any_of(instants_s_, [&](const double& time_s) {
+    return premise_holds_through(claim, {&time_s, 1});
+  });
+}
+
+// The own signal is judged at the first of the instants.
+bool Facts::premise_holds_through(const hal::Claim& claim, std::span<const double> instants_s) const {
   const Premise& premise = claim.premise;
-  if (premise.own_signal != Premise::OwnSignal::kAny) {
-    const bool must_be_moved = premise.own_signal == Premise::OwnSignal::kMoved;
-    if (!has_one_source(device_) || is_moved(device_, from_s_) != must_be_moved) return false;
-  }
+  if (premise.own_signal != Premise::OwnSignal::kAny &&
+      is_moved(device_, instants_s.front()) != (premise.own_signal == Premise::OwnSignal::kMoved))
+    return false;
   if (premise.no_clock_step && has_clock_step()) return false;
   if (premise.ride != Premise::Ride::kAny && has_ride(claim) != (premise.ride == Premise::Ride::kSome))
     return false;
   if (!premise.wrong_peers) return true;
   const auto is_ever_wrong = [&](DeviceId id) {
-    return std::ranges::any_of(instants_s_, [&](double time_s) { return is_wrong(id, time_s); });
+    return std::ranges::any_of(instants_s, [&](double time_s) { return is_wrong(id, time_s); });
   };
   return static_cast<std::size_t>(std::ranges::count_if(peers_of(claim), is_ever_wrong)) <=
          *premise.wrong_peers;

@@ -13,9 +13,8 @@ class Facts {
 
   // False too if the premise is true for only a part of the window.
   bool premise_holds(const hal::Claim& claim) const;
-
-  // Whether the device's signal changes its source within the window, or a peer turns wrong or right.
-  bool is_mixed() const;
+  // Whether it is true at some instant of the window.
+  bool premise_ever_holds(const hal::Claim& claim) const;
 
   // The true sum of a region's places less its centre: east, north and up. Nothing if the region is of a
   // signal that changed its source within the window, and so has no one place, or if it is of offsets and no
@@ -34,6 +33,7 @@ class Facts {
   double value_at(const hal::Limit& limit, double time_s) const;
   bool is_in_harsher_venue(DeviceId peer, double time_s) const;
   bool is_wrong(DeviceId peer, double time_s) const;
+  bool premise_holds_through(const hal::Claim& claim, std::span<const double> instants_s) const;
   bool has_one_source(const world::Device& device) const;
   bool has_ride(const hal::Claim& claim) const;
   bool has_clock_step() const;

@@ -79,13 +79,14 @@ class Judge {
                                 : fmt::format("was {:.4g}; claimed at most {:.4g}", value.low, limit.most));
   }
 
-  // A region with a true premise is held to the truth by itself. In a window that mixes two signals no
-  // premise is true, and so one of the regions must hold the truth all the same.
+  // A region with a true premise is held to the truth by itself. If a fault begins or ends within the window,
+  // no premise may be true of all of it. One that is true of a part then counts if its region holds the
+  // truth.
   void require_true_hypothesis(std::span<const hal::Region> regions) {
     const auto is_true = [&](const hal::Region& region) {
       if (!places_device(region)) return false;
       if (facts_.premise_holds(region)) return true;
-      if (!facts_.is_mixed()) return false;
+      if (!facts_.premise_ever_holds(region)) return false;
       const std::optional<Vec3> error_m = facts_.error_m(region);
       return error_m && over_region(*error_m, region) <= 1;
     };
