@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "device/epoch_guard.h"
+#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -12,7 +13,7 @@ constexpr Epoch kFirst = 1'393'315'200;
 constexpr int kWaited = 12;  // seconds, in which a device gives up waiting for its own signal
 
 // A device without signal, among peers whose pilots show at its clock.
-class DeafDevice : public testing::Test {
+class DeafDevice : public ::testing::Test {
  protected:
   // The oscillator reads 100 s at the start of the first epoch.
   static LocalNs local_at(double second) { return std::llround((100 + second) * 1e9); }
@@ -157,6 +158,35 @@ TEST_F(DeafDevice, NeedsNoAssistanceIfTheResultsAnswerItsRequests) {
   join(0);
   run(1);
   EXPECT_NEAR(due_s().value_or(1), 0.248, 0.001);
+}
+
+// No delay is stated, so only the wall clock shows that the samples lag the antenna.
+class DeviceBehindARadio : public DeafDevice {
+ protected:
+  double true_due_s(double wall_clock_error_s) {
+    constexpr double kDelayS = 0.15;
+    delay_s_.reset();
+    is_host_time_ = true;
+    asks_ = true;
+    assistance_error_s_ = kDelayS + wall_clock_error_s;
+    join(0);
+    for (int second = 0; second < kWaited; ++second) {
+      run(1);
+      guard_.watch(local_at(second_));
+    }
+    return due_s().value_or(-1) + kDelayS;
+  }
+};
+
+TEST_F(DeviceBehindARadio, StatesATrueDeadlineWhileTheWallClockIsWithinItsLimit) {
+  const double due_s = true_due_s(-0.19);
+  EXPECT_GT(due_s, 0);
+  EXPECT_LE(due_s, 0.25);
+}
+
+TEST_F(DeviceBehindARadio, OpenStatesATrueDeadlineWhenTheWallClockIsJustSlowerThanItsLimit) {
+  const double due_s = true_due_s(-0.3);
+  testing::expect_failure([&] { EXPECT_LE(due_s, 0.25); });
 }
 
 TEST_F(DeafDevice, TakesTheOffsetThatItsRequestsShowOffTheDeadline) {
