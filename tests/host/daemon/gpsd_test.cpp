@@ -66,16 +66,19 @@ TEST_F(Gpsd, ForgetsTheFixOfAKilledServiceByTheUnitsLastCommand) {
 }
 
 TEST_F(Gpsd, ReportsNoErrorUnderItsBoundAcrossRestartsAndWideBounds) {
-  const std::array<double, 8> bounds_m{40, 1100, 40, 1800, 11'179, 900, 40, 800};
+  // Horizontal and vertical. Five pairs are too wide for NMEA.
+  const std::vector<std::pair<double, double>> bounds_m{
+      {40, 40},   {1100, 1100}, {40, 40},   {1800, 1800}, {11'179, 11'179}, {900, 900},  {40, 40}, {800, 800},
+      {1700, 40}, {40, 1700},   {1720, 40}, {30, 60},     {40, 2100},       {1650, 600}, {5, 900}, {900, 5}};
   Epoch undated = 0;
   for (std::size_t k = 0; k < bounds_m.size(); ++k) {
     // As a new port begins.
     for (int second = 0; second < 2 && k % 5 == 0; ++second) ASSERT_TRUE(send(testing::no_fix(undated++)));
     hal::Output output = testing::some_fix(kSomeEpoch + static_cast<Epoch>(k));
-    output.fix.bound_h_m = output.fix.bound_v_m = bounds_m[k];
+    std::tie(output.fix.bound_h_m, output.fix.bound_v_m) = bounds_m[k];
     ASSERT_TRUE(send(output));
   }
-  ASSERT_TRUE(send(testing::no_fix(kSomeEpoch + 8)));
+  ASSERT_TRUE(send(testing::no_fix(kSomeEpoch + std::ssize(bounds_m))));
 
   int positions = 0;
   std::istringstream lines(gpspipe_->printed());
@@ -83,11 +86,13 @@ TEST_F(Gpsd, ReportsNoErrorUnderItsBoundAcrossRestartsAndWideBounds) {
     const auto report = nlohmann::json::parse(line, nullptr, false);
     if (!report.is_object() || report["class"] != "TPV" || !report.contains("lat")) continue;
     ++positions;
-    const double bound_m = bounds_m.at(gnss::parse_utc(report.at("time")).seconds - 1 - kSomeEpoch);
-    for (const char* error : {"eph", "epx", "epy", "epv", "sep"})
-      EXPECT_GE(report.value(error, 0.0), bound_m - 0.01) << line;
+    const auto [across_m, up_m] = bounds_m.at(gnss::parse_utc(report.at("time")).seconds - 1 - kSomeEpoch);
+    for (const char* error : {"eph", "epx", "epy"})
+      EXPECT_GE(report.value(error, 0.0), across_m - 0.01) << line;
+    EXPECT_GE(report.value("epv", 0.0), up_m - 0.01) << line;
+    EXPECT_GE(report.value("sep", 0.0), std::hypot(across_m, up_m) - 0.01) << line;
   }
-  EXPECT_EQ(positions, 6);
+  EXPECT_EQ(positions, 11);
 }
 
 }  // namespace

@@ -213,6 +213,8 @@ TEST_F(Ports, LateFixLeavesTheDaemonAsMissedInBothFormats) {
       return (lines += drain(json)).find(wanted) != std::string::npos && lines.ends_with('\n');
     }));
     EXPECT_EQ(client::parse_json(lines.substr(lines.find(wanted))).output.reason_code, hal::Reason::kLate);
+    EXPECT_THAT(lines, Not(HasSubstr("lat_deg")));
+    EXPECT_EQ(std::ranges::count(lines, '\n'), due == 999 ? 998 : 1);  // one for each epoch
     if (due == 999) {
       EXPECT_THAT(next_sentences(), AllOf(HasSubstr(",V,"), Not(HasSubstr("4736"))));
     }

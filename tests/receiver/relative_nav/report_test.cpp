@@ -37,7 +37,7 @@ TEST(Report, KeepsEveryValueFarBelowItsNoise) {
 TEST(Report, FitsItsLimitByDroppingTheOldest) {
   const Report sent = report_with(14);
   const Bytes bytes = pack(sent);
-  EXPECT_LE(bytes.size(), Neighbourhood::kMaxReportBytes);
+  EXPECT_LE(bytes.size(), 100);  // only scattered ids need more
   EXPECT_EQ(unpack(bytes).value_or(report_with(1)).rangings.back().peer, sent.rangings.back().peer);
 }
 
