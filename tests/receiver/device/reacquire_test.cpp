@@ -100,11 +100,16 @@ TEST(Pilots, HoldThroughATrainsAcceleration) {
   EXPECT_GT(verdict.tally.available.value(), 0.95);
 }
 
+// One device in twenty reads too few bits by chance, so the share of 95% is asked of four clusters together.
 TEST(Subframe, IsReadWholeWhenRangingGivesNoClocks) {
-  const auto verdict = run(kGps, 16, R"(seed = 2
-    ranging = {timestamps = false}
-    venue = [{devices = 30, cn0_dbhz = [16, 20], churn_per_min = 0}])");
-  EXPECT_GE(verdict.tally.fixes, 30U * 8 * 95 / 100);
+  constexpr unsigned kSeeds = 4;
+  std::uint64_t fixes = 0;
+  for (unsigned seed = 1; seed <= kSeeds; ++seed) {
+    fixes += run(kGps, 16, fmt::format("seed = {}\n", seed) + R"(ranging = {timestamps = false}
+      venue = [{devices = 30, cn0_dbhz = [16, 20], churn_per_min = 0}])")
+                 .tally.fixes;
+  }
+  EXPECT_GE(fixes, kSeeds * 30 * 8 * 95 / 100);
 }
 
 TEST(Aiding, ByPeersInAnUnknownDirectionDoesNotCostADeviceItsSignal) {

@@ -385,9 +385,11 @@ TEST(RepeaterWatch, RidersWhoKeepOnlyAFewStrongSatellitesHoldItOpenForAnyTime) {
 }
 
 TEST(RepeaterWatch, AMinorityDoesNotVouchForThoseWhoHaveLostTheirPlaces) {
-  for (const auto& [placed, is_suspect] : {std::pair(20, false), {12, true}}) {
+  // On the small ring, ten who have lost their places cannot hold five that stand apart, but eighteen can.
+  for (const auto& [radius_m, placed, is_suspect] :
+       {std::tuple(200.0, 20, false), {200.0, 12, true}, {80.0, 12, true}}) {
     RepeaterWatch watch(1);
-    const Ring ring{.count = 30, .ranged_m = 200, .signal_m = 200};
+    const Ring ring{.count = 30, .ranged_m = radius_m, .signal_m = radius_m};
     ASSERT_EQ(show(watch, ring), Repeater::kExcluded);
     std::vector<Sighting> sightings = ring.sightings();
     for (Sighting& lost : std::span(sightings).subspan(placed))

@@ -126,7 +126,7 @@ TEST(PoolRide, IsNeverDatedLaterThanItStartedWhateverTheGridsSpan) {
       const double start_s = ms * 1e-3;
       EXPECT_GE(pool_reach_m(grids, start_s), 100 * (1 - start_s)) << ms;
     }
-    EXPECT_LT(pool_reach_m(grids, 0.86), 100 * (1 - other.to_s) + 8);
+    EXPECT_LT(pool_reach_m(grids, 0.86), 100 * (1 - other.to_s) + 7);
   }
 }
 

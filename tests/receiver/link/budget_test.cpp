@@ -81,6 +81,15 @@ INSTANTIATE_TEST_SUITE_P(Periods, LinkCrashLoop,
                                            std::tuple(12, 100, false), std::tuple(23, 90, false),
                                            std::tuple(1, 90, true), std::tuple(7, 90, true)));
 
+TEST_F(LinkBudget, MessagesThatMoveAcrossTheEdgeOfASecondHoldTheBudget) {
+  cluster.add(70);
+  cluster.publish_tick = 0;
+  cluster.run(8.5);
+  cluster.publish_tick = 9;
+  cluster.run(4.9);  // until the last grids, which left a tick later than usual, are in
+  EXPECT_GE(median(), 50);
+}
+
 TEST_F(LinkBudget, NewcomersReplaceLeaversInAFullCluster) {
   const std::vector<Node*> nodes = cluster.add(60);
   cluster.run(5.2);

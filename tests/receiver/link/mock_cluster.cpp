@@ -127,7 +127,8 @@ void MockCluster::step(Node& node) {
   }
   range(node);
   const std::int64_t own_tick = tick_ - lag_ticks;
-  const Epoch epoch = kStartSecond + own_tick / kTicksPerSecond;
+  // What leaves at the very start of a second is the grid of the one before, which a disk held up.
+  const Epoch epoch = kStartSecond + own_tick / kTicksPerSecond - (publish_tick == 0 ? 1 : 0);
   if (!node.publishing) return;
   if (own_tick % kTicksPerSecond == publish_tick) {
     node.link->note_signal(node.has_signal);

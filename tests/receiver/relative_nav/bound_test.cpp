@@ -40,8 +40,7 @@ TEST(Bound, SkyPositionsLimitASmallGroupWhosePairsAreAllBlocked) {
                                venue(5, "radius_m = 50\nchurn_per_min = 0");
   Outcomes outcomes = run_trial({.scenario = scenario, .sky_sigma_m = 7});
   EXPECT_LT(worst_ratio(outcomes), 1);
-  // A position must first keep its place for eight epochs.
-  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 10; });
+  std::erase_if(outcomes, [](const Outcome& outcome) { return outcome.second < 5; });
   EXPECT_LT(of_fixes(
                 outcomes, [](const Outcome& o) { return o.bound_m - o.horizontal_m(); }, 0.8),
             50);

@@ -71,6 +71,11 @@ inline std::vector<Case> cases() {
            venue(1, "name = 'b'\neast_m = 75\nradius_m = 4\nwalking = 0") +
            venue(6, "name = 'c'\neast_m = 130\nradius_m = 12\nwalking = 0"),
        7},
+      {"loose_room_by_a_narrow_crowd",
+       "[ranging]\nrange_m = 60\n" + venue(30, "name = 'a'\nradius_m = 15\nwalking = 0") +
+           venue(2, "name = 'b'\neast_m = 55\nradius_m = 4\nwalking = 0") +
+           venue(6, "name = 'c'\neast_m = 105\nradius_m = 12\nwalking = 0"),
+       7},
       {"far_ring", venue(9, "name = 'a'\nradius_m = 115") + venue(40, "name = 'b'\nradius_m = 4\nfloors = 1"),
        0},
       {"far_crowd",

@@ -2,18 +2,19 @@
 #include <gtest/gtest.h>
 
 #include "outcomes.h"
+#include "support/expected_failure.h"
 
 namespace canopy::relative_nav {
 namespace {
 
-class EveryCase : public testing::TestWithParam<std::string> {};
+class EveryCase : public ::testing::TestWithParam<std::string> {};
 
 std::vector<std::string> case_names() {
   std::vector<std::string> names;
   for (const Case& example : cases()) names.push_back(example.name);
   return names;
 }
-INSTANTIATE_TEST_SUITE_P(Geometry, EveryCase, testing::ValuesIn(case_names()),
+INSTANTIATE_TEST_SUITE_P(Geometry, EveryCase, ::testing::ValuesIn(case_names()),
                          [](const auto& name) { return name.param; });
 
 TEST_P(EveryCase, StaysInsideItsBounds) {
@@ -118,6 +119,13 @@ TEST(ShortRanging, ALooseRoomDoesNotWidenTheBoundsOfACrowd) {
   EXPECT_LT(of_fixes(
                 outcomes, [](const Outcome& o) { return o.horizontal_m() / o.bound_m; }, 1),
             1);
+}
+
+// So narrow a crowd leaves its mirror image open.
+TEST(ShortRanging, OpenALooseRoomDoesNotWidenTheBoundsOfANarrowCrowd) {
+  const double bound_m = of_fixes(run("loose_room_by_a_narrow_crowd", 1, 8, 14), &Outcome::bound_m, 0.5);
+  EXPECT_LT(bound_m, 45);
+  testing::expect_failure([&] { EXPECT_LT(bound_m, 25); });
 }
 
 TEST(Line, IsNotBentByTheBarometersOfItsVenues) {

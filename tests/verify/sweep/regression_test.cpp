@@ -82,6 +82,29 @@ run::Options options_for(const fs::path& file) {
           .twin_rule = !fs::exists(fs::path(file).replace_extension(".twin.toml"))};
 }
 
+// Whether the device had a solution, and either gave it or found it unsupported.
+bool has_judged_a_solution(const check::Second& second) {
+  constexpr std::array kRefusals{"own_signal_suspect", "bound_too_wide", "unconfirmed", "peers_disagree"};
+  return second.fix || std::ranges::count(kRefusals, second.reason) > 0;
+}
+
+// Where the right answer to a fault is a refusal, the fixes that are counted come after it. They do not show
+// that the devices ever met it.
+void expect_fault_was_met(const world::World& world, const SecondsByDevice& pooled, const std::string& kind) {
+  std::int64_t met = 0;
+  for (const world::Event& event : world.scenario().events) {
+    if (world::name_of(event.kind) != kind) continue;
+    for (const auto& [device, seconds] : pooled) {
+      met += std::ranges::count_if(seconds, [&](const auto& entry) {
+        const auto at_s = static_cast<double>(entry.first - world.first_epoch());
+        return at_s >= event.at_s && at_s + 1 <= event.end_s() && entry.second.covered &&
+               has_judged_a_solution(entry.second);
+      });
+    }
+  }
+  EXPECT_GE(met, std::stoll(kLeastFixes));
+}
+
 check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
   const world::World world(scenario);
   run::Options options = options_for(file);
@@ -93,6 +116,10 @@ check::Tally run_file(const fs::path& file, const world::Scenario& scenario) {
         seconds, [](const auto& entry) { return entry.second.covered && entry.second.running; });
   }
   EXPECT_GE(covered_seconds, kLeastCoveredSeconds);
+  // Another seed may leave the devices too close together for the envelope to cover the fault.
+  const std::optional<std::string> refused = recorded(file, "may refuse under");
+  if (refused && scenario.seed == world::load_scenario(file).seed)
+    expect_fault_was_met(world, pooled, *refused);
   if (recorded(file, "compare with") == "solo") {
     options.solo = true;
     SecondsByDevice solo;
@@ -181,6 +208,8 @@ TEST_P(Open, GrowsNoWorseAndStillBreaksAPromise) {
   const std::optional<std::string> most_breaches = recorded(file, "most breaches");
   ASSERT_TRUE(most_breaches) << "the file must record its ceiling, as \"# most breaches: N\"";
   EXPECT_LE(tally.breaches(), std::stoull(*most_breaches));
+  EXPECT_GE(tally.fixes - tally.uncovered_fixes,
+            std::stoull(recorded(file, "least fixes").value_or(kLeastFixes)));
   EXPECT_LE(tally.error_over_bound.value, std::stod(recorded(file, "most error over bound").value_or("1")));
   testing::expect_failure([&] { EXPECT_EQ(tally.breaches(), 0); });
 }
