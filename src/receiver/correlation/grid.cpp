@@ -6,7 +6,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr unsigned kFormat = 3;
+constexpr unsigned kFormat = 4;
 constexpr unsigned kFormatBits = 4;
 constexpr unsigned kLockStateBits = 2;
 constexpr double kLooksStep = 0.25;
@@ -64,6 +64,23 @@ std::vector<Slice> read_ids(BitReader& in) {
   return slices;
 }
 
+void write_basis(BitWriter& out, const Grid& grid) {
+  out.put(grid.basis.digest, Basis::kDigestBits);
+  out.put_flag(grid.basis.has_predictions);
+  if (!grid.basis.has_predictions) return;
+  out.put_flag(grid.basis.asks_for_predictions);
+  for (const Slice& slice : grid.slices) out.put(slice.prediction, Basis::kPredictionBits);
+}
+
+void read_basis(BitReader& in, Grid& grid) {
+  grid.basis.digest = static_cast<std::uint16_t>(in.get(Basis::kDigestBits));
+  grid.basis.has_predictions = in.get_flag();
+  if (!grid.basis.has_predictions) return;
+  grid.basis.asks_for_predictions = in.get_flag();
+  for (Slice& slice : grid.slices)
+    slice.prediction = static_cast<std::uint32_t>(in.get(Basis::kPredictionBits));
+}
+
 Bytes encode(const Grid& grid, unsigned coarseness) {
   Bytes bytes;
   BitWriter out(bytes);
@@ -81,6 +98,7 @@ Bytes encode(const Grid& grid, unsigned coarseness) {
   for (const double sigmas : grid.trend)
     out.put(saturate<std::uint8_t>(std::min(sigmas, kMostTrend) + kMostTrend), kTrendBits);
   write_ids(out, grid.slices);
+  write_basis(out, grid);
   write_slices(out, grid, looks_code * kLooksStep, coarseness);
   return bytes;
 }
@@ -94,8 +112,11 @@ gnss::SatelliteSet satellites_in(const Grid& grid) {
 }
 
 Bytes encode_grid(const Grid& grid) {
+  const std::size_t predictions = grid.basis.has_predictions ? grid.slices.size() : 0;
+  const std::size_t most_bytes =
+      std::min(kMostGridBytes + predictions * Basis::kPredictionBits / 8, kLongestGridBytes);
   Bytes bytes = encode(grid, 0);
-  for (unsigned coarseness = 1; bytes.size() > kMostGridBytes && coarseness <= kMostCoarseness; ++coarseness)
+  for (unsigned coarseness = 1; bytes.size() > most_bytes && coarseness <= kMostCoarseness; ++coarseness)
     bytes = encode(grid, coarseness);
   if (bytes.size() <= kLongestGridBytes) return bytes;
   for (Grid fewer = grid; bytes.size() > kLongestGridBytes; bytes = encode(fewer, kMostCoarseness))
@@ -117,6 +138,7 @@ std::optional<Grid> decode_grid(ByteView payload, Epoch epoch) {
   grid.to_s = static_cast<double>(in.get(kBlocksBits)) * gnss::kBitS;
   for (double& sigmas : grid.trend) sigmas = static_cast<double>(in.get(kTrendBits)) - kMostTrend;
   grid.slices = read_ids(in);
+  read_basis(in, grid);
   if (!in.ok() || !is_valid(grid.reference) || grid.looks == 0) return std::nullopt;
   if (grid.to_s <= grid.from_s() || grid.to_s > 1) return std::nullopt;
   read_slices(in, grid);

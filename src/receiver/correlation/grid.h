@@ -33,6 +33,8 @@ struct Slice {
   float looks = 0;
   float gain = 1;
   float turn_variance = 0;  // of each part of `turn`, rounding included; set by decoding
+  std::uint32_t prediction =
+      0;  // the low bits of the range that the sender predicted, if its grid states them
 };
 
 // What a device that has signal to spare leaves out at the start of its window.
@@ -43,6 +45,18 @@ enum class LockState : std::uint8_t {
   kFollowing,  // coasted, or taken from a peer and not yet confirmed
   kFound,      // its own search or signal says so
   kConfirmed,  // the last epoch's signal was there, from enough devices
+};
+
+// A slice lies about the range that its sender's navigation records predict, and a peer may have other
+// records.
+struct Basis {
+  static constexpr unsigned kDigestBits = 15;
+  static constexpr unsigned kPredictionBits = 18;
+  static constexpr double kPredictionStepM = 0.5;
+
+  std::uint16_t digest = 0;  // of the records of the grid's satellites, and of the ionosphere's terms
+  bool has_predictions = false;
+  bool asks_for_predictions = false;  // only if it has its own
 };
 
 using Trend = std::array<double, 2>;
@@ -62,7 +76,15 @@ struct Grid {
   double head_start_s = 0;
   // How far the power in each third of the window so far stands from the third before it, in deviations.
   Trend trend{};
+  Basis basis{};
+  // Not sent. For each slice, how much longer its sender predicted the range than the reader's records do, or
+  // infinity if that is unknown. Empty if they predict the same.
+  std::vector<float> record_offsets_m{};
 
+  // Of one of `slices`.
+  double record_offset_m(const Slice& slice) const {
+    return record_offsets_m.empty() ? 0 : record_offsets_m[static_cast<std::size_t>(&slice - slices.data())];
+  }
   // The start of the signal of an epoch's first part, and so of every sum.
   double from_s() const { return has_gap ? kGapS : 0; }
 };
@@ -76,8 +98,9 @@ struct NamedGrid {
   bool provisional = false;
 };
 
-// A grid of 28 satellites takes about 110 bytes. One that would take more than this is rounded more coarsely.
-inline constexpr std::size_t kMostGridBytes = 180;
+// A grid of 28 satellites takes about 112 bytes. One that would take more than this, its predictions aside,
+// is rounded more coarsely.
+inline constexpr std::size_t kMostGridBytes = 182;
 // The cells of an absurdly loud grid stay large however it is rounded. It loses its last satellites until it
 // is no longer than this, so that it fits a message's field, with a provisional grid's header too.
 inline constexpr std::size_t kLongestGridBytes = 250;

@@ -32,21 +32,32 @@ double tiered_phase_chips(const gnss::Signal& signal, Epoch epoch, double since_
 
 }  // namespace
 
+Viewpoint::Viewpoint(const Reference& reference)
+    : ecef_(reference.ecef),
+      place_(gnss::to_geodetic(ecef_)),
+      to_enu_(gnss::enu_from_ecef(place_)),
+      time_(reference.middle_time()) {}
+
+std::optional<Satellite> Viewpoint::see(const gnss::Ephemeris& record,
+                                        const gnss::Klobuchar& ionosphere) const {
+  const gnss::Sight sight = gnss::sight(record, ecef_, time_);
+  const Vec3 direction = to_enu_ * sight.direction;
+  if (!(direction.z() >= std::sin(kLeastElevationDeg * kRadPerDeg))) return std::nullopt;
+  const double ionosphere_m = gnss::ionosphere_delay_m(ionosphere, place_, direction, time_);
+  return Satellite{record.id(),
+                   direction,
+                   sight.pseudorange_m + ionosphere_m + gnss::troposphere_delay_m(place_, direction),
+                   sight.rate_m_s,
+                   gnss::ionosphere_errors_m(ionosphere, place_, direction, time_),
+                   gnss::excess_sigma_m(record)};
+}
+
 Sky sky_at(const gnss::NavigationData& navigation, const Reference& reference, gnss::SystemSet systems) {
-  const gnss::Geodetic place = gnss::to_geodetic(reference.ecef);
-  const Mat3 to_enu = gnss::enu_from_ecef(place);
-  const gnss::GpsTime time = reference.middle_time();
+  const Viewpoint viewpoint(reference);
   Sky sky;
-  for (const gnss::Ephemeris* ephemeris : gnss::select_ephemerides(navigation, time)) {
-    if (!systems.contains(ephemeris->system)) continue;
-    const gnss::Sight sight = gnss::sight(*ephemeris, reference.ecef, time);
-    const Vec3 direction = to_enu * sight.direction;
-    if (!(direction.z() >= std::sin(kLeastElevationDeg * kRadPerDeg))) continue;
-    const double ionosphere_m = gnss::ionosphere_delay_m(navigation.ionosphere, place, direction, time);
-    sky.push_back({ephemeris->id(), direction,
-                   sight.pseudorange_m + ionosphere_m + gnss::troposphere_delay_m(place, direction),
-                   sight.rate_m_s, gnss::ionosphere_errors_m(navigation.ionosphere, place, direction, time),
-                   gnss::excess_sigma_m(*ephemeris)});
+  for (const gnss::Ephemeris* record : gnss::select_ephemerides(navigation, reference.middle_time())) {
+    if (!systems.contains(record->system)) continue;
+    if (const auto satellite = viewpoint.see(*record, navigation.ionosphere)) sky.push_back(*satellite);
   }
   keep_highest(sky, false, kMaxGpsSatellites);
   keep_highest(sky, true, kMaxPilots);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "correlation/reference.h"
+#include "gnss/geodesy.h"
 #include "gnss/navigation.h"
 #include "hal/correlator.h"
 #include "hal/output.h"
@@ -21,6 +22,20 @@ struct Satellite {
   double rate_m_s = 0;
   Vec3 ionosphere_errors_m = Vec3::Zero();  // as gnss::ionosphere_errors_m() gives them
   double excess_sigma_m = 0;  // of its range, where its record predicts a worse error than is usual
+};
+
+// A reference's place and middle instant.
+class Viewpoint {
+ public:
+  explicit Viewpoint(const Reference& reference);
+  // Nothing if the satellite is too low to use.
+  std::optional<Satellite> see(const gnss::Ephemeris& record, const gnss::Klobuchar& ionosphere) const;
+
+ private:
+  Vec3 ecef_;
+  gnss::Geodetic place_;
+  Mat3 to_enu_;
+  gnss::GpsTime time_;
 };
 
 // The highest satellites, as many as a grid has room for, in order of id.

@@ -188,6 +188,7 @@ class Device::Core {
       if (outputs_.has_sent() && navigator_.tracker().knows_time() && guard_.can_place_deadline())
         outputs_.emit(hal::missed(settings_.id, clock_.epoch, hal::Reason::kLate), now(), deadline);
     } else {
+      inbox_.compare_records(clock_.epoch, navigator_.records());
       deliver(navigator_.answer(inbox_, publisher_.named_parts(), publisher_.why_unlogged(),
                                 link_.sample(now())));
       for (const NamedGrid* peer : inbox_.all_grids())

@@ -18,6 +18,7 @@ class Navigator {
   void note_ranging_request(DeviceId peer, LocalNs now) { steering_.note_ranging_request(peer, now); }
   bool assisted() const { return assisted_; }
   const Tracker& tracker() const { return steering_.tracker(); }
+  RecordBook& records() { return steering_.records(); }
   std::size_t neighbours() const { return neighbours_; }
   // Any message from a peer.
   void hear(const link::Received& received) { monitor_.hear(received); }

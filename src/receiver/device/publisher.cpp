@@ -122,6 +122,8 @@ void Publisher::publish() {
   if (has_grid_) ++(durable ? published_ : withheld_);
   if (is_provisional_ && durable) shortlist_ = encode_provisional(clock_.epoch, durable->payload);
   if (!message.grid) message.votes = std::move(shortlist_);
+  if (!message.grid && message.votes.empty() && context_.navigator.records().needs_predictions())
+    message.votes = encode_request();
   const bool is_witness = context_.navigator.is_witness();
   message.withholds_grid = !durable && is_witness;
   context_.link->note_signal(is_witness);

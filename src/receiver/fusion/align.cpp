@@ -86,6 +86,7 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
   result.from_s = grid.from_s();
   result.to_s = grid.to_s;
   result.trend = grid.trend;
+  result.record_offsets_m = grid.record_offsets_m;
   // The alignment holds at the reference's instant, and the peer drifts from its reference until its
   // signal's.
   const double later_s = result.mean_s() - kMiddleS;
@@ -110,14 +111,15 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
     if (slices[s] == nullptr) continue;
     const Slice& slice = *slices[s];
     const Satellite& satellite = sky[s];
-    const double shift_m =
+    const double apart_m =
         clock_m + satellite.direction.dot(position_m) - satellite.rate_m_s * alignment.late_s;
+    const double shift_m = apart_m + grid.record_offset_m(slice);
     const double shift_hz =
         (satellite.direction.head<2>().dot(alignment.velocity_m_s) - kLightSpeed * alignment.clock_rate) /
         gnss::kWavelengthM;
     // A peer that looks this far away shows that its place or this device's is wrong, and with it that one's
     // clock. Without ranging to tie the two clocks, each satellite would be read on one of them.
-    if (!alignment.clock_known && std::abs(shift_m) > gps_shape().readable_reach_m()) {
+    if (!alignment.clock_known && std::abs(apart_m) > gps_shape().readable_reach_m()) {
       result.slices = {};
       break;
     }

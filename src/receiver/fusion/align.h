@@ -58,6 +58,7 @@ struct Contribution {
   double from_s = 0;
   double to_s = 2 * kMiddleS;
   Trend trend{};
+  std::vector<float> record_offsets_m{};  // its grid's
 
   double mean_s() const { return (from_s + to_s) / 2; }
 };

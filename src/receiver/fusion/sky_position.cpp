@@ -41,7 +41,11 @@ struct Reading {
   Vec3 gradient;  // of the advance, by east, north and clock
   double level;
   double weight;
+  double record_offset_m;
   double residual_m = 0;
+
+  // Where in the slice the peak lies, if the grid's sender is this far from its reference.
+  double advance_m(const Vec3& state) const { return gradient.dot(state) + record_offset_m; }
 };
 
 // The power that slices hold, over what their levels say.
@@ -67,7 +71,8 @@ bool is_wide(const Reading& reading) { return !reading.shape->has_side_peaks(); 
 
 double power_at(const Reading& reading, const Vec3& state) {
   const Taps& taps = reading.slice->taps;
-  return (state.isZero() ? taps : reading.shape->shifted(taps, reading.gradient.dot(state)))[hal::kPromptTap];
+  const double advance_m = reading.advance_m(state);
+  return (advance_m == 0 ? taps : reading.shape->shifted(taps, advance_m))[hal::kPromptTap];
 }
 
 Fit read(const NamedGrid& named, const Sky& sky) {
@@ -78,12 +83,15 @@ Fit read(const NamedGrid& named, const Sky& sky) {
     const double level = present_level(slice, named.grid);
     if (satellite == sky.end() || !(level > 0 && slice.looks > 0)) continue;
     const Shape& shape = shape_of(slice.id.system, named.grid.band);
+    const double record_offset_m = named.grid.record_offset_m(slice);
+    if (std::abs(record_offset_m) > shape.readable_reach_m()) continue;
     fit.readings.push_back({&slice,
                             &shape,
                             static_cast<std::size_t>(satellite - sky.begin()),
                             {satellite->direction.x(), satellite->direction.y(), 1},
                             level,
-                            information(shape, level, slice.looks, kTypicalScatterM2, slice.gain)});
+                            information(shape, level, slice.looks, kTypicalScatterM2, slice.gain),
+                            record_offset_m});
   }
   return fit;
 }
@@ -138,7 +146,7 @@ void climb(Fit& fit, std::span<Reading> readings, double scale) {
   for (int step = 0; step < kMostSteps; ++step) {
     for (Reading& reading : readings) {
       reading.residual_m =
-          reading.shape->slice_slope_weights(reading.gradient.dot(fit.state)).dot(reading.slice->taps) /
+          reading.shape->slice_slope_weights(reading.advance_m(fit.state)).dot(reading.slice->taps) /
           (2 * reading.shape->sharpness() * scale * reading.level);
     }
     // A weak grid's step is mostly noise, and to follow it further would only find a peak of the noise.

@@ -8,7 +8,7 @@
 namespace canopy::device {
 namespace {
 
-constexpr std::uint8_t kFormat = 6;
+constexpr std::uint8_t kFormat = 7;
 
 // What a grid was to the fix.
 struct Use {
@@ -17,6 +17,7 @@ struct Use {
   double witness = 0;
   bool is_pooled = false;
   bool dissents = false;
+  std::vector<float> record_offsets_m{};
 };
 
 struct Record {
@@ -70,9 +71,11 @@ void visit_record(Archive& archive, Record& record) {
     fields(s.id.system, s.id.prn, s.direction, s.pseudorange_m, s.rate_m_s, s.ionosphere_errors_m,
            s.excess_sigma_m);
   archive.length(record.uses);
-  for (auto& [id, a, witness, is_pooled, dissents] : record.uses) {
+  for (auto& [id, a, witness, is_pooled, dissents, record_offsets_m] : record.uses) {
     fields(id.device, id.epoch, id.part, a.position_m, a.clock_m, a.late_s, a.velocity_m_s, a.clock_rate,
            a.sigma_m, a.clock_known, witness, is_pooled, dissents);
+    archive.length(record_offsets_m);
+    for (float& offset_m : record_offsets_m) fields(offset_m);
   }
 }
 
@@ -152,7 +155,10 @@ class Replay {
     contributions_.reserve(record_.uses.size());
     for (const Use& use : record_.uses) {
       const hal::GridId& id = use.id;
-      const Grid grid = read_sum(id, id.device != setting().self, lookup);
+      Grid grid = read_sum(id, id.device != setting().self, lookup);
+      grid.record_offsets_m = use.record_offsets_m;
+      if (!grid.record_offsets_m.empty() && grid.record_offsets_m.size() != grid.slices.size())
+        throw InputError("the alignment was recorded for a grid with other satellites");
       Contribution& contribution =
           contributions_.emplace_back(shift_grid(id, grid, use.alignment, setting().sky));
       contribution.witness = use.witness;
@@ -188,7 +194,7 @@ Bytes record_alignment(const Setting& setting, const Sums& sums) {
   for (const Contribution* grid : sums.grids()) {
     record.uses.push_back({grid->id, grid->alignment, grid->witness,
                            sums.pool && std::ranges::count(sums.pool->grids, grid) > 0,
-                           std::ranges::count(sums.dissenting, grid) > 0});
+                           std::ranges::count(sums.dissenting, grid) > 0, grid->record_offsets_m});
   }
   Bytes bytes{kFormat};
   Writer writer{ByteWriter(bytes)};

@@ -9,6 +9,7 @@ namespace {
 
 // A shortlist starts with another byte.
 constexpr std::uint8_t kProvisionalFormat = 0x80;
+constexpr std::uint8_t kRequestFormat = 0x81;
 
 }  // namespace
 
@@ -19,6 +20,8 @@ Bytes encode_provisional(Epoch epoch, ByteView payload) {
   out.put_bytes(payload);
   return bytes;
 }
+
+Bytes encode_request() { return {kRequestFormat}; }
 
 std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared) {
   std::optional<Grid> grid = decode_grid(shared.payload, shared.epoch);
@@ -44,10 +47,20 @@ void Inbox::add(const link::Received& received) {
     const Epoch epoch = in.get<std::uint32_t>();
     const ByteView payload = in.get_bytes(in.remaining());
     add_grid(received.from, {epoch, hal::kFirstPart, {payload.begin(), payload.end()}}, true);
+  } else if (message.votes == encode_request()) {
+    has_request_ = true;
   } else if (!message.votes.empty() &&
              (shortlists_.size() < kMostSenders || shortlists_.contains(received.from))) {
     if (auto shortlist = decode_shortlist(message.votes))
       shortlists_.insert_or_assign(received.from, std::move(*shortlist));
+  }
+}
+
+void Inbox::compare_records(Epoch epoch, RecordBook& book) {
+  if (has_request_) book.note_request();
+  for (auto& [sender, named] : grids_) {
+    if (named.id.epoch == epoch) book.compare(named.grid);
+    if (named.grid.basis.asks_for_predictions) book.note_request();
   }
 }
 
@@ -69,6 +82,7 @@ std::vector<const NamedGrid*> Inbox::all_grids() const {
 void Inbox::clear() {
   grids_.clear();
   shortlists_.clear();
+  has_request_ = false;
 }
 
 }  // namespace canopy::device

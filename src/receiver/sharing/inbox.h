@@ -7,11 +7,15 @@
 #include "correlation/grid.h"
 #include "hal/output.h"
 #include "link/message.h"
+#include "sharing/record_book.h"
 
 namespace canopy::device {
 
 // A provisional grid, as it travels in link::Message::votes.
 Bytes encode_provisional(Epoch epoch, ByteView payload);
+
+// What a device that has no grid to ask in sends in link::Message::votes, to ask for its peers' predictions.
+Bytes encode_request();
 
 // Nothing if the payload is malformed.
 std::optional<NamedGrid> open_grid(DeviceId sender, const link::SharedGrid& shared);
@@ -23,6 +27,8 @@ class Inbox {
   explicit Inbox(DeviceId self) : self_(self) {}
 
   void add(const link::Received& received);
+  // Before this epoch's slices are read: works out how their senders' records differ from the device's own.
+  void compare_records(Epoch epoch, RecordBook& book);
 
   // The grids that may enter this epoch's sum, in order of sender.
   std::vector<const NamedGrid*> grids_of(Epoch epoch, bool provisional_too = false) const;
@@ -37,6 +43,7 @@ class Inbox {
   DeviceId self_;
   std::map<DeviceId, NamedGrid> grids_;
   std::map<DeviceId, Shortlist> shortlists_;
+  bool has_request_ = false;
 };
 
 }  // namespace canopy::device

@@ -51,10 +51,6 @@ Aid expected_aid(const FusionInput& input, const Inbox& inbox) {
 
 }  // namespace
 
-void Steering::set_navigation(const gnss::NavigationData& navigation) {
-  navigation_ = gnss::vetted(navigation);
-}
-
 const Sky& Steering::sky(const Reference& reference) {
   if (!sky_ || sky_->first.epoch != reference.epoch || sky_->first.ecef != reference.ecef)
     sky_ = {reference, sky_at(navigation_, reference, context_.systems)};
@@ -63,6 +59,10 @@ const Sky& Steering::sky(const Reference& reference) {
 }
 
 void Steering::begin(const SearchContext& context, const Vec2& walking_m_s) {
+  if (records_.begin(context.epoch)) {
+    navigation_ = records_.navigation();
+    sky_.reset();
+  }
   context_ = context;
   sought_ = context.systems;
   context_.systems = context.systems & gnss::navigated_systems(navigation_, {context.epoch, 0});
@@ -94,12 +94,12 @@ void Steering::annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is
   const Window* const count = count_ && count_->reference().epoch < context_.epoch ? &*count_ : nullptr;
   grid.time = is_last ? tracker_.observe_time(tracks, grid, searches_.time_evidence(), count)
                       : TimeSolver(tracker_.time()).observe(tracks, grid, {});
-  if (!context_.systems.contains(gnss::System::kGps)) return;
   // A find can be 100 m off, where pilots show only their side peaks. GPS first pulls it in.
   std::erase_if(grid.slices, [&](const Slice& slice) {
-    return gnss::signal_of(slice.id).has_pilot() &&
+    return context_.systems.contains(gnss::System::kGps) && gnss::signal_of(slice.id).has_pilot() &&
            !(tracker_.is_steered() && tracker_.time().shows_pilots());
   });
+  records_.state_basis(grid);
 }
 
 Fusion Steering::fuse_at_reference(FusionInput input, const Inbox& inbox) {

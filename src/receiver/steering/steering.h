@@ -2,6 +2,7 @@
 // peers', and steers by each epoch's solution.
 #pragma once
 
+#include "sharing/record_book.h"
 #include "steering/search_scheduler.h"
 
 namespace canopy::device {
@@ -16,7 +17,8 @@ class Steering {
  public:
   explicit Steering(std::uint64_t entropy, unsigned search_effort) : searches_(entropy, search_effort) {}
 
-  void set_navigation(const gnss::NavigationData& navigation);
+  void set_navigation(const gnss::NavigationData& navigation) { records_.receive(navigation); }
+  RecordBook& records() { return records_; }
   void assist(const hal::Assistance& assistance) { tracker_.assist(assistance); }
   void add_readings(const hal::Readings& readings, LocalNs now) { tracker_.add_readings(readings, now); }
   void note_ranging_request(DeviceId peer, LocalNs now) { tracker_.note_ranging_request(peer, now); }
@@ -31,8 +33,8 @@ class Steering {
   void advance(hal::Correlator& correlator);
   // Ends the searches, and returns the shortlist for peers, or nothing.
   Bytes finish_searches();
-  // Gives the own grid its lock state and its vote on the time, and drops the pilots that do not show. The
-  // time solver takes in the tracks once in an epoch, at the call that `is_last`.
+  // Gives the own grid its lock state, its vote on the time and its basis, and drops the pilots that do not
+  // show. The time solver takes in the tracks once in an epoch, at the call that `is_last`.
   void annotate(std::span<const BlockSeries> tracks, Grid& grid, bool is_last);
 
   // Settles the time, and fuses at the own reference or at the peers', whichever serves better.
@@ -45,8 +47,9 @@ class Steering {
   Fusion fuse_at_reference(FusionInput input, const Inbox& inbox);
   bool holds_own_clock(const Solution& solution);
 
-  gnss::NavigationData navigation_;
-  gnss::SystemSet sought_;  // of which `context_` keeps those that have valid records
+  RecordBook records_;
+  gnss::NavigationData navigation_;  // the book's present file
+  gnss::SystemSet sought_;           // of which `context_` keeps those that have valid records
   std::optional<std::pair<Reference, Sky>> sky_;
   Tracker tracker_;
   SearchScheduler searches_;

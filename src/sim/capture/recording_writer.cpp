@@ -12,6 +12,7 @@
 #include "os/file.h"
 #include "records/formats.h"
 #include "truth/line.h"
+#include "world/hardware/navigation_file.h"
 #include "world/hardware/sensors.h"
 
 namespace canopy::capture {
@@ -184,7 +185,8 @@ double write_recording(const world::World& world, const RecordingRequest& reques
                static_cast<double>(frames * generator.samples_per_frame() * sizeof(hal::Sample)));
 
   const std::string stem = request.stem;
-  const std::string rinex = to_rinex(*world.broadcast_navigation());
+  const std::string rinex =
+      to_rinex(*world::navigation_file(world, world.device(request.device), span_s.low));
   const gnss::GalileoTable* table = world.codes().galileo();
   const std::string table_text = table != nullptr ? gnss::to_text(*table) : "";
   spare_input(world.scenario().navigation, stem + ".rnx", rinex);

@@ -75,6 +75,17 @@ struct AssistSettings {
   bool follows = true;  // if not, its place stays where the device entered
 };
 
+// How the navigation file of a venue's devices differs from the world's.
+struct OwnFile {
+  double sigma_m =
+      0;  // each satellite's clock is off by a Gaussian draw, and its records state this accuracy
+  double wrong_m = 0;  // the clock of the highest GPS satellite is off by this much more, unannounced
+  bool ionosphere = true;
+  double from_s = 0;  // until then they have the world's
+
+  bool operator==(const OwnFile&) const = default;
+};
+
 struct Venue {
   std::string name = "central";
   double east_m = 0;
@@ -93,6 +104,7 @@ struct Venue {
   double walking = 0.6;
   double churn_per_min = 0.1;
   bool reference_pressure = false;  // whether it broadcasts the reading of a surveyed barometer
+  OwnFile navigation{};
 };
 
 enum class EventKind {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "hal/network.h"
+#include "world/hardware/navigation_file.h"
 #include "world/hardware/sensors.h"
 
 namespace canopy::world {
@@ -45,7 +46,10 @@ hal::Readings SensorFeed::poll(double time_s) {
     const bool has_list = !solo_ && world_.scenario().link.listed;
     readings.neighbours = has_list ? world_.neighbours(device_.id(), heard_s) : std::vector<DeviceId>{};
   }
-  if (!navigation_sent_) readings.navigation = world_.broadcast_navigation();
+  const bool is_renewed = time_s >= device_.venue().navigation.from_s;
+  if (!navigation_sent_ || is_renewed != was_renewed_)
+    readings.navigation = navigation_file(world_, device_, time_s);
+  was_renewed_ = is_renewed;
   navigation_sent_ = true;
   read_sensors(time_s, readings);
 

@@ -45,6 +45,7 @@ class SensorFeed {
   std::int64_t first_tick_ = 0;
   double next_renewal_s_ = 0;  // of assistance and neighbours
   bool navigation_sent_ = false;
+  bool was_renewed_ = false;             // that file is its venue's own
   std::deque<double> requests_s_;        // the last eight
   std::vector<PendingRanging> pending_;  // in the order of arrival
 };

@@ -224,6 +224,12 @@ void visit_venue(Table& table, Venue& venue) {
   table.real("walking", venue.walking, kShare, kOptional);
   table.flag("reference_pressure", venue.reference_pressure);
   table.real("churn_per_min", venue.churn_per_min, {0, 60}, kOptional);
+  table.table("navigation", [&](Table& navigation) {
+    navigation.real("sigma_m", venue.navigation.sigma_m, {0, 1000}, kOptional);
+    navigation.real("wrong_m", venue.navigation.wrong_m, {-1e5, 1e5}, kOptional);
+    navigation.flag("ionosphere", venue.navigation.ionosphere);
+    navigation.real("from_s", venue.navigation.from_s, {0, kMaxDurationS}, kOptional);
+  });
 }
 
 void visit_event(Table& table, Event& event) {

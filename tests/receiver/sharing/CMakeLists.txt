@@ -1,0 +1,1 @@
+canopy_test(sharing canopy_sharing canopy_world)
