@@ -14,5 +14,8 @@ broke a bound in the same way.
 
 **Cost:** None beyond that fix's.
 
-**What failed:** Nothing was tried and dropped. Predictions are sent modulo 131 km, so a record that is wrong by more can still meet a peer's peak,
+**What failed:** A first fix listed no satellite that the device's own slices plainly lacked. It left 3 such fixes of 31, could not help a device that was too weak
+to miss the satellite, and dropped right readings of satellites that were hidden from that device alone. It has been taken out.
+
+Predictions are sent modulo 131 km, so a record that is wrong by more can still meet a peer's peak,
 in 0.3% of epochs by calculation. The range must then also pass the test of the residuals to be listed.

@@ -9,8 +9,7 @@ namespace canopy::device {
 
 using Darkness = std::bitset<kMaxSatellites>;  // in the order of the sky
 
-// For the devices of a sum together, and for one of them.
+// For the devices of a sum together.
 Darkness dark_in(std::span<const JointImage> images);
-Darkness dark_in(const Contribution& contribution);
 
 }  // namespace canopy::device

@@ -1,7 +1,6 @@
 #include "positioning/fix.h"
 
 #include "correlation/parts.h"
-#include "fusion/dark.h"
 #include "positioning/blend.h"
 #include "positioning/rides.h"
 
@@ -234,23 +233,6 @@ std::vector<Outcome> with_moved_signal(const Setting& setting, const Sums& sums,
   return outcomes;
 }
 
-// A peer's slice counts from its own prediction of the range, and a reading from this device's. They differ
-// if this device's record of the satellite is wrong, and it then finds nothing where the peers do. So it
-// gives no reading of such a satellite, while it has enough others.
-Darkness unheard_in(const Sum& sum, DeviceId self) {
-  const auto own =
-      std::ranges::find(sum.grids, self, [](const Contribution* grid) { return grid->id.device; });
-  if (own == sum.grids.end() || sum.grids.size() == 1) return {};
-  const Darkness dark = dark_in(**own);
-  Darkness unheard;
-  for (const std::size_t s : sum.solution.used) {
-    if (!dark[s] || sum.solution.used.size() - unheard.count() <= kLeastSatellites) continue;
-    const double power = PeakProbe(sum.joint.images[s])(**own, s).power;
-    unheard[s] = power * std::sqrt((*own)->slices[s].looks) < integrity::kLeastDeflection;
-  }
-  return unheard;
-}
-
 hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice, const Rivals& rivals) {
   const Sum& sum = *choice.sum;
   const Solution& solution = sum.solution;
@@ -282,9 +264,7 @@ hal::Fix describe(const Setting& setting, const Sums& sums, const Choice& choice
   fix.velocity_enu_m_s.head<2>() = is_outrun ? setting.sighted_m_s : believed_m_s;
   const std::vector<double> residuals_hz =
       is_outrun ? std::vector<double>(solution.used.size()) : credible_hz(solution.residuals_hz);
-  const Darkness unheard = unheard_in(sum, setting.self);
   for (std::size_t i = 0; i < solution.used.size(); ++i) {
-    if (unheard[solution.used[i]]) continue;
     const Satellite& satellite = setting.sky[solution.used[i]];
     fix.satellites.push_back(
         read_satellite(satellite, sum.joint.images[solution.used[i]],

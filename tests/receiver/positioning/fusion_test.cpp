@@ -5,7 +5,6 @@
 #include "positioning/recent_fixes.h"
 #include "positioning/replay.h"
 #include "support/cluster.h"
-#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -91,28 +90,6 @@ TEST(Fusion, FaintSatellitesDoNotVouchForTheNoiseOfHiddenOnes) {
     EXPECT_GE(fix.satellites.size(), 4) << seed;
     for (std::size_t s = 0; s < kHidden; ++s) EXPECT_FALSE(lists(fix, cluster.sky[s])) << seed;
   }
-}
-
-// Whether the first of six devices lists a satellite whose range it alone predicts wrongly.
-bool lists_under_a_wrong_record(double level, double wrong_m) {
-  Cluster cluster(5);
-  cluster.excess_m[3] = wrong_m;
-  cluster.add(level);
-  cluster.excess_m[3] = 0;
-  cluster.add_scattered(5, 1);
-  Setting setting = cluster.setting();
-  setting.self = 1;
-  return lists(make_fix(setting, cluster.sums(cluster.all())).fix, cluster.sky[3]);
-}
-
-TEST(Fusion, GivesNoReadingOfASatelliteThatOnlyThePeersFind) {
-  EXPECT_TRUE(lists_under_a_wrong_record(1, 0));
-  EXPECT_FALSE(lists_under_a_wrong_record(1, 5000));
-}
-
-// Its own slices show nothing either way, and a grid does not say what its sender predicted.
-TEST(Fusion, OpenADeafDeviceGivesNoReadingByAWrongRecord) {
-  testing::expect_failure([] { EXPECT_FALSE(lists_under_a_wrong_record(0.01, 5000)); });
 }
 
 TEST(Gate, LeavesOutMisalignedPeersAndKeepsTheRest) {
