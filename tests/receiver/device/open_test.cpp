@@ -25,12 +25,21 @@ TEST(Open, RidersHaveFixesAsSoonAsTheyLeaveATunnel) {
   testing::expect_failure([&] { EXPECT_GT(tally.available.value(), 0.95); });
 }
 
+double available_alone_with(const std::string& system) {
+  return run("duration_s = 45\nsystems = ['" + system +
+                 "']\nvenue = [{devices = 6, cn0_dbhz = [40, 45], churn_per_min = 0}]",
+             true)
+      .available.value();
+}
+
 TEST(Open, StrongDevicesFixWithGalileoAlone) {
-  const check::Tally tally = run(R"(duration_s = 45
-      systems = ["E"]
-      venue = [{devices = 6, cn0_dbhz = [40, 45], churn_per_min = 0}])",
-                                 true);
-  testing::expect_failure([&] { EXPECT_GT(tally.available.value(), 0.95); });
+  const double available = available_alone_with("E");
+  testing::expect_failure([&] { EXPECT_GT(available, 0.95); });
+}
+
+TEST(Open, StrongDevicesFixWithBeidouAlone) {
+  const double available = available_alone_with("C");
+  testing::expect_failure([&] { EXPECT_GT(available, 0.95); });
 }
 
 }  // namespace

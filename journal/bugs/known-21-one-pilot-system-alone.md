@@ -1,0 +1,24 @@
+# Galileo alone mostly gives no fix, and BeiDou alone loses a third
+
+**Found by** the journal of the start without GPS. It is still open.
+
+**How it shows.** Of twelve lone devices at 40 to 45 dB-Hz, under two seeds, none had a fix in 45 s with Galileo alone. With BeiDou alone 67% of the seconds had one.
+
+**Cause,** traced on three devices. All find the signal in 2 s and hold it. Two things then stop them:
+
+- **No bound, with either system.** Seven to ten residuals seldom give the odds of a million that rule out side peaks. Each pilot then gets the variance of a side peak, the level passes
+  1 km, beyond which the peaks say nothing, and the reason is `bound_too_wide`. The traced solutions all had that reason. The step from the doubt to the level was read, not measured.
+- **No time, with Galileo.** Its code repeats every 100 ms. All seven satellites give the time to 15 ms, but six give 45 ms, and a reflection must be allowed for.
+  Five such deviations cover the neighbouring periods.
+
+**Fix.** None. Neither was tried in code.
+
+**What was set aside.**
+
+- Letting the assistance choose Galileo's period beside the motion of all satellites. The envelope allows a reflection and a wrong assistance at once, which is how `bounds-04` and
+  `bounds-10` came about. At the daemon's default limit of 0.2 s it would choose nothing.
+- Galileo's page sync gives the second exactly, but the correlator has no data channel.
+- Taking a strong peak near the middle of its taps as the main one. In the narrow band the main peak lies beyond the taps of a side peak, so this needs more taps or a second
+  correlation, and a new hunt for false locks. It is the likeliest way to mend BeiDou.
+
+**Tests.** `Open.StrongDevicesFixWithGalileoAlone` and `Open.StrongDevicesFixWithBeidouAlone`, both expected failures.
