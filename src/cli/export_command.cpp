@@ -54,8 +54,9 @@ class Exporter {
       if (std::ranges::all_of(output.fix.satellites, [](const auto& s) { return s.pseudorange_m == 0; }))
         throw InputError(
             fmt::format("the line of epoch {} has no pseudoranges, which RINEX needs", output.epoch));
-      if (!std::exchange(has_header_, true)) formats::append_rinex_header(text_, output);
-      formats::append_rinex_epoch(text_, output);
+      if (!observed_) formats::append_rinex_header(text_, output);
+      // Snapshots under a second apart name one epoch, which RINEX allows only once.
+      if (std::exchange(observed_, output.epoch) != output.epoch) formats::append_rinex_epoch(text_, output);
     }
     last_device_ = output.device;
     print();
@@ -63,7 +64,7 @@ class Exporter {
 
   void finish() {
     if (last_device_ == 0) throw InputError(request_.source.string() + " has no outputs to export");
-    if (request_.format == "rinex" && !has_header_)
+    if (request_.format == "rinex" && !observed_)
       throw InputError("the device has no fix, so no observations");
     if (request_.format == "geojson") geojson_.finish(text_);
     print();
@@ -81,7 +82,7 @@ class Exporter {
   formats::GeoJsonWriter geojson_;
   std::string text_;
   DeviceId last_device_ = 0;
-  bool has_header_ = false;
+  std::optional<Epoch> observed_;  // the last epoch of the RINEX file
 };
 
 }  // namespace

@@ -165,7 +165,7 @@ class Parser {
     const auto field = [&](int index, int high, std::string_view what) {
       return lines_.bounded(lines_.number(6 * index, 6), 0, high, what);
     };
-    const int count = field(0, 127, "the count of leap seconds");
+    const int count = field(0, 999'999, "the count of leap seconds");
     if (count >= kTaiAheadOfGpsS + leap_seconds_at(last_listed_leap())) {
       pass_over(fmt::format("{} leap seconds are TAI's count, not GPS's", count));
       return;

@@ -205,6 +205,7 @@ TEST(Rinex, TheHeaderCanTellOfALeapSecondThatTheTableLacks) {
   EXPECT_EQ(unlisted("    19", kToe), 1);
   EXPECT_EQ(unlisted("    17", kToe), 0);
   EXPECT_EQ(unlisted("    37", kToe), 0);  // TAI's count
+  EXPECT_EQ(unlisted("  9999", kToe), 0);
   EXPECT_EQ(unlisted("    17    18  1929     7", kToe), 0);
   EXPECT_EQ(unlisted("    19  2303     7", kToe), 1);
   EXPECT_EQ(unlisted("    18    19  2303", kToe), 0);

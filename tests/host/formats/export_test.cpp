@@ -127,6 +127,12 @@ TEST_F(Export, RinexNeedsOneDeviceAndIsInGpsTime) {
                         "G02  21000000.000       -1200.250          17.500\n"));
 }
 
+TEST_F(Export, RinexHasEachEpochOnce) {
+  record({some_fix(kSomeEpoch), some_fix(kSomeEpoch), some_fix(kSomeEpoch + 1), some_fix(kSomeEpoch + 1)});
+  const std::string rinex = run_canopy({"export", "rinex", run_.path()}).out;
+  EXPECT_EQ(std::ranges::count(rinex, '>'), 2) << rinex;
+}
+
 TEST_F(Export, RinexHasTheObservationsOfEverySystem) {
   record({testing::fix_of_three_systems(kSomeEpoch)});
   EXPECT_THAT(run_canopy({"export", "rinex", run_.path()}).out,
