@@ -3,6 +3,28 @@
 #include "correlation/sky.h"
 
 namespace canopy::snapshot {
+namespace {
+
+// Noise is listed for one satellite in 1,000, which may have had three looks.
+constexpr double kListedChance = 1e-3 / 3;
+constexpr std::size_t kLeastListed = 4;  // as every fix has
+
+// The fit weighs a doubtful peak against the others, and its bounds allow for a wrong one. A reader of the
+// line would take it for a measurement.
+std::vector<const Measurement*> listed(const Fit& fit, std::span<const Measurement> found) {
+  std::vector<const Measurement*> used;
+  used.reserve(fit.used.size());
+  for (const gnss::SatelliteId id : fit.used)
+    used.push_back(&*std::ranges::find(found, id, [](const Measurement& one) { return one.signal.id; }));
+  while (used.size() > kLeastListed) {
+    const auto faintest = std::ranges::max_element(used, {}, &Measurement::chance);
+    if ((*faintest)->chance < kListedChance) break;
+    used.erase(faintest);
+  }
+  return used;
+}
+
+}  // namespace
 
 hal::Fix fix_as_recorded(const Fit& fit, std::span<const Measurement> found) {
   hal::Fix fix;
@@ -15,13 +37,12 @@ hal::Fix fix_as_recorded(const Fit& fit, std::span<const Measurement> found) {
   fix.sigma_enu_m = fit.bounds.accuracy.sigma_m;
   fix.velocity_enu_m_s << fit.velocity_m_s, 0;
   for (const gnss::SatelliteId id : fit.excluded) fix.exclude(id);
-  for (const gnss::SatelliteId id : fit.used) {
-    const Measurement& used =
-        *std::ranges::find(found, id, [](const Measurement& one) { return one.signal.id; });
+  for (const Measurement* used : listed(fit, found)) {
+    const gnss::SatelliteId id = used->signal.id;
     fix.satellites.push_back({.prn = id.prn,
-                              .code_phase_chips = used.signal.code_phase_chips,
-                              .doppler_hz = used.signal.doppler_hz,
-                              .cn0_dbhz = used.cn0_dbhz,
+                              .code_phase_chips = used->signal.code_phase_chips,
+                              .doppler_hz = used->signal.doppler_hz,
+                              .cn0_dbhz = used->cn0_dbhz,
                               .system = id.system});
   }
   return fix;

@@ -39,8 +39,7 @@ Cell best_cell(const Snapshot& snapshot, const Channels& channels, const Signal&
     Pieces pieces(snapshot.chips(gnss::signal_of(guess.id).modulation), snapshot.band(), channels, moved);
     for (int step = -steps; step <= steps; ++step) {
       pieces.retune(step * step_hz);
-      // Starts past the end of a short snapshot are all the same.
-      for (int first = 0; first < std::min(pieces.periods_per_symbol(), snapshot.ms() + 1); ++first) {
+      for (int first = 0; first < symbol_starts(snapshot, guess.id); ++first) {
         const SymbolPowers powers = pieces.powers(first);
         for (int k = std::max(-kPrompt, -taps - middle); k <= std::min(kPrompt, taps - middle); ++k) {
           const double score = powers.power[kPrompt + k] - kCutPenalty * powers.symbols;
@@ -62,6 +61,12 @@ double vertex(double before, double middle, double after) {
 
 double coherent_s(const Snapshot& snapshot, gnss::SatelliteId satellite) {
   return std::min(gnss::signal_of(satellite).symbol_ms, snapshot.ms()) * 1e-3;
+}
+
+// Starts past the end of a short snapshot are all the same.
+int symbol_starts(const Snapshot& snapshot, gnss::SatelliteId satellite) {
+  const gnss::Signal& kind = gnss::signal_of(satellite);
+  return std::min(kind.symbol_ms / kind.code_period_ms(), snapshot.ms() + 1);
 }
 
 // The climb ends on the very top of a peak of noise, which gives it about twice the chances in each

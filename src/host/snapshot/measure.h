@@ -13,6 +13,7 @@ struct Measurement {
   double excess = 0;             // its power over the noise's, summed over the symbols
   double deflection = 0;         // that over the noise's deviation
   double false_alarm = 1;        // the probability that noise alone gives this much power in one cell
+  double chance = 0;             // the same anywhere in the look that found it. 0 if a scan vouches for it
   double code_m2 = 0;            // variances, from noise
   double doppler_hz2 = 0;
   double grid_m2 = 0;  // what samples that are locked to the chips add to the first
@@ -29,7 +30,9 @@ Measurement measure(const Snapshot& snapshot, const Channels& channels, Signal g
 
 // The longest time that a signal is integrated coherently for.
 double coherent_s(const Snapshot& snapshot, gnss::SatelliteId satellite);
-// About how many chances noise has in a search this wide.
+// How many starts of a symbol are tried.
+int symbol_starts(const Snapshot& snapshot, gnss::SatelliteId satellite);
+// About how many chances noise has in a search this wide, for each of those.
 double cells_within(const Snapshot& snapshot, gnss::SatelliteId satellite, Reach reach);
 
 // The probability that the power of `looks` blocks of noise adds up to `excess` above its mean.

@@ -31,7 +31,6 @@ class Pieces {
          const Signal& signal);
 
   // How many code periods make a symbol. Its start is known only if that is 1.
-  int periods_per_symbol() const { return periods_per_symbol_; }
   // Moves the Doppler to this far from the signal's, by up to half a kilohertz.
   void retune(double offset_hz);
   // If a symbol starts with this period of the code. Period 0 holds the first sample.

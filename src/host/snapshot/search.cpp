@@ -32,7 +32,9 @@ constexpr double kMostLongLeakDb = -21;
 
 bool has_pilot(gnss::SatelliteId satellite) { return gnss::signal_of(satellite).has_pilot(); }
 
-std::optional<Measurement> if_above_noise(const Measurement& found, double cells, double false_alarm) {
+std::optional<Measurement> if_above_noise(const Snapshot& snapshot, Measurement found, double cells,
+                                          double false_alarm) {
+  found.chance = found.false_alarm * cells * symbol_starts(snapshot, found.signal.id);
   return found.false_alarm * cells < false_alarm ? std::optional(found) : std::nullopt;
 }
 
@@ -114,7 +116,7 @@ std::optional<Measurement> Searcher::search(gnss::SatelliteId satellite, double 
   }
   const Signal peak = pilot_search(satellite.system).highest_peak(book_, satellite, centre_hz, reach_hz);
   const Reach whole{gnss::signal_of(satellite).code_chips * gnss::kChipM / 2, reach_hz};
-  return if_above_noise(measure(*snapshot_, channels(satellite), peak, kAfterPilotSearch),
+  return if_above_noise(*snapshot_, measure(*snapshot_, channels(satellite), peak, kAfterPilotSearch),
                         cells_within(*snapshot_, satellite, whole), false_alarm);
 }
 
@@ -127,7 +129,8 @@ std::optional<Measurement> Searcher::confirm(const Signal& expected, Reach reach
     const Measurement found = measure(*snapshot_, channels(expected.id), signal, reach);
     if (found.excess > best.excess) best = found;
   }
-  return if_above_noise(best, period_ms * cells_within(*snapshot_, expected.id, reach), false_alarm);
+  return if_above_noise(*snapshot_, best, period_ms * cells_within(*snapshot_, expected.id, reach),
+                        false_alarm);
 }
 
 double Searcher::excess_at(const Measurement& peak, double chips) {

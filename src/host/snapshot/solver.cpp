@@ -15,7 +15,7 @@ namespace {
 
 using Measurements = std::vector<Measurement>;
 
-constexpr double kFalseAlarm = 1e-3;  // for each satellite
+constexpr double kFalseAlarm = 1e-3;  // for each look, and start of a symbol. line.cpp lists fewer
 // How far a Doppler may be from what a rough place and time predict, with 30 m/s of unknown motion.
 constexpr double kDopplerDoubtHz = 220;
 // Where a fit has given the position, the clock and the motion, a satellite is sought this many of the fit's
