@@ -2,18 +2,22 @@
 import copy
 import json
 import re
+import selectors
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from functools import reduce
 from operator import xor
 from pathlib import Path
+from unittest import mock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 import audit_promises  # noqa: E402
-from audit import claims, clients, faults, geodesy, outputs, provenance, records  # noqa: E402
+from audit import claims, clients, faults, geodesy, outputs, provenance, records, witness  # noqa: E402
 from audit.verdict import Verdict  # noqa: E402
 
 CANOPY = Path(sys.argv.pop(1))
@@ -33,7 +37,7 @@ def client_of(kind, run, device):
     lines = [[run.arrival_s(line), clients.without_times(line)
               | {"due_monotonic_ns": run.second(line["epoch"]) * 10**9 + 1_240_000_000}]
              for line in run.outputs[device]]
-    return {"kind": kind, "device": device, "dropped": False, "lines": lines}
+    return {"kind": kind, "device": device, "dropped": False, "lines": lines, "held_s": [0] * 100}
 
 
 def gga_of(line):
@@ -202,6 +206,24 @@ class Doctored(unittest.TestCase):
             ("recovers", lambda: self.miss(self.honest.outputs, (33, 34))),
             ("no_crash", lambda: self.records.manifest.update(machine={"crashes": 1})),
         )
+
+    def test_a_reader_that_is_held_up_blames_no_recorder(self):
+        ours, theirs = socket.socketpair()
+        reader = witness.Witness(CANOPY)
+        client = witness.Client("socket", mock.Mock(), ours)
+        reader.clients.append(client)
+        reader.selector.register(ours, selectors.EVENT_READ, client)
+        reader.read(0.005)
+        with theirs:
+            theirs.send(b"line\n")
+        time.sleep(0.04)
+        reader.read(0.005)
+        reader.close()
+        (held_s,) = client.to_json(0)["held_s"]
+        self.assertGreater(held_s, 0.03)
+        self.socket["lines"] = [[read_s + 0.04, line] for read_s, line in self.socket["lines"]]
+        self.socket["held_s"] = [held_s] * len(self.socket["lines"])
+        self.assertEqual(self.broken(), set())
 
     def test_clients(self):
         def delay(client, by_s):

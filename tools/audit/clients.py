@@ -24,13 +24,13 @@ def without_times(line: Json) -> Json:
 def check_sockets(run: Run, seen: Json, logged: dict[str, Json], verdict: Verdict) -> None:
     recorded = {(device, line["epoch"]): line for device, lines in run.outputs.items() for line in lines}
     answered = defaultdict(list)
-    lags_ms = []
+    lags_ms, least_lags_ms = [], []
     for client in (client for client in seen["clients"] if client["kind"] == "socket"):
         device = client["device"]
         lines = [(read_s, json.loads(text)) for read_s, text in client["lines"]]
         for (_, before), (_, line) in pairwise(lines):
             verdict.hold("wire_order", line["epoch"] > before["epoch"], device, line["epoch"])
-        for read_s, line in lines:
+        for (read_s, line), held_s in zip(lines, client["held_s"]):
             epoch, kept = line["epoch"], recorded.get((device, line["epoch"]))
             check_line(run, device, line, verdict)
             if line["status"] == "missed":
@@ -41,15 +41,17 @@ def check_sockets(run: Run, seen: Json, logged: dict[str, Json], verdict: Verdic
             if kept and kept["status"] != "missed":
                 verdict.hold("clients_agree", without_times(kept) == without_times(line), device, epoch)
                 lags_ms.append((read_s - run.arrival_s(kept)) * 1e3)
+                least_lags_ms.append(lags_ms[-1] - held_s * 1e3)
             elif line["status"] == "fix" and epoch in run.truth[device]:
                 # A starved runner ends a daemon late, but stops its records when the device leaves.
                 check_grids_of_fix(run, line, read_s, logged, verdict)
     for device, epochs in answered.items():
         verdict.hold("wire_answers_an_epoch_once", all(a < b for a, b in pairwise(epochs)), device)
     if lags_ms:
-        lag_ms = statistics.median(lags_ms)
-        verdict.figures["own clock less the recorder's"] = f"{lag_ms:.1f} ms (median)"
-        verdict.hold("latency_is_true", abs(lag_ms) <= 10, f"{lag_ms:.1f} ms")
+        least_ms, most_ms = statistics.median(least_lags_ms), statistics.median(lags_ms)
+        lag = f"{least_ms:.1f} to {most_ms:.1f} ms"
+        verdict.figures["own clock less the recorder's"] = f"{lag} (median)"
+        verdict.hold("latency_is_true", least_ms <= 10 and most_ms >= -10, lag)
 
 
 def check_watcher(run: Run, client: Json, verdict: Verdict) -> None:

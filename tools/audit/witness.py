@@ -31,15 +31,19 @@ class Client:
     kind: str
     daemon: Daemon
     stream: socket.socket | None = None
-    chunks: list[tuple[int, bytes]] = field(default_factory=list)  # monotonic nanoseconds, and what was read
+    # Monotonic nanoseconds, what was read, and how long it may have waited for a held-up audit.
+    chunks: list[tuple[int, bytes, int]] = field(default_factory=list)
     dropped: bool = False
 
     def to_json(self, start_ns: int) -> Json:
         lines, rest = [], b""
-        for read_ns, chunk in self.chunks:
+        held_s: list[float] = []
+        for read_ns, chunk, held_ns in self.chunks:
             *whole, rest = (rest + chunk).split(b"\n")
             lines += [((read_ns - start_ns) * 1e-9, line.decode()) for line in whole]
-        return {"kind": self.kind, "device": self.daemon.device, "dropped": self.dropped, "lines": lines}
+            held_s += [held_ns * 1e-9] * len(whole)
+        return {"kind": self.kind, "device": self.daemon.device, "dropped": self.dropped, "lines": lines,
+                "held_s": held_s}
 
 
 def connect(endpoint: str) -> socket.socket | None:
@@ -82,6 +86,7 @@ class Witness:
         self.clients: list[Client] = []
         self.waiting: list[Client] = []
         self.watchers: dict[str, subprocess.Popen[bytes]] = {}
+        self.empty_ns = time.monotonic_ns()  # whatever is unread came after this
 
     def follow(self, daemon: Daemon) -> None:
         self.waiting.append(Client("socket", daemon))
@@ -120,12 +125,17 @@ class Witness:
                 client.dropped = bool(waiter.poll(0)) and client.daemon.alive()
 
     def read(self, timeout_s: float) -> None:
-        for key, _ in self.selector.select(timeout_s):
+        """The kernel stamps no Unix stream, so a line is known only to have come since the turn before."""
+        turn_ns = round(timeout_s * 1e9)
+        began_ns = time.monotonic_ns()
+        ready = self.selector.select(timeout_s)
+        for key, _ in ready:
             read_ns, chunk = receive(key.data.stream)
             if chunk:
-                key.data.chunks.append((read_ns, chunk))
+                key.data.chunks.append((read_ns, chunk, max(read_ns - self.empty_ns - turn_ns, 0)))
             else:
                 self.selector.unregister(key.fileobj)
+        self.empty_ns = began_ns if ready else began_ns + turn_ns
 
     def close(self) -> None:
         for watcher in self.watchers.values():
@@ -134,6 +144,6 @@ class Witness:
         for client in self.clients:
             if client.stream:
                 while client.kind.startswith("deaf") and (backlog := receive(client.stream))[1]:
-                    client.chunks.append(backlog)
+                    client.chunks.append((*backlog, 0))
                 client.stream.close()
         self.selector.close()
