@@ -30,6 +30,8 @@ class WallStamps {
  public:
   // Called before each batch of stamps is read.
   void follow(std::int64_t difference_ns) { before_ns_ = std::exchange(latest_ns_, difference_ns); }
+  // Called after each read, since the clock may also step while a batch is being read.
+  void allow_for(std::int64_t difference_ns) { before_ns_ = std::min(before_ns_, difference_ns); }
   // If the wall clock has just stepped, a stamp may be from either side of the step. The later time accuses
   // no sender of having sent early.
   std::int64_t monotonic_ns(std::int64_t wall_ns) const { return wall_ns - std::min(before_ns_, latest_ns_); }

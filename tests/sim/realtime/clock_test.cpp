@@ -19,5 +19,15 @@ TEST(WallStamps, AStepOfTheWallClockMakesNoDatagramEarly) {
   }
 }
 
+TEST(WallStamps, NorDoesAStepBackWhileTheBatchIsRead) {
+  constexpr std::int64_t kDifferenceNs = 5'000'000;
+  constexpr std::int64_t kSteppedNs = kDifferenceNs - 500'000;
+  WallStamps stamps;
+  stamps.follow(kDifferenceNs);
+  stamps.follow(kDifferenceNs);
+  stamps.allow_for(kSteppedNs);
+  EXPECT_EQ(stamps.monotonic_ns(700 + kSteppedNs), 700);
+}
+
 }  // namespace
 }  // namespace canopy::realtime

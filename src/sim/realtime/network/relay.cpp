@@ -113,6 +113,7 @@ void Relay::collect_sent() {
 // been watching.
 void Relay::collect_sent(Station& station) {
   const std::span<const Incoming> datagrams = receiver_.receive(station.socket);
+  stamps_.allow_for(wall_minus_monotonic_ns());
   const double now_s = stage_.clock.now_s();
   audit_syncs(station);
   for (const Incoming& datagram : datagrams) {
