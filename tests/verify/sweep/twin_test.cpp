@@ -1,0 +1,123 @@
+// A file NAME.twin.toml excuses the wrong fixes of NAME.toml that only the twin rule covers. This holds it to
+// what a twin must be. docs/world.md has the rule.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "sweep/alone.h"
+#include "sweep/checked_run.h"
+#include "truth/line.h"
+#include "world/envelope.h"
+#include "world/truth.h"
+
+namespace canopy::sweep {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
+constexpr double kSameCn0Db = 1;
+// Two devices with the same inputs state the same bound, but for noise.
+constexpr double kSameBoundRatio = 1.5;
+
+SecondsByDevice seconds_of(const world::World& world, bool twin_rule) {
+  SecondsByDevice seconds;
+  simulate_and_check(world, {.signal = run::Signal::kCorrelator, .twin_rule = twin_rule}, keep_in(seconds));
+  return seconds;
+}
+
+bool is_wrong(const check::Second& second) {
+  return second.fix && (second.error_h_m > second.bound_h_m || second.error_v_m > second.bound_v_m);
+}
+
+// Far quicker than a run.
+bool has_second_of_twin_rule(const world::World& world) {
+  return std::ranges::any_of(world.population().members, [&](const world::Member& member) {
+    const world::SecondSpan span = world::truth_seconds(world, member.id);
+    for (std::int64_t second = span.first; second < span.end; ++second) {
+      if (!truth::line_at(world, false, member.id, second, 0).covered &&
+          truth::line_at(world, true, member.id, second, 0).covered)
+        return true;
+    }
+    return false;
+  });
+}
+
+// Why `twin` does not excuse the wrong fixes of `faulty`.
+std::set<std::string> objections(const world::Scenario& faulty, const world::Scenario& twin) {
+  if (std::ranges::any_of(twin.events, world::corrupts))
+    return {"the twin has a fault of the envelope's own"};
+  const world::World faulty_world(faulty);
+  const world::World twin_world(twin);
+  if (faulty.systems != twin.systems || faulty_world.first_epoch() != twin_world.first_epoch())
+    return {"the twin has another sky"};
+  if (!has_second_of_twin_rule(faulty_world)) return {};
+  std::optional<SecondsByDevice> in_twin;
+  std::set<std::string> found;
+  for (const auto& [id, seconds] : seconds_of(faulty_world, true)) {
+    std::vector<double> ratios;
+    std::size_t wrong = 0;
+    for (const auto& [epoch, second] : seconds) {
+      if (!second.covered || !is_wrong(second)) continue;
+      ++wrong;
+      if (!in_twin) in_twin = seconds_of(twin_world, false);
+      if (!in_twin->contains(id) || !in_twin->at(id).contains(epoch)) return {"the twin lacks a device"};
+      const check::Second& sound = in_twin->at(id).at(epoch);
+      const auto time_s = static_cast<double>(epoch - faulty_world.first_epoch());
+      const auto require = [&, device = id](bool holds, const char* otherwise) {
+        if (!holds) found.insert(fmt::format("device {} {}", device, otherwise));
+      };
+      require(sound.covered && sound.running, "is not covered in the twin");
+      require(std::abs(faulty_world.device(id).median_cn0_dbhz(time_s) -
+                       twin_world.device(id).median_cn0_dbhz(time_s)) <= kSameCn0Db,
+              "has another signal in the twin");
+      require(faulty_world.neighbours(id, time_s).size() == twin_world.neighbours(id, time_s).size(),
+              "has other neighbours in the twin");
+      if (sound.fix) ratios.push_back(std::abs(std::log(sound.bound_h_m / second.bound_h_m)));
+    }
+    const auto alike =
+        std::ranges::count_if(ratios, [](double ratio) { return ratio < std::log(kSameBoundRatio); });
+    if (2 * static_cast<std::size_t>(alike) < wrong)
+      found.insert(fmt::format("device {} gives other answers in the twin", id));
+  }
+  return found;
+}
+
+const fs::path kRegressions = CANOPY_SOURCE_DIR "/tests/verify/sweep/regressions";
+
+std::vector<fs::path> twin_files() {
+  std::vector<fs::path> files;
+#ifndef __SANITIZE_ADDRESS__  // they would take too long
+  for (const fs::path& file : fs::recursive_directory_iterator(kRegressions)) {
+    if (file.string().ends_with(".twin.toml")) files.push_back(file);
+  }
+#endif
+  std::ranges::sort(files);
+  return files;
+}
+
+using Twin = ::testing::TestWithParam<fs::path>;
+GTEST_ALLOW_UNINSTANTIATED_PARAMETERIZED_TEST(Twin);
+
+TEST_P(Twin, IsSoundAndCoveredAndGivesTheDeviceTheSameInputs) {
+  const fs::path faulty = fs::path(GetParam()).replace_extension().replace_extension(".toml");
+  EXPECT_THAT(objections(world::load_scenario(faulty), world::load_scenario(GetParam())),
+              ::testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Sweep, Twin, ::testing::ValuesIn(twin_files()),
+                         [](const auto& file) { return file.param.stem().stem().string(); });
+
+TEST(FalseTwin, IsSeenThrough) {
+  world::Scenario faulty = world::load_scenario(kRegressions / "twins/witnesses_for_a_millisecond.toml");
+  faulty.duration_s = 25;
+  EXPECT_THAT(objections(faulty, faulty), Contains(HasSubstr("has a fault")));
+  world::Scenario without_liar = faulty;
+  std::erase_if(without_liar.events, world::corrupts);
+  EXPECT_THAT(objections(faulty, without_liar), Contains(HasSubstr("has another signal")));
+}
+
+}  // namespace
+}  // namespace canopy::sweep
