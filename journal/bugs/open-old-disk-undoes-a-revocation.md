@@ -11,7 +11,8 @@ alone would let one member silence the rest, and the whole list is megabytes lon
 **Fix:** The operator's word is now small enough to pass on. A list holds notices, each signed by itself, with up to 16 revoked ids or
 the end of a replaced key. Every key that the operator has had signs its own end, so a device that knows only the shared key
 can check that. Notices go unsealed, because the device that needs one may share no key with the sender. A device tells its
-nearest on the ring when they start a new session, and every neighbour in turn. Notices that name a device in reach go first.
+nearest on the ring when they start a new session, and every neighbour in turn. The told device then
+[asks about its own neighbours](second-01-many-revocations-hide-the-one-that-counts.md), which changed the costs and times below.
 
 A notice counts only against its signer's generations, and the earliest end stands. Otherwise a holder of the shared key could
 revoke devices for good, or take back the key's end.

@@ -104,8 +104,10 @@ void roll(const Arguments& arguments) {
 
 void show_file(const Arguments& arguments) {
   const bool is_folder = std::filesystem::is_directory(arguments.path);
-  show(daemon::read_member_list(is_folder ? arguments.path / daemon::kMemberListName : arguments.path)
-           .membership());
+  const link::MemberList list =
+      daemon::read_member_list(is_folder ? arguments.path / daemon::kMemberListName : arguments.path);
+  show(list.membership());
+  if (const std::string advice = daemon::missing_notices(list); !advice.empty()) fmt::print("{}.\n", advice);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // The operator's commands, and daemons that follow its files.
 #include <sched.h>
+#include <sodium.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 
@@ -400,6 +401,32 @@ TEST_F(Keys, ASharedKeyThatNeverHadTheUpgradesListEndsByALaterListOrANeighboursN
   }
 }
 
+TEST_F(Keys, ANoticeFromAPendingRollOfTheOperatorsKeyHoldsUnderTheNewKeyToo) {
+  keys("certify", {"1-3"});
+  const std::string first_list = testing::read_text(members_);
+  const std::string first_key = testing::read_text(key_of(1));
+  keys("roll", {"--operator-key"});
+  const std::string rolls_list = testing::read_text(members_);
+  const std::string rolls_key = testing::read_text(key_of(1));
+  keys("revoke", {"3"});
+  const link::Keyring neighbour = watcher(2).keyring();
+  dir_.write(members_, first_list);
+  dir_.write(key_of(1), first_key);
+  {
+    KeyWatcher device = watcher(1);
+    ASSERT_TRUE(device.obey(notices_for(device, neighbour)));
+  }
+  dir_.write(members_, rolls_list);
+  dir_.write(key_of(1), rolls_key);
+  const KeyWatcher device = watcher(1);
+  EXPECT_TRUE(device.is_list_old());
+  ASSERT_EQ(device.keyring().size(), 2);
+  for (const link::Credentials& generation : device.keyring()) {
+    EXPECT_TRUE(generation.public_key_of(2));
+    EXPECT_FALSE(generation.public_key_of(3));
+  }
+}
+
 TEST_F(Keys, ANewOperatorsKeyUndoesTheNoticesOfAThiefOfTheOld) {
   keys("certify", {"1-3"});
   KeyWatcher device = watcher(1);
@@ -542,6 +569,26 @@ TEST_F(Keys, TheFoldersOfVersion02KeepTheirRevision) {
   for (const int id : {1, 2}) EXPECT_TRUE(watcher(id).is_list_old()) << id;
   keys("revoke", {"3"});
   for (const int id : {1, 2}) EXPECT_FALSE(watcher(id).keyring().empty()) << id;
+}
+
+TEST_F(Keys, AListOfVersion02KeepsItsRevocationsAndIsSignedAnewWithNotices) {
+  keys("certify", {"1-3"});
+  keys("revoke", {"3"});
+  // Its fields end with the two members' keys.
+  const std::string text = testing::read_text(members_).substr(0, 13 + 40 + 8 + 12 + 2 * 80);
+  Bytes list(text.begin(), text.end());
+  std::array<std::uint8_t, crypto_generichash_BYTES_MAX> hash;
+  crypto_generichash(hash.data(), hash.size(), list.data(), list.size(), nullptr, 0);
+  ByteWriter(list).put_bytes(link::issuer_of(read_operator_keys(folder_ / "operator.key").at(0)).sign(hash));
+  write_member_list(members_, list);
+
+  KeyWatcher device = watcher(1);
+  EXPECT_TRUE(device.keyring().at(0).public_key_of(2));
+  EXPECT_FALSE(device.keyring().at(0).public_key_of(3));
+  for (const std::string& said : {noted_, keys("show").out}) EXPECT_THAT(said, HasSubstr("signs it anew"));
+  keys("certify", {"1"});
+  EXPECT_THAT(next_note(device), HasSubstr("using revision 3"));
+  EXPECT_TRUE(device.keyring().at(0).notices);
 }
 
 TEST_F(Keys, TheDocumentedBackupRestoresTheFolderAndTheKeyAloneIsRefused) {

@@ -202,6 +202,12 @@ class LinkNotices : public ::testing::TestWithParam<std::tuple<bool, bool>> {
     }
     return false;
   }
+  // In how many seconds device 1 has had a grid of device 2.
+  std::ptrdiff_t seconds_with_second_since(std::int64_t from) {
+    return std::ranges::count_if(cluster.node(1).grids, [&](const auto& entry) {
+      return entry.first >= from && entry.second.contains(2);
+    });
+  }
   static bool revokes_second(const Notice& notice) { return std::ranges::binary_search(notice.revoked, 2); }
 
   MockCluster cluster{1};
@@ -213,10 +219,32 @@ TEST_P(LinkNotices, ADeviceThatRestartsOnAnOldListIsToldOfTheRevokedNeighbourAmo
   start();
   cluster.run(30);
   cluster.start(cluster.node(1));
-  EXPECT_TRUE(is_told_within(3, revokes_second));
+  // By beacons it may take some seconds to find that neighbour at all.
+  const std::int64_t restart = cluster.second();
+  EXPECT_TRUE(is_told_within(cluster.offer.needs_discovery ? 15 : 3, revokes_second));
+  EXPECT_LE(seconds_with_second_since(restart), 2);
+}
+
+TEST_P(LinkNotices, ARevokedNeighbourThatNoTellerHearsIsAskedAbout) {
+  for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
+  start();
+  for (MockCluster::Node* node : cluster.running())
+    node->place = {node->id == 1 ? 200 : node->id == 2 ? 400 : 0, 0};
+  EXPECT_TRUE(is_told_within(15, revokes_second));
+}
+
+TEST_P(LinkNotices, OneDeviceWithTheLatestListKeepsItsBudgetAmongAllWithout) {
+  cluster.kbit_s = 60;
+  for (DeviceId id = 1000; id < 1100; ++id) latest.revoked.push_back(id);
+  cluster.add(kDevices);
+  cluster.run(20);
+  cluster.node(3).link->set_keyring(MemberList(sign(latest)).keyring(std::array{device_key(3)}));
+  cluster.run(30);
+  EXPECT_LE(cluster.peak_load(), 1);
 }
 
 TEST_P(LinkNotices, ADeviceWhoseOperatorsKeyHasEndedIsToldSo) {
+  for (DeviceId id = 1000; id < 5000; ++id) latest.revoked.push_back(id);
   latest.generations = {{1, kStartSecond - 90'000, issuer_of(NetworkKey{4}).public_key()}};
   start();
   EXPECT_TRUE(is_told_within(20, [](const Notice& notice) {
@@ -247,14 +275,21 @@ INSTANTIATE_TEST_SUITE_P(EachLink, LinkNotices,
 TEST(Notice, OnlyTheOperatorsOwnUnchangedWordCounts) {
   MockCluster cluster(1);
   MockCluster::Node& node = *cluster.add(1).front();
-  const auto is_taken = [&](const Bytes& datagram) {
-    node.arriving.emplace(0, datagram);
+  const auto is_taken = [&](const Bytes& notice) {
+    node.arriving.emplace(0, write_telling({7, false, notice}));
     cluster.run(0.1);
     return !node.link->take_notices().empty();
   };
   const std::array<DeviceId, 2> ids = {5, 6};
-  const Bytes notice = sign_notice(issuer_of(kKey), 2, kNever, ids);
+  const Signer successor = issuer_of(NetworkKey{4});
+  const Bytes notice = sign_notice(issuer_of(kKey), 2, kNever, ids, &successor);
   EXPECT_TRUE(is_taken(notice));
+  EXPECT_TRUE(is_taken(sign_notice(issuer_of(kKey), 2, kNever, ids)));
+  // A thief of the old key puts other ids under the new key's signature.
+  Bytes forged(notice.begin(), notice.end() - sizeof(Signature));
+  forged[16] ^= 1;
+  ByteWriter(forged).put_bytes(issuer_of(kKey).sign(forged));
+  EXPECT_FALSE(is_taken(forged));
   EXPECT_FALSE(is_taken(sign_notice(issuer_of(NetworkKey{4}), 2, kNever, ids)));
   EXPECT_FALSE(is_taken(sign_notice(identity_of(device_secret(kKey, 2), 0), 2, kNever, ids)));
   for (std::size_t k = 0; k < notice.size(); ++k) {

@@ -172,6 +172,14 @@ link::MemberList read_member_list(const fs::path& file) {
   }
 }
 
+std::string missing_notices(const link::MemberList& list) {
+  if (list.has_notices() || list.membership().revoked.empty()) return {};
+  return fmt::format(
+      "An earlier release signed this list, so devices cannot pass its revocations on. `canopy keys revoke "
+      "FOLDER {}` signs it anew",
+      list.membership().revoked.front());
+}
+
 void write_private_file(const fs::path& file, std::string_view text) {
   replace_file(file, text, kOwnerAlone, Sync::kYes);
 }

@@ -27,6 +27,9 @@ KeyFile read_key_file(const std::filesystem::path& file);
 void write_member_list(const std::filesystem::path& file, ByteView bytes);
 link::MemberList read_member_list(const std::filesystem::path& file);
 
+// What the operator must do about a list whose revocations no device can pass on, or nothing.
+std::string missing_notices(const link::MemberList& list);
+
 // For its owner alone, and synced to the disk.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
 

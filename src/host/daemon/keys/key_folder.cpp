@@ -56,7 +56,11 @@ KeyFolder::KeyFolder(fs::path folder, Open open, std::uint32_t now_second)
     membership_.generations = {{.issuer = link::issuer_of(keys_.back()).public_key()}};
     return;
   }
-  membership_ = read_member_list(member_list()).membership();
+  const link::MemberList list = read_member_list(member_list());
+  membership_ = list.membership();
+  lacks_notices_ = !list.has_notices() &&
+                   (!membership_.revoked.empty() ||
+                    membership_.generations.back().issuer != link::issuer_of(keys_.front()).public_key());
   std::vector<link::Generation>& generations = membership_.generations;
   if (generations.size() > 1 && generations.back().from_second + std::int64_t{kReplacedKeptS} < now_second) {
     generations.erase(generations.begin());
@@ -123,7 +127,7 @@ void KeyFolder::certify(std::span<const DeviceId> ids) {
   }
   std::vector<DeviceId> members = united(membership_.members, ids);
   if (members.size() + membership_.revoked.size() > link::kMaxMembers) refuse_count();
-  if (members != membership_.members) {
+  if (std::exchange(lacks_notices_, false) || members != membership_.members) {
     membership_.members = std::move(members);
     save();
   }

@@ -44,6 +44,7 @@ class KeyFolder {
   os::Descriptor lock_;
   bool is_key_new_ = false;
   bool adopts_key_ = false;
+  bool lacks_notices_ = false;
   std::vector<link::NetworkKey> keys_;
   link::Membership membership_;
 };

@@ -97,7 +97,7 @@ KeyWatcher::KeyWatcher(DeviceId id, std::filesystem::path key, std::filesystem::
     }
     note_(text);
   } else if (found.loaded &&
-             (found.loaded->is_shared || revision_ == 0 || keyring_.empty() || needs_key_file_)) {
+             (found.loaded->needs_saying || revision_ == 0 || keyring_.empty() || needs_key_file_)) {
     note_(found.loaded->description);
   }
   if (is_outdated_ && !is_refused_) note_(kOutdated);
@@ -192,6 +192,10 @@ KeyWatcher::Loaded KeyWatcher::load(std::vector<link::Notice>& ends) const {
                                      revoked ? "revoked" : "not listed", members_.string());
   } else if (lacks_next_generation(loaded.keyring)) {
     loaded.description += ". The operator's key is being replaced, and this device needs its new key file";
+  }
+  if (const std::string advice = missing_notices(list); !advice.empty()) {
+    loaded.description += ". " + advice;
+    loaded.needs_saying = true;
   }
   if (shared != nullptr) loaded.description += ". " + warning;
   return loaded;

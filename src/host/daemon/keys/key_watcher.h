@@ -44,7 +44,7 @@ class KeyWatcher {
     link::Keyring keyring;
     Offer offer;
     std::string description;
-    bool is_shared = false;
+    bool needs_saying = false;  // even at the start
   };
   // Of each file: its inode, size and time of change.
   using Stamps = std::array<std::array<std::int64_t, 3>, 2>;

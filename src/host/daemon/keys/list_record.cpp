@@ -175,6 +175,16 @@ std::string ListRecord::consider(const Offer& offer) {
 }
 
 bool ListRecord::obey(const link::Notice& notice) {
+  // A thief of the issuer's key can make up any number of successors.
+  constexpr std::size_t kMostIssuers = 256;
+  const bool has_room =
+      notice.successor && (issuers_.size() < kMostIssuers || issuers_.contains(*notice.successor));
+  const bool is_news =
+      has_room && obey_issuer({*notice.successor, notice.revision, link::kNever, notice.revoked});
+  return obey_issuer(notice) || is_news;
+}
+
+bool ListRecord::obey_issuer(const link::Notice& notice) {
   const Issuer issuer = known(notice.issuer);
   Issuer news{Standing::kNamed, 0, 0, ""};
   std::ranges::copy_if(notice.revoked, std::back_inserter(news.told_revoked), [&](DeviceId id) {

@@ -23,7 +23,7 @@ class ListRecord {
   // name, or nothing if it is taken.
   std::string consider(const Offer& offer);
   // Learns a notice that has come from a neighbour, or in a list that its issuer has not signed. True if it
-  // is news. It counts only against its issuer's own generations, so that a new operator's key undoes what a
+  // is news. It counts only against its signers' own generations, so that a new operator's key undoes what a
   // thief of the old one has said.
   bool obey(const link::Notice& notice);
   // Whether notices tell of a revocation or an end that this keyring, as a list gives it, lacks.
@@ -77,6 +77,7 @@ class ListRecord {
   std::string objection(const Issuer& signer, const Offer& offer) const;
   std::uint32_t oldest_unended(const link::PublicKey& signer, const link::Membership& list) const;
   void take(const link::PublicKey& signer, const Offer& offer);
+  bool obey_issuer(const link::Notice& notice);
   void learn(const link::PublicKey& key, const Issuer& news);
 
   std::map<link::PublicKey, Issuer> issuers_;

@@ -3,138 +3,220 @@
 namespace canopy::link {
 namespace {
 
-// Of the link's capacity. Notices to newcomers and notices in turn each take a quarter of it, and as much
-// arrives.
-constexpr double kShare = 0.02;
+// Of the link's capacity: for the notices that it sends in turn, and for those that it owes.
+constexpr double kTurnShare = 0.005;
+// The same for what a newcomer is sent at once, over the budget's window.
+constexpr double kBurstShare = 0.02;
 constexpr double kShortestPeriodS = 2;
-// A process that has just started may have an old disk. Each device tells its nearest on the ring at
-// once, so that about as many tell each.
+// A process that has just started may have an old disk. Each device tells its nearest on the ring at once, so
+// that about as many tell each.
 constexpr int kMostTellers = 5;
+// A newcomer is told under this many of the newest operator's keys. Older ones come in turn.
+constexpr std::size_t kMostIssuersAtOnce = 2;
+// So that it can ask about a new neighbour at once, a device holds back the questions that this many notices
+// allow.
+constexpr std::size_t kQuestionsInHand = 3;
+constexpr LocalNs kQuestionPeriodNs = 700 * kNsPerMs;
 constexpr std::size_t kMostRemembered = 4096;
-// Of notices that the host has not taken, and of newcomers that wait. What is dropped comes again in turn.
+// Of notices that the host has not taken, and of those that are owed. What is dropped comes again in turn.
 constexpr std::size_t kMostWaiting = 32;
 
 }  // namespace
 
 void Herald::set_keyring(const Keyring& keyring) {
+  const std::uint32_t revision = keyring.empty() ? 0 : keyring.back().revision;
+  if (std::exchange(revision_, revision) != revision) questions_.clear();
   const std::shared_ptr<const Notices> notices = keyring.empty() ? nullptr : keyring.back().notices;
   if (notices == notices_) return;
   notices_ = notices;
-  urgent_.clear();
+  notice_bytes_ = notices ? notices->most_bytes() : 0;
   sessions_.clear();
-  newcomers_turns_.set(kMostTellers);
+  owed_.clear();
+  has_begun_ = false;
 }
 
-int Herald::load() const { return notices_ ? static_cast<int>(kShare * end_.budget.capacity()) : 0; }
+// The most that one window holds: a burst, the turns and the group's. About as much arrives as leaves.
+int Herald::load() const {
+  if (notice_bytes_ == 0) return 0;
+  const int turns = static_cast<int>(std::ceil(kWindowSeconds / period_s()));
+  return 2 * (tellers() + 2 * turns) * notice_bytes() / kWindowSeconds;
+}
 
+// Nothing vouches for a header, a question or a teller's id: a device with an old list may have no keys in
+// common with this one. A forgery only changes which notice goes where first.
 bool Herald::hear(ByteView datagram, const LinkTime& now) {
-  if (!is_notice(datagram)) {
-    if (const std::optional<Sealed> sealed = notices_ ? split(datagram) : std::nullopt)
-      note_sender(sealed->header);
-    return false;
+  if (const std::optional<Telling> telling = read_telling(datagram)) {
+    hear_notice(*telling, now);
+    return true;
   }
-  std::optional<Notice> notice = end_.sealer.open_notice(datagram);
-  if (!notice) return true;
-  end_.budget.charge(now.local, static_cast<int>(datagram.size() + end_.offer.header_bytes));
+  if (const std::optional<Question> question = read_question(datagram)) {
+    if (notices_) end_.budget.charge(now.local, static_cast<int>(datagram.size() + end_.offer.header_bytes));
+    hear_question(*question);
+    return true;
+  }
+  if (const std::optional<Sealed> sealed = notices_ ? split(datagram) : std::nullopt)
+    note_sender(sealed->header);
+  return false;
+}
+
+// One question comes back for each notice that is sent, so the teller's budget holds however many lists are
+// old.
+void Herald::hear_notice(const Telling& telling, const LinkTime& now) {
+  std::optional<Notice> notice = end_.sealer.open_notice(telling.notice);
+  if (!notice) return;
+  notice_bytes_ = std::max(notice_bytes_, telling.notice.size());
+  end_.budget.charge(now.local, static_cast<int>(write_telling(telling).size() + end_.offer.header_bytes));
+  const bool is_its_turn = !telling.to_group || random_() % (end_.roster.listed().size() + 1) == 0;
+  if (telling.teller != 0 && is_its_turn && notice->revision > revision_ && !notice->revoked.empty()) {
+    if (std::exchange(asked_revision_, std::max(asked_revision_, notice->revision)) < notice->revision)
+      asked_.clear();
+    questions_.push_back({end_.self, telling.teller, tag_of(notice->issuer), {}});
+    if (questions_.size() > kQuestionsInHand) ask(now);
+  }
   // A roll that has not started may yet be postponed.
   if (notice->until_second > stamp(now)) notice->until_second = kNever;
   if (heard_.size() < kMostWaiting) heard_.push_back(std::move(*notice));
-  return true;
 }
 
-void Herald::note_near(DeviceId id) {
-  for (const std::size_t index : notices_->revoking(id)) {
-    if (std::ranges::count(urgent_, index) > 0) continue;
-    if (urgent_.size() >= kMostWaiting) urgent_.erase(urgent_.begin());
-    urgent_.push_back(index);
+// Those that are known to be revoked are no members, and are not asked about. The rest are, in turn, since a
+// question or its answer may be lost.
+void Herald::ask(const LinkTime& now) {
+  Question question = std::move(questions_.front());
+  questions_.pop_front();
+  const auto add = [&](DeviceId id) {
+    if (question.ids.size() < kMostIdsInAQuestion && std::ranges::count(question.ids, id) == 0 &&
+        end_.sealer.is_member_of_any(id))
+      question.ids.push_back(id);
+  };
+  for (const DeviceId id : unasked()) add(id);
+  const std::span<Contact* const> listed = end_.roster.listed();
+  for (std::size_t k = 0; k < listed.size() && question.ids.size() < kMostIdsInAQuestion; ++k)
+    add(listed[next_asked_++ % listed.size()]->id);
+  const std::optional<DeviceId> to = way_to(question.teller);
+  if (!to || question.ids.empty() || !send(*to, write_question(question), now)) return;
+  if (asked_.size() >= kMostRemembered) asked_.clear();
+  asked_.insert(question.ids.begin(), question.ids.end());
+}
+
+// Its peers first.
+std::vector<DeviceId> Herald::unasked() {
+  std::vector<DeviceId> ids;
+  const std::span<Contact* const> joined = end_.roster.subscriptions();
+  for (const std::span<Contact* const> contacts : {joined, end_.roster.chosen(), end_.roster.listed()}) {
+    for (const Contact* contact : contacts) {
+      if (!asked_.contains(contact->id) && end_.sealer.is_member_of_any(contact->id))
+        ids.push_back(contact->id);
+    }
+  }
+  return ids;
+}
+
+void Herald::hear_question(const Question& question) {
+  const std::optional<DeviceId> to = way_to(question.from);
+  if (!notices_ || !to || question.teller != end_.self) return;
+  for (const DeviceId id : question.ids) {
+    const std::optional<std::size_t> notice = notices_->revoking(id, question.issuer);
+    if (!notice || std::ranges::count(owed_, Owed{*to, *notice, true}) > 0) continue;
+    if (owed_.size() >= kMostWaiting) owed_.pop_back();
+    owed_.push_front({*to, *notice, true});
   }
 }
 
-ByteView Herald::draw_urgent(std::span<const std::size_t> otherwise) {
-  for (const Contact* contact : end_.roster.listed()) note_near(contact->id);
-  return draw(urgent_.empty() ? otherwise : urgent_);
-}
-
-bool Herald::is_to_be_told(DeviceId id) {
-  const Contact* contact = end_.roster.find(id);
-  return contact != nullptr && contact->listed && contact->ring_rank < tellers() &&
-         notices_->revoking(id).empty();
-}
-
-// Nothing has vouched for the header: a device with an old list may have no keys in common with this one. A
-// forgery only changes which notice goes where first.
 void Herald::note_sender(const Header& header) {
-  note_near(header.from);
-  if (!is_to_be_told(header.from)) return;
+  const Contact* contact = end_.roster.find(header.from);
+  if (contact == nullptr || !contact->listed || contact->ring_rank >= tellers() ||
+      !end_.sealer.is_member_of_any(header.from))
+    return;
   if (sessions_.size() >= kMostRemembered) sessions_.clear();
   const auto [known, is_new] = sessions_.try_emplace(header.from, header.session);
   if (!is_new && std::exchange(known->second, header.session) == header.session) return;
-  if (newcomers_.size() < kMostWaiting) newcomers_.push_back(header.from);
+  for (std::size_t issuer = 0; issuer < std::min(notices_->by_issuer().size(), kMostIssuersAtOnce);
+       ++issuer) {
+    if (owed_.size() < kMostWaiting) owed_.push_back({header.from, draw(issuer)});
+  }
 }
 
-ByteView Herald::draw(std::span<const std::size_t> indices) {
-  const std::span<const Bytes> all = notices_->all();
-  return all[indices.empty() ? random_() % all.size() : indices[random_() % indices.size()]];
+std::optional<DeviceId> Herald::way_to(DeviceId id) {
+  if (const Contact* contact = end_.roster.find(id); contact != nullptr && contact->listed) return id;
+  return end_.discovers() ? std::optional(hal::kDiscoveryGroup) : std::nullopt;
 }
 
-// The first is among the longest.
-int Herald::notice_bytes() const {
-  return static_cast<int>(notices_->all().front().size() + end_.offer.header_bytes);
+std::size_t Herald::draw(std::size_t issuer) {
+  const std::vector<std::size_t>& notices = notices_->by_issuer()[issuer % notices_->by_issuer().size()];
+  return notices[random_() % notices.size()];
 }
+
+int Herald::notice_bytes() const { return static_cast<int>(notice_bytes_ + end_.offer.header_bytes); }
 
 double Herald::period_s() const {
-  return std::max(notice_bytes() / std::max(load() / 4.0, 1.0), kShortestPeriodS);
+  return std::max(notice_bytes() / std::max(kTurnShare * end_.budget.capacity(), 1.0), kShortestPeriodS);
 }
 
-// What they send at once must fit the budget's window.
-int Herald::tellers() const { return std::clamp(kWindowSeconds * load() / notice_bytes(), 1, kMostTellers); }
+int Herald::tellers() const {
+  const double burst_bytes = kBurstShare * end_.budget.capacity() * kWindowSeconds;
+  return std::clamp(static_cast<int>(burst_bytes / notice_bytes()), 1, kMostTellers);
+}
 
-bool Herald::send(DeviceId to, ByteView notice, const LinkTime& now) {
-  const auto bytes = static_cast<int>(notice.size() + end_.offer.header_bytes);
+bool Herald::send(DeviceId to, ByteView datagram, const LinkTime& now) {
+  const auto bytes = static_cast<int>(datagram.size() + end_.offer.header_bytes);
   if (bytes > end_.budget.room(now.local, window_start(now))) return false;
   end_.budget.charge(now.local, bytes);
   if (to == hal::kDiscoveryGroup) {
-    end_.network.send_to_group(to, notice);
+    end_.network.send_to_group(to, datagram);
   } else {
-    end_.network.send(to, notice);
+    end_.network.send(to, datagram);
   }
   ++end_.counters.sent;
   return true;
 }
 
-void Herald::tell_newcomer(const LinkTime& now) {
-  newcomers_turns_.refill(now.local, 1 / period_s(), kMostTellers);
-  std::erase_if(newcomers_, [this](DeviceId id) { return !is_to_be_told(id); });
-  if (newcomers_.empty() || newcomers_turns_.available() == 0) return;
-  if (!send(newcomers_.front(), draw_urgent(notices_->revoking()), now)) return;
-  newcomers_turns_.take();
-  newcomers_.pop_front();
+bool Herald::send(const Owed& owed, const LinkTime& now) {
+  return send(owed.to,
+              write_telling({owed.is_answer ? 0 : end_.self, owed.to == hal::kDiscoveryGroup,
+                             notices_->all()[owed.notice]}),
+              now);
+}
+
+void Herald::tell_in_turn(const LinkTime& now) {
+  const std::span<Contact* const> listed = end_.roster.listed();
+  if (listed.empty() || (turn_began_ && now.local - *turn_began_ < to_ns(period_s()))) return;
+  if (turn_began_ && !send({listed[turn_ % listed.size()]->id, draw(random_())}, now)) return;
+  turn_ = turn_began_ ? turn_ + 1 : random_();
+  turn_began_ = now.local;
 }
 
 // Where beacons make the list, it lacks a device whose keys have ended. One multicast reaches that too, and
 // everyone else, so the whole crowd sends as seldom as one device would.
-void Herald::tell_in_turn(const LinkTime& now) {
-  const std::span<Contact* const> listed = end_.roster.listed();
-  if (listed.empty() && !end_.discovers()) return;
-  if (turn_began_) {
-    const double senders = end_.discovers() ? static_cast<double>(listed.size() + 1) : 1;
-    if (now.local - *turn_began_ < to_ns(period_s() * senders * turn_share_)) return;
-    const DeviceId to = end_.discovers() ? hal::kDiscoveryGroup : listed[turn_ % listed.size()]->id;
-    if (!send(to, random_() % 2 == 0 ? draw_urgent({}) : draw({}), now)) return;
-  }
-  turn_ = turn_began_ ? turn_ + 1 : random_();
-  turn_began_ = now.local;
+void Herald::tell_group(const LinkTime& now) {
+  const double wait_s = period_s() * static_cast<double>(end_.roster.listed().size() + 1) * group_wait_share_;
+  if (group_turn_began_ &&
+      (now.local - *group_turn_began_ < to_ns(wait_s) || !send({hal::kDiscoveryGroup, draw(random_())}, now)))
+    return;
+  group_turn_began_ = now.local;
   // Senders that start together must spread out from the first turn on.
-  const double chance = std::ldexp(static_cast<double>(random_()) + 1, -32);
-  turn_share_ = end_.discovers() ? -std::log(chance) : 1;
+  group_wait_share_ = -std::log(std::ldexp(static_cast<double>(random_()) + 1, -32));
 }
 
 void Herald::tell(const LinkTime& now) {
+  if (!questions_.empty() && now.local - looked_at_ >= kQuestionPeriodNs) {
+    looked_at_ = now.local;
+    if (!unasked().empty()) ask(now);
+  }
   if (!notices_) return;
   // In a crowd that starts at once, each would take it for the few whose beacons came first.
-  if (end_.discovers() && end_.age_s(now) < period_s()) return;
-  tell_newcomer(now);
+  if (end_.discovers() && end_.age_s(now) < period_s()) {
+    sessions_.clear();
+    owed_.clear();
+    return;
+  }
+  if (!std::exchange(has_begun_, true)) owed_turns_.set(tellers() + 1);
+  owed_turns_.refill(now.local, 1 / period_s(), tellers() + 1);
+  if (!owed_.empty() && owed_turns_.available() > 0 && send(owed_.front(), now)) {
+    owed_turns_.take();
+    owed_.pop_front();
+  }
   tell_in_turn(now);
+  if (end_.discovers()) tell_group(now);
 }
 
 }  // namespace canopy::link

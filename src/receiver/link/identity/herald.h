@@ -1,10 +1,12 @@
-// Passes the notices of this device's member list to its neighbours, and takes in theirs. A network that has
+// Passes the notices of this device's member list to its neighbours, and takes in theirs. A notice from a
+// later list is answered with a question: which notices name this device's neighbours? A network that has
 // revoked no one and replaced no operator's key has no notices, and pays nothing for them.
 #pragma once
 
 #include <deque>
 #include <random>
 #include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 #include "link/endpoint.h"
@@ -19,7 +21,7 @@ class Herald {
   }
 
   void set_keyring(const Keyring& keyring);
-  // Call with every datagram that arrives. True if it is a notice, and so nothing else.
+  // Call with every datagram that arrives. True if it is a notice or a question, and so nothing else.
   bool hear(ByteView datagram, const LinkTime& now);
   // Call at every step.
   void tell(const LinkTime& now);
@@ -29,30 +31,48 @@ class Herald {
   int load() const;
 
  private:
-  void note_near(DeviceId id);
-  bool is_to_be_told(DeviceId id);
+  // To a neighbour, or to the group in which devices find each other.
+  struct Owed {
+    DeviceId to = 0;
+    std::size_t notice = 0;
+    bool is_answer = false;
+    friend bool operator==(const Owed&, const Owed&) = default;
+  };
+
+  void hear_notice(const Telling& telling, const LinkTime& now);
+  void hear_question(const Question& question);
   void note_sender(const Header& header);
-  // One of `indices`, or of all if that is empty.
-  ByteView draw(std::span<const std::size_t> indices);
-  ByteView draw_urgent(std::span<const std::size_t> otherwise);
+  void ask(const LinkTime& now);
+  std::vector<DeviceId> unasked();
+  // The device itself if it is listed, or else the group that it may be in.
+  std::optional<DeviceId> way_to(DeviceId id);
+  std::size_t draw(std::size_t issuer);
   int notice_bytes() const;
   double period_s() const;
   int tellers() const;
-  // To a neighbour, or to the group in which devices find each other.
-  bool send(DeviceId to, ByteView notice, const LinkTime& now);
-  void tell_newcomer(const LinkTime& now);
+  bool send(DeviceId to, ByteView datagram, const LinkTime& now);
+  bool send(const Owed& owed, const LinkTime& now);
   void tell_in_turn(const LinkTime& now);
+  void tell_group(const LinkTime& now);
 
   Endpoint& end_;
   std::mt19937 random_;
   std::shared_ptr<const Notices> notices_;  // null if there are none
-  std::vector<std::size_t> urgent_;         // those that name a device which is listed or has been heard
+  std::uint32_t revision_ = 0;
+  std::size_t notice_bytes_ = 0;  // of the longest that it has or has heard
+  bool has_begun_ = false;        // to tell these notices
   std::unordered_map<DeviceId, std::uint32_t> sessions_;
-  std::deque<DeviceId> newcomers_;
-  TokenBucket newcomers_turns_;
+  std::deque<Owed> owed_;
+  TokenBucket owed_turns_;
   std::optional<LocalNs> turn_began_;
-  double turn_share_ = 1;  // of the usual wait
   std::size_t turn_ = 0;
+  std::optional<LocalNs> group_turn_began_;
+  double group_wait_share_ = 1;
+  std::deque<Question> questions_;      // without their ids
+  std::unordered_set<DeviceId> asked_;  // since it heard of the revision below
+  std::uint32_t asked_revision_ = 0;
+  std::size_t next_asked_ = 0;
+  LocalNs looked_at_ = kLongAgo;  // for new neighbours to ask about
   std::vector<Notice> heard_;
 };
 

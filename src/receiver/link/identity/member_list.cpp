@@ -68,24 +68,24 @@ void put_entries(ByteWriter& out, std::span<const DeviceId> members, const Netwo
 // Each operator's key in use tells of the revocations, and each that is replaced of its end.
 std::vector<Bytes> sign_notices(const Membership& membership, std::span<const NetworkKey> keys) {
   std::vector<Bytes> notices;
-  const auto sign = [&](const NetworkKey& key, std::uint32_t until_second, std::span<const DeviceId> ids) {
+  const auto sign = [&](const Signer& issuer, std::uint32_t until_second, std::span<const DeviceId> ids,
+                        const Signer* successor) {
     if (ids.empty() && until_second == kNever) return;
-    const Signer issuer = issuer_of(key);
     do {
       const std::size_t count = std::min(ids.size(), kMostIdsInANotice);
-      notices.push_back(sign_notice(issuer, membership.revision, until_second, ids.first(count)));
+      notices.push_back(sign_notice(issuer, membership.revision, until_second, ids.first(count), successor));
       ids = ids.subspan(count);
     } while (!ids.empty());
   };
   const Generation& first = membership.generations.front();
   const Generation& last = membership.generations.back();
-  sign(key_of(last, keys), kNever, membership.revoked);
-  if (first.issuer != last.issuer) sign(key_of(first, keys), last.from_second, membership.revoked);
-  const NetworkKey& oldest_in_use = key_of(first, keys);
-  for (const NetworkKey& key : keys) {
-    if (key == oldest_in_use || key == key_of(last, keys)) break;
-    sign(key, first.from_second, {});
-  }
+  const Signer newest = issuer_of(key_of(last, keys));
+  sign(newest, kNever, membership.revoked, nullptr);
+  if (first.issuer != last.issuer)
+    sign(issuer_of(key_of(first, keys)), last.from_second, membership.revoked, &newest);
+  const NetworkKey* const in_use = std::min(&key_of(first, keys), &key_of(last, keys));
+  for (auto count = in_use - keys.data(); count > 0; --count)
+    sign(issuer_of(keys[count - 1]), first.from_second, {}, nullptr);
   return notices;
 }
 
@@ -196,6 +196,7 @@ Keyring MemberList::keyring(std::span<const DeviceKey> keys) const {
           return index ? std::optional((*public_keys)[*index]) : std::nullopt;
         }};
     credentials.issuer = generation.issuer;
+    credentials.revision = membership_.revision;
     credentials.notices = notices_;
     if (k + 1 < entries_.size()) credentials.until_second = membership_.generations[k + 1].from_second;
     const WrappedKey& wrapped = entries_[k].group_keys[*own];

@@ -42,6 +42,8 @@ class MemberList {
   // A hash of all that is signed.
   const Secret& digest() const { return digest_; }
   bool is_issued_by(const PublicKey& issuer) const;
+  // A list of version 0.2 has none.
+  bool has_notices() const { return notices_ != nullptr; }
   // For an operator's key that has signed no generation of this list: its notice that it has ended, if any.
   std::optional<Notice> end_of(const PublicKey& issuer) const;
   // Of the generations that the issuers of a device's keys have signed. Empty if the device is no member. It

@@ -6,68 +6,127 @@ namespace canopy::link {
 namespace {
 
 // Any other datagram starts with its sender's id, which is never zero.
-constexpr std::array<std::uint8_t, 4> kMagic = {0, 'N', 'T', 'C'};
-constexpr std::size_t kIssuerBytes = 4;
-constexpr std::size_t kHeadBytes = kMagic.size() + kIssuerBytes + 2 * sizeof(std::uint32_t);
-constexpr std::size_t kLeastBytes = kHeadBytes + sizeof(Signature);
+using Magic = std::array<std::uint8_t, 4>;
+constexpr Magic kToOne = {0, 'O', 'N', 'E'};
+constexpr Magic kToGroup = {0, 'A', 'L', 'L'};
+constexpr Magic kQuestion = {0, 'A', 'S', 'K'};
+constexpr Magic kSignedOnce = {'N', 'T', 'C', '1'};
+constexpr Magic kSignedTwice = {'N', 'T', 'C', '2'};
+constexpr std::size_t kHeadBytes = sizeof(Magic) + 3 * sizeof(std::uint32_t);
 
-Notice read(ByteView datagram) {
-  ByteReader in(datagram.subspan(kMagic.size() + kIssuerBytes));
+bool starts_with(ByteView bytes, const Magic& magic) {
+  return bytes.size() >= magic.size() && std::ranges::equal(bytes.first(magic.size()), magic);
+}
+
+// All that follows the ids.
+std::size_t tail_bytes(ByteView notice) {
+  return sizeof(Signature) + (starts_with(notice, kSignedTwice) ? sizeof(PublicKey) + sizeof(Signature) : 0);
+}
+
+IssuerTag tag_in(ByteView notice) { return ByteReader(notice.subspan(sizeof(Magic))).get<IssuerTag>(); }
+
+Notice read(ByteView bytes) {
+  ByteReader in(bytes.subspan(sizeof(Magic) + sizeof(IssuerTag)));
   Notice notice{{}, in.get<std::uint32_t>(), in.get<std::uint32_t>()};
-  while (in.remaining() > sizeof(Signature)) notice.revoked.push_back(in.get<DeviceId>());
+  while (in.remaining() > tail_bytes(bytes)) notice.revoked.push_back(in.get<DeviceId>());
   std::ranges::sort(notice.revoked);
+  if (starts_with(bytes, kSignedTwice))
+    std::ranges::copy(in.get_bytes(sizeof(PublicKey)), notice.successor.emplace().begin());
   return notice;
+}
+
+bool ends_with_signature(ByteView bytes, const PublicKey& signer) {
+  return is_signed(signer, bytes.first(bytes.size() - sizeof(Signature)), bytes.last(sizeof(Signature)));
 }
 
 }  // namespace
 
+IssuerTag tag_of(const PublicKey& issuer) { return ByteReader(issuer).get<IssuerTag>(); }
+
 Bytes sign_notice(const Signer& issuer, std::uint32_t revision, std::uint32_t until_second,
-                  std::span<const DeviceId> revoked) {
-  Bytes datagram(kMagic.begin(), kMagic.end());
-  ByteWriter out(datagram);
-  out.put_bytes(ByteView(issuer.public_key()).first(kIssuerBytes));
-  out.put(revision);
-  out.put(until_second);
+                  std::span<const DeviceId> revoked, const Signer* successor) {
+  Bytes notice;
+  ByteWriter out(notice);
+  out.put_bytes(successor != nullptr ? kSignedTwice : kSignedOnce);
+  for (const std::uint32_t word : {tag_of(issuer.public_key()), revision, until_second}) out.put(word);
   for (const DeviceId id : revoked) out.put(id);
-  out.put_bytes(issuer.sign(datagram));
-  return datagram;
+  if (successor != nullptr) {
+    out.put_bytes(successor->public_key());
+    out.put_bytes(successor->sign(notice));
+  }
+  out.put_bytes(issuer.sign(notice));
+  return notice;
 }
 
-bool is_notice(ByteView datagram) {
-  return datagram.size() >= kLeastBytes && std::ranges::equal(datagram.first(kMagic.size()), kMagic) &&
-         datagram.size() <= kLeastBytes + kMostIdsInANotice * sizeof(DeviceId) &&
-         (datagram.size() - kLeastBytes) % sizeof(DeviceId) == 0;
+bool is_notice(ByteView notice) {
+  const std::size_t least = kHeadBytes + tail_bytes(notice);
+  return (starts_with(notice, kSignedOnce) || starts_with(notice, kSignedTwice)) && notice.size() >= least &&
+         notice.size() <= least + kMostIdsInANotice * sizeof(DeviceId) &&
+         (notice.size() - least) % sizeof(DeviceId) == 0;
 }
 
-bool names_issuer(ByteView notice, const PublicKey& issuer) {
-  return std::ranges::equal(notice.subspan(kMagic.size(), kIssuerBytes),
-                            ByteView(issuer).first(kIssuerBytes));
-}
+bool names_issuer(ByteView notice, const PublicKey& issuer) { return tag_in(notice) == tag_of(issuer); }
 
 std::optional<Notice> open_notice(ByteView notice, const PublicKey& issuer) {
-  if (!is_notice(notice) ||
-      !is_signed(issuer, notice.first(notice.size() - sizeof(Signature)), notice.last(sizeof(Signature))))
-    return std::nullopt;
+  if (!is_notice(notice) || !ends_with_signature(notice, issuer)) return std::nullopt;
   Notice opened = read(notice);
   opened.issuer = issuer;
+  if (opened.successor &&
+      !ends_with_signature(notice.first(notice.size() - sizeof(Signature)), *opened.successor))
+    return std::nullopt;
   return opened;
 }
 
-Notices::Notices(std::vector<Bytes> datagrams) : datagrams_(std::move(datagrams)) {
-  for (std::uint32_t k = 0; k < datagrams_.size(); ++k) {
-    const std::vector<DeviceId> revoked = read(datagrams_[k]).revoked;
-    if (!revoked.empty()) revoking_.push_back(k);
-    for (const DeviceId id : revoked) by_id_.emplace_back(id, k);
+Bytes write_telling(const Telling& telling) {
+  Bytes datagram;
+  ByteWriter out(datagram);
+  out.put_bytes(telling.to_group ? kToGroup : kToOne);
+  out.put(telling.teller);
+  out.put_bytes(telling.notice);
+  return datagram;
+}
+
+std::optional<Telling> read_telling(ByteView datagram) {
+  if (!starts_with(datagram, kToOne) && !starts_with(datagram, kToGroup)) return std::nullopt;
+  ByteReader in(datagram.subspan(sizeof(Magic)));
+  const Telling telling{in.get<DeviceId>(), starts_with(datagram, kToGroup), in.get_bytes(in.remaining())};
+  return is_notice(telling.notice) ? std::optional(telling) : std::nullopt;
+}
+
+Bytes write_question(const Question& question) {
+  Bytes datagram;
+  ByteWriter out(datagram);
+  out.put_bytes(kQuestion);
+  for (const std::uint32_t word : {question.from, question.teller, question.issuer}) out.put(word);
+  for (const DeviceId id : question.ids) out.put(id);
+  return datagram;
+}
+
+std::optional<Question> read_question(ByteView datagram) {
+  if (!starts_with(datagram, kQuestion)) return std::nullopt;
+  ByteReader in(datagram.subspan(sizeof(Magic)));
+  Question question{in.get<DeviceId>(), in.get<DeviceId>(), in.get<IssuerTag>(), {}};
+  while (in.remaining() > 0 && question.ids.size() < kMostIdsInAQuestion)
+    question.ids.push_back(in.get<DeviceId>());
+  return in.ok() && in.remaining() == 0 ? std::optional(std::move(question)) : std::nullopt;
+}
+
+Notices::Notices(std::vector<Bytes> notices) : notices_(std::move(notices)) {
+  for (std::uint32_t k = 0; k < notices_.size(); ++k) {
+    most_bytes_ = std::max(most_bytes_, notices_[k].size());
+    if (k == 0 || tag_in(notices_[k]) != tag_in(notices_[k - 1])) by_issuer_.emplace_back();
+    by_issuer_.back().push_back(k);
+    for (const DeviceId id : read(notices_[k]).revoked) by_id_.emplace_back(id, k);
   }
   std::ranges::sort(by_id_);
 }
 
-std::vector<std::size_t> Notices::revoking(DeviceId id) const {
-  std::vector<std::size_t> indices;
+std::optional<std::size_t> Notices::revoking(DeviceId id, IssuerTag issuer) const {
   for (auto entry = std::ranges::lower_bound(by_id_, std::pair(id, 0U));
-       entry != by_id_.end() && entry->first == id; ++entry)
-    indices.push_back(entry->second);
-  return indices;
+       entry != by_id_.end() && entry->first == id; ++entry) {
+    if (tag_in(notices_[entry->second]) == issuer) return entry->second;
+  }
+  return std::nullopt;
 }
 
 }  // namespace canopy::link

@@ -1,6 +1,6 @@
-// The operator's signed word on revocations and on the end of an operator's key. Each notice is one datagram,
-// which a device passes from its member list to neighbours whose own lists may be old. docs/keys.md gives the
-// format.
+// The operator's signed word on revocations and on the end of an operator's key. Each notice fits one
+// datagram, which a device passes from its member list to neighbours whose own lists may be old. docs/keys.md
+// gives the formats.
 #pragma once
 
 #include "link/identity/keys.h"
@@ -8,37 +8,63 @@
 namespace canopy::link {
 
 inline constexpr std::size_t kMostIdsInANotice = 16;
+inline constexpr std::size_t kMostIdsInAQuestion = 48;
 
 struct Notice {
   PublicKey issuer{};
   std::uint32_t revision = 0;           // of the list that it comes from
   std::uint32_t until_second = kNever;  // when another operator's key takes the issuer's place
   std::vector<DeviceId> revoked{};      // in increasing order
+  // That other key, if it has signed the revocations too. A device may hear of them before it has that key.
+  std::optional<PublicKey> successor{};
 };
 
+// The start of an operator's public key.
+using IssuerTag = std::uint32_t;
+IssuerTag tag_of(const PublicKey& issuer);
+
 Bytes sign_notice(const Signer& issuer, std::uint32_t revision, std::uint32_t until_second,
-                  std::span<const DeviceId> revoked);
-// By its form alone. No device's own datagram has that form.
-bool is_notice(ByteView datagram);
+                  std::span<const DeviceId> revoked, const Signer* successor = nullptr);
+// By its form alone.
+bool is_notice(ByteView notice);
 // Whether a notice claims to be from this issuer, which is cheap to see.
 bool names_issuer(ByteView notice, const PublicKey& issuer);
-// Nothing unless the issuer has signed it.
+// Nothing unless the issuer has signed it, and any successor that it names.
 std::optional<Notice> open_notice(ByteView notice, const PublicKey& issuer);
+
+// The two datagrams. Neither is sealed, and no sealed one has their form.
+struct Telling {
+  DeviceId teller = 0;  // 0 in an answer, which draws no question
+  bool to_group = false;
+  ByteView notice;
+};
+struct Question {
+  DeviceId from = 0;
+  DeviceId teller = 0;
+  IssuerTag issuer = 0;
+  std::vector<DeviceId> ids;  // which may be revoked
+};
+Bytes write_telling(const Telling& telling);
+std::optional<Telling> read_telling(ByteView datagram);
+Bytes write_question(const Question& question);
+std::optional<Question> read_question(ByteView datagram);
 
 // Those of one member list.
 class Notices {
  public:
-  // Each must have the form of a notice.
-  explicit Notices(std::vector<Bytes> datagrams);
+  // Each must have the form of a notice, and an issuer's must follow one another.
+  explicit Notices(std::vector<Bytes> notices);
 
-  std::span<const Bytes> all() const { return datagrams_; }
-  // Indices into all().
-  const std::vector<std::size_t>& revoking() const { return revoking_; }
-  std::vector<std::size_t> revoking(DeviceId id) const;
+  std::span<const Bytes> all() const { return notices_; }
+  std::size_t most_bytes() const { return most_bytes_; }
+  // Indices into all(), the newest issuer's first.
+  std::span<const std::vector<std::size_t>> by_issuer() const { return by_issuer_; }
+  std::optional<std::size_t> revoking(DeviceId id, IssuerTag issuer) const;
 
  private:
-  std::vector<Bytes> datagrams_;
-  std::vector<std::size_t> revoking_;
+  std::vector<Bytes> notices_;
+  std::size_t most_bytes_ = 0;
+  std::vector<std::vector<std::size_t>> by_issuer_;
   std::vector<std::pair<DeviceId, std::uint32_t>> by_id_;  // in increasing order
 };
 

@@ -79,6 +79,10 @@ bool Sealer::is_member(DeviceId id, std::uint32_t second) {
   return keys != nullptr && find_peer(*keys, id) != nullptr;
 }
 
+bool Sealer::is_member_of_any(DeviceId id) {
+  return std::ranges::any_of(generations_, [&](Keys& keys) { return find_peer(keys, id) != nullptr; });
+}
+
 Sealer::Keys* Sealer::sealing_keys(DeviceId to, const Header& header) {
   Keys* keys = keys_at(header.second);
   if (generations_.size() < 2) return keys;

@@ -18,6 +18,7 @@ class Sealer {
   void set_keyring(const Keyring& keyring);
   bool has_keys() const { return !generations_.empty(); }
   bool is_member(DeviceId id, std::uint32_t second);
+  bool is_member_of_any(DeviceId id);  // of its generations
 
   // The header's second picks the generation, unless the receiver has shown that it needs the other. A
   // multicast ignores `to`. Empty if either end is no member.
