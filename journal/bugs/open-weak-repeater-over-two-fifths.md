@@ -1,4 +1,4 @@
-# A vague place vouched for a device under a repeater
+# A vague place vouched for a device under a repeater (partly open)
 
 **Found by:** the hunt, as `open/weak_repeater_over_two_fifths` and `open/repeater_excluded_too_soon`.
 
@@ -13,6 +13,11 @@ the power rises by under 4 dB and few places leap, even where that epoch's signa
 the last epoch showed. That window may be mixed, so no place clears its device in it.
 
 **Test:** Both scenarios, now in `regressions/shared_repeaters`, and `RepeaterWatch.AnEarlierExclusionDoesNotSpeak...`.
+
+**Still open:** Six of 24 other seeds of `repeater_excluded_too_soon`, which starts six repeaters, then still had false claims, in two ways. A change was closed in its own epoch on the odds
+that echoes can feign, and it now takes a proof. And places were trusted while their devices were still following the new signal, which now counts for three epochs. Five of the six
+pass. Of 16 runs that include them, two still have a false claim in a repeater's first two epochs, and no bound breaks: `open/repeater_unseen_in_its_first_window.toml`. That rest was not traced.
+The cost of these two changes was not measured.
 
 **Cost:** A sound device with a vague place near a liar's counts as a suspect while the hypothesis is open. That was not measured. The second fix and the two of the lever
 left the good-fix rates and median bounds of 17 sound venues of 6 to 30 devices, at 15 to 43 dB-Hz, as they were.

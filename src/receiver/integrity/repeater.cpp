@@ -86,12 +86,12 @@ std::optional<std::vector<DeviceId>> find_unvouched(std::span<const Sighting> si
 
 }  // namespace
 
-RepeaterFindings RepeaterWatch::weigh(const Candidates& strong) {
+RepeaterFindings RepeaterWatch::weigh(const Candidates& strong, bool is_open) {
   RepeaterFindings findings = weigh_all(strong, Refutation::kLikely);
   const bool is_refuted = findings.evidence == RepeaterEvidence::kRefuted;
   refutations_ =
       is_refuted || follow_their_ranges(strong.all) ? std::min(refutations_ + 1, kRefutationsInARow) : 0;
-  if (!is_refuted || state_ == Repeater::kExcluded || refutations_ == kRefutationsInARow) return findings;
+  if (!is_refuted || !is_open || refutations_ == kRefutationsInARow) return findings;
   findings = weigh_all(strong, Refutation::kProven);
   findings.evidence = std::min(findings.evidence, RepeaterEvidence::kUndecided);
   return findings;
@@ -112,7 +112,7 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   // No group can open the hypothesis unless the candidates together could expose a repeater.
   const bool can_expose =
       devices.size() >= kEnvelope.repeater_devices && (is_open || may_stand_apart(strong.all, strong.needed));
-  RepeaterFindings findings = can_expose ? weigh(strong) : RepeaterFindings{};
+  RepeaterFindings findings = can_expose ? weigh(strong, is_open) : RepeaterFindings{};
   if (state_ == Repeater::kSeen && findings.evidence != RepeaterEvidence::kShown) {
     under_ = those_of(strong.all,
                       [&](const StrongDevice& device) { return contains(under_, device.ranged.device); });
@@ -123,9 +123,13 @@ void RepeaterWatch::observe(std::span<const Sighting> sightings, std::span<const
   const bool has_places = std::ranges::count_if(strong.all, [](const StrongDevice& device) {
                             return device.signal && device.age == 0;
                           }) > 1;
-  // Its first window may mix two signals, whose places lie anywhere between, and so clear nobody.
+  // Its first window may mix two signals, and its devices then take an inquiry to follow the new one. Their
+  // places lie anywhere until then, and so clear nobody.
   const bool is_refuted = findings.evidence == RepeaterEvidence::kRefuted;
-  findings.may_be_anybody |= std::exchange(was_refuted_, is_refuted) && !is_refuted;
+  const bool may_have_begun =
+      (std::exchange(was_refuted_, is_refuted) && !is_refuted) || (has_changed && unsettled_epochs_ > 0);
+  unsettled_epochs_ = may_have_begun ? kEnvelope.later_inquiry_s : std::max(unsettled_epochs_ - 1, 0);
+  findings.may_be_anybody |= unsettled_epochs_ > 0;
   state_ = next_state(findings.evidence, is_open || has_places);
   unvouched_ =
       is_open || state_ != Repeater::kExcluded ? find_unvouched(sightings, devices, signals_) : std::nullopt;

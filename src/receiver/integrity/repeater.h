@@ -35,7 +35,7 @@ class RepeaterWatch {
   bool is_seen_under(const Sighting& sighting) const;
 
  private:
-  RepeaterFindings weigh(const Candidates& strong);
+  RepeaterFindings weigh(const Candidates& strong, bool is_open);
 
   StrongSignals signals_;
   Repeater state_ = Repeater::kExcluded;
@@ -44,6 +44,7 @@ class RepeaterWatch {
   int refutations_ = 0;      // epochs in a row whose signals spoke against a repeater
   bool was_vouched_for_ =
       false;                  // the crowd, since the last change and the last group that leant to a repeater
+  int unsettled_epochs_ = 0;  // for which a repeater's devices may still be on their way to its place
   bool was_refuted_ = false;  // by the last epoch's signals
   bool is_link_wide_ = true;
   bool may_be_anybody_ = false;  // the antenna's place is not known, so no place clears its device

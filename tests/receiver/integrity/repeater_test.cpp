@@ -87,7 +87,12 @@ TEST(RepeaterWatch, ARiseIsMixedOnceOverAFifthOfThePlacesMoveBeyondTheirFits) {
     std::vector<Sighting> risen = Ring{.cn0_hz = 10 * kStrongHz}.sightings();
     std::copy_n(moved.begin(), count, risen.begin());
     watch.observe(risen, Ring{}.devices());
-    EXPECT_EQ(watch.state(), count > 1 ? Repeater::kPossible : Repeater::kExcluded) << count;
+    // One such place leaves the odds short of a proof.
+    EXPECT_EQ(watch.state(), count > 0 ? Repeater::kPossible : Repeater::kExcluded) << count;
+    StrongSignals signals(1);
+    signals.add(Ring{}.sightings(), false);
+    signals.add(risen, false);
+    EXPECT_EQ(signals.is_mixed(), count > 1) << count;
   }
 }
 
@@ -97,6 +102,8 @@ TEST(RepeaterWatch, AnEarlierExclusionDoesNotSpeakForPlacesThatHaveMovedHalfway)
   ASSERT_EQ(show(watch, {}, 5), Repeater::kExcluded);
   const Ring mixed{.signal_m = 40};
   EXPECT_EQ(show(watch, mixed), Repeater::kPossible);
+  for (const Sighting& sighting : mixed.sightings()) EXPECT_TRUE(watch.may_be_under(sighting));
+  EXPECT_EQ(show(watch, mixed, 2), Repeater::kPossible);
   for (const Sighting& sighting : mixed.sightings()) EXPECT_TRUE(watch.may_be_under(sighting));
   EXPECT_EQ(show(watch, {}, 3), Repeater::kExcluded);
 }
