@@ -39,7 +39,7 @@ Numbers are those of the core's list, and W marks the interfaces' list. *Open* m
 | W6 | `solve` assumes a sound signal | No broken promise. So does a daemon that is alone, since the envelope covers no moved signal there |
 | W7 | `acquire` cannot tell the wrong sense of Q | No broken promise. Without orbits nothing shows it, and `solve` names it. A wrong IF or packing that still correlates is now named |
 | W8 | The survey's check misses small slips | Gone. Both bounds allow for them: `SurveyCheck.ASlipThatIsTooSmallToName…` |
-| W9 | A satellite's only record cannot be checked | No broken promise, since the bound allows for a wrong satellite. Peers' signal under a wrong record is [fixed](bugs/porter-01-peers-signal-under-a-wrong-record.md) |
+| W9 | A satellite's only record cannot be checked | No broken promise, since the bound allows for a wrong satellite. Peers' signal under a wrong record is [fixed](bugs/porter-01-peers-signal-under-the-own-wrong-record.md) |
 | W10 | Without `proj-data`, NMEA's height is ellipsoidal | No broken promise. `./run` and the package install it, and height plus separation stays true |
 | W11 | gpsd and RTKLIB have limits of their own | No broken promise. The page gives the UDP recipe and RTKLIB's setting |
 | W12 | `plan` and `pool` have hopeful defaults | No broken promise. Timestamps are the contract's default, and both pages say how to do without. `pool` prints its effort |
