@@ -139,6 +139,7 @@ class Device::Core {
         table_.ranging_s ? std::optional(clock_.local_at(*table_.ranging_s)) : std::nullopt;
     const LocalNs present = now();
     for (; (range_at_ = pace_.next(present, rate, burst_end)) == present; pace_.note_request(present)) {
+      if (navigator_.skips_ranging_turn()) continue;
       if (const DeviceId peer = neighbourhood_.next_ranging_target(link_.peers(), present)) {
         navigator_.note_ranging_request(peer, now());
         ports_.hardware.request_ranging(peer);

@@ -22,6 +22,7 @@ class Steering {
   void assist(const hal::Assistance& assistance) { tracker_.assist(assistance); }
   void add_readings(const hal::Readings& readings, LocalNs now) { tracker_.add_readings(readings, now); }
   void note_ranging_request(DeviceId peer, LocalNs now) { tracker_.note_ranging_request(peer, now); }
+  bool skips_ranging_turn() { return tracker_.skips_ranging_turn(); }
   void carry(const Vec2& velocity_m_s) { tracker_.carry(velocity_m_s); }
   const Tracker& tracker() const { return tracker_; }
   // Lasts until the next call.

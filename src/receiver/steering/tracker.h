@@ -21,6 +21,8 @@ class Tracker {
   // The ranging results and the breaks in the count of the samples.
   void add_readings(const hal::Readings& readings, LocalNs now);
   void note_ranging_request(DeviceId peer, LocalNs now) { stamp_offset_.requests().note_request(peer, now); }
+  // Only a time from peers rests on the requests.
+  bool skips_ranging_turn() { return time_.rests_on_peers() && stamp_offset_.requests().skips_turn(); }
   const hal::Assistance& assistance() const { return assisted_.assistance(); }
   // The assistance's place, time and frequency, on a clock that runs on without its wander. It is named for
   // the epoch that the assistance takes `epoch` of the device's own clock to be.

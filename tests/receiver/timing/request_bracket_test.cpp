@@ -1,0 +1,75 @@
+#include "timing/request_bracket.h"
+
+#include <gtest/gtest.h>
+
+namespace canopy::device {
+namespace {
+
+constexpr LocalNs kTurnNs = 126 * kNsPerMs;
+constexpr LocalNs kStartsAfterNs = 10 * kNsPerMs;
+
+// The parameter is the number of peers, which are asked in turn. A result comes when its stamp has passed.
+class SteadyRequests : public testing::TestWithParam<int> {
+ protected:
+  // The most by which the timestamps were further ahead than a bound said, in these turns.
+  double run(int turns, bool answers = true) {
+    double worst_s = -1;
+    for (; turns > 0; --turns, now_ += kTurnNs) {
+      if (!bracket_.skips_turn()) {
+        const DeviceId peer = 1 + asked_++ % GetParam();
+        bracket_.note_request(peer, now_);
+        if (answers) coming_.push_back({peer, now_ + kStartsAfterNs + ahead_ns_});
+      }
+      for (; !coming_.empty() && coming_.front().sent < now_ + kTurnNs; coming_.pop_front()) {
+        bracket_.note_result(coming_.front(), 0.05);
+        if (const auto bound = bracket_.bound())
+          worst_s = std::max(worst_s, static_cast<double>(ahead_ns_) * 1e-9 - bound->most_ahead_s);
+      }
+    }
+    return worst_s;
+  }
+  LocalNs round_ns() const { return GetParam() * kTurnNs; }
+
+  RequestBracket bracket_;
+  LocalNs now_ = kNsPerSecond;
+  LocalNs ahead_ns_ = 0;
+  int asked_ = 0;
+  std::deque<hal::RangingResult> coming_;
+};
+
+TEST_P(SteadyRequests, BoundASoundRadioAtOnceAndLoseNoTurn) {
+  run(3);
+  EXPECT_TRUE(bracket_.bound());
+  run(97);
+  EXPECT_NEAR(bracket_.bound().value_or(RequestBracket::Bound{}).most_ahead_s, 0.01, 1e-6);
+  EXPECT_EQ(asked_, 100);
+}
+
+TEST_P(SteadyRequests, DoNotPassTimestampsThatAreRoundsAheadForAnswers) {
+  for (const LocalNs ahead_ns :
+       {round_ns() + 2 * kNsPerMs, round_ns() + 60 * kNsPerMs, 2 * round_ns() + 4 * kNsPerMs}) {
+    bracket_ = {};
+    coming_.clear();
+    ahead_ns_ = ahead_ns;
+    EXPECT_LE(run(400), 0) << ahead_ns;
+  }
+}
+
+TEST_P(SteadyRequests, DoNotPassThemAfterAStepEither) {
+  run(40);
+  ahead_ns_ = round_ns() + 2 * kNsPerMs;
+  run(GetParam() + 1);
+  EXPECT_LE(run(400), 0);
+}
+
+TEST_P(SteadyRequests, BoundASoundRadioAgainSoonAfterARoundWasLost) {
+  run(60);
+  run(GetParam(), false);
+  run(24);
+  EXPECT_TRUE(bracket_.bound());
+}
+
+INSTANTIATE_TEST_SUITE_P(Peers, SteadyRequests, testing::Values(1, 2, 3, 5));
+
+}  // namespace
+}  // namespace canopy::device
