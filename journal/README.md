@@ -6,7 +6,7 @@ tells what was known when it was written. The [manual](../README.md) describes t
 ## Bugs
 
 [bugs/](bugs/) has a file for each bug: who found it, how it showed, its cause, its fix and its test. A file's name starts with the tester that found it.
-[Verdicts on suspected bugs](suspected-bugs.md) says which suspicions have been tried.
+[Verdicts on suspected bugs](suspected-bugs.md) says which suspicions have been tried, and [another table](manual-caveats.md) judges the manual's caveats.
 
 ## Correlating, acquiring and finding the time
 

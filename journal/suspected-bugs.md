@@ -9,38 +9,64 @@ under "Known issues" in the [README](../README.md#known-issues). Numbers are tho
 | A renewed navigation file with under four healthy satellites is ignored | Fixed (`outputs-04`) |
 | Any slip in a rejoin's command erases the run | Fixed: a missing option, a new start, other hosts, no hosts and `--virtual` |
 | Live daemons take a wrong time from their peers | Fixed (`crowd-01`, `record-05`) |
-| A forgotten IF in `canopyd` or `pool` | Fixed in `pool` for strong signals. Otherwise open: fixes were up to 520 m off, at under half of their bounds |
-| A pool without barometers | Heights fixed (`outputs-06`). `radius95_m` of a device far above the rest is open |
-| A steep ionosphere under a crowd's bound | Fixed (`specs-02`), with deviations that are judged and not fitted |
+| A forgotten IF in `canopyd` or `pool` | Fixed (`edges-06`) |
+| A pool without barometers | Fixed (`outputs-06`) |
+| A steep ionosphere under a crowd's bound | Fixed up to 3 m a degree (`specs-02`, `sensors-06`). Open at 5 |
 | A restarted daemon replays old sensor lines | Fixed (`outputs-08`) |
 | A ride and a step of the assistance cancel; two trains part | Fixed |
 | A daemon exits beside a half-copied member list | Fixed (`upkeep-01`) |
 | gpsd's `sep` comes from the epoch before | Fixed, in 3.22 and 3.27 |
 | Two audit files with one stem share their claims | True by reading. No promise is broken, and nothing is lost |
 | 1, 5: the census undercounts faint witnesses | Fixed |
-| 2, 6: a wide repeater is excluded too soon | Open, with fewer false claims |
-| 3: a small group under a liar meets a crowd | Open. Doubting for the first 20 s passed 6 of 6 seeds, but delayed every small group's first fix to 17 s or more |
-| 7: a false lever among liars | Open with the other systems. As written it now holds, but its cause was not traced |
-| 8: a slip under the survey check's threshold | Fixed in height (`edges-01`). Open in the plane |
-| 16: overload does not clear | Open, and not yet tried |
+| 2, 6: a wide repeater is excluded too soon | Fixed. Open in the first two epochs of a weak repeater |
+| 3: a small group under a liar meets a crowd | Open. Doubting for the first 20 s passed 6 of 6 seeds, but delayed every small group's first fix to 17 s or more. For a later meeting a twin is committed |
+| 7: a false lever among liars | Fixed (`open-lever-beside-liars`) |
+| 8: a slip under the survey check's threshold | Fixed (`edges-01`, `open-pool-bound-rests-on-an-unchecked-survey`) |
+| 16: overload does not clear | Fixed for searches (`known-16`). What is left is the machine's capacity |
 | 17: a reflection chooses the wrong word | Fixed. A device can still be silent while the reflection lasts |
 | 20: `missed` for a minute after a step back | Not reproduced. A deaf device lost 3 epochs after a step of -120 ms, and 13 with GPS alone |
-| 21: Galileo alone | Open |
-| 22: NMEA readers keep a stale position | Fixed for a restart. Open while both processes are dead or frozen |
+| 21: Galileo alone | Open, and traced (`known-21`). BeiDou alone loses a third of its fixes |
+| 22: NMEA readers keep a stale position | Fixed for a restart and for the service. Open without a supervisor |
 | 23, 26: wide bounds beside deaf neighbours, or after vague witnesses | Open. A device under a liar has the same inputs |
 | 24: a sound device takes its signal for suspect | Its fixes are kept. The wide bound after a tunnel is open |
-| 31: high confidence for a moved signal | Fixed where peers or a remembered place show the move, and otherwise open |
-| 32: likely errors alone in concrete | Over 24 skies `radius95_m` holds 96% and `height95_m` 97%. The top band of confidence is 4 points high, which is open |
+| 31: high confidence for a moved signal | Fixed where peers, their ranges or a remembered place show the move |
+| 32: likely errors alone in concrete | Over 60 skies `radius95_m` holds 96%. Confidence is 3 to 9 points high, which is open |
 | 33a: "never worse than alone" is judged too kindly | Fixed, except that a venue may lose twelve fixes as `weak_signal` |
 | No check that a true hypothesis remains; a distant clock step excuses claims | Fixed. A limit still need hold at only one instant |
 | A `link` event raises every device's budget | Fixed |
+| 4: a weak signal jumps before it is found | Fixed. It broke a bound 7 times over on 4 of 4 aimed seeds |
+| 9, 10, 13, 15, 35: hidden heights, false locks, echo tails, the pole, forgers | Not reproduced. Ten regressions on 12 new seeds each gave 55,291 fixes, at worst 0.76 of a bound and 0.91 of a lever |
+| 11: peers with different skies | Not reproduced, on 12 seeds of its regression and 12 new scenarios of three venues |
+| 12: rides that the model does not cover | Not reproduced. Four regressions on 6 new seeds each reached 0.73 of a bound |
+| 14: violations with no known cause | Not reproduced in six virtual runs of restarts, a healing partition, forgers and churn. Real overload was not tried |
+| 18: a ranging crystal's drift from before a restart | Not reproduced on four seeds with foreign clocks and deaf devices restarted after 120 s |
+| 19: late lines among steps of the clock | Not reproduced on 16 seeds. Another late deadline was found and fixed (`time-03`) |
+| 25: late or lossy links widen the bound | Fixed for late links where fewer than ten others are listed. Otherwise open |
+| 27: strong devices that cannot be ranged | No broken promise. The bounds are wide, which three witnesses allow, and the only refusals were in the first 4 s |
+| 28: pooled errors are worse than solo in small groups | Not reproduced on 6 seeds of each case. Two seeds were 0.2 m worse, and ten were better |
+| 29: recovery takes over 5 s | No broken promise. It took 5 to 6 s when half of a mesh restarted, and the manual allows 15. The other cases were not run |
+| 30: the budget is passed on starved links | Fixed. It showed only by beacons, and not on 120 random links by unicast or listed multicast |
+| 33b to 33e: fingerprints of 8 bits, a run without fixes, the wire, the instant of recovery | No broken promise, by reading. The manual states each, and the audit checks the wire |
+| 33f: claims are judged kindly | Fixed for mixed windows. A limit still need hold at only one instant |
+| 33g: a slow round trip between machines passes the responder's budget | True by reading, and not changed. It is a kindness of the simulated world, with no device code in it |
+| 34: grids reported as sent before their syncs | Not reproduced. One more way for the relay to report that is fixed |
+| 36: a lone wrong record | No broken promise. Clocks wrong by 40 to 300 m gave at most 0.3 of the bound in 432 fixes |
+| 37: the audit's `latency_is_true` fails now and then | Fixed: it counted its own delays |
+| Fixes list a satellite with no signal | Fixed (`porter-02`, `porter-04`) |
+| Velocities and Doppler shifts that are far off | Fixed for riders (`track-05`) |
+| A fast slew of the wall clock passes for a wrong `--rate` | Fixed |
+| Live fixes arrive before their window ends | No broken promise. The manual says that outputs come earlier by the delay's limit |
+| A newcomer's fifth while beacons bring a crowd | Fixed (`census-01`) |
+| Lists of neighbours that are 2 s old | Open, as 3 |
+| Nothing checks that a twin is a twin | Fixed (`Twin.*`) |
+
+The manual's caveats have [a table of their own](manual-caveats.md), and so have [the tests that were loosened](bugs/history-e-loosened-tests.md).
 
 ## Not yet tried
 
-- Faults 4, 9 to 15, 18, 19, 25, 27 to 30, the rest of 33, and 34 to 37.
-- Fixes that list a satellite with no signal, and velocities or Doppler shifts that are far off.
-- The loosened tests, the check that a twin is a twin, and the manual's remaining caveats.
 - A restarted device that stayed silent for 135 s in a crowd with fixes, once, in a virtual run with a constant assistance.
-- Without `--sample-delay-s`, live fixes that arrive up to 150 ms before their window ends.
-- A fast slew of the wall clock that passes for a wrong `--rate`.
-- A newcomer's fifth while beacons are still bringing a large crowd, and lists of neighbours that are the full 2 s old.
+- A weak crowd that starts slowly at the default limits, with distances alone or with timestamps that are 300 ms or more off.
+- A faint device with one or two peers that loses a fifth of its epochs as late, under `--sample-delay-s 0.05`.
+- NMEA to a broadcast address, a sensors file that is rewritten at the same length, and three strong satellites that cost a blocked pool its fixes.
+- A checker whose navigation file differs from the run's, and a backup folder that has served two ids.
+- The twin rule's exclusion of harsher venues, and two kind readings of `covered`.
