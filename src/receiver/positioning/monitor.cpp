@@ -14,6 +14,9 @@ constexpr double kAssistanceAgeS = 2;
 // The pool has no use for a peer whose offset has this deviation.
 constexpr double kUselessOffsetM = 100;
 
+// In single epochs, a sound signal near a repeater agrees with its antenna, or cannot be compared with it.
+constexpr int kRepeatedInARow = 3;
+
 // The mean C/N0 that a grid holds where its sender looked, and the deviation of that from noise.
 struct Strength {
   double cn0_hz = 0;
@@ -182,7 +185,8 @@ integrity::OwnSignal::Hypothesis Monitor::hypothesis(const std::optional<integri
   integrity::OwnSignal::Hypothesis moved = own_signal_.hypothesis(own);
   moved.is_open = moved.is_open || may_be_repeated_;
   if (repeater_.doubts_witnesses()) moved.device = moved.before_jump = std::nullopt;
-  if (is_repeated_) moved.is_displaced = moved.is_refused = true;
+  moved.is_displaced = moved.is_displaced || is_repeated_;
+  moved.is_refused = moved.is_refused || repeated_epochs_ == kRepeatedInARow;
   return moved;
 }
 
@@ -245,6 +249,7 @@ void Monitor::watch_for_repeater(const Observation& observation) {
     else
       set_aside_.push_back(sighting.device);
   }
+  repeated_epochs_ = is_repeated_ ? std::min(repeated_epochs_ + 1, kRepeatedInARow) : 0;
   integrity::WrongPeers& wrong = witnesses_.wrong_peers;
   wrong = wrong.plus(suspects, std::max(wrong.most(), witnesses_.neighbours));
 }

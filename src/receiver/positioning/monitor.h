@@ -100,6 +100,7 @@ class Monitor {
   integrity::VenueNoise venue_noise_;
   integrity::VenueNoise own_harshness_;
   RecentFixes recent_;
+  int repeated_epochs_ = 0;  // in a row
   hal::Assistance assistance_;
   std::optional<double> last_s_;      // the last epoch, on the oscillator
   double age_s_ = 0;                  // since the first one
