@@ -14,4 +14,4 @@ ionosphere, and most of those the default limits. Some also draw discovery, or a
 **Cost:** The eight scenarios of `Sweep.AQuickSliceBreaksNoPromise` take 124 CPU seconds for 84, since a search of the default limits is dear.
 
 **What failed:** Drawing the default limits for every venue. Twelve devices at 10 to 18 dB-Hz then searched for their whole run, at over 60 CPU seconds, and gave no fix to check.
-Such venues keep narrower limits.
+Such venues draw those limits in a fifth of their scenarios, as before.

@@ -122,6 +122,8 @@ world::Scenario aimed_scenario(std::string_view name, std::span<const std::strin
     sweep::Dice dice(world::Key(genome.integer("daemon's inputs", 0, 999'999)));
     sweep::draw_daemon_inputs(dice, scenario);
     sweep::draw_outage(dice, scenario);
+  } else if (genome.chance("has the daemon's limits", sweep::kOtherLimitsShare)) {
+    sweep::use_daemon_limits(scenario);
   }
   return scenario;
 }

@@ -14,7 +14,7 @@ using world::Scenario;
 
 // That of a bad tropical evening.
 constexpr double kSteepestMDeg = 0.9;
-// A fainter crowd spends its run on a search of canopyd's default limits, and gives no fix to check.
+// A fainter crowd often spends its run on a search of canopyd's default limits, and gives no fix to check.
 constexpr double kFindableDbhz = 15;
 
 void draw_ionosphere(Dice& dice, world::IonosphereSettings& ionosphere) {
@@ -43,12 +43,15 @@ gnss::Geodetic beneath_satellites(const gnss::NavigationData& data, gnss::GpsTim
 
 }  // namespace
 
+void use_daemon_limits(Scenario& scenario) {
+  scenario.assist = {3000, 200, 2, scenario.assist.follows};
+  scenario.clock.carrier_offset_hz = {-hal::kMostCarrierOffsetHz, hal::kMostCarrierOffsetHz};
+}
+
 void draw_daemon_inputs(Dice& dice, Scenario& scenario) {
   const auto is_findable = [](const world::Venue& venue) { return venue.cn0_dbhz.low >= kFindableDbhz; };
-  if (dice.chance(0.9) && std::ranges::any_of(scenario.venues, is_findable)) {
-    scenario.assist = {3000, 200, 2};
-    scenario.clock.carrier_offset_hz = {-hal::kMostCarrierOffsetHz, hal::kMostCarrierOffsetHz};
-  }
+  if (dice.chance(std::ranges::any_of(scenario.venues, is_findable) ? 0.9 : kOtherLimitsShare))
+    use_daemon_limits(scenario);
   scenario.assist.follows = false;
   scenario.sparse_ids = true;
   draw_ionosphere(dice, scenario.ionosphere);

@@ -9,6 +9,13 @@ namespace canopy::sweep {
 // The row of the totals for such scenarios.
 inline constexpr std::string_view kDaemonKind = "with a daemon's inputs";
 
+// Of the scenarios whose assistance follows, or whose crowd is faint, this share has canopyd's default
+// limits.
+inline constexpr double kOtherLimitsShare = 0.2;
+
+// Those limits, with errors that fill them.
+void use_daemon_limits(world::Scenario& scenario);
+
 // A constant assistance, sparse ids and a sloping ionosphere. Mostly also canopyd's default limits, and
 // sometimes discovery without a list.
 void draw_daemon_inputs(Dice& dice, world::Scenario& scenario);

@@ -204,7 +204,10 @@ Scenario random_scenario(std::uint64_t seed, int size, std::span<const world::Ev
   draw_hardware(dice, limits, scenario);
   if (dice.chance(0.12)) go_to_corner(limits, scenario);
   scenario.events = focus.empty() ? random_events(dice, scenario) : focused_events(dice, scenario, focus);
-  if (dice.chance(0.5)) return scenario;
+  if (dice.chance(0.5)) {
+    if (dice.chance(kOtherLimitsShare)) use_daemon_limits(scenario);
+    return scenario;
+  }
   draw_daemon_inputs(dice, scenario);
   if (focus.empty()) draw_outage(dice, scenario);
   return scenario;

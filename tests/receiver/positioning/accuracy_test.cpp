@@ -2,6 +2,7 @@
 
 #include "positioning/blend.h"
 #include "support/cluster.h"
+#include "support/expected_failure.h"
 
 namespace canopy::device {
 namespace {
@@ -98,6 +99,20 @@ TEST(Accuracy, ASatelliteThatReadsNoiseIsGivenTheDopplerOfTheFit) {
   };
   EXPECT_NEAR(doppler_hz(5) - doppler_hz(0), 5, 1e-3);
   EXPECT_NEAR(doppler_hz(50), doppler_hz(0), 1e-3);
+}
+
+TEST(Accuracy, OpenAClimbShowsInTheVelocity) {
+  constexpr double kClimbMS = 4;
+  Cluster cluster(1, some_sky(12));
+  cluster.add(300);
+  const Setting setting = cluster.setting();
+  Joint joint = join(cluster.all(), cluster.sky.size(), venue_limits(cluster.sky));
+  for (std::size_t s = 0; s < cluster.sky.size(); ++s)
+    joint.images[s].doppler_hz += cluster.sky[s].direction.z() * kClimbMS / gnss::kWavelengthM;
+  const Sums own{solve_sum(cluster.all(), joint, cluster.sky, setting.priors), std::nullopt, {}};
+  ASSERT_TRUE(own.own);
+  const hal::Fix fix = make_fix(setting, own).fix;
+  testing::expect_failure([&] { EXPECT_NEAR(fix.velocity_enu_m_s.z(), kClimbMS, 1); });
 }
 
 TEST(Accuracy, PilotsThatEchoesCarryFarOutCountAsEvidenceOfThoseEchoes) {

@@ -62,11 +62,14 @@ TEST(RandomScenario, HalfHaveWhatAUsersDaemonGets) {
   std::map<std::string, int> seen;
   for (std::uint64_t seed = 0; seed < kScenarios; ++seed) {
     const world::Scenario scenario = random_scenario(seed);
+    const bool has_limits = scenario.assist.frequency_ppm == 2;
+    seen["limits, following"] += has_limits && scenario.assist.follows ? 1 : 0;
     if (scenario.assist.follows) continue;
+    seen["limits, faint"] += has_limits && scenario.venues.front().cn0_dbhz.low < 15 ? 1 : 0;
     EXPECT_TRUE(scenario.sparse_ids);
     EXPECT_GT(std::hypot(scenario.ionosphere.east_m_deg, scenario.ionosphere.north_m_deg), 0);
     ++seen["all"];
-    seen["limits"] += scenario.assist.frequency_ppm == 2 ? 1 : 0;
+    seen["limits"] += has_limits ? 1 : 0;
     seen["discovery"] += scenario.link.listed ? 0 : 1;
     for (const world::Event& event : scenario.events) {
       if (event.kind == world::EventKind::kKill) seen["long kill"] += event.for_s >= 60 ? 1 : 0;
