@@ -3,7 +3,7 @@
 **Found by** the round's list of work: the testers' load scripts were outside the project.
 
 **What was built.** `LiveCluster` starts four daemons at default settings on named pipes. Its radios make the signal as it is due, in buffers of 64 ms, 0 to 120 ms late,
-and overflow after 0.5 s. Each wall clock is behind by its radio's delay. It kills daemons with and without their disks, pauses them, cuts them in two, loses 4 to 1,000 ms of
+and overflow after 0.5 s. Each wall clock is behind by its radio's delay. It kills daemons with and without their disks, pauses them, cuts them in two, loses 0.25 to 1,000 ms of
 samples, and steps wall clocks by -10 to 2 s. Every line on the wire is held against the true deadline, its epoch against all earlier ones, and every fix against the true place.
 No grid id may name two grids, and every grid of a fix must be in its sender's log.
 

@@ -53,6 +53,7 @@ bool CarrierMonitor::compare(const Grid* own, std::span<const NamedGrid* const> 
       faint ? faint_epochs_ + 1 : faint_epochs_ - (own_power_ > pooled_power_ ? faint_epochs_ / 8 : 0);
   wants_search_ = faint && (std::has_single_bit(faint_epochs_ % kSearchEvery == 0 ? 1 : faint_epochs_));
   is_tuned_ = is_tuned_ || own_power_ > kShownPower;
+  is_faint_ = faint;
   return faint;
 }
 

@@ -18,6 +18,8 @@ class CarrierMonitor {
   // Whether the own signal is so much weaker than the peers' that its carrier should be searched for now.
   bool wants_search() const { return wants_search_; }
   bool is_tuned() const { return is_tuned_; }
+  // Whether it has shown, and is now far fainter than the pool's.
+  bool has_gone() const { return is_tuned_ && is_faint_; }
   // Whether the own signal has never shown, and more searches would find a fainter one.
   bool is_eager() const;
   // Takes in such a search. Gives the carrier offset that it shows, alone or added to the earlier ones.
@@ -28,6 +30,7 @@ class CarrierMonitor {
 
   double own_power_ = 0;
   double pooled_power_ = 0;
+  bool is_faint_ = false;
   unsigned faint_epochs_ = 0;
   bool wants_search_ = false;
   CarrierScores summed_;

@@ -64,6 +64,20 @@ constexpr bool is_time_to_check(int unchecked_epochs) {
   return unchecked_epochs > 0 && (unchecked_epochs <= 8 || unchecked_epochs % 16 == 0);
 }
 
+// A live radio may lose a few samples unseen, which moves them off the timestamps for good. The peers' grids
+// then go on giving solutions.
+bool may_have_slipped(const Tracker& tracker) {
+  return tracker.assistance().sample_delay_s != 0.0 && !tracker.refutes_timestamps();
+}
+
+// Such a loss takes the signal out of its slices, and leaves its place. A liar or a repeater moves that.
+bool is_slipped(const Reference& found, const Reference& steered) {
+  constexpr double kSliceReachM = 190;
+  const double late_s = found.since_middle_s(steered.for_epoch(found.epoch).middle);
+  return (found.ecef - steered.ecef).norm() < kSliceReachM &&
+         std::abs(split_time(late_s).rest_m) > kSliceReachM;
+}
+
 constexpr int patience_epochs(Aid aid) {
   return aid == Aid::kGiven ? kPatienceEpochs : aid == Aid::kExpected ? kWaitEpochs : 0;
 }
@@ -347,8 +361,13 @@ void SearchScheduler::follow_up(Tracker& tracker, const Solution& solution, cons
   const bool is_found_elsewhere = result_ && result_->found &&
                                   result_->sigmas > (is_misled ? kSureSigmas : kStrongSigmas) &&
                                   distance_m(*result_->found, steered) > kElsewhereM;
-  unchecked_epochs_ = tracker.is_clock_unchecked() && !carrier_.is_tuned() ? unchecked_epochs_ + 1 : 0;
-  if (checks_clock_ && unchecked_epochs_ > 0 && is_found_elsewhere) {
+  const bool has_gone = carrier_.has_gone() && may_have_slipped(tracker);
+  unchecked_epochs_ =
+      has_gone || (tracker.is_clock_unchecked() && !carrier_.is_tuned()) ? unchecked_epochs_ + 1 : 0;
+  const bool is_at_other_clock = has_gone ? result_ && result_->found && result_->sigmas > kStrongSigmas &&
+                                                is_slipped(*result_->found, steered)
+                                          : is_found_elsewhere;
+  if (checks_clock_ && unchecked_epochs_ > 0 && is_at_other_clock) {
     tracker.leave_peers_clock(*result_->found);
   } else if (doubts_lock_ && is_found_elsewhere && !tracker.proven()) {
     planner_.restart();

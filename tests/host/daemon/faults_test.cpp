@@ -199,11 +199,12 @@ class LiveCluster : public ::testing::Test {
     eventually([&] { return poll(), venue_.now_s() > end_s; });
   }
 
-  // Until each device has given two fixes from windows that begin after this call.
+  // Until each device has given two fixes with its own signal, from windows that begin after this call.
   bool all_recover(int least_peers = 0) {
     const double from_s = venue_.now_s();
     const auto is_new_fix = [&](const hal::Output& output) {
       return output.status == hal::Status::kFix && output.fix.peers >= least_peers &&
+             std::ranges::count(output.fix.grids, output.device, &hal::GridId::device) > 0 &&
              static_cast<double>(output.epoch - venue_.world.first_epoch()) > from_s;
     };
     const auto has_recovered = [&](const Device& device) {
@@ -274,6 +275,11 @@ TEST_F(LiveCluster, KeepsItsPromisesUnderKillsPausesCutsLostSamplesAndStepsOfThe
   start(four);
   one.radio->lose(1000);
   ASSERT_TRUE(all_recover(1));
+
+  // That moves its samples off its timestamps, while its peers go on giving it fixes.
+  two.radio->lose_samples(512);
+  wait(1);
+  ASSERT_TRUE(all_recover());
 
   for (Device& device : devices_) kill(device);
   for (const Device& device : devices_) {

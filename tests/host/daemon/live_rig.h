@@ -54,6 +54,7 @@ class Radio {
 
   // Without a sign of it in the stream.
   void lose(int ms) { lose_ms_ = ms; }
+  void lose_samples(std::size_t count) { lose_samples_ = count; }
   // The most by which a slow machine has added to the samples' delay, since the last call.
   std::int64_t take_most_lag_ms() { return most_lag_ms_.exchange(0); }
 
@@ -85,6 +86,9 @@ class Radio {
     return venue_.world.device(id_).oscillator().local_ns(venue_.now_s() - Venue::delay_s(id_)) / kNsPerMs;
   }
 
+  // Before a write too, since the daemon may answer before this thread runs again.
+  void note_lag(std::int64_t frame) { most_lag_ms_ = std::max(most_lag_ms_.load(), present_frame() - frame); }
+
   void run(const std::stop_token& stop) {
     generator::IqGenerator generator(venue_.world, id_, 0);
     const auto size = static_cast<std::size_t>(generator.samples_per_frame());
@@ -99,8 +103,9 @@ class Radio {
         generator.fill(frame + k, std::span(buffer).subspan(k * size, size));
       frame += kBufferMs;
       while (present_frame() < frame) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-      write_all(samples, std::as_bytes(std::span(buffer)), stop);
-      most_lag_ms_ = std::max(most_lag_ms_.load(), present_frame() - frame);
+      note_lag(frame);
+      write_all(samples, std::as_bytes(std::span(buffer).subspan(lose_samples_.exchange(0))), stop);
+      note_lag(frame);
       send_lines(sensors, (frame - zero) * kNsPerMs);
       frame += lose_ms_.exchange(0);
       if (present_frame() - frame > kHeldMs) frame = present_frame();
@@ -138,6 +143,7 @@ class Radio {
   std::string samples_path_;
   std::string sensors_path_;
   std::atomic<int> lose_ms_ = 0;
+  std::atomic<std::size_t> lose_samples_ = 0;
   std::atomic<std::int64_t> most_lag_ms_ = 0;
   std::jthread thread_;
 };

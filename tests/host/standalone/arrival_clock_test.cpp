@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "support/expected_failure.h"
 #include "support/refusal.h"
 
 namespace canopy::standalone {
@@ -95,6 +96,15 @@ TEST(ArrivalClock, LostSamplesBecomeAGapSoTheClockStaysTrue) {
     EXPECT_NEAR(static_cast<double>(radio.skipped()), lost_ms, 6);
     EXPECT_NEAR(radio.error_ms(), 0, 6);
   }
+}
+
+// Until it is, a device with GPS alone gives fixes on a time that is wrong by the loss.
+TEST(ArrivalClock, OpenALostBufferIsReportedBeforeTheNextFix) {
+  Radio radio;
+  radio.run(11);
+  radio.taken_ns += 64 * kNsPerMs;
+  radio.run(0.8);
+  testing::expect_failure([&] { EXPECT_GT(radio.skipped(), 0); });
 }
 
 TEST(ArrivalClock, LossTooSmallForAGapIsStillCountedOnce) {
