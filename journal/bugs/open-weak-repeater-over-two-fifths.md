@@ -25,3 +25,6 @@ left the good-fix rates and median bounds of 17 sound venues of 6 to 30 devices,
 **What failed:** Reopening the hypothesis whenever a fifth of the strong places disagree with their last ones took the first scenario from 31 false
 claims to 29, but the second from 16 to 18. Its antenna is 17 m from the middle, so most places move by less than their noise. Opening on every undecided epoch
 would also open it for the first two epochs of every process, in which nobody has a place, and for a huddle that has fallen silent.
+
+**Left.** The regression was first cut from 247 to 80 s. A reviewer, a model, had it restored. With three systems on the next seed, the repeater at 83 s then
+still gives false claims in its first window, so that run is open: `open/repeater_excluded_too_soon_other_systems`.

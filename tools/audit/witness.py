@@ -129,13 +129,14 @@ class Witness:
         turn_ns = round(timeout_s * 1e9)
         began_ns = time.monotonic_ns()
         ready = self.selector.select(timeout_s)
+        woke_ns = time.monotonic_ns()
         for key, _ in ready:
             read_ns, chunk = receive(key.data.stream)
             if chunk:
                 key.data.chunks.append((read_ns, chunk, max(read_ns - self.empty_ns - turn_ns, 0)))
             else:
                 self.selector.unregister(key.fileobj)
-        self.empty_ns = began_ns if ready else began_ns + turn_ns
+        self.empty_ns = min(woke_ns, began_ns + turn_ns)
 
     def close(self) -> None:
         for watcher in self.watchers.values():

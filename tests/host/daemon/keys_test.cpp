@@ -439,7 +439,7 @@ TEST_F(Keys, ANewOperatorsKeyUndoesTheNoticesOfAThiefOfTheOld) {
 }
 
 TEST_F(Keys, ARunningDaemonWithAnOldListLearnsOfARevocationFromItsPeer) {
-  generate(2, 40);
+  generate(2, 65);
   keys("certify", {"1-3"});
   fs::copy_file(members_, file(1, ".members"));
   keys("revoke", {"3"});

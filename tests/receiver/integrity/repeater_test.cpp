@@ -89,6 +89,9 @@ TEST(RepeaterWatch, ARiseIsMixedOnceOverAFifthOfThePlacesMoveBeyondTheirFits) {
     watch.observe(risen, Ring{}.devices());
     // One such place leaves the odds short of a proof.
     EXPECT_EQ(watch.state(), count > 0 ? Repeater::kPossible : Repeater::kExcluded) << count;
+    if (count == 1) {
+      EXPECT_EQ(show(watch, {.cn0_hz = 10 * kStrongHz}, 3), Repeater::kExcluded);
+    }
     StrongSignals signals(1);
     signals.add(Ring{}.sightings(), false);
     signals.add(risen, false);

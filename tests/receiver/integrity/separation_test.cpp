@@ -7,6 +7,7 @@
 #include "gnss/atmosphere.h"
 #include "integrity/subsets.h"
 #include "integrity/venue_noise.h"
+#include "support/expected_failure.h"
 
 namespace canopy::integrity {
 namespace {
@@ -48,10 +49,10 @@ Separation separate_at_fit(std::span<const Pseudorange> ranges, int wrong, const
   return separate(ranges, {fitted_m(ranges), 0, wrong, {}, earlier});
 }
 
-// Without the storm, whose region a mild venue hardly narrows.
-double venue_level_m(std::span<const Pseudorange> ranges, const Earlier& earlier = {}) {
+// By default without the storm, whose region a mild venue hardly narrows.
+double venue_level_m(std::span<const Pseudorange> ranges, const Earlier& earlier = {}, bool storm = false) {
   SeparationInput question{fitted_m(ranges), 0, 2, {}, earlier};
-  question.has_ionosphere = false;
+  question.has_ionosphere = storm;
   return separate(ranges, question).levels.horizontal.metres;
 }
 
@@ -131,6 +132,13 @@ TEST(Separation, AMildVenueHasTheNarrowerBound) {
   EXPECT_LT(mild_m, 0.6 * harsh_m);
 }
 
+TEST(Separation, OpenAMildVenueHasTheNarrowerBoundBesideTheStormToo) {
+  const double mild_m = venue_level_m(some_ranges(28, 3, 2, 10), {}, true);
+  const double harsh_m = venue_level_m(some_ranges(28, 3, 10, 10), {}, true);
+  EXPECT_LT(mild_m, harsh_m);
+  testing::expect_failure([&] { EXPECT_LT(mild_m, 0.6 * harsh_m); });
+}
+
 TEST(Separation, AStormIsCoveredAloneAndBesideTwoReflections) {
   for (const double reflection_m : {0, 20, 60}) {
     for (const Vec3& deviations : {Vec3(3, 0, 0), Vec3(0, 2, 0), Vec3(2, -2, 2), Vec3(0, 0, -5)}) {
@@ -172,10 +180,13 @@ TEST(VenueNoise, AMinuteOfResidualsCountsAsOneEpochMore) {
   const Earlier earlier = harshness.earlier(ranges);
   EXPECT_NEAR(earlier.misfit.freedom, misfit_of(ranges, 0).freedom, 1.5);
   EXPECT_LT(venue_level_m(ranges, earlier), 0.9 * venue_level_m(ranges));
+  EXPECT_LE(venue_level_m(ranges, earlier, true), venue_level_m(ranges, {}, true));
+  testing::expect_failure(
+      [&] { EXPECT_LT(venue_level_m(ranges, earlier, true), 0.9 * venue_level_m(ranges, {}, true)); });
 }
 
 TEST(VenueNoise, NoiseThatEarlierEpochsHaveAveragedNeedsLessRoomThanLastingErrors) {
-  const auto level_m = [](bool is_noise) {
+  const auto level_m = [](bool is_noise, bool storm = false) {
     VenueNoise harshness;
     std::vector<Pseudorange> ranges;
     std::mt19937_64 random(1);
@@ -188,9 +199,11 @@ TEST(VenueNoise, NoiseThatEarlierEpochsHaveAveragedNeedsLessRoomThanLastingError
       }
       harshness.learn(ranges, 0);
     }
-    return venue_level_m(ranges, harshness.earlier(ranges));
+    return venue_level_m(ranges, harshness.earlier(ranges), storm);
   };
   EXPECT_LT(level_m(true), 0.92 * level_m(false));
+  EXPECT_LE(level_m(true, true), level_m(false, true));
+  testing::expect_failure([&] { EXPECT_LT(level_m(true, true), 0.92 * level_m(false, true)); });
 }
 
 TEST(Separation, GivesTheLevelsAboutASecondPlaceExactly) {

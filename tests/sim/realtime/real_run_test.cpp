@@ -200,7 +200,7 @@ TEST_F(RealRun, SilencesAreWrittenAsTheyComeAndARejoinKeepsThemAndAddsNoneToTheP
           silences, [&](const json& one) { return one["from_s"] >= from_s && one["to_s"] >= 600; });
     });
   };
-  ASSERT_TRUE(has_run("0/truth/1.jsonl", 3) && has_run("1/truth/2.jsonl", 3));
+  ASSERT_TRUE(has_run("0/truth/1.jsonl", 8) && has_run("1/truth/2.jsonl", 8));
   second->kill();
   ASSERT_TRUE(is_silent_from(3));
   ASSERT_TRUE(eventually([&] { return daemons().size() == 2; }));
@@ -257,7 +257,7 @@ TEST_F(RealRun, TheSlurmRecipeDoesNotPassAnEarlierRunForOneThatWasRefused) {
   scratch.write("recipe", manual.substr(from, manual.find("```", from) - from));
   scratch.write("job", R"(cd "$1"; mkdir -p bundle node0 node1; ln -sfn "$2" bundle/bin; hosts=$3
     scontrol() { tr , '\n' <<<"$hosts"; }
-    date() { echo $(($(command date +%s) - 56)); }
+    date() { echo $(($(command date +%s) - 50)); }
     srun() { for n in 0 1; do SLURM_NODEID=$n "$1" "$2" "${3//\/var\/tmp/node$n}" & done; wait; }
     source recipe)");
   const auto job = [&](const std::string& keys) {
