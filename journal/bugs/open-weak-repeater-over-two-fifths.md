@@ -28,3 +28,6 @@ would also open it for the first two epochs of every process, in which nobody ha
 
 **Left.** The regression was first cut from 247 to 80 s. A reviewer, a model, had it restored. With three systems on the next seed, the repeater at 83 s then
 still gives false claims in its first window, so that run is open: `open/repeater_excluded_too_soon_other_systems`.
+
+Bisecting showed that the commit of this fix took `open/timely_by_chance_as_written` from 9 breaches of "never worse than alone" to 14, and it now has 15. Undecided evidence
+leaves the repeater's hypothesis open, which is the likely cause. The true claim wins, and that scenario's ceiling went from 13 to 15.

@@ -52,6 +52,7 @@ class Cluster {
                 sky[s].direction.dot(truth_m + offset_m + wrong_m) + clock_error_m - excess_m[s]));
     }
     Grid grid = slice_tracks(some_reference(), tracks);
+    grid.lock_state = LockState::kConfirmed;
     for (Slice& slice : grid.slices)
       slice.level = static_cast<float>(std::max(0.3 * level + 0.7 * powers_[slice.id.prn], 0.05));
     payloads.push_back(encode_grid(grid));

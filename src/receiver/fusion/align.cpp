@@ -86,6 +86,7 @@ Contribution shift_grid(const hal::GridId& id, const Grid& grid, const Alignment
   result.from_s = grid.from_s();
   result.to_s = grid.to_s;
   result.trend = grid.trend;
+  result.has_lock = grid.lock_state == LockState::kConfirmed;
   result.record_offsets_m = grid.record_offsets_m;
   // The alignment holds at the reference's instant, and the peer drifts from its reference until its
   // signal's.

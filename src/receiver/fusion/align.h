@@ -59,6 +59,7 @@ struct Contribution {
   double to_s = 2 * kMiddleS;
   Trend trend{};
   std::vector<float> record_offsets_m{};  // its grid's
+  bool has_lock = false;                  // its sender's last epoch had signal
 
   double mean_s() const { return (from_s + to_s) / 2; }
 };

@@ -80,7 +80,7 @@ JointImage sum_image(Contributions contributions, std::size_t s, Joint& joint) {
 // A faint peak may be the noise of a satellite that is not there, and the bound covers only one such. Faint
 // peaks count only if together they are more than noise, and if they are not dwarfed by three others. Real
 // ones would vouch for the noise of a hidden satellite, so a dark one needs a sure peak.
-void drop_faint(std::vector<JointImage>& images) {
+void drop_faint(std::vector<JointImage>& images, Contributions contributions) {
   constexpr double kFaintShare = 0.2;
   constexpr double kLeastSigmas = 4;
   constexpr std::size_t kClearPeaks = 3;
@@ -93,7 +93,9 @@ void drop_faint(std::vector<JointImage>& images) {
   double least = sigmas_over_noise(faint) < kLeastSigmas ? kSureDeflection : 0;
   if (clear.size() >= kClearPeaks)
     least = std::max(least, kFaintShare * ranked(clear, clear.size() - kClearPeaks));
-  const Darkness dark = dark_in(images);
+  // Before a lock, the levels are mostly noise.
+  const auto locked = std::ranges::count(contributions, true, &Contribution::has_lock);
+  const Darkness dark = 2 * locked > std::ssize(contributions) ? dark_in(images) : Darkness{};
   for (std::size_t s = 0; s < images.size(); ++s)
     images[s].readable &=
         images[s].deflection >= (dark[s] ? kSureDeflection : std::min(least, kSureDeflection));
@@ -180,7 +182,7 @@ Joint join(Contributions contributions, std::size_t satellites, const integrity:
   double total_share = 0;
   joint.images.reserve(satellites);
   for (std::size_t s = 0; s < satellites; ++s) joint.images.push_back(sum_image(contributions, s, joint));
-  drop_faint(joint.images);
+  drop_faint(joint.images, contributions);
   for (std::size_t s = 0; s < satellites; ++s) {
     const JointImage& image = joint.images[s];
     if (!image.readable) continue;

@@ -90,15 +90,14 @@ bool RecordBook::begin(Epoch epoch) {
   }
   present_ = Predictor(file_, epoch);
   former_.reset();
-  if (renewed_epochs_ > 0) former_.emplace(former_file_, epoch);
+  if (renewed_epochs_ > 0 && !former_file_->ephemerides.empty()) former_.emplace(former_file_, epoch);
   return is_renewed;
 }
 
 void RecordBook::state_basis(Grid& grid) const {
   const std::optional<std::uint16_t> digest = present_.digest(grid);
   // Peers that have not renewed their file would lose this grid if it waited for them to ask.
-  const std::optional<std::uint16_t> former = former_ ? former_->digest(grid) : std::nullopt;
-  const bool has_changed = former && former != digest;
+  const bool has_changed = former_ && former_->digest(grid) != digest;
   grid.basis = {digest.value_or(0), needs_predictions() || asked_epochs_ > 0 || has_changed,
                 needs_predictions()};
   if (!grid.basis.has_predictions) return;

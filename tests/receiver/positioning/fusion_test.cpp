@@ -92,6 +92,25 @@ TEST(Fusion, FaintSatellitesDoNotVouchForTheNoiseOfHiddenOnes) {
   }
 }
 
+TEST(Fusion, LevelsFromBeforeALockHideNoSatellite) {
+  const auto readable = [](bool has_lock) {
+    std::ptrdiff_t count = 0;
+    for (unsigned seed = 0; seed < 40; ++seed) {
+      Cluster cluster(seed, some_sky(12));
+      cluster.add(1);
+      Contribution own = *cluster.all().front();
+      own.has_lock = has_lock;
+      for (std::size_t s = 0; s < 4; ++s) own.slices[s].level *= 0.3F;
+      const Contribution* const only = &own;
+      const Joint joint = join({&only, 1}, cluster.sky.size());
+      count += std::ranges::count(std::span(joint.images).first(4), true, &JointImage::readable);
+    }
+    return count;
+  };
+  EXPECT_GT(readable(false), 150);
+  EXPECT_LT(readable(true), readable(false));
+}
+
 TEST(Gate, LeavesOutMisalignedPeersAndKeepsTheRest) {
   Cluster cluster(4);
   cluster.add_scattered(32, 1);

@@ -88,6 +88,20 @@ TEST_F(RecordBookTest, ANewFileWaitsForTheNextEpochAndThenLosesNoGrid) {
   expect_offsets(grid, 30);
 }
 
+TEST_F(RecordBookTest, ANewFileThatAddsASatelliteLosesNoGrid) {
+  const gnss::SatelliteId added = send(sender_, reader_).slices.front().id;
+  gnss::NavigationData fewer = file_;
+  std::erase_if(fewer.ephemerides, [&](const gnss::Ephemeris& record) { return record.id() == added; });
+  sender_.receive(fewer);
+  reader_.receive(fewer);
+  pass(RecordBook::kMemoryEpochs + 1);
+  sender_.receive(file_);
+  pass(1);
+  const Grid grid = send(sender_, reader_);
+  for (const Slice& slice : grid.slices)
+    EXPECT_EQ(grid.record_offset_m(slice), slice.id == added ? INFINITY : 0);
+}
+
 TEST_F(RecordBookTest, PredictionsEndOnceTheFilesAgree) {
   sender_.receive(with_fast_clocks());
   pass(1);
