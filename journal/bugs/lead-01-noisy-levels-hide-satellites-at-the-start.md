@@ -17,3 +17,9 @@ which so weak a device cannot reach.
 one after them 79. The rest is not traced. The run that showed it, `witnesses_with_offset_tuners_other_systems`, has 63 fixes.
 
 **What failed:** On twelve seeds, sparing the pilots or asking only 4 deviations gained no more, and nor did turning the rule off.
+
+**What it moved:** Eight seeded runs lay at the edge of bugs that are still open, and changed sides. Four now break "never worse than alone" once or twice:
+`late_links_widen_the_bound` as written and with the other systems, and the other seed of `late_unicasts` and of `slow_start_in_a_vehicle`. They have copies in `open/`.
+Two of them also fail with the rule for hidden satellites turned off. `seven_under_one_repeater_other_seed` has 17 fixes of the 20 that it owes, and is an expected failure
+again. Three open scenarios began to pass, though their bugs are not fixed. Two of those were copies of regressions, which now run again. The third,
+`repeater_unseen_in_its_first_window`, has another seed: 9 of 28 seeds show its false claims.
