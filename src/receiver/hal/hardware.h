@@ -35,9 +35,13 @@ struct Assistance {
   double tuner_limit_hz = kMostCarrierOffsetHz;
   // Whether `position` goes with the device in each second, in a tunnel too, to within a tenth of its limit.
   // A fixed place does not, and nor does that of a cell or an access point.
+  // It keeps a witnessed bound from growing by 100 m a second. It is off because a false yes breaks bounds.
+  // Turn it on only for such a source. See journal/bugs/device-04-witnessed-place-stays-behind.md.
   bool position_follows = false;
   // Whether the present time is within the limit too, and not only the time of the newest sample. So it is if
   // `time` is the host's clock. A stated delay then need not be allowed for on top of the limit.
+  // That took one device behind a slow radio from 30 missed epochs of 30 to none. It is off because a false
+  // yes makes deadlines late. See journal/bugs/pooler-06-delay-counted-twice.md.
   bool time_covers_present = false;
 };
 

@@ -189,7 +189,10 @@ struct Scenario {
   std::filesystem::path navigation;     // empty for the built-in constellation
   double elevation_mask_deg = 7;
   int sample_rate_hz = 4096000;  // a multiple of 1000
-  bool sparse_ids = false;       // drawn from all 32 bits
+  // Draws ids from all 32 bits, as users' may be. What that finds was not measured by itself. It is off
+  // because small ids are easier to read. Turn it on in searches for faults. See
+  // journal/bugs/test-searches-lacked-a-daemons-inputs.md.
+  bool sparse_ids = false;
   LinkSettings link;
   ClockSettings clock;
   RangingSettings ranging;
