@@ -1,28 +1,40 @@
 // For a test of a promise that an open bug breaks. README.md lists each such bug under "Known issues".
 #pragma once
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <optional>
+#include <string>
 
 namespace canopy::testing {
 
 // Runs the assertions of the promise, and must come last in its test. While one of them fails, the test
 // counts as an expected failure, which CTest lists as skipped. Once all hold, the test fails, so that it is
-// unmarked.
-inline void expect_failure(const std::function<void()>& assert_promise) {
+// unmarked. `reason` is text that the message of each failed assertion must contain. Any other failure is
+// a new bug, or a test that no longer reaches the old one, and fails the test.
+inline void expect_failure(const std::string& reason, const std::function<void()>& assert_promise) {
   ::testing::TestPartResultArray results;
   {
     const ::testing::ScopedFakeTestPartResultReporter catcher(&results);
     assert_promise();
   }
-  if (::testing::Test::HasFailure()) return;
+  std::optional<std::string> first;
   for (int k = 0; k < results.size(); ++k) {
-    if (results.GetTestPartResult(k).failed())
-      GTEST_SKIP() << "Expected failure: " << results.GetTestPartResult(k).message();
+    const ::testing::TestPartResult& result = results.GetTestPartResult(k);
+    if (!result.failed()) continue;
+    EXPECT_THAT(result.message(), ::testing::HasSubstr(reason)) << "This is not the expected failure.";
+    if (!first) first = result.message();
   }
+  if (::testing::Test::HasFailure()) return;
+  if (first) GTEST_SKIP() << "Expected failure: " << *first;
   ADD_FAILURE() << "This promise now holds. Make this an ordinary test, and take its bug out of README.md.";
+}
+
+inline void expect_failure(const std::function<void()>& assert_promise) {
+  expect_failure("", assert_promise);
 }
 
 }  // namespace canopy::testing
